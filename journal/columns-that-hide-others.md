@@ -12,7 +12,7 @@ The reader chose one column for each role by its name, and made some checks only
 
 ## Fix
 All multipliers, strikes and references are checked. Identifiers and times fall back to the next column for each row, and
-where one column must be chosen, one with values wins. `ID` does not replace a missing `Trade ID` of single rows, because it
+where one column must be chosen, one with values wins, except for the [time of the trade](late-trade-date.md). `ID` does not replace a missing `Trade ID` of single rows, because it
 may number the rows of its file and would then hide an overlap. The second side is compared in every row. Without a side
 column, a remark must not name another event.
 

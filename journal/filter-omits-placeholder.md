@@ -13,5 +13,6 @@ Only an empty field or a dash counted as an absent value.
 `is_null_value` is the one test for an absent value, except in a symbol, since `NA` is a ticker. A filter on a status may
 omit a split or dividend only if that status means pending, expired or cancelled. A placeholder is no second currency or
 account of a book, because the advice to keep the row would otherwise have led to another refusal, or to a book named `N/A`.
+That [went too far for trades](placeholder-in-a-trade.md).
 
 Tests: `ColumnRoleTest.AFilterDoesNotOmitAnEventForAPlaceholder`.

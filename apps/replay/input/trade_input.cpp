@@ -196,7 +196,7 @@ class FileSequenceReader {
       for (const TimeRange& range : summary.time_ranges) {
         context_.repeated_files.add_details(range.first);
       }
-      context_.recent_events.begin_file(name, "");
+      context_.recent_events.begin_file(name, {});
       BookRenumbering renumbering(books);
       reader->copy_events({0, summary.event_count}, [&](std::span<const Event> stored_events) {
         const std::span<const Event> events = renumbering.renumber_events(stored_events);

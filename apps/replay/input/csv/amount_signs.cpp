@@ -32,10 +32,26 @@ bool AmountSigns::is_negative(const CsvRow& row, std::size_t amount_index) const
          text.ends_with("Dr");
 }
 
+// An amount that is both a debit and a credit shows no direction.
+bool AmountSigns::is_double_entry(const CsvRow& row, std::size_t amount_index) const {
+  const auto get_magnitude = [&](std::size_t index) {
+    return estimate_magnitude(get_field(row, columns_.amount_fields[index]));
+  };
+  const auto& column = amount_columns_[amount_index];
+  for (std::size_t index = 0; index < amount_columns_.size(); ++index) {
+    if (amount_columns_[index].convention_index == column.convention_index &&
+        amount_columns_[index].is_debit != column.is_debit && get_magnitude(index) == get_magnitude(amount_index)) {
+      return true;
+    }
+  }
+  return false;
+}
+
 bool AmountSigns::has_new_sign(const CsvRow& row, const Event& event, std::size_t amount_index) const {
   const std::optional<Payment> payment = classify_payment(event);
   return payment &&
-         conventions_[amount_columns_[amount_index].convention_index][*payment] != is_negative(row, amount_index);
+         conventions_[amount_columns_[amount_index].convention_index][*payment] != is_negative(row, amount_index) &&
+         !is_double_entry(row, amount_index);
 }
 
 void AmountSigns::add_sign(const CsvRow& row, const Event& event, std::size_t amount_index) {

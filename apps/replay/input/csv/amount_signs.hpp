@@ -37,6 +37,7 @@ class AmountSigns {
   using Convention = std::array<std::optional<bool>, kPaymentCount>;  // Whether each payment is negative.
 
   [[nodiscard]] static std::optional<Payment> classify_payment(const Event& event);
+  [[nodiscard]] bool is_double_entry(const CsvRow& row, std::size_t amount_index) const;
   [[nodiscard]] bool is_negative(const CsvRow& row, std::size_t amount_index) const;
 
   const CsvColumns& columns_;

@@ -1,6 +1,7 @@
 #include "replay/input/csv/book_reader.hpp"
 
 #include <algorithm>
+#include <array>
 
 #include "replay/input/csv/book_properties.hpp"
 #include "replay/input/csv/column_names.hpp"
@@ -22,10 +23,19 @@ void append_values(const CsvRow& row, const CsvFields& names, std::span<const st
 // "NA" may name a region.
 bool is_absent_account(std::string_view value) { return is_null_value(value) && value != "NA"; }
 
-// Empty for a placeholder, which is no second currency or account of the book.
-std::string_view get_property(const CsvRow& row, std::size_t field, BookProperty property) {
+// Empty for a placeholder that is no second currency or account of the book. A trade has both, so its placeholder may
+// be a failed lookup. "Nan" and "NIL" may be names.
+std::string_view get_property(const CsvRow& row, std::size_t field, BookProperty property, bool is_trade) {
   const std::string_view value = get_field(row, field);
-  return (property == BookProperty::kOwner ? is_absent_account(value) : is_null_value(value)) ? "" : value;
+  if (!is_null_value(value)) {
+    return value;
+  }
+  if (property != BookProperty::kOwner) {
+    return is_trade && value.starts_with('#') ? value : "";
+  }
+  constexpr auto kPlaceholderWords = std::to_array<std::string_view>({"NULL", "null", "NaN", "nan", "None"});
+  const bool may_be_name = std::ranges::all_of(value, is_letter) && std::ranges::count(kPlaceholderWords, value) == 0;
+  return is_trade || may_be_name ? value : "";
 }
 
 std::string describe_contract(std::string_view contract) {
@@ -49,7 +59,7 @@ std::uint32_t BookReader::read_book(const CsvRow& row, bool is_trade, SymbolTabl
   }
   try {
     const std::uint32_t book = symbols.find_or_add_book(name);
-    check_properties(row, name, book, symbols);
+    check_properties(row, name, book, is_trade, symbols);
     if (is_trade) {
       check_contract(row, name, book, symbols);
     }
@@ -70,13 +80,13 @@ std::string_view BookReader::read_symbol(const CsvRow& row) {
   return symbol_;
 }
 
-void BookReader::check_properties(const CsvRow& row, const BookName& name, std::uint32_t book,
+void BookReader::check_properties(const CsvRow& row, const BookName& name, std::uint32_t book, bool is_trade,
                                   SymbolTable& symbols) const {
   for (const BookProperty property : {BookProperty::kOwner, BookProperty::kCurrency}) {
     const bool is_owner = property == BookProperty::kOwner;
     for (const std::size_t field : is_owner ? columns_.owner_fields : columns_.currency_fields) {
       const std::string& column = columns_.names[field];
-      const std::string_view value = get_property(row, field, property);
+      const std::string_view value = get_property(row, field, property, is_trade);
       const std::optional<std::string> first_value = symbols.record_property(book, property, column, value);
       if (!first_value) {
         continue;
@@ -100,11 +110,12 @@ void BookReader::check_properties(const CsvRow& row, const BookName& name, std::
     }
   }
   const bool has_unnamed_currency = columns_.currency_field == kNoField && columns_.currency_fields.size() == 1;
-  const std::string_view code = get_property(
-      row, has_unnamed_currency ? columns_.currency_fields[0] : columns_.currency_field, BookProperty::kCurrency);
+  const std::string_view code =
+      get_property(row, has_unnamed_currency ? columns_.currency_fields[0] : columns_.currency_field,
+                   BookProperty::kCurrency, is_trade);
   const std::string_view sign = find_currency_sign(get_field(row, columns_.fields[kPriceColumn]));
   symbols.merge_properties(book, {encode_price_currency(sign, code),
-                                  hash_owner(get_property(row, columns_.owner_field, BookProperty::kOwner))});
+                                  hash_owner(get_property(row, columns_.owner_field, BookProperty::kOwner, is_trade))});
 }
 
 void BookReader::check_contract(const CsvRow& row, const BookName& name, std::uint32_t book, SymbolTable& symbols) {

@@ -24,7 +24,8 @@ class BookReader {
 
  private:
   [[nodiscard]] std::string_view read_symbol(const CsvRow& row);
-  void check_properties(const CsvRow& row, const BookName& name, std::uint32_t book, SymbolTable& symbols) const;
+  void check_properties(const CsvRow& row, const BookName& name, std::uint32_t book, bool is_trade,
+                        SymbolTable& symbols) const;
   void check_contract(const CsvRow& row, const BookName& name, std::uint32_t book, SymbolTable& symbols);
   [[nodiscard]] std::string get_contract_advice() const;
 

@@ -62,9 +62,18 @@ SignColumnKind classify_sign_column(std::string_view name) {
     if (kDescriptionNames.matches_name(name) || (has_long && NamePattern{"", "VALUE"}.matches_name(name))) {
       return SignColumnKind::kName;
     }
+    // A long position may have had sales, and need not have had purchases, charges or a margin.
+    constexpr NamePattern kTradingNames{"", "DAY DAILY MTD YTD COMMISSION FEE DATE TIME", "LONG SHORT FLAG"};
+    constexpr NamePattern kMoneyNames{"", "MARGIN COMMISSION FEE COST PNL PROFIT GAIN"};
+    if (kTradingNames.matches_name(name) || (has_long && kMoneyNames.matches_name(name))) {
+      return SignColumnKind::kOther;
+    }
     return has_short ? SignColumnKind::kShortFlag : SignColumnKind::kLongFlag;
   }
-  return kProperNames.matches_name(name) || NamePattern{"", "ASSET PRODUCT CLASS"}.matches_name(name)
+  // "SH" is Shanghai, or shares as opposed to a principal amount.
+  constexpr NamePattern kListingNames{"MIC MKT UNITS", "EXCH MARKET VENUE LISTING COUNTRY REGION PRN", "POS"};
+  return kProperNames.matches_name(name) || kListingNames.matches_name(name) ||
+                 NamePattern{"", "ASSET PRODUCT CLASS"}.matches_name(name)
              ? SignColumnKind::kName
              : SignColumnKind::kOther;
 }

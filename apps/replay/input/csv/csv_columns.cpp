@@ -322,14 +322,14 @@ class ColumnResolver {
   }
 
   // Times of day need their dates, whatever the name of that column is.
-  [[nodiscard]] std::size_t find_date_by_value() const {
+  [[nodiscard]] std::size_t find_date_by_value(std::size_t time_field) const {
     const auto has_scale = [](std::string_view text, RowTime::Scale scale) {
       const std::optional<RowTime> time = parse_row_time({}, text);
       return time && time->scale == scale;
     };
     const FieldList fields = find_fields_by_value([&](const CsvFields& row, std::size_t field) {
       return !kOtherTimeNames.matches_name(columns_.names[field]) && has_scale(row[field], RowTime::Scale::kCalendar) &&
-             has_scale(row[columns_.time_field], RowTime::Scale::kTimeOfDay);
+             has_scale(row[time_field], RowTime::Scale::kTimeOfDay);
     });
     return fields.empty() ? kNoField : fields[0];
   }
@@ -350,22 +350,35 @@ class ColumnResolver {
     return select_time_field(columns_.names, sample_rows_, fields);
   }
 
+  // The column that has the times of the sample rows. It differs from the selected one if that is empty in them.
+  [[nodiscard]] std::size_t select_sampled_time_field(FieldList fields) const {
+    if (std::ranges::any_of(fields, [&](std::size_t field) { return has_sample_value(field); })) {
+      std::erase_if(fields, [&](std::size_t field) { return !has_sample_value(field); });
+    }
+    return select_time_field(columns_.names, sample_rows_, fields);
+  }
+
   void infer_time_columns() {
     columns_.zone_field = find_best_field(kZoneNames);
     if (columns_.time_field == kNoField) {
       const std::size_t date_field = select_time_field(columns_.names, sample_rows_, find_named_fields(kDateNames));
+      const std::size_t sampled_date_field = select_sampled_time_field(find_named_fields(kDateNames));
       FieldList time_fields = find_named_fields(kTimeNames);
-      std::erase_if(time_fields,
-                    [&](std::size_t field) { return hides_date(columns_.names, sample_rows_, field, date_field); });
+      std::erase_if(time_fields, [&](std::size_t field) {
+        return hides_date(columns_.names, sample_rows_, field, sampled_date_field);
+      });
       columns_.time_field = select_time_field(columns_.names, sample_rows_, time_fields);
       columns_.date_field = date_field == columns_.time_field ? kNoField : date_field;
       if (date_field == kNoField) {
-        columns_.date_field = columns_.time_field != kNoField ? find_date_by_value() : find_unnamed_date();
+        columns_.date_field = columns_.time_field != kNoField
+                                  ? find_date_by_value(select_sampled_time_field(time_fields))
+                                  : find_unnamed_date();
       }
-      columns_.fallback_date_fields = find_fallback_fields(columns_, date_field, find_named_fields(kDateNames));
-      columns_.fallback_time_fields = find_fallback_fields(columns_, columns_.time_field, time_fields);
+      columns_.fallback_date_fields =
+          find_fallback_fields(columns_, sample_rows_, date_field, find_named_fields(kDateNames));
+      columns_.fallback_time_fields = find_fallback_fields(columns_, sample_rows_, columns_.time_field, time_fields);
     } else {
-      columns_.date_field = find_date_by_value();
+      columns_.date_field = find_date_by_value(columns_.time_field);
     }
     // Beside "Time (UTC)", a zone column is that of the exchange.
     const std::size_t clock_field = columns_.time_field != kNoField ? columns_.time_field : columns_.date_field;
@@ -422,8 +435,10 @@ class ColumnResolver {
     FieldList trade_id_fields = find_named_fields(kTradeIdNames);
     std::stable_partition(trade_id_fields.begin(), trade_id_fields.end(),
                           [&](std::size_t field) { return kExecutionIdNames.matches_name(columns_.names[field]); });
+    // Beside the identifiers of executions, several of them may share that of their trade.
     for (const std::size_t field : trade_id_fields) {
-      columns_.id_fields.push_back({field, true});
+      columns_.id_fields.push_back({field, kExecutionIdNames.matches_name(columns_.names[field]) ||
+                                               !kExecutionIdNames.matches_name(columns_.names[columns_.id_field])});
     }
     if (!columns_.has_trade_ids && columns_.id_field != kNoField) {
       columns_.id_fields.push_back({columns_.id_field, columns_.is_id_unique});

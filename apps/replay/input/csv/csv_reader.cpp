@@ -15,6 +15,10 @@ std::vector<std::string> quote_time_columns(const CsvColumns& columns) {
   for (const std::size_t field : {columns.date_field, columns.time_field}) {
     if (field != kNoField) {
       names.push_back(quote_value(columns.names[field]));
+      for (const std::size_t fallback_field :
+           field == columns.date_field ? columns.fallback_date_fields : columns.fallback_time_fields) {
+        names.back() += fmt::format(" (or {} where it is empty)", quote_value(columns.names[fallback_field]));
+      }
     }
   }
   return names;
@@ -32,8 +36,10 @@ CsvReader::CsvReader(const std::string& file_name, const CsvHeader& header, cons
       tokenizer_(header.start.delimiter, header.start.line, [this](const CsvRow& row) { add_row(row); }) {
   context.time_order.begin_file(file_name,
                                 fmt::format("column {}", fmt::join(quote_time_columns(header.columns), " with ")));
-  const CsvColumns& columns = header.columns;
-  context.recent_events.begin_file(file_name, columns.id_field == kNoField ? "" : columns.names[columns.id_field]);
+  std::vector<std::string> id_column_names;
+  std::ranges::transform(header.columns.id_fields, std::back_inserter(id_column_names),
+                         [&](const IdField& id) { return header.columns.names[id.field]; });
+  context.recent_events.begin_file(file_name, id_column_names);
 }
 
 void CsvReader::add_row(const CsvRow& row) {

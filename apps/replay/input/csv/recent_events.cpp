@@ -42,11 +42,6 @@ std::uint64_t make_overlap_key(const Event& event, bool is_cancellation, std::ui
                      id_hash);
 }
 
-// The identifiers of two such columns cannot show that two trades differ.
-bool are_different_columns(std::string_view left, std::string_view right) {
-  return !left.empty() && !right.empty() && normalize_name(left) != normalize_name(right);
-}
-
 bool has_same_magnitudes(const Event& left, const Event& right) {
   return left.price == right.price && left.book == right.book && left.kind == right.kind &&
          std::abs(left.quantity) == std::abs(right.quantity);
@@ -83,10 +78,35 @@ void check_unlinked_cancellation(const RowDetails& details, bool has_trade, bool
 
 RecentEvents::RecentEvents(DuplicatePolicy policy, EventSink sink) : policy_(policy), sink_(std::move(sink)) {}
 
-void RecentEvents::begin_file(std::string file_name, std::string id_column) {
-  has_other_id_columns_ = std::ranges::any_of(
-      files_, [&](const FileStart& file) { return are_different_columns(file.id_column, id_column); });
-  files_.push_back({row_count_, std::move(file_name), std::move(id_column)});
+void RecentEvents::begin_file(std::string file_name, std::span<const std::string> id_column_names) {
+  std::vector<IdColumn> id_columns;
+  for (const std::string& name : id_column_names) {
+    IdColumn& column = id_columns.emplace_back(IdColumn{name, normalize_name(name)});
+    column.follows_other_column = std::ranges::any_of(files_, [&](const FileStart& file) {
+      return std::ranges::any_of(file.id_columns, [&](const IdColumn& other) {
+        return other.is_used && other.normalized_name != column.normalized_name;
+      });
+    });
+  }
+  files_.push_back({row_count_, std::move(file_name), std::move(id_columns)});
+}
+
+// `row` must have an identifier.
+const RecentEvents::IdColumn& RecentEvents::get_id_column(std::uint64_t row) const {
+  return files_[find_file(row)].id_columns.at(identifiers_[row % kCapacity].source.column_index);
+}
+
+const RecentEvents::IdColumn& RecentEvents::get_id_column(const RowDetails& details) const {
+  return files_.back().id_columns.at(details.id_source.column_index);
+}
+
+// Two identifier columns that occur in one file are numbered independently. Both rows must have an identifier.
+bool RecentEvents::has_separate_numbering(std::uint64_t row, const RowDetails& details) const {
+  const std::string& earlier_name = get_id_column(row).normalized_name;
+  const std::string& name = get_id_column(details).normalized_name;
+  return name != earlier_name &&
+         (std::ranges::count(files_[find_file(row)].id_columns, name, &IdColumn::normalized_name) > 0 ||
+          std::ranges::count(files_.back().id_columns, earlier_name, &IdColumn::normalized_name) > 0);
 }
 
 // Returns whether `id_hash` exceeds all earlier ones of the book. Most files number their trades in ascending order,
@@ -99,7 +119,11 @@ bool RecentEvents::update_greatest_id(std::uint32_t book, std::uint64_t id_hash)
 }
 
 RowEffect RecentEvents::add_row(const Event& event, const RowDetails& details) {
-  has_identifiers_ = has_identifiers_ || details.id_hash != 0;
+  if (details.id_hash != 0) {
+    has_identifiers_ = true;
+    has_rounded_ids_ = has_rounded_ids_ || details.id_source.may_be_rounded;
+    files_.back().id_columns.at(details.id_source.column_index).is_used = true;
+  }
   if ((has_identifiers_ || policy_ == DuplicatePolicy::kSkip) && bucket_heads_.empty()) {
     bucket_heads_.resize(kBucketCount);
     identifiers_.resize(events_.size());
@@ -123,7 +147,8 @@ RowEffect RecentEvents::add_row(const Event& event, const RowDetails& details) {
       return {false, event, *row < files_.back().first_row ? 1 : 0};
     }
   }
-  if (policy_ == DuplicatePolicy::kSkip || (may_repeat_identifier && !details.is_id_unique)) {
+  if (policy_ == DuplicatePolicy::kSkip ||
+      (may_repeat_identifier && (!details.is_id_unique || get_id_column(details).follows_other_column))) {
     check_is_not_in_overlap(event, details);
   }
   append_row(event, details, State::kLive);
@@ -163,19 +188,26 @@ std::optional<std::uint64_t> RecentEvents::find_in_earlier_files(const Event& ev
   }
   update_overlap_index();
   const bool is_cancellation = details.role != RowRole::kEvent;
-  const auto find_row = [&](std::uint64_t id_hash, bool requires_other_column) {
+  // Such identifiers cannot show that two trades differ.
+  const auto has_other_source = [&](std::uint64_t row) {
+    const Identifier& earlier = identifiers_[row % kCapacity];
+    return earlier.id_hash != 0 && (earlier.source.may_be_rounded != details.id_source.may_be_rounded ||
+                                    get_id_column(row).normalized_name != get_id_column(details).normalized_name);
+  };
+  const auto find_row = [&](std::uint64_t id_hash, bool requires_other_source) {
     const auto is_candidate = [&](std::uint64_t row) {
       return row >= first_row && events_[row % kCapacity] == event &&
              states_[row % kCapacity] == (is_cancellation ? State::kCancellation : State::kLive) &&
-             (!requires_other_column ||
-              are_different_columns(files_[find_file(row)].id_column, files_.back().id_column));
+             (!requires_other_source || has_other_source(row));
     };
     return overlap_index_.find_row(make_overlap_key(event, is_cancellation, id_hash), details.time, is_candidate);
   };
   std::optional<std::uint64_t> row = find_row(details.id_hash, false);
   if (!row && policy_ == DuplicatePolicy::kSkip) {
     row = find_row(details.id_hash == 0 ? kAnyIdentifier : 0, false);
-    row = !row && has_other_id_columns_ ? find_row(kAnyIdentifier, true) : row;
+    if (!row && details.id_hash != 0 && (has_rounded_ids_ || get_id_column(details).follows_other_column)) {
+      row = find_row(kAnyIdentifier, true);
+    }
   }
   return row;
 }
@@ -187,10 +219,17 @@ void RecentEvents::check_is_not_in_overlap(const Event& event, const RowDetails&
   }
   const std::string& file_name = files_[find_file(*row)].name;
   const Identifier& earlier = identifiers_[*row % kCapacity];
+  if (details.id_hash != 0 && earlier.id_hash != 0 &&
+      earlier.source.may_be_rounded != details.id_source.may_be_rounded) {
+    throw InputError(fmt::format(
+        "line {}: the row has the values of line {} ({}), and one of their identifiers has an exponent and may be "
+        "rounded; write the identifiers with all digits",
+        details.line, earlier.line, file_name));
+  }
   if (details.id_hash != 0 && earlier.id_hash != 0 && details.id_hash != earlier.id_hash) {
     throw InputError(fmt::format(
         "line {}: the row has the values of line {} ({}), whose identifier is in a column with another name; remove it "
-        "if it repeats that row, and otherwise give the two columns one name",
+        "if it repeats that row, and otherwise give the two columns one name, or both rows an identifier in one column",
         details.line, earlier.line, file_name));
   }
   if (details.id_hash != 0 && earlier.id_hash != 0) {
@@ -277,8 +316,12 @@ void RecentEvents::append_row(const Event& event, const RowDetails& details, Sta
   events_[index] = event;
   states_[index] = state;
   if (!identifiers_.empty()) {
-    identifiers_[index] = {details.id_hash == 0 ? 0 : make_key(event, details), details.id_hash, details.line,
-                           details.time, details.second_id_hash};
+    identifiers_[index] = {details.id_hash == 0 ? 0 : make_key(event, details),
+                           details.id_hash,
+                           details.line,
+                           details.time,
+                           details.id_source,
+                           details.second_id_hash};
   }
   ++row_count_;
 }
@@ -329,10 +372,11 @@ void RecentEvents::finish() {
     log_identifiers({emitted_row_count_, row_count_});
     if (const auto entries = log_.find_repetition()) {
       const auto& [earlier, later] = *entries;
+      const auto column = std::ranges::find_if(files_[later.file_index].id_columns, &IdColumn::is_used);
       throw InputError(fmt::format(
           "{0}: line {1}: column {2} repeats the identifier of line {3} ({4}), which is more than {5} rows earlier; "
           "remove the rows that repeat a trade, or pass --ignore-column {2} if they are two trades",
-          files_[later.file_index].name, later.line, quote_value(files_[later.file_index].id_column), earlier.line,
+          files_[later.file_index].name, later.line, quote_value(column->name), earlier.line,
           files_[earlier.file_index].name, kMaxDistance));
     }
   }
@@ -398,7 +442,8 @@ std::optional<std::uint64_t> RecentEvents::find_same_identifier(const Event& eve
     // The purchase and the sale of one trade share its identifier.
     if (identifiers_[index].key == key && states_[index] == State::kLive && other.book == event.book &&
         other.kind == event.kind && (other.quantity < 0) == (event.quantity < 0) &&
-        (details.is_id_unique || is_same_time(identifiers_[index].time, details.time))) {
+        (details.is_id_unique || is_same_time(identifiers_[index].time, details.time)) &&
+        !has_separate_numbering(row_count_ - distance, details)) {
       return row_count_ - distance;
     }
     link = identifiers_[index].previous_row;
@@ -407,21 +452,31 @@ std::optional<std::uint64_t> RecentEvents::find_same_identifier(const Event& eve
 }
 
 void RecentEvents::skip_duplicate(std::uint64_t earlier_row, const RowDetails& details, bool has_same_values) {
-  if (has_same_values && policy_ == DuplicatePolicy::kSkip) {
+  const bool may_be_rounded = identifiers_[earlier_row % kCapacity].source.may_be_rounded;
+  if (has_same_values && policy_ == DuplicatePolicy::kSkip && !may_be_rounded) {
     ++duplicate_count_;
     return;
   }
   const FileStart& earlier_file = files_[find_file(earlier_row)];
-  const std::string column = quote_value(files_.back().id_column);
-  throw InputError(
-      fmt::format("line {}: column {} repeats the identifier of line {}{}, {}", details.line, column,
-                  identifiers_[earlier_row % kCapacity].line,
-                  &earlier_file == &files_.back() ? "" : fmt::format(" ({})", earlier_file.name),
-                  has_same_values ? "with the same values; pass --duplicates skip if such rows are one trade, or "
-                                    "--duplicates keep if they are separate executions of one order"
-                                  : fmt::format("with other values; remove the earlier row if this one corrects it, or "
-                                                "pass --ignore-column {} if they are two trades",
-                                                column)));
+  const std::string column =
+      quote_value((details.id_hash != 0 ? get_id_column(details) : get_id_column(earlier_row)).name);
+  std::string advice = fmt::format(
+      "with other values; remove the earlier row if this one corrects it, or "
+      "pass --ignore-column {} if they are two trades",
+      column);
+  if (may_be_rounded) {
+    advice = fmt::format(
+        "but it has an exponent and may be rounded; write the identifiers with all digits, or pass "
+        "--ignore-column {} if no row repeats a trade",
+        column);
+  } else if (has_same_values) {
+    advice =
+        "with the same values; pass --duplicates skip if such rows are one trade, or "
+        "--duplicates keep if they are separate executions of one order";
+  }
+  throw InputError(fmt::format("line {}: column {} repeats the identifier of line {}{}, {}", details.line, column,
+                               identifiers_[earlier_row % kCapacity].line,
+                               &earlier_file == &files_.back() ? "" : fmt::format(" ({})", earlier_file.name), advice));
 }
 
 // Exports that overlap repeat a cancelled trade along with its cancellation. That trade was not found to be a
@@ -468,13 +523,14 @@ RowEffect RecentEvents::cancel_trade(const Event& event, const RowDetails& detai
       continue;
     }
     const std::uint64_t id_hash = identifiers_.empty() ? 0 : identifiers_[index].id_hash;
+    const bool has_own_id = id_hash != 0 && id_hash == details.id_hash && !has_separate_numbering(row, details);
+    const bool is_identified = details.reference_hash != 0 ? id_hash == details.reference_hash : has_own_id;
     if (states_[index] != State::kLive) {
-      const bool has_same_id = id_hash != 0 && (id_hash == details.id_hash || id_hash == trade_id_hash);
+      const bool has_same_id = has_own_id || is_identified;
       is_linked = is_linked || (has_same_id && states_[index] == State::kCancelled);
       cancelled_row = has_same_id && !cancelled_row ? row : cancelled_row;
       continue;
     }
-    const bool is_identified = id_hash != 0 && id_hash == trade_id_hash;
     Candidates& candidates = is_identified ? identified : others;
     candidates.is_order_ambiguous = candidates.has_later_event;
     // If both sides of the trade are in the book, the row cancels its own side.

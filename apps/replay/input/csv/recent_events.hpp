@@ -29,12 +29,19 @@ enum class RowRole : std::uint8_t {
   kOmittedOrder,          // For OmittedOrderChecker only. It has no event.
 };
 
+// Where and how an identifier is written.
+struct IdSource {
+  std::uint32_t column_index = 0;  // Among the identifier columns of its file.
+  bool may_be_rounded = false;     // As "1.23457e+11", so equal identifiers do not prove a repetition.
+};
+
 // What a row says about its event.
 struct RowDetails {
   RowTime time;
   std::uint64_t id_hash = 0;         // Of the trade identifier, or its value if it is a number; 0 without one.
   std::uint64_t reference_hash = 0;  // The same, of the trade that a cancellation refers to.
   std::uint64_t line = 0;
+  IdSource id_source{};
   std::uint32_t second_id_hash = 0;  // Of an identifier that is no number.
   bool is_id_unique = true;          // If false, only a row with the same values and time is a repetition.
   RowRole role = RowRole::kEvent;
@@ -57,8 +64,8 @@ class RecentEvents {
   // Other threads call `sink`, one at a time, until finish() returns or this object is destroyed.
   RecentEvents(DuplicatePolicy policy, EventSink sink);
 
-  // Both names are for messages.
-  void begin_file(std::string file_name, std::string id_column);
+  // IdSource::column_index refers to `id_column_names`.
+  void begin_file(std::string file_name, std::span<const std::string> id_column_names);
   RowEffect add_row(const Event& event, const RowDetails& details);
   // Whether the latest row repeats a cancelled trade, as in exports that overlap. Its file must then cancel it again.
   [[nodiscard]] bool expect_repeated_cancellation();
@@ -91,13 +98,20 @@ class RecentEvents {
     std::uint64_t id_hash = 0;
     std::uint64_t line = 0;
     RowTime time;
+    IdSource source{};
     std::uint32_t second_id_hash = 0;
     std::uint32_t previous_row = 0;  // In the same bucket, modulo 2^32.
+  };
+  struct IdColumn {
+    std::string name;
+    std::string normalized_name;
+    bool follows_other_column = false;  // An earlier file has identifiers in a column with another name.
+    bool is_used = false;
   };
   struct FileStart {
     std::uint64_t first_row = 0;
     std::string name;
-    std::string id_column;
+    std::vector<IdColumn> id_columns;
   };
   // The live trades that a cancellation could remove.
   struct Candidates {
@@ -121,6 +135,9 @@ class RecentEvents {
   [[nodiscard]] std::optional<std::uint64_t> find_in_earlier_files(const Event& event, const RowDetails& details);
   void check_is_no_repeated_cancellation(const Event& event, const RowDetails& details);
   void check_is_not_in_overlap(const Event& event, const RowDetails& details);
+  [[nodiscard]] const IdColumn& get_id_column(std::uint64_t row) const;
+  [[nodiscard]] const IdColumn& get_id_column(const RowDetails& details) const;
+  [[nodiscard]] bool has_separate_numbering(std::uint64_t row, const RowDetails& details) const;
   void log_identifiers(EventRange rows);
   [[nodiscard]] std::size_t find_file(std::uint64_t row) const;
 
@@ -130,7 +147,7 @@ class RecentEvents {
   OverlapIndex overlap_index_;
   EventRange overlap_rows_{};  // The rows for which overlap_index_ is up to date.
   bool has_identifiers_ = false;
-  bool has_other_id_columns_ = false;  // An earlier file has another identifier column than the current one.
+  bool has_rounded_ids_ = false;
   std::map<std::uint64_t, std::uint64_t> expected_cancellations_;  // The line of each such row.
   IdentifierLog log_;
   bool has_ascending_ids_ = true;

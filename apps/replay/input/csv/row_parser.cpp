@@ -6,6 +6,7 @@
 #include <charconv>
 #include <cstdlib>
 #include <functional>
+#include <limits>
 #include <utility>
 
 #include "replay/hash.hpp"
@@ -17,7 +18,26 @@
 namespace rankscan::replay {
 namespace {
 
-// A data frame writes 1102 as "1102.0" if another row has no identifier, and a spreadsheet as "'1102" or "1,102".
+// The index of the "e" in a number such as "1.102e+03", or npos.
+std::size_t find_exponent(std::string_view text) {
+  const std::size_t index =
+      text.size() > 2 && (text[1] == '.' || text[1] == ',') ? text.find_first_of("eE") : text.size();
+  return index < text.size() && text.substr(index + 1).starts_with('+') ? index : std::string_view::npos;
+}
+
+// Returns the digits of the integer in `buffer` if `text` shows them all and a double holds them, and otherwise `text`.
+std::string_view expand_exponent(std::string_view text, std::size_t exponent_index, std::string& buffer) {
+  const std::string_view decimals = text.substr(2, exponent_index - 2);
+  std::size_t exponent = std::numeric_limits<double>::digits10;
+  if (std::from_chars(text.begin() + exponent_index + 2, text.end(), exponent).ptr != text.end() ||
+      exponent >= std::numeric_limits<double>::digits10 || exponent > decimals.size() ||
+      decimals.find_first_not_of('0', exponent) != std::string_view::npos) {
+    return text;
+  }
+  return buffer.assign(1, text[0]).append(decimals.substr(0, exponent));
+}
+
+// A data frame writes 1102 as "1102.0" or "1.102e+03", and a spreadsheet as "'1102" or "1,102".
 // Returns the digits of such a number in `buffer`, and any other identifier as it is.
 std::string_view get_identifier(const CsvRow& row, std::size_t field, std::string& buffer) {
   std::string_view text = get_field(row, field);
@@ -25,6 +45,9 @@ std::string_view get_identifier(const CsvRow& row, std::size_t field, std::strin
     text = text.substr(2, text.size() - 3);
   }
   text.remove_prefix(text.starts_with('\'') ? 1 : 0);
+  if (const std::size_t exponent_index = find_exponent(text); exponent_index != std::string_view::npos) {
+    return expand_exponent(text, exponent_index, buffer);
+  }
   if (std::ranges::all_of(text, is_digit) || !looks_like_number(text)) {
     return text;
   }
@@ -52,8 +75,7 @@ std::uint64_t hash_identifier(std::string_view text) {
     return 0;
   }
   // A spreadsheet rounds a long number to "1.23457E+11", which many trades then share.
-  if (text.size() > 2 && (text[1] == '.' || text[1] == ',') &&
-      (text.find("E+") != std::string_view::npos || text.find("e+") != std::string_view::npos)) {
+  if (const std::size_t index = find_exponent(text); index != std::string_view::npos && text[index] == 'E') {
     return 0;
   }
   std::uint64_t number = 0;
@@ -76,6 +98,8 @@ void read_identifier(const CsvRow& row, const CsvColumns& columns, RowDetails& d
     details.id_hash = hash_identifier(text);
     if (details.id_hash != 0) {
       details.is_id_unique = id.is_unique;
+      details.id_source = {static_cast<std::uint32_t>(&id - columns.id_fields.data()),
+                           find_exponent(text) != std::string_view::npos};
       if (!std::ranges::all_of(text, is_digit)) {
         details.second_id_hash = static_cast<std::uint32_t>(hash_bytes(std::as_bytes(std::span(text)), 1));
       }
@@ -355,8 +379,10 @@ Event RowParser::read_trade(const CsvRow& row, std::optional<bool> is_sale) {
   }
   for (const std::size_t field : columns_.multiplier_fields) {
     const std::string_view multiplier = get_field(row, field);
-    if (!is_null_value(multiplier) &&
-        numbers_.read_number(multiplier, kQuantityDecimals, "multiplier", row.line) != kQuantityScale) {
+    // A placeholder such as "#N/A" may be a failed lookup.
+    if (!multiplier.empty() &&
+        (is_null_value(multiplier) ||
+         numbers_.read_number(multiplier, kQuantityDecimals, "multiplier", row.line) != kQuantityScale)) {
       throw_row_error(row,
                       "column {0} is {1}, but a trade costs quantity times price; pass --ignore-column {0} once the "
                       "prices or the quantities include the multiplier",
@@ -430,9 +456,15 @@ RowTime RowParser::read_time(const CsvRow& row) const {
   std::string zoned_text;
   std::string_view& clock_text = time_text.empty() ? date_text : time_text;
   std::optional<RowTime> time = parse_row_time(date_text, time_text);
+  const auto is_utc_fallback = [&] {
+    const std::size_t field = time_text.empty() ? date_field : time_field;
+    return field != columns_.date_field && field != columns_.time_field &&
+           kUtcWords.occurs_in_name(columns_.names[field]);
+  };
   // A zone in the time itself takes precedence, since the column may have that of the exchange.
   if (const std::string_view zone = get_field(row, columns_.zone_field);
-      !zone.empty() && clock_text.find(':') != std::string_view::npos && time && time->zone == RowTime::Zone::kAbsent) {
+      !zone.empty() && clock_text.find(':') != std::string_view::npos && time && time->zone == RowTime::Zone::kAbsent &&
+      !is_utc_fallback()) {
     zoned_text = fmt::format("{} {}{}", clock_text, is_digit(zone.front()) ? "+" : "", zone);
     clock_text = zoned_text;
     time = parse_row_time(date_text, time_text);

@@ -26,6 +26,10 @@ TimeRank get_time_rank(const std::string& name) {
   return kPlainTimeNames.matches_name(name) ? TimeRank::kPlain : TimeRank::kOther;
 }
 
+bool has_value(std::span<const CsvFields> sample_rows, std::size_t field) {
+  return std::ranges::any_of(sample_rows, [&](const CsvFields& row) { return !is_null_value(row[field]); });
+}
+
 bool has_several_values(std::span<const CsvFields> sample_rows, std::size_t field) {
   return std::ranges::any_of(sample_rows, [&](const CsvFields& row) { return row[field] != sample_rows[0][field]; });
 }
@@ -35,21 +39,28 @@ bool has_several_values(std::span<const CsvFields> sample_rows, std::size_t fiel
 std::size_t select_time_field(const CsvFields& names, std::span<const CsvFields> sample_rows,
                               std::span<const std::size_t> candidates) {
   const auto best = std::ranges::max_element(candidates, {}, [&](std::size_t field) {
-    const bool has_value =
-        std::ranges::any_of(sample_rows, [&](const CsvFields& row) { return !is_null_value(row[field]); });
     const TimeRank rank = get_time_rank(names[field]);
     // Any one-day file has a constant date, so the values only decide between names of equal rank.
-    return std::tuple(rank != TimeRank::kReport, has_value, rank, has_several_values(sample_rows, field));
+    // The time of the execution may first occur after the sample. Until then, a fallback field replaces it.
+    return std::tuple(rank == TimeRank::kExecution, rank != TimeRank::kReport, has_value(sample_rows, field), rank,
+                      has_several_values(sample_rows, field));
   });
   return best == candidates.end() ? kNoField : *best;
 }
 
-std::vector<std::size_t> find_fallback_fields(const CsvColumns& columns, std::size_t selected_field,
-                                              std::vector<std::size_t> candidates) {
+std::vector<std::size_t> find_fallback_fields(const CsvColumns& columns, std::span<const CsvFields> sample_rows,
+                                              std::size_t selected_field, std::vector<std::size_t> candidates) {
   const auto is_utc = [&](std::size_t field) { return kUtcWords.occurs_in_name(columns.names[field]); };
+  std::erase_if(candidates,
+                [&](std::size_t field) { return field == columns.date_field || field == columns.time_field; });
+  // The selected column may be empty in all rows, so the best other one must check the order, whatever its name is.
+  const std::size_t substitute_field = candidates.empty() || has_value(sample_rows, selected_field)
+                                           ? kNoField
+                                           : select_time_field(columns.names, sample_rows, candidates);
   std::erase_if(candidates, [&](std::size_t field) {
-    return field == columns.date_field || field == columns.time_field ||
-           get_time_rank(columns.names[field]) < TimeRank::kPlain || is_utc(field) != is_utc(selected_field);
+    const TimeRank rank = get_time_rank(columns.names[field]);
+    return field == substitute_field ? rank == TimeRank::kReport
+                                     : rank < TimeRank::kPlain || is_utc(field) != is_utc(selected_field);
   });
   return candidates;
 }

@@ -14,7 +14,9 @@ namespace rankscan::replay {
                                             std::span<const std::size_t> candidates);
 
 // Those of `candidates` that give the time of a row without a value in `selected_field`, which is one of them.
-[[nodiscard]] std::vector<std::size_t> find_fallback_fields(const CsvColumns& columns, std::size_t selected_field,
+[[nodiscard]] std::vector<std::size_t> find_fallback_fields(const CsvColumns& columns,
+                                                            std::span<const CsvFields> sample_rows,
+                                                            std::size_t selected_field,
                                                             std::vector<std::size_t> candidates);
 
 // Whether `time_field` has dates of its own, which would be read in place of the more credible `date_field`.

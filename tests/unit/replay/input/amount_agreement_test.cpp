@@ -74,5 +74,11 @@ TEST(AmountSizeTest, AnEventWithoutAPaymentHasNoAmountButItsFees) {
   EXPECT_THAT(convert_text("Fee," + kHeader + "15,A,buy,137,0,-15\n,A,buy,137,0,0.00\n"), SizeIs(2));
 }
 
+TEST(AmountSignTest, AnAmountThatIsBothADebitAndACreditHasNoSign) {
+  const std::string text = "symbol,side,quantity,price,Debit,Credit\nA,buy,100,5,500,500\nA,sell,50,5,250,250\n";
+  EXPECT_THAT(convert_text(text), SizeIs(2));
+  expect_error(text + "A,buy,100,5,500,0\nA,buy,100,5,0,500\n", "line 5: column");
+}
+
 }  // namespace
 }  // namespace rankscan::replay

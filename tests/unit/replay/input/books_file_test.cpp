@@ -67,6 +67,18 @@ TEST(BooksFileTest, AColumnThatMarksAPositionAsShortIsRefused) {
   }
 }
 
+TEST(BooksFileTest, AnExchangeAUnitOrTheTradingOfADayMarksNoShortPosition) {
+  const std::string header = "symbol,position,cash,fees,";
+  for (const char* column : {"Exchange\nA,7,0,0,SH", "SH/PRN\nA,7,0,0,SH", "Day buy qty\nA,7,0,0,0",
+                             "Buy commission\nA,7,0,0,0.00", "Long margin\nA,7,0,0,0", "Day sell qty\nA,7,0,0,3"}) {
+    EXPECT_EQ(parse_books(header + column).size(), 1U) << column;
+  }
+  for (const char* column : {"Market position\nA,7,0,0,SH", "Short margin\nA,7,0,0,35", "Long qty\nA,7,0,0,0",
+                             "Start of day short qty\nA,7,0,0,7"}) {
+    EXPECT_THAT([&] { parse_books(header + column); }, throws_input_error("so the position may be short")) << column;
+  }
+}
+
 TEST(BooksFileTest, TheWordsOfANameAndAValueShowWhetherAPositionMayBeShort) {
   const auto parse_column = [](const std::pair<const char*, const char*>& column) {
     return parse_books(std::string("symbol,position,cash,fees,") + column.first + "\nA,7,0,0," + column.second);

@@ -147,5 +147,55 @@ TEST(ColumnRoleTest, AFilterDoesNotOmitAnEventForAPlaceholder) {
                {.account_column = "Account"});
 }
 
+TEST(ColumnRoleTest, APlaceholderHidesNoMultiplierAccountOrCurrency) {
+  expect_error(make_two_trades("Multiplier", "1", "#N/A"), "include the multiplier");
+  expect_error(make_two_trades("Currency", "USD", "#N/A"), "a book has one currency");
+  for (const char* account : {"Nan", "NIL", "#N/A"}) {
+    expect_error(make_two_trades("Client", account, "Bob"), "pass --account-column");
+  }
+  const std::string text = "Client," + kHeader + "Bob,A,buy,1,5\n";
+  expect_error(text + "Nan,A,dividend,7,1\n", "pass --account-column");
+  EXPECT_THAT(convert_text(text + "N/A,A,split,2,\nNULL,A,split,2,\n"), SizeIs(3));
+}
+
+TEST(ColumnRoleTest, ATradeDateThatFirstOccursAfterTheSampleIsChecked) {
+  for (const char* column : {"Date", "Booking date"}) {
+    std::string text = fmt::format("{},Trade date,{}", column, kHeader);
+    for (int row = 0; row < 30; ++row) {
+      text += "2024-05-01,,B,dividend,,1\n";
+    }
+    expect_error(text + "2024-05-10,2024-05-09,A,buy,1,5\n2024-05-11,2024-05-05,A,split,2,\n",
+                 "is earlier than in line 32");
+  }
+  expect_error(make_two_trades("Execution time,Time UTC,Timezone", ",2031-03-03 16:00,CET", ",2031-03-03 15:00,EST"),
+               "is earlier than in line 2");
+}
+
+// The dividend follows the second purchase if both columns are in one zone.
+TEST(ColumnRoleTest, TheOrderErrorNamesTheColumnThatReplacesAnEmptyTime) {
+  const std::string text =
+      "Execution time,Timestamp," + kHeader + "10:00,14:00,A,buy,1,5\n,15:00,A,dividend,,2\n12:00,16:00,A,buy,1,5\n";
+  expect_error(text, R"(line 4: column "Execution time" (or "Timestamp" where it is empty) is earlier)");
+  EXPECT_THAT(convert_text(text, {.time_column = "Timestamp"}), SizeIs(3));
+}
+
+// The first row may be a dividend of a fund, and the quantity of the last may be that of the whole order.
+TEST(ColumnRoleTest, AnAmbiguousRemarkIsRefusedUnlessItsColumnIsIgnored) {
+  for (const std::string& text :
+       {std::string("symbol,quantity,price,Description\nA,10,5,Schwab US Dividend Equity ETF\nA,-1,5,\n"),
+        make_two_trades("Description", "", "IOC remainder canceled")}) {
+    expect_error(text, R"(line 3: column "Description")");
+    EXPECT_THAT(convert_text(text, {.ignored_columns = {"Description"}}), SizeIs(2));
+  }
+}
+
+TEST(ColumnRoleTest, AnEmptyTimeOfTheTradeHidesNoDate) {
+  expect_error(
+      make_two_trades("Trade date,Date,Report time", ",2031-03-04,2031-03-09 10:00", ",2031-03-03,2031-03-09 10:00"),
+      "is earlier than in line 2");
+  expect_error(make_two_trades("Execution time,Time,Session", ",10:00,2031-03-04", ",11:00,2031-03-03"),
+               "is earlier than in line 2");
+}
+
 }  // namespace
 }  // namespace rankscan::replay

@@ -223,5 +223,50 @@ TEST(RepetitionTest, ATimeMayHaveLostItsDecimals) {
   EXPECT_THAT(convert_texts({make_file("10:00:05.123"), make_file("10:00:05.456")}, kSkip).events, SizeIs(2));
 }
 
+TEST(RepetitionTest, TwoIdentifierColumnsOfOneFileAreNumberedIndependently) {
+  for (const int leading_row_count : {0, 30}) {
+    std::string text = "Exec ID,Trade ID," + kHeader;
+    for (int row = 1; row <= leading_row_count; ++row) {
+      text += fmt::format(",{},B,buy,1,5\n", row);
+    }
+    text += "1002,1001,A,buy,100,5\n,1002,A,buy,100,5\n";
+    for (const CsvOptions& options : {CsvOptions{}, kSkip}) {
+      EXPECT_THAT(convert_text(text, options), SizeIs(leading_row_count + 2));
+    }
+    expect_error(text + ",1002,A,buy,100,5\n", R"("Trade ID" repeats the identifier)");
+    expect_error(text + "1002,1003,A,buy,7,5\n", R"("Exec ID" repeats the identifier)");
+  }
+  EXPECT_THAT(convert_text("Exec ID,Trade ID," + kHeader + "E1,6,A,buy,1,5\n,7,A,buy,1,5\n,7,A,buy,2,5\n"), SizeIs(3));
+}
+
+TEST(RepetitionTest, AnOverlapIsRefusedIfOnlyOneRowHasAnExecutionIdentifier) {
+  const std::string header = "Exec ID,Trade ID," + kHeader;
+  expect_sequence_error({header + "E1,1,A,buy,2,10\n", header + ",1,A,buy,2,10\nE2,2,A,buy,3,10\n"},
+                        "a column with another name", kSkip);
+}
+
+TEST(RepetitionTest, AnIdentifierWithAnExponentAndAllDigitsIsThatInteger) {
+  for (const char* identifier : {"1.234567e+06", "1.234567E+06", "1.234567000000000000e+06"}) {
+    for (const char* first_identifier : {identifier, "1234567"}) {
+      const std::string text =
+          fmt::format("Trade ID,{}{},A,buy,1,5\n{},A,buy,1,5\n", kHeader, first_identifier, identifier);
+      expect_error(text, "repeats the identifier of line 2");
+      EXPECT_THAT(convert_text(text, kSkip), SizeIs(1)) << identifier;
+    }
+  }
+}
+
+TEST(RepetitionTest, AnIdentifierThatMayBeRoundedIsNeitherSkippedNorAppliedTwice) {
+  const std::string header = "Trade ID," + kHeader;
+  for (const char* identifier : {"1.2345678901234568e+17", "1.23457e+11"}) {
+    const std::string row = fmt::format("{},A,buy,1,5\n", identifier);
+    for (const CsvOptions& options : {CsvOptions{}, kSkip}) {
+      expect_error(fmt::format("{0}{1}{1}", header, row), "write the identifiers with all digits", options);
+    }
+    expect_sequence_error({header + "123456789012,A,buy,1,5\n", header + row}, "write the identifiers with all digits",
+                          kSkip);
+  }
+}
+
 }  // namespace
 }  // namespace rankscan::replay
