@@ -108,7 +108,9 @@ class _Comparison:
             if not compare_values(getattr(first, name, _MISSING), getattr(second, name, _MISSING)):
                 return False
         try:
-            return info.own_equality is None or bool(info.own_equality(first, second))
+            # With a NaN, the method does not even equate a value with itself.
+            return (info.own_equality is None or bool(info.own_equality(first, second))
+                    or not info.own_equality(first, first))
         except ValueError:  # An array has no truth value.
             return True
 

@@ -176,6 +176,15 @@ def test_attributes_of_parameters_are_compared(make_value):
     assert not are_equal(make_value(1), make_value(50))
 
 
+def test_an_own_equality_that_rejects_a_nan_is_ignored():
+    class NanTerms(Terms):
+        def __eq__(self, other):
+            return np.array_equal(self.rates, other.rates)
+
+    assert are_equal(NanTerms(np.array([math.nan])), NanTerms(np.array([math.nan])))
+    assert not are_equal(NanTerms(np.array([math.nan])), NanTerms(np.zeros(1)))
+
+
 def test_cached_properties_of_parameters_are_ignored():
     parameters = DerivedRate(1)
     assert parameters.percentage == 100 and are_equal(parameters, DerivedRate(1))
