@@ -17,6 +17,9 @@ an agent for 6 s under `RANKSCAN_TIMEOUT=30s`. `MPI_MIN` of unsigned longs then 
 **Fix.** The ranks also agree on whether the cause was a lost or silent agent. If so, the communicator's calls fail on all of them, through the error handler. Only a lack of resources
 still forwards. The attachment waits for `RANKSCAN_TIMEOUT`, or a minute without one.
 
+At first the library recognised three messages of faults, and forwarded on any other. A fourth tester found two more: a host that the agents declare lost before the attachment's own timeout, and an
+earlier timeout on `MPI_COMM_WORLD` (`mpi.*.attachment_after_timeout`). It now recognises the lack of resources, and fails on anything else.
+
 An agent reports its lack of memory with the code of a lost agent, so the library tells them apart by the message. A code of its own would have had to travel in the
 membership protocol, and would have changed what `split()` throws.
 

@@ -197,25 +197,27 @@ CommunicatorRegistry::Subgroup* CommunicatorRegistry::create_subgroup(MPI_Comm h
                                                                       std::int64_t tag) {
   std::optional<Communicator> communicator;
   std::string cause;
-  bool has_fault = false;
+  bool has_resources = true;
   try {
     communicator = connect_subgroup(*world_, world_ranks, tag);
   } catch (const std::exception& error) {
     cause = error.what();
-    has_fault = is_host_fault(error);
+    has_resources = !is_lack_of_resources(error);
   }
-  const auto [is_attached, has_no_fault] = reduce_to_minimum<2>(handle, {communicator ? 1 : 0, has_fault ? 0 : 1});
+  const auto [is_attached, have_all_resources] =
+      reduce_to_minimum<2>(handle, {communicator ? 1 : 0, has_resources ? 1 : 0});
+  const bool is_forwarded = have_all_resources == 0;
   if (!cause.empty()) {
     std::fprintf(stderr, "rankscan_mpi: rank %d %s the calls of a communicator of %zu ranks%s: %s\n", world_->rank(),
-                 has_no_fault == 0 ? "fails" : "forwards", world_ranks.size(), has_no_fault == 0 ? "" : " to MPI",
-                 cause.c_str());
+                 is_forwarded ? "forwards" : "fails", world_ranks.size(), is_forwarded ? " to MPI" : "", cause.c_str());
   }
+  if (is_forwarded) return nullptr;
   // Forwarded calls can have other results, which must not depend on a fault or on timing.
-  if (has_no_fault == 0) {
+  if (is_attached == 0) {
     throw Error(StatusCode::kUnavailable,
-                "a communicator cannot be attached, because the agent of a host is lost or does not answer");
+                "a communicator cannot be attached, because an agent is lost or does not answer, or because a call on "
+                "MPI_COMM_WORLD has failed");
   }
-  if (is_attached == 0) return nullptr;
   const std::lock_guard lock(mutex_);
   return &subgroups_.emplace_back(Subgroup{std::move(world_ranks), tag, std::move(*communicator)});
 }

@@ -74,7 +74,7 @@ class CommunicatorRegistry {
 
   static int on_attribute_deleted(MPI_Comm handle, int key, void* state, void* registry);
 
-  // Both return null if the calls must be forwarded, and throw Error on all ranks if a host is lost or unreachable.
+  // Both return null if the calls must be forwarded, and throw Error on all ranks after a fault.
   Subgroup* bind_subgroup(MPI_Comm handle);
   Subgroup* create_subgroup(MPI_Comm handle, std::vector<int> world_ranks, std::int64_t tag);
   Offer make_offer(const std::vector<int>& world_ranks);

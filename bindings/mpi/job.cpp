@@ -205,12 +205,13 @@ Communicator connect_subgroup(const Communicator& world, std::span<const int> wo
 }
 
 // An agent also reports its lack of memory or of ports as kUnavailable, so only the message shows the difference.
-bool is_host_fault(const std::exception& exception) {
+bool is_lack_of_resources(const std::exception& exception) {
   const auto* const error = dynamic_cast<const Error*>(&exception);
-  if (error == nullptr) return false;
-  const std::string& message = error->status().message();
-  return error->status().code() == StatusCode::kInterrupted || message.starts_with("the agent of this host") ||
-         message.find("(--recover-timeout)") != std::string::npos;
+  if (error == nullptr) return dynamic_cast<const std::bad_alloc*>(&exception) != nullptr;
+  const auto has_text = [&](const char* text) { return error->status().message().find(text) != std::string::npos; };
+  return error->status().code() == StatusCode::kResourceExhausted ||
+         std::ranges::any_of(std::array{"shared memory", "UDP socket", "Too many open files", "Cannot allocate memory"},
+                             has_text);
 }
 
 // No point-to-point message is ever sent on the private communicator, so the probe matches nothing.

@@ -36,8 +36,8 @@ std::optional<Communicator> connect_job();
 // none, because a host whose agent is lost or unreachable cannot cancel the wait. Throws Error.
 Communicator connect_subgroup(const Communicator& world, std::span<const int> world_ranks, std::uint64_t tag);
 
-// Whether connect_subgroup has failed because an agent is lost or has not answered in time.
-bool is_host_fault(const std::exception& exception);
+// Whether connect_subgroup has failed for lack of memory, descriptors or ports.
+bool is_lack_of_resources(const std::exception& exception);
 
 // Runs MPI's progress engine once, because another rank may need this one to advance a transfer before it can enter a
 // collective. Returns an MPI error code.

@@ -51,6 +51,8 @@ foreach(implementation IN LISTS RANKSCAN_MPI_IMPLEMENTATIONS)
   add_binding_test(${prefix}.lost_agent EXPECT "fails the calls .* the agent of this host has exited"
                    COMMAND ${launcher} ${use_two_hosts} ${preload} RANKSCAN_TIMEOUT=5s ${lost_agent_test})
   add_binding_test(${prefix}.paused_agent COMMAND ${launcher} ${use_two_hosts} ${preload} ${lost_agent_test} pause)
+  add_binding_test(${prefix}.attachment_after_timeout
+                   COMMAND ${launcher} ${use_two_hosts} ${preload} RANKSCAN_TIMEOUT=1s ${lost_agent_test} late)
   add_binding_test(${prefix}.address_space_limit EXPECT "forwards the calls .* cannot map"
                    COMMAND ${launcher} sh -c [[ulimit -v 4194304 && exec "$@"]] sh ${preload}
                    $<TARGET_FILE:time_mpi_${implementation}> dup:sum:1:1)

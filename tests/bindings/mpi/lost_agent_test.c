@@ -1,7 +1,9 @@
 /* One of 2 ranks on 2 hosts. Rank 1 kills its agent, so the calls of a new communicator must fail on both. With the
-   argument `pause`, it stops the agent for longer than MPI_Init would wait, and the call must be executed. */
+   argument `pause`, it stops the agent for longer than MPI_Init would wait, and the call must be executed. With
+   `late` and RANKSCAN_TIMEOUT=1s, a call on MPI_COMM_WORLD times out first, and the calls must fail. */
 #define _GNU_SOURCE
 #include <signal.h>
+#include <string.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -34,9 +36,17 @@ int main(int argc, char** argv) {
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   MPI_Comm_split(MPI_COMM_WORLD, 0, -rank, &reversed);
   MPI_Comm_set_errhandler(reversed, MPI_ERRORS_RETURN);
-  const int is_pause = argc > 1;
+  const int is_pause = argc > 1 && strcmp(argv[1], "pause") == 0;
+  const int is_late = argc > 1 && !is_pause;
   if (rank == 1) agent = find_only_child();
-  if (rank == 1 && is_pause) {
+  if (is_late) {
+    int sum = 1;
+    MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+    if (rank == 1) sleep(3);
+    CHECK(MPI_Allreduce(MPI_IN_PLACE, &sum, 1, MPI_INT, MPI_SUM, MPI_COMM_WORLD) != MPI_SUCCESS);
+    check_call_counts(1, 0);
+    MPI_Barrier(reversed);
+  } else if (rank == 1 && is_pause) {
     CHECK(signal(SIGALRM, resume_agent) != SIG_ERR && kill(agent, SIGSTOP) == 0);
     alarm(7);
   } else if (rank == 1) {
