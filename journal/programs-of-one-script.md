@@ -29,6 +29,22 @@ command lines are equal. I first meant to store a hash of all commands in the me
 arguments be replaced, which these launchers never promised, and it needed a new stored field.
 `ForeignProgramSequence.TheNextProgramJoinsNoRecoveryOfTheFirstAfterItsAgentWasKilled` fails without the fix.
 
+## One command line with two inputs
+`program < day1 && program < day2` looked like a retry, so a rank that was restarted in the second run joined it with the first
+one's input. This was a known gap of the first fix. The agent now also hashes the paths of each process's standard input and working directory, and counts how
+often they have changed between a rank's processes. The job fails if the ranks differ in the count of processes, in that count and in that hash.
+
+| Option | Verdict |
+|---|---|
+| Add the paths to the command's hash | Rank 0 alone inherits standard input, so every retry would fail |
+| Device and inode instead of paths | They differ between hosts, so a script could no longer skip a finished run |
+| An earlier exit with 0 marks another program | The script reaps the process, so the agent does not learn its status |
+| Compare the environment too | It differs on every rank, and a retry may export its attempt number |
+
+The cost: an offer has two more fields, and a retry on some ranks fails the job if it reads a new pipe or runs in a new directory.
+`ARestartedRankJoinsNoRunWithAnotherStandardInput` and `ARestartedRankJoinsNoRunInAnotherWorkingDirectory` fail without the fix.
+My first version of them injected no fault, because a second `connect()` counts as a recovery.
+
 ## Open: a program that fails before connect()
 The same tester ran `first; second`, where one rank's `first` exits at once for a missing file. Its `second` joins the others'
 `first`, and the all-reduce succeeds with 1,002. `KnownIssueProgramSequence.AProgramThatFailsBeforeConnectIsNotReplacedByTheNextOne`
@@ -43,7 +59,9 @@ shows it. The agent sees exactly the connections of a valid job in which a scrip
 A complete fix needs the program to name itself in `connect()`. Until then a script must stop at a failure, with `set -e` or `&&`.
 
 ## What remains
-Two runs of one command line in a script, or two `connect()` calls of one process, look like a retry, which is valid. Only the
+Two runs that differ only in their environment or in the contents of their files, or two `connect()` calls of one process, look like
+a retry, which is valid. `KnownIssueProgramSequence.ARestartedRankJoinsNoRunWithAnotherEnvironment` shows it. Under another launcher each
+program has its own agent, so only command lines are compared. Only the
 program can tell them apart, as with any two calls after a restart. The step loops of one process
 [now recognise each other](loops-on-several-connections.md). A job whose ranks have their own arguments now fails if its
 script also retries or skips a program.

@@ -202,11 +202,18 @@ void Agent::on_message(int job_rank, const job::Hello& hello) {
 
 std::optional<protocol::RankPrograms> Agent::identify_program(int job_rank) {
   const pid_t process = server_.get_process(job_rank).value_or(0);
-  const std::string command = read_command_line(process);
+  const std::string input = read_input_paths(process);
+  const std::string command = read_command_line(process);  // Read last: if it is not empty, `input` is valid.
   if (command.empty()) return std::nullopt;
-  ConnectedProcess& latest = connected_processes_.try_emplace(job_rank, ConnectedProcess{process}).first->second;
-  if (std::exchange(latest.process, process) != process) ++latest.index;
-  return protocol::RankPrograms{latest.index, XXH3_64bits(command.data(), command.size())};
+  const std::uint64_t input_hash = XXH3_64bits(input.data(), input.size());
+  ConnectedProcess& latest =
+      connected_processes_.try_emplace(job_rank, ConnectedProcess{process, {.input_hash = input_hash}}).first->second;
+  if (std::exchange(latest.process, process) != process) {
+    ++latest.program.index;
+    if (std::exchange(latest.program.input_hash, input_hash) != input_hash) ++latest.program.input_index;
+  }
+  latest.program.command_hash = XXH3_64bits(command.data(), command.size());
+  return latest.program;
 }
 
 // The host's cores are those of its ranks together. Ranks that their launcher has bound keep their binding.

@@ -92,7 +92,7 @@ class Agent final : private protocol::AgentPlatform {
   // The latest process that has connected as a rank, since that rank was started.
   struct ConnectedProcess {
     pid_t process = 0;
-    std::uint64_t index = 0;
+    protocol::RankPrograms program;
   };
 
   // Returns nullopt for a process that has exited: its Hello can be read after on_rank_exit.

@@ -30,6 +30,9 @@ std::optional<ProcessExit> find_pending_exit(pid_t process);
 
 // The arguments, each followed by a null character. Empty if the process has exited.
 std::string read_command_line(pid_t process);
+
+// The paths of standard input and of the working directory, separated by a null character. An unreadable one is empty.
+std::string read_input_paths(pid_t process);
 bool is_process_stopped(pid_t process);
 // `signal` is not a real-time signal.
 bool has_signal_handler(pid_t process, int signal);

@@ -35,6 +35,34 @@ TEST_P(ProgramSequence, ARestartedRankInTheFirstProgramJoinsNoRecoveryOfTheSecon
                             R"("$0" steps=10 && "$0" fault=kill victim=1 faults=2 recoveries=2)"));
 }
 
+// Both runs have one command line. Rank 1 is killed in the second run, and its restart executes the first.
+// `first_prefix` and `second_prefix` precede the commands, and may use the directory "$1".
+ProcessResult restart_in_second_run(const std::string& options, const std::string& first_prefix,
+                                    const std::string& second_prefix) {
+  const TemporaryDirectory directory;
+  const std::string script = R"(touch "$1/first" "$1/second"; )" + first_prefix + R"("$0" victim=1 faults=2 || exit
+      [ "$RANKSCAN_RESTART_COUNT" = 0 ] || exit 0
+      export RECOVERING_RANK_FAULT=kill; )" +
+                             second_prefix + R"("$0" victim=1 faults=2)";
+  return run_rankscan("run -n 3 --timeout 30s --max-restarts 1 " + options + " --",
+                      {"sh", "-c", script, get_program_path("recovering_rank"), directory.get_path()});
+}
+
+TEST_P(ProgramSequence, ARestartedRankJoinsNoRunWithAnotherStandardInput) {
+  expect_refusal(restart_in_second_run(GetParam(), R"(<"$1/first" )", R"(<"$1/second" )"));
+}
+
+TEST_P(ProgramSequence, ARestartedRankJoinsNoRunInAnotherWorkingDirectory) {
+  expect_refusal(restart_in_second_run(GetParam(), "", R"(cd "$1" && )"));
+}
+
+TEST_P(ProgramSequence, AScriptMayRetryItsProgramWithAStandardInputForEachRank) {
+  const TemporaryDirectory directory;
+  const std::string path = directory.get_path() / "input$RANKSCAN_RANK";
+  const std::string program = R"("$0" fault=kill victim=1 recoveries=1 <)" + path;
+  expect_finished(run_script(GetParam(), "touch " + path + "; " + program + " || " + program), 3, 1);
+}
+
 TEST_P(ProgramSequence, AScriptMayRetryItsProgram) {
   const std::string program = R"("$0" fault=kill victim=1 recoveries=1)";
   expect_finished(run_script(GetParam(), program + " || " + program), 3, 1);
@@ -96,6 +124,14 @@ TEST(KnownIssueProgramSequence, AProgramThatFailsBeforeConnectIsNotReplacedByThe
   ASSERT_TRUE(result.exit_status == 0 || result.exit_status == 1) << result;
   const std::size_t success_count = find_matches(result.standard_output, "finished recoveries").size();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(success_count, 0U), "success_count");
+}
+
+// Nothing distinguishes the second run from a retry that exports its attempt number.
+TEST(KnownIssueProgramSequence, ARestartedRankJoinsNoRunWithAnotherEnvironment) {
+  const ProcessResult result = restart_in_second_run("", "DAY=1 ", "DAY=2 ");
+  const bool is_refused = result.standard_output.find("the ranks run different programs") != std::string::npos;
+  ASSERT_TRUE(is_refused || find_matches(result.standard_output, "finished recoveries=2").size() == 3) << result;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_refused), "is_refused");
 }
 
 }  // namespace

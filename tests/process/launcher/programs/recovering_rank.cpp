@@ -4,7 +4,8 @@
 //   steps=N        Scans in each epoch. Default 10.
 //   recoveries=N   Keeps scanning until the communicator has recovered N times. Default 0.
 //   fault=KIND     kill, bus-error, exit (status 3, without closing), throw, stop, hang, kill-agent or stop-agent; on
-//                  `victim` at step 3, in each of the first `faults` epochs (default 1).
+//                  `victim` at step 3, in each of the first `faults` epochs (default 1). The default KIND is the
+//                  environment variable RECOVERING_RANK_FAULT.
 //   worker=1       Forks a child after connect(), which sleeps until its process group is killed.
 //   locale=1       Selects a global locale that separates thousands by spaces.
 //   split=N        Scans in N sub-communicators, in reverse rank order, too.
@@ -38,6 +39,7 @@ void print_line(const std::string& line) {
 class Arguments {
  public:
   Arguments(int argc, char** argv) {
+    if (const char* const fault = std::getenv("RECOVERING_RANK_FAULT")) values_["fault"] = fault;
     for (const std::string argument : std::span(argv + 1, argv + argc)) {
       values_[argument.substr(0, argument.find('='))] = argument.substr(argument.find('=') + 1);
     }
