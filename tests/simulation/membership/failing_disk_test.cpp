@@ -1,6 +1,7 @@
 // A host whose stores of its durable state fail only after seconds, as when a disk reports an I/O error after retries.
 #include <gtest/gtest.h>
 
+#include "fault_scenario.hpp"
 #include "simulated_job.hpp"
 
 namespace rankscan::protocol {
@@ -42,6 +43,12 @@ TEST_F(FailingDisk, TheHostVotesOnlyOnceAStoreHasSucceeded) {
   EXPECT_FALSE(job_.run_until_step());
   has_disk_failed_ = false;
   EXPECT_TRUE(job_.run_until_step());
+}
+
+// In the first two scenarios, the tie breaker of two voters is listed and then ends, while all of its stores fail.
+// See journal/unstored-agent.md.
+TEST(UnstoredAgent, ThatAMajorityNeedsViolatesNoProperty) {
+  for (const std::uint64_t seed : {3210, 5067, 6543}) EXPECT_NO_THROW(run_fault_scenario(seed)) << "seed " << seed;
 }
 
 }  // namespace

@@ -69,18 +69,15 @@ bool check_majority_continues(SimulatedJob& job) {
   return true;
 }
 
-// Whether the states of all machines together lack a majority of the newest stored membership of a job, or of a
-// proposal for its successor.
-bool has_lost_majority(const MachineSupervisor& supervisor) {
-  std::set<std::uint64_t> incarnations;
+// Whether the peers that satisfy `is_stored` lack a majority of the newest stored membership of a job, or of a proposal
+// for its successor.
+bool lacks_stored_majority(const MachineSupervisor& supervisor, const std::function<bool(const Peer&)>& is_stored) {
   std::map<std::uint64_t, std::uint64_t> newest_generations;  // By job.
   for (const auto& [port, command] : supervisor.get_machines()) {
     const DurableState& state = *command.disk;
-    for (const StoredIncarnation& stored : state.incarnations) incarnations.insert(stored.incarnation);
     if (!state.membership) continue;
     newest_generations[state.job_id] = std::max(newest_generations[state.job_id], state.membership->version.generation);
   }
-  const auto is_stored = [&](const Peer& peer) { return incarnations.contains(peer.incarnation); };
   const auto lacks_majority = [&](const std::optional<Membership>& membership) {
     return membership && !(membership->is_quorum(is_stored) && std::ranges::any_of(membership->hosts, is_stored));
   };
@@ -89,6 +86,23 @@ bool has_lost_majority(const MachineSupervisor& supervisor) {
     return state.membership && state.membership->version.generation == newest_generations.at(state.job_id) &&
            (lacks_majority(state.membership) ||
             (state.accepted && lacks_majority(apply_membership_update(*state.membership, state.accepted->update))));
+  });
+}
+
+// Whether the states of all machines together lack such a majority.
+bool has_lost_majority(const MachineSupervisor& supervisor) {
+  std::set<std::uint64_t> incarnations;
+  for (const auto& [port, command] : supervisor.get_machines()) {
+    for (const StoredIncarnation& stored : command.disk->incarnations) incarnations.insert(stored.incarnation);
+  }
+  return lacks_stored_majority(supervisor, [&](const Peer& peer) { return incarnations.contains(peer.incarnation); });
+}
+
+// Whether such a majority needs an agent that has ended after all of its stores had failed. No disk has ever had that
+// agent's state. The result depends on the injected faults, and not on what a successful store has written.
+bool needs_unstored_agent(const SimulatedJob& job, const MachineSupervisor& supervisor) {
+  return lacks_stored_majority(supervisor, [&](const Peer& peer) {
+    return job.find_host(peer) != nullptr || !job.have_all_stores_failed(peer.incarnation);
   });
 }
 
@@ -103,7 +117,8 @@ bool check_repaired_job_continues(SimulatedJob& job, MachineSupervisor& supervis
   const bool is_running = job.run_until_step(timeout_ns);
   // An epoch survives the loss of the idle voters' state, although its job may then have no quorum.
   if (is_running && (!injector.has_lost_state() || has_connected_majority(job))) return false;
-  check_property(injector.has_lost_state(), "hosts that have kept their state need no operator");
+  check_property(injector.has_lost_state() || needs_unstored_agent(job, supervisor),
+                 "hosts that have kept their state need no operator");
   if (!is_running && injector.has_added_duplicate() && !has_lost_majority(supervisor)) {
     // The rendezvous of a new job refuses two hosts with one node rank.
     supervisor.remove_extra_machines();

@@ -205,7 +205,10 @@ AgentCoreOptions SimulatedHost::make_core_options() {
 }
 
 std::optional<bool> SimulatedHost::begin_store(const DurableState& state) {
-  if (command_.can_store && !command_.can_store()) return false;
+  if (command_.can_store && !command_.can_store()) {
+    job_.record_store(get_peer().incarnation, false);
+    return false;
+  }
   pending_state_ = state;
   store_end_time_ = job_.get_time() + (command_.draw_store_duration ? command_.draw_store_duration() : 0);
   return finish_store(false);
@@ -216,7 +219,9 @@ std::optional<bool> SimulatedHost::finish_store(bool should_wait) {
     if (!should_wait) return std::nullopt;
     job_.block_agent(command_.port, remaining_ns);
   }
-  if (command_.can_finish_store && !command_.can_finish_store()) return false;
+  const bool is_successful = !command_.can_finish_store || command_.can_finish_store();
+  job_.record_store(get_peer().incarnation, is_successful);
+  if (!is_successful) return false;
   *command_.disk = std::exchange(pending_state_, {});
   job_.get_checker().record_store(*command_.disk);
   return true;

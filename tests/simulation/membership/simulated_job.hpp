@@ -63,6 +63,10 @@ class SimulatedJob : public ControlNetwork {
   [[nodiscard]] std::uint64_t get_timeout_count() const { return timeout_count_; }
   [[nodiscard]] const std::vector<int>& get_subgroup() const { return subgroup_; }
   [[nodiscard]] const std::map<std::uint16_t, std::shared_ptr<SimulatedHost>>& get_hosts() const { return hosts_; }
+  // Whether that agent has attempted to store its state, and each attempt has failed.
+  [[nodiscard]] bool have_all_stores_failed(std::uint64_t incarnation) const {
+    return has_stored_.contains(incarnation) && !has_stored_.at(incarnation);
+  }
   // Null unless the agent runs.
   [[nodiscard]] SimulatedHost* find_host(const Peer& peer) const;
   JobChecker& get_checker() { return checker_; }
@@ -78,6 +82,7 @@ class SimulatedJob : public ControlNetwork {
   void record_failure(StatusCode code) {
     if (code == StatusCode::kTimeout || code == StatusCode::kNoQuorum) ++timeout_count_;
   }
+  void record_store(std::uint64_t incarnation, bool is_successful) { has_stored_[incarnation] |= is_successful; }
   void on_host_exit(std::uint16_t port, const TerminationReason& reason);
   void trace_message(std::uint16_t source, const AddressedMessage& message) const;
   void trace_event(std::string_view description) const;
@@ -90,6 +95,7 @@ class SimulatedJob : public ControlNetwork {
   ProgramModel program_;
   std::function<bool(std::uint16_t, std::uint16_t)> is_data_blocked_;
   std::uint64_t timeout_count_ = 0;
+  std::map<std::uint64_t, bool> has_stored_;  // By incarnation.
   std::vector<int> subgroup_;
   std::map<MembershipVersion, std::shared_ptr<const Membership>> memberships_;
   std::map<std::uint16_t, std::shared_ptr<SimulatedHost>> hosts_;
