@@ -17,3 +17,4 @@ a host without a majority. That now also holds if the rank has reported another 
 
 **Test.** `Interrupt.GivesAllRanksOneStatusIfTheMajorityReturnsBeforeTheDeadline` fails without the fix.
 `Interrupt.EndsACallWithoutTimeoutOnAHostWithoutMajority` shows the bound.
+`KnownIssueInterrupt.*` shows the two outcomes of a longer partition.

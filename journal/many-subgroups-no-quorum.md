@@ -36,3 +36,4 @@ subgroups, later splits took 2.7 to 5.5 s instead of 0.3 s, and ranks once left 
 
 **Tests.** `AgentSocketTest.ViewChangesAndTheJobOvertakeABacklogOfSubgroupMessages`,
 `SubgroupViewChange.NoHostGivesUpWhileItsAgentWorksOnManyViewChanges` and `HostEpoch.RanksWaitLongerForAnAgentWithManyViewChanges`.
+`KnownIssueSubgroupViewChange.MoreThan32ViewChangesEndWithinTheTimeout` shows the late return.

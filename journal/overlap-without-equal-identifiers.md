@@ -26,3 +26,4 @@ Cost: 20 files of 50,000 rows without identifiers, with `--duplicates skip` on 4
 41 MiB against 0.44 to 0.55 s and 15 MiB (3 alternating runs).
 
 Tests: `RepetitionTest`, `ReformattingTest.OverlappingExportsGiveTheSameEventsOrARefusal`.
+`KnownIssueInputTest.AnOverlapWhoseIdentifiersDifferInLetterCaseCountsTwice` shows what remains.

@@ -24,3 +24,4 @@ A pause that outlasts that delay, together with a restart, still gives `kNoQuoru
 
 **Test.** `RestartedQuorum.WaitsForAPausedHostThatCompletesTheQuorum` fails without the fix. The other `RestartedQuorum` tests show that no
 call blocks.
+`KnownIssueRestartedQuorum.*` shows the longer pause.

@@ -1,4 +1,5 @@
 // A wait that on_idle interrupts while its host reaches no majority.
+#include <gtest/gtest-spi.h>
 #include <unistd.h>
 
 #include <array>
@@ -55,6 +56,13 @@ TEST(Interrupt, EndsACallWithoutTimeoutOnAHostWithoutMajority) {
   const Records records = interrupt_barrier("none", std::chrono::seconds(40));
   ASSERT_EQ(records.size(), 3U);
   EXPECT_NE(records.at(2).at(0).find("did not reach a majority"), std::string::npos);
+}
+
+// See journal/interrupt-no-quorum.md.
+TEST(KnownIssueInterrupt, ACallWithoutTimeoutGivesAllRanksOneStatusAfterALongPartition) {
+  const Records records = interrupt_barrier("none", std::chrono::seconds(30));
+  ASSERT_EQ(records.size(), 3U);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(records.at(2), records.at(0)), "did not reach a majority");
 }
 
 }  // namespace

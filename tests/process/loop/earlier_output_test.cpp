@@ -6,6 +6,7 @@
 
 #include "loop/deposit_loop.hpp"
 #include "rankscan/recovery.hpp"
+#include "transport/keys.hpp"
 
 namespace rankscan::test {
 namespace {
@@ -216,6 +217,31 @@ class ReplacedDisk : public EarlierOutput {
     ASSERT_EQ(::mount("tmpfs", (directory / "2").c_str(), "tmpfs", 0, nullptr), 0);
   }
 
+  // Runs the shell command `start_host` for the hosts "$host" 0 to 2, each with its own log and exit status. It gets
+  // the program as arguments, and may use "$rankscan". Host 2 has a file system of its own.
+  void run_separate_hosts(const std::string& start_host, const std::function<void(Communicator&)>& body) {
+    if (!is_rank_process()) transport::write_key_file(directory / "job.key", transport::generate_key());
+    const std::string script = fmt::format(
+        R"(rankscan=$1; shift 3; export RANKSCAN_RENDEZVOUS=127.0.0.1:9000 RANKSCAN_KEY_FILE="$0/job.key"
+           export RANKSCAN_TIMEOUT=30s
+           for host in 0 1 2; do ({} "$@" 2>"$0/errors$host"; printf $? >"$0/exit_status$host") & done; wait)",
+        start_host);
+    const auto run_program = [&] {
+      Communicator job = Communicator::connect();
+      make_loop(1, std::to_string(job.rank())).run_and_check(job);
+      replace_disk(job);
+      job.barrier().throw_if_failed();
+      body(job);
+    };
+    run_processes("", run_program, make_isolated_command(setup_, {"sh", "-c", script, directory}));
+  }
+
+  void expect_loss_on_host_two_only() const {
+    ASSERT_THAT(read_file(directory / "errors2"), testing::HasSubstr("was unmounted or replaced"));
+    const std::string exit_status = read_file(directory / "exit_status0");
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(exit_status, "1"), "Which is: \"0\"");
+  }
+
  private:
   std::string setup_;
 };
@@ -324,6 +350,43 @@ TEST_F(KnownIssueLastLoop, OnASubgroupOfOneHostFailsTheJobIfThatHostLeaves) {
     lose_last_host_and_recover(job);
   });
   EXPECT_NONFATAL_FAILURE(expect_job_failure(), "Actual: \"0 ");
+}
+
+// The output survives, but the remaining hosts look for it only at the loop's path.
+TEST_F(KnownIssueLastLoop, ASharedDirectoryThatTheProgramHasMovedSurvivesItsOnlyHost) {
+  run_job(kLaunch, [&](Communicator& job) {
+    if (!has_host_left()) {
+      run_subgroup_loop(job, 2, "shared");
+      if (job.rank() == 2) std::filesystem::rename(directory / "shared", directory / "archive");
+      job.barrier().throw_if_failed();
+      job.recover().throw_if_failed();  // The other hosts learn of the loop.
+    }
+    lose_last_host_and_recover(job);
+  });
+  EXPECT_NONFATAL_FAILURE(expect_job_success(), "the output of a finished step loop is incomplete");
+}
+
+using KnownIssueReplacedDisk = ReplacedDisk;
+
+TEST_F(KnownIssueReplacedDisk, FailsAllHostsUnderAnotherLauncher) {
+  run_separate_hosts(
+      "RANK=$host GROUP_RANK=$host WORLD_SIZE=3 LOCAL_RANK=0 LOCAL_WORLD_SIZE=1 MASTER_ADDR=$RANKSCAN_RENDEZVOUS",
+      [](Communicator& /*job*/) {});
+  expect_loss_on_host_two_only();
+}
+
+// Host 2 notices the loss when it closes the communicator, which it does after the declaration.
+TEST_F(KnownIssueReplacedDisk, FailsAHostThatHasDeclaredTheJobComplete) {
+  run_separate_hosts(R"("$rankscan" run -n 3 --nodes 3 --node-rank $host --rendezvous $RANKSCAN_RENDEZVOUS )"
+                     R"(--key-file "$0/job.key" --state-directory "$0/state" --)",
+                     [&](Communicator& job) {
+                       if (job.rank() == 0) {
+                         job.declare_job_complete();
+                         std::ignore = claim_event("declared");
+                       }
+                       EXPECT_TRUE(wait_until([&] { return exists(directory / "declared"); }));
+                     });
+  expect_loss_on_host_two_only();
 }
 
 TEST_F(ReplacedDisk, AfterTheLastLoopFailsTheJob) {

@@ -1,4 +1,6 @@
 // Restarted agents have no vote in the view change of the epoch that they have left.
+#include <gtest/gtest-spi.h>
+
 #include <thread>
 
 #include "membership/cluster_fixture.hpp"
@@ -50,6 +52,22 @@ TEST_F(RestartedQuorum, EndsACallWithoutTimeoutBeforeTheRecoverTimeoutIfAHostSta
   start_machine(2);
   ASSERT_TRUE(wait_for_log(0, "did not reach a majority"));
   start_machine(1);
+  open_gate();
+  expect_exit_status({0, 1, 2}, 0);
+}
+
+using KnownIssueRestartedQuorum = RestartedQuorum;
+
+// See journal/restart-and-pause-no-quorum.md. The pause ends long before the call's deadline.
+TEST_F(KnownIssueRestartedQuorum, WaitsForAHostThatIsPausedForOverAQuarterOfTheRecoverTimeout) {
+  define_loop(3, "--timeout 600s --recover-timeout 24s");
+  start_job(3);
+  signal_agent(1, SIGSTOP);
+  crash_machine(2);
+  start_machine(2);
+  const bool has_no_quorum = wait_for_log(0, "did not reach a majority");
+  signal_agent(1, SIGCONT);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_no_quorum), "has_no_quorum");
   open_gate();
   expect_exit_status({0, 1, 2}, 0);
 }

@@ -153,5 +153,27 @@ TEST(KnownIssueOverlayChange, ARemovedHostNoLongerCountsAlthoughAVoterHasMissedT
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(decide_after_removal({0, 1, 2}), StatusCode::kNoQuorum), "kNoQuorum");
 }
 
+// Like decide_after_removal, but two overlays lack host 4. Their voters adopt both, except that `skipping_host` omits
+// the first.
+StatusCode decide_after_two_overlays(int skipping_host) {
+  ViewChangeCluster cluster(kHostCount);
+  const int subgroup = cluster.add_subgroup({1, 2});
+  cluster.hosts[skipping_host].skipped_overlay_index = 1;
+  for (const int index : {0, 1, 2, 3}) {
+    cluster.add_overlay(index, 1);
+    cluster.add_overlay(index, 1);
+  }
+  cluster.run_for(8 * cluster.get_view_change_timeout());
+  cluster.is_link_up = [](int source, int destination) { return source < 2 && destination < 2; };
+  cluster.start_host(1, {StatusCode::kTimeout}, subgroup);
+  cluster.run_for(2 * cluster.get_view_change_timeout());
+  return cluster.get_decision(1, subgroup).code;
+}
+
+TEST(KnownIssueOverlayChange, ARemovedHostNoLongerCountsAlthoughAHostOfTheSubgroupHasSkippedAMembership) {
+  ASSERT_EQ(decide_after_two_overlays(3), StatusCode::kTimeout);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(decide_after_two_overlays(2), StatusCode::kNoQuorum), "kNoQuorum");
+}
+
 }  // namespace
 }  // namespace rankscan::protocol

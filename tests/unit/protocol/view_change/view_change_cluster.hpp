@@ -9,6 +9,7 @@
 #include <map>
 #include <memory>
 #include <numeric>
+#include <optional>
 #include <random>
 #include <utility>
 #include <vector>
@@ -47,6 +48,7 @@ class ViewChangeCluster {
     std::map<int, Nanoseconds> decision_times;
     std::deque<std::pair<std::size_t, std::vector<std::byte>>> socket;  // With the index of the overlay.
     Nanoseconds paused_until = 0;                                       // kNever if the host is down.
+    std::optional<std::size_t> skipped_overlay_index;  // The host sends and receives nothing on that overlay.
     Nanoseconds busy_until = 0;
     Nanoseconds wake_time = kNever;
     int sent_count = 0;  // Datagrams.
@@ -206,6 +208,7 @@ class ViewChangeCluster {
   }
 
   void send_datagram(int source, std::size_t overlay, OutgoingDatagram datagram) {
+    if (hosts[source].skipped_overlay_index == overlay || hosts[datagram.host].skipped_overlay_index == overlay) return;
     const Nanoseconds departure_time = paths_.use_path(hosts[source].busy_until, source, datagram.host);
     if (!is_link_up(source, datagram.host) || std::bernoulli_distribution(loss_probability)(random_)) return;
     const Nanoseconds delay_ns = hop_ns + std::uniform_int_distribution<Nanoseconds>(0, jitter_ns)(random_);

@@ -2,6 +2,7 @@
 #include "protocol/view_change/view_change.hpp"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -320,6 +321,23 @@ TEST(SubgroupViewChange, HostWithoutMajorityGivesUpManyViewChanges) {
   for (int index = 0; index < kSubgroupCount; ++index) cluster.start_all_hosts(cluster.add_subgroup({0, 1, 2}));
   cluster.run_for(2 * cluster.get_view_change_timeout());
   EXPECT_EQ(cluster.get_decision(0, kSubgroupCount).code, StatusCode::kNoQuorum);
+}
+
+// The time from the start of a call until a host without a majority fails it, if all subgroups time out together.
+Nanoseconds measure_call_duration(int subgroup_count) {
+  ViewChangeCluster cluster(3);
+  cluster.hosts[1].paused_until = cluster.hosts[2].paused_until = kNever;
+  for (int index = 0; index < subgroup_count; ++index) cluster.start_all_hosts(cluster.add_subgroup({0, 1, 2}));
+  cluster.run_for(4 * cluster.get_view_change_timeout());
+  return ViewChangeCluster::kCallDeadlineNs + cluster.hosts[0].decision_times.at(subgroup_count);
+}
+
+// See journal/many-subgroups-no-quorum.md.
+TEST(KnownIssueSubgroupViewChange, MoreThan32ViewChangesEndWithinTheTimeout) {
+  constexpr Nanoseconds kTimeoutNs = EpochSettings().timeout_ns;
+  ASSERT_LE(measure_call_duration(32), kTimeoutNs);
+  const Nanoseconds duration_ns = measure_call_duration(200);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(duration_ns, kTimeoutNs), "duration_ns");
 }
 
 TEST(SubgroupViewChange, ManySubgroupsDecideAtOnceBesideTheJob) {
