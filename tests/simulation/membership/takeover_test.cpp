@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "base/rank_placement.hpp"
 #include "fault_scenario.hpp"
@@ -72,6 +73,12 @@ TEST(Takeover, AStopDuringTheFirstMembershipDoesNotFailTheJob) { EXPECT_NO_THROW
 
 // In this scenario, two machines have node rank 0, and each side of a partition has a majority of the node ranks.
 TEST(Takeover, ADuplicateNodeRankStartsNoSecondJob) { EXPECT_NO_THROW(run_fault_scenario(6934)); }
+
+// In this scenario, two first memberships list the same agents. See journal/two-first-memberships.md.
+TEST(KnownIssueTakeover, HostsThatJoinTwoFirstMembershipsInTurnNeedNoOperator) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(run_fault_scenario(3055)),
+                          "hosts that have kept their state need no operator");
+}
 
 TEST(Takeover, RanksMoveToTheirBackupsWhicheverHostIsLost) {
   constexpr int kHostCount = 7;
