@@ -14,4 +14,4 @@ older votes in it for a later launcher.
 
 **Test.** `BlockedProcess.ALauncherWhoseStateDirectoryBlocksAtItsStartFails`.
 
-**Limit.** A disk that begins to block between that check and the read of the state file, or blocks only that read, still has no timeout. This has no test.
+**Limit.** A disk that begins to block between that check and the read of the state file, or blocks only that read, still has no timeout. `KnownIssueBlockedProcess.*` shows it.

@@ -12,4 +12,4 @@
 **Test.** `RepeatedConnect.ACommunicatorOfABootstrapKeepsTheFirstRendezvousPort`.
 
 **Limit.** From reading the code: a program that is linked to the static library has a count of its own, and two open communicators of a `Bootstrap` still share the
-configured port. Both fail with an error, and neither has a test.
+configured port. Both fail with an error. `KnownIssueRepeatedConnect.TwoCommunicatorsOfABootstrapAreOpen` shows the second.

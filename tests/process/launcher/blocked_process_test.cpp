@@ -1,5 +1,7 @@
 // A launcher exits even if a disk blocks one of its processes in the kernel.
 #include <fmt/core.h>
+#include <gtest/gtest-spi.h>
+#include <sys/stat.h>
 
 #include <csignal>
 
@@ -75,6 +77,22 @@ TEST(BlockedProcess, ALauncherWhoseStateDirectoryBlocksAtItsStartFails) {
   const ProcessResult result = Subprocess(command).wait();
   EXPECT_EQ(result.exit_status, 1) << result;
   EXPECT_THAT(result.standard_error, HasSubstr("state/node-0' has blocked for 1s (--recover-timeout)"));
+}
+
+// See journal/blocked-state-directory.md. Opening a FIFO for reading blocks until it has a writer.
+TEST(KnownIssueBlockedProcess, ALauncherWhoseStateFileBlocksAtItsStartFails) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path state_directory = directory.get_path() / "state";
+  const std::vector<std::string> command =
+      make_rankscan_command(fmt::format("run -n 1 --nodes 1 --node-rank 0 --rendezvous {} --key-file {} "
+                                        "--state-directory {} --recover-timeout 2s -- true",
+                                        make_rendezvous(), create_key_file(directory), state_directory.string()));
+  ASSERT_EQ(Subprocess(command).wait().exit_status, 0);
+  std::filesystem::path state_path = std::filesystem::directory_iterator(state_directory / "node-0")->path();
+  ASSERT_TRUE(std::filesystem::remove(state_path.replace_extension("state")));
+  ASSERT_EQ(::mkfifo(state_path.c_str(), 0600), 0);
+  const ProcessResult result = Subprocess(command).wait(std::chrono::seconds(5));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(result.has_timed_out), "has_timed_out");
 }
 
 }  // namespace

@@ -8,6 +8,7 @@
 //   uneven  Like second from rank 2 on, and like close on the lower ranks.
 //   late    Like close, but the last rank closes its communicator 300 ms after the others.
 //   beside  Like close, beside an open communicator of a Bootstrap, as under the MPI library.
+//   twice   Like beside, with two such communicators.
 #include <fmt/core.h>
 
 #include <chrono>
@@ -30,7 +31,7 @@ void check_total(rankscan::Communicator& communicator, std::int64_t input) {
 // The ranks exchange their contributions through files next to the key file.
 rankscan::Communicator connect_with_bootstrap() {
   rankscan::Bootstrap bootstrap{.rank = std::stoi(std::getenv("RANK")), .size = std::stoi(std::getenv("WORLD_SIZE"))};
-  int round = 0;
+  static int round = 0;
   const auto make_path = [&](int rank) {
     return fmt::format("{}.{}.{}", std::getenv("RANKSCAN_KEY_FILE"), round, rank);
   };
@@ -54,7 +55,8 @@ int main(int /*argc*/, char** argv) {
   try {
     const std::string mode = argv[2];
     std::deque<rankscan::Communicator> communicators;
-    if (mode == "beside") communicators.push_back(connect_with_bootstrap());
+    if (mode == "twice") communicators.push_back(connect_with_bootstrap());
+    if (mode == "beside" || mode == "twice") communicators.push_back(connect_with_bootstrap());
     for (int index = 0; index < std::stoi(argv[1]); ++index) {
       rankscan::Communicator& communicator = communicators.emplace_back(rankscan::Communicator::connect());
       check_total(communicator, index + 1);
