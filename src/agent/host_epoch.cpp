@@ -67,6 +67,10 @@ void HostEpoch::record_lost_voters(const std::function<bool(const protocol::Peer
 // A move to the next overlay needs a quorum of the current one too.
 void HostEpoch::update_quorum_possibility() {
   const std::vector<protocol::Peer>& voters = overlay_->get_voters();
+  // A removed voter that returns in a later overlay has the same incarnation.
+  std::erase_if(lost_incarnations_, [&voters](std::uint64_t incarnation) {
+    return std::ranges::find(voters, incarnation, &protocol::Peer::incarnation) == voters.end();
+  });
   protocol::IndexSet remaining_voters;
   for (int index = 0; index < std::ssize(voters); ++index) {
     if (!lost_incarnations_.contains(voters[index].incarnation)) remaining_voters.insert(index);

@@ -46,6 +46,68 @@ TEST(HostEpoch, RanksWaitLongerForAnAgentWithManyViewChanges) {
             config.settings.view_change_timeout_ns + protocol::compute_timeout_extension(kSubgroupCount, 0));
 }
 
+// One overlay as each of its voters has it. The voters after settings.host_count are idle.
+using OverlayReplicas = std::vector<std::shared_ptr<JobOverlay>>;
+
+OverlayReplicas make_overlay_replicas(protocol::EpochSettings settings, int voter_count) {
+  std::vector<protocol::Peer> voters(voter_count);
+  for (int index = 0; index < voter_count; ++index) {
+    voters[index].host_id = index;
+    voters[index].incarnation = index + 1;
+  }
+  OverlayReplicas replicas;
+  for (settings.host = 0; settings.host < voter_count; ++settings.host) {
+    replicas.push_back(std::make_shared<JobOverlay>(0, settings, voters, -1));
+  }
+  return replicas;
+}
+
+void deliver_datagrams(Nanoseconds now, const OverlayReplicas& replicas) {
+  for (const auto& sender : replicas) {
+    for (const protocol::OutgoingDatagram& datagram : sender->get_node().on_tick(now)) {
+      replicas.at(datagram.host)->on_datagram(now, datagram.bytes);
+    }
+  }
+}
+
+TEST(HostEpoch, AVoterThatWasRemovedAndHasReturnedCountsForTheQuorum) {
+  const protocol::EpochConfig config{.settings = {.host_count = 2},
+                                     .endpoints = {{0, 1, 1, 0}, {1, 1, 1, 1}},
+                                     .endpoint_addresses = {{}, {}},
+                                     .agent_addresses = {{}, {}},
+                                     .host_ids = {0, 1}};
+  const std::vector<OverlayReplicas> overlays{make_overlay_replicas(config.settings, 3),
+                                              make_overlay_replicas(config.settings, 2),
+                                              make_overlay_replicas(config.settings, 3)};
+  HostEpoch epoch(config, overlays[0][0], -1, {}, {}, [](int) { return false; });
+  const auto record_lost_voter = [&](int host_id) {
+    epoch.record_lost_voters([host_id](const protocol::Peer& peer) { return peer.host_id == host_id; });
+  };
+  Nanoseconds now = 0;
+  const auto run_timers = [&](bool is_connected) {
+    constexpr Nanoseconds kTickIntervalNs = 1'000'000;
+    for (const Nanoseconds end_time = now + 2 * config.settings.view_change_timeout_ns; now < end_time;
+         now += kTickIntervalNs) {
+      epoch.on_tick(now);
+      for (const OverlayReplicas& replicas : overlays) {
+        if (is_connected) deliver_datagrams(now, replicas);
+      }
+    }
+  };
+  record_lost_voter(2);
+  for (const int index : {0, 1}) overlays[index][0]->set_successor(overlays[index + 1][0]);
+  run_timers(true);
+  ASSERT_EQ(overlays[2][0].use_count(), 2) << "the epoch has not moved to the last overlay";
+
+  record_lost_voter(1);
+  epoch.start_view_change(now, {StatusCode::kRankFailed, "rank 0 was killed", {0}});
+  run_timers(false);
+  EXPECT_FALSE(epoch.get_decision().has_value());
+  record_lost_voter(2);
+  run_timers(false);
+  EXPECT_EQ(epoch.get_decision().value_or(protocol::Decision{}).code, StatusCode::kNoQuorum);
+}
+
 // Otherwise the shortage that killed a rank would kill the agent too.
 TEST(HostEpoch, ViewChangeAllocatesNoSharedPage) {
   constexpr int kRankCount = 4096;
