@@ -6,6 +6,7 @@
 #include "cli/launch_options.hpp"
 #include "system/clock.hpp"
 #include "system/polling.hpp"
+#include "transport/address.hpp"
 #include "transport/keys.hpp"
 
 namespace rankscan::cli {
@@ -18,8 +19,16 @@ constexpr Nanoseconds kFailoverDelayNs = 300'000'000;
 struct AgentRequest {
   protocol::Address address;
   protocol::StatusRequest request;
-  Nanoseconds send_time = 0;
+  Nanoseconds send_time = 0;  // kNever once the agent has reported that it is in no job.
 };
+
+std::vector<std::string> list_pending_addresses(const std::vector<AgentRequest>& requests) {
+  std::vector<std::string> addresses;
+  for (const AgentRequest& request : requests) {
+    if (request.send_time != kNever) addresses.push_back(transport::format_address(request.address));
+  }
+  return addresses;
+}
 
 }  // namespace
 
@@ -45,8 +54,6 @@ protocol::StatusResponse request_report(const JobClientOptions& options) {
                                                       : transport::get_wildcard_address(first_address));
   std::optional<protocol::StatusResponse> result;
   std::vector<protocol::StatusResponse> no_job_responses;
-  // By then each address has had the failover delay to answer.
-  const Nanoseconds failover_end_time = requests.back().send_time + (requests.size() > 1 ? kFailoverDelayNs : 0);
   Nanoseconds deadline = add_duration(get_monotonic_time(), options.timeout_ns);
   int agent_count = 0;  // That have responded. A restarted agent has a new token.
   const auto on_message = [&](const protocol::Address& /*source*/, const agent::ControlMessage& message) {
@@ -71,9 +78,15 @@ protocol::StatusResponse request_report(const JobClientOptions& options) {
     const Nanoseconds now = get_monotonic_time();
     if (socket.is_rejected()) throw Error(StatusCode::kUnavailable, socket.describe_mismatch().value());
     // An agent that is in no job cannot confirm the request for another one, which may be in a job.
-    if (agent_count > 0 && std::ssize(no_job_responses) == agent_count &&
-        now >= std::min(failover_end_time, deadline)) {
-      return no_job_responses.front();
+    if (agent_count > 0 && std::ssize(no_job_responses) == agent_count) {
+      const std::vector<std::string> silent_addresses = list_pending_addresses(requests);
+      if (silent_addresses.empty()) return no_job_responses.front();
+      if (now >= deadline) {
+        throw Error(StatusCode::kUnavailable,
+                    fmt::format("no answer from {} within {}, so a job may still run there; the hosts that answered "
+                                "had not joined a job, and are stopping",
+                                fmt::join(silent_addresses, ","), format_duration(options.timeout_ns)));
+      }
     }
     if (now >= deadline && options.should_stop && agent_count > 0) {
       throw Error(StatusCode::kUnavailable,

@@ -35,6 +35,19 @@ TEST_F(ClusterStop, TheCommandStopsTheJobAlthoughItsFirstAddressIsInNoJob) {
   expect_exit_status({0, 1, 2}, kSigtermStatus);
 }
 
+TEST_F(ClusterStop, TheCommandFailsIfOneAddressIsInNoJobAndAnotherIsSilent) {
+  define_replay(3, "--checkpoint-interval 50ms");
+  start_job(3);
+  block_links({3, 4}, {0, 1, 2});
+  start_machine(3);
+  ASSERT_TRUE(wait_until([&] { return run_client("status --timeout 1s", 3).exit_status == 0; }));
+  const ProcessResult result = run_client("stop --timeout 3s", "10.9.0.4:7000," + get_rendezvous(), 4);
+  EXPECT_EQ(result.exit_status, 1) << result;
+  EXPECT_THAT(result.standard_error, HasSubstr("no answer from " + get_rendezvous() + " within"));
+  EXPECT_EQ(run_client("stop", 0).exit_status, 0);
+  expect_exit_status({0, 1, 2}, kSigtermStatus);
+}
+
 TEST_F(ClusterStop, TheCommandReturnsOnceTheCheckpointIsSaved) {
   define_replay(3, "--checkpoint-interval 1h");
   start_job(3);
