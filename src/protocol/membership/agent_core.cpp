@@ -112,7 +112,7 @@ void AgentCore::on_attach(Nanoseconds now, int job_rank, std::uint64_t request_i
                                         fmt::format("rank {} is not a member of the communicator", job_rank));
     return;
   }
-  failed_subgroup_ranks_.erase(job_rank);
+  context_.failed_subgroup_ranks.erase(job_rank);
   communicator->on_attach(now, job_rank, request_id);
 }
 
@@ -167,7 +167,7 @@ void AgentCore::on_rank_lost(Nanoseconds now, int job_rank, const std::string& d
 }
 
 void AgentCore::record_subgroup_departure(int job_rank, const HostedCommunicator& subgroup) {
-  if (!subgroup.has_left_running_epoch(job_rank)) failed_subgroup_ranks_.insert(job_rank);
+  if (!subgroup.has_left_running_epoch(job_rank)) context_.failed_subgroup_ranks.insert(job_rank);
 }
 
 bool AgentCore::is_blocking_subgroup(int job_rank) const {

@@ -58,8 +58,11 @@ class AgentCore {
   [[nodiscard]] bool is_drained() const { return tracker_.is_drained(); }
   // Another member of one of its subgroups waits in recover(), which this rank has not called.
   [[nodiscard]] bool is_blocking_subgroup(int job_rank) const;
-  // Since it last asked for an epoch, the rank has closed a subgroup whose epoch had failed, or was lost to one.
-  [[nodiscard]] bool has_left_failed_subgroup(int job_rank) const { return failed_subgroup_ranks_.contains(job_rank); }
+  // Since it last asked for an epoch, the rank has closed a subgroup whose epoch had failed, was lost to one, or was
+  // refused an epoch of a subgroup.
+  [[nodiscard]] bool has_left_failed_subgroup(int job_rank) const {
+    return context_.failed_subgroup_ranks.contains(job_rank);
+  }
   [[nodiscard]] const HostCondition& get_condition() const { return tracker_.get_condition(); }
   [[nodiscard]] Nanoseconds get_next_deadline() const;
   [[nodiscard]] HostedCommunicator& get_job() const { return *communicators_.at(0); }
@@ -90,7 +93,6 @@ class AgentCore {
   std::map<std::uint64_t, std::uint64_t> disposed_generations_;
   std::shared_ptr<const Membership> observed_membership_;
   std::vector<int> local_ranks_;
-  std::set<int> failed_subgroup_ranks_;
   bool has_rank_change_ = false;
   Nanoseconds split_check_time_ = kNever;
   // By the incarnation of a host for which a split waits: the checks since its latest message.

@@ -422,6 +422,8 @@ void HostedCommunicator::fail_waiting_members(const std::string& message, Status
   for (auto& [job_rank, member] : members_) {
     if (member.state != MemberState::kWaiting) continue;
     member.state = MemberState::kAbsent;
+    // The subgroup may be disposed of before the rank closes it.
+    if (!is_job_communicator()) context_.failed_subgroup_ranks.insert(job_rank);
     context_.platform.refuse_attachment(job_rank, member.request_id, code, "cannot assemble all ranks: " + message);
   }
   has_changed_ = true;

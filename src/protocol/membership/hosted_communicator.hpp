@@ -12,6 +12,7 @@ struct HostContext {
   Nanoseconds recover_timeout_ns = kNever;
   std::optional<JobSettings> settings;   // Known once a rank has connected.
   std::map<int, RankPrograms> programs;  // By job rank: that of its latest connection.
+  std::set<int> failed_subgroup_ranks;   // See AgentCore::has_left_failed_subgroup.
 };
 
 class HostedCommunicator {

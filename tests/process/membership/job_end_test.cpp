@@ -91,6 +91,12 @@ TEST_F(JobEnd, TheStatusIsThatOfTheRootCauseIfTheOtherRanksFailOnASubgroup) {
   expect_exit_status({0, 1, 2}, 3);
 }
 
+TEST_F(JobEnd, TheStatusIsThatOfTheRootCauseIfTheOtherRanksFailToRecoverASubgroup) {
+  start_job("", {"sh", "-c", R"("$0" recover gate; status=$?; [ $status = 7 ] || sleep 0.6; exit $status)",
+                 get_program_path("ending_rank")});
+  expect_exit_status({0, 1, 2}, 3);
+}
+
 TEST_F(JobEnd, ADeclarationThatHasReturnedSurvivesItsHost) {
   start_program("--recover-timeout 20s", "declare");
   // Until they continue, no other host can learn anything.

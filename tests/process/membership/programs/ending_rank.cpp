@@ -6,6 +6,7 @@
 //   crash    The last rank kills itself. The others exit with status 7 when their next barrier fails.
 //   subgroup Like crash, but that barrier is on a subgroup, and the last rank closes both communicators and exits
 //   with 3.
+//   recover  Like subgroup, but the others call recover() on the subgroup, and keep it open for another 0.1 s.
 #include <fmt/core.h>
 #include <unistd.h>
 
@@ -46,14 +47,19 @@ int run_rank(const std::string& ending, const std::filesystem::path& gate) {
     if (is_last) std::raise(SIGKILL);
     return world.barrier().ok() ? EXIT_SUCCESS : kSecondaryFailureStatus;
   }
-  if (ending == "subgroup") {
+  if (ending == "subgroup" || ending == "recover") {
     std::optional<rankscan::Communicator> subgroup = world.split(0);
     subgroup.value().barrier().throw_if_failed();
     if (is_last) {
       const rankscan::Communicator closed_first = std::move(world);
       return kRootCauseStatus;
     }
-    return subgroup.value().barrier().ok() ? EXIT_SUCCESS : kSecondaryFailureStatus;
+    if (subgroup.value().barrier().ok()) return EXIT_SUCCESS;
+    if (ending == "recover") {
+      if (subgroup.value().recover().ok()) return EXIT_SUCCESS;
+      std::this_thread::sleep_for(std::chrono::milliseconds(100));  // The agent disposes of the subgroup.
+    }
+    return kSecondaryFailureStatus;
   }
   if (is_last || ending == "declare") wait_for_file(gate);
   if (ending == "declare" && world.rank() == 0) {
