@@ -74,6 +74,7 @@ Nanoseconds get_split_check_interval(const JobSettings& settings) {
 AgentCore::AgentCore(AgentCoreOptions options, AgentPlatform& platform)
     : job_options_(std::move(options.formation)), context_{platform, options.recover_timeout_ns} {
   job_options_.start_timeout_ns = std::min(job_options_.start_timeout_ns, options.recover_timeout_ns / 2);
+  job_options_.result_timeout_ns = options.recover_timeout_ns;
   communicators_[0] = std::make_unique<HostedCommunicator>(context_, job_options_, options.local_rank_count);
 }
 

@@ -201,8 +201,10 @@ void Formation::run_reconfiguration(Nanoseconds now) {
   if (poll) merge_summary(poll->summary);
   response_time_ = std::max(response_time_, reconfiguration.get_response_time());
   // The failure of ranks that ran a second time does not end the job, which may still need this host's vote.
+  // Like its predecessor, the host waits for a silent host, unless a rank has declared the outcome.
   if (reconfiguration.has_complete_predecessor() && poll && !poll->summary.has_failed()) {
-    conclusion_time_ = std::max(conclusion_time_, response_time_);
+    const Nanoseconds wait_ns = summary_.declared_outcome ? 0 : options_.result_timeout_ns;
+    conclusion_time_ = std::max(conclusion_time_, std::min(now, add_duration(response_time_, wait_ns)));
   }
   if (const std::optional<Nanoseconds>& quorum_time = reconfiguration.get_quorum_time()) {
     if (quorum_start_time_ == kNever || *quorum_time > quorum_end_time_) quorum_start_time_ = *quorum_time;

@@ -464,6 +464,31 @@ TEST(Outcome, KeepsTheCompleteResultOfARebootedHost) {
   }
 }
 
+TEST(Outcome, ARebootedCompleteHostWaitsForASilentHostUntilTheRecoverTimeout) {
+  for (const auto& [host_count, should_heal] : {std::pair(2, true), {3, true}, {2, false}, {3, false}}) {
+    SCOPED_TRACE(testing::Message() << "host_count=" << host_count << " should_heal=" << should_heal);
+    RunningJob job(host_count);
+    job.get_host(2).pause_ranks();
+    for (const auto& [port, host] : job.get_hosts()) {
+      if (port != 2) host->end_ranks(make_complete());
+    }
+    job.run_for(2 * kSecondNs);
+    job.kill_host(1);
+    job.restart_launchers({1});
+    job.run_for(3 * kSecondNs);
+    job.isolate_hosts({1});
+    ASSERT_FALSE(job.run_until_exited({1}, kRecoverTimeoutNs / 2));
+    if (should_heal) {
+      job.isolate_hosts({});
+      job.run_for(kSecondNs);
+      job.get_host(2).end_ranks(make_complete());
+      job.expect_completion({1, 2});
+    } else {
+      EXPECT_TRUE(job.run_until_exited({1}, kRecoverTimeoutNs / 2 + 10 * kSecondNs));
+    }
+  }
+}
+
 TEST(Outcome, WaitsForAnAgentThatIsPausedOrRestartedAtTheEnd) {
   for (const bool should_restart : {false, true}) {
     RunningJob job(3);
