@@ -180,7 +180,7 @@ void Supervisor::on_signal(int signal) {
     phase_ = std::max(phase_, Phase::kDraining);
     context_.memory.get_signal_flag() = true;
     kill_time_ = std::min(kill_time_, get_kill_time(job_, signal));
-    ::kill(0, SIGCONT);
+    continue_stopped_processes();
     // Without --nodes, a signal to the launcher addresses all hosts of the job.
     if (job_.node_count == 0 && job_status_.get_termination_signal() != 0) {
       agent_.request_stop();
@@ -206,7 +206,7 @@ void Supervisor::terminate_ranks(Phase phase, int signal) {
   } else {
     ::kill(0, signal);
   }
-  ::kill(0, SIGCONT);
+  continue_stopped_processes();
 }
 
 void Supervisor::send_deferred_sigterm() {

@@ -8,6 +8,7 @@
 
 #include <array>
 #include <csignal>
+#include <cstdlib>
 #include <cstring>
 #include <filesystem>
 #include <fstream>
@@ -65,6 +66,17 @@ ProcessStatus read_status_file(const std::string& path) {
 
 ProcessStatus read_process_status(pid_t process) { return read_status_file(fmt::format("/proc/{}/stat", process)); }
 
+// ShdPnd has the signals of kill(), but not the one that ptrace sends to a thread.
+bool is_stopped_by_signal(pid_t process) {
+  std::ifstream file(fmt::format("/proc/{}/status", process));
+  for (std::string line; std::getline(file, line);) {
+    constexpr std::string_view kPrefix = "ShdPnd:";
+    if (!line.starts_with(kPrefix)) continue;
+    if ((std::strtoull(line.c_str() + kPrefix.size(), nullptr, 16) >> (SIGSTOP - 1) & 1U) != 0) return true;
+  }
+  return read_process_status(process).state == 'T';
+}
+
 }  // namespace
 
 ProcessExit decode_wait_status(int wait_status) {
@@ -109,6 +121,16 @@ std::string read_input_paths(pid_t process) {
 }
 
 bool is_process_stopped(pid_t process) { return read_process_status(process).is_stopped(); }
+
+void continue_stopped_processes() {
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry("/proc", error); entry != std::filesystem::directory_iterator();
+       entry.increment(error)) {
+    const auto process = static_cast<pid_t>(std::strtol(entry->path().filename().c_str(), nullptr, 10));
+    if (process > 0 && ::getpgid(process) == ::getpgrp() && is_stopped_by_signal(process)) ::kill(process, SIGCONT);
+  }
+  if (error) ::kill(0, SIGCONT);
+}
 
 bool has_signal_handler(pid_t process, int signal) {
   return (read_process_status(process).caught_signals >> (signal - 1) & 1U) != 0;

@@ -34,6 +34,9 @@ std::string read_command_line(pid_t process);
 // The paths of standard input and of the working directory, separated by a null character. An unreadable one is empty.
 std::string read_input_paths(pid_t process);
 bool is_process_stopped(pid_t process);
+// Sends SIGCONT to the stopped processes of the caller's group. On any other it would discard the SIGSTOP with which a
+// debugger or a leak checker attaches, which then waits forever.
+void continue_stopped_processes();
 // `signal` is not a real-time signal.
 bool has_signal_handler(pid_t process, int signal);
 bool has_process_exited(pid_t process);
