@@ -13,4 +13,4 @@ I first suspected that the host had learned the outcome without the directive th
 
 **Cost.** One listing of `/proc` for each stop or drain. Not timed.
 
-**Test.** `StoppedRank.IsTheOnlyOneThatAStopContinues`.
+**Test.** `StoppedRank.IsTheOnlyOneThatAStopContinues`. The sanitizer test then passed 48 of 48 runs in the same loops.
