@@ -83,6 +83,7 @@ void ModelDisk::edit_file(const std::string& path, const std::function<void(std:
   const std::scoped_lock lock(mutex_);
   if (!names_.contains(path)) return;
   Inode& inode = *names_.at(path);
+  is_damaged = true;
   const std::size_t byte_count = inode.cached_bytes.size();
   edit(inode.cached_bytes);
   if (inode.cached_bytes.size() < byte_count) truncated_paths_.insert(path);
@@ -119,11 +120,13 @@ void ModelDisk::fail_reads(const std::string& path, int error) {
 
 void ModelDisk::fail_lookups(const std::string& path, int error) {
   const std::scoped_lock lock(mutex_);
+  is_damaged = true;
   names_.at(path)->lookup_error = error;
 }
 
 void ModelDisk::remove_file(const std::string& path) {
   const std::scoped_lock lock(mutex_);
+  is_damaged = true;
   names_.erase(path);
   durable_names_.erase(path);
 }

@@ -39,6 +39,7 @@ class ModelDisk {
   // The kernel's write-back of the file's dirty page at `offset` fails, and the next fsync reports that.
   void fail_writeback(const std::string& path, std::size_t offset);
 
+  std::atomic<bool> is_damaged = false;  // Set by edit_file(), fail_lookups() and remove_file().
   bool has_directory_sync = true;  // Otherwise an fsync of a directory gives EINVAL, and names are durable at once.
 
  private:

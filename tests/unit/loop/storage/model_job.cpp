@@ -179,7 +179,10 @@ void ModelJob::start_process(std::uint32_t rank) {
 }
 
 Status ModelJob::run() {
-  for (const auto& disk : config.disks) disk->clear_truncated_paths();
+  for (const auto& disk : config.disks) {
+    disk->is_damaged = false;
+    disk->clear_truncated_paths();
+  }
   while (true) {
     std::unique_lock lock(mutex_);
     for (const auto& action : std::exchange(restart_actions_, {})) action();
@@ -215,9 +218,10 @@ void ModelJob::run_attempt(Process& process) {
     steps.begin = std::max(snapshot_step, checkpoint ? checkpoint->step : 0);
     if (!is_repair) first_step = steps.begin;
     if (!is_repair && config.recomputes_on_all_ranks) recompute_output(process, steps.begin);
-    if (!is_repair) store.get_auditor().find_gaps(steps.begin);
+    if (!is_repair) process.has_gap = store.get_auditor().find_gaps(steps.begin).extent_count > 0;
     if (const std::uint64_t end_step = run_steps(process, steps); end_step < steps.end) {
-      if (store.save(make_checkpoint(config, end_step)).extent_count > 0) return expect_missing_output(end_step);
+      if (store.save(make_checkpoint(config, end_step)).extent_count > 0)
+        return expect_missing_output(process, end_step);
       saved_step = end_step;
       return;
     }
@@ -277,7 +281,7 @@ std::uint64_t ModelJob::run_steps(Process& process, storage::StepRange steps) {
       std::this_thread::sleep_for(std::chrono::microseconds(20));
       actions = exchange_signals(process, delayed_signals);
     }
-    if (is_checkpointing && !actions.saved_step) expect_missing_output(checkpoint_step);
+    if (is_checkpointing && !actions.saved_step) expect_missing_output(process, checkpoint_step);
     if (actions.saved_step) saved_step = std::max<std::uint64_t>(saved_step, *actions.saved_step);
     is_checkpointing = actions.must_checkpoint;
     checkpoint_step = committed_step;
@@ -286,7 +290,10 @@ std::uint64_t ModelJob::run_steps(Process& process, storage::StepRange steps) {
   return steps.end;
 }
 
-void ModelJob::expect_missing_output(std::uint64_t end_step) const {
+void ModelJob::expect_missing_output(const Process& process, std::uint64_t end_step) const {
+  EXPECT_TRUE(process.has_gap ||
+              std::ranges::any_of(config.disks, [](const auto& disk) { return disk->is_damaged.load(); }))
+      << "the job wrote a snapshot, although the audit found no gap and no file was damaged";
   EXPECT_LT(count_durable_steps(config), end_step) << "the job wrote a snapshot, although its disks have all output";
 }
 

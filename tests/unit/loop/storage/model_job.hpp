@@ -78,14 +78,16 @@ class ModelJob {
     std::unique_ptr<storage::OutputStore> store;
     std::set<std::uint64_t> snapshot_steps{0};
     std::atomic<bool> is_stopped = false;
+    bool has_gap = false;  // The audit of this epoch has found one.
   };
 
   void start_process(std::uint32_t rank);
   void run_attempt(Process& process);
   void recompute_output(Process& process, std::uint64_t end_step) const;
   std::uint64_t run_steps(Process& process, storage::StepRange steps);
-  // Fails the test unless the disks lack output before `end_step`, which is the only reason for a snapshot.
-  void expect_missing_output(std::uint64_t end_step) const;
+  // Fails the test unless the disks lack output before `end_step`, which is the only reason for a snapshot, and an
+  // earlier gap or a damaged file explains that.
+  void expect_missing_output(const Process& process, std::uint64_t end_step) const;
   storage::SignalActions exchange_signals(Process& process, std::uint64_t& delayed_signals);
 
   std::uint64_t launch_id_ = storage::generate_unique_id();
