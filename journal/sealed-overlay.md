@@ -30,3 +30,8 @@ without the membership. `KnownIssueOverlayChange.*` shows it.
 
 **Test.** `OverlayChange.AllHostsOfAConnectedMajorityDecideTheSame` gives each host any number of later overlays under random
 partitions, and then connects a random majority. The earlier random test checked only that no two decisions differ.
+
+## A test that met the open case by chance
+`ClusterCallQuorum.AnIdleVoterCompletesTheMajority` failed in 10 of 96 runs on overloaded cores. It killed host 0 as soon as the returned host had the new membership, which is some round trips
+before the move ends. Host 0 alone is a quorum of the earlier two voters, so it may have decided there, and the others cannot safely move without its promise. Getting that promise before the membership
+is chosen would be the seal that this fix removed. The test now waits for the move, like its siblings, with the same checks. The window itself stays open as described above.
