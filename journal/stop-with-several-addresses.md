@@ -1,6 +1,6 @@
 # `rankscan stop` ended at a first address that was in no job
 
-**Found by** a model fixer, from a lead of an independent model tester of the view change.
+**Found by** a model developer, from a lead of an independent model tester of the view change.
 
 **Symptom.** With `--rendezvous A,B`, where A was a launcher that had not joined the job and B ran it, the command stopped A and exited
 with 0. The job continued.

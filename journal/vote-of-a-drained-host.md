@@ -1,6 +1,6 @@
 # A drained host exited before its subgroup had agreed on the failure
 
-**Found by** a model fixer, after an independent model tester had reported that live hosts still got `kNoQuorum` with the change in
+**Found by** a model developer, after an independent model tester had reported that live hosts still got `kNoQuorum` with the change in
 `voters-of-a-view-change.md`. The tester's scripts were lost, so this may not be the same case.
 
 **Symptom.** Two of three hosts drained at once, and spares replaced them. In 4 of 20 runs the third host got `kNoQuorum` in a subgroup

@@ -1,6 +1,6 @@
 # A subgroup ignored a takeover until the job recovered
 
-**Found by** a model fixer, after an independent model tester had reported that live hosts still got `kNoQuorum` with the change in
+**Found by** a model developer, after an independent model tester had reported that live hosts still got `kNoQuorum` with the change in
 `voters-of-a-view-change.md`. The tester's scripts were lost, so this may not be the same case.
 
 **Symptom.** Hosts 0 and 1 of five were lost and taken over. The ranks of hosts 3 and 4 kept calling their subgroup, and so did not
