@@ -45,6 +45,10 @@ The cost: an offer has two more fields, and a retry on some ranks fails the job 
 `ARestartedRankJoinsNoRunWithAnotherStandardInput` and `ARestartedRankJoinsNoRunInAnotherWorkingDirectory` fail without the fix.
 My first version of them injected no fault, because a second `connect()` counts as a recovery.
 
+That fix failed a healthy job, as an independent model tester of it found: a script that skipped a finished run after a restart, under a launcher
+whose own standard input was a pipe or a file. Rank 0 alone inherits it, so the hashes always differed. I had noted that in the table above, and
+applied it only to retries. An inherited input now counts as `/dev/null`. `AScriptMaySkipAFinishedRunIfTheLauncherHasAStandardInput` fails without that.
+
 ## Open: a program that fails before connect()
 The same tester ran `first; second`, where one rank's `first` exits at once for a missing file. Its `second` joins the others'
 `first`, and the all-reduce succeeds with 1,002. `KnownIssueProgramSequence.AProgramThatFailsBeforeConnectIsNotReplacedByTheNextOne`

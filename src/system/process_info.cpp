@@ -116,8 +116,9 @@ std::string read_command_line(pid_t process) {
 
 std::string read_input_paths(pid_t process) {
   std::error_code error;
-  return std::filesystem::read_symlink(fmt::format("/proc/{}/fd/0", process), error).string() + '\0' +
-         std::filesystem::read_symlink(fmt::format("/proc/{}/cwd", process), error).string();
+  std::filesystem::path input = std::filesystem::read_symlink(fmt::format("/proc/{}/fd/0", process), error);
+  if (input == std::filesystem::read_symlink("/proc/self/fd/0", error)) input = "/dev/null";
+  return input.string() + '\0' + std::filesystem::read_symlink(fmt::format("/proc/{}/cwd", process), error).string();
 }
 
 bool is_process_stopped(pid_t process) { return read_process_status(process).is_stopped(); }

@@ -32,6 +32,7 @@ std::optional<ProcessExit> find_pending_exit(pid_t process);
 std::string read_command_line(pid_t process);
 
 // The paths of standard input and of the working directory, separated by a null character. An unreadable one is empty.
+// The caller's own standard input is given as /dev/null, which a launcher substitutes for it in all ranks but rank 0.
 std::string read_input_paths(pid_t process);
 bool is_process_stopped(pid_t process);
 // Sends SIGCONT to the stopped processes of the caller's group. On any other it would discard the SIGSTOP with which a

@@ -56,6 +56,17 @@ TEST_P(ProgramSequence, ARestartedRankJoinsNoRunInAnotherWorkingDirectory) {
   expect_refusal(restart_in_second_run(GetParam(), "", R"(cd "$1" && )"));
 }
 
+// Rank 0 alone inherits the launcher's standard input in the second run.
+TEST_P(ProgramSequence, AScriptMaySkipAFinishedRunIfTheLauncherHasAStandardInput) {
+  const std::string script = R"([ "$RANKSCAN_RESTART_COUNT" != 0 ] || "$0" <"$0" || exit
+      "$0" fault=kill victim=1 faults=2)";
+  std::vector<std::string> command =
+      make_rankscan_command("run -n 3 --timeout 30s --max-restarts 1 " + GetParam() + " --",
+                            {"sh", "-c", script, get_program_path("recovering_rank")});
+  command.insert(command.begin(), {"sh", "-c", R"(echo | "$@")", "sh"});
+  expect_finished(Subprocess(command).wait(), 3, 2);
+}
+
 TEST_P(ProgramSequence, AScriptMayRetryItsProgramWithAStandardInputForEachRank) {
   const TemporaryDirectory directory;
   const std::string path = directory.get_path() / "input$RANKSCAN_RANK";
