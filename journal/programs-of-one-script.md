@@ -49,6 +49,12 @@ That fix failed a healthy job, as an independent model tester of it found: a scr
 whose own standard input was a pipe or a file. Rank 0 alone inherits it, so the hashes always differed. I had noted that in the table above, and
 applied it only to retries. An inherited input now counts as `/dev/null`. `AScriptMaySkipAFinishedRunIfTheLauncherHasAStandardInput` fails without that.
 
+The next tester got 2,001 instead of 3,000 in two more ways. Python's `with open(0)` closes the input before `connect()`, so both runs showed
+`/dev/null`; and `program <(cat day1)` has the argument `/dev/fd/63` in both. A closed input is unknown, so it now differs from every other, like a new pipe,
+and the descriptors that arguments name count as inputs. Noting the path when the library is loaded would miss an `import` after the read. The cost:
+a script cannot retry or skip such a program on only some ranks. `ARestartedRankJoinsNoRunWhoseStandardInputIsClosed` and
+`ARestartedRankJoinsNoRunWithAnotherFileAsADescriptorArgument` fail without the fix.
+
 ## Open: a program that fails before connect()
 The same tester ran `first; second`, where one rank's `first` exits at once for a missing file. Its `second` joins the others'
 `first`, and the all-reduce succeeds with 1,002. `KnownIssueProgramSequence.AProgramThatFailsBeforeConnectIsNotReplacedByTheNextOne`

@@ -12,6 +12,7 @@
 #include <cstring>
 #include <filesystem>
 #include <fstream>
+#include <regex>
 #include <sstream>
 
 #include "rankscan/status.hpp"
@@ -116,9 +117,28 @@ std::string read_command_line(pid_t process) {
 
 std::string read_input_paths(pid_t process) {
   std::error_code error;
-  std::filesystem::path input = std::filesystem::read_symlink(fmt::format("/proc/{}/fd/0", process), error);
-  if (input == std::filesystem::read_symlink("/proc/self/fd/0", error)) input = "/dev/null";
-  return input.string() + '\0' + std::filesystem::read_symlink(fmt::format("/proc/{}/cwd", process), error).string();
+  const auto read_link = [&](std::string_view name) {
+    return std::filesystem::read_symlink(fmt::format("/proc/{}/{}", process, name), error).string();
+  };
+  // The permissions of a descriptor's link give its access mode.
+  const auto is_input_readable = [&](pid_t owner) {
+    const auto status = std::filesystem::symlink_status(fmt::format("/proc/{}/fd/0", owner), error);
+    return (status.permissions() & std::filesystem::perms::owner_read) != std::filesystem::perms::none;
+  };
+  std::string paths = read_link("fd/0");
+  if (paths == std::filesystem::read_symlink("/proc/self/fd/0", error) &&
+      is_input_readable(process) == is_input_readable(::getpid())) {
+    paths = "/dev/null";
+  } else if (!is_input_readable(process)) {
+    paths = fmt::format("closed by {}", process);  // See reserve_standard_descriptors.
+  }
+  paths += '\0' + read_link("cwd");
+  static const std::regex descriptor_path(R"(/(?:dev|proc/self)/(fd/\d{1,9}))");
+  const std::string command = read_command_line(process);
+  for (std::sregex_iterator match(command.begin(), command.end(), descriptor_path), end; match != end; ++match) {
+    paths += '\0' + read_link(match->str(1));
+  }
+  return paths;
 }
 
 bool is_process_stopped(pid_t process) { return read_process_status(process).is_stopped(); }

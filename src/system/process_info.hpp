@@ -31,8 +31,9 @@ std::optional<ProcessExit> find_pending_exit(pid_t process);
 // The arguments, each followed by a null character. Empty if the process has exited.
 std::string read_command_line(pid_t process);
 
-// The paths of standard input and of the working directory, separated by a null character. An unreadable one is empty.
-// The caller's own standard input is given as /dev/null, which a launcher substitutes for it in all ranks but rank 0.
+// The paths of standard input, of the working directory, and of the descriptors that the arguments name, separated by
+// null characters. The caller's own standard input is given as /dev/null, which a launcher substitutes for it in all
+// ranks but rank 0. One that `process` has closed differs from that of every other process.
 std::string read_input_paths(pid_t process);
 bool is_process_stopped(pid_t process);
 // Sends SIGCONT to the stopped processes of the caller's group. On any other it would discard the SIGSTOP with which a

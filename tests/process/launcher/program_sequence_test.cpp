@@ -52,6 +52,17 @@ TEST_P(ProgramSequence, ARestartedRankJoinsNoRunWithAnotherStandardInput) {
   expect_refusal(restart_in_second_run(GetParam(), R"(<"$1/first" )", R"(<"$1/second" )"));
 }
 
+// The agent sees the same as for a program that has read and closed its standard input before connect().
+TEST_P(ProgramSequence, ARestartedRankJoinsNoRunWhoseStandardInputIsClosed) {
+  expect_refusal(restart_in_second_run(GetParam(), "<&- ", "<&- "));
+}
+
+// A shell's process substitution passes such an argument.
+TEST_P(ProgramSequence, ARestartedRankJoinsNoRunWithAnotherFileAsADescriptorArgument) {
+  expect_refusal(restart_in_second_run(GetParam(), R"(run() { "$@" unused=/dev/fd/9; }; 9<"$1/first" run )",
+                                       R"(9<"$1/second" run )"));
+}
+
 TEST_P(ProgramSequence, ARestartedRankJoinsNoRunInAnotherWorkingDirectory) {
   expect_refusal(restart_in_second_run(GetParam(), "", R"(cd "$1" && )"));
 }
