@@ -341,16 +341,19 @@ TEST_F(LastLoop, OnASubgroupThatRunsItAgainRecomputesItsOutput) {
   expect_job_success();
 }
 
-using KnownIssueLastLoop = LastLoop;
-
-// No other host has learned of the loop.
-TEST_F(KnownIssueLastLoop, OnASubgroupOfOneHostFailsTheJobIfThatHostLeaves) {
+TEST_F(LastLoop, OnASubgroupOfOneHostFailsTheJobIfThatHostLeaves) {
   run_job(kLaunch, [&](Communicator& job) {
-    if (!has_host_left()) run_subgroup_loop(job, 2, get_local_disk(job));
+    if (!has_host_left()) {
+      run_subgroup_loop(job, 2, get_local_disk(job));
+      // The other virtual nodes would find the files at the loop's path.
+      if (job.rank() == 2) std::filesystem::remove_all(directory / "2");
+    }
     lose_last_host_and_recover(job);
   });
-  EXPECT_NONFATAL_FAILURE(expect_job_failure(), "Actual: \"0 ");
+  expect_job_failure();
 }
+
+using KnownIssueLastLoop = LastLoop;
 
 // The output survives, but the remaining hosts look for it only at the loop's path.
 TEST_F(KnownIssueLastLoop, ASharedDirectoryThatTheProgramHasMovedSurvivesItsOnlyHost) {
