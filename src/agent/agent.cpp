@@ -109,7 +109,8 @@ Agent::Agent(AgentOptions options)
 
 void Agent::run_once(Nanoseconds deadline, int wake_descriptor) {
   deadline = std::min({deadline, socket_.get_next_deadline(), core_.get_next_deadline(), resolver_.get_next_deadline(),
-                       resources_.overlays.get_next_deadline(), status_.get_next_deadline(), declaration_deadline_});
+                       resources_.overlays.get_next_deadline(), status_.get_next_deadline(),
+                       holders_.get_next_deadline(), declaration_deadline_});
   for (const auto& [job_rank, rank] : disconnected_ranks_) deadline = std::min(deadline, rank.report_time);
   const timespec timeout = to_timespec(deadline - get_monotonic_time());
   std::array<pollfd, 3> sources = {
@@ -137,6 +138,7 @@ void Agent::on_tick() {
   options_.host_id = get_host_id();
   resources_.overlays.on_tick(now);
   status_.on_tick(now);
+  holders_.on_tick(now);
   acknowledge_declarations(now);
   report_long_wait(now);
   if (const auto line = timeline_ ? timeline_->observe_job(now, core_.get_job()) : std::nullopt)
@@ -182,6 +184,7 @@ void Agent::on_control_message(const protocol::Address& source, const ControlMes
   if (const auto* const status = std::get_if<protocol::StatusMessage>(&message)) status_.on_message(now, *status);
   if (const auto* const request = std::get_if<protocol::StatusRequest>(&message))
     status_.on_request(now, source, *request);
+  holders_.on_message(now, source, message);
 }
 
 // After a takeover, the first host keeps looking for a rendezvous host that returns at another address.
@@ -254,6 +257,10 @@ void Agent::on_message(int job_rank, const job::CompletionNotice& notice) {
   const Nanoseconds timeout_ns = job::get_recover_timeout(options_.job, options_.network.spans_machines);
   declaration_deadline_ = std::min(declaration_deadline_, add_duration(get_monotonic_time(), timeout_ns));
   if (!is_foreign()) declare_job_complete();
+}
+
+void Agent::on_message(int job_rank, const job::ReplicationRequest& request) {
+  holders_.on_request(get_monotonic_time(), job_rank, request);
 }
 
 void Agent::on_disconnect(int job_rank, pid_t process) {

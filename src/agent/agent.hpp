@@ -5,6 +5,7 @@
 #include "agent/agent_socket.hpp"
 #include "agent/core_claims.hpp"
 #include "agent/epoch_resources.hpp"
+#include "agent/holder_service.hpp"
 #include "agent/recovery_timeline.hpp"
 #include "agent/rendezvous_resolver.hpp"
 #include "agent/status_service.hpp"
@@ -103,6 +104,7 @@ class Agent final : private protocol::AgentPlatform {
   void on_message(int job_rank, const job::FailureNotice& notice);
   void on_message(int job_rank, const job::CloseNotice& notice);
   void on_message(int job_rank, const job::CompletionNotice& notice);
+  void on_message(int job_rank, const job::ReplicationRequest& request);
   void on_control_message(const protocol::Address& source, const ControlMessage& message);
   void on_disconnect(int job_rank, pid_t process);
   void on_tick();
@@ -131,6 +133,7 @@ class Agent final : private protocol::AgentPlatform {
   RendezvousResolver resolver_{options_.job.rendezvous, options_.network.rendezvous_addresses};
   protocol::AgentCore core_;
   StatusService status_{options_, socket_, core_};
+  HolderService holders_{options_, socket_, server_, core_.get_job()};
   // Ranks whose connection has ended, with the time until which their exit status may still arrive.
   std::map<int, DisconnectedRank> disconnected_ranks_;
   std::map<int, ConnectedProcess> connected_processes_;

@@ -1,7 +1,12 @@
 // How a rank's communicators report the job's epochs and its end to loop::OutputHolders.
 #pragma once
 
+#include <functional>
 #include <memory>
+#include <vector>
+
+#include "base/time.hpp"
+#include "rankscan/status.hpp"
 
 namespace rankscan {
 
@@ -23,8 +28,18 @@ class OutputTracker {
   [[nodiscard]] virtual bool can_declare_completion() noexcept = 0;
 };
 
+// The arguments of a job::ReplicationRequest.
+struct RecordReplication {
+  std::vector<std::uint64_t> loop_ids;
+  Nanoseconds timeout_ns = 0;
+  Nanoseconds elapsed_ns = 0;
+};
+
+// Sends that request to the agent. Returns the code of its reply, or that of the failed wait for it.
+using ReplicateRecords = std::function<StatusCode(const RecordReplication&)>;
+
 // The loop layer defines it.
-std::shared_ptr<OutputTracker> make_output_tracker();
+std::shared_ptr<OutputTracker> make_output_tracker(ReplicateRecords replicate_records);
 
 }  // namespace detail
 }  // namespace rankscan

@@ -313,6 +313,7 @@ void Launcher::run_agent(std::size_t index, pid_t launcher) {
        .launcher_id = launcher_id_,
        .store_state = std::bind_front(&StateWriter::begin_store, &writer),
        .finish_store = std::bind_front(&StateWriter::finish_store, &writer),
+       .holder_file_path = holder_file_path,
        .find_lost_output =
            [&](std::span<const int> host_ranks) {
              std::optional<std::string> loss = find_lost_output(holder_file.load_state(), host_ranks);

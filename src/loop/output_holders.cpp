@@ -12,6 +12,8 @@
 #include "loop/directory_probe.hpp"
 #include "loop/loop_entry.hpp"
 #include "loop/storage/checksum.hpp"
+#include "loop/storage/output_store.hpp"
+#include "system/clock.hpp"
 #include "system/diagnostic.hpp"
 
 namespace rankscan {
@@ -226,6 +228,7 @@ void OutputHolders::record_output(Communicator& communicator, std::uint64_t outp
   if (survey.is_shared && end_rank - first_rank == group->get_rank_count()) {
     entries.emplace_back(std::move(loop));
     if (is_file_writer(communicator) && has_records()) file_.append_entries(entries);
+    replicate_loops(communicator, entries);
     return;
   }
   const std::string path = get_absolute_path(output);
@@ -240,11 +243,40 @@ void OutputHolders::record_output(Communicator& communicator, std::uint64_t outp
     loop.directories.push_back({held.token != 0 ? held.token : storage::generate_unique_id(), first_rank, path});
   }
   loop.directories = gather_values(*group, loop.directories);
-  if (!is_holder) return;
-  held.token = std::ranges::find(loop.directories, first_rank, &OutputDirectory::first_rank)->token;
-  held.is_shared = survey.is_shared;
-  entries.insert(entries.end(), {loop, held, RunningDirectory{path, false}});
-  append_entries(entries, output.io_timeout);
+  if (is_holder) {
+    held.token = std::ranges::find(loop.directories, first_rank, &OutputDirectory::first_rank)->token;
+    held.is_shared = survey.is_shared;
+    entries.insert(entries.end(), {loop, held, RunningDirectory{path, false}});
+    append_entries(entries, output.io_timeout);
+  }
+  replicate_loops(communicator, entries);
+}
+
+// Collective. Returns once a majority of the job's hosts has each LoopOutput of rank 0's `entries`.
+void OutputHolders::replicate_loops(Communicator& communicator, std::span<const HolderEntry> entries) {
+  if (!detail::get_loop_state(communicator).is_subgroup) return;  // Each host with ranks has recorded the loop.
+  const bool is_sender = communicator.rank() == 0 && file_.is_shared() && has_records();
+  detail::RecordReplication replication{.timeout_ns =
+                                            storage::get_max_blocking_time(communicator.get_timeout()).count()};
+  for (const HolderEntry& entry : entries) {
+    if (const auto* const loop = std::get_if<LoopOutput>(&entry)) replication.loop_ids.push_back(loop->loop_id);
+  }
+  const Nanoseconds start_time = get_monotonic_time();
+  StatusCode code = StatusCode::kTimeout;
+  while (code == StatusCode::kTimeout) {
+    const StatusCode own_code = is_sender ? replicate_records_(replication) : StatusCode::kOk;
+    code = static_cast<StatusCode>(
+        storage::make_rank_group(communicator)->reduce_max(static_cast<std::uint64_t>(own_code)));
+    replication.loop_ids.clear();
+    replication.elapsed_ns = get_monotonic_time() - start_time;
+  }
+  if (code == StatusCode::kOk) return;
+  throw Error(
+      code, fmt::format(
+                "the step loop has saved its output, but no majority of the job's hosts has recorded its directory: {}",
+                code == StatusCode::kInterrupted
+                    ? "the wait was interrupted"
+                    : "--recover-timeout has expired, or the agent of the loop's rank 0 is lost"));
 }
 
 void OutputHolders::discard_lost_output(std::uint64_t output_id) {
@@ -336,9 +368,9 @@ bool OutputHolders::can_declare_completion() noexcept try {
 
 }  // namespace loop
 
-std::shared_ptr<detail::OutputTracker> detail::make_output_tracker() {
+std::shared_ptr<detail::OutputTracker> detail::make_output_tracker(ReplicateRecords replicate_records) {
   const char* const path = std::getenv("RANKSCAN_HOLDER_FILE");
-  return std::make_shared<loop::OutputHolders>(path != nullptr ? path : "");
+  return std::make_shared<loop::OutputHolders>(path != nullptr ? path : "", std::move(replicate_records));
 }
 
 }  // namespace rankscan

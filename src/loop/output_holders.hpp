@@ -3,6 +3,7 @@
 //
 // Each host keeps a HolderFile. In each new epoch of the job the hosts merge their lists of directories, and mark those
 // that none of them holds. A loop that runs again replaces its entry. A mark that remains fails the host's result.
+// The agents copy the entry of a subgroup's loop to a majority, because all its hosts may leave before that merge.
 #pragma once
 
 #include <chrono>
@@ -25,7 +26,8 @@ namespace rankscan::loop {
 // One for a job's communicator and its subgroups, whose loops may run on several threads.
 class OutputHolders final : public detail::OutputTracker {
  public:
-  explicit OutputHolders(std::string holder_file_path) : file_(std::move(holder_file_path)) {}
+  OutputHolders(std::string holder_file_path, detail::ReplicateRecords replicate_records)
+      : file_(std::move(holder_file_path)), replicate_records_(std::move(replicate_records)) {}
 
   [[nodiscard]] bool has_records() const override { return file_.has_entries(); }
   void begin_epoch(Communicator& job, bool has_any_host_records) override;
@@ -60,8 +62,10 @@ class OutputHolders final : public detail::OutputTracker {
   [[nodiscard]] bool is_any_mount_replaced(Communicator& job) const;
   HolderState record_disk_loss();
   void merge_records(Communicator& job);
+  void replicate_loops(Communicator& communicator, std::span<const HolderEntry> entries);
 
   HolderFile file_;
+  detail::ReplicateRecords replicate_records_;
   mutable std::mutex mutex_;
   Summary summary_;
 };

@@ -46,8 +46,11 @@ detail::LoopState& detail::get_loop_state(Communicator& communicator) noexcept {
 }
 
 Communicator Communicator::connect(const ConnectOptions& options) {
-  Communicator job(std::make_shared<runtime::CommunicatorState>(
-      runtime::Session::connect(options), runtime::CommunicatorSpec{}, options, detail::make_output_tracker()));
+  const std::shared_ptr<runtime::Session> session = runtime::Session::connect(options);
+  // Each communicator that shares the tracker also owns the session.
+  auto tracker = detail::make_output_tracker(std::bind_front(&runtime::Session::replicate_records, session.get()));
+  Communicator job(
+      std::make_shared<runtime::CommunicatorState>(session, runtime::CommunicatorSpec{}, options, std::move(tracker)));
   begin_job_epoch(job, *job.state_).throw_if_failed();
   return job;
 }

@@ -40,6 +40,7 @@ class AgentSession final : public Session {
     send_message(job::FailureNotice{communicator_id, epoch_id});
   }
   void declare_job_complete() noexcept override;
+  StatusCode replicate_records(const detail::RecordReplication& replication) override;
   void close(std::uint64_t communicator_id) noexcept override { send_message(job::CloseNotice{communicator_id}); }
 
  private:
@@ -131,6 +132,15 @@ void AgentSession::declare_job_complete() noexcept {
   } catch (...) {
     return;  // An interrupt or a stopped agent ends only the wait.
   }
+}
+
+StatusCode AgentSession::replicate_records(const detail::RecordReplication& replication) try {
+  const std::uint64_t request_id = ++request_count_;
+  send_message(
+      job::ReplicationRequest{request_id, replication.loop_ids, replication.timeout_ns, replication.elapsed_ns});
+  return wait_for_reply(request_id).message.code;
+} catch (const Error& error) {
+  return error.status().code();
 }
 
 AgentSession::Reply AgentSession::wait_for_reply(std::uint64_t request_id) {

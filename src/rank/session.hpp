@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/output_tracker.hpp"
 #include "rankscan/options.hpp"
 #include "system/file_descriptor.hpp"
 
@@ -44,6 +45,9 @@ class Session {
   virtual void notify_failure(std::uint64_t communicator_id, std::uint64_t epoch_id) noexcept = 0;
 
   virtual void declare_job_complete() noexcept = 0;
+
+  // See detail::ReplicateRecords.
+  virtual StatusCode replicate_records(const detail::RecordReplication& replication) = 0;
 
   // After this, the exit of the process does not fail the communicator.
   virtual void close(std::uint64_t communicator_id) noexcept = 0;

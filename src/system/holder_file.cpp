@@ -123,6 +123,18 @@ void HolderFile::append_entries(std::span<const HolderEntry> entries) {
 
 HolderState HolderFile::load_state() {
   const std::scoped_lock lock(mutex_);
+  load_new_entries();
+  return state_;
+}
+
+std::optional<LoopOutput> HolderFile::find_loop(std::uint64_t loop_id) {
+  const std::scoped_lock lock(mutex_);
+  load_new_entries();
+  const auto entry = state_.loops.find(loop_id);
+  return entry != state_.loops.end() ? std::optional(entry->second) : std::nullopt;
+}
+
+void HolderFile::load_new_entries() {
   const std::size_t start = loaded_bytes_;
   std::vector<std::byte> bytes(std::max(get_file_bytes(path_), start) - start);
   if (!bytes.empty()) {
@@ -136,7 +148,6 @@ HolderState HolderFile::load_state() {
     for (HolderEntry& entry : entries.value()) state_.apply_entry(std::move(entry));
     loaded_bytes_ = start + offset;
   }
-  return state_;
 }
 
 std::string describe_lost_output(const std::string& loop_name, const OutputDirectory& directory) {

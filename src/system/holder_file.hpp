@@ -1,5 +1,6 @@
 // One host's record of the output directories of finished step loops. The launcher keeps this file in memory, so it
-// outlives the ranks. They append to it, and the agent reads it before it reports the host's result.
+// outlives the ranks. They append to it. The agent adds other hosts' loops, and reads it before it reports the host's
+// result.
 #pragma once
 
 #include <sys/types.h>
@@ -110,11 +111,14 @@ class HolderFile {
 
   [[nodiscard]] bool is_shared() const { return !path_.empty(); }
   [[nodiscard]] bool has_entries() const;
-  // Both throw Error(kResourceExhausted).
+  // These throw Error(kResourceExhausted).
   void append_entries(std::span<const HolderEntry> entries);
   [[nodiscard]] HolderState load_state();
+  [[nodiscard]] std::optional<LoopOutput> find_loop(std::uint64_t loop_id);
 
  private:
+  void load_new_entries();
+
   std::string path_;
   mutable std::mutex mutex_;
   HolderState state_;

@@ -353,6 +353,26 @@ TEST_F(LastLoop, OnASubgroupOfOneHostFailsTheJobIfThatHostLeaves) {
   expect_job_failure();
 }
 
+TEST_F(LastLoop, OnASubgroupOfOneHostThatRunsItAgainRecomputesItsOutput) {
+  run_job(kLaunch, [&](Communicator& job) {
+    const Status status = run_with_recovery(job, [&] {
+      run_subgroup_loop(job, 2, get_local_disk(job));
+      if (job.rank() == 2) std::filesystem::remove_all(directory / "2");
+      lose_last_host(job).throw_if_failed();
+    });
+    EXPECT_TRUE(status.ok());
+  });
+  expect_job_success();
+}
+
+TEST_F(LastLoop, OnASubgroupOfOneHostSurvivesThatHostInASharedDirectory) {
+  run_job(kLaunch, [&](Communicator& job) {
+    if (!has_host_left()) run_subgroup_loop(job, 2, "shared");
+    lose_last_host_and_recover(job);
+  });
+  expect_job_success();
+}
+
 using KnownIssueLastLoop = LastLoop;
 
 // The output survives, but the remaining hosts look for it only at the loop's path.

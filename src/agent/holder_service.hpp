@@ -1,0 +1,48 @@
+// Connects protocol::RecordReplicator to the agent's socket, its ranks and the host's HolderFile. A record is a
+// LoopOutput. The ranks of the job's next epoch merge their hosts' files; see loop/output_holders.hpp.
+#pragma once
+
+#include "agent/agent_socket.hpp"
+#include "agent/rank_server.hpp"
+#include "protocol/membership/hosted_communicator.hpp"
+#include "system/holder_file.hpp"
+
+namespace rankscan::agent {
+
+class HolderService {
+ public:
+  // The arguments outlive the service.
+  HolderService(const AgentOptions& options, AgentSocket& socket, RankServer& server,
+                protocol::HostedCommunicator& job);
+  HolderService(const HolderService&) = delete;
+  HolderService& operator=(const HolderService&) = delete;
+
+  void on_request(Nanoseconds now, int job_rank, const job::ReplicationRequest& request);
+  void on_message(Nanoseconds now, const protocol::Address& source, const ControlMessage& message);
+  void on_tick(Nanoseconds now);
+  [[nodiscard]] Nanoseconds get_next_deadline() const;
+
+ private:
+  struct PendingRequest {
+    int job_rank = 0;
+    std::optional<pid_t> process;  // A restarted rank reuses request identifiers.
+    std::uint64_t request_id = 0;
+    Nanoseconds deadline = 0;
+    bool is_last_attempt = false;
+  };
+
+  void follow_job(Nanoseconds now);
+  void store_record(Bytes record);
+  void hand_over_records(Nanoseconds now);
+  void answer_requests(Nanoseconds now);
+
+  RankServer& server_;
+  protocol::HostedCommunicator& job_;
+  Nanoseconds recover_timeout_ns_;
+  HolderFile file_;
+  protocol::RecordReplicator replicator_;
+  std::vector<PendingRequest> requests_;
+  std::map<std::uint64_t, LoopOutput> handed_over_loops_;  // By loop_id.
+};
+
+}  // namespace rankscan::agent

@@ -1,0 +1,114 @@
+#include "protocol/membership/record_replicator.hpp"
+
+namespace rankscan::protocol {
+namespace {
+
+constexpr std::size_t kBatchBytes = 8192;  // A message takes no further record beyond this size.
+
+}  // namespace
+
+void RecordReplicator::set_membership(Nanoseconds now, const Peer& self, std::shared_ptr<const Membership> membership) {
+  self_ = self;
+  if (!membership || membership == membership_) return;
+  if (!membership_ || membership->get_job_epoch_id() != membership_->get_job_epoch_id()) {
+    logs_.clear();
+    first_membership_ = membership;
+  }
+  membership_ = std::move(membership);
+  replacement_addresses_.clear();
+  if (!logs_.empty()) timer_.restart(now);
+}
+
+void RecordReplicator::observe_peer(const Peer& peer) {
+  const Peer* const listed = membership_ ? membership_->find_listed_peer(peer.host_id) : nullptr;
+  if (listed != nullptr && listed->incarnation != peer.incarnation && listed->address != peer.address) {
+    replacement_addresses_[peer.host_id] = peer.address;
+  }
+}
+
+void RecordReplicator::append_record(Nanoseconds now, OpaqueRecord record, bool is_handover) {
+  logs_[{self_.incarnation, is_handover}].records.push_back(std::move(record));
+  timer_.restart(now);
+}
+
+void RecordReplicator::on_message(Nanoseconds now, const Address& source, const RecordMessage& message) {
+  if (!membership_ || message.epoch_id != membership_->get_job_epoch_id()) return;
+  if (message.records.empty()) {
+    on_acknowledgement(now, message);
+    return;
+  }
+  std::vector<OpaqueRecord>& records = logs_[message.log_id].records;
+  while (message.index <= records.size() && records.size() - message.index < message.records.size()) {
+    const OpaqueRecord& record = message.records[records.size() - message.index];
+    handlers_.store_record(record);
+    records.push_back(record);
+    if (!membership_->find_host(self_.host_id)) timer_.restart(now);
+  }
+  const bool has_sender_ranks = membership_->find_host(message.sender_host_id).has_value();
+  handlers_.send_message(source,
+                         {message.epoch_id, self_.host_id, message.log_id, records.size(), {}, has_sender_ranks});
+}
+
+void RecordReplicator::on_acknowledgement(Nanoseconds now, const RecordMessage& message) {
+  const auto log = logs_.find(message.log_id);
+  const Peer* const sender = membership_->find_listed_peer(message.sender_host_id);
+  if (log == logs_.end() || sender == nullptr) return;
+  const Acknowledgement previous =
+      std::exchange(log->second.acknowledgements[sender->host_id], {message.index, message.has_receiver_ranks});
+  if (message.index > previous.record_count) send_missing_records(message.log_id, *sender);
+  // A restarted agent needs the log from its beginning.
+  if (message.index < previous.record_count) timer_.restart_after_interval(now);
+}
+
+void RecordReplicator::on_tick(Nanoseconds now) {
+  if (!timer_.consume_expiry(now)) return;
+  const bool has_ranks = membership_->find_host(self_.host_id).has_value();
+  bool has_sent = false;
+  for (const auto& [log_id, log] : logs_) {
+    if (log_id.incarnation != self_.incarnation && (has_ranks || log_id.is_handover)) continue;
+    for (const Peer& peer : membership_->hosts) has_sent |= send_missing_records(log_id, peer);
+    if (log_id.incarnation != self_.incarnation) continue;
+    for (const IdleHost& host : membership_->idle_hosts) has_sent |= send_missing_records(log_id, host.peer);
+  }
+  if (!has_sent) timer_.stop();
+}
+
+bool RecordReplicator::send_missing_records(const RecordLogId& log_id, const Peer& peer) {
+  if (peer.host_id == self_.host_id || peer.incarnation == log_id.incarnation ||
+      (log_id.is_handover && has_had_ranks(peer))) {
+    return false;
+  }
+  Log& log = logs_.at(log_id);
+  RecordMessage message{membership_->get_job_epoch_id(), self_.host_id, log_id,
+                        log.acknowledgements[peer.host_id].record_count};
+  for (std::size_t index = message.index, byte_count = 0; index < log.records.size() && byte_count < kBatchBytes;
+       ++index) {
+    byte_count += message.records.emplace_back(log.records[index]).size();
+  }
+  if (message.records.empty()) return false;
+  handlers_.send_message(peer.address, message);
+  if (const auto entry = replacement_addresses_.find(peer.host_id); entry != replacement_addresses_.end()) {
+    handlers_.send_message(entry->second, message);
+  }
+  return true;
+}
+
+bool RecordReplicator::is_replicated() const {
+  if (!membership_ || !membership_->find_member(self_)) return false;
+  const auto entry = logs_.find({self_.incarnation, false});
+  if (entry == logs_.end()) return true;
+  const Log& log = entry->second;
+  return membership_->is_quorum([&](const Peer& peer) {
+    const auto found = log.acknowledgements.find(peer.host_id);
+    return peer.host_id == self_.host_id || (found != log.acknowledgements.end() && found->second.is_vote &&
+                                             found->second.record_count == log.records.size());
+  });
+}
+
+bool RecordReplicator::needs_handover(const std::vector<int>& leaving_host_ids) const {
+  return membership_ && has_had_ranks(self_) && std::ranges::all_of(first_membership_->hosts, [&](const Peer& peer) {
+           return !membership_->find_member(peer) || std::ranges::count(leaving_host_ids, peer.host_id) > 0;
+         });
+}
+
+}  // namespace rankscan::protocol

@@ -1,0 +1,92 @@
+// Copies opaque records to the other hosts of a job, so that they outlive their host until the job's next epoch. That
+// epoch discards all logs. A state machine without I/O or clocks.
+//
+// A host delivers each log in order, and acknowledges its length. A host without ranks also forwards the logs that it
+// has received: it counts towards a majority, but may take no part in the next epoch.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "base/backoff_timer.hpp"
+#include "protocol/membership/membership.hpp"
+
+namespace rankscan::protocol {
+
+using OpaqueRecord = std::vector<std::byte>;
+
+struct RecordLogId {
+  std::uint64_t incarnation = 0;  // Of the agent that appends to the log.
+  bool is_handover = false;       // The log goes only to hosts that have had no ranks in the epoch.
+
+  auto operator<=>(const RecordLogId&) const = default;  // NOLINT(modernize-use-nullptr): a false positive.
+  static auto get_fields(auto& self) { return std::tie(self.incarnation, self.is_handover); }
+};
+
+// Without records, it acknowledges the first `index` records of the log.
+struct RecordMessage {
+  std::uint64_t epoch_id = 0;  // Of the job. It excludes messages of earlier epochs and other jobs.
+  int sender_host_id = 0;
+  RecordLogId log_id;
+  std::uint64_t index = 0;  // Of records[0].
+  std::vector<OpaqueRecord> records;
+  bool has_receiver_ranks = false;  // In the membership of the sender of an acknowledgement.
+
+  static auto get_fields(auto& self) {
+    return std::tie(self.epoch_id, self.sender_host_id, self.log_id, self.index, self.records, self.has_receiver_ranks);
+  }
+};
+
+class RecordReplicator {
+ public:
+  struct Handlers {
+    std::function<void(const Address& destination, const RecordMessage& message)> send_message;
+    std::function<void(Bytes record)> store_record;  // One of another host, before it is acknowledged.
+  };
+
+  explicit RecordReplicator(Handlers handlers) : handlers_(std::move(handlers)) {}
+
+  // Precedes the first append_record, and follows each change of the job's membership.
+  void set_membership(Nanoseconds now, const Peer& self, std::shared_ptr<const Membership> membership);
+  // A restarted host can have another address than the membership lists.
+  void observe_peer(const Peer& peer);
+  // `is_handover` selects the log. The next on_tick sends the record.
+  void append_record(Nanoseconds now, OpaqueRecord record, bool is_handover = false);
+  void on_message(Nanoseconds now, const Address& source, const RecordMessage& message);
+  void on_tick(Nanoseconds now);
+
+  [[nodiscard]] Nanoseconds get_next_deadline() const { return timer_.get_deadline(); }
+  // A majority of the voters has stored this host's records, other than a handover, while it had ranks.
+  [[nodiscard]] bool is_replicated() const;
+  // This host has had ranks in the epoch, and each such host has lost them or is among `leaving_host_ids`.
+  [[nodiscard]] bool needs_handover(const std::vector<int>& leaving_host_ids) const;
+
+ private:
+  struct Acknowledgement {
+    std::uint64_t record_count = 0;
+    bool is_vote = false;
+  };
+
+  struct Log {
+    std::vector<OpaqueRecord> records;
+    std::map<int, Acknowledgement> acknowledgements;  // By host identifier.
+  };
+
+  void on_acknowledgement(Nanoseconds now, const RecordMessage& message);
+  // Returns false if `peer` needs no records of that log from this host.
+  bool send_missing_records(const RecordLogId& log_id, const Peer& peer);
+  [[nodiscard]] bool has_had_ranks(const Peer& peer) const { return first_membership_->find_member(peer).has_value(); }
+
+  static constexpr Nanoseconds kInitialIntervalNs = 50'000'000;
+  static constexpr Nanoseconds kMaxIntervalNs = 1'000'000'000;
+
+  Handlers handlers_;
+  Peer self_;
+  std::shared_ptr<const Membership> membership_;
+  std::shared_ptr<const Membership> first_membership_;  // The first that this agent has had in the epoch.
+  std::map<int, Address> replacement_addresses_;        // By host identifier.
+  std::map<RecordLogId, Log> logs_;
+  BackoffTimer timer_{kInitialIntervalNs, kMaxIntervalNs};
+};
+
+}  // namespace rankscan::protocol

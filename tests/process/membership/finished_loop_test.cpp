@@ -1,0 +1,70 @@
+// All hosts of a finished loop leave before the job's next recovery. See programs/finished_loop_rank.cpp.
+#include <thread>
+
+#include "membership/cluster_fixture.hpp"
+
+namespace rankscan::test {
+namespace {
+
+class ClusterFinishedLoop : public ClusterTest {
+ protected:
+  void create_marker(const std::string& name) const { create_directory(get_output_directory().parent_path() / name); }
+
+  void start_subgroup_on_isolated_host(const std::string& options) {
+    create_marker("subgroup");
+    define_program(3, options, "finished_loop_rank");
+    for (const int machine : {0, 1, 2}) start_machine(machine);
+    for (const int machine : {0, 1, 2}) ASSERT_TRUE(wait_for_log(machine, "the subgroup is open", 2));
+    block_links({2}, {0, 1});
+    create_marker("start");
+  }
+
+  // No epoch begins between the two drains, so the next one has only the spares.
+  void drain_both_hosts() {
+    define_program(2, "", "finished_loop_rank");
+    for (const int machine : {0, 1, 2, 3}) start_machine(machine);
+    for (const int machine : {0, 1}) ASSERT_TRUE(wait_for_log(machine, "waiting on 2 hosts", 2));
+    for (const int spare : {2, 3}) ASSERT_TRUE(wait_for_log(spare, "waits as a spare"));
+    for (const int machine : {1, 0}) {
+      signal_launcher(machine, SIGTERM);
+      expect_exit_status({machine}, kSigtermStatus);
+    }
+    open_gate();
+  }
+
+  void expect_lost_output(int machine) {
+    const ProcessResult result = wait_for_exit(machine);
+    EXPECT_EQ(result.exit_status, 1);
+    EXPECT_THAT(result.standard_error, testing::HasSubstr("the output of a finished step loop is incomplete"));
+  }
+};
+
+TEST_F(ClusterFinishedLoop, ASubgroupsLoopReturnsOnlyOnceAMajorityKnowsItsDirectory) {
+  ASSERT_NO_FATAL_FAILURE(start_subgroup_on_isolated_host("--timeout 2s --takeover-after 100ms"));
+  std::this_thread::sleep_for(std::chrono::milliseconds(2500));  // Longer than the timeout of the loop's calls.
+  EXPECT_EQ(count_matches(2, "the loop has returned|failed"), 0U);
+  heal_links();
+  ASSERT_TRUE(wait_for_log(2, "the loop has returned after 0 recoveries", 2));
+  crash_machine(2);
+  open_gate();
+  for (const int machine : {0, 1}) expect_lost_output(machine);
+}
+
+TEST_F(ClusterFinishedLoop, ASubgroupsLoopWithoutAMajorityFailsAfterTheRecoverTimeout) {
+  ASSERT_NO_FATAL_FAILURE(start_subgroup_on_isolated_host("--recover-timeout 5s"));
+  EXPECT_TRUE(wait_for_log(2, "the program failed: .*no majority of the job's hosts has recorded its directory", 2));
+}
+
+TEST_F(ClusterFinishedLoop, ADrainOfAllHostsWithLocalOutputFailsTheJob) {
+  ASSERT_NO_FATAL_FAILURE(drain_both_hosts());
+  for (const int spare : {2, 3}) expect_lost_output(spare);
+}
+
+TEST_F(ClusterFinishedLoop, ASharedDirectorySurvivesADrainOfAllHosts) {
+  for (const char* const name : {"subgroup", "start", "shared"}) create_marker(name);
+  ASSERT_NO_FATAL_FAILURE(drain_both_hosts());
+  expect_exit_status({2, 3}, 0);
+}
+
+}  // namespace
+}  // namespace rankscan::test

@@ -1,0 +1,122 @@
+#include "protocol/membership/record_replicator.hpp"
+
+#include <gmock/gmock.h>
+
+#include <deque>
+#include <numeric>
+#include <random>
+
+namespace rankscan::protocol {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr int kHostCount = 3;
+
+// Host 0 appends the records. The port of each host is its identifier.
+class RecordReplication : public testing::Test {
+ protected:
+  RecordReplication() {
+    for (int host = 0; host < kHostCount; ++host) membership.hosts.push_back(make_peer(host));
+    for (int host = 0; host < kHostCount; ++host) start_agent(host);
+  }
+
+  static Peer make_peer(int host) { return {host, 1U + host, {.port = static_cast<std::uint16_t>(host)}}; }
+
+  void start_agent(int host) {
+    agents_.erase(host);
+    agents_.emplace(
+        host, RecordReplicator::Handlers{
+                  [this, host](const Address& destination, const RecordMessage& message) {
+                    datagrams_.emplace_back(host, destination.port, message);
+                  },
+                  [this, host](Bytes record) { stored_values[host].push_back(decode_fields<int>(record).value()); }});
+    adopt_membership(host);
+  }
+
+  void adopt_membership(int host) {
+    agents_.at(host).set_membership(now_, make_peer(host), std::make_shared<Membership>(membership));
+  }
+
+  RecordReplicator& get_origin() { return agents_.at(0); }
+  void append_value(int value) { get_origin().append_record(now_, encode_fields(value)); }
+
+  void exchange_messages(const std::function<bool(int sender, int receiver)>& is_dropped = nullptr) {
+    for (int round = 0; round < 100; ++round, now_ += 1'000'000'000) {
+      for (auto& [host, agent] : agents_) agent.on_tick(now_);
+      for (; !datagrams_.empty(); datagrams_.pop_front()) {
+        const auto& [sender, receiver, message] = datagrams_.front();
+        if (is_dropped && is_dropped(sender, receiver)) continue;
+        agents_.at(receiver).on_message(now_, make_peer(sender).address, message);
+      }
+    }
+  }
+
+  Membership membership{.version = {1, 1}};
+  std::map<int, std::vector<int>> stored_values;
+
+ private:
+  Nanoseconds now_ = 0;
+  std::map<int, RecordReplicator> agents_;
+  std::deque<std::tuple<int, int, RecordMessage>> datagrams_;
+};
+
+TEST_F(RecordReplication, DeliversEachRecordOnceAndInOrderDespiteLoss) {
+  std::vector<int> values(5000);
+  std::iota(values.begin(), values.end(), 0);
+  for (const int value : values) append_value(value);
+  EXPECT_FALSE(get_origin().is_replicated());
+  std::mt19937 generator(1);
+  exchange_messages([&](int /*sender*/, int /*receiver*/) { return generator() % 2 == 0; });
+  EXPECT_TRUE(get_origin().is_replicated());
+  for (const int host : {1, 2}) EXPECT_EQ(stored_values[host], values);
+  EXPECT_EQ(get_origin().get_next_deadline(), kNever);
+}
+
+TEST_F(RecordReplication, AnIdleVoterForwardsWhatItHasAcknowledged) {
+  membership.hosts.pop_back();
+  membership.idle_hosts = {{make_peer(2), true}};
+  for (const int host : {0, 1, 2}) adopt_membership(host);
+  append_value(7);
+  exchange_messages([](int /*sender*/, int receiver) { return receiver == 1; });
+  EXPECT_TRUE(get_origin().is_replicated());
+  exchange_messages([](int sender, int /*receiver*/) { return sender == 0; });
+  EXPECT_THAT(stored_values[1], ElementsAre(7));
+  EXPECT_THAT(stored_values[0], IsEmpty());
+}
+
+TEST_F(RecordReplication, ARestartedAgentGetsTheWholeLog) {
+  append_value(7);
+  exchange_messages();
+  start_agent(1);
+  append_value(8);
+  exchange_messages([](int /*sender*/, int receiver) { return receiver == 2; });
+  EXPECT_TRUE(get_origin().is_replicated());
+  EXPECT_THAT(stored_values[1], ElementsAre(7, 7, 8));
+}
+
+TEST_F(RecordReplication, AHostWhoseRanksHaveMovedGetsNoMajority) {
+  membership.hosts.erase(membership.hosts.begin());
+  for (const int host : {1, 2}) adopt_membership(host);
+  append_value(7);
+  exchange_messages();
+  EXPECT_FALSE(get_origin().is_replicated());
+}
+
+TEST_F(RecordReplication, ARecordOfAnEarlierEpochIsIgnored) {
+  membership.version = {2, 2};
+  for (const int host : {1, 2}) adopt_membership(host);
+  append_value(7);
+  exchange_messages();
+  EXPECT_FALSE(get_origin().is_replicated());
+  EXPECT_THAT(stored_values, IsEmpty());
+}
+
+TEST_F(RecordReplication, AHandoverIsNeededOnlyIfAllHostsLeave) {
+  EXPECT_FALSE(get_origin().needs_handover({0, 1}));
+  EXPECT_TRUE(get_origin().needs_handover({0, 1, 2}));
+}
+
+}  // namespace
+}  // namespace rankscan::protocol
