@@ -320,6 +320,7 @@ void Agent::finish(const protocol::JobOutcome& local_result) {
   const bool must_check =
       local_result.kind != protocol::OutcomeKind::kFailed && !ranks.empty() && options_.find_lost_output;
   const std::optional<std::string> loss = must_check ? options_.find_lost_output(ranks) : std::nullopt;
+  if (loss) core_.get_job().report_lost_output();
   core_.get_job().finish(get_monotonic_time(), loss ? protocol::JobOutcome{.message = *loss} : local_result);
 }
 

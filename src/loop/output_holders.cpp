@@ -15,6 +15,7 @@
 #include "loop/storage/output_store.hpp"
 #include "system/clock.hpp"
 #include "system/diagnostic.hpp"
+#include "system/exit_status.hpp"
 
 namespace rankscan {
 namespace loop {
@@ -164,6 +165,7 @@ void OutputHolders::begin_epoch(Communicator& job, bool has_any_host_records) {
   {
     const std::scoped_lock lock(mutex_);
     summary_.recovery_count = job.get_recovery_count();
+    summary_.job_rank = job.rank();
     summary_.lost_loops.clear();
   }
   if (has_any_host_records) merge_records(job);
@@ -248,6 +250,9 @@ void OutputHolders::record_output(Communicator& communicator, std::uint64_t outp
     held.is_shared = survey.is_shared;
     entries.insert(entries.end(), {loop, held, RunningDirectory{path, false}});
     append_entries(entries, output.io_timeout);
+  } else if (!file_.is_shared() && has_records()) {
+    entries.emplace_back(std::move(loop));  // It replaces this process's marks of an earlier run of the loop.
+    file_.append_entries(entries);
   }
   replicate_loops(communicator, entries);
 }
@@ -347,12 +352,15 @@ HolderState OutputHolders::record_disk_loss() {
 }
 
 void OutputHolders::check_disks() noexcept try {
-  if (get_summary().mounts.empty()) return;
+  const Summary summary = get_summary();
+  if (summary.mounts.empty() && (file_.is_shared() || summary.lost_loops.empty())) return;
   const HolderState state = record_disk_loss();
   // No agent reads this process's own entries.
-  if (const auto message = file_.is_shared() ? std::nullopt : find_lost_output(state, {})) {
-    print_diagnostic("error: " + *message);
-  }
+  const auto message = file_.is_shared() ? std::nullopt : find_lost_output(state, {&summary.job_rank, 1});
+  if (!message) return;
+  print_diagnostic("error: " + *message);
+  // Where an agent restarts ranks, a mark may only mean that a process has died with its entries.
+  if (state.disk_loss || std::getenv("RANKSCAN_AGENT") == nullptr) fail_process_at_exit();
 } catch (const std::exception& error) {
   print_diagnostic(fmt::format("warning: cannot check the output of the finished step loops: {}", error.what()));
 }

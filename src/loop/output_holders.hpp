@@ -50,7 +50,8 @@ class OutputHolders final : public detail::OutputTracker {
  private:
   // What this process knows without reading the file.
   struct Summary {
-    std::uint64_t recovery_count = 0;    // Of the job.
+    std::uint64_t recovery_count = 0;  // Of the job.
+    int job_rank = 0;
     std::vector<LoopOutput> lost_loops;  // After the latest merge, and equal on all ranks.
     std::set<Mount> mounts;              // Of the directories that this process has recorded as held.
     std::chrono::nanoseconds io_timeout{};

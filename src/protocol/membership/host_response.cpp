@@ -55,6 +55,14 @@ std::string describe_missing_hosts(const ResponseList& responses, const std::vec
   return fmt::format("{}", fmt::join(parts, "; "));
 }
 
+std::optional<JobOutcome> find_output_loss(const ResponseList& responses) {
+  for (const HostResponse* response : responses) {
+    const std::optional<JobOutcome>& result = response->state.result;
+    if (response->state.condition.has_lost_output && result && !result->is_complete()) return result;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 bool update_summary(ResponseSummary& summary, const ResponseList& responses, const std::vector<int>& silent_host_ids) {
@@ -81,7 +89,7 @@ bool have_all_results(const ResponseList& responses) {
 }
 
 std::optional<JobOutcome> derive_outcome(const ResponseSummary& summary, const ResponseList& responses) {
-  if (summary.declared_outcome) return summary.declared_outcome;
+  if (summary.declared_outcome) return find_output_loss(responses).value_or(*summary.declared_outcome);
   std::optional<JobOutcome> worst;
   for (const HostResponse* response : responses) {
     const std::optional<JobOutcome>& result = response->state.result;
