@@ -236,10 +236,18 @@ class ReplacedDisk : public EarlierOutput {
     run_processes("", run_program, make_isolated_command(setup_, {"sh", "-c", script, directory}));
   }
 
-  void expect_loss_on_host_two_only() const {
-    ASSERT_THAT(read_file(directory / "errors2"), testing::HasSubstr("was unmounted or replaced"));
-    const std::string exit_status = read_file(directory / "exit_status0");
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(exit_status, "1"), "Which is: \"0\"");
+  void run_under_another_launcher(const std::function<void(Communicator&)>& body) {
+    run_separate_hosts(
+        "RANK=$host GROUP_RANK=$host WORLD_SIZE=3 LOCAL_RANK=0 LOCAL_WORLD_SIZE=1 MASTER_ADDR=$RANKSCAN_RENDEZVOUS",
+        body);
+  }
+
+  void expect_loss_on_hosts(const std::vector<std::string>& hosts) const {
+    for (const std::string& host : hosts) {
+      EXPECT_EQ(read_file(directory / ("exit_status" + host)), "1") << host;
+      EXPECT_THAT(read_file(directory / ("errors" + host)),
+                  testing::HasSubstr("the output of a finished step loop is incomplete"));
+    }
   }
 
  private:
@@ -389,17 +397,28 @@ TEST_F(KnownIssueLastLoop, ASharedDirectoryThatTheProgramHasMovedSurvivesItsOnly
   EXPECT_NONFATAL_FAILURE(expect_job_success(), "the output of a finished step loop is incomplete");
 }
 
-using KnownIssueReplacedDisk = ReplacedDisk;
+TEST_F(ReplacedDisk, FailsItsRankUnderAnotherLauncher) {
+  run_under_another_launcher([](Communicator& /*job*/) {});
+  expect_loss_on_hosts({"2"});
+}
 
-TEST_F(KnownIssueReplacedDisk, FailsAllHostsUnderAnotherLauncher) {
-  run_separate_hosts(
-      "RANK=$host GROUP_RANK=$host WORLD_SIZE=3 LOCAL_RANK=0 LOCAL_WORLD_SIZE=1 MASTER_ADDR=$RANKSCAN_RENDEZVOUS",
-      [](Communicator& /*job*/) {});
-  expect_loss_on_host_two_only();
+TEST_F(ReplacedDisk, BeforeARecoveryFailsAllRanksUnderAnotherLauncher) {
+  run_under_another_launcher([](Communicator& job) { job.recover().throw_if_failed(); });
+  expect_loss_on_hosts({"0", "1", "2"});
+}
+
+TEST_F(ReplacedDisk, FailsNoRankUnderAnotherLauncherIfTheLoopRunsAgain) {
+  run_under_another_launcher([&](Communicator& job) {
+    job.recover().throw_if_failed();
+    make_loop(1, std::to_string(job.rank())).run_and_check(job);
+  });
+  for (const std::string host : {"0", "1", "2"}) {
+    EXPECT_EQ(read_file(directory / ("exit_status" + host)), "0") << read_file(directory / ("errors" + host));
+  }
 }
 
 // Host 2 notices the loss when it closes the communicator, which it does after the declaration.
-TEST_F(KnownIssueReplacedDisk, FailsAHostThatHasDeclaredTheJobComplete) {
+TEST_F(ReplacedDisk, FailsAHostThatHasDeclaredTheJobComplete) {
   run_separate_hosts(R"("$rankscan" run -n 3 --nodes 3 --node-rank $host --rendezvous $RANKSCAN_RENDEZVOUS )"
                      R"(--key-file "$0/job.key" --state-directory "$0/state" --)",
                      [&](Communicator& job) {
@@ -409,7 +428,7 @@ TEST_F(KnownIssueReplacedDisk, FailsAHostThatHasDeclaredTheJobComplete) {
                        }
                        EXPECT_TRUE(wait_until([&] { return exists(directory / "declared"); }));
                      });
-  expect_loss_on_host_two_only();
+  expect_loss_on_hosts({"0", "1", "2"});
 }
 
 TEST_F(ReplacedDisk, AfterTheLastLoopFailsTheJob) {
