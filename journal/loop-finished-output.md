@@ -46,12 +46,12 @@ with an empty one. Draining all three to spares, one after the other, gave 1. Ei
   is a directory that the program has moved, if its only host then leaves or restarts its launcher.
 - `AttachRequest`, `HostCondition` and `PolicyState` have one more field, in formats that are unreleased. A launcher has one more descriptor for each virtual node.
 
-**Limit (open).** A record spreads only in a recovery. If all hosts of a loop leave before one, as the only host of a subgroup can, no other host knows of the
+**Former limits.** A record spread only in a recovery. If all hosts of a loop leave before one, as the only host of a subgroup can, no other host knows of the
 loop. The record would have to reach a majority before the loop returns, and a subgroup has no call that reaches other hosts. The agents could store a bit for each host in a new
-membership. But without the record the job could tell neither a shared directory nor a repeated loop from a loss, and would fail the documented recovery of subgroups. Sending the
-record itself through the agents is left to try. `KnownIssueLastLoop.OnASubgroupOfOneHostFailsTheJobIfThatHostLeaves` shows the bug.
+membership. But without the record the job could tell neither a shared directory nor a repeated loop from a loss, and would fail the documented recovery of subgroups. [The agents now
+send the record itself](loop-record-on-a-majority.md).
 
-A disk that is replaced after the last loop is known only to its host. If another host declares the job complete first, only the launcher with that disk exits with 1.
+A disk that is replaced after the last loop is known only to its host. If another host declared the job complete first, [only the launcher with that disk exited with 1](replaced-disk-on-one-host.md).
 
 ## Upgraded loops shared one entry
 An independent model tester of this fix let the previous release start two loops without an identity. Their manifests have no origin, and their run ids are equal, so the second loop replaced the

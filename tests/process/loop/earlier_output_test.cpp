@@ -383,6 +383,24 @@ TEST_F(LastLoop, OnASubgroupOfOneHostSurvivesThatHostInASharedDirectory) {
 
 using KnownIssueLastLoop = LastLoop;
 
+// The repetition looks like the program's next loop.
+TEST_F(KnownIssueLastLoop, WithoutAnIdentityRecomputesTheOutputOfItsOnlyHostAtAnotherPath) {
+  run_job(kLaunch, [&](Communicator& job) {
+    const Status status = run_with_recovery(job, [&] {
+      Communicator group = *job.split(job.rank());
+      DepositLoop loop = make_loop(1, get_local_disk(job));
+      loop.options.output.identity.clear();
+      if (job.rank() == 2) {
+        loop.run_and_check(group);
+        std::filesystem::remove_all(directory / "2");
+      }
+      lose_last_host(job).throw_if_failed();
+    });
+    EXPECT_TRUE(status.ok());
+  });
+  EXPECT_NONFATAL_FAILURE(expect_job_success(), "the output of a finished step loop is incomplete");
+}
+
 // The output survives, but the remaining hosts look for it only at the loop's path.
 TEST_F(KnownIssueLastLoop, ASharedDirectoryThatTheProgramHasMovedSurvivesItsOnlyHost) {
   run_job(kLaunch, [&](Communicator& job) {
