@@ -46,6 +46,8 @@ TEST_F(ClusterFinishedLoop, ASubgroupsLoopReturnsOnlyOnceAMajorityKnowsItsDirect
   heal_links();
   ASSERT_TRUE(wait_for_log(2, "the loop has returned after 0 recoveries", 2));
   crash_machine(2);
+  // With an open gate, the call that host 2 has entered could be the last one.
+  ASSERT_TRUE(wait_for_log(0, "from lost host 2"));
   open_gate();
   for (const int machine : {0, 1}) expect_lost_output(machine);
 }
