@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <chrono>
 #include <cstring>
 
@@ -14,8 +15,10 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 // The last entry exceeds the limit, so both are below a power of two.
-constexpr std::size_t kMinTransferBytes = std::size_t{224} << 10U;
-constexpr std::size_t kMaxTransferBytes = 16 * kMinTransferBytes;
+constexpr std::size_t kMinTransferBytes = std::size_t{14} << 10U;
+constexpr std::size_t kMaxTransferBytes = 256 * kMinTransferBytes;
+// A short transfer can fit the burst of a rate limiter, and so overstate the rate.
+constexpr std::size_t kMaxGrowthFactor = 4;
 constexpr int kTransfersPerTimeout = 4;
 
 // Each entry follows its size.
@@ -44,14 +47,15 @@ void append_entries(std::span<const std::byte> bytes, std::uint64_t first_step, 
   }
 }
 
-std::size_t choose_transfer_bytes(const LogSource& source) {
-  const std::chrono::duration<double> max_time =
-      source.broadcaster.get_communicator().get_timeout() / kTransfersPerTimeout;
-  return static_cast<std::size_t>(
-      std::clamp<double>(source.bytes_per_second * max_time.count(), kMinTransferBytes, kMaxTransferBytes));
-}
-
 }  // namespace
+
+std::size_t choose_transfer_bytes(std::size_t byte_count, std::chrono::duration<double> duration,
+                                  std::chrono::duration<double> timeout) {
+  const double factor = std::min<double>(timeout / kTransfersPerTimeout / duration, kMaxGrowthFactor);
+  const auto limit = static_cast<std::size_t>(static_cast<double>(byte_count) * factor);
+  return std::bit_floor(std::clamp(limit, kMinTransferBytes, kMaxTransferBytes) / kMinTransferBytes) *
+         kMinTransferBytes;
+}
 
 RepairOutcome transfer_log_entries(LogSource& source, storage::StepRange& steps, std::span<LogSegment* const> segments,
                                    bool must_stop) {
@@ -62,7 +66,8 @@ RepairOutcome transfer_log_entries(LogSource& source, storage::StepRange& steps,
   std::array<std::uint64_t, 4> header{};
   auto& [agreed_outcome, byte_count, entry_count, lane_index] = header;
   if (is_reader && !must_stop) {
-    if (const auto entries = source.reader.read_entries(source.log_rank, steps, choose_transfer_bytes(source))) {
+    if (const auto entries =
+            source.reader.read_entries(source.log_rank, steps, std::max(source.transfer_bytes, kMinTransferBytes))) {
       bytes = join_entries(*entries);
       byte_count = bytes.size();
       entry_count = entries->size();
@@ -81,8 +86,7 @@ RepairOutcome transfer_log_entries(LogSource& source, storage::StepRange& steps,
   bytes.resize(is_reader || needs_entries ? byte_count : 0);
   const Clock::time_point start_time = Clock::now();
   source.broadcaster.broadcast_bytes({source.reader_index, static_cast<int>(lane_index), byte_count}, bytes);
-  source.bytes_per_second =
-      static_cast<double>(byte_count) / std::chrono::duration<double>(Clock::now() - start_time).count();
+  source.transfer_bytes = choose_transfer_bytes(byte_count, Clock::now() - start_time, communicator.get_timeout());
   append_entries(bytes, sent_steps.begin, segments);
   steps.begin = sent_steps.end;
   return outcome;

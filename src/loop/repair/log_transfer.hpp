@@ -1,6 +1,7 @@
 // Sends the entries of a state log from the rank that has the file to the ranks that recompute output.
 #pragma once
 
+#include <chrono>
 #include <cstddef>
 #include <cstdint>
 #include <deque>
@@ -26,8 +27,12 @@ struct LogSource {
   int reader_index;  // In the broadcaster's communicator.
   storage::StateLogReader reader;
   std::uint32_t log_rank;
-  double bytes_per_second = 0;  // Of the latest transfer. It limits the next one, so that it ends within the timeout.
+  std::size_t transfer_bytes = 0;  // The limit of the next transfer. 0 selects the minimum.
 };
+
+// The limit of the transfer that follows one of `byte_count` bytes and `duration`, so that it ends within `timeout`.
+[[nodiscard]] std::size_t choose_transfer_bytes(std::size_t byte_count, std::chrono::duration<double> duration,
+                                                std::chrono::duration<double> timeout);
 
 // Collective: broadcasts the first entries of `steps`, removes their steps from it, and appends them to those of
 // `segments` that need them next. It sends none if the reader's disk is slow. Returns kStopped if any rank passes
