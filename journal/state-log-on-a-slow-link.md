@@ -8,6 +8,6 @@
 
 **Fix.** The first transfer has 14 KiB. Each further one is at most four times its predecessor, because a short transfer can fit the burst of a rate limiter.
 
-**Test.** `LogTransfer.*` covers the sizes. The tester's script, which shapes real links, now exits with 0.
+**Tests.** `LogTransfer.*` and `SlowRepair.*`. The tester's script, which shapes real links, now exits with 0.
 
 **Cost.** About three more transfers for each long log. Not timed. One entry is never divided, so an entry that alone exceeds the timeout still fails the job.
