@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <filesystem>
+#include <set>
 
 #include "cli/input_options.hpp"
 #include "cli/replay_identity.hpp"
@@ -60,6 +61,17 @@ bool report_unusable_shards(const replay::ShardReader& shards) {
         fmt::format("warning: this host cannot use {} of its shards: {}", messages.size(), messages.front()));
   }
   return !messages.empty();
+}
+
+// It opens no shard, because every host of a job may ask one file server.
+bool has_all_shard_files(const std::filesystem::path& directory, int shard_count) {
+  std::set<std::filesystem::path> missing_names;
+  for (int shard = 0; shard < shard_count; ++shard) missing_names.insert(replay::get_shard_path("", shard));
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory, error); entry != end(entry); entry.increment(error)) {
+    missing_names.erase(entry->path().filename());
+  }
+  return missing_names.empty();
 }
 
 // All hosts must choose the same timeout, so it depends on the mean share of the ranks, and not on this host's own.
@@ -156,8 +168,13 @@ PreparedInput::PreparedInput(const ReplayInputOptions& options, LaunchOptions& l
   if (std::filesystem::is_directory(input.trade_file)) {
     const replay::ShardReader shards(input.trade_file);
     const replay::ShardSelection& selection = shards.get_manifest().selection;
-    if (selection.is_host_share())
-      launch.input_share_host_id = report_unusable_shards(shards) ? -1 : static_cast<int>(selection.host);
+    const auto shard_count = static_cast<int>(shards.get_manifest().layout.shard_count);
+    if (selection.is_host_share()) {
+      launch.input_share_host_id = report_unusable_shards(shards) ? kNoShare : static_cast<int>(selection.host);
+      launch.input_layout = ShareLayout{shard_count, static_cast<int>(selection.host_count)};
+    } else {
+      launch.input_share_host_id = has_all_shard_files(input.trade_file, shard_count) ? kAllShares : kNoShare;
+    }
     launch.input_copy_count = selection.is_host_share() ? static_cast<int>(selection.copy_count) : 0;
   }
 }

@@ -11,6 +11,16 @@ namespace rankscan {
 
 inline constexpr int kDefaultCopyCount = 3;
 
+// In place of the node rank whose share a host serves.
+inline constexpr int kNoShare = -1;
+inline constexpr int kAllShares = -2;
+
+// The arguments of list_default_copy_hosts with which the shares were written. A job can have other counts.
+struct ShareLayout {
+  int shard_count = 0;
+  int host_count = 0;
+};
+
 // Returns min(copy_count, host_count) distinct hosts: `home_host`, the rank's backup host, and then hosts at intervals
 // of an eighth of the ring after that backup. A shift keeps the backups' balance and keeps adjacent chunks on adjacent
 // hosts, and a rack of host_count / 8 consecutive hosts has only one of two such copies.

@@ -4,6 +4,7 @@
 #include <map>
 #include <string>
 
+#include "base/copy_placement.hpp"
 #include "protocol/membership/membership.hpp"
 #include "protocol/membership/rank_programs.hpp"
 #include "protocol/membership/termination_reason.hpp"
@@ -57,11 +58,12 @@ struct HostState {
 struct HostCapacity {
   int requested_rank_count = 0;       // --local-ranks, or 0.
   std::uint8_t input_copy_count = 0;  // See list_copy_hosts. 0 if the host has the input of all ranks.
-  // The node rank whose share of the input this host has intact, or -1 for none. Absent if it is its own.
+  // The node rank whose share of the input this host has intact, kNoShare or kAllShares. Absent if it is its own.
   std::optional<int> input_share_host_id;
+  std::optional<ShareLayout> input_layout;  // Absent if the host has no share.
 
   static auto get_fields(auto& self) {
-    return std::tie(self.requested_rank_count, self.input_copy_count, self.input_share_host_id);
+    return std::tie(self.requested_rank_count, self.input_copy_count, self.input_share_host_id, self.input_layout);
   }
 };
 

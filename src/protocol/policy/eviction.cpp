@@ -10,19 +10,26 @@ namespace {
 bool keeps_all_input(const Membership& current, const HostSurvey& survey, const std::set<int>& vacated_ids) {
   std::set<int> serving_ids;
   int copy_count = 0;
+  std::optional<ShareLayout> layout;
+  bool is_any_host_leaving = false;
   for (const ResponseList* responses : {&survey.hosts, &survey.spares}) {
     for (const HostResponse* response : *responses) {
       copy_count = std::max<int>(copy_count, response->capacity.input_copy_count);
       const int host_id = response->peer.host_id;
+      if (response->capacity.input_layout) layout = response->capacity.input_layout;
+      is_any_host_leaving |= response->state.condition.is_draining && vacated_ids.contains(host_id);
       if (response->state.condition.is_draining || vacated_ids.contains(host_id)) continue;
       serving_ids.insert(response->capacity.input_share_host_id.value_or(host_id));
     }
   }
-  if (copy_count == 0) return true;
+  if (serving_ids.contains(kAllShares)) return true;
+  if (copy_count == 0) return !is_any_host_leaving || !serving_ids.contains(kNoShare);
   const auto is_serving = [&](int host_id) { return serving_ids.contains(host_id); };
-  const auto node_count = static_cast<int>(current.initial_rank_counts.size());
+  const int node_count = layout ? layout->host_count : static_cast<int>(current.initial_rank_counts.size());
   for (int home = 0; home < node_count; ++home) {
-    const int rank_count = current.initial_rank_counts[home];
+    const int rank_count = layout ? get_block_start(layout->shard_count, node_count, home + 1) -
+                                        get_block_start(layout->shard_count, node_count, home)
+                                  : current.initial_rank_counts[home];
     for (int local_rank = 0; local_rank < rank_count && !is_serving(home); ++local_rank) {
       if (std::ranges::none_of(list_copy_hosts(node_count, home, rank_count, local_rank, copy_count), is_serving)) {
         return false;

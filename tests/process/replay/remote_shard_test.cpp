@@ -93,6 +93,26 @@ class RemoteShards : public testing::Test {
     return errors;
   }
 
+  void expect_stop_after_drain(int draining_host) {
+    start_hosts("--recover-timeout 10s");
+    wait_for_next_checkpoint(get_path("output"));
+    ::kill(hosts_.at(draining_host)->get_pid(), SIGTERM);
+    for (const auto& [host, process] : hosts_) {
+      const ProcessResult result = process->wait();
+      EXPECT_EQ(result.exit_status, 128 + SIGTERM) << result;
+    }
+  }
+
+  // The first `complete_count` of three hosts get all shards, and the others only the manifest.
+  void copy_all_shards(int complete_count) {
+    host_count_ = rank_count_ = 3;
+    ASSERT_EQ(run_rankscan("convert --generate 600000 --steps 600000 -n 3", {get_path("all")}).exit_status, 0);
+    for (int host = 0; host < host_count_; ++host) {
+      create_directories(get_share(host));
+      copy(get_path(host < complete_count ? "all" : "all/manifest"), get_share(host));
+    }
+  }
+
   void expect_failure(const std::string& message) {
     for (const auto& [host, process] : hosts_) {
       const ProcessResult result = process->wait();
@@ -129,6 +149,26 @@ TEST_F(RemoteShards, ADrainStopsTheJobIfTheOtherCopyOfAShardIsMissing) {
     const ProcessResult result = process->wait();
     EXPECT_EQ(result.exit_status, 128 + SIGTERM) << result;
   }
+}
+
+TEST_F(RemoteShards, ADrainStopsTheJobIfTheOtherCopyIsInTheShareOfAnAbsentNodeRank) {
+  events_ = "--generate 600000 --steps 600000";
+  convert_input(4, 8, "--copies 2");
+  host_count_ = 3;
+  expect_stop_after_drain(1);
+}
+
+TEST_F(RemoteShards, ADrainOfTheOnlyHostWithAllShardsStopsTheJob) {
+  copy_all_shards(1);
+  expect_stop_after_drain(0);
+}
+
+TEST_F(RemoteShards, OneOfTwoHostsWithAllShardsDrains) {
+  copy_all_shards(2);
+  start_hosts();
+  wait_for_next_checkpoint(get_path("output"));
+  ::kill(hosts_.at(0)->get_pid(), SIGTERM);
+  wait_for_message(0, "has drained");
 }
 
 TEST_F(RemoteShards, TheJobFinishesWithoutThreeConsecutiveHosts) {

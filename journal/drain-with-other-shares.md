@@ -1,0 +1,15 @@
+# A drain removed the last copy of a shard, with shares for other hosts
+
+**Found by** an independent model tester of the operator's tools.
+
+**Symptom.** A host drained with status 143, and the others failed after `--recover-timeout`. Either the shares had been written for more hosts than `--nodes`, or that
+host had all shards and the others only their manifest.
+
+**Cause.** The [check before a drain](drain-of-the-last-copy.md) computed the copies from the job's counts of hosts and ranks. It also took any directory that is no share for complete.
+
+**Fix.** A host reports the counts of its manifest. For any other directory it reports whether all shard files are present. The job stops at a checkpoint unless a remaining host has each shard.
+
+**Tests.** `RemoteShards.ADrainStopsTheJobIfTheOtherCopyIsInTheShare*`, `RemoteShards.ADrainOfTheOnlyHostWithAllShardsStopsTheJob` and `RemoteShards.OneOfTwoHostsWithAllShardsDrains`.
+
+**Cost.** One listing of the directory at the start, and one more field in an unreleased format. If every remaining host has only some files of a complete manifest, a drain now stops the
+job even if they have all shards together.
