@@ -1,6 +1,7 @@
 #include "cli/worker_job.hpp"
 
 #include <fmt/core.h>
+#include <sys/prctl.h>
 
 #include <filesystem>
 #include <memory>
@@ -15,6 +16,7 @@ namespace rankscan::cli {
 namespace {
 
 constexpr const char* kFilterOption = "--report-filter";
+constexpr const char* kRunningExecutable = "/proc/self/exe";
 
 bool is_first_report(const std::string& filter_path, std::string_view message) {
   try {
@@ -33,6 +35,7 @@ CLI::App* add_worker_command(CLI::App& app, const std::string& name, int& exit_s
   auto filter_path = std::make_shared<std::string>();
   command->add_option(kFilterOption, *filter_path);
   return command->callback([filter_path, run_rank = std::move(run_rank), &exit_status] {
+    ::prctl(PR_SET_NAME, "rankscan");  // The kernel has named the process after kRunningExecutable.
     try {
       exit_status = run_rank();
     } catch (const std::exception& error) {
@@ -45,11 +48,14 @@ CLI::App* add_worker_command(CLI::App& app, const std::string& name, int& exit_s
 int launch_workers(job::LaunchOptions options, const std::string& name, std::vector<std::string> arguments,
                    const launcher::JobExtensions& extensions) {
   const apps::WorkerMemory filter(sizeof(launcher::ReportFilter));
-  arguments.insert(arguments.begin(), {std::filesystem::read_symlink("/proc/self/exe"), name,
+  arguments.insert(arguments.begin(), {std::filesystem::read_symlink(kRunningExecutable), name,
                                        fmt::format("{}={}", kFilterOption, filter.get_path())});
   options.is_output_labelled = false;
   options.identity.parameters.insert(options.identity.parameters.begin(), {"the program", "rankscan " + name});
-  return launcher::run_launcher(options, arguments, extensions);
+  // The installed file may be replaced before a rank restarts. This link names the running one.
+  launcher::JobExtensions worker_extensions = extensions;
+  worker_extensions.executable = kRunningExecutable;
+  return launcher::run_launcher(options, arguments, worker_extensions);
 }
 
 }  // namespace rankscan::cli

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <string>
 
 #include "launcher/host_service.hpp"
@@ -14,6 +15,7 @@ struct JobExtensions {
   // They run in the process of an agent, any number of times.
   std::function<std::string()> read_result_summary;
   std::function<void(const std::string&)> write_result_summary;
+  std::optional<std::string> executable;  // If given, the first argument is only the ranks' argv[0].
 };
 
 }  // namespace rankscan::launcher

@@ -481,7 +481,7 @@ void Launcher::signal_agents(int signal) const {
 
 int run_launcher(const job::LaunchOptions& options, const std::vector<std::string>& arguments,
                  const JobExtensions& extensions) {
-  const std::optional<std::string> executable = find_executable(arguments.at(0));
+  const std::optional<std::string> executable = find_executable(extensions.executable.value_or(arguments.at(0)));
   if (!executable) {
     const std::string local_path = "./" + arguments[0];
     const std::string hint = find_executable(local_path) ? " in PATH; did you mean " + local_path + "?" : "";

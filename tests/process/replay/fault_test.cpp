@@ -62,6 +62,20 @@ TEST_P(ReplayFaults, SurvivesKilledRanks) {
   EXPECT_GT(result["recovery_seconds"], 0);
 }
 
+TEST_P(ReplayFaults, RestartsARankAfterTheInstalledCommandWasReplaced) {
+  std::vector<std::string> command = make_command();
+  const std::filesystem::path installed_path = directory.get_path() / "rankscan";
+  std::filesystem::copy_file(command[0], installed_path);
+  command[0] = installed_path;
+  Subprocess launcher(command);
+  wait_for_next_checkpoint(output_directory);
+  EXPECT_EQ(read_file(fmt::format("/proc/{}/comm", find_rank_process(launcher, 3))), "rankscan\n");
+  std::filesystem::remove(installed_path);
+  std::filesystem::create_symlink("/bin/false", installed_path);
+  signal_rank(launcher, 3, SIGKILL);
+  EXPECT_GE(expect_fault_free_result(launcher)["recovery_count"], 1);
+}
+
 TEST_P(ReplayFaults, SurvivesTheLossOfAllRanksAtOnce) {
   Subprocess launcher(make_command());
   wait_for_next_checkpoint(output_directory);

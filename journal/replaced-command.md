@@ -1,0 +1,13 @@
+# Replacing the installed command failed a running replay
+
+## How it showed
+An independent model tester of the operator's tools replaced `rankscan` with another release during a replay, and then killed one rank.
+All hosts exited with 2, which the deployment recipes do not restart. With the file removed, they exited with 126.
+
+## Cause and fix
+The launcher read the path of `/proc/self/exe` once, and executed that path for each restart and takeover. It now executes the link itself, which
+names the running file even after its removal. The path remains `argv[0]`. The kernel would call such a process `exe`, so a worker sets its own name.
+The fix has no other cost. `rankscan run` still executes the user's program by its path, as a shell does.
+
+## Test
+`ReplayFaults.RestartsARankAfterTheInstalledCommandWasReplaced` fails without the fix.
