@@ -351,6 +351,23 @@ TEST(MissingHosts, AReplayStartsOnOneSideOnlyAlthoughANodeRankHasTwoMachines) {
   EXPECT_FALSE(job.starts_second_job());
 }
 
+// See journal/forgotten-outcome.md.
+TEST(KnownIssueMissingHosts, AHostThatHasMissedAnOutcomeStartsAJobAfterTheOthersHaveForgottenIt) {
+  PartialJob job(3);
+  job.start_launchers({0, 1, 2});
+  ASSERT_TRUE(job.run_until_step());
+  const std::array disks = {job.get_hosts().at(1)->get_command().disk, job.get_hosts().at(2)->get_command().disk};
+  job.kill_hosts({2});
+  ASSERT_TRUE(job.run_until_step());
+  ASSERT_NO_FATAL_FAILURE(job.expect_completion({0, 1}));
+  job.run_for(kSecondNs);  // The outcome is no longer in flight to host 2.
+  for (const std::shared_ptr<DurableState>& disk : disks) *disk = {};
+  job.start_launchers({0, 1, 2});
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(job.starts_second_job()), "starts_second_job");
+  EXPECT_THAT(job.get_hosts().at(1)->get_core().get_job().get_formation().describe_missing_hosts(),
+              HasSubstr("hosts 0-1 of an earlier job"));
+}
+
 // The job shrinks to host 0, behind a partition.
 void isolate_job_on_host_zero(PartialJob& job) {
   for (const std::set<std::uint16_t>& side : {std::set<std::uint16_t>{3}, {2, 3}}) {
