@@ -24,5 +24,4 @@ A host without `--resume` takes the count too.
 Another independent model tester showed that a host did not take the stored count under `--position-limit`. The books then depend on the count, and a spare that recomputes them for
 `--closing` did not know it. The job's outcome now carries the count, so the exception is gone. Test: `AnEmptyDirectoryAndASpareTakeTheStoredStepCountOfARunWithAPositionLimit`.
 
-**Open.** If an earlier release's directory has lost its manifest, its launcher needs the step count to restore that, and does so before the ranks agree. A resume without `--steps` is then
-refused unless the default is right, and nothing is lost. The ranks would have to restore it. Test, expected to fail: `KnownIssueChangedInput.AnEarlierRunWithoutItsManifestOnOneHostResumesWithoutTheStepCount`.
+Two later cases have their own files: [a lost manifest](step-count-without-a-manifest.md) and [unequal defaults](unequal-default-step-counts.md).

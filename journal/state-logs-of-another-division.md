@@ -25,5 +25,4 @@ with 0 and the other count's digest. It now also compares the latest checkpoint 
 
 **Cost.** Each resume of an earlier release's directory of generated events, whose `--opening` names those books, replays the saved steps on one core of each host. Not timed.
 
-**Limit.** A host that has only its share of the shards cannot replay them, and still accepts 256 matching records. Nor are the amounts of stored records compared. `rankscan records --check`
-finds both. Left to try: compare the records with the digest in the job's final read-back. Neither case has a test.
+That left out hosts with a share of the shards, and the amounts of the records. [Both are now compared](mixed-counts-of-generated-books.md).

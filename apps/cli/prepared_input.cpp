@@ -152,7 +152,8 @@ PreparedInput::PreparedInput(const ReplayInputOptions& options, LaunchOptions& l
   launch.identity = make_replay_identity(config, source);
   if (config.step_count == 0) {
     // With a surcharge the result depends on the step count, so its default must not depend on the rank count.
-    const std::optional<std::uint64_t> stored_count = replay::read_resumed_step_count(config);
+    std::optional<std::uint64_t> stored_count = replay::read_resumed_step_count(config);
+    if (!stored_count) stored_count = replay::infer_resumed_step_count(config, source);
     config.may_adopt_step_count = !stored_count && launch.node_count > 0;
     config.step_count = stored_count.value_or(
         source.choose_step_count(config.surcharge.is_enabled() ? std::nullopt : std::optional(launch.rank_count)));

@@ -1,5 +1,6 @@
 #include "replay/replay_rules.hpp"
 
+#include <algorithm>
 #include <utility>
 
 namespace rankscan::replay {
@@ -87,6 +88,19 @@ template <typename Maps>
 void ReplayRules::apply_step(std::uint64_t step, std::uint64_t rank, const SurchargedBooks& books,
                              std::span<AffineMap> state, StepOutput& output) {
   apply_events(partition_.get_range(step, rank), books, state, output);
+}
+
+std::uint64_t ReplayRules::visit_step_records(std::uint64_t step, std::span<AffineMap> carry,
+                                              const std::function<void(std::span<const Record>)>& on_records) {
+  constexpr std::uint64_t kChunkEventCount = 4096;
+  const std::span<const FeeRate> fee_rates = get_fee_rates(find_surcharged_books(carry));
+  std::uint64_t digest = 0;
+  for (auto [begin, end] = partition_.get_range(step, rank_); begin < end; begin += kChunkEventCount) {
+    records_.clear();
+    digest += kernel_.replay_events({begin, std::min(begin + kChunkEventCount, end)}, fee_rates, carry, &records_);
+    on_records(records_);
+  }
+  return digest;
 }
 
 }  // namespace rankscan::replay

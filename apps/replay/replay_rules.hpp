@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <span>
 #include <vector>
 
@@ -30,6 +31,9 @@ class ReplayRules {
   [[nodiscard]] SurchargedBooks find_surcharged_books(std::span<const AffineMap> carry) const;
   void apply_step(std::uint64_t step, std::uint64_t rank, const SurchargedBooks& books, std::span<AffineMap> state,
                   StepOutput& output);
+  // The same in a job of one rank, with bounded memory. Passes the records to `on_records`, and returns their digest.
+  std::uint64_t visit_step_records(std::uint64_t step, std::span<AffineMap> carry,
+                                   const std::function<void(std::span<const Record>)>& on_records);
 
  private:
   // `Maps` is a span or a SparseView.

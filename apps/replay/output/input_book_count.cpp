@@ -9,7 +9,7 @@
 #include "loop/storage/part_reader.hpp"
 #include "replay/input/input_error.hpp"
 #include "replay/output/step_division.hpp"
-#include "replay/sequential_replay.hpp"
+#include "replay/replay_rules.hpp"
 
 namespace rankscan::replay {
 namespace {
@@ -19,6 +19,15 @@ namespace {
 constexpr std::size_t kSampleEventCount = 256;
 
 using BooksByEvent = std::map<std::uint64_t, std::uint32_t>;
+
+std::vector<std::string> list_record_files(const storage::Directory& directory) {
+  std::vector<std::string> names = directory.list_files();
+  std::erase_if(names, [](const std::string& name) {
+    const std::optional<storage::PartName> part = storage::parse_part_name(name);
+    return !part || part->kind == storage::PartKind::kStateLog;
+  });
+  return names;
+}
 
 // Returns the books of the first events that have intact records in the file.
 BooksByEvent read_sample(storage::PartReader reader) {
@@ -36,6 +45,77 @@ BooksByEvent read_sample(storage::PartReader reader) {
   return books;
 }
 
+// A hash of stored records, which may cover any events, and each any number of times.
+struct RecordSum {
+  std::uint64_t hash = 0;
+  std::map<std::uint64_t, int> copy_count_changes;  // By event index. The changes of adjacent extents cancel.
+
+  void add_extent(storage::PartReader& reader, const storage::Extent& extent) {
+    if (extent.byte_count < sizeof(Record)) return;
+    EventRange range{.begin = read_stored_record(reader, extent.file_offset).event_index};
+    for (std::uint64_t offset = 0; offset + sizeof(Record) <= extent.byte_count; offset += sizeof(Record)) {
+      const Record record = read_stored_record(reader, extent.file_offset + offset);
+      hash += hash_record(record, 0);
+      range.end = record.event_index + 1;
+    }
+    for (const auto& [index, change] : {std::pair(range.begin, 1), std::pair(range.end, -1)}) {
+      if ((copy_count_changes[index] += change) == 0) copy_count_changes.erase(index);
+    }
+  }
+};
+
+RecordSum sum_stored_records(const storage::Directory& directory) {
+  const std::optional<storage::Manifest> manifest = storage::read_manifest(directory);
+  RecordSum sum;
+  for (const std::string& name : list_record_files(directory)) {
+    storage::PartReader reader(directory, name);
+    while (const std::optional<storage::StoredBlock> block = reader.read_next_block()) {
+      if (manifest && !block->belongs_to(*manifest)) continue;
+      for (const storage::Extent& extent : reader.read_index(*block)) {
+        if (reader.verify_extent(*block, extent)) sum.add_extent(reader, extent);
+      }
+    }
+  }
+  return sum;
+}
+
+// An earlier release may have resumed or recomputed any part of the run with another book count.
+bool matches_sequential_replay(const storage::Directory& directory, const std::optional<Snapshot>& checkpoint,
+                               const ReplayConfig& config, std::uint64_t event_count) {
+  const RecordSum stored = sum_stored_records(directory);
+  const std::uint64_t end_event = stored.copy_count_changes.empty() ? 0 : stored.copy_count_changes.rbegin()->first;
+  if (end_event > event_count) return false;
+  const std::uint64_t end_step =
+      end_event == 0 ? 0 : Partition{event_count, config.step_count}.find_step(end_event - 1) + 1;
+  std::uint64_t hash = 0;
+  int copy_count = 0;
+  auto change = stored.copy_count_changes.begin();
+  const auto add_records = [&](std::span<const Record> records) {
+    for (const Record& record : records) {
+      for (; change != stored.copy_count_changes.end() && change->first <= record.event_index; ++change) {
+        copy_count += change->second;
+      }
+      hash += copy_count * hash_record(record, 0);
+    }
+  };
+  ReplayRules rules(config, 0, 1);
+  Snapshot expected{.books = rules.get_source().get_opening_books()};
+  std::vector<AffineMap> carry;
+  load_initial_value(expected, carry);
+  while (expected.step < std::max(end_step, checkpoint ? checkpoint->step : 0)) {
+    expected.digest += rules.visit_step_records(expected.step++, carry, add_records);
+    if (!checkpoint || expected.step != checkpoint->step) continue;
+    store_total(carry, expected);
+    if (expected.digest != checkpoint->digest || expected.books != checkpoint->books) return false;
+  }
+  return hash == stored.hash;
+}
+
+std::string describe_mismatch(const storage::Directory& directory, const EventSource& source) {
+  return fmt::format("{} belongs to another run: its {} is not stored, and its content shows that it is not {}",
+                     directory.get_path(), kInputBookCountName, source.get_input_book_names().size());
+}
+
 }  // namespace
 
 bool is_input_book_count_hidden(const EventSource& source) {
@@ -47,22 +127,26 @@ bool is_input_book_count_hidden(const EventSource& source) {
   return false;
 }
 
+void check_stored_content(const storage::Directory& directory, const std::optional<Snapshot>& checkpoint,
+                          const ReplayConfig& config) {
+  const EventSource source(config.input);
+  if (!matches_sequential_replay(directory, checkpoint, config, source.get_event_count())) {
+    throw std::runtime_error(describe_mismatch(directory, source));
+  }
+}
+
 void check_stored_input_book_count(const storage::Directory& directory, const std::optional<Snapshot>& checkpoint,
                                    const ReplayConfig& config) {
   EventSource source(config.input);
-  const std::string mismatch =
-      fmt::format("{} belongs to another run: its {} is not stored, and its content shows that it is not {}",
-                  directory.get_path(), kInputBookCountName, source.get_input_book_names().size());
   bool has_records = false;
   std::set<std::uint64_t> matching_events;
   std::string cause = "it has too few records to show it, and no saved step. Remove the directory to recompute it";
-  for (const std::string& name : directory.list_files()) {
-    const std::optional<storage::PartName> part = storage::parse_part_name(name);
-    if (!part || part->kind == storage::PartKind::kStateLog) continue;
+  for (const std::string& name : list_record_files(directory)) {
     try {
       for (const auto& [index, book] : read_sample({directory, name})) {
         has_records = true;
-        if (source.read_events({index, index + 1}).front().book != book) throw std::runtime_error(mismatch);
+        if (source.read_events({index, index + 1}).front().book != book)
+          throw std::runtime_error(describe_mismatch(directory, source));
         if (matching_events.size() < kSampleEventCount) matching_events.insert(index);
       }
     } catch (const InputError& error) {
@@ -70,18 +154,11 @@ void check_stored_input_book_count(const storage::Directory& directory, const st
     }
   }
   if (!has_records && !checkpoint) return;
-  // An earlier release may have recomputed the records with another book count than that of the checkpoint.
   try {
-    if (checkpoint) {
-      const Snapshot expected =
-          replay_sequentially(config.input, config.surcharge, config.step_count, checkpoint->step);
-      if (expected.digest != checkpoint->digest || expected.books != checkpoint->books) {
-        throw std::runtime_error(mismatch);
-      }
-      return;
-    }
+    check_stored_content(directory, checkpoint, config);
+    if (checkpoint) return;
   } catch (const InputError& error) {
-    cause = fmt::format("this host cannot compare its checkpoint with the events: {}", error.what());
+    cause = fmt::format("this host cannot compare its content with the events: {}", error.what());
   }
   if (matching_events.size() == kSampleEventCount) return;
   throw std::runtime_error(fmt::format("{} may belong to another run: its {} is not stored, and {}",

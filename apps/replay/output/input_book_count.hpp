@@ -20,4 +20,9 @@ inline constexpr const char* kInputBookCountName = "input's book count (--books)
 void check_stored_input_book_count(const storage::Directory& directory, const std::optional<Snapshot>& checkpoint,
                                    const ReplayConfig& config);
 
+// Throws std::runtime_error unless `checkpoint` and all intact records equal those of a sequential replay. Throws
+// InputError or RecoveryRequest if it cannot read the events.
+void check_stored_content(const storage::Directory& directory, const std::optional<Snapshot>& checkpoint,
+                          const ReplayConfig& config);
+
 }  // namespace rankscan::replay

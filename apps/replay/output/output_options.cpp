@@ -4,12 +4,16 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <map>
 #include <stdexcept>
 
+#include "loop/configuration_check.hpp"
+#include "loop/storage/checksum.hpp"
 #include "loop/storage/directory_survey.hpp"
 #include "loop/storage/directory_task.hpp"
 #include "loop/storage/part_reader.hpp"
 #include "replay/input/decimal.hpp"
+#include "replay/kernel/step_kernel.hpp"
 #include "replay/output/input_book_count.hpp"
 #include "replay/output/metadata.hpp"
 #include "replay/output/step_division.hpp"
@@ -20,6 +24,7 @@ namespace rankscan::replay {
 namespace {
 
 constexpr const char* kEventCountName = "event count";
+constexpr const char* kStepCountName = "--steps";
 constexpr const char* kFingerprintName = "input fingerprint (of --trades or --seed)";
 
 // These names and formats are stored, and determine the run's id.
@@ -28,7 +33,7 @@ RunIdentity make_identity(const RunParameters& parameters) {
           {"book count", std::to_string(parameters.book_count)},
           {kFingerprintName, std::to_string(parameters.input_fingerprint)},
           {"--fee-bps", format_decimal(parameters.fee_rate, kFeeBpsDecimals)},
-          {"--steps", std::to_string(parameters.step_count)}};
+          {kStepCountName, std::to_string(parameters.step_count)}};
 }
 
 // The ranks refuse another fingerprint by its stored name, which omits --opening.
@@ -51,17 +56,47 @@ bool inspect_output_directory(const ReplayConfig& config, std::optional<std::chr
                                      std::move(task), timeout);
 }
 
-// True if a block or a checkpoint carries the id that releases before manifest version 3 gave to the run of `manifest`.
-bool has_files_with_identity_id(const storage::Directory& directory, const storage::Manifest& manifest) {
-  return std::ranges::any_of(directory.list_files(), [&](const std::string& name) {
+// Returns nullopt unless `config` resumes a run, and `task` returns a valid step count in time.
+std::optional<std::uint64_t> inspect_step_count(
+    const ReplayConfig& config, std::function<std::optional<std::uint64_t>(const storage::Directory&)> task) try {
+  if (!config.is_resumed) return std::nullopt;
+  const auto step_count = std::make_shared<std::optional<std::uint64_t>>();
+  const bool is_complete = inspect_output_directory(
+      config, std::chrono::nanoseconds(config.io_timeout_ns / 10),
+      [step_count, task = std::move(task)](const storage::Directory& directory) { *step_count = task(directory); });
+  return is_complete && *step_count > 0U && *step_count <= kMaxStepCount ? *step_count : std::nullopt;
+} catch (const std::runtime_error&) {
+  return std::nullopt;
+}
+
+// Maps the run id of each checkpoint, and of each part file's first block, to the step of its latest checkpoint or 0.
+std::map<std::uint64_t, std::uint64_t> list_stored_runs(const storage::Directory& directory) {
+  std::map<std::uint64_t, std::uint64_t> runs;
+  for (const std::string& name : directory.list_files()) {
     if (storage::parse_checkpoint_name(name, storage::CheckpointKind::kSnapshot)) {
       const std::optional<storage::CheckpointFile> file = storage::read_checkpoint_file(directory, name);
-      return file && file->run_id == manifest.identity_id;
+      if (file) runs[file->run_id] = std::max(runs[file->run_id], file->checkpoint.step);
+    } else if (storage::parse_part_name(name)) {
+      const std::optional<storage::StoredBlock> block = storage::PartReader(directory, name).read_next_block();
+      if (block) runs.try_emplace(block->header.run_id);
     }
-    if (!storage::parse_part_name(name)) return false;
-    const std::optional<storage::StoredBlock> block = storage::PartReader(directory, name).read_next_block();
-    return block && block->header.run_id == manifest.identity_id;
-  });
+  }
+  return runs;
+}
+
+// Returns the step count with which `options` has the id of the directory's files. Those of another run match none, so
+// the number of candidates is bounded.
+std::optional<std::uint64_t> search_step_count(const storage::Directory& directory, OutputOptions options) {
+  constexpr std::uint64_t kMaxUnsavedStepCount = 1'000'000;
+  std::string& value = std::ranges::find(options.identity, kStepCountName, &RunIdentity::value_type::first)->second;
+  for (const auto& [run_id, saved_step] : list_stored_runs(directory)) {
+    for (std::uint64_t count = saved_step; count - saved_step <= kMaxUnsavedStepCount; ++count) {
+      value = std::to_string(count);
+      const storage::Manifest manifest = storage::make_manifest(options, count, 0);
+      if (manifest.run_id == run_id || manifest.identity_id == run_id) return count;
+    }
+  }
+  return std::nullopt;
 }
 
 // Returns the manifest for a directory of such a release that has lost its own. The replay's identity determines its
@@ -69,7 +104,7 @@ bool has_files_with_identity_id(const storage::Directory& directory, const stora
 std::optional<storage::Manifest> restore_manifest(const storage::Directory& directory, const OutputOptions& options,
                                                   std::uint64_t step_count) {
   storage::Manifest manifest = storage::make_manifest(options, step_count, 0);
-  if (!has_files_with_identity_id(directory, manifest)) return std::nullopt;
+  if (!list_stored_runs(directory).contains(manifest.identity_id)) return std::nullopt;
   manifest.run_id = manifest.identity_id;
   storage::check_files_belong_to_run(directory, directory.list_files(), manifest);
   return manifest;
@@ -123,23 +158,41 @@ std::uint64_t get_event_count(const RunIdentity& identity) {
 }
 
 std::optional<std::uint64_t> read_resumed_step_count(const ReplayConfig& config) {
+  return inspect_step_count(config, [](const storage::Directory& directory) -> std::optional<std::uint64_t> {
+    if (const std::optional<storage::Manifest> manifest = storage::read_manifest(directory))
+      return manifest->step_count;
+    const std::optional<storage::Version1Run> run = storage::read_version_1_run(directory);
+    return run ? std::optional(decode_version_1_identity(run->identity).step_count) : std::nullopt;
+  });
+}
+
+std::optional<std::uint64_t> infer_resumed_step_count(const ReplayConfig& config, const EventSource& source) {
   if (!config.is_resumed) return std::nullopt;
-  const auto step_count = std::make_shared<std::optional<std::uint64_t>>();
-  const auto read_step_count = [step_count](const storage::Directory& directory) {
-    if (const std::optional<storage::Manifest> manifest = storage::read_manifest(directory)) {
-      *step_count = manifest->step_count;
-    } else if (const std::optional<storage::Version1Run> run = storage::read_version_1_run(directory)) {
-      *step_count = decode_version_1_identity(run->identity).step_count;
+  std::vector<AffineMap> initial;
+  load_initial_value({.books = source.get_opening_books()}, initial);
+  OutputOptions options = loop::extend_identity(make_output_options(config, source), make_affine_operator().get_view(),
+                                                storage::compute_checksum(std::as_bytes(std::span(initial))));
+  options.metadata.clear();  // No id covers it, and each candidate would parse it.
+  return inspect_step_count(config, [options](const storage::Directory& directory) {
+    return storage::read_manifest(directory) ? std::nullopt : search_step_count(directory, options);
+  });
+}
+
+bool has_ambiguous_identity(const EventSource& source) {
+  return has_generated_books(source) && is_input_book_count_hidden(source);
+}
+
+void check_finished_output(const ReplayConfig& config) {
+  inspect_output_directory(config, std::nullopt, [config](const storage::Directory& directory) {
+    const std::optional<storage::Manifest> manifest = storage::read_manifest(directory);
+    if (!manifest) return;
+    const bool has_count =
+        std::ranges::count(manifest->identity, kInputBookCountName, &RunIdentity::value_type::first) != 0;
+    // A new directory may have continued from another host's checkpoint. A launcher reads no shard of another host.
+    if (has_count ? manifest->origin_id == 0 : !config.input.host_table.empty()) {
+      check_stored_content(directory, read_latest_state(directory, *manifest), config);
     }
-  };
-  try {
-    const bool is_valid =
-        inspect_output_directory(config, std::chrono::nanoseconds(config.io_timeout_ns / 10), read_step_count) &&
-        *step_count > 0U && *step_count <= kMaxStepCount;
-    return is_valid ? *step_count : std::nullopt;
-  } catch (const std::runtime_error&) {
-    return std::nullopt;
-  }
+  });
 }
 
 void create_directory_for_closing_file(const ReplayConfig& config) {

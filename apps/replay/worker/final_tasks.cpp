@@ -15,6 +15,7 @@
 #include "replay/input/csv/books_file.hpp"
 #include "replay/input/file.hpp"
 #include "replay/input/input_error.hpp"
+#include "replay/output/output_options.hpp"
 #include "replay/sequential_replay.hpp"
 #include "replay/worker/replay_report.hpp"
 #include "system/clock.hpp"
@@ -87,6 +88,14 @@ FinalTasks::FinalTasks(Communicator& communicator, const ReplayConfig& config, s
       monitor_path_(std::move(monitor_path)),
       is_stop_requested_(std::move(is_stop_requested)) {}
 
+bool FinalTasks::check_output(const Snapshot* result, const EventSource& source) {
+  if (!has_ambiguous_identity(source)) return true;
+  if (result != nullptr && !config_.output_directory.empty() && !output_check_.valid()) {
+    output_check_ = start_task([config = config_] { check_finished_output(config); });
+  }
+  return wait_for_input_task(output_check_);
+}
+
 bool FinalTasks::verify_result(const Snapshot* result) {
   std::array<std::uint64_t, 1> has_option{config_.is_verified ? 1U : 0U};
   communicator_.all_reduce(has_option, has_option, make_max_operator<std::uint64_t>()).throw_if_failed();
@@ -102,11 +111,15 @@ bool FinalTasks::verify_result(const Snapshot* result) {
       if (!is_equal) throw std::runtime_error("--verify: the result differs from that of the sequential replay");
     });
   }
+  return wait_for_input_task(verification_);
+}
+
+bool FinalTasks::wait_for_input_task(std::shared_future<void>& task) {
   return wait_for_all_hosts([&] {
     try {
-      return !verification_.valid() || is_task_complete(verification_);
+      return !task.valid() || is_task_complete(task);
     } catch (const RecoveryRequest&) {
-      verification_ = {};  // No host with a copy of a shard has answered, so the next attempt starts again.
+      task = {};  // No host with a copy of a shard has answered, so the next attempt starts again.
       throw;
     }
   });

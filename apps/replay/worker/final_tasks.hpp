@@ -1,5 +1,5 @@
-// --verify and --closing. The ranks run them before they declare the job complete, so a failure of either is the
-// outcome of the job on all hosts.
+// --verify, --closing and check_finished_output. The ranks run them before they declare the job complete, so a failure
+// of any is the outcome of the job on all hosts.
 #pragma once
 
 #include <functional>
@@ -21,8 +21,9 @@ class FinalTasks {
   FinalTasks(Communicator& communicator, const ReplayConfig& config, std::string monitor_path,
              std::function<bool()> is_stop_requested);
 
-  // Both are collective, and return false if the job stops first. `result` is null except on a reporting rank.
+  // These are collective, and return false if the job stops first. `result` is null except on a reporting rank.
   // After a recovery they continue the tasks of the earlier attempt. They throw the exception of a task.
+  [[nodiscard]] bool check_output(const Snapshot* result, const EventSource& source);
   [[nodiscard]] bool verify_result(const Snapshot* result);
   [[nodiscard]] bool write_closing_file(const Snapshot* result, const EventSource& source);
 
@@ -30,12 +31,14 @@ class FinalTasks {
   [[nodiscard]] bool is_verified_on_any_host() const { return is_verified_on_any_host_; }
 
  private:
+  [[nodiscard]] bool wait_for_input_task(std::shared_future<void>& task);
   [[nodiscard]] bool wait_for_all_hosts(const std::function<bool()>& is_local_task_complete);
 
   Communicator& communicator_;
   const ReplayConfig& config_;
   std::string monitor_path_;
   std::function<bool()> is_stop_requested_;
+  std::shared_future<void> output_check_;
   std::shared_future<void> verification_;
   std::shared_future<void> closing_write_;
   bool is_verified_on_any_host_ = false;

@@ -41,6 +41,20 @@ void on_sigterm(int signal, siginfo_t* information, void* /*context*/) {
   }
 }
 
+constexpr std::uint64_t kOfferPriority = 2 * kMaxStepCount;
+
+// Returns a step count plus a multiple of kOfferPriority, or 0. A count that is given, stored or in use precedes that
+// of shards, which precedes any other default.
+std::uint64_t make_step_count_offer(ReplayConfig config, bool has_recovered) {
+  if (!config.may_adopt_step_count) return 2 * kOfferPriority + config.step_count;
+  // The job may have created the directory after this host's launcher had read it.
+  config.is_resumed = has_recovered && !config.output_directory.empty();
+  if (const std::optional<std::uint64_t> count = read_resumed_step_count(config)) return 2 * kOfferPriority + *count;
+  // With a surcharge the count affects the books, so the step loop must refuse unequal defaults.
+  if (config.surcharge.is_enabled()) return 0;
+  return (config.input.manifest_file.empty() ? 0 : kOfferPriority) + config.step_count;
+}
+
 class ReplayWorker {
  public:
   explicit ReplayWorker(ReplayWorkerOptions options)
@@ -73,14 +87,10 @@ class ReplayWorker {
   void agree_on_step_count() {
     ReplayConfig& config = options_.config;
     if (!options_.reports_on_each_host) return;
-    std::array<std::uint64_t, 1> count{config.step_count};
-    if (config.may_adopt_step_count) {
-      // The job may have created the directory after this host's launcher had read it.
-      count[0] = communicator_.get_recovery_count() == 0 ? 0 : read_resumed_step_count(config).value_or(0);
-    }
-    communicator_.all_reduce(count, count, make_max_operator<std::uint64_t>()).throw_if_failed();
-    if (!std::exchange(config.may_adopt_step_count, false) || count[0] == 0) return;
-    config.step_count = count[0];
+    std::array offer{make_step_count_offer(config, communicator_.get_recovery_count() > 0)};
+    communicator_.all_reduce(offer, offer, make_max_operator<std::uint64_t>()).throw_if_failed();
+    if (!std::exchange(config.may_adopt_step_count, false) || offer[0] == 0) return;
+    config.step_count = offer[0] % kOfferPriority;
     timer_ = apps::StepTimer(config.step_count);
   }
 
@@ -169,7 +179,9 @@ class ReplayWorker {
     }
     const Snapshot* const reported = snapshot ? &*snapshot : nullptr;
     const EventSource& source = rules_->get_source();
-    if (!final_tasks_.verify_result(reported) || !final_tasks_.write_closing_file(reported, source)) return false;
+    if (!final_tasks_.check_output(reported, source) || !final_tasks_.verify_result(reported) ||
+        !final_tasks_.write_closing_file(reported, source))
+      return false;
     if (snapshot) monitor_->write_summary(summarize_result(*snapshot, source, final_tasks_.is_verified_on_any_host()));
     return true;
   }

@@ -50,11 +50,15 @@ class ChangedInput : public testing::Test {
 
   // Host 0 uses the directory "output".
   [[nodiscard]] std::array<ProcessResult, 2> resume_on_two_hosts(const std::string& options,
-                                                                 const std::string& other_directory_name) const {
-    const std::string key_file = create_key_file(directory_);
+                                                                 const std::string& other_directory_name,
+                                                                 const std::string& shares_path = "") const {
+    const TemporaryDirectory key_directory;
+    const std::string key_file = create_key_file(key_directory);
     const auto start_host = [&](int host, const std::string& name) {
+      const std::string input = shares_path.empty() ? "" : fmt::format(" --trades {}/host-{}", shares_path, host);
       return Subprocess(make_rankscan_command(
-          fmt::format("replay --resume --nodes 2 --node-rank {} --rendezvous {} {}", host, make_rendezvous(), options),
+          fmt::format("replay --resume --nodes 2 --node-rank {} --rendezvous {} {}", host, make_rendezvous(),
+                      options + input),
           {"--key-file", key_file, "--state-directory", get_path("state"), "--output", get_path(name)}));
     };
     std::array hosts{start_host(0, "output"), start_host(1, other_directory_name)};
@@ -215,6 +219,33 @@ TEST_F(ChangedInput, AnEarlierRunThatMixesTwoCountsOfGeneratedBooksIsRefused) {
   expect_refusal(job + " --books 4", "its content shows that it is not 4");
 }
 
+// The checkpoint and the books of all records are those of 3 books, but the amounts of one part file are not.
+TEST_F(ChangedInput, AnEarlierRunWhoseRecordsHaveOnlyOtherAmountsIsRefused) {
+  std::filesystem::copy(get_stored_path("0.3.0/mixed-amounts-run"), get_path("output"));
+  expect_refusal("-n 2 --generate 280 --steps 70 --books 3 --opening " + get_stored_path("0.3.0/mixed-run/opening.csv"),
+                 "its content shows that it is not 3");
+}
+
+// No launcher can compare the checkpoint with the events.
+TEST_F(ChangedInput, HostsWithSharesOfTheShardsCompleteAnEarlierRunOnlyIfItHasOneCountOfGeneratedBooks) {
+  const std::string shards = convert_events("shards", "-n 2 --nodes 2 --copies 1 --generate 600 --steps 1 --books 4");
+  const std::string job = "-n 2 --fee-bps 2.5 --opening " + get_stored_path("0.3.0/mixed-run/opening.csv");
+  for (const bool is_mixed : {false, true}) {
+    for (const char* const name : {"output", "other"}) {
+      std::filesystem::remove_all(get_path(name));
+      std::filesystem::copy(get_stored_path("0.3.0/mixed-shards-run"), get_path(name));
+      for (const auto& entry : std::filesystem::directory_iterator(get_path(name))) {
+        if (!is_mixed && entry.path().filename().string().starts_with("checkpoint")) remove(entry.path());
+      }
+    }
+    for (const char* const name : {"output/part-00001", "other/part-00000"}) std::filesystem::remove(get_path(name));
+    for (const ProcessResult& result : resume_on_two_hosts(job, "other", shards)) {
+      EXPECT_EQ(result.exit_status, is_mixed ? 1 : 0) << result;
+      EXPECT_THAT(result.standard_error, HasSubstr(is_mixed ? "its content shows that it is not 4" : ""));
+    }
+  }
+}
+
 TEST_F(ChangedInput, AnEarlierRunWithoutItsManifestKeepsItsOutput) {
   const std::string generated = "-n 2 --steps 70 --generate 280 --seed 7 --books 3";
   run_replay(generated, {"--output", get_path("expected")});
@@ -251,6 +282,15 @@ TEST_F(KnownIssueChangedInput, AnEarlierRunWithoutItsManifestOnOneHostResumesWit
   std::filesystem::remove(get_path("other/manifest.json"));
   const ProcessResult result = resume_on_two_hosts("-n 2 --generate 280 --seed 7 --books 3", "other").back();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.exit_status, 0) << result, "Copy that file from another directory");
+}
+
+// See journal/two-run-ids-after-an-upgrade.md.
+TEST_F(KnownIssueChangedInput, AnEarlierRunsDirectoryJoinsTheSameRunThatThisVersionHasStartedAgain) {
+  const std::string generated = "-n 2 --steps 70 --generate 280 --seed 7 --books 3";
+  run_replay(generated, {"--output", get_path("output")});
+  std::filesystem::copy(get_stored_path("0.2.0/generated-run"), get_path("other"));
+  const ProcessResult result = resume_on_two_hosts(generated, "other").back();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.exit_status, 0) << result, "belongs to another run: its run_id is");
 }
 
 // Each rank's output is on a disk of its own. With so few events, some of them fit both divisions.

@@ -14,9 +14,10 @@ namespace {
 // Only host 0 has a directory, from a run with other ranks.
 class ResumedStepCount : public testing::Test {
  protected:
-  [[nodiscard]] auto make_command(const std::string& options, const std::string& disk) const {
+  [[nodiscard]] auto make_command(const std::string& options, const std::string& disk,
+                                  const std::string& input = "--generate 200000") const {
     return make_rankscan_command(
-        fmt::format("replay -n 2 --generate 200000 --json --nodes 2 --rendezvous {} {}", make_rendezvous(), options),
+        fmt::format("replay -n 2 {} --json --nodes 2 --rendezvous {} {}", input, make_rendezvous(), options),
         {"--key-file", key_file, "--output", directory.get_path() / disk, "--state-directory",
          directory.get_path() / "state"});
   }
@@ -34,6 +35,23 @@ TEST_F(ResumedStepCount, AHostWithAnEmptyDirectoryTakesTheStoredStepCount) {
     ASSERT_EQ(result.exit_status, 0) << result;
     EXPECT_THAT(result.standard_output, testing::ContainsRegex("\"step_count\": ?13,"));
   }
+}
+
+TEST_F(ResumedStepCount, ADirectoryWithoutItsManifestKeepsItsStepCount) {
+  const std::filesystem::path path = directory.get_path() / "0";
+  run_replay("-n 4 --generate 200000", {"--output", path});
+  ASSERT_TRUE(remove(path / "manifest.json"));
+  EXPECT_EQ(run_replay("-n 2 --generate 200000 --resume --verify", {"--output", path})["first_step"], 13);
+}
+
+TEST_F(ResumedStepCount, AHostWithATradeFileTakesTheStepCountOfAnotherHostsShards) {
+  const std::string file = directory.get_path() / "trades.bin";
+  const std::string shards = directory.get_path() / "shards";
+  ASSERT_EQ(run_rankscan("convert --generate 200000", {file}).exit_status, 0);
+  ASSERT_EQ(run_rankscan("convert -n 2 --steps 3", {file, shards}).exit_status, 0);
+  Subprocess first_host(make_command("--node-rank 0 --verify", "0", "--trades " + file));
+  Subprocess second_host(make_command("--node-rank 1", "1", "--trades " + shards));
+  for (Subprocess* host : {&first_host, &second_host}) EXPECT_EQ(parse_replay_result(host->wait())["step_count"], 3);
 }
 
 class ReplacementStepCount : public ResumedStepCount, public testing::WithParamInterface<bool> {};
