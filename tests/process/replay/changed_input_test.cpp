@@ -273,16 +273,15 @@ TEST_F(ChangedInput, AnEarlierRunWithOnlyCheckpointsResumes) {
             run_rankscan("records", {get_path("expected")}).standard_output);
 }
 
-using KnownIssueChangedInput = ChangedInput;
-
-// See journal/resumed-step-count.md.
-TEST_F(KnownIssueChangedInput, AnEarlierRunWithoutItsManifestOnOneHostResumesWithoutTheStepCount) {
+TEST_F(ChangedInput, AnEarlierRunWithoutItsManifestOnOneHostResumesWithoutTheStepCount) {
   for (const char* const name : {"output", "other"})
     std::filesystem::copy(get_stored_path("0.2.0/generated-run"), get_path(name));
   std::filesystem::remove(get_path("other/manifest.json"));
   const ProcessResult result = resume_on_two_hosts("-n 2 --generate 280 --seed 7 --books 3", "other").back();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.exit_status, 0) << result, "Copy that file from another directory");
+  EXPECT_EQ(result.exit_status, 0) << result;
 }
+
+using KnownIssueChangedInput = ChangedInput;
 
 // See journal/two-run-ids-after-an-upgrade.md.
 TEST_F(KnownIssueChangedInput, AnEarlierRunsDirectoryJoinsTheSameRunThatThisVersionHasStartedAgain) {
