@@ -26,12 +26,42 @@ voter is missing, each polling host sends up to four more datagrams in a heartbe
 **Open.** Until the move, a majority is one of the earlier voters. If a voter of the new membership is lost before it adopts it, and a
 further host is lost before the next membership, a live host can get `kNoQuorum`. A subgroup stays on its overlay for good if one of its
 hosts has skipped a membership. A timeout on the poll would bring this bug back, because a silent voter may be a running one
-without the membership. `KnownIssueOverlayChange.*` shows it.
+without the membership. `KnownIssueOverlayChange.ARemovedHost*` shows it.
 
 **Test.** `OverlayChange.AllHostsOfAConnectedMajorityDecideTheSame` gives each host any number of later overlays under random
 partitions, and then connects a random majority. The earlier random test checked only that no two decisions differ.
 
-## A test that met the open case by chance
-`ClusterCallQuorum.AnIdleVoterCompletesTheMajority` failed in 10 of 96 runs on overloaded cores. It killed host 0 as soon as the returned host had the new membership, which is some round trips
-before the move ends. Host 0 alone is a quorum of the earlier two voters, so it may have decided there, and the others cannot safely move without its promise. Getting that promise before the membership
-is chosen would be the seal that this fix removed. The test now waits for the move, like its siblings, with the same checks. The window itself stays open as described above.
+## The tie-breaker is lost just after a third voter was added
+**Found by** `ClusterCallQuorum.AnIdleVoterCompletesTheMajority`, which failed in 10 of 96 runs on overloaded cores. It kills host 0 as soon as a returned
+host has the membership with three voters. Hosts 1 and 2 were a connected majority, and got `kNoQuorum`.
+
+**A wrong response.** Commit 4702f9d made the test wait for the move. An independent model reader rejected that, and was right on each point. The test had shown
+a real bug. No expected-to-fail test covered it, although the commit said so: those remove a voter and need two faults. And the claim that an earlier
+promise of host 0 would be the seal that had been removed was wrong for two voters. The wait is gone again.
+
+**Cause.** Host 0 alone is a quorum of the two earlier voters, so it may have decided there, and the others cannot move without its seal. It sealed only after
+the poll, some round trips after the membership had been announced.
+
+**Fix.** The tie-breaker of two voters seals as soon as it adopts an overlay with more voters. For the job's communicator it sends that seal before it passes the
+membership on, and for subgroups directly afterwards. Safety is unchanged, because the poll binds nobody: a move still needs the promises of a quorum.
+The bug at the top of this page needs a host that seals and then dies, and here the others could not have voted without that host anyway.
+
+| Option | Result on the simulated network |
+|---|---|
+| Poll first, as before | `kNoQuorum` if host 0 is lost within 4 ms of a simultaneous adoption |
+| Joint quorums: host 0 gives up its tie-break at the adoption, and either host's seal suffices | A prototype closed the window, but host 0 then got `kNoQuorum` if host 1 was lost in it. It also lacked the report of what host 0 had decided alone, without which it is unsafe |
+| Seal at the adoption (chosen) | `kNoQuorum` only if the seal does not arrive |
+
+On real launchers, the reader's script gave `kNoQuorum` in 16 of 18 runs before the fix, and in none of 18 after it.
+
+**Cost.** A host that lacks the new membership cannot decide until it gets it. Host 0 retransmits it at least every 0.2 s, which can exceed a short view
+change timeout. If host 1 skips that membership altogether, it gets `kNoQuorum` where it used to decide; the simulated network shows this. A change of the
+idle hosts cannot be the cause, because it waits until all hosts with ranks have the current membership.
+
+**Test.** `OverlayChange.AThirdVoterReplacesATieBreakerThatIsLostJustAfterItsAdoption` fails without the fix.
+`OverlayChange.ViewChangesThatRaceWithAThirdVoterHaveOneDecision` passed with 60,000 seeds. If a host may move without a quorum's seal, it finds two decisions at seed 35.
+
+**Open.** Host 0 can be lost together with its seal, or before it adopts a membership that host 1 has coordinated.
+`KnownIssueOverlayChange.AThirdVoterReplacesATieBreakerWhoseSealReachedNoHost` shows it. Complete joint quorums are left to try: the vote on the membership
+would carry host 0's state of each communicator, and host 0 would vote on both overlays until the poll ends. No simulator runs the membership protocol together
+with a move, so that would have to come first.

@@ -130,6 +130,8 @@ void HostEpoch::change_overlay(Nanoseconds now) {
   while (const std::shared_ptr<JobOverlay> successor = overlay_->get_successor()) {
     if (successor_job_hosts_.empty()) successor_job_hosts_ = successor->find_job_hosts(config_);
     if (!view_change_.try_change_overlay(now, overlay_->list_successor_nodes(), successor_job_hosts_)) return;
+    // The seal precedes the membership, which this tick sends next. The seals of subgroups share later datagrams.
+    if (!config_.is_subgroup) overlay_->on_tick(now);
     overlay_ = successor;
     successor_job_hosts_.clear();
     update_quorum_possibility();

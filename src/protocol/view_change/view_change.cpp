@@ -9,7 +9,8 @@
 //
 // When the job's voters change, the agreement moves to their overlay as in Vertical Paxos: the promises of
 // kSealingBallot show which proposal may have been decided on the earlier one. A seal ends the voting for every host
-// that receives it, so no host seals before it knows that the others can follow.
+// that receives it, so no host seals before it knows that the others can follow. must_seal_at_adoption has the one
+// exception.
 #include "protocol/view_change/view_change.hpp"
 
 #include <algorithm>
@@ -51,6 +52,14 @@ bool poll_successors(Nanoseconds now, std::span<OverlayNode* const> successors, 
   return false;
 }
 
+// The tie-breaker of two voters is in each of their majorities, so without its seal the other hosts could not move,
+// although they are a majority of `successor`. Its seal ends no voting that could continue without it, and while it
+// runs it retransmits the membership to the hosts that lack it.
+bool must_seal_at_adoption(const OverlayNode& overlay, const OverlayNode& successor) {
+  const EpochSettings& settings = overlay.get_settings();
+  return overlay.get_voter_count() == 2 && settings.host == settings.tie_breaker && successor.get_voter_count() > 2;
+}
+
 }  // namespace
 
 ViewChange::ViewChange(const EpochHosts& epoch, OverlayNode& overlay, HostCallbacks host)
@@ -75,7 +84,8 @@ void ViewChange::attach_to_overlay() {
 bool ViewChange::try_change_overlay(Nanoseconds now, std::span<OverlayNode* const> successors,
                                     std::span<const int> job_hosts) {
   if (decision_) return false;
-  if (!get_state().is_sealed() && !poll_successors(now, successors, IndexSet(job_hosts))) return false;
+  const bool needs_poll = !get_state().is_sealed() && !must_seal_at_adoption(*overlay_, *successors.front());
+  if (needs_poll && !poll_successors(now, successors, IndexSet(job_hosts))) return false;
   advance_clock(now);
   if (has_begun()) freeze();
   if (!get_state().is_sealed()) update_state({.ballot = kSealingBallot});
@@ -170,6 +180,11 @@ void ViewChange::run_periodic_tasks() {
   voter_->add_peers(overlay_->get_neighbors());
   for (int host = overlay_->get_settings().host_count; host < overlay_->get_voter_count(); ++host) {
     if (host != overlay_->get_settings().host) voter_->add_peers(std::span(&host, 1));
+  }
+  // Idle voters get no heartbeats, which carry the state to other peers once the retransmissions have ended.
+  if (const int idle_count = overlay_->get_voter_count() - overlay_->get_settings().host_count; idle_count > 0) {
+    const int host = overlay_->get_settings().host_count + static_cast<int>(random_() % idle_count);
+    if (host != overlay_->get_settings().host) voter_->on_heartbeat_due(host);
   }
   // The overlay may be disconnected although a majority is reachable.
   for (int count = 0; count < kDirectQueryCount && !has_round_quorum(); ++count) {

@@ -175,5 +175,131 @@ TEST(KnownIssueOverlayChange, ARemovedHostNoLongerCountsAlthoughAHostOfTheSubgro
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(decide_after_two_overlays(2), StatusCode::kNoQuorum), "kNoQuorum");
 }
 
+// Hosts 0 and 1 are the only voters, so the tie-breaker, host 0, is a quorum. Host 2 then returns as an idle voter.
+class ThirdVoterScenario {
+ public:
+  ThirdVoterScenario() {
+    for (const int index : {0, 1}) cluster.add_overlay(index, 1);
+    cluster.hosts[2].skipped_overlay_index = 1;
+    cluster.add_overlay(2);
+    wait_for_move();
+  }
+
+  void add_third_voter(const std::vector<int>& adopting_hosts) {
+    for (const int index : adopting_hosts) cluster.add_overlay(index, 1, 1);
+  }
+  void wait_for_move() { cluster.run_for(4 * cluster.get_view_change_timeout()); }
+
+  // Returns the code that `deciding_host` decides for the communicator of hosts 0 and 1.
+  StatusCode decide_without_host(int lost_host, int deciding_host) {
+    cluster.is_link_up = [=](int source, int destination) { return source != lost_host && destination != lost_host; };
+    cluster.run_for(ViewChangeCluster::kCallDeadlineNs);
+    cluster.has_call_timed_out = true;
+    cluster.start_host(deciding_host, {StatusCode::kTimeout}, subgroup);
+    cluster.run_for(2 * cluster.get_view_change_timeout());
+    return cluster.get_decision(deciding_host, subgroup).code;
+  }
+
+  ViewChangeCluster cluster{3};
+  int subgroup = cluster.add_subgroup({0, 1});
+};
+
+TEST(OverlayChange, AThirdVoterReplacesAnyLostHostAfterTheMove) {
+  for (const int lost_host : {0, 1}) {
+    ThirdVoterScenario scenario;
+    scenario.add_third_voter({0, 1, 2});
+    scenario.wait_for_move();
+    EXPECT_EQ(scenario.decide_without_host(lost_host, 1 - lost_host), StatusCode::kTimeout) << "host " << lost_host;
+  }
+}
+
+// The retransmissions of host 1 end during the partition, and no heartbeat carries its state to an idle voter.
+TEST(OverlayChange, AnIdleVoterCountsAfterAPartitionThatHealsBeforeTheDeadline) {
+  ThirdVoterScenario scenario;
+  scenario.add_third_voter({0, 1, 2});
+  scenario.wait_for_move();
+  ViewChangeCluster& cluster = scenario.cluster;
+  cluster.has_call_timed_out = false;
+  cluster.is_link_up = [](int, int) { return false; };
+  cluster.start_host(1, {StatusCode::kRankFailed}, scenario.subgroup);
+  cluster.run_for(8 * cluster.get_view_change_timeout());
+  EXPECT_EQ(scenario.decide_without_host(0, 1), StatusCode::kRankFailed);
+}
+
+TEST(OverlayChange, TheTieBreakerDecidesIfAnotherHostIsLostDuringTheMoveToThreeVoters) {
+  for (const int lost_host : {1, 2}) {
+    ThirdVoterScenario scenario;
+    scenario.add_third_voter({0, 1, 2});
+    EXPECT_EQ(scenario.decide_without_host(lost_host, 0), StatusCode::kTimeout) << "host " << lost_host;
+  }
+}
+
+// Host 0 is cut off directly after the turn in which it adopts the overlay, and before the others do.
+TEST(OverlayChange, AThirdVoterReplacesATieBreakerThatIsLostJustAfterItsAdoption) {
+  ThirdVoterScenario scenario;
+  scenario.add_third_voter({0});
+  scenario.cluster.run_for(ViewChangeCluster::kHopNs / 2);
+  scenario.add_third_voter({1, 2});
+  EXPECT_EQ(scenario.decide_without_host(0, 1), StatusCode::kTimeout);
+}
+
+// Host 0 may decide alone before it adopts the overlay, and hosts 1 and 2 may decide without it afterwards.
+TEST(OverlayChange, ViewChangesThatRaceWithAThirdVoterHaveOneDecision) {
+  constexpr int kSeedCount = 3000;
+  int replaced_tie_breaker_count = 0;
+  for (int seed = 0; seed < kSeedCount; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 random(seed);
+    ThirdVoterScenario scenario;
+    ViewChangeCluster& cluster = scenario.cluster;
+    std::uint64_t link_mask = 0;
+    cluster.is_link_up = [&](int source, int destination) {
+      return ((link_mask >> static_cast<unsigned>(source * 3 + destination)) & 1U) != 0;
+    };
+    cluster.jitter_ns = 5 * kMillisecond;
+    cluster.has_call_timed_out = false;
+    std::vector<int> pending_hosts = {0, 1, 2};
+    for (auto event_count = random() % 16; event_count > 0; --event_count) {
+      link_mask = random();
+      const int index = static_cast<int>(random() % 3);
+      if (index < 2 && random() % 2 == 0) {
+        cluster.start_host(index, {StatusCode::kRankFailed, std::to_string(index), {index}}, scenario.subgroup);
+      } else if (std::erase(pending_hosts, index) > 0) {
+        scenario.add_third_voter({index});
+      }
+      cluster.run_for(static_cast<Nanoseconds>(1U << (random() % 9)) * kMillisecond);
+    }
+    scenario.add_third_voter(pending_hosts);
+
+    const int lost_host = seed % 3;
+    const ConsensusState& state = cluster.hosts[1].view_changes.at(scenario.subgroup)->get_state();
+    const bool has_seal =
+        (state.is_sealed() && state.voters.contains(0)) || cluster.hosts[1].overlay_indexes.at(scenario.subgroup) == 2;
+    const StatusCode code = scenario.decide_without_host(lost_host, lost_host == 1 ? 0 : 1);
+    if (lost_host != 0 || has_seal) {
+      ASSERT_THAT(code, testing::AnyOf(StatusCode::kTimeout, StatusCode::kRankFailed));
+    }
+    replaced_tie_breaker_count += lost_host == 0 && has_seal ? 1 : 0;
+    cluster.is_link_up = [](int, int) { return true; };
+    cluster.run_for(2 * cluster.get_view_change_timeout());
+    std::set<std::string> messages;
+    for (const int index : {0, 1}) {
+      const Decision decision = cluster.get_decision(index, scenario.subgroup);
+      if (decision.code == StatusCode::kTimeout || decision.code == StatusCode::kRankFailed) {
+        messages.insert(decision.message);
+      }
+    }
+    ASSERT_LE(messages.size(), 1U);
+  }
+  EXPECT_GT(replaced_tie_breaker_count, kSeedCount / 20);
+}
+
+// All three hosts have the membership, and host 0 is lost together with its seal of the earlier overlay.
+TEST(KnownIssueOverlayChange, AThirdVoterReplacesATieBreakerWhoseSealReachedNoHost) {
+  ThirdVoterScenario scenario;
+  scenario.add_third_voter({0, 1, 2});
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(scenario.decide_without_host(0, 1), StatusCode::kNoQuorum), "kNoQuorum");
+}
+
 }  // namespace
 }  // namespace rankscan::protocol

@@ -86,13 +86,14 @@ class ViewChangeCluster {
     return static_cast<int>(subgroups_.size());
   }
 
-  // The host adopts the next overlay, whose voters are all but the last `removed_host_count` hosts.
-  void add_overlay(int index, int removed_host_count = 0) {
+  // The host adopts the next overlay, which lacks the last `removed_host_count` hosts. The first `idle_voter_count` of
+  // those are its idle voters.
+  void add_overlay(int index, int removed_host_count = 0, int idle_voter_count = 0) {
     Host& host = hosts[index];
     EpochSettings settings = host.overlay->get_settings();
     settings.host_count -= removed_host_count;
     host.get_overlay(host.later_overlays.size()).stop_heartbeats();
-    host.later_overlays.push_back(std::make_unique<OverlayNode>(now, settings));
+    host.later_overlays.push_back(std::make_unique<OverlayNode>(now, settings, idle_voter_count));
     wake_host(index, now);
   }
 
