@@ -32,7 +32,6 @@ TEST_F(ClusterCallQuorum, AnIdleVoterCompletesTheMajority) {
   ASSERT_TRUE(wait_for_log(1, "hosts=2"));
   start_machine(2);
   ASSERT_TRUE(wait_for_log(2, "voter without ranks"));
-  std::this_thread::sleep_for(kOverlayChangeDuration);
   crash_machine(0);
   ASSERT_TRUE(wait_for_log(1, "host 0.* did not answer|did not reach a majority"));
   EXPECT_EQ(count_matches(1, "did not reach a majority"), 0U);
