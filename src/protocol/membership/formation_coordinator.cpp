@@ -36,6 +36,10 @@ void FormationCoordinator::on_response(Nanoseconds now, const HostResponse& resp
     std::optional<Entry>& slot =
         membership_.find_member(response.peer) ? hosts_[*host].member : hosts_[*host].replacement;
     entry = slot ? &*slot : &slot.emplace(Entry{});
+    // list_recent_responses omits the replacement of a complete host.
+    if (std::optional<Entry>& member = hosts_[*host].member; member && hosts_[*host].is_complete()) {
+      member->response.state.condition.is_stop_requested |= response.state.condition.is_stop_requested;
+    }
   } else {
     entry = &spares_[response.peer.host_id];
   }
@@ -90,8 +94,7 @@ FormationCoordinator::RecentResponses FormationCoordinator::list_recent_response
     const bool is_member_recent = host.member && is_recent(now, *host.member);
     const bool may_member_run =
         is_member_recent || !has_epoch_ended_ || now - election_time_ < options_.get_silence_timeout();
-    if (host.replacement && is_recent(now, *host.replacement) &&
-        (!host.is_complete() || host.replacement->response.state.condition.is_stop_requested) &&
+    if (host.replacement && is_recent(now, *host.replacement) && !host.is_complete() &&
         !(may_member_run && is_failure(host.replacement->response.state.termination))) {
       responses.hosts.push_back(&host.replacement->response);
     } else if (host.member && (is_member_recent || host.member->response.state.result)) {

@@ -34,6 +34,9 @@ class JobEnd : public testing::Test {
     std::this_thread::sleep_for(std::chrono::seconds(1));  // The coordinator counts the host as silent.
     launchers_.at(host) = std::make_unique<Subprocess>(commands_.at(host));
   }
+  [[nodiscard]] ProcessResult stop_job() const {
+    return run_rankscan(fmt::format("stop --rendezvous {} --key-file {}", rendezvous_, key_file_));
+  }
   [[nodiscard]] std::string get_gate() const { return directory_.get_path() / "gate"; }
   void open_gate() const { std::filesystem::create_directory(get_gate()); }
   [[nodiscard]] Subprocess& get_launcher(int host) const { return *launchers_.at(host); }
@@ -78,6 +81,23 @@ TEST_F(JobEnd, TheRebootOfAHostWhoseRanksHaveSucceededDoesNotFailTheJob) {
   open_gate();
   expect_exit_status({0, 1, 2}, 0);
 }
+
+// The parameter is the rebooted host. Host 0 gets the request.
+class JobEndAfterReboot : public JobEnd, public testing::WithParamInterface<int> {};
+
+TEST_P(JobEndAfterReboot, AStopIgnoresTheFailureOfTheRepeatedRanks) {
+  start_job("", {"sh", "-c", R"("$0" late / || exit; [ $RANKSCAN_RANK = $1 ] || exec sleep 60)",
+                 get_program_path("ending_rank"), std::to_string(GetParam())});
+  wait_for_complete_host(GetParam());
+  reboot_host(GetParam());
+  ASSERT_TRUE(wait_until(
+      [&] { return !find_matches(get_launcher(GetParam()).read_standard_error(), "the job failed").empty(); }));
+  const ProcessResult result = stop_job();
+  EXPECT_EQ(result.exit_status, 0) << result;
+  expect_exit_status({0, 1, 2}, kSigtermStatus);
+}
+
+INSTANTIATE_TEST_SUITE_P(, JobEndAfterReboot, testing::Values(0, 1));
 
 TEST_F(JobEnd, TheStatusIsThatOfTheRootCauseEvenIfItIsReportedLast) {
   start_job("", {"sh", "-c", R"("$0" crash gate; status=$?; [ $status = 7 ] || sleep 0.3; exit $status)",
