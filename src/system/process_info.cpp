@@ -67,6 +67,17 @@ ProcessStatus read_status_file(const std::string& path) {
 
 ProcessStatus read_process_status(pid_t process) { return read_status_file(fmt::format("/proc/{}/stat", process)); }
 
+// A tracer that is still attaching has a thread that runs, or whose SIGSTOP is pending.
+bool are_all_threads_in_tracing_stop(pid_t process) {
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/task", process), error);
+       entry != std::filesystem::directory_iterator(); entry.increment(error)) {
+    const ProcessStatus status = read_status_file(entry->path() / "stat");
+    if (status.state != 't' || (status.pending_signals >> (SIGSTOP - 1) & 1U) != 0) return false;
+  }
+  return !error;
+}
+
 // ShdPnd has the signals of kill(), but not the one that ptrace sends to a thread.
 bool is_stopped_by_signal(pid_t process) {
   std::ifstream file(fmt::format("/proc/{}/status", process));
@@ -75,7 +86,8 @@ bool is_stopped_by_signal(pid_t process) {
     if (!line.starts_with(kPrefix)) continue;
     if ((std::strtoull(line.c_str() + kPrefix.size(), nullptr, 16) >> (SIGSTOP - 1) & 1U) != 0) return true;
   }
-  return read_process_status(process).state == 'T';
+  const char state = read_process_status(process).state;
+  return state == 'T' || (state == 't' && are_all_threads_in_tracing_stop(process));
 }
 
 }  // namespace
