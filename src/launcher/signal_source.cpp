@@ -16,6 +16,15 @@ void start_exit_timer(int signal) {
 
 }  // namespace
 
+bool is_termination_signal_pending() {
+  sigset_t signals;
+  ::sigpending(&signals);
+  for (int signal = 1; signal < NSIG; ++signal) {
+    if (is_termination_signal(signal) && ::sigismember(&signals, signal) == 1) return true;
+  }
+  return false;
+}
+
 void delay_termination_signals() {
   std::signal(SIGALRM, [](int /*signal*/) { ::_exit(kSignalStatusOffset + delayed_signal); });
   for (int signal = 1; signal < NSIG; ++signal) {

@@ -15,6 +15,9 @@ constexpr bool is_termination_signal(int signal) {
   return signal == SIGINT || signal == SIGTERM || signal == SIGHUP || signal == SIGQUIT;
 }
 
+// Whether a termination signal is blocked, and has not been read from a SignalSource.
+bool is_termination_signal_pending();
+
 // From now on, a termination signal ends the process with status 128 + N only after kTerminationGraceNs. A launcher
 // thus reports the outcome of its job unless its output is blocked. A signal that is ignored stays ignored.
 void delay_termination_signals();

@@ -13,6 +13,7 @@
 #include <thread>
 
 #include "base/duration.hpp"
+#include "launcher/signal_source.hpp"
 #include "system/clock.hpp"
 #include "system/diagnostic.hpp"
 #include "system/file_io.hpp"
@@ -84,7 +85,9 @@ void create_durable_directory(const fs::path& path) {
 
 // Throws Error if creating `directory`, or a file in it, blocks for `timeout_ns`. A child process tries that, because a
 // process cannot exit while one of its threads is blocked on a disk. The caller's own attempt reports other errors.
+// It also throws for a pending termination signal, which ends the process once the launcher's SignalSource is gone.
 void check_directory_responds(const fs::path& directory, Nanoseconds timeout_ns) {
+  constexpr Nanoseconds kSignalCheckIntervalNs = 1'000'000'000;
   std::array<int, 2> descriptors{};
   check_system_call(::pipe2(descriptors.data(), O_CLOEXEC), "create a pipe");
   const FileDescriptor read_end(descriptors[0]);
@@ -105,11 +108,14 @@ void check_directory_responds(const fs::path& directory, Nanoseconds timeout_ns)
   }
   write_end = {};
   const Nanoseconds deadline = add_duration(get_monotonic_time(), timeout_ns);
-  while (!wait_until_readable(read_end.get(), deadline)) {
-    if (get_monotonic_time() < deadline) continue;
+  while (!wait_until_readable(read_end.get(), std::min(deadline, get_monotonic_time() + kSignalCheckIntervalNs))) {
+    const bool has_timed_out = get_monotonic_time() >= deadline;
+    if (!has_timed_out && !is_termination_signal_pending()) continue;
     ::kill(process, SIGKILL);
-    throw Error(StatusCode::kUnavailable, fmt::format("the state directory '{}' has blocked for {} (--recover-timeout)",
-                                                      directory.string(), format_duration(timeout_ns)));
+    const std::string duration = has_timed_out ? fmt::format("for {} (--recover-timeout)", format_duration(timeout_ns))
+                                               : "until a termination signal";
+    throw Error(StatusCode::kUnavailable,
+                fmt::format("the state directory '{}' has blocked {}", directory.string(), duration));
   }
   ::waitpid(process, nullptr, 0);
 }

@@ -95,5 +95,21 @@ TEST(KnownIssueBlockedProcess, ALauncherWhoseStateFileBlocksAtItsStartFails) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(result.has_timed_out), "has_timed_out");
 }
 
+TEST(BlockedProcess, SigtermEndsTheWaitForABlockedStateDirectory) {
+  const TemporaryDirectory directory;
+  std::vector<std::string> command = {get_program_path("fail_fsync"), "0", directory.get_path(), "true"};
+  if (Subprocess(command).wait().exit_status != 0) GTEST_SKIP() << "cannot intercept system calls";
+  command.pop_back();
+  std::ranges::copy(make_run_command(fmt::format(
+                        "-n 1 --nodes 1 --node-rank 0 --rendezvous {} --key-file {} --state-directory {}",
+                        make_rendezvous(), create_key_file(directory), (directory.get_path() / "state").string())),
+                    std::back_inserter(command));
+  Subprocess interceptor(command);
+  ASSERT_TRUE(wait_until([&] { return std::filesystem::exists(directory.get_path() / "state"); }));
+  ::kill(std::stoi(read_file(fmt::format("/proc/{0}/task/{0}/children", interceptor.get_pid()))), SIGTERM);
+  const ProcessResult result = interceptor.wait();
+  EXPECT_EQ(result.exit_status, 128 + SIGTERM) << result;
+}
+
 }  // namespace
 }  // namespace rankscan::test
