@@ -70,6 +70,10 @@ protocol::StatusResponse request_report(const JobClientOptions& options) {
         result = *response;
       } else if (std::exchange(send_time, kNever) != kNever) {
         no_job_responses.push_back(*response);
+        // The hosts that wait for this one stop with it, and may exit before their failover delay has passed.
+        for (AgentRequest& other : requests) {
+          if (no_job_responses.size() == 1 && other.send_time != kNever) other.send_time = 0;
+        }
       }
     }
   };

@@ -1,4 +1,7 @@
 // The exit status of `rankscan stop` under faults.
+#include <fmt/format.h>
+
+#include <deque>
 #include <future>
 
 #include "harness/process_tracer.hpp"
@@ -60,6 +63,27 @@ TEST_F(ClusterStop, TheCommandReturnsOnceTheCheckpointIsSaved) {
   EXPECT_THAT(command.get().standard_output, HasSubstr("the job has ended"));
   EXPECT_GT(read_saved_step(get_output_directory()), 0U);
   expect_exit_status({0, 1, 2}, kSigtermStatus);
+}
+
+// The request to node 0 stops all waiting hosts. They would have exited before the failover reaches the last address.
+TEST(StopBeforeStart, TheCommandSucceedsWithManyListedHosts) {
+  constexpr int kListedHostCount = 24;
+  const TemporaryDirectory directory;
+  std::vector<std::string> addresses(kListedHostCount);
+  for (int host = 0; host < kListedHostCount; ++host) addresses[host] = make_rendezvous(9100 + host);
+  const std::string key_option = "--key-file " + create_key_file(directory);
+  const std::string options = fmt::format("--rendezvous {} {}", fmt::join(addresses, ","), key_option);
+  std::deque<Subprocess> launchers;
+  for (int host = 0; host < kListedHostCount; ++host) {
+    launchers.emplace_back(
+        make_run_command(fmt::format("-n {0} --nodes {0} --node-rank {1} {2} --state-directory {3}",
+                                     kListedHostCount + 1, host, options, directory.get_path().string())));
+  }
+  for (const std::string& address : addresses) {
+    ASSERT_EQ(run_rankscan(fmt::format("status --rendezvous {} {}", address, key_option)).exit_status, 0);
+  }
+  const ProcessResult result = run_rankscan("stop " + options);
+  EXPECT_EQ(result.exit_status, 0) << result;
 }
 
 }  // namespace
