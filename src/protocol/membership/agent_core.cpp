@@ -273,7 +273,8 @@ void AgentCore::apply_policy(Nanoseconds now) {
   }
   tracker_.on_tick(now, get_job());
   if (!tracker_.should_fail_epochs()) return;
-  const JobDirective& directive = get_job().get_formation().get_directive();
+  JobDirective directive = get_job().get_formation().get_directive();
+  if (is_stopping_alone()) directive.draining_host_ids = {get_job().get_formation().get_self().host_id};
   const bool is_eviction = directive.draining_host_ids.empty();
   const std::vector<int>& host_ids = is_eviction ? directive.evicted_host_ids : directive.draining_host_ids;
   const Cause cause{StatusCode::kRankFailed,

@@ -146,8 +146,13 @@ void ConditionTracker::update_action(const HostedCommunicator& job) {
 
   drain_time_ = action_ == JobAction::kDrain ? std::min(drain_time_, now_) : kNever;
   EpochDriver* const epoch = job.get_epoch();
-  if (epoch != nullptr && action_ != JobAction::kNone) epoch->publish_action(action_);
-  if (drain_time_ == kNever || epoch == nullptr) {
+  // Through a running epoch, the ranks of a host that stops alone would pass that stop to all others.
+  if (epoch != nullptr && action_ != JobAction::kNone && (!is_stopping_alone_ || epoch->is_frozen())) {
+    epoch->publish_action(action_);
+  }
+  if (is_stopping_alone_) {
+    should_fail_epochs_ = true;
+  } else if (drain_time_ == kNever || epoch == nullptr) {
     should_fail_epochs_ = false;
   } else if (!directive.draining_host_ids.empty()) {
     should_fail_epochs_ = !epoch->is_action_polled() || has_reached(drain_time_ + kDrainGraceNs);

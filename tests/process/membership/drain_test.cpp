@@ -1,4 +1,6 @@
 // SIGTERM drains a host, and a job that cannot continue without it stops at a checkpoint.
+#include <thread>
+
 #include "membership/cluster_fixture.hpp"
 
 namespace rankscan::test {
@@ -158,6 +160,20 @@ TEST_F(ClusterDrain, AHostThatIsSignalledDuringATakeoverLeavesToo) {
   expect_exit_status({1}, kSigtermStatus);
   open_gate();
   expect_exit_status({0, 2, 4}, 0);
+}
+
+// The partition heals after host 2 has stopped waiting for an acknowledgement, and before the call's deadline.
+TEST_F(ClusterDrain, AHostThatStopsAloneDoesNotStopTheRunningEpoch) {
+  define_replay(3, "--timeout 30s --takeover-after 1s --checkpoint-interval 50ms");
+  start_job(3);
+  block_links({0, 1}, {2});
+  signal_launcher(2, SIGTERM);
+  std::this_thread::sleep_for(std::chrono::seconds(6));
+  heal_links();
+  expect_exit_status({2}, kSigtermStatus);
+  ASSERT_TRUE(wait_for_log(0, "moving rank|the job failed"));
+  ASSERT_EQ(count_matches(0, "the job failed"), 0U);
+  wait_for_next_checkpoint(get_output_directory());
 }
 
 }  // namespace
