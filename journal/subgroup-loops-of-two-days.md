@@ -23,8 +23,23 @@ that had connected in a later epoch counted as restarted for good, which refused
 
 **Cost.** One more all-reduce at the start of a subgroup's loop. A restarted rank that omits day 1 is refused too, unless the loops have identities or different paths that all ranks share.
 
-**Limit.** A program that calls `recover()` itself, with two days that have no identity and equal paths, initial carries and inputs of step 0, looks like a retry.
-And if all members of a subgroup restart and do not omit day 1, they repeat it while the other subgroups run day 2. If those then declare the job complete, that subgroup's day 2 never runs. No rank
-can tell this from a program whose subgroups run different loops. `KnownIssueSubgroupSequence.*` shows both.
+## Programs that call `recover()` themselves
 
-**Tests.** `SubgroupSequence.*`.
+Two days without an identity, and with equal paths, initial carries and inputs of step 0, still looked like a retry: the loop returned 500 instead of 600. And an independent model tester
+of recent changes found that a restarted rank passed the check once it had repeated a loop on a subgroup of its own. Three additions fix these:
+
+- The history also has the first loop for each list of members, and both lookups must pass.
+- If a loop without a directory begins outside `run_with_recovery`, and no recovery has followed an equal one, it is no retry. Any later restart is refused.
+- Otherwise the loop runs. A retry is reproducible, so its carry and digest must equal those of the survivors' first loop. If they differ, it fails before `on_finish`.
+
+The result alone is not enough: if the days differ only on the restarted rank, the mixed result equals that of day 1. Comparing results across different members would refuse a retry whose
+subgroups follow the hosts after a takeover.
+
+**Cost.** One hash of the final carry, and one more all-reduce after a restart. A program that retries two equal loops together, without identities and without `run_with_recovery`, is now refused.
+When the result decides, `apply` has already seen mixed states, and checkpoints can hold them; the message says to discard that output. The hash omits a carry whose padding is unknown, as in C without
+a value mask, and the whole result of a rounding operator under `--parenthesisation layout`.
+
+**Limit.** Suppose that the rank dies between two such days, and that the survivors' inputs are equal on both. Every process then makes the same calls with the same data as in a valid
+program that retries day 1 after a failed later call, so no check can refuse only the first. [Another entry](restarted-subgroup-repeats-a-day.md) covers subgroups without a survivor.
+
+**Tests.** `SubgroupSequence.*` and `ManualSubgroupRecovery.*`.

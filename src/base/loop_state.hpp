@@ -18,6 +18,8 @@ struct LoopState {
   std::shared_ptr<LoopReporter> reporter = std::make_shared<LoopReporter>();
   std::shared_ptr<OutputTracker> output_tracker{};  // That of the job's communicator.
   std::optional<int> first_job_rank{};              // Of a subgroup's rank 0.
+  std::uint64_t member_hash = 0;                    // Of a subgroup's job ranks.
+  bool has_canonical_tree = true;                   // The bits of a rounding operator do not depend on the layout.
 };
 
 }  // namespace rankscan::detail

@@ -6,6 +6,9 @@
 #include <map>
 #include <mutex>
 #include <optional>
+#include <utility>
+
+#include "base/block_history.hpp"
 
 namespace rankscan::detail {
 
@@ -18,6 +21,13 @@ struct SubgroupLoopHistory {
     std::uint64_t recovery_count = 0;
   };
 
+  struct CompletedLoop {
+    std::uint64_t call_hash = 0;
+    std::uint64_t result_hash = 0;
+    std::uint64_t recovery_count = 0;
+    bool has_successor = false;  // A loop with equal arguments has begun without a failure, so it was no retry.
+  };
+
   static SubgroupLoopHistory& get_instance() {
     static auto& history = *new SubgroupLoopHistory;  // A loop may run in an exit handler.
     return history;
@@ -27,18 +37,37 @@ struct SubgroupLoopHistory {
     const std::lock_guard lock(mutex);
     recovery_count = job_recovery_count;
     first_recovery_count = first_recovery_count.value_or(job_recovery_count);
+    blocks.record_job_epoch();
   }
 
-  void record_block_end() {
+  void begin_block() {
     const std::lock_guard lock(mutex);
-    ++block_count;
+    blocks.begin_block();
+  }
+
+  std::optional<BlockComparison> end_block(bool is_final) {
+    const std::lock_guard lock(mutex);
+    return blocks.end_block(is_final);
+  }
+
+  std::vector<BlockFingerprint> list_fingerprints(int rank, int rank_count) {
+    const std::lock_guard lock(mutex);
+    return blocks.list_fingerprints(rank, rank_count, first_recovery_count.value_or(0) > 0);
+  }
+
+  void record_split(int rank, std::vector<BlockFingerprint> fingerprints, const std::vector<int>& colors) {
+    const std::lock_guard lock(mutex);
+    blocks.record_split(rank, std::move(fingerprints), colors);
   }
 
   std::mutex mutex;
   std::uint64_t recovery_count = 0;                   // Of the job's communicator.
   std::optional<std::uint64_t> first_recovery_count;  // When this process first connected.
-  std::uint64_t block_count = 0;                      // The calls of run_with_recovery on the job that have returned.
-  std::map<std::uint64_t, EndedLoop> ended_loops;     // The first with each LoopKey::configuration.
+  // The first with each LoopKey::configuration and LoopState::member_hash. A hash of 0 stands for any members.
+  std::map<std::pair<std::uint64_t, std::uint64_t>, EndedLoop> ended_loops;
+  // The first with each configuration and members that has run all its steps.
+  std::map<std::pair<std::uint64_t, std::uint64_t>, CompletedLoop> completed_loops;
+  BlockHistory blocks;
 };
 
 }  // namespace rankscan::detail

@@ -1,5 +1,6 @@
 #include "loop/loop_key.hpp"
 
+#include "base/loop_state.hpp"
 #include "loop/exception_status.hpp"
 #include "loop/storage/checksum.hpp"
 #include "loop/storage/output_store.hpp"
@@ -29,6 +30,13 @@ std::uint64_t LoopCall::hash_vector(std::span<const std::byte> vector) const {
   const AlignedBuffer copy = operation_.copy_vector(vector.data());
   program_.clear_padding({copy.get(), vector.size()});
   return storage::compute_checksum({copy.get(), vector.size()});
+}
+
+std::uint64_t LoopCall::hash_result(Communicator& communicator, std::span<const std::byte> carry,
+                                    std::uint64_t digest) const {
+  if (!operation_.get_vector_operator().is_exact && !detail::get_loop_state(communicator).has_canonical_tree) return 0;
+  return storage::compute_checksum(std::as_bytes(std::span(&digest, 1)),
+                                   program_.clear_padding({}) ? hash_vector(carry) : 0);
 }
 
 bool LoopCall::matches_key(const LoopKey& key, MatchLevel level) {

@@ -9,6 +9,7 @@
 #include "loop/attempts.hpp"
 #include "loop/exception_status.hpp"
 #include "loop/loop_entry.hpp"
+#include "loop/subgroup_sequence.hpp"
 
 namespace rankscan {
 namespace {
@@ -46,12 +47,18 @@ Status find_cause_of_mismatch(Communicator& communicator, const Status& mismatch
 
 Status run_with_recovery(Communicator& communicator, const std::function<void()>& attempt,
                          const std::function<bool(const Status&)>& on_failure) {
-  // Any other Error can come from another communicator or from a local check, so the other ranks may not have it.
-  Status status = loop::run_attempts(communicator, attempt, on_failure,
-                                     std::bind_front(&is_outcome_of_loop, std::ref(communicator)));
-  if (!detail::get_loop_state(communicator).is_subgroup && !status.is_transient())
-    detail::SubgroupLoopHistory::get_instance().record_block_end();
-  return status;
+  const bool is_job = !detail::get_loop_state(communicator).is_subgroup;
+  if (is_job) detail::SubgroupLoopHistory::get_instance().begin_block();
+  Status status;
+  try {
+    // Any other Error can come from another communicator or from a local check, so the other ranks may not have it.
+    status = loop::run_attempts(communicator, attempt, on_failure,
+                                std::bind_front(&is_outcome_of_loop, std::ref(communicator)));
+  } catch (...) {
+    if (is_job) detail::SubgroupLoopHistory::get_instance().end_block(false);
+    throw;
+  }
+  return is_job ? loop::end_job_block(communicator, status) : status;
 }
 
 Status loop::run_attempts(Communicator& communicator, const std::function<void()>& attempt,

@@ -83,8 +83,8 @@ class LoopRunner {
   std::uint64_t directory_key_;
   std::uint64_t entry_recovery_count_;
   RecoveryPolicy recovery_policy_;
-  const LoopRecord* replayed_record_ = nullptr;  // Set if the loop had already ended on other ranks.
-  bool has_passed_entry_ = false;
+  const LoopRecord* replayed_record_ = nullptr;          // Set if the loop had already ended on other ranks.
+  std::optional<SubgroupSequenceCheck> sequence_check_;  // Set on a subgroup once the loop has passed its entry.
   Snapshot result_;
   StepLoopSummary summary_;
   OutputHolders& output_holders_ = get_output_holders(context_.communicator);
@@ -108,8 +108,7 @@ void LoopRunner::run_attempt() {
       return;
     }
     if (detail::get_loop_state(communicator).is_subgroup)
-      check_subgroup_sequence(communicator, key_, call_, !context_.options.output.directory.empty());
-    has_passed_entry_ = true;
+      sequence_check_.emplace(communicator, key_, call_, !context_.options.output.directory.empty());
     const bool is_complete = run_epoch();
     if (is_complete) {
       // This loop has saved its own output first, so a resume repeats none of its steps.
@@ -184,6 +183,7 @@ bool LoopRunner::run_and_save_steps() {
   result_ = run_steps(std::move(start), options.step_count);
   context_.history.add_snapshot(result_);
   key_.is_finishing = key_.is_finishing || result_.step == options.step_count;
+  if (sequence_check_ && result_.step == options.step_count) sequence_check_->check_result(result_);
 
   const bool is_complete = result_.step == options.step_count && (!context_.store || complete_output());
   if (context_.store) {
@@ -234,8 +234,8 @@ const LoopRecord& LoopRunner::record_outcome(const Status& status) {
   if (replayed_record_ != nullptr) {
     return *replayed_record_;
   }
-  if (has_passed_entry_ && !status.is_transient() && status.code() != StatusCode::kUnavailable)
-    record_subgroup_loop(context_.communicator, key_, call_, !context_.options.output.directory.empty());
+  if (sequence_check_ && !status.is_transient() && status.code() != StatusCode::kUnavailable)
+    sequence_check_->record_end();
   LoopRecord record{.key = std::move(key_), .recovery_count = context_.communicator.get_recovery_count()};
   if (status.ok()) {
     record.summary = summary_;

@@ -12,6 +12,10 @@
 namespace rankscan::loop {
 namespace {
 
+using detail::SubgroupLoopHistory;
+
+constexpr std::uint64_t kAnyMembers = 0;
+
 // A directory holds one run, so its path suffices.
 std::uint64_t hash_call(const LoopKey& key, const LoopCall& call, int rank, bool has_directory) {
   return (has_directory ? 0 : call.hash_vector(key.initial)) ^ key.signatures.at(rank).input;
@@ -22,42 +26,128 @@ bool have_all_ranks_one_path(const LoopKey& key) {
       key.signatures, [&](const RankSignature& signature) { return signature.input == key.signatures.front().input; });
 }
 
-}  // namespace
-
-void check_subgroup_sequence(Communicator& communicator, const LoopKey& key, const LoopCall& call, bool has_directory) {
-  detail::SubgroupLoopHistory& history = detail::SubgroupLoopHistory::get_instance();
-  const std::uint64_t call_hash = hash_call(key, call, communicator.rank(), has_directory);
-  // The latest process that has ended no such loop, as its first recovery count times the size plus its rank; and the
-  // negated recovery count of the earliest loop that a rank has left.
-  std::array<std::int64_t, 2> values{0, -INT64_MAX};
-  auto& [latest_process, negated_recovery_count] = values;
-  {
-    const std::lock_guard lock(history.mutex);
-    if (const auto entry = history.ended_loops.find(key.configuration); entry == history.ended_loops.end()) {
-      latest_process = static_cast<std::int64_t>(history.first_recovery_count.value_or(0)) * communicator.size() +
-                       communicator.rank();
-    } else {
-      // Within one run_with_recovery, equal arguments are a retry of the same loop.
-      const auto& ended_loop = entry->second;
-      const bool is_ambiguous = ended_loop.call_hash == call_hash ? ended_loop.block_count < history.block_count
-                                                                  : !has_directory || !have_all_ranks_one_path(key);
-      if (is_ambiguous) negated_recovery_count = -static_cast<std::int64_t>(ended_loop.recovery_count);
-    }
-  }
-  communicator.all_reduce(values, values, make_max_operator<std::int64_t>()).throw_if_failed();
-  if (latest_process / communicator.size() <= -negated_recovery_count) return;
-  throw Error(StatusCode::kInvalidArgument,
-              fmt::format("rank {} of the subgroup was restarted, and may be in an earlier step loop than the other "
-                          "ranks; give each loop its own output.identity, and let a restarted rank omit finished loops",
-                          latest_process % communicator.size()));
+Status make_sequence_error(int restarted_rank, std::string_view cause) {
+  return {
+      StatusCode::kInvalidArgument,
+      fmt::format("rank {} {}; give each loop its own output.identity, and let a restarted rank omit finished loops",
+                  restarted_rank, cause)};
 }
 
-void record_subgroup_loop(Communicator& communicator, const LoopKey& key, const LoopCall& call, bool has_directory) {
-  if (!detail::get_loop_state(communicator).is_subgroup || !key.is_agreed) return;
-  const std::uint64_t call_hash = hash_call(key, call, communicator.rank(), has_directory);
-  detail::SubgroupLoopHistory& history = detail::SubgroupLoopHistory::get_instance();
+// Finds a process that lacks a record of a loop, and has connected after another rank made that record.
+struct RestartEvidence {
+  std::uint64_t first_recovery_count = 0;  // The latest of a process without the record.
+  std::int64_t rank = 0;                   // Of that process.
+  std::uint64_t record_recovery_count = UINT64_MAX;
+
+  [[nodiscard]] std::optional<int> find_restarted_rank() const {
+    return first_recovery_count > record_recovery_count ? std::optional(static_cast<int>(rank)) : std::nullopt;
+  }
+};
+
+RestartEvidence merge_evidence(const RestartEvidence& lower, const RestartEvidence& upper) noexcept {
+  RestartEvidence merged = upper.first_recovery_count > lower.first_recovery_count ? upper : lower;
+  merged.record_recovery_count = std::min(lower.record_recovery_count, upper.record_recovery_count);
+  return merged;
+}
+
+}  // namespace
+
+SubgroupSequenceCheck::SubgroupSequenceCheck(Communicator& communicator, const LoopKey& key, const LoopCall& call,
+                                             bool has_directory)
+    : communicator_(communicator),
+      call_(call),
+      configuration_(key.configuration),
+      member_hash_(detail::get_loop_state(communicator).member_hash),
+      call_hash_(hash_call(key, call, communicator.rank(), has_directory)) {
+  std::array<RestartEvidence, 3> evidence;
+  auto& [of_any_members, of_same_members, of_retry] = evidence;
+  {
+    SubgroupLoopHistory& history = SubgroupLoopHistory::get_instance();
+    const std::lock_guard lock(history.mutex);
+    const RestartEvidence missing_record{history.first_recovery_count.value_or(0), communicator.rank()};
+    const auto find_later_loop = [&](std::uint64_t member_hash) -> RestartEvidence {
+      const auto entry = history.ended_loops.find({configuration_, member_hash});
+      if (entry == history.ended_loops.end()) return missing_record;
+      // Within one run_with_recovery, equal arguments are a retry of the same loop.
+      const auto& ended_loop = entry->second;
+      const bool is_ambiguous = ended_loop.call_hash == call_hash_
+                                    ? ended_loop.block_count < history.blocks.get_ended_block_count()
+                                    : !has_directory || !have_all_ranks_one_path(key);
+      return is_ambiguous ? RestartEvidence{.record_recovery_count = ended_loop.recovery_count} : RestartEvidence{};
+    };
+    of_any_members = find_later_loop(kAnyMembers);
+    of_same_members = find_later_loop(member_hash_);
+    const auto entry = history.completed_loops.find({configuration_, member_hash_});
+    if (entry == history.completed_loops.end()) {
+      of_retry = missing_record;
+    } else if (auto& completed_loop = entry->second; completed_loop.call_hash == call_hash_) {
+      of_retry.record_recovery_count = completed_loop.recovery_count;
+      expected_result_hash_ = completed_loop.result_hash;
+      // Only run_with_recovery is known to retry from its first loop. A directory can be resumed without a failure.
+      completed_loop.has_successor |= !has_directory && !history.blocks.is_in_block() &&
+                                      completed_loop.recovery_count == history.recovery_count &&
+                                      communicator.get_recovery_count() == 0;
+      if (completed_loop.has_successor)
+        of_same_members.record_recovery_count =
+            std::min(of_same_members.record_recovery_count, completed_loop.recovery_count);
+    }
+  }
+  const auto operation = make_operator("subgroup-sequence", RestartEvidence{}, &merge_evidence, {.is_exact = true});
+  communicator.all_reduce(evidence, evidence, operation).throw_if_failed();
+  if (const std::optional<int> rank =
+          std::max(of_any_members.find_restarted_rank(), of_same_members.find_restarted_rank())) {
+    throw Error(make_sequence_error(
+        *rank, "of the subgroup was restarted, and may be in an earlier step loop than the other ranks"));
+  }
+  restarted_rank_ = of_retry.find_restarted_rank();
+}
+
+void SubgroupSequenceCheck::check_result(const Snapshot& result) {
+  const std::uint64_t result_hash = call_.hash_result(communicator_, result.carry, result.digest);
+  if (restarted_rank_) {
+    std::array<std::uint64_t, 1> differs{expected_result_hash_.value_or(result_hash) != result_hash ? 1U : 0U};
+    communicator_.all_reduce(differs, differs, make_max_operator<std::uint64_t>()).throw_if_failed();
+    if (differs[0] != 0) {
+      throw Error(make_sequence_error(
+          *restarted_rank_,
+          "of the subgroup was restarted, and may be in an earlier step loop than the other ranks: the result differs "
+          "from that of their first loop with these arguments, so discard this loop's output"));
+    }
+  }
+  result_hash_ = result_hash;
+}
+
+void SubgroupSequenceCheck::record_end() const {
+  SubgroupLoopHistory& history = SubgroupLoopHistory::get_instance();
   const std::lock_guard lock(history.mutex);
-  history.ended_loops.insert({key.configuration, {call_hash, history.block_count, history.recovery_count}});
+  for (const std::uint64_t member_hash : {kAnyMembers, member_hash_}) {
+    history.ended_loops.insert(
+        {{configuration_, member_hash}, {call_hash_, history.blocks.get_ended_block_count(), history.recovery_count}});
+  }
+  if (!result_hash_) return;
+  history.completed_loops.insert({{configuration_, member_hash_}, {call_hash_, *result_hash_, history.recovery_count}});
+  history.blocks.record_loop(configuration_, *result_hash_);
+}
+
+Status end_job_block(Communicator& job, const Status& status) {
+  const std::optional<detail::BlockComparison> comparison =
+      SubgroupLoopHistory::get_instance().end_block(!status.is_transient());
+  if (!comparison || !status.ok()) return status;
+  std::array<std::int64_t, 4> values{
+      comparison->repeats_own_block ? job.rank() : -1, comparison->has_new_result ? 1 : 0,
+      comparison->repeats_peer_configurations ? job.rank() : -1, comparison->has_new_configuration ? 1 : 0};
+  // A failure is like a fault just after the block: the program's next call returns it.
+  if (!job.all_reduce(values, values, make_max_operator<std::int64_t>()).ok()) return status;
+  const auto [rank_with_own_block, has_new_result, rank_with_peer_configurations, has_new_configuration] = values;
+  const std::int64_t rank = std::max(has_new_result != 0 ? rank_with_own_block : -1,
+                                     has_new_configuration != 0 ? rank_with_peer_configurations : -1);
+  if (rank < 0) return status;
+  Status error = make_sequence_error(
+      static_cast<int>(rank),
+      "of the job was restarted with all ranks of its subgroup, and has repeated the step loops of an earlier "
+      "run_with_recovery while other ranks ran later ones");
+  static_cast<void>(job.fail_call(error));  // Later calls fail too.
+  return error;
 }
 
 }  // namespace rankscan::loop

@@ -1,16 +1,40 @@
 // Keeps a restarted rank that repeats an earlier loop out of a later loop on a new subgroup.
 #pragma once
 
+#include <cstdint>
+#include <optional>
+
 #include "loop/loop_key.hpp"
+#include "loop/snapshot.hpp"
 #include "rankscan/communicator.hpp"
 
 namespace rankscan::loop {
 
-// Collective on a subgroup, once `key` is agreed. Throws Error(kInvalidArgument) on all ranks if one is restarted, and
-// may be in a loop that the others have left.
-void check_subgroup_sequence(Communicator& communicator, const LoopKey& key, const LoopCall& call, bool has_directory);
+// The checks of one loop on a subgroup. Its arguments must outlive it, and `key` is agreed.
+class SubgroupSequenceCheck {
+ public:
+  // Collective. Throws Error(kInvalidArgument) on all ranks if one is restarted, and may be in a loop that the others
+  // have left.
+  SubgroupSequenceCheck(Communicator& communicator, const LoopKey& key, const LoopCall& call, bool has_directory);
 
-// For a loop that has returned or failed permanently. It does nothing on the job's communicator.
-void record_subgroup_loop(Communicator& communicator, const LoopKey& key, const LoopCall& call, bool has_directory);
+  // Collective, after the last step. Throws the same Error if the loop seemed to be a retry, but has another result.
+  void check_result(const Snapshot& result);
+  // For a loop that has returned or failed permanently.
+  void record_end() const;
+
+ private:
+  Communicator& communicator_;
+  const LoopCall& call_;
+  std::uint64_t configuration_;
+  std::uint64_t member_hash_;
+  std::uint64_t call_hash_;
+  std::optional<int> restarted_rank_;  // Set if other ranks have completed such a loop with its earlier process.
+  std::optional<std::uint64_t> expected_result_hash_;
+  std::optional<std::uint64_t> result_hash_;
+};
+
+// Ends a call of run_with_recovery on the job's communicator, whose attempts gave `status`. Collective. Returns that
+// status, or kInvalidArgument if a subgroup of restarted ranks has repeated an earlier block.
+Status end_job_block(Communicator& job, const Status& status);
 
 }  // namespace rankscan::loop

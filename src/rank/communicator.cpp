@@ -4,6 +4,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/subgroup_loop_history.hpp"
 #include "rank/communicator_state.hpp"
 
 namespace rankscan {
@@ -160,16 +161,29 @@ std::optional<Communicator> Communicator::split(int color, int key) {
   struct Choice {
     int color = 0;
     int key = 0;
+    detail::BlockFingerprint fingerprint{};
   };
-  // Each element is non-zero on one rank only, so this all-reduce is an all-gather.
+  // Each color and key is non-zero on one rank only, so this all-reduce is an all-gather.
   const auto merge = make_operator<Choice>("split", {},
                                            [](const Choice& lower, const Choice& upper) noexcept {
-                                             return Choice{lower.color + upper.color, lower.key + upper.key};
+                                             return Choice{lower.color + upper.color, lower.key + upper.key,
+                                                           merge_fingerprints(lower.fingerprint, upper.fingerprint)};
                                            },
                                            {.is_exact = true});
   std::vector<Choice> choices(size());
   choices[rank()] = {color, key};
+  const bool is_job = !state_->get_loop_state().is_subgroup;
+  detail::SubgroupLoopHistory& history = detail::SubgroupLoopHistory::get_instance();
+  std::vector<detail::BlockFingerprint> fingerprints;
+  if (is_job) fingerprints = history.list_fingerprints(rank(), size());
+  for (std::size_t index = 0; index < fingerprints.size(); ++index) choices[index].fingerprint = fingerprints[index];
   all_reduce(choices, choices, merge).throw_if_failed();
+  if (is_job) {
+    std::vector<int> colors(choices.size());
+    std::ranges::transform(choices, colors.begin(), &Choice::color);
+    std::ranges::transform(choices, fingerprints.begin(), &Choice::fingerprint);
+    history.record_split(rank(), std::move(fingerprints), colors);
+  }
   if (color < 0) return std::nullopt;
 
   std::vector<int> members;

@@ -24,6 +24,9 @@ CommunicatorState::CommunicatorState(std::shared_ptr<Session> session, Communica
   rank_count_ = epoch_->get_region().get_topology().get_rank_count();
   loop_state_.is_subgroup = spec_.id != 0;
   if (loop_state_.is_subgroup) loop_state_.first_job_rank = spec_.job_ranks.front();
+  loop_state_.member_hash = XXH3_64bits(spec_.job_ranks.data(), std::span(spec_.job_ranks).size_bytes());
+  loop_state_.has_canonical_tree =
+      epoch_->get_region().get_settings().plan.parenthesisation != Parenthesisation::kLayout;
   loop_state_.first_recovery_count = epoch_->get_region().get_settings().recovery_count;
 }
 

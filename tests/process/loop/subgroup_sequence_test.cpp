@@ -121,6 +121,182 @@ TEST_F(SubgroupSequence, AMemberThatOmitsTheLoopFailsTheJob) {
   });
 }
 
+// Programs that call recover() themselves, as those in C and Python do.
+class ManualSubgroupRecovery : public SubgroupSequence {
+ protected:
+  // With on_start, the loop does not compare the inputs of step 0.
+  static void run_loop(Communicator& job, DepositLoop loop, int color = 0) {
+    loop.options.on_start = [](std::uint64_t /*step*/) {};
+    if (std::optional<Communicator> group = job.split(color)) loop.run_steps(*group);
+    job.barrier().throw_if_failed();
+  }
+
+  static Status retry_attempt(Communicator& job, const std::function<void()>& attempt) {
+    while (true) {
+      Status status = catch_error(attempt);
+      if (!status.is_transient()) return status;
+      job.recover().throw_if_failed();
+    }
+  }
+};
+
+// The mixed result would equal that of day 1.
+TEST_F(ManualSubgroupRecovery, DaysThatDifferOnlyOnTheRestartedRankAreToldApart) {
+  run_on_ranks(kOptions, [&](Communicator& job) {
+    Status status = retry_attempt(job, [&] { run_loop(job, {}); });
+    const DepositLoop day_2{.deposit = job.rank() == 2 ? 2U : 1U, .on_apply = make_killer(job, 2)};
+    if (job.get_recovery_count() == 0) status = retry_attempt(job, [&] { run_loop(job, day_2); });
+    EXPECT_THAT(status.message(), HasSubstr("rank 2 of the subgroup was restarted"));
+  });
+}
+
+TEST_F(ManualSubgroupRecovery, ARestartBetweenTwoDaysIsDetectedByTheResult) {
+  run_on_ranks(kOptions, [&](Communicator& job) {
+    Status status = retry_attempt(job, [&] { run_loop(job, {}); });
+    kill_once(job, 2);
+    if (job.get_recovery_count() == 0) status = retry_attempt(job, [&] { run_loop(job, {.deposit = 2}); });
+    EXPECT_EQ(status.code(), StatusCode::kInvalidArgument);
+    EXPECT_THAT(status.message(), HasSubstr("the result differs"));
+  });
+}
+
+TEST_F(ManualSubgroupRecovery, ARestartedRankIsRefusedAfterALoopOnASubgroupOfItsOwn) {
+  run_on_ranks(kOptions, [&](Communicator& job) {
+    Status status;
+    for (std::uint64_t day = 1; day <= 2 && status.ok(); ++day) {
+      status = retry_attempt(job, [&] {
+        run_loop(job, {.initial = day}, job.rank());
+        run_loop(job, {.initial = day, .on_apply = make_killer(job, day == 2 ? 2 : -1)});
+      });
+    }
+    EXPECT_THAT(status.message(), HasSubstr("rank 2 of the subgroup was restarted"));
+  });
+}
+
+TEST_F(ManualSubgroupRecovery, OneLoopIsRetriedTwiceAfterItHasReturned) {
+  run_on_ranks("-n 3 --max-restarts 2 --timeout 30s", [&](Communicator& job) {
+    retry_attempt(job, [&] {
+      run_loop(job, {});
+      kill_once(job, 2 - static_cast<int>(job.get_recovery_count() % 2));
+      job.barrier().throw_if_failed();
+    }).throw_if_failed();
+    EXPECT_EQ(job.get_recovery_count(), 2U);
+  });
+}
+
+TEST_F(ManualSubgroupRecovery, LoopsWithDifferentMembersAreRetriedTogether) {
+  run_on_ranks(kOptions, [&](Communicator& job) {
+    retry_attempt(job, [&] {
+      run_loop(job, {}, job.rank() == 2 ? -1 : 0);
+      run_loop(job, {.deposit = 2, .on_apply = make_killer(job, 2)});
+    }).throw_if_failed();
+  });
+}
+
+TEST_F(ManualSubgroupRecovery, ARetryMayHaveOtherMembers) {
+  run_on_ranks(kOptions, [&](Communicator& job) {
+    retry_attempt(job, [&] {
+      run_loop(job, {}, job.get_recovery_count() == 0 ? job.rank() / 2 : 0);
+      kill_once(job, 2);
+      job.barrier().throw_if_failed();
+    }).throw_if_failed();
+  });
+}
+
+// Rank 2 is a subgroup of its own, and is killed on day 2 unless it was killed earlier.
+class RestartedSubgroup : public ManualSubgroupRecovery {
+ protected:
+  void run_named_day(Communicator& job, std::uint64_t day, const std::string& prefix = "") const {
+    DepositLoop loop{.deposit = day};
+    loop.options.output.identity = {{"day", prefix + std::to_string(day)}};
+    if (day == 2) loop.on_apply = make_killer(job, 2);
+    run_loop(job, loop, job.rank() / 2);
+  }
+
+  Status run_block(Communicator& job, std::uint64_t day, const std::string& prefix = "") const {
+    return run_with_recovery(job, [&] { run_named_day(job, day, prefix); });
+  }
+
+  static void expect_repetition_error(Communicator& job, const Status& status) {
+    EXPECT_EQ(status.code(), StatusCode::kInvalidArgument);
+    EXPECT_THAT(status.message(), HasSubstr("rank 2 of the job was restarted with all ranks of its subgroup"));
+    EXPECT_FALSE(job.barrier().ok());
+  }
+};
+
+TEST_F(RestartedSubgroup, IsRefusedIfEachSubgroupHasItsOwnIdentities) {
+  run_on_ranks(kOptions, [&](Communicator& job) {
+    const std::string prefix = std::to_string(job.rank() / 2);
+    Status status = run_block(job, 1, prefix);
+    if (job.get_recovery_count() == 0) status = run_block(job, 2, prefix);
+    expect_repetition_error(job, status);
+  });
+}
+
+TEST_F(RestartedSubgroup, IsRefusedAfterARestartBetweenTheFirstTwoDays) {
+  run_on_ranks(kOptions, [&](Communicator& job) {
+    Status status = run_block(job, 1);
+    kill_once(job, 2);
+    if (job.get_recovery_count() == 0) status = run_block(job, 2);
+    expect_repetition_error(job, status);
+  });
+}
+
+TEST_F(RestartedSubgroup, MayOmitTheFinishedDay) {
+  run_on_ranks(kOptions, [&](Communicator& job) {
+    for (std::uint64_t day = 1 + job.get_recovery_count(); day <= 3; ++day) run_block(job, day).throw_if_failed();
+    EXPECT_EQ(job.get_recovery_count(), 1U);
+  });
+}
+
+TEST_F(RestartedSubgroup, MayOmitTheFinishedDayAfterARestartBetweenDays) {
+  run_on_ranks(kOptions, [&](Communicator& job) {
+    if (job.get_recovery_count() == 0) run_block(job, 1).throw_if_failed();
+    kill_once(job, 2);
+    run_block(job, 2).throw_if_failed();
+  });
+}
+
+TEST_F(RestartedSubgroup, MayRetryItsFirstDay) {
+  run_on_ranks(kOptions, [&](Communicator& job) {
+    run_block(job, 2).throw_if_failed();
+    run_block(job, 3).throw_if_failed();
+  });
+}
+
+// A program recomputes lost output this way.
+TEST_F(RestartedSubgroup, MayRepeatAnEarlierDayWithAllRanksBeforeTheCurrentOne) {
+  run_on_ranks(kOptions, [&](Communicator& job) {
+    if (job.get_recovery_count() == 0) run_block(job, 1).throw_if_failed();
+    run_with_recovery(job, [&] {
+      if (job.get_recovery_count() > 0) run_named_day(job, 1);
+      run_named_day(job, 2);
+    }).throw_if_failed();
+  });
+}
+
+TEST_F(RestartedSubgroup, MayRepeatTheOnlyDayWithAllRanks) {
+  run_on_ranks(kOptions, [&](Communicator& job) {
+    if (job.get_recovery_count() == 0) run_block(job, 1).throw_if_failed();
+    kill_once(job, 2);
+    run_block(job, 1).throw_if_failed();
+  });
+}
+
+using KnownIssueRestartedSubgroup = RestartedSubgroup;
+
+// See journal/restarted-subgroup-repeats-a-day.md.
+TEST_F(KnownIssueRestartedSubgroup, IsRefusedWithoutRunWithRecovery) {
+  const Records records = run_on_ranks(kOptions, [&](Communicator& job) {
+    const std::uint64_t last_day = job.get_recovery_count() == 0 ? 2 : 1;
+    for (std::uint64_t day = 1; day <= last_day; ++day) {
+      if (retry_attempt(job, [&] { run_named_day(job, day); }).ok()) print_record("day " + std::to_string(day));
+    }
+  });
+  if (is_rank_process()) return;
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(records.at(2), testing::Not(testing::ElementsAre("day 1", "day 1"))), "day 1");
+}
+
 using KnownIssueSubgroupSequence = SubgroupSequence;
 
 // See journal/subgroup-loops-of-two-days.md. Rank 2 is a subgroup of its own, and prints each day that it completes.
