@@ -121,6 +121,44 @@ TEST_F(SubgroupSequence, AMemberThatOmitsTheLoopFailsTheJob) {
   });
 }
 
+// Rank 2 is a subgroup of its own, and prints each day that it completes.
+TEST_F(SubgroupSequence, ASubgroupWhoseRanksAllRestartDoesNotRepeatAnEarlierDay) {
+  const Records records = run_on_ranks(kOptions, [&](Communicator& job) {
+    const std::uint64_t last_day = job.get_recovery_count() == 0 ? 2 : 1;
+    for (std::uint64_t day = 1; day <= last_day; ++day) {
+      DepositLoop loop{.deposit = day, .on_apply = make_killer(job, day == 2 ? 2 : -1)};
+      loop.options.output.identity = {{"day", std::to_string(day)}};
+      const Status status = run_with_recovery(job, [&] {
+        if (std::optional<Communicator> group = job.split(job.rank() / 2)) loop.run_and_check(*group);
+        job.barrier().throw_if_failed();
+      });
+      if (status.ok()) print_record("day " + std::to_string(day));
+    }
+  });
+  if (is_rank_process()) return;
+  for (int rank = 0; rank < 3; ++rank) EXPECT_THAT(records.at(rank), testing::ElementsAre("day 1"));
+}
+
+// With on_start, the loop does not compare the inputs of step 0.
+TEST_F(SubgroupSequence, DaysThatBeginAlikeAreToldApartWithoutRunWithRecovery) {
+  const Records records = run_on_ranks(kOptions, [&](Communicator& job) {
+    const auto run_attempt = [&](std::uint64_t day) {
+      DepositLoop loop{.deposit = day};
+      loop.options.on_start = [](std::uint64_t /*step*/) {};
+      if (day == 2) loop.on_apply = make_killer(job, 2);
+      std::optional<Communicator> group = job.split(0);
+      if (group) print_record(std::to_string(loop.run_steps(*group).carry[0]));
+      job.barrier().throw_if_failed();
+    };
+    const std::uint64_t last_day = job.get_recovery_count() == 0 ? 2 : 1;
+    for (std::uint64_t day = 1; day <= last_day; ++day) {
+      while (catch_error([&] { run_attempt(day); }).is_transient()) job.recover().throw_if_failed();
+    }
+  });
+  if (is_rank_process()) return;
+  for (int rank = 0; rank < 3; ++rank) EXPECT_THAT(records.at(rank), testing::ElementsAre("300"));
+}
+
 // Programs that call recover() themselves, as those in C and Python do.
 class ManualSubgroupRecovery : public SubgroupSequence {
  protected:
@@ -295,47 +333,6 @@ TEST_F(KnownIssueRestartedSubgroup, IsRefusedWithoutRunWithRecovery) {
   });
   if (is_rank_process()) return;
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(records.at(2), testing::Not(testing::ElementsAre("day 1", "day 1"))), "day 1");
-}
-
-using KnownIssueSubgroupSequence = SubgroupSequence;
-
-// See journal/subgroup-loops-of-two-days.md. Rank 2 is a subgroup of its own, and prints each day that it completes.
-TEST_F(KnownIssueSubgroupSequence, ASubgroupWhoseRanksAllRestartDoesNotRepeatAnEarlierDay) {
-  const Records records = run_on_ranks(kOptions, [&](Communicator& job) {
-    const std::uint64_t last_day = job.get_recovery_count() == 0 ? 2 : 1;
-    for (std::uint64_t day = 1; day <= last_day; ++day) {
-      DepositLoop loop{.deposit = day, .on_apply = make_killer(job, day == 2 ? 2 : -1)};
-      loop.options.output.identity = {{"day", std::to_string(day)}};
-      const Status status = run_with_recovery(job, [&] {
-        if (std::optional<Communicator> group = job.split(job.rank() / 2)) loop.run_and_check(*group);
-        job.barrier().throw_if_failed();
-      });
-      if (status.ok()) print_record("day " + std::to_string(day));
-    }
-  });
-  if (is_rank_process()) return;
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(records.at(2), testing::Not(testing::ElementsAre("day 1", "day 1"))), "day 1");
-}
-
-// See journal/subgroup-loops-of-two-days.md. With on_start, the loop does not compare the inputs of step 0.
-TEST_F(KnownIssueSubgroupSequence, DaysThatBeginAlikeAreToldApartWithoutRunWithRecovery) {
-  const Records records = run_on_ranks(kOptions, [&](Communicator& job) {
-    const auto run_attempt = [&](std::uint64_t day) {
-      DepositLoop loop{.deposit = day};
-      loop.options.on_start = [](std::uint64_t /*step*/) {};
-      if (day == 2) loop.on_apply = make_killer(job, 2);
-      std::optional<Communicator> group = job.split(0);
-      if (group) print_record(std::to_string(loop.run_steps(*group).carry[0]));
-      job.barrier().throw_if_failed();
-    };
-    const std::uint64_t last_day = job.get_recovery_count() == 0 ? 2 : 1;
-    for (std::uint64_t day = 1; day <= last_day; ++day) {
-      while (catch_error([&] { run_attempt(day); }).is_transient()) job.recover().throw_if_failed();
-    }
-  });
-  if (is_rank_process()) return;
-  ASSERT_FALSE(records.at(0).empty());
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(records.at(0), testing::Not(testing::Contains("500"))), "500");
 }
 
 }  // namespace
