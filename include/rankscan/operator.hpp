@@ -76,15 +76,6 @@ inline constexpr bool kHasExactnessCheck = std::floating_point<T> ||
 template <typename T, std::size_t kSize>
 inline constexpr bool kHasExactnessCheck<std::array<T, kSize>> = kHasExactnessCheck<T>;
 
-// Two elements that both contain a NaN count as equal.
-template <typename T>
-bool is_equal(const void* first, const void* second) {
-  const T& left = *static_cast<const T*>(first);
-  const T& right = *static_cast<const T*>(second);
-  const std::equal_to<T> equals;
-  return equals(left, right) || (!equals(left, left) && !equals(right, right));
-}
-
 // OperatorView::value_mask. Null if T has no padding, or if the compiler cannot find it.
 template <typename T>
 const void* get_value_mask() noexcept {
@@ -104,6 +95,30 @@ const void* get_value_mask() noexcept {
     static const Mask mask;
     return mask.has_padding ? mask.bytes.data() : nullptr;
   }
+}
+
+// Two elements that both contain a NaN count as equal if their other fields are.
+template <typename T>
+bool is_equal(const void* first, const void* second) {
+  const T& left = *static_cast<const T*>(first);
+  const T& right = *static_cast<const T*>(second);
+  const std::equal_to<T> equals;
+  if (equals(left, right)) return true;
+  if (equals(left, left) || equals(right, right)) return false;
+  if constexpr (!std::floating_point<T> && can_clear_padding<T>()) {
+    // operator== cannot compare those fields, so only a bit that can be the sign of a zero or of a NaN may differ.
+    const auto* const mask = static_cast<const unsigned char*>(get_value_mask<T>());
+    for (std::size_t index = 0; index < sizeof(T); ++index) {
+      const unsigned byte = static_cast<const unsigned char*>(first)[index];
+      unsigned difference = byte ^ static_cast<const unsigned char*>(second)[index];
+      if (mask != nullptr) difference &= mask[index];
+      const bool is_last_byte =
+          index % 4 == 3 || (alignof(T) >= 16 && index % 16 == 9);  // The x87 format has 10 bytes.
+      if (is_last_byte && ((byte & 0x7fU) == 0 || (byte & 0x7fU) == 0x7fU)) difference &= 0x7fU;
+      if (difference != 0) return false;
+    }
+  }
+  return true;
 }
 
 }  // namespace detail

@@ -11,14 +11,24 @@ namespace rankscan::detail {
 
 #if __has_builtin(__builtin_clear_padding)
 
-template <typename T>
-void clear_padding(T& element) noexcept {
-  __builtin_clear_padding(&element);
-}
+// The code has one store for each gap, so the compile time grows with the size.
+inline constexpr std::size_t kMaxInspectedElementBytes = std::size_t{64} << 10U;
 
 template <typename T>
 constexpr bool can_clear_padding() noexcept {
-  return true;
+  return std::has_unique_object_representations_v<T> || sizeof(T) <= kMaxInspectedElementBytes;
+}
+
+// GCC 12.2 clears a long array with a loop, and the padding after that array at wrong offsets. In a union it emits no
+// loop. See journal/gcc-clears-wrong-padding.md.
+template <typename T>
+void clear_padding(T& element) noexcept {
+  if constexpr (!std::has_unique_object_representations_v<T> && can_clear_padding<T>()) {
+    union Wrapper {
+      T value;
+    };
+    __builtin_clear_padding(static_cast<Wrapper*>(static_cast<void*>(&element)));
+  }
 }
 
 #else

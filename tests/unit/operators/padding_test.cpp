@@ -1,0 +1,62 @@
+#include "rankscan/padding.hpp"
+
+#include <gtest/gtest.h>
+
+#include <cstdint>
+#include <cstring>
+#include <limits>
+#include <span>
+
+#include "rankscan/operator.hpp"
+
+namespace rankscan::detail {
+namespace {
+
+struct Leg {
+  std::int64_t quantity;
+  std::int32_t trade_count;
+};
+
+// GCC clears the padding of an array above 64 bytes with a loop.
+struct Book {
+  std::array<Leg, 8> legs;
+  std::int32_t trade_count;
+  std::int64_t cash;
+};
+
+TEST(Padding, IsFoundAfterAnArrayOfPaddedStructures) {
+  Book book;
+  std::memset(&book, 0xff, sizeof book);
+  clear_padding(book);
+  std::array<unsigned char, sizeof book> bytes{};
+  std::memcpy(bytes.data(), &book, sizeof book);
+  for (std::size_t index = 0; index < bytes.size(); ++index) {
+    const bool is_padding = index % 16 / 4 == (index < sizeof book.legs ? 3U : 1U);
+    EXPECT_EQ(bytes[index], is_padding ? 0 : 0xff) << "byte " << index;
+  }
+}
+
+struct Quote {
+  std::int32_t position;
+  double price;
+  double cash;
+
+  bool operator==(const Quote&) const = default;
+};
+
+TEST(ElementComparison, ANanHidesNoDifferenceOfOtherFields) {
+  const double nan = std::numeric_limits<double>::quiet_NaN();
+  const auto are_equal = [](Quote first, Quote second) {
+    std::as_writable_bytes(std::span(&first, 1))[5] = std::byte{1};
+    std::as_writable_bytes(std::span(&second, 1))[5] = std::byte{2};
+    return is_equal<Quote>(&first, &second);
+  };
+  EXPECT_TRUE(are_equal({1, nan, 0.0}, {1, -nan, -0.0}));
+  EXPECT_FALSE(are_equal({0, nan, 0}, {1, nan, 0}));
+  EXPECT_FALSE(are_equal({0, nan, 0}, {128, nan, 0}));
+  EXPECT_FALSE(are_equal({0, nan, 1}, {0, nan, -1}));
+  EXPECT_FALSE(are_equal({0, nan, 0}, {0, 1, 0}));
+}
+
+}  // namespace
+}  // namespace rankscan::detail
