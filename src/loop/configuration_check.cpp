@@ -16,7 +16,9 @@ namespace {
 constexpr const char* kOperatorName = "operator's name";
 constexpr const char* kInitialChecksumName = "initial carry's checksum";
 
-std::uint64_t hash_settings(const std::vector<Setting>& settings) {
+// Like check_same_settings, it ignores the order of different names.
+std::uint64_t hash_settings(std::vector<Setting> settings) {
+  std::ranges::stable_sort(settings, {}, &Setting::name);
   return storage::compute_checksum(encode_fields(settings));
 }
 
