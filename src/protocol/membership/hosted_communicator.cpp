@@ -73,6 +73,7 @@ void HostedCommunicator::on_attach(Nanoseconds now, int job_rank, std::uint64_t 
     start_view_change(
         now, {StatusCode::kRankFailed, fmt::format("rank {} {}", member.rank, kCalledRecoverText), {member.rank}});
   }
+  member.is_reconnecting = member.state == MemberState::kClosed;
   member.state = MemberState::kWaiting;
   member.request_id = request_id;
   member.has_left_running_epoch = false;
@@ -96,6 +97,7 @@ void HostedCommunicator::on_member_lost(Nanoseconds now, int job_rank, StatusCod
                                         const std::string& description) {
   if (!has_member(job_rank) || has_closed(job_rank)) return;
   Member& member = members_.at(job_rank);
+  member.has_unreported_loss |= member.is_reconnecting && code == StatusCode::kRankFailed;
   record_departure(member, MemberState::kAbsent);
   start_view_change(now, {code, fmt::format("rank {} {}", member.rank, description), {member.rank}});
 }
@@ -353,9 +355,10 @@ void HostedCommunicator::begin_epoch(Nanoseconds now) {
   }
   epoch_membership_ = formation_.get_membership();
   for (auto& [job_rank, member] : members_) {
-    if (member.state == MemberState::kWaiting) {
-      member.state = MemberState::kAssigned;
-    } else {
+    const bool is_waiting = member.state == MemberState::kWaiting;
+    if (is_waiting) member.state = MemberState::kAssigned;
+    member.is_reconnecting = false;
+    if (std::exchange(member.has_unreported_loss, false) || !is_waiting) {
       start_view_change(now, {StatusCode::kRankFailed,
                               fmt::format("rank {} left while the communicator was being formed", member.rank),
                               {member.rank}});

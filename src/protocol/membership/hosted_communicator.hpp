@@ -101,6 +101,8 @@ class HostedCommunicator {
     MemberState state = MemberState::kAbsent;
     std::uint64_t request_id = 0;
     bool has_left_running_epoch = false;
+    bool is_reconnecting = false;      // It has called connect() again since the latest epoch began.
+    bool has_unreported_loss = false;  // Its process ended while it was reconnecting, so no call may have failed.
   };
 
   void record_departure(Member& member, MemberState state);

@@ -67,6 +67,51 @@ TEST_F(LoopSequence, ARestartedRankGetsTheResultsOfLoopsOnEarlierConnections) {
   });
 }
 
+TEST_F(LoopSequence, ARestartedRankMayListTheIdentityInAnotherOrder) {
+  run_on_ranks(kLaunch, [&](Communicator& communicator) {
+    const bool is_restarted = communicator.get_recovery_count() > 0;
+    for (int day = 0; day < 2; ++day) {
+      DepositLoop loop{.deposit = 1000U + day, .on_apply = make_killer(communicator, day == 1 ? 1 : -1)};
+      loop.options.output.identity = {{"desk", "rates"}, {"venue", "north"}};
+      if (is_restarted) std::ranges::reverse(loop.options.output.identity);
+      loop.run_and_check(communicator);
+    }
+  });
+}
+
+// Rank 1 is killed while it waits for the others in the second connect().
+class KillInLaterConnect : public DepositLoopTest {
+ protected:
+  [[nodiscard]] Communicator connect_for_day(int day) const {
+    const bool is_victim = std::string_view(std::getenv("RANKSCAN_RANK")) == "1";
+    if (is_victim && day == 0 && !claim_event("start")) create_directory(directory / "restart");
+    if (is_victim && day == 1 && claim_event("kill")) ::alarm(2);
+    if (!is_victim && day == 1) {
+      EXPECT_TRUE(wait_until([&] { return exists(directory / "restart"); }, std::chrono::seconds(30)));
+    }
+    return Communicator::connect();
+  }
+};
+
+TEST_F(KillInLaterConnect, FailsTheFirstCallOfAllRanks) {
+  run_processes(kLaunch, [&] {
+    Status status = connect_for_day(0).barrier();
+    if (status.ok() && !exists(directory / "restart")) status = connect_for_day(1).barrier();
+    EXPECT_EQ(status.code(), StatusCode::kRankFailed);
+  });
+}
+
+TEST_F(KillInLaterConnect, DoesNotFailALoop) {
+  run_processes(kLaunch, [&] {
+    for (int day = 0; day < 2; ++day) {
+      Communicator communicator = connect_for_day(day);
+      DepositLoop loop{.deposit = 1000U + day};
+      loop.options.output.identity = {{"day", std::to_string(day)}};
+      loop.run_and_check(communicator);
+    }
+  });
+}
+
 TEST_F(LoopSequence, ARestartedRankMayOmitTheConnectionsOfFinishedLoops) {
   run_processes(kLaunch, [&] {
     for (int day = exists(directory / "kill1") ? 2 : 0; day < 3; ++day) {
