@@ -4,7 +4,9 @@
 #include <sys/socket.h>
 
 #include <filesystem>
+#include <fstream>
 #include <regex>
+#include <span>
 
 #include "system/unix_socket.hpp"
 #include "transport/keys.hpp"
@@ -67,8 +69,21 @@ int get_slurm_local_size(const Environment& environment) {
 }
 
 // Hydra has no variable that names the job; its ranks on a host share the proxy at the other end of PMI_FD.
+std::optional<pid_t> find_hydra_proxy(const Environment& environment) {
+  return get_trusted_peer(get_count_variable(environment, "PMI_FD").value_or(-1));
+}
+
+// The proxies of a job all get the address of its mpiexec as an argument.
+std::optional<std::string> read_hydra_control_port(const Environment& environment) {
+  std::ifstream arguments(fmt::format("/proc/{}/cmdline", find_hydra_proxy(environment).value_or(::getppid())));
+  for (std::string argument; std::getline(arguments, argument, '\0');) {
+    if (argument == "--control-port" && std::getline(arguments, argument, '\0')) return argument;
+  }
+  return std::nullopt;
+}
+
 std::string identify_hydra_proxy(const Environment& environment) {
-  const pid_t proxy = get_trusted_peer(get_count_variable(environment, "PMI_FD").value_or(-1)).value_or(::getppid());
+  const pid_t proxy = find_hydra_proxy(environment).value_or(::getppid());
   if (proxy == 0) {
     if (const std::optional<std::string> rendezvous = environment("RANKSCAN_RENDEZVOUS")) return *rendezvous;
     throw Error(StatusCode::kInvalidArgument,
@@ -182,16 +197,34 @@ void read_placement(const Environment& environment, const LauncherVariables& lau
     throw Error(StatusCode::kInvalidArgument, fmt::format("the launcher reports {} local ranks in a job of {}",
                                                           job.local_rank_count, job.options.rank_count));
   }
-  for (const char* const name : launcher.job_identifiers) {
-    if (const std::optional<std::string> value = name != nullptr ? environment(name) : std::nullopt) {
-      job.options.identity.parameters.push_back({name, *value});
-    }
-  }
   if (is_one_rank_per_host(environment, launcher)) {
     job.local_rank_count = 1;
     job.is_first_local_rank = true;
-  } else if (job.options.rank_count > 1) {
-    job.identity = get_job_identity(environment, launcher);
+  }
+}
+
+// A wrapper may have copied another launcher's placement into the variables of `selected`. That launcher names the job.
+void read_identities(const Environment& environment, const LauncherVariables& selected, ForeignJob& job) {
+  const bool may_share_host = job.options.rank_count > 1 && !is_one_rank_per_host(environment, selected);
+  if (may_share_host) job.identity.clear();
+  const LauncherVariables* inner = nullptr;
+  for (const LauncherVariables& launcher : std::span(&selected, kLaunchers.data() + kLaunchers.size())) {
+    if (inner != nullptr && (!is_present(environment, launcher) || is_nested(environment, *inner, launcher) ||
+                             get_count_variable(environment, launcher.size) != job.options.rank_count)) {
+      continue;
+    }
+    inner = &launcher;
+    // The wrapper may have closed PMI_FD, or entered a PID namespace.
+    if (&launcher == kHydra && &selected != kHydra && find_hydra_proxy(environment).value_or(0) == 0) continue;
+    std::vector<protocol::JobParameter>& parameters = job.options.identity.parameters;
+    for (const char* const name : launcher.job_identifiers) {
+      if (const std::optional<std::string> value = name != nullptr ? environment(name) : std::nullopt) {
+        parameters.push_back({name, *value});
+      }
+    }
+    if (const auto port = &launcher == kHydra ? read_hydra_control_port(environment) : std::nullopt)
+      parameters.push_back({"the control port of mpiexec", *port});
+    if (may_share_host) job.identity += get_job_identity(environment, launcher);
   }
 }
 
@@ -217,7 +250,10 @@ ForeignJob detect_foreign_job(const Environment& environment) {
                  .identity = std::to_string(transport::generate_random_id())};
   const LauncherVariables* const launcher = select_launcher(environment);
   refuse_unsupported_launcher(environment, launcher);
-  if (launcher != nullptr) read_placement(environment, *launcher, job);
+  if (launcher != nullptr) {
+    read_placement(environment, *launcher, job);
+    read_identities(environment, *launcher, job);
+  }
   if (!job.spans_machines()) return job;
 
   if (job.options.rendezvous.empty()) set_default_rendezvous(environment, job);

@@ -64,6 +64,45 @@ TEST(ForeignLauncher, MpichRanksThatCannotSeeTheirProxyNeedARendezvousToNameTheJ
   EXPECT_THAT(named.standard_output, HasSubstr("connected rank=0 size=2")) << named;
 }
 
+TEST(ForeignLauncher, HostsOfTwoMpichJobsDoNotFormOneJob) {
+  const TemporaryDirectory directory;
+  const std::string key_file = create_key_file(directory);
+  const std::string program = get_program_path("recovering_rank");
+  const auto start_job = [&](const std::string& first_script, const std::string& second_script) {
+    return Subprocess(
+        {"mpiexec.mpich",
+         "-iface",
+         "lo",
+         "-launcher",
+         "fork",
+         "-hosts",
+         "127.0.0.1,127.0.0.2",
+         "-n",
+         "1",
+         "sh",
+         "-c",
+         first_script,
+         program,
+         ":",
+         "-n",
+         "1",
+         "sh",
+         "-c",
+         second_script,
+         program},
+        {"RANKSCAN_RENDEZVOUS=" + make_rendezvous(), "RANKSCAN_TIMEOUT=30s", "RANKSCAN_KEY_FILE=" + key_file,
+         first_script == second_script ? "RANKSCAN_RECOVER_TIMEOUT=60s" : "RANKSCAN_RECOVER_TIMEOUT=2s"});
+  };
+  const std::string script = R"(exec "$0")";
+  expect_finished(start_job(script, script).wait(), 2);
+  Subprocess first_job = start_job(script, "true");
+  Subprocess second_job = start_job("true", script);
+  for (const ProcessResult& result : {first_job.wait(), second_job.wait()}) {
+    EXPECT_NE(result.exit_status, 0) << result;
+    EXPECT_THAT(result.standard_output, testing::Not(HasSubstr("connected rank")));
+  }
+}
+
 TEST(ForeignLauncher, ExportedRankAndWorldSizeDoNotSplitAnMpiJob) {
   check_mpi_launcher({"env", "RANK=0", "WORLD_SIZE=1", "mpiexec.mpich"});
 }

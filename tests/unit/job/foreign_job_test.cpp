@@ -37,6 +37,22 @@ TEST(ForeignJob, HasAnIdentityThatIsEqualOnTheHostsOfOneSlurmStepOnly) {
   EXPECT_NE(detect_job(variables).options.identity, identity);
 }
 
+TEST(ForeignJob, HasTheIdentitiesOfTheLauncherWhosePlacementAWrapperHasExported) {
+  Variables variables = {{"RANK", "1"},
+                         {"WORLD_SIZE", "2"},
+                         {"LOCAL_RANK", "1"},
+                         {"LOCAL_WORLD_SIZE", "2"},
+                         {"OMPI_COMM_WORLD_RANK", "1"},
+                         {"OMPI_COMM_WORLD_SIZE", "2"},
+                         {"PMIX_NAMESPACE", "first"}};
+  const ForeignJob job = detect_job(variables);
+  variables["RANK"] = variables["LOCAL_RANK"] = variables["OMPI_COMM_WORLD_RANK"] = "0";
+  EXPECT_EQ(detect_job(variables).identity, job.identity);
+  variables["PMIX_NAMESPACE"] = "second";
+  EXPECT_NE(detect_job(variables).identity, job.identity);
+  EXPECT_NE(detect_job(variables).options.identity, job.options.identity);
+}
+
 TEST(ForeignJob, ReadsSlurmsTaskAndNodeLists) {
   const ForeignJob job = detect_job(make_slurm_variables());
   EXPECT_EQ(job.rank, 9);
