@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <cfenv>
 #include <chrono>
 #include <condition_variable>
 #include <csignal>
@@ -53,6 +54,7 @@ class ProgressEngine {
   void start_call(NonblockingCall& call, const Arguments& arguments, const Reduction& reduction) {
     const std::lock_guard lock(mutex_);
     if (!thread_.joinable()) start_thread();
+    std::fegetenv(&floating_point_environment_);
     call.request = start_reduction(arguments, reduction, *call.state->communicator);
     running_calls_.push_back(&call);
     ++call.state->running_call_count;
@@ -101,6 +103,7 @@ class ProgressEngine {
       std::this_thread::sleep_for(kProgressInterval);
       std::unique_lock lock(mutex_, std::try_to_lock);
       if (!lock) continue;  // The program's thread is advancing the calls.
+      std::fesetenv(&floating_point_environment_);
       advance_calls();
       idle_interval_count_ = running_calls_.empty() ? idle_interval_count_ + 1 : 0;
       condition_.wait(lock, [&] { return must_stop_ || idle_interval_count_ < kMaxIdleIntervalCount; });
@@ -144,6 +147,7 @@ class ProgressEngine {
   std::vector<NonblockingCall*> running_calls_;
   std::vector<NonblockingCall*> finished_calls_;  // Their MPI requests are not complete yet.
   std::vector<const CommunicatorState*> blocked_states_;
+  std::fenv_t floating_point_environment_{};  // Of the latest call, since either thread may apply its operator.
   int idle_interval_count_ = 0;
   bool must_stop_ = false;
   std::condition_variable condition_;
@@ -156,12 +160,16 @@ ProgressEngine& get_engine() {
   return engine;
 }
 
+// The result of this thread's latest query_request.
+thread_local int queried_error_code = MPI_SUCCESS;
+
 int query_request(void* call, MPI_Status* status) {
   status->MPI_SOURCE = MPI_UNDEFINED;
   status->MPI_TAG = MPI_UNDEFINED;
   PMPI_Status_set_cancelled(status, 0);
   PMPI_Status_set_elements(status, MPI_BYTE, 0);
-  return static_cast<NonblockingCall*>(call)->error_code;
+  queried_error_code = static_cast<NonblockingCall*>(call)->error_code;
+  return queried_error_code;
 }
 
 // The standard forbids the cancellation of a collective.
@@ -255,5 +263,17 @@ RANKSCAN_POLL_BEFORE(MPI_Request_get_status_some,
                      (int count, RequestArray requests, int* outcount, int* indices, MPI_Status* statuses), count,
                      requests, outcount, indices, statuses)
 #endif
+
+#else
+
+// Open MPI discards the result of query_request here. It raises a generalized request's errors on MPI_COMM_WORLD.
+RANKSCAN_OVERRIDE_WITH_PMPI(MPI_Request_get_status, (MPI_Request request, int* flag, MPI_Status* status), {
+  rankscan::mpi::queried_error_code = MPI_SUCCESS;
+  const int result = mpi_function(request, flag, status);
+  const int error_code = rankscan::mpi::queried_error_code;
+  if (result != MPI_SUCCESS || error_code == MPI_SUCCESS) return result;
+  PMPI_Comm_call_errhandler(MPI_COMM_WORLD, error_code);
+  return error_code;
+})
 
 #endif

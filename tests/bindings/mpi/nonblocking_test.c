@@ -1,5 +1,8 @@
 /* One rank of the test of nonblocking calls. It runs with at least 3 ranks and RANKSCAN_MPI_EXECUTE=all. */
 #define _GNU_SOURCE
+#include <fenv.h>
+#include <unistd.h>
+
 #include "mpi_checks.h"
 
 enum { kCallCount = 4, kWaitMethodCount = 6, kLongCount = 300001 };
@@ -101,12 +104,31 @@ static void test_call_overlaps_a_blocking_one_and_outlives_its_communicator(void
   check_call_counts(4, 0);
 }
 
+static void test_progress_thread_follows_the_rounding_mode(void) {
+  const double input = rank == 0 ? 1 : 1e-30;
+  fesetround(FE_UPWARD);
+  for (int iteration = 0; iteration < 2 * size; ++iteration) {
+    double sum = 0;
+    MPI_Request request;
+    if (rank == iteration % size) usleep(5000);
+    MPI_Iallreduce(&input, &sum, 1, MPI_DOUBLE, MPI_SUM, MPI_COMM_WORLD, &request);
+    usleep(20000);
+    MPI_Wait(&request, MPI_STATUS_IGNORE);
+    CHECK(sum > 1);
+  }
+  fesetround(FE_TONEAREST);
+}
+
 static void test_failure_is_returned_by_the_wait(void) {
   int values[2] = {0};
   MPI_Request request;
   MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
   MPI_Comm_set_errhandler(MPI_COMM_SELF, MPI_ERRORS_RETURN);
   MPI_Iallreduce(MPI_IN_PLACE, values, rank == 1 ? 2 : 1, MPI_INT, MPI_SUM, MPI_COMM_WORLD, &request);
+  int is_complete = 0;
+  int code = MPI_SUCCESS;
+  while (!is_complete && code == MPI_SUCCESS) code = MPI_Request_get_status(request, &is_complete, MPI_STATUS_IGNORE);
+  CHECK(code != MPI_SUCCESS);
   CHECK(MPI_Wait(&request, MPI_STATUS_IGNORE) != MPI_SUCCESS);
 }
 
@@ -119,6 +141,7 @@ int main(int argc, char** argv) {
   test_call_starts_without_waiting_and_advances_during_other_calls();
   test_waiting_rank_advances_other_traffic();
   test_call_overlaps_a_blocking_one_and_outlives_its_communicator();
+  test_progress_thread_follows_the_rounding_mode();
   test_failure_is_returned_by_the_wait();
   return MPI_Finalize();
 }
