@@ -1,6 +1,7 @@
 #include "arrays.hpp"
 
 #include <algorithm>
+#include <functional>
 #include <limits>
 #include <utility>
 #include <vector>
@@ -14,6 +15,7 @@ py::handle masked_array_type;
 py::handle describe_dtype;
 py::handle itemsize_name;
 py::handle hasobject_name;
+py::handle names_name;
 
 // NumPy also drops the masks of arrays inside lists and tuples, which are searched to `max_depth`.
 void check_not_masked(py::handle value, py::ssize_t max_depth, const char* parameter_name) {
@@ -51,6 +53,21 @@ void mark_value_bytes(const py::dtype& dtype, std::span<std::byte> mask) {
       const py::tuple field(base.attr("fields")[name]);
       const py::dtype field_dtype(field[0]);
       mark_value_bytes(field_dtype, mask.subspan(offset + field[1].cast<std::size_t>(), get_item_bytes(field_dtype)));
+    }
+  }
+}
+
+// In a view such as books[["price", "fee"]], the other fields are padding, and a call writes whole items.
+void check_no_hidden_fields(const py::array& array, const char* parameter_name) {
+  if (array.dtype().attr(names_name).is_none()) return;
+  for (py::object base = array.base(); base && py::isinstance<py::array>(base); base = base.attr("base")) {
+    const py::dtype dtype(base.attr("dtype"));
+    if (dtype.is(array.dtype()) || dtype.attr(names_name).is_none() ||
+        get_item_bytes(dtype) != get_item_bytes(array.dtype()))
+      continue;
+    if (!std::ranges::equal(make_value_mask(array.dtype(), 1), make_value_mask(dtype, 1), std::greater_equal())) {
+      throw_invalid_argument("{} is a view that omits fields of dtype {}, which the call would overwrite; pass a copy",
+                             parameter_name, dtype);
     }
   }
 }
@@ -101,6 +118,7 @@ py::array require_writable_array(py::handle value, const char* parameter_name) {
   if (py::isinstance<py::array>(value)) {
     auto array = py::reinterpret_borrow<py::array>(value);
     check_plain_data(value, array, parameter_name);
+    check_no_hidden_fields(array, parameter_name);
     if (array.writeable() && (array.flags() & py::array::c_style) != 0) return array;
   }
   throw_invalid_argument("{} must be a writable, C-contiguous numpy.ndarray", parameter_name);
@@ -116,6 +134,7 @@ void initialize_arrays() {
   const py::object intern_string = py::module_::import("sys").attr("intern");
   itemsize_name = intern_string("itemsize").release();
   hasobject_name = intern_string("hasobject").release();
+  names_name = intern_string("names").release();
 }
 
 }  // namespace rankscan::python

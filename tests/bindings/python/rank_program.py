@@ -157,6 +157,12 @@ def check_lossy_arguments(world):
     with pytest.raises(rankscan.InvalidArgumentError, match="masked"):
         world.broadcast(masked, root=0)
     world.recover()
+    books = np.full(2, world.rank, [("price", "i8"), ("fee", "i8"), ("position", "i8")])
+    with pytest.raises(rankscan.InvalidArgumentError, match="omits fields"):
+        world.broadcast(books[["price", "fee"]], root=0)
+    world.recover()
+    world.broadcast(books[["price", "fee", "position"]][1:], root=0)
+    assert books["position"].tolist() == [world.rank, 0]
     with pytest.raises(rankscan.OperatorFailedError, match="masked"):
         world.all_reduce(plain, rankscan.Operator("divide", np.ma.divide, 1.0))
 
