@@ -17,7 +17,15 @@ BlockFingerprint merge_fingerprints(const BlockFingerprint& first, const BlockFi
 }
 
 void BlockHistory::record_loop(std::uint64_t configuration, std::uint64_t result_hash) {
-  if (is_in_block()) current_loops_[configuration].insert(result_hash);
+  if (!is_in_block()) return;
+  has_epoch_loop_ = true;
+  has_epoch_new_loop_ |= current_loops_[configuration].insert(result_hash).second;
+}
+
+void BlockHistory::record_job_epoch() {
+  has_restarted_subgroup_ = false;
+  has_epoch_loop_ = false;
+  has_epoch_new_loop_ = false;
 }
 
 std::optional<BlockComparison> BlockHistory::end_block(bool is_final) {

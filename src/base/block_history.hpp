@@ -48,7 +48,7 @@ class BlockHistory {
   // Returns a comparison on all ranks if the block's last attempt has created a subgroup of restarted ranks only. A
   // block that ends with a transient failure is not final, because the program may call it again.
   std::optional<BlockComparison> end_block(bool is_final);
-  void record_job_epoch() { has_restarted_subgroup_ = false; }
+  void record_job_epoch();
 
   // This rank's input to split(), by rank.
   [[nodiscard]] std::vector<BlockFingerprint> list_fingerprints(int rank, int rank_count,
@@ -56,6 +56,8 @@ class BlockHistory {
   // `fingerprints` are the merged inputs of all ranks.
   void record_split(int rank, std::vector<BlockFingerprint> fingerprints, const std::vector<int>& colors);
 
+  // True if this epoch has completed loops, all of which an earlier attempt of the block had completed.
+  [[nodiscard]] bool has_only_repeated_loops() const { return has_epoch_loop_ && !has_epoch_new_loop_; }
   [[nodiscard]] bool is_in_block() const { return open_block_count_ > 0; }
   [[nodiscard]] std::uint64_t get_ended_block_count() const { return ended_block_count_; }
 
@@ -74,6 +76,8 @@ class BlockHistory {
   std::vector<BlockFingerprint> fingerprints_;      // By rank, from the latest split().
   int rank_ = 0;
   bool has_restarted_subgroup_ = false;
+  bool has_epoch_loop_ = false;
+  bool has_epoch_new_loop_ = false;
 };
 
 }  // namespace rankscan::detail

@@ -49,10 +49,16 @@ Status run_with_recovery(Communicator& communicator, const std::function<void()>
                          const std::function<bool(const Status&)>& on_failure) {
   const bool is_job = !detail::get_loop_state(communicator).is_subgroup;
   if (is_job) detail::SubgroupLoopHistory::get_instance().begin_block();
+  loop::RepeatedTimeoutCheck timeout_check;
+  const auto handle_failure = [&](const Status& failure) {
+    if (on_failure && !on_failure(failure)) return false;
+    if (is_job) timeout_check.record_failure(failure);
+    return true;
+  };
   Status status;
   try {
     // Any other Error can come from another communicator or from a local check, so the other ranks may not have it.
-    status = loop::run_attempts(communicator, attempt, on_failure,
+    status = loop::run_attempts(communicator, attempt, handle_failure,
                                 std::bind_front(&is_outcome_of_loop, std::ref(communicator)));
   } catch (...) {
     if (is_job) detail::SubgroupLoopHistory::get_instance().end_block(false);

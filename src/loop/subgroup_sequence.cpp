@@ -4,7 +4,10 @@
 
 #include <algorithm>
 #include <array>
+#include <stdexcept>
+#include <utility>
 
+#include "base/failure_text.hpp"
 #include "base/loop_state.hpp"
 #include "base/subgroup_loop_history.hpp"
 #include "rankscan/builtin_operators.hpp"
@@ -15,6 +18,7 @@ namespace {
 using detail::SubgroupLoopHistory;
 
 constexpr std::uint64_t kAnyMembers = 0;
+constexpr int kMaxRepeatedTimeoutCount = 10;
 
 // A directory holds one run, so its path suffices.
 std::uint64_t hash_call(const LoopKey& key, const LoopCall& call, int rank, bool has_directory) {
@@ -127,6 +131,20 @@ void SubgroupSequenceCheck::record_end() const {
   if (!result_hash_) return;
   history.completed_loops.insert({{configuration_, member_hash_}, {call_hash_, *result_hash_, history.recovery_count}});
   history.blocks.record_loop(configuration_, *result_hash_);
+}
+
+void RepeatedTimeoutCheck::record_failure(const Status& failure) {
+  SubgroupLoopHistory& history = SubgroupLoopHistory::get_instance();
+  const std::lock_guard lock(history.mutex);
+  const bool is_repetition =
+      std::exchange(sequence_, failure.sequence()) == failure.sequence() && failure.code() == StatusCode::kTimeout &&
+      failure.message().find(kRecoveryRequestedText) == std::string::npos && history.blocks.has_only_repeated_loops();
+  timeout_count_ = is_repetition ? timeout_count_ + 1 : 0;
+  if (timeout_count_ < kMaxRepeatedTimeoutCount) return;
+  throw std::runtime_error(
+      fmt::format("{} consecutive attempts repeated finished subgroup loops and then timed out; "
+                  "omit finished loops in a retry, set output.resume, or raise --timeout; the last failure: {}",
+                  timeout_count_, failure.message()));
 }
 
 Status end_job_block(Communicator& job, const Status& status) {

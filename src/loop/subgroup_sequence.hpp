@@ -33,6 +33,18 @@ class SubgroupSequenceCheck {
   std::optional<std::uint64_t> result_hash_;
 };
 
+// Ends the attempts of one run_with_recovery on the job if each repeats the same subgroup loops, and then times out in
+// the same call.
+class RepeatedTimeoutCheck {
+ public:
+  // For each transient failure. Throws std::runtime_error at the limit.
+  void record_failure(const Status& failure);
+
+ private:
+  std::uint64_t sequence_ = 0;
+  int timeout_count_ = 0;
+};
+
 // Ends a call of run_with_recovery on the job's communicator, whose attempts gave `status`. Collective. Returns that
 // status, or kInvalidArgument if a subgroup of restarted ranks has repeated an earlier block.
 Status end_job_block(Communicator& job, const Status& status);

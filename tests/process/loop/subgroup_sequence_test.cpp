@@ -159,6 +159,39 @@ TEST_F(SubgroupSequence, DaysThatBeginAlikeAreToldApartWithoutRunWithRecovery) {
   for (int rank = 0; rank < 3; ++rank) EXPECT_THAT(records.at(rank), testing::ElementsAre("300"));
 }
 
+// After a loop, rank 1 reaches the barrier only once it has timed out on rank 0.
+class UnevenSubgroups : public DepositLoopTest {
+ protected:
+  Status run_pattern(Communicator& job, bool omits_finished_loop) const {
+    const auto get_marker = [&] { return directory / std::to_string(job.get_recovery_count()); };
+    std::array<int, 1> has_result{0};
+    const auto run_attempt = [&] {
+      Communicator group = job.split(job.rank()).value();
+      group.all_reduce(has_result, has_result, make_min_operator<int>()).throw_if_failed();
+      if (has_result[0] == 0) {
+        DepositLoop{}.run_and_check(group);
+        has_result[0] = omits_finished_loop ? 1 : 0;
+        EXPECT_TRUE(job.rank() == 0 || wait_until([&] { return exists(get_marker()); }, std::chrono::seconds(30)));
+      }
+      job.barrier().throw_if_failed();
+    };
+    return run_with_recovery(job, run_attempt, [&](const Status& /*failure*/) {
+      create_directory(get_marker());
+      return true;
+    });
+  }
+};
+
+TEST_F(UnevenSubgroups, SucceedIfARetryOmitsFinishedLoops) {
+  run_on_ranks("-n 2 --timeout 500ms", [&](Communicator& job) { run_pattern(job, true).throw_if_failed(); });
+}
+
+TEST_F(UnevenSubgroups, DoNotRepeatTheirLoopsForever) {
+  run_on_ranks("-n 2 --timeout 500ms", [&](Communicator& job) {
+    EXPECT_THAT(run_pattern(job, false).message(), HasSubstr("repeated finished subgroup loops"));
+  });
+}
+
 // Programs that call recover() themselves, as those in C and Python do.
 class ManualSubgroupRecovery : public SubgroupSequence {
  protected:
