@@ -22,10 +22,10 @@ void replay_event(std::uint64_t index, const Event& event, FeeRate fee_rate, Sna
       emit_record(0);
       break;
     case EventKind::kFinancing:
-      add_checked(fees, multiply_checked(position, event.price));
+      add_product_checked(fees, position, event.price);
       break;
     case EventKind::kDividend:
-      add_checked(cash, multiply_checked(event.quantity != 0 ? event.quantity : position, event.price));
+      add_product_checked(cash, event.quantity != 0 ? event.quantity : position, event.price);
       emit_record(0);
       break;
     case EventKind::kSplit:
@@ -39,7 +39,7 @@ void replay_event(std::uint64_t index, const Event& event, FeeRate fee_rate, Sna
       emit_record(1);
       break;
     case EventKind::kCloseOut:
-      add_checked(cash, multiply_checked(position, event.price));
+      add_product_checked(cash, position, event.price);
       emit_record(0);
       position = 0;
       emit_record(1);

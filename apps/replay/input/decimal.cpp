@@ -6,6 +6,7 @@
 #include <array>
 #include <limits>
 #include <optional>
+#include <type_traits>
 
 #include "replay/input/text.hpp"
 
@@ -23,7 +24,7 @@ bool consume_sign(std::string_view& text) {
   return is_negative;
 }
 
-// The unsigned number digits * 10^exponent.
+// The number digits * 10^exponent. `digits` is not positive, because the least Integer has the greatest magnitude.
 template <typename Integer>
 struct Significand {
   Integer digits = 0;
@@ -34,11 +35,11 @@ struct Significand {
 
 template <typename Integer>
 void append_digit(Significand<Integer>& significand, int digit) {
-  constexpr Integer kMaxValue = std::numeric_limits<Integer>::max();
-  const bool fits = significand.digits < kMaxValue / 10 ||
-                    (significand.digits == kMaxValue / 10 && digit <= static_cast<int>(kMaxValue % 10));
+  constexpr Integer kMinValue = std::numeric_limits<Integer>::min();
+  const bool fits = significand.digits > kMinValue / 10 ||
+                    (significand.digits == kMinValue / 10 && -digit >= static_cast<int>(kMinValue % 10));
   if (fits && significand.dropped_digit_count == 0) {
-    significand.digits = significand.digits * 10 + digit;
+    significand.digits = significand.digits * 10 - digit;
     return;
   }
   ++significand.exponent;
@@ -116,8 +117,12 @@ ParsedDecimal<Integer> parse_decimal(std::string_view text, int decimals, char s
   if (integer_digit_count + fraction_digit_count == 0 || !exponent) {
     return {.error = DecimalError::kNotANumber};
   }
-  const ParsedDecimal<Integer> magnitude = scale_significand(significand, decimals + *exponent - fraction_digit_count);
-  return {.value = is_negative ? -magnitude.value : magnitude.value, .error = magnitude.error};
+  const ParsedDecimal<Integer> negative = scale_significand(significand, decimals + *exponent - fraction_digit_count);
+  if (negative.value == std::numeric_limits<Integer>::min() &&
+      (!is_negative || std::is_same_v<Integer, std::int64_t>)) {
+    return {.error = DecimalError::kOutOfRange};
+  }
+  return {.value = is_negative ? negative.value : -negative.value, .error = negative.error};
 }
 
 template ParsedDecimal<std::int64_t> parse_decimal(std::string_view text, int decimals, char separator) noexcept;

@@ -14,7 +14,7 @@ enum class DecimalError : std::uint8_t { kNone, kNotANumber, kTooManyDecimals, k
 // Integer is std::int64_t or Int128.
 template <typename Integer>
 struct ParsedDecimal {
-  Integer value = 0;  // Never the least value of its type.
+  Integer value = 0;  // Never INT64_MIN for std::int64_t, so a quantity or a price can be negated.
   DecimalError error = DecimalError::kNone;
 };
 

@@ -12,12 +12,12 @@ namespace {
 
 // An event is an elementary row operation, on a state and on a map alike, so no matrix product is needed.
 void add_row(AffineState& state, std::size_t target, std::size_t source, std::int64_t factor) {
-  add_checked(state[target], multiply_checked(state[source], factor));
+  add_product_checked(state[target], state[source], factor);
 }
 
 void add_row(AffineMap& map, std::size_t target, std::size_t source, std::int64_t factor) {
   for (std::size_t column = 0; column < kStateSize; ++column) {
-    add_checked(map.linear[target][column], multiply_checked(map.linear[source][column], factor));
+    add_product_checked(map.linear[target][column], map.linear[source][column], factor);
   }
   add_row(map.translation, target, source, factor);
 }

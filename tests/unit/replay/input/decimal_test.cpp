@@ -69,5 +69,14 @@ TEST(DecimalTest, ParsingInvertsFormatting) {
   }
 }
 
+TEST(DecimalTest, ParsesTheWholeRangeOfABook) {
+  for (const Int128 value : {std::numeric_limits<Int128>::min(), std::numeric_limits<Int128>::max()}) {
+    EXPECT_EQ(parse_decimal<Int128>(format_decimal(value, 16), 16).value, value);
+  }
+  for (const char* text : {"17014118346046923173168.7303715884105728", "-17014118346046923173168.7303715884105729"}) {
+    EXPECT_EQ(parse_decimal<Int128>(text, 16).error, DecimalError::kOutOfRange) << text;
+  }
+}
+
 }  // namespace
 }  // namespace rankscan::replay
