@@ -1,5 +1,7 @@
 #include "replay/input/csv/amount_signs.hpp"
 
+#include <utility>
+
 #include "base/assert.hpp"
 #include "replay/input/csv/column_names.hpp"
 #include "replay/input/csv/number_reader.hpp"
@@ -26,10 +28,13 @@ std::optional<AmountSigns::Payment> AmountSigns::classify_payment(const Event& e
   return std::nullopt;
 }
 
-bool AmountSigns::is_negative(const CsvRow& row, std::size_t amount_index) const {
+bool AmountSigns::has_written_sign(const CsvRow& row, std::size_t amount_index) const {
   const std::string_view text = get_field(row, columns_.amount_fields[amount_index]);
-  return amount_columns_[amount_index].is_debit || has_negative_sign(text) || text.ends_with("DR") ||
-         text.ends_with("Dr");
+  return has_negative_sign(text) || text.ends_with("DR") || text.ends_with("Dr");
+}
+
+bool AmountSigns::is_negative(const CsvRow& row, std::size_t amount_index) const {
+  return amount_columns_[amount_index].is_debit || has_written_sign(row, amount_index);
 }
 
 // An amount that is both a debit and a credit shows no direction.
@@ -47,19 +52,28 @@ bool AmountSigns::is_double_entry(const CsvRow& row, std::size_t amount_index) c
   return false;
 }
 
+bool AmountSigns::has_new_direction(const CsvRow& row, Payment payment, std::size_t amount_index) const {
+  return conventions_[amount_columns_[amount_index].convention_index][payment] != is_negative(row, amount_index) &&
+         !is_double_entry(row, amount_index);
+}
+
 bool AmountSigns::has_new_sign(const CsvRow& row, const Event& event, std::size_t amount_index) const {
   const std::optional<Payment> payment = classify_payment(event);
-  return payment &&
-         conventions_[amount_columns_[amount_index].convention_index][*payment] != is_negative(row, amount_index) &&
-         !is_double_entry(row, amount_index);
+  return payment && (amount_columns_[amount_index].written_signs[*payment] != has_written_sign(row, amount_index) ||
+                     has_new_direction(row, *payment, amount_index));
 }
 
 void AmountSigns::add_sign(const CsvRow& row, const Event& event, std::size_t amount_index) {
   RANKSCAN_ASSERT(has_new_sign(row, event, amount_index));
   Convention& convention = conventions_[amount_columns_[amount_index].convention_index];
-  std::optional<bool>& sign = convention[classify_payment(event).value_or(kPurchase)];
-  const bool has_other_sign = sign.has_value();
-  sign = is_negative(row, amount_index);
+  const Payment event_payment = classify_payment(event).value_or(kPurchase);
+  const bool written_sign = has_written_sign(row, amount_index);
+  bool has_other_sign =
+      std::exchange(amount_columns_[amount_index].written_signs[event_payment], written_sign) == !written_sign;
+  if (has_new_direction(row, event_payment, amount_index)) {
+    has_other_sign = has_other_sign || convention[event_payment].has_value();
+    convention[event_payment] = is_negative(row, amount_index);
+  }
   ++revision_;
   const auto has_negative = [&](Payment payment) { return convention[payment].value_or(false); };
   const bool has_positive_paid_dividend = !convention[kDividendPaid].value_or(true);

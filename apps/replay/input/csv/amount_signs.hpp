@@ -30,14 +30,17 @@ class AmountSigns {
 
  private:
   enum Payment : std::uint8_t { kPurchase, kSale, kDividendReceived, kDividendPaid, kPaymentCount };
+  using Convention = std::array<std::optional<bool>, kPaymentCount>;  // Whether each payment is negative.
   struct AmountColumn {
     bool is_debit = false;             // Its amounts are negative without a sign.
     std::size_t convention_index = 0;  // The columns "Debit" and "Credit" share one convention.
+    Convention written_signs{};        // A file may write all its debits with a minus sign, but not only some.
   };
-  using Convention = std::array<std::optional<bool>, kPaymentCount>;  // Whether each payment is negative.
 
   [[nodiscard]] static std::optional<Payment> classify_payment(const Event& event);
   [[nodiscard]] bool is_double_entry(const CsvRow& row, std::size_t amount_index) const;
+  [[nodiscard]] bool has_new_direction(const CsvRow& row, Payment payment, std::size_t amount_index) const;
+  [[nodiscard]] bool has_written_sign(const CsvRow& row, std::size_t amount_index) const;
   [[nodiscard]] bool is_negative(const CsvRow& row, std::size_t amount_index) const;
 
   const CsvColumns& columns_;

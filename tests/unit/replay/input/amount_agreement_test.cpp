@@ -80,5 +80,14 @@ TEST(AmountSignTest, AnAmountThatIsBothADebitAndACreditHasNoSign) {
   expect_error(text + "A,buy,100,5,500,0\nA,buy,100,5,0,500\n", "line 5: column");
 }
 
+TEST(AmountSignTest, AllDebitsHaveOneWrittenSign) {
+  const std::string header = "symbol,side,quantity,price,Debit,Credit\n";
+  for (const char* rows : {"A,buy,100,10,1000,\nA,buy,100,10,-1000,\n", "A,buy,100,10,(1000),\nA,buy,100,10,1000,\n",
+                           "A,sell,100,10,1000,1000\nA,sell,100,10,-1000,-1000\n"}) {
+    expect_error(header + rows, "line 3: column \"Debit\"");
+  }
+  EXPECT_THAT(convert_text(header + "A,buy,100,10,-1000,\nA,sell,50,10,,500\nA,buy,9,10,-90,0\n"), SizeIs(3));
+}
+
 }  // namespace
 }  // namespace rankscan::replay
