@@ -433,8 +433,12 @@ class ColumnResolver {
     columns_.reference_fields = find_named_fields(kReferenceIdNames);
 
     FieldList trade_id_fields = find_named_fields(kTradeIdNames);
-    std::stable_partition(trade_id_fields.begin(), trade_id_fields.end(),
-                          [&](std::size_t field) { return kExecutionIdNames.matches_name(columns_.names[field]); });
+    const auto first_trade_field =
+        std::stable_partition(trade_id_fields.begin(), trade_id_fields.end(),
+                              [&](std::size_t field) { return kExecutionIdNames.matches_name(columns_.names[field]); });
+    if (first_trade_field != trade_id_fields.begin() && first_trade_field != trade_id_fields.end()) {
+      columns_.shared_id_field = *first_trade_field;
+    }
     // Beside the identifiers of executions, several of them may share that of their trade.
     for (const std::size_t field : trade_id_fields) {
       columns_.id_fields.push_back({field, kExecutionIdNames.matches_name(columns_.names[field]) ||

@@ -82,6 +82,7 @@ struct CsvColumns {
   std::vector<std::size_t> fee_fields;            // unless these
   std::vector<std::size_t> exchange_rate_fields;  // or these explain it.
   std::vector<std::size_t> whole_amount_fields;   // The amounts that cannot be a mere charge.
+  std::size_t shared_id_field = kNoField;         // The trade identifier beside an execution identifier.
   std::vector<IdField> id_fields;                 // The first with a value identifies the row.
   std::size_t id_field = kNoField;                // The one of them that messages name.
   bool has_trade_ids = false;                     // id_field identifies a trade, and not an order.

@@ -57,6 +57,13 @@ void CsvReader::add_event(const Event& event, const RowDetails& details) {
     return;
   }
   const RowEffect effect = context_.recent_events.add_row(event, details);
+  if (details.role == RowRole::kCancellation && context_.time_order.precedes_first_row(event.book, details.time)) {
+    throw InputError(
+        fmt::format("line {}: the row cancels a trade, but is older than all rows of its book; remove it and the trade "
+                    "that it cancels or, "
+                    "if that is in the opening books, write the opposite trade",
+                    details.line));
+  }
   context_.repeated_files.add_events({&effect.event, 1}, effect.count);
   context_.repeated_files.add_details(details.time, details.id_hash);
   const bool is_repeated_trade = effect.is_new_event && skips_duplicates_ &&

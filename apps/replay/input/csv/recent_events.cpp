@@ -5,11 +5,13 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <cmath>
 #include <cstdlib>
 #include <unordered_map>
 
 #include "base/assert.hpp"
 #include "replay/hash.hpp"
+#include "replay/input/csv/column_names.hpp"
 #include "replay/input/csv/row_time.hpp"
 #include "replay/input/input_error.hpp"
 #include "replay/input/text.hpp"
@@ -25,13 +27,14 @@ std::size_t get_bucket(std::uint64_t key, std::uint32_t book) {
   return (key + book * kGoldenRatio) * kGoldenRatio >> static_cast<unsigned>(std::countl_zero(kBucketCount - 1));
 }
 
+// XOR with the case mask gives the key of the identifier in upper case.
 std::uint64_t make_key(const Event& event, const RowDetails& details) {
   if (details.is_id_unique) {
     return details.id_hash;
   }
-  return hash_object(std::array{event.quantity, event.price},
-                     hash_object(split_time(details.time).rest, details.id_hash)) |
-         1U;
+  const std::uint32_t case_mask = details.id_source.case_mask;
+  const std::uint64_t seed = hash_object(split_time(details.time).rest, details.id_hash ^ case_mask);
+  return (hash_object(std::array{event.quantity, event.price}, seed) | 1U << IdentifierLog::kTagBits) ^ case_mask;
 }
 
 constexpr std::uint64_t kAnyIdentifier = UINT64_MAX;
@@ -82,13 +85,17 @@ void RecentEvents::begin_file(std::string file_name, std::span<const std::string
   std::vector<IdColumn> id_columns;
   for (const std::string& name : id_column_names) {
     IdColumn& column = id_columns.emplace_back(IdColumn{name, normalize_name(name)});
+    column.is_execution_id = kExecutionIdNames.matches_name(name);
     column.follows_other_column = std::ranges::any_of(files_, [&](const FileStart& file) {
       return std::ranges::any_of(file.id_columns, [&](const IdColumn& other) {
         return other.is_used && other.normalized_name != column.normalized_name;
       });
     });
   }
-  files_.push_back({row_count_, std::move(file_name), std::move(id_columns)});
+  const bool has_both_id_columns = std::ranges::any_of(id_columns, &IdColumn::is_execution_id) &&
+                                   !std::ranges::all_of(id_columns, &IdColumn::is_execution_id);
+  log_.begin_file(has_both_id_columns);
+  files_.push_back({row_count_, std::move(file_name), std::move(id_columns), has_both_id_columns});
 }
 
 // `row` must have an identifier.
@@ -122,6 +129,12 @@ RowEffect RecentEvents::add_row(const Event& event, const RowDetails& details) {
   if (details.id_hash != 0) {
     has_identifiers_ = true;
     has_rounded_ids_ = has_rounded_ids_ || details.id_source.may_be_rounded;
+    if (details.id_source.lost_digit_count != 0 &&
+        lost_digit_counts_.insert(details.id_source.lost_digit_count).second) {
+      overlap_index_ = {};  // It lacks the keys of this rounding.
+      overlap_rows_ = {};
+    }
+    log_.record_letter_case(details.id_source.has_upper_case, details.id_source.case_mask != 0);
     files_.back().id_columns.at(details.id_source.column_index).is_used = true;
   }
   if ((has_identifiers_ || policy_ == DuplicatePolicy::kSkip) && bucket_heads_.empty()) {
@@ -136,8 +149,8 @@ RowEffect RecentEvents::add_row(const Event& event, const RowDetails& details) {
     append_row(event, details, State::kCancellation);
     return effect;
   }
-  const bool may_repeat_identifier =
-      details.id_hash != 0 && policy_ != DuplicatePolicy::kKeep && !update_greatest_id(event.book, details.id_hash);
+  const bool is_identifier_checked = details.id_hash != 0 && policy_ != DuplicatePolicy::kKeep;
+  const bool may_repeat_identifier = is_identifier_checked && !update_greatest_id(event.book, details.id_hash);
   if (may_repeat_identifier) {
     has_ascending_ids_ = false;
     if (const std::optional<std::uint64_t> row = find_same_identifier(event, details)) {
@@ -147,12 +160,25 @@ RowEffect RecentEvents::add_row(const Event& event, const RowDetails& details) {
       return {false, event, *row < files_.back().first_row ? 1 : 0};
     }
   }
-  if (policy_ == DuplicatePolicy::kSkip ||
-      (may_repeat_identifier && (!details.is_id_unique || get_id_column(details).follows_other_column))) {
+  if (policy_ == DuplicatePolicy::kSkip || (may_repeat_identifier && !details.is_id_unique) ||
+      (is_identifier_checked && (has_rounded_ids_ || get_id_column(details).follows_other_column))) {
     check_is_not_in_overlap(event, details);
   }
   append_row(event, details, State::kLive);
   return {true, event, 1};
+}
+
+// An exact identifier has a form for each rounding that the input has shown, and a rounded one has its own.
+std::vector<std::uint64_t> RecentEvents::hash_rounded_forms(std::uint64_t id_hash, const IdSource& source,
+                                                            bool is_key_of_rounded_row) const {
+  std::vector<std::uint64_t> hashes;
+  for (const std::uint8_t digit_count : lost_digit_counts_) {
+    if (id_hash != 0 && (!source.may_be_rounded || source.lost_digit_count == digit_count)) {
+      const auto unit = static_cast<std::uint64_t>(std::llround(std::pow(10.0, digit_count)));
+      hashes.push_back(hash_object(std::array{(id_hash + unit / 2) / unit, unit}, is_key_of_rounded_row ? 1 : 0));
+    }
+  }
+  return hashes;
 }
 
 // Adds the recent rows of the earlier files. A row of a binary file has no line, and has lost its identifier and time.
@@ -172,6 +198,11 @@ void RecentEvents::update_overlap_index() {
     if (identifier.line != 0) {
       add_key(identifier.id_hash);
     }
+    if (identifier.trade_id.value != 0) {
+      add_key(identifier.trade_id.value);
+    }
+    std::ranges::for_each(hash_rounded_forms(identifier.id_hash, identifier.source, identifier.source.may_be_rounded),
+                          add_key);
     if (policy_ == DuplicatePolicy::kSkip) {
       add_key(kAnyIdentifier);
     }
@@ -194,20 +225,33 @@ std::optional<std::uint64_t> RecentEvents::find_in_earlier_files(const Event& ev
     return earlier.id_hash != 0 && (earlier.source.may_be_rounded != details.id_source.may_be_rounded ||
                                     get_id_column(row).normalized_name != get_id_column(details).normalized_name);
   };
-  const auto find_row = [&](std::uint64_t id_hash, bool requires_other_source) {
+  const auto find_row = [&](std::uint64_t id_hash, const auto& predicate) {
     const auto is_candidate = [&](std::uint64_t row) {
       return row >= first_row && events_[row % kCapacity] == event &&
-             states_[row % kCapacity] == (is_cancellation ? State::kCancellation : State::kLive) &&
-             (!requires_other_source || has_other_source(row));
+             states_[row % kCapacity] == (is_cancellation ? State::kCancellation : State::kLive) && predicate(row);
     };
     return overlap_index_.find_row(make_overlap_key(event, is_cancellation, id_hash), details.time, is_candidate);
   };
-  std::optional<std::uint64_t> row = find_row(details.id_hash, false);
+  std::optional<std::uint64_t> row = find_row(details.id_hash, [&](std::uint64_t candidate) {
+    const Identifier& earlier = identifiers_[candidate % kCapacity];
+    return details.id_hash == 0 ||
+           (earlier.id_hash == details.id_hash && !has_separate_numbering(candidate, details)) ||
+           (earlier.trade_id.value == details.id_hash && !get_id_column(details).is_execution_id);
+  });
   if (!row && policy_ == DuplicatePolicy::kSkip) {
-    row = find_row(details.id_hash == 0 ? kAnyIdentifier : 0, false);
-    if (!row && details.id_hash != 0 && (has_rounded_ids_ || get_id_column(details).follows_other_column)) {
-      row = find_row(kAnyIdentifier, true);
-    }
+    row = find_row(details.id_hash == 0 ? kAnyIdentifier : 0, [](std::uint64_t /*candidate*/) { return true; });
+  }
+  if (!row && details.trade_id.value != 0) {
+    row = find_row(details.trade_id.value,
+                   [&](std::uint64_t candidate) { return !get_id_column(candidate).is_execution_id; });
+  }
+  for (const std::uint64_t hash :
+       hash_rounded_forms(details.id_hash, details.id_source, !details.id_source.may_be_rounded)) {
+    row = row ? row : find_row(hash, has_other_source);
+  }
+  if (!row && policy_ == DuplicatePolicy::kSkip && details.id_hash != 0 &&
+      (has_rounded_ids_ || get_id_column(details).follows_other_column)) {
+    row = find_row(kAnyIdentifier, has_other_source);
   }
   return row;
 }
@@ -297,15 +341,52 @@ void RecentEvents::log_identifiers(EventRange rows) {
       continue;
     }
     const Event& event = events_[index];
-    const std::array<std::uint64_t, 6> values{identifier.key,
-                                              identifier.second_id_hash,
-                                              event.book,
-                                              static_cast<std::uint64_t>(event.kind),
-                                              event.quantity < 0 ? 1U : 0U,
-                                              static_cast<std::uint64_t>(split_time(identifier.time).day)};
-    log_.add_entry({hash_object(values), static_cast<std::uint32_t>(hash_object(values, 1)),
-                    static_cast<std::uint32_t>(find_file(row)), identifier.line});
+    const auto file_index = static_cast<std::uint32_t>(find_file(row));
+    const auto add_entry = [&](IdentifierLog::Kind kind, const IdHash& id, std::uint64_t tag) {
+      const std::array<std::uint64_t, 6> values{id.value ^ id.case_mask,
+                                                id.second_value,
+                                                event.book,
+                                                static_cast<std::uint64_t>(event.kind),
+                                                event.quantity < 0 ? 1U : 0U,
+                                                static_cast<std::uint64_t>(split_time(identifier.time).day)};
+      log_.add_entry(IdentifierLog::Entry{hash_object(values), static_cast<std::uint32_t>(hash_object(values, 1)),
+                                          file_index, identifier.line % (1ULL << IdentifierLog::kLineBits),
+                                          tag % (1U << IdentifierLog::kTagBits), kind});
+    };
+    using enum IdentifierLog::Kind;
+    const FileStart& file = files_[file_index];
+    const bool is_execution_id = file.id_columns[identifier.source.column_index].is_execution_id;
+    const std::uint32_t case_mask = identifier.source.case_mask;
+    add_entry(is_execution_id ? kExecutionId : kTradeId, {identifier.key, identifier.second_id_hash, case_mask},
+              case_mask);
+    const IdHash trade_id =
+        is_execution_id ? identifier.trade_id : IdHash{identifier.id_hash, identifier.second_id_hash, case_mask};
+    if (file.has_both_id_columns && trade_id.value != 0) {
+      add_entry(is_execution_id ? kTradeIdBesideExecutionId : kTradeIdWithoutExecutionId, trade_id,
+                hash_object(std::array{event.quantity, event.price}));
+    }
   }
+}
+
+void RecentEvents::throw_logged_repetition(const IdentifierLog::Entry& earlier,
+                                           const IdentifierLog::Entry& later) const {
+  using enum IdentifierLog::Kind;
+  const FileStart& file = files_[later.file_index];
+  const auto column = std::ranges::find_if(file.id_columns, [&](const IdColumn& candidate) {
+    return candidate.is_execution_id == (later.kind == kExecutionId) &&
+           (candidate.is_used || later.kind == kTradeIdBesideExecutionId);
+  });
+  std::string difference = fmt::format("which is more than {} rows earlier", kMaxDistance);
+  if (earlier.kind > kTradeId || later.kind > kTradeId) {
+    difference = "and no two execution identifiers distinguish the rows";
+  } else if (earlier.tag != later.tag) {
+    difference = "but in another letter case";
+  }
+  throw InputError(
+      fmt::format("{0}: line {1}: column {2} repeats the identifier of line {3} ({4}), {5}; "
+                  "remove the rows that repeat a trade, or pass --ignore-column {2} if they are two trades",
+                  file.name, std::uint64_t{later.line}, quote_value(column->name), std::uint64_t{earlier.line},
+                  files_[earlier.file_index].name, difference));
 }
 
 void RecentEvents::append_row(const Event& event, const RowDetails& details, State state) {
@@ -318,6 +399,7 @@ void RecentEvents::append_row(const Event& event, const RowDetails& details, Sta
   if (!identifiers_.empty()) {
     identifiers_[index] = {details.id_hash == 0 ? 0 : make_key(event, details),
                            details.id_hash,
+                           details.trade_id,
                            details.line,
                            details.time,
                            details.id_source,
@@ -368,17 +450,9 @@ void RecentEvents::wait_for_sink() {
 
 void RecentEvents::finish() {
   wait_for_sink();
-  if (!has_ascending_ids_ && row_count_ > kMaxDistance) {
-    log_identifiers({emitted_row_count_, row_count_});
-    if (const auto entries = log_.find_repetition()) {
-      const auto& [earlier, later] = *entries;
-      const auto column = std::ranges::find_if(files_[later.file_index].id_columns, &IdColumn::is_used);
-      throw InputError(fmt::format(
-          "{0}: line {1}: column {2} repeats the identifier of line {3} ({4}), which is more than {5} rows earlier; "
-          "remove the rows that repeat a trade, or pass --ignore-column {2} if they are two trades",
-          files_[later.file_index].name, later.line, quote_value(column->name), earlier.line,
-          files_[earlier.file_index].name, kMaxDistance));
-    }
+  log_identifiers({emitted_row_count_, row_count_});
+  if (const auto entries = log_.find_repetition(!has_ascending_ids_ && row_count_ > kMaxDistance)) {
+    throw_logged_repetition(entries->first, entries->second);
   }
   emit_rows({std::exchange(emitted_row_count_, row_count_), row_count_});
 }
@@ -452,7 +526,8 @@ std::optional<std::uint64_t> RecentEvents::find_same_identifier(const Event& eve
 }
 
 void RecentEvents::skip_duplicate(std::uint64_t earlier_row, const RowDetails& details, bool has_same_values) {
-  const bool may_be_rounded = identifiers_[earlier_row % kCapacity].source.may_be_rounded;
+  const bool may_be_rounded =
+      identifiers_[earlier_row % kCapacity].source.may_be_rounded || details.id_source.may_be_rounded;
   if (has_same_values && policy_ == DuplicatePolicy::kSkip && !may_be_rounded) {
     ++duplicate_count_;
     return;
@@ -502,6 +577,21 @@ void RecentEvents::remove_repeated_trade(std::uint64_t cancellation_row) {
   }
 }
 
+// A file either repeats or negates the quantities of its cancelled trades. If it seems to do both, a cancellation that
+// no identifier links to its trade belongs to an opposite trade outside the input.
+void RecentEvents::check_cancellation_sign(const RowDetails& details, bool is_negated, bool is_linked) {
+  FileStart& file = files_.back();
+  file.has_cancellation[is_negated ? 1 : 0] = true;
+  file.has_unlinked_cancellation = file.has_unlinked_cancellation || !is_linked;
+  if (file.has_cancellation[0] && file.has_cancellation[1] && file.has_unlinked_cancellation) {
+    throw InputError(fmt::format(
+        "line {}: of this row and an earlier cancellation, one repeats and one negates the quantity of a trade, so one "
+        "may cancel another trade; remove each cancellation and its trade or, if that is in the opening books, write "
+        "the opposite trade",
+        details.line));
+  }
+}
+
 // Cancellations are rare, so a linear search costs less than an index of all trades.
 RowEffect RecentEvents::cancel_trade(const Event& event, const RowDetails& details) {
   const std::uint64_t trade_id_hash = details.reference_hash != 0 ? details.reference_hash : details.id_hash;
@@ -510,6 +600,7 @@ RowEffect RecentEvents::cancel_trade(const Event& event, const RowDetails& detai
   Candidates others;                           // the other trades,
   std::optional<std::uint64_t> cancelled_row;  // and the earlier instance of this row.
   bool is_side_ambiguous = false;
+  bool is_repeated = false;
   bool is_linked = false;  // To a cancelled trade. A repetition of that trade would be among `identified`.
   for (std::uint64_t row = row_count_, first_row = row_count_ - get_max_distance(); row-- > first_row;) {
     const std::size_t index = row % kCapacity;
@@ -524,8 +615,16 @@ RowEffect RecentEvents::cancel_trade(const Event& event, const RowDetails& detai
     }
     const std::uint64_t id_hash = identifiers_.empty() ? 0 : identifiers_[index].id_hash;
     const bool has_own_id = id_hash != 0 && id_hash == details.id_hash && !has_separate_numbering(row, details);
-    const bool is_identified = details.reference_hash != 0 ? id_hash == details.reference_hash : has_own_id;
+    // Equal executions may share a trade identifier, so it does not link a repeated cancellation to an earlier one.
+    const std::uint64_t shared_id_hash = id_hash == 0 ? 0 : identifiers_[index].trade_id.value;
+    const bool is_referenced =
+        (id_hash == details.reference_hash &&
+         (shared_id_hash == 0 || details.reference_kind != ReferenceKind::kTradeId)) ||
+        (shared_id_hash == details.reference_hash && details.reference_kind != ReferenceKind::kExecutionId &&
+         !(is_repeated && states_[index] == State::kLive));
+    const bool is_identified = details.reference_hash != 0 ? is_referenced : has_own_id;
     if (states_[index] != State::kLive) {
+      is_repeated = is_repeated || has_own_id;
       const bool has_same_id = has_own_id || is_identified;
       is_linked = is_linked || (has_same_id && states_[index] == State::kCancelled);
       cancelled_row = has_same_id && !cancelled_row ? row : cancelled_row;
@@ -565,6 +664,9 @@ RowEffect RecentEvents::cancel_trade(const Event& event, const RowDetails& detai
     check_is_no_repeated_cancellation(event, details);
   }
   const std::size_t index = trade_row % kCapacity;
+  if (details.role == RowRole::kCancellation && event.quantity != 0) {
+    check_cancellation_sign(details, events_[index].quantity != event.quantity, identified.row.has_value());
+  }
   states_[index] = State::kCancelled;
   expected_cancellations_.erase(trade_row);
   paired_row_count_ += trade_row >= files_.back().first_row ? 2 : 0;

@@ -4,11 +4,13 @@
 // identifier that repeats at a greater distance is an error at the end of the input.
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <future>
 #include <map>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <utility>
@@ -29,22 +31,36 @@ enum class RowRole : std::uint8_t {
   kOmittedOrder,          // For OmittedOrderChecker only. It has no event.
 };
 
+struct IdHash {
+  std::uint64_t value = 0;         // The identifier itself if it is a number; 0 without one.
+  std::uint32_t second_value = 0;  // Of an identifier that is no number, in upper case.
+  std::uint32_t case_mask = 0;     // value XOR case_mask is the value of the identifier in upper case.
+};
+
 // Where and how an identifier is written.
 struct IdSource {
-  std::uint32_t column_index = 0;  // Among the identifier columns of its file.
-  bool may_be_rounded = false;     // As "1.23457e+11", so equal identifiers do not prove a repetition.
+  std::uint32_t column_index = 0;     // Among the identifier columns of its file.
+  bool may_be_rounded = false;        // As "1.23457e+11", so equal identifiers do not prove a repetition.
+  std::uint8_t lost_digit_count = 0;  // The trailing digits that such an integer may have lost.
+  bool has_upper_case = false;
+  std::uint32_t case_mask = 0;  // As in IdHash.
 };
+
+// The column of a trade that a cancellation refers to, if the trade has two identifiers.
+enum class ReferenceKind : std::uint8_t { kEither, kExecutionId, kTradeId };
 
 // What a row says about its event.
 struct RowDetails {
   RowTime time;
   std::uint64_t id_hash = 0;         // Of the trade identifier, or its value if it is a number; 0 without one.
   std::uint64_t reference_hash = 0;  // The same, of the trade that a cancellation refers to.
+  IdHash trade_id{};                 // Of a row whose id_hash is that of an execution.
   std::uint64_t line = 0;
   IdSource id_source{};
   std::uint32_t second_id_hash = 0;  // Of an identifier that is no number.
   bool is_id_unique = true;          // If false, only a row with the same values and time is a repetition.
   RowRole role = RowRole::kEvent;
+  ReferenceKind reference_kind = ReferenceKind::kEither;
   bool requires_same_id = false;  // A cancellation may only remove a trade with its identifier.
   std::uint64_t value_hash = 0;   // Of the symbol, quantity and price, in a file with a status and a filter.
 };
@@ -96,6 +112,7 @@ class RecentEvents {
   struct Identifier {
     std::uint64_t key = 0;  // 0 for none.
     std::uint64_t id_hash = 0;
+    IdHash trade_id{};
     std::uint64_t line = 0;
     RowTime time;
     IdSource source{};
@@ -107,11 +124,16 @@ class RecentEvents {
     std::string normalized_name;
     bool follows_other_column = false;  // An earlier file has identifiers in a column with another name.
     bool is_used = false;
+    bool is_execution_id = false;
   };
   struct FileStart {
     std::uint64_t first_row = 0;
     std::string name;
     std::vector<IdColumn> id_columns;
+    bool has_both_id_columns = false;  // Of executions, and of trades.
+    // Indexed by whether a cancellation without a side has negated the quantity of its trade.
+    std::array<bool, 2> has_cancellation{};
+    bool has_unlinked_cancellation = false;
   };
   // The live trades that a cancellation could remove.
   struct Candidates {
@@ -131,6 +153,8 @@ class RecentEvents {
   void skip_duplicate(std::uint64_t earlier_row, const RowDetails& details, bool has_same_values);
   void remove_repeated_trade(std::uint64_t cancellation_row);
   [[nodiscard]] RowEffect cancel_trade(const Event& event, const RowDetails& details);
+  [[nodiscard]] std::vector<std::uint64_t> hash_rounded_forms(std::uint64_t id_hash, const IdSource& source,
+                                                              bool is_key_of_rounded_row) const;
   void update_overlap_index();
   [[nodiscard]] std::optional<std::uint64_t> find_in_earlier_files(const Event& event, const RowDetails& details);
   void check_is_no_repeated_cancellation(const Event& event, const RowDetails& details);
@@ -138,7 +162,10 @@ class RecentEvents {
   [[nodiscard]] const IdColumn& get_id_column(std::uint64_t row) const;
   [[nodiscard]] const IdColumn& get_id_column(const RowDetails& details) const;
   [[nodiscard]] bool has_separate_numbering(std::uint64_t row, const RowDetails& details) const;
+  void check_cancellation_sign(const RowDetails& details, bool is_negated, bool is_linked);
   void log_identifiers(EventRange rows);
+  [[noreturn]] void throw_logged_repetition(const IdentifierLog::Entry& earlier,
+                                            const IdentifierLog::Entry& later) const;
   [[nodiscard]] std::size_t find_file(std::uint64_t row) const;
 
   DuplicatePolicy policy_;
@@ -148,6 +175,7 @@ class RecentEvents {
   EventRange overlap_rows_{};  // The rows for which overlap_index_ is up to date.
   bool has_identifiers_ = false;
   bool has_rounded_ids_ = false;
+  std::set<std::uint8_t> lost_digit_counts_;                       // Of those identifiers.
   std::map<std::uint64_t, std::uint64_t> expected_cancellations_;  // The line of each such row.
   IdentifierLog log_;
   bool has_ascending_ids_ = true;

@@ -18,28 +18,55 @@
 namespace rankscan::replay {
 namespace {
 
-// The index of the "e" in a number such as "1.102e+03", or npos.
+// The index of the "e" in a number such as "1.102e+03", "1e+05" or "1.102E3", or npos. "1e5" may be hexadecimal.
 std::size_t find_exponent(std::string_view text) {
-  const std::size_t index =
-      text.size() > 2 && (text[1] == '.' || text[1] == ',') ? text.find_first_of("eE") : text.size();
-  return index < text.size() && text.substr(index + 1).starts_with('+') ? index : std::string_view::npos;
+  if (text.size() < 4 || !is_digit(text[0]) || is_digit(text[1])) {
+    return std::string_view::npos;
+  }
+  const bool has_separator = text[1] == '.' || text[1] == ',';
+  const std::size_t index = has_separator ? text.find_first_not_of("0123456789", 2) : 1;
+  return index < text.size() && to_upper(text[index]) == 'E' && (has_separator || text[2] == '+')
+             ? index
+             : std::string_view::npos;
 }
 
-// Returns the digits of the integer in `buffer` if `text` shows them all and a double holds them, and otherwise `text`.
-std::string_view expand_exponent(std::string_view text, std::size_t exponent_index, std::string& buffer) {
-  const std::string_view decimals = text.substr(2, exponent_index - 2);
-  std::size_t exponent = std::numeric_limits<double>::digits10;
-  if (std::from_chars(text.begin() + exponent_index + 2, text.end(), exponent).ptr != text.end() ||
-      exponent >= std::numeric_limits<double>::digits10 || exponent > decimals.size() ||
-      decimals.find_first_not_of('0', exponent) != std::string_view::npos) {
-    return text;
+struct IdText {
+  std::string_view text;
+  bool may_be_rounded = false;
+  std::uint8_t lost_digit_count = 0;
+};
+
+// Returns the digits of the integer in `buffer`. It may be rounded unless `text` shows them all and a double holds
+// them.
+IdText expand_exponent(std::string_view text, std::size_t exponent_index, std::string& buffer) {
+  constexpr std::size_t kDefaultPrecision = 6;  // Of printf's %g, which omits trailing zeros.
+  const std::string_view decimals = exponent_index == 1 ? "" : text.substr(2, exponent_index - 2);
+  const bool has_plus = text.substr(exponent_index + 1).starts_with('+');
+  std::size_t exponent = 0;
+  const auto [end, error] = std::from_chars(text.begin() + exponent_index + (has_plus ? 2 : 1), text.end(), exponent);
+  const bool is_integer = end == text.end() && error == std::errc() &&
+                          exponent < std::numeric_limits<std::uint64_t>::digits10 &&
+                          decimals.find_first_not_of('0', exponent) == std::string_view::npos;
+  // Java writes no plus sign, and omits only zeros.
+  const bool is_exact = is_integer && exponent < std::numeric_limits<double>::digits10 &&
+                        (exponent <= decimals.size() || !has_plus || (text[1] == 'e' && exponent < kDefaultPrecision));
+  // A spreadsheet rounds a long number to "1.23457E+11", which many trades then share.
+  if (!is_exact && has_plus && text[exponent_index] == 'E') {
+    return {};
   }
-  return buffer.assign(1, text[0]).append(decimals.substr(0, exponent));
+  if (!is_integer) {
+    return {text, has_plus};
+  }
+  buffer.assign(1, text[0]).append(decimals).resize(exponent + 1, '0');
+  const auto precision =
+      std::clamp<std::size_t>(decimals.size() + 1, kDefaultPrecision, std::numeric_limits<double>::digits10);
+  return {buffer, !is_exact,
+          static_cast<std::uint8_t>(is_exact ? 0 : buffer.size() - std::min(precision, buffer.size()))};
 }
 
 // A data frame writes 1102 as "1102.0" or "1.102e+03", and a spreadsheet as "'1102" or "1,102".
 // Returns the digits of such a number in `buffer`, and any other identifier as it is.
-std::string_view get_identifier(const CsvRow& row, std::size_t field, std::string& buffer) {
+IdText get_identifier(const CsvRow& row, std::size_t field, std::string& buffer) {
   std::string_view text = get_field(row, field);
   if (text.starts_with("=\"") && text.ends_with('"') && text.size() > 2) {
     text = text.substr(2, text.size() - 3);
@@ -49,7 +76,7 @@ std::string_view get_identifier(const CsvRow& row, std::size_t field, std::strin
     return expand_exponent(text, exponent_index, buffer);
   }
   if (std::ranges::all_of(text, is_digit) || !looks_like_number(text)) {
-    return text;
+    return {text};
   }
   const std::size_t mark_index = text.find_last_of(".,");
   if (mark_index != std::string_view::npos && text.size() - mark_index != 4 &&
@@ -61,51 +88,79 @@ std::string_view get_identifier(const CsvRow& row, std::size_t field, std::strin
   for (std::size_t index = 0; index < text.size(); ++index) {
     const bool is_group_mark = index > 0 && (text.size() - index) % 4 == 0;
     if (is_group_mark ? std::string_view(".,' ").find(text[index]) == std::string_view::npos : !is_digit(text[index])) {
-      return text;
+      return {text};
     }
     buffer.append(is_group_mark ? 0 : 1, text[index]);
   }
-  return buffer;
+  return {buffer};
 }
 
-std::uint64_t hash_identifier(std::string_view text) {
+bool has_upper_case(std::string_view text) {
+  return std::ranges::any_of(text, [](char character) { return character >= 'A' && character <= 'Z'; });
+}
+
+IdHash hash_identifier(std::string_view text) {
   // Rows without an identifier have a placeholder, such as "0", "-1" or "N/A".
   if (text.find_first_not_of('0') == std::string_view::npos || text == "-1" ||
       (!has_nonzero_digit(text) && NamePattern{"NA NAN NONE NULL"}.matches_name(text))) {
-    return 0;
-  }
-  // A spreadsheet rounds a long number to "1.23457E+11", which many trades then share.
-  if (const std::size_t index = find_exponent(text); index != std::string_view::npos && text[index] == 'E') {
-    return 0;
+    return {};
   }
   std::uint64_t number = 0;
   if (std::from_chars(text.begin(), text.end(), number).ptr == text.end() && number != 0) {
-    return number;
+    return {number};
   }
-  return std::max<std::uint64_t>(hash_bytes(std::as_bytes(std::span(text))), 1);
+  std::string upper_text(text);
+  std::ranges::transform(text, upper_text.begin(), to_upper);
+  const auto hash_text = [](std::string_view part, std::uint64_t seed) {
+    return hash_bytes(std::as_bytes(std::span(part)), seed);
+  };
+  // The mask has a bit for each of the last letters. If the earlier letters have both cases, they keep them.
+  std::uint32_t case_mask = 0;
+  std::size_t prefix_size = text.size();
+  for (unsigned bit = 1; prefix_size > 0 && bit < IdentifierLog::kTagBits;
+       bit += is_letter(text[prefix_size]) ? 1 : 0) {
+    --prefix_size;
+    case_mask |= (text[prefix_size] != upper_text[prefix_size] ? 1U : 0U) << bit;
+  }
+  if (const std::string_view prefix = text.substr(0, prefix_size); has_upper_case(prefix)) {
+    std::ranges::copy(prefix, upper_text.begin());
+  } else if (!upper_text.starts_with(prefix)) {
+    case_mask |= 1U;
+  }
+  return {(hash_text(upper_text, 0) | 1U << IdentifierLog::kTagBits) ^ case_mask,
+          static_cast<std::uint32_t>(hash_text(upper_text, 1)), case_mask};
 }
 
 std::uint64_t hash_identifier(const CsvRow& row, std::size_t field) {
   std::string buffer;
-  return hash_identifier(get_identifier(row, field, buffer));
+  return hash_identifier(get_identifier(row, field, buffer).text).value;
 }
 
 void read_identifier(const CsvRow& row, const CsvColumns& columns, RowDetails& details) {
   details.is_id_unique = columns.is_id_unique;
   for (const IdField& id : columns.id_fields) {
     std::string buffer;
-    const std::string_view text = get_identifier(row, id.field, buffer);
-    details.id_hash = hash_identifier(text);
-    if (details.id_hash != 0) {
+    const auto [text, may_be_rounded, lost_digit_count] = get_identifier(row, id.field, buffer);
+    const IdHash hash = hash_identifier(text);
+    if (hash.value != 0) {
+      details.id_hash = hash.value;
+      details.second_id_hash = hash.second_value;
       details.is_id_unique = id.is_unique;
-      details.id_source = {static_cast<std::uint32_t>(&id - columns.id_fields.data()),
-                           find_exponent(text) != std::string_view::npos};
-      if (!std::ranges::all_of(text, is_digit)) {
-        details.second_id_hash = static_cast<std::uint32_t>(hash_bytes(std::as_bytes(std::span(text)), 1));
+      details.id_source = {static_cast<std::uint32_t>(&id - columns.id_fields.data()), may_be_rounded, lost_digit_count,
+                           has_upper_case(text), hash.case_mask};
+      if (columns.shared_id_field != kNoField && columns.shared_id_field != id.field) {
+        details.trade_id = hash_identifier(get_identifier(row, columns.shared_id_field, buffer).text);
       }
       return;
     }
   }
+}
+
+ReferenceKind get_reference_kind(std::string_view column_name) {
+  if (kExecutionIdNames.matches_name(column_name)) {
+    return ReferenceKind::kExecutionId;
+  }
+  return NamePattern{"", "TRADE"}.matches_name(column_name) ? ReferenceKind::kTradeId : ReferenceKind::kEither;
 }
 
 // Returns kNoField if the row refers to no trade. A reference to another trade takes precedence over one to `id_hash`.
@@ -192,7 +247,12 @@ std::optional<ParsedRow> RowParser::parse_row(const CsvRow& row, SymbolTable& sy
   const bool is_trade = parsed.event.kind == EventKind::kTrade;
   parsed.event.book = books_.read_book(row, is_trade, symbols);
   read_identifier(row, columns_, parsed.details);
-  parsed.details.reference_hash = hash_identifier(row, find_reference_field(row, columns_, parsed.details.id_hash));
+  if (const std::size_t field = find_reference_field(row, columns_, parsed.details.id_hash); field != kNoField) {
+    parsed.details.reference_hash = hash_identifier(row, field);
+    if (meaning != RowMeaning::kEvent) {
+      parsed.details.reference_kind = get_reference_kind(columns_.names[field]);
+    }
+  }
   if (meaning == RowMeaning::kEvent) {
     check_event(row, parsed, symbols);
   }

@@ -111,6 +111,16 @@ bool TimeOrderChecker::may_precede_latest_row(std::uint32_t book, RowTime time) 
                              [&](DateOrder order) { return is_earlier(time, latest_time, order); });
 }
 
+bool TimeOrderChecker::precedes_first_row(std::uint32_t book, RowTime time) const {
+  RowTime first_time = book < first_times_.size() ? first_times_[book] : RowTime();
+  const auto is_before = [](const RowTime& left, const RowTime& right) {
+    return std::ranges::any_of(std::array{kDayFirst, kMonthFirst, kYearFirst},
+                               [&](DateOrder order) { return is_earlier(left, right, order); });
+  };
+  return !may_be_same_time(first_time, time) && convert_to_same_scale(first_time, time) &&
+         is_before(time, first_time) && !is_before(first_time, time);
+}
+
 void TimeOrderChecker::check_range(std::uint32_t book, const TimeRange& range) {
   RANKSCAN_ASSERT(row_order_ == RowOrder::kAscending);
   if (range.first.scale == RowTime::Scale::kNone) {

@@ -22,6 +22,8 @@ class TimeOrderChecker {
   void check_row(std::uint32_t book, const RowTime& time, std::uint64_t line);
   // Under any reading of the dates.
   [[nodiscard]] bool may_precede_latest_row(std::uint32_t book, RowTime time) const;
+  // Under all readings, and by more than the precision of the two times.
+  [[nodiscard]] bool precedes_first_row(std::uint32_t book, RowTime time) const;
   // For a converted file, whose own rows were checked when it was converted.
   void check_range(std::uint32_t book, const TimeRange& range);
   // Fails if the file is out of order under the likeliest reading of its dates, or in the opposite order under another.

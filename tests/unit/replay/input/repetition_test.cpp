@@ -268,5 +268,27 @@ TEST(RepetitionTest, AnIdentifierThatMayBeRoundedIsNeitherSkippedNorAppliedTwice
   }
 }
 
+TEST(CancellationTest, AFileWithoutSidesEitherRepeatsOrNegatesTheCancelledQuantities) {
+  const std::string header = "exec type,symbol,quantity,price\n";
+  const std::string negated = "Trade,A,-8,3\nTrade Cancel,A,8,3\n";
+  const std::string repeated = "Trade,B,-5,3\nTrade Cancel,B,-5,3\n";
+  expect_error(header + repeated + negated, "line 5: of this row and an earlier cancellation");
+  expect_error(header + negated + repeated, "line 5: of this row and an earlier cancellation");
+  EXPECT_THAT(convert_texts({header + negated + negated, header + repeated + repeated}).events, SizeIs(0));
+}
+
+TEST(CancellationTest, ACancellationWithoutASideIsNotOlderThanItsBook) {
+  const auto make_file = [](const char* time) {
+    return fmt::format(
+        "time,exec type,symbol,quantity,price\n2031-03-04 10:00:30,Trade,A,-8,3\n"
+        "2031-03-04 11:00:00,Trade,A,1,3\n{},Trade Cancel,A,8,3\n",
+        time);
+  };
+  expect_error(make_file("2031-03-03 15:00:00"), "line 4: the row cancels a trade, but is older");
+  for (const char* time : {"2031-03-04 10:00:30", "2031-03-04 10:00", "2031-03-04", "2031-03-05", ""}) {
+    EXPECT_THAT(convert_text(make_file(time)), ElementsAre(make_trade(1, 3))) << time;
+  }
+}
+
 }  // namespace
 }  // namespace rankscan::replay
