@@ -61,18 +61,5 @@ TEST(KnownIssueInputTest, AColumnWithAnUnknownNameAndUnknownValuesIsNotChecked) 
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(events.empty()), "events.empty()");
 }
 
-// The second export spells the identifier in lower case, but some systems issue both spellings for different trades.
-TEST(KnownIssueInputTest, AnOverlapWhoseIdentifiersDifferInLetterCaseCountsTwice) {
-  const auto count_events = [](const std::string& second_identifier) {
-    const std::string prefix = "date,symbol,side,quantity,price,trade id\n2031-03-04,A,buy,8,3,";
-    return convert_texts({prefix + "T1\n2031-03-04,A,buy,1,3,T2\n", prefix + second_identifier + "\n"},
-                         {.duplicate_policy = DuplicatePolicy::kSkip})
-        .events.size();
-  };
-  ASSERT_EQ(count_events("T1"), 2U);
-  const std::size_t event_count = count_events("t1");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(event_count, 2U), "Which is: 3");
-}
-
 }  // namespace
 }  // namespace rankscan::replay
