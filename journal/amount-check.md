@@ -22,10 +22,9 @@ Using the parser's current separator would have made the result depend on which 
 ## What remains
 A dividend without a quantity is refused if its price is 1 or its total. A price in cents passes: 24 is both 500 × 4.8
 cents and 5 × 4.8, and a conversion does not know the opening position. Refusing all such rows would refuse the manual's
-own form of a dividend whenever the file has amounts. Tracking positions in the reader was considered and not built,
-because it confirms nothing on any night but the first.
+own form of a dividend whenever the file has amounts. A replay of the CSV file now [compares the position](amount-of-a-position.md).
 
 Cost: a total in another currency needs `--ignore-column` unless the file has a rate or names that currency. One existing
 test had the total 7 for 7 units at 0.01, which is an option with a multiplier of 100; its price is now 0.013.
 
-Tests: `AmountTest`; `KnownIssueInputTest.ADividendWithoutAQuantityMayHaveItsPriceInCents` shows what remains.
+Tests: `AmountTest`.

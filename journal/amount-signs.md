@@ -22,5 +22,7 @@ reader does not know the position, and the row may as well reverse a dividend of
 considered and not built, because it accepts a reversal whose dividend is in an earlier night.
 
 A reversal still passes if its file has no other trade of its side, or has unsigned amounts: such a file equals a valid one.
+`24,A,buy,8,3` is, byte for byte, an ordinary purchase with an unsigned amount. An earlier file of the input with the same header
+does tell them apart, so its convention now carries over. Two sources with one header and different signs need their amounts aligned.
 
 Tests: `AmountSignTest`; `KnownIssueInputTest.AReversalThatIsTheOnlyTradeOfItsSideIsAccepted` shows what remains.

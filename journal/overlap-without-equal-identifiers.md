@@ -20,10 +20,9 @@ without an identifier removed a second, equal trade. It is now refused, and all 
 
 Further probes showed the same double count for `'1102` and `1,102`, for times that had lost their decimals, and for a
 `Trade ID` in one file and an `Exec ID` in the other. The notations are now one identifier, and the other two are refused.
-Identifiers that differ in letter case stay distinct, because some systems issue such identifiers.
+Identifiers that differ in letter case stayed distinct [at first](spellings-of-an-identifier.md), because some systems issue such identifiers.
 
 Cost: 20 files of 50,000 rows without identifiers, with `--duplicates skip` on 4 shared cores, took 0.84 to 1.03 s and
 41 MiB against 0.44 to 0.55 s and 15 MiB (3 alternating runs).
 
 Tests: `RepetitionTest`, `ReformattingTest.OverlappingExportsGiveTheSameEventsOrARefusal`.
-`KnownIssueInputTest.AnOverlapWhoseIdentifiersDifferInLetterCaseCountsTwice` shows what remains.

@@ -26,6 +26,10 @@ identifier takes the ordinary path, which the test showed.
 ## What remains
 Without a side column and without identifiers, `-8` followed by a cancellation of `8` removes the sale. Files negate the
 quantity in this way, and the same two rows could cancel a purchase of an earlier night. The rows are equal in both
-cases, and refusing them would refuse every cancellation in such files.
+cases, and refusing them would refuse every cancellation in such files. Accepting only a repeated quantity is no safer: in a file that negates,
+`8` and a cancellation of `8` belong to different trades.
+
+Two kinds of evidence had been overlooked, and now cause a refusal: a file that repeats one quantity and negates another, and a
+cancellation that is older than all rows of its book. Without them the bytes are those of a valid file.
 
 Tests: `RepetitionTest` and `CancellationTest`; `KnownIssueInputTest.ASignedCancellationWithoutIdentifiersRemovesAnOppositeTrade`.

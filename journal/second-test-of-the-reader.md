@@ -40,4 +40,6 @@ A dividend with an empty quantity, the price 1 and a whole amount was accepted f
 placeholder, the books are wrong, and only the position could tell. A refusal is the lesser fault, so it is refused again.
 
 A column whose name and values are both unknown cannot be told from a venue or a comment
-(`KnownIssueInputTest.AColumnWithAnUnknownNameAndUnknownValuesIsNotChecked`).
+(`KnownIssueInputTest.AColumnWithAnUnknownNameAndUnknownValuesIsNotChecked`). A longer list of words cannot end that.
+Two equal purchases with `N` and `C` under `Code` are a new trade and its cancellation in one export, and executions on two venues in another.
+The bytes are equal, so a reader that refuses the first refuses the second.

@@ -42,6 +42,12 @@ inline bool is_total_label(std::string_view text) noexcept {
          equals_ignoring_case(text, "grand total") || text == "Sum" || text == "Summe";
 }
 
+// A spreadsheet labels its subtotals as in "ACME Total".
+inline bool is_subtotal_label(std::string_view symbol) {
+  const std::string_view last_word = symbol.substr(symbol.rfind(' ') + 1);
+  return last_word == "Total" || equals_ignoring_case(last_word, "subtotal");
+}
+
 inline constexpr std::string_view kNoBreakSpace = "\xC2\xA0";
 inline constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 

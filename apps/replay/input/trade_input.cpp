@@ -86,9 +86,14 @@ class FileSequenceReader {
       : input_(input),
         sink_(sink),
         context_(
-            input.csv, [this](std::span<const Event> events) { emit_events(events); }, input.paths.size()) {}
+            input.csv, [this](std::span<const Event> events) { emit_events(events); }, input.paths.size()) {
+    context_.stated_amounts = input.stated_amounts;
+  }
 
   void read_file(const std::string& path) {
+    if (context_.stated_amounts != nullptr) {
+      context_.stated_amounts->begin_file(path);
+    }
     if (std::filesystem::is_directory(path)) {
       read_stored_events(path, path);
     } else if (const std::optional<File> binary_file = read_csv_or_spool(path)) {
@@ -199,9 +204,7 @@ class FileSequenceReader {
       context_.recent_events.begin_file(name, {});
       BookRenumbering renumbering(books);
       reader->copy_events({0, summary.event_count}, [&](std::span<const Event> stored_events) {
-        const std::span<const Event> events = renumbering.renumber_events(stored_events);
-        context_.recent_events.add_events(events);
-        context_.repeated_files.add_events(events);
+        context_.add_events(renumbering.renumber_events(stored_events));
       });
     } catch (const InputError& error) {
       throw InputError(fmt::format("{}: {}", name, error.what()));

@@ -12,6 +12,7 @@
 
 #include "replay/input/csv/csv_options.hpp"
 #include "replay/input/event_stream.hpp"
+#include "replay/input/stated_amounts.hpp"
 
 namespace rankscan::replay {
 
@@ -21,6 +22,7 @@ struct TradeInput {
   std::optional<std::uint64_t> expected_event_count;
   // Receives lines for the user, such as the columns that were taken.
   std::function<void(std::string_view)> on_notice = [](std::string_view) {};
+  StatedAmounts* stated_amounts = nullptr;  // If set, it receives the amounts that only a position can confirm.
 };
 
 // Passes all events to `sink`, and returns their books. It reads each file once, so a file may be a pipe.

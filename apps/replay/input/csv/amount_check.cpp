@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <limits>
 #include <span>
 
 #include "replay/input/csv/number_reader.hpp"
@@ -26,6 +27,10 @@ bool is_power_of_ten(double ratio, double tolerance) {
 // An exchange rate is seldom this round. A ratio below 1 may be a charge, such as 0.1%.
 bool is_certain_multiplier(double ratio) {
   return ratio > 1 && (is_power_of_ten(ratio, kChargeTolerance) || std::abs(ratio - std::round(ratio)) < 1e-6);
+}
+
+float convert_to_float(double magnitude) {
+  return static_cast<float>(std::fmin(magnitude, std::numeric_limits<float>::max()));
 }
 
 // One event under one decimal separator.
@@ -145,6 +150,29 @@ class AmountComparison {
     return is_near(amount, notional_) || (is_explained(amount) && is_whole_amount(field));
   }
 
+  [[nodiscard]] StatedAmount get_stated_amount() const {
+    StatedAmount stated{.may_have_other_currency = columns_.has_other_currency || has_other_currency_sign()};
+    if (std::ranges::any_of(columns_.exchange_rate_fields, [&](std::size_t field) {
+          const double rate = estimate_magnitudes(get_field(row_, field))[0];
+          return rate != 0 && rate != 1;
+        })) {
+      return stated;
+    }
+    // The greatest amount is the one before tax.
+    for (const std::size_t field : columns_.whole_amount_fields) {
+      for (std::size_t index = 0; index < kSeparators.size(); ++index) {
+        const double magnitude = estimate_magnitude(get_field(row_, field), kSeparators[index]);
+        stated.magnitudes[index] = std::max(stated.magnitudes[index], convert_to_float(magnitude));
+      }
+    }
+    double charges = event_.kind == EventKind::kCloseOut ? kMaxUnlistedCharge : 0;
+    for (const std::size_t field : get_fee_fields()) {
+      charges += estimate_magnitudes(get_field(row_, field))[1];
+    }
+    stated.max_charges = convert_to_float(charges);
+    return stated;
+  }
+
  private:
   [[nodiscard]] bool is_whole_amount(std::size_t field) const {
     return std::ranges::count(columns_.whole_amount_fields, field) > 0;
@@ -240,6 +268,22 @@ bool may_be_multiplier(double ratio) {
   const double quarters = 4 * ratio / std::pow(10.0, std::floor(std::log10(ratio)));
   const double step = quarters < 5.5 ? 1 : 2;
   return std::abs(quarters - step * std::round(quarters / step)) < kTolerance * quarters;
+}
+
+StatedAmount read_stated_amount(const CsvRow& row, const CsvColumns& columns, const Event& event) {
+  return AmountComparison(row, columns, event, '.').get_stated_amount();
+}
+
+bool may_be_payment(const StatedAmount& amount, double payment) {
+  const double slack = amount.max_charges + kRoundingTolerance;
+  const auto is_within_charges = [&](double magnitude) {
+    return payment < (magnitude + slack) * kMaxChargedRatio && payment > (magnitude - slack) / kMaxChargedRatio;
+  };
+  const auto is_in_cents = [&](double magnitude) {
+    return std::abs(payment / 100 - magnitude) < magnitude * kChargeTolerance;
+  };
+  return std::ranges::any_of(amount.magnitudes, is_within_charges) ||
+         (amount.may_have_other_currency && payment != 0 && std::ranges::none_of(amount.magnitudes, is_in_cents));
 }
 
 void AmountChecker::check_event(const CsvRow& row, const Event& event) {

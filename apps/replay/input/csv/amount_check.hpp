@@ -10,11 +10,17 @@
 #include "replay/input/csv/csv_columns.hpp"
 #include "replay/input/csv/csv_row.hpp"
 #include "replay/input/event.hpp"
+#include "replay/input/stated_amounts.hpp"
 
 namespace rankscan::replay {
 
 // Whether `ratio` is as round as 0.01, 0.5, 1.25 or 50.
 [[nodiscard]] bool may_be_multiplier(double ratio);
+
+// For an event that pays for the whole position.
+[[nodiscard]] StatedAmount read_stated_amount(const CsvRow& row, const CsvColumns& columns, const Event& event);
+// Whether tax, charges or another currency can explain the difference from `payment`, which is not negative.
+[[nodiscard]] bool may_be_payment(const StatedAmount& amount, double payment);
 
 // Its methods throw InputError.
 class AmountChecker {
@@ -28,6 +34,7 @@ class AmountChecker {
   void check_event(const CsvRow& row, const Event& event);
   void finish(std::optional<char> decimal_separator) const;
 
+  [[nodiscard]] AmountSigns& get_signs() noexcept { return signs_; }
   // As RowParser::get_revision.
   [[nodiscard]] std::size_t get_revision() const noexcept;
 

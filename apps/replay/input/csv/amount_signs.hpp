@@ -17,6 +17,9 @@ namespace rankscan::replay {
 // `amount_index` is an index into CsvColumns::amount_fields.
 class AmountSigns {
  public:
+  enum Payment : std::uint8_t { kPurchase, kSale, kDividendReceived, kDividendPaid, kPaymentCount };
+  using Convention = std::array<std::optional<bool>, kPaymentCount>;  // Whether each payment is negative.
+
   // `columns` outlives this object.
   explicit AmountSigns(const CsvColumns& columns);
 
@@ -25,12 +28,14 @@ class AmountSigns {
   // Requires has_new_sign. Throws InputError if the sign contradicts the event or the earlier signs.
   void add_sign(const CsvRow& row, const Event& event, std::size_t amount_index);
 
+  [[nodiscard]] const std::vector<Convention>& get_conventions() const noexcept { return conventions_; }
+  // `conventions` are those of an earlier file with the same amount columns.
+  void set_conventions(const std::vector<Convention>& conventions) { conventions_ = conventions; }
+
   // As RowParser::get_revision.
   [[nodiscard]] std::size_t get_revision() const noexcept { return revision_; }
 
  private:
-  enum Payment : std::uint8_t { kPurchase, kSale, kDividendReceived, kDividendPaid, kPaymentCount };
-  using Convention = std::array<std::optional<bool>, kPaymentCount>;  // Whether each payment is negative.
   struct AmountColumn {
     bool is_debit = false;             // Its amounts are negative without a sign.
     std::size_t convention_index = 0;  // The columns "Debit" and "Credit" share one convention.

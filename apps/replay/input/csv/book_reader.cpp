@@ -6,6 +6,7 @@
 #include "replay/input/csv/book_properties.hpp"
 #include "replay/input/csv/column_names.hpp"
 #include "replay/input/csv/number_reader.hpp"
+#include "replay/input/stated_amounts.hpp"
 
 namespace rankscan::replay {
 namespace {
@@ -23,8 +24,15 @@ void append_values(const CsvRow& row, const CsvFields& names, std::span<const st
 // "NA" may name a region.
 bool is_absent_account(std::string_view value) { return is_null_value(value) && value != "NA"; }
 
+// "Nan" and "NIL" may be names.
+bool is_absent_name(std::string_view value) {
+  constexpr auto kPlaceholderWords = std::to_array<std::string_view>({"NULL", "null", "NaN", "nan", "None"});
+  return is_null_value(value) &&
+         (!std::ranges::all_of(value, is_letter) || std::ranges::count(kPlaceholderWords, value) > 0);
+}
+
 // Empty for a placeholder that is no second currency or account of the book. A trade has both, so its placeholder may
-// be a failed lookup. "Nan" and "NIL" may be names.
+// be a failed lookup.
 std::string_view get_property(const CsvRow& row, std::size_t field, BookProperty property, bool is_trade) {
   const std::string_view value = get_field(row, field);
   if (!is_null_value(value)) {
@@ -33,9 +41,7 @@ std::string_view get_property(const CsvRow& row, std::size_t field, BookProperty
   if (property != BookProperty::kOwner) {
     return is_trade && value.starts_with('#') ? value : "";
   }
-  constexpr auto kPlaceholderWords = std::to_array<std::string_view>({"NULL", "null", "NaN", "nan", "None"});
-  const bool may_be_name = std::ranges::all_of(value, is_letter) && std::ranges::count(kPlaceholderWords, value) == 0;
-  return is_trade || may_be_name ? value : "";
+  return is_trade || !is_absent_name(value) ? value : "";
 }
 
 std::string describe_contract(std::string_view contract) {
@@ -45,12 +51,28 @@ std::string describe_contract(std::string_view contract) {
 }  // namespace
 
 bool is_placeholder(std::string_view column_name, std::string_view value) {
-  return value.find_first_not_of("0.,") == std::string_view::npos || equals_ignoring_case(value, "N/A") ||
-         (value.size() == 3 && NamePattern{"DAY GTC IOC FOK"}.matches_name(value) &&
+  return value.find_first_not_of("0.,") == std::string_view::npos || is_absent_name(value) ||
+         ((is_null_value(value) || (value.size() == 3 && NamePattern{"DAY GTC IOC FOK NAT"}.matches_name(value))) &&
           kContractNames.matches_name(column_name));
 }
 
-std::uint32_t BookReader::read_book(const CsvRow& row, bool is_trade, SymbolTable& symbols) {
+void check_name_is_intact(const BookName& name) {
+  constexpr auto kErrors =
+      std::to_array<std::string_view>({"#N/A", "#REF!", "#VALUE!", "#NAME?", "#NULL!", "#NUM!", "#DIV/0!", "#ERROR!"});
+  for (const std::string_view part : {name.account, name.symbol}) {
+    const bool is_rounded = part.find("E+") != std::string_view::npos && is_digit(part.front()) &&
+                            is_digit(part.back()) && part.find_first_not_of("0123456789.,E+") == std::string_view::npos;
+    if (is_rounded || std::ranges::count(kErrors, part) > 0) {
+      throw InputError(
+          fmt::format("{} is a spreadsheet's error or rounded number, so it may stand for several books; "
+                      "write the symbol or account in full",
+                      quote_value(part)));
+    }
+  }
+}
+
+std::uint32_t BookReader::read_book(const CsvRow& row, const Event& event, SymbolTable& symbols) {
+  const bool is_trade = event.kind == EventKind::kTrade;
   const BookName name{get_field(row, columns_.account_field), read_symbol(row)};
   if (columns_.account_field != kNoField && (name.account.empty() || (!is_trade && is_absent_account(name.account)))) {
     throw_row_error(row, "column {} is {}; every row needs an account, so repeat a split or dividend for each",
@@ -58,10 +80,21 @@ std::uint32_t BookReader::read_book(const CsvRow& row, bool is_trade, SymbolTabl
                     name.account.empty() ? "empty" : quote_value(name.account));
   }
   try {
+    const std::size_t book_count = symbols.get_book_names().size();
     const std::uint32_t book = symbols.find_or_add_book(name);
+    if (book == book_count) {
+      check_name_is_intact(name);
+      if (is_absent_name(name.symbol)) {
+        throw InputError(fmt::format("symbol {} is a placeholder, so it may stand for several books; write the symbol",
+                                     quote_value(name.symbol)));
+      }
+    }
     check_properties(row, name, book, is_trade, symbols);
     if (is_trade) {
       check_contract(row, name, book, symbols);
+      check_security_ids(row, name, book, symbols);
+    } else {
+      check_netted_accounts(row, event, book, symbols);
     }
     return book;
   } catch (const InputError& error) {
@@ -116,6 +149,41 @@ void BookReader::check_properties(const CsvRow& row, const BookName& name, std::
   const std::string_view sign = find_currency_sign(get_field(row, columns_.fields[kPriceColumn]));
   symbols.merge_properties(book, {encode_price_currency(sign, code),
                                   hash_owner(get_property(row, columns_.owner_field, BookProperty::kOwner, is_trade))});
+}
+
+// Such an event applies to the position of all netted accounts. A second close-out or fee settlement changes nothing.
+void BookReader::check_netted_accounts(const CsvRow& row, const Event& event, std::uint32_t book,
+                                       SymbolTable& symbols) const {
+  if (event.kind != EventKind::kSplit && (!pays_for_position(event) || event.kind == EventKind::kCloseOut)) {
+    return;
+  }
+  for (const std::size_t field : columns_.netted_owner_fields) {
+    const std::string& column = columns_.names[field];
+    const std::string_view value = get_property(row, field, BookProperty::kOwner, false);
+    const std::string key = fmt::format("{}\n{}", column, static_cast<int>(event.kind));
+    if (const auto first_value = symbols.record_property(book, BookProperty::kOwner, key, value)) {
+      throw InputError(
+          fmt::format("both {0} and {1} in column {2} have this event, but it applies to their netted position; pass "
+                      "--account-column {2}, or list each such event once, in time order and without an account",
+                      quote_value(*first_value), quote_value(value), quote_value(column)));
+    }
+  }
+}
+
+void BookReader::check_security_ids(const CsvRow& row, const BookName& name, std::uint32_t book,
+                                    SymbolTable& symbols) const {
+  for (const std::size_t field : columns_.security_id_fields) {
+    const std::string& column = columns_.names[field];
+    std::string_view value = is_null_value(get_field(row, field)) ? "" : get_field(row, field);
+    value.remove_prefix(std::min(value.find_first_not_of("'0"), value.size()));  // As a spreadsheet does.
+    if (const auto first_value = symbols.record_property(book, BookProperty::kType, column, value)) {
+      throw InputError(
+          fmt::format("column {0} is {1}, but {2} in an earlier trade of {3}; pass --symbol-column {0} if these are "
+                      "two instruments, "
+                      "or --ignore-column {0} if one instrument has changed its code",
+                      quote_value(column), quote_value(value), quote_value(*first_value), describe_book(name)));
+    }
+  }
 }
 
 void BookReader::check_contract(const CsvRow& row, const BookName& name, std::uint32_t book, SymbolTable& symbols) {

@@ -7,8 +7,10 @@
 #include <algorithm>
 #include <cmath>
 #include <random>
+#include <unordered_map>
 
 #include "replay/input/csv/book_properties.hpp"
+#include "replay/input/csv/book_reader.hpp"
 #include "replay/input/csv/chunk_reader.hpp"
 #include "replay/input/csv/column_names.hpp"
 #include "replay/input/csv/csv_header.hpp"
@@ -97,8 +99,10 @@ bool may_mark_short_position(SignColumnKind kind, std::string_view value) {
 
 class BookRowParser {
  public:
-  BookRowParser(const TableStart& start, SymbolCase symbol_case, std::optional<char> decimal_separator)
+  BookRowParser(const TableStart& start, SymbolCase symbol_case, std::optional<char> decimal_separator,
+                bool is_closing_format)
       : names_(start.fields),
+        is_closing_format_(is_closing_format),
         account_field_(find_field(names_, "account")),
         symbol_field_(find_field(names_, "symbol")),
         shape_(names_, start.delimiter, true),
@@ -108,6 +112,11 @@ class BookRowParser {
       sign_kinds_.push_back(classify_sign_column(names_[field]));
       if (kCurrencyNames.matches_name(names_[field])) {
         currency_fields_.push_back(field);
+      }
+      if (account_field_ == kNoField && kOwnerNames.matches_name(names_[field]) &&
+          (owner_field_ == kNoField || (kAccountNumberNames.matches_name(names_[field]) &&
+                                        !kAccountNumberNames.matches_name(names_[owner_field_])))) {
+        owner_field_ = field;
       }
     }
     // Cash and fees may be left out, unless a column with another name might hold them.
@@ -135,6 +144,9 @@ class BookRowParser {
     shape_.check_field_count(row);
     try {
       add_book(row.fields);
+      if (!is_closing_format_) {
+        check_name_is_intact(split_book_name(books_.back().name));
+      }
     } catch (const InputError& error) {
       throw InputError(fmt::format("line {}: {}", row.line, error.what()));
     }
@@ -150,32 +162,47 @@ class BookRowParser {
     for (const std::size_t field : currency_fields_) {
       currency = currency.empty() && !is_null_value(get_field(row, field)) ? get_field(row, field) : currency;
     }
-    symbols_.merge_properties(static_cast<std::uint32_t>(books_.size() - 1), {encode_currency(currency)});
+    const std::string_view owner = get_field(row, owner_field_);
+    symbols_.merge_properties(static_cast<std::uint32_t>(books_.size() - 1),
+                              {encode_currency(currency), is_null_value(owner) ? 0 : hash_owner(owner)});
+    record_subtotal(row.line);
   }
 
   [[nodiscard]] const std::vector<BookProperties>& get_properties() const { return symbols_.get_properties(); }
 
   std::vector<NamedBook> finish() && {
     numbers_.finish();
-    if (ends_with_totals()) {
-      throw InputError("the last row holds the totals of the others; remove it, or move it up if it is a book");
+    if (is_last_row_total_) {
+      throw InputError("the last row holds the totals of the others; remove it, or move it to the top if it is a book");
+    }
+    if (subtotal_line_ != 0 && !is_closing_format_) {
+      throw InputError(fmt::format(
+          "line {}: the row holds the totals of rows above it; remove it, or move it to the top if it is a book",
+          subtotal_line_));
     }
     return std::move(books_);
   }
 
  private:
-  [[nodiscard]] bool ends_with_totals() const {
-    if (books_.size() < 2 || !is_total_label(split_book_name(books_.back().name).symbol)) {
-      return false;
-    }
+  // A row of totals has such a label, and the sum of all books, of those since the previous total, or of its account.
+  void record_subtotal(std::uint64_t line) {
+    const NamedBook& book = books_.back();
+    const BookName name = split_book_name(book.name);
+    const double value =
+        static_cast<double>(book.state[kPosition]) * kPriceScale + static_cast<double>(book.state[kCash]);
+    const std::array sums{&file_sum_, &section_sum_, &account_sums_[std::string(name.account)]};
     // A spreadsheet rounds its sums.
-    double sum = 0;
-    double value = 0;
-    for (const NamedBook& book : books_) {
-      value = static_cast<double>(book.state[kPosition]) * kPriceScale + static_cast<double>(book.state[kCash]);
-      sum += &book == &books_.back() ? -value : value;
+    is_last_row_total_ =
+        (is_total_label(name.symbol) || is_subtotal_label(name.symbol)) &&
+        std::ranges::any_of(sums, [&](const double* sum) { return std::abs(*sum - value) < 1e-4 * std::abs(value); });
+    if (is_last_row_total_) {
+      subtotal_line_ = line;
+      section_sum_ = 0;
+      return;
     }
-    return std::abs(sum) < 1e-4 * std::abs(value);
+    for (double* const sum : sums) {
+      *sum += value;
+    }
   }
 
   void check_position_sign(const CsvRow& row) const {
@@ -204,8 +231,10 @@ class BookRowParser {
   }
 
   const CsvFields& names_;
+  bool is_closing_format_;  // Such a file has the books of an earlier replay, whatever their names.
   std::size_t account_field_;
   std::size_t symbol_field_;
+  std::size_t owner_field_ = kNoField;  // An account that is no part of the names.
   std::vector<std::size_t> currency_fields_;
   std::vector<SignColumnKind> sign_kinds_;  // Of each field.
   std::array<std::size_t, kStateSize> value_fields_{};
@@ -213,6 +242,11 @@ class BookRowParser {
   NumberReader numbers_;
   SymbolTable symbols_;
   std::vector<NamedBook> books_;
+  double file_sum_ = 0;
+  double section_sum_ = 0;
+  std::unordered_map<std::string, double> account_sums_;
+  std::uint64_t subtotal_line_ = 0;  // Of the latest such row.
+  bool is_last_row_total_ = false;
 };
 
 // Whether the complete lines of `text` are as format_books_file writes them.
@@ -316,7 +350,7 @@ std::vector<NamedBook> read_books_file(const std::filesystem::path& path, Symbol
     const bool is_closing_format =
         has_closing_format(text) && (text.ends_with('\n') || text.size() == ChunkReader::kMaxChunkBytes);
     chunks.skip_bytes(start->offset);
-    BookRowParser parser(*start, symbol_case, is_closing_format ? std::nullopt : decimal_separator);
+    BookRowParser parser(*start, symbol_case, is_closing_format ? std::nullopt : decimal_separator, is_closing_format);
     CsvTokenizer tokenizer(start->delimiter, start->line, [&](const CsvRow& row) { parser.add_row(row); });
     while (!chunks.peek_text().empty()) {
       tokenizer.parse_text(chunks.take_chunk());

@@ -167,6 +167,7 @@ inline constexpr NamePattern kPutCallAbbreviations{"CP PC"};  // Without other t
 inline constexpr NamePattern kContractNames{
     "CP PC RIGHT EXP EXPDATE", "STRIKE EXPIR MATURITY CALLPUT PUTCALL CALLORPUT PUTORCALL OPTIONTYPE CONTRACTMONTH",
     "ORDER TIME DAYS"};
+inline constexpr NamePattern kSecurityIdNames{"ISIN ISINCODE ISINNO ISINNUMBER CUSIP CUSIPNO CUSIPNUMBER WKN"};
 inline constexpr NamePattern kPossibleSideNames{"DRCR DC LONGSHORT", "BUY SELL SIDE DIRECTION",
                                                 "PRICE AMOUNT QTY QUANTITY VALUE CURRENCY RESIDEN CONSIDER"};
 inline constexpr NamePattern kHoldingNames{"", "VALUE POSITION HOLDING BASIS BALANCE"};

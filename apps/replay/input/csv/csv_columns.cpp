@@ -151,6 +151,9 @@ class ColumnResolver {
     // Of several files, only some may have an ignored column.
     for (const std::string& selector : options_.ignored_columns) {
       for (const std::size_t field : find_selected_fields(columns_.names, selector)) {
+        if (!is_assigned_[field] && kOwnerNames.matches_name(columns_.names[field])) {
+          columns_.netted_owner_fields.push_back(field);
+        }
         is_assigned_[field] = true;
       }
     }
@@ -408,6 +411,7 @@ class ColumnResolver {
       std::ranges::copy(find_named_fields(kEventColumnNames[kSymbolColumn].rival),
                         std::back_inserter(columns_.contract_fields));
     }
+    columns_.security_id_fields = find_named_fields(kSecurityIdNames);
     columns_.strike_fields = find_named_fields(kStrikeNames);
     const std::string& quantity_name = columns_.names[columns_.fields[kQuantityColumn]];
     if (kExecutionQuantityNames.matches_name(quantity_name)) {

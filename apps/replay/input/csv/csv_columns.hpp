@@ -69,6 +69,8 @@ struct CsvColumns {
   std::vector<std::size_t> currency_fields;  // One value for each book.
   std::size_t owner_field = kNoField;        // The one of each of these that is compared with other files.
   std::size_t currency_field = kNoField;
+  std::vector<std::size_t> netted_owner_fields;   // Accounts that are ignored.
+  std::vector<std::size_t> security_id_fields;    // One value for all trades of a book.
   std::vector<std::size_t> contract_fields;       // One combination of values for each book.
   std::vector<std::size_t> strike_fields;         // A row with a strike needs a symbol that names a contract.
   std::vector<std::size_t> status_fields;         // Must say that the row was executed.

@@ -26,6 +26,14 @@ std::vector<std::string> quote_time_columns(const CsvColumns& columns) {
 
 }  // namespace
 
+void InputContext::add_events(std::span<const Event> events) {
+  recent_events.add_events(events);
+  repeated_files.add_events(events);
+  if (stated_amounts != nullptr) {
+    stated_amounts->add_events(events);
+  }
+}
+
 CsvReader::CsvReader(const std::string& file_name, const CsvHeader& header, const CsvOptions& options,
                      InputContext& context, std::size_t thread_count)
     : header_(header),
@@ -40,6 +48,11 @@ CsvReader::CsvReader(const std::string& file_name, const CsvHeader& header, cons
   std::ranges::transform(header.columns.id_fields, std::back_inserter(id_column_names),
                          [&](const IdField& id) { return header.columns.names[id.field]; });
   context.recent_events.begin_file(file_name, id_column_names);
+  context.book_events.begin_file(file_name);
+  if (const auto entry = context.amount_conventions.find({header.columns.names, header.columns.amount_fields});
+      entry != context.amount_conventions.end()) {
+    parser_.get_amount_signs().set_conventions(entry->second);
+  }
 }
 
 void CsvReader::add_row(const CsvRow& row) {
@@ -70,7 +83,11 @@ void CsvReader::add_event(const Event& event, const RowDetails& details) {
                                  context_.time_order.may_precede_latest_row(event.book, details.time) &&
                                  context_.recent_events.expect_repeated_cancellation();
   if (effect.is_new_event && !is_repeated_trade) {
-    context_.time_order.check_row(event.book, details.time, details.line);
+    context_.time_order.check_event(event, details.time, details.line);
+    context_.book_events.check_row(event, details);
+  }
+  if (effect.is_new_event && context_.stated_amounts != nullptr) {
+    context_.stated_amounts->add_row(event, details.amount, details.line);
   }
 }
 
@@ -97,6 +114,8 @@ std::uint64_t CsvReader::finish() {
   parser_.finish();
   context_.recent_events.finish_file();
   context_.time_order.finish_file();
+  context_.amount_conventions[{header_.columns.names, header_.columns.amount_fields}] =
+      parser_.get_amount_signs().get_conventions();
   context_.currency_sign = parser_.get_currency_sign();
   return filtered_row_count_ + parser_.get_filtered_row_count();
 }
@@ -109,7 +128,8 @@ std::optional<CsvReader::SpeculativeResult> CsvReader::parse_speculatively(std::
   const std::uint64_t initial_filtered_row_count = parser.get_filtered_row_count();
   const CsvColumns& columns = header.columns;
   const bool has_details = skips_duplicates || columns.has_times() || columns.id_field != kNoField ||
-                           !columns.status_fields.empty() || !columns.type_fields.empty();
+                           !columns.status_fields.empty() || !columns.type_fields.empty() ||
+                           !columns.whole_amount_fields.empty();
   buffers.events.clear();
   buffers.details.clear();
   SpeculativeResult result{.symbols = SymbolTable(symbol_case), .rows = std::move(buffers)};
@@ -148,8 +168,7 @@ void CsvReader::retire_oldest_chunk() {
       event.book = books->empty() ? 0 : (*books)[event.book];  // An omitted order has no book.
     }
     if (details.empty()) {
-      context_.recent_events.add_events(events);
-      context_.repeated_files.add_events(events);
+      context_.add_events(events);
     }
     for (std::size_t index = 0; index < details.size(); ++index) {
       context_.recent_events.prefetch_rows(std::span(events).subspan(index), std::span(details).subspan(index));

@@ -9,10 +9,12 @@
 #include <cstdint>
 #include <deque>
 #include <future>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "replay/input/csv/book_event_log.hpp"
 #include "replay/input/csv/csv_header.hpp"
 #include "replay/input/csv/csv_tokenizer.hpp"
 #include "replay/input/csv/omitted_orders.hpp"
@@ -31,13 +33,21 @@ struct InputContext {
         time_order(options.row_order),
         omitted_orders(options.row_order),
         recent_events(options.duplicate_policy, std::move(sink)),
-        repeated_files(file_count > 1 && options.duplicate_policy != DuplicatePolicy::kKeep) {}
+        repeated_files(file_count > 1 && options.duplicate_policy != DuplicatePolicy::kKeep),
+        book_events(file_count > 1 && options.duplicate_policy != DuplicatePolicy::kKeep) {}
+
+  // For events without RowDetails.
+  void add_events(std::span<const Event> events);
 
   SymbolTable symbols;
   TimeOrderChecker time_order;
   OmittedOrderChecker omitted_orders;
   RecentEvents recent_events;
   RepeatedFileChecker repeated_files;
+  BookEventLog book_events;
+  StatedAmounts* stated_amounts = nullptr;
+  // By the header and its amount fields. Such files come from one source, and sign their amounts alike.
+  std::map<std::pair<CsvFields, std::vector<std::size_t>>, std::vector<AmountSigns::Convention>> amount_conventions;
   std::string_view currency_sign;
 };
 

@@ -176,7 +176,8 @@ Integer NumberReader::read_money(std::string_view text, int decimals, std::strin
                                  line, name, quote_value(text), currency_sign_));
   }
   currency_sign_ = amount->currency_sign;
-  return read_number<Integer>(amount->number, decimals, name, line);
+  // A spreadsheet's accounting format writes 0 as "$-".
+  return amount->number == "-" ? 0 : read_number<Integer>(amount->number, decimals, name, line);
 }
 
 template <typename Integer>

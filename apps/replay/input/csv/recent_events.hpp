@@ -20,6 +20,7 @@
 #include "replay/input/csv/identifier_log.hpp"
 #include "replay/input/csv/overlap_index.hpp"
 #include "replay/input/event_stream.hpp"
+#include "replay/input/stated_amounts.hpp"
 
 namespace rankscan::replay {
 
@@ -63,6 +64,7 @@ struct RowDetails {
   ReferenceKind reference_kind = ReferenceKind::kEither;
   bool requires_same_id = false;  // A cancellation may only remove a trade with its identifier.
   std::uint64_t value_hash = 0;   // Of the symbol, quantity and price, in a file with a status and a filter.
+  StatedAmount amount{};
 };
 
 // What a row has done.

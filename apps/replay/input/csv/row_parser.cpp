@@ -196,12 +196,6 @@ std::uint64_t hash_values(const CsvRow& row, const CsvColumns& columns) {
          1U;
 }
 
-// A spreadsheet labels its subtotals as in "ACME Total".
-bool is_subtotal_label(std::string_view symbol) {
-  const std::string_view last_word = symbol.substr(symbol.rfind(' ') + 1);
-  return last_word == "Total" || equals_ignoring_case(last_word, "subtotal");
-}
-
 // Sets `convention` if it is unset. Returns whether it equals `value`.
 bool follows_convention(std::optional<bool>& convention, bool value) {
   if (!convention) {
@@ -239,13 +233,14 @@ std::optional<ParsedRow> RowParser::parse_row(const CsvRow& row, SymbolTable& sy
     }
     return std::nullopt;
   }
+  check_comment_mark(row);
   const RowMeaning meaning = selector_.classify_row(row);
   if (meaning == RowMeaning::kUnexecutedOrder) {
     return std::nullopt;
   }
   ParsedRow parsed = meaning == RowMeaning::kEvent ? ParsedRow{read_event(row)} : read_cancellation(row);
   const bool is_trade = parsed.event.kind == EventKind::kTrade;
-  parsed.event.book = books_.read_book(row, is_trade, symbols);
+  parsed.event.book = books_.read_book(row, parsed.event, symbols);
   read_identifier(row, columns_, parsed.details);
   if (const std::size_t field = find_reference_field(row, columns_, parsed.details.id_hash); field != kNoField) {
     parsed.details.reference_hash = hash_identifier(row, field);
@@ -255,6 +250,9 @@ std::optional<ParsedRow> RowParser::parse_row(const CsvRow& row, SymbolTable& sy
   }
   if (meaning == RowMeaning::kEvent) {
     check_event(row, parsed, symbols);
+  }
+  if (pays_for_position(parsed.event) && !columns_.whole_amount_fields.empty()) {
+    parsed.details.amount = read_stated_amount(row, columns_, parsed.event);
   }
   if (columns_.has_times()) {
     parsed.details.time = read_time(row);
@@ -304,7 +302,8 @@ void RowParser::finish() const {
 
 std::size_t RowParser::get_revision() const noexcept {
   return numbers_.get_revision() + selector_.get_revision() + agreement_.get_revision() + amounts_.get_revision() +
-         shape_.get_revision() + (has_negative_sales_ ? 1 : 0) + (has_signed_quantities_ ? 1 : 0);
+         shape_.get_revision() + (has_comment_marks_ ? 1 : 0) + (has_negative_sales_ ? 1 : 0) +
+         (has_signed_quantities_ ? 1 : 0);
 }
 
 std::string_view RowParser::get_value(const CsvRow& row, Column column) const {
@@ -331,6 +330,17 @@ void RowParser::check_is_no_other_header(const CsvRow& row) const {
   if (known_name_count >= 2 || count_named_columns(fields, {}) >= 3) {
     throw_row_error(row, "the row is a header with other columns than line {}; put each table in a file of its own",
                     header_.start.line);
+  }
+}
+
+// Some files begin every identifier with "#", and some brokers only the symbols of shares.
+void RowParser::check_comment_mark(const CsvRow& row) {
+  const std::string_view text = row.fields.front();
+  const bool has_mark = text.starts_with("//") || text.starts_with(columns_.fields[kSymbolColumn] == 0 ? "# " : "#");
+  if (has_comment_marks_ != has_mark && !is_null_value(text) && !follows_convention(has_comment_marks_, has_mark)) {
+    throw_row_error(row,
+                    "only some rows begin with # or //, so those may be commented out; remove those rows, or their "
+                    "marks if they are events");
   }
 }
 

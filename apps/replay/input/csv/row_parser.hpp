@@ -46,11 +46,13 @@ class RowParser {
   [[nodiscard]] std::uint64_t get_footer_line() const noexcept { return shape_.get_footer_line(); }
   [[nodiscard]] std::uint64_t get_filtered_row_count() const noexcept { return filtered_row_count_; }
   [[nodiscard]] std::string_view get_currency_sign() const noexcept { return numbers_.get_currency_sign(); }
+  [[nodiscard]] AmountSigns& get_amount_signs() noexcept { return amounts_.get_signs(); }
 
  private:
   [[nodiscard]] std::string_view get_value(const CsvRow& row, Column column) const;
   [[nodiscard]] const Side* read_side(const CsvRow& row) const;
   void check_is_no_other_header(const CsvRow& row) const;
+  void check_comment_mark(const CsvRow& row);
   [[nodiscard]] bool skip_footer(const CsvRow& row);
   [[noreturn]] void throw_unknown_side(const CsvRow& row) const;
   std::int64_t read_value(const CsvRow& row, Column column);
@@ -74,6 +76,7 @@ class RowParser {
   RowOrder row_order_;
   std::uint64_t filtered_row_count_ = 0;
   // The conventions of the file. Each is set once.
+  std::optional<bool> has_comment_marks_;
   std::optional<bool> has_negative_sales_;
   bool has_signed_quantities_;  // Without a side column: an option or a negative quantity has confirmed it.
 };

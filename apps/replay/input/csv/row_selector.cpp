@@ -5,6 +5,7 @@
 
 #include "replay/input/csv/book_reader.hpp"
 #include "replay/input/csv/column_names.hpp"
+#include "replay/input/csv/number_reader.hpp"
 #include "replay/input/csv/side.hpp"
 
 namespace rankscan::replay {
@@ -51,8 +52,50 @@ bool has_identifier(const CsvRow& row, const CsvColumns& columns) {
   return std::ranges::any_of(columns.id_fields, [&](const IdField& id) { return !get_field(row, id.field).empty(); });
 }
 
+// As "Reverse split" and "3-for-2" do.
+bool contradicts_split(std::string_view column_name, std::string_view text, std::int64_t ratio) {
+  if (looks_like_number(text) && has_nonzero_digit(text) &&
+      NamePattern{"RATIO", "SPLITRATIO SPLITFACTOR"}.matches_name(column_name)) {
+    const std::size_t colon = text.find_first_of(":/");
+    const double divisor = colon == std::string_view::npos ? 1 : estimate_magnitudes(text.substr(colon + 1))[0];
+    return std::ranges::count(estimate_magnitudes(text.substr(0, colon)), divisor * static_cast<double>(ratio)) == 0;
+  }
+  const std::vector<std::string> words = split_words(text);
+  const bool has_separator = text.find_first_of(".,") < text.size() - 1;
+  for (std::size_t index = 1; index + 1 < words.size() && !has_separator; ++index) {
+    if (words[index] == "FOR" && looks_like_number(words[index - 1]) && looks_like_number(words[index + 1]) &&
+        estimate_magnitude(words[index - 1]) != estimate_magnitude(words[index + 1]) * static_cast<double>(ratio)) {
+      return true;
+    }
+  }
+  return NamePattern{"REVERSE", "REVERSESPLIT REVERSESTOCKSPLIT REVSPLIT CONSOLIDATION"}.matches_name(text);
+}
+
 std::string describe_field(const CsvRow& row, const CsvColumns& columns, std::size_t field) {
   return fmt::format("column {} is {}", quote_value(columns.names[field]), quote_value(get_field(row, field)));
+}
+
+// Removes what a spreadsheet or a data frame changes in a number such as "001001". Empty for any other text.
+std::string_view get_significant_digits(std::string_view text) {
+  text.remove_prefix(std::min(text.find_first_not_of("'0"), text.size()));
+  text.remove_suffix(text.ends_with(".0") ? 2 : 0);
+  return std::ranges::all_of(text, is_digit) ? text : "";
+}
+
+// For a row that has none of the values of `filter`.
+void check_filter_spelling(const CsvRow& row, const CsvColumns& columns, const FieldFilter& filter) {
+  const std::string_view text = get_field(row, filter.field);
+  const std::string_view digits = get_significant_digits(text);
+  for (const auto* const values : {&filter.included_values, &filter.excluded_values}) {
+    const auto value = digits.empty() ? values->end() : std::ranges::find(*values, digits, get_significant_digits);
+    if (value != values->end()) {
+      throw_row_error(row,
+                      "{}, which may be another spelling of the filter's {}; pass {} to --where to keep such rows, or "
+                      "to --where-not to skip them",
+                      describe_field(row, columns, filter.field), quote_value(*value),
+                      quote_filter(columns.names[filter.field], text));
+    }
+  }
 }
 
 [[noreturn]] void throw_changed_trade(const CsvRow& row, const CsvColumns& columns, std::size_t field) {
@@ -158,7 +201,11 @@ FilterResult RowSelector::apply_filters(const CsvRow& row) {
     if (std::ranges::any_of(filter.excluded_values, is_equal)) {
       return FilterResult::kOmitted;
     }
-    if (!filter.included_values.empty() && std::ranges::none_of(filter.included_values, is_equal)) {
+    if (std::ranges::any_of(filter.included_values, is_equal)) {
+      continue;
+    }
+    check_filter_spelling(row, columns_, filter);
+    if (!filter.included_values.empty()) {
       if (identifies_book(row, filter.field)) {
         return FilterResult::kOmitted;
       }
@@ -310,6 +357,7 @@ void RowSelector::check_event(const CsvRow& row, const Event& event, SymbolTable
     if (event.kind == EventKind::kTrade && !(column.is_description && is_company_name(row, event, column, symbols))) {
       check_detail_level(row, column);
     }
+    check_corporate_action(row, event, column);
     if (column.kind == ColumnKind::kType || column.is_row_type) {
       const RowMark mark = read_mark(row, column);
       check_side_of_type(row, event, column, mark);
@@ -385,6 +433,32 @@ void RowSelector::check_side_of_type(const CsvRow& row, const Event& event, cons
   if (mark.names_other_event && columns_.fields[kSideColumn] == kNoField && !column.is_selected) {
     throw_row_error(row, "{}, but without a side column every row is a trade; pass --side-column {}",
                     describe_field(row, columns_, column.field), quote_value(columns_.names[column.field]));
+  }
+}
+
+// A book may have only one split or dividend, so no other row shows that its type is harmless.
+void RowSelector::check_corporate_action(const CsvRow& row, const Event& event, const MarkColumn& column) const {
+  const std::string_view text = get_field(row, column.field);
+  const char* advice = nullptr;
+  if (event.kind == EventKind::kSplit && contradicts_split(columns_.names[column.field], text, event.quantity)) {
+    advice =
+        "a split with its quantity as the ratio; write the units that it adds or removes as a buy or sell at price 0";
+  } else if (event.kind == EventKind::kDividend) {
+    const std::string name = normalize_name(text);
+    const bool is_type = column.kind == ColumnKind::kType || column.is_row_type;
+    // A description such as "Acme common stock dividend" names the instrument.
+    const bool adds_units = name.starts_with("STOCKDIV") || name.starts_with("SCRIPDIV") ||
+                            (is_type && WordList{"REINVEST* DRIP SCRIP"}.contains_any(split_words(text)));
+    const bool is_received_tax =
+        is_type && (event.quantity < 0) == (event.price < 0) &&
+        NamePattern{"TAX DIVIDENDTAX FOREIGNTAX", "WITHHOLDING WITHHELD", "NET AFTER NO"}.matches_name(text);
+    if (adds_units || is_received_tax) {
+      advice = "a payment to the book; write units that are received as a buy, and a tax with a negative price";
+    }
+  }
+  if (advice != nullptr) {
+    throw_row_error(row, "{}, so the row may not be {}, or pass --ignore-column {} if the rows are right as they are",
+                    describe_field(row, columns_, column.field), advice, quote_value(columns_.names[column.field]));
   }
 }
 

@@ -72,6 +72,7 @@ class RowSelector {
   [[nodiscard]] bool identifies_book(const CsvRow& row, std::size_t field) const;
   void check_may_be_omitted(const CsvRow& row, std::size_t filter_field);
   void check_side_of_type(const CsvRow& row, const Event& event, const MarkColumn& column, const RowMark& mark) const;
+  void check_corporate_action(const CsvRow& row, const Event& event, const MarkColumn& column) const;
   void check_unknown_type(const CsvRow& row, const Event& event, const MarkColumn& column, const RowMark& mark,
                           SymbolTable& symbols) const;
   [[nodiscard]] bool is_company_name(const CsvRow& row, const Event& event, const MarkColumn& column,

@@ -27,20 +27,20 @@ std::string remove_fraction_zeros(std::string text) {
 }
 
 // Removes what varies when a name is typed again or passes through a spreadsheet: letter case, the Unicode form,
-// leading zeros, zeros at the end of a fraction and a final period.
+// leading zeros, apostrophes and number signs, zeros at the end of a fraction and a final period.
 std::string fold_spelling(std::string_view text) {
   std::string spelling = remove_fraction_zeros(fold_unicode(std::string(text)));
   spelling.erase(spelling.find_last_not_of('.') + 1);
-  return spelling.erase(0, spelling.find_first_not_of('0'));
+  return spelling.erase(0, spelling.find_first_not_of("0'#"));
 }
 
 [[noreturn]] void throw_similar_names(std::string_view name, std::string_view earlier_name) {
-  throw InputError(
-      fmt::format("{} differs from {} only in {} for one book, or pass --symbol-case distinct for two",
-                  describe_book(split_book_name(name)), describe_book(split_book_name(earlier_name)),
-                  equals_ignoring_case(name, earlier_name)
-                      ? "letter case; read the CSV files with --symbol-case upper"
-                      : "its Unicode form or case, leading or trailing zeros or a final period; spell both alike"));
+  throw InputError(fmt::format("{} differs from {} only in {} for one book, or pass --symbol-case distinct for two",
+                               describe_book(split_book_name(name)), describe_book(split_book_name(earlier_name)),
+                               equals_ignoring_case(name, earlier_name)
+                                   ? "letter case; read the CSV files with --symbol-case upper"
+                                   : "its Unicode form or case, leading or trailing zeros, a leading ' or #, or a "
+                                     "final period; spell both alike"));
 }
 
 }  // namespace

@@ -44,12 +44,47 @@ void TimeOrderChecker::begin_file(std::string file_name, std::string column_name
   file_names_.push_back(std::move(file_name));
   column_names_ = std::move(column_names);
   readings_ = {};
+  previous_time_ = {};
+  ordered_row_line_ = 0;
 }
 
-void TimeOrderChecker::check_row(std::uint32_t book, const RowTime& time, std::uint64_t line) {
+void TimeOrderChecker::check_event(const Event& event, const RowTime& time, std::uint64_t line) {
   if (time.scale == RowTime::Scale::kNone || row_order_ == RowOrder::kFile) {
     return;
   }
+  // A dividend with a quantity commutes with trades.
+  const EventKind kind = event.kind == EventKind::kDividend && event.quantity != 0 ? EventKind::kTrade : event.kind;
+  if (ordered_row_line_ == 0 && event.book < latest_rows_.size()) {
+    const LatestRow& latest = latest_rows_[event.book];
+    const bool is_same_file = latest.location.line != 0 && latest.location.file_index + 1 == file_names_.size();
+    ordered_row_line_ = is_same_file && latest.kind != kind ? line : 0;
+  }
+  check_row(event.book, time, line);
+  latest_rows_[event.book].kind = kind;
+  for (std::size_t order = 0; order < kDateOrderCount && previous_time_.scale == time.scale; ++order) {
+    Reading& reading = readings_[order];
+    reading.has_increase = reading.has_increase || is_earlier(previous_time_, time, order);
+    reading.has_decrease = reading.has_decrease || is_earlier(time, previous_time_, order);
+  }
+  previous_time_ = time;
+}
+
+// If each book has one time, only the rows of different books show that the newest row is first.
+void TimeOrderChecker::check_file_direction(const std::vector<std::size_t>& orders) const {
+  const auto is_descending = [&](std::size_t order) {
+    const Reading& reading = readings_[order];
+    return reading.has_decrease && !reading.has_increase && (order != kYearFirst || orders.size() == 1);
+  };
+  if (ordered_row_line_ != 0 && !is_reversed() && std::ranges::any_of(orders, is_descending)) {
+    throw InputError(
+        fmt::format("{} is the same in an earlier row of the book, and the times of the file only decrease; pass "
+                    "--row-order reverse "
+                    "if the newest row is first, or --row-order file if the events of each book are in order",
+                    describe_subject(ordered_row_line_)));
+  }
+}
+
+void TimeOrderChecker::check_row(std::uint32_t book, const RowTime& time, std::uint64_t line) {
   if (book >= latest_rows_.size()) {
     latest_rows_.resize(book + 1);
     first_times_.resize(book + 1);
@@ -188,6 +223,7 @@ void TimeOrderChecker::finish_file() {
       throw InputError(describe_violation(*reading.first_violation, kConditions[order]));
     }
   }
+  check_file_direction(orders);
   for (std::size_t order = 0; order < kDateOrderCount; ++order) {
     Convention& convention = conventions_[order];
     if (std::ranges::count(orders, order) == 0) {

@@ -9,6 +9,7 @@
 
 #include "replay/input/csv/csv_options.hpp"
 #include "replay/input/csv/row_time.hpp"
+#include "replay/input/event.hpp"
 
 namespace rankscan::replay {
 
@@ -19,6 +20,8 @@ class TimeOrderChecker {
 
   // `column_names` are for messages.
   void begin_file(std::string file_name, std::string column_names);
+  void check_event(const Event& event, const RowTime& time, std::uint64_t line);
+  // The part of check_event that compares the rows of one book. `time` is not absent.
   void check_row(std::uint32_t book, const RowTime& time, std::uint64_t line);
   // Under any reading of the dates.
   [[nodiscard]] bool may_precede_latest_row(std::uint32_t book, RowTime time) const;
@@ -39,6 +42,7 @@ class TimeOrderChecker {
   struct LatestRow {
     RowTime time;
     Location location;
+    EventKind kind = EventKind::kTrade;
   };
   struct Violation {
     std::uint64_t line = 0;
@@ -49,6 +53,8 @@ class TimeOrderChecker {
   struct Reading {
     bool is_possible = true;
     bool has_advanced = false;
+    bool has_increase = false;  // Between consecutive rows of any books.
+    bool has_decrease = false;
     std::optional<Violation> first_violation;
     double inner_day_count = 0;  // The sum of the intervals between the rows of each book,
     double outer_day_count = 0;  // and of those from earlier files.
@@ -60,6 +66,7 @@ class TimeOrderChecker {
   };
 
   [[nodiscard]] bool is_reversed() const noexcept { return row_order_ == RowOrder::kReverse; }
+  void check_file_direction(const std::vector<std::size_t>& orders) const;
   void compare_times(const LatestRow& previous, RowTime time, std::uint64_t line);
   [[nodiscard]] std::vector<std::size_t> list_candidate_orders() const;
   [[nodiscard]] std::string describe_subject(std::uint64_t line) const;
@@ -71,6 +78,8 @@ class TimeOrderChecker {
   std::string column_names_;
   std::vector<LatestRow> latest_rows_;  // Of each book.
   std::vector<RowTime> first_times_;    // Of each book.
+  RowTime previous_time_;               // Of any book in this file.
+  std::uint64_t ordered_row_line_ = 0;  // The first row of this file that follows another kind of event of its book.
   std::array<Reading, kDateOrderCount> readings_;
   std::array<Convention, kDateOrderCount> conventions_;
 };

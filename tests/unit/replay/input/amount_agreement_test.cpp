@@ -89,5 +89,13 @@ TEST(AmountSignTest, AllDebitsHaveOneWrittenSign) {
   EXPECT_THAT(convert_text(header + "A,buy,100,10,-1000,\nA,sell,50,10,,500\nA,buy,9,10,-90,0\n"), SizeIs(3));
 }
 
+TEST(AmountSignTest, FilesWithOneHeaderHaveOneConvention) {
+  expect_sequence_error({kTrades, kHeader + "A,buy,100,10,1000\n"}, "whose sign does not fit");
+  EXPECT_THAT(
+      convert_texts({kTrades, kHeader + "A,buy,7,10,-70\n", "symbol,side,quantity,price,Total\nA,buy,9,10,90\n"})
+          .events,
+      SizeIs(4));
+}
+
 }  // namespace
 }  // namespace rankscan::replay

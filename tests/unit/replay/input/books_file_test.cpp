@@ -142,5 +142,21 @@ TEST(BooksFileTest, NamesTheCauseOfAnInvalidFile) {
   }
 }
 
+TEST(BooksFileTest, ASubtotalOrARoundedAccountIsNoBook) {
+  const std::string text = "account,symbol,position\nW,A,7\nX,A,1\nX,B,2\n";
+  for (const char* rows : {"X,Total,3\nY,A,5\n", "X,Subtotal,3\nY,A,5\n", "X,X Total,10\nY,A,5\n"}) {
+    EXPECT_THAT([&] { parse_books(text + rows); }, throws_input_error("line 5: the row holds the totals"));
+  }
+  EXPECT_EQ(parse_books(text + "X,Total,4\n").size(), 4U);
+  EXPECT_THAT([&] { parse_books(text + "1.23457E+11,A,4\n"); }, throws_input_error("rounded number"));
+  EXPECT_EQ(parse_books("symbol,position,cash,fees\nA,1,2,3\nTOTAL,1,2,3\n#N/A,1,2,3\n").size(), 3U);
+}
+
+TEST(BooksFileTest, TheZeroOfTheAccountingFormatIsRead) {
+  EXPECT_THAT(parse_books("symbol,position,cash,fees\nA,7, $-   , -   $ \n"),
+              ElementsAre(NamedBook{"A", {7 * kQuantityScale, 0, 0}}));
+  EXPECT_EQ(convert_text("symbol,side,quantity,price\nA,buy,1, $1.50 \nA,split,2, $-   \n").size(), 2U);
+}
+
 }  // namespace
 }  // namespace rankscan::replay

@@ -57,5 +57,15 @@ TEST(InstrumentTest, OnlyAnExpiryColumnOmitsATimeInForce) {
               ElementsAre("X"));
 }
 
+TEST(SkippedRowTest, ARowThatMayBeCommentedOutIsRefused) {
+  for (const char* text : {"date,symbol,side,quantity,price\n2031-01-02,A,buy,1,1\n#2031-01-02,A,buy,2,1\n",
+                           "side,symbol,quantity,price\n//buy,A,1,1\nbuy,A,2,1\n",
+                           "symbol,side,quantity,price\nA,buy,1,1\n# B,buy,2,1\n"}) {
+    expect_error(text, "line 3: only some rows begin with");
+  }
+  expect_error("symbol,side,quantity,price\nA,buy,1,1\n#A,buy,2,1\n", "spell both alike");
+  EXPECT_EQ(convert_text("ticket,symbol,side,quantity,price\n#1,A,buy,1,1\n,A,split,2,\n#2,A,buy,2,1\n").size(), 3U);
+}
+
 }  // namespace
 }  // namespace rankscan::replay

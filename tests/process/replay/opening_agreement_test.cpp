@@ -1,0 +1,100 @@
+// The checks that need both the rows of a CSV file and the opening books.
+#include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+
+#include <fstream>
+
+#include "replay/replay_job.hpp"
+
+namespace rankscan::test {
+namespace {
+
+const std::string kHeader = "symbol,side,quantity,price,amount\n";
+const std::string kOpening = "symbol,position\nB,1\nA,500\n";
+
+class OpeningAgreementTest : public testing::Test {
+ protected:
+  std::string write_input(const std::string& name, const std::string& text) {
+    const std::filesystem::path path = directory_.get_path() / name;
+    std::ofstream(path) << text;
+    return path;
+  }
+
+  ProcessResult replay_text(const std::string& text, const std::string& opening = kOpening,
+                            const std::string& options = "") {
+    return run_rankscan("replay -n 1" + options, {"--trades", write_input("trades.csv", text), "--opening",
+                                                  write_input("opening.csv", opening)});
+  }
+
+  static void expect_refusal(const ProcessResult& result, const std::string& message) {
+    EXPECT_NE(result.exit_status, 0);
+    EXPECT_THAT(testing::PrintToString(result), testing::HasSubstr(message));
+  }
+
+ private:
+  TemporaryDirectory directory_;
+};
+
+TEST_F(OpeningAgreementTest, AnAmountMustFitPositionTimesPrice) {
+  for (const char* row :
+       {"A,dividend,,4.8,24\n", "A,dividend,,4.8,$24\n", "A,financing,,4.8,24\n", "A,close-out,,4.8,24\n"}) {
+    expect_refusal(replay_text(kHeader + row), "line 2: the position 500 times the price 4.8");
+  }
+  expect_refusal(replay_text(kHeader + "A,sell,500,2,1000\nA,dividend,,0.048,24\n"), "line 3: the position 0 ");
+  EXPECT_EQ(replay_text(kHeader + "A,dividend,,4.8,24\n", "symbol,position\nA,5\n").exit_status, 0);
+}
+
+TEST_F(OpeningAgreementTest, ThePositionFollowsTheEventsInBothRowOrders) {
+  std::string rows;
+  std::string reversed_rows;
+  for (const char* row :
+       {"A,dividend,,0.2,70\n", "A,financing,,0.1,\n", "A,split,10,,\n", "A,dividend,,0.2,\"1,000\"\n",
+        "A,sell,4900,2,9800\n", "A,close-out,,3,300\n", "A,buy,10,2,20\n", "A,dividend,,0.5,5\n"}) {
+    rows += row;
+    reversed_rows.insert(0, row);
+  }
+  for (const ProcessResult& result :
+       {replay_text(kHeader + rows), replay_text(kHeader + reversed_rows, kOpening, " --row-order reverse")}) {
+    EXPECT_EQ(result.exit_status, 0) << result;
+  }
+  expect_refusal(replay_text(kHeader + "A,dividend,,50,5\n" + reversed_rows, kOpening, " --row-order reverse"),
+                 "line 2: the position 10 ");
+}
+
+TEST_F(OpeningAgreementTest, AnAmountInALaterChunkIsCompared) {
+  std::string text = kHeader;
+  for (int row = 0; row < 100'000; ++row) {
+    text += "A,buy,1,2,2\nA,financing,,0.1,\n";
+  }
+  expect_refusal(replay_text(text + "A,dividend,,2,2010\n"), "line 200002: the position 100500 ");
+}
+
+TEST_F(OpeningAgreementTest, AnotherCurrencyExplainsAnAmount) {
+  for (const std::string& text : {"FX rate," + kHeader + "100,A,dividend,,4.8,24\n",
+                                  std::string("symbol,side,quantity,price,Total (USD)\nA,dividend,,30,97.3\n")}) {
+    const ProcessResult result = replay_text(text);
+    EXPECT_EQ(result.exit_status, 0) << result;
+  }
+}
+
+TEST_F(OpeningAgreementTest, AnOpeningBookHasTheAccountOfItsTrades) {
+  const std::string opening = "client,symbol,position,cash,fees\nX,A,1,500,0\n";
+  const std::string text = "client," + kHeader + "Y,A,buy,1,1,1\n";
+  expect_refusal(replay_text(text, opening), "belongs to another account");
+  EXPECT_EQ(replay_text(text, opening, " --ignore-column client").exit_status, 0);
+  EXPECT_EQ(replay_text("client," + kHeader + "X,A,buy,1,1,1\n", opening).exit_status, 0);
+}
+
+using KnownIssueConvertedAmount = OpeningAgreementTest;
+
+// The amount fits 500 units at 4.8 cents, and 5 units at 4.8. See journal/amount-of-a-position.md.
+TEST_F(KnownIssueConvertedAmount, ADividendWithoutAQuantityMayHaveItsPriceInCents) {
+  const std::string path = write_input("trades.csv", kHeader + "A,dividend,,4.8,24\n");
+  ASSERT_EQ(run_rankscan("convert", {path, path + ".bin"}).exit_status, 0);
+  const ProcessResult result =
+      run_rankscan("replay -n 1", {"--trades", path + ".bin", "--opening", write_input("opening.csv", kOpening)});
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(result.exit_status, 0), "exit_status");
+}
+
+}  // namespace
+}  // namespace rankscan::test

@@ -1,0 +1,74 @@
+// A split, a dividend or a financing event applies once, in its order, and only if the other columns confirm it.
+#include <fmt/format.h>
+
+#include "unit/replay/input/csv_conversion.hpp"
+
+namespace rankscan::replay {
+namespace {
+
+using testing::SizeIs;
+
+const std::string kHeader = "symbol,side,quantity,price\n";
+constexpr std::array kEventRows{"A,split,2,\n", "A,dividend,,1\n", "A,financing,,0.1\n"};
+
+TEST(BookEventTest, NettedAccountsDoNotRepeatAnEvent) {
+  const CsvOptions options{.ignored_columns = {"account"}};
+  const std::string trades = "account," + kHeader + "X,A,buy,5,1\nY,A,buy,5,1\n";
+  for (const char* row : kEventRows) {
+    expect_error(fmt::format("{0}X,{1}Y,{1}", trades, row), R"(line 5: both "X" and "Y")", options);
+    EXPECT_THAT(convert_text(fmt::format("{0},{1},{1}", trades, row), options), SizeIs(4));
+  }
+  for (const char* row : {"A,dividend,5,1\n", "A,close-out,,1\n", "A,fee-settlement,,\n"}) {
+    EXPECT_THAT(convert_text(fmt::format("{0}X,{1}Y,{1}", trades, row), options), SizeIs(4));
+  }
+}
+
+TEST(BookEventTest, TwoFilesDoNotRepeatAnEventOfOneDate) {
+  for (const char* row : kEventRows) {
+    const auto make_files = [&](const char* first, const char* second) {
+      return std::vector{fmt::format("date,trade id,{}2031-01-02,1,A,buy,5,1\n{},{}", kHeader, first, row),
+                         fmt::format("date,trade id,{}{},{}2031-01-05,9,A,buy,1,1\n", kHeader, second, row)};
+    };
+    const std::vector texts = make_files("2031-01-03,", "2031-01-03,");
+    expect_sequence_error(texts, "line 2: the row has the event and the date of line 3");
+    EXPECT_THAT(convert_texts(texts, {.duplicate_policy = DuplicatePolicy::kKeep}).events, SizeIs(4));
+    EXPECT_THAT(convert_texts(make_files("2031-01-03,", "2031-01-04,")).events, SizeIs(4));
+    EXPECT_THAT(convert_texts(make_files("2031-01-03,2", "2031-01-03,3")).events, SizeIs(4));
+  }
+}
+
+TEST(BookEventTest, ATypeOrADescriptionMustNotContradictTheEvent) {
+  const std::string text = "Type,Description," + kHeader + "Trade,,A,buy,100,5\n";
+  for (const char* row : {"Reverse split,,A,split,10,\n", ",1-for-10 reverse split,A,split,10,\n",
+                          ",3 for 2,A,split,3,\n", "Stock dividend,,A,dividend,10,5\n",
+                          "Dividend reinvestment,,A,dividend,2,5\n", "Withholding tax,,A,dividend,1,5\n"}) {
+    expect_error(text + row, "so the row may not be");
+    EXPECT_THAT(convert_text(text + row, {.ignored_columns = {"Type", "Description"}}), SizeIs(2));
+  }
+  for (const char* row : {"Stock split,10-for-1,A,split,10,\n", "Stock,Acme common stock dividend,A,dividend,,5\n",
+                          "Withholding tax,,A,dividend,1,-5\n", "Dividend reinvestment,,A,buy,2,5\n"}) {
+    EXPECT_THAT(convert_text(text + row), SizeIs(2)) << row;
+  }
+}
+
+TEST(BookEventTest, OtherBooksShowThatTheNewestRowIsFirst) {
+  const std::string trades = "date," + kHeader + "2031-01-05,B,buy,1,1\n2031-01-02,A,buy,10,1\n";
+  const std::string text = trades + "2031-01-02,A,split,2,\n";
+  expect_error(text, "line 4: column \"date\" is the same in an earlier row of the book");
+  for (const RowOrder order : {RowOrder::kReverse, RowOrder::kFile}) {
+    EXPECT_THAT(convert_text(text, {.row_order = order}), SizeIs(3));
+  }
+  EXPECT_THAT(convert_text(text + "2031-01-03,C,buy,1,1\n"), SizeIs(4));
+  EXPECT_THAT(convert_text(trades + "2031-01-02,A,sell,2,1\n"), SizeIs(3));
+}
+
+TEST(BookEventTest, ARatioColumnEqualsTheQuantityOfASplit) {
+  for (const char* ratio : {"4", "4.000", "4:1", "8 / 2", "4-for-1"}) {
+    const std::string text = fmt::format("Split ratio,{}{},A,split,", kHeader, ratio);
+    expect_error(text + "30,\n", "so the row may not be a split");
+    EXPECT_THAT(convert_text(text + "4,\n0,B,split,2,\n,C,split,3,\n"), SizeIs(3));
+  }
+}
+
+}  // namespace
+}  // namespace rankscan::replay
