@@ -138,16 +138,24 @@ PreparedInput::PreparedInput(const ReplayInputOptions& options, LaunchOptions& l
     config.surcharge = replay::parse_surcharge(options.position_limit, options.surcharge_bps, input.fee_rate);
   }
   input.host_count = launch.get_host_count();
+  replay::StatedAmounts stated_amounts(options.files.csv.row_order == replay::RowOrder::kReverse);
   if (is_generated) {
     replay::check_event_count(input.event_count, options.files.expected_event_count);
   } else {
-    input.trade_file = trade_file_.emplace(options.files).get_path().string();
+    replay::TradeInput files = options.files;
+    files.stated_amounts = &stated_amounts;
+    input.trade_file = trade_file_.emplace(files).get_path().string();
     input.input_id = trade_file_->get_input_id();
   }
   if (!options.opening_path.empty()) {
     prepare_opening_books(options, input);
   }
   replay::EventSource source(input);
+  stated_amounts.check_positions(source.get_opening_books(), [&](const replay::EventSink& sink) {
+    source.visit_events({0, source.get_event_count()}, [&](std::uint64_t /*index*/, const replay::Event& event) {
+      sink({&event, 1});
+    });
+  });
   fit_launch_to_books(source.get_book_count(), launch);
   launch.identity = make_replay_identity(config, source);
   if (config.step_count == 0) {
