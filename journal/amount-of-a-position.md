@@ -18,4 +18,4 @@ without `--opening` if it has such a row; its cash was wrong before.
 refuse most nights after the first. Refusing only a factor of 100 would still refuse a book that covers 10,000 of 10,100 short units.
 A fix is possible, and was not tried: binary files and shards would have to store the amounts, which changes both formats.
 
-Tests: `OpeningAgreementTest`; `KnownIssueConvertedAmount` shows what remains.
+Tests: `OpeningAgreementTest`; `KnownIssueConvertedAmount` and `KnownIssueInputTest.ADividendWithoutAQuantityMayHaveItsPriceInCents` show what remains.
