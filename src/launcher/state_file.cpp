@@ -128,6 +128,15 @@ FileIdentity read_identity(const FileDescriptor& file, const fs::path& path) {
   return {status.stx_ino, has_birth_time ? status.stx_btime.tv_sec * 1'000'000'000 + status.stx_btime.tv_nsec : 0};
 }
 
+// A backup of hard links preserves the identity of a state file that has since been replaced. It shares the lock file,
+// which holds the birth time of the latest state file. After a crash that time can be an earlier one, or absent.
+bool is_superseded(const FileIdentity& identity, const FileDescriptor& lock) {
+  std::array<std::int64_t, 1> latest_birth_time_ns{};
+  return file_io::read_at(lock.get(), 0, std::as_writable_bytes(std::span(latest_birth_time_ns))) ==
+             sizeof latest_birth_time_ns &&
+         identity.birth_time_ns < latest_birth_time_ns[0];
+}
+
 // A keyed hash, which reveals nothing about the key.
 std::string make_job_name(int node_count, const std::string& rendezvous_name, const protocol::Key& key) {
   const std::string job = fmt::format("rankscan state file {} {}", node_count, rendezvous_name);
@@ -288,7 +297,8 @@ protocol::DurableState StateFile::load_state() const {
         "warning: the state file '{}' is damaged or unreadable, so this host starts without it", path_.string()));
     return {};
   }
-  const bool is_copy = stored->identity != read_identity(open_file(path_, O_RDONLY), path_);
+  const bool is_copy =
+      stored->identity != read_identity(open_file(path_, O_RDONLY), path_) || is_superseded(stored->identity, lock_);
   if (is_copy) {
     print_diagnostic(
         fmt::format("warning: the state file '{}' is a copy, so this host has no vote until a majority of "
@@ -315,8 +325,8 @@ void StateFile::replace_file(Bytes encoded_state) const {
   const int directory = directory_.get();
   ::unlinkat(directory, temporary_path.filename().c_str(), 0);
   const FileDescriptor file = open_file(temporary_path, O_WRONLY | O_CREAT | O_EXCL, directory);
-  std::vector<std::byte> body =
-      encode_fields(std::array{read_identity(file, temporary_path), read_identity(lock_, path_)});
+  const FileIdentity identity = read_identity(file, temporary_path);
+  std::vector<std::byte> body = encode_fields(std::array{identity, read_identity(lock_, path_)});
   body.insert(body.end(), encoded_state.begin(), encoded_state.end());
   std::vector<std::byte> contents =
       encode_fields(FileHeader{.checksum = XXH3_64bits_withSeed(body.data(), body.size(), kFormatVersion)});
@@ -329,6 +339,8 @@ void StateFile::replace_file(Bytes encoded_state) const {
     check_result(-errno, "replace", path_);
   }
   check_result(file_io::sync_file(directory), "synchronize", path_.parent_path());
+  // The state is stored even if this write fails. See is_superseded.
+  std::ignore = file_io::write_at(lock_.get(), 0, std::as_bytes(std::span(&identity.birth_time_ns, 1)));
 }
 
 bool StateFile::remove_file() const {

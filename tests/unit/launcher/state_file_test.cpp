@@ -4,6 +4,7 @@
 #include <xxhash.h>
 
 #include <fstream>
+#include <thread>
 
 #include "harness/subprocess.hpp"
 #include "transport/keys.hpp"
@@ -204,6 +205,19 @@ TEST_F(StateFileTest, AnotherFormatVersionIsRefusedUnlessANewJobIsForced) {
 TEST_F(StateFileTest, ARestoredCopyHasTheJobButNoVotes) {
   ASSERT_TRUE(open_file().store_state(encode_state(41)));
   fs::copy(directory, root.get_path() / "backup", fs::copy_options::recursive);
+  ASSERT_TRUE(open_file().store_state(encode_state(42)));
+  fs::remove_all(directory);
+  fs::rename(root.get_path() / "backup", directory);
+  const protocol::DurableState state = open_file().load_state();
+  EXPECT_EQ(state.job_id, 41U);
+  EXPECT_TRUE(state.incarnations.empty());
+}
+
+TEST_F(StateFileTest, HardLinksKeepTheVotesOnlyWhileTheirStateIsTheLatest) {
+  ASSERT_TRUE(open_file().store_state(encode_state(41)));
+  fs::copy(directory, root.get_path() / "backup", fs::copy_options::recursive | fs::copy_options::create_hard_links);
+  EXPECT_EQ(encode_fields(open_file().load_state()), encode_state(41));
+  std::this_thread::sleep_for(std::chrono::milliseconds(50));  // Birth times have the resolution of a timer tick.
   ASSERT_TRUE(open_file().store_state(encode_state(42)));
   fs::remove_all(directory);
   fs::rename(root.get_path() / "backup", directory);
