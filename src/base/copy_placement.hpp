@@ -19,6 +19,8 @@ inline constexpr int kAllShares = -2;
 struct ShareLayout {
   int shard_count = 0;
   int host_count = 0;
+
+  bool operator==(const ShareLayout&) const = default;
 };
 
 // Returns min(copy_count, host_count) distinct hosts: `home_host`, the rank's backup host, and then hosts at intervals

@@ -62,6 +62,7 @@ struct HostCapacity {
   std::optional<int> input_share_host_id;
   std::optional<ShareLayout> input_layout;  // Absent if the host has no share.
 
+  bool operator==(const HostCapacity&) const = default;
   static auto get_fields(auto& self) {
     return std::tie(self.requested_rank_count, self.input_copy_count, self.input_share_host_id, self.input_layout);
   }
@@ -85,9 +86,9 @@ struct HostResponse {
   std::vector<SilentHost> silent_neighbors;  // With the time from the latest heartbeat of each to this response.
 
   static auto get_fields(auto& self) {
-    return std::tuple_cat(
-        std::tie(self.peer, self.sequence, self.epoch_count, self.has_accepted, self.role, self.capacity, self.state),
-        std::tuple(OmittedIfDefault(self.silent_neighbors)));
+    return std::tuple_cat(std::tie(self.peer, self.sequence, self.epoch_count, self.has_accepted, self.role),
+                          std::tuple(OmittedIfDefault(self.capacity)), std::tie(self.state),
+                          std::tuple(OmittedIfDefault(self.silent_neighbors)));
   }
 };
 
