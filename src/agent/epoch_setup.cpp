@@ -52,6 +52,7 @@ protocol::EpochSettings make_epoch_settings(const protocol::Membership& membersh
                                             const protocol::Key& job_key, const protocol::LinkEmulation& link) {
   protocol::EpochSettings settings;
   settings.epoch_id = membership.version.id;
+  settings.job_id = membership.job_id;
   settings.recovery_count = membership.epoch_count - 1;
   settings.eviction_count = membership.policy.count_evictions();
   settings.key =

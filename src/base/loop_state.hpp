@@ -14,6 +14,7 @@ struct LoopState {
   bool is_subgroup = false;
   int group_depth = 0;                     // The open call groups.
   std::uint64_t first_recovery_count = 0;  // Of the epoch in which this process joined the communicator.
+  std::uint64_t job_id = 0;                // Random. It outlives the job's launchers.
   std::shared_ptr<void> result_log{};      // A loop::ResultLog, or null before the first loop.
   std::shared_ptr<LoopReporter> reporter = std::make_shared<LoopReporter>();
   std::shared_ptr<OutputTracker> output_tracker{};  // That of the job's communicator.

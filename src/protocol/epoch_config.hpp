@@ -42,6 +42,7 @@ inline constexpr std::uint32_t kBaseDatagramBytes = 1184;
 // Trivially copyable; the ranks read it from shared memory.
 struct EpochSettings {
   std::uint64_t epoch_id = 0;  // Random. It identifies the job and the communicator too.
+  std::uint64_t job_id = 0;    // Equal in all epochs of a job.
   std::uint64_t recovery_count = 0;
   std::uint64_t eviction_count = 0;
   Key key{};  // Derived from the job key and epoch_id.

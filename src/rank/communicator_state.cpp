@@ -27,6 +27,7 @@ CommunicatorState::CommunicatorState(std::shared_ptr<Session> session, Communica
   loop_state_.member_hash = XXH3_64bits(spec_.job_ranks.data(), std::span(spec_.job_ranks).size_bytes());
   loop_state_.has_canonical_tree =
       epoch_->get_region().get_settings().plan.parenthesisation != Parenthesisation::kLayout;
+  loop_state_.job_id = epoch_->get_region().get_settings().job_id;
   loop_state_.first_recovery_count = epoch_->get_region().get_settings().recovery_count;
 }
 

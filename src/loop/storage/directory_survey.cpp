@@ -44,6 +44,7 @@ struct DirectorySurvey::LeaderReport {
   std::uint32_t rank = 0;
   std::int32_t host_index = 0;
   std::uint64_t launch_id = 0;
+  std::uint64_t job_id = 0;         // See Launch.
   std::uint64_t directory_key = 0;  // Equal for leaders that share the directory. 0 if it has no manifest.
   RunStart run_start;               // Of the manifest.
   std::uint64_t creator_id = 0;     // The first of the manifest's launch ids.
@@ -77,7 +78,7 @@ DirectorySurvey::DirectorySurvey(const CollectiveIo& io, std::shared_ptr<const D
     : io_(io),
       directory_(std::move(directory)),
       manifest_(std::make_shared<Manifest>(std::move(manifest))),
-      launch_id_(launch.id),
+      launch_(launch),
       is_resumed_(is_resumed),
       may_have_created_directory_(launch.is_restarted) {}
 
@@ -117,7 +118,7 @@ SurveyResult DirectorySurvey::open_directories() {
 }
 
 DirectorySurvey::Inspection DirectorySurvey::inspect_directory(const Directory& directory, const Manifest& expected,
-                                                               std::uint64_t launch_id) {
+                                                               const Launch& launch) {
   Inspection inspection;
   LeaderReport& report = inspection.report;
   const std::vector<std::string> names = directory.list_files();
@@ -142,8 +143,9 @@ DirectorySurvey::Inspection DirectorySurvey::inspect_directory(const Directory& 
     // A launch id grows with each of a process's loops on one path, and a restarted process may have omitted some.
     // Only the program's identity then shows which loop has created the directory.
     const std::uint64_t max_omitted_count = expected.has_program_identity() ? UINT32_MAX : 0;
-    inspection.is_from_this_launch = std::ranges::any_of(
-        manifest->launch_ids, [&](std::uint64_t id) { return id - launch_id <= max_omitted_count; });
+    inspection.is_from_this_launch = std::ranges::any_of(manifest->launch_ids, [&](std::uint64_t id) {
+      return id - launch.id <= max_omitted_count || (launch.job_id != 0 && id - launch.job_id <= max_omitted_count);
+    });
     check_same_run(*manifest, expected, directory.get_path());
     // The change time tells most copies of the directory from the original.
     report.directory_key =
@@ -165,15 +167,15 @@ DirectorySurvey::Inspection DirectorySurvey::inspect_directory(const Directory& 
 }
 
 DirectorySurvey::Findings DirectorySurvey::inspect_directories(bool is_leader) {
-  Inspection inspection =
-      io_.run_task([is_leader, directory = directory_, manifest = manifest_, launch_id = launch_id_] {
-        return is_leader ? inspect_directory(*directory, *manifest, launch_id) : Inspection();
-      });
+  Inspection inspection = io_.run_task([is_leader, directory = directory_, manifest = manifest_, launch = launch_] {
+    return is_leader ? inspect_directory(*directory, *manifest, launch) : Inspection();
+  });
   LeaderReport& report = inspection.report;
   report.rank = io_.group.get_rank();
   report.host_index = io_.group.get_host_index();
   report.core_count = static_cast<std::uint32_t>(::sysconf(_SC_NPROCESSORS_ONLN));
-  report.launch_id = launch_id_;
+  report.launch_id = launch_.id;
+  report.job_id = launch_.job_id;
   report.is_from_this_job =
       has_opened_directory_ || (may_have_created_directory_ && inspection.is_from_this_launch) ? 1 : 0;
   Findings findings{.reports = io_.group.all_gather<LeaderReport>({&report, is_leader ? 1U : 0U}),
@@ -250,7 +252,10 @@ void DirectorySurvey::create_directories(const Findings& findings, bool is_first
   if (own_report != findings.reports.end() && own_report->directory_key == 0 &&
       (!is_first_only || own_report == findings.reports.begin())) {
     std::set<std::uint64_t> launch_ids;
-    for (const LeaderReport& report : findings.reports) launch_ids.insert(report.launch_id);
+    for (const LeaderReport& report : findings.reports) {
+      launch_ids.insert(report.launch_id);
+      if (report.job_id != 0) launch_ids.insert(report.job_id);
+    }
     manifest.emplace(*manifest_).launch_ids.assign(launch_ids.begin(), launch_ids.end());
     manifest->run_id = start.run_id;
     manifest->origin_id = start.origin_id;

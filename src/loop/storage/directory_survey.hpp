@@ -16,6 +16,7 @@ namespace rankscan::storage {
 struct Launch {
   std::uint64_t id = 0;       // Equal for all processes that one launcher starts.
   bool is_restarted = false;  // An earlier process of this job may have created the directory.
+  std::uint64_t job_id = 0;   // Like `id`, but equal for all launchers of the job, even later ones. 0 if there is none.
 };
 
 struct SurveyResult {
@@ -58,7 +59,7 @@ class DirectorySurvey {
   struct Inspection;
   struct Findings;
 
-  static Inspection inspect_directory(const Directory& directory, const Manifest& expected, std::uint64_t launch_id);
+  static Inspection inspect_directory(const Directory& directory, const Manifest& expected, const Launch& launch);
   Findings inspect_directories(bool is_leader);
   [[nodiscard]] std::optional<RunStart> select_run_start(const std::vector<LeaderReport>& reports) const;
   void check_directory(const Inspection& inspection, std::optional<RunStart> start) const;
@@ -72,7 +73,7 @@ class DirectorySurvey {
   CollectiveIo io_;
   std::shared_ptr<const Directory> directory_;
   std::shared_ptr<const Manifest> manifest_;
-  std::uint64_t launch_id_;
+  Launch launch_;
   bool is_resumed_;
   bool may_have_created_directory_;
   bool has_opened_directory_ = false;

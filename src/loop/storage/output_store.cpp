@@ -16,12 +16,13 @@ constexpr int kBlockingTimeDivisor = 8;
 constexpr std::chrono::nanoseconds kMaxBlockingTime = std::chrono::milliseconds(250);
 
 // Each loop of a program has its own id, so that a recovery does not let it continue the run of an earlier loop.
-Launch read_launch(const Communicator& communicator, std::uint64_t directory_key) {
+Launch read_launch(Communicator& communicator, std::uint64_t directory_key) {
   const std::optional<std::uint64_t> id = read_launch_id();
   const char* const restart_count = std::getenv("RANKSCAN_RESTART_COUNT");
   return {.id = id ? *id + directory_key : generate_unique_id(),
           .is_restarted =
-              communicator.get_recovery_count() > 0 || (restart_count != nullptr && std::atoi(restart_count) > 0)};
+              communicator.get_recovery_count() > 0 || (restart_count != nullptr && std::atoi(restart_count) > 0),
+          .job_id = id ? detail::get_loop_state(communicator).job_id + directory_key : 0};
 }
 
 }  // namespace
