@@ -22,6 +22,8 @@ class OutputTracker {
   [[nodiscard]] virtual bool has_records() const = 0;
   // Collective on the job's communicator if `has_any_host_records`. Throws Error.
   virtual void begin_epoch(Communicator& job, bool has_any_host_records) = 0;
+  // Before this rank reports an error. It delays the report if the launcher's death may have caused that error.
+  virtual void wait_if_orphaned() noexcept = 0;
   // Before this rank closes the job's communicator. It records a loss for the agent.
   virtual void check_disks() noexcept = 0;
   // The same before a declaration. Returns false if the job's output may be incomplete.

@@ -6,6 +6,7 @@
 #include <cstdlib>
 #include <filesystem>
 #include <string>
+#include <thread>
 
 #include "base/field_codec.hpp"
 #include "base/loop_state.hpp"
@@ -349,6 +350,13 @@ HolderState OutputHolders::record_disk_loss() {
   }
   if (state.disk_loss) file_.append_entries({{*state.disk_loss}});
   return state;
+}
+
+// The files of a killed launcher disappear before its agent notices, and kills the ranks. To the job they must be lost,
+// and not have failed. The wait is bounded, because a rank that changes its user or its root loses those files too.
+void OutputHolders::wait_if_orphaned() noexcept {
+  constexpr std::chrono::seconds kKillTimeout{5};
+  if (file_.is_orphaned() && !has_waited_as_orphan_.exchange(true)) std::this_thread::sleep_for(kKillTimeout);
 }
 
 void OutputHolders::check_disks() noexcept try {

@@ -6,6 +6,7 @@
 // The agents copy the entry of a subgroup's loop to a majority, because all its hosts may leave before that merge.
 #pragma once
 
+#include <atomic>
 #include <chrono>
 #include <cstdint>
 #include <mutex>
@@ -31,6 +32,7 @@ class OutputHolders final : public detail::OutputTracker {
 
   [[nodiscard]] bool has_records() const override { return file_.has_entries(); }
   void begin_epoch(Communicator& job, bool has_any_host_records) override;
+  void wait_if_orphaned() noexcept override;
   void check_disks() noexcept override;
   [[nodiscard]] bool can_declare_completion() noexcept override;
 
@@ -67,6 +69,7 @@ class OutputHolders final : public detail::OutputTracker {
 
   HolderFile file_;
   detail::ReplicateRecords replicate_records_;
+  std::atomic<bool> has_waited_as_orphan_ = false;
   mutable std::mutex mutex_;
   Summary summary_;
 };

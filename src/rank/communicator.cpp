@@ -152,6 +152,7 @@ bool Communicator::should_chain(const Batch& batch, detail::BatchScope scope,
 }
 
 Status Communicator::fail_call(const Status& cause) {
+  state_->get_loop_state().output_tracker->wait_if_orphaned();
   const bool is_resource_error = cause.code() == StatusCode::kResourceExhausted;
   const StatusCode code = is_resource_error ? cause.code() : StatusCode::kInvalidArgument;
   return Request(state_, &state_->start({.argument_error = cause.message().c_str()}, {}, code)).wait();

@@ -101,6 +101,8 @@ std::string HolderFile::get_path(pid_t launcher, const FileDescriptor& file) {
 
 HolderFile::HolderFile(std::string path) : path_(is_holder_file(path) ? std::move(path) : "") {}
 
+bool HolderFile::is_orphaned() const { return is_shared() && !is_holder_file(path_); }
+
 bool HolderFile::has_entries() const {
   const std::scoped_lock lock(mutex_);
   return !state_.loops.empty() || get_file_bytes(path_) > 0;

@@ -110,6 +110,8 @@ class HolderFile {
   explicit HolderFile(std::string path);
 
   [[nodiscard]] bool is_shared() const { return !path_.empty(); }
+  // True if the file was shared and can no longer be opened, as when its launcher has died.
+  [[nodiscard]] bool is_orphaned() const;
   [[nodiscard]] bool has_entries() const;
   // These throw Error(kResourceExhausted).
   void append_entries(std::span<const HolderEntry> entries);
