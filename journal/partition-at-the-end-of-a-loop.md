@@ -12,10 +12,10 @@ a member that never calls the loop then made the job retry forever. It now appli
 
 **Test.** `RecoveryPolicy.TheJobMayRecoverFromASubgroupThatTheOtherMembersHaveClosed`. The tester's script with real partitions passes too.
 
-## Open: a plain call after the last loop
+## A plain call after the last loop
 
 The rank with `kNoQuorum` recovers and repeats the loop's entry, an all-reduce. The others have left the loop, recover from the failure of their next call, and repeat that call.
-All ranks get `kMismatch`. No result is wrong. `KnownIssueClusterOutcome.ACallAfterTheLastLoopSurvivesAPartitionInItsFinalBarrier` shows it with a one-way partition.
+All ranks get `kMismatch`. No result is wrong. `ClusterOutcome.ACallAfterTheLastLoopSurvivesAPartitionInItsFinalBarrier` shows it with a one-way partition.
 Without a later call the job fails too, unless the program calls `declare_job_complete()`. With the call in `on_finish` and that declaration, the tester's script exits with 0 on all hosts.
 
 The rank must learn whether the barrier has succeeded elsewhere, and nothing tells it. These options were examined by reading the code; none was built.
@@ -31,3 +31,11 @@ The rank must learn whether the barrier has succeeded elsewhere, and nothing tel
 A rank that learns the outcome in `recover()` must not return with a working communicator. The other ranks have seen their next call fail, and may first run recovery code, such as
 an all-reduce of their steps. That could pair with this rank's next call, and give a wrong result instead of `kMismatch`. So its next call must fail too, and all ranks must recover
 once more. The last option does that by itself.
+
+**Fix.** The [merge of output records](loop-finished-output.md) has since given `recover()` a bit by which any host makes all ranks begin the epoch with calls. A rank with an unknown
+outcome now sets that bit, and the ranks' logs tell it whether the loop has returned elsewhere. If so, it returns the result. The other ranks recover once more inside the same `recover()`, so its next
+call fails as theirs did. No message changes.
+
+**Cost.** One more call in each recovery that has that bit, and one more recovery after this fault.
+
+**Open.** Without a later call or a declaration, the other ranks exit, and no recovery can tell that rank. That is the case of a [host that is cut off at the end](faults-at-the-end-of-a-job.md).

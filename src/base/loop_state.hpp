@@ -10,12 +10,19 @@
 
 namespace rankscan::detail {
 
+// A loop whose final barrier has ended on this rank with kNoQuorum or kEvicted. See loop/loop_end.hpp.
+struct UnconfirmedLoopEnd {
+  std::uint64_t loop_index = 0;  // In the result log.
+  bool has_succeeded = false;    // A recovery has shown that the loop has returned on another rank.
+};
+
 struct LoopState {
   bool is_subgroup = false;
   int group_depth = 0;                     // The open call groups.
   std::uint64_t first_recovery_count = 0;  // Of the epoch in which this process joined the communicator.
   std::uint64_t job_id = 0;                // Random. It outlives the job's launchers.
   std::shared_ptr<void> result_log{};      // A loop::ResultLog, or null before the first loop.
+  std::optional<UnconfirmedLoopEnd> unconfirmed_end{};
   std::shared_ptr<LoopReporter> reporter = std::make_shared<LoopReporter>();
   std::shared_ptr<OutputTracker> output_tracker{};  // That of the job's communicator.
   std::optional<int> first_job_rank{};              // Of a subgroup's rank 0.

@@ -11,6 +11,7 @@
 #include "base/field_codec.hpp"
 #include "base/loop_state.hpp"
 #include "loop/directory_probe.hpp"
+#include "loop/loop_end.hpp"
 #include "loop/loop_entry.hpp"
 #include "loop/storage/checksum.hpp"
 #include "loop/storage/output_store.hpp"
@@ -169,7 +170,7 @@ void OutputHolders::begin_epoch(Communicator& job, bool has_any_host_records) {
     summary_.job_rank = job.rank();
     summary_.lost_loops.clear();
   }
-  if (has_any_host_records) merge_records(job);
+  if (has_any_host_records && !confirm_loop_end(job)) merge_records(job);
 }
 
 void OutputHolders::merge_records(Communicator& job) {

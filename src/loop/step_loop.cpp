@@ -12,6 +12,7 @@
 #include "loop/attempts.hpp"
 #include "loop/batch_pipeline.hpp"
 #include "loop/configuration_check.hpp"
+#include "loop/loop_end.hpp"
 #include "loop/loop_entry.hpp"
 #include "loop/output_holders.hpp"
 #include "loop/recovery_policy.hpp"
@@ -95,6 +96,8 @@ class LoopRunner {
 
 void LoopRunner::run_attempt() {
   Communicator& communicator = context_.communicator;
+  std::optional<detail::UnconfirmedLoopEnd>& unconfirmed_end = detail::get_loop_state(communicator).unconfirmed_end;
+  if (unconfirmed_end && unconfirmed_end->has_succeeded) return;
   pipeline_.reset();
   while (true) {
     // A drain ends with its epoch. The poll also tells the agent that this epoch will answer a request.
@@ -109,6 +112,7 @@ void LoopRunner::run_attempt() {
     }
     if (detail::get_loop_state(communicator).is_subgroup)
       sequence_check_.emplace(communicator, key_, call_, !context_.options.output.directory.empty());
+    unconfirmed_end.reset();
     const bool is_complete = run_epoch();
     if (is_complete) {
       // This loop has saved its own output first, so a resume repeats none of its steps.
@@ -222,10 +226,11 @@ void LoopRunner::deliver_result(bool is_stopped) {
     context_.invoke_callback(context_.options.on_finish, summary_, result_.carry);
   }
   // No rank leaves while another one could still die without having delivered the result.
-  context_.communicator.barrier().throw_if_failed();
+  run_final_barrier(context_.communicator);
 }
 
 const LoopRecord& LoopRunner::record_outcome(const Status& status) {
+  detail::get_loop_state(context_.communicator).unconfirmed_end.reset();
   // The program may now move or delete the directory. A loop that has completed its output has closed it already.
   const OutputOptions& output = context_.options.output;
   if (!output.directory.empty() && (replayed_record_ != nullptr || !status.ok() || summary_.is_stopped)) {

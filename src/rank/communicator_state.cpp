@@ -40,7 +40,7 @@ CommunicatorState::~CommunicatorState() {
 void CommunicatorState::attach() {
   // Without the members, a recovery cannot create a subgroup again that the agent has disposed of.
   CommunicatorSpec spec = epoch_ ? CommunicatorSpec{.id = spec_.id} : spec_;
-  spec.has_output_records = spec_.id == 0 && loop_state_.output_tracker->has_records();
+  spec.has_output_records = spec_.id == 0 && (loop_state_.output_tracker->has_records() || loop_state_.unconfirmed_end);
   Attachment attachment = session_->attach(spec);
   try {
     auto epoch =
