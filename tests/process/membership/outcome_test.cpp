@@ -126,7 +126,7 @@ TEST_F(KnownIssueClusterOutcome, AHostThatStaysPartitionedSucceedsWithTheComplet
 }
 
 // See journal/partition-at-the-end-of-a-loop.md.
-TEST_F(KnownIssueClusterOutcome, ACallAfterTheLastLoopSurvivesAPartitionInItsFinalBarrier) {
+TEST_F(ClusterOutcome, ACallAfterTheLastLoopSurvivesAPartitionInItsFinalBarrier) {
   define_program(3, "--timeout 6s", "loop_end_rank");
   for (const int machine : {0, 1, 2}) start_machine(machine);
   for (const int machine : {0, 1, 2}) ASSERT_TRUE(wait_for_log(machine, "entered on_finish", 2));
@@ -137,9 +137,7 @@ TEST_F(KnownIssueClusterOutcome, ACallAfterTheLastLoopSurvivesAPartitionInItsFin
   for (const int machine : {0, 1}) ASSERT_TRUE(wait_for_log(machine, "the loop has returned", 2));
   ASSERT_TRUE(wait_for_log(2, "did not reach a majority"));
   heal_links();
-  const ProcessResult result = wait_for_exit(0);
-  // The ranks that the message names depend on which hosts report first.
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.exit_status, 0) << result, "mismatched calls: collective is barrier");
+  expect_exit_status({0, 1, 2}, 0);
 }
 
 }  // namespace
