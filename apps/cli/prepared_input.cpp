@@ -139,16 +139,18 @@ PreparedInput::PreparedInput(const ReplayInputOptions& options, LaunchOptions& l
   }
   input.host_count = launch.get_host_count();
   replay::StatedAmounts stated_amounts(options.files.csv.row_order == replay::RowOrder::kReverse);
+  std::vector<std::string> owner_columns;
   if (is_generated) {
     replay::check_event_count(input.event_count, options.files.expected_event_count);
   } else {
     replay::TradeInput files = options.files;
     files.stated_amounts = &stated_amounts;
+    files.owner_columns = &owner_columns;
     input.trade_file = trade_file_.emplace(files).get_path().string();
     input.input_id = trade_file_->get_input_id();
   }
   if (!options.opening_path.empty()) {
-    prepare_opening_books(options, input);
+    prepare_opening_books(options, owner_columns, input);
   }
   replay::EventSource source(input);
   stated_amounts.check_positions(source.get_opening_books(), [&](const replay::EventSink& sink) {
@@ -189,13 +191,14 @@ PreparedInput::PreparedInput(const ReplayInputOptions& options, LaunchOptions& l
 }
 
 // The ranks read a private copy, so the file may be a pipe, and a rank that restarts cannot find it changed.
-void PreparedInput::prepare_opening_books(const ReplayInputOptions& options, replay::InputConfig& config) {
+void PreparedInput::prepare_opening_books(const ReplayInputOptions& options,
+                                          const std::vector<std::string>& owner_columns, replay::InputConfig& config) {
   const replay::CsvOptions& csv = options.files.csv;
   const bool is_upper_case = csv.symbol_case == replay::SymbolCase::kUpper;
   replay::BookTable opening;
   const std::vector<replay::NamedBook> books =
       replay::read_books_file(options.opening_path, is_upper_case ? csv.symbol_case : replay::SymbolCase::kDistinct,
-                              csv.decimal_separator, &opening.properties);
+                              csv.decimal_separator, &opening.properties, owner_columns);
   check_is_not_piped_closing_file(options, books);
   std::ranges::transform(books, std::back_inserter(opening.names), &replay::NamedBook::name);
   try {

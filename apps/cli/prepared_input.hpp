@@ -32,7 +32,8 @@ class PreparedInput {
                 replay::ReplayConfig& config);
 
  private:
-  void prepare_opening_books(const ReplayInputOptions& options, replay::InputConfig& config);
+  void prepare_opening_books(const ReplayInputOptions& options, const std::vector<std::string>& owner_columns,
+                             replay::InputConfig& config);
 
   std::optional<replay::PreparedTradeFile> trade_file_;
   std::optional<replay::File> opening_file_;

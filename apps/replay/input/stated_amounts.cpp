@@ -18,21 +18,29 @@ void StatedAmounts::add_row(const Event& event, const StatedAmount& amount, std:
   if (!pays_for_position(event)) {
     return;
   }
-  if (amount.magnitudes[0] != 0) {
+  if (!amount.readings.empty()) {
     entries_.insert(is_reversed_ ? entries_.begin() : entries_.end(),
-                    {payment_count_, file_names_.size() - 1, line, amount});
+                    {payment_count_, files_.size() - 1, line, amount});
   }
   ++payment_count_;
 }
 
-void StatedAmounts::check_entry(const Entry& entry, double position, double price) const {
-  if (!may_be_payment(entry.amount, std::abs(position * price))) {
+void StatedAmounts::check_entry(const Entry& entry, const Event& event, double position) const {
+  const InputFile& file = files_[entry.file_index];
+  const double price = static_cast<double>(event.price) / kPriceScale;
+  if (has_opposite_sign(entry.amount, event.kind, position * price, file.is_signed)) {
+    throw InputError(fmt::format(
+        "{}: line {}: the position {:.12g} times the price {:.12g} has another sign than the amount of the row; pass "
+        "--opening if the book has an opening position, give a dividend its quantity, or write a close-out as a trade",
+        file.name, entry.line, position, price));
+  }
+  if (!may_be_payment(entry.amount, event.kind, position * price)) {
     throw InputError(fmt::format(
         "{}: line {}: the position {:.12g} times the price {:.12g} does not fit the amount of the row; pass --opening "
         "if "
         "the book has an opening position, write the price of one unit in the book's currency, or write a dividend's "
         "total as its price, with quantity 1. Pass --ignore-column for the amount only if it is not that of this book",
-        file_names_[entry.file_index], entry.line, position, price));
+        file.name, entry.line, position, price));
   }
 }
 
@@ -53,8 +61,7 @@ void StatedAmounts::check_positions(std::span<const AffineState> opening_books,
       if (pays_for_position(event)) {
         const std::uint64_t payment_index = is_reversed_ ? payment_count_ - 1 - applied_count : applied_count;
         if (entry != entries_.end() && entry->payment_index == payment_index) {
-          check_entry(*entry++, static_cast<double>(position / kQuantityScale),
-                      static_cast<double>(event.price) / kPriceScale);
+          check_entry(*entry++, event, static_cast<double>(position / kQuantityScale));
         }
         ++applied_count;
       }

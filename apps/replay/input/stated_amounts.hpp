@@ -2,7 +2,6 @@
 // opening position, so the reader collects the amounts, and the replay compares them before its first step.
 #pragma once
 
-#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <deque>
@@ -23,8 +22,13 @@ constexpr bool pays_for_position(const Event& event) noexcept {
 }
 
 struct StatedAmount {
-  std::array<float, 2> magnitudes{};  // Under a decimal point, and a decimal comma. 0 if the row states none.
-  float max_charges = 0;              // By which the amount may differ from the payment.
+  struct Reading {
+    float value = 0;
+    std::uint32_t amount_index = 0;  // Into CsvColumns::amount_fields.
+  };
+
+  std::vector<Reading> readings{};  // Of each amount other than 0, under each decimal separator and exchange rate.
+  float listed_charges = 0;
   bool may_have_other_currency = false;
 };
 
@@ -33,7 +37,9 @@ class StatedAmounts {
   // If `is_reversed`, the events are added from the last to the first.
   explicit StatedAmounts(bool is_reversed) : is_reversed_(is_reversed) {}
 
-  void begin_file(std::string file_name) { file_names_.push_back(std::move(file_name)); }
+  void begin_file(std::string file_name) { files_.push_back({std::move(file_name), {}}); }
+  // Takes AmountSigns::find_signed_columns() of the current file.
+  void set_signed_columns(std::vector<bool> is_signed) { files_.back().is_signed = std::move(is_signed); }
   // Each event of the input other than a trade must be passed to one of these.
   void add_events(std::span<const Event> events);
   void add_row(const Event& event, const StatedAmount& amount, std::uint64_t line);
@@ -43,6 +49,10 @@ class StatedAmounts {
                        const std::function<void(const EventSink&)>& read_events) const;
 
  private:
+  struct InputFile {
+    std::string name;
+    std::vector<bool> is_signed;
+  };
   struct Entry {
     std::uint64_t payment_index = 0;  // Among the events that pay for the whole position.
     std::size_t file_index = 0;
@@ -50,10 +60,10 @@ class StatedAmounts {
     StatedAmount amount;
   };
 
-  void check_entry(const Entry& entry, double position, double price) const;
+  void check_entry(const Entry& entry, const Event& event, double position) const;
 
   bool is_reversed_;
-  std::vector<std::string> file_names_;
+  std::vector<InputFile> files_;
   std::uint64_t payment_count_ = 0;
   std::deque<Entry> entries_;  // In the order in which they are applied.
 };

@@ -159,6 +159,9 @@ class FileSequenceReader {
       input_.on_notice(fmt::format("{}: {}", chunks.get_name(), description));
       column_description_ = std::move(description);
     }
+    if (input_.owner_columns != nullptr && header.columns.owner_field != kNoField) {
+      input_.owner_columns->push_back(header.columns.names[header.columns.owner_field]);
+    }
     chunks.skip_bytes(header.start.offset);
     has_used_symbol_option_ = has_used_symbol_option_ || !header.columns.symbol.empty();
     CsvReader reader(chunks.get_name(), header, input_.csv, context_,

@@ -23,6 +23,7 @@ struct TradeInput {
   // Receives lines for the user, such as the columns that were taken.
   std::function<void(std::string_view)> on_notice = [](std::string_view) {};
   StatedAmounts* stated_amounts = nullptr;  // If set, it receives the amounts that only a position can confirm.
+  std::vector<std::string>* owner_columns = nullptr;  // If set, it receives the name of each CsvColumns::owner_field.
 };
 
 // Passes all events to `sink`, and returns their books. It reads each file once, so a file may be a pipe.

@@ -85,6 +85,66 @@ TEST_F(OpeningAgreementTest, AnOpeningBookHasTheAccountOfItsTrades) {
   EXPECT_EQ(replay_text("client," + kHeader + "X,A,buy,1,1,1\n", opening).exit_status, 0);
 }
 
+TEST_F(OpeningAgreementTest, OnlyAnIdentifierOrAColumnOfTheTradesNamesTheOwner) {
+  for (const std::string column : {"% of Account", "Portfolio weight", "Account name", "Portfolio"}) {
+    const std::string opening = column + ",symbol,position,cash,fees\n12,A,1,500,0\n";
+    EXPECT_EQ(replay_text("Account," + kHeader + "U1,A,buy,1,1,1\n", opening).exit_status, 0) << column;
+  }
+  for (const std::string column : {"Portfolio", "Account no"}) {
+    expect_refusal(
+        replay_text("Portfolio," + kHeader + "Y,A,buy,1,1,1\n", column + ",symbol,position,cash,fees\nX,A,1,5,0\n"),
+        "belongs to another account");
+  }
+}
+
+TEST_F(OpeningAgreementTest, APlaceholderOrARoundedNumberInAClosingFileOpensNoSecondBook) {
+  const auto make_closing_file = [](const std::string& symbol) {
+    return "symbol,position,cash,fees\n" + symbol + ",100,5,0\n";
+  };
+  const std::string text = kHeader + "A,split,2,,\n123456789012,split,2,,\n";
+  for (const char* symbol : {"A NULL NULL", "A - NaT", "1.23457E+11"}) {
+    expect_refusal(replay_text(text, make_closing_file(symbol)), "only in placeholders or a rounded number");
+    EXPECT_EQ(replay_text(text, make_closing_file(symbol), " --symbol-case distinct").exit_status, 0);
+  }
+  for (const char* symbol : {"B NULL", "A 55 Call", "1.23458E+11", "123456789013"}) {
+    EXPECT_EQ(replay_text(text, make_closing_file(symbol)).exit_status, 0) << symbol;
+  }
+}
+
+TEST_F(OpeningAgreementTest, OneOfSeveralAmountsMustFit) {
+  const std::string header = "Notional," + kHeader;
+  EXPECT_EQ(replay_text(header + "93500,A,financing,,0.025,-12.5\n93500,A,dividend,,0.2,100\n").exit_status, 0);
+  expect_refusal(replay_text(header + "93500,A,dividend,,4.8,24\n"), "does not fit the amount");
+}
+
+TEST_F(OpeningAgreementTest, ATaxOrAnExchangeRateHidesNoPriceInCents) {
+  const std::string header = "symbol,side,quantity,price,Amount (USD),Tax\n";
+  expect_refusal(replay_text(header + "A,dividend,,4.8,20.4,3.6\n"), "does not fit the amount");
+  EXPECT_EQ(replay_text(header + "A,dividend,,4.8,13.6,2.4\n").exit_status, 0);
+  expect_refusal(replay_text("FX rate," + kHeader + "1.1,A,dividend,,4.8,26.4\n"), "does not fit the amount");
+  EXPECT_EQ(replay_text("FX rate," + kHeader + "150,A,dividend,,4.8,16\n150,A,dividend,,0.2,15000\n").exit_status, 0);
+}
+
+TEST_F(OpeningAgreementTest, ASignedAmountHasTheSignOfThePayment) {
+  for (const char* row : {"A,dividend,,0.24,24\n", "A,close-out,,10,1000\n"}) {
+    const std::string text = kHeader + "A,sell,600,10,6000\n" + row;
+    expect_refusal(replay_text(text + "B,buy,1,10,-10\n"), "has another sign than the amount");
+    EXPECT_EQ(replay_text(text + "B,buy,1,10,10\n").exit_status, 0);
+  }
+  const ProcessResult result = replay_text(
+      kHeader + "B,buy,1,2,-2\nB,close-out,,2,-5.95\nA,dividend,,0.2,100\nA,sell,600,10,6000\nA,close-out,,10,-1000\n");
+  EXPECT_EQ(result.exit_status, 0) << result;
+}
+
+using KnownIssueOpeningSubtotal = OpeningAgreementTest;
+
+// The file equals a closing file with a book named Total. See journal/names-in-earlier-closing-files.md.
+TEST_F(KnownIssueOpeningSubtotal, ASubtotalInTheClosingFormatIsABook) {
+  const ProcessResult result =
+      replay_text(kHeader + "A,buy,1,1,1\n", "symbol,position,cash,fees\nA,1,5,0\nB,2,5,0\nTotal,3,10,0\nC,7,1,0\n");
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(result.exit_status, 0), "exit_status");
+}
+
 using KnownIssueConvertedAmount = OpeningAgreementTest;
 
 // The amount fits 500 units at 4.8 cents, and 5 units at 4.8. See journal/amount-of-a-position.md.

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <limits>
 #include <span>
+#include <utility>
 
 #include "replay/input/csv/number_reader.hpp"
 
@@ -31,6 +32,13 @@ bool is_certain_multiplier(double ratio) {
 
 float convert_to_float(double magnitude) {
   return static_cast<float>(std::fmin(magnitude, std::numeric_limits<float>::max()));
+}
+
+bool fits_payment(const StatedAmount& amount, double value, EventKind kind, double payment) {
+  const double slack =
+      amount.listed_charges + kRoundingTolerance + (kind == EventKind::kCloseOut ? kMaxUnlistedCharge : 0);
+  return std::abs(payment) < (std::abs(value) + slack) * kMaxChargedRatio &&
+         std::abs(payment) > (std::abs(value) - slack) / kMaxChargedRatio;
 }
 
 // One event under one decimal separator.
@@ -150,26 +158,34 @@ class AmountComparison {
     return is_near(amount, notional_) || (is_explained(amount) && is_whole_amount(field));
   }
 
-  [[nodiscard]] StatedAmount get_stated_amount() const {
+  [[nodiscard]] StatedAmount get_stated_amount(const AmountSigns& signs) const {
     StatedAmount stated{.may_have_other_currency = columns_.has_other_currency || has_other_currency_sign()};
-    if (std::ranges::any_of(columns_.exchange_rate_fields, [&](std::size_t field) {
-          const double rate = estimate_magnitudes(get_field(row_, field))[0];
-          return rate != 0 && rate != 1;
-        })) {
-      return stated;
-    }
-    // The greatest amount is the one before tax.
-    for (const std::size_t field : columns_.whole_amount_fields) {
-      for (std::size_t index = 0; index < kSeparators.size(); ++index) {
-        const double magnitude = estimate_magnitude(get_field(row_, field), kSeparators[index]);
-        stated.magnitudes[index] = std::max(stated.magnitudes[index], convert_to_float(magnitude));
+    std::vector<double> factors{1};
+    for (const std::size_t field : columns_.exchange_rate_fields) {
+      if (const double rate = estimate_magnitudes(get_field(row_, field))[0]; rate != 0 && rate != 1) {
+        factors.push_back(rate);
+        factors.push_back(1 / rate);
       }
     }
-    double charges = event_.kind == EventKind::kCloseOut ? kMaxUnlistedCharge : 0;
+    for (std::uint32_t index = 0; index < columns_.amount_fields.size(); ++index) {
+      const std::size_t field = columns_.amount_fields[index];
+      double previous_magnitude = 0;
+      for (const char separator : kSeparators) {
+        const double magnitude = is_whole_amount(field) ? estimate_magnitude(get_field(row_, field), separator) : 0;
+        if (std::exchange(previous_magnitude, magnitude) == magnitude) {
+          continue;
+        }
+        for (const double factor : factors) {
+          const float value = convert_to_float(magnitude * factor);
+          stated.readings.push_back({signs.is_negative(row_, index) ? -value : value, index});
+        }
+      }
+    }
+    double charges = 0;
     for (const std::size_t field : get_fee_fields()) {
       charges += estimate_magnitudes(get_field(row_, field))[1];
     }
-    stated.max_charges = convert_to_float(charges);
+    stated.listed_charges = convert_to_float(charges);
     return stated;
   }
 
@@ -270,20 +286,39 @@ bool may_be_multiplier(double ratio) {
   return std::abs(quarters - step * std::round(quarters / step)) < kTolerance * quarters;
 }
 
-StatedAmount read_stated_amount(const CsvRow& row, const CsvColumns& columns, const Event& event) {
-  return AmountComparison(row, columns, event, '.').get_stated_amount();
+bool may_be_payment(const StatedAmount& amount, EventKind kind, double payment) {
+  bool is_in_cents = false;
+  for (const StatedAmount::Reading& reading : amount.readings) {
+    if (fits_payment(amount, reading.value, kind, payment)) {
+      return true;
+    }
+    const double magnitude = std::abs(reading.value);
+    const double difference = std::abs(std::abs(payment) / 100 - magnitude);
+    is_in_cents = is_in_cents ||
+                  std::min(difference, std::abs(difference - amount.listed_charges)) < magnitude * kChargeTolerance;
+  }
+  return amount.may_have_other_currency && payment != 0 && !is_in_cents;
 }
 
-bool may_be_payment(const StatedAmount& amount, double payment) {
-  const double slack = amount.max_charges + kRoundingTolerance;
-  const auto is_within_charges = [&](double magnitude) {
-    return payment < (magnitude + slack) * kMaxChargedRatio && payment > (magnitude - slack) / kMaxChargedRatio;
-  };
-  const auto is_in_cents = [&](double magnitude) {
-    return std::abs(payment / 100 - magnitude) < magnitude * kChargeTolerance;
-  };
-  return std::ranges::any_of(amount.magnitudes, is_within_charges) ||
-         (amount.may_have_other_currency && payment != 0 && std::ranges::none_of(amount.magnitudes, is_in_cents));
+bool has_opposite_sign(const StatedAmount& amount, EventKind kind, double payment, const std::vector<bool>& is_signed) {
+  // Financing changes no cash, and charges may exceed the proceeds of a small position.
+  if (kind == EventKind::kFinancing || (payment >= 0 && fits_payment(amount, 0, kind, payment))) {
+    return false;
+  }
+  bool has_fitting_amount = false;
+  for (const auto& [value, amount_index] : amount.readings) {
+    if (is_signed.at(amount_index) && fits_payment(amount, value, kind, payment)) {
+      if ((value < 0) == (payment < 0)) {
+        return false;
+      }
+      has_fitting_amount = true;
+    }
+  }
+  return has_fitting_amount;
+}
+
+StatedAmount AmountChecker::read_stated_amount(const CsvRow& row, const Event& event) const {
+  return AmountComparison(row, columns_, event, '.').get_stated_amount(signs_);
 }
 
 void AmountChecker::check_event(const CsvRow& row, const Event& event) {

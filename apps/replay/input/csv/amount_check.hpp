@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "replay/input/csv/amount_signs.hpp"
 #include "replay/input/csv/csv_columns.hpp"
@@ -17,10 +18,11 @@ namespace rankscan::replay {
 // Whether `ratio` is as round as 0.01, 0.5, 1.25 or 50.
 [[nodiscard]] bool may_be_multiplier(double ratio);
 
-// For an event that pays for the whole position.
-[[nodiscard]] StatedAmount read_stated_amount(const CsvRow& row, const CsvColumns& columns, const Event& event);
-// Whether tax, charges or another currency can explain the difference from `payment`, which is not negative.
-[[nodiscard]] bool may_be_payment(const StatedAmount& amount, double payment);
+// Whether tax, charges or another currency can explain the difference of one amount from the magnitude of `payment`.
+[[nodiscard]] bool may_be_payment(const StatedAmount& amount, EventKind kind, double payment);
+// Whether amounts in the columns of `is_signed` have the magnitude of `payment`, and none of them has its sign.
+[[nodiscard]] bool has_opposite_sign(const StatedAmount& amount, EventKind kind, double payment,
+                                     const std::vector<bool>& is_signed);
 
 // Its methods throw InputError.
 class AmountChecker {
@@ -32,6 +34,8 @@ class AmountChecker {
   // Fails unless an amount of `row` is near quantity times price, or its fees, exchange rates or currency explain the
   // difference. An amount such as 150,500 depends on the decimal separator, so it may fail only in finish().
   void check_event(const CsvRow& row, const Event& event);
+  // For an event that pays for the whole position.
+  [[nodiscard]] StatedAmount read_stated_amount(const CsvRow& row, const Event& event) const;
   void finish(std::optional<char> decimal_separator) const;
 
   [[nodiscard]] AmountSigns& get_signs() noexcept { return signs_; }

@@ -9,7 +9,9 @@
 namespace rankscan::replay {
 
 AmountSigns::AmountSigns(const CsvColumns& columns)
-    : columns_(columns), conventions_(columns.amount_fields.size() + 1) {
+    : columns_(columns),
+      conventions_{std::vector<Convention>(columns.amount_fields.size() + 1),
+                   std::vector<Convention>(columns.amount_fields.size())} {
   for (const std::size_t field : columns.amount_fields) {
     const bool is_debit = NamePattern{"", "DEBIT", "CREDIT"}.matches_name(columns.names[field]);
     const bool is_credit = NamePattern{"", "CREDIT", "DEBIT"}.matches_name(columns.names[field]);
@@ -52,24 +54,34 @@ bool AmountSigns::is_double_entry(const CsvRow& row, std::size_t amount_index) c
   return false;
 }
 
+std::vector<bool> AmountSigns::find_signed_columns() const {
+  std::vector<bool> is_signed;
+  is_signed.reserve(amount_columns_.size());
+  for (const AmountColumn& column : amount_columns_) {
+    is_signed.push_back(conventions_.directions[column.convention_index][kPurchase].value_or(false));
+  }
+  return is_signed;
+}
+
 bool AmountSigns::has_new_direction(const CsvRow& row, Payment payment, std::size_t amount_index) const {
-  return conventions_[amount_columns_[amount_index].convention_index][payment] != is_negative(row, amount_index) &&
+  return conventions_.directions[amount_columns_[amount_index].convention_index][payment] !=
+             is_negative(row, amount_index) &&
          !is_double_entry(row, amount_index);
 }
 
 bool AmountSigns::has_new_sign(const CsvRow& row, const Event& event, std::size_t amount_index) const {
   const std::optional<Payment> payment = classify_payment(event);
-  return payment && (amount_columns_[amount_index].written_signs[*payment] != has_written_sign(row, amount_index) ||
+  return payment && (conventions_.written_signs[amount_index][*payment] != has_written_sign(row, amount_index) ||
                      has_new_direction(row, *payment, amount_index));
 }
 
 void AmountSigns::add_sign(const CsvRow& row, const Event& event, std::size_t amount_index) {
   RANKSCAN_ASSERT(has_new_sign(row, event, amount_index));
-  Convention& convention = conventions_[amount_columns_[amount_index].convention_index];
+  Convention& convention = conventions_.directions[amount_columns_[amount_index].convention_index];
   const Payment event_payment = classify_payment(event).value_or(kPurchase);
   const bool written_sign = has_written_sign(row, amount_index);
   bool has_other_sign =
-      std::exchange(amount_columns_[amount_index].written_signs[event_payment], written_sign) == !written_sign;
+      std::exchange(conventions_.written_signs[amount_index][event_payment], written_sign) == !written_sign;
   if (has_new_direction(row, event_payment, amount_index)) {
     has_other_sign = has_other_sign || convention[event_payment].has_value();
     convention[event_payment] = is_negative(row, amount_index);

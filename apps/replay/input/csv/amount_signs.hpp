@@ -19,6 +19,10 @@ class AmountSigns {
  public:
   enum Payment : std::uint8_t { kPurchase, kSale, kDividendReceived, kDividendPaid, kPaymentCount };
   using Convention = std::array<std::optional<bool>, kPaymentCount>;  // Whether each payment is negative.
+  struct Conventions {
+    std::vector<Convention> directions;
+    std::vector<Convention> written_signs;  // Of each column. All debits may have a minus sign, but not only some.
+  };
 
   // `columns` outlives this object.
   explicit AmountSigns(const CsvColumns& columns);
@@ -28,9 +32,13 @@ class AmountSigns {
   // Requires has_new_sign. Throws InputError if the sign contradicts the event or the earlier signs.
   void add_sign(const CsvRow& row, const Event& event, std::size_t amount_index);
 
-  [[nodiscard]] const std::vector<Convention>& get_conventions() const noexcept { return conventions_; }
+  [[nodiscard]] bool is_negative(const CsvRow& row, std::size_t amount_index) const;
+  // Whether each amount column has the sign of the change in cash, as its purchases show.
+  [[nodiscard]] std::vector<bool> find_signed_columns() const;
+
+  [[nodiscard]] const Conventions& get_conventions() const noexcept { return conventions_; }
   // `conventions` are those of an earlier file with the same amount columns.
-  void set_conventions(const std::vector<Convention>& conventions) { conventions_ = conventions; }
+  void set_conventions(const Conventions& conventions) { conventions_ = conventions; }
 
   // As RowParser::get_revision.
   [[nodiscard]] std::size_t get_revision() const noexcept { return revision_; }
@@ -39,18 +47,16 @@ class AmountSigns {
   struct AmountColumn {
     bool is_debit = false;             // Its amounts are negative without a sign.
     std::size_t convention_index = 0;  // The columns "Debit" and "Credit" share one convention.
-    Convention written_signs{};        // A file may write all its debits with a minus sign, but not only some.
   };
 
   [[nodiscard]] static std::optional<Payment> classify_payment(const Event& event);
   [[nodiscard]] bool is_double_entry(const CsvRow& row, std::size_t amount_index) const;
   [[nodiscard]] bool has_new_direction(const CsvRow& row, Payment payment, std::size_t amount_index) const;
   [[nodiscard]] bool has_written_sign(const CsvRow& row, std::size_t amount_index) const;
-  [[nodiscard]] bool is_negative(const CsvRow& row, std::size_t amount_index) const;
 
   const CsvColumns& columns_;
   std::vector<AmountColumn> amount_columns_;
-  std::vector<Convention> conventions_;
+  Conventions conventions_;
   std::size_t revision_ = 0;
 };
 

@@ -6,7 +6,6 @@
 #include "replay/input/csv/book_properties.hpp"
 #include "replay/input/csv/column_names.hpp"
 #include "replay/input/csv/number_reader.hpp"
-#include "replay/input/stated_amounts.hpp"
 
 namespace rankscan::replay {
 namespace {
@@ -93,8 +92,6 @@ std::uint32_t BookReader::read_book(const CsvRow& row, const Event& event, Symbo
     if (is_trade) {
       check_contract(row, name, book, symbols);
       check_security_ids(row, name, book, symbols);
-    } else {
-      check_netted_accounts(row, event, book, symbols);
     }
     return book;
   } catch (const InputError& error) {
@@ -151,23 +148,13 @@ void BookReader::check_properties(const CsvRow& row, const BookName& name, std::
                                   hash_owner(get_property(row, columns_.owner_field, BookProperty::kOwner, is_trade))});
 }
 
-// Such an event applies to the position of all netted accounts. A second close-out or fee settlement changes nothing.
-void BookReader::check_netted_accounts(const CsvRow& row, const Event& event, std::uint32_t book,
-                                       SymbolTable& symbols) const {
-  if (event.kind != EventKind::kSplit && (!pays_for_position(event) || event.kind == EventKind::kCloseOut)) {
-    return;
-  }
+std::string BookReader::read_netted_account(const CsvRow& row) const {
+  std::string account;
   for (const std::size_t field : columns_.netted_owner_fields) {
-    const std::string& column = columns_.names[field];
     const std::string_view value = get_property(row, field, BookProperty::kOwner, false);
-    const std::string key = fmt::format("{}\n{}", column, static_cast<int>(event.kind));
-    if (const auto first_value = symbols.record_property(book, BookProperty::kOwner, key, value)) {
-      throw InputError(
-          fmt::format("both {0} and {1} in column {2} have this event, but it applies to their netted position; pass "
-                      "--account-column {2}, or list each such event once, in time order and without an account",
-                      quote_value(*first_value), quote_value(value), quote_value(column)));
-    }
+    account.append(account.empty() || value.empty() ? "" : " ").append(value);
   }
+  return account;
 }
 
 void BookReader::check_security_ids(const CsvRow& row, const BookName& name, std::uint32_t book,
@@ -176,6 +163,7 @@ void BookReader::check_security_ids(const CsvRow& row, const BookName& name, std
     const std::string& column = columns_.names[field];
     std::string_view value = is_null_value(get_field(row, field)) ? "" : get_field(row, field);
     value.remove_prefix(std::min(value.find_first_not_of("'0"), value.size()));  // As a spreadsheet does.
+    value.remove_suffix(value.ends_with(".0") ? 2 : 0);                          // A data frame adds it.
     if (const auto first_value = symbols.record_property(book, BookProperty::kType, column, value)) {
       throw InputError(
           fmt::format("column {0} is {1}, but {2} in an earlier trade of {3}; pass --symbol-column {0} if these are "

@@ -25,12 +25,13 @@ class BookReader {
 
   // Returns the index in `symbols`.
   [[nodiscard]] std::uint32_t read_book(const CsvRow& row, const Event& event, SymbolTable& symbols);
+  // The values of the ignored account columns, or empty.
+  [[nodiscard]] std::string read_netted_account(const CsvRow& row) const;
 
  private:
   [[nodiscard]] std::string_view read_symbol(const CsvRow& row);
   void check_properties(const CsvRow& row, const BookName& name, std::uint32_t book, bool is_trade,
                         SymbolTable& symbols) const;
-  void check_netted_accounts(const CsvRow& row, const Event& event, std::uint32_t book, SymbolTable& symbols) const;
   void check_security_ids(const CsvRow& row, const BookName& name, std::uint32_t book, SymbolTable& symbols) const;
   void check_contract(const CsvRow& row, const BookName& name, std::uint32_t book, SymbolTable& symbols);
   [[nodiscard]] std::string get_contract_advice() const;

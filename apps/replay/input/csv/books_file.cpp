@@ -39,6 +39,21 @@ std::size_t count_known_columns(const CsvFields& names) {
   return std::ranges::count_if(kNames, [&](const char* name) { return find_field(names, name) != kNoField; });
 }
 
+// A column such as "Portfolio" or "Account name" is comparable only with one of the same name.
+std::size_t find_owner_field(const CsvFields& names, std::span<const std::string> owner_columns) {
+  for (const std::string& column : owner_columns) {
+    if (const std::size_t field = find_field(names, column); field != kNoField) {
+      return field;
+    }
+  }
+  constexpr NamePattern kOwnerIdNames{
+      "ACCOUNTID ACCOUNTNO ACCOUNTNUMBER ACCT ACCTID ACCTNO ACCID ACCNO CLIENT CLIENTID CLIENTCODE CUSTOMER CUSTOMERID "
+      "KONTO DEPOT"};
+  const auto entry =
+      std::ranges::find_if(names, [&](const std::string& name) { return kOwnerIdNames.matches_name(name); });
+  return entry == names.end() ? kNoField : entry - names.begin();
+}
+
 // What a further column can say about the sign of a position.
 enum class SignColumnKind : std::uint8_t {
   kOther,
@@ -100,11 +115,12 @@ bool may_mark_short_position(SignColumnKind kind, std::string_view value) {
 class BookRowParser {
  public:
   BookRowParser(const TableStart& start, SymbolCase symbol_case, std::optional<char> decimal_separator,
-                bool is_closing_format)
+                bool is_closing_format, std::span<const std::string> owner_columns)
       : names_(start.fields),
         is_closing_format_(is_closing_format),
         account_field_(find_field(names_, "account")),
         symbol_field_(find_field(names_, "symbol")),
+        owner_field_(account_field_ == kNoField ? find_owner_field(names_, owner_columns) : kNoField),
         shape_(names_, start.delimiter, true),
         numbers_(start.delimiter, decimal_separator),
         symbols_(symbol_case) {
@@ -112,11 +128,6 @@ class BookRowParser {
       sign_kinds_.push_back(classify_sign_column(names_[field]));
       if (kCurrencyNames.matches_name(names_[field])) {
         currency_fields_.push_back(field);
-      }
-      if (account_field_ == kNoField && kOwnerNames.matches_name(names_[field]) &&
-          (owner_field_ == kNoField || (kAccountNumberNames.matches_name(names_[field]) &&
-                                        !kAccountNumberNames.matches_name(names_[owner_field_])))) {
-        owner_field_ = field;
       }
     }
     // Cash and fees may be left out, unless a column with another name might hold them.
@@ -234,7 +245,7 @@ class BookRowParser {
   bool is_closing_format_;  // Such a file has the books of an earlier replay, whatever their names.
   std::size_t account_field_;
   std::size_t symbol_field_;
-  std::size_t owner_field_ = kNoField;  // An account that is no part of the names.
+  std::size_t owner_field_;  // An account that is no part of the names.
   std::vector<std::size_t> currency_fields_;
   std::vector<SignColumnKind> sign_kinds_;  // Of each field.
   std::array<std::size_t, kStateSize> value_fields_{};
@@ -327,7 +338,8 @@ std::filesystem::path make_temporary_path(const std::filesystem::path& path) {
 }  // namespace
 
 std::vector<NamedBook> read_books_file(const std::filesystem::path& path, SymbolCase symbol_case,
-                                       std::optional<char> decimal_separator, std::vector<BookProperties>* properties) {
+                                       std::optional<char> decimal_separator, std::vector<BookProperties>* properties,
+                                       std::span<const std::string> owner_columns) {
   try {
     ChunkReader chunks(path);
     const std::optional<TableStart> start = find_table_start(chunks.peek_text(), count_known_columns);
@@ -350,7 +362,8 @@ std::vector<NamedBook> read_books_file(const std::filesystem::path& path, Symbol
     const bool is_closing_format =
         has_closing_format(text) && (text.ends_with('\n') || text.size() == ChunkReader::kMaxChunkBytes);
     chunks.skip_bytes(start->offset);
-    BookRowParser parser(*start, symbol_case, is_closing_format ? std::nullopt : decimal_separator, is_closing_format);
+    BookRowParser parser(*start, symbol_case, is_closing_format ? std::nullopt : decimal_separator, is_closing_format,
+                         owner_columns);
     CsvTokenizer tokenizer(start->delimiter, start->line, [&](const CsvRow& row) { parser.add_row(row); });
     while (!chunks.peek_text().empty()) {
       tokenizer.parse_text(chunks.take_chunk());

@@ -26,11 +26,12 @@ struct NamedBook {
 };
 
 // The names are distinct. The formatting may vary as that of a trade file may. `properties` gets the
-// currency that the file states for each book.
+// currency and the owner that the file states for each book. `owner_columns` are the trades' columns of the owner.
 [[nodiscard]] std::vector<NamedBook> read_books_file(const std::filesystem::path& path,
                                                      SymbolCase symbol_case = SymbolCase::kDistinct,
                                                      std::optional<char> decimal_separator = std::nullopt,
-                                                     std::vector<BookProperties>* properties = nullptr);
+                                                     std::vector<BookProperties>* properties = nullptr,
+                                                     std::span<const std::string> owner_columns = {});
 
 [[nodiscard]] std::string format_books_file(std::span<const NamedBook> books);
 

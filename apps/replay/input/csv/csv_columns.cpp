@@ -157,6 +157,8 @@ class ColumnResolver {
         is_assigned_[field] = true;
       }
     }
+    std::ranges::sort(columns_.netted_owner_fields, {},
+                      [&](std::size_t field) { return normalize_name(columns_.names[field]); });
   }
 
   template <typename Predicate>
@@ -441,6 +443,9 @@ class ColumnResolver {
         std::stable_partition(trade_id_fields.begin(), trade_id_fields.end(),
                               [&](std::size_t field) { return kExecutionIdNames.matches_name(columns_.names[field]); });
     if (first_trade_field != trade_id_fields.begin() && first_trade_field != trade_id_fields.end()) {
+      std::stable_partition(first_trade_field, trade_id_fields.end(), [&](std::size_t field) {
+        return NamePattern{"", "TRADE"}.matches_name(columns_.names[field]);
+      });
       columns_.shared_id_field = *first_trade_field;
     }
     // Beside the identifiers of executions, several of them may share that of their trade.

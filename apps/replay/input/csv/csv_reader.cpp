@@ -70,7 +70,8 @@ void CsvReader::add_event(const Event& event, const RowDetails& details) {
     return;
   }
   const RowEffect effect = context_.recent_events.add_row(event, details);
-  if (details.role == RowRole::kCancellation && context_.time_order.precedes_first_row(event.book, details.time)) {
+  if (details.role == RowRole::kCancellation && !effect.is_linked &&
+      context_.time_order.precedes_first_row(event.book, details.time)) {
     throw InputError(
         fmt::format("line {}: the row cancels a trade, but is older than all rows of its book; remove it and the trade "
                     "that it cancels or, "
@@ -116,6 +117,9 @@ std::uint64_t CsvReader::finish() {
   context_.time_order.finish_file();
   context_.amount_conventions[{header_.columns.names, header_.columns.amount_fields}] =
       parser_.get_amount_signs().get_conventions();
+  if (context_.stated_amounts != nullptr) {
+    context_.stated_amounts->set_signed_columns(parser_.get_amount_signs().find_signed_columns());
+  }
   context_.currency_sign = parser_.get_currency_sign();
   return filtered_row_count_ + parser_.get_filtered_row_count();
 }
@@ -129,7 +133,7 @@ std::optional<CsvReader::SpeculativeResult> CsvReader::parse_speculatively(std::
   const CsvColumns& columns = header.columns;
   const bool has_details = skips_duplicates || columns.has_times() || columns.id_field != kNoField ||
                            !columns.status_fields.empty() || !columns.type_fields.empty() ||
-                           !columns.whole_amount_fields.empty();
+                           !columns.whole_amount_fields.empty() || !columns.netted_owner_fields.empty();
   buffers.events.clear();
   buffers.details.clear();
   SpeculativeResult result{.symbols = SymbolTable(symbol_case), .rows = std::move(buffers)};
@@ -172,7 +176,7 @@ void CsvReader::retire_oldest_chunk() {
     }
     for (std::size_t index = 0; index < details.size(); ++index) {
       context_.recent_events.prefetch_rows(std::span(events).subspan(index), std::span(details).subspan(index));
-      RowDetails row = details[index];
+      RowDetails& row = details[index];
       row.line += tokenizer_.get_line() - 1;
       add_event(events[index], row);
     }

@@ -47,7 +47,7 @@ struct InputContext {
   BookEventLog book_events;
   StatedAmounts* stated_amounts = nullptr;
   // By the header and its amount fields. Such files come from one source, and sign their amounts alike.
-  std::map<std::pair<CsvFields, std::vector<std::size_t>>, std::vector<AmountSigns::Convention>> amount_conventions;
+  std::map<std::pair<CsvFields, std::vector<std::size_t>>, AmountSigns::Conventions> amount_conventions;
   std::string_view currency_sign;
 };
 

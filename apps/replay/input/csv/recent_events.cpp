@@ -96,6 +96,26 @@ void RecentEvents::begin_file(std::string file_name, std::span<const std::string
                                    !std::ranges::all_of(id_columns, &IdColumn::is_execution_id);
   log_.begin_file(has_both_id_columns);
   files_.push_back({row_count_, std::move(file_name), std::move(id_columns), has_both_id_columns});
+  for (std::size_t index = 0; policy_ != DuplicatePolicy::kKeep && index + 1 < files_.size(); ++index) {
+    check_shared_id_column(files_[index], files_.back());
+    check_shared_id_column(files_.back(), files_[index]);
+  }
+}
+
+// A row records only one identifier beside that of its execution, so `other` must not be identified by a further one.
+void RecentEvents::check_shared_id_column(const FileStart& file, const FileStart& other) {
+  if (!file.has_both_id_columns || other.id_columns.empty()) {
+    return;
+  }
+  const auto shared_column = std::ranges::find(file.id_columns, false, &IdColumn::is_execution_id);
+  const IdColumn& column = other.id_columns.front();
+  if (std::ranges::count(shared_column + 1, file.id_columns.end(), column.normalized_name, &IdColumn::normalized_name) >
+      0) {
+    throw InputError(fmt::format(
+        "column {0} identifies the trades of {1}, but column {2} those of {3}, so an overlap cannot be found; pass "
+        "--ignore-column {2}",
+        quote_value(column.name), other.name, quote_value(shared_column->name), file.name));
+  }
 }
 
 // `row` must have an identifier.
@@ -592,6 +612,19 @@ void RecentEvents::check_cancellation_sign(const RowDetails& details, bool is_ne
   }
 }
 
+bool RecentEvents::has_recent_trade_id(std::uint32_t book, std::uint64_t id_hash) const {
+  for (std::uint64_t row = row_count_, first_row = row_count_ - get_max_distance(); row-- > first_row;) {
+    const std::size_t index = row % kCapacity;
+    const Identifier& identifier = identifiers_[index];
+    if (events_[index].book == book && states_[index] != State::kCancellation &&
+        (identifier.trade_id.value == id_hash ||
+         (identifier.id_hash == id_hash && !get_id_column(row).is_execution_id))) {
+      return true;
+    }
+  }
+  return false;
+}
+
 // Cancellations are rare, so a linear search costs less than an index of all trades.
 RowEffect RecentEvents::cancel_trade(const Event& event, const RowDetails& details) {
   const std::uint64_t trade_id_hash = details.reference_hash != 0 ? details.reference_hash : details.id_hash;
@@ -619,7 +652,8 @@ RowEffect RecentEvents::cancel_trade(const Event& event, const RowDetails& detai
     const std::uint64_t shared_id_hash = id_hash == 0 ? 0 : identifiers_[index].trade_id.value;
     const bool is_referenced =
         (id_hash == details.reference_hash &&
-         (shared_id_hash == 0 || details.reference_kind != ReferenceKind::kTradeId)) ||
+         (shared_id_hash == 0 || details.reference_kind != ReferenceKind::kTradeId ||
+          !has_recent_trade_id(event.book, id_hash))) ||
         (shared_id_hash == details.reference_hash && details.reference_kind != ReferenceKind::kExecutionId &&
          !(is_repeated && states_[index] == State::kLive));
     const bool is_identified = details.reference_hash != 0 ? is_referenced : has_own_id;
@@ -646,7 +680,7 @@ RowEffect RecentEvents::cancel_trade(const Event& event, const RowDetails& detai
     if (!is_linked) {
       remove_repeated_trade(*cancelled_row);
     }
-    return {false, event, *cancelled_row < files_.back().first_row ? -1 : 0};
+    return {false, event, *cancelled_row < files_.back().first_row ? -1 : 0, true};
   }
   if (!identified.row) {
     check_unlinked_cancellation(details, others.row && (details.reference_hash == 0 || !has_identifiers_),
@@ -671,7 +705,7 @@ RowEffect RecentEvents::cancel_trade(const Event& event, const RowDetails& detai
   expected_cancellations_.erase(trade_row);
   paired_row_count_ += trade_row >= files_.back().first_row ? 2 : 0;
   ++cancellation_count_;
-  return {false, events_[index], -1};
+  return {false, events_[index], -1, identified.row.has_value()};
 }
 
 }  // namespace rankscan::replay

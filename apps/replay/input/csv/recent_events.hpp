@@ -65,6 +65,7 @@ struct RowDetails {
   bool requires_same_id = false;  // A cancellation may only remove a trade with its identifier.
   std::uint64_t value_hash = 0;   // Of the symbol, quantity and price, in a file with a status and a filter.
   StatedAmount amount{};
+  std::string netted_account{};  // Of an event other than a trade.
 };
 
 // What a row has done.
@@ -72,6 +73,7 @@ struct RowEffect {
   bool is_new_event = false;  // False for a skipped duplicate and a cancellation.
   Event event;                // For a cancellation, the trade.
   int count = 0;              // How the row changes the number of such events that its file has by itself.
+  bool is_linked = false;     // An identifier links the cancellation to its trade.
 };
 
 // Its methods throw InputError.
@@ -164,6 +166,8 @@ class RecentEvents {
   [[nodiscard]] const IdColumn& get_id_column(std::uint64_t row) const;
   [[nodiscard]] const IdColumn& get_id_column(const RowDetails& details) const;
   [[nodiscard]] bool has_separate_numbering(std::uint64_t row, const RowDetails& details) const;
+  [[nodiscard]] bool has_recent_trade_id(std::uint32_t book, std::uint64_t id_hash) const;
+  static void check_shared_id_column(const FileStart& file, const FileStart& other);
   void check_cancellation_sign(const RowDetails& details, bool is_negated, bool is_linked);
   void log_identifiers(EventRange rows);
   [[noreturn]] void throw_logged_repetition(const IdentifierLog::Entry& earlier,

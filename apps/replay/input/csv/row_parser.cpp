@@ -48,10 +48,11 @@ IdText expand_exponent(std::string_view text, std::size_t exponent_index, std::s
                           exponent < std::numeric_limits<std::uint64_t>::digits10 &&
                           decimals.find_first_not_of('0', exponent) == std::string_view::npos;
   // Java writes no plus sign, and omits only zeros.
-  const bool is_exact = is_integer && exponent < std::numeric_limits<double>::digits10 &&
-                        (exponent <= decimals.size() || !has_plus || (text[1] == 'e' && exponent < kDefaultPrecision));
+  const bool is_exact =
+      is_integer && exponent < std::numeric_limits<double>::digits10 &&
+      (exponent <= decimals.size() || !has_plus || (exponent_index == 1 && exponent < kDefaultPrecision));
   // A spreadsheet rounds a long number to "1.23457E+11", which many trades then share.
-  if (!is_exact && has_plus && text[exponent_index] == 'E') {
+  if (!is_exact && has_plus && exponent_index > 1 && text[exponent_index] == 'E') {
     return {};
   }
   if (!is_integer) {
@@ -252,7 +253,10 @@ std::optional<ParsedRow> RowParser::parse_row(const CsvRow& row, SymbolTable& sy
     check_event(row, parsed, symbols);
   }
   if (pays_for_position(parsed.event) && !columns_.whole_amount_fields.empty()) {
-    parsed.details.amount = read_stated_amount(row, columns_, parsed.event);
+    parsed.details.amount = amounts_.read_stated_amount(row, parsed.event);
+  }
+  if (!is_trade) {
+    parsed.details.netted_account = books_.read_netted_account(row);
   }
   if (columns_.has_times()) {
     parsed.details.time = read_time(row);
@@ -302,8 +306,8 @@ void RowParser::finish() const {
 
 std::size_t RowParser::get_revision() const noexcept {
   return numbers_.get_revision() + selector_.get_revision() + agreement_.get_revision() + amounts_.get_revision() +
-         shape_.get_revision() + (has_comment_marks_ ? 1 : 0) + (has_negative_sales_ ? 1 : 0) +
-         (has_signed_quantities_ ? 1 : 0);
+         shape_.get_revision() + (has_comment_marks_ ? 1 : 0) + (has_bare_marks_ ? 1 : 0) +
+         (has_negative_sales_ ? 1 : 0) + (has_signed_quantities_ ? 1 : 0);
 }
 
 std::string_view RowParser::get_value(const CsvRow& row, Column column) const {
@@ -337,7 +341,8 @@ void RowParser::check_is_no_other_header(const CsvRow& row) const {
 void RowParser::check_comment_mark(const CsvRow& row) {
   const std::string_view text = row.fields.front();
   const bool has_mark = text.starts_with("//") || text.starts_with(columns_.fields[kSymbolColumn] == 0 ? "# " : "#");
-  if (has_comment_marks_ != has_mark && !is_null_value(text) && !follows_convention(has_comment_marks_, has_mark)) {
+  if (!follows_convention(has_bare_marks_, text == "#" || text == "//") ||
+      (has_comment_marks_ != has_mark && !is_null_value(text) && !follows_convention(has_comment_marks_, has_mark))) {
     throw_row_error(row,
                     "only some rows begin with # or //, so those may be commented out; remove those rows, or their "
                     "marks if they are events");

@@ -76,6 +76,7 @@ class RowParser {
   RowOrder row_order_;
   std::uint64_t filtered_row_count_ = 0;
   // The conventions of the file. Each is set once.
+  std::optional<bool> has_bare_marks_;  // The first field is only "#" or "//".
   std::optional<bool> has_comment_marks_;
   std::optional<bool> has_negative_sales_;
   bool has_signed_quantities_;  // Without a side column: an option or a negative quantity has confirmed it.

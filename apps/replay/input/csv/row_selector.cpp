@@ -52,23 +52,45 @@ bool has_identifier(const CsvRow& row, const CsvColumns& columns) {
   return std::ranges::any_of(columns.id_fields, [&](const IdField& id) { return !get_field(row, id.field).empty(); });
 }
 
+// Whether the first phrase such as "3-for-2" in `text` states another ratio.
+bool states_other_ratio(std::string text, std::int64_t ratio) {
+  constexpr std::string_view kNumberCharacters = "0123456789.,:/-";
+  std::ranges::transform(text, text.begin(), to_upper);
+  // Returns 0 for a date, a year or a ratio, as in "10:1 for 100 shares".
+  const auto parse_count = [](std::string_view number) {
+    number = number.substr(0, number.find_last_of("0123456789") + 1);
+    number.remove_prefix(std::min(number.find_first_of("0123456789"), number.size()));
+    const bool is_count = number.find_first_of(":/-") == std::string_view::npos &&
+                          number.find_first_of(".,") == number.find_last_of(".,") &&
+                          !(number.size() == 4 && number > "2000" && number < "2100");
+    return is_count ? estimate_magnitudes(number) : std::array<double, 2>{};
+  };
+  for (std::size_t index = text.find("FOR"); index != std::string::npos; index = text.find("FOR", index + 1)) {
+    std::string_view before = std::string_view(text).substr(0, index);
+    before = before.substr(0, before.find_last_not_of(" -_") + 1);
+    std::string_view after = std::string_view(text).substr(index + 3);
+    after.remove_prefix(std::min(after.find_first_not_of(" -_"), after.size()));
+    const auto new_counts = parse_count(before.substr(before.find_last_not_of(kNumberCharacters) + 1));
+    const auto old_counts = parse_count(after.substr(0, after.find_first_not_of(kNumberCharacters)));
+    if (new_counts[0] != 0 && old_counts[0] != 0 && is_digit(before.back())) {
+      return std::ranges::none_of(old_counts, [&](double old_count) {
+        return std::ranges::count(new_counts, old_count * static_cast<double>(ratio)) > 0;
+      });
+    }
+  }
+  return false;
+}
+
 // As "Reverse split" and "3-for-2" do.
 bool contradicts_split(std::string_view column_name, std::string_view text, std::int64_t ratio) {
   if (looks_like_number(text) && has_nonzero_digit(text) &&
       NamePattern{"RATIO", "SPLITRATIO SPLITFACTOR"}.matches_name(column_name)) {
-    const std::size_t colon = text.find_first_of(":/");
+    const std::size_t colon = text.find_first_of(":/-", 1);
     const double divisor = colon == std::string_view::npos ? 1 : estimate_magnitudes(text.substr(colon + 1))[0];
     return std::ranges::count(estimate_magnitudes(text.substr(0, colon)), divisor * static_cast<double>(ratio)) == 0;
   }
-  const std::vector<std::string> words = split_words(text);
-  const bool has_separator = text.find_first_of(".,") < text.size() - 1;
-  for (std::size_t index = 1; index + 1 < words.size() && !has_separator; ++index) {
-    if (words[index] == "FOR" && looks_like_number(words[index - 1]) && looks_like_number(words[index + 1]) &&
-        estimate_magnitude(words[index - 1]) != estimate_magnitude(words[index + 1]) * static_cast<double>(ratio)) {
-      return true;
-    }
-  }
-  return NamePattern{"REVERSE", "REVERSESPLIT REVERSESTOCKSPLIT REVSPLIT CONSOLIDATION"}.matches_name(text);
+  return states_other_ratio(std::string(text), ratio) ||
+         NamePattern{"REVERSE", "REVERSESPLIT REVERSESTOCKSPLIT REVSPLIT CONSOLIDATION"}.matches_name(text);
 }
 
 std::string describe_field(const CsvRow& row, const CsvColumns& columns, std::size_t field) {
@@ -456,7 +478,8 @@ void RowSelector::check_corporate_action(const CsvRow& row, const Event& event, 
       advice = "a payment to the book; write units that are received as a buy, and a tax with a negative price";
     }
   }
-  if (advice != nullptr) {
+  // An account may have a name such as "Stock Dividend Growth".
+  if (advice != nullptr && !kOwnerNames.matches_name(columns_.names[column.field])) {
     throw_row_error(row, "{}, so the row may not be {}, or pass --ignore-column {} if the rows are right as they are",
                     describe_field(row, columns_, column.field), advice, quote_value(columns_.names[column.field]));
   }

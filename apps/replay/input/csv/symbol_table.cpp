@@ -3,8 +3,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <charconv>
 
 #include "replay/input/csv/book_properties.hpp"
+#include "replay/input/csv/column_names.hpp"
 #include "replay/input/event.hpp"
 #include "replay/input/input_error.hpp"
 #include "replay/input/text.hpp"
@@ -32,6 +34,26 @@ std::string fold_spelling(std::string_view text) {
   std::string spelling = remove_fraction_zeros(fold_unicode(std::string(text)));
   spelling.erase(spelling.find_last_not_of('.') + 1);
   return spelling.erase(0, spelling.find_first_not_of("0'#"));
+}
+
+// "A NULL NULL" becomes "A".
+std::string remove_placeholders(std::string_view symbol) {
+  std::string result(symbol.substr(0, symbol.find(' ')));
+  for (std::size_t begin = result.size(); begin < symbol.size();) {
+    const std::string_view word = symbol.substr(begin + 1, symbol.find(' ', begin + 1) - begin - 1);
+    if (word.empty() || !(is_null_value(word) || word == "NaT")) {
+      result.append(" ").append(word);
+    }
+    begin += word.size() + 1;
+  }
+  return result;
+}
+
+// "123456789012" becomes "1.23457E+11", as in a spreadsheet.
+std::string round_long_number(std::string_view text) {
+  double number = 0;
+  const bool is_number = std::from_chars(text.begin(), text.end(), number).ptr == text.end();
+  return is_number && number >= 1e11 ? fmt::format("{:.5E}", number) : std::string(text);
 }
 
 [[noreturn]] void throw_similar_names(std::string_view name, std::string_view earlier_name) {
@@ -71,11 +93,35 @@ std::uint32_t SymbolTable::find_or_add_book(const BookName& name, std::optional<
     if (similar_book < first_stored_book.value_or(book)) {
       throw_similar_names(key_, names_[similar_book]);
     }
+    check_legacy_names(first_stored_book);
   }
   names_.push_back(key_);
   contracts_.emplace_back();
   properties_.emplace_back();
   return books_[key_] = book;
+}
+
+// Closing files and converted files of earlier versions may have placeholders and rounded numbers in their names.
+void SymbolTable::check_legacy_names(std::optional<std::size_t> first_stored_book) {
+  const BookName name = split_book_name(key_);
+  const std::string symbol = remove_placeholders(name.symbol);
+  const bool is_legacy = first_stored_book && (symbol != name.symbol || key_.find("E+") != std::string::npos);
+  if (!is_legacy && legacy_books_.empty()) {
+    return;
+  }
+  std::string reduced_name;
+  join_book_name({round_long_number(name.account), round_long_number(symbol)}, reduced_name);
+  const auto& books = is_legacy && books_.contains(reduced_name) ? books_ : legacy_books_;
+  if (const auto entry = books.find(reduced_name);
+      entry != books.end() && entry->second < first_stored_book.value_or(names_.size())) {
+    throw InputError(fmt::format(
+        "{} differs from {} only in placeholders or a rounded number; rename the opening book or convert the files "
+        "again for one book, or pass --symbol-case distinct for two",
+        describe_book(name), describe_book(split_book_name(names_[entry->second]))));
+  }
+  if (is_legacy) {
+    legacy_books_.emplace(std::move(reduced_name), static_cast<std::uint32_t>(names_.size()));
+  }
 }
 
 std::vector<std::uint32_t> SymbolTable::add_stored_books(const std::vector<std::string>& names,

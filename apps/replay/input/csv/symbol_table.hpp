@@ -53,11 +53,14 @@ class SymbolTable {
 
   // A stored name may look like those of the books from `first_stored_book` on.
   std::uint32_t find_or_add_book(const BookName& name, std::optional<std::size_t> first_stored_book);
+  // For the new book in key_.
+  void check_legacy_names(std::optional<std::size_t> first_stored_book);
 
   SymbolCase symbol_case_;
   std::vector<std::string> names_;
   std::unordered_map<std::string, std::uint32_t> books_;
   std::unordered_map<std::string, std::uint32_t> books_by_spelling_;  // Finds names that look alike.
+  std::unordered_map<std::string, std::uint32_t> legacy_books_;       // By their names without placeholders.
   std::vector<PropertyColumn> property_columns_;
   std::vector<std::optional<std::string>> contracts_;  // Of each book.
   std::vector<BookProperties> properties_;             // Of each book.

@@ -97,5 +97,12 @@ TEST(AmountSignTest, FilesWithOneHeaderHaveOneConvention) {
       SizeIs(4));
 }
 
+TEST(AmountSignTest, FilesWithOneHeaderWriteTheirDebitsWithOneSign) {
+  const std::string header = "symbol,side,quantity,price,Debit,Credit\n";
+  const std::string first = header + "A,buy,100,10,1000,\n";
+  expect_sequence_error({first, header + "A,buy,9,10,-90,\n"}, "whose sign does not fit");
+  EXPECT_THAT(convert_texts({first, header + "A,buy,9,10,90,\n"}).events, SizeIs(2));
+}
+
 }  // namespace
 }  // namespace rankscan::replay

@@ -70,5 +70,70 @@ TEST(BookEventTest, ARatioColumnEqualsTheQuantityOfASplit) {
   }
 }
 
+TEST(BookEventTest, NettedAccountsMayHaveEventsOfDifferentDates) {
+  const CsvOptions options{.ignored_columns = {"account"}};
+  const auto make_file = [](const char* row, const char* date) {
+    return fmt::format("account,date,{0}X,2031-03-14,{1}Y,{2},{1}", kHeader, row, date);
+  };
+  for (const char* row : kEventRows) {
+    EXPECT_THAT(convert_text(make_file(row, "2031-06-14"), options), SizeIs(2));
+    expect_error(make_file(row, "2031-03-14"), R"(both "X" and "Y")", options);
+  }
+  expect_error(make_file("A,split,2,\n", "2031-03-17"), R"(both "X" and "Y")", options);
+  EXPECT_THAT(convert_text(make_file("A,financing,,0.1\n", "2031-03-15"), options), SizeIs(2));
+}
+
+TEST(BookEventTest, NettedAccountsAreComparedAcrossColumnNames) {
+  const CsvOptions options{.ignored_columns = {"account", "client"}};
+  const std::string first = "account," + kHeader + "X,A,split,2,\n";
+  const std::string second = "client," + kHeader + "Y,A,buy,1,1\n";
+  expect_sequence_error({first, second + "Y,A,split,2,\n"}, R"(both "X" and "Y")", options);
+  EXPECT_THAT(convert_texts({first, second + "X,A,split,2,\n"}, options).events, SizeIs(3));
+}
+
+TEST(BookEventTest, NettedAccountsCloseOutAtOnePrice) {
+  const CsvOptions options{.ignored_columns = {"account"}};
+  const std::string text = "account," + kHeader + "X,A,close-out,,11\n";
+  expect_error(text + "Y,A,close-out,,20\n", R"(both "X" and "Y")", options);
+  EXPECT_THAT(convert_text(text + "Y,A,buy,1,1\nY,A,close-out,,20\n", options), SizeIs(3));
+}
+
+TEST(BookEventTest, AnOverlapOfSeveralDaysIsFoundInFileOrder) {
+  const auto make_file = [](int first_day, int last_day) {
+    std::string text = "date," + kHeader;
+    for (int day = first_day; day <= last_day; ++day) {
+      text += fmt::format("2031-03-{},A,financing,,0.01\n", day);
+    }
+    return text;
+  };
+  const CsvOptions options{.row_order = RowOrder::kFile};
+  for (const int last_day : {14, 18}) {
+    expect_sequence_error({make_file(13, 16), make_file(14, last_day)}, "the files may overlap", options);
+  }
+  EXPECT_THAT(convert_texts({make_file(13, 16), make_file(17, 18)}, options).events, SizeIs(6));
+}
+
+TEST(BookEventTest, PunctuationHidesNoRatioAndMakesNone) {
+  const auto make_file = [](const char* description) {
+    return fmt::format("Description,{}\"{}\",A,split,10,\n", kHeader, description);
+  };
+  for (const char* description : {"ACME Inc. 1-for-10 split", "ACME, Corp. 3 for 2.", "Split 1.5 for 1"}) {
+    expect_error(make_file(description), "so the row may not be a split");
+  }
+  for (const char* description :
+       {"ACME Inc. 10-for-1.", "Split 10:1 for 100 shares", "10.0 for 1.0", "10 for 1 for 7 shares",
+        "Split of March 14, 2031 for 100 shares", "14.03.2031 for 100 shares"}) {
+    EXPECT_THAT(convert_text(make_file(description)), SizeIs(1)) << description;
+  }
+  EXPECT_THAT(convert_text("Ratio," + kHeader + "10-1,A,split,10,\n"), SizeIs(1));
+}
+
+TEST(BookEventTest, TheNameOfAnAccountDescribesNoEvent) {
+  for (const char* name : {"Stock Dividend Growth", "Pension consolidation"}) {
+    EXPECT_THAT(convert_text(fmt::format("Portfolio,{0}{1},A,split,2,\n{1},A,dividend,,5\n", kHeader, name)),
+                SizeIs(2));
+  }
+}
+
 }  // namespace
 }  // namespace rankscan::replay

@@ -45,5 +45,9 @@ TEST(BookIdentityTest, AFilterDoesNotMissAnotherSpellingOfItsNumber) {
   }
 }
 
+TEST(BookIdentityTest, ADataFrameMayWriteASecurityIdentifierAsAFloat) {
+  EXPECT_THAT(convert_text("CUSIP," + kHeader + "037833100,A,buy,1,4\n37833100.0,A,buy,2,4\n"), SizeIs(2));
+}
+
 }  // namespace
 }  // namespace rankscan::replay

@@ -119,5 +119,33 @@ TEST(IdentifierTest, CaseSensitiveIdentifiersAreDistinct) {
   }
 }
 
+TEST(IdentifierTest, AnExponentWithoutASeparatorMayBeInUpperCase) {
+  const std::string text = kTradeHeader + "1E+05,A,buy,100,10\n";
+  const std::vector texts{text + "1,A,buy,1,10\n", text + "2,A,buy,2,10\n"};
+  expect_sequence_error(texts, "repeats the identifier");
+  EXPECT_THAT(convert_texts(texts, kSkip).events, SizeIs(3));
+}
+
+TEST(IdentifierTest, AReferenceThatIsNoTradeIdentifierMayBeAnExecutionIdentifier) {
+  EXPECT_THAT(convert_text("Type,Original trade ID," + kExecutionHeader +
+                           "Trade,,E1,T1,A,buy,100,10\nTrade,,E2,T2,A,buy,5,10\nTrade Cancel,E1,E3,T3,A,buy,100,10\n"),
+              ElementsAre(make_trade(5, 10)));
+}
+
+TEST(IdentifierTest, AThirdIdentifierColumnHidesNoOverlap) {
+  const std::string text = "Exec ID,Match ID," + kTradeHeader + "E2,M2,T2,A,buy,5,10\nE3,M3,T3,A,buy,1,10\n";
+  expect_refusal(kTradeHeader + "T2,A,buy,5,10\n", text, "identifier");
+  EXPECT_THAT(convert_texts({kTradeHeader + "T1,A,buy,5,10\n", text}).events, SizeIs(3));
+  const std::string matches = "Match" + kTradeHeader.substr(5) + "M1,A,buy,5,10\n";
+  expect_refusal(matches, text, R"(pass --ignore-column "Trade ID")");
+  EXPECT_THAT(convert_texts({matches, text}, {.ignored_columns = {"Trade ID"}}).events, SizeIs(3));
+}
+
+TEST(IdentifierTest, ALinkedCancellationMayPrecedeAllTimesOfItsBook) {
+  EXPECT_THAT(convert_text("time,trade id,exec type,symbol,quantity,price\n,T1,Trade,A,-8,3\n"
+                           "2031-03-14 11:00:00,T2,Trade,A,1,3\n2031-03-14 10:00:00,T1,Trade Cancel,A,-8,3\n"),
+              ElementsAre(make_trade(1, 3)));
+}
+
 }  // namespace
 }  // namespace rankscan::replay

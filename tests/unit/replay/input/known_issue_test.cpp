@@ -61,5 +61,27 @@ TEST(KnownIssueInputTest, AColumnWithAnUnknownNameAndUnknownValuesIsNotChecked) 
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(events.empty()), "events.empty()");
 }
 
+// The second row is commented out, but some brokers' symbols begin with "#".
+TEST(KnownIssueInputTest, ACommentMarkBeforeASymbolWithoutABookIsAPartOfIt) {
+  const std::vector<Event> events = convert_text("symbol,side,quantity,price\nA,buy,1,10\n#B,buy,2,10\n");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(events.size(), 1U), "Which is: 2");
+}
+
+// A converted file stores no date for an event. See journal/repeated-book-events.md.
+TEST(KnownIssueInputTest, ASplitInTwoConvertedFilesAppliesTwice) {
+  const std::string header = "date,symbol,side,quantity,price\n";
+  const std::string split = "2031-03-14,A,split,2,\n";
+  const std::vector<Event> events = convert_texts({convert_to_binary(header + "2031-03-13,A,buy,5,1\n" + split),
+                                                   convert_to_binary(header + split + "2031-03-15,A,buy,1,1\n")})
+                                        .events;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(events.size(), 3U), "Which is: 4");
+}
+
+// A column whose values have three numbers is taken as the date, so its ratio is not compared with the quantity.
+TEST(KnownIssueInputTest, ADescriptionThatLooksLikeADateIsNotChecked) {
+  const std::string text = "Description,symbol,side,quantity,price\n1.5 for 1,A,split,10,\n";
+  EXPECT_NONFATAL_FAILURE(expect_error(text, "may not be a split"), "does not throw");
+}
+
 }  // namespace
 }  // namespace rankscan::replay

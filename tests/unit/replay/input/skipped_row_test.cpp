@@ -67,5 +67,11 @@ TEST(SkippedRowTest, ARowThatMayBeCommentedOutIsRefused) {
   EXPECT_EQ(convert_text("ticket,symbol,side,quantity,price\n#1,A,buy,1,1\n,A,split,2,\n#2,A,buy,2,1\n").size(), 3U);
 }
 
+TEST(SkippedRowTest, AMarkInAnOtherwiseEmptyColumnIsRefused) {
+  const std::string text = "Note,symbol,side,quantity,price\n,A,buy,1,1\n";
+  expect_error(text + "#,A,buy,2,1\n", "line 3: only some rows begin with");
+  EXPECT_EQ(convert_text(text + "#7,A,buy,2,1\n").size(), 2U);
+}
+
 }  // namespace
 }  // namespace rankscan::replay

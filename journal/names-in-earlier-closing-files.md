@@ -1,0 +1,15 @@
+# A name in an earlier closing file opened a second book
+
+**Found by** an independent model tester of the reader's fixes.
+
+Once symbols omitted `NULL`, the next night's `A` no longer matched the opening book `A NULL NULL`, so its split applied to position 0, with
+status 0. That was a regression. Likewise the account `1.23457E+11` passed in any file with the closing format.
+
+`SymbolTable::check_legacy_names` refuses a new book whose name equals such a stored name without its placeholders, or after rounding.
+Refusing these names outright was considered, but earlier closing files must still open. Cost: `A` beside a stored `A NA` needs
+`--symbol-case distinct` if they are two books.
+
+A subtotal before the last row of a file in the closing format still becomes a book. It changes no other book, and an earlier version
+can have written the same bytes.
+
+Tests: `OpeningAgreementTest.APlaceholderOrARoundedNumberInAClosingFileOpensNoSecondBook`; `KnownIssueOpeningSubtotal` shows what remains.
