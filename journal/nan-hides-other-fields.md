@@ -11,3 +11,15 @@
 **Cost and limit.** Structures whose NaNs have different payloads now differ. The earlier rule remains for a type whose padding is unknown, and a field that the type's own `operator==` ignores is still ignored.
 
 **Test.** `ElementComparison.ANanHidesNoDifferenceOfOtherFields`.
+
+## The comparison of bytes refused a valid operator
+
+An independent model tester of that fix had an exact operator refused, whose element had a NaN and an empty `std::optional`. The unused payload is neither padding nor a value. The tester also
+suspected that bit 31 of an integer was ignored, and it was: 0 equalled `INT32_MIN`, and -1 equalled `INT32_MAX`.
+
+Only `operator==` knows which bytes are values. It now compares two copies, in which one exponent bit is cleared wherever both have the last byte of a possible NaN. That preserves every difference. If the signs differ
+there, the bit is restored once: a copy that then differs from itself has a real NaN there, whose sign is ignored. Exempting all types with a union would have been simpler, but would hide their other fields again.
+
+**Cost and limit.** One allocation for each comparison beside a NaN. An `operator==` can see an integer near -1 or its maximum with one bit cleared, so it must not use such a sentinel's absence to index memory.
+
+**Test.** `ElementComparison.BesideANanIgnoresAnEmptyOptionalButNotAnIntegersSign`.

@@ -27,7 +27,10 @@ Calls inside the refused attempt have already returned, so a program must use it
 
 - The program calls `recover()` itself or uses `create_subgroup`. Then no call marks the end of a day, or none reaches the other subgroups.
 - The other ranks complete no new loop in that block, or a second fault hits the added all-reduce.
-- The loss falls between the first block and the next split, and the subgroups have different configurations.
+- The loss falls between the first block and the next split, and the subgroups have different configurations or the days have equal ones.
 - The restarted ranks omit the first block, but not a later finished one.
 
 **Tests.** `RestartedSubgroup.*` and `SubgroupSequence.ASubgroupWhoseRanksAllRestartDoesNotRepeatAnEarlierDay`. `KnownIssueRestartedSubgroup.*` shows the first open case.
+
+An independent model tester of this fix found the third case without identities. No surviving process has the lost rank's first result, so its repetition of day 1 looks like a valid restart that omits day 1.
+Refusing both would fail valid programs, and the table above excludes an earlier exchange. `KnownIssueRestartedSubgroup.IsRefusedAfterARestartBetweenTheFirstTwoDaysWithoutIdentities` shows it.

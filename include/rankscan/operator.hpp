@@ -7,6 +7,7 @@
 #include <climits>
 #include <concepts>
 #include <cstddef>
+#include <cstring>
 #include <functional>
 #include <memory>
 #include <span>
@@ -15,6 +16,7 @@
 #include <type_traits>
 #include <typeinfo>
 #include <utility>
+#include <vector>
 
 #include "rankscan/padding.hpp"
 
@@ -97,6 +99,49 @@ const void* get_value_mask() noexcept {
   }
 }
 
+// Compares two elements that both differ from themselves. Only operator== knows which bytes are values, so it gets
+// copies in which each NaN that both have is a number. See journal/nan-hides-other-fields.md.
+template <typename T>
+bool are_equal_without_nans(const void* first, const void* second) {
+  struct Copy {
+    alignas(T) std::array<std::byte, sizeof(T)> bytes;
+  };
+  const auto copies = std::make_unique<std::array<Copy, 2>>();
+  auto& left = copies->front().bytes;
+  auto& right = copies->back().bytes;
+  std::memcpy(left.data(), first, sizeof(T));
+  std::memcpy(right.data(), second, sizeof(T));
+  if (const auto* const mask = static_cast<const std::byte*>(get_value_mask<T>())) {
+    for (Copy& copy : *copies)
+      std::ranges::transform(copy.bytes, std::span(mask, sizeof(T)), copy.bytes.begin(), std::bit_and());
+  }
+  if (left == right) return true;
+  const auto equals_left = [&](const auto& bytes) {
+    return std::equal_to<T>()(*reinterpret_cast<const T*>(left.data()), *reinterpret_cast<const T*>(bytes.data()));
+  };
+
+  // The bits of a floating-point number's last byte. Clearing one in both copies preserves all differences.
+  constexpr std::byte kSignBit{0x80};
+  constexpr std::byte kExponentBit{0x40};
+  std::vector<std::size_t> sign_indexes;
+  for (std::size_t index = 1; index < sizeof(T); ++index) {
+    const bool can_be_last_byte = (index + 1) % std::min(alignof(T), sizeof(float)) == 0 ||
+                                  (alignof(T) >= 16 && index % 16 == 9);  // The x87 format has 10 bytes.
+    if (!can_be_last_byte || ((left[index] & right[index]) | kSignBit) != std::byte{UCHAR_MAX}) continue;
+    left[index] ^= kExponentBit;
+    right[index] ^= kExponentBit;
+    if (left[index] != right[index]) sign_indexes.push_back(index);
+  }
+  if (!equals_left(left)) return !can_clear_padding<T>();
+  // The sign of a NaN depends on the parenthesisation. An integer with the same bits is equal to itself.
+  for (const std::size_t index : sign_indexes) {
+    left[index] ^= kExponentBit;
+    if (!equals_left(left)) right[index] ^= kSignBit;
+    left[index] ^= kExponentBit;
+  }
+  return equals_left(right);
+}
+
 // Two elements that both contain a NaN count as equal if their other fields are.
 template <typename T>
 bool is_equal(const void* first, const void* second) {
@@ -105,20 +150,11 @@ bool is_equal(const void* first, const void* second) {
   const std::equal_to<T> equals;
   if (equals(left, right)) return true;
   if (equals(left, left) || equals(right, right)) return false;
-  if constexpr (!std::floating_point<T> && can_clear_padding<T>()) {
-    // operator== cannot compare those fields, so only a bit that can be the sign of a zero or of a NaN may differ.
-    const auto* const mask = static_cast<const unsigned char*>(get_value_mask<T>());
-    for (std::size_t index = 0; index < sizeof(T); ++index) {
-      const unsigned byte = static_cast<const unsigned char*>(first)[index];
-      unsigned difference = byte ^ static_cast<const unsigned char*>(second)[index];
-      if (mask != nullptr) difference &= mask[index];
-      const bool is_last_byte =
-          index % 4 == 3 || (alignof(T) >= 16 && index % 16 == 9);  // The x87 format has 10 bytes.
-      if (is_last_byte && ((byte & 0x7fU) == 0 || (byte & 0x7fU) == 0x7fU)) difference &= 0x7fU;
-      if (difference != 0) return false;
-    }
+  if constexpr (std::floating_point<T>) {
+    return true;
+  } else {
+    return are_equal_without_nans<T>(first, second);
   }
-  return true;
 }
 
 }  // namespace detail

@@ -9,10 +9,13 @@
 
 namespace rankscan::detail {
 
+template <typename T>
+using ObjectBytes = std::array<unsigned char, sizeof(T)>;
+
 #if __has_builtin(__builtin_clear_padding)
 
-// The code has one store for each gap, so the compile time grows with the size.
-inline constexpr std::size_t kMaxInspectedElementBytes = std::size_t{64} << 10U;
+// The largest element of a call. The code has one store for each gap, so the compile time grows with the size.
+inline constexpr std::size_t kMaxInspectedElementBytes = std::size_t{1} << 20U;
 
 template <typename T>
 constexpr bool can_clear_padding() noexcept {
@@ -32,9 +35,6 @@ void clear_padding(T& element) noexcept {
 }
 
 #else
-
-template <typename T>
-using ObjectBytes = std::array<unsigned char, sizeof(T)>;
 
 // A cast to T and back leaves each padding byte indeterminate, and reading such a byte is no constant expression.
 template <typename T, std::size_t kIndex>
@@ -68,5 +68,21 @@ void clear_padding(T& element) noexcept {
 }
 
 #endif
+
+// A cast to a type with a union is no constant expression.
+template <typename T>
+concept HasConstantBitCast = requires {
+  typename std::bool_constant<(static_cast<void>(std::bit_cast<T>(ObjectBytes<T>{})), true)>;
+};
+
+// clear_padding keeps the unused bytes of a union, such as the payload of an empty std::optional.
+template <typename T>
+constexpr bool may_contain_union() noexcept {
+  if constexpr (std::is_scalar_v<T> || sizeof(T) > kMaxInspectedElementBytes) {
+    return !std::is_scalar_v<T>;
+  } else {
+    return !HasConstantBitCast<T>;
+  }
+}
 
 }  // namespace rankscan::detail

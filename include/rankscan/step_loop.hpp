@@ -64,6 +64,8 @@ class TypedParameters : public Base {
     return can_clear_padding<T>();
   }
 
+  [[nodiscard]] bool may_contain_union() const noexcept final { return detail::may_contain_union<T>(); }
+
  protected:
   explicit TypedParameters(GetParameters& parameter_function, auto... base_arguments)
       : Base(base_arguments...), get_parameters_(parameter_function) {}

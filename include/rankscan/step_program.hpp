@@ -121,6 +121,8 @@ class StepProgram {
   // Sets the elements' padding bytes to zero, in a copy that the loop hashes to recognise a run or a loop.
   // Returns false if the element type may have padding that it does not clear. `vector` can be empty.
   virtual bool clear_padding(std::span<std::byte> /*vector*/) noexcept { return false; }
+  // True if equal elements can differ in the unused bytes of a union, which clear_padding keeps.
+  [[nodiscard]] virtual bool may_contain_union() const noexcept { return false; }
   // Null unless this is a SparseStepProgram. The library does not rely on run-time type information.
   virtual SparseStepProgram* get_sparse_program() noexcept { return nullptr; }
 

@@ -35,8 +35,13 @@ std::uint64_t LoopCall::hash_vector(std::span<const std::byte> vector) const {
 std::uint64_t LoopCall::hash_result(Communicator& communicator, std::span<const std::byte> carry,
                                     std::uint64_t digest) const {
   if (!operation_.get_vector_operator().is_exact && !detail::get_loop_state(communicator).has_canonical_tree) return 0;
-  return storage::compute_checksum(std::as_bytes(std::span(&digest, 1)),
-                                   program_.clear_padding({}) ? hash_vector(carry) : 0);
+  // The unused bytes of a union may differ, so they count only if nothing else identifies the loop.
+  const bool has_carry = program_.clear_padding({}) && (!program_.may_contain_union() || hashes_union_bytes());
+  return storage::compute_checksum(std::as_bytes(std::span(&digest, 1)), has_carry ? hash_vector(carry) : 0);
+}
+
+bool LoopCall::hashes_union_bytes() const {
+  return program_.clear_padding({}) && program_.may_contain_union() && options_.output.identity.empty();
 }
 
 bool LoopCall::matches_key(const LoopKey& key, MatchLevel level) {

@@ -50,6 +50,8 @@ class LoopCall {
   // Covers the parts of a result that are equal whenever the same ranks run the same loop.
   [[nodiscard]] std::uint64_t hash_result(Communicator& communicator, std::span<const std::byte> carry,
                                           std::uint64_t digest) const;
+  // True if hash_result covers the unused bytes of a union, so that equal results can have different hashes.
+  [[nodiscard]] bool hashes_union_bytes() const;
   [[nodiscard]] bool matches_key(const LoopKey& key, MatchLevel level);
   // True if this is certainly the call of another loop. `key` is agreed, and has the same configuration.
   [[nodiscard]] bool contradicts_key(const LoopKey& key);

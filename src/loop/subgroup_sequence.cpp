@@ -86,7 +86,8 @@ SubgroupSequenceCheck::SubgroupSequenceCheck(Communicator& communicator, const L
       of_retry = missing_record;
     } else if (auto& completed_loop = entry->second; completed_loop.call_hash == call_hash_) {
       of_retry.record_recovery_count = completed_loop.recovery_count;
-      expected_result_hash_ = completed_loop.result_hash;
+      if (!history.blocks.is_in_block() || !call.hashes_union_bytes())
+        expected_result_hash_ = completed_loop.result_hash;
       // Only run_with_recovery is known to retry from its first loop. A directory can be resumed without a failure.
       completed_loop.has_successor |= !has_directory && !history.blocks.is_in_block() &&
                                       completed_loop.recovery_count == history.recovery_count &&

@@ -368,5 +368,87 @@ TEST_F(KnownIssueRestartedSubgroup, IsRefusedWithoutRunWithRecovery) {
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(records.at(2), testing::Not(testing::ElementsAre("day 1", "day 1"))), "day 1");
 }
 
+// No surviving process has rank 2's result of day 1.
+TEST_F(KnownIssueRestartedSubgroup, IsRefusedAfterARestartBetweenTheFirstTwoDaysWithoutIdentities) {
+  const Records records = run_on_ranks(kOptions, [&](Communicator& job) {
+    const std::uint64_t last_day = job.get_recovery_count() == 0 ? 2 : 1;
+    for (std::uint64_t day = 1; day <= last_day; ++day) {
+      if (run_with_recovery(job, [&] { run_loop(job, {.deposit = day}, job.rank() / 2); }).ok())
+        print_record("day " + std::to_string(day));
+      kill_once(job, 2);
+    }
+  });
+  if (is_rank_process()) return;
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(records.at(2), testing::Not(testing::ElementsAre("day 1", "day 1"))), "day 1");
+}
+
+// The carry has an empty std::optional, whose payload differs between attempts.
+class UnionInSubgroupCarry : public ManualSubgroupRecovery {
+ protected:
+  void run_attempt(Communicator& job, bool has_identity, std::int64_t deposit = 1) const {
+    struct Book {
+      std::optional<std::int64_t> best_bid;
+      std::int64_t volume = 0;
+    };
+    const auto payload = static_cast<std::byte>(job.get_recovery_count());
+    const auto operation = make_operator(
+        "books", Book{}, [payload](std::span<const Book> lower, std::span<const Book> upper, std::span<Book> result) {
+          result[0] = {std::nullopt, lower[0].volume + upper[0].volume};
+          std::as_writable_bytes(result)[0] = payload;
+        });
+    StepLoopOptions options{.step_count = 10};
+    options.on_start = [](std::uint64_t /*step*/) {};
+    if (has_identity) options.output.identity = {{"day", "1"}};
+    std::vector<Book> initial(1);
+    std::ranges::fill(std::as_writable_bytes(std::span(initial)), std::byte{});
+    if (std::optional<Communicator> group = job.split(0)) {
+      StepLoop(*group, operation, options)
+          .run(
+              std::move(initial), [](std::uint64_t /*step*/, std::span<const Book> /*carry*/) { return 0; },
+              [&](std::uint64_t /*step*/, int /*parameters*/, std::span<Book> input) { input[0].volume = deposit; },
+              [](std::uint64_t /*step*/, int /*parameters*/, std::span<Book> /*state*/, StepOutput& /*output*/) {});
+    }
+    job.barrier().throw_if_failed();
+  }
+
+  [[nodiscard]] std::function<void()> make_failing_attempt(Communicator& job, bool has_identity) const {
+    return [this, &job, has_identity] {
+      run_attempt(job, has_identity);
+      kill_once(job, 2);
+      job.barrier().throw_if_failed();
+    };
+  }
+};
+
+TEST_F(UnionInSubgroupCarry, IsRetriedByRunWithRecovery) {
+  run_on_ranks(kOptions,
+               [&](Communicator& job) { run_with_recovery(job, make_failing_attempt(job, false)).throw_if_failed(); });
+}
+
+TEST_F(UnionInSubgroupCarry, IsRetriedByTheProgramWithAnIdentity) {
+  run_on_ranks(kOptions,
+               [&](Communicator& job) { retry_attempt(job, make_failing_attempt(job, true)).throw_if_failed(); });
+}
+
+TEST_F(UnionInSubgroupCarry, StillDistinguishesTwoDaysWithoutIdentities) {
+  run_on_ranks(kOptions, [&](Communicator& job) {
+    Status status = retry_attempt(job, [&] { run_attempt(job, false); });
+    kill_once(job, 2);
+    if (job.get_recovery_count() == 0) status = retry_attempt(job, [&] { run_attempt(job, false, 2); });
+    EXPECT_THAT(status.message(), HasSubstr("the result differs"));
+  });
+}
+
+using KnownIssueUnionInSubgroupCarry = UnionInSubgroupCarry;
+
+// See journal/union-bytes-in-a-result-hash.md.
+TEST_F(KnownIssueUnionInSubgroupCarry, IsRetriedByTheProgramWithoutAnIdentity) {
+  const Records records = run_on_ranks(kOptions, [&](Communicator& job) {
+    print_record(describe_status(retry_attempt(job, make_failing_attempt(job, false))));
+  });
+  if (is_rank_process()) return;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(records.at(0).at(0), describe_status({})), "the result differs");
+}
+
 }  // namespace
 }  // namespace rankscan::test

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <cstring>
 #include <limits>
+#include <optional>
 #include <span>
 
 #include "rankscan/operator.hpp"
@@ -57,6 +58,44 @@ TEST(ElementComparison, ANanHidesNoDifferenceOfOtherFields) {
   EXPECT_FALSE(are_equal({0, nan, 1}, {0, nan, -1}));
   EXPECT_FALSE(are_equal({0, nan, 0}, {0, 1, 0}));
 }
+
+TEST(Padding, IsFoundInAnElementAbove64KiB) {
+  const auto* const mask = static_cast<const unsigned char*>(get_value_mask<std::array<Leg, 4097>>());
+  ASSERT_NE(mask, nullptr);
+  for (std::size_t index = 0; index < 4097 * sizeof(Leg); ++index)
+    ASSERT_EQ(mask[index], index % 16 < 12 ? 0xff : 0) << "byte " << index;
+}
+
+template <typename Price>
+void check_comparison_beside_nan() {
+  struct Order {
+    std::optional<std::int64_t> id;
+    Price price;
+    std::int32_t position;
+
+    bool operator==(const Order&) const = default;
+  };
+  const Price nan = std::numeric_limits<Price>::quiet_NaN();
+  const auto are_equal = [](Order first, Order second) {
+    if (!first.id) std::as_writable_bytes(std::span(&first, 1))[0] = std::byte{1};
+    if (!second.id) std::as_writable_bytes(std::span(&second, 1))[0] = std::byte{2};
+    return is_equal<Order>(&first, &second);
+  };
+  EXPECT_TRUE(are_equal({{}, nan, -1}, {{}, -nan, -1}));
+  EXPECT_FALSE(are_equal({1, nan, 0}, {2, nan, 0}));
+  EXPECT_FALSE(are_equal({1, nan, 0}, {1, nan, INT32_MIN}));
+  EXPECT_FALSE(are_equal({1, nan, -1}, {1, nan, INT32_MAX}));
+  EXPECT_FALSE(are_equal({1, nan, -1}, {1, nan, -2}));
+}
+
+TEST(ElementComparison, BesideANanIgnoresAnEmptyOptionalButNotAnIntegersSign) {
+  check_comparison_beside_nan<float>();
+  check_comparison_beside_nan<double>();
+  check_comparison_beside_nan<long double>();
+}
+
+static_assert(may_contain_union<std::optional<std::int64_t>>() && !may_contain_union<Book>() &&
+              !may_contain_union<Quote>());
 
 }  // namespace
 }  // namespace rankscan::detail
