@@ -81,6 +81,16 @@ void CommunicatorState::attach() {
 
 [[gnu::hot]] protocol::PendingCall& CommunicatorState::start(const Call& call, protocol::BatchInput batch,
                                                              StatusCode argument_error_code) {
+  if (!pending_outputs_.is_read_by(call, rank_) || call.argument_error != nullptr)
+    return enqueue_call(call, batch, argument_error_code);
+  Call refused_call = call;
+  refused_call.argument_error =
+      "the input or the initial value overlaps an output of an incomplete request; wait for that request first";
+  return enqueue_call(refused_call, batch, StatusCode::kInvalidArgument);
+}
+
+[[gnu::hot]] protocol::PendingCall& CommunicatorState::enqueue_call(const Call& call, protocol::BatchInput batch,
+                                                                    StatusCode argument_error_code) {
   const bool is_fused =
       loop_state_.group_depth != 0 && batch.write_input == nullptr && protocol::CallGroup::is_short_enough(call);
   if (loop_state_.group_depth != 0 && !is_fused) flush_group();
@@ -90,6 +100,7 @@ void CommunicatorState::attach() {
   } else {
     epoch_->get_engine().start(pending, call, batch);
   }
+  pending_outputs_.add_call(pending);
   return pending;
 }
 

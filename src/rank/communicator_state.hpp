@@ -6,6 +6,7 @@
 
 #include "base/loop_state.hpp"
 #include "job/trace_writer.hpp"
+#include "rank/pending_outputs.hpp"
 #include "rank/rank_epoch.hpp"
 #include "rank/session.hpp"
 #include "rankscan/options.hpp"
@@ -36,6 +37,7 @@ class CommunicatorState {
   // Requires an outcome.
   void release(protocol::PendingCall& pending) noexcept {
     pending.group.reset();
+    pending_outputs_.remove_call(pending);
     const std::uint64_t staging_bytes = pending.staging.get_capacity();
     if (staging_bytes > kMaxRetainedBytesPerCall || retained_bytes_ + staging_bytes > kMaxRetainedBytes) {
       pending.staging = {};
@@ -67,6 +69,7 @@ class CommunicatorState {
 
   void attach();
   protocol::PendingCall& allocate_call(StatusCode argument_error_code);
+  protocol::PendingCall& enqueue_call(const Call& call, protocol::BatchInput batch, StatusCode argument_error_code);
   void add_to_group(protocol::PendingCall& pending, const Call& call);
   // Starts the fused calls of the open group, if there is one.
   void flush_group();
@@ -78,6 +81,7 @@ class CommunicatorState {
   std::vector<protocol::PendingCall*> free_calls_;   // Its capacity covers calls_, so release() cannot throw.
   std::uint64_t retained_bytes_ = 0;                 // The staging memory of free_calls_.
   int recovered_group_count_ = 0;  // The groups that recover() has ended. The program may still end each of them.
+  PendingOutputs pending_outputs_;
   Statistics statistics_;
   std::shared_ptr<protocol::CallGroup> open_group_;  // Null if it would be empty.
   std::vector<std::unique_ptr<protocol::PendingCall>> calls_;

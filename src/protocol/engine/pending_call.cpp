@@ -55,17 +55,14 @@ bool overlaps(const void* first, const void* second, std::uint64_t byte_count) {
 [[gnu::hot]] void validate_buffers(const Call& call, int rank) {
   const std::uint64_t byte_count = call.count * call.operation.element_bytes;
   const bool needs_input = call.collective != Collective::kBroadcast || call.root == rank;
-  const bool gets_prefix = has_prefix(call.collective);
   if (needs_input && call.input == nullptr) refuse("input is null and count is {}", call.count);
   if (call.commit == Commit::kBlocking) {
-    // Without an identity, rank 0 has no exclusive prefix.
-    const bool needs_prefix = gets_prefix && (rank != 0 || call.collective == Collective::kInclusiveScan ||
-                                              call.operation.identity != nullptr || call.initial != nullptr);
-    if (needs_prefix && call.prefix == nullptr) refuse("the prefix output is empty and count is {}", call.count);
+    if (gets_prefix(call, rank) && call.prefix == nullptr)
+      refuse("the prefix output is empty and count is {}", call.count);
     if (gets_total(call, rank) && call.total == nullptr)
       refuse("the total output is empty and count is {}", call.count);
   }
-  const void* prefix = gets_prefix ? call.prefix : nullptr;
+  const void* prefix = has_prefix(call.collective) ? call.prefix : nullptr;
   const void* total = gets_total(call, rank) ? call.total : nullptr;
   if (overlaps(prefix, total, byte_count)) refuse("the prefix and total outputs overlap");
   for (const void* output : {prefix, total}) {
@@ -186,6 +183,12 @@ Signature make_signature(const Call& call, const BatchInput& batch) {
   signature.batch_planning = batch.planning;
   signature.has_format = batch.format != nullptr ? 1 : 0;
   return signature;
+}
+
+// Without an identity, rank 0 has no exclusive prefix.
+[[gnu::hot]] bool gets_prefix(const Call& call, int rank) {
+  return has_prefix(call.collective) && (rank != 0 || call.collective == Collective::kInclusiveScan ||
+                                         call.operation.identity != nullptr || call.initial != nullptr);
 }
 
 [[gnu::hot]] bool gets_total(const Call& call, int rank) {

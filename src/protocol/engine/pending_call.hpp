@@ -118,6 +118,7 @@ struct PendingCall : CallProgress {
 
 Signature make_signature(const Call& call, const BatchInput& batch);
 
+bool gets_prefix(const Call& call, int rank);
 bool gets_total(const Call& call, int rank);
 
 // In a catch block, returns the code and the text with which the exception fails a call.

@@ -41,6 +41,29 @@ CallSpec make_varied_spec(int index, Commit commit) {
           .seed = static_cast<std::uint64_t>(index)};
 }
 
+TEST(ChainedRequests, AnInputMayBeAnEarlierOutputOnlyAfterItsWait) {
+  run_on_ranks("-n 3 --timeout 30s", [](Communicator& communicator) {
+    const auto sum = make_sum_operator<std::int64_t>();
+    for (const std::size_t count : {1, 20000}) {
+      const std::vector<std::int64_t> input(count, 1);
+      std::vector<std::int64_t> first_total(count);
+      std::vector<std::int64_t> second_total(1);
+      const std::span last_element = std::span(first_total).last(1);
+      Request request = communicator.start_all_reduce(input, first_total, sum);
+      const Request barrier = communicator.start_barrier();
+      const Status status = communicator.all_reduce(last_element, second_total, sum);
+      EXPECT_EQ(status.code(), StatusCode::kInvalidArgument);
+      EXPECT_NE(status.message().find("an output of an incomplete request"), std::string::npos);
+      communicator.recover().throw_if_failed();
+      request = communicator.start_all_reduce(input, first_total, sum);
+      communicator.barrier().throw_if_failed();
+      request.wait().throw_if_failed();
+      communicator.all_reduce(last_element, second_total, sum).throw_if_failed();
+      EXPECT_EQ(second_total[0], 9);
+    }
+  });
+}
+
 TEST_P(Requests, ManyCallsInFlightCompleteInAnyOrderOfWaits) {
   run_job([](Communicator& communicator) {
     constexpr int kCallCount = 24;
