@@ -12,3 +12,9 @@ Comparing the ranks' command lines instead would refuse jobs of several programs
 **Cost and limit.** Ranks in their own PID namespace cannot read the proxy's arguments. They still need a rendezvous that no other job uses, and a job is refused if only some of its hosts are like that.
 
 **Tests.** `ForeignJob.HasTheIdentitiesOfTheLauncherWhosePlacementAWrapperHasExported` and `ForeignLauncher.HostsOfTwoMpichJobsDoNotFormOneJob`.
+
+## A wrapper that closes `PMI_FD`
+
+An independent model tester of that fix got 1,001 again when Python's `subprocess.run` started the ranks. It closes `PMI_FD`, and the rank's parent is then no proxy. The rank now searches its ancestors
+for the proxy. A rank that cannot see it from its PID namespace, and whose exported variables have no `MASTER_PORT`, now needs a rendezvous like one without such variables.
+`ForeignLauncher.WrappedRanksOfTwoMpichJobsDoNotFormOneJob` shows the first case.

@@ -7,7 +7,9 @@
 #include <fstream>
 #include <regex>
 #include <span>
+#include <sstream>
 
+#include "system/process_info.hpp"
 #include "system/unix_socket.hpp"
 #include "transport/keys.hpp"
 
@@ -68,18 +70,35 @@ int get_slurm_local_size(const Environment& environment) {
   throw_invalid_variable("SLURM_STEP_TASKS_PER_NODE", list, "a task count for SLURM_NODEID");
 }
 
-// Hydra has no variable that names the job; its ranks on a host share the proxy at the other end of PMI_FD.
-std::optional<pid_t> find_hydra_proxy(const Environment& environment) {
-  return get_trusted_peer(get_count_variable(environment, "PMI_FD").value_or(-1));
-}
-
 // The proxies of a job all get the address of its mpiexec as an argument.
-std::optional<std::string> read_hydra_control_port(const Environment& environment) {
-  std::ifstream arguments(fmt::format("/proc/{}/cmdline", find_hydra_proxy(environment).value_or(::getppid())));
+std::optional<std::string> read_control_port(pid_t process) {
+  std::istringstream arguments(read_command_line(process));
   for (std::string argument; std::getline(arguments, argument, '\0');) {
     if (argument == "--control-port" && std::getline(arguments, argument, '\0')) return argument;
   }
   return std::nullopt;
+}
+
+// Hydra has no variable that names the job; its ranks on a host share the proxy at the other end of PMI_FD. If a
+// wrapper has closed that descriptor, whose number may then belong to another socket, the proxy is still an ancestor.
+std::optional<pid_t> find_hydra_proxy(const Environment& environment) {
+  const std::optional<pid_t> peer = get_trusted_peer(get_count_variable(environment, "PMI_FD").value_or(-1));
+  if (peer && read_control_port(*peer)) return peer;
+  std::optional<pid_t> nearest_proxy;
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc", error)) {
+    pid_t process = 0;
+    std::string name;
+    std::ifstream(entry.path() / "stat") >> process >> name;
+    if (name.ends_with("pmi_proxy)") && is_descendant(::getpid(), process) &&
+        is_descendant(process, nearest_proxy.value_or(process)))
+      nearest_proxy = process;
+  }
+  return nearest_proxy ? nearest_proxy : peer;
+}
+
+std::optional<std::string> read_hydra_control_port(const Environment& environment) {
+  return read_control_port(find_hydra_proxy(environment).value_or(::getppid()));
 }
 
 std::string identify_hydra_proxy(const Environment& environment) {
@@ -214,8 +233,11 @@ void read_identities(const Environment& environment, const LauncherVariables& se
       continue;
     }
     inner = &launcher;
-    // The wrapper may have closed PMI_FD, or entered a PID namespace.
-    if (&launcher == kHydra && &selected != kHydra && find_hydra_proxy(environment).value_or(0) == 0) continue;
+    if (&launcher == kHydra && &selected != kHydra) {
+      // In a PID namespace that hides the proxy, the wrapper's MASTER_PORT names the job.
+      const std::optional<pid_t> proxy = find_hydra_proxy(environment);
+      if (!proxy || (*proxy == 0 && environment("MASTER_PORT"))) continue;
+    }
     std::vector<protocol::JobParameter>& parameters = job.options.identity.parameters;
     for (const char* const name : launcher.job_identifiers) {
       if (const std::optional<std::string> value = name != nullptr ? environment(name) : std::nullopt) {

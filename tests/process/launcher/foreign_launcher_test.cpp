@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <csignal>
 #include <memory>
 
@@ -101,6 +103,43 @@ TEST(ForeignLauncher, HostsOfTwoMpichJobsDoNotFormOneJob) {
     EXPECT_NE(result.exit_status, 0) << result;
     EXPECT_THAT(result.standard_output, testing::Not(HasSubstr("connected rank")));
   }
+}
+
+// The wrapper closes PMI_FD in its child, as Python's subprocess.run does.
+TEST(ForeignLauncher, WrappedRanksOfTwoMpichJobsDoNotFormOneJob) {
+  const auto start_job = [](const std::string& absent_rank) {
+    constexpr const char* kScript = R"([ "$PMI_RANK" != "$1" ] || exit 0
+        RANK=$PMI_RANK WORLD_SIZE=2 LOCAL_RANK=$PMI_RANK LOCAL_WORLD_SIZE=2 "$0" {PMI_FD}>&-; exit $?)";
+    return Subprocess(
+        {"mpiexec.mpich", "-n", "2", "bash", "-c", kScript, get_program_path("recovering_rank"), absent_rank},
+        {"RANKSCAN_TIMEOUT=30s",
+         absent_rank == "none" ? "RANKSCAN_RECOVER_TIMEOUT=60s" : "RANKSCAN_RECOVER_TIMEOUT=2s"});
+  };
+  expect_finished(start_job("none").wait(), 2);
+  Subprocess first_job = start_job("0");
+  Subprocess second_job = start_job("1");
+  for (const ProcessResult& result : {first_job.wait(), second_job.wait()}) {
+    EXPECT_NE(result.exit_status, 0) << result;
+    EXPECT_THAT(result.standard_output, testing::Not(HasSubstr("connected rank")));
+  }
+}
+
+// See journal/restarted-pod-joins-the-next-program.md.
+TEST(KnownIssueForeignLauncher, APodThatRestartsBetweenTwoProgramsDoesNotJoinTheSecond) {
+  const TemporaryDirectory directory;
+  const std::string key_file = create_key_file(directory);
+  const auto start_pod = [&](const std::string& rank, const std::string& second_argument) {
+    return Subprocess(
+        {"sh", "-c", R"("$0" unused=first && "$0" "$1")", get_program_path("recovering_rank"), second_argument},
+        {"RANK=" + rank, "GROUP_RANK=" + rank, "WORLD_SIZE=2", "LOCAL_RANK=0", "LOCAL_WORLD_SIZE=1",
+         "MASTER_ADDR=" + make_rendezvous(), "RANKSCAN_RENDEZVOUS=" + make_rendezvous(), "RANKSCAN_TIMEOUT=30s",
+         "RANKSCAN_KEY_FILE=" + key_file});
+  };
+  Subprocess restarted_pod = start_pod("1", "unused=first");
+  const ProcessResult result = start_pod("0", "unused=second").wait();
+  restarted_pod.wait();
+  const std::size_t success_count = find_matches(result.standard_output, "finished recoveries").size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(success_count, 1U), "success_count");
 }
 
 TEST(ForeignLauncher, ExportedRankAndWorldSizeDoNotSplitAnMpiJob) {
