@@ -11,3 +11,8 @@
 **Limit.** If the records are themselves a view of an unstructured array, NumPy keeps no reference to their dtype, and the view looks like a padded structure.
 
 **Test.** `check_lossy_arguments` in `rank_program.py`.
+
+## Nested records
+
+An independent model tester of that fix passed `accounts["books"][0][["price", "fee"]]`, which was accepted because its base has another item size. The check now maps each padding byte to its offset in the base's item,
+and follows the base of a record scalar. `check_nested_field_views` shows it, and `test_known_issue_field_view_of_unstructured_array` shows the limit above.

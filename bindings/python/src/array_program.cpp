@@ -1,6 +1,7 @@
 #include "array_program.hpp"
 
 #include <algorithm>
+#include <csignal>
 #include <cstring>
 #include <utility>
 
@@ -18,6 +19,17 @@ bool has_other_references(py::handle object) {
   const py::ssize_t offset = Py_TYPE(object.ptr())->tp_weaklistoffset;
   return object.ref_count() != 1 || offset <= 0 ||
          *reinterpret_cast<PyObject**>(reinterpret_cast<char*>(object.ptr()) + offset) != nullptr;
+}
+
+// True if the program has installed a Python signal handler, which may call sys.exit() inside any function.
+bool has_signal_handlers() {
+  const py::module_ signal_module = py::module_::import("signal");
+  const py::object default_handler = signal_module.attr("default_int_handler");
+  for (int number = 1; number < NSIG; ++number) {
+    const py::object handler = signal_module.attr("getsignal")(number);
+    if (PyCallable_Check(handler.ptr()) != 0 && !handler.is(default_handler)) return true;
+  }
+  return false;
 }
 
 }  // namespace
@@ -58,6 +70,7 @@ ArrayProgram::ArrayProgram(const py::array& initial, py::object parameter_functi
       shape_(initial.shape(), initial.shape() + initial.ndim()),
       value_mask_(make_value_mask(dtype_, 1)),
       argument_(make_array(dtype_, shape_)),
+      had_signal_handlers_(has_signal_handlers()),
       get_parameters_(std::move(parameter_function)),
       fold_(std::move(fold_function)),
       apply_(std::move(apply_function)),
@@ -173,7 +186,12 @@ py::object ArrayProgram::find_cause(const Status& status) const {
 
 std::string ArrayProgram::record_exception(std::uint64_t step, const py::error_already_set& error) {
   if (error.trace()) PyException_SetTraceback(error.value().ptr(), error.trace().ptr());
-  return (exceptions_[step] = {record_python_error(error), error.value()}).text;
+  // A step's own sys.exit() counts only if the sequential program makes that call too.
+  const bool is_exit_of_step = step != kNoStep && !pending_interrupt && error.matches(PyExc_SystemExit) &&
+                               !is_thread_stopped() && !had_signal_handlers_ && !has_signal_handlers();
+  exceptions_[step] = {record_python_error(error), error.value()};
+  if (is_exit_of_step) pending_interrupt = nullptr;
+  return exceptions_[step].text;
 }
 
 bool ArrayProgram::are_values_equal(py::handle first, py::handle second) const {

@@ -1,8 +1,8 @@
 #include "arrays.hpp"
 
 #include <algorithm>
-#include <functional>
 #include <limits>
+#include <numeric>
 #include <utility>
 #include <vector>
 
@@ -57,15 +57,31 @@ void mark_value_bytes(const py::dtype& dtype, std::span<std::byte> mask) {
   }
 }
 
+// True if a padding byte of the C-contiguous `array` belongs to a field of `base`, whose memory it views.
+bool has_fields_in_padding(const py::array& array, const py::array& base) {
+  const std::vector<std::byte> mask = make_value_mask(array.dtype(), 1);
+  if (std::ranges::count(mask, std::byte{0}) == 0) return false;
+  const std::vector<std::byte> base_mask = make_value_mask(base.dtype(), 1);
+  const py::ssize_t item_bytes = std::ssize(base_mask);
+  const auto splits_item = [&](py::ssize_t stride) { return stride % item_bytes != 0; };
+  if (item_bytes == 0 || std::any_of(base.strides(), base.strides() + base.ndim(), splits_item)) return false;
+  const py::ssize_t distance = static_cast<const std::byte*>(array.data()) - static_cast<const std::byte*>(base.data());
+  const auto offset = static_cast<std::size_t>(distance % item_bytes + item_bytes);
+  const std::size_t byte_count = std::min(get_byte_count(array), std::lcm(mask.size(), base_mask.size()));
+  for (std::size_t index = 0; index < byte_count; ++index) {
+    if (mask[index % mask.size()] < base_mask[(offset + index) % base_mask.size()]) return true;
+  }
+  return false;
+}
+
 // In a view such as books[["price", "fee"]], the other fields are padding, and a call writes whole items.
 void check_no_hidden_fields(const py::array& array, const char* parameter_name) {
-  if (array.dtype().attr(names_name).is_none()) return;
-  for (py::object base = array.base(); base && py::isinstance<py::array>(base); base = base.attr("base")) {
+  if (array.dtype().attr(names_name).is_none() || (array.flags() & py::array::c_style) == 0) return;
+  for (py::object base = array.base(); base && !base.is_none(); base = py::getattr(base, "base", py::none())) {
+    if (!py::isinstance<py::array>(base)) continue;  // A record scalar has a base too.
     const py::dtype dtype(base.attr("dtype"));
-    if (dtype.is(array.dtype()) || dtype.attr(names_name).is_none() ||
-        get_item_bytes(dtype) != get_item_bytes(array.dtype()))
-      continue;
-    if (!std::ranges::equal(make_value_mask(array.dtype(), 1), make_value_mask(dtype, 1), std::greater_equal())) {
+    if (dtype.is(array.dtype()) || dtype.attr(names_name).is_none()) continue;
+    if (has_fields_in_padding(array, py::reinterpret_borrow<py::array>(base))) {
       throw_invalid_argument("{} is a view that omits fields of dtype {}, which the call would overwrite; pass a copy",
                              parameter_name, dtype);
     }

@@ -105,7 +105,12 @@ class LoopRun {
       }
       return make_result(summary, carry_);
     } catch (const Error& error) {
-      set_python_error(error.status(), program_.find_cause(error.status()));
+      const py::object cause = program_.find_cause(error.status());
+      if (cause && py::isinstance(cause, py::handle(PyExc_SystemExit))) {
+        PyErr_SetObject(PyExc_SystemExit, cause.ptr());
+      } else {
+        set_python_error(error.status(), cause);
+      }
       throw py::error_already_set();
     }
   }

@@ -167,6 +167,53 @@ def check_lossy_arguments(world):
         world.all_reduce(plain, rankscan.Operator("divide", np.ma.divide, 1.0))
 
 
+def check_nested_field_views(world):
+    book = np.dtype([("price", "i8"), ("fee", "i4"), ("position", "i8")], align=True)
+    accounts = np.full(2, world.rank, [("id", "i8"), ("books", book, 4)])
+    for books in accounts["books"][0], accounts[1]["books"]:
+        with pytest.raises(rankscan.InvalidArgumentError, match="omits fields"):
+            world.broadcast(books[["price", "fee"]], root=0)
+        world.recover()
+        assert world.broadcast(books, root=0)["position"].tolist() == [0] * 4
+    assert accounts["id"].tolist() == [world.rank] * 2
+
+
+def check_field_view_of_unstructured_array(world):
+    books = np.full(4, world.rank, "i8").view([("price", "i8"), ("position", "i8")])
+    try:
+        world.broadcast(books[["price"]], root=0)
+    except rankscan.InvalidArgumentError:
+        world.recover()
+    if (books["position"] != world.rank).any():
+        print("overwritten", flush=True)
+
+
+def check_exit_in_fold(world):
+    def fold_step(step, phase, values):
+        if step >= 500 and phase == 0:
+            sys.exit("mispredicted")
+        if step == 1000:
+            sys.exit("sequential")
+        values[0] = 1
+
+    def run_loop(step_count):
+        return rankscan.StepLoop(world, rankscan.SUM, step_count, window=64).run(
+            [0], lambda step, carry: int(carry[0] >= 500 * world.size), fold_step, lambda *arguments: None)
+
+    assert run_loop(1000).carry[0] == 1000 * world.size
+    with pytest.raises(SystemExit if world.rank == 0 else (SystemExit, rankscan.OperatorFailedError),
+                       match="sequential"):
+        run_loop(1001)
+
+
+def check_exit_in_fold_with_signal_handler(world):
+    signal.signal(signal.SIGUSR1, lambda *arguments: sys.exit(1))
+    try:
+        check_exit_in_fold(world)
+    except (SystemExit, rankscan.Error) as error:
+        print(error, flush=True)
+
+
 def check_forked_child(world):
     request = world.start_all_reduce(make_input(world.rank), COMPOSE)
     child = os.fork()

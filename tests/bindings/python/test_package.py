@@ -40,10 +40,27 @@ def run_command(*arguments, **options):
     ("exit_during_daemon_calls", ""), ("exit_during_daemon_calls", "--virtual-nodes 3"),
     ("exit_during_daemon_operator", ""), ("group", "--virtual-nodes 2"), ("fail_call", ""),
     ("host_of_each_rank", "--virtual-nodes 2"), ("kill_after_completion", "--virtual-nodes 2"),
+    ("nested_field_views", ""), ("exit_in_fold", ""),
 ])
 def test_three_ranks(name, launch_options):
     run_command(BUILD_DIRECTORY / "bin/rankscan", "run", "-n", "3", "--timeout", "30s", *launch_options.split(), "--",
                 sys.executable, Path(__file__).with_name("rank_program.py"), name)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="See journal/python-multi-field-view.md")
+def test_known_issue_field_view_of_unstructured_array():
+    if "overwritten" in run_command(BUILD_DIRECTORY / "bin/rankscan", "run", "-n", "2", "--timeout", "30s", "--",
+                                    sys.executable, Path(__file__).with_name("rank_program.py"),
+                                    "field_view_of_unstructured_array"):
+        pytest.fail("the broadcast has overwritten a field outside its output")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="See journal/python-exit-in-a-speculated-step.md")
+def test_known_issue_exit_in_fold_with_signal_handler():
+    if "mispredicted" in run_command(BUILD_DIRECTORY / "bin/rankscan", "run", "-n", "3", "--timeout", "30s", "--",
+                                     sys.executable, Path(__file__).with_name("rank_program.py"),
+                                     "exit_in_fold_with_signal_handler"):
+        pytest.fail("sys.exit() in a mispredicted fold has ended the loop")
 
 
 @pytest.mark.parametrize("name, expected", [("stop_request", "None\nstop\n"), ("stopped_loop", "0\ninterrupted\n")])

@@ -1,0 +1,14 @@
+# `sys.exit()` in a mispredicted fold ended the job
+
+**Found by** an independent model tester of the client interfaces.
+
+**Symptom.** A `fold` called `sys.exit()` for parameters that the sequential program never passes, and the job ended with status 1.
+
+**Cause.** Every `SystemExit` counted as an interrupt, because a signal handler can raise one inside any function.
+
+**Fix.** If the program has no Python signal handler, either at the loop's start or at the exception, a step's `SystemExit` is treated like its other exceptions. If it is the loop's failure, that rank raises it again.
+Calling `fold` a second time would tell the two sources apart in all programs, but would delay a handler's exit for as long as `fold` blocks.
+
+**Open.** With a handler, `SystemExit` still ends the loop in a speculated step.
+
+**Tests.** `check_exit_in_fold` in `rank_program.py`, and `test_known_issue_exit_in_fold_with_signal_handler`.
