@@ -10,6 +10,6 @@
 
 **Cost.** One more recovery.
 
-**Open.** If the rank's agent or host is lost in that wait too, nothing remembers it. This follows from the code, and has no test. The membership would have to say that one process is new while another reconnects; that was not tried.
+**Open.** If the rank's agent or host is lost too, in that wait or between two connections, nothing remembers it. `KnownIssueLaterConnect.*` shows that. The membership would have to say that one process is new while another reconnects; that was not tried.
 
 **Tests.** `KillInLaterConnect.*`.

@@ -101,6 +101,30 @@ TEST_F(KillInLaterConnect, FailsTheFirstCallOfAllRanks) {
   });
 }
 
+using KnownIssueLaterConnect = DepositLoopTest;
+
+// See journal/kill-in-a-later-connect.md. The new process of rank 1 contributes day 0 to the others' day 1.
+TEST_F(KnownIssueLaterConnect, TheLossOfAnAgentFailsTheFirstCallOfAllRanks) {
+  const Records records = run_processes("-n 3 --virtual-nodes 3 --max-restarts 1 --timeout 30s", [&] {
+    const int day_count = exists(directory / "kill") ? 1 : 2;
+    for (int day = 0; day < day_count; ++day) {
+      if (day == 1 && std::string_view(std::getenv("RANKSCAN_RANK")) == "1") {
+        EXPECT_TRUE(
+            wait_until([&] { return exists(directory / "0") && exists(directory / "2"); }, std::chrono::seconds(30)));
+        create_directory(directory / "kill");
+        ::kill(::getppid(), SIGKILL);
+        std::raise(SIGKILL);
+      }
+      if (day == 1) create_directory(directory / std::getenv("RANKSCAN_RANK"));
+      std::array first_day{day};
+      const Status status = Communicator::connect().all_reduce(first_day, first_day, make_min_operator<int>());
+      print_record(status.ok() && first_day[0] != day ? "mixed days" : "correct");
+    }
+  });
+  if (is_rank_process()) return;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(records.at(0).at(1), "correct"), "mixed days");
+}
+
 TEST_F(KillInLaterConnect, DoesNotFailALoop) {
   run_processes(kLaunch, [&] {
     for (int day = 0; day < 2; ++day) {
