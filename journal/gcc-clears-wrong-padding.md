@@ -14,3 +14,8 @@ for 257. The union form differed for 14; in those that I inspected, it only kept
 checksum of an initial carry can change.
 
 **Test.** `Padding.IsFoundAfterAnArrayOfPaddedStructures`.
+
+## The limit of 64 KiB refused a valid loop
+
+An independent model tester of that fix ran a correct `is_in_place` loop with a padded element of 65,552 bytes, and its check failed on the padding. The limit is now 1 MiB, which covers every element.
+An element of that size with 65,536 gaps takes 34 s to compile at `-O2` on a loaded machine. `Padding.IsFoundInAnElementAbove64KiB` shows it.
