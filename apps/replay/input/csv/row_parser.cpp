@@ -341,7 +341,8 @@ void RowParser::check_is_no_other_header(const CsvRow& row) const {
 void RowParser::check_comment_mark(const CsvRow& row) {
   const std::string_view text = row.fields.front();
   const bool has_mark = text.starts_with("//") || text.starts_with(columns_.fields[kSymbolColumn] == 0 ? "# " : "#");
-  if (!follows_convention(has_bare_marks_, text == "#" || text == "//") ||
+  const bool is_book_name = columns_.fields[kSymbolColumn] == 0 || columns_.account_field == 0;
+  if (!follows_convention(has_bare_marks_, !is_book_name && (text == "#" || text == "//")) ||
       (has_comment_marks_ != has_mark && !is_null_value(text) && !follows_convention(has_comment_marks_, has_mark))) {
     throw_row_error(row,
                     "only some rows begin with # or //, so those may be commented out; remove those rows, or their "

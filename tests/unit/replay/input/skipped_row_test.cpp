@@ -71,6 +71,7 @@ TEST(SkippedRowTest, AMarkInAnOtherwiseEmptyColumnIsRefused) {
   const std::string text = "Note,symbol,side,quantity,price\n,A,buy,1,1\n";
   expect_error(text + "#,A,buy,2,1\n", "line 3: only some rows begin with");
   EXPECT_EQ(convert_text(text + "#7,A,buy,2,1\n").size(), 2U);
+  EXPECT_EQ(convert_text("symbol,side,quantity,price\nA,buy,1,1\n#,buy,2,1\n").size(), 2U);
 }
 
 }  // namespace
