@@ -50,13 +50,13 @@ void replay_event(std::uint64_t index, const Event& event, FeeRate fee_rate, Sna
 }  // namespace
 
 [[gnu::flatten]] Snapshot replay_sequentially(const InputConfig& config, const Surcharge& surcharge,
-                                              std::uint64_t step_count, std::optional<std::uint64_t> end_step) {
+                                              std::uint64_t step_count) {
   EventSource source(config);
   Snapshot result;
   result.books = source.get_opening_books();
-  const Partition partition{source.get_event_count(), surcharge.is_enabled() || end_step ? step_count : 1};
+  const Partition partition{source.get_event_count(), surcharge.is_enabled() ? step_count : 1};
   std::vector<FeeRate> fee_rates(result.books.size());
-  for (std::uint64_t step = 0; step < end_step.value_or(partition.step_count); ++step) {
+  for (std::uint64_t step = 0; step < partition.step_count; ++step) {
     for (std::size_t book = 0; book < fee_rates.size(); ++book) {
       const Int128 position = result.books[book][kPosition];
       const bool is_within_limit = -surcharge.position_limit <= position && position <= surcharge.position_limit;

@@ -82,9 +82,7 @@ class FieldWriter {
       for (const auto& element : value) write(element);
     } else {
       static_assert(std::is_trivially_copyable_v<Value>);
-      const std::size_t offset = bytes_.size();
-      bytes_.resize(offset + sizeof value);
-      std::memcpy(&bytes_[offset], &value, sizeof value);
+      append_bytes(std::as_bytes(std::span(&value, 1)));
     }
   }
   template <typename Value>
@@ -103,7 +101,7 @@ class FieldWriter {
     for (const Row& row : value.rows) table.write(row);
     const std::vector<std::byte> packed = pack_columns(table.bytes_, encode_fields(Row{}).size());
     write(static_cast<std::uint32_t>(packed.size()));
-    bytes_.insert(bytes_.end(), packed.begin(), packed.end());
+    append_bytes(packed);
   }
   template <std::size_t kCount>
   void write(const PackedFlags<const bool, kCount>& value) {
@@ -121,6 +119,9 @@ class FieldWriter {
   std::vector<std::byte> take_bytes() { return std::move(bytes_); }
 
  private:
+  // GCC 12 reports a false -Wstringop-overflow if it inlines several reallocations of one vector.
+  [[gnu::noinline]] void append_bytes(Bytes bytes) { bytes_.insert(bytes_.end(), bytes.begin(), bytes.end()); }
+
   std::vector<std::byte> bytes_;
 };
 

@@ -23,8 +23,8 @@ void run_loop(rankscan::Communicator& communicator, const std::filesystem::path&
   loop.run(
       std::vector{0}, [](std::uint64_t /*step*/, std::span<const int> /*carry*/) { return 0; },
       [](std::uint64_t /*step*/, int /*parameters*/, std::span<int> input) { input[0] = 1; },
-      [](std::uint64_t /*step*/, int /*parameters*/, std::span<int> state, rankscan::StepOutput& output) {
-        output.append_record(state[0]);
+      [](std::uint64_t /*step*/, int /*parameters*/, std::span<int> state, rankscan::StepOutput& step_output) {
+        step_output.append_record(state[0]);
       });
   if (communicator.rank() % 2 == 0 && !exists(directory / "shared")) remove_all(output);
   create_directory(directory / "finished");
