@@ -11,3 +11,8 @@ The fix has no other cost. `rankscan run` still executes the user's program by i
 
 ## Test
 `ReplayFaults.RestartsARankAfterTheInstalledCommandWasReplaced` fails without the fix.
+
+## That fix failed under Valgrind
+An independent model tester of it ran `valgrind rankscan replay`, and every rank failed at its start. Valgrind emulates `readlink` and `open` of
+`/proc/self/exe`, but `execve` of it starts Valgrind's own tool. The launcher now opens the link, and executes that descriptor's entry in `/proc`.
+This costs one descriptor. `ReplayExecutable.StartsItsRanksUnderValgrind` fails without it.

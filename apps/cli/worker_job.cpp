@@ -1,5 +1,6 @@
 #include "cli/worker_job.hpp"
 
+#include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/prctl.h>
 
@@ -11,6 +12,8 @@
 #include "common/worker_memory.hpp"
 #include "launcher/launcher.hpp"
 #include "launcher/report_filter.hpp"
+#include "system/file_descriptor.hpp"
+#include "system/system_error.hpp"
 
 namespace rankscan::cli {
 namespace {
@@ -35,7 +38,7 @@ CLI::App* add_worker_command(CLI::App& app, const std::string& name, int& exit_s
   auto filter_path = std::make_shared<std::string>();
   command->add_option(kFilterOption, *filter_path);
   return command->callback([filter_path, run_rank = std::move(run_rank), &exit_status] {
-    ::prctl(PR_SET_NAME, "rankscan");  // The kernel has named the process after kRunningExecutable.
+    ::prctl(PR_SET_NAME, "rankscan");  // The kernel has named the process after a descriptor number.
     try {
       exit_status = run_rank();
     } catch (const std::exception& error) {
@@ -52,9 +55,11 @@ int launch_workers(job::LaunchOptions options, const std::string& name, std::vec
                                        fmt::format("{}={}", kFilterOption, filter.get_path())});
   options.is_output_labelled = false;
   options.identity.parameters.insert(options.identity.parameters.begin(), {"the program", "rankscan " + name});
-  // The installed file may be replaced before a rank restarts. This link names the running one.
+  // The installed file may be replaced before a rank restarts. Valgrind emulates open() of this link, but not execve().
+  const FileDescriptor executable(
+      check_system_call(::open(kRunningExecutable, O_PATH | O_CLOEXEC), "open the running executable"));
   launcher::JobExtensions worker_extensions = extensions;
-  worker_extensions.executable = kRunningExecutable;
+  worker_extensions.executable = fmt::format("/proc/{}/fd/{}", ::getpid(), executable.get());
   return launcher::run_launcher(options, arguments, worker_extensions);
 }
 

@@ -172,5 +172,19 @@ TEST_P(ReplayFaults, SavesACheckpointOnSigtermAndResumesFromIt) {
 INSTANTIATE_TEST_SUITE_P(Windows, ReplayFaults,
                          testing::Values(Workload{"1", 1500, "1ms"}, Workload{"auto", 40'000, "25ms"}));
 
+// Under Valgrind, /proc/self/exe is Valgrind's own executable.
+TEST(ReplayExecutable, StartsItsRanksUnderValgrind) {
+#ifdef RANKSCAN_HAS_SANITIZERS
+  GTEST_SKIP() << "not applicable: Valgrind cannot run a program with a sanitizer";
+#endif
+  if (Subprocess({"sh", "-c", "command -v valgrind"}).wait().exit_status != 0)
+    GTEST_SKIP() << "valgrind is not in PATH";
+  std::vector<std::string> command =
+      make_rankscan_command("replay -n 2 --generate 10000 --steps 10 --timeout 30s --no-pin", {});
+  command.insert(command.begin(), {"valgrind", "--quiet", "--tool=none", "--vgdb=no"});
+  const ProcessResult result = Subprocess(command).wait();
+  EXPECT_EQ(result.exit_status, 0) << result;
+}
+
 }  // namespace
 }  // namespace rankscan::test
