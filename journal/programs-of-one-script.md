@@ -55,6 +55,14 @@ and the descriptors that arguments name count as inputs. Noting the path when th
 a script cannot retry or skip such a program on only some ranks. `ARestartedRankJoinsNoRunWhoseStandardInputIsClosed` and
 `ARestartedRankJoinsNoRunWithAnotherFileAsADescriptorArgument` fail without the fix.
 
+A tester of that fix opened another file between the close and `connect()`, which got descriptor 0 in both runs. SQLite even opens `/dev/null` there.
+The library now also notes the path when it is loaded, and sends it in its first packet, whose format is unreleased. Taking any changed descriptor for a closed one would fail
+a retry of a program that calls `freopen`. `ARestartedRankJoinsNoRunThatHasReopenedItsStandardInput` fails without the fix.
+
+A program that reuses descriptor 0 before it loads the library is still missed. The close-on-exec flag would show Python's `open`, but not `fopen`, and programs also set it on an
+inherited descriptor. The kernel keeps no record of the earlier file, so no complete fix exists.
+`KnownIssueProgramSequence.ARestartedRankJoinsNoRunThatReopensItsStandardInputBeforeItLoadsTheLibrary` shows it.
+
 ## Open: a program that fails before connect()
 The same tester ran `first; second`, where one rank's `first` exits at once for a missing file. Its `second` joins the others'
 `first`, and the all-reduce succeeds with 1,002. `KnownIssueProgramSequence.AProgramThatFailsBeforeConnectIsNotReplacedByTheNextOne`

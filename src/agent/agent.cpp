@@ -200,12 +200,12 @@ void Agent::on_message(int job_rank, const job::Hello& hello) {
     core_.on_rank_lost(get_monotonic_time(), job_rank, node.mapped().description);
   if (is_foreign()) add_foreign_rank(job_rank);
   resources_.has_rank_mapping_limit |= hello.has_mapping_limit;
-  core_.on_rank_connected(job_rank, resolve_settings(options_, hello), identify_program(job_rank));
+  core_.on_rank_connected(job_rank, resolve_settings(options_, hello), identify_program(job_rank, hello));
 }
 
-std::optional<protocol::RankPrograms> Agent::identify_program(int job_rank) {
+std::optional<protocol::RankPrograms> Agent::identify_program(int job_rank, const job::Hello& hello) {
   const pid_t process = server_.get_process(job_rank).value_or(0);
-  const std::string input = read_input_paths(process);
+  const std::string input = read_input_paths(process, hello.initial_input_path);
   const std::string command = read_command_line(process);  // Read last: if it is not empty, `input` is valid.
   if (command.empty()) return std::nullopt;
   const std::uint64_t input_hash = XXH3_64bits(input.data(), input.size());

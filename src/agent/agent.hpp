@@ -97,7 +97,7 @@ class Agent final : private protocol::AgentPlatform {
   };
 
   // Returns nullopt for a process that has exited: its Hello can be read after on_rank_exit.
-  std::optional<protocol::RankPrograms> identify_program(int job_rank);
+  std::optional<protocol::RankPrograms> identify_program(int job_rank, const job::Hello& hello);
   void on_message(int job_rank, const job::Hello& hello);
   void on_message(int job_rank, const job::AttachRequest& request);
   void on_message(int job_rank, const job::CancelRequest& request);

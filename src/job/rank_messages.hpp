@@ -23,10 +23,11 @@ struct Hello {
   std::optional<Agreement> agreement;
   Parenthesisation parenthesisation = Parenthesisation::kAuto;
   bool has_mapping_limit = false;  // The rank can have one that its agent lacks.
+  std::string initial_input_path;  // See get_initial_input_path.
 
   static auto get_fields(auto& self) {
     return std::tie(self.version, self.job_rank, self.timeout_ns, self.agreement, self.parenthesisation,
-                    self.has_mapping_limit);
+                    self.has_mapping_limit, self.initial_input_path);
   }
 };
 

@@ -80,7 +80,8 @@ AgentSession::AgentSession(const ConnectOptions& options)
   job::Hello hello{.job_rank = connection_.job_rank,
                    .agreement = options.agreement,
                    .parenthesisation = options.parenthesisation,
-                   .has_mapping_limit = has_mapping_limit()};
+                   .has_mapping_limit = has_mapping_limit(),
+                   .initial_input_path = get_initial_input_path()};
   if (options.timeout) hello.timeout_ns = options.timeout->count();
   send_message(hello);
 }

@@ -90,6 +90,8 @@ bool is_stopped_by_signal(pid_t process) {
   return state == 'T' || (state == 't' && are_all_threads_in_tracing_stop(process));
 }
 
+[[gnu::constructor]] void record_initial_input_path() { get_initial_input_path(); }
+
 }  // namespace
 
 ProcessExit decode_wait_status(int wait_status) {
@@ -127,7 +129,13 @@ std::string read_command_line(pid_t process) {
   return std::move(text).str();
 }
 
-std::string read_input_paths(pid_t process) {
+const std::string& get_initial_input_path() {
+  std::error_code error;
+  static const std::string path = std::filesystem::read_symlink("/proc/self/fd/0", error);
+  return path;
+}
+
+std::string read_input_paths(pid_t process, const std::string& initial_input_path) {
   std::error_code error;
   const auto read_link = [&](std::string_view name) {
     return std::filesystem::read_symlink(fmt::format("/proc/{}/{}", process, name), error).string();
@@ -138,12 +146,13 @@ std::string read_input_paths(pid_t process) {
     return (status.permissions() & std::filesystem::perms::owner_read) != std::filesystem::perms::none;
   };
   std::string paths = read_link("fd/0");
-  if (paths == std::filesystem::read_symlink("/proc/self/fd/0", error) &&
-      is_input_readable(process) == is_input_readable(::getpid())) {
+  const std::string own_input_path = std::filesystem::read_symlink("/proc/self/fd/0", error);
+  if (paths == own_input_path && is_input_readable(process) == is_input_readable(::getpid())) {
     paths = "/dev/null";
   } else if (!is_input_readable(process)) {
     paths = fmt::format("closed by {}", process);  // See reserve_standard_descriptors.
   }
+  paths += '\0' + (initial_input_path == own_input_path ? "/dev/null" : initial_input_path);
   paths += '\0' + read_link("cwd");
   static const std::regex descriptor_path(R"(/(?:dev|proc/self)/(fd/\d{1,9}))");
   const std::string command = read_command_line(process);

@@ -31,10 +31,14 @@ std::optional<ProcessExit> find_pending_exit(pid_t process);
 // The arguments, each followed by a null character. Empty if the process has exited.
 std::string read_command_line(pid_t process);
 
+// The path of standard input when this library was loaded. The program may since have reused its descriptor.
+const std::string& get_initial_input_path();
+
 // The paths of standard input, of the working directory, and of the descriptors that the arguments name, separated by
 // null characters. The caller's own standard input is given as /dev/null, which a launcher substitutes for it in all
-// ranks but rank 0. One that `process` has closed differs from that of every other process.
-std::string read_input_paths(pid_t process);
+// ranks but rank 0. One that `process` has closed differs from that of every other process. `initial_input_path` is
+// get_initial_input_path() of `process`.
+std::string read_input_paths(pid_t process, const std::string& initial_input_path);
 bool is_process_stopped(pid_t process);
 // Sends SIGCONT to the stopped processes of the caller's group. On any other it would discard the SIGSTOP with which a
 // debugger or a leak checker attaches, which then waits forever.

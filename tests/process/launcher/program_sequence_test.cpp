@@ -57,6 +57,16 @@ TEST_P(ProgramSequence, ARestartedRankJoinsNoRunWhoseStandardInputIsClosed) {
   expect_refusal(restart_in_second_run(GetParam(), "<&- ", "<&- "));
 }
 
+TEST_P(ProgramSequence, ARestartedRankJoinsNoRunThatHasReopenedItsStandardInput) {
+  expect_refusal(restart_in_second_run(GetParam(), R"(run() { "$@" stdin=/dev/null; }; <"$1/first" run )",
+                                       R"(<"$1/second" run )"));
+}
+
+TEST_P(ProgramSequence, AScriptMayRetryAProgramThatReopensItsStandardInput) {
+  const std::string program = R"("$0" fault=kill victim=1 recoveries=1 stdin=/dev/zero)";
+  expect_finished(run_script(GetParam(), program + " || " + program), 3, 1);
+}
+
 // A shell's process substitution passes such an argument.
 TEST_P(ProgramSequence, ARestartedRankJoinsNoRunWithAnotherFileAsADescriptorArgument) {
   expect_refusal(restart_in_second_run(GetParam(), R"(run() { "$@" unused=/dev/fd/9; }; 9<"$1/first" run )",
@@ -148,12 +158,21 @@ TEST(KnownIssueProgramSequence, AProgramThatFailsBeforeConnectIsNotReplacedByThe
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(success_count, 0U), "success_count");
 }
 
-// Nothing distinguishes the second run from a retry that exports its attempt number.
-TEST(KnownIssueProgramSequence, ARestartedRankJoinsNoRunWithAnotherEnvironment) {
-  const ProcessResult result = restart_in_second_run("", "DAY=1 ", "DAY=2 ");
+void expect_missing_refusal(const ProcessResult& result) {
   const bool is_refused = result.standard_output.find("the ranks run different programs") != std::string::npos;
   ASSERT_TRUE(is_refused || find_matches(result.standard_output, "finished recoveries=2").size() == 3) << result;
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_refused), "is_refused");
+}
+
+// Nothing distinguishes the second run from a retry that exports its attempt number.
+TEST(KnownIssueProgramSequence, ARestartedRankJoinsNoRunWithAnotherEnvironment) {
+  expect_missing_refusal(restart_in_second_run("", "DAY=1 ", "DAY=2 "));
+}
+
+// The library sees the same as in a Python program that reuses descriptor 0 before its import.
+TEST(KnownIssueProgramSequence, ARestartedRankJoinsNoRunThatReopensItsStandardInputBeforeItLoadsTheLibrary) {
+  expect_missing_refusal(
+      restart_in_second_run("", R"(run() { "$@" </dev/null; }; <"$1/first" run )", R"(<"$1/second" run )"));
 }
 
 }  // namespace

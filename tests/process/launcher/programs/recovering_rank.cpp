@@ -8,6 +8,7 @@
 //                  environment variable RECOVERING_RANK_FAULT.
 //   worker=1       Forks a child after connect(), which sleeps until its process group is killed.
 //   locale=1       Selects a global locale that separates thousands by spaces.
+//   stdin=PATH     Reopens standard input as PATH before connect().
 //   split=N        Scans in N sub-communicators, in reverse rank order, too.
 //   subgroup=1     Each epoch begins by forming a subgroup of all ranks; the fault comes before that instead.
 #include <fmt/format.h>
@@ -120,6 +121,10 @@ struct SpaceSeparatedThousands : std::numpunct<char> {
 
 int run_rank(const Arguments& arguments) {
   if (arguments.get_number("locale") != 0) std::locale::global(std::locale(std::locale(), new SpaceSeparatedThousands));
+  if (const std::string path = arguments.get_text("stdin");
+      !path.empty() && std::freopen(path.c_str(), "r", stdin) == nullptr) {
+    throw std::runtime_error("cannot open " + path);
+  }
   rankscan::Communicator communicator = rankscan::Communicator::connect();
   print_line(fmt::format("connected rank={} size={} hosts={} cores={} pid={} agent={}", communicator.rank(),
                          communicator.size(), communicator.get_host_count(), count_allowed_cores(), ::getpid(),
