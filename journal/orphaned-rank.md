@@ -13,4 +13,9 @@ the recomputer and the final tasks open them again later.
 **Test.** `OrphanedRank.ItsErrorDoesNotFailTheJob`. It emulates the window, because two versions that killed the launcher first also passed without the fix.
 The tester's script, which had failed the job within 43 kills, left it running after 334.
 
-**Cost.** One `readlink` in `fail_call`. A rank that has changed its user or its root directory delays its first error by 5 s.
+**Cost.** One `readlink` in `fail_call`. A rank that drops its capabilities after `connect()` but keeps its user can delay its first error by 5 s.
+
+## That fix turned an error into a timeout
+An independent model tester of it called `setuid()` and then `fail_call`. The 5 s exceed the default timeout, so the other ranks got `kTimeout` instead of the error.
+A rank no longer waits if its user or group has changed, or if it has no `/proc`. Exempting `EACCES` would not do: the descriptor directory of a launcher that has exited belongs to root.
+`ChangedUser.DoesNotDelayAFailedCallBeyondTheTimeout` fails without the fix.

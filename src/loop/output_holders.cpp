@@ -354,7 +354,7 @@ HolderState OutputHolders::record_disk_loss() {
 }
 
 // The files of a killed launcher disappear before its agent notices, and kills the ranks. To the job they must be lost,
-// and not have failed. The wait is bounded, because a rank that changes its user or its root loses those files too.
+// and not have failed. The wait is bounded, because a rank that drops its capabilities loses those files too.
 void OutputHolders::wait_if_orphaned() noexcept {
   constexpr std::chrono::seconds kKillTimeout{5};
   if (file_.is_orphaned() && !has_waited_as_orphan_.exchange(true)) std::this_thread::sleep_for(kKillTimeout);

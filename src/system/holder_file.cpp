@@ -101,7 +101,11 @@ std::string HolderFile::get_path(pid_t launcher, const FileDescriptor& file) {
 
 HolderFile::HolderFile(std::string path) : path_(is_holder_file(path) ? std::move(path) : "") {}
 
-bool HolderFile::is_orphaned() const { return is_shared() && !is_holder_file(path_); }
+// errno does not tell the two causes apart, because /proc/PID/fd of an exited process belongs to root.
+bool HolderFile::is_orphaned() const {
+  return is_shared() && !is_holder_file(path_) && ::geteuid() == user_id_ && ::getegid() == group_id_ &&
+         ::access("/proc/self", F_OK) == 0;
+}
 
 bool HolderFile::has_entries() const {
   const std::scoped_lock lock(mutex_);

@@ -110,7 +110,8 @@ class HolderFile {
   explicit HolderFile(std::string path);
 
   [[nodiscard]] bool is_shared() const { return !path_.empty(); }
-  // True if the file was shared and can no longer be opened, as when its launcher has died.
+  // True if the file was shared and can no longer be opened, as when its launcher has died. False if this process has
+  // changed its user or group, or its root to one without /proc.
   [[nodiscard]] bool is_orphaned() const;
   [[nodiscard]] bool has_entries() const;
   // These throw Error(kResourceExhausted).
@@ -122,6 +123,8 @@ class HolderFile {
   void load_new_entries();
 
   std::string path_;
+  uid_t user_id_ = ::geteuid();
+  gid_t group_id_ = ::getegid();
   mutable std::mutex mutex_;
   HolderState state_;
   std::size_t loaded_bytes_ = 0;

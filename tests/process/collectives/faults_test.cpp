@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
+#include <sched.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -320,6 +321,19 @@ TEST_P(Faults, AKillLeavesADisjointCommunicatorWorking) {
       world.recover().throw_if_failed();
     }
     expect_success(world, {});
+  });
+}
+
+// In a new user namespace, a rank has another user, and cannot open its launcher's files.
+TEST(ChangedUser, DoesNotDelayAFailedCallBeyondTheTimeout) {
+  if (!can_isolate("true")) GTEST_SKIP() << "cannot create a user namespace";
+  run_on_ranks("-n 2 --timeout 4s", [](Communicator& job) {
+    if (job.rank() == 1) {
+      EXPECT_EQ(::unshare(CLONE_NEWUSER), 0);
+    }
+    const Status status =
+        job.rank() == 1 ? job.fail_call({StatusCode::kInvalidArgument, "invalid input"}) : job.barrier();
+    EXPECT_EQ(status.code(), StatusCode::kInvalidArgument) << status.message();
   });
 }
 
