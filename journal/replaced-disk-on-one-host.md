@@ -19,4 +19,13 @@ Reading that code showed a further case. A recovery after the replacement remove
 
 **Limit.** A host whose ranks run beyond the coordinator's wait still fails alone, and so does a rank under another launcher. Some such window must exist: a disk can fail
 after the other hosts have exited. A longer wait would let a hung rank block a job that is declared complete, which the declaration exists to prevent. A collective check in the
-destructor would block ranks that close at different times.
+destructor would block ranks that close at different times. `KnownIssueReplacedDisk.*` shows both cases.
+
+## That fix failed a job whose host left after the declaration
+An independent model tester of the fix drained or killed a host after `declare_job_complete()`, and let the others recover. The recovery marked that host's directory as lost, and the mark
+overrode the declaration, although every disk was intact. Only a host that has lost a disk of its own now overrides it. Counting only the losses that a rank finds at its end would
+miss one that a recovery has found, so a host also remembers the directories that it has revoked. It does not report those of a subgroup whose rank 0 is on another host, because that loop may have run again.
+
+`LastLoop.AHostThatLeavesAfterADeclarationDoesNotFailTheJob` fails without the fix, and `ReplacedDisk.ThatARecoveryFindsAfterADeclarationFailsTheJob` covers the revoked directory.
+With the first version of the fix, the latter got status 0 in 8 of 30 runs on overloaded cores. The other hosts still reported the mark as a failure, and a host whose own result was then a failure skipped its check.
+After a declaration, a host now ignores other hosts' marks, and checks its own disks whatever its result.

@@ -316,11 +316,15 @@ void Agent::finish(const protocol::JobOutcome& local_result) {
   // A stop fails too, because the job that resumes may omit the loop.
   const protocol::Membership* const membership = get_membership();
   const std::vector<int> ranks = membership != nullptr ? membership->list_ranks(get_host_id()) : std::vector<int>();
+  // A host that leaves after a declaration keeps its files, so only a lost disk overrides one.
+  const std::optional<protocol::JobOutcome>& declared = core_.get_job().get_formation().get_declared_outcome();
+  const bool can_change_outcome = declared && declared->is_complete()
+                                      ? holders_.has_lost_own_directory()
+                                      : local_result.kind != protocol::OutcomeKind::kFailed;
   // A host without ranks has missed the latest epochs, in which the loop may have run again.
-  const bool must_check =
-      local_result.kind != protocol::OutcomeKind::kFailed && !ranks.empty() && options_.find_lost_output;
+  const bool must_check = can_change_outcome && !ranks.empty() && options_.find_lost_output;
   const std::optional<std::string> loss = must_check ? options_.find_lost_output(ranks) : std::nullopt;
-  if (loss) core_.get_job().report_lost_output();
+  if (loss && holders_.has_lost_own_directory()) core_.get_job().report_lost_output();
   core_.get_job().finish(get_monotonic_time(), loss ? protocol::JobOutcome{.message = *loss} : local_result);
 }
 

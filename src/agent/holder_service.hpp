@@ -21,6 +21,7 @@ class HolderService {
   void on_message(Nanoseconds now, const protocol::Address& source, const ControlMessage& message);
   void on_tick(Nanoseconds now);
   [[nodiscard]] Nanoseconds get_next_deadline() const;
+  [[nodiscard]] bool has_lost_own_directory() { return file_.load_state().has_lost_own_directory(); }
 
  private:
   struct PendingRequest {

@@ -81,14 +81,25 @@ void HolderState::apply_entry(HolderEntry entry) {
     if (stored.recovery_count <= loop->recovery_count) stored = std::move(*loop);
   } else if (const auto* const held = std::get_if<HeldDirectory>(&entry)) {
     held_directories[held->token] = *held;
+    revoked_tokens.erase(held->token);
   } else if (const auto* const revoked = std::get_if<RevokedDirectory>(&entry)) {
     held_directories.erase(revoked->token);
+    revoked_tokens.insert(revoked->token);
   } else if (const auto* const running = std::get_if<RunningDirectory>(&entry)) {
     running_paths.erase(running->path);
     if (running->is_open) running_paths.insert(running->path);
   } else {
     disk_loss = std::get<DiskLoss>(entry);
   }
+}
+
+bool HolderState::has_lost_own_directory() const {
+  for (const auto& [loop_id, loop] : loops) {
+    for (const OutputDirectory& directory : loop.directories) {
+      if (directory.is_lost && revoked_tokens.contains(directory.token)) return true;
+    }
+  }
+  return disk_loss.has_value();
 }
 
 FileDescriptor HolderFile::create_file() {

@@ -92,10 +92,13 @@ using HolderEntry = std::variant<LoopOutput, HeldDirectory, RevokedDirectory, Ru
 struct HolderState {
   std::map<std::uint64_t, LoopOutput> loops;                // By loop_id.
   std::map<std::uint64_t, HeldDirectory> held_directories;  // By token.
+  std::set<std::uint64_t> revoked_tokens;  // Of directories that this host held on a disk that it has lost.
   std::set<std::string> running_paths;
   std::optional<DiskLoss> disk_loss;
 
   void apply_entry(HolderEntry entry);
+  // True if output is lost with a disk of this host, and not only because another host has left.
+  [[nodiscard]] bool has_lost_own_directory() const;
 };
 
 // Thread-safe. Several processes may use one file, and any of them may be killed in a write.

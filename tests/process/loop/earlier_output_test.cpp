@@ -304,6 +304,18 @@ TEST_F(LastLoop, TheLossFailsAProgramThatRecoversByItselfAndDeclaresTheJobComple
   expect_job_failure();
 }
 
+TEST_F(LastLoop, AHostThatLeavesAfterADeclarationDoesNotFailTheJob) {
+  run_job(kLaunch, [&](Communicator& job) {
+    if (!has_host_left()) {
+      make_loop(1, get_local_disk(job)).run_and_check(job);
+      job.declare_job_complete();
+    }
+    // The outcome may end the recovery.
+    std::ignore = run_with_recovery(job, [&] { lose_last_host(job).throw_if_failed(); });
+  });
+  expect_job_success();
+}
+
 // The job that resumes could omit the loop.
 TEST_F(LastLoop, TheLossFailsAJobThatIsStopped) {
   run_job(kLaunch, [&](Communicator& job) {
@@ -449,6 +461,32 @@ TEST_F(ReplacedDisk, FailsAHostThatHasDeclaredTheJobComplete) {
   expect_loss_on_hosts({"0", "1", "2"});
 }
 
+// See journal/replaced-disk-on-one-host.md.
+class KnownIssueReplacedDisk : public ReplacedDisk {
+ protected:
+  void expect_loss_on_host_two_only() const {
+    expect_loss_on_hosts({"2"});
+    const std::string exit_status = read_file(directory / "exit_status0");
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(exit_status, "1"), "Which is: \"0\"");
+  }
+};
+
+TEST_F(KnownIssueReplacedDisk, FailsAllHostsUnderAnotherLauncher) {
+  run_under_another_launcher([](Communicator& /*job*/) {});
+  expect_loss_on_host_two_only();
+}
+
+TEST_F(KnownIssueReplacedDisk, FailsAllHostsIfItsRankOutlastsTheWaitAfterADeclaration) {
+  run_separate_hosts(R"("$rankscan" run -n 3 --nodes 3 --node-rank $host --rendezvous $RANKSCAN_RENDEZVOUS )"
+                     R"(--key-file "$0/job.key" --state-directory "$0/state" --timeout 3s --)",
+                     [&](Communicator& job) {
+                       if (job.rank() == 0) job.declare_job_complete();
+                       if (job.rank() != 2) return;
+                       EXPECT_TRUE(wait_until([&] { return exists(directory / "exit_status0"); }));
+                     });
+  expect_loss_on_host_two_only();
+}
+
 TEST_F(ReplacedDisk, AfterTheLastLoopFailsTheJob) {
   run_after_first_loop([&](Communicator& job) { replace_disk(job); });
   expect_job_failure();
@@ -459,6 +497,16 @@ TEST_F(ReplacedDisk, FailsItsLauncherAlthoughAnotherHostHasDeclaredTheJobComplet
     replace_disk(job);
     job.barrier().throw_if_failed();
     if (job.rank() == 0) job.declare_job_complete();
+  });
+  expect_job_failure();
+}
+
+TEST_F(ReplacedDisk, ThatARecoveryFindsAfterADeclarationFailsTheJob) {
+  run_after_first_loop([&](Communicator& job) {
+    replace_disk(job);
+    if (job.rank() == 0) job.declare_job_complete();
+    job.barrier().throw_if_failed();
+    job.recover().throw_if_failed();
   });
   expect_job_failure();
 }
