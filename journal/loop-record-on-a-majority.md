@@ -35,4 +35,11 @@ My first test of the drain signalled the only host, which stops the job instead.
   same one would bring the bug back. `KnownIssueLastLoop.*` shows both.
 
 **Limits.** The records are in the launchers' memory. The forwarding and the handover are retransmitted, but no epoch waits for them. A loss is thus still missed if
-every launcher with the record restarts, or if only hosts without ranks have it and all their copies are dropped until the next epoch. Neither case has a test.
+every launcher with the record restarts, or if only hosts without ranks have it and all their copies are dropped until the next epoch. `KnownIssueClusterFinishedLoop.*`
+and `KnownIssueRecordReplication.*` show them. Storing the records with the votes is left to try.
+
+## A restarted launcher did not get the record again
+The model that wrote those tests found a wider case. The other launcher restarted while the loop's host still ran, and that host was lost seconds later. The job exited with 0, because
+the acknowledgement of the previous launcher still counted. A host now discards it when it first sees another incarnation, in a membership or a message, and sends its logs again.
+That costs one copy of the epoch's logs for each restart. A host that exchanges no message with the restarted one does not notice it.
+`ClusterFinishedLoop.ARestartedLauncherGetsTheRecordOfASubgroupsLoopAgain` fails without the fix.

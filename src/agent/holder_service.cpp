@@ -32,7 +32,7 @@ void HolderService::on_message(Nanoseconds now, const protocol::Address& source,
     replicator_.on_message(now, source, *records);
   } else if (const auto* const formation = std::get_if<protocol::FormationMessage>(&message);
              formation != nullptr && formation->receiver_incarnation == job_.get_formation().get_self().incarnation) {
-    replicator_.observe_peer({formation->sender_host_id, formation->sender_incarnation, source});
+    replicator_.observe_peer(now, {formation->sender_host_id, formation->sender_incarnation, source});
   }
 }
 

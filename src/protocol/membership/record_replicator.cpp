@@ -12,16 +12,28 @@ void RecordReplicator::set_membership(Nanoseconds now, const Peer& self, std::sh
   if (!membership || membership == membership_) return;
   if (!membership_ || membership->get_job_epoch_id() != membership_->get_job_epoch_id()) {
     logs_.clear();
+    known_incarnations_.clear();
     first_membership_ = membership;
   }
   membership_ = std::move(membership);
   replacement_addresses_.clear();
+  for (const Peer& peer : membership_->hosts) register_incarnation(now, peer);
+  for (const IdleHost& host : membership_->idle_hosts) register_incarnation(now, host.peer);
   if (!logs_.empty()) timer_.restart(now);
 }
 
-void RecordReplicator::observe_peer(const Peer& peer) {
+// A new launcher lacks the records that its predecessor has acknowledged.
+void RecordReplicator::register_incarnation(Nanoseconds now, const Peer& peer) {
+  if (!known_incarnations_.insert(peer.incarnation).second || logs_.empty()) return;
+  for (auto& [log_id, log] : logs_) log.acknowledgements.erase(peer.host_id);
+  timer_.restart(now);
+}
+
+void RecordReplicator::observe_peer(Nanoseconds now, const Peer& peer) {
   const Peer* const listed = membership_ ? membership_->find_listed_peer(peer.host_id) : nullptr;
-  if (listed != nullptr && listed->incarnation != peer.incarnation && listed->address != peer.address) {
+  if (listed == nullptr) return;
+  register_incarnation(now, peer);
+  if (listed->incarnation != peer.incarnation && listed->address != peer.address) {
     replacement_addresses_[peer.host_id] = peer.address;
   }
 }

@@ -7,6 +7,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 
 #include "base/backoff_timer.hpp"
 #include "protocol/membership/membership.hpp"
@@ -48,8 +49,8 @@ class RecordReplicator {
 
   // Precedes the first append_record, and follows each change of the job's membership.
   void set_membership(Nanoseconds now, const Peer& self, std::shared_ptr<const Membership> membership);
-  // A restarted host can have another address than the membership lists.
-  void observe_peer(const Peer& peer);
+  // A restarted host needs the logs again, and can have another address than the membership lists.
+  void observe_peer(Nanoseconds now, const Peer& peer);
   // `is_handover` selects the log. The next on_tick sends the record.
   void append_record(Nanoseconds now, OpaqueRecord record, bool is_handover = false);
   void on_message(Nanoseconds now, const Address& source, const RecordMessage& message);
@@ -72,6 +73,7 @@ class RecordReplicator {
     std::map<int, Acknowledgement> acknowledgements;  // By host identifier.
   };
 
+  void register_incarnation(Nanoseconds now, const Peer& peer);
   void on_acknowledgement(Nanoseconds now, const RecordMessage& message);
   // Returns false if `peer` needs no records of that log from this host.
   bool send_missing_records(const RecordLogId& log_id, const Peer& peer);
@@ -85,6 +87,7 @@ class RecordReplicator {
   std::shared_ptr<const Membership> membership_;
   std::shared_ptr<const Membership> first_membership_;  // The first that this agent has had in the epoch.
   std::map<int, Address> replacement_addresses_;        // By host identifier.
+  std::set<std::uint64_t> known_incarnations_;          // In this epoch.
   std::map<RecordLogId, Log> logs_;
   BackoffTimer timer_{kInitialIntervalNs, kMaxIntervalNs};
 };

@@ -1,4 +1,7 @@
 // All hosts of a finished loop leave before the job's next recovery. See programs/finished_loop_rank.cpp.
+#include <gtest/gtest-spi.h>
+
+#include <algorithm>
 #include <thread>
 
 #include "membership/cluster_fixture.hpp"
@@ -30,6 +33,28 @@ class ClusterFinishedLoop : public ClusterTest {
       expect_exit_status({machine}, kSigtermStatus);
     }
     open_gate();
+  }
+
+  void finish_subgroup_loop_on_second_host(const std::string& options) {
+    for (const char* const name : {"subgroup", "start"}) create_marker(name);
+    define_program(2, options, "finished_loop_rank");
+    for (const int machine : {0, 1}) start_machine(machine);
+    ASSERT_TRUE(wait_for_log(1, "the loop has returned", 2));
+  }
+
+  // No epoch begins until the gate opens, because the restarted ranks do not connect.
+  void restart_launcher(int machine) {
+    crash_machine(machine);
+    start_machine(machine);
+    ASSERT_TRUE(wait_until([&] { return read_status(machine).at("is_voter") == true; }));
+  }
+
+  [[nodiscard]] bool has_holder_entries(int machine) const {
+    const std::string descriptors = "/proc/" + std::to_string(get_launcher(machine).get_pid()) + "/fd";
+    return std::ranges::any_of(std::filesystem::directory_iterator(descriptors), [](const std::filesystem::path& path) {
+      std::error_code error;
+      return read_symlink(path, error).string().starts_with("/memfd:rankscan-holders") && file_size(path) > 0;
+    });
   }
 
   void expect_lost_output(int machine) {
@@ -66,6 +91,28 @@ TEST_F(ClusterFinishedLoop, ASharedDirectorySurvivesADrainOfAllHosts) {
   for (const char* const name : {"subgroup", "start", "shared"}) create_marker(name);
   ASSERT_NO_FATAL_FAILURE(drain_both_hosts());
   expect_exit_status({2, 3}, 0);
+}
+
+TEST_F(ClusterFinishedLoop, ARestartedLauncherGetsTheRecordOfASubgroupsLoopAgain) {
+  ASSERT_NO_FATAL_FAILURE(finish_subgroup_loop_on_second_host("--takeover-after 100ms"));
+  ASSERT_NO_FATAL_FAILURE(restart_launcher(0));
+  ASSERT_TRUE(wait_until([&] { return has_holder_entries(0); }));
+  crash_machine(1);
+  open_gate();
+  expect_lost_output(0);
+}
+
+// See journal/loop-record-on-a-majority.md.
+using KnownIssueClusterFinishedLoop = ClusterFinishedLoop;
+
+TEST_F(KnownIssueClusterFinishedLoop, LostOutputFailsTheJobAfterAllLaunchersHaveRestarted) {
+  ASSERT_NO_FATAL_FAILURE(finish_subgroup_loop_on_second_host(""));
+  for (const int machine : {1, 0}) ASSERT_NO_FATAL_FAILURE(restart_launcher(machine));
+  open_gate();
+  const ProcessResult result = wait_for_exit(1);
+  const bool is_loss_reported = result.standard_error.find("a finished step loop is incomplete") != std::string::npos;
+  ASSERT_EQ(result.exit_status, is_loss_reported ? 1 : 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_loss_reported), "is_loss_reported");
 }
 
 }  // namespace

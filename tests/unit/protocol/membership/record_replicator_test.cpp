@@ -1,6 +1,7 @@
 #include "protocol/membership/record_replicator.hpp"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <deque>
 #include <numeric>
@@ -116,6 +117,23 @@ TEST_F(RecordReplication, ARecordOfAnEarlierEpochIsIgnored) {
 TEST_F(RecordReplication, AHandoverIsNeededOnlyIfAllHostsLeave) {
   EXPECT_FALSE(get_origin().needs_handover({0, 1}));
   EXPECT_TRUE(get_origin().needs_handover({0, 1, 2}));
+}
+
+// See journal/loop-record-on-a-majority.md.
+using KnownIssueRecordReplication = RecordReplication;
+
+TEST_F(KnownIssueRecordReplication, ARecordThatOnlyAnIdleVoterHasOutlivesItsEpoch) {
+  membership.hosts.pop_back();
+  membership.idle_hosts = {{make_peer(2), true}};
+  for (const int host : {0, 1, 2}) adopt_membership(host);
+  append_value(7);
+  exchange_messages([](int /*sender*/, int receiver) { return receiver == 1; });
+  ASSERT_TRUE(get_origin().is_replicated());
+  membership.hosts.erase(membership.hosts.begin());
+  membership.version = {2, 2};
+  for (const int host : {1, 2}) adopt_membership(host);
+  exchange_messages([](int sender, int /*receiver*/) { return sender == 0; });
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(stored_values[1], ElementsAre(7)), "Actual: {}");
 }
 
 }  // namespace
