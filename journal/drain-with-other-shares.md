@@ -13,3 +13,12 @@ host had all shards and the others only their manifest.
 
 **Cost.** One listing of the directory at the start, and one more field in an unreleased format. If every remaining host has only some files of a complete manifest, a drain now stops the
 job even if they have all shards together.
+
+**Open.** An independent model tester of the fix found three more drains that remove a last copy. The job then fails instead of stopping, and nothing is lost.
+`KnownIssueRemoteShards.*` shows them. No fix was attempted.
+
+| Case | Cause | What a fix needs |
+|---|---|---|
+| The remaining complete directory has a truncated shard or a dangling link | Only names are compared | Opening every shard, without doing so at each start on a shared file server |
+| A spare has the only copies | A host without ranks drains without the check | The check for such hosts too |
+| The shares come from conversions with different `--copies` | The greatest count applies to all | Each host's own count in `keeps_all_input` |

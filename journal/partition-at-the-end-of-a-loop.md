@@ -39,3 +39,5 @@ call fails as theirs did. No message changes.
 **Cost.** One more call in each recovery that has that bit, and one more recovery after this fault.
 
 **Open.** Without a later call or a declaration, the other ranks exit, and no recovery can tell that rank. That is the case of a [host that is cut off at the end](faults-at-the-end-of-a-job.md).
+An independent model tester of the fix found a second case. If the next call is on a subgroup, and the program recovers only that subgroup, the two recoveries wait for each other until
+`--recover-timeout`. Recovering the job first avoids it. No fix was attempted. `KnownIssueClusterOutcome.*FinalBarrier` shows both.

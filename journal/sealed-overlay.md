@@ -55,7 +55,7 @@ The bug at the top of this page needs a host that seals and then dies, and here 
 On real launchers, the reader's script gave `kNoQuorum` in 16 of 18 runs before the fix, and in none of 18 after it.
 
 **Cost.** A host that lacks the new membership cannot decide until it gets it. Host 0 retransmits it at least every 0.2 s, which can exceed a short view
-change timeout. If host 1 skips that membership altogether, it gets `kNoQuorum` where it used to decide; the simulated network shows this. A change of the
+change timeout. If host 1 skips that membership altogether, it gets `kNoQuorum` where it used to decide; `KnownIssueOverlayChange.AHostThatSkips*` shows this. A change of the
 idle hosts cannot be the cause, because it waits until all hosts with ranks have the current membership.
 
 **Test.** `OverlayChange.AThirdVoterReplacesATieBreakerThatIsLostJustAfterItsAdoption` fails without the fix.

@@ -29,6 +29,19 @@ class ClusterOutcome : public ClusterTest {
     open_gate();
     ASSERT_TRUE(wait_until([&] { return find_descendants(get_launcher(1).get_pid()).size() <= 1; }));
   }
+
+  // Runs loop_end_rank. Its loop returns on machines 0 and 1 and gets kNoQuorum on machine 2, whose links then heal.
+  void partition_final_barrier() {
+    for (const int machine : {0, 1, 2}) start_machine(machine);
+    for (const int machine : {0, 1, 2}) ASSERT_TRUE(wait_for_log(machine, "entered on_finish", 2));
+    // No output shows that host 2 has received the other hosts' first messages of the barrier.
+    std::this_thread::sleep_for(std::chrono::milliseconds(500));
+    block_direction({0, 1}, {2});
+    open_gate();
+    for (const int machine : {0, 1}) ASSERT_TRUE(wait_for_log(machine, "the loop has returned", 2));
+    ASSERT_TRUE(wait_for_log(2, "did not reach a majority"));
+    heal_links();
+  }
 };
 
 TEST_F(ClusterOutcome, ASpareSucceedsWithACompleteJob) {
@@ -128,16 +141,24 @@ TEST_F(KnownIssueClusterOutcome, AHostThatStaysPartitionedSucceedsWithTheComplet
 // See journal/partition-at-the-end-of-a-loop.md.
 TEST_F(ClusterOutcome, ACallAfterTheLastLoopSurvivesAPartitionInItsFinalBarrier) {
   define_program(3, "--timeout 6s", "loop_end_rank");
-  for (const int machine : {0, 1, 2}) start_machine(machine);
-  for (const int machine : {0, 1, 2}) ASSERT_TRUE(wait_for_log(machine, "entered on_finish", 2));
-  // No output shows that host 2 has received the other hosts' first messages of the barrier.
-  std::this_thread::sleep_for(std::chrono::milliseconds(500));
-  block_direction({0, 1}, {2});
-  open_gate();
-  for (const int machine : {0, 1}) ASSERT_TRUE(wait_for_log(machine, "the loop has returned", 2));
-  ASSERT_TRUE(wait_for_log(2, "did not reach a majority"));
-  heal_links();
+  ASSERT_NO_FATAL_FAILURE(partition_final_barrier());
   expect_exit_status({0, 1, 2}, 0);
+}
+
+TEST_F(KnownIssueClusterOutcome, AProgramThatEndsWithALoopSurvivesAPartitionInItsFinalBarrier) {
+  create_directory(get_output_directory().replace_filename("no-barrier"));
+  define_program(3, "--timeout 6s", "loop_end_rank");
+  ASSERT_NO_FATAL_FAILURE(partition_final_barrier());
+  const ProcessResult result = wait_for_exit(2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.exit_status, 0) << result, "cannot assemble all ranks");
+}
+
+TEST_F(KnownIssueClusterOutcome, ASubgroupsCallAfterALoopSurvivesAPartitionInItsFinalBarrier) {
+  create_directory(get_output_directory().replace_filename("subgroup"));
+  define_program(3, "--timeout 6s --recover-timeout 5s", "loop_end_rank");
+  ASSERT_NO_FATAL_FAILURE(partition_final_barrier());
+  const ProcessResult result = wait_for_exit(2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.exit_status, 0) << result, "cannot assemble all ranks");
 }
 
 }  // namespace

@@ -1,5 +1,7 @@
 // Runs a step loop and then one barrier, which it repeats after each transient failure. On the last host, on_finish
-// waits until the file GATE exists.
+// waits until the file GATE exists. These files beside GATE modify it:
+//   no-barrier  The program ends after the loop.
+//   subgroup    The barrier and its recoveries are those of a subgroup of all ranks.
 //
 // Usage: loop_end_rank GATE
 #include <fmt/core.h>
@@ -32,9 +34,13 @@ int main(int /*argc*/, char** argv) {
   std::setvbuf(stdout, nullptr, _IOLBF, 0);
   try {
     rankscan::Communicator world = rankscan::Communicator::connect();
+    const std::filesystem::path directory = std::filesystem::path(argv[1]).parent_path();
+    std::optional<rankscan::Communicator> subgroup = exists(directory / "subgroup") ? world.split(0) : std::nullopt;
     run_loop(world, argv[1]);
     fmt::print("the loop has returned\n");
-    rankscan::run_with_recovery(world, [&] { world.barrier().throw_if_failed(); }).throw_if_failed();
+    if (exists(directory / "no-barrier")) return EXIT_SUCCESS;
+    rankscan::Communicator& communicator = subgroup ? *subgroup : world;
+    rankscan::run_with_recovery(communicator, [&] { communicator.barrier().throw_if_failed(); }).throw_if_failed();
   } catch (const std::exception& error) {
     fmt::print("the program failed: {}\n", error.what());
     return EXIT_FAILURE;

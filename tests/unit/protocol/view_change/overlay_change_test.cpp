@@ -301,5 +301,19 @@ TEST(KnownIssueOverlayChange, AThirdVoterReplacesATieBreakerWhoseSealReachedNoHo
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(scenario.decide_without_host(0, 1), StatusCode::kNoQuorum), "kNoQuorum");
 }
 
+// Two successive memberships have the third voter, and all hosts stay connected. See journal/sealed-overlay.md.
+TEST(KnownIssueOverlayChange, AHostThatSkipsTheMembershipWhichAddsAThirdVoterDecides) {
+  const auto decide_on_host_one = [](std::optional<std::size_t> skipped_overlay_index) {
+    ThirdVoterScenario scenario;
+    scenario.cluster.hosts[1].skipped_overlay_index = skipped_overlay_index;
+    scenario.add_third_voter({0, 1, 2});
+    scenario.add_third_voter({0, 1, 2});
+    scenario.wait_for_move();
+    return scenario.decide_without_host(kAbsentHost, 1);
+  };
+  ASSERT_EQ(decide_on_host_one(std::nullopt), StatusCode::kTimeout);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(decide_on_host_one(2), StatusCode::kNoQuorum), "kNoQuorum");
+}
+
 }  // namespace
 }  // namespace rankscan::protocol
