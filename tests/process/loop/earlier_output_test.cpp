@@ -242,6 +242,10 @@ class ReplacedDisk : public EarlierOutput {
         body);
   }
 
+  void expect_replaced_disk_message() const {
+    EXPECT_THAT(read_file(directory / "errors2"), testing::HasSubstr("was unmounted or replaced"));
+  }
+
   void expect_loss_on_hosts(const std::vector<std::string>& hosts) const {
     for (const std::string& host : hosts) {
       EXPECT_EQ(read_file(directory / ("exit_status" + host)), "1") << host;
@@ -430,6 +434,7 @@ TEST_F(KnownIssueLastLoop, ASharedDirectoryThatTheProgramHasMovedSurvivesItsOnly
 TEST_F(ReplacedDisk, FailsItsRankUnderAnotherLauncher) {
   run_under_another_launcher([](Communicator& /*job*/) {});
   expect_loss_on_hosts({"2"});
+  expect_replaced_disk_message();
 }
 
 TEST_F(ReplacedDisk, BeforeARecoveryFailsAllRanksUnderAnotherLauncher) {
@@ -459,6 +464,7 @@ TEST_F(ReplacedDisk, FailsAHostThatHasDeclaredTheJobComplete) {
                        EXPECT_TRUE(wait_until([&] { return exists(directory / "declared"); }));
                      });
   expect_loss_on_hosts({"0", "1", "2"});
+  expect_replaced_disk_message();
 }
 
 // See journal/replaced-disk-on-one-host.md.
@@ -466,6 +472,7 @@ class KnownIssueReplacedDisk : public ReplacedDisk {
  protected:
   void expect_loss_on_host_two_only() const {
     expect_loss_on_hosts({"2"});
+    expect_replaced_disk_message();
     const std::string exit_status = read_file(directory / "exit_status0");
     EXPECT_NONFATAL_FAILURE(EXPECT_EQ(exit_status, "1"), "Which is: \"0\"");
   }
