@@ -20,6 +20,9 @@ It still refuses a directory with fewer events and no checkpoint, where nothing 
 
 Tests: `ChangedInput.OpeningBooksDoNotHideAnotherCountOfGeneratedBooks` and `ChangedInput.AnEarlierRunWithOpeningBooks*`.
 
+**Open.** An independent model tester of storage met that refusal for correct runs on hosts with shares of the shards, each with fewer than 256 sample events. The job's comparison of the finished
+output could replace it, but would refuse another run's directory only after writing to it. That was not attempted. `KnownIssueChangedInput.HostsWithShares*` shows it.
+
 ## The step division of version 0.2.0
 `changed-input.md` left a sample, which passed whenever it saw no record outside a rank's range. An empty extent has none. With one
 stored step, `--verify` passed with 4,033 of 8,082 records stored.

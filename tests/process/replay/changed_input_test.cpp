@@ -292,6 +292,18 @@ TEST_F(KnownIssueChangedInput, AnEarlierRunsDirectoryJoinsTheSameRunThatThisVers
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.exit_status, 0) << result, "belongs to another run: its run_id is");
 }
 
+// See journal/resumed-generated-input.md.
+TEST_F(KnownIssueChangedInput, HostsWithSharesOfTheShardsResumeAShortEarlierRunWithOpeningBooks) {
+  const std::string shards = convert_events("shards", "-n 2 --nodes 2 --copies 1 --generate 100 --steps 1 --books 4");
+  const std::string job = "-n 2 --opening " + get_stored_path("0.3.0/mixed-run/opening.csv");
+  for (const ProcessResult& result : resume_on_two_hosts(job, "other", shards))
+    ASSERT_EQ(result.exit_status, 0) << result;
+  for (const char* const name : {"output", "other"}) remove_stored_parameter("input's book count", name);
+  const ProcessResult result = resume_on_two_hosts(job, "other", shards).back();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.exit_status, 0) << result,
+                          "may belong to another run: its input's book count");
+}
+
 // Each rank's output is on a disk of its own. With so few events, some of them fit both divisions.
 TEST_F(ChangedInput, EachDirectoryOfAShortEarlierRunIsReadAndResumes) {
   constexpr int kRankCount = 12;
