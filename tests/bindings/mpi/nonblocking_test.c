@@ -124,7 +124,12 @@ static void test_failure_is_returned_by_the_wait(void) {
   MPI_Request request;
   MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
   MPI_Comm_set_errhandler(MPI_COMM_SELF, MPI_ERRORS_RETURN);
+  MPI_Comm duplicate;
+  MPI_Comm_dup(MPI_COMM_WORLD, &duplicate);
+  MPI_Allreduce(MPI_IN_PLACE, values, 1, MPI_INT, MPI_SUM, duplicate);
   MPI_Iallreduce(MPI_IN_PLACE, values, rank == 1 ? 2 : 1, MPI_INT, MPI_SUM, MPI_COMM_WORLD, &request);
+  CHECK(MPI_Wait(&request, MPI_STATUS_IGNORE) != MPI_SUCCESS);
+  MPI_Iallreduce(MPI_IN_PLACE, values, rank == 1 ? 2 : 1, MPI_INT, MPI_SUM, duplicate, &request);
   int is_complete = 0;
   int code = MPI_SUCCESS;
   while (!is_complete && code == MPI_SUCCESS) code = MPI_Request_get_status(request, &is_complete, MPI_STATUS_IGNORE);
