@@ -9,7 +9,7 @@
 **Fix.** A type may contain a union if a cast to it is no constant expression. The hash omits such a carry if the loop has an identity. Without one, such results are not compared inside `run_with_recovery`, whose
 attempts are known to be retries. Omitting every carry of a loop with an identity, or every carry with a union, would accept more mixed days again.
 
-**Cost.** A type without a `constexpr` constructor counts as one with a union. If two days of such a type share one identity and begin alike, only their digests tell them apart.
+**Cost.** If two days of such a type begin alike and share one identity, only their digests tell them apart. Without identities, nothing does inside `run_with_recovery`.
 
 **Open.** A program that calls `recover()` itself and has no identity can still be refused. Only the bytes can tell its retry from a second day, and the message asks for an identity.
 

@@ -75,11 +75,13 @@ concept HasConstantBitCast = requires {
   typename std::bool_constant<(static_cast<void>(std::bit_cast<T>(ObjectBytes<T>{})), true)>;
 };
 
-// clear_padding keeps the unused bytes of a union, such as the payload of an empty std::optional.
+// clear_padding keeps the unused bytes of a union, such as the payload of an empty std::optional. True weakens the
+// comparison of results, so it needs evidence: the cast to a type that is not literal fails without a union too.
 template <typename T>
 constexpr bool may_contain_union() noexcept {
-  if constexpr (std::is_scalar_v<T> || sizeof(T) > kMaxInspectedElementBytes) {
-    return !std::is_scalar_v<T>;
+  if constexpr (std::is_scalar_v<T> || std::has_unique_object_representations_v<T> || !__is_literal_type(T) ||
+                sizeof(T) > kMaxInspectedElementBytes) {
+    return false;
   } else {
     return !HasConstantBitCast<T>;
   }

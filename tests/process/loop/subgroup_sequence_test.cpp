@@ -385,11 +385,18 @@ TEST_F(KnownIssueRestartedSubgroup, IsRefusedAfterARestartBetweenTheFirstTwoDays
 // The carry has an empty std::optional, whose payload differs between attempts.
 class UnionInSubgroupCarry : public ManualSubgroupRecovery {
  protected:
+  struct LiteralBook {
+    std::optional<std::int64_t> best_bid;
+    std::int64_t volume = 0;
+  };
+
+  struct NonLiteralBook : LiteralBook {
+    NonLiteralBook() : NonLiteralBook(std::nullopt, 0) {}
+    NonLiteralBook(std::nullopt_t bid, std::int64_t initial_volume) : LiteralBook{bid, initial_volume} {}
+  };
+
+  template <typename Book = LiteralBook>
   void run_attempt(Communicator& job, bool has_identity, std::int64_t deposit = 1) const {
-    struct Book {
-      std::optional<std::int64_t> best_bid;
-      std::int64_t volume = 0;
-    };
     const auto payload = static_cast<std::byte>(job.get_recovery_count());
     const auto operation = make_operator(
         "books", Book{}, [payload](std::span<const Book> lower, std::span<const Book> upper, std::span<Book> result) {
@@ -411,9 +418,50 @@ class UnionInSubgroupCarry : public ManualSubgroupRecovery {
     job.barrier().throw_if_failed();
   }
 
+  struct NonLiteralMoney {
+    explicit NonLiteralMoney(std::uint64_t value = 0) : amount(value) {}
+    std::uint64_t amount;
+  };
+
+  struct OptionalMoney {
+    std::uint64_t amount = 0;
+    std::optional<double> limit;
+  };
+
+  // Step 0 is equal on both days. Rank 2 is killed between them, and repeats day 1.
+  template <typename Money>
+  void run_two_days(Communicator& job) const {
+    static const Money kZero{};
+    const auto operation = make_operator("money", kZero, [](Money lower, const Money& upper) {
+      lower.amount += upper.amount;
+      return lower;
+    });
+    StepLoopOptions options{.step_count = 10};
+    options.output.identity = {{"portfolio", "growth"}};
+    const auto run_deposits = [&](std::uint64_t deposit) {
+      std::vector<Money> initial(1);
+      std::ranges::fill(std::as_writable_bytes(std::span(initial)), std::byte{});
+      if (std::optional<Communicator> group = job.split(0)) {
+        StepLoop(*group, operation, options)
+            .run(
+                std::move(initial), [](std::uint64_t /*step*/, std::span<const Money> /*carry*/) { return 0; },
+                [&](std::uint64_t step, int /*parameters*/, std::span<Money> input) {
+                  input[0].amount = step * deposit;
+                },
+                [](std::uint64_t /*step*/, int /*parameters*/, std::span<Money> /*state*/, StepOutput& /*output*/) {});
+      }
+      job.barrier().throw_if_failed();
+    };
+    Status status = retry_attempt(job, [&] { run_deposits(1); });
+    kill_once(job, 2);
+    if (job.get_recovery_count() == 0) status = retry_attempt(job, [&] { run_deposits(2); });
+    print_record(describe_status(status));
+  }
+
+  template <typename Book = LiteralBook>
   [[nodiscard]] std::function<void()> make_failing_attempt(Communicator& job, bool has_identity) const {
     return [this, &job, has_identity] {
-      run_attempt(job, has_identity);
+      run_attempt<Book>(job, has_identity);
       kill_once(job, 2);
       job.barrier().throw_if_failed();
     };
@@ -440,6 +488,28 @@ TEST_F(UnionInSubgroupCarry, StillDistinguishesTwoDaysWithoutIdentities) {
 }
 
 using KnownIssueUnionInSubgroupCarry = UnionInSubgroupCarry;
+
+// See journal/non-literal-type-counted-as-union.md.
+TEST_F(KnownIssueUnionInSubgroupCarry, IsRetriedWithoutAConstexprConstructor) {
+  const Records records = run_on_ranks(kOptions, [&](Communicator& job) {
+    print_record(describe_status(run_with_recovery(job, make_failing_attempt<NonLiteralBook>(job, true))));
+  });
+  if (is_rank_process()) return;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(records.at(0).at(0), describe_status({})), "the result differs");
+}
+
+// Both days have one identity and no digest.
+TEST_F(KnownIssueUnionInSubgroupCarry, DistinguishesTwoDaysWithOneIdentity) {
+  const Records records = run_on_ranks(kOptions, [&](Communicator& job) { run_two_days<OptionalMoney>(job); });
+  if (is_rank_process()) return;
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(records.at(0).at(0), describe_status({})), "describe_status");
+}
+
+TEST_F(UnionInSubgroupCarry, IsNotAssumedForATypeWithoutAConstexprConstructor) {
+  const Records records = run_on_ranks(kOptions, [&](Communicator& job) { run_two_days<NonLiteralMoney>(job); });
+  if (is_rank_process()) return;
+  EXPECT_THAT(records.at(0).at(0), HasSubstr("the result differs"));
+}
 
 // See journal/union-bytes-in-a-result-hash.md.
 TEST_F(KnownIssueUnionInSubgroupCarry, IsRetriedByTheProgramWithoutAnIdentity) {

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <complex>
 #include <cstdint>
 #include <cstring>
 #include <limits>
@@ -94,6 +95,22 @@ TEST(ElementComparison, BesideANanIgnoresAnEmptyOptionalButNotAnIntegersSign) {
   check_comparison_beside_nan<long double>();
 }
 
+template <typename Amount>
+struct NonLiteralMoney {
+  explicit NonLiteralMoney(Amount value = 0) : amount(value) {}
+  Amount amount;
+};
+
+struct Flags {
+  unsigned side : 1;
+  bool is_open;
+  long double price;
+  std::complex<double> phase;
+};
+
+static_assert(!may_contain_union<NonLiteralMoney<std::int64_t>>() && !may_contain_union<NonLiteralMoney<double>>() &&
+              !may_contain_union<std::array<NonLiteralMoney<double>, 2>>());
+static_assert(!may_contain_union<Flags>() || !can_clear_padding<Flags>());  // Clang cannot cast a bit field.
 static_assert(may_contain_union<std::optional<std::int64_t>>() && !may_contain_union<Book>() &&
               !may_contain_union<Quote>());
 
