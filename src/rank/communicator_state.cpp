@@ -81,9 +81,20 @@ void CommunicatorState::attach() {
 
 [[gnu::hot]] protocol::PendingCall& CommunicatorState::start(const Call& call, protocol::BatchInput batch,
                                                              StatusCode argument_error_code) {
-  if (!pending_outputs_.is_read_by(call, rank_) || call.argument_error != nullptr)
+  const PendingOutputs::Overlap overlap = pending_outputs_.find_overlap(call, rank_);
+  if (overlap == PendingOutputs::Overlap::kNone || call.argument_error != nullptr)
     return enqueue_call(call, batch, argument_error_code);
   Call refused_call = call;
+  if (overlap == PendingOutputs::Overlap::kFreeInput) {
+    Call copied_call = call;
+    try {
+      pending_outputs_.copy_sources(copied_call, rank_);
+    } catch (const Error& error) {
+      refused_call.argument_error = error.what();
+      return enqueue_call(refused_call, batch, error.status().code());
+    }
+    return enqueue_call(copied_call, batch, argument_error_code);
+  }
   refused_call.argument_error =
       "the input or the initial value overlaps an output of an incomplete request; wait for that request first";
   return enqueue_call(refused_call, batch, StatusCode::kInvalidArgument);

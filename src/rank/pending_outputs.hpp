@@ -5,6 +5,7 @@
 #include <array>
 #include <bit>
 #include <cstdint>
+#include <cstring>
 #include <map>
 
 #include "protocol/engine/pending_call.hpp"
@@ -13,11 +14,22 @@ namespace rankscan::runtime {
 
 class PendingOutputs {
  public:
-  // Follows is_read_by() for the same call. A call that is removed before the next one starts costs no allocation.
-  void add_call(const protocol::PendingCall& pending) noexcept { latest_call_ = &pending; }
+  // kFreeInput is the buffer of a deferred in-place call: the program may reuse it, but that call's wait overwrites it.
+  enum class Overlap : std::uint8_t { kNone, kFreeInput, kOutput };
+
+  // Follows find_overlap() for the same call. A call that is removed before the next one starts costs no allocation.
+  void add_call(const protocol::PendingCall& pending) noexcept {
+    latest_call_ = &pending;
+    if (copies_by_call_.empty()) return;
+    if (auto node = copies_by_call_.extract(nullptr)) {
+      node.key() = &pending;
+      copies_by_call_.insert(std::move(node));
+    }
+  }
 
   void remove_call(const protocol::PendingCall& pending) noexcept {
     if (latest_call_ == &pending) latest_call_ = nullptr;
+    if (!copies_by_call_.empty()) copies_by_call_.erase(&pending);
     if (calls_by_address_.empty()) return;
     for (const void* output : {pending.call.prefix, pending.call.total}) {
       const auto entry = calls_by_address_.find(std::bit_cast<std::uintptr_t>(output));
@@ -25,17 +37,40 @@ class PendingOutputs {
     }
   }
 
-  // True if the input or the initial value of `call` on `rank` overlaps an output that is not written yet.
-  bool is_read_by(const Call& call, int rank) {
+  // Compares the input and the initial value of `call` on `rank` with the outputs that are not written yet.
+  Overlap find_overlap(const Call& call, int rank) {
     if (latest_call_ != nullptr && !latest_call_->outcome) insert_outputs(*latest_call_, rank);
     latest_call_ = nullptr;
-    if (calls_by_address_.empty() || call.collective == Collective::kBarrier) return false;
+    if (calls_by_address_.empty() || call.collective == Collective::kBarrier) return Overlap::kNone;
     const std::uint64_t byte_count = call.count * call.operation.element_bytes;
-    if (call.collective == Collective::kBroadcast) return call.root == rank && is_pending(call.input, byte_count);
-    return is_pending(call.input, byte_count) || (rank == 0 && is_pending(call.initial, byte_count));
+    const auto [input, initial] = get_sources(call, rank);
+    return std::max(find_buffer_overlap(input, byte_count, rank), find_buffer_overlap(initial, byte_count, rank));
+  }
+
+  // Makes `call` read copies, which belong to the call of the next add_call(). Throws Error(kResourceExhausted).
+  void copy_sources(Call& call, int rank) {
+    if (call.count > kMaxCallBytes / call.operation.element_bytes) return;  // The engine refuses the call.
+    const std::uint64_t byte_count = call.count * call.operation.element_bytes;
+    const auto [input, initial] = get_sources(call, rank);
+    SourceCopies& copies = copies_by_call_[nullptr];
+    copies.original_input = call.input;
+    if (input != nullptr) call.input = std::memcpy(copies.input.reserve(byte_count), input, byte_count);
+    if (initial != nullptr) call.initial = std::memcpy(copies.initial.reserve(byte_count), initial, byte_count);
   }
 
  private:
+  struct SourceCopies {
+    const void* original_input = nullptr;
+    protocol::StagingBuffer input;
+    protocol::StagingBuffer initial;
+  };
+
+  // The input and the initial value. Each is null unless `rank` reads it.
+  static std::array<const void*, 2> get_sources(const Call& call, int rank) {
+    if (call.collective == Collective::kBroadcast) return {call.root == rank ? call.input : nullptr, nullptr};
+    return {call.input, rank == 0 ? call.initial : nullptr};
+  }
+
   using CallMap = std::map<std::uintptr_t, const protocol::PendingCall*>;
 
   [[nodiscard]] std::array<CallMap::const_iterator, 2> find_overlapping_range(const void* buffer,
@@ -52,7 +87,9 @@ class PendingOutputs {
 
   void insert_outputs(const protocol::PendingCall& pending, int rank) {
     const Call& call = pending.call;
-    if (pending.get_byte_count() == 0 || (call.collective == Collective::kBroadcast && call.root == rank)) return;
+    if (pending.get_byte_count() == 0) return;
+    // A broadcast's root gets its own input, which can change before the wait only if the call is deferred.
+    if (call.collective == Collective::kBroadcast && call.root == rank && call.commit == Commit::kBlocking) return;
     for (const void* output : {protocol::gets_prefix(call, rank) ? call.prefix : nullptr,
                                protocol::gets_total(call, rank) ? call.total : nullptr}) {
       if (output == nullptr) continue;
@@ -62,18 +99,26 @@ class PendingOutputs {
     }
   }
 
-  [[nodiscard]] bool is_pending(const void* buffer, std::uint64_t byte_count) const {
-    if (buffer == nullptr || byte_count == 0) return false;
+  [[nodiscard]] Overlap find_buffer_overlap(const void* buffer, std::uint64_t byte_count, int rank) const {
+    if (buffer == nullptr || byte_count == 0) return Overlap::kNone;
     const auto [first, last] = find_overlapping_range(buffer, byte_count);
-    return std::any_of(first, last, [](const CallMap::value_type& entry) {
+    const auto is_free_input = [&](const CallMap::value_type& entry) {
       const protocol::PendingCall& pending = *entry.second;
-      // wait_provisional() frees the input, also that of an in-place call.
-      const bool is_free_input =
-          pending.is_value_read && entry.first == std::bit_cast<std::uintptr_t>(pending.call.input);
-      return !pending.outcome && !is_free_input;
-    });
+      if (pending.call.collective == Collective::kBroadcast && pending.call.root == rank) return true;
+      const auto copies = copies_by_call_.find(&pending);
+      const void* input = copies == copies_by_call_.end() ? pending.call.input : copies->second.original_input;
+      return pending.is_value_read && entry.first == std::bit_cast<std::uintptr_t>(input);
+    };
+    Overlap overlap = Overlap::kNone;
+    for (auto entry = first; entry != last; ++entry) {
+      if (entry->second->outcome) continue;
+      if (!is_free_input(*entry)) return Overlap::kOutput;
+      overlap = Overlap::kFreeInput;
+    }
+    return overlap;
   }
 
+  std::map<const protocol::PendingCall*, SourceCopies> copies_by_call_;
   const protocol::PendingCall* latest_call_ = nullptr;  // Not in calls_by_address_ yet.
   CallMap calls_by_address_;  // The buffers are disjoint: an output replaces the earlier ones that it overlaps.
 };

@@ -64,6 +64,28 @@ TEST(ChainedRequests, AnInputMayBeAnEarlierOutputOnlyAfterItsWait) {
   });
 }
 
+TEST(ChainedRequests, TheWaitForADeferredInPlaceCallDoesNotChangeALaterInput) {
+  run_on_ranks("-n 3 --timeout 30s", [](Communicator& communicator) {
+    const auto sum = make_sum_operator<std::int64_t>();
+    for (const bool is_broadcast : {false, true}) {
+      std::vector<std::int64_t> buffer(20000, 1);
+      std::vector<std::int64_t> total(buffer.size());
+      std::vector<Request> deferred_requests(2);
+      for (Request& request : deferred_requests) {
+        request = is_broadcast ? communicator.start_broadcast(std::span(buffer), 0, Commit::kDeferred)
+                               : communicator.start_all_reduce(buffer, buffer, sum, Commit::kDeferred);
+        request.wait_provisional().status.throw_if_failed();
+      }
+      communicator.barrier().throw_if_failed();
+      std::ranges::fill(buffer, 10);
+      Request last_request = communicator.start_all_reduce(buffer, total, sum);
+      for (Request& request : deferred_requests) request.wait().throw_if_failed();
+      last_request.wait().throw_if_failed();
+      EXPECT_EQ(std::ranges::count(total, 30), std::ssize(total));
+    }
+  });
+}
+
 TEST_P(Requests, ManyCallsInFlightCompleteInAnyOrderOfWaits) {
   run_job([](Communicator& communicator) {
     constexpr int kCallCount = 24;

@@ -1,0 +1,13 @@
+# The wait for a deferred in-place call overwrote a later call's input
+
+**Found by** an independent model tester of [the check of chained requests](request-reads-a-pending-output.md).
+
+**Symptom.** After `wait_provisional`, a program refilled the buffer of its in-place call, started a second call on it, and waited for the first. Only 8,192 of 300,000 elements of the second result were right.
+
+**Cause.** The check exempted that buffer, because the manual says that the input is free. It is also the first call's output, and the wait wrote it while the second call was reading it.
+
+**Fix.** The second call reads a copy. The root of a deferred broadcast gets the same treatment. A refusal would be simpler, but would fail valid programs, such as deferred broadcasts that share one buffer.
+
+**Cost.** One allocation and one copy of the input for each such call; not measured. Two outputs are still not compared: the later wait determines the buffer's contents.
+
+**Test.** `ChainedRequests.TheWaitForADeferredInPlaceCallDoesNotChangeALaterInput`.
