@@ -1,5 +1,8 @@
 #include "array_call.hpp"
 
+#include <algorithm>
+#include <bit>
+#include <cstdint>
 #include <stdexcept>
 #include <vector>
 
@@ -47,6 +50,15 @@ py::array prepare_output(py::handle value, const py::array& input, const char* p
 
 void* get_address(const py::object& array) { return array ? const_cast<void*>(borrow_array(array).data()) : nullptr; }
 
+// The lowest address of `array`, and the one after its highest.
+std::pair<std::intptr_t, std::intptr_t> get_address_bounds(const py::array& array) {
+  auto first = std::bit_cast<std::intptr_t>(array.data());
+  auto last = first + static_cast<std::intptr_t>(get_item_bytes(array.dtype()));
+  for (py::ssize_t axis = 0; axis < array.ndim(); ++axis)
+    (array.strides(axis) < 0 ? first : last) += array.strides(axis) * (array.shape(axis) - 1);
+  return {first, last};
+}
+
 }  // namespace
 
 ArrayCall::ArrayCall(const CallArguments& arguments, int rank)
@@ -73,9 +85,42 @@ ArrayCall::ArrayCall(const CallArguments& arguments, int rank)
   call_.initial = get_address(initial_);
 }
 
+bool ArrayCall::may_have_copied_from(const py::array& output) const {
+  const auto output_bounds = get_address_bounds(output);
+  return std::ranges::any_of(copied_sources_, [&](const py::array& source) {
+    const auto [first, last] = get_address_bounds(source);
+    return first < output_bounds.second && output_bounds.first < last;
+  });
+}
+
+void ArrayCall::refuse_if_copied_from(const py::array& output) {
+  for (const py::array& source : copied_sources_) {
+    if (call_.argument_error == nullptr &&
+        py::module_::import("numpy").attr("shares_memory")(source, output).cast<bool>())
+      call_.argument_error =
+          "a non-contiguous input or initial value overlaps an output of an incomplete request; wait for that request "
+          "first";
+  }
+}
+
+std::array<py::handle, 2> ArrayCall::get_pending_outputs(int rank, bool is_input_free) const {
+  if (call_.collective == Collective::kBroadcast && call_.root == rank) return {};
+  const auto filter_output = [&](const py::object& output) {
+    return is_input_free && get_address(output) == call_.input ? py::handle() : py::handle(output);
+  };
+  return {filter_output(prefix_), filter_output(total_)};
+}
+
+py::array ArrayCall::convert_source(py::handle source, const char* parameter_name) {
+  py::array array = convert_to_array(source, parameter_name);
+  if (py::isinstance<py::array>(source) && borrow_array(source).data() != array.data())
+    copied_sources_.push_back(borrow_array(source));
+  return array;
+}
+
 void ArrayCall::bind_reduction(const CallArguments& arguments, int rank) {
   const ArrayOperator& operation = require_operator(arguments.operation);
-  const py::array input = convert_to_array(arguments.input, "input");
+  const py::array input = convert_source(arguments.input, "input");
   input_ = input;
   operation_ = py::reinterpret_borrow<py::object>(arguments.operation);
   call_.operation = operation.get_view(input);
@@ -91,7 +136,7 @@ void ArrayCall::bind_reduction(const CallArguments& arguments, int rank) {
     total_ = prepare_output(arguments.total, input, "out");
   }
   if (rank == 0 && !arguments.initial.is_none()) {
-    initial_ = convert_to_array(arguments.initial, "initial");
+    initial_ = convert_source(arguments.initial, "initial");
     check_same_elements(borrow_array(initial_), input, "initial");
   }
 }

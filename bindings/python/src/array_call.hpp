@@ -3,7 +3,9 @@
 
 #include <pybind11/numpy.h>
 
+#include <array>
 #include <string>
+#include <vector>
 
 #include "interpreter.hpp"
 #include "rankscan/call.hpp"
@@ -36,7 +38,16 @@ class ArrayCall {
   // The same for copies of `value`, whose views end at the next call.
   [[nodiscard]] py::object copy_result(const Provisional& value) const;
 
+  // The library sees only the copy of a non-contiguous input or initial value, so it cannot detect these overlaps.
+  [[nodiscard]] bool has_copied_sources() const { return !copied_sources_.empty(); }
+  // Compares address ranges only, and runs no Python code.
+  [[nodiscard]] bool may_have_copied_from(const py::array& output) const;
+  void refuse_if_copied_from(const py::array& output);
+  // The outputs that `rank` must not read before the call completes. Each may be null.
+  [[nodiscard]] std::array<py::handle, 2> get_pending_outputs(int rank, bool is_input_free) const;
+
  private:
+  py::array convert_source(py::handle source, const char* parameter_name);
   void bind_reduction(const CallArguments& arguments, int rank);
   void bind_broadcast(py::handle buffer);
   static py::object combine_outputs(const py::object& prefix, const py::object& total);
@@ -49,6 +60,7 @@ class ArrayCall {
   py::object prefix_;
   py::object total_;
   py::object initial_;
+  std::vector<py::array> copied_sources_;
 };
 
 }  // namespace rankscan::python

@@ -87,14 +87,31 @@ void ArrayCommunicator::run_exclusively(const Function& function) {
   }
 }
 
+void ArrayCommunicator::check_copied_sources(ArrayCall& arrays) {
+  if (!arrays.has_copied_sources()) return;
+  get_communicator();
+  std::vector<py::array> outputs;  // The exact comparison releases the GIL, so it follows the iteration.
+  for (const std::shared_ptr<StartedCall>& call : incomplete_calls_) {
+    if (call->outcome) continue;
+    for (const py::handle handle : call->arrays.get_pending_outputs(rank_, call->is_input_free)) {
+      if (!handle) continue;
+      auto output = py::reinterpret_borrow<py::array>(handle);
+      if (arrays.may_have_copied_from(output)) outputs.push_back(std::move(output));
+    }
+  }
+  for (const py::array& output : outputs) arrays.refuse_if_copied_from(output);
+}
+
 py::object ArrayCommunicator::run(const CallArguments& arguments) {
-  const ArrayCall arrays(arguments, rank_);
+  ArrayCall arrays(arguments, rank_);
+  check_copied_sources(arrays);
   run_exclusively([&](Communicator& communicator) { return communicator.run(arrays.get_call()); });
   return arrays.get_result();
 }
 
 std::shared_ptr<StartedCall> ArrayCommunicator::start(const CallArguments& arguments) {
   auto call = std::make_shared<StartedCall>(arguments, rank_);
+  check_copied_sources(call->arrays);
   get_communicator();
   while (!incomplete_calls_.empty() && incomplete_calls_.front()->outcome) {
     // Releasing an array can run Python code, so the list is consistent first.
@@ -135,6 +152,7 @@ py::object ArrayCommunicator::wait_provisional(StartedCall& call) {
     value = call.request.wait_provisional();
     return value.status;
   });
+  call.is_input_free = true;
   const ScopedAssignment scope(is_busy_, true);  // NumPy may release the GIL while it copies the views.
   return call.arrays.copy_result(value);
 }

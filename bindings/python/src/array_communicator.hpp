@@ -18,6 +18,7 @@ struct StartedCall {
   ArrayCall arrays;
   Request request;  // Reset once there is an outcome, so that destruction never enters the library.
   std::optional<Status> outcome;
+  bool is_input_free = false;  // wait_provisional has returned.
 };
 
 class ArrayCommunicator : public std::enable_shared_from_this<ArrayCommunicator> {
@@ -62,6 +63,7 @@ class ArrayCommunicator : public std::enable_shared_from_this<ArrayCommunicator>
   template <typename Function>
   void run_exclusively(const Function& function);
   void wait_for_incomplete_calls();
+  void check_copied_sources(ArrayCall& arrays);
 
   std::optional<Communicator> communicator_;
   int rank_;

@@ -23,7 +23,7 @@ bool has_other_references(py::handle object) {
 
 // True if the program has installed a Python signal handler, which may call sys.exit() inside any function.
 bool has_signal_handlers() {
-  const py::module_ signal_module = py::module_::import("signal");
+  const py::module_ signal_module = py::module_::import("_signal");  // A program's signal.py cannot shadow it.
   const py::object default_handler = signal_module.attr("default_int_handler");
   for (int number = 1; number < NSIG; ++number) {
     const py::object handler = signal_module.attr("getsignal")(number);

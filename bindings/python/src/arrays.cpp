@@ -35,9 +35,11 @@ void check_plain_data(py::handle source, const py::array& array, const char* par
   check_not_masked(source, array.ndim(), parameter_name);
 }
 
-void mark_value_bytes(const py::dtype& dtype, std::span<std::byte> mask) {
+// Skips each unstructured field above `max_field_bytes`.
+void mark_value_bytes(const py::dtype& dtype, std::span<std::byte> mask, std::size_t max_field_bytes) {
   const py::dtype base(dtype.attr("base"));  // The item type of a subarray, or else `dtype` itself.
   if (base.attr("names").is_none()) {
+    if (mask.size() > max_field_bytes) return;
     // The x87 format has a mantissa of 64 bits, and uses 10 of its bytes.
     const auto code = base.attr("char").cast<char>();
     const bool is_x87 = std::numeric_limits<long double>::digits == 64 && (code == 'g' || code == 'G');
@@ -52,7 +54,8 @@ void mark_value_bytes(const py::dtype& dtype, std::span<std::byte> mask) {
     for (const py::handle name : base.attr("names")) {
       const py::tuple field(base.attr("fields")[name]);
       const py::dtype field_dtype(field[0]);
-      mark_value_bytes(field_dtype, mask.subspan(offset + field[1].cast<std::size_t>(), get_item_bytes(field_dtype)));
+      mark_value_bytes(field_dtype, mask.subspan(offset + field[1].cast<std::size_t>(), get_item_bytes(field_dtype)),
+                       max_field_bytes);
     }
   }
 }
@@ -61,7 +64,9 @@ void mark_value_bytes(const py::dtype& dtype, std::span<std::byte> mask) {
 bool has_fields_in_padding(const py::array& array, const py::array& base) {
   const std::vector<std::byte> mask = make_value_mask(array.dtype(), 1);
   if (std::ranges::count(mask, std::byte{0}) == 0) return false;
-  const std::vector<std::byte> base_mask = make_value_mask(base.dtype(), 1);
+  std::vector<std::byte> base_mask(get_item_bytes(base.dtype()));
+  // In a larger record, a field that can hold a whole item of `array` is its storage, and no omitted field.
+  mark_value_bytes(base.dtype(), base_mask, base_mask.size() > mask.size() ? mask.size() - 1 : mask.size());
   const py::ssize_t item_bytes = std::ssize(base_mask);
   const auto splits_item = [&](py::ssize_t stride) { return stride % item_bytes != 0; };
   if (item_bytes == 0 || std::any_of(base.strides(), base.strides() + base.ndim(), splits_item)) return false;
@@ -92,7 +97,7 @@ void check_no_hidden_fields(const py::array& array, const char* parameter_name) 
 
 std::vector<std::byte> make_value_mask(const py::dtype& dtype, std::size_t item_count) {
   std::vector<std::byte> mask(item_count * get_item_bytes(dtype));
-  mark_value_bytes(dtype, mask);
+  mark_value_bytes(dtype, mask, mask.size());
   return mask;
 }
 

@@ -178,6 +178,36 @@ def check_nested_field_views(world):
     assert accounts["id"].tolist() == [world.rank] * 2
 
 
+def check_records_in_payload_field(world):
+    order = np.dtype([("side", "u1"), ("quantity", "i8")], align=True)
+    for payload in ("u1", 64), "V64":
+        arena = np.zeros(1, [("size", "i8"), ("payload", payload)])
+        orders = arena["payload"].view(order)
+        orders["quantity"] = world.rank + 1
+        assert (world.broadcast(orders, root=0)["quantity"] == 1).all()
+
+
+def check_strided_view_of_pending_output(world):
+    matrix = np.ones((3, 4), "i8")
+    for view in matrix[1, ::2], matrix[::-1, 0]:
+        world.start_all_reduce(np.ones(4, "i8"), rankscan.SUM, out=matrix[1])
+        assert (world.all_reduce(matrix[::2], rankscan.SUM) == world.size).all()
+        with pytest.raises(rankscan.InvalidArgumentError, match="an output of an incomplete request"):
+            world.all_reduce(view, rankscan.SUM)
+        world.recover()
+    request = world.start_all_reduce(matrix, rankscan.SUM, out=matrix, deferred=True)
+    request.wait_provisional()
+    matrix[:] = 10
+    assert (world.all_reduce(matrix[:, 0], rankscan.SUM) == 10 * world.size).all()
+    request.wait()
+
+
+def check_shadowed_signal_module(world):
+    sys.modules["signal"] = type(sys)("signal")
+    loop = rankscan.StepLoop(world, rankscan.SUM, 2)
+    assert loop.run([0], None, lambda *arguments: None, lambda *arguments: None).carry[0] == 0
+
+
 def check_field_view_of_unstructured_array(world):
     books = np.full(4, world.rank, "i8").view([("price", "i8"), ("position", "i8")])
     try:
