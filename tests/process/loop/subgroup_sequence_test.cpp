@@ -385,6 +385,9 @@ TEST_F(KnownIssueRestartedSubgroup, IsRefusedAfterARestartBetweenTheFirstTwoDays
 // The carry has an empty std::optional, whose payload differs between attempts.
 class UnionInSubgroupCarry : public ManualSubgroupRecovery {
  protected:
+  static constexpr const char* kUnhashedCarry =
+      "this compiler cannot find the padding of a union, so the carry is never hashed";
+
   struct LiteralBook {
     std::optional<std::int64_t> best_bid;
     std::int64_t volume = 0;
@@ -479,6 +482,7 @@ TEST_F(UnionInSubgroupCarry, IsRetriedByTheProgramWithAnIdentity) {
 }
 
 TEST_F(UnionInSubgroupCarry, StillDistinguishesTwoDaysWithoutIdentities) {
+  if (!detail::can_clear_padding<LiteralBook>()) GTEST_SKIP() << kUnhashedCarry;
   run_on_ranks(kOptions, [&](Communicator& job) {
     Status status = retry_attempt(job, [&] { run_attempt(job, false); });
     kill_once(job, 2);
@@ -491,6 +495,7 @@ using KnownIssueUnionInSubgroupCarry = UnionInSubgroupCarry;
 
 // See journal/non-literal-type-counted-as-union.md.
 TEST_F(KnownIssueUnionInSubgroupCarry, IsRetriedWithoutAConstexprConstructor) {
+  if (!detail::can_clear_padding<LiteralBook>()) GTEST_SKIP() << kUnhashedCarry;
   const Records records = run_on_ranks(kOptions, [&](Communicator& job) {
     print_record(describe_status(run_with_recovery(job, make_failing_attempt<NonLiteralBook>(job, true))));
   });
@@ -513,6 +518,7 @@ TEST_F(UnionInSubgroupCarry, IsNotAssumedForATypeWithoutAConstexprConstructor) {
 
 // See journal/union-bytes-in-a-result-hash.md.
 TEST_F(KnownIssueUnionInSubgroupCarry, IsRetriedByTheProgramWithoutAnIdentity) {
+  if (!detail::can_clear_padding<LiteralBook>()) GTEST_SKIP() << kUnhashedCarry;
   const Records records = run_on_ranks(kOptions, [&](Communicator& job) {
     print_record(describe_status(retry_attempt(job, make_failing_attempt(job, false))));
   });
