@@ -136,6 +136,61 @@ TEST_F(OpeningAgreementTest, ASignedAmountHasTheSignOfThePayment) {
   EXPECT_EQ(result.exit_status, 0) << result;
 }
 
+TEST_F(OpeningAgreementTest, AnAccountNumberUnderAnotherNameIsTheOwner) {
+  const std::string text = "Account," + kHeader + "U1,A,buy,1,1,1\n";
+  for (const std::string column : {"Account code", "Acct number", "Client account", "ClientAccountID"}) {
+    const std::string opening = "symbol,position,cash,fees," + column + "\nA,1,5,0,";
+    expect_refusal(replay_text(text, opening + "U9\n"), "belongs to another account");
+    EXPECT_EQ(replay_text(text, opening + "U1\n").exit_status, 0) << column;
+  }
+}
+
+TEST_F(OpeningAgreementTest, ASmallSecondAmountConfirmsNoPosition) {
+  const std::string header = "Dividend amount," + kHeader;
+  for (const char* rows :
+       {"0.01,C,dividend,,0.01,1000\n", "0.3,C,dividend,,0.01,1000\n", ",C,buy,1,10,10\n0.24,C,dividend,,0.24,240\n"}) {
+    expect_refusal(replay_text(header + rows), "does not fit the amount");
+  }
+  EXPECT_EQ(replay_text(header + "0.2,A,dividend,,0.2,100\n").exit_status, 0);
+}
+
+TEST_F(OpeningAgreementTest, ATaxMayHaveTheCurrencyOfTheAmount) {
+  EXPECT_EQ(replay_text("FX rate,Tax," + kHeader + ",,C,buy,100,1,100\n0.0065,33,C,dividend,,100,32\n").exit_status, 0);
+}
+
+using KnownIssueAmbiguousRow = OpeningAgreementTest;
+
+// The row equals one with a price in cents. See journal/netted-accounts-ratios-and-second-amounts.md.
+TEST_F(KnownIssueAmbiguousRow, AnExchangeRateForOneHundredUnitsIsRefused) {
+  const ProcessResult result = replay_text("FX rate," + kHeader + "745.5,A,dividend,,0.2,745.5\n");
+  expect_refusal(result, "does not fit the amount");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.exit_status, 0), "exit_status");
+}
+
+// The description has the form of "split of March 1 for 10 shares".
+TEST_F(KnownIssueAmbiguousRow, ADayOfAMonthIsReadAsAPartOfARatio) {
+  const ProcessResult result =
+      replay_text("Description," + kHeader + "ACME Inc. split of Mar 14 for 100 shares,A,split,10,,\n");
+  expect_refusal(result, "may not be a split");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.exit_status, 0), "exit_status");
+}
+
+TEST_F(KnownIssueAmbiguousRow, AWordWithinARatioHidesIt) {
+  const ProcessResult result = replay_text("Description," + kHeader + "ACME 1 (new) for 10,A,split,10,,\n");
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(result.exit_status, 0), "exit_status");
+}
+
+TEST_F(KnownIssueAmbiguousRow, AnUnrelatedAmountCanConfirmAPriceInCents) {
+  const ProcessResult result = replay_text("Total cash," + kHeader + "2500,A,dividend,,4.8,24\n");
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(result.exit_status, 0), "exit_status");
+}
+
+TEST_F(KnownIssueAmbiguousRow, AnOwnerColumnWithAnUnknownNameIsNotCompared) {
+  const ProcessResult result =
+      replay_text("Account," + kHeader + "U1,A,buy,1,1,1\n", "Client no,symbol,position,cash,fees\nU9,A,1,5,0\n");
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(result.exit_status, 0), "exit_status");
+}
+
 using KnownIssueOpeningSubtotal = OpeningAgreementTest;
 
 // The file equals a closing file with a book named Total. See journal/names-in-earlier-closing-files.md.

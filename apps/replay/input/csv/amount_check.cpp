@@ -160,6 +160,11 @@ class AmountComparison {
 
   [[nodiscard]] StatedAmount get_stated_amount(const AmountSigns& signs) const {
     StatedAmount stated{.may_have_other_currency = columns_.has_other_currency || has_other_currency_sign()};
+    double charges = 0;
+    for (const std::size_t field : get_fee_fields()) {
+      charges += estimate_magnitudes(get_field(row_, field))[1];
+    }
+    stated.listed_charges = convert_to_float(charges);
     std::vector<double> factors{1};
     for (const std::size_t field : columns_.exchange_rate_fields) {
       if (const double rate = estimate_magnitudes(get_field(row_, field))[0]; rate != 0 && rate != 1) {
@@ -169,29 +174,38 @@ class AmountComparison {
     }
     for (std::uint32_t index = 0; index < columns_.amount_fields.size(); ++index) {
       const std::size_t field = columns_.amount_fields[index];
+      const float sign = signs.is_negative(row_, index) ? -1 : 1;
       double previous_magnitude = 0;
       for (const char separator : kSeparators) {
         const double magnitude = is_whole_amount(field) ? estimate_magnitude(get_field(row_, field), separator) : 0;
-        if (std::exchange(previous_magnitude, magnitude) == magnitude) {
+        if (std::exchange(previous_magnitude, magnitude) == magnitude || is_unit_amount(magnitude, separator)) {
           continue;
         }
         for (const double factor : factors) {
-          const float value = convert_to_float(magnitude * factor);
-          stated.readings.push_back({signs.is_negative(row_, index) ? -value : value, index});
+          stated.readings.push_back({sign * convert_to_float(magnitude * factor), index});
+          if (factor > 1 && charges != 0) {  // The charges may have the currency of the amount.
+            stated.readings.push_back({sign * convert_to_float((magnitude + charges) * factor), index});
+          }
         }
       }
     }
-    double charges = 0;
-    for (const std::size_t field : get_fee_fields()) {
-      charges += estimate_magnitudes(get_field(row_, field))[1];
-    }
-    stated.listed_charges = convert_to_float(charges);
     return stated;
   }
 
  private:
   [[nodiscard]] bool is_whole_amount(std::size_t field) const {
     return std::ranges::count(columns_.whole_amount_fields, field) > 0;
+  }
+
+  // An amount near the price, beside a greater one, says nothing about the position.
+  [[nodiscard]] bool is_unit_amount(double amount, char separator) const {
+    return is_near_price(amount) && std::ranges::any_of(columns_.whole_amount_fields, [&](std::size_t field) {
+             return estimate_magnitude(get_field(row_, field), separator) > amount;
+           });
+  }
+
+  [[nodiscard]] bool is_near_price(double amount) const {
+    return amount < price_ * kMaxChargedRatio && amount > price_ / kMaxChargedRatio;
   }
 
   [[nodiscard]] bool has_no_payment() const {
@@ -204,8 +218,7 @@ class AmountComparison {
 
   // The position is unknown here, so only a placeholder and a total can be recognised.
   [[nodiscard]] bool is_price_of_whole_position(double amount) const {
-    return (price_ == 1 && event_.kind != EventKind::kCloseOut) ||
-           (amount < price_ * kMaxChargedRatio && amount > price_ / kMaxChargedRatio);
+    return (price_ == 1 && event_.kind != EventKind::kCloseOut) || is_near_price(amount);
   }
 
   // Whether some of `fee_fields` add up to `difference`. A file may list both the parts of a fee and their sum.
@@ -287,6 +300,13 @@ bool may_be_multiplier(double ratio) {
 }
 
 bool may_be_payment(const StatedAmount& amount, EventKind kind, double payment) {
+  if (payment == 0) {  // Any small amount fits it, so each amount must.
+    return std::ranges::all_of(amount.readings, [&](const StatedAmount::Reading& reading) {
+      return std::ranges::any_of(amount.readings, [&](const StatedAmount::Reading& other) {
+        return other.amount_index == reading.amount_index && fits_payment(amount, other.value, kind, 0);
+      });
+    });
+  }
   bool is_in_cents = false;
   for (const StatedAmount::Reading& reading : amount.readings) {
     if (fits_payment(amount, reading.value, kind, payment)) {
@@ -297,7 +317,7 @@ bool may_be_payment(const StatedAmount& amount, EventKind kind, double payment) 
     is_in_cents = is_in_cents ||
                   std::min(difference, std::abs(difference - amount.listed_charges)) < magnitude * kChargeTolerance;
   }
-  return amount.may_have_other_currency && payment != 0 && !is_in_cents;
+  return amount.may_have_other_currency && !is_in_cents;
 }
 
 bool has_opposite_sign(const StatedAmount& amount, EventKind kind, double payment, const std::vector<bool>& is_signed) {

@@ -2,11 +2,14 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <array>
 #include <cmath>
+#include <utility>
 
 #include "replay/hash.hpp"
 #include "replay/input/csv/book_properties.hpp"
+#include "replay/input/csv/column_names.hpp"
 #include "replay/input/csv/row_time.hpp"
 #include "replay/input/input_error.hpp"
 #include "replay/input/text.hpp"
@@ -14,30 +17,78 @@
 namespace rankscan::replay {
 namespace {
 
-void check_same_account(std::string_view earlier_account, std::string_view account, std::uint64_t line) {
-  if (hash_owner(earlier_account) != hash_owner(account)) {
+// Whether `part` is `account`, or `account` without its first or last column.
+bool is_part_of_account(std::string_view part, std::string_view account) {
+  return std::ranges::count(
+             std::array{account, account.substr(0, account.rfind('\n')), account.substr(account.find('\n') + 1)},
+             hash_owner(part), hash_owner) > 0;
+}
+
+std::string quote_account(std::string_view account) {
+  std::string text(account);
+  std::ranges::replace(text, '\n', ' ');
+  return quote_value(text);
+}
+
+void check_same_account(std::string_view earlier_account, std::string_view later_account, std::uint64_t line) {
+  if (!is_part_of_account(earlier_account, later_account) && !is_part_of_account(later_account, earlier_account)) {
     throw InputError(fmt::format(
         "line {}: both {} and {} have this event, but it applies to their netted position; pass --account-column in "
         "place of --ignore-column, or list each such event once, in time order and without an account",
-        line, quote_value(earlier_account), quote_value(account)));
+        line, quote_account(earlier_account), quote_account(later_account)));
   }
+}
+
+// Returns a key for each day within `day_radius` of each reading of the date. The key without a day finds a time in
+// another zone or notation.
+std::vector<std::uint64_t> make_keys(std::uint64_t hash, const RowTime& time, int day_radius) {
+  std::vector<std::int64_t> days{split_time(time).day};
+  for (const double value : time.values) {
+    RowTime reading = time;
+    reading.values.fill(value);
+    if (std::isfinite(value) && std::ranges::count(days, split_time(reading).day) == 0) {
+      days.push_back(split_time(reading).day);
+    }
+  }
+  std::vector<std::uint64_t> keys{hash};
+  for (const std::int64_t day : days) {
+    for (int offset = -day_radius; offset <= day_radius; ++offset) {
+      keys.push_back(hash_object(day + offset, hash));
+    }
+  }
+  return keys;
 }
 
 }  // namespace
 
+void BookEventLog::begin_file(std::string file_name, std::span<const std::string> id_column_names) {
+  file_names_.push_back(std::move(file_name));
+  id_columns_.resize(id_column_names.size());
+  std::ranges::transform(id_column_names, id_columns_.begin(), normalize_name);
+}
+
 template <typename Source, typename Check>
-void BookEventLog::add_entry(std::uint64_t hash, const Entry& entry, Source Entry::*source, const Check& check_entry) {
-  // The key without the day finds a time in another zone or notation.
-  for (const std::uint64_t key : {hash, hash_object(split_time(entry.time).day, hash)}) {
+void BookEventLog::check_entries(std::uint64_t hash, const Entry& entry, Source Entry::*source, int day_radius,
+                                 const Check& check_entry) const {
+  for (const std::uint64_t key : make_keys(hash, entry.time, day_radius)) {
+    const auto& entries = newer_entries_.contains(key) ? newer_entries_ : older_entries_;
+    if (const auto match = entries.find(key); match != entries.end()) {
+      for (const Entry& earlier : match->second) {
+        if (earlier.line != 0 && earlier.*source != entry.*source) {
+          check_entry(earlier);
+        }
+      }
+    }
+  }
+}
+
+template <typename Source>
+void BookEventLog::add_entry(std::uint64_t hash, const Entry& entry, Source Entry::*source) {
+  for (const std::uint64_t key : make_keys(hash, entry.time, 0)) {
     const auto [match, is_new] = newer_entries_.try_emplace(key);
     EntryPair& entries = match->second;
     if (is_new && older_entries_.contains(key)) {
       entries = older_entries_.at(key);
-    }
-    for (const Entry& earlier : entries) {
-      if (earlier.line != 0 && earlier.*source != entry.*source) {
-        check_entry(earlier);
-      }
     }
     if (entries[0].*source != entry.*source) {
       entries[1] = entries[0];
@@ -53,8 +104,9 @@ void BookEventLog::check_row(const Event& event, const RowDetails& details) {
   if (event.kind == EventKind::kTrade || event.kind == EventKind::kFeeSettlement) {
     return;
   }
-  const Entry entry{details.time,         file_names_.size() - 1, details.line,
-                    details.id_hash != 0, details.netted_account, event.price};
+  const Entry entry{details.time,           file_names_.size() - 1,
+                    details.line,           details.id_hash == 0 ? "" : id_columns_.at(details.id_source.column_index),
+                    details.netted_account, event.price};
   if (event.kind == EventKind::kCloseOut) {
     check_close_out(event.book, entry);
     return;
@@ -74,29 +126,47 @@ void BookEventLog::check_row(const Event& event, const RowDetails& details) {
 }
 
 void BookEventLog::check_files(const Event& event, const Entry& entry) {
-  const std::uint64_t hash = hash_object(
-      std::array<std::int64_t, 4>{event.quantity, event.price, event.book, static_cast<std::int64_t>(event.kind)});
-  add_entry(hash, entry, &Entry::file_index, [&](const Entry& earlier) {
-    if (!(earlier.has_identifier && entry.has_identifier) && may_be_same_time(earlier.time, entry.time)) {
+  const auto hash_event = [&](std::int64_t quantity) {
+    return hash_object(
+        std::array<std::int64_t, 4>{quantity, event.price, event.book, static_cast<std::int64_t>(event.kind)});
+  };
+  const auto check_entry = [&](const Entry& earlier) {
+    // Only identifiers of one column show that two events differ.
+    if ((entry.id_column.empty() || earlier.id_column != entry.id_column) &&
+        may_be_same_time(earlier.time, entry.time)) {
       throw InputError(fmt::format(
           "line {}: the row has the event and the date of line {} ({}), so the files may overlap; remove the rows that "
           "repeat that file, or pass --duplicates keep if the event applies twice",
           entry.line, earlier.line, file_names_[earlier.file_index]));
     }
-  });
+  };
+  check_entries(hash_event(event.quantity), entry, &Entry::file_index, 0, check_entry);
+  add_entry(hash_event(event.quantity), entry, &Entry::file_index);
+  if (event.kind != EventKind::kDividend) {
+    return;
+  }
+  // A dividend for the whole position may equal one with any quantity.
+  const std::uint64_t any_quantity_hash = hash_object(hash_event(0));
+  check_entries(event.quantity == 0 ? any_quantity_hash : hash_event(0), entry, &Entry::file_index, 0, check_entry);
+  if (event.quantity != 0) {
+    add_entry(any_quantity_hash, entry, &Entry::file_index);
+  }
 }
 
 // Two brokers may book one split or dividend some days apart. Financing is daily.
 void BookEventLog::check_accounts(const Event& event, const Entry& entry) {
-  const double min_distance = kSecondsPerDay * (event.kind == EventKind::kFinancing ? 0.75 : 14);
+  constexpr int kMinDayCount = 14;
+  const bool is_daily = event.kind == EventKind::kFinancing;
+  const double min_distance = kSecondsPerDay * (is_daily ? 0.75 : kMinDayCount);
   const std::uint64_t hash = hash_object(std::array{event.book, static_cast<std::uint32_t>(event.kind)});
-  add_entry(hash, entry, &Entry::account, [&](const Entry& earlier) {
+  check_entries(hash, entry, &Entry::account, is_daily ? 1 : kMinDayCount, [&](const Entry& earlier) {
     const double distance = get_least_distance(earlier.time, entry.time);
     if (!has_own_date(entry.time) || std::isinf(distance) || distance < min_distance ||
-        may_be_same_time(earlier.time, entry.time)) {
+        split_time(earlier.time).day == split_time(entry.time).day || may_be_same_time(earlier.time, entry.time)) {
       check_same_account(earlier.account, entry.account, entry.line);
     }
   });
+  add_entry(hash, entry, &Entry::account);
 }
 
 // The first close-out closes the positions of all netted accounts at its price.

@@ -5,9 +5,9 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <span>
 #include <string>
 #include <unordered_map>
-#include <utility>
 #include <vector>
 
 #include "replay/input/csv/recent_events.hpp"
@@ -18,7 +18,7 @@ class BookEventLog {
  public:
   explicit BookEventLog(bool compares_files) : compares_files_(compares_files) {}
 
-  void begin_file(std::string file_name) { file_names_.push_back(std::move(file_name)); }
+  void begin_file(std::string file_name, std::span<const std::string> id_column_names);
   // Throws InputError if one of the latest RecentEvents::kMaxDistance such events is equal, is in an earlier file, and
   // may have the same date and time, or if it may be the same event in another netted account.
   void check_row(const Event& event, const RowDetails& details);
@@ -28,7 +28,7 @@ class BookEventLog {
     RowTime time;
     std::size_t file_index = 0;
     std::uint64_t line = 0;
-    bool has_identifier = false;
+    std::string id_column;  // Normalized; empty if the row has no identifier.
     std::string account;
     std::int64_t price = 0;
   };
@@ -38,12 +38,16 @@ class BookEventLog {
   void check_files(const Event& event, const Entry& entry);
   void check_accounts(const Event& event, const Entry& entry);
   void check_close_out(std::uint32_t book, const Entry& entry);
-  // Passes the entries with `hash` to `check_entry`, and then adds `entry`.
+  // Passes to `check_entry` the latest entries with `hash`, and those within `day_radius` days of `entry`.
   template <typename Source, typename Check>
-  void add_entry(std::uint64_t hash, const Entry& entry, Source Entry::*source, const Check& check_entry);
+  void check_entries(std::uint64_t hash, const Entry& entry, Source Entry::*source, int day_radius,
+                     const Check& check_entry) const;
+  template <typename Source>
+  void add_entry(std::uint64_t hash, const Entry& entry, Source Entry::*source);
 
   bool compares_files_;
   std::vector<std::string> file_names_;
+  std::vector<std::string> id_columns_;  // The normalized names in the current file.
   std::unordered_map<std::uint64_t, EntryPair> newer_entries_;
   std::unordered_map<std::uint64_t, EntryPair> older_entries_;
   std::size_t newer_row_count_ = 0;                      // The rows that have added a key to newer_entries_.

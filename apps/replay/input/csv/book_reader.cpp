@@ -152,7 +152,7 @@ std::string BookReader::read_netted_account(const CsvRow& row) const {
   std::string account;
   for (const std::size_t field : columns_.netted_owner_fields) {
     const std::string_view value = get_property(row, field, BookProperty::kOwner, false);
-    account.append(account.empty() || value.empty() ? "" : " ").append(value);
+    account.append(account.empty() || value.empty() ? "" : "\n").append(value);
   }
   return account;
 }

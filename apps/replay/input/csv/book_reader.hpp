@@ -26,6 +26,7 @@ class BookReader {
   // Returns the index in `symbols`.
   [[nodiscard]] std::uint32_t read_book(const CsvRow& row, const Event& event, SymbolTable& symbols);
   // The values of the ignored account columns, or empty.
+  // Line feeds separate the nonempty values of several columns.
   [[nodiscard]] std::string read_netted_account(const CsvRow& row) const;
 
  private:

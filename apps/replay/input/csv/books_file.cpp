@@ -39,6 +39,13 @@ std::size_t count_known_columns(const CsvFields& names) {
   return std::ranges::count_if(kNames, [&](const char* name) { return find_field(names, name) != kNoField; });
 }
 
+// As "Account code" and "Client account" are, unlike "% of Account".
+bool is_account_number_name(const std::string& name) {
+  constexpr NamePattern kAttributeNames{"", "OFACC PERCENT PCT WEIGHT SHARE TOTAL DESC TITLE HOLDER STATUS"};
+  return kOwnerNames.matches_name(name) && kAccountNumberNames.matches_name(name) &&
+         !kAttributeNames.matches_name(name) && name.find('%') == std::string::npos;
+}
+
 // A column such as "Portfolio" or "Account name" is comparable only with one of the same name.
 std::size_t find_owner_field(const CsvFields& names, std::span<const std::string> owner_columns) {
   for (const std::string& column : owner_columns) {
@@ -49,8 +56,10 @@ std::size_t find_owner_field(const CsvFields& names, std::span<const std::string
   constexpr NamePattern kOwnerIdNames{
       "ACCOUNTID ACCOUNTNO ACCOUNTNUMBER ACCT ACCTID ACCTNO ACCID ACCNO CLIENT CLIENTID CLIENTCODE CUSTOMER CUSTOMERID "
       "KONTO DEPOT"};
-  const auto entry =
-      std::ranges::find_if(names, [&](const std::string& name) { return kOwnerIdNames.matches_name(name); });
+  auto entry = std::ranges::find_if(names, [&](const std::string& name) { return kOwnerIdNames.matches_name(name); });
+  if (entry == names.end()) {
+    entry = std::ranges::find_if(names, is_account_number_name);
+  }
   return entry == names.end() ? kNoField : entry - names.begin();
 }
 

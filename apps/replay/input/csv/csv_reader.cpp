@@ -48,7 +48,7 @@ CsvReader::CsvReader(const std::string& file_name, const CsvHeader& header, cons
   std::ranges::transform(header.columns.id_fields, std::back_inserter(id_column_names),
                          [&](const IdField& id) { return header.columns.names[id.field]; });
   context.recent_events.begin_file(file_name, id_column_names);
-  context.book_events.begin_file(file_name);
+  context.book_events.begin_file(file_name, id_column_names);
   if (const auto entry = context.amount_conventions.find({header.columns.names, header.columns.amount_fields});
       entry != context.amount_conventions.end()) {
     parser_.get_amount_signs().set_conventions(entry->second);

@@ -39,7 +39,8 @@ struct IdText {
 // Returns the digits of the integer in `buffer`. It may be rounded unless `text` shows them all and a double holds
 // them.
 IdText expand_exponent(std::string_view text, std::size_t exponent_index, std::string& buffer) {
-  constexpr std::size_t kDefaultPrecision = 6;  // Of printf's %g, which omits trailing zeros.
+  constexpr std::size_t kDefaultPrecision = 6;         // Of printf's %g, which omits trailing zeros.
+  constexpr std::size_t kMinSpreadsheetExponent = 11;  // A spreadsheet writes a smaller number in full.
   const std::string_view decimals = exponent_index == 1 ? "" : text.substr(2, exponent_index - 2);
   const bool has_plus = text.substr(exponent_index + 1).starts_with('+');
   std::size_t exponent = 0;
@@ -52,7 +53,8 @@ IdText expand_exponent(std::string_view text, std::size_t exponent_index, std::s
       is_integer && exponent < std::numeric_limits<double>::digits10 &&
       (exponent <= decimals.size() || !has_plus || (exponent_index == 1 && exponent < kDefaultPrecision));
   // A spreadsheet rounds a long number to "1.23457E+11", which many trades then share.
-  if (!is_exact && has_plus && exponent_index > 1 && text[exponent_index] == 'E') {
+  if (!is_exact && has_plus && (exponent_index > 1 || exponent >= kMinSpreadsheetExponent) &&
+      text[exponent_index] == 'E') {
     return {};
   }
   if (!is_integer) {
@@ -342,7 +344,8 @@ void RowParser::check_comment_mark(const CsvRow& row) {
   const std::string_view text = row.fields.front();
   const bool has_mark = text.starts_with("//") || text.starts_with(columns_.fields[kSymbolColumn] == 0 ? "# " : "#");
   const bool is_book_name = columns_.fields[kSymbolColumn] == 0 || columns_.account_field == 0;
-  if (!follows_convention(has_bare_marks_, !is_book_name && (text == "#" || text == "//")) ||
+  const bool is_bare_mark = !is_book_name && (text == "#" || text == "//");
+  if (((is_bare_mark || !has_mark) && !follows_convention(has_bare_marks_, is_bare_mark)) ||
       (has_comment_marks_ != has_mark && !is_null_value(text) && !follows_convention(has_comment_marks_, has_mark))) {
     throw_row_error(row,
                     "only some rows begin with # or //, so those may be commented out; remove those rows, or their "

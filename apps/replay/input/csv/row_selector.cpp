@@ -52,29 +52,56 @@ bool has_identifier(const CsvRow& row, const CsvColumns& columns) {
   return std::ranges::any_of(columns.id_fields, [&](const IdField& id) { return !get_field(row, id.field).empty(); });
 }
 
+constexpr std::string_view kDigits = "0123456789";
+constexpr std::string_view kNumberJoiners = ":/-";
+
+std::string_view trim_to_digits(std::string_view text) {
+  text = text.substr(0, text.find_last_of(kDigits) + 1);
+  return text.substr(std::min(text.find_first_of(kDigits), text.size()));
+}
+
+// A ratio has one, and a date two.
+std::ptrdiff_t count_joiners(std::string_view numbers) {
+  return std::ranges::count_if(numbers,
+                               [](char character) { return kNumberJoiners.find(character) != std::string_view::npos; });
+}
+
+// Returns 0 for a date, a year or a security identifier.
+std::array<double, 2> parse_share_count(std::string_view number) {
+  constexpr std::size_t kMinIdentifierLength = 8;
+  const bool is_count = number.find_first_of(".,") == number.find_last_of(".,") &&
+                        std::min(number.find_first_of(".,"), number.size()) < kMinIdentifierLength &&
+                        !(number.size() == 4 && number > "2000" && number < "2100");
+  return is_count ? estimate_magnitudes(number) : std::array<double, 2>{};
+}
+
 // Whether the first phrase such as "3-for-2" in `text` states another ratio.
 bool states_other_ratio(std::string text, std::int64_t ratio) {
   constexpr std::string_view kNumberCharacters = "0123456789.,:/-";
+  constexpr std::string_view kSeparatorBytes = " -_/()[]\u00a0\u2011\u2013";
   std::ranges::transform(text, text.begin(), to_upper);
-  // Returns 0 for a date, a year or a ratio, as in "10:1 for 100 shares".
-  const auto parse_count = [](std::string_view number) {
-    number = number.substr(0, number.find_last_of("0123456789") + 1);
-    number.remove_prefix(std::min(number.find_first_of("0123456789"), number.size()));
-    const bool is_count = number.find_first_of(":/-") == std::string_view::npos &&
-                          number.find_first_of(".,") == number.find_last_of(".,") &&
-                          !(number.size() == 4 && number > "2000" && number < "2100");
-    return is_count ? estimate_magnitudes(number) : std::array<double, 2>{};
-  };
   for (std::size_t index = text.find("FOR"); index != std::string::npos; index = text.find("FOR", index + 1)) {
     std::string_view before = std::string_view(text).substr(0, index);
-    before = before.substr(0, before.find_last_not_of(" -_") + 1);
+    const bool follows_space = before.ends_with(' ');
+    before = before.substr(0, before.find_last_not_of(kSeparatorBytes) + 1);
     std::string_view after = std::string_view(text).substr(index + 3);
-    after.remove_prefix(std::min(after.find_first_not_of(" -_"), after.size()));
-    const auto new_counts = parse_count(before.substr(before.find_last_not_of(kNumberCharacters) + 1));
-    const auto old_counts = parse_count(after.substr(0, after.find_first_not_of(kNumberCharacters)));
-    if (new_counts[0] != 0 && old_counts[0] != 0 && is_digit(before.back())) {
+    after.remove_prefix(std::min(after.find_first_not_of(kSeparatorBytes), after.size()));
+    const std::string_view left = trim_to_digits(before.substr(before.find_last_not_of(kNumberCharacters) + 1));
+    const std::string_view right = trim_to_digits(after.substr(0, after.find_first_not_of(kNumberCharacters)));
+    const bool has_date = follows_space && (count_joiners(left) == 2 || count_joiners(right) == 2);
+    const auto new_counts = parse_share_count(left.substr(left.find_last_of(kNumberJoiners) + 1));
+    const auto old_counts = parse_share_count(right.substr(0, right.find_first_of(kNumberJoiners)));
+    // As in "10:1 for 100 shares".
+    const bool follows_ratio =
+        count_joiners(left) == 1 && parse_share_count(left.substr(0, left.find_first_of(kNumberJoiners)))[0] ==
+                                        new_counts[0] * static_cast<double>(ratio);
+    if (new_counts[0] != 0 && old_counts[0] != 0 && is_digit(before.back()) && !has_date &&
+        !(follows_space && follows_ratio)) {
+      const bool may_be_additional = before.ends_with(fmt::format("RECEIVED {}", left));
       return std::ranges::none_of(old_counts, [&](double old_count) {
-        return std::ranges::count(new_counts, old_count * static_cast<double>(ratio)) > 0;
+        const double total = old_count * static_cast<double>(ratio);
+        return std::ranges::count(new_counts, total) > 0 ||
+               (may_be_additional && std::ranges::count(new_counts, total - old_count) > 0);
       });
     }
   }

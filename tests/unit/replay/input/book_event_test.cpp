@@ -135,5 +135,67 @@ TEST(BookEventTest, TheNameOfAnAccountDescribesNoEvent) {
   }
 }
 
+TEST(BookEventTest, NettedAccountsHaveNoFinancingOnOneDate) {
+  expect_error(
+      "account,date," + kHeader + "X,2031-03-14 00:05:00,A,financing,,0.1\nY,2031-03-14 22:00:00,A,financing,,0.1\n",
+      R"(both "X" and "Y")", {.ignored_columns = {"account"}});
+}
+
+TEST(BookEventTest, ALaterDividendHidesNoneOfAnotherNettedAccount) {
+  const CsvOptions options{.row_order = RowOrder::kFile, .ignored_columns = {"account"}};
+  const auto make_file = [](const char* first_date, const char* second_date, const char* other_date) {
+    return fmt::format("account,date,{0}X,{2},{1}X,{3},{1}Y,{4},{1}", kHeader, "A,dividend,,2\n", first_date,
+                       second_date, other_date);
+  };
+  expect_error(make_file("2031-03-14", "2031-06-14", "2031-03-27"), R"(both "X" and "Y")", options);
+  expect_error(make_file("04/03/2031", "14/06/2031", "05/03/2031"), R"(both "X" and "Y")", options);
+  EXPECT_THAT(convert_text(make_file("2031-03-14", "2031-06-14", "2031-03-28"), options), SizeIs(3));
+}
+
+TEST(BookEventTest, AnEmptyNettedColumnNamesNoOtherAccount) {
+  const CsvOptions options{.ignored_columns = {"account", "portfolio"}};
+  const std::string text = "account,portfolio," + kHeader + "X,Growth,A,dividend,,3\n";
+  for (const char* account : {"X,", ",Growth"}) {
+    EXPECT_THAT(convert_text(text + account + ",A,dividend,,2\n", options), SizeIs(2));
+  }
+  for (const char* account : {"Y,", "X,Income", "Y,Growth"}) {
+    expect_error(text + account + ",A,dividend,,2\n", R"(both "X Growth" and)", options);
+  }
+}
+
+TEST(BookEventTest, IdentifiersOfDifferentColumnsDistinguishNoEvents) {
+  const auto make_file = [](const char* identifiers) {
+    return fmt::format("Exec ID,Trade ID,date,{}{},2031-03-14,A,split,2,\n", kHeader, identifiers);
+  };
+  const std::string first = make_file("E2,") + "E3,3,2031-03-14,B,buy,1,1\n";
+  expect_sequence_error({first, make_file(",2")}, "the files may overlap");
+  EXPECT_THAT(convert_texts({first, make_file("E4,")}).events, SizeIs(3));
+}
+
+TEST(BookEventTest, ADividendWithAQuantityMayRepeatOneWithout) {
+  const auto make_file = [](const char* quantity) {
+    return fmt::format("date,{}2031-03-14,A,dividend,{},0.5\n", kHeader, quantity);
+  };
+  expect_sequence_error({make_file(""), make_file("100")}, "the files may overlap");
+  expect_sequence_error({make_file("100"), make_file("")}, "the files may overlap");
+  EXPECT_THAT(convert_texts({make_file("100"), make_file("50")}).events, SizeIs(2));
+}
+
+TEST(BookEventTest, AnAdjacentNumberHidesNoRatio) {
+  const auto make_file = [](const char* description) {
+    return fmt::format("Description,{}ACME Inc. {},A,split,10,\n", kHeader, description);
+  };
+  for (const char* description :
+       {"CA-2031-1-for-10", "CA-2031-7-1-for-10", "1 for 10/037833100", "2031-03-14:1 for 10", "(1) for (10)",
+        "1/for/10", "1\u00a0for\u00a010", "1\u2013for\u201310", "9 for 1", "received 10 for 100 held"}) {
+    expect_error(make_file(description), "so the row may not be a split");
+  }
+  for (const char* description :
+       {"CA-2031-10-for-1", "10 for 1/037833100", "(10) for (1)", "2031-03-14 for 100 shares", "(10:1) for 100 shares",
+        "(US0378331005) for 100 shares", "factor 10 for 03/14/2031", "received 900 for 100 held"}) {
+    EXPECT_THAT(convert_text(make_file(description)), SizeIs(1)) << description;
+  }
+}
+
 }  // namespace
 }  // namespace rankscan::replay

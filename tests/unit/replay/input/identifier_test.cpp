@@ -147,5 +147,9 @@ TEST(IdentifierTest, ALinkedCancellationMayPrecedeAllTimesOfItsBook) {
               ElementsAre(make_trade(1, 3)));
 }
 
+TEST(IdentifierTest, ASpreadsheetMayRoundALongIdentifierToOneDigit) {
+  EXPECT_THAT(convert_text(kTradeHeader + "2E+12,A,buy,1,10\n2E+12,A,buy,2,11\n"), SizeIs(2));
+}
+
 }  // namespace
 }  // namespace rankscan::replay

@@ -83,5 +83,14 @@ TEST(KnownIssueInputTest, ADescriptionThatLooksLikeADateIsNotChecked) {
   EXPECT_NONFATAL_FAILURE(expect_error(text, "may not be a split"), "does not throw");
 }
 
+// Both files use both letter cases, as files with case-sensitive identifiers do.
+TEST(KnownIssueInputTest, AnIdentifierInTwoLetterCasesCountsTwiceIfBothFilesMixCases) {
+  const std::string header = "Trade ID,symbol,side,quantity,price\n";
+  const std::vector<Event> events = convert_texts({header + "TRD-ab12,A,buy,100,10\nFx1,A,buy,1,10\n",
+                                                   header + "TRD-AB12,A,buy,100,10\nFx2,A,buy,2,10\n"})
+                                        .events;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(events.size(), 3U), "Which is: 4");
+}
+
 }  // namespace
 }  // namespace rankscan::replay

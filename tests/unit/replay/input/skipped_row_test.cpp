@@ -74,5 +74,9 @@ TEST(SkippedRowTest, AMarkInAnOtherwiseEmptyColumnIsRefused) {
   EXPECT_EQ(convert_text("symbol,side,quantity,price\nA,buy,1,1\n#,buy,2,1\n").size(), 2U);
 }
 
+TEST(SkippedRowTest, AMarkAmongMarkedValuesIsNoComment) {
+  EXPECT_EQ(convert_text("Ticket,symbol,side,quantity,price\n#1,A,buy,1,1\n#,A,dividend,,2\n").size(), 2U);
+}
+
 }  // namespace
 }  // namespace rankscan::replay
