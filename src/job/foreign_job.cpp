@@ -102,12 +102,12 @@ std::optional<std::string> read_hydra_control_port(const Environment& environmen
 }
 
 std::string identify_hydra_proxy(const Environment& environment) {
-  const pid_t proxy = find_hydra_proxy(environment).value_or(::getppid());
+  const pid_t proxy = find_hydra_proxy(environment).value_or(0);
   if (proxy == 0) {
     if (const std::optional<std::string> rendezvous = environment("RANKSCAN_RENDEZVOUS")) return *rendezvous;
     throw Error(StatusCode::kInvalidArgument,
-                "mpiexec is outside this rank's PID namespace, so its jobs cannot be told apart: set "
-                "RANKSCAN_RENDEZVOUS to a HOST:PORT that no other job uses");
+                "mpiexec is outside this rank's PID namespace or is no longer its ancestor, so its jobs "
+                "cannot be told apart: set RANKSCAN_RENDEZVOUS to a HOST:PORT that no other job uses");
   }
   std::error_code error;  // A kernel without PID namespaces has no such link.
   return fmt::format("{} {}", proxy, std::filesystem::read_symlink("/proc/self/ns/pid", error).string());
@@ -233,11 +233,10 @@ void read_identities(const Environment& environment, const LauncherVariables& se
       continue;
     }
     inner = &launcher;
-    if (&launcher == kHydra && &selected != kHydra) {
-      // In a PID namespace that hides the proxy, the wrapper's MASTER_PORT names the job.
-      const std::optional<pid_t> proxy = find_hydra_proxy(environment);
-      if (!proxy || (*proxy == 0 && environment("MASTER_PORT"))) continue;
-    }
+    // If the proxy is hidden, the wrapper's MASTER_PORT names the job.
+    if (&launcher == kHydra && &selected != kHydra && (&selected != kTorchrun || environment("MASTER_PORT")) &&
+        find_hydra_proxy(environment).value_or(0) == 0)
+      continue;
     std::vector<protocol::JobParameter>& parameters = job.options.identity.parameters;
     for (const char* const name : launcher.job_identifiers) {
       if (const std::optional<std::string> value = name != nullptr ? environment(name) : std::nullopt) {

@@ -124,6 +124,21 @@ TEST(ForeignLauncher, WrappedRanksOfTwoMpichJobsDoNotFormOneJob) {
   }
 }
 
+// The rank starts after its parent has exited, so the proxy is neither its peer nor its ancestor.
+TEST(ForeignLauncher, DetachedRanksOfMpichNeedARendezvous) {
+  constexpr const char* kScript = R"(exec {PMI_FD}>&-
+      [ "$1" != exported ] || export RANK=$PMI_RANK WORLD_SIZE=2 LOCAL_RANK=$PMI_RANK LOCAL_WORLD_SIZE=2
+      (parent=$BASHPID; (while kill -0 $parent 2>/dev/null; do sleep 0.01; done; exec "$0" 2>&1) &) | cat)";
+  for (const char* placement : {"exported", "inherited"}) {
+    const std::vector<std::string> command{
+        "mpiexec.mpich", "-n", "2", "bash", "-c", kScript, get_program_path("recovering_rank"), placement};
+    EXPECT_THAT(Subprocess(command, {"RANKSCAN_TIMEOUT=30s"}).wait().standard_output,
+                HasSubstr("cannot be told apart"));
+    expect_finished(Subprocess(command, {"RANKSCAN_TIMEOUT=30s", "RANKSCAN_RENDEZVOUS=" + make_rendezvous()}).wait(),
+                    2);
+  }
+}
+
 // See journal/restarted-pod-joins-the-next-program.md.
 TEST(KnownIssueForeignLauncher, APodThatRestartsBetweenTwoProgramsDoesNotJoinTheSecond) {
   const TemporaryDirectory directory;
