@@ -68,7 +68,7 @@ TEST(ChainedRequests, TheWaitForADeferredInPlaceCallDoesNotChangeALaterInput) {
   run_on_ranks("-n 3 --timeout 30s", [](Communicator& communicator) {
     const auto sum = make_sum_operator<std::int64_t>();
     for (const bool is_broadcast : {false, true}) {
-      std::vector<std::int64_t> buffer(20000, 1);
+      std::vector<std::int64_t> buffer(300000, 1);
       std::vector<std::int64_t> total(buffer.size());
       std::vector<Request> deferred_requests(2);
       for (Request& request : deferred_requests) {
