@@ -11,3 +11,6 @@
 **Cost.** One allocation and one copy of the input for each such call; not measured. Two outputs are still not compared: the later wait determines the buffer's contents.
 
 **Test.** `ChainedRequests.TheWaitForADeferredInPlaceCallDoesNotChangeALaterInput`.
+
+**A gap in that fix.** The next tester overlapped the buffer with another request's output, and waited for that request first. Its entry had replaced the deferred call's,
+so the last call got no copy. Replaced free inputs now stay in a second map, which each call scans. `AnOverlappingOutputDoesNotHideADeferredInPlaceCall` fails without that.

@@ -30,6 +30,7 @@ class PendingOutputs {
   void remove_call(const protocol::PendingCall& pending) noexcept {
     if (latest_call_ == &pending) latest_call_ = nullptr;
     if (!copies_by_call_.empty()) copies_by_call_.erase(&pending);
+    if (!replaced_inputs_.empty()) replaced_inputs_.erase(&pending);
     if (calls_by_address_.empty()) return;
     for (const void* output : {pending.call.prefix, pending.call.total}) {
       const auto entry = calls_by_address_.find(std::bit_cast<std::uintptr_t>(output));
@@ -41,7 +42,8 @@ class PendingOutputs {
   Overlap find_overlap(const Call& call, int rank) {
     if (latest_call_ != nullptr && !latest_call_->outcome) insert_outputs(*latest_call_, rank);
     latest_call_ = nullptr;
-    if (calls_by_address_.empty() || call.collective == Collective::kBarrier) return Overlap::kNone;
+    if ((calls_by_address_.empty() && replaced_inputs_.empty()) || call.collective == Collective::kBarrier)
+      return Overlap::kNone;
     const std::uint64_t byte_count = call.count * call.operation.element_bytes;
     const auto [input, initial] = get_sources(call, rank);
     return std::max(find_buffer_overlap(input, byte_count, rank), find_buffer_overlap(initial, byte_count, rank));
@@ -94,33 +96,43 @@ class PendingOutputs {
                                protocol::gets_total(call, rank) ? call.total : nullptr}) {
       if (output == nullptr) continue;
       const auto [first, last] = find_overlapping_range(output, pending.get_byte_count());
+      for (auto entry = first; entry != last; ++entry) {
+        if (is_free_input(*entry, rank)) replaced_inputs_.emplace(entry->second, entry->first);
+      }
       calls_by_address_.emplace_hint(calls_by_address_.erase(first, last), std::bit_cast<std::uintptr_t>(output),
                                      &pending);
     }
   }
 
+  [[nodiscard]] bool is_free_input(const CallMap::value_type& entry, int rank) const {
+    const protocol::PendingCall& pending = *entry.second;
+    if (pending.call.collective == Collective::kBroadcast && pending.call.root == rank) return true;
+    const auto copies = copies_by_call_.find(&pending);
+    const void* input = copies == copies_by_call_.end() ? pending.call.input : copies->second.original_input;
+    return pending.is_value_read && entry.first == std::bit_cast<std::uintptr_t>(input);
+  }
+
   [[nodiscard]] Overlap find_buffer_overlap(const void* buffer, std::uint64_t byte_count, int rank) const {
     if (buffer == nullptr || byte_count == 0) return Overlap::kNone;
     const auto [first, last] = find_overlapping_range(buffer, byte_count);
-    const auto is_free_input = [&](const CallMap::value_type& entry) {
-      const protocol::PendingCall& pending = *entry.second;
-      if (pending.call.collective == Collective::kBroadcast && pending.call.root == rank) return true;
-      const auto copies = copies_by_call_.find(&pending);
-      const void* input = copies == copies_by_call_.end() ? pending.call.input : copies->second.original_input;
-      return pending.is_value_read && entry.first == std::bit_cast<std::uintptr_t>(input);
-    };
     Overlap overlap = Overlap::kNone;
     for (auto entry = first; entry != last; ++entry) {
       if (entry->second->outcome) continue;
-      if (!is_free_input(*entry)) return Overlap::kOutput;
+      if (!is_free_input(*entry, rank)) return Overlap::kOutput;
       overlap = Overlap::kFreeInput;
     }
-    return overlap;
+    const auto address = std::bit_cast<std::uintptr_t>(buffer);
+    const auto overlaps_buffer = [&](const auto& entry) {
+      const auto& [pending, input] = entry;
+      return !pending->outcome && (address - input < pending->get_byte_count() || input - address < byte_count);
+    };
+    return std::ranges::any_of(replaced_inputs_, overlaps_buffer) ? Overlap::kFreeInput : overlap;
   }
 
   std::map<const protocol::PendingCall*, SourceCopies> copies_by_call_;
   const protocol::PendingCall* latest_call_ = nullptr;  // Not in calls_by_address_ yet.
   CallMap calls_by_address_;  // The buffers are disjoint: an output replaces the earlier ones that it overlaps.
+  std::map<const protocol::PendingCall*, std::uintptr_t> replaced_inputs_;  // The free inputs among those.
 };
 
 }  // namespace rankscan::runtime

@@ -64,6 +64,24 @@ TEST(ChainedRequests, AnInputMayBeAnEarlierOutputOnlyAfterItsWait) {
   });
 }
 
+TEST(ChainedRequests, AnOverlappingOutputDoesNotHideADeferredInPlaceCall) {
+  run_on_ranks("-n 3 --timeout 30s", [](Communicator& communicator) {
+    const auto sum = make_sum_operator<std::int64_t>();
+    std::vector<std::int64_t> buffer(300000, 1);
+    std::vector<std::int64_t> total(buffer.size());
+    Request deferred_request = communicator.start_all_reduce(buffer, buffer, sum, Commit::kDeferred);
+    deferred_request.wait_provisional().status.throw_if_failed();
+    Request overlapping_request = communicator.start_all_reduce(buffer, buffer, sum);
+    communicator.barrier().throw_if_failed();
+    overlapping_request.wait().throw_if_failed();
+    std::ranges::fill(buffer, 10);
+    Request last_request = communicator.start_all_reduce(buffer, total, sum);
+    deferred_request.wait().throw_if_failed();
+    last_request.wait().throw_if_failed();
+    EXPECT_EQ(std::ranges::count(total, 30), std::ssize(total));
+  });
+}
+
 TEST(ChainedRequests, TheWaitForADeferredInPlaceCallDoesNotChangeALaterInput) {
   run_on_ranks("-n 3 --timeout 30s", [](Communicator& communicator) {
     const auto sum = make_sum_operator<std::int64_t>();
