@@ -16,3 +16,7 @@ The fix has no other cost. `rankscan run` still executes the user's program by i
 An independent model tester of it ran `valgrind rankscan replay`, and every rank failed at its start. Valgrind emulates `readlink` and `open` of
 `/proc/self/exe`, but `execve` of it starts Valgrind's own tool. The launcher now opens the link, and executes that descriptor's entry in `/proc`.
 This costs one descriptor. `ReplayExecutable.StartsItsRanksUnderValgrind` fails without it.
+
+## With the /proc of an outer namespace
+An independent model tester of these fixes ran `rankscan bench` under `unshare --pid --fork`. The descriptor's path was built from `getpid()`, so it named another
+process, whose descriptor the ranks executed. It now comes from `/proc/self`. `BenchExecutable.StartsItsRanksWithTheProcOfAnOuterNamespace` fails without that.

@@ -59,7 +59,8 @@ int launch_workers(job::LaunchOptions options, const std::string& name, std::vec
   const FileDescriptor executable(
       check_system_call(::open(kRunningExecutable, O_PATH | O_CLOEXEC), "open the running executable"));
   launcher::JobExtensions worker_extensions = extensions;
-  worker_extensions.executable = fmt::format("/proc/{}/fd/{}", ::getpid(), executable.get());
+  // getpid() names another process if /proc belongs to an outer PID namespace.
+  worker_extensions.executable = std::filesystem::canonical("/proc/self") / "fd" / std::to_string(executable.get());
   return launcher::run_launcher(options, arguments, worker_extensions);
 }
 

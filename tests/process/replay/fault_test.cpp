@@ -172,6 +172,16 @@ TEST_P(ReplayFaults, SavesACheckpointOnSigtermAndResumesFromIt) {
 INSTANTIATE_TEST_SUITE_P(Windows, ReplayFaults,
                          testing::Values(Workload{"1", 1500, "1ms"}, Workload{"auto", 40'000, "25ms"}));
 
+// getpid() names another process in the /proc of an outer PID namespace.
+TEST(BenchExecutable, StartsItsRanksWithTheProcOfAnOuterNamespace) {
+  if (!can_isolate("true")) GTEST_SKIP() << "the kernel refuses user namespaces";
+  std::vector<std::string> command = make_rankscan_command("bench -n 2 --timeout 30s --no-pin", {});
+  command.insert(command.begin(), {"unshare", "--map-current-user", "--pid", "--fork"});
+  // LeakSanitizer needs its own process's entry in /proc.
+  const ProcessResult result = Subprocess(command, {"LSAN_OPTIONS=detect_leaks=0"}).wait();
+  EXPECT_EQ(result.exit_status, 0) << result;
+}
+
 // Under Valgrind, /proc/self/exe is Valgrind's own executable.
 TEST(ReplayExecutable, StartsItsRanksUnderValgrind) {
 #ifdef RANKSCAN_HAS_SANITIZERS
