@@ -17,9 +17,12 @@
 |---|---|
 | Two trades with the identifier `2E+12` | From the exponent 11 on it is a spreadsheet's rounding, and no identifier |
 | `received 900 for 100 held` as a split of 10 | After "received", the number may be that of the additional units |
-| One account with an empty `Portfolio` in one row | An empty first or last column names no other account |
+| An opening file's `Account manager` or `Account group`, after the fix above | They count as attributes |
 | `#` among tickets such as `#1` | A bare mark is compared only with unmarked fields |
 | A tax in the amount's currency | It is also converted with the amount |
+
+Letting an empty `Portfolio` name no other account was tried and undone. The next tester netted an account with its subaccount, and a split that both
+listed applied twice. Such a file is refused again.
 
 Costs: two different events of equal values and time, in files whose identifier columns have different names, need `--duplicates keep`.
 The further lookups were not timed. The peak resident memory of a replay on one rank was 289,708 to 316,716 KiB for 1 million dividends with one
@@ -33,6 +36,7 @@ Tests: `BookEventTest`, `IdentifierTest`, `SkippedRowTest` and `OpeningAgreement
 
 - An exchange rate for 100 units is refused, since the row equals one with a price in cents.
 - `Mar 14 for 100 shares` is refused, since `March 1 for 10 shares` may be a reverse split.
+- A dividend on one unit beside a greater amount is refused, since the row equals one with an amount per share and a missing position.
 - `TRD-ab12` and `TRD-AB12` are two trades if both files mix letter cases, as valid files with case-sensitive identifiers do.
 - An unrelated amount near position × price confirms a wrong price. Requiring a particular amount to fit had refused valid files.
 - `1 (new) for 10` and an opening file's `Client no` are not compared. No fix was tried.

@@ -145,6 +145,13 @@ TEST_F(OpeningAgreementTest, AnAccountNumberUnderAnotherNameIsTheOwner) {
   }
 }
 
+TEST_F(OpeningAgreementTest, AnAccountsManagerOrGroupIsNotTheOwner) {
+  for (const std::string column : {"Account manager", "Account group"}) {
+    const std::string opening = "symbol,position,cash,fees," + column + "\nA,1,5,0,North\n";
+    EXPECT_EQ(replay_text("Account," + kHeader + "U1,A,buy,1,1,1\n", opening).exit_status, 0) << column;
+  }
+}
+
 TEST_F(OpeningAgreementTest, ASmallSecondAmountConfirmsNoPosition) {
   const std::string header = "Dividend amount," + kHeader;
   for (const char* rows :
@@ -172,6 +179,13 @@ TEST_F(KnownIssueAmbiguousRow, ADayOfAMonthIsReadAsAPartOfARatio) {
   const ProcessResult result =
       replay_text("Description," + kHeader + "ACME Inc. split of Mar 14 for 100 shares,A,split,10,,\n");
   expect_refusal(result, "may not be a split");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.exit_status, 0), "exit_status");
+}
+
+// The row equals one with an amount for each unit, whose opening position is missing.
+TEST_F(KnownIssueAmbiguousRow, ADividendOnOneUnitIsRefusedBesideAGreaterAmount) {
+  const ProcessResult result = replay_text("Total cash," + kHeader + ",C,buy,1,10,10\n240,C,dividend,,0.24,0.24\n");
+  expect_refusal(result, "does not fit the amount");
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.exit_status, 0), "exit_status");
 }
 

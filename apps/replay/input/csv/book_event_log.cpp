@@ -17,13 +17,6 @@
 namespace rankscan::replay {
 namespace {
 
-// Whether `part` is `account`, or `account` without its first or last column.
-bool is_part_of_account(std::string_view part, std::string_view account) {
-  return std::ranges::count(
-             std::array{account, account.substr(0, account.rfind('\n')), account.substr(account.find('\n') + 1)},
-             hash_owner(part), hash_owner) > 0;
-}
-
 std::string quote_account(std::string_view account) {
   std::string text(account);
   std::ranges::replace(text, '\n', ' ');
@@ -31,7 +24,7 @@ std::string quote_account(std::string_view account) {
 }
 
 void check_same_account(std::string_view earlier_account, std::string_view later_account, std::uint64_t line) {
-  if (!is_part_of_account(earlier_account, later_account) && !is_part_of_account(later_account, earlier_account)) {
+  if (hash_owner(earlier_account) != hash_owner(later_account)) {
     throw InputError(fmt::format(
         "line {}: both {} and {} have this event, but it applies to their netted position; pass --account-column in "
         "place of --ignore-column, or list each such event once, in time order and without an account",

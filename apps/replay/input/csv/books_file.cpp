@@ -41,7 +41,8 @@ std::size_t count_known_columns(const CsvFields& names) {
 
 // As "Account code" and "Client account" are, unlike "% of Account".
 bool is_account_number_name(const std::string& name) {
-  constexpr NamePattern kAttributeNames{"", "OFACC PERCENT PCT WEIGHT SHARE TOTAL DESC TITLE HOLDER STATUS"};
+  constexpr NamePattern kAttributeNames{"",
+                                        "OFACC PERCENT PCT WEIGHT SHARE TOTAL DESC TITLE HOLDER STATUS MANAGER GROUP"};
   return kOwnerNames.matches_name(name) && kAccountNumberNames.matches_name(name) &&
          !kAttributeNames.matches_name(name) && name.find('%') == std::string::npos;
 }
