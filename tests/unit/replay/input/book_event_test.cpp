@@ -152,13 +152,10 @@ TEST(BookEventTest, ALaterDividendHidesNoneOfAnotherNettedAccount) {
   EXPECT_THAT(convert_text(make_file("2031-03-14", "2031-06-14", "2031-03-28"), options), SizeIs(3));
 }
 
-TEST(BookEventTest, AnEmptyNettedColumnNamesNoOtherAccount) {
+TEST(BookEventTest, AnEmptyNettedColumnMayNameAnotherAccount) {
   const CsvOptions options{.ignored_columns = {"account", "portfolio"}};
   const std::string text = "account,portfolio," + kHeader + "X,Growth,A,dividend,,3\n";
-  for (const char* account : {"X,", ",Growth"}) {
-    EXPECT_THAT(convert_text(text + account + ",A,dividend,,2\n", options), SizeIs(2));
-  }
-  for (const char* account : {"Y,", "X,Income", "Y,Growth"}) {
+  for (const char* account : {"X,", ",Growth", "Y,", "X,Income", "Y,Growth"}) {
     expect_error(text + account + ",A,dividend,,2\n", R"(both "X Growth" and)", options);
   }
 }
