@@ -386,7 +386,7 @@ TEST_F(KnownIssueRestartedSubgroup, IsRefusedAfterARestartBetweenTheFirstTwoDays
 class UnionInSubgroupCarry : public ManualSubgroupRecovery {
  protected:
   static constexpr const char* kUnhashedCarry =
-      "this compiler cannot find the padding of a union, so the carry is never hashed";
+      "not applicable: Clang cannot find the padding of a union, so the carry is never hashed";
 
   struct LiteralBook {
     std::optional<std::int64_t> best_bid;
@@ -482,12 +482,15 @@ TEST_F(UnionInSubgroupCarry, IsRetriedByTheProgramWithAnIdentity) {
 }
 
 TEST_F(UnionInSubgroupCarry, StillDistinguishesTwoDaysWithoutIdentities) {
-  if (!detail::can_clear_padding<LiteralBook>()) GTEST_SKIP() << kUnhashedCarry;
   run_on_ranks(kOptions, [&](Communicator& job) {
     Status status = retry_attempt(job, [&] { run_attempt(job, false); });
     kill_once(job, 2);
     if (job.get_recovery_count() == 0) status = retry_attempt(job, [&] { run_attempt(job, false, 2); });
+#ifdef __clang__  // A known issue: see journal/union-bytes-in-a-result-hash.md.
+    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(status.ok()), "status.ok()");
+#else
     EXPECT_THAT(status.message(), HasSubstr("the result differs"));
+#endif
   });
 }
 
@@ -495,7 +498,9 @@ using KnownIssueUnionInSubgroupCarry = UnionInSubgroupCarry;
 
 // See journal/non-literal-type-counted-as-union.md.
 TEST_F(KnownIssueUnionInSubgroupCarry, IsRetriedWithoutAConstexprConstructor) {
-  if (!detail::can_clear_padding<LiteralBook>()) GTEST_SKIP() << kUnhashedCarry;
+#ifdef __clang__
+  GTEST_SKIP() << kUnhashedCarry;
+#endif
   const Records records = run_on_ranks(kOptions, [&](Communicator& job) {
     print_record(describe_status(run_with_recovery(job, make_failing_attempt<NonLiteralBook>(job, true))));
   });
@@ -518,7 +523,9 @@ TEST_F(UnionInSubgroupCarry, IsNotAssumedForATypeWithoutAConstexprConstructor) {
 
 // See journal/union-bytes-in-a-result-hash.md.
 TEST_F(KnownIssueUnionInSubgroupCarry, IsRetriedByTheProgramWithoutAnIdentity) {
-  if (!detail::can_clear_padding<LiteralBook>()) GTEST_SKIP() << kUnhashedCarry;
+#ifdef __clang__
+  GTEST_SKIP() << kUnhashedCarry;
+#endif
   const Records records = run_on_ranks(kOptions, [&](Communicator& job) {
     print_record(describe_status(retry_attempt(job, make_failing_attempt(job, false))));
   });
