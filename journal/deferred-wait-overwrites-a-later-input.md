@@ -14,3 +14,6 @@
 
 **A gap in that fix.** The next tester overlapped the buffer with another request's output, and waited for that request first. Its entry had replaced the deferred call's,
 so the last call got no copy. Replaced free inputs now stay in a second map, which each call scans. `AnOverlappingOutputDoesNotHideADeferredInPlaceCall` fails without that.
+
+**Open.** A further tester replaced the entry of a deferred call that was not in place, or whose `wait_provisional` came later. Neither is a free input at that moment, so both are still forgotten,
+and 291,808 of 300,000 elements were wrong. I had no time for the likely fix: keep every replaced entry of a deferred call, and classify it at the lookup. `KnownIssueChainedRequests` shows it.

@@ -40,3 +40,5 @@ Tests: `BookEventTest`, `IdentifierTest`, `SkippedRowTest` and `OpeningAgreement
 - `TRD-ab12` and `TRD-AB12` are two trades if both files mix letter cases, as valid files with case-sensitive identifiers do.
 - An unrelated amount near position × price confirms a wrong price. Requiring a particular amount to fit had refused valid files.
 - `1 (new) for 10` and an opening file's `Client no` are not compared. No fix was tried.
+- An opening file's `Group account number` is not compared, because `GROUP` and `MANAGER` match anywhere in the name. No fix was tried.
+- Netted accounts that differ only in empty fields count as one, because `read_netted_account` drops those. No fix was tried.

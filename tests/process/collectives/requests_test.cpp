@@ -1,4 +1,6 @@
 // Calls in flight, deferred commit, the typed methods, and split.
+#include <gtest/gtest-spi.h>
+
 #include <csignal>
 #include <deque>
 #include <thread>
@@ -79,6 +81,24 @@ TEST(ChainedRequests, AnOverlappingOutputDoesNotHideADeferredInPlaceCall) {
     deferred_request.wait().throw_if_failed();
     last_request.wait().throw_if_failed();
     EXPECT_EQ(std::ranges::count(total, 30), std::ssize(total));
+  });
+}
+
+// See journal/deferred-wait-overwrites-a-later-input.md.
+TEST(KnownIssueChainedRequests, AnOverlappingOutputDoesNotHideThatOfADeferredCall) {
+  run_on_ranks("-n 3 --timeout 30s", [](Communicator& communicator) {
+    const auto sum = make_sum_operator<std::int64_t>();
+    const std::vector<std::int64_t> input(4, 1);
+    std::vector<std::int64_t> buffer(input.size());
+    std::vector<std::int64_t> total(input.size());
+    Request deferred_request = communicator.start_all_reduce(input, buffer, sum, Commit::kDeferred);
+    deferred_request.wait_provisional().status.throw_if_failed();
+    Request overlapping_request = communicator.start_all_reduce(input, buffer, sum);
+    communicator.barrier().throw_if_failed();
+    overlapping_request.wait().throw_if_failed();
+    const Status status = communicator.all_reduce(buffer, total, sum);
+    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(status.ok()), "status.ok()");
+    deferred_request.wait().throw_if_failed();
   });
 }
 

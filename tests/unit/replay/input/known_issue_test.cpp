@@ -83,6 +83,16 @@ TEST(KnownIssueInputTest, ADescriptionThatLooksLikeADateIsNotChecked) {
   EXPECT_NONFATAL_FAILURE(expect_error(text, "may not be a split"), "does not throw");
 }
 
+// See journal/netted-accounts-ratios-and-second-amounts.md.
+TEST(KnownIssueInputTest, NettedAccountsThatDifferOnlyInEmptyFieldsRepeatASplit) {
+  for (const std::string account : {",1", ","}) {
+    const std::string text =
+        "account,portfolio,symbol,side,quantity,price\n1,,A,split,2,\n" + account + ",A,split,2,\n";
+    const std::vector<Event> events = convert_text(text, {.ignored_columns = {"account", "portfolio"}});
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(events.size(), 1U), "Which is: 2");
+  }
+}
+
 // Both files use both letter cases, as files with case-sensitive identifiers do.
 TEST(KnownIssueInputTest, AnIdentifierInTwoLetterCasesCountsTwiceIfBothFilesMixCases) {
   const std::string header = "Trade ID,symbol,side,quantity,price\n";
