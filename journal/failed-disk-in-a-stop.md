@@ -12,4 +12,8 @@ My first version printed the error only if the loop's `halt_request` was a stop.
 some ranks poll; the others learn of the halt from them. The rank now asks its agent. The tester's script looks for a file `checkpoint-*`,
 and so still fails: a state with lost output is stored as `snapshot-*`. With that name allowed it passed 3 of 3 times.
 
+Asking the agent was a race too: the ranks can learn of the halt from another host before their own agent has the stop request. The test
+failed in 8 of 200 parallel runs, always for the missing message. A rank now prints every disk failure that it reports, once. Outside a
+stop, the log therefore has that error from each affected rank as well as from the launcher.
+
 Test: `LocalDisks.AHostWhoseFsyncFailsInAStopIsEvictedAndTheOthersSaveACheckpoint`.

@@ -151,9 +151,8 @@ bool LoopRunner::run_epoch() {
     throw;
   } catch (const std::exception& error) {
     if (!report_disk_failure()) throw;
-    // The agent logs no failed epoch once the job is stopping.
-    if (context_.communicator.poll_job_request() == JobRequest::kStop)
-      print_diagnostic(fmt::format("warning: {}", error.what()));
+    // A stopping launcher logs no failed epoch, and this rank may not have received the stop request yet.
+    print_diagnostic(fmt::format("warning: {}", error.what()));
     throw RecoveryRequest(error.what());
   }
 }
