@@ -13,7 +13,9 @@
 **Test.** `ChainedRequests.TheWaitForADeferredInPlaceCallDoesNotChangeALaterInput`.
 
 **A gap in that fix.** The next tester overlapped the buffer with another request's output, and waited for that request first. Its entry had replaced the deferred call's,
-so the last call got no copy. Replaced free inputs now stay in a second map, which each call scans. `AnOverlappingOutputDoesNotHideADeferredInPlaceCall` fails without that.
+so the last call got no copy. I kept the replaced free inputs in a second map, which fixed that case alone.
 
-**Open.** A further tester replaced the entry of a deferred call that was not in place, or whose `wait_provisional` came later. Neither is a free input at that moment, so both are still forgotten,
-and 291,808 of 300,000 elements were wrong. I had no time for the likely fix: keep every replaced entry of a deferred call, and classify it at the lookup. `KnownIssueChainedRequests` shows it.
+**The cause of both.** A further tester replaced the entry of a deferred call that was not in place, or whose `wait_provisional` came later. Neither is a free input at that moment, so both were still forgotten,
+and 291,808 of 300,000 elements were wrong. The mistake was to keep the buffers disjoint so that one binary search would do. Now no output replaces another. Entries are ordered by size and then address,
+so a lookup costs two binary searches for each distinct size. A free input moves to a second set when a lookup first finds it; otherwise n deferred calls on one buffer would cost n² visits.
+The tests are `ChainedRequests.AnOverlappingOutput*` and `AnInputBetweenOutputsOfSeveralSizesIsAccepted`, whose last call must be refused.

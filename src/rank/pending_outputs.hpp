@@ -7,6 +7,8 @@
 #include <cstdint>
 #include <cstring>
 #include <map>
+#include <set>
+#include <tuple>
 
 #include "protocol/engine/pending_call.hpp"
 
@@ -30,11 +32,10 @@ class PendingOutputs {
   void remove_call(const protocol::PendingCall& pending) noexcept {
     if (latest_call_ == &pending) latest_call_ = nullptr;
     if (!copies_by_call_.empty()) copies_by_call_.erase(&pending);
-    if (!replaced_inputs_.empty()) replaced_inputs_.erase(&pending);
-    if (calls_by_address_.empty()) return;
+    if (outputs_.empty() && free_inputs_.empty()) return;
     for (const void* output : {pending.call.prefix, pending.call.total}) {
-      const auto entry = calls_by_address_.find(std::bit_cast<std::uintptr_t>(output));
-      if (entry != calls_by_address_.end() && entry->second == &pending) calls_by_address_.erase(entry);
+      outputs_.erase(make_entry(pending, output));
+      free_inputs_.erase(make_entry(pending, output));
     }
   }
 
@@ -42,8 +43,7 @@ class PendingOutputs {
   Overlap find_overlap(const Call& call, int rank) {
     if (latest_call_ != nullptr && !latest_call_->outcome) insert_outputs(*latest_call_, rank);
     latest_call_ = nullptr;
-    if ((calls_by_address_.empty() && replaced_inputs_.empty()) || call.collective == Collective::kBarrier)
-      return Overlap::kNone;
+    if ((outputs_.empty() && free_inputs_.empty()) || call.collective == Collective::kBarrier) return Overlap::kNone;
     const std::uint64_t byte_count = call.count * call.operation.element_bytes;
     const auto [input, initial] = get_sources(call, rank);
     return std::max(find_buffer_overlap(input, byte_count, rank), find_buffer_overlap(initial, byte_count, rank));
@@ -73,18 +73,32 @@ class PendingOutputs {
     return {call.input, rank == 0 ? call.initial : nullptr};
   }
 
-  using CallMap = std::map<std::uintptr_t, const protocol::PendingCall*>;
+  // A buffer's byte count, its address and its call. Buffers can overlap; those of equal size end in address order.
+  using Entry = std::tuple<std::uint64_t, std::uintptr_t, const protocol::PendingCall*>;
+  using EntrySet = std::set<Entry>;
 
-  [[nodiscard]] std::array<CallMap::const_iterator, 2> find_overlapping_range(const void* buffer,
-                                                                              std::uint64_t byte_count) const {
+  static Entry make_entry(const protocol::PendingCall& pending, const void* output) noexcept {
+    return {pending.get_byte_count(), std::bit_cast<std::uintptr_t>(output), &pending};
+  }
+
+  // Returns any entry of an incomplete call that overlaps `buffer`, or the end. Erases the complete ones that it finds.
+  static EntrySet::iterator find_overlapping_entry(EntrySet& entries, const void* buffer, std::uint64_t byte_count) {
     const auto address = std::bit_cast<std::uintptr_t>(buffer);
-    auto first = calls_by_address_.lower_bound(address);
-    if (first != calls_by_address_.begin()) {
-      const auto& [previous_address, previous_call] = *std::prev(first);
-      if (address - previous_address < previous_call->get_byte_count()) --first;
+    auto entry = entries.begin();
+    while (entry != entries.end()) {
+      const auto [entry_byte_count, entry_address, pending] = *entry;
+      // `byte_count` is not validated yet, so a sum could overflow.
+      if (entry_address < address && address - entry_address >= entry_byte_count) {
+        entry = entries.lower_bound({entry_byte_count, address - entry_byte_count + 1, nullptr});
+      } else if (entry_address >= address && entry_address - address >= byte_count) {
+        entry = entries.upper_bound({entry_byte_count, UINTPTR_MAX, pending});
+      } else if (pending->outcome) {
+        entry = entries.erase(entry);
+      } else {
+        break;
+      }
     }
-    // `byte_count` is not validated yet, so the sum saturates.
-    return {first, calls_by_address_.lower_bound(address + std::min(byte_count, UINTPTR_MAX - address))};
+    return entry;
   }
 
   void insert_outputs(const protocol::PendingCall& pending, int rank) {
@@ -94,45 +108,34 @@ class PendingOutputs {
     if (call.collective == Collective::kBroadcast && call.root == rank && call.commit == Commit::kBlocking) return;
     for (const void* output : {protocol::gets_prefix(call, rank) ? call.prefix : nullptr,
                                protocol::gets_total(call, rank) ? call.total : nullptr}) {
-      if (output == nullptr) continue;
-      const auto [first, last] = find_overlapping_range(output, pending.get_byte_count());
-      for (auto entry = first; entry != last; ++entry) {
-        if (is_free_input(*entry, rank)) replaced_inputs_.emplace(entry->second, entry->first);
-      }
-      calls_by_address_.emplace_hint(calls_by_address_.erase(first, last), std::bit_cast<std::uintptr_t>(output),
-                                     &pending);
+      if (output != nullptr) outputs_.insert(make_entry(pending, output));
     }
   }
 
-  [[nodiscard]] bool is_free_input(const CallMap::value_type& entry, int rank) const {
-    const protocol::PendingCall& pending = *entry.second;
+  [[nodiscard]] bool is_free_input(const protocol::PendingCall& pending, std::uintptr_t address, int rank) const {
     if (pending.call.collective == Collective::kBroadcast && pending.call.root == rank) return true;
     const auto copies = copies_by_call_.find(&pending);
     const void* input = copies == copies_by_call_.end() ? pending.call.input : copies->second.original_input;
-    return pending.is_value_read && entry.first == std::bit_cast<std::uintptr_t>(input);
+    return pending.is_value_read && address == std::bit_cast<std::uintptr_t>(input);
   }
 
-  [[nodiscard]] Overlap find_buffer_overlap(const void* buffer, std::uint64_t byte_count, int rank) const {
+  Overlap find_buffer_overlap(const void* buffer, std::uint64_t byte_count, int rank) {
     if (buffer == nullptr || byte_count == 0) return Overlap::kNone;
-    const auto [first, last] = find_overlapping_range(buffer, byte_count);
-    Overlap overlap = Overlap::kNone;
-    for (auto entry = first; entry != last; ++entry) {
-      if (entry->second->outcome) continue;
-      if (!is_free_input(*entry, rank)) return Overlap::kOutput;
-      overlap = Overlap::kFreeInput;
+    while (true) {
+      const auto entry = find_overlapping_entry(outputs_, buffer, byte_count);
+      if (entry == outputs_.end()) break;
+      const auto [entry_byte_count, address, pending] = *entry;
+      if (!is_free_input(*pending, address, rank)) return Overlap::kOutput;
+      free_inputs_.insert(outputs_.extract(entry));
     }
-    const auto address = std::bit_cast<std::uintptr_t>(buffer);
-    const auto overlaps_buffer = [&](const auto& entry) {
-      const auto& [pending, input] = entry;
-      return !pending->outcome && (address - input < pending->get_byte_count() || input - address < byte_count);
-    };
-    return std::ranges::any_of(replaced_inputs_, overlaps_buffer) ? Overlap::kFreeInput : overlap;
+    return find_overlapping_entry(free_inputs_, buffer, byte_count) == free_inputs_.end() ? Overlap::kNone
+                                                                                          : Overlap::kFreeInput;
   }
 
   std::map<const protocol::PendingCall*, SourceCopies> copies_by_call_;
-  const protocol::PendingCall* latest_call_ = nullptr;  // Not in calls_by_address_ yet.
-  CallMap calls_by_address_;  // The buffers are disjoint: an output replaces the earlier ones that it overlaps.
-  std::map<const protocol::PendingCall*, std::uintptr_t> replaced_inputs_;  // The free inputs among those.
+  const protocol::PendingCall* latest_call_ = nullptr;  // Not in outputs_ yet.
+  EntrySet outputs_;
+  EntrySet free_inputs_;  // A lookup moves them here from outputs_, so that no later lookup visits all of them.
 };
 
 }  // namespace rankscan::runtime

@@ -66,6 +66,18 @@ TEST(ChainedRequests, AnInputMayBeAnEarlierOutputOnlyAfterItsWait) {
   });
 }
 
+// Refills `buffer`, the output of `deferred_requests`, and completes them while another call of 3 ranks reads it.
+void expect_unchanged_input(Communicator& communicator, std::vector<std::int64_t>& buffer,
+                            std::span<Request> deferred_requests) {
+  std::vector<std::int64_t> total(buffer.size());
+  std::ranges::fill(buffer, 10);
+  const auto sum = make_sum_operator<std::int64_t>();
+  Request last_request = communicator.start_all_reduce(buffer, total, sum);
+  for (Request& request : deferred_requests) request.wait().throw_if_failed();
+  last_request.wait().throw_if_failed();
+  EXPECT_EQ(std::ranges::count(total, 30), std::ssize(total));
+}
+
 TEST(ChainedRequests, AnOverlappingOutputDoesNotHideADeferredInPlaceCall) {
   run_on_ranks("-n 3 --timeout 30s", [](Communicator& communicator) {
     const auto sum = make_sum_operator<std::int64_t>();
@@ -81,6 +93,41 @@ TEST(ChainedRequests, AnOverlappingOutputDoesNotHideADeferredInPlaceCall) {
     deferred_request.wait().throw_if_failed();
     last_request.wait().throw_if_failed();
     EXPECT_EQ(std::ranges::count(total, 30), std::ssize(total));
+  });
+}
+
+TEST(ChainedRequests, AnOverlappingOutputBeforeTheProvisionalWaitDoesNotHideADeferredInPlaceCall) {
+  run_on_ranks("-n 3 --timeout 30s", [](Communicator& communicator) {
+    const auto sum = make_sum_operator<std::int64_t>();
+    const std::vector<std::int64_t> input(1, 1);
+    std::vector<std::int64_t> buffer(300000, 1);
+    Request deferred_request = communicator.start_all_reduce(buffer, buffer, sum, Commit::kDeferred);
+    Request overlapping_request = communicator.start_all_reduce(input, std::span(buffer).last(1), sum);
+    communicator.barrier().throw_if_failed();
+    deferred_request.wait_provisional().status.throw_if_failed();
+    overlapping_request.wait().throw_if_failed();
+    expect_unchanged_input(communicator, buffer, {&deferred_request, 1});
+  });
+}
+
+TEST(ChainedRequests, AnInputBetweenOutputsOfSeveralSizesIsAccepted) {
+  run_on_ranks("-n 3 --timeout 30s", [](Communicator& communicator) {
+    const auto sum = make_sum_operator<std::int64_t>();
+    const std::vector<std::int64_t> input(4, 1);
+    std::vector<std::int64_t> buffer(9, 2);
+    std::vector<Request> requests;
+    for (const std::size_t count : {1, 4, 2, 4}) {
+      for (const std::size_t offset : {4 - count, std::size_t{5}}) {
+        requests.push_back(communicator.start_all_reduce(std::span(input).first(count),
+                                                         std::span(buffer).subspan(offset, count), sum));
+      }
+    }
+    std::vector<std::int64_t> total(1);
+    communicator.all_reduce(std::span(buffer).subspan(4, 1), total, sum).throw_if_failed();
+    EXPECT_EQ(total[0], 6);
+    for (Request& request : std::span(requests).subspan(3)) request.wait().throw_if_failed();
+    EXPECT_EQ(communicator.all_reduce(std::span(buffer).subspan(1, 1), total, sum).code(),
+              StatusCode::kInvalidArgument);
   });
 }
 
