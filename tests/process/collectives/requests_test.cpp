@@ -1,6 +1,4 @@
 // Calls in flight, deferred commit, the typed methods, and split.
-#include <gtest/gtest-spi.h>
-
 #include <csignal>
 #include <deque>
 #include <thread>
@@ -88,11 +86,7 @@ TEST(ChainedRequests, AnOverlappingOutputDoesNotHideADeferredInPlaceCall) {
     Request overlapping_request = communicator.start_all_reduce(buffer, buffer, sum);
     communicator.barrier().throw_if_failed();
     overlapping_request.wait().throw_if_failed();
-    std::ranges::fill(buffer, 10);
-    Request last_request = communicator.start_all_reduce(buffer, total, sum);
-    deferred_request.wait().throw_if_failed();
-    last_request.wait().throw_if_failed();
-    EXPECT_EQ(std::ranges::count(total, 30), std::ssize(total));
+    expect_unchanged_input(communicator, buffer, {&deferred_request, 1});
   });
 }
 
@@ -131,8 +125,7 @@ TEST(ChainedRequests, AnInputBetweenOutputsOfSeveralSizesIsAccepted) {
   });
 }
 
-// See journal/deferred-wait-overwrites-a-later-input.md.
-TEST(KnownIssueChainedRequests, AnOverlappingOutputDoesNotHideThatOfADeferredCall) {
+TEST(ChainedRequests, AnOverlappingOutputDoesNotHideThatOfADeferredCall) {
   run_on_ranks("-n 3 --timeout 30s", [](Communicator& communicator) {
     const auto sum = make_sum_operator<std::int64_t>();
     const std::vector<std::int64_t> input(4, 1);
@@ -144,7 +137,7 @@ TEST(KnownIssueChainedRequests, AnOverlappingOutputDoesNotHideThatOfADeferredCal
     communicator.barrier().throw_if_failed();
     overlapping_request.wait().throw_if_failed();
     const Status status = communicator.all_reduce(buffer, total, sum);
-    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(status.ok()), "status.ok()");
+    EXPECT_EQ(status.code(), StatusCode::kInvalidArgument);
     deferred_request.wait().throw_if_failed();
   });
 }
