@@ -15,4 +15,14 @@
 ## Nested records
 
 An independent model tester of that fix passed `accounts["books"][0][["price", "fee"]]`, which was accepted because its base has another item size. The check now maps each padding byte to its offset in the base's item,
-and follows the base of a record scalar. `check_nested_field_views` shows it, and `test_known_issue_field_view_of_unstructured_array` shows the limit above.
+and follows the base of a record scalar. `check_nested_field_views` shows it.
+
+## The cause
+
+Both checks guessed from an array's bases what its padding holds, which cannot work if NumPy has dropped the dtype. They are removed: a call now writes no padding of records at all. The library writes a
+staging array, and the binding copies the fields' bytes after success. Views of fields therefore work instead of being refused.
+
+The library cannot compare later inputs with such an output, since it knows only the staging array. While a staged request is incomplete, the binding copies every source, and so subjects it to the check
+that non-contiguous inputs already had. I rejected saving and restoring the padding: any call of the communicator can complete a request, and the program may change the other fields meanwhile.
+
+The cost is an allocation and two copies for each output of padded records that the caller supplies; not measured. The tests are `check_field_view_of_unstructured_array` and `check_field_view_of_request`.

@@ -8,6 +8,6 @@
 
 **Fix.** In a larger record, the check skips each unstructured field that can hold a whole item of the view. A selection of fields keeps its item size, so a field that it omits is smaller than that.
 
-**Limit.** A selection of fields of such records is not recognised, as for any view of an unstructured array.
+**Later.** [That check was removed](python-multi-field-view.md#the-cause), because calls no longer write padding.
 
 **Test.** `check_records_in_payload_field` in `rank_program.py`.

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <limits>
-#include <numeric>
 #include <utility>
 #include <vector>
 
@@ -35,11 +34,9 @@ void check_plain_data(py::handle source, const py::array& array, const char* par
   check_not_masked(source, array.ndim(), parameter_name);
 }
 
-// Skips each unstructured field above `max_field_bytes`.
-void mark_value_bytes(const py::dtype& dtype, std::span<std::byte> mask, std::size_t max_field_bytes) {
+void mark_value_bytes(const py::dtype& dtype, std::span<std::byte> mask) {
   const py::dtype base(dtype.attr("base"));  // The item type of a subarray, or else `dtype` itself.
   if (base.attr("names").is_none()) {
-    if (mask.size() > max_field_bytes) return;
     // The x87 format has a mantissa of 64 bits, and uses 10 of its bytes.
     const auto code = base.attr("char").cast<char>();
     const bool is_x87 = std::numeric_limits<long double>::digits == 64 && (code == 'g' || code == 'G');
@@ -54,41 +51,7 @@ void mark_value_bytes(const py::dtype& dtype, std::span<std::byte> mask, std::si
     for (const py::handle name : base.attr("names")) {
       const py::tuple field(base.attr("fields")[name]);
       const py::dtype field_dtype(field[0]);
-      mark_value_bytes(field_dtype, mask.subspan(offset + field[1].cast<std::size_t>(), get_item_bytes(field_dtype)),
-                       max_field_bytes);
-    }
-  }
-}
-
-// True if a padding byte of the C-contiguous `array` belongs to a field of `base`, whose memory it views.
-bool has_fields_in_padding(const py::array& array, const py::array& base) {
-  const std::vector<std::byte> mask = make_value_mask(array.dtype(), 1);
-  if (std::ranges::count(mask, std::byte{0}) == 0) return false;
-  std::vector<std::byte> base_mask(get_item_bytes(base.dtype()));
-  // In a larger record, a field that can hold a whole item of `array` is its storage, and no omitted field.
-  mark_value_bytes(base.dtype(), base_mask, base_mask.size() > mask.size() ? mask.size() - 1 : mask.size());
-  const py::ssize_t item_bytes = std::ssize(base_mask);
-  const auto splits_item = [&](py::ssize_t stride) { return stride % item_bytes != 0; };
-  if (item_bytes == 0 || std::any_of(base.strides(), base.strides() + base.ndim(), splits_item)) return false;
-  const py::ssize_t distance = static_cast<const std::byte*>(array.data()) - static_cast<const std::byte*>(base.data());
-  const auto offset = static_cast<std::size_t>(distance % item_bytes + item_bytes);
-  const std::size_t byte_count = std::min(get_byte_count(array), std::lcm(mask.size(), base_mask.size()));
-  for (std::size_t index = 0; index < byte_count; ++index) {
-    if (mask[index % mask.size()] < base_mask[(offset + index) % base_mask.size()]) return true;
-  }
-  return false;
-}
-
-// In a view such as books[["price", "fee"]], the other fields are padding, and a call writes whole items.
-void check_no_hidden_fields(const py::array& array, const char* parameter_name) {
-  if (array.dtype().attr(names_name).is_none() || (array.flags() & py::array::c_style) == 0) return;
-  for (py::object base = array.base(); base && !base.is_none(); base = py::getattr(base, "base", py::none())) {
-    if (!py::isinstance<py::array>(base)) continue;  // A record scalar has a base too.
-    const py::dtype dtype(base.attr("dtype"));
-    if (dtype.is(array.dtype()) || dtype.attr(names_name).is_none()) continue;
-    if (has_fields_in_padding(array, py::reinterpret_borrow<py::array>(base))) {
-      throw_invalid_argument("{} is a view that omits fields of dtype {}, which the call would overwrite; pass a copy",
-                             parameter_name, dtype);
+      mark_value_bytes(field_dtype, mask.subspan(offset + field[1].cast<std::size_t>(), get_item_bytes(field_dtype)));
     }
   }
 }
@@ -97,8 +60,25 @@ void check_no_hidden_fields(const py::array& array, const char* parameter_name) 
 
 std::vector<std::byte> make_value_mask(const py::dtype& dtype, std::size_t item_count) {
   std::vector<std::byte> mask(item_count * get_item_bytes(dtype));
-  mark_value_bytes(dtype, mask, mask.size());
+  mark_value_bytes(dtype, mask);
   return mask;
+}
+
+bool has_padded_records(const py::array& array) {
+  return !array.dtype().attr(names_name).is_none() &&
+         std::ranges::count(make_value_mask(array.dtype(), 1), std::byte{0}) != 0;
+}
+
+void copy_value_bytes(const py::array& source, py::array& destination) {
+  const std::vector<std::byte> mask = make_value_mask(source.dtype(), 1);
+  const auto* const source_bytes = static_cast<const std::byte*>(source.data());
+  auto* const destination_bytes = static_cast<std::byte*>(destination.mutable_data());
+  const std::size_t byte_count = get_byte_count(source);
+  for (std::size_t offset = 0; offset < byte_count; offset += mask.size()) {
+    for (std::size_t index = 0; index < mask.size(); ++index) {
+      if (mask[index] != std::byte{0}) destination_bytes[offset + index] = source_bytes[offset + index];
+    }
+  }
 }
 
 std::size_t get_item_bytes(const py::dtype& dtype) { return dtype.attr(itemsize_name).cast<std::size_t>(); }
@@ -139,7 +119,6 @@ py::array require_writable_array(py::handle value, const char* parameter_name) {
   if (py::isinstance<py::array>(value)) {
     auto array = py::reinterpret_borrow<py::array>(value);
     check_plain_data(value, array, parameter_name);
-    check_no_hidden_fields(array, parameter_name);
     if (array.writeable() && (array.flags() & py::array::c_style) != 0) return array;
   }
   throw_invalid_argument("{} must be a writable, C-contiguous numpy.ndarray", parameter_name);

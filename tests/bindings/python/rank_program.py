@@ -218,6 +218,33 @@ def check_field_view_of_unstructured_array(world):
         print("overwritten", flush=True)
 
 
+def check_field_view_of_request(world):
+    books = np.zeros(300000, [("price", "i8"), ("position", "i8")])
+    books["price"] = world.rank + 1
+    prices = books[["price"]]
+    request = world.start_broadcast(prices, root=1)
+    books["position"] = 7
+    assert request.wait() is prices
+    assert (books == np.array((2, 7), books.dtype)).all()
+    books["price"] = 1
+    assert request.test() and (books["price"] == 1).all()
+
+    request = world.start_broadcast(prices, root=1, deferred=True)
+    request.wait_provisional()
+    books["price"] = 7
+    later_request = world.start_all_reduce(books.view("i8"), rankscan.SUM)
+    request.wait()
+    assert (later_request.wait() == 7 * world.size).all()
+    assert (books["price"] == 1).all()
+
+    for read_output in (lambda: world.all_reduce(books.view("i8"), rankscan.SUM),
+                        lambda: world.broadcast(books, root=0), lambda: world.broadcast(prices, root=0)):
+        world.start_broadcast(prices, root=1)
+        with pytest.raises(rankscan.InvalidArgumentError, match="an output of an incomplete request"):
+            read_output()
+        world.recover()
+
+
 def check_exit_in_fold(world):
     def fold_step(step, phase, values):
         if step >= 500 and phase == 0:
