@@ -158,9 +158,8 @@ def check_lossy_arguments(world):
         world.broadcast(masked, root=0)
     world.recover()
     books = np.full(2, world.rank, [("price", "i8"), ("fee", "i8"), ("position", "i8")])
-    with pytest.raises(rankscan.InvalidArgumentError, match="omits fields"):
-        world.broadcast(books[["price", "fee"]], root=0)
-    world.recover()
+    world.broadcast(books[["price", "fee"]], root=0)
+    assert books.tolist() == [(0, 0, world.rank)] * 2
     world.broadcast(books[["price", "fee", "position"]][1:], root=0)
     assert books["position"].tolist() == [world.rank, 0]
     with pytest.raises(rankscan.OperatorFailedError, match="masked"):
@@ -171,9 +170,8 @@ def check_nested_field_views(world):
     book = np.dtype([("price", "i8"), ("fee", "i4"), ("position", "i8")], align=True)
     accounts = np.full(2, world.rank, [("id", "i8"), ("books", book, 4)])
     for books in accounts["books"][0], accounts[1]["books"]:
-        with pytest.raises(rankscan.InvalidArgumentError, match="omits fields"):
-            world.broadcast(books[["price", "fee"]], root=0)
-        world.recover()
+        world.broadcast(books[["price", "fee"]], root=0)
+        assert books.tolist() == [(0, 0, world.rank)] * 4
         assert world.broadcast(books, root=0)["position"].tolist() == [0] * 4
     assert accounts["id"].tolist() == [world.rank] * 2
 
@@ -210,12 +208,18 @@ def check_shadowed_signal_module(world):
 
 def check_field_view_of_unstructured_array(world):
     books = np.full(4, world.rank, "i8").view([("price", "i8"), ("position", "i8")])
-    try:
-        world.broadcast(books[["price"]], root=0)
-    except rankscan.InvalidArgumentError:
-        world.recover()
-    if (books["position"] != world.rank).any():
-        print("overwritten", flush=True)
+    prices = books[["price"]]
+
+    def add_prices(lower, upper):
+        result = upper.copy()
+        result["price"] += lower["price"]
+        return result
+
+    operator = rankscan.Operator("add_prices", add_prices, np.zeros((), prices.dtype))
+    world.inclusive_scan(prices, operator, out=prices)
+    assert books.tolist() == [(sum(range(world.rank + 1)), world.rank)] * 2
+    world.broadcast(prices, root=0)
+    assert books.tolist() == [(0, world.rank)] * 2
 
 
 def check_field_view_of_request(world):

@@ -42,18 +42,11 @@ def run_command(*arguments, **options):
     ("host_of_each_rank", "--virtual-nodes 2"), ("kill_after_completion", "--virtual-nodes 2"),
     ("nested_field_views", ""), ("exit_in_fold", ""), ("records_in_payload_field", ""),
     ("strided_view_of_pending_output", ""), ("shadowed_signal_module", ""), ("field_view_of_request", ""),
+    ("field_view_of_unstructured_array", ""),
 ])
 def test_three_ranks(name, launch_options):
     run_command(BUILD_DIRECTORY / "bin/rankscan", "run", "-n", "3", "--timeout", "30s", *launch_options.split(), "--",
                 sys.executable, Path(__file__).with_name("rank_program.py"), name)
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="See journal/python-multi-field-view.md")
-def test_known_issue_field_view_of_unstructured_array():
-    if "overwritten" in run_command(BUILD_DIRECTORY / "bin/rankscan", "run", "-n", "2", "--timeout", "30s", "--",
-                                    sys.executable, Path(__file__).with_name("rank_program.py"),
-                                    "field_view_of_unstructured_array"):
-        pytest.fail("the broadcast has overwritten a field outside its output")
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="See journal/python-exit-in-a-speculated-step.md")
