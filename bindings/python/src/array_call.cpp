@@ -53,6 +53,12 @@ std::pair<std::intptr_t, std::intptr_t> get_address_bounds(const py::array& arra
   return {first, last};
 }
 
+bool have_overlapping_bounds(const py::array& left, const py::array& right) {
+  const auto [left_first, left_last] = get_address_bounds(left);
+  const auto [right_first, right_last] = get_address_bounds(right);
+  return left_first < right_last && right_first < left_last;
+}
+
 }  // namespace
 
 ArrayCall::ArrayCall(const CallArguments& arguments, int rank, bool must_copy_sources)
@@ -82,11 +88,8 @@ void ArrayCall::write_staged_outputs() {
 }
 
 bool ArrayCall::may_have_copied_from(const py::array& output) const {
-  const auto output_bounds = get_address_bounds(output);
-  return std::ranges::any_of(copied_sources_, [&](const py::array& source) {
-    const auto [first, last] = get_address_bounds(source);
-    return first < output_bounds.second && output_bounds.first < last;
-  });
+  return std::ranges::any_of(copied_sources_,
+                             [&](const py::array& source) { return have_overlapping_bounds(source, output); });
 }
 
 void ArrayCall::refuse_if_copied_from(const py::array& output) {
@@ -152,6 +155,8 @@ void ArrayCall::bind_reduction(const CallArguments& arguments, int rank) {
   }
   if (collective == Collective::kExclusiveScanWithTotal) {
     call_.total = bind_output(total_, arguments.total, "total_out");
+    if (has_staged_outputs() && have_overlapping_bounds(borrow_array(prefix_), borrow_array(total_)))
+      throw std::invalid_argument("out and total_out overlap");
   } else if (collective == Collective::kAllReduce || (collective == Collective::kReduce && rank == arguments.root)) {
     call_.total = bind_output(total_, arguments.total, "out");
   }

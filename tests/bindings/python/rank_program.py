@@ -220,6 +220,8 @@ def check_field_view_of_unstructured_array(world):
     assert books.tolist() == [(sum(range(world.rank + 1)), world.rank)] * 2
     world.broadcast(prices, root=0)
     assert books.tolist() == [(0, world.rank)] * 2
+    with pytest.raises(rankscan.InvalidArgumentError, match="overlap"):
+        world.exclusive_scan_with_total(prices, operator, out=prices, total_out=prices)
 
 
 def check_field_view_of_request(world):
