@@ -12,7 +12,10 @@ function(get_mpi_launcher implementation rank_count launcher)
     list(APPEND openmpi_options --mca oob_tcp_if_include lo)
   endif()
   set(mpich_options -iface lo -genv UCX_TLS self,sm)
-  set(${launcher} ${RANKSCAN_MPIEXEC_${implementation}} ${${implementation}_options} -n ${rank_count} PARENT_SCOPE)
+  # Open MPI jobs with the same TMPDIR race to create and remove one session directory, which can fail their start.
+  set(openmpi_wrapper sh -c [[TMPDIR=$(mktemp -d) && export TMPDIR && trap 'rm -rf "$TMPDIR"' EXIT && "$@"]] sh)
+  set(${launcher} ${${implementation}_wrapper} ${RANKSCAN_MPIEXEC_${implementation}} ${${implementation}_options}
+                  -n ${rank_count} PARENT_SCOPE)
 endfunction()
 
 # add_binding_test(NAME [EXPECT REGEX] COMMAND ...): the command must exit with status 0, and print REGEX if given.
