@@ -180,7 +180,10 @@ std::optional<Communicator> connect_job() {
     communicator->barrier().throw_if_failed();
   } catch (const std::exception& error) {
     communicator.reset();
-    has_timed_out = connect_deadline && Clock::now() >= *connect_deadline;
+    // The rank with the earliest connect_deadline interrupts the barrier on all ranks.
+    const auto* const call_error = dynamic_cast<const Error*>(&error);
+    const bool is_interrupted = call_error != nullptr && call_error->status().code() == StatusCode::kInterrupted;
+    has_timed_out = connect_deadline && (is_interrupted || Clock::now() >= *connect_deadline);
     if (!has_timed_out && !exchange.has_failure()) print_failure(error.what());
   }
   connect_deadline.reset();

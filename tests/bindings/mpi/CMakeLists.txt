@@ -30,7 +30,7 @@ endfunction()
 
 foreach(implementation IN LISTS RANKSCAN_MPI_IMPLEMENTATIONS)
   foreach(name IN ITEMS address_space_test arguments_test defaults_test interposition_test known_issue_test
-                        late_rank_test lost_agent_test nonblocking_test progress_test route_test)
+                        late_deadline_test late_rank_test lost_agent_test nonblocking_test progress_test route_test)
     set(program ${name}_${implementation})
     add_executable(${program} ${name}.c)
     set_target_properties(${program} PROPERTIES ENABLE_EXPORTS ON)
@@ -70,13 +70,16 @@ foreach(implementation IN LISTS RANKSCAN_MPI_IMPLEMENTATIONS)
                    COMMAND env "DROPPED=udp dport ge 7002" ${block_udp} ${launcher} ${use_two_hosts}
                    ${preload} RANKSCAN_RENDEZVOUS=127.0.0.1:7000 RANKSCAN_MPI_REPORT=1
                    $<TARGET_FILE:time_mpi_${implementation}> allreduce:sum:1:1)
+  add_binding_test(${prefix}.late_deadline EXPECT "rank 0 cannot connect.*over UDP within"
+                   COMMAND env "DROPPED=udp dport ge 7002" ${block_udp} ${launcher} ${use_two_hosts}
+                   ${preload} RANKSCAN_RENDEZVOUS=127.0.0.1:7000 ${late_deadline_test})
   # Only rank 0 has a host name that does not resolve. MPI itself does not need it.
   add_binding_test(${prefix}.unresolved_host EXPECT "over UDP within.*forwarded: library turned off"
                    COMMAND ${block_udp} ${launcher} ${use_two_hosts} unshare --uts
                    sh -c [[test $RANKSCAN_HOST = 1 || hostname unlisted-host && exec "$@"]] sh ${preload}
                    RANKSCAN_MPI_REPORT=1 $<TARGET_FILE:time_mpi_${implementation}> allreduce:sum:1:1)
-  set_tests_properties(${prefix}.blocked_udp ${prefix}.blocked_data_ports ${prefix}.unresolved_host
-                       PROPERTIES SKIP_REGULAR_EXPRESSION "skipped: no network namespace")
+  set_tests_properties(${prefix}.blocked_udp ${prefix}.blocked_data_ports ${prefix}.late_deadline
+                       ${prefix}.unresolved_host PROPERTIES SKIP_REGULAR_EXPRESSION "skipped: no network namespace")
   foreach(other IN LISTS RANKSCAN_MPI_IMPLEMENTATIONS)
     if(NOT other STREQUAL implementation)
       add_binding_test(${prefix}.library_of_${other} EXPECT "librankscan_mpi_${other}.so was built for another MPI"
