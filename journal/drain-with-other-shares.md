@@ -22,3 +22,6 @@ job even if they have all shards together.
 | The remaining complete directory has a truncated shard or a dangling link | Only names are compared | Opening every shard, without doing so at each start on a shared file server |
 | A spare has the only copies | A host without ranks drains without the check | The check for such hosts too |
 | The shares come from conversions with different `--copies` | The greatest count applies to all | Each host's own count in `keeps_all_input` |
+
+**A race in the spare's test.** It saved no checkpoint in 1 of about 110 runs on overloaded cores. A job does not wait for its spares, and a spare that was started
+0.1 s late gave the same symptom: the ranks found no copy and failed before the drain. The test now starts hosts 1 and 2 after the spare has joined.
