@@ -1,18 +1,48 @@
 #include "agent/holder_service.hpp"
 
 namespace rankscan::agent {
+namespace {
+
+constexpr Nanoseconds kMaxStoreTimeoutNs = 5'000'000'000;
+
+}  // namespace
 
 HolderService::HolderService(const AgentOptions& options, AgentSocket& socket, RankServer& server,
                              protocol::HostedCommunicator& job)
-    : server_(server),
+    : socket_(socket),
+      server_(server),
       job_(job),
       recover_timeout_ns_(job::get_recover_timeout(options.job, options.network.spans_machines)),
       file_(options.holder_file_path),
-      replicator_({[&socket](const auto& destination, const auto& message) { socket.send(destination, message); },
-                   [this](Bytes record) { store_record(record); }}) {}
+      store_(options.holder_store, file_, std::min(kMaxStoreTimeoutNs, recover_timeout_ns_ / 4)),
+      replicator_(
+          {std::bind_front(&HolderService::send_message, this), [this](Bytes record) { store_record(record); }}) {}
 
 void HolderService::follow_job(Nanoseconds now) {
-  replicator_.set_membership(now, job_.get_formation().get_self(), job_.get_formation().get_membership());
+  const std::shared_ptr<const protocol::Membership>& membership = job_.get_formation().get_membership();
+  if (!membership) return;
+  replicator_.set_membership(now, job_.get_formation().get_self(), membership);
+  if (std::exchange(epoch_id_, membership->get_job_epoch_id()) != membership->get_job_epoch_id()) {
+    handed_over_loops_.clear();
+  }
+  if (std::exchange(job_id_, membership->job_id) != membership->job_id) {
+    store_.begin_job(job_id_);
+    for (const auto& [loop_id, loop] : file_.load_state().loops) {
+      job_.report_output_records();
+      // The hosts have merged those of earlier epochs, and this copy would erase their marks of lost directories.
+      if (loop.recovery_count + 1 < membership->epoch_count) continue;
+      replicator_.append_record(now, encode_fields(loop), protocol::RecordLogKind::kRestored);
+    }
+  }
+  job_.report_undelivered_records(replicator_.has_undelivered_records());
+}
+
+void HolderService::send_message(const protocol::Address& destination, const protocol::RecordMessage& message) {
+  if (message.records.empty()) {
+    acknowledgements_.push_back({destination, message, file_.get_byte_count()});
+  } else {
+    socket_.send(destination, message);
+  }
 }
 
 void HolderService::on_request(Nanoseconds now, int job_rank, const job::ReplicationRequest& request) {
@@ -22,7 +52,8 @@ void HolderService::on_request(Nanoseconds now, int job_rank, const job::Replica
     if (loop && job_.get_formation().is_member()) replicator_.append_record(now, encode_fields(*loop));
   }
   requests_.push_back({job_rank, server_.get_process(job_rank), request.request_id,
-                       add_duration(now, request.timeout_ns), request.elapsed_ns >= recover_timeout_ns_});
+                       add_duration(now, request.timeout_ns), request.elapsed_ns >= recover_timeout_ns_,
+                       file_.get_byte_count()});
 }
 
 void HolderService::on_message(Nanoseconds now, const protocol::Address& source, const ControlMessage& message) {
@@ -30,6 +61,7 @@ void HolderService::on_message(Nanoseconds now, const protocol::Address& source,
   follow_job(now);
   if (const auto* const records = std::get_if<protocol::RecordMessage>(&message)) {
     replicator_.on_message(now, source, *records);
+    job_.report_undelivered_records(replicator_.has_undelivered_records());
   } else if (const auto* const formation = std::get_if<protocol::FormationMessage>(&message);
              formation != nullptr && formation->receiver_incarnation == job_.get_formation().get_self().incarnation) {
     replicator_.observe_peer(now, {formation->sender_host_id, formation->sender_incarnation, source});
@@ -47,6 +79,11 @@ void HolderService::on_tick(Nanoseconds now) {
   follow_job(now);
   hand_over_records(now);
   replicator_.on_tick(now);
+  store_.on_tick(now);
+  while (!acknowledgements_.empty() && !store_.is_pending(acknowledgements_.front().file_bytes)) {
+    socket_.send(acknowledgements_.front().destination, acknowledgements_.front().message);
+    acknowledgements_.pop_front();
+  }
   if (!requests_.empty()) answer_requests(now);
 }
 
@@ -58,15 +95,16 @@ void HolderService::hand_over_records(Nanoseconds now) {
   }
   for (const auto& [loop_id, loop] : file_.load_state().loops) {
     if (std::exchange(handed_over_loops_[loop_id], loop) != loop) {
-      replicator_.append_record(now, encode_fields(loop), true);
+      replicator_.append_record(now, encode_fields(loop), protocol::RecordLogKind::kHandover);
     }
   }
 }
 
 void HolderService::answer_requests(Nanoseconds now) {
   // No epoch follows a termination, so the job cannot continue without this host.
-  const bool is_complete = replicator_.is_replicated() || job_.get_termination();
+  const bool is_replicated = replicator_.is_replicated() || job_.get_termination();
   std::erase_if(requests_, [&](const PendingRequest& request) {
+    const bool is_complete = is_replicated && !store_.is_pending(request.file_bytes);
     if (!is_complete && now < request.deadline) return false;
     const StatusCode failure = request.is_last_attempt ? StatusCode::kUnavailable : StatusCode::kTimeout;
     if (server_.get_process(request.job_rank) == request.process) {

@@ -2,7 +2,10 @@
 // LoopOutput. The ranks of the job's next epoch merge their hosts' files; see loop/output_holders.hpp.
 #pragma once
 
+#include <deque>
+
 #include "agent/agent_socket.hpp"
+#include "agent/holder_store.hpp"
 #include "agent/rank_server.hpp"
 #include "protocol/membership/hosted_communicator.hpp"
 #include "system/holder_file.hpp"
@@ -30,19 +33,32 @@ class HolderService {
     std::uint64_t request_id = 0;
     Nanoseconds deadline = 0;
     bool is_last_attempt = false;
+    std::size_t file_bytes = 0;  // The reply waits until this much of the file is stored.
+  };
+
+  struct PendingAcknowledgement {
+    protocol::Address destination;
+    protocol::RecordMessage message;
+    std::size_t file_bytes = 0;  // Likewise.
   };
 
   void follow_job(Nanoseconds now);
+  void send_message(const protocol::Address& destination, const protocol::RecordMessage& message);
   void store_record(Bytes record);
   void hand_over_records(Nanoseconds now);
   void answer_requests(Nanoseconds now);
 
+  AgentSocket& socket_;
   RankServer& server_;
   protocol::HostedCommunicator& job_;
   Nanoseconds recover_timeout_ns_;
   HolderFile file_;
+  HolderStore store_;
+  std::uint64_t job_id_ = 0;
+  std::uint64_t epoch_id_ = 0;
   protocol::RecordReplicator replicator_;
   std::vector<PendingRequest> requests_;
+  std::deque<PendingAcknowledgement> acknowledgements_;
   std::map<std::uint64_t, LoopOutput> handed_over_loops_;  // By loop_id.
 };
 

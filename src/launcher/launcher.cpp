@@ -147,6 +147,7 @@ class Launcher {
   std::uint64_t launcher_id_ = transport::generate_random_id() | 1U;
   std::vector<FileDescriptor> holder_files_;  // One for each host. See HolderFile.
   std::optional<StateFile> state_file_;       // Only with --nodes.
+  agent::HolderStoreOptions holder_store_;
   std::vector<HostMemory> memories_ = HostMemory::create(options_, std::max(options_.virtual_node_count, 1));
   std::shared_ptr<JobStatus> job_status_ = JobStatus::create();
   std::optional<job::TraceFile> trace_;
@@ -172,6 +173,7 @@ Launcher::Launcher(job::LaunchOptions options, RankCommand command, JobExtension
   if (options_.node_count > 0) {
     state_file_.emplace(find_state_directory(options_, job::get_process_variable), options_, key_);
     memories_.front().store_state(encode_fields(state_file_->load_state()));
+    holder_store_ = state_file_->load_holder_store();
   }
   bind_networks();
   if (!options_.metrics_address.empty()) metrics_listener_ = listen_for_metrics(options_.metrics_address);
@@ -314,6 +316,7 @@ void Launcher::run_agent(std::size_t index, pid_t launcher) {
        .store_state = std::bind_front(&StateWriter::begin_store, &writer),
        .finish_store = std::bind_front(&StateWriter::finish_store, &writer),
        .holder_file_path = holder_file_path,
+       .holder_store = std::move(holder_store_),
        .find_lost_output =
            [&](std::span<const int> host_ranks) {
              std::optional<std::string> loss = find_lost_output(holder_file.load_state(), host_ranks);

@@ -188,10 +188,16 @@ struct FileContents {
   std::optional<StoredState> stored;  // Absent if the file is damaged or unreadable, or has a later version.
 };
 
-FileContents read_state_file(const fs::path& path) {
+std::vector<std::byte> read_file(const fs::path& path) {
   std::ostringstream contents;
   contents << std::ifstream(path, std::ios::binary).rdbuf();
-  FieldReader reader(std::as_bytes(std::span(contents.view())));
+  const Bytes bytes = std::as_bytes(std::span(contents.view()));
+  return {bytes.begin(), bytes.end()};
+}
+
+FileContents read_state_file(const fs::path& path) {
+  const std::vector<std::byte> contents = read_file(path);
+  FieldReader reader(contents);
   FileHeader header;
   if (!reader.read(header) || header.magic != FileHeader().magic) return {};
   const Bytes body = reader.get_remaining_bytes();
@@ -215,7 +221,7 @@ void remove_file_if_expired(const fs::path& lock_path) {
     const std::optional<StoredState> stored = read_state_file(path).stored;
     if (!stored || stored->state.membership) return;
   }
-  for (const char* extension : {"tmp", "state", "lock"}) fs::remove(replace_extension(lock_path, extension));
+  for (const char* extension : {"tmp", "outputs", "state", "lock"}) fs::remove(replace_extension(lock_path, extension));
 }
 
 // Each key and each rendezvous has files of its own, so a scheduler's jobs would otherwise use up the inode quota.
@@ -307,6 +313,12 @@ protocol::DurableState StateFile::load_state() const {
   }
   if (is_copy || !lock_.is_open() || stored->lock_identity != read_identity(lock_, path_)) stored->state.revoke_votes();
   return std::move(stored->state);
+}
+
+agent::HolderStoreOptions StateFile::load_holder_store() const {
+  if (!lock_.is_open()) return {};
+  const fs::path path = replace_extension(path_, "outputs");
+  return {directory_.get(), path.filename(), read_file(path)};
 }
 
 bool StateFile::store_state(Bytes encoded_state) {

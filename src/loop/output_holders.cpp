@@ -259,14 +259,17 @@ void OutputHolders::record_output(Communicator& communicator, std::uint64_t outp
   replicate_loops(communicator, entries);
 }
 
-// Collective. Returns once a majority of the job's hosts has each LoopOutput of rank 0's `entries`.
+// Collective. Returns once a majority of the job's hosts has stored each LoopOutput of rank 0's `entries`.
 void OutputHolders::replicate_loops(Communicator& communicator, std::span<const HolderEntry> entries) {
-  if (!detail::get_loop_state(communicator).is_subgroup) return;  // Each host with ranks has recorded the loop.
-  const bool is_sender = communicator.rank() == 0 && file_.is_shared() && has_records();
+  // After a loop of the whole job, each host with ranks has the entries already, and only stores them.
+  const bool is_subgroup = detail::get_loop_state(communicator).is_subgroup;
+  const bool is_sender =
+      (is_subgroup ? communicator.rank() == 0 : is_file_writer(communicator)) && file_.is_shared() && has_records();
   detail::RecordReplication replication{.timeout_ns =
                                             storage::get_max_blocking_time(communicator.get_timeout()).count()};
   for (const HolderEntry& entry : entries) {
-    if (const auto* const loop = std::get_if<LoopOutput>(&entry)) replication.loop_ids.push_back(loop->loop_id);
+    const auto* const loop = std::get_if<LoopOutput>(&entry);
+    if (loop != nullptr && is_subgroup) replication.loop_ids.push_back(loop->loop_id);
   }
   const Nanoseconds start_time = get_monotonic_time();
   StatusCode code = StatusCode::kTimeout;
@@ -277,7 +280,8 @@ void OutputHolders::replicate_loops(Communicator& communicator, std::span<const 
     replication.loop_ids.clear();
     replication.elapsed_ns = get_monotonic_time() - start_time;
   }
-  if (code == StatusCode::kOk) return;
+  // The job recovers from a lost agent once a call fails.
+  if (code == StatusCode::kOk || (code == StatusCode::kUnavailable && !is_subgroup)) return;
   throw Error(
       code, fmt::format(
                 "the step loop has saved its output, but no majority of the job's hosts has recorded its directory: {}",

@@ -30,7 +30,7 @@ struct FrameHeader {
 };
 
 std::size_t get_frame_bytes(std::size_t payload_bytes) {
-  return sizeof(FrameHeader) + (payload_bytes + kFrameAlignment - 1) / kFrameAlignment * kFrameAlignment;
+  return sizeof(FrameHeader) + align_holder_frame(payload_bytes);
 }
 
 // Returns nullopt unless `bytes` begins with an intact frame.
@@ -49,12 +49,6 @@ std::optional<Bytes> read_payload(Bytes bytes) {
 bool is_holder_file(const std::string& path) {
   std::error_code error;
   return std::filesystem::read_symlink(path, error).string().starts_with(fmt::format("/memfd:{}", kFileName));
-}
-
-std::size_t get_file_bytes(const std::string& path) {
-  std::error_code error;
-  const std::uintmax_t byte_count = std::filesystem::file_size(path, error);
-  return error ? 0 : byte_count;
 }
 
 FileDescriptor open_holder_file(const std::string& path, int flags) {
@@ -93,6 +87,19 @@ void HolderState::apply_entry(HolderEntry entry) {
   }
 }
 
+std::size_t HolderState::apply_frames(Bytes bytes) {
+  std::size_t end_offset = 0;
+  for (std::size_t offset = 0; offset < bytes.size();) {
+    const std::optional<Bytes> payload = read_payload(bytes.subspan(offset));
+    offset += payload ? get_frame_bytes(payload->size()) : kFrameAlignment;
+    if (!payload) continue;
+    std::optional<std::vector<HolderEntry>> entries = decode_fields<std::vector<HolderEntry>>(*payload);
+    for (HolderEntry& entry : entries.value()) apply_entry(std::move(entry));
+    end_offset = offset;
+  }
+  return end_offset;
+}
+
 bool HolderState::has_lost_own_directory() const {
   for (const auto& [loop_id, loop] : loops) {
     for (const OutputDirectory& directory : loop.directories) {
@@ -120,7 +127,7 @@ bool HolderFile::is_orphaned() const {
 
 bool HolderFile::has_entries() const {
   const std::scoped_lock lock(mutex_);
-  return !state_.loops.empty() || get_file_bytes(path_) > 0;
+  return !state_.loops.empty() || get_byte_count() > 0;
 }
 
 void HolderFile::append_entries(std::span<const HolderEntry> entries) {
@@ -151,20 +158,24 @@ std::optional<LoopOutput> HolderFile::find_loop(std::uint64_t loop_id) {
   return entry != state_.loops.end() ? std::optional(entry->second) : std::nullopt;
 }
 
-void HolderFile::load_new_entries() {
-  const std::size_t start = loaded_bytes_;
-  std::vector<std::byte> bytes(std::max(get_file_bytes(path_), start) - start);
+std::size_t HolderFile::get_byte_count() const {
+  std::error_code error;
+  const std::uintmax_t byte_count = std::filesystem::file_size(path_, error);
+  return error ? 0 : byte_count;
+}
+
+std::vector<std::byte> HolderFile::read_bytes(std::size_t offset) const {
+  std::vector<std::byte> bytes(std::max(get_byte_count(), offset) - offset);
   if (!bytes.empty()) {
-    check_transfer(file_io::read_at(open_holder_file(path_, O_RDONLY).get(), start, bytes), bytes.size());
+    check_transfer(file_io::read_at(open_holder_file(path_, O_RDONLY).get(), offset, bytes), bytes.size());
   }
-  for (std::size_t offset = 0; offset < bytes.size();) {
-    const std::optional<Bytes> payload = read_payload(Bytes(bytes).subspan(offset));
-    offset += payload ? get_frame_bytes(payload->size()) : kFrameAlignment;
-    if (!payload) continue;
-    std::optional<std::vector<HolderEntry>> entries = decode_fields<std::vector<HolderEntry>>(*payload);
-    for (HolderEntry& entry : entries.value()) state_.apply_entry(std::move(entry));
-    loaded_bytes_ = start + offset;
-  }
+  return bytes;
+}
+
+void HolderFile::load_new_entries() { loaded_bytes_ += state_.apply_frames(read_bytes(loaded_bytes_)); }
+
+std::size_t align_holder_frame(std::size_t offset) {
+  return (offset + kFrameAlignment - 1) / kFrameAlignment * kFrameAlignment;
 }
 
 std::string describe_lost_output(const std::string& loop_name, const OutputDirectory& directory) {

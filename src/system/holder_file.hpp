@@ -1,6 +1,6 @@
 // One host's record of the output directories of finished step loops. The launcher keeps this file in memory, so it
 // outlives the ranks. They append to it. The agent adds other hosts' loops, and reads it before it reports the host's
-// result.
+// result. It also keeps a durable copy; see agent/holder_store.hpp.
 #pragma once
 
 #include <sys/types.h>
@@ -16,6 +16,7 @@
 #include <variant>
 #include <vector>
 
+#include "base/bytes.hpp"
 #include "system/file_descriptor.hpp"
 
 namespace rankscan {
@@ -50,6 +51,8 @@ struct LoopOutput {
 };
 
 struct Mount {
+  static constexpr std::uint64_t kUnverifiedId = 1;  // It differs from that of any file system, and of a missing one.
+
   std::string path;
   std::uint64_t file_system_id = 0;
 
@@ -97,6 +100,8 @@ struct HolderState {
   std::optional<DiskLoss> disk_loss;
 
   void apply_entry(HolderEntry entry);
+  // `bytes` are those of a HolderFile, and may have damaged frames. Returns the offset after the last intact one.
+  std::size_t apply_frames(Bytes bytes);
   // True if output is lost with a disk of this host, and not only because another host has left.
   [[nodiscard]] bool has_lost_own_directory() const;
 };
@@ -117,7 +122,9 @@ class HolderFile {
   // changed its user or group, or its root to one without /proc.
   [[nodiscard]] bool is_orphaned() const;
   [[nodiscard]] bool has_entries() const;
+  [[nodiscard]] std::size_t get_byte_count() const;  // 0 unless the file is shared.
   // These throw Error(kResourceExhausted).
+  [[nodiscard]] std::vector<std::byte> read_bytes(std::size_t offset) const;
   void append_entries(std::span<const HolderEntry> entries);
   [[nodiscard]] HolderState load_state();
   [[nodiscard]] std::optional<LoopOutput> find_loop(std::uint64_t loop_id);
@@ -132,6 +139,9 @@ class HolderFile {
   HolderState state_;
   std::size_t loaded_bytes_ = 0;
 };
+
+// Returns the first offset from `offset` on at which a frame can begin.
+std::size_t align_holder_frame(std::size_t offset);
 
 // These return the message of the error.
 std::string describe_lost_output(const std::string& loop_name, const OutputDirectory& directory);

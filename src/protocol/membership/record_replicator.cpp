@@ -22,7 +22,7 @@ void RecordReplicator::set_membership(Nanoseconds now, const Peer& self, std::sh
   if (!logs_.empty()) timer_.restart(now);
 }
 
-// A new launcher lacks the records that its predecessor has acknowledged.
+// A new launcher without its state directory lacks the records that its predecessor has acknowledged.
 void RecordReplicator::register_incarnation(Nanoseconds now, const Peer& peer) {
   if (!known_incarnations_.insert(peer.incarnation).second || logs_.empty()) return;
   for (auto& [log_id, log] : logs_) log.acknowledgements.erase(peer.host_id);
@@ -38,8 +38,8 @@ void RecordReplicator::observe_peer(Nanoseconds now, const Peer& peer) {
   }
 }
 
-void RecordReplicator::append_record(Nanoseconds now, OpaqueRecord record, bool is_handover) {
-  logs_[{self_.incarnation, is_handover}].records.push_back(std::move(record));
+void RecordReplicator::append_record(Nanoseconds now, OpaqueRecord record, RecordLogKind kind) {
+  logs_[{self_.incarnation, kind}].records.push_back(std::move(record));
   timer_.restart(now);
 }
 
@@ -74,22 +74,24 @@ void RecordReplicator::on_acknowledgement(Nanoseconds now, const RecordMessage& 
 
 void RecordReplicator::on_tick(Nanoseconds now) {
   if (!timer_.consume_expiry(now)) return;
-  const bool has_ranks = membership_->find_host(self_.host_id).has_value();
   bool has_sent = false;
   for (const auto& [log_id, log] : logs_) {
-    if (log_id.incarnation != self_.incarnation && (has_ranks || log_id.is_handover)) continue;
     for (const Peer& peer : membership_->hosts) has_sent |= send_missing_records(log_id, peer);
-    if (log_id.incarnation != self_.incarnation) continue;
     for (const IdleHost& host : membership_->idle_hosts) has_sent |= send_missing_records(log_id, host.peer);
   }
   if (!has_sent) timer_.stop();
 }
 
+bool RecordReplicator::is_receiver(const RecordLogId& log_id, const Peer& peer) const {
+  if (peer.host_id == self_.host_id || peer.incarnation == log_id.incarnation) return false;
+  const bool is_origin = log_id.incarnation == self_.incarnation;
+  if (log_id.kind == RecordLogKind::kHandover) return is_origin && !has_had_ranks(peer);
+  return (is_origin && log_id.kind == RecordLogKind::kOwn) ||
+         (!membership_->find_host(self_.host_id) && membership_->find_host(peer.host_id));
+}
+
 bool RecordReplicator::send_missing_records(const RecordLogId& log_id, const Peer& peer) {
-  if (peer.host_id == self_.host_id || peer.incarnation == log_id.incarnation ||
-      (log_id.is_handover && has_had_ranks(peer))) {
-    return false;
-  }
+  if (!is_receiver(log_id, peer)) return false;
   Log& log = logs_.at(log_id);
   RecordMessage message{membership_->get_job_epoch_id(), self_.host_id, log_id,
                         log.acknowledgements[peer.host_id].record_count};
@@ -107,7 +109,7 @@ bool RecordReplicator::send_missing_records(const RecordLogId& log_id, const Pee
 
 bool RecordReplicator::is_replicated() const {
   if (!membership_ || !membership_->find_member(self_)) return false;
-  const auto entry = logs_.find({self_.incarnation, false});
+  const auto entry = logs_.find({self_.incarnation, RecordLogKind::kOwn});
   if (entry == logs_.end()) return true;
   const Log& log = entry->second;
   return membership_->is_quorum([&](const Peer& peer) {
@@ -117,10 +119,28 @@ bool RecordReplicator::is_replicated() const {
   });
 }
 
+bool RecordReplicator::has_undelivered_records() const {
+  if (!membership_ || membership_->find_host(self_.host_id)) return false;
+  for (const auto& [log_id, log] : logs_) {
+    bool has_receiver = false;
+    bool is_delivered = false;
+    for (const Peer& peer : membership_->hosts) {
+      has_receiver |= is_receiver(log_id, peer);
+      const auto found = log.acknowledgements.find(peer.host_id);
+      is_delivered |= found != log.acknowledgements.end() && found->second.record_count >= log.records.size();
+    }
+    if (has_receiver && !is_delivered) return true;
+  }
+  return false;
+}
+
 bool RecordReplicator::needs_handover(const std::vector<int>& leaving_host_ids) const {
-  return membership_ && has_had_ranks(self_) && std::ranges::all_of(first_membership_->hosts, [&](const Peer& peer) {
-           return !membership_->find_member(peer) || std::ranges::count(leaving_host_ids, peer.host_id) > 0;
-         });
+  if (!membership_ || !first_membership_->find_host(self_.host_id)) return false;
+  if (membership_ == first_membership_ && leaving_host_ids.empty()) return false;
+  const auto remaining_count = std::ranges::count_if(first_membership_->hosts, [&](const Peer& peer) {
+    return membership_->find_member(peer) && std::ranges::count(leaving_host_ids, peer.host_id) == 0;
+  });
+  return 2 * remaining_count <= std::ssize(first_membership_->hosts);
 }
 
 }  // namespace rankscan::protocol

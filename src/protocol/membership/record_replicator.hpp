@@ -2,7 +2,7 @@
 // epoch discards all logs. A state machine without I/O or clocks.
 //
 // A host delivers each log in order, and acknowledges its length. A host without ranks also forwards the logs that it
-// has received: it counts towards a majority, but may take no part in the next epoch.
+// has received: it counts towards a majority, but may take no part in the next epoch, which therefore waits for that.
 #pragma once
 
 #include <map>
@@ -16,12 +16,18 @@ namespace rankscan::protocol {
 
 using OpaqueRecord = std::vector<std::byte>;
 
+enum class RecordLogKind : std::uint8_t {
+  kOwn,       // It goes to all hosts.
+  kHandover,  // It goes only to hosts that have had no ranks in the epoch.
+  kRestored,  // The records of an earlier agent of the host. It is forwarded like another host's log.
+};
+
 struct RecordLogId {
   std::uint64_t incarnation = 0;  // Of the agent that appends to the log.
-  bool is_handover = false;       // The log goes only to hosts that have had no ranks in the epoch.
+  RecordLogKind kind = RecordLogKind::kOwn;
 
   auto operator<=>(const RecordLogId&) const = default;  // NOLINT(modernize-use-nullptr): a false positive.
-  static auto get_fields(auto& self) { return std::tie(self.incarnation, self.is_handover); }
+  static auto get_fields(auto& self) { return std::tie(self.incarnation, self.kind); }
 };
 
 // Without records, it acknowledges the first `index` records of the log.
@@ -51,15 +57,18 @@ class RecordReplicator {
   void set_membership(Nanoseconds now, const Peer& self, std::shared_ptr<const Membership> membership);
   // A restarted host needs the logs again, and can have another address than the membership lists.
   void observe_peer(Nanoseconds now, const Peer& peer);
-  // `is_handover` selects the log. The next on_tick sends the record.
-  void append_record(Nanoseconds now, OpaqueRecord record, bool is_handover = false);
+  // `kind` selects the log. The next on_tick sends the record.
+  void append_record(Nanoseconds now, OpaqueRecord record, RecordLogKind kind = RecordLogKind::kOwn);
   void on_message(Nanoseconds now, const Address& source, const RecordMessage& message);
   void on_tick(Nanoseconds now);
 
   [[nodiscard]] Nanoseconds get_next_deadline() const { return timer_.get_deadline(); }
-  // A majority of the voters has stored this host's records, other than a handover, while it had ranks.
+  // A majority of the voters has stored this host's log of kind kOwn while it had ranks.
   [[nodiscard]] bool is_replicated() const;
-  // This host has had ranks in the epoch, and each such host has lost them or is among `leaving_host_ids`.
+  // This host has no ranks, and has a log that no host with ranks has acknowledged.
+  [[nodiscard]] bool has_undelivered_records() const;
+  // This host has had ranks in the epoch, and the hosts that still have them and are not among `leaving_host_ids` are
+  // no majority of those that had.
   [[nodiscard]] bool needs_handover(const std::vector<int>& leaving_host_ids) const;
 
  private:
@@ -75,6 +84,8 @@ class RecordReplicator {
 
   void register_incarnation(Nanoseconds now, const Peer& peer);
   void on_acknowledgement(Nanoseconds now, const RecordMessage& message);
+  // Whether this host must send that log to `peer`.
+  [[nodiscard]] bool is_receiver(const RecordLogId& log_id, const Peer& peer) const;
   // Returns false if `peer` needs no records of that log from this host.
   bool send_missing_records(const RecordLogId& log_id, const Peer& peer);
   [[nodiscard]] bool has_had_ranks(const Peer& peer) const { return first_membership_->find_member(peer).has_value(); }

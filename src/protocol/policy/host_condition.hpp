@@ -61,8 +61,9 @@ struct HostCondition {
   bool has_timed_out = false;     // A call timed out in that epoch.
   std::optional<std::vector<UnreachablePeer>> unreachable_peers;  // Absent until a directed probe is complete.
   bool has_failed_disk = false;
-  bool has_output_records = false;  // See EpochSettings.
-  bool has_lost_output = false;     // The host's result is the loss of a finished loop's output.
+  bool has_output_records = false;       // See EpochSettings.
+  bool has_undelivered_records = false;  // See RecordReplicator.
+  bool has_lost_output = false;          // The host's result is the loss of a finished loop's output.
   SpeedReport speed;
 
   [[nodiscard]] bool is_terminating() const { return is_draining || is_stop_requested; }
@@ -71,7 +72,7 @@ struct HostCondition {
   static auto get_fields(auto& self) {
     return std::tie(self.is_draining, self.is_stop_requested, self.crash_count, self.is_epoch_running,
                     self.has_timed_out, self.unreachable_peers, self.has_failed_disk, self.has_output_records,
-                    self.has_lost_output, self.speed);
+                    self.has_undelivered_records, self.has_lost_output, self.speed);
   }
 };
 

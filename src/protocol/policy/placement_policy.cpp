@@ -34,6 +34,13 @@ bool have_all_offers(const HostSurvey& survey) {
                              [](const HostResponse* response) { return response->state.offer.has_value(); });
 }
 
+// An epoch merges only the records of the hosts with ranks. The job never depends on a host that has had no vote.
+bool is_any_record_undelivered(const HostSurvey& survey) {
+  return std::ranges::any_of(survey.spares, [](const HostResponse* response) {
+    return response->role != HostRole::kSpare && response->state.condition.has_undelivered_records;
+  });
+}
+
 // Maps the time from which a silent host may lose its ranks to its identifier.
 using ExpiryTimes = std::multimap<Nanoseconds, int>;
 
@@ -78,9 +85,11 @@ PolicyDecision PlacementPolicy::make_decision(Nanoseconds now, const HostSurvey&
     }
   }
   RANKSCAN_ASSERT(!decision.placement || (has_quorum && !survey.is_terminated));
-  if (!is_epoch_deferred && !decision.placement && survey.silent_hosts.empty()) {
-    decision.epoch_state.emplace(state_).has_output_records = std::ranges::any_of(
-        survey.hosts, [](const HostResponse* host) { return host->state.condition.has_output_records; });
+  if (!is_epoch_deferred && !decision.placement && survey.silent_hosts.empty() && !is_any_record_undelivered(survey)) {
+    // A host's response can be older than the records that an idle host has delivered to it.
+    const auto has_records = [](const HostResponse* host) { return host->state.condition.has_output_records; };
+    decision.epoch_state.emplace(state_).has_output_records =
+        std::ranges::any_of(survey.hosts, has_records) || std::ranges::any_of(survey.spares, has_records);
   }
   return decision;
 }

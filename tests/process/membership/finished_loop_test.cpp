@@ -1,6 +1,4 @@
 // All hosts of a finished loop leave before the job's next recovery. See programs/finished_loop_rank.cpp.
-#include <gtest/gtest-spi.h>
-
 #include <algorithm>
 #include <thread>
 
@@ -47,6 +45,18 @@ class ClusterFinishedLoop : public ClusterTest {
     crash_machine(machine);
     start_machine(machine);
     ASSERT_TRUE(wait_until([&] { return read_status(machine).at("is_voter") == true; }));
+  }
+
+  void finish_loop_on_two_hosts() {
+    define_program(2, "", "finished_loop_rank");
+    for (const int machine : {0, 1}) start_machine(machine);
+    for (const int machine : {0, 1}) ASSERT_TRUE(wait_for_log(machine, "the loop has returned", 2));
+  }
+
+  void restart_both_launchers(const std::string& options = "") {
+    for (const int machine : {0, 1}) crash_machine(machine);
+    for (const int machine : {0, 1}) start_machine(machine, "--node-rank " + std::to_string(machine) + options);
+    open_gate();
   }
 
   [[nodiscard]] bool has_holder_entries(int machine) const {
@@ -102,17 +112,44 @@ TEST_F(ClusterFinishedLoop, ARestartedLauncherGetsTheRecordOfASubgroupsLoopAgain
   expect_lost_output(0);
 }
 
-// See journal/loop-record-on-a-majority.md.
-using KnownIssueClusterFinishedLoop = ClusterFinishedLoop;
-
-TEST_F(KnownIssueClusterFinishedLoop, LostOutputFailsTheJobAfterAllLaunchersHaveRestarted) {
+TEST_F(ClusterFinishedLoop, LostOutputFailsTheJobAfterAllLaunchersHaveRestarted) {
   ASSERT_NO_FATAL_FAILURE(finish_subgroup_loop_on_second_host(""));
   for (const int machine : {1, 0}) ASSERT_NO_FATAL_FAILURE(restart_launcher(machine));
   open_gate();
-  const ProcessResult result = wait_for_exit(1);
-  const bool is_loss_reported = result.standard_error.find("a finished step loop is incomplete") != std::string::npos;
-  ASSERT_EQ(result.exit_status, is_loss_reported ? 1 : 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_loss_reported), "is_loss_reported");
+  expect_lost_output(1);
+}
+
+TEST_F(ClusterFinishedLoop, LostOutputOfALoopOfTheWholeJobFailsItAfterAllLaunchersHaveRestartedAtOnce) {
+  ASSERT_NO_FATAL_FAILURE(finish_loop_on_two_hosts());
+  restart_both_launchers();
+  for (const int machine : {0, 1}) expect_lost_output(machine);
+}
+
+// Each host has a path of its own, so only its stored list lets it find its files.
+TEST_F(ClusterFinishedLoop, IntactOutputSurvivesARestartOfAllLaunchers) {
+  create_marker("shared");
+  ASSERT_NO_FATAL_FAILURE(finish_loop_on_two_hosts());
+  restart_both_launchers();
+  expect_exit_status({0, 1}, 0);
+}
+
+TEST_F(ClusterFinishedLoop, ANewJobDoesNotDependOnTheOutputOfAnEarlierOne) {
+  ASSERT_NO_FATAL_FAILURE(finish_loop_on_two_hosts());
+  restart_both_launchers(" --force-new-job");
+  expect_exit_status({0, 1}, 0);
+}
+
+TEST_F(ClusterFinishedLoop, AHostThatReturnsWithoutRanksDoesNotHideTheLossOfItsOutput) {
+  for (const char* const name : {"subgroup", "start", "connect"}) create_marker(name);
+  define_program(3, "--timeout 2s --takeover-after 100ms", "finished_loop_rank");
+  for (const int machine : {0, 1, 2}) start_machine(machine);
+  for (const int machine : {0, 1, 2}) ASSERT_TRUE(wait_for_log(machine, "waiting on 3 hosts", 2));
+  crash_machine(2);
+  ASSERT_TRUE(wait_for_log(0, "waiting on 2 hosts"));
+  start_machine(2);
+  ASSERT_TRUE(wait_for_log(2, "is a voter without ranks"));
+  open_gate();
+  for (const int machine : {0, 1}) expect_lost_output(machine);
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 // Runs a step loop with output, and then makes calls until the file GATE exists. If the loop has returned in an earlier
 // process, it omits the loop, and connects only once GATE exists. These files beside GATE modify it:
 //   subgroup  Only the last two ranks run the loop, once the file "start" exists.
+//   connect   A process that omits the loop does not wait for GATE before it connects.
 //   shared    The output stays at its path. Otherwise it is removed, so that no other machine finds it.
 //
 // Usage: finished_loop_rank GATE
@@ -57,7 +58,7 @@ int main(int /*argc*/, char** argv) {
     const std::filesystem::path directory = gate.parent_path();
     const bool is_finished = exists(directory / "finished");
     if (is_finished) fmt::print("omitting the loop\n");
-    while (is_finished && !exists(gate)) ::usleep(kPollIntervalUs);
+    while (is_finished && !exists(gate) && !exists(directory / "connect")) ::usleep(kPollIntervalUs);
     rankscan::Communicator world = rankscan::Communicator::connect();
     if (!is_finished) exists(directory / "subgroup") ? run_subgroup_loop(world, directory) : run_loop(world, directory);
     rankscan::run_with_recovery(world, [&] { wait_for_gate(world, gate); }).throw_if_failed();

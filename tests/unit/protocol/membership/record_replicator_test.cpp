@@ -41,6 +41,7 @@ class RecordReplication : public testing::Test {
   }
 
   RecordReplicator& get_origin() { return agents_.at(0); }
+  RecordReplicator& get_agent(int host) { return agents_.at(host); }
   void append_value(int value) { get_origin().append_record(now_, encode_fields(value)); }
 
   void exchange_messages(const std::function<bool(int sender, int receiver)>& is_dropped = nullptr) {
@@ -114,25 +115,59 @@ TEST_F(RecordReplication, ARecordOfAnEarlierEpochIsIgnored) {
   EXPECT_THAT(stored_values, IsEmpty());
 }
 
-TEST_F(RecordReplication, AHandoverIsNeededOnlyIfAllHostsLeave) {
-  EXPECT_FALSE(get_origin().needs_handover({0, 1}));
+TEST_F(RecordReplication, AHandoverIsNeededOnlyIfNoMajorityOfTheHostsRemains) {
+  EXPECT_FALSE(get_origin().needs_handover({0}));
+  EXPECT_TRUE(get_origin().needs_handover({0, 1}));
   EXPECT_TRUE(get_origin().needs_handover({0, 1, 2}));
 }
 
-// See journal/loop-record-on-a-majority.md.
-using KnownIssueRecordReplication = RecordReplication;
+TEST_F(RecordReplication, ARestartedHostHandsOverItsRecordsToo) {
+  membership.hosts[0].incarnation = 9;
+  start_agent(0);
+  EXPECT_FALSE(get_origin().needs_handover({}));
+  EXPECT_TRUE(get_origin().needs_handover({0, 1, 2}));
+}
 
-TEST_F(KnownIssueRecordReplication, ARecordThatOnlyAnIdleVoterHasOutlivesItsEpoch) {
+// No epoch begins meanwhile; see placement_policy_test.cpp.
+TEST_F(RecordReplication, ARecordThatOnlyAnIdleVoterHasIsUndeliveredUntilAHostWithRanksHasIt) {
   membership.hosts.pop_back();
   membership.idle_hosts = {{make_peer(2), true}};
   for (const int host : {0, 1, 2}) adopt_membership(host);
   append_value(7);
   exchange_messages([](int /*sender*/, int receiver) { return receiver == 1; });
   ASSERT_TRUE(get_origin().is_replicated());
+  EXPECT_TRUE(get_agent(2).has_undelivered_records());
   membership.hosts.erase(membership.hosts.begin());
-  membership.version = {2, 2};
+  for (const int host : {1, 2}) adopt_membership(host);
+  EXPECT_TRUE(get_agent(2).has_undelivered_records());
+  exchange_messages([](int sender, int /*receiver*/) { return sender == 0; });
+  EXPECT_FALSE(get_agent(2).has_undelivered_records());
+  EXPECT_THAT(stored_values[1], ElementsAre(7));
+}
+
+TEST_F(RecordReplication, AHostForwardsItsRestoredRecordsOnceItHasNoRanks) {
+  get_origin().append_record(0, encode_fields(7), RecordLogKind::kRestored);
+  exchange_messages();
+  EXPECT_THAT(stored_values, IsEmpty());
+  membership.hosts.erase(membership.hosts.begin());
+  for (const int host : {0, 1, 2}) adopt_membership(host);
+  EXPECT_TRUE(get_origin().has_undelivered_records());
+  exchange_messages();
+  EXPECT_FALSE(get_origin().has_undelivered_records());
+  EXPECT_THAT(stored_values[1], ElementsAre(7));
+}
+
+// See journal/loop-records-lost-in-restarts.md.
+using KnownIssueRecordReplication = RecordReplication;
+
+TEST_F(KnownIssueRecordReplication, ARecordOutlivesTheMajorityThatHasStoredIt) {
+  append_value(7);
+  exchange_messages([](int /*sender*/, int receiver) { return receiver == 1; });
+  ASSERT_TRUE(get_origin().is_replicated());
+  membership.hosts.erase(membership.hosts.begin());
   for (const int host : {1, 2}) adopt_membership(host);
   exchange_messages([](int sender, int /*receiver*/) { return sender == 0; });
+  // Host 1 can now take over from host 2.
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(stored_values[1], ElementsAre(7)), "Actual: {}");
 }
 
