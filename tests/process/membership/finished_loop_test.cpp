@@ -53,9 +53,8 @@ class ClusterFinishedLoop : public ClusterTest {
     for (const int machine : {0, 1}) ASSERT_TRUE(wait_for_log(machine, "the loop has returned", 2));
   }
 
-  void restart_both_launchers(const std::string& options = "") {
-    for (const int machine : {0, 1}) crash_machine(machine);
-    for (const int machine : {0, 1}) start_machine(machine, "--node-rank " + std::to_string(machine) + options);
+  void restart_both_launchers() {
+    for (const int machine : {1, 0}) ASSERT_NO_FATAL_FAILURE(restart_launcher(machine));
     open_gate();
   }
 
@@ -105,6 +104,9 @@ TEST_F(ClusterFinishedLoop, ASharedDirectorySurvivesADrainOfAllHosts) {
 
 TEST_F(ClusterFinishedLoop, ARestartedLauncherGetsTheRecordOfASubgroupsLoopAgain) {
   ASSERT_NO_FATAL_FAILURE(finish_subgroup_loop_on_second_host("--takeover-after 100ms"));
+  for (const std::filesystem::path path : std::filesystem::recursive_directory_iterator(get_state_home(0))) {
+    if (path.extension() == ".outputs") resize_file(path, 0);
+  }
   ASSERT_NO_FATAL_FAILURE(restart_launcher(0));
   ASSERT_TRUE(wait_until([&] { return has_holder_entries(0); }));
   crash_machine(1);
@@ -114,14 +116,13 @@ TEST_F(ClusterFinishedLoop, ARestartedLauncherGetsTheRecordOfASubgroupsLoopAgain
 
 TEST_F(ClusterFinishedLoop, LostOutputFailsTheJobAfterAllLaunchersHaveRestarted) {
   ASSERT_NO_FATAL_FAILURE(finish_subgroup_loop_on_second_host(""));
-  for (const int machine : {1, 0}) ASSERT_NO_FATAL_FAILURE(restart_launcher(machine));
-  open_gate();
+  ASSERT_NO_FATAL_FAILURE(restart_both_launchers());
   expect_lost_output(1);
 }
 
-TEST_F(ClusterFinishedLoop, LostOutputOfALoopOfTheWholeJobFailsItAfterAllLaunchersHaveRestartedAtOnce) {
+TEST_F(ClusterFinishedLoop, LostOutputOfALoopOfTheWholeJobFailsItAfterAllLaunchersHaveRestarted) {
   ASSERT_NO_FATAL_FAILURE(finish_loop_on_two_hosts());
-  restart_both_launchers();
+  ASSERT_NO_FATAL_FAILURE(restart_both_launchers());
   for (const int machine : {0, 1}) expect_lost_output(machine);
 }
 
@@ -129,13 +130,15 @@ TEST_F(ClusterFinishedLoop, LostOutputOfALoopOfTheWholeJobFailsItAfterAllLaunche
 TEST_F(ClusterFinishedLoop, IntactOutputSurvivesARestartOfAllLaunchers) {
   create_marker("shared");
   ASSERT_NO_FATAL_FAILURE(finish_loop_on_two_hosts());
-  restart_both_launchers();
+  ASSERT_NO_FATAL_FAILURE(restart_both_launchers());
   expect_exit_status({0, 1}, 0);
 }
 
 TEST_F(ClusterFinishedLoop, ANewJobDoesNotDependOnTheOutputOfAnEarlierOne) {
   ASSERT_NO_FATAL_FAILURE(finish_loop_on_two_hosts());
-  restart_both_launchers(" --force-new-job");
+  for (const int machine : {0, 1}) crash_machine(machine);
+  for (const int machine : {0, 1}) start_machine(machine);
+  open_gate();
   expect_exit_status({0, 1}, 0);
 }
 
