@@ -34,9 +34,7 @@ My first test of the drain signalled the only host, which stops the job instead.
   `identity` that has lost all its directories, and runs again at another path. It looks like the next loop with equal settings, so taking it for the
   same one would bring the bug back. `KnownIssueLastLoop.*` shows both.
 
-**Limits.** The records are in the launchers' memory. The forwarding and the handover are retransmitted, but no epoch waits for them. A loss is thus still missed if
-every launcher with the record restarts, or if only hosts without ranks have it and all their copies are dropped until the next epoch. `KnownIssueClusterFinishedLoop.*`
-and `KnownIssueRecordReplication.*` show them. Storing the records with the votes is left to try.
+**Former limits.** The records were in the launchers' memory, and no epoch waited for their forwarding. [They are now stored](loop-records-lost-in-restarts.md).
 
 ## A restarted launcher did not get the record again
 The model that wrote those tests found a wider case. The other launcher restarted while the loop's host still ran, and that host was lost seconds later. The job exited with 0, because
