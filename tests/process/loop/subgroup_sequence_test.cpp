@@ -221,13 +221,13 @@ TEST_F(ManualSubgroupRecovery, DaysThatDifferOnlyOnTheRestartedRankAreToldApart)
   });
 }
 
-TEST_F(ManualSubgroupRecovery, ARestartBetweenTwoDaysIsDetectedByTheResult) {
+TEST_F(ManualSubgroupRecovery, ARestartBetweenTwoDaysIsRefused) {
   run_on_ranks(kOptions, [&](Communicator& job) {
     Status status = retry_attempt(job, [&] { run_loop(job, {}); });
     kill_once(job, 2);
     if (job.get_recovery_count() == 0) status = retry_attempt(job, [&] { run_loop(job, {.deposit = 2}); });
     EXPECT_EQ(status.code(), StatusCode::kInvalidArgument);
-    EXPECT_THAT(status.message(), HasSubstr("the result differs"));
+    EXPECT_THAT(status.message(), HasSubstr("rank 2 of the subgroup was restarted"));
   });
 }
 
@@ -354,10 +354,7 @@ TEST_F(RestartedSubgroup, MayRepeatTheOnlyDayWithAllRanks) {
   });
 }
 
-using KnownIssueRestartedSubgroup = RestartedSubgroup;
-
-// See journal/restarted-subgroup-repeats-a-day.md.
-TEST_F(KnownIssueRestartedSubgroup, IsRefusedWithoutRunWithRecovery) {
+TEST_F(RestartedSubgroup, IsRefusedWithoutRunWithRecovery) {
   const Records records = run_on_ranks(kOptions, [&](Communicator& job) {
     const std::uint64_t last_day = job.get_recovery_count() == 0 ? 2 : 1;
     for (std::uint64_t day = 1; day <= last_day; ++day) {
@@ -365,11 +362,11 @@ TEST_F(KnownIssueRestartedSubgroup, IsRefusedWithoutRunWithRecovery) {
     }
   });
   if (is_rank_process()) return;
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(records.at(2), testing::Not(testing::ElementsAre("day 1", "day 1"))), "day 1");
+  for (int rank = 0; rank < 3; ++rank) EXPECT_THAT(records.at(rank), testing::ElementsAre("day 1"));
 }
 
 // No surviving process has rank 2's result of day 1.
-TEST_F(KnownIssueRestartedSubgroup, IsRefusedAfterARestartBetweenTheFirstTwoDaysWithoutIdentities) {
+TEST_F(RestartedSubgroup, IsRefusedAfterARestartBetweenTheFirstTwoDaysWithoutIdentities) {
   const Records records = run_on_ranks(kOptions, [&](Communicator& job) {
     const std::uint64_t last_day = job.get_recovery_count() == 0 ? 2 : 1;
     for (std::uint64_t day = 1; day <= last_day; ++day) {
@@ -379,7 +376,7 @@ TEST_F(KnownIssueRestartedSubgroup, IsRefusedAfterARestartBetweenTheFirstTwoDays
     }
   });
   if (is_rank_process()) return;
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(records.at(2), testing::Not(testing::ElementsAre("day 1", "day 1"))), "day 1");
+  for (int rank = 0; rank < 3; ++rank) EXPECT_THAT(records.at(rank), testing::ElementsAre("day 1"));
 }
 
 // The carry has an empty std::optional, whose payload differs between attempts.
@@ -486,11 +483,7 @@ TEST_F(UnionInSubgroupCarry, StillDistinguishesTwoDaysWithoutIdentities) {
     Status status = retry_attempt(job, [&] { run_attempt(job, false); });
     kill_once(job, 2);
     if (job.get_recovery_count() == 0) status = retry_attempt(job, [&] { run_attempt(job, false, 2); });
-#ifdef __clang__  // A known issue: see journal/union-bytes-in-a-result-hash.md.
-    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(status.ok()), "status.ok()");
-#else
-    EXPECT_THAT(status.message(), HasSubstr("the result differs"));
-#endif
+    EXPECT_THAT(status.message(), HasSubstr("rank 2 of the subgroup was restarted"));
   });
 }
 
@@ -509,10 +502,10 @@ TEST_F(KnownIssueUnionInSubgroupCarry, IsRetriedWithoutAConstexprConstructor) {
 }
 
 // Both days have one identity and no digest.
-TEST_F(KnownIssueUnionInSubgroupCarry, DistinguishesTwoDaysWithOneIdentity) {
+TEST_F(UnionInSubgroupCarry, DistinguishesTwoDaysWithOneIdentity) {
   const Records records = run_on_ranks(kOptions, [&](Communicator& job) { run_two_days<OptionalMoney>(job); });
   if (is_rank_process()) return;
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(records.at(0).at(0), describe_status({})), "describe_status");
+  EXPECT_THAT(records.at(0).at(0), HasSubstr("the result differs"));
 }
 
 TEST_F(UnionInSubgroupCarry, IsNotAssumedForATypeWithoutAConstexprConstructor) {
