@@ -6,20 +6,18 @@
 
 namespace rankscan::detail {
 
-using Source = BlockFingerprint::Source;
-
 BlockFingerprint merge_fingerprints(const BlockFingerprint& first, const BlockFingerprint& second) noexcept {
   BlockFingerprint merged = std::ranges::max(first, second, {}, [](const BlockFingerprint& fingerprint) {
-    return std::tuple(fingerprint.source, fingerprint.configuration_hash, fingerprint.result_hash);
+    return std::tuple(fingerprint.has_loops, fingerprint.name_hash, fingerprint.result_hash);
   });
   merged.is_rank_restarted = first.is_rank_restarted || second.is_rank_restarted;
   return merged;
 }
 
-void BlockHistory::record_loop(std::uint64_t configuration, std::uint64_t result_hash) {
-  if (!is_in_block()) return;
-  has_epoch_loop_ = true;
-  has_epoch_new_loop_ |= current_loops_[configuration].insert(result_hash).second;
+void BlockHistory::record_loop(const LoopName& name, std::uint64_t result_hash) {
+  // A program's own retry may begin before the block that has failed.
+  if (!std::exchange(has_epoch_loop_, true) && !is_in_block()) current_loops_.clear();
+  has_epoch_new_loop_ |= current_loops_[name].insert(result_hash).second;
 }
 
 void BlockHistory::record_job_epoch() {
@@ -28,32 +26,37 @@ void BlockHistory::record_job_epoch() {
   has_epoch_new_loop_ = false;
 }
 
-std::optional<BlockComparison> BlockHistory::end_block(bool is_final) {
+void BlockHistory::end_block(bool is_final) {
   --open_block_count_;
-  if (!is_final) return std::nullopt;
+  if (!is_final) return;
   ++ended_block_count_;
-  std::optional<BlockComparison> comparison;
-  if (std::exchange(has_restarted_subgroup_, false)) comparison = compare_blocks();
+  finish_block();
+}
+
+void BlockHistory::record_call_after_split() {
+  if (!is_in_block()) finish_block();
+}
+
+void BlockHistory::finish_block() {
+  has_restarted_subgroup_ = false;
+  has_finished_split_ = !fingerprints_.empty();
+  if (current_loops_.empty()) return;
+  finished_block_hashes_.insert(hash_names(current_loops_));
+  for (const auto& [name, results] : current_loops_) finished_loop_names_.insert(name);
   if (first_loops_.empty()) first_loops_.swap(current_loops_);
   current_loops_.clear();
-  return comparison;
 }
 
 std::vector<BlockFingerprint> BlockHistory::list_fingerprints(int rank, int rank_count,
                                                               bool is_process_restarted) const {
   std::vector<BlockFingerprint> fingerprints = fingerprints_;
   fingerprints.resize(rank_count);
-  const bool must_publish = !first_loops_.empty() && !are_first_loops_published_;
-  const BlockFingerprint estimate = must_publish ? make_fingerprint(Source::kPeer, first_loops_) : BlockFingerprint{};
-  for (BlockFingerprint& fingerprint : fingerprints) {
-    if (fingerprint.source == Source::kUnknown || fingerprint.source == Source::kNoLoop) fingerprint = estimate;
-    fingerprint.is_rank_restarted = false;
-  }
+  for (BlockFingerprint& fingerprint : fingerprints) fingerprint.is_rank_restarted = false;
   BlockFingerprint& own = fingerprints.at(rank);
-  if (is_process_restarted && first_split_block_.value_or(ended_block_count_) == ended_block_count_) {
+  if (is_process_restarted && !has_finished_split_) {
     own.is_rank_restarted = true;
-  } else if (own.source != Source::kOwner) {
-    own = make_fingerprint(first_loops_.empty() ? Source::kNoLoop : Source::kOwner, first_loops_);
+  } else if (!own.has_loops) {
+    own = make_fingerprint(first_loops_);
   }
   return fingerprints;
 }
@@ -61,44 +64,63 @@ std::vector<BlockFingerprint> BlockHistory::list_fingerprints(int rank, int rank
 void BlockHistory::record_split(int rank, std::vector<BlockFingerprint> fingerprints, const std::vector<int>& colors) {
   rank_ = rank;
   fingerprints_ = std::move(fingerprints);
-  are_first_loops_published_ = !first_loops_.empty();
-  first_split_block_ = first_split_block_.value_or(ended_block_count_);
+  if (std::ranges::none_of(fingerprints_, &BlockFingerprint::has_loops)) return;
   std::set<int> restarted_colors;
   for (std::size_t member = 0; member < colors.size(); ++member) {
-    const BlockFingerprint& fingerprint = fingerprints_[member];
-    if (colors[member] >= 0 && fingerprint.is_rank_restarted && fingerprint.source != Source::kUnknown)
-      restarted_colors.insert(colors[member]);
+    if (colors[member] >= 0 && fingerprints_[member].is_rank_restarted) restarted_colors.insert(colors[member]);
   }
   for (std::size_t member = 0; member < colors.size(); ++member) {
     if (!fingerprints_[member].is_rank_restarted) restarted_colors.erase(colors[member]);
   }
-  if (is_in_block() && !restarted_colors.empty()) has_restarted_subgroup_ = true;
+  has_restarted_subgroup_ |= !restarted_colors.empty();
 }
 
-BlockFingerprint BlockHistory::make_fingerprint(Source source, const LoopResults& loops) {
-  BlockFingerprint fingerprint{.source = source};
-  for (const auto& [configuration, results] : loops) {
-    fingerprint.configuration_hash += static_cast<std::uint32_t>(configuration);
+std::uint64_t BlockHistory::hash_names(const LoopResults& loops) {
+  std::uint64_t hash = 0;
+  for (const auto& [name, results] : loops) hash += name.hash;
+  return hash;
+}
+
+BlockFingerprint BlockHistory::make_fingerprint(const LoopResults& loops) {
+  BlockFingerprint fingerprint{.has_loops = !loops.empty(), .name_hash = static_cast<std::uint32_t>(hash_names(loops))};
+  for (const auto& [name, results] : loops) {
     for (const std::uint64_t result : results) fingerprint.result_hash += static_cast<std::uint32_t>(result);
   }
   return fingerprint;
 }
 
-BlockComparison BlockHistory::compare_blocks() const {
-  BlockComparison comparison;
-  if (const BlockFingerprint& first = fingerprints_.at(rank_); first.is_rank_restarted) {
-    const BlockFingerprint current = make_fingerprint(Source::kOwner, current_loops_);
-    if (current.configuration_hash != first.configuration_hash) return comparison;
-    comparison.repeats_own_block = first.source == Source::kOwner && current.result_hash == first.result_hash;
-    comparison.repeats_peer_configurations = first.source == Source::kPeer;
-    return comparison;
-  }
-  for (const auto& [configuration, results] : current_loops_) {
-    const auto first = first_loops_.find(configuration);
-    comparison.has_new_configuration |= first == first_loops_.end();
-    comparison.has_new_result |= first == first_loops_.end() || !std::ranges::includes(first->second, results);
-  }
-  return comparison;
+bool BlockHistory::has_loop(LoopNaming naming) const {
+  return std::ranges::any_of(current_loops_, [naming](const auto& loop) { return loop.first.naming == naming; });
+}
+
+bool BlockHistory::is_block_unnamed() const {
+  return !current_loops_.empty() && !has_loop(LoopNaming::kDirectory) && !has_loop(LoopNaming::kIdentity);
+}
+
+// The hash of a result can omit its carry, so it proves nothing about unnamed loops.
+BlockReport BlockHistory::make_report() const {
+  const BlockFingerprint& first = fingerprints_.at(rank_);
+  if (!first.is_rank_restarted) return {};
+  const BlockFingerprint current = make_fingerprint(current_loops_);
+  // Another subgroup may have had the same configuration with another directory.
+  return {.name_hash = first.has_loops && has_loop(LoopNaming::kDirectory) ? 0 : hash_names(current_loops_),
+          .repeats_first_block = first.has_loops && current.name_hash == first.name_hash &&
+                                 (current.result_hash == first.result_hash || is_block_unnamed()),
+          .is_unnamed = is_block_unnamed()};
+}
+
+bool BlockHistory::is_earlier_block(const BlockReport& report) const {
+  // In the second case this rank may have had no loop in the block at which the program's own retry has begun.
+  if (fingerprints_.at(rank_).is_rank_restarted || (!is_in_block() && !has_epoch_loop_ && first_loops_.empty()))
+    return false;
+  const auto has_new_result = [this](const auto& loop) {
+    const auto first = first_loops_.find(loop.first);
+    return first == first_loops_.end() || !std::ranges::includes(first->second, loop.second);
+  };
+  const auto has_new_name = [this](const auto& loop) { return !finished_loop_names_.contains(loop.first); };
+  return (report.repeats_first_block && (is_block_unnamed() || std::ranges::any_of(current_loops_, has_new_result))) ||
+         (finished_block_hashes_.contains(report.name_hash) &&
+          (report.is_unnamed || std::ranges::any_of(current_loops_, has_new_name)));
 }
 
 }  // namespace rankscan::detail

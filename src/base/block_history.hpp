@@ -1,53 +1,53 @@
-// Detects a subgroup whose ranks have all restarted, and repeat their first block while the other subgroups are in a
-// later one. A block is a call of run_with_recovery on the job's communicator. No member of such a subgroup remembers
-// that block, so each split() of the job spreads a fingerprint of it. See journal/restarted-subgroup-repeats-a-day.md.
+// Detects a subgroup whose ranks have all restarted, and repeat an earlier block while the other subgroups are in a
+// later one. A block is a call of run_with_recovery on the job's communicator. Outside such calls, it lasts from a
+// split() of the job until another call of the job succeeds. See journal/restarted-subgroup-repeats-a-day.md.
 #pragma once
 
 #include <cstdint>
 #include <map>
-#include <optional>
 #include <set>
 #include <vector>
 
 namespace rankscan::detail {
 
-// Of the loops that one rank has completed in its first block with any.
+// Of the loops that one rank has completed in its first block with any. Each split() of the job spreads it, because the
+// subgroups may have different loops.
 struct BlockFingerprint {
-  // A later value takes precedence.
-  enum class Source : std::uint8_t {
-    kUnknown,
-    kPeer,    // Another rank's loops: this rank was lost between their block and the next split().
-    kNoLoop,  // The rank itself has reported that it had no such block.
-    kOwner
-  };
-
-  Source source = Source::kUnknown;
+  bool has_loops = false;
   bool is_rank_restarted = false;  // Its process has not ended a block with a split() since it was restarted.
-  std::uint32_t configuration_hash = 0;
+  std::uint32_t name_hash = 0;
   std::uint32_t result_hash = 0;
 };
 
 // Associative and commutative.
 BlockFingerprint merge_fingerprints(const BlockFingerprint& first, const BlockFingerprint& second) noexcept;
 
-// How the loops of a rank's current block compare with those of its first one.
-struct BlockComparison {
-  // Of a restarted rank, by the fingerprint's source.
-  bool repeats_own_block = false;
-  bool repeats_peer_configurations = false;
-  // Of any other rank.
-  bool has_new_result = false;
-  bool has_new_configuration = false;
+// What distinguishes a loop from others with the same settings.
+enum class LoopNaming : std::uint8_t { kNone, kDirectory, kIdentity };
+
+struct LoopName {
+  LoopNaming naming = LoopNaming::kNone;
+  std::uint64_t hash = 0;  // Of the identity, or without one of the configuration.
+
+  auto operator<=>(const LoopName&) const = default;  // NOLINT(modernize-use-nullptr): a false positive.
+};
+
+// The loops of a restarted rank's current block. All fields are zero for any other rank.
+struct BlockReport {
+  std::uint64_t name_hash = 0;  // 0 if an equal block of another rank is no evidence of a repetition.
+  bool repeats_first_block = false;
+  bool is_unnamed = false;
 };
 
 // Not thread-safe.
 class BlockHistory {
  public:
   void begin_block() { ++open_block_count_; }
-  void record_loop(std::uint64_t configuration, std::uint64_t result_hash);
-  // Returns a comparison on all ranks if the block's last attempt has created a subgroup of restarted ranks only. A
-  // block that ends with a transient failure is not final, because the program may call it again.
-  std::optional<BlockComparison> end_block(bool is_final);
+  void record_loop(const LoopName& name, std::uint64_t result_hash);
+  // A block that ends with a transient failure is not final, because the program may call it again.
+  void end_block(bool is_final);
+  // Ends a block outside run_with_recovery.
+  void record_call_after_split();
   void record_job_epoch();
 
   // This rank's input to split(), by rank.
@@ -56,25 +56,37 @@ class BlockHistory {
   // `fingerprints` are the merged inputs of all ranks.
   void record_split(int rank, std::vector<BlockFingerprint> fingerprints, const std::vector<int>& colors);
 
+  // Equal on all ranks: this block has created a subgroup of restarted ranks only in this epoch, and is not the first.
+  [[nodiscard]] bool has_restarted_subgroup() const { return has_restarted_subgroup_; }
+  // Both require has_restarted_subgroup().
+  [[nodiscard]] BlockReport make_report() const;
+  // True if this rank is in a later block than the one that `report` may describe.
+  [[nodiscard]] bool is_earlier_block(const BlockReport& report) const;
+
   // True if this epoch has completed loops, all of which an earlier attempt of the block had completed.
   [[nodiscard]] bool has_only_repeated_loops() const { return has_epoch_loop_ && !has_epoch_new_loop_; }
+  // These two cover only run_with_recovery.
   [[nodiscard]] bool is_in_block() const { return open_block_count_ > 0; }
   [[nodiscard]] std::uint64_t get_ended_block_count() const { return ended_block_count_; }
 
  private:
-  using LoopResults = std::map<std::uint64_t, std::set<std::uint64_t>>;  // Result hashes by configuration.
+  using LoopResults = std::map<LoopName, std::set<std::uint64_t>>;  // The hashes of the results.
 
-  static BlockFingerprint make_fingerprint(BlockFingerprint::Source source, const LoopResults& loops);
-  [[nodiscard]] BlockComparison compare_blocks() const;
+  static BlockFingerprint make_fingerprint(const LoopResults& loops);
+  static std::uint64_t hash_names(const LoopResults& loops);
+  [[nodiscard]] bool has_loop(LoopNaming naming) const;
+  [[nodiscard]] bool is_block_unnamed() const;
+  void finish_block();
 
   int open_block_count_ = 0;
   std::uint64_t ended_block_count_ = 0;
   LoopResults first_loops_;
   LoopResults current_loops_;
-  bool are_first_loops_published_ = false;
-  std::optional<std::uint64_t> first_split_block_;  // The value of ended_block_count_ at the first split().
-  std::vector<BlockFingerprint> fingerprints_;      // By rank, from the latest split().
+  std::set<std::uint64_t> finished_block_hashes_;  // See hash_names.
+  std::set<LoopName> finished_loop_names_;
+  std::vector<BlockFingerprint> fingerprints_;  // By rank, from the latest split().
   int rank_ = 0;
+  bool has_finished_split_ = false;  // A block has ended since the first split().
   bool has_restarted_subgroup_ = false;
   bool has_epoch_loop_ = false;
   bool has_epoch_new_loop_ = false;

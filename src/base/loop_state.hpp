@@ -18,6 +18,8 @@ struct UnconfirmedLoopEnd {
 
 struct LoopState {
   bool is_subgroup = false;
+  bool is_block_open = false;              // The next successful call ends a block. See BlockHistory.
+  bool must_check_block = false;           // The next call is the first since the split() of that block.
   int group_depth = 0;                     // The open call groups.
   std::uint64_t first_recovery_count = 0;  // Of the epoch in which this process joined the communicator.
   std::uint64_t job_id = 0;                // Random. It outlives the job's launchers.

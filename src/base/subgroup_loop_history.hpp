@@ -6,11 +6,23 @@
 #include <map>
 #include <mutex>
 #include <optional>
+#include <string_view>
 #include <utility>
 
 #include "base/block_history.hpp"
+#include "rankscan/status.hpp"
+
+namespace rankscan {
+class Communicator;
+}  // namespace rankscan
 
 namespace rankscan::detail {
+
+// Of a loop's digest and final carry.
+struct ResultHashes {
+  std::uint64_t reproducible = 0;  // Omits what can differ in a retry, such as a carry with unknown padding.
+  std::uint64_t complete = 0;
+};
 
 // One for all connections, because the first connect() of a restarted rank pairs with any connect() of the others.
 struct SubgroupLoopHistory {
@@ -23,9 +35,12 @@ struct SubgroupLoopHistory {
 
   struct CompletedLoop {
     std::uint64_t call_hash = 0;
-    std::uint64_t result_hash = 0;
+    ResultHashes result;
     std::uint64_t recovery_count = 0;
-    bool has_successor = false;  // A loop with equal arguments has begun without a failure, so it was no retry.
+    // Outside run_with_recovery, a loop with equal arguments has begun without a failure, so it was no retry.
+    bool has_successor = false;
+    // The same inside run_with_recovery, or a failure has interrupted the program on its way to another loop.
+    bool may_have_successor = false;
   };
 
   static SubgroupLoopHistory& get_instance() {
@@ -33,8 +48,12 @@ struct SubgroupLoopHistory {
     return history;
   }
 
-  void record_job_epoch(std::uint64_t job_recovery_count) {
+  void record_job_epoch(std::uint64_t job_recovery_count, bool is_recovery) {
     const std::lock_guard lock(mutex);
+    if (std::exchange(is_between_loops, false)) {
+      for (auto& [key, loop] : completed_loops) loop.may_have_successor = true;
+    }
+    if (is_recovery) has_loop_since_recovery = false;
     recovery_count = job_recovery_count;
     first_recovery_count = first_recovery_count.value_or(job_recovery_count);
     blocks.record_job_epoch();
@@ -45,19 +64,28 @@ struct SubgroupLoopHistory {
     blocks.begin_block();
   }
 
-  std::optional<BlockComparison> end_block(bool is_final) {
+  void end_block(bool is_final) {
     const std::lock_guard lock(mutex);
-    return blocks.end_block(is_final);
+    blocks.end_block(is_final);
   }
 
-  std::vector<BlockFingerprint> list_fingerprints(int rank, int rank_count) {
+  void record_call_after_split() {
     const std::lock_guard lock(mutex);
+    blocks.record_call_after_split();
+  }
+
+  // Returns this rank's input to a split() of the job.
+  std::vector<BlockFingerprint> begin_split(int rank, int rank_count) {
+    const std::lock_guard lock(mutex);
+    is_between_loops = has_loop_since_recovery;
     return blocks.list_fingerprints(rank, rank_count, first_recovery_count.value_or(0) > 0);
   }
 
-  void record_split(int rank, std::vector<BlockFingerprint> fingerprints, const std::vector<int>& colors) {
+  // Returns false inside run_with_recovery, and true if the job's next call ends the block.
+  bool record_split(int rank, std::vector<BlockFingerprint> fingerprints, const std::vector<int>& colors) {
     const std::lock_guard lock(mutex);
     blocks.record_split(rank, std::move(fingerprints), colors);
+    return !blocks.is_in_block();
   }
 
   std::mutex mutex;
@@ -67,7 +95,16 @@ struct SubgroupLoopHistory {
   std::map<std::pair<std::uint64_t, std::uint64_t>, EndedLoop> ended_loops;
   // The first with each configuration and members that has run all its steps.
   std::map<std::pair<std::uint64_t, std::uint64_t>, CompletedLoop> completed_loops;
+  bool has_loop_since_recovery = false;  // One has completed since the job's latest recover().
+  bool is_between_loops = false;         // A split() of the job has followed that, and no loop has begun since.
   BlockHistory blocks;
 };
+
+// `cause` follows "rank N ".
+Status make_sequence_error(int restarted_rank, std::string_view cause);
+
+// Collective, at the end of a block. Fails `job` with the returned kInvalidArgument if a subgroup of restarted ranks
+// may have repeated an earlier block. If a fault interrupts the check, the next call returns that failure.
+Status check_restarted_subgroups(Communicator& job);
 
 }  // namespace rankscan::detail

@@ -32,16 +32,30 @@ std::uint64_t LoopCall::hash_vector(std::span<const std::byte> vector) const {
   return storage::compute_checksum({copy.get(), vector.size()});
 }
 
-std::uint64_t LoopCall::hash_result(Communicator& communicator, std::span<const std::byte> carry,
-                                    std::uint64_t digest) const {
-  if (!operation_.get_vector_operator().is_exact && !detail::get_loop_state(communicator).has_canonical_tree) return 0;
-  // The unused bytes of a union may differ, so they count only if nothing else identifies the loop.
-  const bool has_carry = program_.clear_padding({}) && (!program_.may_contain_union() || hashes_union_bytes());
-  return storage::compute_checksum(std::as_bytes(std::span(&digest, 1)), has_carry ? hash_vector(carry) : 0);
+detail::ResultHashes LoopCall::hash_result(Communicator& communicator, std::span<const std::byte> carry,
+                                           std::uint64_t digest) const {
+  const auto add_digest = [digest](std::uint64_t hash) {
+    return storage::compute_checksum(std::as_bytes(std::span(&digest, 1)), hash);
+  };
+  detail::ResultHashes hashes{.reproducible = configuration_, .complete = add_digest(hash_vector(carry))};
+  if (operation_.get_vector_operator().is_exact || detail::get_loop_state(communicator).has_canonical_tree) {
+    // The unused bytes of a union may differ, like padding.
+    hashes.reproducible ^=
+        program_.clear_padding({}) && !program_.may_contain_union() ? hashes.complete : add_digest(0);
+  }
+  return hashes;
 }
 
-bool LoopCall::hashes_union_bytes() const {
-  return program_.clear_padding({}) && program_.may_contain_union() && options_.output.identity.empty();
+detail::LoopName LoopCall::get_name() const {
+  const OutputOptions& output = options_.output;
+  if (output.identity.empty())
+    return {output.directory.empty() ? detail::LoopNaming::kNone : detail::LoopNaming::kDirectory, configuration_};
+  detail::LoopName name{detail::LoopNaming::kIdentity};
+  for (const auto& [key, value] : output.identity) {
+    name.hash += storage::compute_checksum(std::as_bytes(std::span(value)),
+                                           storage::compute_checksum(std::as_bytes(std::span(key))));
+  }
+  return name;
 }
 
 bool LoopCall::matches_key(const LoopKey& key, MatchLevel level) {

@@ -10,6 +10,7 @@
 #include <tuple>
 #include <vector>
 
+#include "base/subgroup_loop_history.hpp"
 #include "loop/block_operator.hpp"
 #include "rankscan/step_program.hpp"
 
@@ -47,11 +48,9 @@ class LoopCall {
 
   // Equal vectors have equal hashes if the program can clear their padding.
   [[nodiscard]] std::uint64_t hash_vector(std::span<const std::byte> vector) const;
-  // Covers the parts of a result that are equal whenever the same ranks run the same loop.
-  [[nodiscard]] std::uint64_t hash_result(Communicator& communicator, std::span<const std::byte> carry,
-                                          std::uint64_t digest) const;
-  // True if hash_result covers the unused bytes of a union, so that equal results can have different hashes.
-  [[nodiscard]] bool hashes_union_bytes() const;
+  [[nodiscard]] detail::ResultHashes hash_result(Communicator& communicator, std::span<const std::byte> carry,
+                                                 std::uint64_t digest) const;
+  [[nodiscard]] detail::LoopName get_name() const;
   [[nodiscard]] bool matches_key(const LoopKey& key, MatchLevel level);
   // True if this is certainly the call of another loop. `key` is agreed, and has the same configuration.
   [[nodiscard]] bool contradicts_key(const LoopKey& key);

@@ -15,6 +15,7 @@
 namespace rankscan::loop {
 namespace {
 
+using detail::make_sequence_error;
 using detail::SubgroupLoopHistory;
 
 constexpr std::uint64_t kAnyMembers = 0;
@@ -28,13 +29,6 @@ std::uint64_t hash_call(const LoopKey& key, const LoopCall& call, int rank, bool
 bool have_all_ranks_one_path(const LoopKey& key) {
   return std::ranges::all_of(
       key.signatures, [&](const RankSignature& signature) { return signature.input == key.signatures.front().input; });
-}
-
-Status make_sequence_error(int restarted_rank, std::string_view cause) {
-  return {
-      StatusCode::kInvalidArgument,
-      fmt::format("rank {} {}; give each loop its own output.identity, and let a restarted rank omit finished loops",
-                  restarted_rank, cause)};
 }
 
 // Finds a process that lacks a record of a loop, and has connected after another rank made that record.
@@ -68,6 +62,7 @@ SubgroupSequenceCheck::SubgroupSequenceCheck(Communicator& communicator, const L
   {
     SubgroupLoopHistory& history = SubgroupLoopHistory::get_instance();
     const std::lock_guard lock(history.mutex);
+    history.is_between_loops = false;
     const RestartEvidence missing_record{history.first_recovery_count.value_or(0), communicator.rank()};
     const auto find_later_loop = [&](std::uint64_t member_hash) -> RestartEvidence {
       const auto entry = history.ended_loops.find({configuration_, member_hash});
@@ -86,13 +81,17 @@ SubgroupSequenceCheck::SubgroupSequenceCheck(Communicator& communicator, const L
       of_retry = missing_record;
     } else if (auto& completed_loop = entry->second; completed_loop.call_hash == call_hash_) {
       of_retry.record_recovery_count = completed_loop.recovery_count;
-      if (!history.blocks.is_in_block() || !call.hashes_union_bytes())
-        expected_result_hash_ = completed_loop.result_hash;
       // Only run_with_recovery is known to retry from its first loop. A directory can be resumed without a failure.
-      completed_loop.has_successor |= !has_directory && !history.blocks.is_in_block() &&
-                                      completed_loop.recovery_count == history.recovery_count &&
-                                      communicator.get_recovery_count() == 0;
-      if (completed_loop.has_successor)
+      const bool is_in_block = history.blocks.is_in_block();
+      (is_in_block ? completed_loop.may_have_successor : completed_loop.has_successor) |=
+          !has_directory && completed_loop.recovery_count == history.recovery_count &&
+          communicator.get_recovery_count() == 0;
+      // Each doubt alone is common in a valid retry. With all three, even an equal result proves nothing.
+      const int doubt_count = static_cast<int>(!is_in_block) + static_cast<int>(completed_loop.may_have_successor) +
+                              static_cast<int>(call.get_name().naming == detail::LoopNaming::kNone);
+      expected_result_ = completed_loop.result;
+      must_compare_all_bytes_ = doubt_count >= 2;
+      if (completed_loop.has_successor || doubt_count == 3)
         of_same_members.record_recovery_count =
             std::min(of_same_members.record_recovery_count, completed_loop.recovery_count);
     }
@@ -108,9 +107,12 @@ SubgroupSequenceCheck::SubgroupSequenceCheck(Communicator& communicator, const L
 }
 
 void SubgroupSequenceCheck::check_result(const Snapshot& result) {
-  const std::uint64_t result_hash = call_.hash_result(communicator_, result.carry, result.digest);
+  const detail::ResultHashes hashes = call_.hash_result(communicator_, result.carry, result.digest);
   if (restarted_rank_) {
-    std::array<std::uint64_t, 1> differs{expected_result_hash_.value_or(result_hash) != result_hash ? 1U : 0U};
+    const detail::ResultHashes expected = expected_result_.value_or(hashes);
+    const bool is_equal =
+        must_compare_all_bytes_ ? hashes.complete == expected.complete : hashes.reproducible == expected.reproducible;
+    std::array<std::uint64_t, 1> differs{is_equal ? 0U : 1U};
     communicator_.all_reduce(differs, differs, make_max_operator<std::uint64_t>()).throw_if_failed();
     if (differs[0] != 0) {
       throw Error(make_sequence_error(
@@ -119,7 +121,7 @@ void SubgroupSequenceCheck::check_result(const Snapshot& result) {
           "from that of their first loop with these arguments, so discard this loop's output"));
     }
   }
-  result_hash_ = result_hash;
+  result_ = hashes;
 }
 
 void SubgroupSequenceCheck::record_end() const {
@@ -129,9 +131,10 @@ void SubgroupSequenceCheck::record_end() const {
     history.ended_loops.insert(
         {{configuration_, member_hash}, {call_hash_, history.blocks.get_ended_block_count(), history.recovery_count}});
   }
-  if (!result_hash_) return;
-  history.completed_loops.insert({{configuration_, member_hash_}, {call_hash_, *result_hash_, history.recovery_count}});
-  history.blocks.record_loop(configuration_, *result_hash_);
+  if (!result_) return;
+  history.completed_loops.insert({{configuration_, member_hash_}, {call_hash_, *result_, history.recovery_count}});
+  history.has_loop_since_recovery = true;
+  history.blocks.record_loop(call_.get_name(), result_->reproducible);
 }
 
 void RepeatedTimeoutCheck::record_failure(const Status& failure) {
@@ -149,24 +152,9 @@ void RepeatedTimeoutCheck::record_failure(const Status& failure) {
 }
 
 Status end_job_block(Communicator& job, const Status& status) {
-  const std::optional<detail::BlockComparison> comparison =
-      SubgroupLoopHistory::get_instance().end_block(!status.is_transient());
-  if (!comparison || !status.ok()) return status;
-  std::array<std::int64_t, 4> values{
-      comparison->repeats_own_block ? job.rank() : -1, comparison->has_new_result ? 1 : 0,
-      comparison->repeats_peer_configurations ? job.rank() : -1, comparison->has_new_configuration ? 1 : 0};
-  // A failure is like a fault just after the block: the program's next call returns it.
-  if (!job.all_reduce(values, values, make_max_operator<std::int64_t>()).ok()) return status;
-  const auto [rank_with_own_block, has_new_result, rank_with_peer_configurations, has_new_configuration] = values;
-  const std::int64_t rank = std::max(has_new_result != 0 ? rank_with_own_block : -1,
-                                     has_new_configuration != 0 ? rank_with_peer_configurations : -1);
-  if (rank < 0) return status;
-  Status error = make_sequence_error(
-      static_cast<int>(rank),
-      "of the job was restarted with all ranks of its subgroup, and has repeated the step loops of an earlier "
-      "run_with_recovery while other ranks ran later ones");
-  static_cast<void>(job.fail_call(error));  // Later calls fail too.
-  return error;
+  Status outcome = status.ok() ? detail::check_restarted_subgroups(job) : status;
+  SubgroupLoopHistory::get_instance().end_block(!status.is_transient());
+  return outcome;
 }
 
 }  // namespace rankscan::loop

@@ -29,8 +29,9 @@ class SubgroupSequenceCheck {
   std::uint64_t member_hash_;
   std::uint64_t call_hash_;
   std::optional<int> restarted_rank_;  // Set if other ranks have completed such a loop with its earlier process.
-  std::optional<std::uint64_t> expected_result_hash_;
-  std::optional<std::uint64_t> result_hash_;
+  std::optional<detail::ResultHashes> expected_result_;
+  bool must_compare_all_bytes_ = false;  // Nothing but the result can show that the loop is a retry.
+  std::optional<detail::ResultHashes> result_;
 };
 
 // Ends the attempts of one run_with_recovery on the job if each repeats the same subgroup loops, and then times out in

@@ -38,6 +38,13 @@ Status begin_job_epoch(Communicator& job, runtime::CommunicatorState& state) try
   return error.status().is_transient() ? Status() : error.status();
 }
 
+// Precedes the job's first call after a split() outside run_with_recovery. That call returns any failure.
+[[gnu::cold]] void check_block(Communicator& job, detail::LoopState& state) {
+  state.must_check_block = false;
+  static_cast<void>(detail::check_restarted_subgroups(job));
+  state.is_block_open = true;
+}
+
 }  // namespace
 
 Communicator::Communicator(std::shared_ptr<runtime::CommunicatorState> state) noexcept : state_(std::move(state)) {}
@@ -104,6 +111,7 @@ Status Communicator::recover() {
 }
 
 [[gnu::hot]] Status Communicator::run(const Call& call) {
+  if (state_->get_loop_state().must_check_block) check_block(*this, state_->get_loop_state());
   protocol::PendingCall& pending = state_->start(call);
   Status status = state_->wait(pending);
   state_->release(pending);
@@ -112,6 +120,7 @@ Status Communicator::recover() {
 }
 
 [[gnu::hot]] Request Communicator::start(const Call& call, std::shared_ptr<const void> owner) {
+  if (state_->get_loop_state().must_check_block) check_block(*this, state_->get_loop_state());
   return {state_, &state_->start(call), std::move(owner)};
 }
 
@@ -173,17 +182,19 @@ std::optional<Communicator> Communicator::split(int color, int key) {
                                            {.is_exact = true});
   std::vector<Choice> choices(size());
   choices[rank()] = {color, key};
-  const bool is_job = !state_->get_loop_state().is_subgroup;
+  detail::LoopState& loop_state = state_->get_loop_state();
+  loop_state.is_block_open = loop_state.must_check_block = false;  // A block may have several splits.
+  const bool is_job = !loop_state.is_subgroup;
   detail::SubgroupLoopHistory& history = detail::SubgroupLoopHistory::get_instance();
   std::vector<detail::BlockFingerprint> fingerprints;
-  if (is_job) fingerprints = history.list_fingerprints(rank(), size());
+  if (is_job) fingerprints = history.begin_split(rank(), size());
   for (std::size_t index = 0; index < fingerprints.size(); ++index) choices[index].fingerprint = fingerprints[index];
   all_reduce(choices, choices, merge).throw_if_failed();
   if (is_job) {
     std::vector<int> colors(choices.size());
     std::ranges::transform(choices, colors.begin(), &Choice::color);
     std::ranges::transform(choices, fingerprints.begin(), &Choice::fingerprint);
-    history.record_split(rank(), std::move(fingerprints), colors);
+    loop_state.must_check_block = history.record_split(rank(), std::move(fingerprints), colors);
   }
   if (color < 0) return std::nullopt;
 

@@ -41,6 +41,8 @@ void CommunicatorState::attach() {
   // Without the members, a recovery cannot create a subgroup again that the agent has disposed of.
   CommunicatorSpec spec = epoch_ ? CommunicatorSpec{.id = spec_.id} : spec_;
   spec.has_output_records = spec_.id == 0 && (loop_state_.output_tracker->has_records() || loop_state_.unconfirmed_end);
+  const bool is_recovery = epoch_ != nullptr;
+  loop_state_.is_block_open = loop_state_.must_check_block = false;
   Attachment attachment = session_->attach(spec);
   try {
     auto epoch =
@@ -52,8 +54,10 @@ void CommunicatorState::attach() {
     session_->cancel_attachment(spec_.id, error.what());
     throw;
   }
-  if (spec_.id == 0)
-    detail::SubgroupLoopHistory::get_instance().record_job_epoch(epoch_->get_region().get_settings().recovery_count);
+  if (spec_.id == 0) {
+    detail::SubgroupLoopHistory::get_instance().record_job_epoch(epoch_->get_region().get_settings().recovery_count,
+                                                                 is_recovery);
+  }
   const protocol::LaneView first_lane = epoch_->get_region().list_local_lanes().front();
   progress_ = first_lane.first_rank == epoch_->get_rank() ? &first_lane.control->progress : nullptr;
 }
@@ -167,6 +171,10 @@ bool CommunicatorState::test(protocol::PendingCall& pending) {
   if (!pending.outcome) {
     epoch_->wait_until(pending, protocol::Goal::kOutcome);
     pending.outcome = epoch_->get_engine().complete(pending);
+    if (loop_state_.is_block_open && pending.outcome->ok()) {
+      loop_state_.is_block_open = false;
+      detail::SubgroupLoopHistory::get_instance().record_call_after_split();
+    }
     if (progress_ != nullptr && pending.outcome->ok()) progress_->call_count.fetch_add(1, std::memory_order_relaxed);
     if (trace_) trace_->record_call(pending.call, pending.sequence, pending.start_time, *pending.outcome);
   }

@@ -231,6 +231,29 @@ TEST_F(ManualSubgroupRecovery, ARestartBetweenTwoDaysIsRefused) {
   });
 }
 
+// The mixed result would equal that of day 1.
+TEST_F(ManualSubgroupRecovery, ARestartBetweenDaysThatDifferOnlyOnThatRankIsRefused) {
+  run_on_ranks(kOptions, [&](Communicator& job) {
+    Status status = retry_attempt(job, [&] { run_loop(job, {}); });
+    kill_once(job, 2);
+    const DepositLoop day_2{.deposit = job.rank() == 2 ? 2U : 1U};
+    if (job.get_recovery_count() == 0) status = retry_attempt(job, [&] { run_loop(job, day_2); });
+    EXPECT_THAT(status.message(), HasSubstr("rank 2 of the subgroup was restarted"));
+  });
+}
+
+// The pattern of docs/step-loop.md. Rank 2 is a subgroup of its own, and rank 1 is not.
+TEST_F(ManualSubgroupRecovery, ALoopWithoutAnIdentityIsRetriedAfterItsBarrierHasFailed) {
+  run_on_ranks("-n 3 --max-restarts 2 --timeout 30s", [&](Communicator& job) {
+    retry_attempt(job, [&] {
+      if (std::optional<Communicator> group = job.split(job.rank() / 2)) DepositLoop{}.run_and_check(*group);
+      kill_once(job, 2 - static_cast<int>(job.get_recovery_count() % 2));
+      job.barrier().throw_if_failed();
+    }).throw_if_failed();
+    EXPECT_EQ(job.get_recovery_count(), 2U);
+  });
+}
+
 TEST_F(ManualSubgroupRecovery, ARestartedRankIsRefusedAfterALoopOnASubgroupOfItsOwn) {
   run_on_ranks(kOptions, [&](Communicator& job) {
     Status status;
@@ -365,6 +388,33 @@ TEST_F(RestartedSubgroup, IsRefusedWithoutRunWithRecovery) {
   for (int rank = 0; rank < 3; ++rank) EXPECT_THAT(records.at(rank), testing::ElementsAre("day 1"));
 }
 
+TEST_F(RestartedSubgroup, IsRefusedIfItOmitsOnlyTheFirstOfTwoFinishedDays) {
+  run_on_ranks(kOptions, [&](Communicator& job) {
+    if (job.get_recovery_count() == 0) run_block(job, 0).throw_if_failed();
+    Status status = run_block(job, 1);
+    if (job.get_recovery_count() == 0) status = run_block(job, 2);
+    expect_repetition_error(job, status);
+  });
+}
+
+TEST_F(RestartedSubgroup, MayOmitTheFinishedDayWithoutRunWithRecovery) {
+  run_on_ranks(kOptions, [&](Communicator& job) {
+    for (std::uint64_t day = 1 + job.get_recovery_count(); day <= 3; ++day)
+      retry_attempt(job, [&] { run_named_day(job, day); }).throw_if_failed();
+    EXPECT_EQ(job.get_recovery_count(), 1U);
+  });
+}
+
+TEST_F(RestartedSubgroup, MayRetryTwoDaysWithAllRanksWithoutRunWithRecovery) {
+  run_on_ranks(kOptions, [&](Communicator& job) {
+    retry_attempt(job, [&] {
+      run_named_day(job, 1);
+      run_named_day(job, 2);
+    }).throw_if_failed();
+    EXPECT_EQ(job.get_recovery_count(), 1U);
+  });
+}
+
 // No surviving process has rank 2's result of day 1.
 TEST_F(RestartedSubgroup, IsRefusedAfterARestartBetweenTheFirstTwoDaysWithoutIdentities) {
   const Records records = run_on_ranks(kOptions, [&](Communicator& job) {
@@ -421,6 +471,13 @@ class UnionInSubgroupCarry : public ManualSubgroupRecovery {
   struct NonLiteralMoney {
     explicit NonLiteralMoney(std::uint64_t value = 0) : amount(value) {}
     std::uint64_t amount;
+  };
+
+  // Clang cannot find its padding.
+  struct NonLiteralQuote {
+    explicit NonLiteralQuote(std::uint64_t value = 0) : amount(value) {}
+    std::uint64_t amount;
+    double price = 0;
   };
 
   struct OptionalMoney {
@@ -512,6 +569,27 @@ TEST_F(UnionInSubgroupCarry, IsNotAssumedForATypeWithoutAConstexprConstructor) {
   const Records records = run_on_ranks(kOptions, [&](Communicator& job) { run_two_days<NonLiteralMoney>(job); });
   if (is_rank_process()) return;
   EXPECT_THAT(records.at(0).at(0), HasSubstr("the result differs"));
+}
+
+TEST_F(UnionInSubgroupCarry, DistinguishesTwoDaysOfANonLiteralTypeWithAFloatingPointField) {
+  const Records records = run_on_ranks(kOptions, [&](Communicator& job) { run_two_days<NonLiteralQuote>(job); });
+  if (is_rank_process()) return;
+  EXPECT_THAT(records.at(0).at(0), HasSubstr("the result differs"));
+}
+
+// The other ranks omit day 1 in their retry, and the restarted rank does not.
+TEST_F(UnionInSubgroupCarry, DistinguishesTwoDaysOfOneRunWithRecovery) {
+  run_on_ranks(kOptions, [&](Communicator& job) {
+    const std::int64_t last_day = job.get_recovery_count() == 0 ? 2 : 1;
+    std::int64_t day = 1;
+    const Status status = run_with_recovery(job, [&] {
+      for (; day <= last_day; ++day) {
+        run_attempt(job, false, day);
+        kill_once(job, 2);
+      }
+    });
+    EXPECT_THAT(status.message(), HasSubstr("the result differs"));
+  });
 }
 
 // See journal/union-bytes-in-a-result-hash.md.
