@@ -263,6 +263,19 @@ TEST_F(ManualSubgroupRecovery, ARestartedRankIsRefusedAfterALoopOnASubgroupOfIts
         run_loop(job, {.initial = day, .on_apply = make_killer(job, day == 2 ? 2 : -1)});
       });
     }
+    EXPECT_THAT(status.message(), HasSubstr("rank 2 of the job was restarted with all ranks of its subgroup"));
+  });
+}
+
+TEST_F(ManualSubgroupRecovery, ARestartedRankIsRefusedAfterALoopOnASubgroupOfItsOwnWithoutABarrier) {
+  run_on_ranks(kOptions, [&](Communicator& job) {
+    Status status;
+    for (std::uint64_t day = 1; day <= 2 && status.ok(); ++day) {
+      status = retry_attempt(job, [&] {
+        if (std::optional<Communicator> group = job.split(job.rank())) DepositLoop{.initial = day}.run_steps(*group);
+        run_loop(job, {.initial = day, .on_apply = make_killer(job, day == 2 ? 2 : -1)});
+      });
+    }
     EXPECT_THAT(status.message(), HasSubstr("rank 2 of the subgroup was restarted"));
   });
 }
