@@ -446,7 +446,7 @@ TEST_F(RestartedSubgroup, IsRefusedAfterARestartBetweenTheFirstTwoDaysWithoutIde
 class UnionInSubgroupCarry : public ManualSubgroupRecovery {
  protected:
   static constexpr const char* kUnhashedCarry =
-      "not applicable: Clang cannot find the padding of a union, so the carry is never hashed";
+      "not applicable: Clang cannot find the padding of a union, so the carry of a known retry is not hashed";
 
   struct LiteralBook {
     std::optional<std::int64_t> best_bid;
@@ -607,9 +607,6 @@ TEST_F(UnionInSubgroupCarry, DistinguishesTwoDaysOfOneRunWithRecovery) {
 
 // See journal/union-bytes-in-a-result-hash.md.
 TEST_F(KnownIssueUnionInSubgroupCarry, IsRetriedByTheProgramWithoutAnIdentity) {
-#ifdef __clang__
-  GTEST_SKIP() << kUnhashedCarry;
-#endif
   const Records records = run_on_ranks(kOptions, [&](Communicator& job) {
     print_record(describe_status(retry_attempt(job, make_failing_attempt(job, false))));
   });
