@@ -10,6 +10,6 @@
 
 **Cost.** A valid retry can be refused again, even with an identity, if the carry has a union and no `constexpr` constructor.
 
-**Open.** Two days of a literal type with a union can still be mixed, because its bytes do not tell a retry from another day. A pointer or a volatile member also prevents the cast, and so can count as a union.
+Two days of a literal type with a union or a pointer could still be mixed, until [a later fix](unhashed-carry-mixed-two-days.md).
 
-**Tests.** `UnionInSubgroupCarry.IsNotAssumedForATypeWithoutAConstexprConstructor` and the assertions in `padding_test.cpp`. `KnownIssueUnionInSubgroupCarry.*` shows the cost and the open case.
+**Tests.** `UnionInSubgroupCarry.IsNotAssumedForATypeWithoutAConstexprConstructor` and the assertions in `padding_test.cpp`. `KnownIssueUnionInSubgroupCarry.*` shows the cost.

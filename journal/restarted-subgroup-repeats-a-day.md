@@ -23,14 +23,28 @@ A rank that is lost between its first block and the next split has published not
 **Cost.** `split()` reduces 20 bytes for each rank instead of 8. A subgroup that repeats its first block on purpose, while another runs new loops, is refused if all its ranks restart.
 Calls inside the refused attempt have already returned, so a program must use its results only after `run_with_recovery` has succeeded.
 
-**Open.** The repetition is still missed in these cases:
+## The second version
 
-- The program calls `recover()` itself or uses `create_subgroup`. Then no call marks the end of a day, or none reaches the other subgroups.
-- The other ranks complete no new loop in that block, or a second fault hits the added all-reduce.
-- The loss falls between the first block and the next split, and the subgroups have different configurations or the days have equal ones.
-- The restarted ranks omit the first block, but not a later finished one.
+That check missed programs that call `recover()` themselves, as all in C and Python do, and ranks that omit the first block but repeat a later one. An independent model tester
+added a restart between the first two days without identities. Three changes fix these:
 
-**Tests.** `RestartedSubgroup.*` and `SubgroupSequence.ASubgroupWhoseRanksAllRestartDoesNotRepeatAnEarlierDay`. `KnownIssueRestartedSubgroup.*` shows the first open case.
+- Outside `run_with_recovery`, a block lasts from a `split()` of the job until its next other call succeeds, and the check precedes that call. All ranks learn from the split whether it is needed.
+  A further split ends no block, since one attempt may have several.
+- The restarted ranks report a hash of their loops' identities, and each other rank looks it up among all its own finished blocks. That replaces the estimate from another rank's first block.
+- Loops with neither an identity nor a directory are refused whenever their configurations repeat a finished block, whatever their results. That was already the rule with a surviving member.
 
-An independent model tester of this fix found the third case without identities. No surviving process has the lost rank's first result, so its repetition of day 1 looks like a valid restart that omits day 1.
-Refusing both would fail valid programs, and the table above excludes an earlier exchange. `KnownIssueRestartedSubgroup.IsRefusedAfterARestartBetweenTheFirstTwoDaysWithoutIdentities` shows it.
+**Cost.** After such a restart, two all-reduces precede that call, each with its own timeout, and even a nonblocking call waits for them. A process keeps two set entries for each named loop.
+Restarted ranks that correctly omit an unnamed day are now refused. So is a program's own retry of two blocks in which only the restarted subgroup repeats the first; its calls are those of two mixed days.
+
+**What remains.** The loop of such a subgroup has the right result for the arguments that it was given. What mixes is the program's next plain call on the job, and the library cannot know
+in general which results that call uses. The repetition is missed in these cases:
+
+| Case | Why |
+|---|---|
+| A program's own recovery makes a call of the job between the split and the loop | Every later call would need the check, in programs that may never run a loop |
+| `create_subgroup` | It reaches no other subgroup, so they cannot agree on an added call |
+| The other ranks complete no new loop in that block | It equals a valid recomputation of lost output |
+| A later block than the first is repeated, and has directories, or identities that no other rank has had | The lost process alone knew it; spreading every rank's history would let each split grow without a bound |
+| A second fault hits the added calls | Retrying the block instead would never end if its ranks leave it further apart than the timeout |
+
+**Tests.** `RestartedSubgroup.*` and `SubgroupSequence.ASubgroupWhoseRanksAllRestartDoesNotRepeatAnEarlierDay`. `KnownIssueRestartedSubgroup.*` shows the first remaining case.

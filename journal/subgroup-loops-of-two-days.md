@@ -40,6 +40,7 @@ When the result decides, `apply` has already seen mixed states, and checkpoints 
 a value mask, and the whole result of a rounding operator under `--parenthesisation layout`.
 
 **Limit.** Suppose that the rank dies between two such days, and that the survivors' inputs are equal on both. Every process then makes the same calls with the same data as in a valid
-program that retries day 1 after a failed later call, so no check can refuse only the first. [Another entry](restarted-subgroup-repeats-a-day.md) covers subgroups without a survivor.
+program that retries day 1 after a failed later call, so I held that no check can refuse only the first. I had overlooked [which call has failed](unhashed-carry-mixed-two-days.md).
+[Another entry](restarted-subgroup-repeats-a-day.md) covers subgroups without a survivor.
 
 **Tests.** `SubgroupSequence.*` and `ManualSubgroupRecovery.*`.

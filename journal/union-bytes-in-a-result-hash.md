@@ -13,8 +13,6 @@ attempts are known to be retries. Omitting every carry of a loop with an identit
 
 **Open.** A program that calls `recover()` itself and has no identity can still be refused. Only the bytes can tell its retry from a second day, and the message asks for an identity.
 
-**Open under Clang.** An independent model tester of these fixes mixed two days with a carry of over 512 bytes of doubles. Clang cannot find the padding of such a type, or of a union,
-so the carry is never hashed. I tried no fix; hashing every byte would refuse valid retries. Under Clang, `StillDistinguishesTwoDaysWithoutIdentities` is an expected failure.
-By the code, the same holds for a type with a floating-point field or padding and no `constexpr` constructor; that was not run.
+[A later fix](unhashed-carry-mixed-two-days.md) removed most of that cost, and the same gap for more types under Clang.
 
 **Tests.** `UnionInSubgroupCarry.*` and `KnownIssueUnionInSubgroupCarry.*`.

@@ -442,6 +442,28 @@ TEST_F(RestartedSubgroup, IsRefusedAfterARestartBetweenTheFirstTwoDaysWithoutIde
   for (int rank = 0; rank < 3; ++rank) EXPECT_THAT(records.at(rank), testing::ElementsAre("day 1"));
 }
 
+using KnownIssueRestartedSubgroup = RestartedSubgroup;
+
+// See journal/restarted-subgroup-repeats-a-day.md.
+TEST_F(KnownIssueRestartedSubgroup, IsRefusedIfACallOfTheJobPrecedesItsLoop) {
+  const Records records = run_on_ranks(kOptions, [&](Communicator& job) {
+    const std::uint64_t last_day = job.get_recovery_count() == 0 ? 2 : 1;
+    for (std::uint64_t day = 1; day <= last_day; ++day) {
+      DepositLoop loop{.deposit = day, .on_apply = make_killer(job, day == 2 ? 2 : -1)};
+      loop.options.output.identity = {{"day", std::to_string(day)}};
+      const Status status = retry_attempt(job, [&] {
+        std::optional<Communicator> group = job.split(job.rank() / 2);
+        job.barrier().throw_if_failed();
+        if (group) loop.run_steps(*group);
+        job.barrier().throw_if_failed();
+      });
+      if (status.ok()) print_record("day " + std::to_string(day));
+    }
+  });
+  if (is_rank_process()) return;
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(records.at(2), testing::Not(testing::ElementsAre("day 1", "day 1"))), "day 1");
+}
+
 // The carry has an empty std::optional, whose payload differs between attempts.
 class UnionInSubgroupCarry : public ManualSubgroupRecovery {
  protected:
