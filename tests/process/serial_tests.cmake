@@ -1,0 +1,4 @@
+# CTest reads this file after it has discovered the tests.
+# This test touches 8 GiB of new memory. In a virtual machine, those page faults can exceed its timeout if other tests
+# compete for its cores. See journal/tests-near-their-timeouts.md.
+set_tests_properties(LongVectors.CountsAbove31BitsGiveExactResults PROPERTIES RUN_SERIAL TRUE)
