@@ -104,8 +104,8 @@ TEST_F(ClusterFinishedLoop, ASharedDirectorySurvivesADrainOfAllHosts) {
 
 TEST_F(ClusterFinishedLoop, ARestartedLauncherGetsTheRecordOfASubgroupsLoopAgain) {
   ASSERT_NO_FATAL_FAILURE(finish_subgroup_loop_on_second_host("--takeover-after 100ms"));
-  for (const std::filesystem::path path : std::filesystem::recursive_directory_iterator(get_state_home(0))) {
-    if (path.extension() == ".outputs") resize_file(path, 0);
+  for (const auto& entry : std::filesystem::recursive_directory_iterator(get_state_home(0))) {
+    if (entry.path().extension() == ".outputs") resize_file(entry.path(), 0);
   }
   ASSERT_NO_FATAL_FAILURE(restart_launcher(0));
   ASSERT_TRUE(wait_until([&] { return has_holder_entries(0); }));
