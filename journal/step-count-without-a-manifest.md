@@ -6,9 +6,14 @@
 
 **Cause.** Only the manifest stores the step count.
 
-**Fix.** The run id in every block and checkpoint is a hash that covers it. The launcher tries the counts from the latest checkpoint's step upwards, until the hash matches.
+**Fix.** The run id in every block and checkpoint is a hash that covers it. The launcher tries all valid counts, until the hash matches.
 I had expected that the ranks would have to restore the manifest.
 
 **Tests.** `ChangedInput.AnEarlierRunWithoutItsManifestOnOneHostResumesWithoutTheStepCount` and `ResumedStepCount.ADirectoryWithoutItsManifestKeepsItsStepCount`.
 
-**Cost.** Another run's files match no count, so the search ends after a million. A run with more unsaved steps than that still needs `--steps`.
+**Cost.** Another run's files match no count, so their refusal follows a whole search.
+
+## The search ended after a million counts
+The first fix built a manifest for each candidate, so a run with more unsaved steps still needed `--steps`. The id is a sum with one term for each parameter, and the search now computes only
+the two terms that change. It covers all 16,777,216 counts. Refusing another run took 0.27 to 0.30 s, and 0.41 to 0.53 s before, in three alternating runs.
+Test: `ResumedStepCount.ADirectoryWithoutItsManifestMayHaveMillionsOfUnsavedSteps`.

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 #include <cstdlib>
-#include <map>
+#include <set>
 #include <stdexcept>
 
 #include "loop/configuration_check.hpp"
@@ -69,32 +69,25 @@ std::optional<std::uint64_t> inspect_step_count(
   return std::nullopt;
 }
 
-// Maps the run id of each checkpoint, and of each part file's first block, to the step of its latest checkpoint or 0.
-std::map<std::uint64_t, std::uint64_t> list_stored_runs(const storage::Directory& directory) {
-  std::map<std::uint64_t, std::uint64_t> runs;
+// Returns the run ids of the checkpoints, and of each part file's first block.
+std::set<std::uint64_t> list_stored_runs(const storage::Directory& directory) {
+  std::set<std::uint64_t> runs;
   for (const std::string& name : directory.list_files()) {
     if (storage::parse_checkpoint_name(name, storage::CheckpointKind::kSnapshot)) {
       const std::optional<storage::CheckpointFile> file = storage::read_checkpoint_file(directory, name);
-      if (file) runs[file->run_id] = std::max(runs[file->run_id], file->checkpoint.step);
+      if (file) runs.insert(file->run_id);
     } else if (storage::parse_part_name(name)) {
       const std::optional<storage::StoredBlock> block = storage::PartReader(directory, name).read_next_block();
-      if (block) runs.try_emplace(block->header.run_id);
+      if (block) runs.insert(block->header.run_id);
     }
   }
   return runs;
 }
 
-// Returns the step count with which `options` has the id of the directory's files. Those of another run match none, so
-// the number of candidates is bounded.
-std::optional<std::uint64_t> search_step_count(const storage::Directory& directory, OutputOptions options) {
-  constexpr std::uint64_t kMaxUnsavedStepCount = 1'000'000;
-  std::string& value = std::ranges::find(options.identity, kStepCountName, &RunIdentity::value_type::first)->second;
-  for (const auto& [run_id, saved_step] : list_stored_runs(directory)) {
-    for (std::uint64_t count = saved_step; count - saved_step <= kMaxUnsavedStepCount; ++count) {
-      value = std::to_string(count);
-      const storage::Manifest manifest = storage::make_manifest(options, count, 0);
-      if (manifest.run_id == run_id || manifest.identity_id == run_id) return count;
-    }
+// Returns the step count with which `options` has the id of the directory's files.
+std::optional<std::uint64_t> search_step_count(const storage::Directory& directory, const OutputOptions& options) {
+  for (const std::uint64_t run_id : list_stored_runs(directory)) {
+    if (const auto count = storage::find_step_count(options, kStepCountName, run_id, kMaxStepCount)) return count;
   }
   return std::nullopt;
 }

@@ -1,6 +1,6 @@
 #include "loop/storage/manifest.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
@@ -31,11 +31,15 @@ Json parse_json(std::string_view text, int max_depth) {
 }
 
 // A sum, so that the order of the parameters does not matter.
+std::uint64_t hash_name(std::string_view name) { return compute_checksum(std::as_bytes(std::span(name))); }
+
+std::uint64_t hash_parameter(std::uint64_t name_hash, std::string_view value) {
+  return compute_checksum(std::as_bytes(std::span(value)), name_hash);
+}
+
 std::uint64_t hash_identity(const RunIdentity& identity) {
   std::uint64_t hash = 0;
-  for (const auto& [name, value] : identity) {
-    hash += compute_checksum(std::as_bytes(std::span(value)), compute_checksum(std::as_bytes(std::span(name))));
-  }
+  for (const auto& [name, value] : identity) hash += hash_parameter(hash_name(name), value);
   return hash;
 }
 
@@ -102,6 +106,24 @@ Manifest make_manifest(const OutputOptions& options, std::uint64_t step_count, i
   manifest.added_identity = options.added_identity;
   manifest.run_id = hash_identity(manifest.identity);
   return manifest;
+}
+
+// An id is a sum of one term for each parameter, so a candidate changes only two terms.
+std::optional<std::uint64_t> find_step_count(const OutputOptions& options, std::string_view parameter_name,
+                                             std::uint64_t run_id, std::uint64_t max_step_count) {
+  const std::array name_hashes{hash_name(parameter_name), hash_name(kStepCountName)};
+  const Manifest base = make_manifest(options, 0, 0);
+  const std::uint64_t base_terms =
+      hash_parameter(name_hashes[0], find_value(base.identity, std::string(parameter_name))) +
+      hash_parameter(name_hashes[1], "0");
+  for (std::uint64_t count = 1; count <= max_step_count; ++count) {
+    const fmt::format_int digits(count);
+    const std::string_view value(digits.data(), digits.size());
+    const std::uint64_t change =
+        hash_parameter(name_hashes[0], value) + hash_parameter(name_hashes[1], value) - base_terms;
+    if (base.run_id + change == run_id || base.identity_id + change == run_id) return count;
+  }
+  return std::nullopt;
 }
 
 void check_same_identity(const RunIdentity& found, const RunIdentity& expected, std::string_view origin) {

@@ -50,6 +50,11 @@ struct Manifest {
 
 // Adds the step count to the identity, and the rank count unless the options allow another.
 [[nodiscard]] Manifest make_manifest(const OutputOptions& options, std::uint64_t step_count, int rank_count);
+// Returns the step count with which make_manifest gives `run_id` as its run_id or identity_id. `options` allows another
+// rank count, and its identity has the step count too, as `parameter_name`.
+[[nodiscard]] std::optional<std::uint64_t> find_step_count(const OutputOptions& options,
+                                                           std::string_view parameter_name, std::uint64_t run_id,
+                                                           std::uint64_t max_step_count);
 
 // Both throw an error that names `origin`, the first parameter that differs, and both of its values. check_same_run
 // does not compare run_id and origin_id, which a job takes from the stored run.

@@ -44,6 +44,21 @@ TEST_F(ResumedStepCount, ADirectoryWithoutItsManifestKeepsItsStepCount) {
   EXPECT_EQ(run_replay("-n 2 --generate 200000 --resume --verify", {"--output", path})["first_step"], 13);
 }
 
+TEST_F(ResumedStepCount, ADirectoryWithoutItsManifestMayHaveMillionsOfUnsavedSteps) {
+  const std::filesystem::path path = directory.get_path() / "0";
+  for (const std::string options : {"--steps 8000000", "--resume"}) {
+    remove(path / "manifest.json");
+    Subprocess job(make_rankscan_command(
+        "replay -n 1 --generate 8000000 --window 1 --checkpoint-interval 20ms --io-timeout 300s " + options,
+        {"--output", path}));
+    ASSERT_TRUE(wait_until([&] { return exists(path / "manifest.json"); })) << job.read_standard_error();
+    wait_for_next_checkpoint(path);
+    ::kill(job.get_pid(), SIGTERM);
+    const ProcessResult result = job.wait();
+    EXPECT_THAT(result.standard_error, testing::HasSubstr("of 8000000 steps")) << result;
+  }
+}
+
 TEST_F(ResumedStepCount, AHostWithATradeFileTakesTheStepCountOfAnotherHostsShards) {
   const std::string file = directory.get_path() / "trades.bin";
   const std::string shards = directory.get_path() / "shards";
