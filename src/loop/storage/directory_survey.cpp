@@ -244,7 +244,11 @@ void DirectorySurvey::check_creators(const std::vector<LeaderReport>& reports) c
 
 void DirectorySurvey::create_directories(const Findings& findings, bool is_first_only) {
   may_have_created_directory_ = true;
-  const RunStart start = findings.run_start.value_or(RunStart{manifest_->run_id, findings.reports.front().launch_id});
+  // A host that has left may have created its manifest in an earlier attempt, and may return with it.
+  if (is_resumed_ && !findings.run_start) proposed_origin_id_ = io_.group.reduce_max(proposed_origin_id_);
+  if (!is_resumed_ || proposed_origin_id_ == 0) proposed_origin_id_ = findings.reports.front().launch_id;
+  const RunStart start = findings.run_start.value_or(RunStart{manifest_->run_id, proposed_origin_id_});
+  proposed_origin_id_ = start.origin_id;
   // A job that resumes joins the run of a concurrent job that creates the manifest first.
   if (!is_resumed_) run_start_ = start;
   std::optional<Manifest> manifest;

@@ -79,6 +79,7 @@ class DirectorySurvey {
   bool has_opened_directory_ = false;
   std::set<std::uint64_t> known_creator_ids_;  // Of the directories that this process has seen the job accept.
   RunStart run_start_;                         // Zero until the job is committed to a run.
+  std::uint64_t proposed_origin_id_ = 0;       // Of the latest attempt to create directories.
 };
 
 }  // namespace rankscan::storage

@@ -110,6 +110,30 @@ TEST(DirectoryIdentity, ARunWithoutAnIdentityContinuesOnAnEmptySpareAndResumesOn
   EXPECT_EQ(check_saved_output(config), kModelStepCount);
 }
 
+TEST(DirectoryIdentity, AHostThatIsLostAfterItHasCreatedTheFirstManifestBelongsToTheRun) {
+  const ModelJobConfig config{.disks = make_local_config().disks, .resume = true, .has_identity = false};
+  {
+    ModelJob job(config);
+    bool is_lost = false;
+    const auto replace_host = [&] {
+      job.config.disks[0] = std::make_shared<ModelDisk>();
+      job.replace_launcher();
+    };
+    for (std::uint64_t index = 0; index < 100; ++index) {
+      job.inject_fault(0, index, [&] {
+        if (std::ranges::count(config.disks[0]->list_paths("/data/output/"), "/data/output/manifest.json") > 0 &&
+            !std::exchange(is_lost, true)) {
+          job.kill_host(0, replace_host);
+        }
+        return 0;
+      });
+    }
+    ASSERT_EQ(job.run().message(), "");
+    ASSERT_TRUE(is_lost);
+  }
+  run_until_step(config, kModelStepCount);
+}
+
 TEST(DirectoryIdentity, AResumeAcceptsASpareWhoseEarlierRunHasTheSameIdentity) {
   const ModelJobConfig earlier = make_local_config();
   run_until_step(earlier, kModelStepCount);

@@ -56,6 +56,8 @@ class ModelJob {
   // Kills the host's ranks. Before they restart, the job calls `before_restart`, which may change the config.
   void kill_host(int host, std::function<void()> before_restart);
   void kill_job();
+  // For `before_restart`: later processes have another launch id.
+  void replace_launcher() { launch_id_ = storage::generate_unique_id(); }
   // Lets them complete all file operations that they had queued. Returns at once.
   void continue_stopped_processes();
   void wait_for_stopped_processes();
