@@ -89,6 +89,7 @@ int run_replay(ReplayOptions options) {
   replay::ReplayConfig& config = options.config;
   config.is_blocking = options.commit == "blocking";
   config.closing_path = options.input.closing_path;
+  replay::check_closing_directory_responds(config);
   replay::create_directory_for_closing_file(config);
   const PreparedInput input(options.input, options.launch, config.is_verified, config);
 

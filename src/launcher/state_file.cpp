@@ -4,10 +4,8 @@
 #include <fmt/format.h>
 #include <sys/file.h>
 #include <sys/stat.h>
-#include <sys/wait.h>
 #include <xxhash.h>
 
-#include <csignal>
 #include <fstream>
 #include <sstream>
 #include <thread>
@@ -17,7 +15,7 @@
 #include "system/clock.hpp"
 #include "system/diagnostic.hpp"
 #include "system/file_io.hpp"
-#include "system/polling.hpp"
+#include "system/probe_process.hpp"
 #include "system/system_error.hpp"
 #include "transport/sodium_support.hpp"
 
@@ -83,41 +81,19 @@ void create_durable_directory(const fs::path& path) {
   sync_directory(path.parent_path());
 }
 
-// Throws Error if creating `directory`, or a file in it, blocks for `timeout_ns`. A child process tries that, because a
-// process cannot exit while one of its threads is blocked on a disk. The caller's own attempt reports other errors.
-// It also throws for a pending termination signal, which ends the process once the launcher's SignalSource is gone.
+// Throws Error if creating `directory`, or a file in it, blocks for `timeout_ns`. It also throws for a pending
+// termination signal, which ends the process once the launcher's SignalSource is gone.
 void check_directory_responds(const fs::path& directory, Nanoseconds timeout_ns) {
-  constexpr Nanoseconds kSignalCheckIntervalNs = 1'000'000'000;
-  std::array<int, 2> descriptors{};
-  check_system_call(::pipe2(descriptors.data(), O_CLOEXEC), "create a pipe");
-  const FileDescriptor read_end(descriptors[0]);
-  FileDescriptor write_end(descriptors[1]);
-  const pid_t process = check_system_call(::fork(), "start a process that checks the state directory");
-  if (process == 0) {
-    // A reader of the launcher's output would otherwise wait for this process too.
-    for (const int descriptor : {STDOUT_FILENO, STDERR_FILENO}) {
-      if (descriptor != write_end.get()) ::close(descriptor);
-    }
-    try {
-      create_durable_directory(directory);
-      open_file(directory, O_TMPFILE | O_WRONLY);
-    } catch (const std::exception&) {
-      ::_exit(EXIT_FAILURE);
-    }
-    ::_exit(EXIT_SUCCESS);
-  }
-  write_end = {};
-  const Nanoseconds deadline = add_duration(get_monotonic_time(), timeout_ns);
-  while (!wait_until_readable(read_end.get(), std::min(deadline, get_monotonic_time() + kSignalCheckIntervalNs))) {
-    const bool has_timed_out = get_monotonic_time() >= deadline;
-    if (!has_timed_out && !is_termination_signal_pending()) continue;
-    ::kill(process, SIGKILL);
-    const std::string duration = has_timed_out ? fmt::format("for {} (--recover-timeout)", format_duration(timeout_ns))
-                                               : "until a termination signal";
-    throw Error(StatusCode::kUnavailable,
-                fmt::format("the state directory '{}' has blocked {}", directory.string(), duration));
-  }
-  ::waitpid(process, nullptr, 0);
+  const auto create_file = [&] {
+    create_durable_directory(directory);
+    open_file(directory, O_TMPFILE | O_WRONLY);
+  };
+  if (run_probe_process(create_file, timeout_ns, is_termination_signal_pending)) return;
+  const std::string duration = is_termination_signal_pending()
+                                   ? "until a termination signal"
+                                   : fmt::format("for {} (--recover-timeout)", format_duration(timeout_ns));
+  throw Error(StatusCode::kUnavailable,
+              fmt::format("the state directory '{}' has blocked {}", directory.string(), duration));
 }
 
 FileIdentity read_identity(const FileDescriptor& file, const fs::path& path) {

@@ -20,6 +20,7 @@
 #include "replay/worker/replay_report.hpp"
 #include "system/clock.hpp"
 #include "system/diagnostic.hpp"
+#include "system/probe_process.hpp"
 
 namespace rankscan::replay {
 namespace {
@@ -77,6 +78,22 @@ bool has_closing_file(const std::filesystem::path& path, std::uint64_t books_has
   if (hash_text(text) != books_hash) return false;
   file.sync();
   return true;
+}
+
+[[noreturn]] void throw_closing_timeout(const ReplayConfig& config) {
+  throw std::runtime_error(fmt::format("writing --closing {} has blocked for {} (--io-timeout)", config.closing_path,
+                                       format_duration(config.io_timeout_ns)));
+}
+
+// `access` owns its data, because it outlives a timeout.
+void access_closing_file(const ReplayConfig& config, std::function<void()> access) {
+  check_closing_directory_responds(config);
+  const Nanoseconds deadline = add_duration(get_monotonic_time(), config.io_timeout_ns);
+  const std::shared_future<void> task = start_task(std::move(access));
+  while (task.wait_for(kMaxPollInterval) != std::future_status::ready) {
+    if (get_monotonic_time() >= deadline) throw_closing_timeout(config);
+  }
+  task.get();
 }
 
 }  // namespace
@@ -139,8 +156,7 @@ bool FinalTasks::write_closing_file(const Snapshot* result, const EventSource& s
   return wait_for_all_hosts([&] {
     if (!closing_write_.valid() || is_task_complete(closing_write_)) return true;
     if (get_monotonic_time() < deadline) return false;
-    throw std::runtime_error(fmt::format("writing --closing {} has blocked for {} (--io-timeout)", closing_path,
-                                         format_duration(config_.io_timeout_ns)));
+    throw_closing_timeout(config_);
   });
 }
 
@@ -166,9 +182,21 @@ ResultSummary summarize_result(const Snapshot& result, const EventSource& source
   return {result.digest, hash_text(format_books_file(list_named_books(result, source))), is_verified, result.step};
 }
 
+void check_closing_directory_responds(const ReplayConfig& config) {
+  if (config.closing_path.empty()) return;
+  if (!run_probe_process([&] { check_books_file_destination(config.closing_path); }, config.io_timeout_ns)) {
+    throw_closing_timeout(config);
+  }
+}
+
 void run_final_tasks_locally(const ReplayConfig& config, const ResultSummary& agreed) {
-  const bool needs_closing_file =
-      !config.closing_path.empty() && !has_closing_file(config.closing_path, agreed.books_hash);
+  const auto is_file_missing = std::make_shared<bool>(false);
+  if (!config.closing_path.empty()) {
+    access_closing_file(config, [is_file_missing, path = config.closing_path, hash = agreed.books_hash] {
+      *is_file_missing = !has_closing_file(path, hash);
+    });
+  }
+  const bool needs_closing_file = *is_file_missing;
   if (!needs_closing_file && (!config.is_verified || agreed.is_verified)) return;
   const char* const option = needs_closing_file ? "--closing" : "--verify";
   EventSource source(config.input);
@@ -189,7 +217,10 @@ void run_final_tasks_locally(const ReplayConfig& config, const ResultSummary& ag
         "{:016x}",
         option, result.digest, agreed.digest));
   }
-  if (needs_closing_file) write_books_file(config.closing_path, list_named_books(result, source));
+  if (!needs_closing_file) return;
+  access_closing_file(config, [path = config.closing_path, books = list_named_books(result, source)] {
+    write_books_file(path, books);
+  });
 }
 
 }  // namespace rankscan::replay

@@ -46,6 +46,9 @@ class FinalTasks {
 
 [[nodiscard]] ResultSummary summarize_result(const Snapshot& result, const EventSource& source, bool is_verified);
 
+// For a launcher. Throws if the directory of the closing file blocks for --io-timeout.
+void check_closing_directory_responds(const ReplayConfig& config);
+
 // For the launcher of a host that had no ranks when the job completed with the result `agreed`. It recomputes the books
 // unless the job has already done what `config` asks for. Throws if it cannot, or if it gets another result.
 void run_final_tasks_locally(const ReplayConfig& config, const ResultSummary& agreed);
