@@ -22,8 +22,11 @@ struct LoopState {
   bool must_check_block = false;           // The next call is the first since the split() of that block.
   int group_depth = 0;                     // The open call groups.
   std::uint64_t first_recovery_count = 0;  // Of the epoch in which this process joined the communicator.
-  std::uint64_t job_id = 0;                // Random. It outlives the job's launchers.
-  std::shared_ptr<void> result_log{};      // A loop::ResultLog, or null before the first loop.
+  // All ranks set it in an on_finish that can take long and leaves the output unchanged. The loop then checks that
+  // again.
+  bool should_audit_after_finish = false;
+  std::uint64_t job_id = 0;            // Random. It outlives the job's launchers.
+  std::shared_ptr<void> result_log{};  // A loop::ResultLog, or null before the first loop.
   std::optional<UnconfirmedLoopEnd> unconfirmed_end{};
   std::shared_ptr<LoopReporter> reporter = std::make_shared<LoopReporter>();
   std::shared_ptr<OutputTracker> output_tracker{};  // That of the job's communicator.

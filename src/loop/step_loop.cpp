@@ -63,7 +63,8 @@ class LoopRunner {
 
  private:
   bool report_disk_failure();
-  bool run_epoch();
+  bool run_recoverable(bool (LoopRunner::*phase)());
+  bool audit_output();
   bool run_and_save_steps();
   Snapshot select_snapshot(std::uint64_t max_step);
   Snapshot restore_state(std::uint64_t max_step);
@@ -113,7 +114,7 @@ void LoopRunner::run_attempt() {
     if (detail::get_loop_state(communicator).is_subgroup)
       sequence_check_.emplace(communicator, key_, call_, !context_.options.output.directory.empty());
     unconfirmed_end.reset();
-    const bool is_complete = run_epoch();
+    const bool is_complete = run_recoverable(&LoopRunner::run_and_save_steps);
     if (is_complete) {
       // This loop has saved its own output first, so a resume repeats none of its steps.
       output_holders_.check_earlier_output(communicator, output_id_);
@@ -142,11 +143,11 @@ bool LoopRunner::report_disk_failure() {
   return true;
 }
 
-// Returns true if the loop is complete.
-bool LoopRunner::run_epoch() {
+// Returns the result of `phase`. A failure of this host's disk in it starts a recovery.
+bool LoopRunner::run_recoverable(bool (LoopRunner::*phase)()) {
   const ScopedLoopSignal signal(detail::get_loop_state(context_.communicator).reporter, LoopSignal::kRecoverable);
   try {
-    return run_and_save_steps();
+    return (this->*phase)();
   } catch (const Error&) {
     throw;
   } catch (const std::exception& error) {
@@ -219,10 +220,17 @@ JobRequest LoopRunner::agree_on_halt_request() {
   return request;
 }
 
+// After complete_output(). Returns true if the output is still complete. It reads no part file again.
+bool LoopRunner::audit_output() { return !context_.store || context_.store->finish({}).is_empty(); }
+
 void LoopRunner::deliver_result(bool is_stopped) {
   summary_ = {result_.step, is_stopped, result_.digest, result_.statistics};
   if (context_.options.on_finish) {
     context_.invoke_callback(context_.options.on_finish, summary_, result_.carry);
+  }
+  if (std::exchange(detail::get_loop_state(context_.communicator).should_audit_after_finish, false) &&
+      !run_recoverable(&LoopRunner::audit_output)) {
+    throw RecoveryRequest("output was lost after the last step");
   }
   // No rank leaves while another one could still die without having delivered the result.
   run_final_barrier(context_.communicator);

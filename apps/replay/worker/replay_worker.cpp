@@ -12,6 +12,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/loop_state.hpp"
 #include "common/loop_report.hpp"
 #include "loop/loop_entry.hpp"
 #include "rankscan/builtin_operators.hpp"
@@ -160,6 +161,7 @@ class ReplayWorker {
 
   void on_finish(const StepLoopSummary& summary, std::span<const std::byte> carry) {
     is_complete_ = !summary.is_stopped && finish_replay(summary, carry);
+    detail::get_loop_state(communicator_).should_audit_after_finish = is_complete_;
     if (!is_complete_ && is_reporter()) monitor_->on_stop();
   }
 

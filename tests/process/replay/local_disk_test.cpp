@@ -2,6 +2,7 @@
 // records.
 #include <fmt/core.h>
 #include <gmock/gmock.h>
+#include <sys/stat.h>
 
 #include <csignal>
 #include <memory>
@@ -93,6 +94,20 @@ class LocalDisks : public testing::Test {
     EXPECT_THAT(errors, testing::ContainsRegex("error: [^\n]*" + message));
     start_hosts("--resume");
     expect_all_records({0, 1, 2, 3});
+  }
+
+  // Calls `inject_fault` after the last step, while the job waits for the closing file of host 0.
+  void run_with_fault_during_closing(const std::function<void()>& inject_fault) {
+    workload = "--generate 40000 --steps 100";
+    const std::filesystem::path pipe_path = directory.get_path() / "closing-pipe";
+    const std::filesystem::path closing_path = directory.get_path() / "closing.csv";
+    ASSERT_EQ(::mkfifo(pipe_path.c_str(), 0600), 0);
+    for (int host = 0; host < kHostCount; ++host) {
+      start_host(host, "--timeout 30s --closing " + (host == 0 ? pipe_path : closing_path).string());
+    }
+    ASSERT_TRUE(wait_until([&] { return exists(closing_path); }));
+    inject_fault();
+    EXPECT_EQ(Subprocess({"cat", pipe_path}).wait().exit_status, 0);
   }
 
   // Lockstep makes a job last long enough for a fault to arrive while it runs.
@@ -193,6 +208,33 @@ TEST_F(LocalDisks, AHostWhoseDirectoryDisappearsIsEvicted) {
   wait_for_next_checkpoint(get_output_path(kFaultyHost));
   std::filesystem::rename(get_output_path(kFaultyHost), directory.get_path() / "moved");
   expect_eviction();
+}
+
+TEST_F(LocalDisks, APartFileThatIsRemovedDuringTheFinalTasksIsRecomputed) {
+  ASSERT_NO_FATAL_FAILURE(run_with_fault_during_closing([&] {
+    EXPECT_TRUE(std::filesystem::remove(fmt::format("{}/part-{:05}", get_output_path(kFaultyHost), 2 * kFaultyHost)));
+  }));
+  expect_all_records({0, 1, 2, 3});
+}
+
+TEST_F(LocalDisks, AHostWhoseDirectoryDisappearsDuringTheFinalTasksIsEvicted) {
+  ASSERT_NO_FATAL_FAILURE(
+      run_with_fault_during_closing([&] { std::filesystem::remove_all(get_output_path(kFaultyHost)); }));
+  expect_eviction();
+}
+
+TEST_F(LocalDisks, AHostWithoutRanksWhoseClosingFileBlocksFailsAlone) {
+  const std::string pipe_path = directory.get_path() / "unread-pipe";
+  ASSERT_EQ(::mkfifo(pipe_path.c_str(), 0600), 0);
+  ASSERT_NO_FATAL_FAILURE(run_with_fault_during_closing([&] {
+    start_host(kSpare, "--timeout 30s --io-timeout 4s --closing " + pipe_path);
+    EXPECT_TRUE(
+        wait_until([&] { return hosts[kSpare]->read_standard_error().find("waits as a spare") != std::string::npos; }));
+  }));
+  expect_all_records({0, 1, 2, 3});
+  const ProcessResult result = hosts[kSpare]->wait();
+  EXPECT_EQ(result.exit_status, 1) << result;
+  EXPECT_THAT(result.standard_error, HasSubstr("unread-pipe has blocked for 4s (--io-timeout)"));
 }
 
 TEST_F(LocalDisks, TheOutputOfADrainedHostIsRecomputedAndItsOwnCopyStaysValid) {
