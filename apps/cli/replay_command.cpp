@@ -46,7 +46,8 @@ void print_result(const ReplayOptions& options, const replay::ReplayMonitor& mon
 }
 
 // A host that has lost its ranks may have the result of an earlier attempt, and may not have completed its tasks.
-void report_success(const ReplayOptions& options, const replay::ReplayMonitor& monitor) {
+void report_success(const ReplayOptions& options, const replay::ReplayMonitor& monitor,
+                    replay::ClosingVersion closing_version) {
   if (!monitor.has_result()) {
     print_diagnostic("the job ended while this host was a spare; the hosts with ranks have its result");
   }
@@ -54,7 +55,7 @@ void report_success(const ReplayOptions& options, const replay::ReplayMonitor& m
   if (!summary) throw std::runtime_error("the job is complete, but its outcome is not that of a replay");
   replay::ReplayConfig remaining = options.config;
   if (monitor.get_progress().has_closing_file) remaining.closing_path.clear();
-  replay::run_final_tasks_locally(remaining, *summary);
+  replay::run_final_tasks_locally(remaining, *summary, closing_version);
   if (monitor.has_result()) print_result(options, monitor);
 }
 
@@ -89,7 +90,7 @@ int run_replay(ReplayOptions options) {
   replay::ReplayConfig& config = options.config;
   config.is_blocking = options.commit == "blocking";
   config.closing_path = options.input.closing_path;
-  replay::check_closing_directory_responds(config);
+  const replay::ClosingVersion closing_version = replay::inspect_closing_file(config);
   replay::create_directory_for_closing_file(config);
   const PreparedInput input(options.input, options.launch, config.is_verified, config);
 
@@ -97,7 +98,7 @@ int run_replay(ReplayOptions options) {
   const int job_status =
       launch_replay_workers(options.launch, {config, monitor.get_path(), options.launch.node_count > 0});
   if (job_status == EXIT_SUCCESS) {
-    report_success(options, monitor);
+    report_success(options, monitor, closing_version);
   } else {
     if (config.may_adopt_step_count) {
       config.step_count = replay::read_resumed_step_count(config).value_or(config.step_count);

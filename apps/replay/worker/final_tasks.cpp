@@ -80,9 +80,35 @@ bool has_closing_file(const std::filesystem::path& path, std::uint64_t books_has
   return true;
 }
 
+ClosingVersion read_closing_version(const std::filesystem::path& path) {
+  std::error_code error;
+  const std::filesystem::file_time_type time = std::filesystem::last_write_time(path, error);
+  return !error && std::filesystem::is_regular_file(path, error) ? ClosingVersion(time) : std::nullopt;
+}
+
+// Throws instead of replacing a file that has other books, and has changed since `known_version`.
+void replace_closing_file(const std::string& path, const std::vector<NamedBook>& books, ClosingVersion known_version) {
+  const auto check_version = [&] {
+    const ClosingVersion version = read_closing_version(path);
+    if (!version || version == known_version || has_closing_file(path, hash_text(format_books_file(books)))) return;
+    throw std::runtime_error(
+        fmt::format("--closing {} has changed while this host ran, and has other books; it is kept, because a later "
+                    "job may have written it",
+                    path));
+  };
+  check_version();
+  write_books_file(path, books);
+}
+
 [[noreturn]] void throw_closing_timeout(const ReplayConfig& config) {
   throw std::runtime_error(fmt::format("writing --closing {} has blocked for {} (--io-timeout)", config.closing_path,
                                        format_duration(config.io_timeout_ns)));
+}
+
+void check_closing_directory_responds(const ReplayConfig& config) {
+  if (!run_probe_process([&] { check_books_file_destination(config.closing_path); }, config.io_timeout_ns)) {
+    throw_closing_timeout(config);
+  }
 }
 
 // `access` owns its data, because it outlives a timeout.
@@ -182,14 +208,13 @@ ResultSummary summarize_result(const Snapshot& result, const EventSource& source
   return {result.digest, hash_text(format_books_file(list_named_books(result, source))), is_verified, result.step};
 }
 
-void check_closing_directory_responds(const ReplayConfig& config) {
-  if (config.closing_path.empty()) return;
-  if (!run_probe_process([&] { check_books_file_destination(config.closing_path); }, config.io_timeout_ns)) {
-    throw_closing_timeout(config);
-  }
+ClosingVersion inspect_closing_file(const ReplayConfig& config) {
+  if (config.closing_path.empty()) return std::nullopt;
+  check_closing_directory_responds(config);
+  return read_closing_version(config.closing_path);
 }
 
-void run_final_tasks_locally(const ReplayConfig& config, const ResultSummary& agreed) {
+void run_final_tasks_locally(const ReplayConfig& config, const ResultSummary& agreed, ClosingVersion initial_version) {
   const auto is_file_missing = std::make_shared<bool>(false);
   if (!config.closing_path.empty()) {
     access_closing_file(config, [is_file_missing, path = config.closing_path, hash = agreed.books_hash] {
@@ -218,9 +243,8 @@ void run_final_tasks_locally(const ReplayConfig& config, const ResultSummary& ag
         option, result.digest, agreed.digest));
   }
   if (!needs_closing_file) return;
-  access_closing_file(config, [path = config.closing_path, books = list_named_books(result, source)] {
-    write_books_file(path, books);
-  });
+  access_closing_file(config, std::bind_front(replace_closing_file, config.closing_path,
+                                              list_named_books(result, source), initial_version));
 }
 
 }  // namespace rankscan::replay

@@ -2,8 +2,10 @@
 // of any is the outcome of the job on all hosts.
 #pragma once
 
+#include <filesystem>
 #include <functional>
 #include <future>
+#include <optional>
 #include <string>
 
 #include "rankscan/communicator.hpp"
@@ -46,11 +48,15 @@ class FinalTasks {
 
 [[nodiscard]] ResultSummary summarize_result(const Snapshot& result, const EventSource& source, bool is_verified);
 
-// For a launcher. Throws if the directory of the closing file blocks for --io-timeout.
-void check_closing_directory_responds(const ReplayConfig& config);
+// The modification time of a regular closing file. Absent if there is none.
+using ClosingVersion = std::optional<std::filesystem::file_time_type>;
+
+// For a launcher at its start. Throws if the directory of the closing file blocks for --io-timeout.
+[[nodiscard]] ClosingVersion inspect_closing_file(const ReplayConfig& config);
 
 // For the launcher of a host that had no ranks when the job completed with the result `agreed`. It recomputes the books
-// unless the job has already done what `config` asks for. Throws if it cannot, or if it gets another result.
-void run_final_tasks_locally(const ReplayConfig& config, const ResultSummary& agreed);
+// unless the job has already done what `config` asks for. Throws if it cannot, or if it gets another result. It
+// replaces only `initial_version` of the closing file, because a later job may have run while this host was paused.
+void run_final_tasks_locally(const ReplayConfig& config, const ResultSummary& agreed, ClosingVersion initial_version);
 
 }  // namespace rankscan::replay

@@ -35,6 +35,12 @@ class LocalDisks : public testing::Test {
     hosts[host] = std::make_unique<Subprocess>(command);
   }
 
+  void join_spare(const std::string& options) {
+    start_host(kSpare, "--timeout 30s " + options);
+    EXPECT_TRUE(
+        wait_until([&] { return hosts[kSpare]->read_standard_error().find("waits as a spare") != std::string::npos; }));
+  }
+
   // The faulty host's launcher runs under `wrapper`.
   void start_hosts(const std::string& options, const Command& wrapper = {}) {
     for (int host = 0; host < kHostCount; ++host) start_host(host, options, host == kFaultyHost ? wrapper : Command());
@@ -226,15 +232,34 @@ TEST_F(LocalDisks, AHostWhoseDirectoryDisappearsDuringTheFinalTasksIsEvicted) {
 TEST_F(LocalDisks, AHostWithoutRanksWhoseClosingFileBlocksFailsAlone) {
   const std::string pipe_path = directory.get_path() / "unread-pipe";
   ASSERT_EQ(::mkfifo(pipe_path.c_str(), 0600), 0);
-  ASSERT_NO_FATAL_FAILURE(run_with_fault_during_closing([&] {
-    start_host(kSpare, "--timeout 30s --io-timeout 4s --closing " + pipe_path);
-    EXPECT_TRUE(
-        wait_until([&] { return hosts[kSpare]->read_standard_error().find("waits as a spare") != std::string::npos; }));
-  }));
+  ASSERT_NO_FATAL_FAILURE(run_with_fault_during_closing([&] { join_spare("--io-timeout 4s --closing " + pipe_path); }));
   expect_all_records({0, 1, 2, 3});
   const ProcessResult result = hosts[kSpare]->wait();
   EXPECT_EQ(result.exit_status, 1) << result;
   EXPECT_THAT(result.standard_error, HasSubstr("unread-pipe has blocked for 4s (--io-timeout)"));
+}
+
+TEST_F(LocalDisks, AHostWithoutRanksKeepsAClosingFileThatAnotherJobHasWrittenSinceItsStart) {
+  const std::string path = directory.get_path() / "spare.csv";
+  std::string expected;
+  ASSERT_NO_FATAL_FAILURE(run_with_fault_during_closing([&] {
+    join_spare("--closing " + path);
+    run_replay("-n 1 --generate 1000", {"--closing", path});
+    expected = read_file(path);
+  }));
+  const ProcessResult result = hosts[kSpare]->wait();
+  EXPECT_EQ(result.exit_status, 1) << result;
+  EXPECT_THAT(result.standard_error, HasSubstr("a later job may have written it"));
+  EXPECT_EQ(read_file(path), expected);
+}
+
+TEST_F(LocalDisks, AHostWithoutRanksReplacesTheClosingFileOfAnEarlierJob) {
+  const std::string path = directory.get_path() / "spare.csv";
+  run_replay("-n 1 --generate 1000", {"--closing", path});
+  ASSERT_NO_FATAL_FAILURE(run_with_fault_during_closing([&] { join_spare("--closing " + path); }));
+  const ProcessResult result = hosts[kSpare]->wait();
+  EXPECT_EQ(result.exit_status, 0) << result;
+  EXPECT_EQ(read_file(path), read_file(directory.get_path() / "closing.csv"));
 }
 
 TEST_F(LocalDisks, TheOutputOfADrainedHostIsRecomputedAndItsOwnCopyStaysValid) {
