@@ -99,6 +99,8 @@ void PartSet::copy_blocks(PartReader& reader, const std::vector<StoredBlock>& bl
     }
     if (buffer.get_steps() != block.get_steps()) return;
     append_block(buffer, block.header.rank);
+    // If the disk fills up, the next process keeps about half of this copy, and does not repeat all of it.
+    if (2 * unsynced_bytes_ >= current_part_->status.byte_count) sync_files();
   }
 }
 

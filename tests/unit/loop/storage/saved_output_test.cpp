@@ -96,6 +96,38 @@ TEST_F(SavedOutput, AFileThatIsRemovedBeforeItsSynchronisationIsForgotten) {
   EXPECT_THAT(parts.list_stored_steps(), testing::IsEmpty());
 }
 
+TEST_F(SavedOutput, ACopyOfUnsynchronisedBlocksAdvancesAlthoughTheDiskFillsUpInEachProcess) {
+  constexpr std::uint64_t kBlockCount = 100;
+  for (int process = 0; process < 50; ++process) {
+    ModelFileSystem file_system(disk);
+    const storage::Directory directory(file_system, kModelDirectory);
+    directory.create();
+    storage::PartGenerations generations{.next = static_cast<std::uint64_t>(process)};
+    for (int generation = 0; generation < process; ++generation) generations.stored.push_back(generation);
+    int operation_count = 0;  // Since this process has created its file.
+    file_system.before_operation = [&] {
+      return process > 0 && std::ssize(disk->list_paths(kPartPath)) > process && ++operation_count > 90 ? ENOSPC : 0;
+    };
+    storage::PartSet parts(directory, storage::PartKind::kOutput, 1, 2);
+    try {
+      parts.open({.step_count = kBlockCount}, generations, false);
+    } catch (const std::system_error&) {
+      continue;
+    }
+    if (process > 0) {
+      EXPECT_TRUE(parts.get_own_steps().contains(storage::StepRange{0, kBlockCount}));
+      return;
+    }
+    storage::BlockBuffer block;
+    for (std::uint64_t step = 0; step < kBlockCount; ++step) {
+      block.reset(step);
+      block.close_extent();
+      parts.append_block(block, 1);
+    }
+  }
+  ADD_FAILURE() << "no process has completed the copy";
+}
+
 TEST_F(SavedOutput, OutputThatTheDeviceCorruptsDuringTheJobIsRecomputed) {
   ModelJob job(config);
   inject_after_checkpoint(job, [&] { disk->corrupt_device(kPartPath, 100); });
