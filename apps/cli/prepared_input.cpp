@@ -11,6 +11,7 @@
 #include "replay/input/csv/books_file.hpp"
 #include "replay/input/csv/symbol_table.hpp"
 #include "replay/input/input_error.hpp"
+#include "replay/input/row_table.hpp"
 #include "replay/input/shards/shard_reader.hpp"
 #include "replay/job_size.hpp"
 #include "replay/output/output_options.hpp"
@@ -109,6 +110,19 @@ void check_same_naming(const replay::BookTable& opening, const replay::EventSumm
   std::ignore = symbols.add_stored_books(traded_names, trades.properties);
 }
 
+void check_stated_amounts(const replay::TradeInput& files, const replay::StatedAmounts::Table& amounts,
+                          replay::EventSource& source) {
+  try {
+    amounts.check_positions([&](std::uint32_t book) { return source.get_opening_position(book); });
+  } catch (const replay::InputError& error) {
+    if (std::ranges::equal(amounts.files, files.paths, {}, &replay::StatedAmounts::InputFile::name)) {
+      throw;
+    }
+    throw replay::InputError(fmt::format(
+        "{}. If that file was converted, convert it again to apply a correction or --ignore-column", error.what()));
+  }
+}
+
 }  // namespace
 
 void add_replay_input_options(CLI::App& command, ReplayInputOptions& options, replay::InputConfig& config) {
@@ -138,26 +152,19 @@ PreparedInput::PreparedInput(const ReplayInputOptions& options, LaunchOptions& l
     config.surcharge = replay::parse_surcharge(options.position_limit, options.surcharge_bps, input.fee_rate);
   }
   input.host_count = launch.get_host_count();
-  replay::StatedAmounts stated_amounts(options.files.csv.row_order == replay::RowOrder::kReverse);
-  std::vector<std::string> owner_columns;
+  replay::RowTable row_table;
   if (is_generated) {
     replay::check_event_count(input.event_count, options.files.expected_event_count);
   } else {
-    replay::TradeInput files = options.files;
-    files.stated_amounts = &stated_amounts;
-    files.owner_columns = &owner_columns;
-    input.trade_file = trade_file_.emplace(files).get_path().string();
+    input.trade_file = trade_file_.emplace(options.files).get_path().string();
     input.input_id = trade_file_->get_input_id();
+    row_table = replay::load_row_table(*replay::open_event_reader(input));
   }
   if (!options.opening_path.empty()) {
-    prepare_opening_books(options, owner_columns, input);
+    prepare_opening_books(options, row_table.owner_columns, input);
   }
   replay::EventSource source(input);
-  stated_amounts.check_positions(source.get_opening_books(), [&](const replay::EventSink& sink) {
-    source.visit_events({0, source.get_event_count()}, [&](std::uint64_t /*index*/, const replay::Event& event) {
-      sink({&event, 1});
-    });
-  });
+  check_stated_amounts(options.files, row_table.amounts, source);
   fit_launch_to_books(source.get_book_count(), launch);
   launch.identity = make_replay_identity(config, source);
   if (config.step_count == 0) {

@@ -97,6 +97,12 @@ std::vector<AffineState> EventSource::get_opening_books() const {
   return books;
 }
 
+Int128 EventSource::get_opening_position(std::uint32_t input_book) {
+  const Event event{.book = input_book};
+  const std::uint32_t book = renumbering_.renumber_events({&event, 1}).front().book;
+  return book < opening_books_.size() ? opening_books_[book][kPosition] : 0;
+}
+
 std::uint64_t EventSource::choose_step_count(std::optional<std::uint64_t> rank_count) const {
   return reader_->get_stored_step_count().value_or(
       rank_count ? replay::choose_step_count(event_count_, *rank_count, book_names_.size())

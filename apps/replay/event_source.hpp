@@ -40,6 +40,8 @@ class EventSource {
   [[nodiscard]] std::string get_account(std::size_t book) const;
   // The state of every book before event 0.
   [[nodiscard]] std::vector<AffineState> get_opening_books() const;
+  // `input_book` is an index into get_input_book_names().
+  [[nodiscard]] Int128 get_opening_position(std::uint32_t input_book);
   // The default of --steps: that of the shards, or else one that suits `rank_count`, or else the standard one.
   [[nodiscard]] std::uint64_t choose_step_count(std::optional<std::uint64_t> rank_count) const;
 

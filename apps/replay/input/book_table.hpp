@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <string>
+#include <tuple>
 #include <vector>
 
 namespace rankscan::replay {
@@ -30,6 +31,10 @@ struct RowTime {
   std::int16_t zone_minutes = 0;  // East of Greenwich. They have been subtracted from `values`.
   Zone zone = Zone::kAbsent;
   bool has_seconds = false;  // The time of day was written with seconds.
+
+  static auto get_fields(auto& self) {
+    return std::tie(self.values, self.scale, self.is_whole_day, self.zone_minutes, self.zone, self.has_seconds);
+  }
 };
 
 // Of those events of a book that have a time.
@@ -48,6 +53,7 @@ struct BookTable {
   std::vector<std::string> names;          // In order of first appearance.
   std::vector<TimeRange> time_ranges;      // By book. Books beyond its end have no times.
   std::vector<BookProperties> properties;  // Likewise.
+  std::vector<std::byte> row_table;        // See encode_row_table.
 };
 
 }  // namespace rankscan::replay

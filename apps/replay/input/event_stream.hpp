@@ -65,6 +65,9 @@ class EventReader {
   // Reads all events, if only the fingerprint can show that some are from another file.
   virtual void check_fingerprint() {}
 
+  // The bytes of BookTable::row_table, which no rank needs.
+  [[nodiscard]] virtual std::vector<std::byte> read_row_table() const { return {}; }
+
   // Checks that the events of `plan` are available, and reads ahead of them from now on.
   virtual void prepare_reads(const ReadPlan& /*plan*/) {}
   // Waits up to `timeout` for events that come from other hosts. Returns nullopt once the plan's events of `step` have

@@ -11,6 +11,7 @@
 #include "replay/input/csv/chunk_reader.hpp"
 #include "replay/input/csv/csv_reader.hpp"
 #include "replay/input/input_error.hpp"
+#include "replay/input/row_table.hpp"
 #include "replay/input/shards/shard_reader.hpp"
 #include "replay/input/text.hpp"
 
@@ -82,18 +83,17 @@ void check_final_line_end(const CsvColumns& columns, char last_character) {
 
 class FileSequenceReader {
  public:
-  FileSequenceReader(const TradeInput& input, const EventSink& sink)
+  // It fills `row_table`, except for the amounts.
+  FileSequenceReader(const TradeInput& input, StatedAmounts& amounts, RowTable& row_table, const EventSink& sink)
       : input_(input),
+        row_table_(row_table),
         sink_(sink),
         context_(
             input.csv, [this](std::span<const Event> events) { emit_events(events); }, input.paths.size()) {
-    context_.stated_amounts = input.stated_amounts;
+    context_.stated_amounts = &amounts;
   }
 
   void read_file(const std::string& path) {
-    if (context_.stated_amounts != nullptr) {
-      context_.stated_amounts->begin_file(path);
-    }
     if (std::filesystem::is_directory(path)) {
       read_stored_events(path, path);
     } else if (const std::optional<File> binary_file = read_csv_or_spool(path)) {
@@ -117,6 +117,7 @@ class FileSequenceReader {
       throw InputError(fmt::format("--where and --where-not leave none of the {} rows", filtered_row_count_));
     }
     check_event_count(event_count_, input_.expected_event_count);
+    row_table_.book_events = context_.book_events.take_table(input_.csv.row_order == RowOrder::kReverse);
     return {context_.symbols.get_book_names(), context_.time_order.get_time_ranges(),
             context_.symbols.get_properties()};
   }
@@ -135,6 +136,7 @@ class FileSequenceReader {
         throw InputError("the file is a part of a directory of shards; pass that directory");
       }
       if (!is_binary_trade_file(chunks.peek_text())) {
+        context_.stated_amounts->begin_file(path);
         read_csv_rows(chunks);
         return std::nullopt;
       }
@@ -159,8 +161,8 @@ class FileSequenceReader {
       input_.on_notice(fmt::format("{}: {}", chunks.get_name(), description));
       column_description_ = std::move(description);
     }
-    if (input_.owner_columns != nullptr && header.columns.owner_field != kNoField) {
-      input_.owner_columns->push_back(header.columns.names[header.columns.owner_field]);
+    if (header.columns.owner_field != kNoField) {
+      add_owner_column(header.columns.names[header.columns.owner_field]);
     }
     chunks.skip_bytes(header.start.offset);
     has_used_symbol_option_ = has_used_symbol_option_ || !header.columns.symbol.empty();
@@ -186,6 +188,20 @@ class FileSequenceReader {
     }
   }
 
+  void add_row_table(RowTable table) {
+    context_.stated_amounts->add_table(std::move(table.amounts));
+    context_.book_events.begin_converted_file(std::move(table.book_events));
+    for (const std::string& name : table.owner_columns) {
+      add_owner_column(name);
+    }
+  }
+
+  void add_owner_column(const std::string& name) {
+    if (std::ranges::count(row_table_.owner_columns, name) == 0) {
+      row_table_.owner_columns.push_back(name);
+    }
+  }
+
   void read_stored_events(const std::string& name, const std::filesystem::path& path) {
     check_no_csv_option(name, input_.csv);
     try {
@@ -205,6 +221,7 @@ class FileSequenceReader {
         context_.repeated_files.add_details(range.first);
       }
       context_.recent_events.begin_file(name, {});
+      add_row_table(load_row_table(*reader));
       BookRenumbering renumbering(books);
       reader->copy_events({0, summary.event_count}, [&](std::span<const Event> stored_events) {
         context_.add_events(renumbering.renumber_events(stored_events));
@@ -215,6 +232,7 @@ class FileSequenceReader {
   }
 
   const TradeInput& input_;
+  RowTable& row_table_;
   const EventSink& sink_;
   std::string column_description_;
   std::uint64_t event_count_ = 0;
@@ -223,11 +241,12 @@ class FileSequenceReader {
   InputContext context_;  // Destroyed first, which joins the thread that calls emit_events.
 };
 
-BookTable read_files(const TradeInput& input, const std::vector<std::string>& paths, const EventSink& sink) {
+BookTable read_files(const TradeInput& input, const std::vector<std::string>& paths, StatedAmounts& amounts,
+                     RowTable& row_table, const EventSink& sink) {
   if (input.csv.duplicate_policy != DuplicatePolicy::kKeep) {
     check_distinct_paths(paths);
   }
-  FileSequenceReader reader(input, sink);
+  FileSequenceReader reader(input, amounts, row_table, sink);
   for (const std::string& path : paths) {
     reader.read_file(path);
   }
@@ -236,11 +255,13 @@ BookTable read_files(const TradeInput& input, const std::vector<std::string>& pa
 
 // Stores all rows from the newest to the oldest, and reads them backwards. Books are numbered again, so that the result
 // equals that of files in ascending order.
-BookTable read_reversed_files(const TradeInput& input, const EventSink& sink) {
+BookTable read_reversed_files(const TradeInput& input, StatedAmounts& amounts, RowTable& row_table,
+                              const EventSink& sink) {
   File file = File::create_unnamed(std::filesystem::temp_directory_path());
   TradeFileWriter writer(&file);
-  BookTable reversed = read_files(input, {input.paths.rbegin(), input.paths.rend()},
+  BookTable reversed = read_files(input, {input.paths.rbegin(), input.paths.rend()}, amounts, row_table,
                                   [&](std::span<const Event> events) { writer.append_events(events); });
+  amounts.reverse_rows();
   reversed.time_ranges.resize(reversed.names.size());
   const EventSummary summary = writer.finish(std::move(reversed.names));
   TradeFile reader(file.get_descriptor_path());
@@ -270,8 +291,18 @@ BookTable read_reversed_files(const TradeInput& input, const EventSink& sink) {
 }  // namespace
 
 BookTable read_trade_input(const TradeInput& input, const EventSink& sink) {
-  return input.csv.row_order == RowOrder::kReverse ? read_reversed_files(input, sink)
-                                                   : read_files(input, input.paths, sink);
+  StatedAmounts amounts;
+  RowTable row_table;
+  const EventSink apply_events = [&](std::span<const Event> events) {
+    amounts.apply_events(events);
+    sink(events);
+  };
+  BookTable books = input.csv.row_order == RowOrder::kReverse
+                        ? read_reversed_files(input, amounts, row_table, apply_events)
+                        : read_files(input, input.paths, amounts, row_table, apply_events);
+  row_table.amounts = amounts.take_table();
+  books.row_table = encode_row_table(row_table);
+  return books;
 }
 
 bool is_stored_input(const TradeInput& input) {

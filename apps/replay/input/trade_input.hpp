@@ -12,7 +12,6 @@
 
 #include "replay/input/csv/csv_options.hpp"
 #include "replay/input/event_stream.hpp"
-#include "replay/input/stated_amounts.hpp"
 
 namespace rankscan::replay {
 
@@ -22,8 +21,6 @@ struct TradeInput {
   std::optional<std::uint64_t> expected_event_count;
   // Receives lines for the user, such as the columns that were taken.
   std::function<void(std::string_view)> on_notice = [](std::string_view) {};
-  StatedAmounts* stated_amounts = nullptr;  // If set, it receives the amounts that only a position can confirm.
-  std::vector<std::string>* owner_columns = nullptr;  // If set, it receives the name of each CsvColumns::owner_field.
 };
 
 // Passes all events to `sink`, and returns their books. It reads each file once, so a file may be a pipe.

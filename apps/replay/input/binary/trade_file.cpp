@@ -28,8 +28,13 @@ TradeFile::TradeFile(const std::filesystem::path& path)
               read_symbol_table(file_, offset, header_.symbol_table_bytes, header_.symbol_table_checksum)};
   offset += header_.symbol_table_bytes;
   if (has_keys()) {
-    key_table_offset_ = offset + read_time_table(file_, offset, header_.version, summary_);
-    offset = key_table_offset_ + count_blocks() * sizeof(BlockKey);
+    offset += read_time_table(file_, offset, header_.version, summary_);
+    if (header_.version >= 5) {
+      row_table_ = locate_section(file_, offset, header_.fingerprint);
+      offset = row_table_.offset + row_table_.byte_count;
+    }
+    key_table_offset_ = offset;
+    offset += count_blocks() * sizeof(BlockKey);
   }
   check_file_size(file_, offset);
 }

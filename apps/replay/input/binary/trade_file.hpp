@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "replay/input/binary/event_buffer.hpp"
+#include "replay/input/binary/file_section.hpp"
 #include "replay/input/binary/trade_format.hpp"
 #include "replay/input/event_stream.hpp"
 #include "replay/input/file.hpp"
@@ -23,6 +24,7 @@ class TradeFile final : public EventReader {
 
   [[nodiscard]] const EventSummary& get_summary() const noexcept override { return summary_; }
   void check_fingerprint() override;
+  [[nodiscard]] std::vector<std::byte> read_row_table() const override { return read_section(file_, row_table_); }
   void prepare_reads(const ReadPlan& plan) override;
 
  private:
@@ -50,6 +52,7 @@ class TradeFile final : public EventReader {
   std::uint64_t key_table_offset_ = 0;
   std::uint64_t first_cached_block_ = 0;
   std::vector<BlockKey> cached_keys_;  // A part of the key table.
+  FileSection row_table_;
   EventSummary summary_;
   EventBuffer buffer_;
   std::optional<ReadAhead> read_ahead_;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/assert.hpp"
+#include "replay/input/binary/file_section.hpp"
 #include "replay/input/binary/time_table.hpp"
 #include "replay/input/book_name.hpp"
 
@@ -55,7 +56,7 @@ void TradeFileWriter::append_events(std::span<const Event> events) {
 }
 
 EventSummary TradeFileWriter::finish(std::vector<std::string> book_names, std::vector<TimeRange> time_ranges,
-                                     std::vector<BookProperties> properties) {
+                                     std::vector<BookProperties> properties, std::span<const std::byte> row_table) {
   RANKSCAN_ASSERT(book_names.size() <= kMaxBookCount);
   append_block(std::span(block_).first(header_.event_count % kBlockEventCount));
   const std::string table = encode_book_names(book_names);
@@ -64,6 +65,9 @@ EventSummary TradeFileWriter::finish(std::vector<std::string> book_names, std::v
   EventSummary summary{header_.event_count, header_.fingerprint, std::move(book_names), std::move(time_ranges),
                        std::move(properties)};
   append_bytes(encode_time_table(summary));
+  if (file_ != nullptr) {
+    offset_ = write_section(*file_, offset_, header_.fingerprint, row_table);
+  }
   for (BlockKey& key : keys_) {
     key ^= static_cast<BlockKey>(header_.fingerprint);
   }

@@ -320,14 +320,15 @@ bool may_be_payment(const StatedAmount& amount, EventKind kind, double payment) 
   return amount.may_have_other_currency && !is_in_cents;
 }
 
-bool has_opposite_sign(const StatedAmount& amount, EventKind kind, double payment, const std::vector<bool>& is_signed) {
+bool has_opposite_sign(const StatedAmount& amount, EventKind kind, double payment,
+                       const std::vector<std::uint8_t>& is_signed) {
   // Financing changes no cash, and charges may exceed the proceeds of a small position.
   if (kind == EventKind::kFinancing || (payment >= 0 && fits_payment(amount, 0, kind, payment))) {
     return false;
   }
   bool has_fitting_amount = false;
   for (const auto& [value, amount_index] : amount.readings) {
-    if (is_signed.at(amount_index) && fits_payment(amount, value, kind, payment)) {
+    if (is_signed.at(amount_index) != 0 && fits_payment(amount, value, kind, payment)) {
       if ((value < 0) == (payment < 0)) {
         return false;
       }

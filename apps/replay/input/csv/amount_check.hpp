@@ -22,7 +22,7 @@ namespace rankscan::replay {
 [[nodiscard]] bool may_be_payment(const StatedAmount& amount, EventKind kind, double payment);
 // Whether amounts in the columns of `is_signed` have the magnitude of `payment`, and none of them has its sign.
 [[nodiscard]] bool has_opposite_sign(const StatedAmount& amount, EventKind kind, double payment,
-                                     const std::vector<bool>& is_signed);
+                                     const std::vector<std::uint8_t>& is_signed);
 
 // Its methods throw InputError.
 class AmountChecker {

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <iterator>
 #include <utility>
 
 #include "replay/hash.hpp"
@@ -54,8 +55,34 @@ std::vector<std::uint64_t> make_keys(std::uint64_t hash, const RowTime& time, in
 
 }  // namespace
 
+bool BookEventLog::Table::has_valid_indices() const {
+  return std::ranges::all_of(rows, [&](const Row& row) { return row.csv_file_index < csv_file_names.size(); });
+}
+
+BookEventLog::Table BookEventLog::take_table(bool is_reversed) {
+  std::ranges::move(last_rows_, std::back_inserter(table_.rows));
+  if (is_reversed) {
+    std::ranges::reverse(table_.rows);
+    for (Row& row : table_.rows) {
+      row.event_index = event_count_ - 1 - row.event_index;
+    }
+  }
+  return std::move(table_);
+}
+
+void BookEventLog::begin_converted_file(Table table) {
+  ++file_count_;
+  pending_rows_ = std::move(table.rows);
+  for (Row& row : pending_rows_) {
+    row.event_index += event_count_;
+    row.csv_file_index += static_cast<std::uint32_t>(table_.csv_file_names.size());
+  }
+  std::ranges::move(table.csv_file_names, std::back_inserter(table_.csv_file_names));
+}
+
 void BookEventLog::begin_file(std::string file_name, std::span<const std::string> id_column_names) {
-  file_names_.push_back(std::move(file_name));
+  ++file_count_;
+  table_.csv_file_names.push_back(std::move(file_name));
   id_columns_.resize(id_column_names.size());
   std::ranges::transform(id_column_names, id_columns_.begin(), normalize_name);
 }
@@ -90,16 +117,44 @@ void BookEventLog::add_entry(std::uint64_t hash, const Entry& entry, Source Entr
   }
 }
 
-void BookEventLog::check_row(const Event& event, const RowDetails& details) {
-  if (event.kind == EventKind::kTrade && !close_outs_.empty()) {
-    close_outs_.erase(event.book);
+void BookEventLog::add_events(std::span<const Event> events) {
+  for (const Event& event : events) {
+    if (event.kind == EventKind::kTrade) {
+      if (!close_outs_.empty()) {
+        close_outs_.erase(event.book);
+      }
+      continue;
+    }
+    if (!pending_rows_.empty() && pending_rows_.front().event_index == event_count_) {
+      const Row& row = pending_rows_.front();
+      try {
+        add_row(event, row);
+      } catch (const InputError& error) {
+        throw InputError(fmt::format("converted from {}: {}", table_.csv_file_names[row.csv_file_index], error.what()));
+      }
+      pending_rows_.pop_front();
+    }
+    ++event_count_;
   }
-  if (event.kind == EventKind::kTrade || event.kind == EventKind::kFeeSettlement) {
+}
+
+void BookEventLog::check_row(const Event& event, const RowDetails& details) {
+  if (event.kind == EventKind::kTrade || event.kind == EventKind::kFeeSettlement ||
+      (details.netted_account.empty() && (event.kind == EventKind::kCloseOut || !has_own_date(details.time)))) {
+    add_events({&event, 1});
     return;
   }
-  const Entry entry{details.time,           file_names_.size() - 1,
-                    details.line,           details.id_hash == 0 ? "" : id_columns_.at(details.id_source.column_index),
-                    details.netted_account, event.price};
+  add_row(event, {event_count_++, details.line, static_cast<std::uint32_t>(table_.csv_file_names.size() - 1),
+                  details.time, details.id_hash == 0 ? "" : id_columns_.at(details.id_source.column_index),
+                  details.id_hash ^ details.id_source.case_mask, details.netted_account});
+}
+
+void BookEventLog::add_row(const Event& event, const Row& row) {
+  (table_.rows.size() < RecentEvents::kMaxDistance ? table_.rows : last_rows_).push_back(row);
+  if (last_rows_.size() > RecentEvents::kMaxDistance) {
+    last_rows_.pop_front();
+  }
+  const Entry entry{row, file_count_ - 1, event.price};
   if (event.kind == EventKind::kCloseOut) {
     check_close_out(event.book, entry);
     return;
@@ -125,12 +180,12 @@ void BookEventLog::check_files(const Event& event, const Entry& entry) {
   };
   const auto check_entry = [&](const Entry& earlier) {
     // Only identifiers of one column show that two events differ.
-    if ((entry.id_column.empty() || earlier.id_column != entry.id_column) &&
+    if ((entry.id_column.empty() || earlier.id_column != entry.id_column || earlier.id_hash == entry.id_hash) &&
         may_be_same_time(earlier.time, entry.time)) {
       throw InputError(fmt::format(
           "line {}: the row has the event and the date of line {} ({}), so the files may overlap; remove the rows that "
           "repeat that file, or pass --duplicates keep if the event applies twice",
-          entry.line, earlier.line, file_names_[earlier.file_index]));
+          entry.line, earlier.line, table_.csv_file_names[earlier.csv_file_index]));
     }
   };
   check_entries(hash_event(event.quantity), entry, &Entry::file_index, 0, check_entry);
@@ -152,14 +207,14 @@ void BookEventLog::check_accounts(const Event& event, const Entry& entry) {
   const bool is_daily = event.kind == EventKind::kFinancing;
   const double min_distance = kSecondsPerDay * (is_daily ? 0.75 : kMinDayCount);
   const std::uint64_t hash = hash_object(std::array{event.book, static_cast<std::uint32_t>(event.kind)});
-  check_entries(hash, entry, &Entry::account, is_daily ? 1 : kMinDayCount, [&](const Entry& earlier) {
+  check_entries<std::string>(hash, entry, &Entry::account, is_daily ? 1 : kMinDayCount, [&](const Entry& earlier) {
     const double distance = get_least_distance(earlier.time, entry.time);
     if (!has_own_date(entry.time) || std::isinf(distance) || distance < min_distance ||
         split_time(earlier.time).day == split_time(entry.time).day || may_be_same_time(earlier.time, entry.time)) {
       check_same_account(earlier.account, entry.account, entry.line);
     }
   });
-  add_entry(hash, entry, &Entry::account);
+  add_entry<std::string>(hash, entry, &Entry::account);
 }
 
 // The first close-out closes the positions of all netted accounts at its price.

@@ -5,8 +5,10 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <deque>
 #include <span>
 #include <string>
+#include <tuple>
 #include <unordered_map>
 #include <vector>
 
@@ -16,25 +18,52 @@ namespace rankscan::replay {
 
 class BookEventLog {
  public:
+  struct Row {
+    std::uint64_t event_index = 0;  // Among the events other than trades.
+    std::uint64_t line = 0;
+    std::uint32_t csv_file_index = 0;
+    RowTime time;
+    std::string id_column;      // Normalized; empty if the row has no identifier.
+    std::uint64_t id_hash = 0;  // Of the identifier in upper case.
+    std::string account;
+
+    static auto get_fields(auto& self) {
+      return std::tie(self.event_index, self.line, self.csv_file_index, self.time, self.id_column, self.id_hash,
+                      self.account);
+    }
+  };
+  // The first and the last RecentEvents::kMaxDistance rows with a date or a netted account, in order. The other rows
+  // are too distant from any other file to be compared with it.
+  struct Table {
+    std::vector<std::string> csv_file_names;
+    std::deque<Row> rows;
+
+    static auto get_fields(auto& self) { return std::tie(self.csv_file_names, self.rows); }
+    [[nodiscard]] bool has_valid_indices() const;
+  };
+
   explicit BookEventLog(bool compares_files) : compares_files_(compares_files) {}
 
   void begin_file(std::string file_name, std::span<const std::string> id_column_names);
+  void begin_converted_file(Table table);
+  // For events without RowDetails. Those with a row in the converted file's table are checked as by check_row().
+  void add_events(std::span<const Event> events);
   // Throws InputError if one of the latest RecentEvents::kMaxDistance such events is equal, is in an earlier file, and
   // may have the same date and time, or if it may be the same event in another netted account.
   void check_row(const Event& event, const RowDetails& details);
 
+  // If `is_reversed`, the events were added from the last to the first.
+  [[nodiscard]] Table take_table(bool is_reversed);
+
  private:
-  struct Entry {
-    RowTime time;
-    std::size_t file_index = 0;
-    std::uint64_t line = 0;
-    std::string id_column;  // Normalized; empty if the row has no identifier.
-    std::string account;
+  struct Entry : Row {
+    std::size_t file_index = 0;  // All rows of a converted file have the same one.
     std::int64_t price = 0;
   };
   // The latest row with a key, and the latest one from another file or account. An unused entry has the line 0.
   using EntryPair = std::array<Entry, 2>;
 
+  void add_row(const Event& event, const Row& row);
   void check_files(const Event& event, const Entry& entry);
   void check_accounts(const Event& event, const Entry& entry);
   void check_close_out(std::uint32_t book, const Entry& entry);
@@ -46,7 +75,11 @@ class BookEventLog {
   void add_entry(std::uint64_t hash, const Entry& entry, Source Entry::*source);
 
   bool compares_files_;
-  std::vector<std::string> file_names_;
+  std::size_t file_count_ = 0;
+  std::uint64_t event_count_ = 0;  // Without trades.
+  Table table_;                    // Without last_rows_.
+  std::deque<Row> last_rows_;
+  std::deque<Row> pending_rows_;         // Of the current converted file.
   std::vector<std::string> id_columns_;  // The normalized names in the current file.
   std::unordered_map<std::uint64_t, EntryPair> newer_entries_;
   std::unordered_map<std::uint64_t, EntryPair> older_entries_;

@@ -29,6 +29,7 @@ std::vector<std::string> quote_time_columns(const CsvColumns& columns) {
 void InputContext::add_events(std::span<const Event> events) {
   recent_events.add_events(events);
   repeated_files.add_events(events);
+  book_events.add_events(events);
   if (stated_amounts != nullptr) {
     stated_amounts->add_events(events);
   }

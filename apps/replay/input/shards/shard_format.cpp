@@ -16,7 +16,7 @@
 namespace rankscan::replay {
 namespace {
 
-// The symbol table, the time table and the trailer follow it.
+// The symbol table, the time table, the trailer and the row table follow it.
 struct ManifestHeader {
   std::array<char, 8> magic = kManifestMagic;
   std::uint32_t version = kManifestFormatVersion;
@@ -180,7 +180,8 @@ OpenShard open_shard(const std::filesystem::path& directory, const ShardManifest
                                    : ""));
 }
 
-void write_manifest(const std::filesystem::path& directory, const ShardManifest& manifest) {
+void write_manifest(const std::filesystem::path& directory, const ShardManifest& manifest,
+                    std::span<const std::byte> row_table) {
   const std::string table = encode_book_names(manifest.summary.book_names);
   File file = File::create_new(get_manifest_path(directory));
   file.write_at(sizeof(ManifestHeader), std::as_bytes(std::span(table)));
@@ -188,6 +189,7 @@ void write_manifest(const std::filesystem::path& directory, const ShardManifest&
   const std::uint64_t copy_count = manifest.selection.copy_count;
   const ManifestTrailer trailer{copy_count, hash_object(copy_count)};
   file.write_at(file.get_size(), std::as_bytes(std::span(&trailer, 1)));
+  write_section(file, file.get_size(), manifest.summary.fingerprint, row_table);
   write_header(file, ManifestHeader{.symbol_table_bytes = static_cast<std::uint32_t>(table.size()),
                                     .layout = manifest.layout,
                                     .fingerprint = manifest.summary.fingerprint,
@@ -233,8 +235,16 @@ ShardManifest read_manifest_file(const std::filesystem::path& path) {
     }
     offset += sizeof(trailer);
   }
+  FileSection row_table;
+  if (header.version >= 5) {
+    row_table = locate_section(file, offset, header.fingerprint);
+    offset = row_table.offset + row_table.byte_count;
+  }
   check_file_size(file, offset);
-  return {layout, {header.host_count, header.host, static_cast<std::uint32_t>(trailer.copy_count)}, std::move(summary)};
+  return {layout,
+          {header.host_count, header.host, static_cast<std::uint32_t>(trailer.copy_count)},
+          std::move(summary),
+          row_table};
 }
 
 }  // namespace rankscan::replay

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "replay/input/binary/event_buffer.hpp"
+#include "replay/input/binary/file_section.hpp"
 #include "replay/input/event_stream.hpp"
 #include "replay/input/file.hpp"
 #include "replay/input/partition.hpp"
@@ -18,8 +19,9 @@ namespace rankscan::replay {
 inline constexpr std::array<char, 8> kManifestMagic{'\x89', 'R', 'S', 'M', 'A', 'N', '\r', '\n'};
 inline constexpr std::array<char, 8> kShardMagic{'\x89', 'R', 'S', 'S', 'H', 'D', '\r', '\n'};
 inline constexpr std::uint32_t kShardFormatVersion = 1;
-// Version 2 added the time table, version 3 the copy count, and version 4 the properties of the books.
-inline constexpr std::uint32_t kManifestFormatVersion = 4;
+// Version 2 added the time table, version 3 the copy count, version 4 the properties of the books, and version 5 the
+// row table.
+inline constexpr std::uint32_t kManifestFormatVersion = 5;
 inline constexpr std::uint32_t kMaxShardCount = 1 << 20;
 inline constexpr std::uint32_t kMaxCopyCount = 16;
 
@@ -66,6 +68,7 @@ struct ShardManifest {
   ShardLayout layout;
   ShardSelection selection;
   EventSummary summary;
+  FileSection row_table;  // Its location in the manifest that was read.
 };
 
 // Zeros follow the header up to this offset, and then the events of the shard, as StoredEvent.
@@ -115,7 +118,8 @@ struct OpenShard {
                                    std::uint32_t shard);
 
 // Creates the manifest and synchronises it, which completes the directory.
-void write_manifest(const std::filesystem::path& directory, const ShardManifest& manifest);
+void write_manifest(const std::filesystem::path& directory, const ShardManifest& manifest,
+                    std::span<const std::byte> row_table);
 [[nodiscard]] ShardManifest read_manifest(const std::filesystem::path& directory);
 [[nodiscard]] ShardManifest read_manifest_file(const std::filesystem::path& path);
 

@@ -46,6 +46,10 @@ ShardReader::ShardReader(std::filesystem::path directory, ShardManifest manifest
       manifest_(std::move(manifest)),
       pattern_{manifest_.layout.shard_count, kMaxReaderEventCount / manifest_.layout.shard_count} {}
 
+std::vector<std::byte> ShardReader::read_row_table() const {
+  return read_section(File::open_for_reading(get_manifest_path(directory_)), manifest_.row_table);
+}
+
 std::optional<std::string> ShardReader::find_shard_error(std::uint32_t index) const {
   try {
     std::ignore = open_shard(directory_, manifest_, index);

@@ -26,6 +26,7 @@ class ShardReader final : public EventReader {
   [[nodiscard]] std::optional<std::uint64_t> get_stored_step_count() const noexcept override {
     return manifest_.layout.step_count;
   }
+  [[nodiscard]] std::vector<std::byte> read_row_table() const override;
   void prepare_reads(const ReadPlan& plan) override;
 
   [[nodiscard]] const ShardManifest& get_manifest() const noexcept { return manifest_; }

@@ -180,7 +180,7 @@ ShardSelection select_share(const ShardOptions& options, std::uint32_t host) {
 }
 
 void link_host_directories(const std::filesystem::path& directory, ShardManifest manifest,
-                           const ShardOptions& options) {
+                           std::span<const std::byte> row_table, const ShardOptions& options) {
   for (std::uint32_t host = 0; host < options.host_count; ++host) {
     const std::filesystem::path host_directory = directory / fmt::format("host-{}", host);
     std::filesystem::create_directory(host_directory);
@@ -188,7 +188,7 @@ void link_host_directories(const std::filesystem::path& directory, ShardManifest
     for (const std::uint32_t shard : manifest.selection.list_shards(manifest.layout.shard_count)) {
       std::filesystem::create_hard_link(get_shard_path(directory, shard), get_shard_path(host_directory, shard));
     }
-    write_manifest(host_directory, manifest);
+    write_manifest(host_directory, manifest, row_table);
   }
 }
 
@@ -204,7 +204,8 @@ std::filesystem::path lock_empty_directory(const std::filesystem::path& director
   throw InputError(fmt::format("the directory {} is not empty", directory.string()));
 }
 
-// Calls write_files(shards), which returns the summary, and then completes or cleans the directory.
+// Calls write_files(shards, row_table), which sets row_table and returns the summary, and then completes or cleans the
+// directory.
 template <typename WriteFiles>
 EventSummary fill_directory(const std::filesystem::path& directory, const ShardLayout& layout,
                             const ShardOptions& options, const WriteFiles& write_files) {
@@ -212,11 +213,12 @@ EventSummary fill_directory(const std::filesystem::path& directory, const ShardL
   const std::filesystem::path marker_path = lock_empty_directory(directory);
   try {
     ShardManifest manifest{layout, options.host ? select_share(options, *options.host) : ShardSelection{}};
-    manifest.summary = write_files(manifest.selection.list_shards(layout.shard_count));
+    std::vector<std::byte> row_table;
+    manifest.summary = write_files(manifest.selection.list_shards(layout.shard_count), row_table);
     if (!options.host && options.host_count > 1) {
-      link_host_directories(directory, manifest, options);
+      link_host_directories(directory, manifest, row_table, options);
     }
-    write_manifest(directory, manifest);
+    write_manifest(directory, manifest, row_table);
     sync_parent_directory(std::filesystem::canonical(directory));
     std::filesystem::remove(marker_path);
     return manifest.summary;
@@ -246,7 +248,8 @@ EventSummary write_shards(const std::function<std::unique_ptr<EventReader>()>& o
       reader->get_stored_step_count().value_or(get_standard_step_count(summary.event_count));
   const ShardLayout layout{summary.event_count, options.step_count != 0 ? options.step_count : default_step_count,
                            options.rank_count};
-  return fill_directory(directory, layout, options, [&](const std::vector<std::uint32_t>& shards) {
+  const auto write_files = [&](const std::vector<std::uint32_t>& shards, std::vector<std::byte>& row_table) {
+    row_table = reader->read_row_table();
     const std::size_t thread_count =
         std::clamp<std::size_t>(std::thread::hardware_concurrency(), 1, std::min(shards.size(), kMaxThreadCount));
     std::vector<std::future<void>> results;
@@ -263,7 +266,8 @@ EventSummary write_shards(const std::function<std::unique_ptr<EventReader>()>& o
       result.get();
     }
     return summary;
-  });
+  };
+  return fill_directory(directory, layout, options, write_files);
 }
 
 EventSummary write_shards_in_order(const EventProducer& produce_events, std::uint64_t event_count,
@@ -271,7 +275,7 @@ EventSummary write_shards_in_order(const EventProducer& produce_events, std::uin
   const ShardLayout layout{event_count,
                            options.step_count != 0 ? options.step_count : get_standard_step_count(event_count),
                            options.rank_count};
-  return fill_directory(directory, layout, options, [&](const std::vector<std::uint32_t>& shards) {
+  const auto write_files = [&](const std::vector<std::uint32_t>& shards, std::vector<std::byte>& row_table) {
     ShardGroupWriter writer(directory, layout, shards, shards.size());
     TradeFileWriter fingerprinter(nullptr);
     std::uint64_t index = 0;
@@ -281,11 +285,13 @@ EventSummary write_shards_in_order(const EventProducer& produce_events, std::uin
       index += events.size();
     });
     RANKSCAN_ASSERT(index == event_count);
+    row_table = std::move(books.row_table);
     EventSummary summary =
         fingerprinter.finish(std::move(books.names), std::move(books.time_ranges), std::move(books.properties));
     writer.finish(get_input_id(summary));
     return summary;
-  });
+  };
+  return fill_directory(directory, layout, options, write_files);
 }
 
 }  // namespace rankscan::replay

@@ -1,0 +1,28 @@
+// What a converted input keeps of its CSV rows, for the checks that also need other files or the opening books.
+#pragma once
+
+#include <cstddef>
+#include <string>
+#include <tuple>
+#include <vector>
+
+#include "replay/input/csv/book_event_log.hpp"
+#include "replay/input/event_stream.hpp"
+#include "replay/input/stated_amounts.hpp"
+
+namespace rankscan::replay {
+
+struct RowTable {
+  StatedAmounts::Table amounts;
+  BookEventLog::Table book_events;
+  std::vector<std::string> owner_columns;  // The distinct names of CsvColumns::owner_field.
+
+  static auto get_fields(auto& self) { return std::tie(self.amounts, self.book_events, self.owner_columns); }
+};
+
+// Returns no bytes if `table` has no rows and no owner columns.
+[[nodiscard]] std::vector<std::byte> encode_row_table(const RowTable& table);
+// Throws InputError if the table of `reader` is corrupt.
+[[nodiscard]] RowTable load_row_table(const EventReader& reader);
+
+}  // namespace rankscan::replay

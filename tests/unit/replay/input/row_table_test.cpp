@@ -1,0 +1,116 @@
+// A converted file is checked against other files and the opening books as its CSV file is.
+#include "replay/input/row_table.hpp"
+
+#include <fmt/format.h>
+
+#include "replay/input/binary/trade_format.hpp"
+#include "unit/replay/input/csv_conversion.hpp"
+
+namespace rankscan::replay {
+namespace {
+
+using testing::SizeIs;
+
+const std::string kHeader = "date,symbol,side,quantity,price\n";
+const std::string kAmountHeader = "symbol,side,quantity,price,amount\n";
+const CsvOptions kReverse{.row_order = RowOrder::kReverse};
+
+RowTable load_table(const std::string& binary_file) {
+  return load_row_table(*open_stored_events(make_temporary_file(binary_file).get_descriptor_path()));
+}
+
+void check_amounts(const std::string& binary_file, std::int64_t opening_position) {
+  load_table(binary_file).amounts.check_positions([&](std::uint32_t /*book*/) {
+    return Int128{opening_position} * kQuantityScale;
+  });
+}
+
+std::string merge_files(const std::string& first, const std::string& second, const CsvOptions& options = {}) {
+  const PreparedTradeFile prepared(
+      {{make_temporary_file(first).get_descriptor_path(), make_temporary_file(second).get_descriptor_path()}, options});
+  return read_contents(File::open_for_reading(prepared.get_path()));
+}
+
+TEST(RowTableTest, AConvertedFileDoesNotRepeatAnEventOfAnotherFile) {
+  for (const char* row : {"A,split,2,\n", "A,dividend,,1\n", "A,dividend,5,1\n", "A,financing,,0.1\n"}) {
+    const std::string first = fmt::format("{}2031-03-13,B,fee-settlement,,\n2031-03-14,{}", kHeader, row);
+    const auto make_second = [&](int day) {
+      return fmt::format("{}2031-03-{},{}2031-03-16,A,buy,1,1\n", kHeader, day, row);
+    };
+    const std::string second = make_second(14);
+    const std::string message = "line 2: the row has the event and the date of line 3";
+    expect_sequence_error({convert_to_binary(first), second}, message);
+    expect_sequence_error({first, convert_to_binary(second)}, message);
+    expect_sequence_error(
+        {merge_files(kHeader + "2031-03-01,C,split,3,\n", convert_to_binary(first)), convert_to_binary(second)},
+        message);
+    EXPECT_THAT(convert_texts({convert_to_binary(first), convert_to_binary(make_second(15))}).events, SizeIs(4));
+    const std::string merged =
+        merge_files(convert_to_binary(first), second, {.duplicate_policy = DuplicatePolicy::kKeep});
+    EXPECT_THAT(convert_texts({merged, make_second(16)}).events, SizeIs(6));
+  }
+}
+
+TEST(RowTableTest, TheEventsOfAReversedFileKeepTheirDates) {
+  const std::string first = convert_to_binary(kHeader + "2031-03-14,A,split,2,\n2031-03-13,B,split,3,\n", kReverse);
+  expect_sequence_error({first, kHeader + "2031-03-14,A,split,2,\n"}, "the date of line 2");
+  EXPECT_THAT(convert_texts({first, kHeader + "2031-03-14,B,split,3,\n"}).events, SizeIs(3));
+}
+
+TEST(RowTableTest, OnlyDifferentIdentifiersDistinguishTwoEvents) {
+  const auto make_file = [](const char* identifier, const char* symbol) {
+    return convert_to_binary(
+        fmt::format("Trade ID,{}{},2031-03-14,A,split,2,\n9,2031-03-14,{},buy,1,1\n", kHeader, identifier, symbol));
+  };
+  expect_sequence_error({make_file("T1", "B"), make_file("T1", "C")}, "the files may overlap");
+  EXPECT_THAT(convert_texts({make_file("T1", "B"), make_file("T2", "C")}).events, SizeIs(4));
+}
+
+TEST(RowTableTest, NettedAccountsAreComparedAcrossConvertedFiles) {
+  const auto make_file = [](const std::string& rows) {
+    return convert_to_binary("account,symbol,side,quantity,price\n" + rows, {.ignored_columns = {"account"}});
+  };
+  const std::string first = make_file("X,A,split,2,\nX,A,close-out,,11\n");
+  expect_sequence_error({first, make_file("Y,A,split,2,\n")}, R"(both "X" and "Y")");
+  expect_sequence_error({first, make_file("Y,A,close-out,,20\n")}, R"(both "X" and "Y")");
+  EXPECT_THAT(convert_texts({first, make_file("Y,A,buy,1,1\nY,A,close-out,,20\n")}).events, SizeIs(4));
+}
+
+TEST(RowTableTest, ALongFileStoresOnlyItsFirstAndLastDates) {
+  const std::string first_row = "2031-03-14,A,split,2,\n";
+  const std::string last_row = "2031-03-14,A,split,3,\n";
+  std::string text = kHeader + first_row;
+  for (std::size_t index = 0; index < 2 * RecentEvents::kMaxDistance; ++index) {
+    text += "2031-03-14,B,financing,,1\n";
+  }
+  const std::string binary_file = convert_to_binary(text + last_row);
+  EXPECT_EQ(load_table(binary_file).book_events.rows.size(), 2 * RecentEvents::kMaxDistance);
+  expect_sequence_error({kHeader + first_row, binary_file}, "the files may overlap");
+  expect_sequence_error({binary_file, kHeader + last_row}, "the files may overlap");
+}
+
+TEST(RowTableTest, AnAmountIsComparedWithThePositionAfterEarlierFiles) {
+  const std::string dividend =
+      convert_to_binary(kAmountHeader + "A,dividend,,4.8,240\nA,financing,,1,\nB,buy,1,2,2\n", kReverse);
+  EXPECT_NO_THROW(check_amounts(dividend, 50));
+  EXPECT_THAT([&] { check_amounts(dividend, 5000); }, throws_input_error("line 2: the position 5000 "));
+  const std::string merged = merge_files(kAmountHeader + "A,financing,,1,\nA,sell,95,2,190\nA,split,10,,\n", dividend);
+  EXPECT_NO_THROW(check_amounts(merged, 100));
+  EXPECT_THAT([&] { check_amounts(merged, 50); }, throws_input_error("line 2: the position -450 "));
+}
+
+TEST(RowTableTest, DetectsEveryChangedByteOfTheTable) {
+  const std::string binary_file = convert_to_binary("date," + kAmountHeader + "2031-03-14,A,dividend,,4.8,24\n");
+  const std::size_t byte_count = encode_row_table(load_table(binary_file)).size();
+  ASSERT_GT(byte_count, 0U);
+  const std::size_t end_offset = binary_file.size() - sizeof(BlockKey);
+  for (std::size_t offset = end_offset - byte_count; offset < end_offset; ++offset) {
+    std::string changed = binary_file;
+    changed[offset] ^= 1;
+    EXPECT_THAT([&] { load_table(changed); }, throws_input_error("is corrupt"));
+    EXPECT_THAT([&] { load_table(binary_file.substr(0, offset)); }, throws_input_error("is truncated"));
+  }
+}
+
+}  // namespace
+}  // namespace rankscan::replay
