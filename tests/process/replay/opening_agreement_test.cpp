@@ -165,6 +165,22 @@ TEST_F(OpeningAgreementTest, ATaxMayHaveTheCurrencyOfTheAmount) {
   EXPECT_EQ(replay_text("FX rate,Tax," + kHeader + ",,C,buy,100,1,100\n0.0065,33,C,dividend,,100,32\n").exit_status, 0);
 }
 
+// The amount fits 500 units at 4.8 cents, and 5 units at 4.8.
+TEST_F(OpeningAgreementTest, TheAmountOfAConvertedInputMustFitPositionTimesPrice) {
+  const std::string path = write_input("trades.csv", kHeader + "A,dividend,,4.8,24\n");
+  for (const std::string options : {"", " --ranks 2", " --ranks 2 --expect-events 1", " --ranks 2 --nodes 2"}) {
+    const std::string output_path = path + std::to_string(options.size());
+    ASSERT_EQ(run_rankscan("convert" + options, {path, output_path}).exit_status, 0);
+    const auto replay_output = [&](const std::string& opening) {
+      return run_rankscan("replay -n 1", {"--trades", output_path + (options.ends_with("--nodes 2") ? "/host-1" : ""),
+                                          "--opening", write_input("opening.csv", opening)});
+    };
+    expect_refusal(replay_output(kOpening), "trades.csv: line 2: the position 500 times the price 4.8");
+    const ProcessResult result = replay_output("symbol,position\nB,500\nA,5\n");
+    EXPECT_EQ(result.exit_status, 0) << result;
+  }
+}
+
 using KnownIssueAmbiguousRow = OpeningAgreementTest;
 
 // The row equals one with a price in cents. See journal/netted-accounts-ratios-and-second-amounts.md.
@@ -217,17 +233,6 @@ using KnownIssueOpeningSubtotal = OpeningAgreementTest;
 TEST_F(KnownIssueOpeningSubtotal, ASubtotalInTheClosingFormatIsABook) {
   const ProcessResult result =
       replay_text(kHeader + "A,buy,1,1,1\n", "symbol,position,cash,fees\nA,1,5,0\nB,2,5,0\nTotal,3,10,0\nC,7,1,0\n");
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(result.exit_status, 0), "exit_status");
-}
-
-using KnownIssueConvertedAmount = OpeningAgreementTest;
-
-// The amount fits 500 units at 4.8 cents, and 5 units at 4.8. See journal/amount-of-a-position.md.
-TEST_F(KnownIssueConvertedAmount, ADividendWithoutAQuantityMayHaveItsPriceInCents) {
-  const std::string path = write_input("trades.csv", kHeader + "A,dividend,,4.8,24\n");
-  ASSERT_EQ(run_rankscan("convert", {path, path + ".bin"}).exit_status, 0);
-  const ProcessResult result =
-      run_rankscan("replay -n 1", {"--trades", path + ".bin", "--opening", write_input("opening.csv", kOpening)});
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(result.exit_status, 0), "exit_status");
 }
 

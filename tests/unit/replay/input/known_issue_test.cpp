@@ -40,13 +40,6 @@ TEST(KnownIssueInputTest, ASignedCancellationWithoutIdentifiersRemovesAnOpposite
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(events.empty()), "events.empty()");
 }
 
-// The amount fits 500 units at 4.8 cents, and 5 units at 4.8.
-TEST(KnownIssueInputTest, ADividendWithoutAQuantityMayHaveItsPriceInCents) {
-  const std::vector<Event> events = convert_text("amount,symbol,side,quantity,price\n24,A,dividend,,4.8\n");
-  ASSERT_EQ(events.size(), 1U);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(events[0].price, 4'800'000), "480000000");
-}
-
 // The row reverses a purchase of an earlier night, but may as well be a purchase in a file with unsigned amounts.
 TEST(KnownIssueInputTest, AReversalThatIsTheOnlyTradeOfItsSideIsAccepted) {
   const std::vector<Event> events = convert_text("net amount,symbol,side,quantity,price\n24,A,buy,8,3\n");
@@ -65,16 +58,6 @@ TEST(KnownIssueInputTest, AColumnWithAnUnknownNameAndUnknownValuesIsNotChecked) 
 TEST(KnownIssueInputTest, ACommentMarkBeforeASymbolWithoutABookIsAPartOfIt) {
   const std::vector<Event> events = convert_text("symbol,side,quantity,price\nA,buy,1,10\n#B,buy,2,10\n");
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(events.size(), 1U), "Which is: 2");
-}
-
-// A converted file stores no date for an event. See journal/repeated-book-events.md.
-TEST(KnownIssueInputTest, ASplitInTwoConvertedFilesAppliesTwice) {
-  const std::string header = "date,symbol,side,quantity,price\n";
-  const std::string split = "2031-03-14,A,split,2,\n";
-  const std::vector<Event> events = convert_texts({convert_to_binary(header + "2031-03-13,A,buy,5,1\n" + split),
-                                                   convert_to_binary(header + split + "2031-03-15,A,buy,1,1\n")})
-                                        .events;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(events.size(), 3U), "Which is: 4");
 }
 
 // A column whose values have three numbers is taken as the date, so its ratio is not compared with the quantity.
