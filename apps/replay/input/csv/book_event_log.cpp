@@ -21,7 +21,7 @@ namespace {
 std::string quote_account(std::string_view account) {
   std::string text(account);
   std::ranges::replace(text, '\n', ' ');
-  return quote_value(text);
+  return text == "-" ? "a row without an account" : quote_value(text);
 }
 
 void check_same_account(std::string_view earlier_account, std::string_view later_account, std::uint64_t line) {

@@ -152,7 +152,10 @@ std::string BookReader::read_netted_account(const CsvRow& row) const {
   std::string account;
   for (const std::size_t field : columns_.netted_owner_fields) {
     const std::string_view value = get_property(row, field, BookProperty::kOwner, false);
-    account.append(account.empty() || value.empty() ? "" : "\n").append(value);
+    account.append(account.empty() ? "" : "\n").append(value.empty() ? "-" : value);
+  }
+  while (account.ends_with("\n-")) {  // Another file may lack those columns.
+    account.resize(account.size() - 2);
   }
   return account;
 }

@@ -194,5 +194,18 @@ TEST(BookEventTest, AnAdjacentNumberHidesNoRatio) {
   }
 }
 
+TEST(BookEventTest, NettedAccountsMayDifferOnlyInTheirEmptyFields) {
+  const CsvOptions options{.ignored_columns = {"account", "portfolio"}};
+  const std::string text = "account,portfolio,date," + kHeader + "1,,2031-03-14,A,split,2,\n";
+  expect_error(text + ",1,2031-03-14,A,split,2,\n", R"(both "1" and "- 1")", options);
+  expect_error(text + ",,2031-03-14,A,split,2,\n", R"(both "1" and a row without an account)", options);
+  for (const char* row :
+       {"1,NULL,2031-03-14,A,split,2,\n", ",,2031-06-14,A,split,2,\n", ",,2031-03-14,A,dividend,,2\n"}) {
+    EXPECT_THAT(convert_text(text + row, options), SizeIs(2)) << row;
+  }
+  EXPECT_THAT(convert_texts({text, "account,date," + kHeader + "1,2031-03-15,A,split,2,\n"}, options).events,
+              SizeIs(2));
+}
+
 }  // namespace
 }  // namespace rankscan::replay
