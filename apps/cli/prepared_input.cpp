@@ -11,7 +11,6 @@
 #include "replay/input/csv/books_file.hpp"
 #include "replay/input/csv/symbol_table.hpp"
 #include "replay/input/input_error.hpp"
-#include "replay/input/row_table.hpp"
 #include "replay/input/shards/shard_reader.hpp"
 #include "replay/job_size.hpp"
 #include "replay/output/output_options.hpp"
@@ -90,9 +89,9 @@ void fit_launch_to_books(std::uint64_t book_count, LaunchOptions& launch) {
   replay::check_job_memory(size, replay::read_available_memory());
 }
 
-void check_same_naming(const replay::BookTable& opening, const replay::EventSummary& trades,
+void check_same_naming(const std::vector<std::string>& opening_names, const replay::BookDetails& opening,
+                       const replay::EventSummary& trades, std::span<const replay::OwnerColumn> trade_owners,
                        replay::SymbolCase symbol_case) {
-  const std::vector<std::string>& opening_names = opening.names;
   const std::vector<std::string>& traded_names = trades.book_names;
   if (opening_names.empty() || traded_names.empty()) {
     return;
@@ -106,8 +105,8 @@ void check_same_naming(const replay::BookTable& opening, const replay::EventSumm
   // Upper case cannot be applied to the symbols of a converted file, so they must match as they are.
   replay::SymbolTable symbols(symbol_case == replay::SymbolCase::kUpper ? replay::SymbolCase::kConsistent
                                                                         : symbol_case);
-  std::ignore = symbols.add_stored_books(opening_names, opening.properties);
-  std::ignore = symbols.add_stored_books(traded_names, trades.properties);
+  symbols.merge_owner_columns(opening.owners, symbols.add_stored_books(opening_names, opening.properties));
+  symbols.merge_owner_columns(trade_owners, symbols.add_stored_books(traded_names, trades.properties));
 }
 
 void check_stated_amounts(const replay::TradeInput& files, const replay::StatedAmounts::Table& amounts,
@@ -161,7 +160,7 @@ PreparedInput::PreparedInput(const ReplayInputOptions& options, LaunchOptions& l
     row_table = replay::load_row_table(*replay::open_event_reader(input));
   }
   if (!options.opening_path.empty()) {
-    prepare_opening_books(options, row_table.owner_columns, input);
+    prepare_opening_books(options, row_table, input);
   }
   replay::EventSource source(input);
   check_stated_amounts(options.files, row_table.amounts, source);
@@ -198,18 +197,20 @@ PreparedInput::PreparedInput(const ReplayInputOptions& options, LaunchOptions& l
 }
 
 // The ranks read a private copy, so the file may be a pipe, and a rank that restarts cannot find it changed.
-void PreparedInput::prepare_opening_books(const ReplayInputOptions& options,
-                                          const std::vector<std::string>& owner_columns, replay::InputConfig& config) {
+void PreparedInput::prepare_opening_books(const ReplayInputOptions& options, const replay::RowTable& row_table,
+                                          replay::InputConfig& config) {
   const replay::CsvOptions& csv = options.files.csv;
   const bool is_upper_case = csv.symbol_case == replay::SymbolCase::kUpper;
-  replay::BookTable opening;
+  replay::BookDetails opening;
   const std::vector<replay::NamedBook> books =
       replay::read_books_file(options.opening_path, is_upper_case ? csv.symbol_case : replay::SymbolCase::kDistinct,
-                              csv.decimal_separator, &opening.properties, owner_columns);
+                              csv.decimal_separator, &opening, row_table.owner_columns);
   check_is_not_piped_closing_file(options, books);
-  std::ranges::transform(books, std::back_inserter(opening.names), &replay::NamedBook::name);
+  std::vector<std::string> names;
+  std::ranges::transform(books, std::back_inserter(names), &replay::NamedBook::name);
   try {
-    check_same_naming(opening, replay::open_event_reader(config)->get_summary(), csv.symbol_case);
+    check_same_naming(names, opening, replay::open_event_reader(config)->get_summary(), row_table.owners,
+                      csv.symbol_case);
   } catch (const replay::InputError& error) {
     throw replay::InputError(fmt::format("--opening {}: {}", options.opening_path, error.what()));
   }

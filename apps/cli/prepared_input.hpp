@@ -8,6 +8,7 @@
 #include "cli/launch_options.hpp"
 #include "replay/config.hpp"
 #include "replay/input/conversion.hpp"
+#include "replay/input/row_table.hpp"
 
 namespace rankscan::cli {
 
@@ -32,7 +33,7 @@ class PreparedInput {
                 replay::ReplayConfig& config);
 
  private:
-  void prepare_opening_books(const ReplayInputOptions& options, const std::vector<std::string>& owner_columns,
+  void prepare_opening_books(const ReplayInputOptions& options, const replay::RowTable& row_table,
                              replay::InputConfig& config);
 
   std::optional<replay::PreparedTradeFile> trade_file_;

@@ -49,6 +49,14 @@ struct BookProperties {
   std::uint64_t owner_hash = 0;    // Of an account that is not part of the book's name.
 };
 
+// A column of accounts that are not part of the books' names.
+struct OwnerColumn {
+  std::string name;
+  std::vector<std::string> values;  // By book. Empty or absent if no row of the book has one.
+
+  static auto get_fields(auto& self) { return std::tie(self.name, self.values); }
+};
+
 struct BookTable {
   std::vector<std::string> names;          // In order of first appearance.
   std::vector<TimeRange> time_ranges;      // By book. Books beyond its end have no times.

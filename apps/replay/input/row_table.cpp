@@ -1,5 +1,6 @@
 #include "replay/input/row_table.hpp"
 
+#include <algorithm>
 #include <optional>
 #include <utility>
 
@@ -21,7 +22,10 @@ RowTable load_row_table(const EventReader& reader) {
     return {};
   }
   std::optional<RowTable> table = decode_fields<RowTable>(bytes);
-  if (!table || !table->amounts.has_valid_indices(reader.get_summary().book_names.size()) ||
+  const std::size_t book_count = reader.get_summary().book_names.size();
+  if (!table || !table->amounts.has_valid_indices(book_count) ||
+      std::ranges::any_of(table->owners,
+                          [&](const OwnerColumn& column) { return column.values.size() > book_count; }) ||
       !table->book_events.has_valid_indices()) {
     throw InputError("the row table of the converted input is invalid; convert it again");
   }

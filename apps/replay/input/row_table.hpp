@@ -16,8 +16,11 @@ struct RowTable {
   StatedAmounts::Table amounts;
   BookEventLog::Table book_events;
   std::vector<std::string> owner_columns;  // The distinct names of CsvColumns::owner_field.
+  std::vector<OwnerColumn> owners;         // Those of CsvColumns::owner_fields.
 
-  static auto get_fields(auto& self) { return std::tie(self.amounts, self.book_events, self.owner_columns); }
+  static auto get_fields(auto& self) {
+    return std::tie(self.amounts, self.book_events, self.owner_columns, self.owners);
+  }
 };
 
 // Returns no bytes if `table` has no rows and no owner columns.

@@ -117,6 +117,7 @@ class FileSequenceReader {
       throw InputError(fmt::format("--where and --where-not leave none of the {} rows", filtered_row_count_));
     }
     check_event_count(event_count_, input_.expected_event_count);
+    row_table_.owners = context_.symbols.get_owner_columns();
     row_table_.book_events = context_.book_events.take_table(input_.csv.row_order == RowOrder::kReverse);
     return {context_.symbols.get_book_names(), context_.time_order.get_time_ranges(),
             context_.symbols.get_properties()};
@@ -188,7 +189,8 @@ class FileSequenceReader {
     }
   }
 
-  void add_row_table(RowTable table) {
+  void add_row_table(RowTable table, std::span<const std::uint32_t> books) {
+    context_.symbols.merge_owner_columns(table.owners, books);
     context_.stated_amounts->add_table(std::move(table.amounts));
     context_.book_events.begin_converted_file(std::move(table.book_events));
     for (const std::string& name : table.owner_columns) {
@@ -221,7 +223,7 @@ class FileSequenceReader {
         context_.repeated_files.add_details(range.first);
       }
       context_.recent_events.begin_file(name, {});
-      add_row_table(load_row_table(*reader));
+      add_row_table(load_row_table(*reader), books);
       BookRenumbering renumbering(books);
       reader->copy_events({0, summary.event_count}, [&](std::span<const Event> stored_events) {
         context_.add_events(renumbering.renumber_events(stored_events));
@@ -284,6 +286,15 @@ BookTable read_reversed_files(const TradeInput& input, StatedAmounts& amounts, R
       event.book = books[event.book];
     }
     sink(block);
+  }
+  for (OwnerColumn& column : row_table.owners) {
+    std::vector<std::string> values(table.names.size());
+    for (std::size_t book = 0; book < column.values.size(); ++book) {
+      if (books[book] != kUnnumbered) {
+        values[books[book]] = std::move(column.values[book]);
+      }
+    }
+    column.values = std::move(values);
   }
   return table;
 }

@@ -181,6 +181,30 @@ TEST_F(OpeningAgreementTest, TheAmountOfAConvertedInputMustFitPositionTimesPrice
   }
 }
 
+TEST_F(OpeningAgreementTest, AnyNumberOfAnAccountOrAClientIsTheOwner) {
+  const std::string text = "Account," + kHeader + "U1,A,buy,1,1,1\n";
+  for (const std::string column : {"Client no", "Customer number", "Group account number"}) {
+    const std::string opening = "symbol,position,cash,fees," + column + "\nA,1,5,0,";
+    expect_refusal(replay_text(text, opening + "U9\n"), "belongs to another account");
+    EXPECT_EQ(replay_text(text, opening + "U1\n").exit_status, 0) << column;
+  }
+  EXPECT_EQ(replay_text(text, "Client no,Account code,symbol,position,cash,fees\n7,U1,A,1,5,0\n").exit_status, 0);
+  expect_refusal(replay_text("Client no," + kHeader + "7,A,buy,1,1,1\n8,A,buy,1,1,1\n"), "pass --account-column");
+}
+
+TEST_F(OpeningAgreementTest, AnEqualColumnHidesNoOtherAccount) {
+  const std::string text = "Account manager,Account code,Subaccount," + kHeader + "Kim,U1,1,A,buy,1,1,1\n";
+  for (const char* header : {"Account manager,account_code,Sub-account", "Account manager,Account no,Subaccount"}) {
+    const std::string opening = std::string("symbol,position,cash,fees,") + header + "\nA,1,5,0,";
+    for (const char* values : {"Kim,U9,1\n", "Kim,U1,2\n"}) {
+      expect_refusal(replay_text(text, opening + values), "belongs to another account");
+    }
+    for (const char* values : {"Lee,U1,1\n", "Kim,u1,N/A\n"}) {
+      EXPECT_EQ(replay_text(text, opening + values).exit_status, 0) << header << values;
+    }
+  }
+}
+
 using KnownIssueAmbiguousRow = OpeningAgreementTest;
 
 // The row equals one with a price in cents. See journal/netted-accounts-ratios-and-second-amounts.md.

@@ -61,6 +61,11 @@ std::size_t find_owner_field(const CsvFields& names, std::span<const std::string
   if (entry == names.end()) {
     entry = std::ranges::find_if(names, is_account_number_name);
   }
+  if (entry == names.end()) {
+    entry = std::ranges::find_if(names, [](const std::string& name) {
+      return is_owner_id_name(name) && !NamePattern{"OWNER", "PORTFOLIO SUB"}.matches_name(name);
+    });
+  }
   return entry == names.end() ? kNoField : entry - names.begin();
 }
 
@@ -139,6 +144,9 @@ class BookRowParser {
       if (kCurrencyNames.matches_name(names_[field])) {
         currency_fields_.push_back(field);
       }
+      if (account_field_ == kNoField && is_owner_id_name(names_[field])) {
+        owner_id_fields_.push_back(field);
+      }
     }
     // Cash and fees may be left out, unless a column with another name might hold them.
     const bool has_other_columns = names_.size() - std::ranges::count(names_, "") > count_known_columns(names_);
@@ -184,12 +192,17 @@ class BookRowParser {
       currency = currency.empty() && !is_null_value(get_field(row, field)) ? get_field(row, field) : currency;
     }
     const std::string_view owner = get_field(row, owner_field_);
-    symbols_.merge_properties(static_cast<std::uint32_t>(books_.size() - 1),
-                              {encode_currency(currency), is_null_value(owner) ? 0 : hash_owner(owner)});
+    const auto book = static_cast<std::uint32_t>(books_.size() - 1);
+    symbols_.merge_properties(book, {encode_currency(currency), is_null_value(owner) ? 0 : hash_owner(owner)});
+    for (const std::size_t field : owner_id_fields_) {
+      if (const std::string_view value = get_field(row, field); !is_null_value(value)) {
+        std::ignore = symbols_.record_property(book, BookProperty::kOwner, names_[field], value);
+      }
+    }
     record_subtotal(row.line);
   }
 
-  [[nodiscard]] const std::vector<BookProperties>& get_properties() const { return symbols_.get_properties(); }
+  [[nodiscard]] BookDetails get_details() const { return {symbols_.get_properties(), symbols_.get_owner_columns()}; }
 
   std::vector<NamedBook> finish() && {
     numbers_.finish();
@@ -256,6 +269,7 @@ class BookRowParser {
   std::size_t account_field_;
   std::size_t symbol_field_;
   std::size_t owner_field_;  // An account that is no part of the names.
+  std::vector<std::size_t> owner_id_fields_;
   std::vector<std::size_t> currency_fields_;
   std::vector<SignColumnKind> sign_kinds_;  // Of each field.
   std::array<std::size_t, kStateSize> value_fields_{};
@@ -348,7 +362,7 @@ std::filesystem::path make_temporary_path(const std::filesystem::path& path) {
 }  // namespace
 
 std::vector<NamedBook> read_books_file(const std::filesystem::path& path, SymbolCase symbol_case,
-                                       std::optional<char> decimal_separator, std::vector<BookProperties>* properties,
+                                       std::optional<char> decimal_separator, BookDetails* details,
                                        std::span<const std::string> owner_columns) {
   try {
     ChunkReader chunks(path);
@@ -379,8 +393,8 @@ std::vector<NamedBook> read_books_file(const std::filesystem::path& path, Symbol
       tokenizer.parse_text(chunks.take_chunk());
     }
     tokenizer.finish();
-    if (properties != nullptr) {
-      *properties = parser.get_properties();
+    if (details != nullptr) {
+      *details = parser.get_details();
     }
     return std::move(parser).finish();
   } catch (const InputError& error) {

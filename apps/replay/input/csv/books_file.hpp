@@ -25,12 +25,18 @@ struct NamedBook {
   friend bool operator==(const NamedBook&, const NamedBook&) = default;
 };
 
-// The names are distinct. The formatting may vary as that of a trade file may. `properties` gets the
-// currency and the owner that the file states for each book. `owner_columns` are the trades' columns of the owner.
+// What a file states about its books apart from their values.
+struct BookDetails {
+  std::vector<BookProperties> properties;  // By book.
+  std::vector<OwnerColumn> owners;         // The columns that identify an owner.
+};
+
+// The names are distinct. The formatting may vary as that of a trade file may.
+// `owner_columns` are the trades' columns of the owner.
 [[nodiscard]] std::vector<NamedBook> read_books_file(const std::filesystem::path& path,
                                                      SymbolCase symbol_case = SymbolCase::kDistinct,
                                                      std::optional<char> decimal_separator = std::nullopt,
-                                                     std::vector<BookProperties>* properties = nullptr,
+                                                     BookDetails* details = nullptr,
                                                      std::span<const std::string> owner_columns = {});
 
 [[nodiscard]] std::string format_books_file(std::span<const NamedBook> books);

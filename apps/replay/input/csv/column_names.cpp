@@ -67,6 +67,26 @@ bool WordList::occurs_in_name(std::string_view column_name) const {
   });
 }
 
+bool is_owner_id_name(std::string_view column_name) {
+  const std::string name = normalize_name(column_name);
+  std::string_view noun = name;
+  const bool has_id_suffix = has_word("ID NO NR NUM NUMBER NUMMER CODE", [&](std::string_view suffix) {
+    noun.remove_suffix(noun.ends_with(suffix) ? suffix.size() : 0);
+    return noun.size() < name.size();
+  });
+  if (WordList{"ACC CLIENT CUSTOMER OWNER KONTO DEPOT"}.contains_word(noun)) {
+    return true;
+  }
+  return kOwnerNames.matches_name(name) &&
+         has_word(kOwnerNames.parts, [&](std::string_view word) { return noun.ends_with(word); }) &&
+         (has_id_suffix || (column_name.find('%') == std::string_view::npos &&
+                            !NamePattern{"", "OFACC OFPORT PERCENT PCT WEIGHT TOTAL"}.matches_name(name)));
+}
+
+bool is_owner_name(std::string_view column_name) {
+  return kOwnerNames.matches_name(column_name) || is_owner_id_name(column_name);
+}
+
 bool is_whole_amount_name(std::string_view column_name) {
   const std::string name = normalize_name(column_name);
   const auto is_first_word = [&](std::string_view word) { return name.starts_with(word); };

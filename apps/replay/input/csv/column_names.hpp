@@ -113,6 +113,11 @@ inline constexpr NamePattern kOwnerNames{
     "BOOK FUND OWNER ACC ACCNO ACCID CLIENT CLIENTID CLIENTCODE CLIENTNAME CUSTOMER CUSTOMERID CUSTOMERNAME KONTO "
     "DEPOT",
     "ACCOUNT ACCT PORTFOLIO", "TYPE CURRENCY BALANCE VALUE AMOUNT CONTRA COUNTERPARTY ACCOUNTING"};
+// Whether the column identifies an owner, as "Client no" and "Group account number" do. "Account group" and "% of
+// portfolio" only describe one.
+[[nodiscard]] bool is_owner_id_name(std::string_view column_name);
+// Whether the column identifies or describes an owner.
+[[nodiscard]] bool is_owner_name(std::string_view column_name);
 inline constexpr NamePattern kAccountNumberNames{"", "ACCOUNT ACCT", "NAME ALIAS SUB"};
 inline constexpr NamePattern kAnyCurrencyNames{"CUR CURR", "CURRENCY CCY"};
 // The currency of the price.

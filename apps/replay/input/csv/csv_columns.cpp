@@ -151,7 +151,7 @@ class ColumnResolver {
     // Of several files, only some may have an ignored column.
     for (const std::string& selector : options_.ignored_columns) {
       for (const std::size_t field : find_selected_fields(columns_.names, selector)) {
-        if (!is_assigned_[field] && kOwnerNames.matches_name(columns_.names[field])) {
+        if (!is_assigned_[field] && is_owner_name(columns_.names[field])) {
           columns_.netted_owner_fields.push_back(field);
         }
         is_assigned_[field] = true;
@@ -392,10 +392,20 @@ class ColumnResolver {
     }
   }
 
+  void infer_owner_columns() {
+    columns_.owner_fields =
+        find_unassigned_fields([&](std::size_t field) { return is_owner_name(columns_.names[field]); });
+    const auto best = std::ranges::max_element(columns_.owner_fields, {}, [&](std::size_t field) {
+      const std::string& name = columns_.names[field];
+      return std::array{has_sample_value(field), is_owner_id_name(name), kAccountNumberNames.matches_name(name),
+                        kOwnerNames.matches_name(name)};
+    });
+    columns_.owner_field = best == columns_.owner_fields.end() ? kNoField : *best;
+  }
+
   void infer_checked_columns() {
     if (columns_.account_field == kNoField) {
-      columns_.owner_fields = find_named_fields(kOwnerNames);
-      columns_.owner_field = find_best_field(kOwnerNames, kAccountNumberNames);
+      infer_owner_columns();
     }
     columns_.currency_fields = find_named_fields(kCurrencyNames);
     columns_.currency_field = find_best_field(kCurrencyNames, kPriceCurrencyNames);

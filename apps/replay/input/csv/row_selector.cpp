@@ -506,7 +506,7 @@ void RowSelector::check_corporate_action(const CsvRow& row, const Event& event, 
     }
   }
   // An account may have a name such as "Stock Dividend Growth".
-  if (advice != nullptr && !kOwnerNames.matches_name(columns_.names[column.field])) {
+  if (advice != nullptr && !is_owner_name(columns_.names[column.field])) {
     throw_row_error(row, "{}, so the row may not be {}, or pass --ignore-column {} if the rows are right as they are",
                     describe_field(row, columns_, column.field), advice, quote_value(columns_.names[column.field]));
   }

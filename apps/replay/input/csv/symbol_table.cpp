@@ -160,6 +160,35 @@ std::optional<std::string> SymbolTable::record_property(std::uint32_t book, Book
   return is_equal ? std::nullopt : std::optional(first_value);
 }
 
+void SymbolTable::merge_owner_columns(std::span<const OwnerColumn> columns, std::span<const std::uint32_t> books) {
+  for (const OwnerColumn& column : columns) {
+    const auto known_column = std::ranges::find_if(property_columns_, [&](const PropertyColumn& candidate) {
+      return normalize_name(candidate.name) == normalize_name(column.name);
+    });
+    const std::string name = known_column == property_columns_.end() ? column.name : known_column->name;
+    for (std::size_t book = 0; book < column.values.size(); ++book) {
+      if (const auto first_value = record_property(books[book], BookProperty::kOwner, name, column.values[book])) {
+        throw InputError(
+            fmt::format("{0} belongs to another account in an earlier file: column {1} is {2} there, but {3} here; "
+                        "read each CSV trade file with --account-column {1} for one book for each account, or with "
+                        "--ignore-column {1} to net them",
+                        describe_book(split_book_name(names_[books[book]])), quote_value(column.name),
+                        quote_value(*first_value), quote_value(column.values[book])));
+      }
+    }
+  }
+}
+
+std::vector<OwnerColumn> SymbolTable::get_owner_columns() const {
+  std::vector<OwnerColumn> columns;
+  for (const PropertyColumn& column : property_columns_) {
+    if (column.property == BookProperty::kOwner) {
+      columns.push_back({column.name, column.values});
+    }
+  }
+  return columns;
+}
+
 void SymbolTable::merge_properties(std::uint32_t book, const BookProperties& properties) {
   merge_book_properties(properties_[book], properties, names_[book]);
 }

@@ -32,6 +32,9 @@ class SymbolTable {
   // Records the first value of `column` for `book`, and returns it if `value` differs.
   [[nodiscard]] std::optional<std::string> record_property(std::uint32_t book, BookProperty property,
                                                            std::string_view column, std::string_view value);
+  // `books` has the index here of each book of `columns`. Fails if a book has another value in a column of that name.
+  void merge_owner_columns(std::span<const OwnerColumn> columns, std::span<const std::uint32_t> books);
+  [[nodiscard]] std::vector<OwnerColumn> get_owner_columns() const;
   // Fails if `properties` contradict those of `book`, whichever columns or files they come from.
   void merge_properties(std::uint32_t book, const BookProperties& properties);
   // Returns the first `contract` that was passed for `book`: its strike, expiry and the like, or empty for none.

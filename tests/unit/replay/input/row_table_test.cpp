@@ -112,5 +112,12 @@ TEST(RowTableTest, DetectsEveryChangedByteOfTheTable) {
   }
 }
 
+TEST(RowTableTest, EveryAccountColumnIsComparedAcrossConvertedFiles) {
+  const std::string header = "Account,Subaccount,symbol,side,quantity,price\n";
+  const std::string first = convert_to_binary(header + "U1,1,A,buy,1,1\nU1,2,B,buy,1,1\n", kReverse);
+  expect_sequence_error({first, convert_to_binary(header + "U1,2,A,buy,2,1\n")}, R"(column "Subaccount" is "1" there)");
+  EXPECT_THAT(convert_texts({first, convert_to_binary(header + "U1,1,A,buy,2,1\n")}).events, SizeIs(3));
+}
+
 }  // namespace
 }  // namespace rankscan::replay
