@@ -205,6 +205,15 @@ TEST_F(OpeningAgreementTest, AnEqualColumnHidesNoOtherAccount) {
   }
 }
 
+TEST_F(OpeningAgreementTest, OnlyAnExactAmountOutweighsOneThatShowsAPriceInCents) {
+  const std::string header = "Total cash," + kHeader;
+  expect_refusal(replay_text(header + "2500,A,dividend,,4.8,24\n"), "does not fit the amount");
+  const ProcessResult result = replay_text(header +
+                                           "2400,A,dividend,,4.8,24\n2376,A,dividend,,4.8,24\n30,A,dividend,,4.8,"
+                                           "2040\n,C,buy,100,1,100\n408,C,dividend,,4.8,4.8\n");
+  EXPECT_EQ(result.exit_status, 0) << result;
+}
+
 using KnownIssueAmbiguousRow = OpeningAgreementTest;
 
 // The row equals one with a price in cents. See journal/netted-accounts-ratios-and-second-amounts.md.

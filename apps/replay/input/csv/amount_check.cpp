@@ -41,6 +41,12 @@ bool fits_payment(const StatedAmount& amount, double value, EventKind kind, doub
          std::abs(payment) > (std::abs(value) - slack) / kMaxChargedRatio;
 }
 
+// Before or after the listed charges. `tolerance` is relative.
+bool equals_payment(const StatedAmount& amount, double value, double payment, double tolerance) {
+  const double difference = std::abs(std::abs(payment) - std::abs(value));
+  return std::min(difference, std::abs(difference - amount.listed_charges)) < std::abs(value) * tolerance;
+}
+
 // One event under one decimal separator.
 class AmountComparison {
  public:
@@ -307,17 +313,22 @@ bool may_be_payment(const StatedAmount& amount, EventKind kind, double payment) 
       });
     });
   }
-  bool is_in_cents = false;
-  for (const StatedAmount::Reading& reading : amount.readings) {
-    if (fits_payment(amount, reading.value, kind, payment)) {
-      return true;
-    }
-    const double magnitude = std::abs(reading.value);
-    const double difference = std::abs(std::abs(payment) / 100 - magnitude);
-    is_in_cents = is_in_cents ||
-                  std::min(difference, std::abs(difference - amount.listed_charges)) < magnitude * kChargeTolerance;
+  const auto fits_loosely = [&](const StatedAmount::Reading& reading) {
+    return fits_payment(amount, reading.value, kind, payment);
+  };
+  const auto is_in_cents = [&](const StatedAmount::Reading& reading) {
+    return equals_payment(amount, reading.value, payment / 100, kChargeTolerance) &&
+           std::ranges::none_of(amount.readings, [&](const StatedAmount::Reading& other) {
+             return other.amount_index == reading.amount_index && fits_loosely(other);
+           });
+  };
+  if (std::ranges::none_of(amount.readings, is_in_cents)) {
+    return amount.may_have_other_currency || std::ranges::any_of(amount.readings, fits_loosely);
   }
-  return amount.may_have_other_currency && !is_in_cents;
+  // That amount is a charge of 1% only if another one is the payment, before or after that charge.
+  return std::ranges::any_of(amount.readings, [&](const StatedAmount::Reading& reading) {
+    return fits_loosely(reading) && equals_payment(amount, reading.value, payment, 0.01 + kChargeTolerance);
+  });
 }
 
 bool has_opposite_sign(const StatedAmount& amount, EventKind kind, double payment,
