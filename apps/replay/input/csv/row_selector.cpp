@@ -1,6 +1,8 @@
 #include "replay/input/csv/row_selector.hpp"
 
 #include <algorithm>
+#include <charconv>
+#include <numeric>
 #include <utility>
 
 #include "replay/input/csv/book_reader.hpp"
@@ -54,6 +56,7 @@ bool has_identifier(const CsvRow& row, const CsvColumns& columns) {
 
 constexpr std::string_view kDigits = "0123456789";
 constexpr std::string_view kNumberJoiners = ":/-";
+constexpr std::string_view kNumberCharacters = "0123456789.,:/-";
 
 std::string_view trim_to_digits(std::string_view text) {
   text = text.substr(0, text.find_last_of(kDigits) + 1);
@@ -77,7 +80,6 @@ std::array<double, 2> parse_share_count(std::string_view number) {
 
 // Whether the first phrase such as "3-for-2" in `text` states another ratio.
 bool states_other_ratio(std::string text, std::int64_t ratio) {
-  constexpr std::string_view kNumberCharacters = "0123456789.,:/-";
   constexpr std::string_view kSeparatorBytes = " -_/()[]\u00a0\u2011\u2013";
   std::ranges::transform(text, text.begin(), to_upper);
   for (std::size_t index = text.find("FOR"); index != std::string::npos; index = text.find("FOR", index + 1)) {
@@ -108,6 +110,28 @@ bool states_other_ratio(std::string text, std::int64_t ratio) {
   return false;
 }
 
+// Whether `text` has two counts with any words and "for" between them, as in "1 new share for every 10 held", that are
+// a fraction in lowest terms of which `ratio` is the greater term.
+bool states_fraction_of_ratio(std::string_view text, std::int64_t ratio) {
+  std::vector<std::string_view> counts;
+  for (std::size_t begin = text.find_first_of(kDigits); begin != std::string_view::npos;
+       begin = text.find_first_of(kDigits)) {
+    const std::string_view number =
+        trim_to_digits(text.substr(begin, text.find_first_not_of(kNumberCharacters, begin) - begin));
+    if (count_joiners(number) < 2 && (count_joiners(number) == 1 || parse_share_count(number)[0] != 0)) {
+      counts.push_back(number);
+    }
+    text.remove_prefix(begin + number.size());
+  }
+  std::array<std::int64_t, 2> terms{};
+  const auto parse_term = [&](std::size_t index) {
+    return std::from_chars(counts[index].begin(), counts[index].end(), terms[index]).ptr == counts[index].end();
+  };
+  return counts.size() == 2 && parse_term(0) && parse_term(1) && terms[1] != 1 && std::ranges::max(terms) == ratio &&
+         std::gcd(terms[0], terms[1]) == 1 &&
+         WordList{"FOR"}.contains_any(split_words({counts[0].end(), counts[1].begin()}));
+}
+
 // As "Reverse split" and "3-for-2" do.
 bool contradicts_split(std::string_view column_name, std::string_view text, std::int64_t ratio) {
   if (looks_like_number(text) && has_nonzero_digit(text) &&
@@ -116,7 +140,7 @@ bool contradicts_split(std::string_view column_name, std::string_view text, std:
     const double divisor = colon == std::string_view::npos ? 1 : estimate_magnitudes(text.substr(colon + 1))[0];
     return std::ranges::count(estimate_magnitudes(text.substr(0, colon)), divisor * static_cast<double>(ratio)) == 0;
   }
-  return states_other_ratio(std::string(text), ratio) ||
+  return states_other_ratio(std::string(text), ratio) || states_fraction_of_ratio(text, ratio) ||
          NamePattern{"REVERSE", "REVERSESPLIT REVERSESTOCKSPLIT REVSPLIT CONSOLIDATION"}.matches_name(text);
 }
 
@@ -415,6 +439,10 @@ void RowSelector::check_event(const CsvRow& row, const Event& event, SymbolTable
     } else if (column.kind == ColumnKind::kRemark && columns_.fields[kSideColumn] == kNoField && !column.is_selected) {
       check_remark_names_no_other_event(row, event, column, symbols);
     }
+  }
+  // A column may be the date only by its values, and "1.5 for 1" has the three numbers of one.
+  if (event.kind != EventKind::kTrade && columns_.date_field != kNoField) {
+    check_corporate_action(row, event, {.field = columns_.date_field});
   }
 }
 

@@ -207,5 +207,21 @@ TEST(BookEventTest, NettedAccountsMayDifferOnlyInTheirEmptyFields) {
               SizeIs(2));
 }
 
+TEST(BookEventTest, NeitherWordsNorTheFormOfADateHideARatio) {
+  const auto make_file = [](const char* description) {
+    return fmt::format("Description,{}{},A,split,10,\n", kHeader, description);
+  };
+  for (const char* description : {"1.5 for 1", "ACME 1 (new) for 10", "1 new share for every 10 held",
+                                  "10 new for 3 old", "US0378331005 on 2031-03-14: 1 share for 10"}) {
+    expect_error(make_file(description), "so the row may not be a split");
+  }
+  for (const char* description :
+       {"14.03.2031", "ACME 10 (new) for 1", "10 new shares for every 1 held", "9 new shares for each 1",
+        "900 shares received for 100 held", "Ratio 10 applied for 100 shares", "10:1 split for 10 shares",
+        "10 to 1 split for 10 shares", "Ratio 10 booked for account 123"}) {
+    EXPECT_THAT(convert_text(make_file(description)), SizeIs(1)) << description;
+  }
+}
+
 }  // namespace
 }  // namespace rankscan::replay
