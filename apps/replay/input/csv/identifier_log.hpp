@@ -37,7 +37,12 @@ class IdentifierLog {
   };
   static_assert(sizeof(Entry) == 24);
 
-  void begin_file(bool has_both_id_columns) { files_.push_back({has_both_id_columns}); }
+  void begin_file(bool has_both_id_columns) {
+    follows_mixed_case_file_ = follows_mixed_case_file_ || (!files_.empty() && files_.back().letter_cases == (1U | 2U));
+    files_.push_back({has_both_id_columns});
+  }
+  // Whether the identifiers of an earlier file have both letter cases.
+  [[nodiscard]] bool follows_mixed_case_file() const noexcept { return follows_mixed_case_file_; }
   void record_letter_case(bool has_upper_case, bool has_lower_case) {
     files_.back().letter_cases |= (has_upper_case ? 1U : 0U) | (has_lower_case ? 2U : 0U);
   }
@@ -66,6 +71,7 @@ class IdentifierLog {
   [[nodiscard]] bool is_repetition(const Entry& left, const Entry& right, bool may_have_equal_ids) const;
 
   std::vector<FileTraits> files_;
+  bool follows_mixed_case_file_ = false;
   std::array<bool, kKindCount> has_kind_{};
   std::vector<Partition> partitions_;
   std::optional<File> file_;  // Created for the first full block.

@@ -184,6 +184,9 @@ RowEffect RecentEvents::add_row(const Event& event, const RowDetails& details) {
       (is_identifier_checked && (has_rounded_ids_ || get_id_column(details).follows_other_column))) {
     check_is_not_in_overlap(event, details);
   }
+  if (is_identifier_checked && log_.follows_mixed_case_file()) {
+    check_identifier_case(event, details);
+  }
   append_row(event, details, State::kLive);
   return {true, event, 1};
 }
@@ -217,6 +220,9 @@ void RecentEvents::update_overlap_index() {
     };
     if (identifier.line != 0) {
       add_key(identifier.id_hash);
+    }
+    if (identifier.source.case_mask != 0) {
+      add_key(identifier.id_hash ^ identifier.source.case_mask);
     }
     if (identifier.trade_id.value != 0) {
       add_key(identifier.trade_id.value);
@@ -306,6 +312,32 @@ void RecentEvents::check_is_not_in_overlap(const Event& event, const RowDetails&
       fmt::format("line {}: the row equals one of {}, but --duplicates skip skips only rows with an identifier in both "
                   "files; remove it if it repeats that row, and otherwise give the two rows different identifiers",
                   details.line, file_name));
+}
+
+// IdentifierLog accepts two letter cases of an identifier if both files have both cases. Equal values and times
+// outweigh that.
+void RecentEvents::check_identifier_case(const Event& event, const RowDetails& details) {
+  const std::uint64_t first_row = row_count_ - get_max_distance();
+  if (first_row >= files_.back().first_row || details.time.scale == RowTime::Scale::kNone) {
+    return;
+  }
+  update_overlap_index();
+  const std::uint64_t upper_case_hash = details.id_hash ^ details.id_source.case_mask;
+  const auto has_other_case = [&](std::uint64_t row) {
+    const std::size_t index = row % kCapacity;
+    const Identifier& earlier = identifiers_[index];
+    return row >= first_row && states_[index] == State::kLive && events_[index] == event &&
+           earlier.time.scale != RowTime::Scale::kNone && earlier.id_hash != details.id_hash &&
+           (earlier.id_hash ^ earlier.source.case_mask) == upper_case_hash;
+  };
+  if (const auto row =
+          overlap_index_.find_row(make_overlap_key(event, false, upper_case_hash), details.time, has_other_case)) {
+    throw InputError(fmt::format(
+        "line {0}: the row has the values, the time and the identifier of line {1} ({2}), but in another letter case; "
+        "remove the rows that repeat a trade, or pass --ignore-column {3} if they are two trades",
+        details.line, identifiers_[*row % kCapacity].line, files_[find_file(*row)].name,
+        quote_value(get_id_column(details).name)));
+  }
 }
 
 // For a cancellation that would remove an equal trade, or one that was booked again, if it repeats an earlier file.

@@ -163,6 +163,7 @@ class RecentEvents {
   [[nodiscard]] std::optional<std::uint64_t> find_in_earlier_files(const Event& event, const RowDetails& details);
   void check_is_no_repeated_cancellation(const Event& event, const RowDetails& details);
   void check_is_not_in_overlap(const Event& event, const RowDetails& details);
+  void check_identifier_case(const Event& event, const RowDetails& details);
   [[nodiscard]] const IdColumn& get_id_column(std::uint64_t row) const;
   [[nodiscard]] const IdColumn& get_id_column(const RowDetails& details) const;
   [[nodiscard]] bool has_separate_numbering(std::uint64_t row, const RowDetails& details) const;

@@ -151,5 +151,16 @@ TEST(IdentifierTest, ASpreadsheetMayRoundALongIdentifierToOneDigit) {
   EXPECT_THAT(convert_text(kTradeHeader + "2E+12,A,buy,1,10\n2E+12,A,buy,2,11\n"), SizeIs(2));
 }
 
+TEST(IdentifierTest, EqualValuesAndTimesRevealAChangedLetterCaseInFilesWithBothCases) {
+  const std::string header = "Time," + kTradeHeader;
+  const std::string first = header + "2031-03-14 10:00:01,TRD-ab12,A,buy,8,3\n";
+  const auto make_second = [&](const char* row) { return header + row + "2031-03-14 11:00:00,Fx2,A,buy,2,3\n"; };
+  expect_refusal(first, make_second("2031-03-14 10:00:01,TRD-AB12,A,buy,8,3\n"), "in another letter case");
+  for (const char* row : {"2031-03-14 10:00:02,TRD-AB12,A,buy,8,3\n", "2031-03-14 10:00:01,TRD-AB12,A,buy,9,3\n",
+                          "2031-03-14 10:00:01,TRD-AB13,A,buy,8,3\n"}) {
+    EXPECT_THAT(convert_texts({first, make_second(row)}).events, SizeIs(3)) << row;
+  }
+}
+
 }  // namespace
 }  // namespace rankscan::replay
