@@ -238,25 +238,9 @@ TEST_F(KnownIssueAmbiguousRow, ADividendOnOneUnitIsRefusedBesideAGreaterAmount) 
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.exit_status, 0), "exit_status");
 }
 
-TEST_F(KnownIssueAmbiguousRow, AGroupAccountNumberIsNotCompared) {
-  const ProcessResult result = replay_text("Account," + kHeader + "U1,A,buy,1,1,1\n",
-                                           "symbol,position,cash,fees,Group account number\nA,1,5,0,U9\n");
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(result.exit_status, 0), "exit_status");
-}
-
-TEST_F(KnownIssueAmbiguousRow, AWordWithinARatioHidesIt) {
-  const ProcessResult result = replay_text("Description," + kHeader + "ACME 1 (new) for 10,A,split,10,,\n");
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(result.exit_status, 0), "exit_status");
-}
-
+// The row equals one with a gross amount and a charge of 1%.
 TEST_F(KnownIssueAmbiguousRow, AnUnrelatedAmountCanConfirmAPriceInCents) {
-  const ProcessResult result = replay_text("Total cash," + kHeader + "2500,A,dividend,,4.8,24\n");
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(result.exit_status, 0), "exit_status");
-}
-
-TEST_F(KnownIssueAmbiguousRow, AnOwnerColumnWithAnUnknownNameIsNotCompared) {
-  const ProcessResult result =
-      replay_text("Account," + kHeader + "U1,A,buy,1,1,1\n", "Client no,symbol,position,cash,fees\nU9,A,1,5,0\n");
+  const ProcessResult result = replay_text("Total cash," + kHeader + "2400,A,dividend,,4.8,24\n");
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(result.exit_status, 0), "exit_status");
 }
 

@@ -60,23 +60,7 @@ TEST(KnownIssueInputTest, ACommentMarkBeforeASymbolWithoutABookIsAPartOfIt) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(events.size(), 1U), "Which is: 2");
 }
 
-// A column whose values have three numbers is taken as the date, so its ratio is not compared with the quantity.
-TEST(KnownIssueInputTest, ADescriptionThatLooksLikeADateIsNotChecked) {
-  const std::string text = "Description,symbol,side,quantity,price\n1.5 for 1,A,split,10,\n";
-  EXPECT_NONFATAL_FAILURE(expect_error(text, "may not be a split"), "does not throw");
-}
-
-// See journal/netted-accounts-ratios-and-second-amounts.md.
-TEST(KnownIssueInputTest, NettedAccountsThatDifferOnlyInEmptyFieldsRepeatASplit) {
-  for (const std::string account : {",1", ","}) {
-    const std::string text =
-        "account,portfolio,symbol,side,quantity,price\n1,,A,split,2,\n" + account + ",A,split,2,\n";
-    const std::vector<Event> events = convert_text(text, {.ignored_columns = {"account", "portfolio"}});
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(events.size(), 1U), "Which is: 2");
-  }
-}
-
-// Both files use both letter cases, as files with case-sensitive identifiers do.
+// Both files use both letter cases, as files with case-sensitive identifiers do, and have no times.
 TEST(KnownIssueInputTest, AnIdentifierInTwoLetterCasesCountsTwiceIfBothFilesMixCases) {
   const std::string header = "Trade ID,symbol,side,quantity,price\n";
   const std::vector<Event> events = convert_texts({header + "TRD-ab12,A,buy,100,10\nFx1,A,buy,1,10\n",
