@@ -204,12 +204,12 @@ void PreparedInput::prepare_opening_books(const ReplayInputOptions& options, con
   replay::BookDetails opening;
   const std::vector<replay::NamedBook> books =
       replay::read_books_file(options.opening_path, is_upper_case ? csv.symbol_case : replay::SymbolCase::kDistinct,
-                              csv.decimal_separator, &opening, row_table.owner_columns);
+                              csv.decimal_separator, &opening, row_table.owners);
   check_is_not_piped_closing_file(options, books);
   std::vector<std::string> names;
   std::ranges::transform(books, std::back_inserter(names), &replay::NamedBook::name);
   try {
-    check_same_naming(names, opening, replay::open_event_reader(config)->get_summary(), row_table.owners,
+    check_same_naming(names, opening, replay::open_event_reader(config)->get_summary(), row_table.owners.columns,
                       csv.symbol_case);
   } catch (const replay::InputError& error) {
     throw replay::InputError(fmt::format("--opening {}: {}", options.opening_path, error.what()));

@@ -57,6 +57,13 @@ struct OwnerColumn {
   static auto get_fields(auto& self) { return std::tie(self.name, self.values); }
 };
 
+struct OwnerTable {
+  std::vector<OwnerColumn> columns;
+  std::vector<std::string> hashed_column_names;  // Of the columns that BookProperties::owner_hash comes from.
+
+  static auto get_fields(auto& self) { return std::tie(self.columns, self.hashed_column_names); }
+};
+
 struct BookTable {
   std::vector<std::string> names;          // In order of first appearance.
   std::vector<TimeRange> time_ranges;      // By book. Books beyond its end have no times.

@@ -10,7 +10,7 @@
 namespace rankscan::replay {
 
 std::vector<std::byte> encode_row_table(const RowTable& table) {
-  if (table.amounts.rows.empty() && table.book_events.rows.empty() && table.owner_columns.empty()) {
+  if (table.amounts.rows.empty() && table.book_events.rows.empty() && table.owners.hashed_column_names.empty()) {
     return {};
   }
   return encode_fields(table);
@@ -24,7 +24,7 @@ RowTable load_row_table(const EventReader& reader) {
   std::optional<RowTable> table = decode_fields<RowTable>(bytes);
   const std::size_t book_count = reader.get_summary().book_names.size();
   if (!table || !table->amounts.has_valid_indices(book_count) ||
-      std::ranges::any_of(table->owners,
+      std::ranges::any_of(table->owners.columns,
                           [&](const OwnerColumn& column) { return column.values.size() > book_count; }) ||
       !table->book_events.has_valid_indices()) {
     throw InputError("the row table of the converted input is invalid; convert it again");

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <cstddef>
-#include <string>
 #include <tuple>
 #include <vector>
 
@@ -15,12 +14,9 @@ namespace rankscan::replay {
 struct RowTable {
   StatedAmounts::Table amounts;
   BookEventLog::Table book_events;
-  std::vector<std::string> owner_columns;  // The distinct names of CsvColumns::owner_field.
-  std::vector<OwnerColumn> owners;         // Those of CsvColumns::owner_fields.
+  OwnerTable owners;
 
-  static auto get_fields(auto& self) {
-    return std::tie(self.amounts, self.book_events, self.owner_columns, self.owners);
-  }
+  static auto get_fields(auto& self) { return std::tie(self.amounts, self.book_events, self.owners); }
 };
 
 // Returns no bytes if `table` has no rows and no owner columns.

@@ -117,7 +117,7 @@ class FileSequenceReader {
       throw InputError(fmt::format("--where and --where-not leave none of the {} rows", filtered_row_count_));
     }
     check_event_count(event_count_, input_.expected_event_count);
-    row_table_.owners = context_.symbols.get_owner_columns();
+    row_table_.owners.columns = context_.symbols.get_owner_columns();
     row_table_.book_events = context_.book_events.take_table(input_.csv.row_order == RowOrder::kReverse);
     return {context_.symbols.get_book_names(), context_.time_order.get_time_ranges(),
             context_.symbols.get_properties()};
@@ -190,17 +190,17 @@ class FileSequenceReader {
   }
 
   void add_row_table(RowTable table, std::span<const std::uint32_t> books) {
-    context_.symbols.merge_owner_columns(table.owners, books);
+    context_.symbols.merge_owner_columns(table.owners.columns, books);
     context_.stated_amounts->add_table(std::move(table.amounts));
     context_.book_events.begin_converted_file(std::move(table.book_events));
-    for (const std::string& name : table.owner_columns) {
+    for (const std::string& name : table.owners.hashed_column_names) {
       add_owner_column(name);
     }
   }
 
   void add_owner_column(const std::string& name) {
-    if (std::ranges::count(row_table_.owner_columns, name) == 0) {
-      row_table_.owner_columns.push_back(name);
+    if (std::ranges::count(row_table_.owners.hashed_column_names, name) == 0) {
+      row_table_.owners.hashed_column_names.push_back(name);
     }
   }
 
@@ -287,7 +287,7 @@ BookTable read_reversed_files(const TradeInput& input, StatedAmounts& amounts, R
     }
     sink(block);
   }
-  for (OwnerColumn& column : row_table.owners) {
+  for (OwnerColumn& column : row_table.owners.columns) {
     std::vector<std::string> values(table.names.size());
     for (std::size_t book = 0; book < column.values.size(); ++book) {
       if (books[book] != kUnnumbered) {

@@ -1,4 +1,5 @@
 // The checks that need both the rows of a CSV file and the opening books.
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
@@ -211,6 +212,18 @@ TEST_F(OpeningAgreementTest, OnlyAnExactAmountOutweighsOneThatShowsAPriceInCents
   const ProcessResult result = replay_text(header +
                                            "2400,A,dividend,,4.8,24\n2376,A,dividend,,4.8,24\n30,A,dividend,,4.8,"
                                            "2040\n,C,buy,100,1,100\n408,C,dividend,,4.8,4.8\n");
+  EXPECT_EQ(result.exit_status, 0) << result;
+}
+
+TEST_F(OpeningAgreementTest, ASecondAccountColumnOfTheTradesIsComparedByItsName) {
+  for (const std::string column : {"Client no", "Client", "Portfolio", "Account name", "Account holder"}) {
+    const std::string text = fmt::format("{},Account,{}7,U1,A,buy,1,1,1\n", column, kHeader);
+    const std::string opening = "symbol,position,cash,fees," + column + "\nA,1,5,0,";
+    expect_refusal(replay_text(text, opening + "8\n"), "belongs to another account");
+    EXPECT_EQ(replay_text(text, opening + "7\n").exit_status, 0) << column;
+  }
+  const ProcessResult result = replay_text("% of portfolio,Account," + kHeader + "7,U1,A,buy,1,1,1\n",
+                                           "symbol,position,cash,fees,% of portfolio\nA,1,5,0,8\n");
   EXPECT_EQ(result.exit_status, 0) << result;
 }
 

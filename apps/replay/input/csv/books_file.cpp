@@ -41,18 +41,34 @@ std::size_t count_known_columns(const CsvFields& names) {
 
 // As "Account code" and "Client account" are, unlike "% of Account".
 bool is_account_number_name(const std::string& name) {
-  constexpr NamePattern kAttributeNames{"",
-                                        "OFACC PERCENT PCT WEIGHT SHARE TOTAL DESC TITLE HOLDER STATUS MANAGER GROUP"};
-  return kOwnerNames.matches_name(name) && kAccountNumberNames.matches_name(name) &&
-         !kAttributeNames.matches_name(name) && name.find('%') == std::string::npos;
+  return kOwnerNames.matches_name(name) && kAccountNumberNames.matches_name(name) && !has_owner_attribute_word(name);
+}
+
+// The owner columns that the trades have too. Those that describe an owner count only if no identifier is compared.
+std::vector<std::size_t> find_shared_owner_fields(const CsvFields& names, const OwnerTable& trade_owners,
+                                                  bool has_owner_field) {
+  std::vector<std::size_t> id_fields;
+  std::vector<std::size_t> other_fields;
+  for (const OwnerColumn& column : trade_owners.columns) {
+    const bool is_id = is_owner_id_name(column.name);
+    if (const std::size_t field = find_field(names, column.name);
+        field != kNoField && (is_id || !has_owner_measure_word(column.name))) {
+      (is_id ? id_fields : other_fields).push_back(field);
+    }
+  }
+  return has_owner_field || !id_fields.empty() ? id_fields : other_fields;
 }
 
 // A column such as "Portfolio" or "Account name" is comparable only with one of the same name.
-std::size_t find_owner_field(const CsvFields& names, std::span<const std::string> owner_columns) {
-  for (const std::string& column : owner_columns) {
+std::size_t find_owner_field(CsvFields names, const OwnerTable& trade_owners) {
+  for (const std::string& column : trade_owners.hashed_column_names) {
     if (const std::size_t field = find_field(names, column); field != kNoField) {
       return field;
     }
+  }
+  // These are compared with the trades' columns of their own names.
+  for (const std::size_t field : find_shared_owner_fields(names, trade_owners, true)) {
+    names[field].clear();
   }
   constexpr NamePattern kOwnerIdNames{
       "ACCOUNTID ACCOUNTNO ACCOUNTNUMBER ACCT ACCTID ACCTNO ACCID ACCNO CLIENT CLIENTID CLIENTCODE CUSTOMER CUSTOMERID "
@@ -130,12 +146,12 @@ bool may_mark_short_position(SignColumnKind kind, std::string_view value) {
 class BookRowParser {
  public:
   BookRowParser(const TableStart& start, SymbolCase symbol_case, std::optional<char> decimal_separator,
-                bool is_closing_format, std::span<const std::string> owner_columns)
+                bool is_closing_format, const OwnerTable& trade_owners)
       : names_(start.fields),
         is_closing_format_(is_closing_format),
         account_field_(find_field(names_, "account")),
         symbol_field_(find_field(names_, "symbol")),
-        owner_field_(account_field_ == kNoField ? find_owner_field(names_, owner_columns) : kNoField),
+        owner_field_(account_field_ == kNoField ? find_owner_field(names_, trade_owners) : kNoField),
         shape_(names_, start.delimiter, true),
         numbers_(start.delimiter, decimal_separator),
         symbols_(symbol_case) {
@@ -144,9 +160,9 @@ class BookRowParser {
       if (kCurrencyNames.matches_name(names_[field])) {
         currency_fields_.push_back(field);
       }
-      if (account_field_ == kNoField && is_owner_id_name(names_[field])) {
-        owner_id_fields_.push_back(field);
-      }
+    }
+    if (account_field_ == kNoField) {
+      shared_owner_fields_ = find_shared_owner_fields(names_, trade_owners, owner_field_ != kNoField);
     }
     // Cash and fees may be left out, unless a column with another name might hold them.
     const bool has_other_columns = names_.size() - std::ranges::count(names_, "") > count_known_columns(names_);
@@ -194,7 +210,7 @@ class BookRowParser {
     const std::string_view owner = get_field(row, owner_field_);
     const auto book = static_cast<std::uint32_t>(books_.size() - 1);
     symbols_.merge_properties(book, {encode_currency(currency), is_null_value(owner) ? 0 : hash_owner(owner)});
-    for (const std::size_t field : owner_id_fields_) {
+    for (const std::size_t field : shared_owner_fields_) {
       if (const std::string_view value = get_field(row, field); !is_null_value(value)) {
         std::ignore = symbols_.record_property(book, BookProperty::kOwner, names_[field], value);
       }
@@ -269,7 +285,7 @@ class BookRowParser {
   std::size_t account_field_;
   std::size_t symbol_field_;
   std::size_t owner_field_;  // An account that is no part of the names.
-  std::vector<std::size_t> owner_id_fields_;
+  std::vector<std::size_t> shared_owner_fields_;
   std::vector<std::size_t> currency_fields_;
   std::vector<SignColumnKind> sign_kinds_;  // Of each field.
   std::array<std::size_t, kStateSize> value_fields_{};
@@ -363,7 +379,7 @@ std::filesystem::path make_temporary_path(const std::filesystem::path& path) {
 
 std::vector<NamedBook> read_books_file(const std::filesystem::path& path, SymbolCase symbol_case,
                                        std::optional<char> decimal_separator, BookDetails* details,
-                                       std::span<const std::string> owner_columns) {
+                                       const OwnerTable& trade_owners) {
   try {
     ChunkReader chunks(path);
     const std::optional<TableStart> start = find_table_start(chunks.peek_text(), count_known_columns);
@@ -387,7 +403,7 @@ std::vector<NamedBook> read_books_file(const std::filesystem::path& path, Symbol
         has_closing_format(text) && (text.ends_with('\n') || text.size() == ChunkReader::kMaxChunkBytes);
     chunks.skip_bytes(start->offset);
     BookRowParser parser(*start, symbol_case, is_closing_format ? std::nullopt : decimal_separator, is_closing_format,
-                         owner_columns);
+                         trade_owners);
     CsvTokenizer tokenizer(start->delimiter, start->line, [&](const CsvRow& row) { parser.add_row(row); });
     while (!chunks.peek_text().empty()) {
       tokenizer.parse_text(chunks.take_chunk());

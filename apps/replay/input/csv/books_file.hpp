@@ -28,16 +28,16 @@ struct NamedBook {
 // What a file states about its books apart from their values.
 struct BookDetails {
   std::vector<BookProperties> properties;  // By book.
-  std::vector<OwnerColumn> owners;         // The columns that identify an owner.
+  std::vector<OwnerColumn> owners;         // The columns that must equal the trades' columns of their names.
 };
 
-// The names are distinct. The formatting may vary as that of a trade file may.
-// `owner_columns` are the trades' columns of the owner.
+// The names are distinct. The formatting may vary as that of a trade file may. `trade_owners` determines which columns
+// enter `details`.
 [[nodiscard]] std::vector<NamedBook> read_books_file(const std::filesystem::path& path,
                                                      SymbolCase symbol_case = SymbolCase::kDistinct,
                                                      std::optional<char> decimal_separator = std::nullopt,
                                                      BookDetails* details = nullptr,
-                                                     std::span<const std::string> owner_columns = {});
+                                                     const OwnerTable& trade_owners = {});
 
 [[nodiscard]] std::string format_books_file(std::span<const NamedBook> books);
 

@@ -67,6 +67,16 @@ bool WordList::occurs_in_name(std::string_view column_name) const {
   });
 }
 
+bool has_owner_measure_word(std::string_view column_name) {
+  return column_name.find('%') != std::string_view::npos ||
+         NamePattern{"", "OFACC OFPORT PERCENT PCT WEIGHT SHARE TOTAL"}.matches_name(column_name);
+}
+
+bool has_owner_attribute_word(std::string_view column_name) {
+  return has_owner_measure_word(column_name) ||
+         NamePattern{"", "DESC TITLE HOLDER STATUS MANAGER GROUP"}.matches_name(column_name);
+}
+
 bool is_owner_id_name(std::string_view column_name) {
   const std::string name = normalize_name(column_name);
   std::string_view noun = name;
@@ -79,8 +89,7 @@ bool is_owner_id_name(std::string_view column_name) {
   }
   return kOwnerNames.matches_name(name) &&
          has_word(kOwnerNames.parts, [&](std::string_view word) { return noun.ends_with(word); }) &&
-         (has_id_suffix || (column_name.find('%') == std::string_view::npos &&
-                            !NamePattern{"", "OFACC OFPORT PERCENT PCT WEIGHT TOTAL"}.matches_name(name)));
+         (has_id_suffix || !has_owner_measure_word(column_name));
 }
 
 bool is_owner_name(std::string_view column_name) {

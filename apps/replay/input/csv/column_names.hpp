@@ -116,6 +116,10 @@ inline constexpr NamePattern kOwnerNames{
 // Whether the column identifies an owner, as "Client no" and "Group account number" do. "Account group" and "% of
 // portfolio" only describe one.
 [[nodiscard]] bool is_owner_id_name(std::string_view column_name);
+// Whether the name has a word such as "weight", "%" or "manager", so that its column may only describe an owner.
+[[nodiscard]] bool has_owner_attribute_word(std::string_view column_name);
+// The same for only the words of a number that changes from night to night.
+[[nodiscard]] bool has_owner_measure_word(std::string_view column_name);
 // Whether the column identifies or describes an owner.
 [[nodiscard]] bool is_owner_name(std::string_view column_name);
 inline constexpr NamePattern kAccountNumberNames{"", "ACCOUNT ACCT", "NAME ALIAS SUB"};

@@ -397,8 +397,8 @@ class ColumnResolver {
         find_unassigned_fields([&](std::size_t field) { return is_owner_name(columns_.names[field]); });
     const auto best = std::ranges::max_element(columns_.owner_fields, {}, [&](std::size_t field) {
       const std::string& name = columns_.names[field];
-      return std::array{has_sample_value(field), is_owner_id_name(name), kAccountNumberNames.matches_name(name),
-                        kOwnerNames.matches_name(name)};
+      return std::array{has_sample_value(field), is_owner_id_name(name) || !has_owner_attribute_word(name),
+                        kAccountNumberNames.matches_name(name), kOwnerNames.matches_name(name)};
     });
     columns_.owner_field = best == columns_.owner_fields.end() ? kNoField : *best;
   }
