@@ -54,6 +54,7 @@ bool has_identifier(const CsvRow& row, const CsvColumns& columns) {
   return std::ranges::any_of(columns.id_fields, [&](const IdField& id) { return !get_field(row, id.field).empty(); });
 }
 
+constexpr double kMaxDayOfMonth = 31;
 constexpr std::string_view kDigits = "0123456789";
 constexpr std::string_view kNumberJoiners = ":/-";
 constexpr std::string_view kNumberCharacters = "0123456789.,:/-";
@@ -78,6 +79,17 @@ std::array<double, 2> parse_share_count(std::string_view number) {
   return is_count ? estimate_magnitudes(number) : std::array<double, 2>{};
 }
 
+// Whether the upper-case `text` ends as "split of Mar 14" does. In "14 Mar 3", the day precedes the month.
+bool ends_with_day_of_month(std::string_view text) {
+  constexpr WordList kMonths{
+      "JAN JANUARY FEB FEBRUARY MAR MARCH APR APRIL MAY JUN JUNE JUL JULY AUG AUGUST SEP SEPT SEPTEMBER OCT OCTOBER "
+      "NOV NOVEMBER DEC DECEMBER"};
+  const std::vector<std::string> words = split_words(text);
+  return words.size() >= 2 && kMonths.contains_word(words.end()[-2]) &&
+         estimate_magnitude(words.back()) <= kMaxDayOfMonth &&
+         (words.size() == 2 || !is_digit(words.end()[-3].front()));
+}
+
 // Whether the first phrase such as "3-for-2" in `text` states another ratio.
 bool states_other_ratio(std::string text, std::int64_t ratio) {
   constexpr std::string_view kSeparatorBytes = " -_/()[]\u00a0\u2011\u2013";
@@ -97,7 +109,11 @@ bool states_other_ratio(std::string text, std::int64_t ratio) {
     const bool follows_ratio =
         count_joiners(left) == 1 && parse_share_count(left.substr(0, left.find_first_of(kNumberJoiners)))[0] ==
                                         new_counts[0] * static_cast<double>(ratio);
-    if (new_counts[0] != 0 && old_counts[0] != 0 && is_digit(before.back()) && !has_date &&
+    // "March 1 for 50" and "March 3 for 2" may be ratios, and so may two numbers of which one is the row's quantity.
+    const bool follows_day = follows_space && new_counts[0] != 1 && old_counts[0] > kMaxDayOfMonth &&
+                             new_counts[0] != static_cast<double>(ratio) &&
+                             old_counts[0] != static_cast<double>(ratio) && ends_with_day_of_month(before);
+    if (new_counts[0] != 0 && old_counts[0] != 0 && is_digit(before.back()) && !has_date && !follows_day &&
         !(follows_space && follows_ratio)) {
       const bool may_be_additional = before.ends_with(fmt::format("RECEIVED {}", left));
       return std::ranges::none_of(old_counts, [&](double old_count) {

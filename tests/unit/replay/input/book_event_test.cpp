@@ -223,5 +223,19 @@ TEST(BookEventTest, NeitherWordsNorTheFormOfADateHideARatio) {
   }
 }
 
+TEST(BookEventTest, ADayOfAMonthBeforeAPositionIsNoRatio) {
+  const auto make_file = [](const char* description) {
+    return fmt::format("Description,{}Split of {},A,split,10,\n", kHeader, description);
+  };
+  for (const char* description :
+       {"March 1 for 10 shares", "March 1 for 50", "March 3 for 2", "Mar 10 for 100 shares", "14 Mar 20 for 100",
+        "Mar 14-for-100", "March 300 for 100", "Mar 14 for 100 shares at 1 for 10"}) {
+    expect_error(make_file(description), "so the row may not be a split");
+  }
+  for (const char* description : {"Mar 14 for 100 shares", "Sept. 3 for 250 shares at 10 for 1"}) {
+    EXPECT_THAT(convert_text(make_file(description)), SizeIs(1)) << description;
+  }
+}
+
 }  // namespace
 }  // namespace rankscan::replay
