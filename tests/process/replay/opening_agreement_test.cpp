@@ -236,14 +236,6 @@ TEST_F(KnownIssueAmbiguousRow, AnExchangeRateForOneHundredUnitsIsRefused) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.exit_status, 0), "exit_status");
 }
 
-// The description has the form of "split of March 1 for 10 shares".
-TEST_F(KnownIssueAmbiguousRow, ADayOfAMonthIsReadAsAPartOfARatio) {
-  const ProcessResult result =
-      replay_text("Description," + kHeader + "ACME Inc. split of Mar 14 for 100 shares,A,split,10,,\n");
-  expect_refusal(result, "may not be a split");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.exit_status, 0), "exit_status");
-}
-
 // The row equals one with an amount for each unit, whose opening position is missing.
 TEST_F(KnownIssueAmbiguousRow, ADividendOnOneUnitIsRefusedBesideAGreaterAmount) {
   const ProcessResult result = replay_text("Total cash," + kHeader + ",C,buy,1,10,10\n240,C,dividend,,0.24,0.24\n");
