@@ -10,7 +10,8 @@
 namespace rankscan::replay {
 
 std::vector<std::byte> encode_row_table(const RowTable& table) {
-  if (table.amounts.rows.empty() && table.book_events.rows.empty() && table.owners.hashed_column_names.empty()) {
+  if (table.identifiers.empty() && table.amounts.rows.empty() && table.book_events.rows.empty() &&
+      table.owners.hashed_column_names.empty()) {
     return {};
   }
   return encode_fields(table);
@@ -26,6 +27,7 @@ RowTable load_row_table(const EventReader& reader) {
   if (!table || !table->amounts.has_valid_indices(book_count) ||
       std::ranges::any_of(table->owners.columns,
                           [&](const OwnerColumn& column) { return column.values.size() > book_count; }) ||
+      std::ranges::any_of(table->identifiers, [&](const auto& entry) { return entry.book >= book_count; }) ||
       !table->book_events.has_valid_indices()) {
     throw InputError("the row table of the converted input is invalid; convert it again");
   }

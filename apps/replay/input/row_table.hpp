@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "replay/input/csv/book_event_log.hpp"
+#include "replay/input/csv/identifier_sample.hpp"
 #include "replay/input/event_stream.hpp"
 #include "replay/input/stated_amounts.hpp"
 
@@ -15,11 +16,12 @@ struct RowTable {
   StatedAmounts::Table amounts;
   BookEventLog::Table book_events;
   OwnerTable owners;
+  std::vector<IdentifierSample::Entry> identifiers;
 
-  static auto get_fields(auto& self) { return std::tie(self.amounts, self.book_events, self.owners); }
+  static auto get_fields(auto& self) { return std::tie(self.amounts, self.book_events, self.owners, self.identifiers); }
 };
 
-// Returns no bytes if `table` has no rows and no owner columns.
+// Returns no bytes if `table` has no rows, owner columns or identifiers.
 [[nodiscard]] std::vector<std::byte> encode_row_table(const RowTable& table);
 // Throws InputError if the table of `reader` is corrupt.
 [[nodiscard]] RowTable load_row_table(const EventReader& reader);

@@ -106,6 +106,7 @@ class FileSequenceReader {
   BookTable finish() {
     RecentEvents& recent_events = context_.recent_events;
     recent_events.finish();
+    row_table_.identifiers = recent_events.take_identifier_sample();
     if (recent_events.get_cancellation_count() > 0) {
       input_.on_notice(fmt::format("trades removed by a cancellation: {}", recent_events.get_cancellation_count()));
     }
@@ -191,6 +192,7 @@ class FileSequenceReader {
 
   void add_row_table(RowTable table, std::span<const std::uint32_t> books) {
     context_.symbols.merge_owner_columns(table.owners.columns, books);
+    context_.recent_events.add_identifier_sample(table.identifiers, books);
     context_.stated_amounts->add_table(std::move(table.amounts));
     context_.book_events.begin_converted_file(std::move(table.book_events));
     for (const std::string& name : table.owners.hashed_column_names) {
@@ -286,6 +288,9 @@ BookTable read_reversed_files(const TradeInput& input, StatedAmounts& amounts, R
       event.book = books[event.book];
     }
     sink(block);
+  }
+  for (IdentifierSample::Entry& entry : row_table.identifiers) {
+    entry.book = books[entry.book];
   }
   for (OwnerColumn& column : row_table.owners.columns) {
     std::vector<std::string> values(table.names.size());

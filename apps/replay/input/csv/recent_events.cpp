@@ -95,6 +95,7 @@ void RecentEvents::begin_file(std::string file_name, std::span<const std::string
   const bool has_both_id_columns = std::ranges::any_of(id_columns, &IdColumn::is_execution_id) &&
                                    !std::ranges::all_of(id_columns, &IdColumn::is_execution_id);
   log_.begin_file(has_both_id_columns);
+  sample_.begin_file(file_name);
   files_.push_back({row_count_, std::move(file_name), std::move(id_columns), has_both_id_columns});
   for (std::size_t index = 0; policy_ != DuplicatePolicy::kKeep && index + 1 < files_.size(); ++index) {
     check_shared_id_column(files_[index], files_.back());
@@ -383,6 +384,16 @@ std::size_t RecentEvents::find_file(std::uint64_t row) const {
   return next_file - files_.begin() - 1;
 }
 
+void RecentEvents::add_identifier_sample(std::span<const IdentifierSample::Entry> entries,
+                                         std::span<const std::uint32_t> books) {
+  if (policy_ == DuplicatePolicy::kKeep) {
+    return;
+  }
+  for (const IdentifierSample::Entry& entry : entries) {
+    sample_.add_entry({entry.hash, books[entry.book], static_cast<std::uint32_t>(files_.size() - 1)});
+  }
+}
+
 // An exchange may number its trades anew each day, so the day is part of what must repeat.
 void RecentEvents::log_identifiers(EventRange rows) {
   for (std::uint64_t row = rows.begin; policy_ != DuplicatePolicy::kKeep && !identifiers_.empty() && row < rows.end;
@@ -394,13 +405,14 @@ void RecentEvents::log_identifiers(EventRange rows) {
     }
     const Event& event = events_[index];
     const auto file_index = static_cast<std::uint32_t>(find_file(row));
+    const std::int64_t day = split_time(identifier.time).day;
     const auto add_entry = [&](IdentifierLog::Kind kind, const IdHash& id, std::uint64_t tag) {
       const std::array<std::uint64_t, 6> values{id.value ^ id.case_mask,
                                                 id.second_value,
                                                 event.book,
                                                 static_cast<std::uint64_t>(event.kind),
                                                 event.quantity < 0 ? 1U : 0U,
-                                                static_cast<std::uint64_t>(split_time(identifier.time).day)};
+                                                static_cast<std::uint64_t>(day)};
       log_.add_entry(IdentifierLog::Entry{hash_object(values), static_cast<std::uint32_t>(hash_object(values, 1)),
                                           file_index, identifier.line % (1ULL << IdentifierLog::kLineBits),
                                           tag % (1U << IdentifierLog::kTagBits), kind});
@@ -411,6 +423,13 @@ void RecentEvents::log_identifiers(EventRange rows) {
     const std::uint32_t case_mask = identifier.source.case_mask;
     add_entry(is_execution_id ? kExecutionId : kTradeId, {identifier.key, identifier.second_id_hash, case_mask},
               case_mask);
+    const std::array<std::int64_t, 6> row_values{identifier.second_id_hash,
+                                                 is_execution_id ? 1 : 0,
+                                                 day,
+                                                 static_cast<std::int64_t>(event.kind),
+                                                 event.quantity,
+                                                 event.price};
+    sample_.add_entry({hash_object(row_values, hash_object(identifier.key)), event.book, file_index, identifier.line});
     const IdHash trade_id =
         is_execution_id ? identifier.trade_id : IdHash{identifier.id_hash, identifier.second_id_hash, case_mask};
     if (file.has_both_id_columns && trade_id.value != 0) {

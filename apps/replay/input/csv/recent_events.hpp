@@ -18,6 +18,7 @@
 
 #include "replay/input/csv/csv_options.hpp"
 #include "replay/input/csv/identifier_log.hpp"
+#include "replay/input/csv/identifier_sample.hpp"
 #include "replay/input/csv/overlap_index.hpp"
 #include "replay/input/event_stream.hpp"
 #include "replay/input/stated_amounts.hpp"
@@ -95,8 +96,12 @@ class RecentEvents {
   void prefetch_rows(std::span<const Event> events, std::span<const RowDetails> details) const noexcept;
   // For events without an identifier.
   void add_events(std::span<const Event> events);
+  // For the current file, which is converted. `books` has the index in the input of each of its books.
+  void add_identifier_sample(std::span<const IdentifierSample::Entry> entries, std::span<const std::uint32_t> books);
   // Passes the remaining events to the sink.
   void finish();
+  // Follows finish().
+  [[nodiscard]] std::vector<IdentifierSample::Entry> take_identifier_sample() { return sample_.take_entries(); }
 
   [[nodiscard]] std::uint64_t get_duplicate_count() const noexcept { return duplicate_count_; }
   [[nodiscard]] std::uint64_t get_cancellation_count() const noexcept { return cancellation_count_; }
@@ -185,6 +190,7 @@ class RecentEvents {
   std::set<std::uint8_t> lost_digit_counts_;                       // Of those identifiers.
   std::map<std::uint64_t, std::uint64_t> expected_cancellations_;  // The line of each such row.
   IdentifierLog log_;
+  IdentifierSample sample_;
   bool has_ascending_ids_ = true;
   std::uint64_t row_count_ = 0;
   std::uint64_t emitted_row_count_ = 0;

@@ -60,6 +60,15 @@ inline std::string convert_to_binary(const std::string& text, const CsvOptions& 
   return read_contents(File::open_for_reading(prepared.get_path()));
 }
 
+// Returns a binary file of equal trades with the identifiers from `first_id` to `last_id`.
+inline std::string convert_numbered_trades(int first_id, int last_id) {
+  std::string text = "Trade ID,date,symbol,side,quantity,price\n";
+  for (int id = first_id; id <= last_id; ++id) {
+    text += std::to_string(id) + ",2031-03-14,A,buy,1,1\n";
+  }
+  return convert_to_binary(text);
+}
+
 constexpr Event make_trade(std::int64_t quantity, std::int64_t price, std::uint32_t book = 0) {
   return {quantity * kQuantityScale, price * kPriceScale, book};
 }

@@ -69,5 +69,16 @@ TEST(KnownIssueInputTest, AnIdentifierInTwoLetterCasesCountsTwiceIfBothFilesMixC
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(events.size(), 3U), "Which is: 4");
 }
 
+// The first file's sample lacks about half of its identifiers. See journal/trade-in-two-converted-files.md.
+TEST(KnownIssueInputTest, ALongConvertedFileCanShareATradeWithAnotherFile) {
+  const std::string first = convert_numbered_trades(1, 140'000);
+  bool is_refused = true;
+  for (int id = 140'000; is_refused && id > 139'980; --id) {
+    const auto convert_files = [&] { convert_texts({first, convert_numbered_trades(id, id)}); };
+    is_refused = testing::Matches(throws_input_error(""))(convert_files);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_refused), "is_refused");
+}
+
 }  // namespace
 }  // namespace rankscan::replay

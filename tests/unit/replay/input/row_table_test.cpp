@@ -119,5 +119,28 @@ TEST(RowTableTest, EveryAccountColumnIsComparedAcrossConvertedFiles) {
   EXPECT_THAT(convert_texts({first, convert_to_binary(header + "U1,1,A,buy,2,1\n")}).events, SizeIs(3));
 }
 
+TEST(RowTableTest, AConvertedFileDoesNotRepeatAnIdentifiedTrade) {
+  const std::string header = "Trade ID," + kHeader;
+  const std::string row = "2,2031-03-14,A,buy,10,1\n";
+  const std::string first = header + row + "1,2031-03-14,B,buy,1,1\n";
+  const std::string second = header + "3,2031-03-14,C,buy,1,1\n";
+  expect_sequence_error({convert_to_binary(first, kReverse), second + row}, "line 3 of ");
+  expect_sequence_error({first, convert_to_binary(second + row)}, "the values and the date of line 2 of ");
+  const std::vector files{convert_to_binary(first), merge_files(second, convert_to_binary(header + row))};
+  expect_sequence_error(files, "the files may overlap");
+  EXPECT_THAT(convert_texts(files, {.duplicate_policy = DuplicatePolicy::kKeep}).events, SizeIs(4));
+  for (const char* other_row : {"4,2031-03-14,A,buy,10,1\n", "2,2031-03-15,A,buy,10,1\n", "2,2031-03-14,B,buy,10,1\n",
+                                "2,2031-03-14,A,sell,10,1\n"}) {
+    EXPECT_THAT(convert_texts({files[0], convert_to_binary(second + other_row)}).events, SizeIs(4)) << other_row;
+  }
+}
+
+TEST(RowTableTest, ASampleRevealsAnOverlapOfLongFiles) {
+  const std::string first = convert_numbered_trades(1, 140'000);
+  EXPECT_EQ(load_table(first).identifiers.size(), IdentifierSample::kMaxEntryCount);
+  expect_sequence_error({first, convert_numbered_trades(139'950, 280'000)}, "the files may overlap");
+  EXPECT_EQ(convert_texts({first, convert_numbered_trades(140'001, 210'000)}).events.size(), 210'000U);
+}
+
 }  // namespace
 }  // namespace rankscan::replay

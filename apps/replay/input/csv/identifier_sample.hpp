@@ -1,0 +1,40 @@
+// Finds an identified row that a converted file shares with another file. A converted file cannot store every
+// identifier, so it stores the smallest hashes: a repeated row has one hash, and is then in the samples of both files.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <string>
+#include <tuple>
+#include <utility>
+#include <vector>
+
+namespace rankscan::replay {
+
+class IdentifierSample {
+ public:
+  static constexpr std::size_t kMaxEntryCount = 1 << 16;
+
+  struct Entry {
+    std::uint64_t hash = 0;  // Of the identifier, the values and the day.
+    std::uint32_t book = 0;
+    std::uint32_t file_index = 0;
+    std::uint64_t line = 0;  // 0 in a converted file.
+
+    static auto get_fields(auto& self) { return std::tie(self.hash, self.book); }
+  };
+
+  void begin_file(std::string file_name) { file_names_.push_back(std::move(file_name)); }
+  // Both throw InputError for a repetition.
+  void add_entry(const Entry& entry);
+  [[nodiscard]] std::vector<Entry> take_entries();
+
+ private:
+  void check_and_truncate_entries();
+
+  std::vector<std::string> file_names_;
+  std::vector<Entry> entries_;
+  std::uint64_t max_hash_ = UINT64_MAX;
+};
+
+}  // namespace rankscan::replay
