@@ -59,8 +59,8 @@ TEST(StoredFormats, ARunResumesFromTheBinaryTradeFileAndFromItsCsvFile) {
 }
 
 TEST(StoredFormats, ARunResumesFromEveryLaterFormatOfItsInput) {
-  for (const char* name :
-       {"0.2.0/trades.bin", "0.3.0/trades.bin", "0.3.0/shards", "0.3.0/trades-4.bin", "0.3.0/shards-4"}) {
+  for (const char* name : {"0.2.0/trades.bin", "0.3.0/trades.bin", "0.3.0/shards", "0.3.0/trades-4.bin",
+                           "0.3.0/shards-4", "0.3.0/trades-5.bin", "0.3.0/shards-5"}) {
     EXPECT_EQ(
         resume_stored_run("0.2.0/file-run", "-n 2 --fee-bps 1.5", {"--trades", get_stored_path(name)}, 16)["digest"],
         "7db38848d3dbd5a1")
@@ -69,7 +69,8 @@ TEST(StoredFormats, ARunResumesFromEveryLaterFormatOfItsInput) {
 }
 
 TEST(StoredFormats, TheStoredTimesOfAnInputAreChecked) {
-  for (const char* name : {"0.3.0/trades.bin", "0.3.0/shards", "0.3.0/trades-4.bin", "0.3.0/shards-4"}) {
+  for (const char* name : {"0.3.0/trades.bin", "0.3.0/shards", "0.3.0/trades-4.bin", "0.3.0/shards-4",
+                           "0.3.0/trades-5.bin", "0.3.0/shards-5"}) {
     const auto append_trade = [&](const char* date) {
       const TemporaryDirectory directory;
       const std::filesystem::path path = directory.get_path() / "next.csv";
