@@ -13,9 +13,9 @@ while parsing was considered, but cancellations and `--row-order reverse` settle
 Cost: 40 bytes of memory for each such row, and that pass, which was not timed. A statement that begins with open positions is refused
 without `--opening` if it has such a row; its cash was wrong before.
 
-## What remains
+## Converted files
 `convert` accepts the row. The same bytes are right for an opening position of 5, and it has no opening books. Assuming a position of 0 would
 refuse most nights after the first. Refusing only a factor of 100 would still refuse a book that covers 10,000 of 10,100 short units.
-A fix is possible, and was not tried: binary files and shards would have to store the amounts, which changes both formats.
+A [later fix](converted-files-lost-their-checks.md) stores the amounts for the replay, and removes the further pass.
 
-Tests: `OpeningAgreementTest`; `KnownIssueConvertedAmount` and `KnownIssueInputTest.ADividendWithoutAQuantityMayHaveItsPriceInCents` show what remains.
+Tests: `OpeningAgreementTest`.

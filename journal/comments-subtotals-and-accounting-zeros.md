@@ -9,6 +9,7 @@
 | ` $-   ` was refused | The dash was parsed as a number | It is 0 |
 
 Skipping such rows was considered, but tickets and some brokers' symbols begin with `#`. For that reason a row that begins with the symbol `#A` is
-refused only beside a book `A`; without one it equals a valid row.
+refused only beside a book `A`; without one it equals a valid row. Requiring the mark on all symbols or none would refuse a
+statement with `EURUSD` beside `#AAPL`, so no reader can tell the two.
 
 Tests: `SkippedRowTest.ARowThatMayBeCommentedOutIsRefused` and `BooksFileTest`.

@@ -10,6 +10,7 @@ Refusing these names outright was considered, but earlier closing files must sti
 `--symbol-case distinct` if they are two books.
 
 A subtotal before the last row of a file in the closing format still becomes a book. It changes no other book, and an earlier version
-can have written the same bytes.
+can have written the same bytes. Commit `573733a` wrote exactly the file of `KnownIssueOpeningSubtotal` from a night in which a book `Total` had
+the trades of both `A` and `B`. Every closing file must open, so no reader can refuse it.
 
 Tests: `OpeningAgreementTest.APlaceholderOrARoundedNumberInAClosingFileOpensNoSecondBook`; `KnownIssueOpeningSubtotal` shows what remains.

@@ -32,13 +32,11 @@ Tests: `BookEventTest`, `IdentifierTest`, `SkippedRowTest` and `OpeningAgreement
 
 ## What remains
 
-`KnownIssueAmbiguousRow` and `KnownIssueInputTest` show these.
+`KnownIssueAmbiguousRow` shows these.
 
 - An exchange rate for 100 units is refused, since the row equals one with a price in cents.
-- `Mar 14 for 100 shares` is refused, since `March 1 for 10 shares` may be a reverse split.
 - A dividend on one unit beside a greater amount is refused, since the row equals one with an amount per share and a missing position.
-- `TRD-ab12` and `TRD-AB12` are two trades if both files mix letter cases, as valid files with case-sensitive identifiers do.
-- An unrelated amount near position × price confirms a wrong price. Requiring a particular amount to fit had refused valid files.
-- `1 (new) for 10` and an opening file's `Client no` are not compared. No fix was tried.
-- An opening file's `Group account number` is not compared, because `GROUP` and `MANAGER` match anywhere in the name. No fix was tried.
-- Netted accounts that differ only in empty fields count as one, because `read_netted_account` drops those. No fix was tried.
+
+Accepting either would accept wrong books, so both stay refused. Later entries cover [ratios](ratio-among-words.md),
+[letter case](identifier-case-in-mixed-files.md), [unrelated amounts](unrelated-amount-confirmed-a-price.md),
+[account columns](one-account-column-hid-another.md) and [empty account fields](empty-fields-of-netted-accounts.md).

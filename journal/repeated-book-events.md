@@ -8,6 +8,6 @@
 | A split in two overlapping exports counted twice by default | It has no identifier, and only `--duplicates skip` compared such rows | `BookEventLog` refuses an equal event of one date in two CSV files |
 
 Applying only the first account's row was considered, but a file that is sorted by account has the other account's trades after it.
-Files without dates are not compared, since a daily financing charge equals its repetition. Converted files store no date for an event.
+Files without dates are not compared, since a daily financing charge equals its repetition. [Converted files](converted-files-lost-their-checks.md) were covered later.
 
 Cost: two files that really have one event twice on a date need `--duplicates keep`. Tests: `BookEventTest`.

@@ -80,5 +80,11 @@ TEST(KnownIssueInputTest, ALongConvertedFileCanShareATradeWithAnotherFile) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_refused), "is_refused");
 }
 
+// The description has the form of "Ratio 2 applied for 3 shares". See journal/ratio-among-words.md.
+TEST(KnownIssueInputTest, ARatioAmongWordsMayHaveTheQuantityAsItsSmallerTerm) {
+  const std::string text = "Description,symbol,side,quantity,price\n2 new for 3,A,split,2,\n";
+  EXPECT_NONFATAL_FAILURE(expect_error(text, "may not be a split"), "does not throw");
+}
+
 }  // namespace
 }  // namespace rankscan::replay

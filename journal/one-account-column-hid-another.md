@@ -1,0 +1,18 @@
+# Opening books of another account were accepted
+
+**Found by** independent model testers of the reader's fixes. The wrong books had status 0.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| `Client no` and `Group account number` were not compared. Two values of `Client no` in one trade file were netted | Lists of whole names, and of words that matched anywhere | A name identifies an owner by its last noun, which a word such as `no` or `code` may follow |
+| An equal `Account manager` hid another `Account code`, and an equal `Account` another `Subaccount` | One column of each file was compared | The [row table](converted-files-lost-their-checks.md) has all account columns, and each is compared with the one of its name |
+
+A column that only describes an owner counts only if no identifier is compared, because an account's manager may change overnight.
+
+The first attempt compared an opening file's `Client no` with the trades' `Account` although the trades had a `Client no` too, which would have
+refused valid files. It also let `Portfolio` displace `Account name`, which was then compared with nothing.
+
+Cost: `Client no` in one file and `Account` in another are refused if they differ, as `Client ID` already was. A converted input stores the text of its accounts.
+
+Tests: `OpeningAgreementTest.AnyNumberOfAnAccountOrAClientIsTheOwner`, `AnEqualColumnHidesNoOtherAccount`,
+`ASecondAccountColumnOfTheTradesIsComparedByItsName`, and `RowTableTest.EveryAccountColumnIsComparedAcrossConvertedFiles`.

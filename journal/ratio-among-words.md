@@ -1,0 +1,18 @@
+# A split's ratio was hidden by words or taken as a date
+
+**Found by** independent model testers of the reader's fixes. The first two gave wrong books with status 0.
+
+| Description of a split of 10 | Cause | Fix |
+|---|---|---|
+| `1.5 for 1` was accepted | Its three numbers made the column the date, which was not checked | The date column is compared with the split too |
+| `1 (new) for 10` was accepted | The numbers had to adjoin `for` | Any words may lie between the only two counts, if they are coprime and the greater is the quantity |
+| `Mar 14 for 100 shares` was refused | The day was a term of a ratio | After a month, 2 to 31 is a day if the other number exceeds 31 and neither is the quantity |
+
+Rejecting dates with unknown words was considered, but `2031年3月14日` has them. Skipping any words without the condition on the counts would
+refuse `900 shares received for 100 held`.
+
+Cost: `Ratio 10 applied for 7 shares` needs `--ignore-column`. A real ratio of 14 for 100 directly after a month's name is no longer refused, unless the
+quantity is one of its terms. `2 new for 3` with the quantity 2 still passes, since it has the form of `Ratio 2 applied for 3 shares`.
+
+Tests: `BookEventTest.NeitherWordsNorTheFormOfADateHideARatio` and `ADayOfAMonthBeforeAPositionIsNoRatio`.
+`KnownIssueInputTest.ARatioAmongWordsMayHaveTheQuantityAsItsSmallerTerm` shows what remains.
