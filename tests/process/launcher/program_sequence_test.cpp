@@ -77,6 +77,43 @@ TEST_P(ProgramSequence, ARestartedRankJoinsNoRunInAnotherWorkingDirectory) {
   expect_refusal(restart_in_second_run(GetParam(), "", R"(cd "$1" && )"));
 }
 
+TEST_P(ProgramSequence, ARestartedRankJoinsNoRunWithAnotherEnvironment) {
+  expect_refusal(restart_in_second_run(GetParam(), "DAY=1 ", "DAY=2 "));
+}
+
+TEST_P(ProgramSequence, ARestartedRankJoinsNoRunWithOtherFileContents) {
+  expect_refusal(restart_in_second_run(GetParam(), R"(<"$1/first" )", R"(echo 2 >"$1/first"; <"$1/first" )"));
+}
+
+// The library sees the same as in a Python program that reuses descriptor 0 before its import.
+TEST_P(ProgramSequence, ARestartedRankJoinsNoRunThatReopensItsStandardInputBeforeItLoadsTheLibrary) {
+  expect_refusal(
+      restart_in_second_run(GetParam(), R"(run() { "$@" </dev/null; }; <"$1/first" run )", R"(<"$1/second" run )"));
+}
+
+TEST_P(ProgramSequence, AScriptMayRepeatACommandLineAfterARestartInItsFirstRun) {
+  const std::string program = R"("$0" fault=kill victim=1)";
+  const ProcessResult result = run_script(GetParam() + " --max-restarts 1", program + " && " + program);
+  EXPECT_EQ(result.exit_status, 0) << result;
+  EXPECT_EQ(find_matches(result.standard_output, "finished recoveries").size(), 6U) << result;
+}
+
+// Rank 1 is restarted, and the other ranks' programs exit after their failed call.
+TEST_P(ProgramSequence, ARestartedRankJoinsTheRetryOfAllOtherRanks) {
+  const std::string program = R"("$0" fault=kill victim=1 recover=0)";
+  expect_finished(run_script(GetParam() + " --max-restarts 1",
+                             program + R"( || { [ "$RANKSCAN_RANK" != 1 ] || kill -KILL $$; )" + program + "; }"),
+                  3, 1);
+}
+
+// The script of rank 1 retries in the first recovery, and rank 2 is restarted in the second.
+TEST_P(ProgramSequence, ARestartedRankJoinsARunThatOneOtherRankHasRetried) {
+  expect_finished(run_script(GetParam() + " --max-restarts 1", R"(
+      run() { "$0" fault=kill victim=1 faults=2 victim_stride=1; }
+      run || { [ "$RANKSCAN_RANK" = 1 ] || kill -KILL $$; run; })"),
+                  3, 2);
+}
+
 // Rank 0 alone inherits the launcher's standard input in the second run.
 TEST_P(ProgramSequence, AScriptMaySkipAFinishedRunIfTheLauncherHasAStandardInput) {
   const std::string script = R"([ "$RANKSCAN_RESTART_COUNT" != 0 ] || "$0" <"$0" || exit
@@ -158,21 +195,12 @@ TEST(KnownIssueProgramSequence, AProgramThatFailsBeforeConnectIsNotReplacedByThe
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(success_count, 0U), "success_count");
 }
 
-void expect_missing_refusal(const ProcessResult& result) {
-  const bool is_refused = result.standard_output.find("the ranks run different programs") != std::string::npos;
-  ASSERT_TRUE(is_refused || find_matches(result.standard_output, "finished recoveries=2").size() == 3) << result;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_refused), "is_refused");
-}
-
 // Nothing distinguishes the second run from a retry that exports its attempt number.
-TEST(KnownIssueProgramSequence, ARestartedRankJoinsNoRunWithAnotherEnvironment) {
-  expect_missing_refusal(restart_in_second_run("", "DAY=1 ", "DAY=2 "));
-}
-
-// The library sees the same as in a Python program that reuses descriptor 0 before its import.
-TEST(KnownIssueProgramSequence, ARestartedRankJoinsNoRunThatReopensItsStandardInputBeforeItLoadsTheLibrary) {
-  expect_missing_refusal(
-      restart_in_second_run("", R"(run() { "$@" </dev/null; }; <"$1/first" run )", R"(<"$1/second" run )"));
+TEST(KnownIssueProgramSequence, ARankThatContinuesWithAnotherEnvironmentJoinsNoRecoveryOfTheFirstRun) {
+  const ProcessResult result = run_script("", R"(DAY=1 "$0" fault=kill victim=1 || DAY=2 "$0" fault=kill victim=1)");
+  ASSERT_TRUE(result.exit_status == 0 || result.exit_status == 1) << result;
+  const std::size_t success_count = find_matches(result.standard_output, "finished recoveries").size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(success_count, 0U), "success_count");
 }
 
 }  // namespace

@@ -101,28 +101,60 @@ TEST_F(KillInLaterConnect, FailsTheFirstCallOfAllRanks) {
   });
 }
 
-using KnownIssueLaterConnect = DepositLoopTest;
+// Rank 1 is lost after its last call of day 0, so no call of that connection fails. Its new process repeats day 0.
+class LaterConnect : public DepositLoopTest {
+ protected:
+  void wait_for_other_ranks() const {
+    EXPECT_TRUE(
+        wait_until([&] { return exists(directory / "0") && exists(directory / "2"); }, std::chrono::seconds(30)));
+  }
 
-// See journal/kill-in-a-later-connect.md. The new process of rank 1 contributes day 0 to the others' day 1.
-TEST_F(KnownIssueLaterConnect, TheLossOfAnAgentFailsTheFirstCallOfAllRanks) {
-  const Records records = run_processes("-n 3 --virtual-nodes 3 --max-restarts 1 --timeout 30s", [&] {
-    const int day_count = exists(directory / "kill") ? 1 : 2;
-    for (int day = 0; day < day_count; ++day) {
-      if (day == 1 && std::string_view(std::getenv("RANKSCAN_RANK")) == "1") {
-        EXPECT_TRUE(
-            wait_until([&] { return exists(directory / "0") && exists(directory / "2"); }, std::chrono::seconds(30)));
-        create_directory(directory / "kill");
-        ::kill(::getppid(), SIGKILL);
-        std::raise(SIGKILL);
+  // `inject_fault` gets the communicator of day 0, and ends the process.
+  void expect_failed_call(const std::function<void(std::optional<Communicator>&)>& inject_fault) const {
+    const Records records = run_processes(kLaunch, [&] {
+      if (!exists(directory / "kill")) {
+        std::optional day_0 = Communicator::connect();
+        day_0->barrier().throw_if_failed();
+        create_directory(directory / std::to_string(day_0->rank()));
+        if (day_0->rank() == 1) {
+          wait_for_other_ranks();
+          create_directory(directory / "kill");
+          inject_fault(day_0);
+        }
       }
-      if (day == 1) create_directory(directory / std::getenv("RANKSCAN_RANK"));
-      std::array first_day{day};
-      const Status status = Communicator::connect().all_reduce(first_day, first_day, make_min_operator<int>());
-      print_record(status.ok() && first_day[0] != day ? "mixed days" : "correct");
-    }
+      Communicator communicator = Communicator::connect();
+      const Status status = communicator.barrier();
+      EXPECT_EQ(status.code(), StatusCode::kRankFailed);
+      EXPECT_THAT(status.message(), HasSubstr("rank 1 was restarted"));
+      print_record(describe_status(status));
+      communicator.recover().throw_if_failed();
+      communicator.barrier().throw_if_failed();
+    });
+    expect_equal_records(records, kRankCount);
+  }
+};
+
+TEST_F(LaterConnect, TheLossOfAnAgentFailsTheFirstCallOfAllRanks) {
+  expect_failed_call([](std::optional<Communicator>& communicator) {
+    communicator.reset();
+    ::kill(::getppid(), SIGKILL);
+    std::raise(SIGKILL);
   });
-  if (is_rank_process()) return;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(records.at(0).at(1), "correct"), "mixed days");
+}
+
+TEST_F(LaterConnect, ADeathAfterTheLastCallFailsTheFirstCallOfAllRanks) {
+  expect_failed_call([](std::optional<Communicator>& /*communicator*/) { std::raise(SIGKILL); });
+}
+
+TEST_F(LaterConnect, ServesAsARecoveryAfterAFailedCall) {
+  run_processes(kLaunch, [&] {
+    if (!exists(directory / "kill1")) {
+      Communicator communicator = Communicator::connect();
+      kill_once(communicator, 1);
+      EXPECT_EQ(communicator.barrier().code(), StatusCode::kRankFailed);
+    }
+    for (int day = 0; day < 2; ++day) Communicator::connect().barrier().throw_if_failed();
+  });
 }
 
 TEST_F(KillInLaterConnect, DoesNotFailALoop) {

@@ -6,6 +6,8 @@
 //   fault=KIND     kill, bus-error, exit (status 3, without closing), throw, stop, hang, kill-agent or stop-agent; on
 //                  `victim` at step 3, in each of the first `faults` epochs (default 1). The default KIND is the
 //                  environment variable RECOVERING_RANK_FAULT.
+//   victim_stride=N  The victim of each further epoch is N ranks higher. Default 0.
+//   recover=0      Exits with status 1 after a failure, instead of recovering.
 //   worker=1       Forks a child after connect(), which sleeps until its process group is killed.
 //   locale=1       Selects a global locale that separates thousands by spaces.
 //   stdin=PATH     Reopens standard input as PATH before connect().
@@ -83,7 +85,8 @@ void inject_fault(const std::string& kind) {
 rankscan::Status run_epoch(rankscan::Communicator& communicator, const Arguments& arguments) {
   const std::uint64_t epoch = communicator.get_recovery_count();
   const bool is_victim = !arguments.get_text("fault").empty() && epoch < arguments.get_number("faults", 1) &&
-                         static_cast<std::uint64_t>(communicator.rank()) == arguments.get_number("victim");
+                         static_cast<std::uint64_t>(communicator.rank()) ==
+                             arguments.get_number("victim") + epoch * arguments.get_number("victim_stride");
   std::optional<rankscan::Communicator> group;
   try {
     if (arguments.get_number("subgroup") != 0) {
@@ -135,6 +138,7 @@ int run_rank(const Arguments& arguments) {
   for (rankscan::Status status; !(status = run_epoch(communicator, arguments)).ok();) {
     print_line(fmt::format("failed {}: {} time_ns={}", rankscan::get_code_name(status.code()), status.message(),
                            std::chrono::steady_clock::now().time_since_epoch().count()));
+    if (arguments.get_number("recover", 1) == 0) return EXIT_FAILURE;
     communicator.recover().throw_if_failed();
   }
   print_line(fmt::format("finished recoveries={} time_ns={}", communicator.get_recovery_count(),
