@@ -59,9 +59,20 @@ A tester of that fix opened another file between the close and `connect()`, whic
 The library now also notes the path when it is loaded, and sends it in its first packet, whose format is unreleased. Taking any changed descriptor for a closed one would fail
 a retry of a program that calls `freopen`. `ARestartedRankJoinsNoRunThatHasReopenedItsStandardInput` fails without the fix.
 
-A program that reuses descriptor 0 before it loads the library is still missed. The close-on-exec flag would show Python's `open`, but not `fopen`, and programs also set it on an
-inherited descriptor. The kernel keeps no record of the earlier file, so no complete fix exists.
-`KnownIssueProgramSequence.ARestartedRankJoinsNoRunThatReopensItsStandardInputBeforeItLoadsTheLibrary` shows it.
+## Runs that look equal
+Each of those fixes made one more difference visible, and the environment, the contents of files and a descriptor that is reused before the library is loaded remained. I had concluded that no complete
+fix exists, because the kernel keeps no record of them. But a restart does not need the difference, only the knowledge that there were two runs. A retry follows a failure, whereas a second run follows a process
+to which no call has returned one. The agent [now learns that](kill-in-a-later-connect.md), and keeps the hashes of such finished runs. The job fails if a rank has had no epoch since its start, and all other ranks
+repeat a finished run.
+
+It must be all of them. A process that is killed has seen no failure either, so its script's retry looks like a second run on that rank.
+
+**Cost.** A script that repeats a command line fails after a restart even if it skips finished runs. So does one that has retried on every surviving rank without a failed call.
+
+**Tests.** `ARestartedRankJoinsNoRunWithAnotherEnvironment`, `...WithOtherFileContents` and `...ThatReopensItsStandardInputBeforeItLoadsTheLibrary`.
+
+A restart no longer needs the special cases of `read_input_paths`. They stay, because only they refuse `program <day1; program <day2` if the first process is killed and its script continues.
+The library now reads the path at its load only under `rankscan run`.
 
 ## Open: a program that fails before connect()
 The same tester ran `first; second`, where one rank's `first` exits at once for a missing file. Its `second` joins the others'
@@ -77,10 +88,10 @@ shows it. The agent sees exactly the connections of a valid job in which a scrip
 A complete fix needs the program to name itself in `connect()`. Until then a script must stop at a failure, with `set -e` or `&&`.
 
 ## What remains
-Two runs that differ only in their environment or in the contents of their files, or two `connect()` calls of one process, look like
-a retry, which is valid. `KnownIssueProgramSequence.ARestartedRankJoinsNoRunWithAnotherEnvironment` shows it. Under another launcher each
-program has its own agent, so only command lines are compared. Only the
-program can tell them apart, as with any two calls after a restart. The step loops of one process
+A script may continue with the second of two equal command lines after the first has failed. `program; cp day2 input; program` then makes the same connections as the valid retry `program || program`, so no check
+can refuse only the first. Comparing the environment would cover a part of these, but refuse a retry that exports its attempt number.
+`KnownIssueProgramSequence.ARankThatContinuesWithAnotherEnvironmentJoinsNoRecoveryOfTheFirstRun` shows it. Under another launcher each
+program has its own agent, so only command lines are compared. The step loops of one process
 [now recognise each other](loops-on-several-connections.md). A job whose ranks have their own arguments now fails if its
 script also retries or skips a program.
 

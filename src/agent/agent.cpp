@@ -203,20 +203,13 @@ void Agent::on_message(int job_rank, const job::Hello& hello) {
   core_.on_rank_connected(job_rank, resolve_settings(options_, hello), identify_program(job_rank, hello));
 }
 
-std::optional<protocol::RankPrograms> Agent::identify_program(int job_rank, const job::Hello& hello) {
+std::optional<protocol::RankProcess> Agent::identify_program(int job_rank, const job::Hello& hello) const {
   const pid_t process = server_.get_process(job_rank).value_or(0);
   const std::string input = read_input_paths(process, hello.initial_input_path);
   const std::string command = read_command_line(process);  // Read last: if it is not empty, `input` is valid.
   if (command.empty()) return std::nullopt;
-  const std::uint64_t input_hash = XXH3_64bits(input.data(), input.size());
-  ConnectedProcess& latest =
-      connected_processes_.try_emplace(job_rank, ConnectedProcess{process, {.input_hash = input_hash}}).first->second;
-  if (std::exchange(latest.process, process) != process) {
-    ++latest.program.index;
-    if (std::exchange(latest.program.input_hash, input_hash) != input_hash) ++latest.program.input_index;
-  }
-  latest.program.command_hash = XXH3_64bits(command.data(), command.size());
-  return latest.program;
+  return protocol::RankProcess{process, XXH3_64bits(command.data(), command.size()),
+                               XXH3_64bits(input.data(), input.size())};
 }
 
 // The host's cores are those of its ranks together. Ranks that their launcher has bound keep their binding.
@@ -291,12 +284,12 @@ std::optional<std::vector<int>> Agent::take_rank_change() {
 void Agent::forget_rank(int job_rank) {
   server_.disconnect(job_rank);
   disconnected_ranks_.erase(job_rank);
-  connected_processes_.erase(job_rank);
+  core_.forget_programs(job_rank);
 }
 
 Agent::RankState Agent::on_rank_exit(int job_rank, const std::string& description, bool is_failure) {
   server_.disconnect(job_rank);
-  connected_processes_.erase(job_rank);
+  core_.forget_programs(job_rank);
   const auto node = disconnected_ranks_.extract(job_rank);
   protocol::HostedCommunicator& job = core_.get_job();
   const RankState state{node ? node.mapped().was_open : job.is_open(job_rank), job.has_closed(job_rank)};

@@ -90,18 +90,13 @@ class Agent final : private protocol::AgentPlatform {
     bool was_open = false;
   };
 
-  // The latest process that has connected as a rank, since that rank was started.
-  struct ConnectedProcess {
-    pid_t process = 0;
-    protocol::RankPrograms program;
-  };
-
   // Returns nullopt for a process that has exited: its Hello can be read after on_rank_exit.
-  std::optional<protocol::RankPrograms> identify_program(int job_rank, const job::Hello& hello);
+  [[nodiscard]] std::optional<protocol::RankProcess> identify_program(int job_rank, const job::Hello& hello) const;
   void on_message(int job_rank, const job::Hello& hello);
   void on_message(int job_rank, const job::AttachRequest& request);
   void on_message(int job_rank, const job::CancelRequest& request);
   void on_message(int job_rank, const job::FailureNotice& notice);
+  void on_message(int job_rank, const job::FaultReceipt& /*receipt*/) { core_.on_fault_returned(job_rank); }
   void on_message(int job_rank, const job::CloseNotice& notice);
   void on_message(int job_rank, const job::CompletionNotice& notice);
   void on_message(int job_rank, const job::ReplicationRequest& request);
@@ -136,7 +131,6 @@ class Agent final : private protocol::AgentPlatform {
   HolderService holders_{options_, socket_, server_, core_.get_job()};
   // Ranks whose connection has ended, with the time until which their exit status may still arrive.
   std::map<int, DisconnectedRank> disconnected_ranks_;
-  std::map<int, ConnectedProcess> connected_processes_;
   std::vector<std::pair<int, std::uint64_t>> pending_declarations_;  // The job rank and the request identifier.
   Nanoseconds declaration_deadline_ = kNever;
   std::map<int, std::vector<int>> foreign_rank_cores_;

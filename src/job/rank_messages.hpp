@@ -56,6 +56,11 @@ struct FailureNotice {
   std::uint64_t epoch_id = 0;
 };
 
+// A call has returned a transient failure, so the program expects restarted ranks. Sent once in each epoch.
+struct FaultReceipt {
+  static auto get_fields(auto& /*self*/) { return std::tie(); }
+};
+
 struct CloseNotice {
   std::uint64_t communicator_id = 0;
 };
@@ -79,8 +84,8 @@ struct ReplicationRequest {
   }
 };
 
-using RankMessage =
-    std::variant<Hello, AttachRequest, CancelRequest, FailureNotice, CloseNotice, CompletionNotice, ReplicationRequest>;
+using RankMessage = std::variant<Hello, AttachRequest, CancelRequest, FailureNotice, CloseNotice, CompletionNotice,
+                                 ReplicationRequest, FaultReceipt>;
 
 inline constexpr std::uint64_t kAnyRequest = 0;  // In the reply by which the agent refuses a connection.
 inline constexpr int kNoCore = -1;

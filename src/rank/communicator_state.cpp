@@ -49,6 +49,7 @@ void CommunicatorState::attach() {
         std::make_unique<RankEpoch>(std::move(attachment), *session_, spec_.id, options_, statistics_, trace_.get());
     loop_state_.reporter->set_shared_counts(&epoch->get_region().get_loop_signals());
     epoch_ = std::move(epoch);
+    is_fault_acknowledged_ = false;
   } catch (const std::exception& error) {
     // The other members have the epoch already, and would wait for this rank until their timeout.
     session_->cancel_attachment(spec_.id, error.what());
@@ -176,9 +177,14 @@ bool CommunicatorState::test(protocol::PendingCall& pending) {
       detail::SubgroupLoopHistory::get_instance().record_call_after_split();
     }
     if (progress_ != nullptr && pending.outcome->ok()) progress_->call_count.fetch_add(1, std::memory_order_relaxed);
+    if (!pending.outcome->ok()) acknowledge_fault(*pending.outcome);
     if (trace_) trace_->record_call(pending.call, pending.sequence, pending.start_time, *pending.outcome);
   }
   return *pending.outcome;
+}
+
+void CommunicatorState::acknowledge_fault(const Status& failure) {
+  if (failure.is_transient() && !std::exchange(is_fault_acknowledged_, true)) session_->acknowledge_fault();
 }
 
 Status CommunicatorState::recover() {

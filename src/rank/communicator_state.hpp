@@ -68,6 +68,7 @@ class CommunicatorState {
   static constexpr std::uint64_t kMaxRetainedBytes = std::uint64_t{16} << 20U;
 
   void attach();
+  void acknowledge_fault(const Status& failure);
   protocol::PendingCall& allocate_call(StatusCode argument_error_code);
   protocol::PendingCall& enqueue_call(const Call& call, protocol::BatchInput batch, StatusCode argument_error_code);
   void add_to_group(protocol::PendingCall& pending, const Call& call);
@@ -90,6 +91,7 @@ class CommunicatorState {
   ConnectOptions options_;
   int rank_ = 0;
   int rank_count_ = 0;
+  bool is_fault_acknowledged_ = false;  // In this epoch.
   detail::LoopState loop_state_;
 };
 

@@ -44,6 +44,9 @@ class Session {
   // Asks the agent to start a view change, if `epoch_id` is still the communicator's epoch. Does not block.
   virtual void notify_failure(std::uint64_t communicator_id, std::uint64_t epoch_id) noexcept = 0;
 
+  // A call has returned a transient failure. Does not block.
+  virtual void acknowledge_fault() noexcept = 0;
+
   virtual void declare_job_complete() noexcept = 0;
 
   // See detail::ReplicateRecords.

@@ -90,7 +90,10 @@ bool is_stopped_by_signal(pid_t process) {
   return state == 'T' || (state == 't' && are_all_threads_in_tracing_stop(process));
 }
 
-[[gnu::constructor]] void record_initial_input_path() { get_initial_input_path(); }
+// Only the agent of `rankscan run` sees several programs of a rank, and so compares their inputs.
+[[gnu::constructor]] void record_initial_input_path() {
+  if (std::getenv("RANKSCAN_AGENT") != nullptr) get_initial_input_path();
+}
 
 }  // namespace
 

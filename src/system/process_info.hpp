@@ -31,7 +31,8 @@ std::optional<ProcessExit> find_pending_exit(pid_t process);
 // The arguments, each followed by a null character. Empty if the process has exited.
 std::string read_command_line(pid_t process);
 
-// The path of standard input when this library was loaded. The program may since have reused its descriptor.
+// Under `rankscan run`, the path of standard input when this library was loaded. The program may since have reused its
+// descriptor.
 const std::string& get_initial_input_path();
 
 // The paths of standard input, of the working directory, and of the descriptors that the arguments name, separated by

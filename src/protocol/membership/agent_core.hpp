@@ -25,7 +25,11 @@ class AgentCore {
 
   // Names one of the host's initial ranks.
   void add_rank(int job_rank);
-  void on_rank_connected(int job_rank, const JobSettings& settings, const std::optional<RankPrograms>& program = {});
+  void on_rank_connected(int job_rank, const JobSettings& settings, const std::optional<RankProcess>& process = {});
+  // A call of the rank has returned a transient failure.
+  void on_fault_returned(int job_rank) { context_.programs[job_rank].record_fault(); }
+  // The rank's command has ended, so its next connection is that of a restart.
+  void forget_programs(int job_rank) { context_.programs.erase(job_rank); }
   // `job_ranks` are the members of a sub-communicator, in order. They are empty in a recovery.
   void on_attach(Nanoseconds now, int job_rank, std::uint64_t request_id, std::uint64_t communicator_id,
                  const std::vector<int>& job_ranks);

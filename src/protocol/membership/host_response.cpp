@@ -33,10 +33,16 @@ std::optional<TerminationReason> compare_programs(const ResponseList& responses)
     if (response == responses.front()) programs = offer->programs;
     programs.merge(offer->programs);
   }
-  if (!programs.are_mixed()) return std::nullopt;
+  if (programs.are_mixed()) {
+    return TerminationReason{
+        "the ranks run different programs of their script, because one was restarted or has continued after a failure; "
+        "run each program as a job of its own",
+        EXIT_FAILURE};
+  }
+  if (!programs.are_ambiguous()) return std::nullopt;
   return TerminationReason{
-      "the ranks run different programs of their script, because one was restarted or has continued after a failure; "
-      "run each program as a job of its own",
+      "a rank was restarted, and it is unknown whether the ranks run different programs of their script, because it "
+      "repeats a command line; give each run its own arguments",
       EXIT_FAILURE};
 }
 

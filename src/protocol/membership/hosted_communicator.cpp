@@ -73,7 +73,6 @@ void HostedCommunicator::on_attach(Nanoseconds now, int job_rank, std::uint64_t 
     start_view_change(
         now, {StatusCode::kRankFailed, fmt::format("rank {} {}", member.rank, kCalledRecoverText), {member.rank}});
   }
-  member.is_reconnecting = member.state == MemberState::kClosed;
   member.state = MemberState::kWaiting;
   member.request_id = request_id;
   member.has_left_running_epoch = false;
@@ -97,7 +96,6 @@ void HostedCommunicator::on_member_lost(Nanoseconds now, int job_rank, StatusCod
                                         const std::string& description) {
   if (!has_member(job_rank) || has_closed(job_rank)) return;
   Member& member = members_.at(job_rank);
-  member.has_unreported_loss |= member.is_reconnecting && code == StatusCode::kRankFailed;
   record_departure(member, MemberState::kAbsent);
   start_view_change(now, {code, fmt::format("rank {} {}", member.rank, description), {member.rank}});
 }
@@ -269,8 +267,8 @@ HostOffer HostedCommunicator::make_offer() {
   std::ranges::sort(ranks);
   HostOffer offer = driver_->make_offer(ranks);
   if (!is_job_communicator()) return offer;
-  offer.programs = context_.programs[ranks.front()];
-  for (const int rank : ranks) offer.programs.merge(context_.programs[rank]);
+  offer.programs = context_.programs[ranks.front()].get_programs();
+  for (const int rank : ranks) offer.programs.merge(context_.programs[rank].get_programs());
   if (replacement_generation_ != 0) offer.programs.index = replacement_generation_;
   return offer;
 }
@@ -357,11 +355,13 @@ void HostedCommunicator::begin_epoch(Nanoseconds now) {
   for (auto& [job_rank, member] : members_) {
     const bool is_waiting = member.state == MemberState::kWaiting;
     if (is_waiting) member.state = MemberState::kAssigned;
-    member.is_reconnecting = false;
-    if (std::exchange(member.has_unreported_loss, false) || !is_waiting) {
-      start_view_change(now, {StatusCode::kRankFailed,
-                              fmt::format("rank {} left while the communicator was being formed", member.rank),
-                              {member.rank}});
+    // No failed call has told a reconnecting rank that this one begins its program again.
+    const bool is_unreported_restart =
+        epoch_membership_->policy.has_reconnecting_rank && context_.programs[job_rank].is_restarted();
+    if (is_unreported_restart || !is_waiting) {
+      const char* const event = is_waiting ? "was restarted, and other ranks are in a later connect()"
+                                           : "left while the communicator was being formed";
+      start_view_change(now, {StatusCode::kRankFailed, fmt::format("rank {} {}", member.rank, event), {member.rank}});
     }
   }
   awaits_release_ = !is_job_communicator();
@@ -378,6 +378,7 @@ void HostedCommunicator::attach_assigned_members() {
   for (auto& [job_rank, member] : members_) {
     if (member.state != MemberState::kAssigned) continue;
     member.state = MemberState::kAttached;
+    context_.programs[job_rank].record_epoch();
     driver_->attach_rank(member.rank, member.request_id);
   }
 }
@@ -427,6 +428,8 @@ void HostedCommunicator::fail_waiting_members(const std::string& message, Status
     member.state = MemberState::kAbsent;
     // The subgroup may be disposed of before the rank closes it.
     if (!is_job_communicator()) context_.failed_subgroup_ranks.insert(job_rank);
+    // A program may repeat a failed connect() without expecting a restart.
+    if (ProgramHistory& history = context_.programs[job_rank]; !history.is_reconnecting()) history.record_fault();
     context_.platform.refuse_attachment(job_rank, member.request_id, code, "cannot assemble all ranks: " + message);
   }
   has_changed_ = true;

@@ -10,9 +10,9 @@ namespace rankscan::protocol {
 struct HostContext {
   AgentPlatform& platform;
   Nanoseconds recover_timeout_ns = kNever;
-  std::optional<JobSettings> settings;   // Known once a rank has connected.
-  std::map<int, RankPrograms> programs;  // By job rank: that of its latest connection.
-  std::set<int> failed_subgroup_ranks;   // See AgentCore::has_left_failed_subgroup.
+  std::optional<JobSettings> settings;     // Known once a rank has connected.
+  std::map<int, ProgramHistory> programs;  // By job rank.
+  std::set<int> failed_subgroup_ranks;     // See AgentCore::has_left_failed_subgroup.
 };
 
 class HostedCommunicator {
@@ -105,8 +105,6 @@ class HostedCommunicator {
     MemberState state = MemberState::kAbsent;
     std::uint64_t request_id = 0;
     bool has_left_running_epoch = false;
-    bool is_reconnecting = false;      // It has called connect() again since the latest epoch began.
-    bool has_unreported_loss = false;  // Its process ended while it was reconnecting, so no call may have failed.
   };
 
   void record_departure(Member& member, MemberState state);
