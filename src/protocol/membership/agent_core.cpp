@@ -234,7 +234,8 @@ void AgentCore::on_departure_query(Nanoseconds now, std::uint64_t communicator_i
     return;
   }
   if (query.is_reply) {
-    if (subgroup == nullptr || communicator_id == 0) return;
+    if (subgroup == nullptr || communicator_id == 0 || query.job_ranks.empty()) return;
+    departed_ranks_.emplace(communicator_id, query.job_ranks.front());
     subgroup->abort_first_formation(
         now, StatusCode::kRankFailed,
         fmt::format("{} of the job {}", format_index_list("rank", query.job_ranks), kClosedText));
@@ -245,7 +246,10 @@ void AgentCore::on_departure_query(Nanoseconds now, std::uint64_t communicator_i
                                 [job_rank](const auto& entry) { return entry.second->is_open(job_rank); });
   });
   if (departed_rank == query.job_ranks.end()) return;
-  context_.platform.send_message(make_message(communicator_id, sender, DepartureQuery{{*departed_rank}, true}));
+  // The local rank may have made the call, and have left because another rank's departure failed it.
+  const auto cause = departed_ranks_.find(communicator_id);
+  const int job_rank = cause == departed_ranks_.end() ? *departed_rank : cause->second;
+  context_.platform.send_message(make_message(communicator_id, sender, DepartureQuery{{job_rank}, true}));
 }
 
 void AgentCore::on_tick(Nanoseconds now) {
@@ -365,6 +369,7 @@ void AgentCore::observe_job_membership() {
   if (observed_membership_ == formation.get_membership()) return;
   const auto previous = std::exchange(observed_membership_, formation.get_membership());
   const std::uint64_t generation = observed_membership_->get_placement_version().generation;
+  departed_ranks_.clear();
   std::erase_if(disposed_generations_, [generation](const auto& entry) { return entry.second < generation; });
   if (const auto description = previous ? describe_membership_change(*previous, *observed_membership_) : std::nullopt) {
     context_.platform.report_event(observed_membership_->version.id, *description);

@@ -95,6 +95,8 @@ class AgentCore {
   // The sub-communicators that were disposed of after an epoch, with their Formation::get_job_generation. Until the job
   // has a later placement, a new one with the same identifier would accept the messages that formed that epoch.
   std::map<std::uint64_t, std::uint64_t> disposed_generations_;
+  // By sub-communicator: the job rank whose departure has failed its formation under the job's current membership.
+  std::map<std::uint64_t, int> departed_ranks_;
   std::shared_ptr<const Membership> observed_membership_;
   std::vector<int> local_ranks_;
   bool has_rank_change_ = false;

@@ -5,6 +5,8 @@
 #include <thread>
 
 #include "collectives/rank_job.hpp"
+#include "harness/subprocess.hpp"
+#include "system/process_info.hpp"
 
 namespace rankscan::test {
 namespace {
@@ -65,6 +67,24 @@ TEST(EndedSubgroup, AMemberThatExitsAfterAnUnrelatedRankFailsTheFormation) {
       if (world.rank() == 3) return;
       ASSERT_THAT(world.barrier().message(), testing::HasSubstr("rank 3 closed"));
       if (world.rank() == 2) return;
+      const Status status = catch_error([&] { static_cast<void>(world.create_subgroup(std::array{0, 1, 2}, 1)); });
+      EXPECT_EQ(status.code(), StatusCode::kRankFailed);
+      EXPECT_THAT(status.message(), testing::HasSubstr("rank 2 of the job closed"));
+    });
+  }
+}
+
+// Rank 0 makes its call after rank 1 has returned from its own and exited.
+TEST(EndedSubgroup, ALateMemberLearnsWhichRankOmittedTheFormation) {
+  for (const char* options : {"--virtual-nodes 4", "--virtual-nodes 2", ""}) {
+    run_on_ranks(std::string("-n 4 --timeout none --recover-timeout 30s ") + options, [](Communicator& world) {
+      std::array<pid_t, 4> processes{};
+      processes.at(world.rank()) = ::getpid();
+      world.all_reduce(processes, processes, make_sum_operator<pid_t>()).throw_if_failed();
+      if (world.rank() == 3) return;
+      ASSERT_THAT(world.barrier().message(), testing::HasSubstr("rank 3 closed"));
+      if (world.rank() == 2) return;
+      ASSERT_TRUE(world.rank() == 1 || wait_until([&] { return has_process_exited(processes[1]); }));
       const Status status = catch_error([&] { static_cast<void>(world.create_subgroup(std::array{0, 1, 2}, 1)); });
       EXPECT_EQ(status.code(), StatusCode::kRankFailed);
       EXPECT_THAT(status.message(), testing::HasSubstr("rank 2 of the job closed"));
