@@ -90,14 +90,19 @@ ClosingVersion read_closing_version(const std::filesystem::path& path) {
 void replace_closing_file(const std::string& path, const std::vector<NamedBook>& books, ClosingVersion known_version) {
   const auto check_version = [&] {
     const ClosingVersion version = read_closing_version(path);
-    if (!version || version == known_version || has_closing_file(path, hash_text(format_books_file(books)))) return;
+    if (!version || version == known_version) return;
+    try {
+      if (has_closing_file(path, hash_text(format_books_file(books)))) return;
+    } catch (const std::system_error& error) {
+      if (error.code().value() == ESTALE) return;  // On NFS, another host is replacing the file now.
+      throw;
+    }
     throw std::runtime_error(
         fmt::format("--closing {} has changed while this host ran, and has other books; it is kept, because a later "
                     "job may have written it",
                     path));
   };
-  check_version();
-  write_books_file(path, books);
+  write_books_file(path, books, check_version);
 }
 
 [[noreturn]] void throw_closing_timeout(const ReplayConfig& config) {
@@ -174,7 +179,7 @@ bool FinalTasks::write_closing_file(const Snapshot* result, const EventSource& s
     closing_write_ = start_task([closing_path, books = list_named_books(*result, source), path = monitor_path_] {
       ReplayMonitor monitor(path);
       if (monitor.get_progress().has_closing_file) return;  // A pipe must get the books once.
-      write_books_file(closing_path, books);
+      replace_closing_file(closing_path, books, read_closing_version(closing_path));
       monitor.on_closing_file_written();
     });
   }

@@ -446,7 +446,8 @@ void check_books_file_destination(const std::filesystem::path& path) {
   std::filesystem::remove(temporary_path);
 }
 
-void write_books_file(const std::filesystem::path& path, std::span<const NamedBook> books) {
+void write_books_file(const std::filesystem::path& path, std::span<const NamedBook> books,
+                      const std::function<void()>& check_target) {
   const std::string text = format_books_file(books);
   if (is_stream(path)) {
     File::open_stream(path).write_next(std::as_bytes(std::span(text)));
@@ -462,6 +463,7 @@ void write_books_file(const std::filesystem::path& path, std::span<const NamedBo
     }
     file.write_next(std::as_bytes(std::span(text)));
     file.sync();
+    if (check_target) check_target();
     std::filesystem::rename(temporary_path, target_path);
   } catch (...) {
     std::error_code ignored;

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <filesystem>
+#include <functional>
 #include <span>
 #include <string>
 #include <vector>
@@ -44,7 +45,9 @@ struct BookDetails {
 // Fails unless write_books_file can create `path`, or would replace only an empty file or a file that it wrote.
 void check_books_file_destination(const std::filesystem::path& path);
 
-// Replaces a regular file atomically and durably, so several hosts may write the same path.
-void write_books_file(const std::filesystem::path& path, std::span<const NamedBook> books);
+// Replaces a regular file atomically and durably, so several hosts may write the same path. `check_target`
+// runs directly before the replacement, and throws to prevent it.
+void write_books_file(const std::filesystem::path& path, std::span<const NamedBook> books,
+                      const std::function<void()>& check_target = nullptr);
 
 }  // namespace rankscan::replay
