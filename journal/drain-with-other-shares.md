@@ -14,14 +14,17 @@ host had all shards and the others only their manifest.
 **Cost.** One listing of the directory at the start, and one more field in an unreleased format. If every remaining host has only some files of a complete manifest, a drain now stops the
 job even if they have all shards together.
 
-**Open.** An independent model tester of the fix found three more drains that remove a last copy. The job then fails instead of stopping, and nothing is lost.
-`KnownIssueRemoteShards.*` shows them. No fix was attempted.
+## Three more drains removed a last copy
+An independent model tester of that fix found them. The job failed instead of stopping, and nothing was lost.
 
-| Case | Cause | What a fix needs |
+| Case | Cause | Fix |
 |---|---|---|
-| The remaining complete directory has a truncated shard or a dangling link | Only names are compared | Opening every shard, without doing so at each start on a shared file server |
-| A spare has the only copies | A host without ranks drains without the check | The check for such hosts too |
-| The shares come from conversions with different `--copies` | The greatest count applies to all | Each host's own count in `keeps_all_input` |
+| The remaining complete directory has a truncated shard or a dangling link | Only names were compared | The launcher opens each shard at its start, as it does in a share |
+| A spare has the only copies | A host without ranks drained without the check | Its drain counts if the remaining hosts lack a shard, and it stays for the stop |
+| The shares come from conversions with different `--copies` | The greatest count applied to all | Each share counts with its own copies and layout |
 
-**A race in the spare's test.** It saved no checkpoint in 1 of about 110 runs on overloaded cores. A job does not wait for its spares, and a spare that was started
-0.1 s late gave the same symptom: the ranks found no copy and failed before the drain. The test now starts hosts 1 and 2 after the spare has joined.
+**Tests.** `RemoteShards.ADrain*` and `Policy.ADrainingSpareStopsTheJobOnlyIfItsShardsAreNeeded`.
+
+**Cost.** With `--nodes`, each launcher opens all shards of a complete directory. I did not time that on a file server. Comparing only sizes would be cheaper, but would accept another conversion's shard.
+
+**Limit.** Opening checks a shard's header and size. Damaged events are found only when they are read, and finding them sooner would read the whole input on each host.

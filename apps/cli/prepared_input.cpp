@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include <filesystem>
-#include <set>
 
 #include "cli/input_options.hpp"
 #include "cli/replay_identity.hpp"
@@ -53,25 +52,18 @@ void check_is_not_piped_closing_file(const ReplayInputOptions& options, const st
   }
 }
 
-// Other hosts may have copies, so the job starts without these. Returns true if there are any.
-bool report_unusable_shards(const replay::ShardReader& shards) {
+// Returns LaunchOptions::input_share_host_id. Other hosts may have copies of unusable shards, so those are no error.
+int inspect_share(const replay::ShardReader& shards) {
+  const replay::ShardManifest& manifest = shards.get_manifest();
+  const replay::ShardSelection& selection = manifest.selection;
   const std::vector<std::string> messages = shards.list_shard_errors();
-  if (!messages.empty()) {
+  if (messages.empty()) return selection.is_host_share() ? static_cast<int>(selection.host) : kAllShares;
+  // A host may have only the manifest of a complete directory.
+  if (selection.is_host_share()) {
     print_diagnostic(
         fmt::format("warning: this host cannot use {} of its shards: {}", messages.size(), messages.front()));
   }
-  return !messages.empty();
-}
-
-// It opens no shard, because every host of a job may ask one file server.
-bool has_all_shard_files(const std::filesystem::path& directory, int shard_count) {
-  std::set<std::filesystem::path> missing_names;
-  for (int shard = 0; shard < shard_count; ++shard) missing_names.insert(replay::get_shard_path("", shard));
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(directory, error); entry != end(entry); entry.increment(error)) {
-    missing_names.erase(entry->path().filename());
-  }
-  return missing_names.empty();
+  return messages.size() < selection.list_shards(manifest.layout.shard_count).size() ? kIncompleteShare : kNoShare;
 }
 
 // All hosts must choose the same timeout, so it depends on the mean share of the ranks, and not on this host's own.
@@ -186,12 +178,10 @@ PreparedInput::PreparedInput(const ReplayInputOptions& options, LaunchOptions& l
     const replay::ShardReader shards(input.trade_file);
     const replay::ShardSelection& selection = shards.get_manifest().selection;
     const auto shard_count = static_cast<int>(shards.get_manifest().layout.shard_count);
-    if (selection.is_host_share()) {
-      launch.input_share_host_id = report_unusable_shards(shards) ? kNoShare : static_cast<int>(selection.host);
+    // Virtual nodes all have the same directory.
+    if (selection.is_host_share() || launch.node_count > 0) launch.input_share_host_id = inspect_share(shards);
+    if (selection.is_host_share())
       launch.input_layout = ShareLayout{shard_count, static_cast<int>(selection.host_count)};
-    } else {
-      launch.input_share_host_id = has_all_shard_files(input.trade_file, shard_count) ? kAllShares : kNoShare;
-    }
     launch.input_copy_count = selection.is_host_share() ? static_cast<int>(selection.copy_count) : 0;
   }
 }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <algorithm>
+#include <compare>
 #include <vector>
 
 #include "base/rank_placement.hpp"
@@ -14,13 +15,14 @@ inline constexpr int kDefaultCopyCount = 3;
 // In place of the node rank whose share a host serves.
 inline constexpr int kNoShare = -1;
 inline constexpr int kAllShares = -2;
+inline constexpr int kIncompleteShare = -3;  // The host can use only some of the shards that it should have.
 
 // The arguments of list_default_copy_hosts with which the shares were written. A job can have other counts.
 struct ShareLayout {
   int shard_count = 0;
   int host_count = 0;
 
-  bool operator==(const ShareLayout&) const = default;
+  auto operator<=>(const ShareLayout&) const = default;  // NOLINT(modernize-use-nullptr): a false positive.
 };
 
 // Returns min(copy_count, host_count) distinct hosts: `home_host`, the rank's backup host, and then hosts at intervals

@@ -58,7 +58,8 @@ struct HostState {
 struct HostCapacity {
   int requested_rank_count = 0;       // --local-ranks, or 0.
   std::uint8_t input_copy_count = 0;  // See list_copy_hosts. 0 if the host has the input of all ranks.
-  // The node rank whose share of the input this host has intact, kNoShare or kAllShares. Absent if it is its own.
+  // The node rank whose share of the input this host has intact, kNoShare, kIncompleteShare or kAllShares. Absent if it
+  // is its own.
   std::optional<int> input_share_host_id;
   std::optional<ShareLayout> input_layout;  // Absent if the host has no share.
 

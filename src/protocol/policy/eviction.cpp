@@ -6,37 +6,48 @@
 namespace rankscan::protocol {
 namespace {
 
-// A rank reads its input from any running host that stores it.
-bool keeps_all_input(const Membership& current, const HostSurvey& survey, const std::set<int>& vacated_ids) {
-  std::set<int> serving_ids;
-  int copy_count = 0;
-  std::optional<ShareLayout> layout;
-  bool is_any_host_leaving = false;
-  for (const ResponseList* responses : {&survey.hosts, &survey.spares}) {
-    for (const HostResponse* response : *responses) {
-      copy_count = std::max<int>(copy_count, response->capacity.input_copy_count);
-      const int host_id = response->peer.host_id;
-      if (response->capacity.input_layout) layout = response->capacity.input_layout;
-      is_any_host_leaving |= response->state.condition.is_draining && vacated_ids.contains(host_id);
-      if (response->state.condition.is_draining || vacated_ids.contains(host_id)) continue;
-      serving_ids.insert(response->capacity.input_share_host_id.value_or(host_id));
+// `copy_counts` has the --copies of each share that remains, by its node rank.
+bool has_all_shards(const ShareLayout& layout, const std::map<int, int>& copy_counts) {
+  const int max_copy_count =
+      std::ranges::max_element(copy_counts, {}, [](const auto& entry) { return entry.second; })->second;
+  for (int shard = 0; shard < layout.shard_count; ++shard) {
+    const std::vector<int> hosts =
+        list_default_copy_hosts(layout.shard_count, layout.host_count, shard, max_copy_count);
+    // The list for fewer copies is a prefix of this one.
+    bool is_stored = false;
+    for (int copy = 0; copy < std::ssize(hosts); ++copy) {
+      is_stored |= copy_counts.contains(hosts[copy]) && copy < copy_counts.at(hosts[copy]);
     }
-  }
-  if (serving_ids.contains(kAllShares)) return true;
-  if (copy_count == 0) return !is_any_host_leaving || !serving_ids.contains(kNoShare);
-  const auto is_serving = [&](int host_id) { return serving_ids.contains(host_id); };
-  const int node_count = layout ? layout->host_count : static_cast<int>(current.initial_rank_counts.size());
-  for (int home = 0; home < node_count; ++home) {
-    const int rank_count = layout ? get_block_start(layout->shard_count, node_count, home + 1) -
-                                        get_block_start(layout->shard_count, node_count, home)
-                                  : current.initial_rank_counts[home];
-    for (int local_rank = 0; local_rank < rank_count && !is_serving(home); ++local_rank) {
-      if (std::ranges::none_of(list_copy_hosts(node_count, home, rank_count, local_rank, copy_count), is_serving)) {
-        return false;
-      }
-    }
+    if (!is_stored) return false;
   }
   return true;
+}
+
+// A rank reads its input from any running host that stores it.
+bool keeps_all_input(const Membership& current, const HostSurvey& survey, const std::set<int>& vacated_ids) {
+  const ShareLayout job_layout{static_cast<int>(current.list_rank_hosts().size()),
+                               static_cast<int>(current.initial_rank_counts.size())};
+  std::map<ShareLayout, std::map<int, int>> shares;  // See has_all_shards.
+  bool has_any_share = false;
+  bool is_any_host_leaving = false;
+  bool needs_remote_shards = false;
+  for (const ResponseList* responses : {&survey.hosts, &survey.spares}) {
+    for (const HostResponse* response : *responses) {
+      const HostCapacity& capacity = response->capacity;
+      const int host_id = response->peer.host_id;
+      has_any_share |= capacity.input_copy_count > 0;
+      is_any_host_leaving |= response->state.condition.is_draining && vacated_ids.contains(host_id);
+      if (response->state.condition.is_draining || vacated_ids.contains(host_id)) continue;
+      const int share_id = capacity.input_share_host_id.value_or(host_id);
+      if (share_id == kAllShares) return true;
+      needs_remote_shards |= share_id < 0 || capacity.input_copy_count > 0;
+      if (share_id < 0 || capacity.input_copy_count == 0) continue;
+      int& copy_count = shares[capacity.input_layout.value_or(job_layout)][share_id];
+      copy_count = std::max<int>(copy_count, capacity.input_copy_count);
+    }
+  }
+  if (!needs_remote_shards || (!has_any_share && !is_any_host_leaving)) return true;
+  return std::ranges::any_of(shares, [](const auto& entry) { return has_all_shards(entry.first, entry.second); });
 }
 
 bool keeps_majority(const Membership& current, const Membership& next, const HostSurvey& survey,
@@ -71,6 +82,17 @@ bool keeps_quorum(Membership next, const HostSurvey& survey) {
 }
 
 }  // namespace
+
+std::set<int> list_required_spares(const Membership& current, const HostSurvey& survey) {
+  std::set<int> host_ids;
+  for (const HostResponse* spare : survey.spares) {
+    if (spare->state.condition.is_draining && spare->capacity.input_share_host_id.value_or(kNoShare) != kNoShare) {
+      host_ids.insert(spare->peer.host_id);
+    }
+  }
+  return host_ids.empty() || survey.is_terminated || keeps_all_input(current, survey, host_ids) ? std::set<int>()
+                                                                                                : host_ids;
+}
 
 ResponseList list_usable_spares(const PolicyState& state, const HostSurvey& survey) {
   ResponseList spares = survey.spares;

@@ -15,6 +15,9 @@ struct HostSurvey {
   bool is_terminated = false;        // No further epoch can form.
 };
 
+// The draining idle hosts with shards, unless the job is ending or the remaining hosts store the input of all ranks.
+std::set<int> list_required_spares(const Membership& current, const HostSurvey& survey);
+
 // The idle hosts that are neither leaving nor quarantined.
 ResponseList list_usable_spares(const PolicyState& state, const HostSurvey& survey);
 

@@ -103,7 +103,7 @@ bool PlacementPolicy::has_reached(Nanoseconds time) {
 }
 
 void PlacementPolicy::observe_hosts(const HostSurvey& survey) {
-  std::set<int> draining_ids;
+  std::set<int> draining_ids = list_required_spares(membership_, survey);
   for (const HostResponse* response : survey.hosts) {
     const Peer& peer = response->peer;
     earlier_silences_.erase(peer.host_id);
@@ -133,8 +133,9 @@ void PlacementPolicy::observe_hosts(const HostSurvey& survey) {
 bool PlacementPolicy::decide_drain(const HostSurvey& survey, PolicyDecision& decision) {
   decision.directive.draining_host_ids.assign(draining_ids_.begin(), draining_ids_.end());
   if (draining_ids_.empty() || stop_time_ != kNever) return false;
+  const auto is_draining = [this](const Peer& peer) { return draining_ids_.contains(peer.host_id); };
   const bool is_stop_certain = survey.is_terminated || membership_.initial_rank_counts.empty() ||
-                               draining_ids_.size() == survey.hosts.size() + survey.silent_hosts.size();
+                               std::ranges::all_of(membership_.hosts, is_draining);
   // The wait also lets the responses of spares and of the hosts beyond the first quorum arrive.
   const Nanoseconds decision_time =
       std::max(std::min(last_request_time_ + kCoalescingIntervalNs, first_request_time_ + kMaxCoalescingNs),
@@ -189,9 +190,11 @@ bool PlacementPolicy::may_late_hosts_allow_drain(HostSurvey survey) const {
   if (!is_epoch_running(survey)) return false;
   std::vector<HostResponse> responses;
   for (const auto& [host_id, response_time] : std::exchange(survey.silent_hosts, {})) {
-    responses.push_back({.peer = {host_id}});
+    responses.push_back({.peer = {host_id}, .capacity = {.input_share_host_id = kAllShares}});
   }
   for (const HostResponse& response : responses) survey.hosts.push_back(&response);
+  const auto has_ranks = [this](int host_id) { return membership_.find_host(host_id).has_value(); };
+  if (std::ranges::none_of(draining_ids_, has_ranks)) return !responses.empty();
   return evict_hosts(membership_, state_, survey, draining_ids_, EvictionReason::kDrain).has_value();
 }
 

@@ -211,6 +211,20 @@ TEST_F(Policy, StopsIfADrainingHostHasTheOnlyCopyOfItsInput) {
   EXPECT_EQ(drain_hosts({1}).directive.action, JobAction::kStop);
 }
 
+TEST_F(Policy, ADrainingSpareStopsTheJobOnlyIfItsShardsAreNeeded) {
+  for (auto& [host_id, response] : responses) response.capacity.input_share_host_id = kNoShare;
+  add_host(kSpareId).capacity.input_share_host_id = kNoShare;
+  get_condition(kSpareId).is_draining = true;
+  EXPECT_EQ(decide_after(0).directive, JobDirective{});
+  for (const int host_id : {4, kSpareId}) responses.at(host_id).capacity.input_share_host_id = kAllShares;
+  auto late_host = responses.extract(4);
+  EXPECT_EQ(drain_hosts({kSpareId}).directive.action, JobAction::kNone);
+  responses.insert(std::move(late_host));
+  EXPECT_EQ(decide_after(10 * kSecondNs).directive, JobDirective{});
+  responses.at(4).capacity.input_share_host_id = kIncompleteShare;
+  EXPECT_EQ(drain_hosts({kSpareId}).directive.action, JobAction::kStop);
+}
+
 TEST_F(Policy, DrainsAnyTwoHostsIfTheInputHasThreeCopies) {
   for (auto& [host_id, response] : responses) response.capacity.input_copy_count = 3;
   EXPECT_EQ(drain_hosts({1, 2}).directive.action, JobAction::kDrain);
