@@ -1,6 +1,5 @@
 // Launchers that each have their own directory of shards read from one another what they lack.
 #include <fmt/core.h>
-#include <gtest/gtest-spi.h>
 
 #include <csignal>
 #include <fstream>
@@ -94,8 +93,8 @@ class RemoteShards : public testing::Test {
     return errors;
   }
 
-  void expect_stop_after_drain(int draining_host) {
-    start_hosts("--recover-timeout 10s");
+  void expect_stop_after_drain(int draining_host, int spare_count = 0) {
+    for (int host = 0; host < host_count_ + spare_count; ++host) start_host(host, "--recover-timeout 10s");
     wait_for_next_checkpoint(get_path("output"));
     ::kill(hosts_.at(draining_host)->get_pid(), SIGTERM);
     for (const auto& [host, process] : hosts_) {
@@ -172,48 +171,26 @@ TEST_F(RemoteShards, OneOfTwoHostsWithAllShardsDrains) {
   wait_for_message(0, "has drained");
 }
 
-// See journal/drain-with-other-shares.md.
-class KnownIssueRemoteShards : public RemoteShards {
- protected:
-  // `spare_count` hosts follow the three with node ranks.
-  void expect_failure_after_drain(int draining_host, int spare_count = 0) {
-    // A job does not wait for its spares, so they join host 0 first. Only a warning after 5 s shows that they have.
-    const std::string early_options = spare_count > 0 ? "--recover-timeout 20s" : "--recover-timeout 5s";
-    start_host(0, early_options);
-    for (int spare = host_count_; spare < host_count_ + spare_count; ++spare) {
-      start_host(spare, early_options);
-      wait_for_message(spare, "still missing: hosts 1-2");
-    }
-    for (int host = 1; host < host_count_; ++host) start_host(host, "--recover-timeout 5s");
-    wait_for_next_checkpoint(get_path("output"));
-    ::kill(hosts_.at(draining_host)->get_pid(), SIGTERM);
-    std::vector<ProcessResult> results;
-    for (const auto& [host, process] : hosts_) results.push_back(process->wait());
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(results[1].exit_status, 128 + SIGTERM) << testing::PrintToString(results),
-                            " copy of shard-");
-  }
-};
-
-TEST_F(KnownIssueRemoteShards, ADrainStopsTheJobIfTheOtherCompleteDirectoryHasATruncatedShard) {
+TEST_F(RemoteShards, ADrainStopsTheJobIfTheOtherCompleteDirectoryHasATruncatedShard) {
   copy_all_shards(2);
   resize_file(get_shard(1, 2), 0);
-  expect_failure_after_drain(0);
+  expect_stop_after_drain(0);
 }
 
-TEST_F(KnownIssueRemoteShards, ADrainOfASpareWithTheOnlyCopiesStopsTheJob) {
+TEST_F(RemoteShards, ADrainOfASpareWithTheOnlyCopiesStopsTheJob) {
   copy_all_shards(0);
   copy(get_path("all"), get_share(3));
-  expect_failure_after_drain(3, 1);
+  expect_stop_after_drain(3, 1);
 }
 
-TEST_F(KnownIssueRemoteShards, ADrainStopsTheJobIfTheOtherSharesHaveFewerCopies) {
+TEST_F(RemoteShards, ADrainStopsTheJobIfTheOtherSharesHaveFewerCopies) {
   events_ = "--generate 600000 --steps 600000";
   convert_input(3, 3, "--copies 2");
   rename(get_path("shards"), get_path("two-copies"));
   convert_input(3, 3, "--copies 1");
   remove_all(get_share(2));
   rename(get_path("two-copies/host-2"), get_share(2));
-  expect_failure_after_drain(2);
+  expect_stop_after_drain(2);
 }
 
 TEST_F(RemoteShards, TheJobFinishesWithoutThreeConsecutiveHosts) {
