@@ -16,6 +16,6 @@
 so the last call got no copy. I kept the replaced free inputs in a second map, which fixed that case alone.
 
 **The cause of both.** A further tester replaced the entry of a deferred call that was not in place, or whose `wait_provisional` came later. Neither is a free input at that moment, so both were still forgotten,
-and 291,808 of 300,000 elements were wrong. The mistake was to keep the buffers disjoint so that one binary search would do. Now no output replaces another. Entries are ordered by size and then address,
-so a lookup costs two binary searches for each distinct size. A free input moves to a second set when a lookup first finds it; otherwise n deferred calls on one buffer would cost n² visits.
+and 291,808 of 300,000 elements were wrong. The mistake was to keep the buffers disjoint so that one binary search would do. Now no output replaces another. Entries are ordered by size class, a power of two, and then by
+address. I first ordered them by exact size, with which a tester's 20,000 requests of 1,000 sizes took 1.8 s instead of 0.13 s. A free input moves to a second set when a lookup first finds it; otherwise n deferred calls on one buffer would cost n² visits.
 The tests are `ChainedRequests.AnOverlappingOutput*` and `AnInputBetweenOutputsOfSeveralSizesIsAccepted`, whose last call must be refused.

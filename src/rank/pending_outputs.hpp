@@ -16,7 +16,8 @@ namespace rankscan::runtime {
 
 class PendingOutputs {
  public:
-  // kFreeInput is the buffer of a deferred in-place call: the program may reuse it, but that call's wait overwrites it.
+  // kFreeInput is the buffer of an in-place call that is deferred, or a broadcast on its root: another call may read
+  // it, but the first one's wait overwrites it.
   enum class Overlap : std::uint8_t { kNone, kFreeInput, kOutput };
 
   // Follows find_overlap() for the same call. A call that is removed before the next one starts costs no allocation.
@@ -34,8 +35,8 @@ class PendingOutputs {
     if (!copies_by_call_.empty()) copies_by_call_.erase(&pending);
     if (outputs_.empty() && free_inputs_.empty()) return;
     for (const void* output : {pending.call.prefix, pending.call.total}) {
-      outputs_.erase(make_entry(pending, output));
-      free_inputs_.erase(make_entry(pending, output));
+      outputs_.erase(make_entry(output, pending.get_byte_count(), &pending));
+      free_inputs_.erase(make_entry(output, pending.get_byte_count(), &pending));
     }
   }
 
@@ -73,26 +74,37 @@ class PendingOutputs {
     return {call.input, rank == 0 ? call.initial : nullptr};
   }
 
-  // A buffer's byte count, its address and its call. Buffers can overlap; those of equal size end in address order.
-  using Entry = std::tuple<std::uint64_t, std::uintptr_t, const protocol::PendingCall*>;
+  // Buffers can overlap. The size class bounds how far beyond a range the end of an overlapping buffer can be.
+  struct Entry {
+    std::uint64_t max_byte_count = 0;  // The least 2^n - 1 that the buffer's size does not exceed.
+    std::uintptr_t end = 0;
+    std::uintptr_t begin = 0;
+    const protocol::PendingCall* pending = nullptr;
+
+    bool operator<(const Entry& other) const {
+      return std::tie(max_byte_count, end, begin, pending) <
+             std::tie(other.max_byte_count, other.end, other.begin, other.pending);
+    }
+  };
   using EntrySet = std::set<Entry>;
 
-  static Entry make_entry(const protocol::PendingCall& pending, const void* output) noexcept {
-    return {pending.get_byte_count(), std::bit_cast<std::uintptr_t>(output), &pending};
+  static Entry make_entry(const void* buffer, std::uint64_t byte_count, const protocol::PendingCall* pending) noexcept {
+    byte_count = std::min(byte_count, kMaxCallBytes);  // The engine has not refused a longer call yet.
+    const auto begin = std::bit_cast<std::uintptr_t>(buffer);
+    return {std::bit_ceil(byte_count + 1) - 1, begin + byte_count, begin, pending};
   }
 
   // Returns any entry of an incomplete call that overlaps `buffer`, or the end. Erases the complete ones that it finds.
-  static EntrySet::iterator find_overlapping_entry(EntrySet& entries, const void* buffer, std::uint64_t byte_count) {
-    const auto address = std::bit_cast<std::uintptr_t>(buffer);
+  static EntrySet::iterator find_overlapping_entry(EntrySet& entries, const Entry& buffer) {
     auto entry = entries.begin();
     while (entry != entries.end()) {
-      const auto [entry_byte_count, entry_address, pending] = *entry;
-      // `byte_count` is not validated yet, so a sum could overflow.
-      if (entry_address < address && address - entry_address >= entry_byte_count) {
-        entry = entries.lower_bound({entry_byte_count, address - entry_byte_count + 1, nullptr});
-      } else if (entry_address >= address && entry_address - address >= byte_count) {
-        entry = entries.upper_bound({entry_byte_count, UINTPTR_MAX, pending});
-      } else if (pending->outcome) {
+      if (entry->end <= buffer.begin) {
+        entry = entries.lower_bound({entry->max_byte_count, buffer.begin + 1});
+      } else if (entry->end >= buffer.end + entry->max_byte_count) {
+        entry = entries.lower_bound({entry->max_byte_count + 1});
+      } else if (entry->begin >= buffer.end) {
+        entry = entries.lower_bound({entry->max_byte_count, entry->end + 1});
+      } else if (entry->pending->outcome) {
         entry = entries.erase(entry);
       } else {
         break;
@@ -104,32 +116,29 @@ class PendingOutputs {
   void insert_outputs(const protocol::PendingCall& pending, int rank) {
     const Call& call = pending.call;
     if (pending.get_byte_count() == 0) return;
-    // A broadcast's root gets its own input, which can change before the wait only if the call is deferred.
-    if (call.collective == Collective::kBroadcast && call.root == rank && call.commit == Commit::kBlocking) return;
     for (const void* output : {protocol::gets_prefix(call, rank) ? call.prefix : nullptr,
                                protocol::gets_total(call, rank) ? call.total : nullptr}) {
-      if (output != nullptr) outputs_.insert(make_entry(pending, output));
+      if (output != nullptr) outputs_.insert(make_entry(output, pending.get_byte_count(), &pending));
     }
   }
 
   [[nodiscard]] bool is_free_input(const protocol::PendingCall& pending, std::uintptr_t address, int rank) const {
-    if (pending.call.collective == Collective::kBroadcast && pending.call.root == rank) return true;
+    const bool is_root = pending.call.collective == Collective::kBroadcast && pending.call.root == rank;
     const auto copies = copies_by_call_.find(&pending);
     const void* input = copies == copies_by_call_.end() ? pending.call.input : copies->second.original_input;
-    return pending.is_value_read && address == std::bit_cast<std::uintptr_t>(input);
+    return (pending.is_value_read || is_root) && address == std::bit_cast<std::uintptr_t>(input);
   }
 
   Overlap find_buffer_overlap(const void* buffer, std::uint64_t byte_count, int rank) {
     if (buffer == nullptr || byte_count == 0) return Overlap::kNone;
+    const Entry range = make_entry(buffer, byte_count, nullptr);
     while (true) {
-      const auto entry = find_overlapping_entry(outputs_, buffer, byte_count);
+      const auto entry = find_overlapping_entry(outputs_, range);
       if (entry == outputs_.end()) break;
-      const auto [entry_byte_count, address, pending] = *entry;
-      if (!is_free_input(*pending, address, rank)) return Overlap::kOutput;
+      if (!is_free_input(*entry->pending, entry->begin, rank)) return Overlap::kOutput;
       free_inputs_.insert(outputs_.extract(entry));
     }
-    return find_overlapping_entry(free_inputs_, buffer, byte_count) == free_inputs_.end() ? Overlap::kNone
-                                                                                          : Overlap::kFreeInput;
+    return find_overlapping_entry(free_inputs_, range) == free_inputs_.end() ? Overlap::kNone : Overlap::kFreeInput;
   }
 
   std::map<const protocol::PendingCall*, SourceCopies> copies_by_call_;

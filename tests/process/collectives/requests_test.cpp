@@ -104,6 +104,37 @@ TEST(ChainedRequests, AnOverlappingOutputBeforeTheProvisionalWaitDoesNotHideADef
   });
 }
 
+TEST(ChainedRequests, TheWaitOfABroadcastsRootDoesNotChangeALaterInput) {
+  run_on_ranks("-n 3 --timeout 30s", [](Communicator& communicator) {
+    const auto sum = make_sum_operator<std::int64_t>();
+    const std::vector<std::int64_t> input(300000, 1);
+    std::vector<std::int64_t> buffer(input.size());
+    std::vector<std::int64_t> total(input.size());
+    Request broadcast = communicator.start_broadcast(std::span(buffer), 0);
+    communicator.reduce(input, buffer, sum, 0).throw_if_failed();
+    Request last_request = communicator.start_all_reduce(communicator.rank() == 0 ? buffer : input, total, sum);
+    broadcast.wait().throw_if_failed();
+    last_request.wait().throw_if_failed();
+    EXPECT_EQ(std::ranges::count(total, 5), std::ssize(total));
+  });
+}
+
+TEST(ChainedRequests, TheSeparateOutputOfABroadcastsRootIsNoInput) {
+  run_on_ranks("-n 3 --timeout 30s", [](Communicator& communicator) {
+    const std::vector<std::int64_t> input(1, 1);
+    std::vector<std::int64_t> output(1);
+    std::vector<std::int64_t> total(1);
+    const Request broadcast = communicator.start({.collective = Collective::kBroadcast,
+                                                  .count = 1,
+                                                  .input = input.data(),
+                                                  .total = output.data(),
+                                                  .operation = {.element_bytes = sizeof input[0]}});
+    const Status status =
+        communicator.all_reduce(communicator.rank() == 0 ? output : input, total, make_sum_operator<std::int64_t>());
+    EXPECT_EQ(status.code(), StatusCode::kInvalidArgument);
+  });
+}
+
 TEST(ChainedRequests, AnInputBetweenOutputsOfSeveralSizesIsAccepted) {
   run_on_ranks("-n 3 --timeout 30s", [](Communicator& communicator) {
     const auto sum = make_sum_operator<std::int64_t>();
