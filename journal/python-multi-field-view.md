@@ -19,10 +19,11 @@ and follows the base of a record scalar. `check_nested_field_views` shows it.
 
 ## The cause
 
-Both checks guessed from an array's bases what its padding holds, which cannot work if NumPy has dropped the dtype. They are removed: a call now writes no padding of records at all. The library writes a
-staging array, and the binding copies the fields' bytes after success. Views of fields therefore work instead of being refused.
+Both checks guessed from an array's bases what its padding holds, which cannot work if NumPy has dropped the dtype. They are removed: a call now writes no padding of records at all. The binding passes `Call::output_mask`,
+and the library copies only the fields' bytes. Views of fields therefore work instead of being refused.
 
-The library cannot compare later inputs with such an output, since it knows only the staging array. While a staged request is incomplete, the binding copies every source, and so subjects it to the check
-that non-contiguous inputs already had. I rejected saving and restoring the padding: any call of the communicator can complete a request, and the program may change the other fields meanwhile.
+My first version (ac92976) avoided that member: the library wrote a staging array, and the binding copied the fields in `wait()`. An independent model tester found four regressions in it within 20 minutes.
+The library's overlap checks saw only the staging array, so the binding had to repeat them, which took 70 s for 16,000 requests, refused a free input and accepted a partial overlap. And `recover()`
+completed a request without that copy, so a later call sent old values. I also rejected saving and restoring the padding, because the program may change the other fields while a request is incomplete.
 
-The cost is an allocation and two copies for each output of padded records that the caller supplies; not measured. The tests are `check_field_view_of_unstructured_array` and `check_field_view_of_request`.
+Padded records in an output that the caller supplies are now copied byte by byte. The tests are `check_field_view_of_unstructured_array` and `check_field_view_of_request`.

@@ -4,6 +4,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <span>
 #include <string_view>
 
 #include "rankscan/operator.hpp"
@@ -48,6 +49,9 @@ struct Call {
   // Optional text that is compared across ranks, such as the data type and shape of a dynamically typed array. If it
   // differs, the call fails with kMismatch. It must outlive the call.
   std::string_view data_description = {};
+  // Optional; it repeats over each output, whose bytes stay unchanged where it is 0. For a binding whose padding can
+  // hold other data. It must outlive the call.
+  std::span<const std::byte> output_mask = {};
 };
 
 }  // namespace rankscan

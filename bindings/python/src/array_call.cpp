@@ -4,7 +4,6 @@
 #include <bit>
 #include <cstdint>
 #include <stdexcept>
-#include <utility>
 #include <vector>
 
 #include "array_operator.hpp"
@@ -42,6 +41,13 @@ void check_same_elements(const py::array& array, const py::array& input, const c
   }
 }
 
+py::array prepare_output(py::handle value, const py::array& input, const char* parameter_name) {
+  if (value.is_none()) return make_array_like(input);
+  py::array output = require_writable_array(value, parameter_name);
+  check_same_elements(output, input, parameter_name);
+  return output;
+}
+
 void* get_address(const py::object& array) { return array ? const_cast<void*>(borrow_array(array).data()) : nullptr; }
 
 // The lowest address of `array`, and the one after its highest.
@@ -53,26 +59,21 @@ std::pair<std::intptr_t, std::intptr_t> get_address_bounds(const py::array& arra
   return {first, last};
 }
 
-bool have_overlapping_bounds(const py::array& left, const py::array& right) {
-  const auto [left_first, left_last] = get_address_bounds(left);
-  const auto [right_first, right_last] = get_address_bounds(right);
-  return left_first < right_last && right_first < left_last;
-}
-
 }  // namespace
 
-ArrayCall::ArrayCall(const CallArguments& arguments, int rank, bool must_copy_sources)
+ArrayCall::ArrayCall(const CallArguments& arguments, int rank)
     : call_{.collective = arguments.collective,
             .commit = arguments.is_deferred ? Commit::kDeferred : Commit::kBlocking,
-            .root = arguments.root},
-      must_copy_sources_(must_copy_sources) {
+            .root = arguments.root} {
   try {
     if (arguments.collective == Collective::kBroadcast) {
-      bind_broadcast(arguments.input, rank);
+      bind_broadcast(arguments.input);
     } else if (arguments.collective != Collective::kBarrier) {
       bind_reduction(arguments, rank);
     }
     if (input_) data_description_ = describe_array(borrow_array(input_));
+    if (arguments.collective == Collective::kBroadcast || !arguments.prefix.is_none() || !arguments.total.is_none())
+      output_mask_ = make_output_mask(borrow_array(input_).dtype());
   } catch (const py::error_already_set& error) {  // Such as a MemoryError for an output.
     argument_error_ = record_python_error(error);
   } catch (const std::invalid_argument& error) {
@@ -80,16 +81,19 @@ ArrayCall::ArrayCall(const CallArguments& arguments, int rank, bool must_copy_so
   }
   if (!argument_error_.empty()) call_.argument_error = argument_error_.c_str();
   call_.data_description = data_description_;
+  call_.output_mask = output_mask_;
+  call_.input = get_address(input_);
+  call_.prefix = get_address(prefix_);
+  call_.total = get_address(total_);
   call_.initial = get_address(initial_);
 }
 
-void ArrayCall::write_staged_outputs() {
-  for (auto& [staging, output] : std::exchange(staged_outputs_, {})) copy_value_bytes(staging, output);
-}
-
 bool ArrayCall::may_have_copied_from(const py::array& output) const {
-  return std::ranges::any_of(copied_sources_,
-                             [&](const py::array& source) { return have_overlapping_bounds(source, output); });
+  const auto output_bounds = get_address_bounds(output);
+  return std::ranges::any_of(copied_sources_, [&](const py::array& source) {
+    const auto [first, last] = get_address_bounds(source);
+    return first < output_bounds.second && output_bounds.first < last;
+  });
 }
 
 void ArrayCall::refuse_if_copied_from(const py::array& output) {
@@ -97,68 +101,42 @@ void ArrayCall::refuse_if_copied_from(const py::array& output) {
     if (call_.argument_error == nullptr &&
         py::module_::import("numpy").attr("shares_memory")(source, output).cast<bool>())
       call_.argument_error =
-          "the input or the initial value overlaps an output of an incomplete request; wait for that request first";
+          "a non-contiguous input or initial value overlaps an output of an incomplete request; wait for that request "
+          "first";
   }
 }
 
 std::array<py::handle, 2> ArrayCall::get_pending_outputs(int rank, bool is_input_free) const {
   if (call_.collective == Collective::kBroadcast && call_.root == rank) return {};
   const auto filter_output = [&](const py::object& output) {
-    return is_input_free && get_address(output) == original_input_ ? py::handle() : py::handle(output);
+    return is_input_free && get_address(output) == call_.input ? py::handle() : py::handle(output);
   };
   return {filter_output(prefix_), filter_output(total_)};
 }
 
 py::array ArrayCall::convert_source(py::handle source, const char* parameter_name) {
   py::array array = convert_to_array(source, parameter_name);
-  if (py::isinstance<py::array>(source) && borrow_array(source).data() != array.data()) {
+  if (py::isinstance<py::array>(source) && borrow_array(source).data() != array.data())
     copied_sources_.push_back(borrow_array(source));
-  } else if (must_copy_sources_) {
-    copied_sources_.push_back(array);
-    return make_array_like(array, array.data());
-  }
   return array;
-}
-
-void* ArrayCall::stage_output(const py::array& output) {
-  staged_outputs_.push_back({make_array_like(output, output.data()), output});
-  return staged_outputs_.back().staging.mutable_data();
-}
-
-// Sets `output` to `value`, or to a new array if that is None. Returns the address that the library writes.
-void* ArrayCall::bind_output(py::object& output, py::handle value, const char* parameter_name) {
-  const py::array input = borrow_array(input_);
-  if (value.is_none()) {
-    output = make_array_like(input);
-    return get_address(output);
-  }
-  const py::array array = require_writable_array(value, parameter_name);
-  check_same_elements(array, input, parameter_name);
-  output = array;
-  return has_padded_records(array) ? stage_output(array) : get_address(output);
 }
 
 void ArrayCall::bind_reduction(const CallArguments& arguments, int rank) {
   const ArrayOperator& operation = require_operator(arguments.operation);
   const py::array input = convert_source(arguments.input, "input");
   input_ = input;
-  call_.input = input.data();
-  const py::array& original_input = has_copied_sources() ? copied_sources_.front() : input;
-  if ((original_input.flags() & py::array::c_style) != 0) original_input_ = original_input.data();
   operation_ = py::reinterpret_borrow<py::object>(arguments.operation);
   call_.operation = operation.get_view(input);
   call_.count = get_byte_count(input) / call_.operation.element_bytes;
 
   const Collective collective = arguments.collective;
   if (collective != Collective::kReduce && collective != Collective::kAllReduce) {
-    call_.prefix = bind_output(prefix_, arguments.prefix, "out");
+    prefix_ = prepare_output(arguments.prefix, input, "out");
   }
   if (collective == Collective::kExclusiveScanWithTotal) {
-    call_.total = bind_output(total_, arguments.total, "total_out");
-    if (has_staged_outputs() && have_overlapping_bounds(borrow_array(prefix_), borrow_array(total_)))
-      throw std::invalid_argument("out and total_out overlap");
+    total_ = prepare_output(arguments.total, input, "total_out");
   } else if (collective == Collective::kAllReduce || (collective == Collective::kReduce && rank == arguments.root)) {
-    call_.total = bind_output(total_, arguments.total, "out");
+    total_ = prepare_output(arguments.total, input, "out");
   }
   if (rank == 0 && !arguments.initial.is_none()) {
     initial_ = convert_source(arguments.initial, "initial");
@@ -166,14 +144,9 @@ void ArrayCall::bind_reduction(const CallArguments& arguments, int rank) {
   }
 }
 
-void ArrayCall::bind_broadcast(py::handle buffer, int rank) {
+void ArrayCall::bind_broadcast(py::handle buffer) {
   const py::array array = require_writable_array(buffer, "buffer");
   input_ = total_ = array;
-  const bool is_source = rank == call_.root;
-  const bool is_staged = has_padded_records(array) || (is_source && must_copy_sources_);
-  if (is_staged && is_source) copied_sources_.push_back(array);
-  original_input_ = array.data();
-  call_.input = call_.total = is_staged ? stage_output(array) : get_address(total_);
   call_.count = array.size();
   call_.operation.element_bytes = get_item_bytes(array.dtype());
 }

@@ -28,8 +28,7 @@ struct CallArguments {
 // same exception and none waits for its timeout.
 class ArrayCall {
  public:
-  // With `must_copy_sources`, the call reads copies even of contiguous arrays.
-  ArrayCall(const CallArguments& arguments, int rank, bool must_copy_sources);
+  ArrayCall(const CallArguments& arguments, int rank);
   ArrayCall(const ArrayCall&) = delete;
   ArrayCall& operator=(const ArrayCall&) = delete;
 
@@ -38,12 +37,6 @@ class ArrayCall {
   [[nodiscard]] py::object get_result() const { return combine_outputs(prefix_, total_); }
   // The same for copies of `value`, whose views end at the next call.
   [[nodiscard]] py::object copy_result(const Provisional& value) const;
-
-  // The library writes whole items, but the padding of records can be the other fields of a view such as
-  // books[["price"]]. The library therefore writes a staging array instead of such an output.
-  [[nodiscard]] bool has_staged_outputs() const { return !staged_outputs_.empty(); }
-  // Call it after the call has succeeded. Repeating it has no effect.
-  void write_staged_outputs();
 
   // The library sees only the copy of a non-contiguous input or initial value, so it cannot detect these overlaps.
   [[nodiscard]] bool has_copied_sources() const { return !copied_sources_.empty(); }
@@ -54,30 +47,21 @@ class ArrayCall {
   [[nodiscard]] std::array<py::handle, 2> get_pending_outputs(int rank, bool is_input_free) const;
 
  private:
-  struct StagedOutput {
-    py::array staging;
-    py::array output;
-  };
-
-  void* stage_output(const py::array& output);
-  void* bind_output(py::object& output, py::handle value, const char* parameter_name);
   py::array convert_source(py::handle source, const char* parameter_name);
   void bind_reduction(const CallArguments& arguments, int rank);
-  void bind_broadcast(py::handle buffer, int rank);
+  void bind_broadcast(py::handle buffer);
   static py::object combine_outputs(const py::object& prefix, const py::object& total);
 
   Call call_;
-  bool must_copy_sources_;
-  const void* original_input_ = nullptr;  // Differs from call_.input if that is a copy.
   std::string argument_error_;
   std::string data_description_;
+  std::vector<std::byte> output_mask_;
   py::object input_;  // Each is null if the call lacks it.
   py::object operation_;
   py::object prefix_;
   py::object total_;
   py::object initial_;
   std::vector<py::array> copied_sources_;
-  std::vector<StagedOutput> staged_outputs_;
 };
 
 }  // namespace rankscan::python

@@ -9,9 +9,10 @@ namespace {
 
 std::set<ArrayCommunicator*> open_communicators;
 
-void deliver_outcome(StartedCall& call) {
-  call.outcome->throw_if_failed();
-  call.arrays.write_staged_outputs();
+Status record_outcome(StartedCall& call, const Status& status) {
+  call.outcome = status;
+  call.request = {};
+  return status;
 }
 
 template <typename T>
@@ -102,15 +103,14 @@ void ArrayCommunicator::check_copied_sources(ArrayCall& arrays) {
 }
 
 py::object ArrayCommunicator::run(const CallArguments& arguments) {
-  ArrayCall arrays(arguments, rank_, staged_call_count_ != 0);
+  ArrayCall arrays(arguments, rank_);
   check_copied_sources(arrays);
   run_exclusively([&](Communicator& communicator) { return communicator.run(arrays.get_call()); });
-  arrays.write_staged_outputs();
   return arrays.get_result();
 }
 
 std::shared_ptr<StartedCall> ArrayCommunicator::start(const CallArguments& arguments) {
-  auto call = std::make_shared<StartedCall>(arguments, rank_, staged_call_count_ != 0);
+  auto call = std::make_shared<StartedCall>(arguments, rank_);
   check_copied_sources(call->arrays);
   get_communicator();
   while (!incomplete_calls_.empty() && incomplete_calls_.front()->outcome) {
@@ -119,7 +119,6 @@ std::shared_ptr<StartedCall> ArrayCommunicator::start(const CallArguments& argum
     incomplete_calls_.pop_front();
   }
   incomplete_calls_.push_back(call);
-  if (call->arrays.has_staged_outputs()) ++staged_call_count_;
   run_exclusively([&](Communicator& communicator) {
     call->request = communicator.start(call->arrays.get_call());
     return Status();
@@ -127,18 +126,11 @@ std::shared_ptr<StartedCall> ArrayCommunicator::start(const CallArguments& argum
   return call;
 }
 
-Status ArrayCommunicator::record_outcome(StartedCall& call, const Status& status) {
-  if (call.arrays.has_staged_outputs()) --staged_call_count_;
-  call.outcome = status;
-  call.request = {};
-  return status;
-}
-
 py::object ArrayCommunicator::wait(StartedCall& call) {
   if (is_busy_ || !call.outcome) {
     run_exclusively([&](Communicator&) { return record_outcome(call, call.request.wait()); });
   }
-  deliver_outcome(call);
+  call.outcome->throw_if_failed();
   return call.arrays.get_result();
 }
 
@@ -149,7 +141,7 @@ bool ArrayCommunicator::test(StartedCall& call) {
       return outcome ? record_outcome(call, *outcome) : Status();
     });
   }
-  if (call.outcome) deliver_outcome(call);
+  if (call.outcome) call.outcome->throw_if_failed();
   return call.outcome.has_value();
 }
 

@@ -13,8 +13,7 @@
 namespace rankscan::python {
 
 struct StartedCall {
-  StartedCall(const CallArguments& arguments, int rank, bool must_copy_sources)
-      : arrays(arguments, rank, must_copy_sources) {}
+  StartedCall(const CallArguments& arguments, int rank) : arrays(arguments, rank) {}
 
   ArrayCall arrays;
   Request request;  // Reset once there is an outcome, so that destruction never enters the library.
@@ -64,7 +63,6 @@ class ArrayCommunicator : public std::enable_shared_from_this<ArrayCommunicator>
   template <typename Function>
   void run_exclusively(const Function& function);
   void wait_for_incomplete_calls();
-  Status record_outcome(StartedCall& call, const Status& status);
   void check_copied_sources(ArrayCall& arrays);
 
   std::optional<Communicator> communicator_;
@@ -78,8 +76,6 @@ class ArrayCommunicator : public std::enable_shared_from_this<ArrayCommunicator>
   std::shared_ptr<ArrayCommunicator> inherited_self_;
   // The library may write the arrays of these calls, so they outlive a Request that Python has dropped.
   std::list<std::shared_ptr<StartedCall>> incomplete_calls_;
-  // How many of them have staged outputs. The library cannot compare sources with those, so sources are then copied.
-  std::size_t staged_call_count_ = 0;
 };
 
 struct ArrayRequest {

@@ -64,21 +64,11 @@ std::vector<std::byte> make_value_mask(const py::dtype& dtype, std::size_t item_
   return mask;
 }
 
-bool has_padded_records(const py::array& array) {
-  return !array.dtype().attr(names_name).is_none() &&
-         std::ranges::count(make_value_mask(array.dtype(), 1), std::byte{0}) != 0;
-}
-
-void copy_value_bytes(const py::array& source, py::array& destination) {
-  const std::vector<std::byte> mask = make_value_mask(source.dtype(), 1);
-  const auto* const source_bytes = static_cast<const std::byte*>(source.data());
-  auto* const destination_bytes = static_cast<std::byte*>(destination.mutable_data());
-  const std::size_t byte_count = get_byte_count(source);
-  for (std::size_t offset = 0; offset < byte_count; offset += mask.size()) {
-    for (std::size_t index = 0; index < mask.size(); ++index) {
-      if (mask[index] != std::byte{0}) destination_bytes[offset + index] = source_bytes[offset + index];
-    }
-  }
+std::vector<std::byte> make_output_mask(const py::dtype& dtype) {
+  if (dtype.attr(names_name).is_none()) return {};
+  std::vector<std::byte> mask = make_value_mask(dtype, 1);
+  if (std::ranges::count(mask, std::byte{0}) == 0) mask.clear();
+  return mask;
 }
 
 std::size_t get_item_bytes(const py::dtype& dtype) { return dtype.attr(itemsize_name).cast<std::size_t>(); }

@@ -29,9 +29,9 @@ std::size_t get_byte_count(const py::array& array);
 
 // `item_count` items of `dtype` in which exactly the padding bytes are 0, as in OperatorView::value_mask.
 std::vector<std::byte> make_value_mask(const py::dtype& dtype, std::size_t item_count);
-bool has_padded_records(const py::array& array);
-// Copies all but the padding between two C-contiguous arrays of one dtype and size.
-void copy_value_bytes(const py::array& source, py::array& destination);
+// For Call::output_mask; empty unless `dtype` is a padded record. In a view such as books[["price"]], the padding holds
+// the other fields.
+std::vector<std::byte> make_output_mask(const py::dtype& dtype);
 
 // A new C-contiguous array. `contents` is copied if it is not null.
 py::array make_array(const py::dtype& dtype, Shape shape, const void* contents = nullptr);

@@ -30,6 +30,14 @@ bool overlaps(const void* first, const void* second, std::uint64_t byte_count) {
   return upper - lower < byte_count;
 }
 
+void copy_masked_bytes(std::byte* destination, std::span<const std::byte> source, std::span<const std::byte> mask) {
+  for (std::size_t offset = 0; offset < source.size(); offset += mask.size()) {
+    for (std::size_t index = 0; index < std::min(mask.size(), source.size() - offset); ++index) {
+      if (mask[index] != std::byte{0}) destination[offset + index] = source[offset + index];
+    }
+  }
+}
+
 [[gnu::hot]] void validate_shape(const Call& call, int rank_count, std::uint64_t max_element_bytes) {
   const OperatorView& operation = call.operation;
   if (operation.element_bytes == 0 || operation.element_bytes > max_element_bytes) {
@@ -172,8 +180,16 @@ bool PendingCall::write_first_prefix(std::byte* destination, std::uint64_t first
 
 [[gnu::hot]] void PendingCall::write_outputs() const {
   const std::uint64_t byte_count = get_byte_count();
-  if (prefix_value != nullptr && call.prefix != nullptr) copy_result(call.prefix, prefix_value, byte_count, byte_count);
-  if (total_value != nullptr && call.total != nullptr) copy_result(call.total, total_value, byte_count, byte_count);
+  const auto write_output = [&](void* output, const std::byte* value) {
+    if (value == nullptr || output == nullptr) return;
+    if (call.output_mask.empty()) {
+      copy_result(output, value, byte_count, byte_count);
+    } else {
+      copy_masked_bytes(static_cast<std::byte*>(output), {value, byte_count}, call.output_mask);
+    }
+  };
+  write_output(call.prefix, prefix_value);
+  write_output(call.total, total_value);
 }
 
 Signature make_signature(const Call& call, const BatchInput& batch) {

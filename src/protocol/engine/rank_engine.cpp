@@ -254,7 +254,8 @@ void RankEngine::halt_at(ExecutionIndex execution, const Cause& cause) {
     pending.last_call_before_wait->awaited_execution = pending.outcome_execution;
   if (!plan.is_pipelined) return;
   pending.destinations = {static_cast<std::byte*>(call.prefix), static_cast<std::byte*>(call.total)};
-  if (has_commit_barrier && (call.collective != Collective::kReduce || call.root == rank_)) {
+  if ((has_commit_barrier || !call.output_mask.empty()) &&
+      (call.collective != Collective::kReduce || call.root == rank_)) {
     pending.destinations = pending.reserve_staging();
   }
 }

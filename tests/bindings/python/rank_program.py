@@ -224,6 +224,12 @@ def check_field_view_of_unstructured_array(world):
         world.exclusive_scan_with_total(prices, operator, out=prices, total_out=prices)
 
 
+def check_long_field_view(world):
+    books = np.full(300000, world.rank, [("price", "i8"), ("position", "i8")])
+    world.broadcast(books[["price"]], root=1)
+    assert (books == np.array((1, world.rank), books.dtype)).all()
+
+
 def check_field_view_of_request(world):
     books = np.zeros(300000, [("price", "i8"), ("position", "i8")])
     books["price"] = world.rank + 1
@@ -242,6 +248,12 @@ def check_field_view_of_request(world):
     request.wait()
     assert (later_request.wait() == 7 * world.size).all()
     assert (books["price"] == 1).all()
+
+    books["position"] = world.rank
+    world.start_broadcast(books[["position"]], root=1)
+    world.barrier()
+    world.recover()
+    assert (books["position"] == 1).all()
 
     for read_output in (lambda: world.all_reduce(books.view("i8"), rankscan.SUM),
                         lambda: world.broadcast(books, root=0), lambda: world.broadcast(prices, root=0)):

@@ -42,7 +42,7 @@ def run_command(*arguments, **options):
     ("host_of_each_rank", "--virtual-nodes 2"), ("kill_after_completion", "--virtual-nodes 2"),
     ("nested_field_views", ""), ("exit_in_fold", ""), ("records_in_payload_field", ""),
     ("strided_view_of_pending_output", ""), ("shadowed_signal_module", ""), ("field_view_of_request", ""),
-    ("field_view_of_unstructured_array", ""),
+    ("field_view_of_unstructured_array", ""), ("long_field_view", "--agreement none"),
 ])
 def test_three_ranks(name, launch_options):
     run_command(BUILD_DIRECTORY / "bin/rankscan", "run", "-n", "3", "--timeout", "30s", *launch_options.split(), "--",
