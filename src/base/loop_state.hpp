@@ -18,6 +18,7 @@ struct UnconfirmedLoopEnd {
 
 struct LoopState {
   bool is_subgroup = false;
+  bool is_in_loop = false;
   bool is_block_open = false;              // The next successful call ends a block. See BlockHistory.
   bool must_check_block = false;           // The next call is the first since the split() of that block.
   int group_depth = 0;                     // The open call groups.

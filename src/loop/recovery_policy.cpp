@@ -38,6 +38,11 @@ void RecoveryPolicy::record_start(std::uint64_t first_step) {
   first_step_ = first_step;
 }
 
+void RecoveryPolicy::record_missing_output(std::uint64_t missing_count) {
+  if (missing_count < missing_count_) timeout_count_ = 0;
+  missing_count_ = missing_count;
+}
+
 bool RecoveryPolicy::should_recover(const Status& failure, std::uint64_t step) {
   if (is_subgroup_ && is_process_lost(failure)) return false;
   timeout_count_ = failure.code() == StatusCode::kTimeout ? timeout_count_ + 1 : 0;

@@ -17,6 +17,8 @@ class RecoveryPolicy {
 
   // Call it once the ranks of an attempt have agreed on its first step.
   void record_start(std::uint64_t first_step);
+  // Call it once they have also counted the output that is missing before that step.
+  void record_missing_output(std::uint64_t missing_count);
   // `step` is the first that this rank has not applied. Throws std::runtime_error, which is to fail the loop on all
   // ranks, after too many timeouts without progress.
   [[nodiscard]] bool should_recover(const Status& failure, std::uint64_t step);
@@ -26,7 +28,8 @@ class RecoveryPolicy {
  private:
   bool is_subgroup_;
   std::optional<std::uint64_t> first_step_;  // Of the latest attempt in this process that got so far.
-  int timeout_count_ = 0;                    // Consecutive ones, since first_step_ last increased.
+  int timeout_count_ = 0;                    // Consecutive ones, since the last progress.
+  std::uint64_t missing_count_ = 0;
 };
 
 }  // namespace rankscan::loop

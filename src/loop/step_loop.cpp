@@ -14,6 +14,7 @@
 #include "loop/configuration_check.hpp"
 #include "loop/loop_end.hpp"
 #include "loop/loop_entry.hpp"
+#include "loop/loop_scope.hpp"
 #include "loop/output_holders.hpp"
 #include "loop/recovery_policy.hpp"
 #include "loop/repair/background_repair.hpp"
@@ -125,9 +126,7 @@ void LoopRunner::run_attempt() {
       deliver_result(!is_complete);
       return;
     }
-    const int group_depth = detail::get_loop_state(communicator).group_depth;
     communicator.recover().throw_if_failed();
-    detail::get_loop_state(communicator).group_depth = group_depth;
   }
 }
 
@@ -184,6 +183,7 @@ bool LoopRunner::run_and_save_steps() {
     context_.invoke_callback(options.on_start, start.step);
   }
   if (context_.store) background_repair_.begin_epoch(start.step, describe_vectors());
+  recovery_policy_.record_missing_output(context_.progress.missing_output_count);
   result_ = run_steps(std::move(start), options.step_count);
   context_.history.add_snapshot(result_);
   key_.is_finishing = key_.is_finishing || result_.step == options.step_count;
@@ -342,9 +342,12 @@ bool LoopRunner::repeat_steps(storage::StepRange steps) {
 
 StepLoopSummary run_step_loop(Communicator& communicator, const OperatorView& operation, StepProgram& program,
                               std::span<std::byte> carry, const StepLoopOptions& options) {
+  const loop::LoopScope scope(communicator);
   std::optional<loop::LoopRunner> runner;
   const auto run_attempt = [&] {
     if (!runner) {
+      if (scope.is_nested())
+        throw std::invalid_argument("a step loop cannot run inside another one of its communicator; run it afterwards");
       loop::check_loop_arguments(operation, carry.size());
       if (options.output.recomputer && !options.is_in_place)
         throw std::invalid_argument("output.recomputer requires the option is_in_place");

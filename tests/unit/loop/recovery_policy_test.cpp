@@ -32,6 +32,17 @@ TEST(RecoveryPolicy, TenTimeoutsWithoutProgressNameTheStepAndTheCause) {
             "failure: rank 3 was late");
 }
 
+TEST(RecoveryPolicy, LessMissingOutputIsProgress) {
+  RecoveryPolicy policy(false);
+  policy.record_start(40'000);
+  for (const std::uint64_t missing_count : {4000, 3000}) {
+    policy.record_missing_output(missing_count);
+    EXPECT_EQ(add_timeouts(policy, 9), "");
+  }
+  policy.record_missing_output(3000);
+  EXPECT_NE(add_timeouts(policy, 1), "");
+}
+
 TEST(RecoveryPolicy, ARecoveryRequestGetsNoAdviceToRaiseTheTimeout) {
   RecoveryPolicy policy(false);
   policy.record_start(0);
