@@ -57,6 +57,7 @@ class LoopRunner {
   // Returns false if the loop must not recover from the transient `failure`.
   bool handle_failure(const Status& failure) {
     report_disk_failure();
+    is_delivered_ = is_delivered_ && failure.code() == StatusCode::kTimeout;
     return recovery_policy_.should_recover(failure, context_.progress.step_count);
   }
   // Returns the loop's record in the communicator's log. `status` is that of the last attempt.
@@ -75,6 +76,7 @@ class LoopRunner {
   bool complete_output();
   bool repeat_steps(storage::StepRange steps);
   JobRequest agree_on_halt_request();
+  bool agree_on_delivery();
   void deliver_result(bool is_stopped);
 
   LoopContext context_;
@@ -90,6 +92,7 @@ class LoopRunner {
   std::optional<SubgroupSequenceCheck> sequence_check_;  // Set on a subgroup once the loop has passed its entry.
   Snapshot result_;
   StepLoopSummary summary_;
+  bool is_delivered_ = false;  // This rank has reached the final barrier, and only timeouts have followed.
   OutputHolders& output_holders_ = get_output_holders(context_.communicator);
   std::uint64_t output_id_ = 0;
   std::optional<ScopedLoopSignal> disk_failure_signal_;
@@ -110,6 +113,10 @@ void LoopRunner::run_attempt() {
     replayed_record_ = enter_loop(communicator, configuration_, call_, key_, entry_recovery_count_);
     if (replayed_record_ != nullptr) {
       output_holders_.inspect_replayed_output(replayed_record_->output_id, context_.options.output);
+      return;
+    }
+    if (agree_on_delivery()) {
+      run_final_barrier(communicator);
       return;
     }
     if (detail::get_loop_state(communicator).is_subgroup)
@@ -223,15 +230,25 @@ JobRequest LoopRunner::agree_on_halt_request() {
 // After complete_output(). Returns true if the output is still complete. It reads no part file again.
 bool LoopRunner::audit_output() { return !context_.store || context_.store->finish({}).is_empty(); }
 
+// True if only the final barrier is left. Repeating an on_finish that has outlasted the timeout would time out again.
+bool LoopRunner::agree_on_delivery() {
+  if (context_.communicator.get_recovery_count() == 0) return false;
+  std::array<std::uint64_t, 1> is_delivered{is_delivered_ ? 1U : 0U};
+  context_.communicator.all_reduce(is_delivered, is_delivered, make_min_operator<std::uint64_t>()).throw_if_failed();
+  is_delivered_ = is_delivered[0] != 0;
+  return is_delivered_;
+}
+
 void LoopRunner::deliver_result(bool is_stopped) {
   summary_ = {result_.step, is_stopped, result_.digest, result_.statistics};
   if (context_.options.on_finish) {
     context_.invoke_callback(context_.options.on_finish, summary_, result_.carry);
   }
-  if (std::exchange(detail::get_loop_state(context_.communicator).should_audit_after_finish, false) &&
-      !run_recoverable(&LoopRunner::audit_output)) {
+  const bool must_audit = std::exchange(detail::get_loop_state(context_.communicator).should_audit_after_finish, false);
+  if (must_audit && !run_recoverable(&LoopRunner::audit_output)) {
     throw RecoveryRequest("output was lost after the last step");
   }
+  is_delivered_ = !must_audit;  // A recovery would outdate that audit.
   // No rank leaves while another one could still die without having delivered the result.
   run_final_barrier(context_.communicator);
 }

@@ -1,0 +1,14 @@
+# A slow `on_finish` failed a complete job
+
+**Found by** an independent model tester of the core.
+
+**Symptom.** Rank 0 spent 2 s in `on_finish`, without any fault. It was called 11 times, and the job then failed.
+
+**Cause.** The barrier after the callback timed out, and every further attempt called it again.
+
+**Fix.** After a recovery, the ranks first agree whether all of them had reached that barrier and have seen only timeouts since. If so, they repeat only the barrier. A restarted rank has not reached it,
+so a death still repeats `on_finish`. I first meant to omit only the callback, but `on_start` would then run without an `on_finish` after it, and could undo the delivery.
+
+**Cost.** One short all-reduce for each attempt of a loop on a communicator that has recovered. The slow callback still costs one recovery.
+
+**Test.** `SlowFinish.TheLoopSucceedsOnceAllRanksHaveReturnedFromIt`.
