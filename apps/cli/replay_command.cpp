@@ -49,7 +49,13 @@ void print_result(const ReplayOptions& options, const replay::ReplayMonitor& mon
 void report_success(const ReplayOptions& options, const replay::ReplayMonitor& monitor,
                     replay::ClosingVersion closing_version) {
   if (!monitor.has_result()) {
-    print_diagnostic("the job ended while this host was a spare; the hosts with ranks have its result");
+    print_diagnostic("the job ended while this launcher had no ranks; the hosts with ranks have its result");
+    if (!options.config.output_directory.empty()) {
+      print_diagnostic(
+          fmt::format("an earlier launcher of this host may have saved output: keep {} until the other directories "
+                      "pass 'rankscan records --check'",
+                      options.config.output_directory));
+    }
   }
   const std::optional<replay::ResultSummary> summary = monitor.read_summary();
   if (!summary) throw std::runtime_error("the job is complete, but its outcome is not that of a replay");

@@ -100,6 +100,13 @@ TEST_F(ReplayOutcome, EveryHostWritesTheClosingFileEvenASpare) {
   for (const int host : {1, 2, kSpare}) EXPECT_EQ(read_file(get_closing_path(host)), expected_books) << host;
 }
 
+TEST_F(ReplayOutcome, ALauncherWithoutRanksSaysThatItsDirectoryMayBeNeeded) {
+  start_blocked_job();
+  start_spare();
+  EXPECT_NE(read_fifo(), "");
+  EXPECT_THAT(get_launcher(kSpare).wait().standard_error, HasSubstr("keep " + get_path(kSpare, "output").string()));
+}
+
 TEST_F(ReplayOutcome, ASpareThatCannotWriteItsClosingFileFailsAlone) {
   start_blocked_job();
   start_spare();
