@@ -25,7 +25,7 @@ std::optional<TerminationReason> compare_settings(const ResponseList& responses)
 }
 
 // Only the offers of all hosts together would form an epoch.
-std::optional<TerminationReason> compare_programs(const ResponseList& responses) {
+std::optional<TerminationReason> compare_programs(const ResponseList& responses, bool have_all_responded) {
   RankPrograms programs;
   for (const HostResponse* response : responses) {
     const std::optional<HostOffer>& offer = response->state.offer;
@@ -39,7 +39,8 @@ std::optional<TerminationReason> compare_programs(const ResponseList& responses)
         "run each program as a job of its own",
         EXIT_FAILURE};
   }
-  if (!programs.are_ambiguous()) return std::nullopt;
+  // A silent host may show that the repeated runs are retries.
+  if (!have_all_responded || !programs.are_ambiguous()) return std::nullopt;
   return TerminationReason{
       "a rank was restarted, and it is unknown whether the ranks run different programs of their script, because it "
       "repeats a command line; give each run its own arguments",
@@ -73,7 +74,7 @@ std::optional<JobOutcome> find_output_loss(const ResponseList& responses) {
 
 bool update_summary(ResponseSummary& summary, const ResponseList& responses, const std::vector<int>& silent_host_ids) {
   bool has_changed = merge_termination(summary.termination, compare_settings(responses));
-  has_changed |= merge_termination(summary.termination, compare_programs(responses));
+  has_changed |= merge_termination(summary.termination, compare_programs(responses, silent_host_ids.empty()));
   bool are_all_finished = silent_host_ids.empty();
   summary.is_waiting = false;
   for (const HostResponse* response : responses) {
