@@ -94,7 +94,14 @@ class RemoteShards : public testing::Test {
   }
 
   void expect_stop_after_drain(int draining_host, int spare_count = 0) {
-    for (int host = 0; host < host_count_ + spare_count; ++host) start_host(host, "--recover-timeout 10s");
+    // A job does not wait for its spares, so they join host 0 first. Only a warning after 5 s shows that they have.
+    const std::string early_options = spare_count > 0 ? "--recover-timeout 20s" : "--recover-timeout 10s";
+    start_host(0, early_options);
+    for (int spare = host_count_; spare < host_count_ + spare_count; ++spare) {
+      start_host(spare, early_options);
+      wait_for_message(spare, "still missing: hosts 1-2");
+    }
+    for (int host = 1; host < host_count_; ++host) start_host(host, "--recover-timeout 10s");
     wait_for_next_checkpoint(get_path("output"));
     ::kill(hosts_.at(draining_host)->get_pid(), SIGTERM);
     for (const auto& [host, process] : hosts_) {
