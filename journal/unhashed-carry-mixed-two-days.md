@@ -28,5 +28,6 @@ Such carries are hashed once at the end of a subgroup's loop.
 
 **What remains.** Suppose that two days have equal arguments and the same identity or none, that the survivors' inputs are equal on both, and that the loop has at most two of the reasons. Every process then makes the
 same calls with the same data as in a valid retry, so no check can refuse only the mixed days. With one reason, that extends to days that differ only in bytes that a retry may change.
+`KnownIssueSubgroupSequence` shows it.
 
 **Tests.** `UnionInSubgroupCarry.Distinguishes*`, of which one is the Clang case without a `constexpr` constructor, and `ManualSubgroupRecovery.ARestartBetweenDaysThatDifferOnlyOnThatRankIsRefused`.

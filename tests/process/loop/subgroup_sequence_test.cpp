@@ -310,6 +310,29 @@ TEST_F(ManualSubgroupRecovery, ARetryMayHaveOtherMembers) {
   });
 }
 
+using KnownIssueSubgroupSequence = ManualSubgroupRecovery;
+
+// See journal/unhashed-carry-mixed-two-days.md. Day 2 must fail or have the carry 400.
+TEST_F(KnownIssueSubgroupSequence, ARestartBetweenDaysThatEqualARetryIsRefused) {
+  const Records records = run_on_ranks(kOptions, [&](Communicator& job) {
+    const auto run_day = [&](DepositLoop loop) {
+      loop.options.on_start = [](std::uint64_t /*step*/) {};  // The loop then does not compare the inputs of step 0.
+      loop.options.output.identity = {{"day", "any"}};
+      std::uint64_t carry = 0;
+      const Status status = retry_attempt(job, [&] {
+        if (std::optional<Communicator> group = job.split(0)) carry = loop.run_steps(*group).carry[0];
+        job.barrier().throw_if_failed();
+      });
+      return status.ok() ? std::to_string(carry) : status.message();
+    };
+    EXPECT_EQ(run_day({}), "300");
+    kill_once(job, 2);
+    if (job.get_recovery_count() == 0) print_record(run_day({.deposit = job.rank() == 2 ? 2U : 1U}));
+  });
+  if (is_rank_process()) return;
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(records.at(0).at(0), "300"), "300");
+}
+
 // Rank 2 is a subgroup of its own, and is killed on day 2 unless it was killed earlier.
 class RestartedSubgroup : public ManualSubgroupRecovery {
  protected:
