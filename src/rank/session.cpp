@@ -89,9 +89,10 @@ AgentSession::AgentSession(const ConnectOptions& options)
 
 // Other hosts may still need this host's last messages. The agent keeps the last connection open until they do not.
 AgentSession::~AgentSession() {
-  if (!connection_.is_agent_unsupervised || !has_attached_ || ::getpid() != process_) return;
+  if (::getpid() != process_) return;
   const int socket = connection_.socket.get();
-  ::shutdown(socket, SHUT_WR);
+  ::shutdown(socket, SHUT_WR);  // Unlike close(), this ends the connection even if a forked child has the socket.
+  if (!connection_.is_agent_unsupervised || !has_attached_) return;
   const Nanoseconds deadline = get_monotonic_time() + kAgentGraceNs;
   while (get_monotonic_time() < deadline) {
     wait_until_readable(socket, deadline);

@@ -1,5 +1,6 @@
-// The processor time of a waiting rank, and timeouts that differ between ranks.
+// The processor time of a waiting rank, timeouts that differ between ranks, and a connection that a child inherits.
 #include <gmock/gmock.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <ctime>
@@ -58,6 +59,27 @@ TEST(Timeouts, UnequalValuesInConnectOptionsAreRefusedOnAllRanks) {
     const Records records = run_processes(launch, run_rank, make_failing_job_wrapper());
     if (!is_rank_process()) expect_equal_records(records, 3);
   }
+}
+
+TEST(Connection, EndsAlthoughAForkedChildHasItsSocket) {
+  const auto run_rank = [] {
+    std::optional<Communicator> communicator = Communicator::connect();
+    std::array<int, 2> pipe_ends{};
+    ASSERT_EQ(::pipe(pipe_ends.data()), 0);
+    const pid_t child = ::fork();
+    if (child == 0) {
+      ::close(pipe_ends[1]);
+      char byte = 0;
+      ::_exit(static_cast<int>(::read(pipe_ends[0], &byte, 1)));
+    }
+    expect_success(*communicator, {});
+    communicator.reset();
+    expect_success(communicator.emplace(Communicator::connect()), {});
+    for (const int descriptor : pipe_ends) ::close(descriptor);
+    EXPECT_EQ(::waitpid(child, nullptr, 0), child);
+    print_record("finished");
+  };
+  expect_equal_records(run_processes("-n 3 --virtual-nodes 2 --timeout 50s", run_rank), 3);
 }
 
 }  // namespace
