@@ -51,6 +51,14 @@ bool ends_formation(const Decision& job_decision, const CommunicatorMap& communi
   return std::ranges::any_of(child.get_job_ranks(), has_closed) && !has_possible_parent_subgroup(communicators, child);
 }
 
+// After the disposal of `child`, a late member would create it again, and wait alone until the job's epoch fails.
+bool must_refuse_late_members(const HostedCommunicator& job, const HostedCommunicator& child) {
+  const std::optional<TerminationReason> reason = child.get_termination();
+  const EpochDriver* const job_epoch = job.get_epoch();
+  return reason && reason->exit_status != 0 && child.has_late_members() && !job.get_termination() &&
+         job_epoch != nullptr && !job_epoch->is_frozen();
+}
+
 // Successive values of `check_index` cover all hosts of `child`, including this one.
 Outbox make_departure_queries(const HostedCommunicator& child, std::size_t check_index) {
   const Membership& membership = *child.get_formation().get_membership();
@@ -309,7 +317,10 @@ void AgentCore::update_sub_communicator(Nanoseconds now, HostedCommunicator& com
   }
   const std::optional<TerminationReason> reason = job.get_termination();
   if (reason && reason->exit_status != 0) communicator.record_termination(*reason);
-  if (communicator.get_termination() && !communicator.has_open_members()) communicator.finish(now);
+  if (communicator.get_termination() && !communicator.has_open_members() &&
+      !must_refuse_late_members(job, communicator)) {
+    communicator.finish(now);
+  }
 }
 
 void AgentCore::dispose_sub_communicators(Nanoseconds now) {

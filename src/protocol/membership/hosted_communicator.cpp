@@ -453,6 +453,10 @@ bool HostedCommunicator::has_open_members() const {
   return std::ranges::any_of(members_, [this](const auto& entry) { return is_open(entry.first); });
 }
 
+bool HostedCommunicator::has_late_members() const {
+  return std::ranges::any_of(members_, [](const auto& entry) { return entry.second.request_id == 0; });
+}
+
 bool HostedCommunicator::is_awaiting_ranks() const {
   return is_job_communicator() && member_count_ == 0 && !get_termination();
 }

@@ -76,6 +76,8 @@ class HostedCommunicator {
     return has_member(job_rank) && members_.at(job_rank).has_left_running_epoch;
   }
   [[nodiscard]] bool has_open_members() const;
+  // A member has never asked for an epoch.
+  [[nodiscard]] bool has_late_members() const;
   [[nodiscard]] bool is_waiting() const { return wait_start_time_ != kNever; }
   // The host has no ranks, but may get some.
   [[nodiscard]] bool is_awaiting_ranks() const;

@@ -11,11 +11,14 @@ inline constexpr Nanoseconds kTickNs = 1'000'000;
 // Its epochs never fail; it only counts the attempts. It suspects hosts 0 to 2.
 class RecordingDriver final : public EpochDriver {
  public:
-  RecordingDriver(std::vector<std::uint64_t>& epoch_ids, int& view_change_count)
-      : epoch_ids_(epoch_ids), view_change_count_(view_change_count) {}
+  RecordingDriver(std::vector<std::uint64_t>& epoch_ids, int& view_change_count, bool can_make_offer = true)
+      : epoch_ids_(epoch_ids), view_change_count_(view_change_count), can_make_offer_(can_make_offer) {}
 
   HostOffer make_offer(const std::vector<int>& ranks) override {
-    return {.endpoints = {{.first_rank = ranks.front()}}, .ports = {1}, .max_payload_bytes = 1400};
+    if (!can_make_offer_) throw Error(StatusCode::kResourceExhausted, "cannot create a UDP socket");
+    return {.endpoints = {{.first_rank = ranks.front(), .rank_count = static_cast<int>(ranks.size())}},
+            .ports = {1},
+            .max_payload_bytes = 1400};
   }
   std::set<int> begin_epoch(Nanoseconds /*now*/, const Membership& epoch, std::map<int, int> /*job_ranks*/) override {
     epoch_ids_.push_back(epoch.version.id);
@@ -37,6 +40,7 @@ class RecordingDriver final : public EpochDriver {
  private:
   std::vector<std::uint64_t>& epoch_ids_;
   int& view_change_count_;
+  bool can_make_offer_;
   std::optional<Decision> decision_;
 };
 
@@ -58,6 +62,8 @@ inline AgentCoreOptions make_options(int host_id, int host_count) {
 // Host i has rank i, which connects at once.
 class RecordingHost final : public AgentPlatform {
  public:
+  // The caller adds the ranks.
+  explicit RecordingHost(AgentCoreOptions options) : core(std::move(options), *this) {}
   explicit RecordingHost(int host_id, int host_count = 2) : core(make_options(host_id, host_count), *this) {
     core.add_rank(host_id);
     core.on_rank_connected(host_id, {.rank_count = host_count, .host_count = host_count, .timeout_ns = 2'000'000'000});
@@ -65,7 +71,7 @@ class RecordingHost final : public AgentPlatform {
   }
 
   std::unique_ptr<EpochDriver> create_epoch_driver(std::uint64_t /*communicator_id*/, int /*rank_count*/) override {
-    return std::make_unique<RecordingDriver>(epoch_ids, view_change_count);
+    return std::make_unique<RecordingDriver>(epoch_ids, view_change_count, can_make_offer);
   }
   void send_message(const AddressedMessage& message) override { outbox.push_back(message); }
   void refuse_attachment(int /*job_rank*/, std::uint64_t /*request_id*/, StatusCode code,
@@ -79,6 +85,7 @@ class RecordingHost final : public AgentPlatform {
   std::vector<AddressedMessage> outbox;
   std::vector<StatusCode> refusals;
   int view_change_count = 0;
+  bool can_make_offer = true;  // For the communicators that are created afterwards.
   AgentCore core;
 };
 

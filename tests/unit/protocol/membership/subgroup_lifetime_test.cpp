@@ -8,22 +8,26 @@ namespace {
 
 constexpr int kNoHost = -1;
 
+// `isolated_host` runs, but all its messages are lost.
+void run_hosts(std::span<RecordingHost> hosts, Nanoseconds& now, int second_count, int isolated_host = kNoHost) {
+  for (const Nanoseconds end_time = now + 1000 * kTickNs * second_count; now < end_time; now += kTickNs) {
+    for (int sender = 0; sender < std::ssize(hosts); ++sender) {
+      hosts[sender].core.on_tick(now);
+      for (const auto& [destination, message] : std::exchange(hosts[sender].outbox, {})) {
+        const int receiver = destination.port - 1;
+        if (sender == isolated_host || receiver == isolated_host) continue;
+        hosts[receiver].core.on_message(now, get_address(sender), message);
+      }
+    }
+  }
+}
+
 class SubgroupLifetime : public testing::Test {
  protected:
   void SetUp() override { run_for_seconds(1); }
 
-  // `isolated_host` runs, but all its messages are lost.
   void run_for_seconds(int second_count, int isolated_host = kNoHost) {
-    for (const Nanoseconds end_time = now + 1000 * kTickNs * second_count; now < end_time; now += kTickNs) {
-      for (int sender = 0; sender < std::ssize(hosts); ++sender) {
-        hosts[sender].core.on_tick(now);
-        for (const auto& [destination, message] : std::exchange(hosts[sender].outbox, {})) {
-          const int receiver = destination.port - 1;
-          if (sender == isolated_host || receiver == isolated_host) continue;
-          hosts[receiver].core.on_message(now, get_address(sender), message);
-        }
-      }
-    }
+    run_hosts(hosts, now, second_count, isolated_host);
   }
 
   // On hosts 0 and 1.
@@ -84,6 +88,43 @@ TEST_F(SubgroupLifetime, AHostThatMissedTheReleaseDisposesOfTheSubgroupToo) {
   ASSERT_TRUE(has_subgroup_epoch(1));
   run_for_seconds(10);
   EXPECT_FALSE(has_subgroup_epoch(1));
+}
+
+// Host 0 has rank 0 and lacks sockets. Host 1 has ranks 1 and 2.
+TEST(FailedSubgroup, RemainsUntilALateMemberIsRefused) {
+  constexpr int kRankCount = 3;
+  const auto make_host = [](int host_id) {
+    AgentCoreOptions options = make_options(host_id, 2);
+    options.formation.rank_count = kRankCount;
+    options.local_rank_count = 1 + host_id;
+    return RecordingHost(std::move(options));
+  };
+  std::array<RecordingHost, 2> hosts = {make_host(0), make_host(1)};
+  Nanoseconds now = 0;
+  std::uint64_t request_count = 0;
+  const auto attach_rank = [&](int rank, std::uint64_t communicator_id) {
+    hosts[std::min(rank, 1)].core.on_attach(now, rank, ++request_count, communicator_id, {0, 1, 2});
+    run_hosts(hosts, now, 1);
+  };
+  for (int rank = 0; rank < kRankCount; ++rank) {
+    AgentCore& core = hosts[std::min(rank, 1)].core;
+    core.add_rank(rank);
+    core.on_rank_connected(rank, {.rank_count = kRankCount, .host_count = 2, .timeout_ns = 2'000'000'000});
+  }
+  for (int rank = 0; rank < kRankCount; ++rank) attach_rank(rank, 0);
+  ASSERT_EQ(hosts[1].epoch_ids.size(), 1U);
+
+  hosts[0].can_make_offer = false;
+  for (const int rank : {1, 0}) attach_rank(rank, kSubgroupId);
+  ASSERT_EQ(hosts[1].refusals.size(), 1U);
+  run_hosts(hosts, now, 10);
+  attach_rank(2, kSubgroupId);
+  ASSERT_EQ(hosts[1].refusals.size(), 2U);
+
+  run_hosts(hosts, now, 10);
+  hosts[0].can_make_offer = true;
+  for (int rank = 0; rank < kRankCount; ++rank) attach_rank(rank, kSubgroupId);
+  EXPECT_EQ(hosts[1].epoch_ids.size(), 2U);
 }
 
 }  // namespace
