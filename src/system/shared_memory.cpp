@@ -48,21 +48,38 @@ std::byte* find_huge_page(std::byte* address) {
   return address - std::bit_cast<std::uintptr_t>(address) % kHugePageBytes;
 }
 
+// Like mmap of the whole file, with MAP_FIXED unless `address` is null. After mlockall(MCL_FUTURE), mmap allocates and
+// locks every page, whereas mremap keeps the state of the mapping that it extends.
+void* map_unlocked(void* address, const FileDescriptor& memory, std::size_t byte_count) {
+  const auto map_range = [&](void* begin, std::size_t length) {
+    const int flags = MAP_SHARED | MAP_NORESERVE | (begin == nullptr ? 0 : MAP_FIXED);
+    return ::mmap(begin, length, PROT_READ | PROT_WRITE, flags, memory.get(), 0);
+  };
+  void* const first_page = map_range(nullptr, 1);
+  if (first_page == MAP_FAILED) return MAP_FAILED;
+  const bool is_locked = ::msync(first_page, 1, MS_ASYNC | MS_INVALIDATE) != 0 && errno == EBUSY;
+  if (is_locked && ::munlock(first_page, 1) == 0) {
+    void* const mapping =
+        ::mremap(first_page, 1, byte_count, MREMAP_MAYMOVE | (address == nullptr ? 0 : MREMAP_FIXED), address);
+    if (mapping != MAP_FAILED) return mapping;
+  }
+  ::munmap(first_page, 1);
+  return is_locked ? MAP_FAILED : map_range(address, byte_count);
+}
+
 // A process can map a huge page only at an address that is aligned like the page's offset in the file.
 void* map_aligned(const FileDescriptor& memory, std::size_t byte_count) {
-  const auto map_at = [&](void* address, int flags) {
-    return ::mmap(address, byte_count, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_NORESERVE | flags, memory.get(), 0);
-  };
+  const auto map_at = [&](void* address) { return map_unlocked(address, memory, byte_count); };
   const auto page_bytes = static_cast<std::size_t>(::sysconf(_SC_PAGESIZE));
   const std::size_t mapped_bytes = (byte_count + page_bytes - 1) / page_bytes * page_bytes;
   void* const reservation =
       ::mmap(nullptr, mapped_bytes + kHugePageBytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-  if (reservation == MAP_FAILED) return map_at(nullptr, 0);
+  if (reservation == MAP_FAILED) return map_at(nullptr);
   auto* const begin = static_cast<std::byte*>(reservation);
   std::byte* const address = find_huge_page(begin + kHugePageBytes - 1);
-  if (map_at(address, MAP_FIXED) == MAP_FAILED) {
+  if (map_at(address) == MAP_FAILED) {
     ::munmap(begin, mapped_bytes + kHugePageBytes);
-    return map_at(nullptr, 0);
+    return map_at(nullptr);
   }
   if (address != begin) ::munmap(begin, address - begin);
   ::munmap(address + mapped_bytes, kHugePageBytes - (address - begin));
@@ -84,6 +101,7 @@ bool has_mapping_limit() {
 
 FileDescriptor create_shared_memory(std::size_t byte_count) {
   check_file_size_limit(byte_count);
+  // The MPI library recognizes the mappings by this name.
   FileDescriptor memory(::memfd_create("rankscan", MFD_CLOEXEC | MFD_ALLOW_SEALING));
   if (!memory.is_open()) throw_memory_error("memfd_create", byte_count);
   if (::ftruncate(memory.get(), static_cast<off_t>(byte_count)) != 0) throw_memory_error("ftruncate", byte_count);

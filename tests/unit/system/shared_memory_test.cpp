@@ -1,5 +1,6 @@
 #include "system/shared_memory.hpp"
 
+#include <gtest/gtest-spi.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
@@ -48,6 +49,35 @@ TEST(SharedMemory, AForkedChildThatDestroysAMappingKeepsItsOwnMemoryAtThatAddres
     ::_exit(*static_cast<volatile int*>(page));
   };
   EXPECT_EXIT(run_child(), testing::ExitedWithCode(0), "");
+}
+
+// For the child of a death test. Exits with 0 if the memory is still sparse and usable after mlockall(flags).
+[[noreturn]] void exit_after_locking_memory(int flags) {
+  constexpr std::size_t kByteCount = 64 << 20;
+  const FileDescriptor memory = create_shared_memory(kByteCount);
+  if (flags == MCL_FUTURE && ::mlockall(flags) != 0) ::_exit(2);
+  const SharedMapping writer(memory);
+  const SharedMapping reader(memory);
+  // Without CAP_IPC_LOCK, the mappings can exceed `ulimit -l` instead.
+  if (flags == MCL_CURRENT && ::mlockall(flags) != 0) ::_exit(errno == ENOMEM ? 1 : 2);
+  writer.get_address()[kByteCount - 1] = std::byte{7};
+  struct stat file_status {};
+  if (::fstat(memory.get(), &file_status) != 0 || reader.get_address()[kByteCount - 1] != std::byte{7}) ::_exit(2);
+  ::_exit(file_status.st_blocks * S_BLKSIZE <= 4 << 20 ? 0 : 1);  // At most two huge pages.
+}
+
+TEST(SharedMemory, IsSparseInAProcessThatLocksFutureMappings) {
+  EXPECT_EXIT(exit_after_locking_memory(MCL_FUTURE), testing::ExitedWithCode(0), "");
+}
+
+// See journal/mlockall-populated-shared-memory.md.
+TEST(KnownIssueSharedMemory, IsSparseAfterTheProcessLocksItsCurrentMappings) {
+  // The kernel refuses empty flags.
+  if (::mlockall(0) == 0) GTEST_SKIP() << "not applicable: the sanitizer ignores mlockall";
+  const auto expect_sparse_memory = [] {
+    EXPECT_EXIT(exit_after_locking_memory(MCL_CURRENT), testing::ExitedWithCode(0), "");
+  };
+  EXPECT_NONFATAL_FAILURE(expect_sparse_memory(), "Exited with exit status 1");
 }
 
 TEST(Futex, WakesAWaiterOfAnotherMapping) {
