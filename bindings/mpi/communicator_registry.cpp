@@ -9,6 +9,7 @@
 #include <string>
 #include <utility>
 
+#include "address_space.hpp"
 #include "job.hpp"
 #include "mpi_error.hpp"
 
@@ -200,6 +201,7 @@ CommunicatorRegistry::Subgroup* CommunicatorRegistry::create_subgroup(MPI_Comm h
   bool has_resources = true;
   try {
     communicator = connect_subgroup(*world_, world_ranks, tag);
+    check_address_space_budget();
   } catch (const std::exception& error) {
     cause = error.what();
     has_resources = !is_lack_of_resources(error);

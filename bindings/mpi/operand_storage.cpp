@@ -40,9 +40,15 @@ std::byte* UnpackedVector::allocate_storage(std::size_t byte_count) {
     heap_storage_.resize(byte_count);
     return heap_storage_.data();
   }
-  void* address =
-      ::mmap(nullptr, byte_count, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-  if (address == MAP_FAILED) throw std::bad_alloc();
+  // After mlockall(MCL_FUTURE), mmap makes every page resident. Extending an unlocked page does not.
+  void* first_page = ::mmap(nullptr, 1, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (first_page == MAP_FAILED) throw std::bad_alloc();
+  ::munlock(first_page, 1);
+  void* address = ::mremap(first_page, 1, byte_count, MREMAP_MAYMOVE);
+  if (address == MAP_FAILED) {
+    ::munmap(first_page, 1);
+    throw std::bad_alloc();
+  }
   // Huge pages would make the gaps resident. This fails only on a kernel that has none.
   ::madvise(address, byte_count, MADV_NOHUGEPAGE);
   mapping_ = {static_cast<std::byte*>(address), byte_count};

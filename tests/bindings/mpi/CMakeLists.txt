@@ -30,7 +30,8 @@ endfunction()
 
 foreach(implementation IN LISTS RANKSCAN_MPI_IMPLEMENTATIONS)
   foreach(name IN ITEMS address_space_test arguments_test defaults_test interposition_test known_issue_test
-                        late_deadline_test late_rank_test lost_agent_test nonblocking_test progress_test route_test)
+                        late_deadline_test late_rank_test lost_agent_test nonblocking_test progress_test route_test
+                        address_budget_test locked_memory_test)
     set(program ${name}_${implementation})
     add_executable(${program} ${name}.c)
     set_target_properties(${program} PROPERTIES ENABLE_EXPORTS ON)
@@ -58,6 +59,13 @@ foreach(implementation IN LISTS RANKSCAN_MPI_IMPLEMENTATIONS)
                    $<TARGET_FILE:time_mpi_${implementation}> dup:sum:1:1)
   add_binding_test(${prefix}.address_space_of_program
                    COMMAND ${launcher} sh -c [[ulimit -v 67108864 && exec "$@"]] sh ${preload} ${address_space_test})
+  set(limit_address_space sh -c [[ulimit -v 16777216 && exec "$@"]] sh)
+  add_binding_test(${prefix}.address_budget EXPECT "the program has its address space"
+                   COMMAND ${launcher} ${limit_address_space} ${preload} ${address_budget_test} 35)
+  add_binding_test(${prefix}.known_issue_address_budget EXPECT "the program lacks address space"
+                   COMMAND ${launcher} ${limit_address_space} ${preload} ${address_budget_test} 80)
+  add_binding_test(${prefix}.locked_memory
+                   COMMAND ${launcher} sh -c [[ulimit -v 6291456 && exec "$@"]] sh ${preload} ${locked_memory_test})
   foreach(cause IN ITEMS capacity unsupported)
     add_binding_test(${prefix}.known_issue_${cause} EXPECT "expected failure: a call was forwarded"
                      COMMAND ${launcher} ${preload} ${known_issue_test} ${cause})

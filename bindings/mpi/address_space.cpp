@@ -1,0 +1,43 @@
+#include "address_space.hpp"
+
+#include <sys/resource.h>
+
+#include <charconv>
+#include <fstream>
+#include <string>
+
+#include "rankscan/status.hpp"
+
+namespace rankscan::mpi {
+
+std::vector<ProcessMapping> list_process_mappings() {
+  constexpr int kAddressBase = 16;
+  std::vector<ProcessMapping> mappings;
+  std::ifstream file("/proc/self/maps");
+  for (std::string line; std::getline(file, line);) {
+    std::uintptr_t begin = 0;
+    std::uintptr_t end = 0;
+    const char* const line_end = line.data() + line.size();
+    const char* const hyphen = std::from_chars(line.data(), line_end, begin, kAddressBase).ptr;
+    std::from_chars(hyphen + 1, line_end, end, kAddressBase);
+    mappings.push_back({begin, end - begin, line.ends_with("/memfd:rankscan (deleted)")});
+  }
+  return mappings;
+}
+
+void check_address_space_budget() {
+  rlimit limit{};
+  if (::getrlimit(RLIMIT_AS, &limit) != 0 || limit.rlim_cur == RLIM_INFINITY) return;
+  std::size_t attached_bytes = 0;
+  for (const ProcessMapping& mapping : list_process_mappings()) {
+    if (mapping.is_attachment) attached_bytes += mapping.byte_count;
+  }
+  if (attached_bytes <= limit.rlim_cur / 2) return;
+  throw Error(
+      StatusCode::kResourceExhausted,
+      "cannot map " + std::to_string(attached_bytes) +
+          " bytes of shared memory for all communicators within half of the address space limit (ulimit -v) of " +
+          std::to_string(limit.rlim_cur) + " bytes");
+}
+
+}  // namespace rankscan::mpi

@@ -1,0 +1,80 @@
+/* One rank of a program that calls mlockall. The program's own mappings must become resident, and no attachment. */
+#define _GNU_SOURCE
+#include <errno.h>
+#include <pthread.h>
+#include <stddef.h>
+#include <sys/mman.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include "mpi_checks.h"
+
+enum { kMaxResidentKibibytes = 700 << 10 };
+
+static void* map_page(void) {
+  void* page = mmap(NULL, 1, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  CHECK(page != MAP_FAILED);
+  return page;
+}
+
+static int is_resident(void* page) {
+  unsigned char residency = 0;
+  CHECK(mincore(page, 1, &residency) == 0);
+  return residency & 1;
+}
+
+static void check_resident_memory(void) {
+  struct rusage usage;
+  CHECK(getrusage(RUSAGE_SELF, &usage) == 0);
+  if (usage.ru_maxrss < kMaxResidentKibibytes) return;
+  fputs("the resident memory exceeds kMaxResidentKibibytes\n", stderr);
+  _exit(1);
+}
+
+/* Ends the process long before populated attachments exhaust the machine's memory. */
+static void* watch_resident_memory(void* argument) {
+  for (;; usleep(2000)) check_resident_memory();
+  return argument;
+}
+
+enum { kStrideBytes = 1 << 27 };
+
+static void add_sparse_elements(void* lower, void* upper, int* count, MPI_Datatype* datatype) {
+  (void)datatype;
+  for (ptrdiff_t index = 0; index < *count; ++index) {
+    ((unsigned char*)upper)[index * kStrideBytes] += ((unsigned char*)lower)[index * kStrideBytes];
+  }
+}
+
+/* The library maps storage for the gap between the two elements. */
+static void reduce_sparse_vector(unsigned char* vector) {
+  MPI_Datatype datatype;
+  MPI_Op operation;
+  MPI_Type_create_resized(MPI_UNSIGNED_CHAR, 0, kStrideBytes, &datatype);
+  MPI_Type_commit(&datatype);
+  MPI_Op_create(add_sparse_elements, 0, &operation);
+  vector[0] = vector[kStrideBytes] = 1;
+  MPI_Allreduce(MPI_IN_PLACE, vector, 2, datatype, operation, MPI_COMM_WORLD);
+  CHECK(vector[0] == 2 && vector[kStrideBytes] == 2);
+  MPI_Op_free(&operation);
+  MPI_Type_free(&datatype);
+}
+
+int main(int argc, char** argv) {
+  MPI_Init(&argc, &argv);
+  pthread_t watchdog;
+  CHECK(pthread_create(&watchdog, NULL, watch_resident_memory, NULL) == 0);
+  unsigned char* vector = mmap(NULL, kStrideBytes + 1, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  CHECK(vector != MAP_FAILED && munmap(vector + getpagesize(), kStrideBytes - getpagesize()) == 0);
+  reduce_sparse_vector(vector);
+  void* earlier_page = map_page();
+  if (mlockall(MCL_CURRENT | MCL_FUTURE) == 0) {
+    CHECK(is_resident(earlier_page) && is_resident(map_page()));
+  } else {
+    CHECK(errno == ENOMEM || errno == EPERM); /* The process lacks CAP_IPC_LOCK, and `ulimit -l` is too low. */
+  }
+  reduce_sparse_vector(vector);
+  check_call_counts(2, 0);
+  check_resident_memory();
+  return MPI_Finalize();
+}
