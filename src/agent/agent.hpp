@@ -36,8 +36,9 @@ class Agent final : private protocol::AgentPlatform {
   // All ranks of this host have ended.
   void finish(const protocol::JobOutcome& local_result);
   void declare_job_complete();
-  // The next six are those of protocol::AgentCore and protocol::HostedCommunicator.
+  // The next seven are those of protocol::AgentCore and protocol::HostedCommunicator.
   void record_crash(int job_rank) { core_.record_crash(get_monotonic_time(), job_rank); }
+  void set_disk_blocked(bool is_blocked) { core_.set_disk_blocked(get_monotonic_time(), is_blocked); }
   void request_drain() { core_.request_drain(get_monotonic_time()); }
   void request_stop() { core_.request_stop(get_monotonic_time()); }
   [[nodiscard]] bool is_drained() const { return core_.is_drained(); }
@@ -66,6 +67,12 @@ class Agent final : private protocol::AgentPlatform {
   [[nodiscard]] Nanoseconds get_linger_time() const;
   // A rank of this host has called poll_job_request() in the current epoch.
   [[nodiscard]] bool is_job_request_polled() const;
+  // The operations on output files that this host's ranks have in progress, in loops on the job's communicator.
+  [[nodiscard]] int count_disk_operations() const {
+    const auto* const resources = static_cast<const EpochResources*>(core_.get_job().get_epoch());
+    if (resources == nullptr) return 0;
+    return resources->get_epoch()->get_region().get_loop_signals().get_count(LoopSignal::kDiskOperation);
+  }
   // The job has an epoch that has not failed, and no rank has left.
   [[nodiscard]] bool is_job_running() const;
   // Another rank waits in recover(), which this one has not called.

@@ -11,12 +11,17 @@ constexpr Nanoseconds kSampleIntervalNs = 250'000'000;
 // The end of the recover timeout, or its second half if that is shorter, is left for the restart.
 constexpr Nanoseconds kRestartTimeNs = 10'000'000'000;
 constexpr Nanoseconds kFinalReapTimeoutNs = 3'000'000'000;
+// A busy disk can delay an operation for a shorter time.
+constexpr Nanoseconds kMinBlockedTimeNs = 5'000'000'000;
+constexpr Nanoseconds kMaxBlockedExitTimeNs = 8'000'000'000;
+static_assert(kMaxBlockedExitTimeNs < kRestartTimeNs);
 
 }  // namespace
 
 HangPolicy::HangPolicy(const job::LaunchOptions& options)
     : should_restart_(options.max_restarts > 0 && options.kill_after_ns != kNever),
-      recover_timeout_ns_(job::get_recover_timeout(options, options.node_count > 0)) {
+      recover_timeout_ns_(job::get_recover_timeout(options, options.node_count > 0)),
+      grace_period_ns_(options.grace_period_ns) {
   if (!should_restart_) return;
   if (limit_ns_ != kNever) limit_ns_ -= std::min(kRestartTimeNs, limit_ns_ / 2);
   if (options.kill_after_ns != 0) limit_ns_ = std::min(limit_ns_, options.kill_after_ns);
@@ -38,6 +43,15 @@ Nanoseconds HangPolicy::get_reap_timeout(bool is_job_ending) const {
 
 bool HangPolicy::should_abandon(int exiting_sample_count, bool is_job_ending) const {
   return (exiting_sample_count - 1) * kSampleIntervalNs >= get_reap_timeout(is_job_ending);
+}
+
+bool HangPolicy::is_exit_blocked(int idle_sample_count) const {
+  return idle_sample_count * kSampleIntervalNs >= std::clamp(limit_ns_, kMinBlockedTimeNs, kMaxBlockedExitTimeNs);
+}
+
+// The rest of the grace period is for the eviction and the checkpoint.
+bool HangPolicy::is_stop_blocked(int stalled_sample_count) const {
+  return stalled_sample_count * kSampleIntervalNs >= std::max(grace_period_ns_ / 5 * 2, kMinBlockedTimeNs);
 }
 
 std::string HangPolicy::describe_kill() const {

@@ -3,10 +3,28 @@
 #include <fmt/format.h>
 #include <sys/wait.h>
 
+#include <filesystem>
+#include <fstream>
+
+#include "agent/core_balancer.hpp"
 #include "base/assert.hpp"
 #include "system/diagnostic.hpp"
 
 namespace rankscan::launcher {
+namespace {
+
+bool has_runnable_thread(pid_t process) {
+  std::error_code error;
+  for (std::filesystem::directory_iterator thread(fmt::format("/proc/{}/task", process), error);
+       thread != std::filesystem::directory_iterator(); thread.increment(error)) {
+    std::string text;
+    std::getline(std::ifstream(thread->path() / "status"), text, '\0');
+    if (text.find("\nState:\tR") != std::string::npos) return true;
+  }
+  return false;
+}
+
+}  // namespace
 
 RankProcesses::RankProcesses(RankCommand command, agent::Agent& agent, const HangPolicy& hang_policy, HostMemory memory,
                              int host_restart_count)
@@ -42,6 +60,7 @@ void RankProcesses::restart_rank(int rank, bool is_counted) {
   entry.process = 0;
   entry.hung_sample_count = 0;
   entry.exiting_sample_count = 0;
+  entry.idle_sample_count = 0;
   pending_ranks_.push_back(rank);
 }
 
@@ -133,6 +152,9 @@ std::vector<RankExit> RankProcesses::abandon_blocked_ranks(bool is_job_ending) {
     Rank& state = ranks_.at(rank);
     state.exiting_sample_count = exit ? state.exiting_sample_count + 1 : 0;
     if (!exit) return false;
+    const Nanoseconds previous_cpu_time_ns = std::exchange(state.cpu_time_ns, agent::read_process_cpu_time(process));
+    const bool is_idle = state.cpu_time_ns == previous_cpu_time_ns && !has_runnable_thread(process);
+    state.idle_sample_count = is_idle ? state.idle_sample_count + 1 : 0;
     const bool is_permanent_failure = exit->exit_status != 0 && agent_.has_rank_closed(rank);
     if (!hang_policy_.should_abandon(state.exiting_sample_count, is_job_ending || is_permanent_failure)) return false;
     exits.push_back({.rank = rank,
@@ -142,6 +164,12 @@ std::vector<RankExit> RankProcesses::abandon_blocked_ranks(bool is_job_ending) {
     return true;
   });
   return exits;
+}
+
+bool RankProcesses::has_blocked_rank() const {
+  return std::ranges::any_of(ranks_by_process_, [this](const auto& entry) {
+    return hang_policy_.is_exit_blocked(ranks_.at(entry.second).idle_sample_count);
+  });
 }
 
 bool RankProcesses::would_sigterm_kill_a_rank() const {

@@ -48,6 +48,8 @@ class RankProcesses {
   [[nodiscard]] bool may_start_ranks() const { return may_start_ranks_; }
   [[nodiscard]] bool has_pending_ranks() const { return !pending_ranks_.empty(); }
   [[nodiscard]] bool has_running_ranks() const { return !ranks_by_process_.empty(); }
+  // A rank has ended, and the kernel makes no progress with its exit. abandon_blocked_ranks() updates it.
+  [[nodiscard]] bool has_blocked_rank() const;
   // `process` was started as `rank`, or descends from the one that was.
   [[nodiscard]] bool is_rank_process(int rank, pid_t process) const;
   [[nodiscard]] bool would_sigterm_kill_a_rank() const;
@@ -59,6 +61,8 @@ class RankProcesses {
     int uncounted_restart_count = 0;  // After a takeover or during a drain.
     int hung_sample_count = 0;
     int exiting_sample_count = 0;
+    int idle_sample_count = 0;  // The latest of those in which it has neither used nor waited for a core.
+    Nanoseconds cpu_time_ns = 0;
   };
 
   void kill_rank(int rank, pid_t process) const;

@@ -40,6 +40,8 @@ class AgentCore {
   void on_rank_lost(Nanoseconds now, int job_rank, const std::string& description);
   // The rank has failed, and is about to be restarted. A host on which that keeps happening is quarantined.
   void record_crash(Nanoseconds now, int job_rank) { tracker_.record_crash(now, job_rank); }
+  // While set, the host counts as having a failed disk, which its ranks cannot report, and is evicted if possible.
+  void set_disk_blocked(Nanoseconds now, bool is_blocked) { tracker_.set_disk_blocked(now, is_blocked); }
   // This host is terminating. It keeps running and restarting its ranks until is_drained() or the action is kStop.
   void request_drain(Nanoseconds now) { tracker_.request_drain(now); }
   // Makes the action kStop on all hosts.

@@ -42,6 +42,10 @@ void ConditionTracker::record_crash(Nanoseconds now, int job_rank) {
   deadline_ = now;
 }
 
+void ConditionTracker::set_disk_blocked(Nanoseconds now, bool is_blocked) {
+  if (std::exchange(is_disk_blocked_, is_blocked) != is_blocked) deadline_ = now;
+}
+
 void ConditionTracker::record_message(const FormationMessage& message, const Formation& job) {
   if (condition_.is_draining && job.get_membership() && message.get_version() == job.get_version() &&
       !job.get_membership()->list_ranks(message.sender_host_id).empty()) {
@@ -86,7 +90,7 @@ void ConditionTracker::on_tick(Nanoseconds now, HostedCommunicator& job) {
     condition_.crash_count = 0;
     crash_time_ = kNever;
   }
-  condition_.has_failed_disk = has_signal(job, LoopSignal::kDiskFailure);
+  condition_.has_failed_disk = is_disk_blocked_ || has_signal(job, LoopSignal::kDiskFailure);
   condition_.speed = requester_.get_report();
   update_action(job);
   update_departure(job);
@@ -152,9 +156,9 @@ void ConditionTracker::update_action(const HostedCommunicator& job) {
   }
   if (is_stopping_alone_) {
     should_fail_epochs_ = true;
-  } else if (drain_time_ == kNever || epoch == nullptr) {
+  } else if (epoch == nullptr) {
     should_fail_epochs_ = false;
-  } else if (!directive.draining_host_ids.empty()) {
+  } else if (drain_time_ != kNever && !directive.draining_host_ids.empty()) {
     should_fail_epochs_ = !epoch->is_action_polled() || has_reached(drain_time_ + kDrainGraceNs);
   } else {
     // A faulty host would take seconds to save its state, while a failed epoch only repeats the steps in flight. These

@@ -15,6 +15,7 @@ class ConditionTracker {
   void request_drain(Nanoseconds now);
   void request_stop(Nanoseconds now);
   void record_crash(Nanoseconds now, int job_rank);
+  void set_disk_blocked(Nanoseconds now, bool is_blocked);
   // For a failure of the epoch that stands for a timeout.
   void record_timeout() { has_timed_out_ = true; }
   void record_message(const FormationMessage& message, const Formation& job);
@@ -61,6 +62,7 @@ class ConditionTracker {
   bool has_had_subgroup_ = false;  // An undecided one, since the drain began.
 
   MoveRequester requester_;
+  bool is_disk_blocked_ = false;
 
   std::set<int> crashed_ranks_;  // Of the crash that was counted last.
   Nanoseconds crash_time_ = kNever;
