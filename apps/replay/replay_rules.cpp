@@ -18,15 +18,17 @@ ReplayRules::ReplayRules(const ReplayConfig& config, int rank, int rank_count)
       surcharge_(config.surcharge),
       base_rate_(config.input.fee_rate) {}
 
-StepLoopSummary ReplayRules::run_loop(Communicator& communicator, StepLoopOptions options) {
+StepLoopSummary ReplayRules::run_loop(Communicator& communicator, StepLoopOptions options,
+                                      InputFailureHandler& input_handler) {
   if (get_source().get_book_count() <= kMaxDenseBookCount) {
-    return run_loop_on<std::span<AffineMap>>(communicator, std::move(options));
+    return run_loop_on<std::span<AffineMap>>(communicator, std::move(options), input_handler);
   }
-  return run_loop_on<SparseView<AffineMap>>(communicator, std::move(options));
+  return run_loop_on<SparseView<AffineMap>>(communicator, std::move(options), input_handler);
 }
 
 template <typename Maps>
-StepLoopSummary ReplayRules::run_loop_on(Communicator& communicator, StepLoopOptions options) {
+StepLoopSummary ReplayRules::run_loop_on(Communicator& communicator, StepLoopOptions options,
+                                         InputFailureHandler& input_handler) {
   std::vector<AffineMap> initial;
   load_initial_value({.books = get_source().get_opening_books()}, initial);
   // A map's coefficients have 64 bits, so a rank's map can overflow although its books do not.
@@ -38,11 +40,12 @@ StepLoopSummary ReplayRules::run_loop_on(Communicator& communicator, StepLoopOpt
   auto get_parameters = [this](std::uint64_t /*step*/, std::span<const AffineMap> carry) {
     return find_surcharged_books(carry);
   };
-  auto fold = [this](std::uint64_t step, const SurchargedBooks& books, Maps maps) {
-    kernel_.fold_events(partition_.get_range(step, rank_), get_fee_rates(books), maps);
+  auto fold = [&](std::uint64_t step, const SurchargedBooks& books, Maps maps) {
+    input_handler.run_guarded(
+        [&] { kernel_.fold_events(partition_.get_range(step, rank_), get_fee_rates(books), maps); });
   };
-  auto apply = [this](std::uint64_t step, const SurchargedBooks& books, Maps state, StepOutput& output) {
-    apply_events(partition_.get_range(step, rank_), books, state, output);
+  auto apply = [&](std::uint64_t step, const SurchargedBooks& books, Maps state, StepOutput& output) {
+    input_handler.run_guarded([&] { apply_events(partition_.get_range(step, rank_), books, state, output); });
   };
   return StepLoop(communicator, make_affine_operator(), std::move(options))
       .run(std::move(initial), get_parameters, fold, apply);

@@ -9,6 +9,7 @@
 #include "rankscan/affine.hpp"
 #include "rankscan/step_loop.hpp"
 #include "replay/config.hpp"
+#include "replay/input_failure.hpp"
 #include "replay/kernel/step_kernel.hpp"
 
 namespace rankscan::replay {
@@ -23,7 +24,7 @@ class ReplayRules {
   [[nodiscard]] EventSource& get_source() noexcept { return kernel_.get_source(); }
 
   // Collective. Throws rankscan::Error.
-  StepLoopSummary run_loop(Communicator& communicator, StepLoopOptions options);
+  StepLoopSummary run_loop(Communicator& communicator, StepLoopOptions options, InputFailureHandler& input_handler);
 
   // A step's parameters: the books whose absolute position exceeds the limit at its start, in ascending order.
   using SurchargedBooks = std::vector<std::uint32_t>;
@@ -38,7 +39,7 @@ class ReplayRules {
  private:
   // `Maps` is a span or a SparseView.
   template <typename Maps>
-  StepLoopSummary run_loop_on(Communicator& communicator, StepLoopOptions options);
+  StepLoopSummary run_loop_on(Communicator& communicator, StepLoopOptions options, InputFailureHandler& input_handler);
   template <typename Maps>
   void apply_events(EventRange range, const SurchargedBooks& books, Maps state, StepOutput& output);
   std::span<const FeeRate> get_fee_rates(const SurchargedBooks& books);

@@ -67,11 +67,13 @@ class ReplayWorker {
       StepLoopOptions loop_options;
       run_with_recovery(communicator_, [&] {
         agree_on_step_count();
-        rules_.emplace(options_.config, communicator_.rank(), communicator_.size());
-        loop_options = make_loop_options();
+        input_handler_.run_guarded([&] {
+          rules_.emplace(options_.config, communicator_.rank(), communicator_.size());
+          loop_options = make_loop_options();
+        });
       }).throw_if_failed();
       const loop::ScopedRecoveryCallback callback([this] { agree_on_step_count(); });
-      rules_->run_loop(communicator_, std::move(loop_options));
+      rules_->run_loop(communicator_, std::move(loop_options), input_handler_);
     } catch (const Error& error) {
       get_monitor().write_error(error.status());
       return EXIT_FAILURE;
@@ -181,9 +183,10 @@ class ReplayWorker {
     }
     const Snapshot* const reported = snapshot ? &*snapshot : nullptr;
     const EventSource& source = rules_->get_source();
-    if (!final_tasks_.check_output(reported, source) || !final_tasks_.verify_result(reported) ||
-        !final_tasks_.write_closing_file(reported, source))
-      return false;
+    const auto check_result = [&] {
+      return final_tasks_.check_output(reported, source) && final_tasks_.verify_result(reported);
+    };
+    if (!input_handler_.run_guarded(check_result) || !final_tasks_.write_closing_file(reported, source)) return false;
     if (snapshot) monitor_->write_summary(summarize_result(*snapshot, source, final_tasks_.is_verified_on_any_host()));
     return true;
   }
@@ -214,6 +217,7 @@ class ReplayWorker {
   Communicator communicator_ = Communicator::connect();
   FinalTasks final_tasks_{communicator_, options_.config, options_.monitor_path,
                           [] { return is_stop_requested.load(); }};
+  InputFailureHandler input_handler_{communicator_};
   std::optional<ReplayRules> rules_;
   apps::StepTimer timer_;
   bool is_timer_started_ = false;

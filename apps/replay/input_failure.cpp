@@ -1,0 +1,28 @@
+#include "replay/input_failure.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <array>
+#include <cerrno>
+
+#include "base/loop_state.hpp"
+#include "rankscan/recovery.hpp"
+#include "system/diagnostic.hpp"
+
+namespace rankscan::replay {
+
+void InputFailureHandler::request_eviction(const std::system_error& error) {
+  // With the last two, ext4 and XFS report corrupt metadata.
+  constexpr std::array kDiskErrors{EIO, EUCLEAN, EBADMSG};
+  if (std::ranges::count(kDiskErrors, error.code().value()) == 0 || communicator_.get_host_count() == 1) return;
+  if (!signal_) {
+    print_diagnostic(fmt::format("warning: {}", error.what()));
+    signal_.emplace(detail::get_loop_state(communicator_).reporter, LoopSignal::kDiskFailure);
+    signal_recovery_count_ = communicator_.get_recovery_count();
+  }
+  // A speculative step can fail several times in one epoch.
+  if (signal_recovery_count_ == communicator_.get_recovery_count()) throw RecoveryRequest(error.what());
+}
+
+}  // namespace rankscan::replay
