@@ -7,6 +7,7 @@
 #include <csignal>
 #include <memory>
 
+#include "harness/process_tracer.hpp"
 #include "launcher/job_output.hpp"
 #include "replay/replay_job.hpp"
 
@@ -116,6 +117,31 @@ class LocalDisks : public testing::Test {
     EXPECT_EQ(Subprocess({"cat", pipe_path}).wait().exit_status, 0);
   }
 
+  // Reads of the trade file, which this converts, fail once the host has a part file.
+  [[nodiscard]] Command make_read_wrapper(int host) {
+    const std::string trade_path = directory.get_path() / "trades.bin";
+    if (!std::filesystem::exists(trade_path)) {
+      EXPECT_EQ(run_rankscan("convert --generate 40000", {trade_path}).exit_status, 0);
+    }
+    workload = "--steps 200 --trades " + trade_path;
+    return {get_program_path("fail_reads"), fmt::format("{}/part-{:05}", get_output_path(host), 2 * host), trade_path};
+  }
+
+  // Stops the job after its first step, and expects that to succeed.
+  void stop_running_job() {
+    ASSERT_TRUE(wait_until([&] {
+      const ProcessResult status =
+          run_rankscan("status --json --rendezvous " + make_rendezvous(), {"--key-file", key_file});
+      return nlohmann::json::parse(status.standard_output).at("completed_step_count") > 0;
+    }));
+    ASSERT_EQ(run_rankscan("stop --rendezvous " + make_rendezvous(), {"--key-file", key_file}).exit_status, 0);
+    for (const auto& [host, process] : hosts) {
+      const ProcessResult result = process->wait();
+      EXPECT_EQ(result.exit_status, 143) << result;
+      errors += result.standard_error;
+    }
+  }
+
   // Lockstep makes a job last long enough for a fault to arrive while it runs.
   static constexpr const char* kSlowOptions = "--window 1 --checkpoint-interval 20ms";
 
@@ -155,17 +181,7 @@ TEST_F(LocalDisks, AHostWhoseFsyncFailsInAStopIsEvictedAndTheOthersSaveACheckpoi
   if (!can_run(wrapper)) GTEST_SKIP() << "cannot intercept system calls";
   workload = "--generate 100000 --steps 16000000";
   start_hosts("--window 1 --checkpoint-interval 1000s", wrapper);
-  ASSERT_TRUE(wait_until([&] {
-    const ProcessResult status =
-        run_rankscan("status --json --rendezvous " + make_rendezvous(), {"--key-file", key_file});
-    return nlohmann::json::parse(status.standard_output).at("completed_step_count") > 0;
-  }));
-  ASSERT_EQ(run_rankscan("stop --rendezvous " + make_rendezvous(), {"--key-file", key_file}).exit_status, 0);
-  for (const auto& [host, process] : hosts) {
-    const ProcessResult result = process->wait();
-    EXPECT_EQ(result.exit_status, 143) << result;
-    errors += result.standard_error;
-  }
+  ASSERT_NO_FATAL_FAILURE(stop_running_job());
   EXPECT_THAT(errors, HasSubstr("Input/output error"));
   EXPECT_THAT(errors,
               testing::ContainsRegex("stopped the replay after [1-9][0-9]* of 16000000 steps, which are saved"));
@@ -180,18 +196,62 @@ TEST_F(LocalDisks, ASpareReplacesAHostWhoseFsyncFailsInAStopAndTheJobSavesACheck
   start_host(kSpare, options);
   ASSERT_TRUE(
       wait_until([&] { return hosts[kSpare]->read_standard_error().find("waits as a spare") != std::string::npos; }));
-  ASSERT_TRUE(wait_until([&] {
-    const ProcessResult status =
-        run_rankscan("status --json --rendezvous " + make_rendezvous(), {"--key-file", key_file});
-    return nlohmann::json::parse(status.standard_output).at("completed_step_count") > 0;
-  }));
-  ASSERT_EQ(run_rankscan("stop --rendezvous " + make_rendezvous(), {"--key-file", key_file}).exit_status, 0);
-  for (const auto& [host, process] : hosts) {
-    const ProcessResult result = process->wait();
-    EXPECT_EQ(result.exit_status, 143) << result;
-  }
+  ASSERT_NO_FATAL_FAILURE(stop_running_job());
   EXPECT_THAT(hosts[kSpare]->read_standard_error(),
               testing::ContainsRegex("stopped the replay after [1-9][0-9]* of 16000000 steps, which are saved"));
+}
+
+TEST_F(LocalDisks, AHostWhoseFsyncBlocksInAStopIsEvictedAndTheOthersSaveACheckpoint) {
+  const Command wrapper = make_fsync_wrapper(kFaultyHost, 0);
+  if (!can_run(wrapper)) GTEST_SKIP() << "cannot intercept system calls";
+  workload = "--generate 100000 --steps 16000000";
+  start_hosts("--window 1 --checkpoint-interval 1000s", wrapper);
+  ASSERT_NO_FATAL_FAILURE(stop_running_job());
+  EXPECT_THAT(errors,
+              testing::ContainsRegex("stopped the replay after [1-9][0-9]* of 16000000 steps, which are saved"));
+}
+
+TEST_F(LocalDisks, AStopIsConfirmedAlthoughARankCannotExitAfterTheGracePeriod) {
+  workload = "--generate 100000 --steps 16000000";
+  start_hosts(std::string(kSlowOptions) + " --timeout 30s --takeover-after never --grace-period 1s");
+  wait_for_next_checkpoint(get_output_path(kFaultyHost));
+  const pid_t rank = find_rank_process(*hosts[kFaultyHost], 2 * kFaultyHost);
+  ASSERT_NE(rank, 0);
+  const ProcessTracer tracer(rank);
+  if (!tracer.is_attached()) GTEST_SKIP() << "ptrace is not permitted";
+  tracer.suspend_process();
+  const ProcessResult stop = run_rankscan("stop --rendezvous " + make_rendezvous(), {"--key-file", key_file});
+  EXPECT_EQ(stop.exit_status, 0) << stop;
+  EXPECT_THAT(hosts[kFaultyHost]->read_standard_error(), HasSubstr("the stop may have saved no checkpoint"));
+}
+
+TEST_F(LocalDisks, AHostWhoseKilledRankCannotExitIsEvicted) {
+  std::optional<ProcessTracer> tracer;
+  ASSERT_NO_FATAL_FAILURE(run_with_fault_during_closing([&] {
+    const pid_t rank = find_rank_process(*hosts[kFaultyHost], 2 * kFaultyHost);
+    ASSERT_NE(rank, 0);
+    tracer.emplace(rank);
+    ::kill(rank, SIGKILL);
+  }));
+  if (!tracer || !tracer->is_attached()) GTEST_SKIP() << "ptrace is not permitted";
+  expect_all_records();
+  EXPECT_THAT(errors, HasSubstr("quarantine: host 2 cannot"));
+  tracer.reset();
+  EXPECT_EQ(hosts[kFaultyHost]->wait().exit_status, 0);
+}
+
+TEST_F(LocalDisks, AHostThatCannotReadItsTradeFileIsEvicted) {
+  const Command wrapper = make_read_wrapper(kFaultyHost);
+  if (!can_run(wrapper)) GTEST_SKIP() << "cannot intercept system calls";
+  start_hosts("--timeout 30s", wrapper);
+  expect_eviction();
+  EXPECT_THAT(hosts[kFaultyHost]->wait().standard_error, HasSubstr("trades.bin: Input/output error"));
+}
+
+TEST_F(LocalDisks, AJobStopsIfNoHostCanReadTheTradeFile) {
+  if (!can_run(make_read_wrapper(0))) GTEST_SKIP() << "cannot intercept system calls";
+  for (int host = 0; host < kHostCount; ++host) start_host(host, "", make_read_wrapper(host));
+  expect_failure_and_resume("trades.bin: Input/output error");
 }
 
 TEST_F(LocalDisks, AHostWhoseFsyncBlocksIsEvictedBeforeTheIoTimeout) {
