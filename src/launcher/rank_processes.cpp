@@ -3,28 +3,11 @@
 #include <fmt/format.h>
 #include <sys/wait.h>
 
-#include <filesystem>
-#include <fstream>
-
 #include "agent/core_balancer.hpp"
 #include "base/assert.hpp"
 #include "system/diagnostic.hpp"
 
 namespace rankscan::launcher {
-namespace {
-
-bool has_runnable_thread(pid_t process) {
-  std::error_code error;
-  for (std::filesystem::directory_iterator thread(fmt::format("/proc/{}/task", process), error);
-       thread != std::filesystem::directory_iterator(); thread.increment(error)) {
-    std::string text;
-    std::getline(std::ifstream(thread->path() / "status"), text, '\0');
-    if (text.find("\nState:\tR") != std::string::npos) return true;
-  }
-  return false;
-}
-
-}  // namespace
 
 RankProcesses::RankProcesses(RankCommand command, agent::Agent& agent, const HangPolicy& hang_policy, HostMemory memory,
                              int host_restart_count)

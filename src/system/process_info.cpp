@@ -126,6 +126,15 @@ std::optional<ProcessExit> find_pending_exit(pid_t process) {
   return error ? std::nullopt : std::optional(decode_wait_status(status.wait_status));
 }
 
+bool has_runnable_thread(pid_t process) {
+  std::error_code error;
+  for (std::filesystem::directory_iterator thread(fmt::format("/proc/{}/task", process), error);
+       thread != std::filesystem::directory_iterator(); thread.increment(error)) {
+    if (read_status_file(thread->path() / "stat").state == 'R') return true;
+  }
+  return false;
+}
+
 std::string read_command_line(pid_t process) {
   std::ostringstream text;
   text << std::ifstream(fmt::format("/proc/{}/cmdline", process)).rdbuf();

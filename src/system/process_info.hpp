@@ -41,6 +41,8 @@ const std::string& get_initial_input_path();
 // get_initial_input_path() of `process`.
 std::string read_input_paths(pid_t process, const std::string& initial_input_path);
 bool is_process_stopped(pid_t process);
+// A thread runs, or waits for a core.
+bool has_runnable_thread(pid_t process);
 // Sends SIGCONT to the stopped processes of the caller's group. On any other it would discard the SIGSTOP with which a
 // debugger or a leak checker attaches, which then waits forever.
 void continue_stopped_processes();
