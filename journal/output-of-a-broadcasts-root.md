@@ -9,6 +9,9 @@ were wrong. A root whose `Call` had a `total` other than its `input` could also 
 
 **Fix.** A root's output is recorded like any other. If it is the input, later calls read a copy of it; otherwise they are refused.
 
+The next tester found that the copy hid a partial overlap of a call's own input and output, which must be refused. The buffers are now validated before the copy
+(`APartialOverlapIsRefusedAlthoughTheInputIsCopied`).
+
 **Cost.** One copy for a call that reads the buffer of an incomplete broadcast on its root; not measured.
 
 **Tests.** `ChainedRequests.*BroadcastsRoot*`.

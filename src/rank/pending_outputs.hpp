@@ -50,9 +50,10 @@ class PendingOutputs {
     return std::max(find_buffer_overlap(input, byte_count, rank), find_buffer_overlap(initial, byte_count, rank));
   }
 
-  // Makes `call` read copies, which belong to the call of the next add_call(). Throws Error(kResourceExhausted).
+  // Makes `call` read copies, which belong to the call of the next add_call(). Throws Error.
   void copy_sources(Call& call, int rank) {
     if (call.count > kMaxCallBytes / call.operation.element_bytes) return;  // The engine refuses the call.
+    protocol::validate_buffers(call, rank);
     const std::uint64_t byte_count = call.count * call.operation.element_bytes;
     const auto [input, initial] = get_sources(call, rank);
     SourceCopies& copies = copies_by_call_[nullptr];

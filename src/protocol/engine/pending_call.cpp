@@ -60,29 +60,6 @@ void copy_masked_bytes(std::byte* destination, std::span<const std::byte> source
   if (call.collective != Collective::kBroadcast && operation.apply == nullptr) refuse("the operator has no function");
 }
 
-[[gnu::hot]] void validate_buffers(const Call& call, int rank) {
-  const std::uint64_t byte_count = call.count * call.operation.element_bytes;
-  const bool needs_input = call.collective != Collective::kBroadcast || call.root == rank;
-  if (needs_input && call.input == nullptr) refuse("input is null and count is {}", call.count);
-  if (call.commit == Commit::kBlocking) {
-    if (gets_prefix(call, rank) && call.prefix == nullptr)
-      refuse("the prefix output is empty and count is {}", call.count);
-    if (gets_total(call, rank) && call.total == nullptr)
-      refuse("the total output is empty and count is {}", call.count);
-  }
-  const void* prefix = has_prefix(call.collective) ? call.prefix : nullptr;
-  const void* total = gets_total(call, rank) ? call.total : nullptr;
-  if (overlaps(prefix, total, byte_count)) refuse("the prefix and total outputs overlap");
-  for (const void* output : {prefix, total}) {
-    if (needs_input && output != call.input && overlaps(output, call.input, byte_count)) {
-      refuse("an output partially overlaps the input; an in-place call passes the same buffer");
-    }
-    if (rank == 0 && output != call.initial && overlaps(output, call.initial, byte_count)) {
-      refuse("an output partially overlaps the initial value");
-    }
-  }
-}
-
 [[gnu::hot]] void validate_batch(const PendingCall& pending) {
   if (pending.batch.concurrency != pending.get_max_depth()) {
     refuse("the concurrency of a batch is {}; expected 1 to {}", pending.batch.concurrency, kMaxBatchConcurrency);
@@ -223,6 +200,29 @@ Status describe_current_exception() {
     return {StatusCode::kOperatorFailed, error.what()};
   } catch (...) {
     return {StatusCode::kOperatorFailed, "it threw an exception that is not a std::exception"};
+  }
+}
+
+[[gnu::hot]] void validate_buffers(const Call& call, int rank) {
+  const std::uint64_t byte_count = call.count * call.operation.element_bytes;
+  const bool needs_input = call.collective != Collective::kBroadcast || call.root == rank;
+  if (needs_input && call.input == nullptr) refuse("input is null and count is {}", call.count);
+  if (call.commit == Commit::kBlocking) {
+    if (gets_prefix(call, rank) && call.prefix == nullptr)
+      refuse("the prefix output is empty and count is {}", call.count);
+    if (gets_total(call, rank) && call.total == nullptr)
+      refuse("the total output is empty and count is {}", call.count);
+  }
+  const void* prefix = has_prefix(call.collective) ? call.prefix : nullptr;
+  const void* total = gets_total(call, rank) ? call.total : nullptr;
+  if (overlaps(prefix, total, byte_count)) refuse("the prefix and total outputs overlap");
+  for (const void* output : {prefix, total}) {
+    if (needs_input && output != call.input && overlaps(output, call.input, byte_count)) {
+      refuse("an output partially overlaps the input; an in-place call passes the same buffer");
+    }
+    if (rank == 0 && output != call.initial && overlaps(output, call.initial, byte_count)) {
+      refuse("an output partially overlaps the initial value");
+    }
   }
 }
 

@@ -126,5 +126,7 @@ Status describe_current_exception();
 
 // Throws Error(kInvalidArgument) that names the argument, or call.argument_error with its code.
 void validate_call(const PendingCall& pending, int rank, int rank_count);
+// The part of that which refuses null and overlapping buffers.
+void validate_buffers(const Call& call, int rank);
 
 }  // namespace rankscan::protocol

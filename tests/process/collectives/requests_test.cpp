@@ -135,6 +135,16 @@ TEST(ChainedRequests, TheSeparateOutputOfABroadcastsRootIsNoInput) {
   });
 }
 
+TEST(ChainedRequests, APartialOverlapIsRefusedAlthoughTheInputIsCopied) {
+  run_on_ranks("-n 1", [](Communicator& communicator) {
+    std::vector<std::int64_t> values(5);
+    const std::span buffer(values);
+    const Request broadcast = communicator.start_broadcast(buffer, 0);
+    const Status status = communicator.all_reduce(buffer.first(4), buffer.last(4), make_sum_operator<std::int64_t>());
+    EXPECT_NE(status.message().find("partially overlaps"), std::string::npos);
+  });
+}
+
 TEST(ChainedRequests, AnInputBetweenOutputsOfSeveralSizesIsAccepted) {
   run_on_ranks("-n 3 --timeout 30s", [](Communicator& communicator) {
     const auto sum = make_sum_operator<std::int64_t>();
