@@ -9,6 +9,9 @@
 **Fix.** After a recovery, the ranks first agree whether all of them had reached that barrier and have seen only timeouts since. If so, they repeat only the barrier. A restarted rank has not reached it,
 so a death still repeats `on_finish`. I first meant to omit only the callback, but `on_start` would then run without an `on_finish` after it, and could undo the delivery.
 
+An independent model tester of that fix paused a rank before a collective call in `on_finish`. A callback that returned after the failed call, or had only started it, counted as delivered, and its
+result was lost with status 0. The flag now also requires that the rank's last call has succeeded; `SlowFinish.ItIsRepeatedIfItsOwnCallHasTimedOut` shows it.
+
 **Cost.** One short all-reduce for each attempt of a loop on a communicator that has recovered. The slow callback still costs one recovery.
 
 **Test.** `SlowFinish.TheLoopSucceedsOnceAllRanksHaveReturnedFromIt`.

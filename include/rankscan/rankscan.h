@@ -280,7 +280,7 @@ typedef struct rankscan_step_loop {
   /* Both are called once for each batch. After a stop request on any rank, all ranks save a checkpoint and return. */
   int (*is_stop_requested)(void* context);
   const char* (*on_progress)(void* context, uint64_t step_count, uint64_t saved_step_count);
-  /* A recovery calls these two again. They may make collective calls. If one fails, return the pointer that
+  /* A recovery can call these two again. They may make collective calls. If one fails, return the pointer that
    * rankscan_get_error_message gives, so that the loop recovers from a transient failure. */
   const char* (*on_start)(void* context, uint64_t first_step);
   const char* (*on_finish)(void* context, const rankscan_step_loop_summary* summary, const void* carry);

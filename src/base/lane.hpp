@@ -54,6 +54,8 @@ class Lane {
   // Advances the calls in flight without blocking. Other lanes wait for this one's leader, so the leader calls this
   // about every 200 µs of a long computation, but never in an InputWriter. The next wait reports any failure.
   void advance_calls();
+  // False if the communicator's last call has failed or is incomplete.
+  [[nodiscard]] bool has_last_call_succeeded() const;
 
  private:
   Communicator& communicator_;

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/assert.hpp"
+#include "base/lane.hpp"
 #include "base/loop_state.hpp"
 #include "loop/attempts.hpp"
 #include "loop/batch_pipeline.hpp"
@@ -248,7 +249,8 @@ void LoopRunner::deliver_result(bool is_stopped) {
   if (must_audit && !run_recoverable(&LoopRunner::audit_output)) {
     throw RecoveryRequest("output was lost after the last step");
   }
-  is_delivered_ = !must_audit;  // A recovery would outdate that audit.
+  // A recovery would outdate that audit, and must repeat the callback if it fails a call of it.
+  is_delivered_ = !must_audit && detail::Lane(context_.communicator).has_last_call_succeeded();
   // No rank leaves while another one could still die without having delivered the result.
   run_final_barrier(context_.communicator);
 }

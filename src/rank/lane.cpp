@@ -33,6 +33,11 @@ Lane::Lane(Communicator& communicator) : communicator_(communicator) {
   memory_ = region.get_lane_memory(communicator.rank());
 }
 
+bool Lane::has_last_call_succeeded() const {
+  return get_loop_state(communicator_).group_depth == 0 &&
+         communicator_.state_->get_epoch().get_engine().has_last_call_succeeded();
+}
+
 [[gnu::hot]] Request Lane::start_batch(const Batch& batch, BatchScope scope, const InputWriter& write_input,
                                        BatchPlanning planning, BatchChain* chain) {
   RANKSCAN_ASSERT(planning.chaining == Chaining::kNone || chain != nullptr || !is_leader());

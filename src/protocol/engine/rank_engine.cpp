@@ -176,6 +176,7 @@ Status RankEngine::get_failure(const PendingCall& pending) const {
   if (pending.holder != nullptr) *pending.holder = nullptr;
   if (!is_committed(pending)) return get_failure(pending);
   pending.write_outputs();
+  succeeded_sequence_ = std::max(succeeded_sequence_, pending.sequence);
   return {};
 }
 

@@ -59,6 +59,7 @@ class RankEngine {
   [[nodiscard]] std::uint64_t get_progress_count() const { return executions_.get_progress_count(); }
   [[nodiscard]] LaneControl& get_lane_control() const { return *lane_.control; }
   [[nodiscard]] std::uint64_t get_call_count() const { return call_count_; }
+  [[nodiscard]] bool has_last_call_succeeded() const { return succeeded_sequence_ == call_count_; }
   [[nodiscard]] plan::Algorithm get_latest_algorithm() const { return latest_algorithm_; }
 
  private:
@@ -94,6 +95,7 @@ class RankEngine {
   CachedPlan* entering_plan_ = nullptr;
   std::uint64_t entered_segment_count_ = 0;
   std::uint64_t call_count_ = 0;
+  std::uint64_t succeeded_sequence_ = 0;  // Of the latest call for which complete() has returned success.
   // The sequences of the latest started and the latest committed call with Commit::kBlocking.
   std::uint64_t started_blocking_sequence_ = 0;
   std::uint64_t committed_blocking_sequence_ = 0;

@@ -22,5 +22,25 @@ TEST_F(SlowFinish, TheLoopSucceedsOnceAllRanksHaveReturnedFromIt) {
   });
 }
 
+TEST_F(SlowFinish, ItIsRepeatedIfItsOwnCallHasTimedOut) {
+  run_on_ranks("-n 3 --timeout 2s", [&](Communicator& communicator) {
+    for (const bool must_wait : {false, true}) {
+      const std::array input{1};
+      std::array total{0};
+      Request request;
+      int finish_count = 0;
+      DepositLoop loop;
+      loop.options.on_finish = [&](auto&&...) {
+        if (++finish_count == 1 && communicator.rank() == 0) std::this_thread::sleep_for(std::chrono::seconds(2));
+        request = communicator.start_all_reduce(input, total, make_sum_operator<int>());
+        if (must_wait) static_cast<void>(request.wait());
+      };
+      loop.run_and_check(communicator);
+      EXPECT_TRUE(request.wait().ok());
+      EXPECT_EQ(total[0], 3);
+    }
+  });
+}
+
 }  // namespace
 }  // namespace rankscan::test
