@@ -6,6 +6,7 @@
 #include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <bit>
@@ -59,8 +60,10 @@ void* map_unlocked(void* address, const FileDescriptor& memory, std::size_t byte
   if (first_page == MAP_FAILED) return MAP_FAILED;
   const bool is_locked = ::msync(first_page, 1, MS_ASYNC | MS_INVALIDATE) != 0 && errno == EBUSY;
   if (is_locked && ::munlock(first_page, 1) == 0) {
-    void* const mapping =
-        ::mremap(first_page, 1, byte_count, MREMAP_MAYMOVE | (address == nullptr ? 0 : MREMAP_FIXED), address);
+    const std::uint64_t flags = MREMAP_MAYMOVE | (address == nullptr ? 0 : MREMAP_FIXED);
+    // UCX 1.13 replaces libc's mremap with a function that drops `address`, so MREMAP_FIXED would unmap another range.
+    auto* const mapping =
+        std::bit_cast<void*>(::syscall(SYS_mremap, first_page, std::size_t{1}, byte_count, flags, address));
     if (mapping != MAP_FAILED) return mapping;
   }
   ::munmap(first_page, 1);
