@@ -20,6 +20,7 @@ namespace {
 constexpr std::size_t kMaxSubgroups = 64;
 constexpr std::ptrdiff_t kMaxUnusedSubgroups = 8;
 constexpr std::size_t kInitialSubgroupCount = 2;
+constexpr std::size_t kMaxDiscardedSizes = 256;
 constexpr std::int64_t kNoTag = 0;
 
 // A communicator that this thread is freeing. A delete callback may free another one.
@@ -190,7 +191,11 @@ CommunicatorRegistry::Offer CommunicatorRegistry::make_offer(const std::vector<i
     if (subgroup.is_in_use || subgroup.world_ranks != world_ranks) continue;
     if (offer.reusable == nullptr || subgroup.tag < offer.reusable->tag) offer.reusable = &subgroup;
   }
-  if (offer.reusable != nullptr) offer.reusable->is_in_use = true;
+  if (offer.reusable != nullptr) {
+    offer.reusable->is_in_use = true;
+  } else if (!may_fit_address_space(world_ranks)) {
+    offer.has_capacity = false;
+  }
   return offer;
 }
 
@@ -201,7 +206,8 @@ CommunicatorRegistry::Subgroup* CommunicatorRegistry::create_subgroup(MPI_Comm h
   bool has_resources = true;
   try {
     communicator = connect_subgroup(*world_, world_ranks, tag);
-    check_address_space_budget();
+    const std::lock_guard lock(mutex_);
+    reclaim_address_space(0).throw_if_failed();
   } catch (const std::exception& error) {
     cause = error.what();
     has_resources = !is_lack_of_resources(error);
@@ -213,7 +219,10 @@ CommunicatorRegistry::Subgroup* CommunicatorRegistry::create_subgroup(MPI_Comm h
     std::fprintf(stderr, "rankscan_mpi: rank %d %s the calls of a communicator of %zu ranks%s: %s\n", world_->rank(),
                  is_forwarded ? "forwards" : "fails", world_ranks.size(), is_forwarded ? " to MPI" : "", cause.c_str());
   }
-  if (is_forwarded) return nullptr;
+  if (is_forwarded) {
+    if (communicator) discard_attachment(communicator, world_ranks);
+    return nullptr;
+  }
   // Forwarded calls can have other results, which must not depend on a fault or on timing.
   if (is_attached == 0) {
     throw Error(StatusCode::kUnavailable,
@@ -228,6 +237,7 @@ void CommunicatorRegistry::release_subgroup(const Subgroup* subgroup, bool is_re
   const std::lock_guard lock(mutex_);
   const auto released = std::ranges::find_if(subgroups_, [&](const Subgroup& other) { return &other == subgroup; });
   if (released == subgroups_.end()) return;
+  over_budget_groups_.clear();
   if (!is_reusable) {
     subgroups_.erase(released);
     return;
@@ -237,6 +247,34 @@ void CommunicatorRegistry::release_subgroup(const Subgroup* subgroup, bool is_re
   if (std::ranges::count(subgroups_, false, &Subgroup::is_in_use) > kMaxUnusedSubgroups) {
     subgroups_.erase(std::ranges::find(subgroups_, false, &Subgroup::is_in_use));
   }
+}
+
+Status CommunicatorRegistry::reclaim_address_space(std::size_t additional_bytes) {
+  while (true) {
+    Status status = check_address_space_budget(additional_bytes);
+    const auto unused = std::ranges::find(subgroups_, false, &Subgroup::is_in_use);
+    if (status.ok() || unused == subgroups_.end()) return status;
+    subgroups_.erase(unused);
+  }
+}
+
+bool CommunicatorRegistry::may_fit_address_space(const std::vector<int>& world_ranks) {
+  if (over_budget_groups_.contains(world_ranks)) return false;
+  const auto entry = discarded_byte_counts_.find(world_ranks);
+  if (entry == discarded_byte_counts_.end() || reclaim_address_space(entry->second).ok()) return true;
+  over_budget_groups_.insert(world_ranks);
+  return false;
+}
+
+void CommunicatorRegistry::discard_attachment(std::optional<Communicator>& communicator,
+                                              const std::vector<int>& world_ranks) {
+  const std::lock_guard lock(mutex_);
+  over_budget_groups_.clear();
+  if (discarded_byte_counts_.size() == kMaxDiscardedSizes) discarded_byte_counts_.clear();
+  const std::size_t previous_bytes = count_attached_bytes();
+  communicator.reset();
+  // If another thread attaches meanwhile, the size is too small, which costs one more attempt.
+  discarded_byte_counts_[world_ranks] = previous_bytes - std::min(previous_bytes, count_attached_bytes());
 }
 
 }  // namespace rankscan::mpi

@@ -6,9 +6,11 @@
 #include <atomic>
 #include <cstdint>
 #include <list>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "arrival_checks.hpp"
@@ -79,6 +81,12 @@ class CommunicatorRegistry {
   Subgroup* create_subgroup(MPI_Comm handle, std::vector<int> world_ranks, std::int64_t tag);
   Offer make_offer(const std::vector<int>& world_ranks);
   void release_subgroup(const Subgroup* subgroup, bool is_reusable);
+  // Closes unused subgroups, oldest first, until check_address_space_budget succeeds. The caller holds `mutex_`.
+  Status reclaim_address_space(std::size_t additional_bytes);
+  // False if an attachment for `world_ranks` is known to exceed the budget. The caller holds `mutex_`.
+  bool may_fit_address_space(const std::vector<int>& world_ranks);
+  // Resets `communicator`, and records the size of its attachment.
+  void discard_attachment(std::optional<Communicator>& communicator, const std::vector<int>& world_ranks);
 
   std::shared_ptr<Communicator> world_;
   bool has_several_hosts_ = world_->get_host_count() > 1;
@@ -88,6 +96,10 @@ class CommunicatorRegistry {
   std::mutex mutex_;               // Guards the following; never held during a collective.
   std::list<Subgroup> subgroups_;  // Unused ones are in the order of their release.
   std::int64_t tag_count_ = 0;
+  // By world ranks. The size of an attachment is known only after its creation.
+  std::map<std::vector<int>, std::size_t> discarded_byte_counts_;
+  // Those of its keys that did not fit, with no release since then. A check reads all mappings of the process.
+  std::set<std::vector<int>> over_budget_groups_;
   // These have their own mutexes.
   PostponedStates postponed_states_;
   ArrivalChecks arrival_checks_;
