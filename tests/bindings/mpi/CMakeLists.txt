@@ -31,7 +31,7 @@ endfunction()
 foreach(implementation IN LISTS RANKSCAN_MPI_IMPLEMENTATIONS)
   foreach(name IN ITEMS address_space_test arguments_test defaults_test interposition_test known_issue_test
                         late_deadline_test late_rank_test lost_agent_test nonblocking_test progress_test route_test
-                        address_budget_test locked_memory_test)
+                        address_budget_test attachment_budget_test locked_memory_test)
     set(program ${name}_${implementation})
     add_executable(${program} ${name}.c)
     set_target_properties(${program} PROPERTIES ENABLE_EXPORTS ON)
@@ -39,6 +39,8 @@ foreach(implementation IN LISTS RANKSCAN_MPI_IMPLEMENTATIONS)
     target_link_libraries(${program} PRIVATE PkgConfig::${implementation} Threads::Threads ${CMAKE_DL_LIBS} m)
     set(${name} $<TARGET_FILE:${program}>)
   endforeach()
+  # An executable at a low address shows whether the library unmaps a range that begins at address 0.
+  target_link_options(locked_memory_test_${implementation} PRIVATE -no-pie)
   set(prefix mpi.${implementation})
   set(preload env LD_PRELOAD=$<TARGET_FILE:rankscan_mpi_${implementation}>)
   set(execute_all ${preload} RANKSCAN_MPI_EXECUTE=all)
@@ -64,8 +66,18 @@ foreach(implementation IN LISTS RANKSCAN_MPI_IMPLEMENTATIONS)
                    COMMAND ${launcher} ${limit_address_space} ${preload} ${address_budget_test} 35)
   add_binding_test(${prefix}.known_issue_address_budget EXPECT "the program lacks address space"
                    COMMAND ${launcher} ${limit_address_space} ${preload} ${address_budget_test} 80)
-  add_binding_test(${prefix}.locked_memory
-                   COMMAND ${launcher} sh -c [[ulimit -v 6291456 && exec "$@"]] sh ${preload} ${locked_memory_test})
+  foreach(scenario IN ITEMS freed repeated)
+    add_binding_test(${prefix}.address_budget_${scenario}_communicators
+                     COMMAND ${launcher} ${limit_address_space} ${preload} ${attachment_budget_test} ${scenario})
+  endforeach()
+  set(lock_memory ${launcher} sh -c [[ulimit -v 6291456 && exec "$@"]] sh ${preload} ${locked_memory_test})
+  add_binding_test(${prefix}.locked_memory COMMAND ${lock_memory})
+  add_binding_test(${prefix}.locked_memory_attachment
+                   COMMAND ${launcher} ${limit_address_space} ${preload} ${locked_memory_test} attach)
+  if(implementation STREQUAL openmpi)
+    add_binding_test(${prefix}.known_issue_locked_memory EXPECT "the (resident|mapped) memory exceeds"
+                     COMMAND sh -c [[! "$@"]] sh ${lock_memory} libc)
+  endif()
   foreach(cause IN ITEMS capacity unsupported)
     add_binding_test(${prefix}.known_issue_${cause} EXPECT "expected failure: a call was forwarded"
                      COMMAND ${launcher} ${preload} ${known_issue_test} ${cause})

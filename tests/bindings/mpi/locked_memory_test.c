@@ -1,8 +1,12 @@
-/* One rank of a program that calls mlockall. The program's own mappings must become resident, and no attachment. */
+/* One rank of a program that calls mlockall. The program's own mappings must become resident, and no attachment.
+   An optional argument selects another scenario:
+   attach   A communicator is attached after mlockall. See journal/mremap-hook-unmapped-the-program.md.
+   libc     The call bypasses the library. It is expected to fail; see journal/mlockall-through-libc-handle.md. */
 #define _GNU_SOURCE
 #include <errno.h>
 #include <pthread.h>
 #include <stddef.h>
+#include <string.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
 #include <unistd.h>
@@ -60,10 +64,36 @@ static void reduce_sparse_vector(unsigned char* vector) {
   MPI_Type_free(&datatype);
 }
 
+static void attach_after_locking(void) {
+  CHECK(mlockall(MCL_CURRENT | MCL_FUTURE | MCL_ONFAULT) == 0 || errno == ENOMEM || errno == EPERM);
+  MPI_Comm duplicate;
+  MPI_Comm_dup(MPI_COMM_WORLD, &duplicate);
+  int sum = 1;
+  MPI_Allreduce(MPI_IN_PLACE, &sum, 1, MPI_INT, MPI_SUM, duplicate);
+  CHECK(sum == 2);
+  MPI_Comm_free(&duplicate);
+}
+
+static void lock_through_libc_handle(void) {
+  __typeof__(&mlockall) libc_function = dlsym(dlopen("libc.so.6", RTLD_NOW), "mlockall");
+  CHECK(libc_function != NULL);
+  if (libc_function(MCL_CURRENT) != 0) {
+    CHECK(errno == ENOMEM || errno == EPERM);
+    fputs("the mapped memory exceeds ulimit -l\n", stderr);
+    _exit(1);
+  }
+  check_resident_memory();
+}
+
 int main(int argc, char** argv) {
   MPI_Init(&argc, &argv);
   pthread_t watchdog;
   CHECK(pthread_create(&watchdog, NULL, watch_resident_memory, NULL) == 0);
+  if (argc > 1) {
+    if (strcmp(argv[1], "attach") == 0) attach_after_locking();
+    if (strcmp(argv[1], "libc") == 0) lock_through_libc_handle();
+    return MPI_Finalize();
+  }
   unsigned char* vector = mmap(NULL, kStrideBytes + 1, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   CHECK(vector != MAP_FAILED && munmap(vector + getpagesize(), kStrideBytes - getpagesize()) == 0);
   reduce_sparse_vector(vector);
