@@ -19,4 +19,5 @@ That rank waited for the attachment's limit, 1 minute by default, and the others
 **Test.** `FailedSubgroup.RemainsUntilALateMemberIsRefused`.
 
 **Limit.** If all members of a host are later than the linger time, which is twice the timeout and between 5 and 60 s, they wait for the recover timeout instead of getting the cause.
-The MPI library's ranks leave an all-reduce just before they ask.
+The MPI library's ranks leave an all-reduce just before they ask. An independent model tester reproduced it with two members that were 7 s late.
+It stays open, since the remedies are the two rejected above. `KnownIssueFailedSubgroup.RefusesAHostAfterTheLingerTime` shows it.

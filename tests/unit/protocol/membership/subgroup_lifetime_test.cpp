@@ -1,4 +1,5 @@
 // When a subgroup's wait fails the job's epoch, and when an agent disposes of a closed subgroup.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "recording_host.hpp"
@@ -91,30 +92,41 @@ TEST_F(SubgroupLifetime, AHostThatMissedTheReleaseDisposesOfTheSubgroupToo) {
 }
 
 // Host 0 has rank 0 and lacks sockets. Host 1 has ranks 1 and 2.
-TEST(FailedSubgroup, RemainsUntilALateMemberIsRefused) {
-  constexpr int kRankCount = 3;
-  const auto make_host = [](int host_id) {
+class FailedSubgroup : public testing::Test {
+ protected:
+  static constexpr int kRankCount = 3;
+
+  static RecordingHost make_host(int host_id) {
     AgentCoreOptions options = make_options(host_id, 2);
     options.formation.rank_count = kRankCount;
     options.local_rank_count = 1 + host_id;
     return RecordingHost(std::move(options));
-  };
+  }
+
+  void SetUp() override {
+    for (int rank = 0; rank < kRankCount; ++rank) {
+      AgentCore& core = hosts[std::min(rank, 1)].core;
+      core.add_rank(rank);
+      core.on_rank_connected(rank, {.rank_count = kRankCount, .host_count = 2, .timeout_ns = 2'000'000'000});
+    }
+    for (int rank = 0; rank < kRankCount; ++rank) attach_rank(rank, 0);
+    ASSERT_EQ(hosts[1].epoch_ids.size(), 1U);
+    hosts[0].can_make_offer = false;
+  }
+
+  void attach_rank(int rank, std::uint64_t communicator_id) {
+    hosts[std::min(rank, 1)].core.on_attach(now, rank, ++request_count, communicator_id, {0, 1, 2});
+    run_hosts(hosts, now, 1);
+  }
+
   std::array<RecordingHost, 2> hosts = {make_host(0), make_host(1)};
   Nanoseconds now = 0;
   std::uint64_t request_count = 0;
-  const auto attach_rank = [&](int rank, std::uint64_t communicator_id) {
-    hosts[std::min(rank, 1)].core.on_attach(now, rank, ++request_count, communicator_id, {0, 1, 2});
-    run_hosts(hosts, now, 1);
-  };
-  for (int rank = 0; rank < kRankCount; ++rank) {
-    AgentCore& core = hosts[std::min(rank, 1)].core;
-    core.add_rank(rank);
-    core.on_rank_connected(rank, {.rank_count = kRankCount, .host_count = 2, .timeout_ns = 2'000'000'000});
-  }
-  for (int rank = 0; rank < kRankCount; ++rank) attach_rank(rank, 0);
-  ASSERT_EQ(hosts[1].epoch_ids.size(), 1U);
+};
 
-  hosts[0].can_make_offer = false;
+using KnownIssueFailedSubgroup = FailedSubgroup;
+
+TEST_F(FailedSubgroup, RemainsUntilALateMemberIsRefused) {
   for (const int rank : {1, 0}) attach_rank(rank, kSubgroupId);
   ASSERT_EQ(hosts[1].refusals.size(), 1U);
   run_hosts(hosts, now, 10);
@@ -125,6 +137,20 @@ TEST(FailedSubgroup, RemainsUntilALateMemberIsRefused) {
   hosts[0].can_make_offer = true;
   for (int rank = 0; rank < kRankCount; ++rank) attach_rank(rank, kSubgroupId);
   EXPECT_EQ(hosts[1].epoch_ids.size(), 2U);
+}
+
+TEST_F(FailedSubgroup, RefusesAHostWithinTheLingerTime) {
+  for (int rank = 0; rank < kRankCount; ++rank) attach_rank(rank, kSubgroupId);
+  EXPECT_EQ(hosts[1].refusals.size(), 2U);
+}
+
+// See journal/late-member-missed-a-refusal.md.
+TEST_F(KnownIssueFailedSubgroup, RefusesAHostAfterTheLingerTime) {
+  attach_rank(0, kSubgroupId);
+  ASSERT_EQ(hosts[0].refusals.size(), 1U);
+  run_hosts(hosts, now, 10);
+  for (const int rank : {1, 2}) attach_rank(rank, kSubgroupId);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(hosts[1].refusals.empty()), "refusals.empty()");
 }
 
 }  // namespace
