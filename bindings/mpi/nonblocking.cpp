@@ -4,13 +4,16 @@
 
 #include <algorithm>
 #include <atomic>
+#include <cerrno>
 #include <cfenv>
 #include <chrono>
 #include <condition_variable>
 #include <csignal>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <span>
+#include <system_error>
 #include <thread>
 #include <type_traits>
 #include <utility>
@@ -32,6 +35,9 @@ namespace {
 constexpr std::chrono::microseconds kProgressInterval{500};
 // Waking the thread would cost more than a short call, so it stays periodic for a while after the last call.
 constexpr int kMaxIdleIntervalCount = 100;
+// After mlockall(MCL_FUTURE), a default stack can exceed `ulimit -l`. It is still tried first, because a stack also
+// holds the program's thread-local variables.
+constexpr std::size_t kFallbackStackBytes = std::size_t{1} << 20U;
 
 struct NonblockingCall {
   std::shared_ptr<CommunicatorState> state;  // The program may free the communicator before the call ends.
@@ -53,7 +59,7 @@ class ProgressEngine {
  public:
   void start_call(NonblockingCall& call, const Arguments& arguments, const Reduction& reduction) {
     const std::lock_guard lock(mutex_);
-    if (!thread_.joinable()) start_thread();
+    if (!thread_) start_thread();
     std::fegetenv(&floating_point_environment_);
     call.request = start_reduction(arguments, reduction, *call.state->communicator);
     running_calls_.push_back(&call);
@@ -84,7 +90,8 @@ class ProgressEngine {
     must_stop_ = true;
     lock.unlock();
     condition_.notify_one();
-    if (thread_.joinable()) thread_.join();
+    if (thread_) ::pthread_join(*thread_, nullptr);
+    thread_.reset();
   }
 
  private:
@@ -94,8 +101,25 @@ class ProgressEngine {
     sigset_t previous_signals;
     ::sigfillset(&all_signals);
     ::pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
-    thread_ = std::thread([this] { run_thread(); });
+    const auto run_engine = [](void* engine) noexcept -> void* {
+      static_cast<ProgressEngine*>(engine)->run_thread();
+      return nullptr;
+    };
+    pthread_t thread{};
+    int error_number = ::pthread_create(&thread, nullptr, run_engine, this);
+    if (error_number == EAGAIN) {
+      pthread_attr_t attributes;
+      ::pthread_attr_init(&attributes);
+      ::pthread_attr_setstacksize(&attributes, kFallbackStackBytes);
+      error_number = ::pthread_create(&thread, &attributes, run_engine, this);
+      ::pthread_attr_destroy(&attributes);
+    }
     ::pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
+    if (error_number != 0) {
+      throw std::system_error(error_number, std::generic_category(),
+                              "cannot create the progress thread; check ulimit -l, -u and -v");
+    }
+    thread_ = thread;
   }
 
   void run_thread() {
@@ -151,7 +175,7 @@ class ProgressEngine {
   int idle_interval_count_ = 0;
   bool must_stop_ = false;
   std::condition_variable condition_;
-  std::thread thread_;
+  std::optional<pthread_t> thread_;
 };
 
 // Never destroyed: a program may call MPI from its own exit handlers, or exit while the thread runs.

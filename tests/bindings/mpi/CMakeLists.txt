@@ -72,11 +72,14 @@ foreach(implementation IN LISTS RANKSCAN_MPI_IMPLEMENTATIONS)
   endforeach()
   set(lock_memory ${launcher} sh -c [[ulimit -v 6291456 && exec "$@"]] sh ${preload} ${locked_memory_test})
   add_binding_test(${prefix}.locked_memory COMMAND ${lock_memory})
+  add_binding_test(${prefix}.locked_memory_stack COMMAND ${lock_memory} stack)
   add_binding_test(${prefix}.locked_memory_attachment
                    COMMAND ${launcher} ${limit_address_space} ${preload} ${locked_memory_test} attach)
   if(implementation STREQUAL openmpi)
     add_binding_test(${prefix}.known_issue_locked_memory EXPECT "the (resident|mapped) memory exceeds"
                      COMMAND sh -c [[! "$@"]] sh ${lock_memory} libc)
+    add_binding_test(${prefix}.known_issue_locked_memory_result EXPECT "bytes to stage a result|not applicable:"
+                     COMMAND ${lock_memory} result)
   endif()
   foreach(cause IN ITEMS capacity unsupported)
     add_binding_test(${prefix}.known_issue_${cause} EXPECT "expected failure: a call was forwarded"
