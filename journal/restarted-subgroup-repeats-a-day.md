@@ -44,7 +44,9 @@ in general which results that call uses. The repetition is missed in these cases
 | A program's own recovery makes a call of the job between the split and the loop | Every later call would need the check, in programs that may never run a loop |
 | `create_subgroup` | It reaches no other subgroup, so they cannot agree on an added call |
 | The other ranks complete no new loop in that block | It equals a valid recomputation of lost output |
-| A later block than the first is repeated, and has directories, or identities that no other rank has had | The lost process alone knew it; spreading every rank's history would let each split grow without a bound |
+| A later block than the first is repeated, and has directories, or identities or settings that no other rank has had | The lost process alone knew it; spreading every rank's history would let each split grow without a bound |
+| A program's own recovery retries after its request has waited for the check until a failure | [The wait may be a deadlock](request-deadlocks-in-the-subgroup-check.md) |
+| Unnamed days have equal results on the survivors, and the fault precedes the second split | [It equals a retry](only-unnamed-loop-refused.md) |
 | A second fault hits the added calls | Retrying the block instead would never end if its ranks leave it further apart than the timeout |
 
-**Tests.** `RestartedSubgroup.*` and `SubgroupSequence.ASubgroupWhoseRanksAllRestartDoesNotRepeatAnEarlierDay`. `KnownIssueRestartedSubgroup.*` shows the first remaining case.
+**Tests.** `RestartedSubgroup.*` and `SubgroupSequence.ASubgroupWhoseRanksAllRestartDoesNotRepeatAnEarlierDay`. `KnownIssueRestartedSubgroup.IsRefusedIfACallOfTheJobPrecedesItsLoop` shows the first remaining case.

@@ -8,9 +8,10 @@ namespace rankscan::detail {
 
 BlockFingerprint merge_fingerprints(const BlockFingerprint& first, const BlockFingerprint& second) noexcept {
   BlockFingerprint merged = std::ranges::max(first, second, {}, [](const BlockFingerprint& fingerprint) {
-    return std::tuple(fingerprint.has_loops, fingerprint.name_hash, fingerprint.result_hash);
+    return std::tuple(fingerprint.has_loops, fingerprint.configuration_hash, fingerprint.result_hash);
   });
   merged.is_rank_restarted = first.is_rank_restarted || second.is_rank_restarted;
+  merged.has_blocked_request = first.has_blocked_request || second.has_blocked_request;
   return merged;
 }
 
@@ -20,7 +21,8 @@ void BlockHistory::record_loop(const LoopName& name, std::uint64_t result_hash) 
   has_epoch_new_loop_ |= current_loops_[name].insert(result_hash).second;
 }
 
-void BlockHistory::record_job_epoch() {
+void BlockHistory::record_job_epoch(bool is_recovery) {
+  if (is_recovery) has_block_since_recovery_ = false;
   has_restarted_subgroup_ = false;
   has_epoch_loop_ = false;
   has_epoch_new_loop_ = false;
@@ -40,9 +42,13 @@ void BlockHistory::record_call_after_split() {
 void BlockHistory::finish_block() {
   has_restarted_subgroup_ = false;
   has_finished_split_ = !fingerprints_.empty();
+  has_blocked_request_ = false;
+  has_block_since_recovery_ = !first_loops_.empty() || !current_loops_.empty();
   if (current_loops_.empty()) return;
-  finished_block_hashes_.insert(hash_names(current_loops_));
-  for (const auto& [name, results] : current_loops_) finished_loop_names_.insert(name);
+  for (const NameField field : {&LoopName::hash, &LoopName::configuration}) {
+    finished_block_hashes_.insert(hash_names(current_loops_, field));
+    for (const auto& [name, results] : current_loops_) finished_loop_hashes_.insert(name.*field);
+  }
   if (first_loops_.empty()) first_loops_.swap(current_loops_);
   current_loops_.clear();
 }
@@ -51,13 +57,15 @@ std::vector<BlockFingerprint> BlockHistory::list_fingerprints(int rank, int rank
                                                               bool is_process_restarted) const {
   std::vector<BlockFingerprint> fingerprints = fingerprints_;
   fingerprints.resize(rank_count);
-  for (BlockFingerprint& fingerprint : fingerprints) fingerprint.is_rank_restarted = false;
+  for (BlockFingerprint& fingerprint : fingerprints)
+    fingerprint.is_rank_restarted = fingerprint.has_blocked_request = false;
   BlockFingerprint& own = fingerprints.at(rank);
   if (is_process_restarted && !has_finished_split_) {
     own.is_rank_restarted = true;
   } else if (!own.has_loops) {
     own = make_fingerprint(first_loops_);
   }
+  own.has_blocked_request = has_blocked_request_;
   return fingerprints;
 }
 
@@ -65,6 +73,7 @@ void BlockHistory::record_split(int rank, std::vector<BlockFingerprint> fingerpr
   rank_ = rank;
   fingerprints_ = std::move(fingerprints);
   if (std::ranges::none_of(fingerprints_, &BlockFingerprint::has_loops)) return;
+  if (!is_in_block() && std::ranges::any_of(fingerprints_, &BlockFingerprint::has_blocked_request)) return;
   std::set<int> restarted_colors;
   for (std::size_t member = 0; member < colors.size(); ++member) {
     if (colors[member] >= 0 && fingerprints_[member].is_rank_restarted) restarted_colors.insert(colors[member]);
@@ -75,14 +84,16 @@ void BlockHistory::record_split(int rank, std::vector<BlockFingerprint> fingerpr
   has_restarted_subgroup_ |= !restarted_colors.empty();
 }
 
-std::uint64_t BlockHistory::hash_names(const LoopResults& loops) {
+std::uint64_t BlockHistory::hash_names(const LoopResults& loops, NameField field) {
   std::uint64_t hash = 0;
-  for (const auto& [name, results] : loops) hash += name.hash;
+  for (const auto& [name, results] : loops) hash += name.*field;
   return hash;
 }
 
 BlockFingerprint BlockHistory::make_fingerprint(const LoopResults& loops) {
-  BlockFingerprint fingerprint{.has_loops = !loops.empty(), .name_hash = static_cast<std::uint32_t>(hash_names(loops))};
+  BlockFingerprint fingerprint{
+      .has_loops = !loops.empty(),
+      .configuration_hash = static_cast<std::uint32_t>(hash_names(loops, &LoopName::configuration))};
   for (const auto& [name, results] : loops) {
     for (const std::uint64_t result : results) fingerprint.result_hash += static_cast<std::uint32_t>(result);
   }
@@ -102,25 +113,37 @@ BlockReport BlockHistory::make_report() const {
   const BlockFingerprint& first = fingerprints_.at(rank_);
   if (!first.is_rank_restarted) return {};
   const BlockFingerprint current = make_fingerprint(current_loops_);
-  // Another subgroup may have had the same configuration with another directory.
-  return {.name_hash = first.has_loops && has_loop(LoopNaming::kDirectory) ? 0 : hash_names(current_loops_),
-          .repeats_first_block = first.has_loops && current.name_hash == first.name_hash &&
+  // Another subgroup may have had the same configuration with another directory, or the same identity with other
+  // settings.
+  return {.name_hash = first.has_loops ? 0 : hash_names(current_loops_, &LoopName::hash),
+          .configuration_hash = first.has_loops && has_loop(LoopNaming::kDirectory)
+                                    ? 0
+                                    : hash_names(current_loops_, &LoopName::configuration),
+          .repeats_first_block = first.has_loops && current.configuration_hash == first.configuration_hash &&
                                  (current.result_hash == first.result_hash || is_block_unnamed()),
           .is_unnamed = is_block_unnamed()};
+}
+
+bool BlockHistory::has_passed_block(std::uint64_t block_hash, NameField field) const {
+  const auto is_new = [&](const auto& loop) { return !finished_loop_hashes_.contains(loop.first.*field); };
+  return finished_block_hashes_.contains(block_hash) && std::ranges::any_of(current_loops_, is_new);
 }
 
 bool BlockHistory::is_earlier_block(const BlockReport& report) const {
   // In the second case this rank may have had no loop in the block at which the program's own retry has begun.
   if (fingerprints_.at(rank_).is_rank_restarted || (!is_in_block() && !has_epoch_loop_ && first_loops_.empty()))
     return false;
-  const auto has_new_result = [this](const auto& loop) {
+  const auto is_result_new = [this](const auto& loop) {
     const auto first = first_loops_.find(loop.first);
     return first == first_loops_.end() || !std::ranges::includes(first->second, loop.second);
   };
-  const auto has_new_name = [this](const auto& loop) { return !finished_loop_names_.contains(loop.first); };
-  return (report.repeats_first_block && (is_block_unnamed() || std::ranges::any_of(current_loops_, has_new_result))) ||
-         (finished_block_hashes_.contains(report.name_hash) &&
-          (report.is_unnamed || std::ranges::any_of(current_loops_, has_new_name)));
+  const bool has_new_result = std::ranges::any_of(current_loops_, is_result_new);
+  // Otherwise the program's own retry has returned to its only block.
+  const bool may_be_later_block = has_new_result || is_in_block() || has_later_split_;
+  return (report.repeats_first_block && (is_block_unnamed() ? may_be_later_block : has_new_result)) ||
+         (report.is_unnamed && may_be_later_block && finished_block_hashes_.contains(report.configuration_hash)) ||
+         has_passed_block(report.name_hash, &LoopName::hash) ||
+         has_passed_block(report.configuration_hash, &LoopName::configuration);
 }
 
 }  // namespace rankscan::detail

@@ -14,8 +14,9 @@ namespace rankscan::detail {
 // subgroups may have different loops.
 struct BlockFingerprint {
   bool has_loops = false;
-  bool is_rank_restarted = false;  // Its process has not ended a block with a split() since it was restarted.
-  std::uint32_t name_hash = 0;
+  bool is_rank_restarted = false;    // Its process has not ended a block with a split() since it was restarted.
+  bool has_blocked_request = false;  // See BlockHistory::record_blocked_request.
+  std::uint32_t configuration_hash = 0;
   std::uint32_t result_hash = 0;
 };
 
@@ -27,14 +28,17 @@ enum class LoopNaming : std::uint8_t { kNone, kDirectory, kIdentity };
 
 struct LoopName {
   LoopNaming naming = LoopNaming::kNone;
-  std::uint64_t hash = 0;  // Of the identity, or without one of the configuration.
+  std::uint64_t hash = 0;           // Of the identity, or without one of the configuration.
+  std::uint64_t configuration = 0;  // Includes the identity.
 
   auto operator<=>(const LoopName&) const = default;  // NOLINT(modernize-use-nullptr): a false positive.
 };
 
 // The loops of a restarted rank's current block. All fields are zero for any other rank.
 struct BlockReport {
-  std::uint64_t name_hash = 0;  // 0 if an equal block of another rank is no evidence of a repetition.
+  // Each hash is 0 if an equal one of another rank is no evidence of a repetition.
+  std::uint64_t name_hash = 0;
+  std::uint64_t configuration_hash = 0;
   bool repeats_first_block = false;
   bool is_unnamed = false;
 };
@@ -48,7 +52,11 @@ class BlockHistory {
   void end_block(bool is_final);
   // Ends a block outside run_with_recovery.
   void record_call_after_split();
-  void record_job_epoch();
+  void record_job_epoch(bool is_recovery);
+  void begin_split() { has_later_split_ |= has_block_since_recovery_; }
+  // A nonblocking call has waited for check_restarted_subgroups until a failure. That wait may be a deadlock, so all
+  // ranks omit the check in further attempts of the block.
+  void record_blocked_request() { has_blocked_request_ = true; }
 
   // This rank's input to split(), by rank.
   [[nodiscard]] std::vector<BlockFingerprint> list_fingerprints(int rank, int rank_count,
@@ -71,9 +79,12 @@ class BlockHistory {
 
  private:
   using LoopResults = std::map<LoopName, std::set<std::uint64_t>>;  // The hashes of the results.
+  using NameField = std::uint64_t LoopName::*;
 
   static BlockFingerprint make_fingerprint(const LoopResults& loops);
-  static std::uint64_t hash_names(const LoopResults& loops);
+  static std::uint64_t hash_names(const LoopResults& loops, NameField field);
+  // True if a finished block has `block_hash`, and a loop of the current block is in no finished one.
+  [[nodiscard]] bool has_passed_block(std::uint64_t block_hash, NameField field) const;
   [[nodiscard]] bool has_loop(LoopNaming naming) const;
   [[nodiscard]] bool is_block_unnamed() const;
   void finish_block();
@@ -82,11 +93,14 @@ class BlockHistory {
   std::uint64_t ended_block_count_ = 0;
   LoopResults first_loops_;
   LoopResults current_loops_;
-  std::set<std::uint64_t> finished_block_hashes_;  // See hash_names.
-  std::set<LoopName> finished_loop_names_;
+  std::set<std::uint64_t> finished_block_hashes_;  // See hash_names. Both sets hold the values of both fields.
+  std::set<std::uint64_t> finished_loop_hashes_;
   std::vector<BlockFingerprint> fingerprints_;  // By rank, from the latest split().
   int rank_ = 0;
-  bool has_finished_split_ = false;  // A block has ended since the first split().
+  bool has_finished_split_ = false;        // A block has ended since the first split().
+  bool has_block_since_recovery_ = false;  // One has ended, with or after the first loop.
+  bool has_later_split_ = false;           // A split() has followed such a block, so it was no retry.
+  bool has_blocked_request_ = false;
   bool has_restarted_subgroup_ = false;
   bool has_epoch_loop_ = false;
   bool has_epoch_new_loop_ = false;

@@ -56,7 +56,7 @@ struct SubgroupLoopHistory {
     if (is_recovery) has_loop_since_recovery = false;
     recovery_count = job_recovery_count;
     first_recovery_count = first_recovery_count.value_or(job_recovery_count);
-    blocks.record_job_epoch();
+    blocks.record_job_epoch(is_recovery);
   }
 
   void begin_block() {
@@ -78,6 +78,7 @@ struct SubgroupLoopHistory {
   std::vector<BlockFingerprint> begin_split(int rank, int rank_count) {
     const std::lock_guard lock(mutex);
     is_between_loops = has_loop_since_recovery;
+    blocks.begin_split();
     return blocks.list_fingerprints(rank, rank_count, first_recovery_count.value_or(0) > 0);
   }
 
@@ -105,6 +106,7 @@ Status make_sequence_error(int restarted_rank, std::string_view cause);
 
 // Collective, at the end of a block. Fails `job` with the returned kInvalidArgument if a subgroup of restarted ranks
 // may have repeated an earlier block. If a fault interrupts the check, the next call returns that failure.
-Status check_restarted_subgroups(Communicator& job);
+// `is_request` is true if the check delays a nonblocking call.
+Status check_restarted_subgroups(Communicator& job, bool is_request = false);
 
 }  // namespace rankscan::detail

@@ -1,5 +1,7 @@
 #include "loop/loop_key.hpp"
 
+#include <algorithm>
+
 #include "base/loop_state.hpp"
 #include "loop/exception_status.hpp"
 #include "loop/storage/checksum.hpp"
@@ -48,9 +50,12 @@ detail::ResultHashes LoopCall::hash_result(Communicator& communicator, std::span
 
 detail::LoopName LoopCall::get_name() const {
   const OutputOptions& output = options_.output;
-  if (output.identity.empty())
-    return {output.directory.empty() ? detail::LoopNaming::kNone : detail::LoopNaming::kDirectory, configuration_};
-  detail::LoopName name{detail::LoopNaming::kIdentity};
+  // The Python package adds this key to every loop.
+  if (std::ranges::all_of(output.identity, [](const auto& entry) { return entry.first == "carry type"; })) {
+    return {output.directory.empty() ? detail::LoopNaming::kNone : detail::LoopNaming::kDirectory, configuration_,
+            configuration_};
+  }
+  detail::LoopName name{.naming = detail::LoopNaming::kIdentity, .configuration = configuration_};
   for (const auto& [key, value] : output.identity) {
     name.hash += storage::compute_checksum(std::as_bytes(std::span(value)),
                                            storage::compute_checksum(std::as_bytes(std::span(key))));

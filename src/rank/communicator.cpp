@@ -39,9 +39,9 @@ Status begin_job_epoch(Communicator& job, runtime::CommunicatorState& state) try
 }
 
 // Precedes the job's first call after a split() outside run_with_recovery. That call returns any failure.
-[[gnu::cold]] void check_block(Communicator& job, detail::LoopState& state) {
+[[gnu::cold]] void check_block(Communicator& job, detail::LoopState& state, bool is_request) {
   state.must_check_block = false;
-  static_cast<void>(detail::check_restarted_subgroups(job));
+  static_cast<void>(detail::check_restarted_subgroups(job, is_request));
   state.is_block_open = true;
 }
 
@@ -111,7 +111,7 @@ Status Communicator::recover() {
 }
 
 [[gnu::hot]] Status Communicator::run(const Call& call) {
-  if (state_->get_loop_state().must_check_block) check_block(*this, state_->get_loop_state());
+  if (state_->get_loop_state().must_check_block) check_block(*this, state_->get_loop_state(), /*is_request=*/false);
   protocol::PendingCall& pending = state_->start(call);
   Status status = state_->wait(pending);
   state_->release(pending);
@@ -120,7 +120,7 @@ Status Communicator::recover() {
 }
 
 [[gnu::hot]] Request Communicator::start(const Call& call, std::shared_ptr<const void> owner) {
-  if (state_->get_loop_state().must_check_block) check_block(*this, state_->get_loop_state());
+  if (state_->get_loop_state().must_check_block) check_block(*this, state_->get_loop_state(), /*is_request=*/true);
   return {state_, &state_->start(call), std::move(owner)};
 }
 

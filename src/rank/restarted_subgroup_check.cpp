@@ -12,8 +12,8 @@ namespace {
 
 // Each report is non-zero on one rank only, so an all-reduce gathers them.
 BlockReport merge_reports(const BlockReport& lower, const BlockReport& upper) noexcept {
-  return {lower.name_hash | upper.name_hash, lower.repeats_first_block || upper.repeats_first_block,
-          lower.is_unnamed || upper.is_unnamed};
+  return {lower.name_hash | upper.name_hash, lower.configuration_hash | upper.configuration_hash,
+          lower.repeats_first_block || upper.repeats_first_block, lower.is_unnamed || upper.is_unnamed};
 }
 
 }  // namespace
@@ -25,20 +25,26 @@ Status make_sequence_error(int restarted_rank, std::string_view cause) {
                   restarted_rank, cause)};
 }
 
-Status check_restarted_subgroups(Communicator& job) {
+Status check_restarted_subgroups(Communicator& job, bool is_request) {
   SubgroupLoopHistory& history = SubgroupLoopHistory::get_instance();
   std::unique_lock lock(history.mutex);
   if (!history.blocks.has_restarted_subgroup()) return {};
   const BlockHistory blocks = history.blocks;
   lock.unlock();
+  const auto abandon_check = [&] {
+    lock.lock();
+    if (is_request) history.blocks.record_blocked_request();
+    return Status();
+  };
 
   std::vector<BlockReport> reports(job.size());
   reports[job.rank()] = blocks.make_report();
   const auto operation = make_operator("block-reports", BlockReport{}, &merge_reports, {.is_exact = true});
-  if (!job.all_reduce(reports, reports, operation).ok()) return {};
+  if (!job.all_reduce(reports, reports, operation).ok()) return abandon_check();
   const auto report = std::ranges::find_if(reports, std::bind_front(&BlockHistory::is_earlier_block, &blocks));
   std::array<std::int64_t, 1> rank{report - reports.begin()};
-  if (!job.all_reduce(rank, rank, make_min_operator<std::int64_t>()).ok() || rank[0] == job.size()) return {};
+  if (!job.all_reduce(rank, rank, make_min_operator<std::int64_t>()).ok()) return abandon_check();
+  if (rank[0] == job.size()) return {};
   Status error = make_sequence_error(static_cast<int>(rank[0]),
                                      "of the job was restarted with all ranks of its subgroup, and may have repeated "
                                      "earlier step loops while other ranks ran later ones");

@@ -224,6 +224,26 @@ def check_killed_rank_in_a_subgroup_callback():
     assert world.get_recovery_count() == 1
 
 
+def check_killed_rank_between_unnamed_subgroup_loops():
+    def run_day(day):
+        while True:
+            try:
+                with world.split(0) as group:
+                    run_loop([0], None, lambda *arguments: [day if world.rank == 2 else 1], lambda *arguments: None,
+                             communicator=group, operator=rankscan.SUM)
+                return world.barrier()
+            except rankscan.Error as error:
+                if not error.is_transient:
+                    raise
+                world.recover()
+
+    with pytest.raises(rankscan.Error, match="rank 2 of the subgroup was restarted"):
+        run_day(1)
+        if world.rank == 2 and world.get_recovery_count() == 0:
+            os.kill(os.getpid(), signal.SIGKILL)
+        run_day(2)
+
+
 def check_interrupt_in_a_speculated_step():
     def interrupt_if_mispredicted(step, total, vector):
         if world.rank == 0 and total != step * world.size:

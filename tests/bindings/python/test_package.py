@@ -70,7 +70,8 @@ def test_sigterm_to_the_only_launcher_requests_a_stop(name, expected):
 @pytest.mark.parametrize("name", ["windows", "exceptions", "invalid_arguments", "stop_and_resume", "killed_ranks",
                                   "interrupt_in_a_speculated_step", "exit_during_a_daemon_loop",
                                   "lack_of_memory_on_one_rank", "killed_rank_in_a_subgroup_callback",
-                                  "resume_with_other_padding", "interrupt_in_the_operator"])
+                                  "resume_with_other_padding", "interrupt_in_the_operator",
+                                  "killed_rank_between_unnamed_subgroup_loops"])
 def test_step_loop(name, tmp_path):
     restart_count = 2 if name.startswith("killed_rank") else 0
     run_command(BUILD_DIRECTORY / "bin/rankscan", "run", "-n", "3", "--timeout", "30s", "--virtual-nodes", "2",

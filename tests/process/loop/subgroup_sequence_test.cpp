@@ -347,6 +347,28 @@ class RestartedSubgroup : public ManualSubgroupRecovery {
     return run_with_recovery(job, [&] { run_named_day(job, day, prefix); });
   }
 
+  static Status run_sized_block(Communicator& job, const std::string& identity, std::uint64_t step_count) {
+    StepLoopOptions options{.step_count = step_count};
+    options.output.identity = {{"name", identity}};
+    const auto do_nothing = [](auto&&...) { return 0; };
+    return run_with_recovery(job, [&] {
+      if (std::optional<Communicator> group = job.split(job.rank() / 2))
+        StepLoop(*group, make_sum_operator<int>(), options).run({0}, do_nothing, do_nothing, do_nothing);
+      job.barrier().throw_if_failed();
+    });
+  }
+
+  // Rank 2 processes the other subgroup's previous day. It is killed before `last_day`, and omits the finished days.
+  Status run_pipeline(Communicator& job, int last_day) const {
+    const int stage = job.rank() / 2;
+    Status status;
+    for (int day = job.get_recovery_count() == 0 ? 1 : last_day; day <= last_day && status.ok(); ++day) {
+      if (day == last_day) kill_once(job, 2);
+      status = run_sized_block(job, std::to_string(day - stage), 10 + stage);
+    }
+    return status;
+  }
+
   static void expect_repetition_error(Communicator& job, const Status& status) {
     EXPECT_EQ(status.code(), StatusCode::kInvalidArgument);
     EXPECT_THAT(status.message(), HasSubstr("rank 2 of the job was restarted with all ranks of its subgroup"));
@@ -465,7 +487,87 @@ TEST_F(RestartedSubgroup, IsRefusedAfterARestartBetweenTheFirstTwoDaysWithoutIde
   for (int rank = 0; rank < 3; ++rank) EXPECT_THAT(records.at(rank), testing::ElementsAre("day 1"));
 }
 
+TEST_F(RestartedSubgroup, IsRefusedIfDaysWithOneIdentityHaveDifferentSettings) {
+  run_on_ranks(kOptions, [&](Communicator& job) {
+    Status status = run_sized_block(job, "model", 10);
+    kill_once(job, 2);
+    if (job.get_recovery_count() == 0) status = run_sized_block(job, "model", 20);
+    expect_repetition_error(job, status);
+  });
+}
+
+TEST_F(RestartedSubgroup, MayOmitADayWithTheSameIdentityAndOtherSettings) {
+  run_on_ranks(kOptions, [&](Communicator& job) {
+    if (job.get_recovery_count() == 0) run_sized_block(job, "model", 10).throw_if_failed();
+    kill_once(job, 2);
+    run_sized_block(job, "model", 20).throw_if_failed();
+  });
+}
+
+TEST_F(RestartedSubgroup, IsRefusedAfterItsFirstDayIfEachSubgroupHasItsOwnSettings) {
+  run_on_ranks(kOptions, [&](Communicator& job) {
+    Status status = run_sized_block(job, "1", 10 + job.rank() / 2);
+    kill_once(job, 2);
+    if (job.get_recovery_count() == 0) status = run_sized_block(job, "2", 10 + job.rank() / 2);
+    expect_repetition_error(job, status);
+  });
+}
+
+TEST_F(RestartedSubgroup, MayUseAnEarlierIdentityOfAnotherPipelineStage) {
+  run_on_ranks(kOptions, [&](Communicator& job) { run_pipeline(job, 3).throw_if_failed(); });
+}
+
+TEST_F(RestartedSubgroup, MayRetryTheOnlyUnnamedLoopAfterItsBarrierHasSucceeded) {
+  run_on_ranks(kOptions, [&](Communicator& job) {
+    retry_attempt(job, [&] {
+      run_loop(job, {}, job.rank() / 2);
+      kill_once(job, 2);
+      job.barrier().throw_if_failed();
+    }).throw_if_failed();
+  });
+}
+
+TEST_F(RestartedSubgroup, IsRefusedBetweenTwoUnnamedDaysWithoutRunWithRecovery) {
+  run_on_ranks(kOptions, [&](Communicator& job) {
+    const auto run_attempt = [&] { run_loop(job, {}, job.rank() / 2); };
+    Status status = retry_attempt(job, run_attempt);
+    kill_once(job, 2);
+    if (job.get_recovery_count() == 0) status = retry_attempt(job, run_attempt);
+    expect_repetition_error(job, status);
+  });
+}
+
+// Rank 0 starts its request before the subgroup's barrier, and rank 1 after it.
+TEST_F(RestartedSubgroup, RecoversIfARequestOfTheJobOverlapsACallOfASubgroup) {
+  run_on_ranks("-n 3 --max-restarts 1 --timeout 2s", [&](Communicator& job) {
+    const auto operation = make_sum_operator<int>();
+    DepositLoop loop;
+    loop.options.output.identity = {{"day", "1"}};
+    retry_attempt(job, [&] {
+      ASSERT_LT(job.get_recovery_count(), 6U);
+      Communicator group = job.split(job.rank() / 2).value();
+      loop.run_and_check(group);
+      std::array<int, 1> total{1};
+      if (job.rank() != 0) group.barrier().throw_if_failed();
+      Request request = job.start_all_reduce(total, total, operation);
+      if (job.rank() == 0) group.barrier().throw_if_failed();
+      request.wait().throw_if_failed();
+      EXPECT_EQ(total[0], 3);
+      kill_once(job, 2);
+      job.barrier().throw_if_failed();
+    }).throw_if_failed();
+  });
+}
+
 using KnownIssueRestartedSubgroup = RestartedSubgroup;
+
+// The survivors see the same as in IsRefusedAfterItsFirstDayIfEachSubgroupHasItsOwnSettings.
+TEST_F(KnownIssueRestartedSubgroup, MayUseAnIdentityOfAnotherPipelineStageAfterItsFirstDay) {
+  const Records records =
+      run_on_ranks(kOptions, [&](Communicator& job) { print_record(describe_status(run_pipeline(job, 2))); });
+  if (is_rank_process()) return;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(records.at(0).at(0), describe_status({})), "with all ranks of its subgroup");
+}
 
 // See journal/restarted-subgroup-repeats-a-day.md.
 TEST_F(KnownIssueRestartedSubgroup, IsRefusedIfACallOfTheJobPrecedesItsLoop) {
