@@ -103,7 +103,7 @@ class Agent final : private protocol::AgentPlatform {
   void on_message(int job_rank, const job::AttachRequest& request);
   void on_message(int job_rank, const job::CancelRequest& request);
   void on_message(int job_rank, const job::FailureNotice& notice);
-  void on_message(int job_rank, const job::FaultReceipt& /*receipt*/) { core_.on_fault_returned(job_rank); }
+  void on_message(int job_rank, const job::FaultReceipt& receipt) { core_.on_fault_returned(job_rank, receipt.code); }
   void on_message(int job_rank, const job::CloseNotice& notice);
   void on_message(int job_rank, const job::CompletionNotice& notice);
   void on_message(int job_rank, const job::ReplicationRequest& request);

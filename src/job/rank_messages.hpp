@@ -56,9 +56,9 @@ struct FailureNotice {
   std::uint64_t epoch_id = 0;
 };
 
-// A call has returned a transient failure, so the program expects restarted ranks. Sent once in each epoch.
+// A call has returned a failure to the program. Sent once in each epoch.
 struct FaultReceipt {
-  static auto get_fields(auto& /*self*/) { return std::tie(); }
+  StatusCode code = StatusCode::kOk;  // kOk if a call of the job has succeeded after a subgroup's failure.
 };
 
 struct CloseNotice {

@@ -177,14 +177,18 @@ bool CommunicatorState::test(protocol::PendingCall& pending) {
       detail::SubgroupLoopHistory::get_instance().record_call_after_split();
     }
     if (progress_ != nullptr && pending.outcome->ok()) progress_->call_count.fetch_add(1, std::memory_order_relaxed);
-    if (!pending.outcome->ok()) acknowledge_fault(*pending.outcome);
+    if (!pending.outcome->ok() || session_->get_subgroup_fault_flag().load(std::memory_order_relaxed))
+      acknowledge_outcome(*pending.outcome);
     if (trace_) trace_->record_call(pending.call, pending.sequence, pending.start_time, *pending.outcome);
   }
   return *pending.outcome;
 }
 
-void CommunicatorState::acknowledge_fault(const Status& failure) {
-  if (failure.is_transient() && !std::exchange(is_fault_acknowledged_, true)) session_->acknowledge_fault();
+void CommunicatorState::acknowledge_outcome(const Status& outcome) {
+  if (is_fault_acknowledged_ || (outcome.ok() && loop_state_.is_subgroup)) return;
+  is_fault_acknowledged_ = !outcome.ok();
+  session_->get_subgroup_fault_flag().store(loop_state_.is_subgroup, std::memory_order_relaxed);
+  session_->acknowledge_fault(outcome.code());
 }
 
 Status CommunicatorState::recover() {

@@ -68,7 +68,7 @@ class CommunicatorState {
   static constexpr std::uint64_t kMaxRetainedBytes = std::uint64_t{16} << 20U;
 
   void attach();
-  void acknowledge_fault(const Status& failure);
+  void acknowledge_outcome(const Status& outcome);
   protocol::PendingCall& allocate_call(StatusCode argument_error_code);
   protocol::PendingCall& enqueue_call(const Call& call, protocol::BatchInput batch, StatusCode argument_error_code);
   void add_to_group(protocol::PendingCall& pending, const Call& call);

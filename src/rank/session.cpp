@@ -39,7 +39,7 @@ class AgentSession final : public Session {
   void notify_failure(std::uint64_t communicator_id, std::uint64_t epoch_id) noexcept override {
     send_message(job::FailureNotice{communicator_id, epoch_id});
   }
-  void acknowledge_fault() noexcept override { send_message(job::FaultReceipt{}); }
+  void acknowledge_fault(StatusCode code) noexcept override { send_message(job::FaultReceipt{code}); }
   void declare_job_complete() noexcept override;
   StatusCode replicate_records(const detail::RecordReplication& replication) override;
   void close(std::uint64_t communicator_id) noexcept override { send_message(job::CloseNotice{communicator_id}); }

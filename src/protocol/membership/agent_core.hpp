@@ -26,8 +26,8 @@ class AgentCore {
   // Names one of the host's initial ranks.
   void add_rank(int job_rank);
   void on_rank_connected(int job_rank, const JobSettings& settings, const std::optional<RankProcess>& process = {});
-  // A call of the rank has returned a transient failure.
-  void on_fault_returned(int job_rank) { context_.programs[job_rank].record_fault(); }
+  // A call of the rank has returned `code`. kOk revokes an earlier failure.
+  void on_fault_returned(int job_rank, StatusCode code) { context_.programs[job_rank].record_outcome(code); }
   // The rank's command has ended, so its next connection is that of a restart.
   void forget_programs(int job_rank) { context_.programs.erase(job_rank); }
   // `job_ranks` are the members of a sub-communicator, in order. They are empty in a recovery.

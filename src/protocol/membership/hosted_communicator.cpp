@@ -358,6 +358,7 @@ void HostedCommunicator::begin_epoch(Nanoseconds now) {
     // No failed call has told a reconnecting rank that this one begins its program again.
     const bool is_unreported_restart =
         epoch_membership_->policy.has_reconnecting_rank && context_.programs[job_rank].is_restarted();
+    if (is_job_communicator()) context_.programs[job_rank].set_restart_unreported(is_unreported_restart);
     if (is_unreported_restart || !is_waiting) {
       const char* const event = is_waiting ? "was restarted, and other ranks are in a later connect()"
                                            : "left while the communicator was being formed";

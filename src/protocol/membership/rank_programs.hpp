@@ -7,6 +7,8 @@
 #include <set>
 #include <utility>
 
+#include "rankscan/status.hpp"
+
 namespace rankscan::protocol {
 
 struct RankPrograms {
@@ -62,7 +64,9 @@ class ProgramHistory {
     if (!process_id_) {
       *this = {};
     } else if (!is_same_process) {
-      if (std::exchange(is_healthy_, false)) finished_runs_.emplace(programs_.command_hash, programs_.input_hash);
+      if (std::exchange(is_healthy_, false) && !has_failed_call_)
+        finished_runs_.emplace(programs_.command_hash, programs_.input_hash);
+      is_process_lost_ = true;
       ++programs_.index;
       if (programs_.input_hash != process.input_hash) ++programs_.input_index;
     }
@@ -77,14 +81,26 @@ class ProgramHistory {
     is_healthy_ = true;
     is_reconnecting_ = false;
     is_process_lost_ = false;
+    has_failed_call_ = false;
   }
+  void record_outcome(StatusCode code) {
+    has_failed_call_ = code != StatusCode::kOk;
+    if (!has_failed_call_) {
+      is_healthy_ = true;
+    } else if (Status(code, "").is_transient()) {
+      is_restart_unreported_ = false;
+      record_fault();
+    }
+  }
+  // True if the job's new epoch is failed because of this rank's restart. The program may close it without a call.
+  void set_restart_unreported(bool is_unreported) { is_restart_unreported_ = is_unreported; }
   // A call has returned a transient failure, or an epoch was refused.
   void record_fault() { is_healthy_ = false; }
   // A process has ended without closing the job's communicator.
   void record_process_loss() { is_process_lost_ = true; }
 
   // The rank may be at an earlier point of its program than the others.
-  [[nodiscard]] bool is_restarted() const { return !has_had_epoch_ || is_process_lost_; }
+  [[nodiscard]] bool is_restarted() const { return !has_had_epoch_ || is_process_lost_ || is_restart_unreported_; }
   [[nodiscard]] bool is_reconnecting() const { return is_reconnecting_; }
   [[nodiscard]] RankPrograms get_programs() const {
     RankPrograms programs = programs_;
@@ -98,12 +114,14 @@ class ProgramHistory {
  private:
   std::optional<int> process_id_;
   RankPrograms programs_;  // Without flags.
-  // The command and input hashes of the earlier processes that were healthy at their end.
+  // The command and input hashes of the earlier processes that ended healthy and without a failed call.
   std::set<std::pair<std::uint64_t, std::uint64_t>> finished_runs_;
   bool has_had_epoch_ = false;
   bool is_healthy_ = false;  // The process has had an epoch, and has learned of no fault since.
   bool is_reconnecting_ = false;
-  bool is_process_lost_ = false;  // Since the latest epoch.
+  bool is_process_lost_ = false;  // Or replaced, since the latest epoch.
+  bool has_failed_call_ = false;  // Since the latest epoch.
+  bool is_restart_unreported_ = false;
 };
 
 }  // namespace rankscan::protocol

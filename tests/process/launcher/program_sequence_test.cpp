@@ -91,6 +91,25 @@ TEST_P(ProgramSequence, ARestartedRankJoinsNoRunThatReopensItsStandardInputBefor
       restart_in_second_run(GetParam(), R"(run() { "$@" </dev/null; }; <"$1/first" run )", R"(<"$1/second" run )"));
 }
 
+TEST_P(ProgramSequence, ARestartedRankJoinsNoSecondRunAfterAFailedSubgroupCallInTheFirst) {
+  expect_refusal(restart_in_second_run(GetParam(), "RECOVERING_RANK_FAILED_CALL=subgroup ", ""));
+}
+
+TEST_P(ProgramSequence, ARestartedRankJoinsTheRetryAfterAPermanentFailure) {
+  expect_finished(run_script(GetParam() + " --max-restarts 1", R"(
+      [ "$RANKSCAN_RESTART_COUNT" != 0 ] || RECOVERING_RANK_FAILED_CALL=job "$0" fault=kill victim=1 faults=2
+      exec "$0" fault=kill victim=1 faults=2)"),
+                  3, 2);
+}
+
+TEST_P(ProgramSequence, ARetryBetweenTwoConnectionsFailsTheFirstCallOfTheSecond) {
+  const ProcessResult result = run_script(GetParam(), R"(
+      [ "$RANKSCAN_RANK" != 1 ] || RECOVERING_RANK_KILL_AFTER_CLOSE=1 "$0" connections=2 recover=0
+      "$0" connections=2 recover=0)");
+  EXPECT_EQ(result.exit_status, 1) << result;
+  EXPECT_EQ(find_matches(result.standard_output, "finished recoveries").size(), 3U) << result;
+}
+
 TEST_P(ProgramSequence, AScriptMayRepeatACommandLineAfterARestartInItsFirstRun) {
   const std::string program = R"("$0" fault=kill victim=1)";
   const ProcessResult result = run_script(GetParam() + " --max-restarts 1", program + " && " + program);
@@ -198,6 +217,26 @@ TEST(KnownIssueProgramSequence, AProgramThatFailsBeforeConnectIsNotReplacedByThe
 // Nothing distinguishes the second run from a retry that exports its attempt number.
 TEST(KnownIssueProgramSequence, ARankThatContinuesWithAnotherEnvironmentJoinsNoRecoveryOfTheFirstRun) {
   const ProcessResult result = run_script("", R"(DAY=1 "$0" fault=kill victim=1 || DAY=2 "$0" fault=kill victim=1)");
+  ASSERT_TRUE(result.exit_status == 0 || result.exit_status == 1) << result;
+  const std::size_t success_count = find_matches(result.standard_output, "finished recoveries").size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(success_count, 0U), "success_count");
+}
+
+// Rank 1 fails after the last call of day 1. Nothing distinguishes its retry from day 2.
+TEST(KnownIssueProgramSequence, ARetryAfterTheLastCallJoinsNoSecondRun) {
+  const ProcessResult result = run_script("", R"(
+      if DAY=1 "$0" && [ "$RANKSCAN_RANK" != 1 ]; then DAY=2 "$0"; else DAY=1 "$0"; fi)");
+  const std::size_t success_count = find_matches(result.standard_output, "finished recoveries").size();
+  ASSERT_TRUE(success_count == 3 || success_count == 6) << result;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(success_count, 3U), "success_count");
+}
+
+// The first run ends after a failed call on all ranks, so the second looks like its retry.
+TEST(KnownIssueProgramSequence, ARestartedRankJoinsNoSecondRunAfterAnIgnoredFailure) {
+  const ProcessResult result = run_script("--max-restarts 1", R"(
+      [ "$RANKSCAN_RESTART_COUNT" = 0 ] || DAY=1 exec "$0" fault=kill victim=1 faults=2
+      DAY=1 RECOVERING_RANK_FAILED_CALL=job "$0" fault=kill victim=1 faults=2
+      DAY=2 exec "$0" fault=kill victim=1 faults=2)");
   ASSERT_TRUE(result.exit_status == 0 || result.exit_status == 1) << result;
   const std::size_t success_count = find_matches(result.standard_output, "finished recoveries").size();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(success_count, 0U), "success_count");

@@ -93,6 +93,18 @@ class KillInLaterConnect : public DepositLoopTest {
   }
 };
 
+TEST_F(KillInLaterConnect, FailsTheFirstCallAfterAConnectionWithoutCalls) {
+  run_processes(kLaunch, [&] {
+    const auto run_day = [&](int day) {
+      static_cast<void>(connect_for_day(day));
+      return Communicator::connect().barrier();
+    };
+    Status status = run_day(0);
+    if (status.ok()) status = run_day(1);
+    EXPECT_EQ(status.code(), StatusCode::kRankFailed) << status.message();
+  });
+}
+
 TEST_F(KillInLaterConnect, FailsTheFirstCallOfAllRanks) {
   run_processes(kLaunch, [&] {
     Status status = connect_for_day(0).barrier();

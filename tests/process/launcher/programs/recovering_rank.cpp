@@ -8,11 +8,16 @@
 //                  environment variable RECOVERING_RANK_FAULT.
 //   victim_stride=N  The victim of each further epoch is N ranks higher. Default 0.
 //   recover=0      Exits with status 1 after a failure, instead of recovering.
+//   connections=N  Connects and runs N times. Default 1. With RECOVERING_RANK_KILL_AFTER_CLOSE, dies after the first.
 //   worker=1       Forks a child after connect(), which sleeps until its process group is killed.
 //   locale=1       Selects a global locale that separates thousands by spaces.
 //   stdin=PATH     Reopens standard input as PATH before connect().
 //   split=N        Scans in N sub-communicators, in reverse rank order, too.
 //   subgroup=1     Each epoch begins by forming a subgroup of all ranks; the fault comes before that instead.
+//
+// The environment variable RECOVERING_RANK_FAILED_CALL makes a call fail after connect():
+//   job            With kResourceExhausted. The program exits with status 1.
+//   subgroup       With kRankFailed, on a subgroup that rank 0 has closed. The program continues.
 #include <fmt/format.h>
 #include <sched.h>
 #include <unistd.h>
@@ -111,6 +116,14 @@ rankscan::Status run_epoch(rankscan::Communicator& communicator, const Arguments
   return {};
 }
 
+void inject_failed_call(rankscan::Communicator& job, std::string_view scope) {
+  if (scope == "job") job.fail_call({rankscan::StatusCode::kResourceExhausted, "injected"}).throw_if_failed();
+  std::optional<rankscan::Communicator> group = job.split(0);
+  job.barrier().throw_if_failed();
+  if (group && job.rank() != 0 && group->barrier().ok())
+    throw std::logic_error("the subgroup's barrier succeeded without rank 0");
+}
+
 int count_allowed_cores() {
   cpu_set_t mask;
   ::sched_getaffinity(0, sizeof mask, &mask);
@@ -135,6 +148,7 @@ int run_rank(const Arguments& arguments) {
   if (arguments.get_number("worker") != 0 && ::fork() == 0) {
     while (true) ::pause();
   }
+  if (const char* const scope = std::getenv("RECOVERING_RANK_FAILED_CALL")) inject_failed_call(communicator, scope);
   for (rankscan::Status status; !(status = run_epoch(communicator, arguments)).ok();) {
     print_line(fmt::format("failed {}: {} time_ns={}", rankscan::get_code_name(status.code()), status.message(),
                            std::chrono::steady_clock::now().time_since_epoch().count()));
@@ -150,7 +164,12 @@ int run_rank(const Arguments& arguments) {
 
 int main(int argc, char** argv) {
   try {
-    return run_rank(Arguments(argc, argv));
+    const Arguments arguments(argc, argv);
+    for (std::uint64_t index = 1; index < arguments.get_number("connections"); ++index) {
+      if (run_rank(arguments) != EXIT_SUCCESS) return EXIT_FAILURE;
+      if (std::getenv("RECOVERING_RANK_KILL_AFTER_CLOSE") != nullptr) inject_fault("kill");
+    }
+    return run_rank(arguments);
   } catch (const std::exception& error) {
     print_line(fmt::format("error: {}", error.what()));
     return EXIT_FAILURE;
