@@ -21,6 +21,7 @@ fingerprint. A partly overwritten file then failed when it was opened, where an 
 
 ## Cost
 
+The table was [bounded](unbounded-row-table.md) after these measurements.
 `rankscan convert` of 3 million rows with timestamps and amounts, three alternating runs on 2 cores of a loaded machine:
 
 | Dividends without a quantity | Seconds before | Seconds after | Peak MiB before | Peak MiB after | Output after (72.0 MB before) |

@@ -19,7 +19,14 @@ Cost: up to 786 KB for each converted input. Converting 3 million identified row
 alternating runs on 2 cores of a loaded machine. A CSV file that cancels a converted trade and books it again with the same identifier, values
 and date needs `--duplicates keep`, or one conversion of both CSV files.
 
+A later tester found that `--duplicates keep` stored no sample, and that the hash included the kind of the column. The sample is now always stored. It has
+both identifiers of a row, and their kinds decide which entries are compared, since equal executions may share a `Trade ID`. Such a row takes two entries.
+Tests: `RowTableTest.AConversionThatKeepsDuplicatesStoresItsIdentifiers` and `ATradeIsFoundInAnotherIdentifierColumn`.
+
 ## What remains
+
+A row with another letter case, form of its date or price has another hash (`KnownIssueInputTest.AConvertedFileCanShareATradeThatAnotherFileWritesDifferently`).
+Omitting those from the hash would refuse case-sensitive and daily identifiers. Storing them beside it was not tried.
 
 If the longer file has n > 65,536 identified rows, each repeated row is found with a probability of about 65,536 / n, so a short overlap can pass.
 

@@ -1,5 +1,6 @@
 // Compares the amount in the row of an event without a quantity with position times price. Only a replay knows the
 // opening position, so a conversion stores the amounts, and the replay compares them before its first step.
+// Of a long input it stores the first rows, and those that bound each book's opening position most tightly.
 #pragma once
 
 #include <cstddef>
@@ -7,14 +8,17 @@
 #include <deque>
 #include <functional>
 #include <mutex>
+#include <optional>
 #include <span>
 #include <string>
 #include <tuple>
+#include <unordered_map>
 #include <utility>
 #include <vector>
 
 #include "rankscan/affine.hpp"
 #include "replay/input/event_stream.hpp"
+#include "replay/input/file.hpp"
 
 namespace rankscan::replay {
 
@@ -40,6 +44,9 @@ struct StatedAmount {
 
 class StatedAmounts {
  public:
+  static constexpr std::size_t kFirstRowCount = 1 << 16;
+  static constexpr std::size_t kSlotsPerBook = 20;  // Each holds one row after the first kFirstRowCount.
+
   struct InputFile {
     std::string name;
     std::vector<std::uint8_t> is_signed;  // By amount index.
@@ -77,6 +84,9 @@ class StatedAmounts {
     void check_positions(const std::function<Int128(std::uint32_t book)>& get_opening_position) const;
   };
 
+  // If `is_reversed`, all events are added from the last to the first, before apply_events().
+  explicit StatedAmounts(bool is_reversed) : is_reversed_(is_reversed) {}
+
   // For a CSV file.
   void begin_file(std::string file_name) { table_.files.push_back({std::move(file_name), {}}); }
   // Takes AmountSigns::find_signed_columns() of the current file.
@@ -89,18 +99,30 @@ class StatedAmounts {
   void add_events(std::span<const Event> events);
   void add_row(const Event& event, const StatedAmount& amount, std::uint64_t line);
 
-  // For an input that was added from the last event to the first, before apply_events().
-  void reverse_rows();
   // Takes the final events in order, after their rows were added. Another thread may add later rows meanwhile.
   void apply_events(std::span<const Event> events);
-  [[nodiscard]] Table take_table() { return std::move(table_); }
+  [[nodiscard]] Table take_table();
 
  private:
-  std::mutex mutex_;  // Guards table_.rows.
-  Table table_;
+  struct Slot {
+    double priority = 0;
+    Row row;
+  };
+
+  void spill_pending_rows();
+  // Returns the next row to apply, or nullptr.
+  Row* peek_pending_row();
+  void retain_row(Row row);
+
+  bool is_reversed_;                               // Until the first apply_events().
+  std::mutex mutex_;                               // Guards pending_rows_.
+  std::deque<Row> pending_rows_;                   // Added, but not yet applied.
+  std::optional<File> spill_file_;                 // Blocks of the pending rows of a reversed input.
+  std::vector<std::uint64_t> spill_offsets_{0};    // Of each block, and of the end of the last.
+  Table table_;                                    // Without the rows of slots_.
+  std::unordered_map<std::uint64_t, Slot> slots_;  // By book * kSlotsPerBook + slot index.
   std::uint64_t payment_count_ = 0;
   std::uint64_t applied_payment_count_ = 0;
-  std::size_t applied_row_count_ = 0;
   std::vector<Position> positions_;  // By book.
 };
 

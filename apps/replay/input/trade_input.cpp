@@ -265,7 +265,6 @@ BookTable read_reversed_files(const TradeInput& input, StatedAmounts& amounts, R
   TradeFileWriter writer(&file);
   BookTable reversed = read_files(input, {input.paths.rbegin(), input.paths.rend()}, amounts, row_table,
                                   [&](std::span<const Event> events) { writer.append_events(events); });
-  amounts.reverse_rows();
   reversed.time_ranges.resize(reversed.names.size());
   const EventSummary summary = writer.finish(std::move(reversed.names));
   TradeFile reader(file.get_descriptor_path());
@@ -307,7 +306,7 @@ BookTable read_reversed_files(const TradeInput& input, StatedAmounts& amounts, R
 }  // namespace
 
 BookTable read_trade_input(const TradeInput& input, const EventSink& sink) {
-  StatedAmounts amounts;
+  StatedAmounts amounts(input.csv.row_order == RowOrder::kReverse);
   RowTable row_table;
   const EventSink apply_events = [&](std::span<const Event> events) {
     amounts.apply_events(events);

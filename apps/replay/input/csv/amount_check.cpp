@@ -34,11 +34,15 @@ float convert_to_float(double magnitude) {
   return static_cast<float>(std::fmin(magnitude, std::numeric_limits<float>::max()));
 }
 
-bool fits_payment(const StatedAmount& amount, double value, EventKind kind, double payment) {
+std::array<double, 2> get_reading_bounds(const StatedAmount& amount, double value, EventKind kind) {
   const double slack =
       amount.listed_charges + kRoundingTolerance + (kind == EventKind::kCloseOut ? kMaxUnlistedCharge : 0);
-  return std::abs(payment) < (std::abs(value) + slack) * kMaxChargedRatio &&
-         std::abs(payment) > (std::abs(value) - slack) / kMaxChargedRatio;
+  return {(std::abs(value) - slack) / kMaxChargedRatio, (std::abs(value) + slack) * kMaxChargedRatio};
+}
+
+bool fits_payment(const StatedAmount& amount, double value, EventKind kind, double payment) {
+  const auto [min_payment, max_payment] = get_reading_bounds(amount, value, kind);
+  return std::abs(payment) > min_payment && std::abs(payment) < max_payment;
 }
 
 // Before or after the listed charges. `tolerance` is relative.
@@ -305,6 +309,12 @@ bool may_be_multiplier(double ratio) {
   return std::abs(quarters - step * std::round(quarters / step)) < kTolerance * quarters;
 }
 
+std::array<double, 2> get_payment_bounds(const StatedAmount& amount, EventKind kind) {
+  const auto [least, greatest] = std::ranges::minmax(
+      amount.readings, {}, [](const StatedAmount::Reading& reading) { return std::abs(reading.value); });
+  return {get_reading_bounds(amount, least.value, kind)[0], get_reading_bounds(amount, greatest.value, kind)[1]};
+}
+
 bool may_be_payment(const StatedAmount& amount, EventKind kind, double payment) {
   if (payment == 0) {  // Any small amount fits it, so each amount must.
     return std::ranges::all_of(amount.readings, [&](const StatedAmount::Reading& reading) {
@@ -326,8 +336,10 @@ bool may_be_payment(const StatedAmount& amount, EventKind kind, double payment) 
     return amount.may_have_other_currency || std::ranges::any_of(amount.readings, fits_loosely);
   }
   // That amount is a charge of 1% only if another one is the payment, before or after that charge.
+  // It may also have another currency, at a rate of 100.
   return std::ranges::any_of(amount.readings, [&](const StatedAmount::Reading& reading) {
-    return fits_loosely(reading) && equals_payment(amount, reading.value, payment, 0.01 + kChargeTolerance);
+    return fits_loosely(reading) &&
+           (amount.may_have_other_currency || equals_payment(amount, reading.value, payment, 0.01 + kChargeTolerance));
   });
 }
 

@@ -3,10 +3,27 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 
 #include "replay/input/input_error.hpp"
 
 namespace rankscan::replay {
+namespace {
+
+// A column may have been renamed, but two columns of one file are numbered independently, and the executions of a
+// trade share its identifier.
+bool are_comparable(std::uint64_t left_hash, std::uint64_t right_hash) {
+  using enum IdentifierSample::Kind;
+  const auto [low, high] = std::minmax({left_hash % kKindCount, right_hash % kKindCount});
+  return low == kTradeId ? high != kExecutionIdBesideTradeId
+                         : low != kTradeIdBesideExecutionId && high != kTradeIdBesideExecutionId;
+}
+
+std::pair<std::uint64_t, std::uint32_t> get_key(const IdentifierSample::Entry& entry) {
+  return {entry.hash / IdentifierSample::kKindCount, entry.book};
+}
+
+}  // namespace
 
 void IdentifierSample::add_entry(const Entry& entry) {
   if (entry.hash <= max_hash_) {
@@ -22,23 +39,36 @@ std::vector<IdentifierSample::Entry> IdentifierSample::take_entries() {
   return std::move(entries_);
 }
 
+void IdentifierSample::check_sorted_entries() const {
+  const auto describe_entry = [&](const Entry& entry) {
+    return fmt::format("{} of {}", entry.line == 0 ? "an event" : fmt::format("line {}", entry.line),
+                       file_names_[entry.file_index]);
+  };
+  // For each kind in CSV files and in converted files, the first entry with the latest key.
+  std::array<const Entry*, std::size_t{2} * kKindCount> first_entries{};
+  for (const Entry& entry : entries_) {
+    for (const Entry* const earlier : first_entries) {
+      // IdentifierLog compares two CSV files.
+      if (earlier != nullptr && get_key(*earlier) == get_key(entry) && earlier->file_index != entry.file_index &&
+          (earlier->line == 0 || entry.line == 0) && are_comparable(earlier->hash, entry.hash)) {
+        throw InputError(fmt::format(
+            "{} has the identifier, the values and the date of {}, so the files may overlap; convert their CSV "
+            "files in one command with --duplicates skip, or pass --duplicates keep if the event applies twice",
+            describe_entry(entry), describe_entry(*earlier)));
+      }
+    }
+    const Entry*& first = first_entries[entry.hash % kKindCount * 2 + (entry.line == 0 ? 1 : 0)];
+    if (first == nullptr || get_key(*first) != get_key(entry)) {
+      first = &entry;
+    }
+  }
+}
+
 void IdentifierSample::check_and_truncate_entries() {
   std::ranges::sort(entries_, {},
-                    [](const Entry& entry) { return std::tie(entry.hash, entry.book, entry.file_index); });
-  // IdentifierLog compares two CSV files.
-  const auto earlier = std::ranges::adjacent_find(entries_, [](const Entry& left, const Entry& right) {
-    return left.hash == right.hash && left.book == right.book && left.file_index != right.file_index &&
-           (left.line == 0 || right.line == 0);
-  });
-  if (earlier != entries_.end()) {
-    const auto describe_entry = [&](const Entry& entry) {
-      return fmt::format("{} of {}", entry.line == 0 ? "an event" : fmt::format("line {}", entry.line),
-                         file_names_[entry.file_index]);
-    };
-    throw InputError(
-        fmt::format("{} has the identifier, the values and the date of {}, so the files may overlap; convert their CSV "
-                    "files in one command with --duplicates skip, or pass --duplicates keep if the event applies twice",
-                    describe_entry(earlier[1]), describe_entry(earlier[0])));
+                    [](const Entry& entry) { return std::tuple(get_key(entry), entry.file_index, entry.hash); });
+  if (compares_files_) {
+    check_sorted_entries();
   }
   if (entries_.size() > kMaxEntryCount) {
     entries_.resize(kMaxEntryCount);

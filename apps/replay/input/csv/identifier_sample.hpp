@@ -15,8 +15,10 @@ class IdentifierSample {
  public:
   static constexpr std::size_t kMaxEntryCount = 1 << 16;
 
+  enum Kind : std::uint8_t { kTradeId, kExecutionId, kTradeIdBesideExecutionId, kExecutionIdBesideTradeId, kKindCount };
+
   struct Entry {
-    std::uint64_t hash = 0;  // Of the identifier, the values and the day.
+    std::uint64_t hash = 0;  // Of the identifier, the values and the day. Modulo kKindCount, it is the Kind.
     std::uint32_t book = 0;
     std::uint32_t file_index = 0;
     std::uint64_t line = 0;  // 0 in a converted file.
@@ -24,14 +26,18 @@ class IdentifierSample {
     static auto get_fields(auto& self) { return std::tie(self.hash, self.book); }
   };
 
+  explicit IdentifierSample(bool compares_files) : compares_files_(compares_files) {}
+
   void begin_file(std::string file_name) { file_names_.push_back(std::move(file_name)); }
-  // Both throw InputError for a repetition.
+  // Both throw InputError for a repetition, if `compares_files`.
   void add_entry(const Entry& entry);
   [[nodiscard]] std::vector<Entry> take_entries();
 
  private:
   void check_and_truncate_entries();
+  void check_sorted_entries() const;
 
+  bool compares_files_;
   std::vector<std::string> file_names_;
   std::vector<Entry> entries_;
   std::uint64_t max_hash_ = UINT64_MAX;

@@ -386,9 +386,6 @@ std::size_t RecentEvents::find_file(std::uint64_t row) const {
 
 void RecentEvents::add_identifier_sample(std::span<const IdentifierSample::Entry> entries,
                                          std::span<const std::uint32_t> books) {
-  if (policy_ == DuplicatePolicy::kKeep) {
-    return;
-  }
   for (const IdentifierSample::Entry& entry : entries) {
     sample_.add_entry({entry.hash, books[entry.book], static_cast<std::uint32_t>(files_.size() - 1)});
   }
@@ -396,8 +393,7 @@ void RecentEvents::add_identifier_sample(std::span<const IdentifierSample::Entry
 
 // An exchange may number its trades anew each day, so the day is part of what must repeat.
 void RecentEvents::log_identifiers(EventRange rows) {
-  for (std::uint64_t row = rows.begin; policy_ != DuplicatePolicy::kKeep && !identifiers_.empty() && row < rows.end;
-       ++row) {
+  for (std::uint64_t row = rows.begin; !identifiers_.empty() && row < rows.end; ++row) {
     const std::size_t index = row % kCapacity;
     const Identifier& identifier = identifiers_[index];
     if (identifier.key == 0 || states_[index] != State::kLive) {
@@ -421,15 +417,25 @@ void RecentEvents::log_identifiers(EventRange rows) {
     const FileStart& file = files_[file_index];
     const bool is_execution_id = file.id_columns[identifier.source.column_index].is_execution_id;
     const std::uint32_t case_mask = identifier.source.case_mask;
+    const auto sample_identifier = [&](IdentifierSample::Kind kind, std::uint64_t value, std::int64_t second_value) {
+      const std::array<std::int64_t, 5> values{second_value, day, static_cast<std::int64_t>(event.kind), event.quantity,
+                                               event.price};
+      sample_.add_entry({hash_object(values, hash_object(value)) * IdentifierSample::kKindCount + kind, event.book,
+                         file_index, identifier.line});
+    };
+    const auto execution_kind =
+        file.has_both_id_columns ? IdentifierSample::kExecutionIdBesideTradeId : IdentifierSample::kExecutionId;
+    sample_identifier(is_execution_id ? execution_kind : IdentifierSample::kTradeId, identifier.key,
+                      identifier.second_id_hash);
+    if (is_execution_id && identifier.trade_id.value != 0) {
+      sample_identifier(IdentifierSample::kTradeIdBesideExecutionId, identifier.trade_id.value,
+                        identifier.trade_id.second_value);
+    }
+    if (policy_ == DuplicatePolicy::kKeep) {
+      continue;
+    }
     add_entry(is_execution_id ? kExecutionId : kTradeId, {identifier.key, identifier.second_id_hash, case_mask},
               case_mask);
-    const std::array<std::int64_t, 6> row_values{identifier.second_id_hash,
-                                                 is_execution_id ? 1 : 0,
-                                                 day,
-                                                 static_cast<std::int64_t>(event.kind),
-                                                 event.quantity,
-                                                 event.price};
-    sample_.add_entry({hash_object(row_values, hash_object(identifier.key)), event.book, file_index, identifier.line});
     const IdHash trade_id =
         is_execution_id ? identifier.trade_id : IdHash{identifier.id_hash, identifier.second_id_hash, case_mask};
     if (file.has_both_id_columns && trade_id.value != 0) {

@@ -190,7 +190,7 @@ class RecentEvents {
   std::set<std::uint8_t> lost_digit_counts_;                       // Of those identifiers.
   std::map<std::uint64_t, std::uint64_t> expected_cancellations_;  // The line of each such row.
   IdentifierLog log_;
-  IdentifierSample sample_;
+  IdentifierSample sample_{policy_ != DuplicatePolicy::kKeep};
   bool has_ascending_ids_ = true;
   std::uint64_t row_count_ = 0;
   std::uint64_t emitted_row_count_ = 0;

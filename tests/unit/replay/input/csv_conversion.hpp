@@ -8,6 +8,7 @@
 
 #include "replay/input/conversion.hpp"
 #include "replay/input/input_error.hpp"
+#include "replay/input/row_table.hpp"
 #include "replay/input/trade_input.hpp"
 #include "unit/replay/input/temporary_file.hpp"
 
@@ -67,6 +68,26 @@ inline std::string convert_numbered_trades(int first_id, int last_id) {
     text += std::to_string(id) + ",2031-03-14,A,buy,1,1\n";
   }
   return convert_to_binary(text);
+}
+
+// Returns a header and the StatedAmounts::kFirstRowCount rows whose amounts are all stored. They fit any opening
+// position.
+inline std::string make_first_amount_rows() {
+  std::string text = "symbol,side,quantity,price,amount\nZ,close-out,,1,\nZ,buy,10,1,10\n";
+  for (std::size_t index = 0; index < StatedAmounts::kFirstRowCount; ++index) {
+    text += "Z,financing,,2,20\n";
+  }
+  return text;
+}
+
+inline RowTable load_table(const std::string& binary_file) {
+  return load_row_table(*open_stored_events(make_temporary_file(binary_file).get_descriptor_path()));
+}
+
+inline void check_amounts(const std::string& binary_file, std::int64_t opening_position) {
+  load_table(binary_file).amounts.check_positions([&](std::uint32_t /*book*/) {
+    return Int128{opening_position} * kQuantityScale;
+  });
 }
 
 constexpr Event make_trade(std::int64_t quantity, std::int64_t price, std::uint32_t book = 0) {

@@ -15,16 +15,6 @@ const std::string kHeader = "date,symbol,side,quantity,price\n";
 const std::string kAmountHeader = "symbol,side,quantity,price,amount\n";
 const CsvOptions kReverse{.row_order = RowOrder::kReverse};
 
-RowTable load_table(const std::string& binary_file) {
-  return load_row_table(*open_stored_events(make_temporary_file(binary_file).get_descriptor_path()));
-}
-
-void check_amounts(const std::string& binary_file, std::int64_t opening_position) {
-  load_table(binary_file).amounts.check_positions([&](std::uint32_t /*book*/) {
-    return Int128{opening_position} * kQuantityScale;
-  });
-}
-
 std::string merge_files(const std::string& first, const std::string& second, const CsvOptions& options = {}) {
   const PreparedTradeFile prepared(
       {{make_temporary_file(first).get_descriptor_path(), make_temporary_file(second).get_descriptor_path()}, options});
@@ -140,6 +130,70 @@ TEST(RowTableTest, ASampleRevealsAnOverlapOfLongFiles) {
   EXPECT_EQ(load_table(first).identifiers.size(), IdentifierSample::kMaxEntryCount);
   expect_sequence_error({first, convert_numbered_trades(139'950, 280'000)}, "the files may overlap");
   EXPECT_EQ(convert_texts({first, convert_numbered_trades(140'001, 210'000)}).events.size(), 210'000U);
+}
+
+TEST(RowTableTest, ALongFileStoresOnlyTheTightestAmountsOfEachBook) {
+  std::string text = make_first_amount_rows();
+  for (int position = 1001; position <= 2000; ++position) {
+    // With these two amounts, the opening position is between 921.05 and 1088.9.
+    const double factor = position == 1500 ? 1.8 : position == 1600 ? 1 / 1.8 : 1;
+    text += fmt::format("A,buy,1,1,1\nA,financing,,20,{:.0f}\n", 20 * position * factor);
+  }
+  const std::string binary_file = merge_files(kAmountHeader + "A,buy,900,1,900\n", convert_to_binary(text));
+  EXPECT_LE(load_table(binary_file).amounts.rows.size(), StatedAmounts::kFirstRowCount + StatedAmounts::kSlotsPerBook);
+  EXPECT_NO_THROW(check_amounts(binary_file, 22));
+  EXPECT_NO_THROW(check_amounts(binary_file, 188));
+  EXPECT_THAT([&] { check_amounts(binary_file, 20); }, throws_input_error("the position 1420 "));
+  EXPECT_THAT([&] { check_amounts(binary_file, 190); }, throws_input_error("the position 1690 "));
+}
+
+TEST(RowTableTest, ALongFileStoresAWrongAmountAmongCorrectOnes) {
+  const std::string first_rows = convert_to_binary(make_first_amount_rows());
+  for (const char* rows :
+       {"A,close-out,,1,\nA,buy,50,1,50\nA,financing,,2,100\nA,financing,,2,700\nA,financing,,2,100\n",
+        "A,sell,150,1,150\nA,split,2,,\nA,financing,,2,200\nA,financing,,2,900\nA,financing,,2,200\n",
+        "A,buy,1,1,-1\nA,dividend,,2,202\nA,sell,201,1,201\nA,dividend,,2,200\nA,buy,200,1,-200\nA,dividend,,3,"
+        "300\n"}) {
+    const std::string binary_file = merge_files(first_rows, kAmountHeader + rows);
+    EXPECT_THAT([&] { check_amounts(binary_file, 100); }, throws_input_error("line 5: the position")) << rows;
+  }
+}
+
+TEST(RowTableTest, TheSpilledAmountsOfAReversedFileKeepTheirPositions) {
+  constexpr std::size_t kRowCount = 33'000;
+  std::string text = kAmountHeader;
+  for (std::size_t index = kRowCount; index > 0; --index) {
+    text += fmt::format("A,financing,,2,{}\nA,buy,10,1,10\n", 20 * index);
+  }
+  const std::string binary_file = convert_to_binary(text, kReverse);
+  EXPECT_EQ(load_table(binary_file).amounts.rows.size(), kRowCount);
+  EXPECT_NO_THROW(check_amounts(binary_file, 0));
+}
+
+TEST(RowTableTest, AConversionThatKeepsDuplicatesStoresItsIdentifiers) {
+  const CsvOptions options{.duplicate_policy = DuplicatePolicy::kKeep};
+  const std::string text = "Trade ID," + kHeader + "T1,2031-03-14,A,buy,10,1\n";
+  const std::string first = convert_to_binary(text, options);
+  for (const std::string& binary_file : {first, merge_files(first, first, options)}) {
+    expect_sequence_error({binary_file, text + "T2,2031-03-14,A,buy,1,1\n"}, "the files may overlap");
+  }
+}
+
+TEST(RowTableTest, ATradeIsFoundInAnotherIdentifierColumn) {
+  const auto make_file = [](const char* columns, const char* identifiers, const std::string& other_rows = "") {
+    return convert_to_binary(
+        fmt::format("{},{}{},2031-03-14,A,buy,10,1\n{}", columns, kHeader, identifiers, other_rows));
+  };
+  const std::string first = make_file("Exec ID,Trade ID", "1,2", "8,9,2031-03-14,B,buy,1,1\n");
+  const std::string message = "the files may overlap";
+  expect_sequence_error({first, make_file("Trade ID", "2")}, message);
+  expect_sequence_error({first, make_file("Exec ID", "1")}, message);
+  expect_sequence_error({first, make_file("Exec ID,Trade ID", "1,2")}, message);
+  expect_sequence_error({make_file("Exec ID", "1", "8,2031-03-14,B,buy,1,1\n"), make_file("Trade ID", "1")}, message);
+  for (const std::string& second : {make_file("Exec ID,Trade ID", "3,2"), make_file("Exec ID,Trade ID", "2,1"),
+                                    make_file("Trade ID", "1"), make_file("Exec ID", "2")}) {
+    EXPECT_THAT(convert_texts({first, second}).events, SizeIs(3));
+  }
 }
 
 }  // namespace
