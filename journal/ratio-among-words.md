@@ -16,3 +16,7 @@ quantity is one of its terms. `2 new for 3` with the quantity 2 still passes, si
 
 Tests: `BookEventTest.NeitherWordsNorTheFormOfADateHideARatio` and `ADayOfAMonthBeforeAPositionIsNoRatio`.
 `KnownIssueInputTest.ARatioAmongWordsMayHaveTheQuantityAsItsSmallerTerm` shows what remains.
+
+A later tester found that `1 old share for 10 new shares` was refused, and that `10 old shares for 1 new share` and `3M Co 1 new for 10 old` passed.
+The order of the counts was assumed, and a third number disabled the check. Now `old`, `new`, `held` and `exchanged` give the order. Beside a third number,
+or after a letter or month, a count needs a word such as `new`, `share` or `every`. Test: `BookEventTest.TheWordsOfARatioNameItsOldUnits`.

@@ -157,7 +157,7 @@ std::string BookReader::read_netted_account(const CsvRow& row) const {
   while (account.ends_with("\n-")) {  // Another file may lack those columns.
     account.resize(account.size() - 2);
   }
-  return account;
+  return account.empty() && columns_.has_netted_accounts ? "-" : account;
 }
 
 void BookReader::check_security_ids(const CsvRow& row, const BookName& name, std::uint32_t book,

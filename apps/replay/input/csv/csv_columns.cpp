@@ -157,6 +157,8 @@ class ColumnResolver {
         is_assigned_[field] = true;
       }
     }
+    columns_.has_netted_accounts =
+        !columns_.netted_owner_fields.empty() || std::ranges::any_of(options_.ignored_columns, is_owner_name);
     std::ranges::sort(columns_.netted_owner_fields, {},
                       [&](std::size_t field) { return normalize_name(columns_.names[field]); });
   }

@@ -70,6 +70,7 @@ struct CsvColumns {
   std::size_t owner_field = kNoField;        // The one of each of these that is compared with other files.
   std::size_t currency_field = kNoField;
   std::vector<std::size_t> netted_owner_fields;   // Accounts that are ignored.
+  bool has_netted_accounts = false;               // Also if only other files have the ignored column.
   std::vector<std::size_t> security_id_fields;    // One value for all trades of a book.
   std::vector<std::size_t> contract_fields;       // One combination of values for each book.
   std::vector<std::size_t> strike_fields;         // A row with a strike needs a symbol that names a contract.

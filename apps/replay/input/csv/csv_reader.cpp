@@ -134,7 +134,7 @@ std::optional<CsvReader::SpeculativeResult> CsvReader::parse_speculatively(std::
   const CsvColumns& columns = header.columns;
   const bool has_details = skips_duplicates || columns.has_times() || columns.id_field != kNoField ||
                            !columns.status_fields.empty() || !columns.type_fields.empty() ||
-                           !columns.whole_amount_fields.empty() || !columns.netted_owner_fields.empty();
+                           !columns.whole_amount_fields.empty() || columns.has_netted_accounts;
   buffers.events.clear();
   buffers.details.clear();
   SpeculativeResult result{.symbols = SymbolTable(symbol_case), .rows = std::move(buffers)};

@@ -54,6 +54,7 @@ bool has_identifier(const CsvRow& row, const CsvColumns& columns) {
   return std::ranges::any_of(columns.id_fields, [&](const IdField& id) { return !get_field(row, id.field).empty(); });
 }
 
+constexpr WordList kUnitWords{"NEW OLD SHARE SHARES UNIT UNITS"};
 constexpr double kMaxDayOfMonth = 31;
 constexpr std::string_view kDigits = "0123456789";
 constexpr std::string_view kNumberJoiners = ":/-";
@@ -126,9 +127,8 @@ bool states_other_ratio(std::string text, std::int64_t ratio) {
   return false;
 }
 
-// Whether `text` has two counts with any words and "for" between them, as in "1 new share for every 10 held", that are
-// a fraction in lowest terms of which `ratio` is the greater term.
-bool states_fraction_of_ratio(std::string_view text, std::int64_t ratio) {
+// The numbers in `text` other than dates, years and security identifiers.
+std::vector<std::string_view> find_counts(std::string_view text) {
   std::vector<std::string_view> counts;
   for (std::size_t begin = text.find_first_of(kDigits); begin != std::string_view::npos;
        begin = text.find_first_of(kDigits)) {
@@ -139,13 +139,54 @@ bool states_fraction_of_ratio(std::string_view text, std::int64_t ratio) {
     }
     text.remove_prefix(begin + number.size());
   }
-  std::array<std::int64_t, 2> terms{};
-  const auto parse_term = [&](std::size_t index) {
-    return std::from_chars(counts[index].begin(), counts[index].end(), terms[index]).ptr == counts[index].end();
+  return counts;
+}
+
+// Whether the words after the first count, and those after the second, put the old units first.
+bool begins_with_old_units(std::span<const std::string> first_words, std::span<const std::string> second_words) {
+  constexpr WordList kOldWords{"OLD HELD EXISTING"};
+  second_words = second_words.first(std::min<std::size_t>(second_words.size(), 2));
+  if (WordList{"NEW"}.contains_any(first_words) || kOldWords.contains_any(second_words)) {
+    return false;
+  }
+  // "New ISIN" does not describe the count.
+  const bool ends_with_new_units =
+      !second_words.empty() && second_words.front() == "NEW" && kUnitWords.contains_word(second_words.back());
+  return kOldWords.contains_any(first_words) || WordList{"EXCHANGED"}.contains_any(first_words) ||
+         (ends_with_new_units && kUnitWords.contains_any(first_words));
+}
+
+// Whether `text` has two counts with any words and "for" between them, as in "1 new share for every 10 held", that are
+// a fraction in lowest terms of which `ratio` is the greater term.
+bool states_fraction_of_ratio(std::string_view text, std::int64_t ratio) {
+  const std::vector<std::string_view> counts = find_counts(text);
+  const auto parse_term = [](std::string_view count, std::int64_t& term) {
+    return std::from_chars(count.begin(), count.end(), term).ptr == count.end();
   };
-  return counts.size() == 2 && parse_term(0) && parse_term(1) && terms[1] != 1 && std::ranges::max(terms) == ratio &&
-         std::gcd(terms[0], terms[1]) == 1 &&
-         WordList{"FOR"}.contains_any(split_words({counts[0].end(), counts[1].begin()}));
+  for (std::size_t index = 1; index < counts.size(); ++index) {
+    const std::string_view first = counts[index - 1];
+    const std::string_view second = counts[index];
+    const std::vector<std::string> words = split_words({first.end(), second.begin()});
+    const std::span<const std::string> first_words(words.begin(), std::ranges::find(words, "FOR"));
+    std::array<std::int64_t, 2> terms{};
+    if (first_words.size() == words.size() || !parse_term(first, terms[0]) || !parse_term(second, terms[1]) ||
+        std::ranges::max(terms) != ratio || std::gcd(terms[0], terms[1]) != 1) {
+      continue;
+    }
+    // As in "10 to 1 split for 10 shares", "Q1 split for 10 shares" and "Mar 3 booked for 10 shares".
+    const bool may_be_unrelated = counts.size() > 2 ||
+                                  (first.begin() != text.begin() && is_letter(first.begin()[-1])) ||
+                                  ends_with_day_of_month({text.begin(), first.end()});
+    if ((!may_be_unrelated || kUnitWords.contains_any(first_words) || WordList{"EVERY EACH"}.contains_any(words)) &&
+        terms[begins_with_old_units(
+                  first_words,
+                  split_words({second.end(), index + 1 < counts.size() ? counts[index + 1].begin() : text.end()}))
+                  ? 0
+                  : 1] != 1) {
+      return true;
+    }
+  }
+  return false;
 }
 
 // As "Reverse split" and "3-for-2" do.

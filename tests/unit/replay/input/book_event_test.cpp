@@ -199,6 +199,9 @@ TEST(BookEventTest, NettedAccountsMayDifferOnlyInTheirEmptyFields) {
   const std::string text = "account,portfolio,date," + kHeader + "1,,2031-03-14,A,split,2,\n";
   expect_error(text + ",1,2031-03-14,A,split,2,\n", R"(both "1" and "- 1")", options);
   expect_error(text + ",,2031-03-14,A,split,2,\n", R"(both "1" and a row without an account)", options);
+  const std::string undated_text = "account,portfolio," + kHeader + "1,,A,split,2,\n";
+  expect_error(undated_text + ",1,A,split,2,\n", R"(both "1" and "- 1")", options);
+  expect_error(undated_text + ",,A,split,2,\n", R"(both "1" and a row without an account)", options);
   for (const char* row :
        {"1,NULL,2031-03-14,A,split,2,\n", ",,2031-06-14,A,split,2,\n", ",,2031-03-14,A,dividend,,2\n"}) {
     EXPECT_THAT(convert_text(text + row, options), SizeIs(2)) << row;
@@ -233,6 +236,36 @@ TEST(BookEventTest, ADayOfAMonthBeforeAPositionIsNoRatio) {
     expect_error(make_file(description), "so the row may not be a split");
   }
   for (const char* description : {"Mar 14 for 100 shares", "Sept. 3 for 250 shares at 10 for 1"}) {
+    EXPECT_THAT(convert_text(make_file(description)), SizeIs(1)) << description;
+  }
+}
+
+TEST(BookEventTest, AFileWithoutTheNettedColumnHasRowsWithoutAnAccount) {
+  const CsvOptions options{.ignored_columns = {"account"}};
+  const std::string first = "account,date," + kHeader + "X,2031-03-14,A,split,2,\n";
+  const std::string second = "date," + kHeader + "2031-03-15,A,split,2,\n";
+  const std::string message = R"(both "X" and a row without an account)";
+  expect_sequence_error({first, second}, message, options);
+  expect_sequence_error({first, kHeader + "A,split,2,\nB,buy,1,1\n"}, message, options);
+  expect_sequence_error({convert_to_binary(first, options), convert_to_binary(second, options)}, message);
+  EXPECT_THAT(convert_texts({first, "date," + kHeader + "2031-06-15,A,split,2,\n"}, options).events, SizeIs(2));
+  EXPECT_THAT(convert_text(second + "2031-03-16,A,split,2,\n", options), SizeIs(2));
+}
+
+TEST(BookEventTest, TheWordsOfARatioNameItsOldUnits) {
+  const auto make_file = [](const char* description) {
+    return fmt::format("date,Description,{}2031-03-14,{},A,split,10,\n", kHeader, description);
+  };
+  for (const char* description : {"10 old shares for 1 new share", "10 shares exchanged for 1", "10 shares for 1 new",
+                                  "1 new share for every 10 held effective 14 Mar 2031", "3M Co 1 new for 10 old",
+                                  "1 new for 10 old on 100 shares"}) {
+    expect_error(make_file(description), "so the row may not be a split");
+  }
+  for (const char* description :
+       {"1 old share for 10 new shares", "Each 1 share exchanged for 10 shares", "Q1 split for 10 shares",
+        "Split on Mar 3 booked for 10 shares", "10 new shares exchanged for 1", "10 shares exchanged for each 1 held",
+        "10 shares for 1 new ISIN", "3M Co 10 new for 1 old", "10 for 1 new shares issued",
+        "Split x10 for account 3"}) {
     EXPECT_THAT(convert_text(make_file(description)), SizeIs(1)) << description;
   }
 }
