@@ -53,7 +53,8 @@ struct DirectorySurvey::LeaderReport {
   std::uint32_t part_rank_count = 0;
   std::uint32_t core_count = 0;
   // Flags, in fields that leave no padding.
-  std::uint32_t has_run = 0;
+  std::uint16_t has_run = 0;
+  std::uint16_t is_resumed = 0;  // It may differ between hosts, so no collective call may depend on is_resumed_.
   std::uint16_t is_finished = 0;
   std::uint16_t is_from_this_job = 0;  // This process has opened the directory before, or its launch has created it.
 };
@@ -71,6 +72,8 @@ struct DirectorySurvey::Findings {
   std::vector<LeaderReport> reports;
   std::optional<RunStart> run_start;  // Of the run that the job continues.
   std::vector<std::uint64_t> own_generations;
+
+  [[nodiscard]] bool are_all_resumed() const { return std::ranges::all_of(reports, &LeaderReport::is_resumed); }
 };
 
 DirectorySurvey::DirectorySurvey(const CollectiveIo& io, std::shared_ptr<const Directory> directory, Manifest manifest,
@@ -92,7 +95,7 @@ SurveyResult DirectorySurvey::open_directories() {
   if (std::ranges::count(reports, 0U, &LeaderReport::directory_key) > 0) {
     // A concurrent job may create a manifest first. Both jobs take the run's start from the first directory, so that
     // they do not give different ones to the others.
-    if (is_resumed_ && !findings.run_start && reports.size() > 1) {
+    if (findings.are_all_resumed() && !findings.run_start && reports.size() > 1) {
       create_directories(findings, true);
       findings = inspect_directories(is_leader);
     }
@@ -176,6 +179,7 @@ DirectorySurvey::Findings DirectorySurvey::inspect_directories(bool is_leader) {
   report.core_count = static_cast<std::uint32_t>(::sysconf(_SC_NPROCESSORS_ONLN));
   report.launch_id = launch_.id;
   report.job_id = launch_.job_id;
+  report.is_resumed = is_resumed_ ? 1 : 0;
   report.is_from_this_job =
       has_opened_directory_ || (may_have_created_directory_ && inspection.is_from_this_launch) ? 1 : 0;
   Findings findings{.reports = io_.group.all_gather<LeaderReport>({&report, is_leader ? 1U : 0U}),
@@ -197,8 +201,10 @@ std::optional<RunStart> DirectorySurvey::select_run_start(const std::vector<Lead
   for (const LeaderReport& report : reports) {
     if (report.directory_key != 0 && report.is_from_this_job != 0) return report.run_start;
   }
+  const auto is_refused = [](const LeaderReport& report) { return report.has_run != 0 && report.is_resumed == 0; };
+  if (std::ranges::any_of(reports, is_refused)) return std::nullopt;
   for (const LeaderReport& report : reports) {
-    if (report.directory_key != 0 && is_resumed_) return report.run_start;
+    if (report.directory_key != 0) return report.run_start;
   }
   return std::nullopt;
 }
@@ -244,13 +250,14 @@ void DirectorySurvey::check_creators(const std::vector<LeaderReport>& reports) c
 
 void DirectorySurvey::create_directories(const Findings& findings, bool is_first_only) {
   may_have_created_directory_ = true;
+  const bool is_resumed = findings.are_all_resumed();
   // A host that has left may have created its manifest in an earlier attempt, and may return with it.
-  if (is_resumed_ && !findings.run_start) proposed_origin_id_ = io_.group.reduce_max(proposed_origin_id_);
-  if (!is_resumed_ || proposed_origin_id_ == 0) proposed_origin_id_ = findings.reports.front().launch_id;
+  if (is_resumed && !findings.run_start) proposed_origin_id_ = io_.group.reduce_max(proposed_origin_id_);
+  if (!is_resumed || proposed_origin_id_ == 0) proposed_origin_id_ = findings.reports.front().launch_id;
   const RunStart start = findings.run_start.value_or(RunStart{manifest_->run_id, proposed_origin_id_});
   proposed_origin_id_ = start.origin_id;
   // A job that resumes joins the run of a concurrent job that creates the manifest first.
-  if (!is_resumed_) run_start_ = start;
+  if (!is_resumed) run_start_ = start;
   std::optional<Manifest> manifest;
   const auto own_report = std::ranges::find(findings.reports, io_.group.get_rank(), &LeaderReport::rank);
   if (own_report != findings.reports.end() && own_report->directory_key == 0 &&
