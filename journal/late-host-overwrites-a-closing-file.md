@@ -1,4 +1,4 @@
-#A paused host overwrote a later job's closing file
+# A paused host overwrote a later job's closing file
 
 **Found by** an independent model tester of the operator's tools.
 
@@ -13,4 +13,4 @@ and wrote that job's books over the file. All launchers exited with 0, and the n
 
 **Cost.** Such a host also exits with 1 if someone has only touched an earlier file meanwhile.
 
-**Limits.** `rename` cannot be made conditional on the file that it replaces, so a pause directly after the check, for a whole further job, is not covered. A file that was moved away is written again.
+**Gaps.** This fix missed [a paused rank](paused-rank-overwrites-a-closing-file.md) and [a file that was moved](moved-closing-file-is-recreated.md).

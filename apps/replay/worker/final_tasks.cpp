@@ -175,20 +175,31 @@ bool FinalTasks::wait_for_input_task(std::shared_future<void>& task) {
 
 bool FinalTasks::write_closing_file(const Snapshot* result, const EventSource& source) {
   const std::string& closing_path = config_.closing_path;
-  if (result != nullptr && !closing_path.empty() && !closing_write_.valid()) {
-    closing_write_ = start_task([closing_path, books = list_named_books(*result, source), path = monitor_path_] {
-      ReplayMonitor monitor(path);
-      if (monitor.get_progress().has_closing_file) return;  // A pipe must get the books once.
-      replace_closing_file(closing_path, books, read_closing_version(closing_path));
-      monitor.on_closing_file_written();
+  const auto wait_for_task = [this](const std::shared_future<void>& task) {
+    const Nanoseconds deadline = add_duration(get_monotonic_time(), config_.io_timeout_ns);
+    return wait_for_all_hosts([&] {
+      if (!task.valid() || is_task_complete(task)) return true;
+      if (get_monotonic_time() < deadline) return false;
+      throw_closing_timeout(config_);
     });
+  };
+  const bool should_write = result != nullptr && !closing_path.empty() && !closing_write_.valid();
+  const auto version = std::make_shared<ClosingVersion>();
+  std::shared_future<void> version_read;
+  if (should_write)
+    version_read = start_task([closing_path, version] { *version = read_closing_version(closing_path); });
+  // This collective call proves that the job was still running after the read, so `version` is not a later job's.
+  if (!wait_for_task(version_read)) return false;
+  if (should_write) {
+    closing_write_ =
+        start_task([closing_path, version, books = list_named_books(*result, source), path = monitor_path_] {
+          ReplayMonitor monitor(path);
+          if (monitor.get_progress().has_closing_file) return;  // A pipe must get the books once.
+          replace_closing_file(closing_path, books, *version);
+          monitor.on_closing_file_written();
+        });
   }
-  const Nanoseconds deadline = add_duration(get_monotonic_time(), config_.io_timeout_ns);
-  return wait_for_all_hosts([&] {
-    if (!closing_write_.valid() || is_task_complete(closing_write_)) return true;
-    if (get_monotonic_time() < deadline) return false;
-    throw_closing_timeout(config_);
-  });
+  return wait_for_task(closing_write_);
 }
 
 bool FinalTasks::wait_for_all_hosts(const std::function<bool()>& is_local_task_complete) {

@@ -2,6 +2,7 @@
 // records.
 #include <fmt/core.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <sys/stat.h>
 
 #include <csignal>
@@ -311,6 +312,68 @@ TEST_F(LocalDisks, AHostWithoutRanksKeepsAClosingFileThatAnotherJobHasWrittenSin
   EXPECT_EQ(result.exit_status, 1) << result;
   EXPECT_THAT(result.standard_error, HasSubstr("a later job may have written it"));
   EXPECT_EQ(read_file(path), expected);
+}
+
+TEST_F(LocalDisks, ARankThatPausesBeforeItInspectsTheClosingFileKeepsThatOfALaterJob) {
+  const std::string path = directory.get_path() / "closing.csv";
+  const std::filesystem::path marker_path = directory.get_path() / "blocked";
+  const Command wrapper{get_program_path("block_worker_stat"), marker_path, path};
+  if (!can_run(wrapper)) GTEST_SKIP() << "cannot intercept system calls";
+  workload = "--generate 40000 --steps 100";
+  start_hosts("--timeout 2s --takeover-after 1s --closing " + path, wrapper);
+  ASSERT_TRUE(wait_until([&] { return exists(marker_path); }));
+  Subprocess& paused_host = *hosts[kFaultyHost];
+  signal_process_tree(paused_host, SIGSTOP);
+  expect_all_records();
+  run_replay("-n 1 --generate 1000", {"--closing", path});
+  const std::string expected = read_file(path);
+  remove(marker_path);
+  // The ranks continue first, because the agent would terminate them.
+  ::kill(paused_host.get_pid(), SIGCONT);
+  for (const int rank : {2 * kFaultyHost, 2 * kFaultyHost + 1}) signal_rank(paused_host, rank, SIGCONT);
+  EXPECT_FALSE(wait_until([&] { return read_file(path) != expected; }, std::chrono::milliseconds(500)));
+  signal_process_tree(paused_host, SIGCONT);
+  const ProcessResult result = paused_host.wait();
+  EXPECT_EQ(result.exit_status, 1) << result;
+  EXPECT_EQ(read_file(path), expected);
+}
+
+using KnownIssueClosingFile = LocalDisks;
+
+TEST_F(KnownIssueClosingFile, AHostWithoutRanksDoesNotRecreateAFileThatWasMoved) {
+  const std::filesystem::path path = directory.get_path() / "closing.csv";
+  const std::filesystem::path moved_path = directory.get_path() / "opening.csv";
+  const std::filesystem::path pipe_path = directory.get_path() / "closing-pipe";
+  ASSERT_EQ(::mkfifo(pipe_path.c_str(), 0600), 0);
+  workload = "--generate 40000 --steps 100";
+  start_host(0, "--timeout 30s --closing " + pipe_path.string());
+  start_host(1, "--timeout 30s --closing " + path.string());
+  for (const int host : {2, 3}) start_host(host, "--timeout 30s");
+  ASSERT_TRUE(wait_until([&] { return exists(path); }));
+  join_spare("--closing " + path.string());
+  rename(path, moved_path);
+  EXPECT_EQ(Subprocess({"cat", pipe_path}).wait().exit_status, 0);
+  for (const auto& [host, process] : hosts) EXPECT_EQ(process->wait().exit_status, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(exists(path)) << "recreated", "recreated");
+  EXPECT_EQ(read_file(path), read_file(moved_path));
+}
+
+TEST_F(LocalDisks, OnlyHostsWithAStoredRunNeedTheResumeOption) {
+  workload = "--generate 40000 --steps 100";
+  const auto run_hosts = [&](int expected_status) {
+    for (int host = 0; host < kHostCount; ++host) start_host(host, host % 2 == 1 ? "--resume" : "");
+    for (const auto& [host, process] : hosts) {
+      const ProcessResult result = process->wait();
+      EXPECT_EQ(result.exit_status, expected_status) << result;
+      errors += result.standard_error;
+    }
+  };
+  run_hosts(0);
+  run_hosts(1);
+  EXPECT_THAT(errors, HasSubstr("already holds a run"));
+  for (const int host : {0, 2}) std::filesystem::remove_all(get_output_path(host));
+  for (int host = 0; host < kHostCount; ++host) start_host(host, host % 2 == 1 ? "--resume" : "");
+  expect_all_records({0, 1, 2, 3});
 }
 
 TEST_F(LocalDisks, AHostWithoutRanksReplacesTheClosingFileOfAnEarlierJob) {

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/param.h>
+#include <xxhash.h>
 
 #include <algorithm>
 #include <cmath>
@@ -370,9 +371,61 @@ std::filesystem::path resolve_symbolic_links(const std::filesystem::path& path) 
   return target_path;
 }
 
-std::filesystem::path make_temporary_path(const std::filesystem::path& path) {
+// Equal for all writers of `text`, such as the hosts of one job.
+std::string make_temporary_prefix(const std::filesystem::path& path, std::string_view text) {
+  return fmt::format("{}.{:016x}", path.string(), XXH3_64bits(text.data(), text.size()));
+}
+
+std::filesystem::path make_temporary_path(const std::filesystem::path& path, std::string_view text = "") {
   std::random_device random;
-  return fmt::format("{}.{:08x}{:08x}.tmp", path.string(), random(), random());
+  return fmt::format("{}{:08x}{:08x}.tmp", make_temporary_prefix(path, text), random(), random());
+}
+
+bool is_temporary_path(std::string_view candidate, const std::filesystem::path& path) {
+  constexpr std::size_t kDigitCount = 32;
+  const std::string prefix = path.string() + '.';
+  if (!candidate.starts_with(prefix)) return false;
+  candidate.remove_prefix(prefix.size());
+  return candidate.find_first_not_of("0123456789abcdef") == kDigitCount && candidate.substr(kDigitCount) == ".tmp";
+}
+
+// Removes the temporary files of writers with another `text`, as far as permitted, so that their renames fail.
+void fence_other_writers(const std::filesystem::path& path, std::string_view text) {
+  const std::string own_prefix = make_temporary_prefix(path, text);
+  for (const std::filesystem::directory_entry& entry : std::filesystem::directory_iterator(
+           std::filesystem::absolute(path).parent_path(), std::filesystem::directory_options::skip_permission_denied)) {
+    const std::string candidate = path.parent_path() / entry.path().filename();
+    if (!is_temporary_path(candidate, path) || candidate.starts_with(own_prefix)) continue;
+    std::error_code ignored;
+    std::filesystem::remove(candidate, ignored);
+  }
+}
+
+// Returns false if another writer has fenced this one. Each writer creates its temporary file before it fences, and
+// fences before `check_target`. So no other text can reach `path` between that check and a successful rename.
+bool try_replace_file(const std::filesystem::path& path, std::string_view text,
+                      const std::function<void()>& check_target) {
+  const std::filesystem::path temporary_path = make_temporary_path(path, text);
+  File file = File::create_new(temporary_path);
+  std::error_code ignored;
+  try {
+    if (std::filesystem::exists(path)) {
+      std::filesystem::permissions(temporary_path, std::filesystem::status(path).permissions());
+    }
+    file.write_next(std::as_bytes(std::span(text)));
+    file.sync();
+    fence_other_writers(path, text);
+    if (check_target) check_target();
+    std::filesystem::rename(temporary_path, path);
+  } catch (const std::system_error& error) {
+    const bool is_missing = error.code().value() == ENOENT || error.code().value() == ESTALE;
+    if (std::filesystem::remove(temporary_path, ignored) || !is_missing) throw;
+    return false;
+  } catch (...) {
+    std::filesystem::remove(temporary_path, ignored);
+    throw;
+  }
+  return true;
 }
 
 }  // namespace
@@ -455,21 +508,7 @@ void write_books_file(const std::filesystem::path& path, std::span<const NamedBo
   }
   check_is_replaceable(path);  // It may have been created during the replay.
   const std::filesystem::path target_path = resolve_symbolic_links(path);
-  const std::filesystem::path temporary_path = make_temporary_path(target_path);
-  File file = File::create_new(temporary_path);
-  try {
-    if (std::filesystem::exists(target_path)) {
-      std::filesystem::permissions(temporary_path, std::filesystem::status(target_path).permissions());
-    }
-    file.write_next(std::as_bytes(std::span(text)));
-    file.sync();
-    if (check_target) check_target();
-    std::filesystem::rename(temporary_path, target_path);
-  } catch (...) {
-    std::error_code ignored;
-    std::filesystem::remove(temporary_path, ignored);
-    throw;
-  }
+  while (!try_replace_file(target_path, text, check_target)) check_is_replaceable(path);
   sync_parent_directory(target_path);
 }
 

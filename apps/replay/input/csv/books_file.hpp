@@ -46,7 +46,7 @@ struct BookDetails {
 void check_books_file_destination(const std::filesystem::path& path);
 
 // Replaces a regular file atomically and durably, so several hosts may write the same path. `check_target`
-// runs directly before the replacement, and throws to prevent it.
+// runs directly before the replacement, and throws to prevent it. It runs again if a writer of other books intervenes.
 void write_books_file(const std::filesystem::path& path, std::span<const NamedBook> books,
                       const std::function<void()>& check_target = nullptr);
 

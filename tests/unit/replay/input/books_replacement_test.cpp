@@ -1,0 +1,46 @@
+#include <gtest/gtest.h>
+
+#include <cstdlib>
+#include <utility>
+
+#include "replay/input/csv/books_file.hpp"
+
+namespace rankscan::replay {
+namespace {
+
+class BooksReplacement : public testing::Test {
+ protected:
+  void SetUp() override { ASSERT_NE(::mkdtemp(directory.data()), nullptr); }
+  void TearDown() override { std::filesystem::remove_all(directory); }
+
+  [[nodiscard]] std::string get_path() const { return directory + "/books.csv"; }
+
+  // Another writer runs between the first check and the rename. A second check throws std::domain_error.
+  void write_with_concurrent_writer(const std::string& other_path, const std::vector<NamedBook>& other_books) const {
+    bool has_checked = false;
+    write_books_file(get_path(), books, [&] {
+      if (std::exchange(has_checked, true)) throw std::domain_error("the target has changed");
+      write_books_file(other_path, other_books);
+    });
+  }
+
+  std::string directory = std::filesystem::temp_directory_path() / "rankscan-XXXXXX";
+  std::vector<NamedBook> books{{"A", {1, 2, 3}}};
+  std::vector<NamedBook> later_books{{"A", {4, 5, 6}}};
+};
+
+TEST_F(BooksReplacement, AWriterThatPausesBeforeItsRenameCannotReplaceLaterBooks) {
+  EXPECT_THROW(write_with_concurrent_writer(get_path(), later_books), std::domain_error);
+  EXPECT_TRUE(read_books_file(get_path()) == later_books);
+  EXPECT_EQ(std::ranges::distance(std::filesystem::directory_iterator(directory)), 1);
+}
+
+TEST_F(BooksReplacement, AWriterOfEqualBooksOrOfAnotherPathDoesNotFence) {
+  EXPECT_NO_THROW(write_with_concurrent_writer(get_path(), books));
+  EXPECT_NO_THROW(write_with_concurrent_writer(get_path() + ".1", later_books));
+  EXPECT_NO_THROW(write_with_concurrent_writer(directory + "/books", later_books));
+  EXPECT_TRUE(read_books_file(get_path()) == books);
+}
+
+}  // namespace
+}  // namespace rankscan::replay
