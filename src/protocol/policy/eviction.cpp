@@ -23,20 +23,32 @@ bool has_all_shards(const ShareLayout& layout, const std::map<int, int>& copy_co
   return true;
 }
 
-// A rank reads its input from any running host that stores it.
+bool has_failed_disk(const Membership& current, const HostResponse& response) {
+  const int host_id = response.peer.host_id;
+  return response.state.condition.has_failed_disk ||
+         (!current.find_host(host_id) &&
+          current.policy.get_record(host_id).quarantine_reason == EvictionReason::kFailedDisk);
+}
+
+// A rank reads its input from any running host that stores it. A failed disk may be the one with the shards, so a
+// drain, whose alternative is a stop, does not count them.
 bool keeps_all_input(const Membership& current, const HostSurvey& survey, const std::set<int>& vacated_ids) {
   const ShareLayout job_layout{static_cast<int>(current.list_rank_hosts().size()),
                                static_cast<int>(current.initial_rank_counts.size())};
   std::map<ShareLayout, std::map<int, int>> shares;  // See has_all_shards.
   bool has_any_share = false;
-  bool is_any_host_leaving = false;
+  const auto is_leaving = [&](const HostResponse* response) {
+    return response->state.condition.is_draining && vacated_ids.contains(response->peer.host_id);
+  };
+  const bool is_any_host_leaving =
+      std::ranges::any_of(survey.hosts, is_leaving) || std::ranges::any_of(survey.spares, is_leaving);
   bool needs_remote_shards = false;
   for (const ResponseList* responses : {&survey.hosts, &survey.spares}) {
     for (const HostResponse* response : *responses) {
       const HostCapacity& capacity = response->capacity;
       const int host_id = response->peer.host_id;
       has_any_share |= capacity.input_copy_count > 0;
-      is_any_host_leaving |= response->state.condition.is_draining && vacated_ids.contains(host_id);
+      if (is_any_host_leaving && has_failed_disk(current, *response)) continue;
       if (response->state.condition.is_draining || vacated_ids.contains(host_id)) continue;
       const int share_id = capacity.input_share_host_id.value_or(host_id);
       if (share_id == kAllShares) return true;

@@ -211,6 +211,23 @@ TEST_F(Policy, StopsIfADrainingHostHasTheOnlyCopyOfItsInput) {
   EXPECT_EQ(drain_hosts({1}).directive.action, JobAction::kStop);
 }
 
+TEST_F(Policy, ADrainDoesNotCountTheShardsOfAHostWithAFailedDisk) {
+  for (auto& [host_id, response] : responses) response.capacity.input_share_host_id = kNoShare;
+  add_host(kSpareId);
+  for (const int host_id : {4, kSpareId}) responses.at(host_id).capacity.input_share_host_id = kAllShares;
+  membership.policy.add_eviction({kSpareId, EvictionReason::kFailedDisk});
+  get_condition(4).has_failed_disk = true;
+  EXPECT_EQ(decide_after(0).directive.evicted_host_ids, std::vector{4});
+  get_condition(4).has_failed_disk = false;
+  EXPECT_EQ(drain_hosts({4}).directive.action, JobAction::kStop);
+}
+
+TEST_F(Policy, AFailedDiskDoesNotPreventADrainWithoutShards) {
+  add_host(kSpareId);
+  membership.policy.add_eviction({kSpareId, EvictionReason::kFailedDisk});
+  EXPECT_EQ(drain_hosts({4}).directive.action, JobAction::kDrain);
+}
+
 TEST_F(Policy, ADrainingSpareStopsTheJobOnlyIfItsShardsAreNeeded) {
   for (auto& [host_id, response] : responses) response.capacity.input_share_host_id = kNoShare;
   add_host(kSpareId).capacity.input_share_host_id = kNoShare;
