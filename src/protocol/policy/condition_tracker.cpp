@@ -173,8 +173,12 @@ void ConditionTracker::update_departure(const HostedCommunicator& job) {
   const Formation& formation = job.get_formation();
   vacancy_time_ = condition_.is_draining && formation.is_spare() ? std::min(vacancy_time_, now_) : kNever;
   if (vacancy_time_ == kNever || is_drained_) return;
-  // The job needs this host's shards, so the host stays for the stop.
-  if (std::ranges::binary_search(formation.get_directive().draining_host_ids, formation.get_self().host_id)) return;
+  // The job needs this host's shards, so the host stays for the stop. A new membership clears the directive, so the
+  // timeout restarts.
+  if (std::ranges::binary_search(formation.get_directive().draining_host_ids, formation.get_self().host_id)) {
+    vacancy_time_ = kNever;
+    return;
+  }
   const Membership& membership = *formation.get_membership();
   const bool is_unlisted = membership.find_listed_peer(formation.get_self().host_id) == nullptr;
   const Nanoseconds vote_duration_ns =

@@ -93,7 +93,7 @@ class RemoteShards : public testing::Test {
     return errors;
   }
 
-  void expect_stop_after_drain(int draining_host, int spare_count = 0) {
+  void expect_stop_after_drain(int draining_host, int spare_count = 0, const std::vector<int>& lost_hosts = {}) {
     // A job does not wait for its spares, so they join host 0 first. Only a warning after 5 s shows that they have.
     const std::string early_options = spare_count > 0 ? "--recover-timeout 20s" : "--recover-timeout 10s";
     start_host(0, early_options);
@@ -102,7 +102,7 @@ class RemoteShards : public testing::Test {
       wait_for_message(spare, "still missing: hosts 1-2");
     }
     for (int host = 1; host < host_count_; ++host) start_host(host, "--recover-timeout 10s");
-    wait_for_next_checkpoint(get_path("output"));
+    kill_hosts(lost_hosts);  // After the next checkpoint.
     ::kill(hosts_.at(draining_host)->get_pid(), SIGTERM);
     for (const auto& [host, process] : hosts_) {
       const ProcessResult result = process->wait();
@@ -188,6 +188,12 @@ TEST_F(RemoteShards, ADrainOfASpareWithTheOnlyCopiesStopsTheJob) {
   copy_all_shards(0);
   copy(get_path("all"), get_share(3));
   expect_stop_after_drain(3, 1);
+}
+
+TEST_F(RemoteShards, ADrainingSpareWithTheOnlyCopiesStaysDuringATakeover) {
+  copy_all_shards(0);
+  copy(get_path("all"), get_share(3));
+  expect_stop_after_drain(3, 1, {1});
 }
 
 TEST_F(RemoteShards, ADrainStopsTheJobIfTheOtherSharesHaveFewerCopies) {
