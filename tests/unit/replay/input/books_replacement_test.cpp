@@ -1,4 +1,7 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
+#include <sys/fsuid.h>
+#include <unistd.h>
 
 #include <cstdlib>
 #include <utility>
@@ -40,6 +43,25 @@ TEST_F(BooksReplacement, AWriterOfEqualBooksOrOfAnotherPathDoesNotFence) {
   EXPECT_NO_THROW(write_with_concurrent_writer(get_path() + ".1", later_books));
   EXPECT_NO_THROW(write_with_concurrent_writer(directory + "/books", later_books));
   EXPECT_TRUE(read_books_file(get_path()) == books);
+}
+
+using KnownIssueBooksReplacement = BooksReplacement;
+
+TEST_F(KnownIssueBooksReplacement, AWriterFencesInADirectoryThatItCannotList) {
+  constexpr uid_t kUnprivilegedUserId = 65534;
+  std::filesystem::permissions(directory, std::filesystem::perms{0333});
+  ::setfsuid(kUnprivilegedUserId);  // It affects only root, which may list any directory.
+  std::error_code list_error;
+  std::error_code lookup_error;
+  const std::filesystem::directory_iterator entries(directory, list_error);
+  const bool is_applicable = list_error && std::filesystem::exists(directory, lookup_error);
+  if (is_applicable) {
+    EXPECT_NO_THROW(write_with_concurrent_writer(get_path(), later_books));
+  }
+  ::setfsuid(::geteuid());
+  std::filesystem::permissions(directory, std::filesystem::perms::owner_all);
+  if (!is_applicable) GTEST_SKIP() << "not applicable: cannot create an accessible directory that cannot be listed";
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(read_books_file(get_path()) == books) << "earlier books", "earlier books");
 }
 
 }  // namespace
