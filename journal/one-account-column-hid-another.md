@@ -16,3 +16,14 @@ Cost: `Client no` in one file and `Account` in another are refused if they diffe
 
 Tests: `OpeningAgreementTest.AnyNumberOfAnAccountOrAClientIsTheOwner`, `AnEqualColumnHidesNoOtherAccount`,
 `ASecondAccountColumnOfTheTradesIsComparedByItsName`, and `RowTableTest.EveryAccountColumnIsComparedAcrossConvertedFiles`.
+
+## Regressions that a later tester found
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| Trades with `Account` and `Account #` were refused with any opening file | Names were matched without punctuation, so the file was compared with itself | An exact name has priority, and punctuation counts if it distinguishes two columns or is `%` |
+| An equal `Portfolio` hid another `Account holder`, with status 0 | A portfolio counted as an identifier of the owner | It does so only for descriptions of the portfolio. `Fund` and `Book` are always compared |
+| A changed `Account status`, and the trades' `N/A`, were refused | Both counted as accounts | Neither is compared as a further column, and nor is a manager |
+
+Tests: `PunctuationMayDistinguishTwoAccountColumns`, `AnEqualPortfolioHidesNoOtherOwner` and `NeitherAStatusNorAPlaceholderNamesAnAccount`.
+Only one pair of columns with different names is compared, as `KnownIssueAmbiguousRow.AnEqualColumnHidesAClientInColumnsWithDifferentNames` shows. No fix was tried.

@@ -8,6 +8,7 @@
 #include "cli/replay_identity.hpp"
 #include "replay/event_source.hpp"
 #include "replay/input/csv/books_file.hpp"
+#include "replay/input/csv/column_names.hpp"
 #include "replay/input/csv/symbol_table.hpp"
 #include "replay/input/input_error.hpp"
 #include "replay/input/shards/shard_reader.hpp"
@@ -82,7 +83,7 @@ void fit_launch_to_books(std::uint64_t book_count, LaunchOptions& launch) {
 }
 
 void check_same_naming(const std::vector<std::string>& opening_names, const replay::BookDetails& opening,
-                       const replay::EventSummary& trades, std::span<const replay::OwnerColumn> trade_owners,
+                       const replay::EventSummary& trades, std::vector<replay::OwnerColumn> trade_owners,
                        replay::SymbolCase symbol_case) {
   const std::vector<std::string>& traded_names = trades.book_names;
   if (opening_names.empty() || traded_names.empty()) {
@@ -97,6 +98,10 @@ void check_same_naming(const std::vector<std::string>& opening_names, const repl
   // Upper case cannot be applied to the symbols of a converted file, so they must match as they are.
   replay::SymbolTable symbols(symbol_case == replay::SymbolCase::kUpper ? replay::SymbolCase::kConsistent
                                                                         : symbol_case);
+  // As in the opening file, "N/A" names no account.
+  for (replay::OwnerColumn& column : trade_owners) {
+    std::ranges::replace_if(column.values, replay::is_null_value, std::string());
+  }
   symbols.merge_owner_columns(opening.owners, symbols.add_stored_books(opening_names, opening.properties));
   symbols.merge_owner_columns(trade_owners, symbols.add_stored_books(traded_names, trades.properties));
 }

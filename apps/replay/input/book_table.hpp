@@ -4,6 +4,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <span>
 #include <string>
 #include <tuple>
 #include <vector>
@@ -56,6 +57,14 @@ struct OwnerColumn {
 
   static auto get_fields(auto& self) { return std::tie(self.name, self.values); }
 };
+
+inline std::vector<std::string> list_column_names(std::span<const OwnerColumn> columns) {
+  std::vector<std::string> names;
+  for (const OwnerColumn& column : columns) {
+    names.push_back(column.name);
+  }
+  return names;
+}
 
 struct OwnerTable {
   std::vector<OwnerColumn> columns;

@@ -227,7 +227,46 @@ TEST_F(OpeningAgreementTest, ASecondAccountColumnOfTheTradesIsComparedByItsName)
   EXPECT_EQ(result.exit_status, 0) << result;
 }
 
+TEST_F(OpeningAgreementTest, PunctuationMayDistinguishTwoAccountColumns) {
+  for (const std::string columns : {"Account,Account #,", "Client,Client #,", "Portfolio,Portfolio %,"}) {
+    EXPECT_EQ(replay_text(columns + kHeader + "Kim,12,A,buy,1,1,1\n").exit_status, 0) << columns;
+  }
+  const std::string text = "Client,Client #,Portfolio," + kHeader + "Kim,12,Main,A,buy,1,1,1\n";
+  const std::string opening = "symbol,position,cash,fees,Portfolio %,Client #\nA,1,0,0,7.5,";
+  EXPECT_EQ(replay_text(text, opening + "12\n").exit_status, 0);
+  expect_refusal(replay_text(text, opening + "13\n"), "belongs to another account");
+}
+
+TEST_F(OpeningAgreementTest, AnEqualPortfolioHidesNoOtherOwner) {
+  for (const std::string columns : {"Portfolio,Account holder", "Account no,Fund"}) {
+    const std::string text = fmt::format("{},{}Main,Kim,A,buy,1,1,1\n", columns, kHeader);
+    const std::string opening = "symbol,position,cash,fees," + columns + "\nA,1,0,0,Main,";
+    expect_refusal(replay_text(text, opening + "Lee\n"), "belongs to another account");
+    EXPECT_EQ(replay_text(text, opening + "Kim\n").exit_status, 0) << columns;
+  }
+}
+
+TEST_F(OpeningAgreementTest, NeitherAStatusNorAPlaceholderNamesAnAccount) {
+  const std::string text = "Account,Subaccount,Account status," + kHeader + "U1,N/A,Active,A,buy,1,1,1\n";
+  for (const std::string column : {"Subaccount", "Account status"}) {
+    EXPECT_EQ(replay_text(text, "symbol,position,cash,fees," + column + "\nA,1,0,0,New\n").exit_status, 0) << column;
+  }
+}
+
+TEST_F(OpeningAgreementTest, ASecondCurrencyMayHaveTheRate100BesideANetAmount) {
+  const ProcessResult result =
+      replay_text("symbol,side,quantity,price,Amount USD,Net amount JPY\nA,dividend,,0.24,1.2,102\n");
+  EXPECT_EQ(result.exit_status, 0) << result;
+}
+
 using KnownIssueAmbiguousRow = OpeningAgreementTest;
+
+// See journal/one-account-column-hid-another.md.
+TEST_F(KnownIssueAmbiguousRow, AnEqualColumnHidesAClientInColumnsWithDifferentNames) {
+  const ProcessResult result = replay_text("Portfolio,Client ID," + kHeader + "Main,7,A,buy,1,1,1\n",
+                                           "symbol,position,cash,fees,Portfolio,Client no\nA,1,0,0,Main,8\n");
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(result.exit_status, 0), "exit_status");
+}
 
 // The row equals one with a price in cents. See journal/netted-accounts-ratios-and-second-amounts.md.
 TEST_F(KnownIssueAmbiguousRow, AnExchangeRateForOneHundredUnitsIsRefused) {

@@ -45,25 +45,50 @@ bool is_account_number_name(const std::string& name) {
   return kOwnerNames.matches_name(name) && kAccountNumberNames.matches_name(name) && !has_owner_attribute_word(name);
 }
 
-// The owner columns that the trades have too. Those that describe an owner count only if no identifier is compared.
-std::vector<std::size_t> find_shared_owner_fields(const CsvFields& names, const OwnerTable& trade_owners,
-                                                  bool has_owner_field) {
-  std::vector<std::size_t> id_fields;
-  std::vector<std::size_t> other_fields;
+// Several owners may each have a portfolio named "Main".
+constexpr NamePattern kSubdivisionNames{"BOOK FUND", "PORTFOLIO SUB"};
+
+std::size_t find_trade_column(const CsvFields& names, const OwnerTable& trade_owners, std::string_view column_name) {
+  const std::size_t field = find_same_column(column_name, list_column_names(trade_owners.columns), names);
+  return field < names.size() ? field : kNoField;
+}
+
+// The owner columns that the trades have too: those that identify an owner if `is_id`, and else those that describe
+// one.
+std::vector<std::size_t> find_shared_owner_fields(const CsvFields& names, const OwnerTable& trade_owners, bool is_id) {
+  std::vector<std::size_t> fields;
   for (const OwnerColumn& column : trade_owners.columns) {
-    const bool is_id = is_owner_id_name(column.name);
-    if (const std::size_t field = find_field(names, column.name);
-        field != kNoField && (is_id || !has_owner_measure_word(column.name))) {
-      (is_id ? id_fields : other_fields).push_back(field);
+    const std::string& name = column.name;
+    if (const std::size_t field = find_trade_column(names, trade_owners, name);
+        field != kNoField && is_id == (is_owner_id_name(name) || NamePattern{"BOOK FUND"}.matches_name(name)) &&
+        (is_id || !(has_owner_measure_word(name) || NamePattern{"", "STATUS MANAGER"}.matches_name(name)))) {
+      fields.push_back(field);
     }
   }
-  return has_owner_field || !id_fields.empty() ? id_fields : other_fields;
+  return fields;
+}
+
+// A description counts only if no identifier is compared. That of a subdivision does not identify its owner.
+std::vector<std::size_t> find_compared_owner_fields(const CsvFields& names, const OwnerTable& trade_owners,
+                                                    std::size_t owner_field) {
+  const std::vector<std::size_t> id_fields = find_shared_owner_fields(names, trade_owners, true);
+  std::vector<std::size_t> fields = id_fields;
+  for (const std::size_t field : find_shared_owner_fields(names, trade_owners, false)) {
+    const auto identifies_owner = [&](std::size_t id_field) {
+      return id_field != kNoField &&
+             (!kSubdivisionNames.matches_name(names[id_field]) || kSubdivisionNames.matches_name(names[field]));
+    };
+    if (!identifies_owner(owner_field) && std::ranges::none_of(id_fields, identifies_owner)) {
+      fields.push_back(field);
+    }
+  }
+  return fields;
 }
 
 // A column such as "Portfolio" or "Account name" is comparable only with one of the same name.
 std::size_t find_owner_field(CsvFields names, const OwnerTable& trade_owners) {
   for (const std::string& column : trade_owners.hashed_column_names) {
-    if (const std::size_t field = find_field(names, column); field != kNoField) {
+    if (const std::size_t field = find_trade_column(names, trade_owners, column); field != kNoField) {
       return field;
     }
   }
@@ -163,7 +188,7 @@ class BookRowParser {
       }
     }
     if (account_field_ == kNoField) {
-      shared_owner_fields_ = find_shared_owner_fields(names_, trade_owners, owner_field_ != kNoField);
+      shared_owner_fields_ = find_compared_owner_fields(names_, trade_owners, owner_field_);
     }
     // Cash and fees may be left out, unless a column with another name might hold them.
     const bool has_other_columns = names_.size() - std::ranges::count(names_, "") > count_known_columns(names_);

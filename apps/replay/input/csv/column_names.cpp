@@ -96,6 +96,20 @@ bool is_owner_name(std::string_view column_name) {
   return kOwnerNames.matches_name(column_name) || is_owner_id_name(column_name);
 }
 
+std::size_t find_same_column(std::string_view name, std::span<const std::string> own_names,
+                             std::span<const std::string> other_names) {
+  auto match =
+      std::ranges::find_if(other_names, [&](std::string_view other) { return equals_ignoring_case(name, other); });
+  const auto is_similar = [&](std::string_view other) {
+    return normalize_name(name) == normalize_name(other) &&
+           std::ranges::count(name, '%') == std::ranges::count(other, '%');
+  };
+  if (match == other_names.end() && std::ranges::count_if(own_names, is_similar) <= 1) {
+    match = std::ranges::find_if(other_names, is_similar);
+  }
+  return match - other_names.begin();
+}
+
 bool is_whole_amount_name(std::string_view column_name) {
   const std::string name = normalize_name(column_name);
   const auto is_first_word = [&](std::string_view word) { return name.starts_with(word); };

@@ -122,6 +122,10 @@ inline constexpr NamePattern kOwnerNames{
 [[nodiscard]] bool has_owner_measure_word(std::string_view column_name);
 // Whether the column identifies or describes an owner.
 [[nodiscard]] bool is_owner_name(std::string_view column_name);
+// Returns the index in `other_names` of the column `name`, or other_names.size(). Punctuation other than "%" is
+// ignored, unless it distinguishes two of `own_names`, which are the columns of the file of `name`.
+[[nodiscard]] std::size_t find_same_column(std::string_view name, std::span<const std::string> own_names,
+                                           std::span<const std::string> other_names);
 inline constexpr NamePattern kAccountNumberNames{"", "ACCOUNT ACCT", "NAME ALIAS SUB"};
 inline constexpr NamePattern kAnyCurrencyNames{"CUR CURR", "CURRENCY CCY"};
 // The currency of the price.

@@ -161,11 +161,12 @@ std::optional<std::string> SymbolTable::record_property(std::uint32_t book, Book
 }
 
 void SymbolTable::merge_owner_columns(std::span<const OwnerColumn> columns, std::span<const std::uint32_t> books) {
+  const std::vector<std::string> names = list_column_names(columns);
+  std::vector<std::string> known_names(property_columns_.size());
+  std::ranges::transform(property_columns_, known_names.begin(), &PropertyColumn::name);
   for (const OwnerColumn& column : columns) {
-    const auto known_column = std::ranges::find_if(property_columns_, [&](const PropertyColumn& candidate) {
-      return normalize_name(candidate.name) == normalize_name(column.name);
-    });
-    const std::string name = known_column == property_columns_.end() ? column.name : known_column->name;
+    const std::size_t index = find_same_column(column.name, names, known_names);
+    const std::string& name = index < known_names.size() ? known_names[index] : column.name;
     for (std::size_t book = 0; book < column.values.size(); ++book) {
       if (const auto first_value = record_property(books[book], BookProperty::kOwner, name, column.values[book])) {
         throw InputError(
