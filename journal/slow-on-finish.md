@@ -10,7 +10,8 @@
 so a death still repeats `on_finish`. I first meant to omit only the callback, but `on_start` would then run without an `on_finish` after it, and could undo the delivery.
 
 An independent model tester of that fix paused a rank before a collective call in `on_finish`. A callback that returned after the failed call, or had only started it, counted as delivered, and its
-result was lost with status 0. The flag now also requires that the rank's last call has succeeded; `SlowFinish.ItIsRepeatedIfItsOwnCallHasTimedOut` shows it.
+result was lost with status 0. The flag now also requires that the rank's last call has succeeded; `SlowFinish.ItIsRepeatedIfItsOwnCallHasTimedOut` shows it. The next tester moved that call to a
+subgroup, so no call of the thread may have failed during the callback either (`ItIsRepeatedIfItsCallOnASubgroupHasTimedOutToo`).
 
 **Cost.** One short all-reduce for each attempt of a loop on a communicator that has recovered. The slow callback still costs one recovery.
 

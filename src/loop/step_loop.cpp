@@ -242,6 +242,7 @@ bool LoopRunner::agree_on_delivery() {
 
 void LoopRunner::deliver_result(bool is_stopped) {
   summary_ = {result_.step, is_stopped, result_.digest, result_.statistics};
+  const std::uint64_t failed_call_count = detail::Lane::get_failed_call_count();
   if (context_.options.on_finish) {
     context_.invoke_callback(context_.options.on_finish, summary_, result_.carry);
   }
@@ -250,7 +251,8 @@ void LoopRunner::deliver_result(bool is_stopped) {
     throw RecoveryRequest("output was lost after the last step");
   }
   // A recovery would outdate that audit, and must repeat the callback if it fails a call of it.
-  is_delivered_ = !must_audit && detail::Lane(context_.communicator).has_last_call_succeeded();
+  is_delivered_ = !must_audit && detail::Lane(context_.communicator).has_last_call_succeeded() &&
+                  detail::Lane::get_failed_call_count() == failed_call_count;
   // No rank leaves while another one could still die without having delivered the result.
   run_final_barrier(context_.communicator);
 }

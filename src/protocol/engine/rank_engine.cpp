@@ -174,7 +174,10 @@ Status RankEngine::get_failure(const PendingCall& pending) const {
 
 [[gnu::hot]] Status RankEngine::complete(PendingCall& pending) {
   if (pending.holder != nullptr) *pending.holder = nullptr;
-  if (!is_committed(pending)) return get_failure(pending);
+  if (!is_committed(pending)) {
+    ++failed_call_count_;
+    return get_failure(pending);
+  }
   pending.write_outputs();
   succeeded_sequence_ = std::max(succeeded_sequence_, pending.sequence);
   return {};

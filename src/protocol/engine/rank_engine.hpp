@@ -60,6 +60,8 @@ class RankEngine {
   [[nodiscard]] LaneControl& get_lane_control() const { return *lane_.control; }
   [[nodiscard]] std::uint64_t get_call_count() const { return call_count_; }
   [[nodiscard]] bool has_last_call_succeeded() const { return succeeded_sequence_ == call_count_; }
+  // Of the calling thread, on all communicators.
+  [[nodiscard]] static std::uint64_t get_failed_call_count() { return failed_call_count_; }
   [[nodiscard]] plan::Algorithm get_latest_algorithm() const { return latest_algorithm_; }
 
  private:
@@ -94,6 +96,7 @@ class RankEngine {
   // The plan of the first unentered call if that call has begun, and its segments so far.
   CachedPlan* entering_plan_ = nullptr;
   std::uint64_t entered_segment_count_ = 0;
+  static inline thread_local std::uint64_t failed_call_count_ = 0;
   std::uint64_t call_count_ = 0;
   std::uint64_t succeeded_sequence_ = 0;  // Of the latest call for which complete() has returned success.
   // The sequences of the latest started and the latest committed call with Commit::kBlocking.

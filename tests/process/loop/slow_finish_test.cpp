@@ -42,5 +42,21 @@ TEST_F(SlowFinish, ItIsRepeatedIfItsOwnCallHasTimedOut) {
   });
 }
 
+TEST_F(SlowFinish, ItIsRepeatedIfItsCallOnASubgroupHasTimedOutToo) {
+  run_on_ranks("-n 3 --timeout 2s", [&](Communicator& communicator) {
+    int finish_count = 0;
+    Status status;
+    DepositLoop loop;
+    loop.options.on_finish = [&](auto&&...) {
+      Communicator subgroup = *communicator.split(0);
+      // The others time out on the subgroup, and then in the final barrier.
+      if (++finish_count == 1 && communicator.rank() == 0) std::this_thread::sleep_for(std::chrono::seconds(6));
+      status = subgroup.barrier();
+    };
+    loop.run_and_check(communicator);
+    EXPECT_TRUE(status.ok()) << status.message();
+  });
+}
+
 }  // namespace
 }  // namespace rankscan::test
