@@ -439,7 +439,9 @@ TEST_F(RestartedSubgroup, IsRefusedWithoutRunWithRecovery) {
   const Records records = run_on_ranks(kOptions, [&](Communicator& job) {
     const std::uint64_t last_day = job.get_recovery_count() == 0 ? 2 : 1;
     for (std::uint64_t day = 1; day <= last_day; ++day) {
-      if (retry_attempt(job, [&] { run_named_day(job, day); }).ok()) print_record("day " + std::to_string(day));
+      const Status status = retry_attempt(job, [&] { run_named_day(job, day); });
+      if (status.ok()) print_record("day " + std::to_string(day));
+      if (day == last_day) expect_repetition_error(job, status);
     }
   });
   if (is_rank_process()) return;
