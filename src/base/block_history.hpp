@@ -14,8 +14,8 @@ namespace rankscan::detail {
 // subgroups may have different loops.
 struct BlockFingerprint {
   bool has_loops = false;
-  bool is_rank_restarted = false;    // Its process has not ended a block with a split() since it was restarted.
-  bool has_blocked_request = false;  // See BlockHistory::record_blocked_request.
+  bool is_rank_restarted = false;        // Its process has not ended a block with a split() since it was restarted.
+  std::uint16_t delayed_call_count = 0;  // See BlockHistory::record_delayed_call.
   std::uint32_t configuration_hash = 0;
   std::uint32_t result_hash = 0;
 };
@@ -47,16 +47,18 @@ struct BlockReport {
 class BlockHistory {
  public:
   void begin_block() { ++open_block_count_; }
-  void record_loop(const LoopName& name, std::uint64_t result_hash);
+  // The hashes are ResultHashes::reproducible and ResultHashes::complete.
+  void record_loop(const LoopName& name, std::uint64_t result_hash, std::uint64_t complete_hash);
   // A block that ends with a transient failure is not final, because the program may call it again.
   void end_block(bool is_final);
   // Ends a block outside run_with_recovery.
   void record_call_after_split();
   void record_job_epoch(bool is_recovery);
   void begin_split() { has_later_split_ |= has_block_since_recovery_; }
-  // A nonblocking call has waited for check_restarted_subgroups until a failure. That wait may be a deadlock, so all
-  // ranks omit the check in further attempts of the block.
-  void record_blocked_request() { has_blocked_request_ = true; }
+  // A subgroup's call has begun or ended after a nonblocking call's check_restarted_subgroups has failed. If the
+  // members of a subgroup differ in the count, the check may have deadlocked, so all ranks omit it in further attempts
+  // of the block.
+  void record_delayed_call() { ++delayed_call_count_; }
 
   // This rank's input to split(), by rank.
   [[nodiscard]] std::vector<BlockFingerprint> list_fingerprints(int rank, int rank_count,
@@ -93,6 +95,8 @@ class BlockHistory {
   std::uint64_t ended_block_count_ = 0;
   LoopResults first_loops_;
   LoopResults current_loops_;
+  std::set<std::uint64_t> first_complete_hashes_;
+  std::set<std::uint64_t> current_complete_hashes_;
   std::set<std::uint64_t> finished_block_hashes_;  // See hash_names. Both sets hold the values of both fields.
   std::set<std::uint64_t> finished_loop_hashes_;
   std::vector<BlockFingerprint> fingerprints_;  // By rank, from the latest split().
@@ -100,7 +104,8 @@ class BlockHistory {
   bool has_finished_split_ = false;        // A block has ended since the first split().
   bool has_block_since_recovery_ = false;  // One has ended, with or after the first loop.
   bool has_later_split_ = false;           // A split() has followed such a block, so it was no retry.
-  bool has_blocked_request_ = false;
+  std::uint16_t delayed_call_count_ = 0;
+  bool is_check_omitted_ = false;  // In this attempt of the block.
   bool has_restarted_subgroup_ = false;
   bool has_epoch_loop_ = false;
   bool has_epoch_new_loop_ = false;

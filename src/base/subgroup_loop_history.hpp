@@ -2,6 +2,7 @@
 // result log cannot tell whether the restarted rank is still in an earlier loop.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <map>
 #include <mutex>
@@ -57,6 +58,13 @@ struct SubgroupLoopHistory {
     recovery_count = job_recovery_count;
     first_recovery_count = first_recovery_count.value_or(job_recovery_count);
     blocks.record_job_epoch(is_recovery);
+    has_blocked_request.store(false, std::memory_order_relaxed);
+  }
+
+  void record_subgroup_call() {
+    if (!has_blocked_request.load(std::memory_order_relaxed)) return;
+    const std::lock_guard lock(mutex);
+    blocks.record_delayed_call();
   }
 
   void begin_block() {
@@ -99,6 +107,8 @@ struct SubgroupLoopHistory {
   bool has_loop_since_recovery = false;  // One has completed since the job's latest recover().
   bool is_between_loops = false;         // A split() of the job has followed that, and no loop has begun since.
   BlockHistory blocks;
+  // A nonblocking call's check_restarted_subgroups has failed in this epoch.
+  std::atomic<bool> has_blocked_request = false;
 };
 
 // `cause` follows "rank N ".

@@ -134,7 +134,7 @@ void SubgroupSequenceCheck::record_end() const {
   if (!result_) return;
   history.completed_loops.insert({{configuration_, member_hash_}, {call_hash_, *result_, history.recovery_count}});
   history.has_loop_since_recovery = true;
-  history.blocks.record_loop(call_.get_name(), result_->reproducible);
+  history.blocks.record_loop(call_.get_name(), result_->reproducible, result_->complete);
 }
 
 void RepeatedTimeoutCheck::record_failure(const Status& failure) {

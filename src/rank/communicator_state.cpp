@@ -50,6 +50,7 @@ void CommunicatorState::attach() {
     loop_state_.reporter->set_shared_counts(&epoch->get_region().get_loop_signals());
     epoch_ = std::move(epoch);
     is_fault_acknowledged_ = false;
+    last_sequence_before_fault_ = 0;
   } catch (const std::exception& error) {
     // The other members have the epoch already, and would wait for this rank until their timeout.
     session_->cancel_attachment(spec_.id, error.what());
@@ -80,6 +81,9 @@ void CommunicatorState::attach() {
   free_calls_.pop_back();
   retained_bytes_ -= pending.staging.get_capacity();
   pending.argument_error_code = argument_error_code;
+  if (!session_->get_subgroup_fault_flag().load(std::memory_order_relaxed))
+    last_sequence_before_fault_ = epoch_->get_engine().get_call_count() + 1;
+  if (loop_state_.is_subgroup) detail::SubgroupLoopHistory::get_instance().record_subgroup_call();
   if (trace_) pending.start_time = get_monotonic_time();
   return pending;
 }
@@ -172,20 +176,22 @@ bool CommunicatorState::test(protocol::PendingCall& pending) {
   if (!pending.outcome) {
     epoch_->wait_until(pending, protocol::Goal::kOutcome);
     pending.outcome = epoch_->get_engine().complete(pending);
+    if (loop_state_.is_subgroup) detail::SubgroupLoopHistory::get_instance().record_subgroup_call();
     if (loop_state_.is_block_open && pending.outcome->ok()) {
       loop_state_.is_block_open = false;
       detail::SubgroupLoopHistory::get_instance().record_call_after_split();
     }
     if (progress_ != nullptr && pending.outcome->ok()) progress_->call_count.fetch_add(1, std::memory_order_relaxed);
     if (!pending.outcome->ok() || session_->get_subgroup_fault_flag().load(std::memory_order_relaxed))
-      acknowledge_outcome(*pending.outcome);
+      acknowledge_outcome(*pending.outcome, pending.sequence);
     if (trace_) trace_->record_call(pending.call, pending.sequence, pending.start_time, *pending.outcome);
   }
   return *pending.outcome;
 }
 
-void CommunicatorState::acknowledge_outcome(const Status& outcome) {
-  if (is_fault_acknowledged_ || (outcome.ok() && loop_state_.is_subgroup)) return;
+void CommunicatorState::acknowledge_outcome(const Status& outcome, std::uint64_t sequence) {
+  if (is_fault_acknowledged_ || (outcome.ok() && (loop_state_.is_subgroup || sequence <= last_sequence_before_fault_)))
+    return;
   is_fault_acknowledged_ = !outcome.ok();
   session_->get_subgroup_fault_flag().store(loop_state_.is_subgroup, std::memory_order_relaxed);
   session_->acknowledge_fault(outcome.code());

@@ -32,8 +32,7 @@ Status check_restarted_subgroups(Communicator& job, bool is_request) {
   const BlockHistory blocks = history.blocks;
   lock.unlock();
   const auto abandon_check = [&] {
-    lock.lock();
-    if (is_request) history.blocks.record_blocked_request();
+    if (is_request) history.has_blocked_request.store(true, std::memory_order_relaxed);
     return Status();
   };
 

@@ -95,6 +95,18 @@ TEST_P(ProgramSequence, ARestartedRankJoinsNoSecondRunAfterAFailedSubgroupCallIn
   expect_refusal(restart_in_second_run(GetParam(), "RECOVERING_RANK_FAILED_CALL=subgroup ", ""));
 }
 
+// The first run exits with status 1 after the failed call that `scope` selects. Rank 1 is killed in the retry.
+ProcessResult restart_in_retry(const std::string& options, const std::string& scope) {
+  return run_script(options + " --max-restarts 1", R"(
+      [ "$RANKSCAN_RESTART_COUNT" != 0 ] || RECOVERING_RANK_FAILED_CALL=)" +
+                                                       scope + R"( "$0" fault=kill victim=1 faults=2
+      exec "$0" fault=kill victim=1 faults=2)");
+}
+
+TEST_P(ProgramSequence, ARestartedRankJoinsTheRetryAfterAWaitForAnEarlierRequest) {
+  expect_finished(restart_in_retry(GetParam(), "request"), 3, 2);
+}
+
 TEST_P(ProgramSequence, ARestartedRankJoinsTheRetryAfterAPermanentFailure) {
   expect_finished(run_script(GetParam() + " --max-restarts 1", R"(
       [ "$RANKSCAN_RESTART_COUNT" != 0 ] || RECOVERING_RANK_FAILED_CALL=job "$0" fault=kill victim=1 faults=2
@@ -229,6 +241,15 @@ TEST(KnownIssueProgramSequence, ARetryAfterTheLastCallJoinsNoSecondRun) {
   const std::size_t success_count = find_matches(result.standard_output, "finished recoveries").size();
   ASSERT_TRUE(success_count == 3 || success_count == 6) << result;
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(success_count, 3U), "success_count");
+}
+
+// The successful call after the subgroup's failure makes the first run look finished.
+TEST(KnownIssueProgramSequence, ARestartedRankJoinsTheRetryAfterAnAgreedFailure) {
+  const ProcessResult result = restart_in_retry("", "agreed");
+  if (result.exit_status != 0) {
+    EXPECT_THAT(result.standard_error, testing::HasSubstr("repeats a command line"));
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.exit_status, 0), "exit_status");
 }
 
 // The first run ends after a failed call on all ranks, so the second looks like its retry.

@@ -539,6 +539,47 @@ TEST_F(RestartedSubgroup, IsRefusedBetweenTwoUnnamedDaysWithoutRunWithRecovery) 
   });
 }
 
+// Under `layout`, the reproducible hash of a floating-point sum omits the carry. The fault precedes the second split.
+TEST_F(RestartedSubgroup, IsRefusedIfUnnamedDaysDifferOnlyInARoundedCarry) {
+  run_on_ranks("-n 3 --max-restarts 1 --timeout 30s --parenthesisation layout", [&](Communicator& job) {
+    const auto run_deposits = [&](double deposit) {
+      const auto do_nothing = [](auto&&...) { return 0; };
+      const auto fold_deposit = [&](std::uint64_t /*step*/, int /*parameters*/, std::span<double> input) {
+        input[0] = deposit;
+      };
+      job.barrier().throw_if_failed();
+      if (std::optional<Communicator> group = job.split(job.rank() / 2))
+        StepLoop(*group, make_sum_operator<double>(), StepLoopOptions{.step_count = 10})
+            .run({0.0}, do_nothing, fold_deposit, do_nothing);
+      job.barrier().throw_if_failed();
+    };
+    Status status = retry_attempt(job, [&] { run_deposits(1); });
+    kill_once(job, 2);
+    if (job.get_recovery_count() == 0) status = retry_attempt(job, [&] { run_deposits(2); });
+    expect_repetition_error(job, status);
+  });
+}
+
+// Ranks 0 and 1 both wait in the check until the restarted rank abandons its first attempt.
+TEST_F(RestartedSubgroup, IsRefusedAfterAFailureHasInterruptedTheCheckOfARequest) {
+  run_on_ranks(kOptions, [&](Communicator& job) {
+    const auto operation = make_sum_operator<int>();
+    bool must_time_out = job.get_recovery_count() > 0;
+    const auto run_attempt = [&](std::uint64_t day) {
+      DepositLoop loop{.deposit = day};
+      loop.options.output.identity = {{"day", std::to_string(day)}};
+      if (std::optional<Communicator> group = job.split(job.rank() / 2)) loop.run_steps(*group);
+      if (std::exchange(must_time_out, false)) throw Error(StatusCode::kTimeout, "injected");
+      std::array<int, 1> total{1};
+      job.start_all_reduce(total, total, operation).wait().throw_if_failed();
+    };
+    Status status = retry_attempt(job, [&] { run_attempt(1); });
+    kill_once(job, 2);
+    if (job.get_recovery_count() == 0) status = retry_attempt(job, [&] { run_attempt(2); });
+    expect_repetition_error(job, status);
+  });
+}
+
 // Rank 0 starts its request before the subgroup's barrier, and rank 1 after it.
 TEST_F(RestartedSubgroup, RecoversIfARequestOfTheJobOverlapsACallOfASubgroup) {
   run_on_ranks("-n 3 --max-restarts 1 --timeout 2s", [&](Communicator& job) {

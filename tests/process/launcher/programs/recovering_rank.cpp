@@ -18,10 +18,13 @@
 // The environment variable RECOVERING_RANK_FAILED_CALL makes a call fail after connect():
 //   job            With kResourceExhausted. The program exits with status 1.
 //   subgroup       With kRankFailed, on a subgroup that rank 0 has closed. The program continues.
+//   request        The same, but the program waits for an earlier request of the job, and exits with status 1.
+//   agreed         The same, but the program makes a new call of the job, and exits with status 1.
 #include <fmt/format.h>
 #include <sched.h>
 #include <unistd.h>
 
+#include <array>
 #include <chrono>
 #include <csignal>
 #include <cstdio>
@@ -119,9 +122,17 @@ rankscan::Status run_epoch(rankscan::Communicator& communicator, const Arguments
 void inject_failed_call(rankscan::Communicator& job, std::string_view scope) {
   if (scope == "job") job.fail_call({rankscan::StatusCode::kResourceExhausted, "injected"}).throw_if_failed();
   std::optional<rankscan::Communicator> group = job.split(0);
+  const auto operation = rankscan::make_sum_operator<int>();
+  std::array<int, 1> total{1};
+  std::optional<rankscan::Request> request;
+  if (scope == "request") request.emplace(job.start_all_reduce(total, total, operation));
   job.barrier().throw_if_failed();
   if (group && job.rank() != 0 && group->barrier().ok())
     throw std::logic_error("the subgroup's barrier succeeded without rank 0");
+  if (scope == "subgroup") return;
+  group.reset();
+  (request ? request->wait() : job.barrier()).throw_if_failed();
+  throw std::runtime_error("the subgroup's barrier failed");
 }
 
 int count_allowed_cores() {
