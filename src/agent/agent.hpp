@@ -67,12 +67,6 @@ class Agent final : private protocol::AgentPlatform {
   [[nodiscard]] Nanoseconds get_linger_time() const;
   // A rank of this host has called poll_job_request() in the current epoch.
   [[nodiscard]] bool is_job_request_polled() const;
-  // The operations on output files that this host's ranks have in progress, in loops on the job's communicator.
-  [[nodiscard]] int count_disk_operations() const {
-    const auto* const resources = static_cast<const EpochResources*>(core_.get_job().get_epoch());
-    if (resources == nullptr) return 0;
-    return resources->get_epoch()->get_region().get_loop_signals().get_count(LoopSignal::kDiskOperation);
-  }
   // The job has an epoch that has not failed, and no rank has left.
   [[nodiscard]] bool is_job_running() const;
   // Another rank waits in recover(), which this one has not called.

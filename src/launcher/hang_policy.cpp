@@ -20,8 +20,7 @@ static_assert(kMaxBlockedExitTimeNs < kRestartTimeNs);
 
 HangPolicy::HangPolicy(const job::LaunchOptions& options)
     : should_restart_(options.max_restarts > 0 && options.kill_after_ns != kNever),
-      recover_timeout_ns_(job::get_recover_timeout(options, options.node_count > 0)),
-      grace_period_ns_(options.grace_period_ns) {
+      recover_timeout_ns_(job::get_recover_timeout(options, options.node_count > 0)) {
   if (!should_restart_) return;
   if (limit_ns_ != kNever) limit_ns_ -= std::min(kRestartTimeNs, limit_ns_ / 2);
   if (options.kill_after_ns != 0) limit_ns_ = std::min(limit_ns_, options.kill_after_ns);
@@ -47,11 +46,6 @@ bool HangPolicy::should_abandon(int exiting_sample_count, bool is_job_ending) co
 
 bool HangPolicy::is_exit_blocked(int idle_sample_count) const {
   return idle_sample_count * kSampleIntervalNs >= std::clamp(limit_ns_, kMinBlockedTimeNs, kMaxBlockedExitTimeNs);
-}
-
-// The rest of the grace period is for the eviction and the checkpoint.
-bool HangPolicy::is_stop_blocked(int stalled_sample_count) const {
-  return stalled_sample_count * kSampleIntervalNs >= std::max(grace_period_ns_ / 5 * 2, kMinBlockedTimeNs);
 }
 
 std::string HangPolicy::describe_kill() const {

@@ -28,8 +28,6 @@ class HangPolicy {
   [[nodiscard]] bool should_abandon(int exiting_sample_count, bool is_job_ending) const;
   // For such a process, by the samples in which it has neither used nor waited for a core.
   [[nodiscard]] bool is_exit_blocked(int idle_sample_count) const;
-  // For a stop, by the samples in which the same number of file operations was in progress.
-  [[nodiscard]] bool is_stop_blocked(int stalled_sample_count) const;
   // For a write of the state file. It expires before an agent that waits for the write counts as hung.
   [[nodiscard]] Nanoseconds get_store_timeout() const { return limit_ns_ == kNever ? kNever : limit_ns_ / 2; }
   // Follows the name of the process.
@@ -39,7 +37,6 @@ class HangPolicy {
   bool should_restart_;
   Nanoseconds recover_timeout_ns_;
   Nanoseconds limit_ns_ = recover_timeout_ns_;
-  Nanoseconds grace_period_ns_;
   Nanoseconds next_sample_time_ = 0;
 };
 

@@ -25,6 +25,10 @@ void JobStatus::report_once(std::uint64_t identifier, std::string_view message) 
   if (filter_.record_report(identifier) && termination_signal_ == 0) print_diagnostic(message);
 }
 
+void JobStatus::report_once_despite_signal(std::uint64_t identifier, std::string_view message) {
+  if (filter_.record_report(identifier)) print_diagnostic(message);
+}
+
 void JobStatus::record_termination(const protocol::TerminationReason& termination) {
   if (termination.exit_status != 0 && agreed_status_ != EXIT_SUCCESS &&
       store_first_value(failure_status_, termination.exit_status) && termination_signal_ == 0) {

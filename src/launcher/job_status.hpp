@@ -25,8 +25,9 @@ class JobStatus {
   // Children that are forked afterwards share the object.
   static std::shared_ptr<JobStatus> create();
 
-  // Prints `message` unless `identifier` has been reported recently.
+  // Prints `message` unless `identifier` has been reported recently, or a termination signal has been recorded.
   void report_once(std::uint64_t identifier, std::string_view message);
+  void report_once_despite_signal(std::uint64_t identifier, std::string_view message);
   // The first termination with a nonzero status is printed.
   void record_termination(const protocol::TerminationReason& termination);
   // This machine has lost output of its ranks, so its launcher fails even if the job is complete.

@@ -69,7 +69,7 @@ void Supervisor::run() {
       job_status_.record_agent_activity(agent_index_, AgentActivity::kRunning);
       ranks_.kill_hung_ranks();
       abandon_blocked_ranks();
-      detect_blocked_disk();
+      agent_.set_disk_blocked(ranks_.has_blocked_rank());  // A rank that has ended cannot report its disk.
       flush_log_backlog(0);
       status_reporter_.publish_report(now, agent_.make_local_report(now));
     }
@@ -111,15 +111,6 @@ void Supervisor::abandon_blocked_ranks() {
   const bool is_job_ending = has_job_failed_ || phase_ >= Phase::kStopping || !ranks_.may_start_ranks() ||
                              context_.memory.get_completion_flag() || job_status_.has_agreed_outcome();
   for (const RankExit& rank_exit : ranks_.abandon_blocked_ranks(is_job_ending)) on_rank_exit(rank_exit);
-}
-
-// A rank that has ended cannot report its disk, and in a stop --io-timeout may expire only after --grace-period.
-void Supervisor::detect_blocked_disk() {
-  const int operation_count = phase_ == Phase::kStopping && has_ranks() ? agent_.count_disk_operations() : 0;
-  const bool is_stalled =
-      std::exchange(disk_operation_count_, operation_count) == operation_count && operation_count > 0;
-  stalled_sample_count_ = is_stalled ? stalled_sample_count_ + 1 : 0;
-  agent_.set_disk_blocked(ranks_.has_blocked_rank() || hang_policy_.is_stop_blocked(stalled_sample_count_));
 }
 
 void Supervisor::resolve_deferred_exits() {
@@ -273,7 +264,7 @@ void Supervisor::run_termination_timers() {
     const std::string message = fmt::format(
         "warning: killed the ranks that still ran after {} (--grace-period), so the stop may have saved no checkpoint",
         format_duration(job_.grace_period_ns));
-    job_status_.report_once(std::hash<std::string>()(message), message);
+    job_status_.report_once_despite_signal(std::hash<std::string>()(message), message);
   }
   if (phase_ == Phase::kDraining || ranks_.get_assigned_ranks().empty()) phase_ = Phase::kInterrupted;
   // After a signal the agent exits before its launcher kills it. Otherwise it has the linger time to agree on the stop.

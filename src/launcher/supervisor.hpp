@@ -62,7 +62,6 @@ class Supervisor {
   void assign_ranks(const std::vector<int>& ranks);
   void on_rank_exit(const RankExit& rank_exit);
   void abandon_blocked_ranks();
-  void detect_blocked_disk();
   void resolve_deferred_exits();
   void resolve_rank_exit(const RankExit& rank_exit, const agent::Agent::RankState& state);
   // Returns the empty string if the rank may be restarted.
@@ -96,8 +95,6 @@ class Supervisor {
   Phase phase_ = Phase::kRunning;
   int signal_ = 0;  // The termination signal that this agent has received, or 0.
   bool has_job_failed_ = false;
-  int disk_operation_count_ = 0;             // At the previous sample of a stop.
-  int stalled_sample_count_ = 0;             // Since that number last changed.
   Nanoseconds deferred_stop_time_ = kNever;  // The start of a stop whose SIGTERM has not been sent.
   Nanoseconds terminate_time_ = kNever;
   Nanoseconds kill_time_ = kNever;

@@ -156,9 +156,9 @@ void ConditionTracker::update_action(const HostedCommunicator& job) {
   }
   if (is_stopping_alone_) {
     should_fail_epochs_ = true;
-  } else if (epoch == nullptr) {
+  } else if (drain_time_ == kNever || epoch == nullptr) {
     should_fail_epochs_ = false;
-  } else if (drain_time_ != kNever && !directive.draining_host_ids.empty()) {
+  } else if (!directive.draining_host_ids.empty()) {
     should_fail_epochs_ = !epoch->is_action_polled() || has_reached(drain_time_ + kDrainGraceNs);
   } else {
     // A faulty host would take seconds to save its state, while a failed epoch only repeats the steps in flight. These

@@ -30,6 +30,14 @@ TEST(Signals, AStopEndsRanksThatNeitherPollNorHandleSigterm) {
   EXPECT_EQ(result.exit_status, 128 + SIGTERM) << result;
 }
 
+TEST(Signals, AStopBySigtermWarnsIfItKillsRanksAfterTheGracePeriod) {
+  Subprocess job(
+      make_rankscan_command("run -n 1 --grace-period 2s --", {"sh", "-c", "trap '' TERM; echo ready; exec sleep 600"}));
+  ASSERT_TRUE(wait_for_matches(job, "ready", 1));
+  ::kill(job.get_pid(), SIGTERM);
+  EXPECT_THAT(job.wait().standard_error, testing::HasSubstr("the stop may have saved no checkpoint"));
+}
+
 TEST(Signals, SigtermToOneRankIsAFailureOfThatRank) {
   const ProcessResult result = run_rankscan("run -n 2 --", {"sh", "-c", "[ $RANKSCAN_RANK = 0 ] || kill -TERM $$"});
   EXPECT_EQ(result.exit_status, 128 + SIGTERM);
