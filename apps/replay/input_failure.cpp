@@ -12,11 +12,12 @@
 
 namespace rankscan::replay {
 
-void InputFailureHandler::request_eviction(const std::system_error& error) {
+void InputFailureHandler::request_eviction(const std::system_error& error, std::optional<std::uint64_t> fold_step) {
   // With the last two, ext4 and XFS report corrupt metadata.
   constexpr std::array kDiskErrors{EIO, EUCLEAN, EBADMSG};
   if (std::ranges::count(kDiskErrors, error.code().value()) == 0 || communicator_.get_host_count() == 1) return;
-  if (!signal_) {
+  failed_fold_step_ = signal_ ? std::min(failed_fold_step_, fold_step) : fold_step;
+  if (!signal_recovery_count_) {
     print_diagnostic(fmt::format("warning: {}", error.what()));
     signal_.emplace(detail::get_loop_state(communicator_).reporter, LoopSignal::kDiskFailure);
     signal_recovery_count_ = communicator_.get_recovery_count();

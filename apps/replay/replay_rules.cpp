@@ -41,8 +41,8 @@ StepLoopSummary ReplayRules::run_loop_on(Communicator& communicator, StepLoopOpt
     return find_surcharged_books(carry);
   };
   auto fold = [&](std::uint64_t step, const SurchargedBooks& books, Maps maps) {
-    input_handler.run_guarded(
-        [&] { kernel_.fold_events(partition_.get_range(step, rank_), get_fee_rates(books), maps); });
+    input_handler.run_guarded_fold(
+        step, [&] { kernel_.fold_events(partition_.get_range(step, rank_), get_fee_rates(books), maps); });
   };
   auto apply = [&](std::uint64_t step, const SurchargedBooks& books, Maps state, StepOutput& output) {
     input_handler.run_guarded([&] { apply_events(partition_.get_range(step, rank_), books, state, output); });

@@ -119,12 +119,12 @@ class LocalDisks : public testing::Test {
   }
 
   // Reads of the trade file, which this converts, fail once the host has a part file.
-  [[nodiscard]] Command make_read_wrapper(int host) {
+  [[nodiscard]] Command make_read_wrapper(int host, int step_count = 200) {
     const std::string trade_path = directory.get_path() / "trades.bin";
     if (!std::filesystem::exists(trade_path)) {
       EXPECT_EQ(run_rankscan("convert --generate 40000", {trade_path}).exit_status, 0);
     }
-    workload = "--steps 200 --trades " + trade_path;
+    workload = fmt::format("--steps {} --trades {}", step_count, trade_path);
     return {get_program_path("fail_reads"), fmt::format("{}/part-{:05}", get_output_path(host), 2 * host), trade_path};
   }
 
@@ -249,6 +249,25 @@ TEST_F(LocalDisks, AHostThatCannotReadItsTradeFileIsEvicted) {
   start_hosts("--timeout 30s", wrapper);
   expect_eviction();
   EXPECT_THAT(hosts[kFaultyHost]->wait().standard_error, HasSubstr("trades.bin: Input/output error"));
+}
+
+TEST_F(LocalDisks, HostsTakeOverRanksAfterATransientReadError) {
+  // Each rank has one event in each step.
+  ASSERT_EQ(run_rankscan("convert --generate 800000", {directory.get_path() / "trades.bin"}).exit_status, 0);
+  if (!can_run(make_read_wrapper(0))) GTEST_SKIP() << "cannot intercept system calls";
+  for (int host = 0; host < kHostCount; ++host) {
+    Command wrapper = make_read_wrapper(host, 100'000);
+    wrapper.insert(wrapper.begin() + 1, "--once");
+    start_host(host, std::string(kSlowOptions) + " --timeout 2s --evict-slow-hosts never", wrapper);
+  }
+  const auto wait_for_message = [&](int host, const std::string& message) {
+    return wait_until([&] { return hosts[host]->read_standard_error().find(message) != std::string::npos; });
+  };
+  for (int host = 0; host < kHostCount; ++host) ASSERT_TRUE(wait_for_message(host, "trades.bin: Input/output error"));
+  // The first checkpoint may have begun before the recovery.
+  for (int index = 0; index < 2; ++index) wait_for_next_checkpoint(get_output_path(0));
+  signal_process_tree(*hosts[kFaultyHost], SIGKILL);
+  EXPECT_TRUE(wait_for_message(0, "takeover: ")) << hosts[0]->read_standard_error();
 }
 
 TEST_F(LocalDisks, AJobStopsIfNoHostCanReadTheTradeFile) {
