@@ -12,5 +12,6 @@ ends. Omitting it for every request would break ranks that make the same call in
 and so each survivor's whole history; I did not build it.
 
 **Cost.** Such a program loses one timeout, and still hangs without a timeout. The retry is unchecked, so it can repeat an earlier day.
+A [later fix](slow-subgroup-disabled-the-check.md) limits that to unequal orders of calls.
 
 **Tests.** `RestartedSubgroup.RecoversIfARequestOfTheJobOverlapsACallOfASubgroup`.

@@ -45,7 +45,7 @@ in general which results that call uses. The repetition is missed in these cases
 | `create_subgroup` | It reaches no other subgroup, so they cannot agree on an added call |
 | The other ranks complete no new loop in that block | It equals a valid recomputation of lost output |
 | A later block than the first is repeated, and has directories, or identities or settings that no other rank has had | The lost process alone knew it; spreading every rank's history would let each split grow without a bound |
-| A program's own recovery retries after its request has waited for the check until a failure | [The wait may be a deadlock](request-deadlocks-in-the-subgroup-check.md) |
+| A program's own recovery retries after its request has waited for the check until a failure, and a subgroup's members order their calls differently | [The wait may be a deadlock](request-deadlocks-in-the-subgroup-check.md) |
 | Unnamed days have equal results on the survivors, and the fault precedes the second split | [It equals a retry](only-unnamed-loop-refused.md) |
 | A second fault hits the added calls | Retrying the block instead would never end if its ranks leave it further apart than the timeout |
 
