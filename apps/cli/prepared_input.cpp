@@ -100,7 +100,7 @@ void check_same_naming(const std::vector<std::string>& opening_names, const repl
                                                                         : symbol_case);
   // As in the opening file, "N/A" names no account.
   for (replay::OwnerColumn& column : trade_owners) {
-    std::ranges::replace_if(column.values, replay::is_null_value, std::string());
+    std::ranges::replace_if(column.values, replay::is_absent_name, std::string());
   }
   symbols.merge_owner_columns(opening.owners, symbols.add_stored_books(opening_names, opening.properties));
   symbols.merge_owner_columns(trade_owners, symbols.add_stored_books(traded_names, trades.properties));

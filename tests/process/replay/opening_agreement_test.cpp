@@ -253,6 +253,15 @@ TEST_F(OpeningAgreementTest, NeitherAStatusNorAPlaceholderNamesAnAccount) {
   }
 }
 
+TEST_F(OpeningAgreementTest, ANameThatResemblesAPlaceholderIsCompared) {
+  for (const std::string portfolio : {"NA", "Nan"}) {
+    const std::string text = fmt::format("Account no,Portfolio,{}U1,{},A,buy,1,1,1\n", kHeader, portfolio);
+    const std::string opening = "symbol,position,cash,fees,Account no,Portfolio\nA,1,0,0,U1,";
+    expect_refusal(replay_text(text, opening + "EMEA\n"), "belongs to another account");
+    EXPECT_EQ(replay_text(text, opening + portfolio + '\n').exit_status, 0) << portfolio;
+  }
+}
+
 TEST_F(OpeningAgreementTest, ASecondCurrencyMayHaveTheRate100BesideANetAmount) {
   const ProcessResult result =
       replay_text("symbol,side,quantity,price,Amount USD,Net amount JPY\nA,dividend,,0.24,1.2,102\n");

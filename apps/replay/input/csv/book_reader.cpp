@@ -23,13 +23,6 @@ void append_values(const CsvRow& row, const CsvFields& names, std::span<const st
 // "NA" may name a region.
 bool is_absent_account(std::string_view value) { return is_null_value(value) && value != "NA"; }
 
-// "Nan" and "NIL" may be names.
-bool is_absent_name(std::string_view value) {
-  constexpr auto kPlaceholderWords = std::to_array<std::string_view>({"NULL", "null", "NaN", "nan", "None"});
-  return is_null_value(value) &&
-         (!std::ranges::all_of(value, is_letter) || std::ranges::count(kPlaceholderWords, value) > 0);
-}
-
 // Empty for a placeholder that is no second currency or account of the book. A trade has both, so its placeholder may
 // be a failed lookup.
 std::string_view get_property(const CsvRow& row, std::size_t field, BookProperty property, bool is_trade) {

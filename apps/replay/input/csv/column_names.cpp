@@ -127,6 +127,12 @@ bool is_null_value(std::string_view text) {
          std::ranges::any_of(kNullValues, [&](std::string_view value) { return equals_ignoring_case(text, value); });
 }
 
+bool is_absent_name(std::string_view value) {
+  constexpr auto kPlaceholderWords = std::to_array<std::string_view>({"NULL", "null", "NaN", "nan", "None"});
+  return is_null_value(value) &&
+         (!std::ranges::all_of(value, is_letter) || std::ranges::count(kPlaceholderWords, value) > 0);
+}
+
 std::vector<std::string> split_words(std::string_view text) {
   std::vector<std::string> words;
   char previous = ' ';

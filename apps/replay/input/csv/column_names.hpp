@@ -36,6 +36,8 @@ struct WordList {
 
 // Whether `text` is empty, or what a database or a spreadsheet writes for an absent value, such as "NULL" or "N/A".
 [[nodiscard]] bool is_null_value(std::string_view text);
+// The same without the values that may be names, such as "NA", "Nan" and "NIL".
+[[nodiscard]] bool is_absent_name(std::string_view value);
 
 struct EventColumnNames {
   std::string_view role;

@@ -157,8 +157,15 @@ class ColumnResolver {
         is_assigned_[field] = true;
       }
     }
+    // Beside an identifier of the account, a column such as "Account manager" only describes it.
+    const bool has_account_number = std::ranges::any_of(columns_.names, [](const std::string& name) {
+      return is_owner_id_name(name) && kAccountNumberNames.matches_name(name);
+    });
+    const auto is_netted_name = [&](std::string_view name) {
+      return has_account_number && has_owner_attribute_word(name) ? is_owner_id_name(name) : is_owner_name(name);
+    };
     columns_.has_netted_accounts =
-        !columns_.netted_owner_fields.empty() || std::ranges::any_of(options_.ignored_columns, is_owner_name);
+        !columns_.netted_owner_fields.empty() || std::ranges::any_of(options_.ignored_columns, is_netted_name);
     std::ranges::sort(columns_.netted_owner_fields, {},
                       [&](std::size_t field) { return normalize_name(columns_.names[field]); });
   }

@@ -142,7 +142,7 @@ std::vector<std::string_view> find_counts(std::string_view text) {
   return counts;
 }
 
-// Whether the words after the first count, and those after the second, put the old units first.
+// Whether the words after the first count, and those after the second, suggest that the old units come first.
 bool begins_with_old_units(std::span<const std::string> first_words, std::span<const std::string> second_words) {
   constexpr WordList kOldWords{"OLD HELD EXISTING"};
   second_words = second_words.first(std::min<std::size_t>(second_words.size(), 2));
@@ -154,6 +154,23 @@ bool begins_with_old_units(std::span<const std::string> first_words, std::span<c
       !second_words.empty() && second_words.front() == "NEW" && kUnitWords.contains_word(second_words.back());
   return kOldWords.contains_any(first_words) || WordList{"EXCHANGED"}.contains_any(first_words) ||
          (ends_with_new_units && kUnitWords.contains_any(first_words));
+}
+
+bool ends_with_quantifier(std::span<const std::string> words) {
+  return !words.empty() && WordList{"EVERY EACH"}.contains_word(words.back());
+}
+
+// Whether the words `before`, `between` and `after` two counts leave no doubt that the old units come first, as in
+// "1 old share for 10 new" and "Each 1 share exchanged for 10 shares".
+bool is_certain_old_for_new(std::span<const std::string> before, std::span<const std::string> between,
+                            std::span<const std::string> after) {
+  const auto is_neutral = [](const std::string& word) {
+    return WordList{"SHARE SHARES UNIT UNITS EXCHANGED FOR"}.contains_word(word);
+  };
+  const bool ends_with_new_units = !after.empty() && after.front() == "NEW";
+  return (between.front() == "OLD" && ends_with_new_units) ||
+         (ends_with_quantifier(before) && std::ranges::all_of(between, is_neutral) &&
+          (ends_with_new_units || std::ranges::all_of(after, is_neutral)));
 }
 
 // Whether `text` has two counts with any words and "for" between them, as in "1 new share for every 10 held", that are
@@ -177,12 +194,16 @@ bool states_fraction_of_ratio(std::string_view text, std::int64_t ratio) {
     const bool may_be_unrelated = counts.size() > 2 ||
                                   (first.begin() != text.begin() && is_letter(first.begin()[-1])) ||
                                   ends_with_day_of_month({text.begin(), first.end()});
-    if ((!may_be_unrelated || kUnitWords.contains_any(first_words) || WordList{"EVERY EACH"}.contains_any(words)) &&
-        terms[begins_with_old_units(
-                  first_words,
-                  split_words({second.end(), index + 1 < counts.size() ? counts[index + 1].begin() : text.end()}))
-                  ? 0
-                  : 1] != 1) {
+    if (may_be_unrelated && !kUnitWords.contains_any(first_words) && !WordList{"EVERY EACH"}.contains_any(words)) {
+      continue;
+    }
+    const std::vector<std::string> before = split_words({text.begin(), first.begin()});
+    const std::vector<std::string> after =
+        split_words({second.end(), index + 1 < counts.size() ? counts[index + 1].begin() : text.end()});
+    // A suggested order suffices for a refusal, but only a certain one prevents it.
+    if (terms[1] == 1 ? terms[0] != 1 &&
+                            (begins_with_old_units(first_words, after) || is_certain_old_for_new(before, words, after))
+                      : terms[0] != 1 || !is_certain_old_for_new(before, words, after)) {
       return true;
     }
   }

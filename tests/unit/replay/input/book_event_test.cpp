@@ -270,5 +270,24 @@ TEST(BookEventTest, TheWordsOfARatioNameItsOldUnits) {
   }
 }
 
+TEST(BookEventTest, ARatioWithAnUncertainOrderIsRefused) {
+  for (const char* description :
+       {"1 share exchanged for every 10 ordinary shares held", "1 share exchanged for every 10 shares owned",
+        "1 share exchanged for every 10 shares", "1 post-split share exchanged for 10 pre-split shares",
+        "1 share of Old Mutual for every 10 shares", "1 Old Mutual share for 10 shares",
+        "Each 1 share exchanged for 10 pre-split shares", "Every 10 shares for 1 new ordinary share"}) {
+    SCOPED_TRACE(description);
+    expect_error(fmt::format("Description,{}{},A,split,10,\n", kHeader, description), "so the row may not be a split");
+  }
+}
+
+TEST(BookEventTest, AnIgnoredDescriptionOfAnAccountNumberIsNoSecondAccount) {
+  const CsvOptions options{.ignored_columns = {"Account manager"}};
+  const std::string first = "Account manager,date," + kHeader + "U1,X,2031-03-14,A,dividend,,0.1\n";
+  const std::string second = "date," + kHeader + "U1,2031-03-21,A,dividend,,0.12\n";
+  EXPECT_THAT(convert_texts({"Account no," + first, "Account no," + second}, options).events, SizeIs(2));
+  expect_sequence_error({"Portfolio," + first, "Portfolio," + second}, "a row without an account", options);
+}
+
 }  // namespace
 }  // namespace rankscan::replay
