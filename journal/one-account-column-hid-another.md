@@ -27,3 +27,6 @@ Tests: `OpeningAgreementTest.AnyNumberOfAnAccountOrAClientIsTheOwner`, `AnEqualC
 
 Tests: `PunctuationMayDistinguishTwoAccountColumns`, `AnEqualPortfolioHidesNoOtherOwner` and `NeitherAStatusNorAPlaceholderNamesAnAccount`.
 Only one pair of columns with different names is compared, as `KnownIssueAmbiguousRow.AnEqualColumnHidesAClientInColumnsWithDifferentNames` shows. No fix was tried.
+
+An independent model tester of consecutive nights then found that the trades' portfolio `NA` and client `Nan` matched any opening file, with status 0. The fix for `N/A` had cleared
+every null value. It now uses `is_absent_name`, which keeps possible names. Test: `OpeningAgreementTest.ANameThatResemblesAPlaceholderIsCompared`.

@@ -20,3 +20,15 @@ Tests: `BookEventTest.NeitherWordsNorTheFormOfADateHideARatio` and `ADayOfAMonth
 A later tester found that `1 old share for 10 new shares` was refused, and that `10 old shares for 1 new share` and `3M Co 1 new for 10 old` passed.
 The order of the counts was assumed, and a third number disabled the check. Now `old`, `new`, `held` and `exchanged` give the order. Beside a third number,
 or after a letter or month, a count needs a word such as `new`, `share` or `every`. Test: `BookEventTest.TheWordsOfARatioNameItsOldUnits`.
+
+## A suggested order accepted reverse splits
+
+An independent model tester of consecutive nights found that this fix applied `1 share exchanged for every 10 shares` and `1 share of Old Mutual for every 10 shares`
+as forward splits, with status 0. It was a wrong guess that `exchanged` or `old` anywhere before `for` gives the order.
+
+Such a word now only causes a refusal. `1 ... for 10` passes in two forms: `1 old ... for 10 new`, and `Each 1 share exchanged for 10 shares` without other words.
+Cost: other correct descriptions with the old units first are refused again. Test: `BookEventTest.ARatioWithAnUncertainOrderIsRefused`.
+
+**Open.** The same tester found that `2 for 1 share split for holders of record on May 2` and `10 shares of Old Dominion for 1 share` are refused.
+No fix was tried, because the obvious exceptions would accept `10 shares of old stock for 1 share` and `May 10 for 1 new share for 10 old`.
+Test: `KnownIssueInputTest.ACorrectSplitThatResemblesAReverseSplitIsRefused`.

@@ -3,6 +3,7 @@
 #include <sys/fsuid.h>
 #include <unistd.h>
 
+#include <chrono>
 #include <cstdlib>
 #include <utility>
 
@@ -62,6 +63,25 @@ TEST_F(KnownIssueBooksReplacement, AWriterFencesInADirectoryThatItCannotList) {
   std::filesystem::permissions(directory, std::filesystem::perms::owner_all);
   if (!is_applicable) GTEST_SKIP() << "not applicable: cannot create an accessible directory that cannot be listed";
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(read_books_file(get_path()) == books) << "earlier books", "earlier books");
+}
+
+// A later job takes the new modification time for another job's write. See journal/stale-host-fails-a-later-job.md.
+TEST_F(KnownIssueBooksReplacement, APausedWriterOfEqualBooksKeepsTheModificationTime) {
+  std::filesystem::file_time_type version;
+  write_books_file(get_path(), books, [&] {
+    write_books_file(get_path(), books);
+    std::filesystem::last_write_time(get_path(), std::filesystem::last_write_time(get_path()) - std::chrono::hours(1));
+    version = std::filesystem::last_write_time(get_path());
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(std::filesystem::last_write_time(get_path()) == version), "version");
+}
+
+// See journal/long-closing-file-name.md.
+TEST_F(KnownIssueBooksReplacement, AFileNameMayHave219Bytes) {
+  if (::pathconf(directory.c_str(), _PC_NAME_MAX) != 255) GTEST_SKIP() << "not applicable: NAME_MAX is not 255";
+  EXPECT_NO_THROW(write_books_file(directory + '/' + std::string(218, 'a'), books));
+  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(write_books_file(directory + '/' + std::string(219, 'a'), books)),
+                          "File name too long");
 }
 
 }  // namespace

@@ -114,5 +114,15 @@ TEST(KnownIssueInputTest, AFileThatIsReadWithoutNettingCanRepeatANettedSplit) {
                           "does not throw");
 }
 
+// See journal/ratio-among-words.md.
+TEST(KnownIssueInputTest, ACorrectSplitThatResemblesAReverseSplitIsRefused) {
+  for (const char* description :
+       {"10 for 1 share split for holders of record on May 10", "10 shares of Old Dominion for 1 share"}) {
+    const std::string text =
+        "date,Description,symbol,side,quantity,price\n2031-05-14," + std::string(description) + ",A,split,10,\n";
+    EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(convert_text(text)), "may not be a split");
+  }
+}
+
 }  // namespace
 }  // namespace rankscan::replay
