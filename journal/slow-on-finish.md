@@ -16,3 +16,6 @@ subgroup, so no call of the thread may have failed during the callback either (`
 **Cost.** One short all-reduce for each attempt of a loop on a communicator that has recovered. The slow callback still costs one recovery.
 
 **Test.** `SlowFinish.TheLoopSucceedsOnceAllRanksHaveReturnedFromIt`.
+
+**Open.** A third tester found that this count is both too wide and too narrow. It includes a failure from which the callback has recovered, so that callback is repeated as before the fix. It omits a failure on
+another thread, so a callback that discards it is no longer repeated. No fix was tried; counting the process's communicators that have failed and not recovered is left to try. `KnownIssueSlowFinish.*` shows both.

@@ -19,3 +19,6 @@ of the job, every attempt times out. Neither case has a test.
 **Cost.** Two relaxed loads for each call of a subgroup.
 
 **Tests.** `RestartedSubgroup.IsRefusedAfterAFailureHasInterruptedTheCheckOfARequest`.
+
+**Open.** An independent model tester of that fix made the counts unequal without different orders: only each subgroup's first rank made the call, or a member was killed again and counted from 0.
+Two days were summed. No fix was tried; never omitting the check would restore the endless timeouts. `KnownIssueRestartedSubgroup.IsRefusedIfOnlyALeader*` shows the first form.

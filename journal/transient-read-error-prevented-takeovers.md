@@ -18,3 +18,8 @@ A successful `fold` of the earliest failed step therefore clears the signal too.
 ## Test
 
 `LocalDisks.HostsTakeOverRanksAfterATransientReadError`.
+
+## Open
+
+An independent model tester of that fix showed its cost: the second error fails all hosts although the rank could now move, which it did before the fix. Forgetting the first error once its step has been
+applied is left to try. It has no test yet.

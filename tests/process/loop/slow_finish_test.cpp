@@ -1,4 +1,6 @@
 // An on_finish that outlasts the timeout on one rank.
+#include <gtest/gtest-spi.h>
+
 #include <thread>
 
 #include "loop/deposit_loop.hpp"
@@ -56,6 +58,47 @@ TEST_F(SlowFinish, ItIsRepeatedIfItsCallOnASubgroupHasTimedOutToo) {
     loop.run_and_check(communicator);
     EXPECT_TRUE(status.ok()) << status.message();
   });
+}
+
+// See journal/slow-on-finish.md.
+class KnownIssueSlowFinish : public DepositLoopTest {
+ protected:
+  // The first on_finish passes a subgroup to `use_subgroup`, and then outlasts the timeout on rank 0.
+  static Records count_finishes(const std::function<void(Communicator&)>& use_subgroup) {
+    return run_on_ranks("-n 2 --timeout 3s", [&](Communicator& communicator) {
+      int finish_count = 0;
+      DepositLoop loop;
+      loop.options.on_finish = [&](auto&&...) {
+        if (++finish_count > 1) return;
+        Communicator subgroup = *communicator.split(0);
+        use_subgroup(subgroup);
+        if (communicator.rank() == 0) std::this_thread::sleep_for(std::chrono::seconds(6));
+      };
+      loop.run_and_check(communicator);
+      print_record(finish_count == 1 ? "once" : "repeated");
+    });
+  }
+
+  static void fail_call(Communicator& subgroup) {
+    EXPECT_FALSE(subgroup.fail_call({StatusCode::kInvalidArgument, "injected"}).ok());
+  }
+};
+
+TEST_F(KnownIssueSlowFinish, ItIsNotRepeatedForAFailureThatItHasRecoveredFrom) {
+  const Records records = count_finishes([](Communicator& subgroup) {
+    fail_call(subgroup);
+    subgroup.recover().throw_if_failed();
+    subgroup.barrier().throw_if_failed();
+  });
+  if (is_rank_process()) return;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(records.at(0).at(0), "once"), "repeated");
+}
+
+TEST_F(KnownIssueSlowFinish, ItIsRepeatedIfACallOfAnotherThreadHasFailed) {
+  const Records records =
+      count_finishes([](Communicator& subgroup) { std::thread([&] { fail_call(subgroup); }).join(); });
+  if (is_rank_process()) return;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(records.at(0).at(0), "repeated"), "once");
 }
 
 }  // namespace

@@ -604,6 +604,36 @@ TEST_F(RestartedSubgroup, RecoversIfARequestOfTheJobOverlapsACallOfASubgroup) {
 
 using KnownIssueRestartedSubgroup = RestartedSubgroup;
 
+// See journal/slow-subgroup-disabled-the-check.md.
+TEST_F(KnownIssueRestartedSubgroup, IsRefusedIfOnlyALeaderCallsASubgroupAfterTheInterruptedCheck) {
+  const Records records = run_on_ranks(kOptions, [&](Communicator& job) {
+    bool must_time_out = job.get_recovery_count() > 0;
+    std::array<std::uint64_t, 1> total{};
+    const auto run_attempt = [&](std::uint64_t day) {
+      DepositLoop loop{.deposit = day};
+      loop.options.output.identity = {{"day", std::to_string(day)}};
+      std::optional<Communicator> leaders = job.split(job.rank() == 0 ? 0 : -1);
+      if (std::optional<Communicator> group = job.split(job.rank() / 2)) loop.run_steps(*group);
+      if (job.get_recovery_count() == 1) std::filesystem::create_directory(directory / std::to_string(job.rank()));
+      if (std::exchange(must_time_out, false)) {
+        // An earlier recovery would interrupt the others' split, and not their check.
+        EXPECT_TRUE(wait_until([&] { return exists(directory / "0") && exists(directory / "1"); }));
+        throw Error(StatusCode::kTimeout, "injected");
+      }
+      total[0] = day;
+      Request request = job.start_all_reduce(total, total, make_sum_operator<std::uint64_t>());
+      if (leaders) leaders->barrier().throw_if_failed();
+      request.wait().throw_if_failed();
+    };
+    Status status = retry_attempt(job, [&] { run_attempt(1); });
+    kill_once(job, 2);
+    if (job.get_recovery_count() == 0) status = retry_attempt(job, [&] { run_attempt(2); });
+    print_record(status.ok() ? "total " + std::to_string(total[0]) : status.message());
+  });
+  if (is_rank_process()) return;
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(records.at(0).at(0), "total 5"), "total 5");
+}
+
 // The survivors see the same as in IsRefusedAfterItsFirstDayIfEachSubgroupHasItsOwnSettings.
 TEST_F(KnownIssueRestartedSubgroup, MayUseAnIdentityOfAnotherPipelineStageAfterItsFirstDay) {
   const Records records =
