@@ -154,6 +154,7 @@ void RankEngine::advance_calls(Nanoseconds now) {
 }
 
 Status RankEngine::get_failure(const PendingCall& pending) const {
+  ++failed_call_count_;
   return failure_.get_failure(pending.sequence, pending.previous_blocking_sequence > committed_blocking_sequence_);
 }
 
@@ -174,10 +175,7 @@ Status RankEngine::get_failure(const PendingCall& pending) const {
 
 [[gnu::hot]] Status RankEngine::complete(PendingCall& pending) {
   if (pending.holder != nullptr) *pending.holder = nullptr;
-  if (!is_committed(pending)) {
-    ++failed_call_count_;
-    return get_failure(pending);
-  }
+  if (!is_committed(pending)) return get_failure(pending);
   pending.write_outputs();
   succeeded_sequence_ = std::max(succeeded_sequence_, pending.sequence);
   return {};
