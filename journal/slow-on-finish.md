@@ -13,9 +13,12 @@ An independent model tester of that fix paused a rank before a collective call i
 result was lost with status 0. The flag now also requires that the rank's last call has succeeded; `SlowFinish.ItIsRepeatedIfItsOwnCallHasTimedOut` shows it. The next tester moved that call to a
 subgroup, so no call of the thread may have failed during the callback either (`ItIsRepeatedIfItsCallOnASubgroupHasTimedOutToo`).
 
+A third tester found that this count was both too wide and too narrow. It included a failure from which the callback had recovered, so ten timeouts failed the loop. It omitted a failure on another thread.
+The rule is now that the callback must leave the process's set of failed, unrecovered communicators unchanged. A closed communicator stays in the set. I first planned to compare the set's size, but a repeated
+callback that recovers one subgroup and fails on it again leaves the size equal. The process keeps the sum of those epochs' random ids instead. A failure on an unrelated thread repeats the callback, which is safe.
+
+A callback that discards a subgroup's failure is not repeated if the job's final barrier succeeds. That is as in earlier releases, and intended: the program was given the failure, and may have handled it.
+
 **Cost.** One short all-reduce for each attempt of a loop on a communicator that has recovered. The slow callback still costs one recovery.
 
-**Test.** `SlowFinish.TheLoopSucceedsOnceAllRanksHaveReturnedFromIt`.
-
-**Open.** A third tester found that this count is both too wide and too narrow. It includes a failure from which the callback has recovered, so that callback is repeated as before the fix. It omits a failure on
-another thread, so a callback that discards it is no longer repeated. No fix was tried; counting the process's communicators that have failed and not recovered is left to try. `KnownIssueSlowFinish.*` shows both.
+**Tests.** `SlowFinish.*` and `SlowFinishAfterFailure.*`.

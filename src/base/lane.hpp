@@ -56,8 +56,8 @@ class Lane {
   void advance_calls();
   // False if the communicator's last call has failed or is incomplete.
   [[nodiscard]] bool has_last_call_succeeded() const;
-  // Of the calling thread, on all communicators.
-  [[nodiscard]] static std::uint64_t get_failed_call_count();
+  // Changes when a call of this process fails on any communicator. That communicator's recovery reverts the change.
+  [[nodiscard]] static std::uint64_t get_failed_epoch_hash();
 
  private:
   Communicator& communicator_;

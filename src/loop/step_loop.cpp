@@ -242,7 +242,7 @@ bool LoopRunner::agree_on_delivery() {
 
 void LoopRunner::deliver_result(bool is_stopped) {
   summary_ = {result_.step, is_stopped, result_.digest, result_.statistics};
-  const std::uint64_t failed_call_count = detail::Lane::get_failed_call_count();
+  const std::uint64_t failed_epoch_hash = detail::Lane::get_failed_epoch_hash();
   if (context_.options.on_finish) {
     context_.invoke_callback(context_.options.on_finish, summary_, result_.carry);
   }
@@ -252,7 +252,7 @@ void LoopRunner::deliver_result(bool is_stopped) {
   }
   // A recovery would outdate that audit, and must repeat the callback if it fails a call of it.
   is_delivered_ = !must_audit && detail::Lane(context_.communicator).has_last_call_succeeded() &&
-                  detail::Lane::get_failed_call_count() == failed_call_count;
+                  detail::Lane::get_failed_epoch_hash() == failed_epoch_hash;
   // No rank leaves while another one could still die without having delivered the result.
   run_final_barrier(context_.communicator);
 }

@@ -48,6 +48,7 @@ void CommunicatorState::attach() {
     auto epoch =
         std::make_unique<RankEpoch>(std::move(attachment), *session_, spec_.id, options_, statistics_, trace_.get());
     loop_state_.reporter->set_shared_counts(&epoch->get_region().get_loop_signals());
+    if (is_recovery) epoch_->get_engine().record_recovery();
     epoch_ = std::move(epoch);
     is_fault_acknowledged_ = false;
     last_sequence_before_fault_ = 0;

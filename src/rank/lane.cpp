@@ -38,7 +38,7 @@ bool Lane::has_last_call_succeeded() const {
          communicator_.state_->get_epoch().get_engine().has_last_call_succeeded();
 }
 
-std::uint64_t Lane::get_failed_call_count() { return protocol::RankEngine::get_failed_call_count(); }
+std::uint64_t Lane::get_failed_epoch_hash() { return protocol::RankEngine::get_failed_epoch_hash(); }
 
 [[gnu::hot]] Request Lane::start_batch(const Batch& batch, BatchScope scope, const InputWriter& write_input,
                                        BatchPlanning planning, BatchChain* chain) {

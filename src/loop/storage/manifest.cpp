@@ -30,13 +30,13 @@ Json parse_json(std::string_view text, int max_depth) {
   return value;
 }
 
-// A sum, so that the order of the parameters does not matter.
 std::uint64_t hash_name(std::string_view name) { return compute_checksum(std::as_bytes(std::span(name))); }
 
 std::uint64_t hash_parameter(std::uint64_t name_hash, std::string_view value) {
   return compute_checksum(std::as_bytes(std::span(value)), name_hash);
 }
 
+// A sum, so that the order of the parameters does not matter.
 std::uint64_t hash_identity(const RunIdentity& identity) {
   std::uint64_t hash = 0;
   for (const auto& [name, value] : identity) hash += hash_parameter(hash_name(name), value);

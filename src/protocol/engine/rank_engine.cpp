@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/assert.hpp"
 #include "protocol/engine/recomputation.hpp"
@@ -120,7 +121,7 @@ void RankEngine::advance_calls(Nanoseconds now) {
   executions_.set_awaits_followers(false);
   if (!failure_.is_failed()) return {};
   turn_wait_.sequence = call_count_ + 1;
-  return get_failure(turn_wait_);
+  return report_failure(turn_wait_);
 }
 
 [[gnu::hot]] Blocker RankEngine::get_blocker() const {
@@ -153,13 +154,17 @@ void RankEngine::advance_calls(Nanoseconds now) {
   return pending.stage == CallStage::kFinished && pending.outcome_execution <= committed_execution_;
 }
 
-Status RankEngine::get_failure(const PendingCall& pending) const {
-  ++failed_call_count_;
+void RankEngine::record_recovery() noexcept {
+  if (has_reported_failure_) failed_epoch_hash_ -= region_.get_settings().epoch_id;
+}
+
+Status RankEngine::report_failure(const PendingCall& pending) {
+  if (!std::exchange(has_reported_failure_, true)) failed_epoch_hash_ += region_.get_settings().epoch_id;
   return failure_.get_failure(pending.sequence, pending.previous_blocking_sequence > committed_blocking_sequence_);
 }
 
 [[gnu::hot]] Provisional RankEngine::read_value(PendingCall& pending) {
-  if (failure_.is_failed() && !is_committed(pending)) return {.status = get_failure(pending)};
+  if (failure_.is_failed() && !is_committed(pending)) return {.status = report_failure(pending)};
   RANKSCAN_ASSERT(pending.stage == CallStage::kFinished);
   // A call that has been started but not entered could reuse the slots while the caller still reads them.
   if (pending.holder != nullptr && !failure_.is_failed() && calls_.get_first_unentered() != nullptr)
@@ -175,7 +180,7 @@ Status RankEngine::get_failure(const PendingCall& pending) const {
 
 [[gnu::hot]] Status RankEngine::complete(PendingCall& pending) {
   if (pending.holder != nullptr) *pending.holder = nullptr;
-  if (!is_committed(pending)) return get_failure(pending);
+  if (!is_committed(pending)) return report_failure(pending);
   pending.write_outputs();
   succeeded_sequence_ = std::max(succeeded_sequence_, pending.sequence);
   return {};

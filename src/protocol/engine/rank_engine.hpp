@@ -5,6 +5,8 @@
 // the time that run_timers() returned.
 #pragma once
 
+#include <atomic>
+
 #include "protocol/engine/call_queue.hpp"
 #include "protocol/engine/execution_queue.hpp"
 #include "protocol/engine/execution_sequencer.hpp"
@@ -60,12 +62,14 @@ class RankEngine {
   [[nodiscard]] LaneControl& get_lane_control() const { return *lane_.control; }
   [[nodiscard]] std::uint64_t get_call_count() const { return call_count_; }
   [[nodiscard]] bool has_last_call_succeeded() const { return succeeded_sequence_ == call_count_; }
-  // Of the calling thread, on all communicators.
-  [[nodiscard]] static std::uint64_t get_failed_call_count() { return failed_call_count_; }
+  // Identifies the set of epochs in which a call of this process has failed, and which no recovery has replaced.
+  [[nodiscard]] static std::uint64_t get_failed_epoch_hash() { return failed_epoch_hash_; }
+  // Call it once a recovery has replaced this epoch.
+  void record_recovery() noexcept;
   [[nodiscard]] plan::Algorithm get_latest_algorithm() const { return latest_algorithm_; }
 
  private:
-  [[nodiscard]] Status get_failure(const PendingCall& pending) const;
+  [[nodiscard]] Status report_failure(const PendingCall& pending);
   Nanoseconds run_execution_timers(Nanoseconds now);
   void request_commit(PendingCall& pending);
   [[nodiscard]] bool is_committed(const PendingCall& pending) const;
@@ -96,7 +100,6 @@ class RankEngine {
   // The plan of the first unentered call if that call has begun, and its segments so far.
   CachedPlan* entering_plan_ = nullptr;
   std::uint64_t entered_segment_count_ = 0;
-  static inline thread_local std::uint64_t failed_call_count_ = 0;
   std::uint64_t call_count_ = 0;
   std::uint64_t succeeded_sequence_ = 0;  // Of the latest call for which complete() has returned success.
   // The sequences of the latest started and the latest committed call with Commit::kBlocking.
@@ -120,6 +123,9 @@ class RankEngine {
   ExecutionQueue executions_;
   PlanCache lane_plans_;
   PendingCall turn_wait_;  // It has only a deadline and a sequence number.
+
+  static inline std::atomic<std::uint64_t> failed_epoch_hash_ = 0;  // The sum of their random ids.
+  bool has_reported_failure_ = false;
 };
 
 }  // namespace rankscan::protocol
