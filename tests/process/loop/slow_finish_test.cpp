@@ -1,6 +1,4 @@
 // An on_finish that outlasts the timeout on one rank.
-#include <gtest/gtest-spi.h>
-
 #include <thread>
 
 #include "loop/deposit_loop.hpp"
@@ -60,8 +58,7 @@ TEST_F(SlowFinish, ItIsRepeatedIfItsCallOnASubgroupHasTimedOutToo) {
   });
 }
 
-// See journal/slow-on-finish.md.
-class KnownIssueSlowFinish : public DepositLoopTest {
+class SlowFinishAfterFailure : public DepositLoopTest {
  protected:
   // The first on_finish passes a subgroup to `use_subgroup`, and then outlasts the timeout on rank 0.
   static Records count_finishes(const std::function<void(Communicator&)>& use_subgroup) {
@@ -84,21 +81,21 @@ class KnownIssueSlowFinish : public DepositLoopTest {
   }
 };
 
-TEST_F(KnownIssueSlowFinish, ItIsNotRepeatedForAFailureThatItHasRecoveredFrom) {
+TEST_F(SlowFinishAfterFailure, ItIsNotRepeatedForAFailureThatItHasRecoveredFrom) {
   const Records records = count_finishes([](Communicator& subgroup) {
     fail_call(subgroup);
     subgroup.recover().throw_if_failed();
     subgroup.barrier().throw_if_failed();
   });
   if (is_rank_process()) return;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(records.at(0).at(0), "once"), "repeated");
+  EXPECT_EQ(records.at(0).at(0), "once");
 }
 
-TEST_F(KnownIssueSlowFinish, ItIsRepeatedIfACallOfAnotherThreadHasFailed) {
+TEST_F(SlowFinishAfterFailure, ItIsRepeatedIfACallOfAnotherThreadHasFailed) {
   const Records records =
       count_finishes([](Communicator& subgroup) { std::thread([&] { fail_call(subgroup); }).join(); });
   if (is_rank_process()) return;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(records.at(0).at(0), "repeated"), "once");
+  EXPECT_EQ(records.at(0).at(0), "repeated");
 }
 
 }  // namespace
