@@ -13,10 +13,15 @@ namespace {
 
 using testing::HasSubstr;
 
-// `script` calls the program as "$0".
+// `script` calls the program as "$0". `set_fault NAME=VALUE` passes RECOVERING_RANK_NAME to the following runs in a
+// file, so that their environment is unchanged. `set_fault` alone removes it.
 ProcessResult run_script(const std::string& options, const std::string& script) {
+  const TemporaryDirectory directory;
+  const std::string prologue = R"(export RECOVERING_RANK_VARIABLE_FILE="$1/$RANKSCAN_RANK"
+      set_fault() { echo "RECOVERING_RANK_$1" >"$RECOVERING_RANK_VARIABLE_FILE"; }
+      )";
   return run_rankscan("run -n 3 --timeout 30s " + options + " --",
-                      {"sh", "-c", script, get_program_path("recovering_rank")});
+                      {"sh", "-c", prologue + script, get_program_path("recovering_rank"), directory.get_path()});
 }
 
 void expect_refusal(const ProcessResult& result) {
@@ -98,8 +103,9 @@ TEST_P(ProgramSequence, ARestartedRankJoinsNoSecondRunAfterAFailedSubgroupCallIn
 // The first run exits with status 1 after the failed call that `scope` selects. Rank 1 is killed in the retry.
 ProcessResult restart_in_retry(const std::string& options, const std::string& scope) {
   return run_script(options + " --max-restarts 1", R"(
-      [ "$RANKSCAN_RESTART_COUNT" != 0 ] || RECOVERING_RANK_FAILED_CALL=)" +
-                                                       scope + R"( "$0" fault=kill victim=1 faults=2
+      set_fault FAILED_CALL=)" + scope + R"(
+      [ "$RANKSCAN_RESTART_COUNT" != 0 ] || "$0" fault=kill victim=1 faults=2
+      set_fault
       exec "$0" fault=kill victim=1 faults=2)");
 }
 
@@ -108,15 +114,12 @@ TEST_P(ProgramSequence, ARestartedRankJoinsTheRetryAfterAWaitForAnEarlierRequest
 }
 
 TEST_P(ProgramSequence, ARestartedRankJoinsTheRetryAfterAPermanentFailure) {
-  expect_finished(run_script(GetParam() + " --max-restarts 1", R"(
-      [ "$RANKSCAN_RESTART_COUNT" != 0 ] || RECOVERING_RANK_FAILED_CALL=job "$0" fault=kill victim=1 faults=2
-      exec "$0" fault=kill victim=1 faults=2)"),
-                  3, 2);
+  expect_finished(restart_in_retry(GetParam(), "job"), 3, 2);
 }
 
 TEST_P(ProgramSequence, ARetryBetweenTwoConnectionsFailsTheFirstCallOfTheSecond) {
   const ProcessResult result = run_script(GetParam(), R"(
-      [ "$RANKSCAN_RANK" != 1 ] || RECOVERING_RANK_KILL_AFTER_CLOSE=1 "$0" connections=2 recover=0
+      [ "$RANKSCAN_RANK" != 1 ] || { set_fault KILL_AFTER_CLOSE=1; "$0" connections=2 recover=0; set_fault; }
       "$0" connections=2 recover=0)");
   EXPECT_EQ(result.exit_status, 1) << result;
   EXPECT_EQ(find_matches(result.standard_output, "finished recoveries").size(), 3U) << result;

@@ -20,6 +20,9 @@
 //   subgroup       With kRankFailed, on a subgroup that rank 0 has closed. The program continues.
 //   request        The same, but the program waits for an earlier request of the job, and exits with status 1.
 //   agreed         The same, but the program makes a new call of the job, and exits with status 1.
+//
+// RECOVERING_RANK_FINAL_FAULT is a KIND of fault that follows the close of the last communicator.
+// RECOVERING_RANK_VARIABLE_FILE names a file with further NAME=VALUE variables, which the agent does not see.
 #include <fmt/format.h>
 #include <sched.h>
 #include <unistd.h>
@@ -28,6 +31,7 @@
 #include <chrono>
 #include <csignal>
 #include <cstdio>
+#include <fstream>
 #include <locale>
 #include <map>
 #include <numeric>
@@ -171,16 +175,26 @@ int run_rank(const Arguments& arguments) {
   return EXIT_SUCCESS;
 }
 
+void load_variable_file() {
+  const char* const path = std::getenv("RECOVERING_RANK_VARIABLE_FILE");
+  std::ifstream file(path != nullptr ? path : "");
+  for (std::string name, value; std::getline(file, name, '=') && std::getline(file, value);)
+    ::setenv(name.c_str(), value.c_str(), 1);
+}
+
 }  // namespace
 
 int main(int argc, char** argv) {
   try {
+    load_variable_file();
     const Arguments arguments(argc, argv);
     for (std::uint64_t index = 1; index < arguments.get_number("connections"); ++index) {
       if (run_rank(arguments) != EXIT_SUCCESS) return EXIT_FAILURE;
       if (std::getenv("RECOVERING_RANK_KILL_AFTER_CLOSE") != nullptr) inject_fault("kill");
     }
-    return run_rank(arguments);
+    const int exit_status = run_rank(arguments);
+    if (const char* const kind = std::getenv("RECOVERING_RANK_FINAL_FAULT")) inject_fault(kind);
+    return exit_status;
   } catch (const std::exception& error) {
     print_line(fmt::format("error: {}", error.what()));
     return EXIT_FAILURE;
