@@ -42,6 +42,19 @@ void start_connect_timeout(int rank_count, std::chrono::nanoseconds min_timeout 
   connect_deadline = Clock::now() + std::max(timeout, min_timeout);
 }
 
+// The other ranks cannot distinguish a late rank from an unreachable one.
+std::string describe_connect_timeout(int rank_count, bool has_several_hosts) {
+  const std::string timeout = std::to_string(get_connect_timeout_seconds(rank_count)) + " s";
+  std::string cause =
+      "a rank was paused or slow in MPI_Init for over " + timeout + "; set RANKSCAN_RECOVER_TIMEOUT to wait longer";
+  if (has_several_hosts) {
+    cause = "either " + cause + ". Or not all hosts reached the host of rank 0 over UDP within " + timeout +
+            "; open all of rankscan's ports in the firewall, or set RANKSCAN_RENDEZVOUS to a reachable HOST:PORT of "
+            "that host";
+  }
+  return cause;
+}
+
 // An all-gather in which a rank whose connect() has failed takes part once more, so that no other waits for it forever.
 class BootstrapExchange {
  public:
@@ -57,6 +70,8 @@ class BootstrapExchange {
                       bytes.data(), lengths.data(), offsets.data(), MPI_BYTE, world_);
     std::vector<std::string> contributions(size_);
     for (int rank = 0; rank < size_; ++rank) contributions[rank] = bytes.substr(offsets[rank], lengths[rank]);
+    // The first exchange of connect() has each rank's host.
+    if (!has_several_hosts_) has_several_hosts_ = std::ranges::count(contributions, contribution) != size_;
     return contributions;
   }
 
@@ -67,6 +82,7 @@ class BootstrapExchange {
   }
 
   [[nodiscard]] bool has_failure() const { return has_failure_; }
+  [[nodiscard]] bool has_several_hosts() const { return has_several_hosts_.value_or(true); }
   [[nodiscard]] int get_first_failed_rank() const { return first_failed_rank_; }
 
  private:
@@ -84,6 +100,7 @@ class BootstrapExchange {
   int size_ = 0;
   bool has_failure_ = false;
   int first_failed_rank_ = 0;
+  std::optional<bool> has_several_hosts_;
 };
 
 // Collective. With a core for each rank, a waiting rank polls MPI without a pause, as in MPI's own collectives.
@@ -188,12 +205,8 @@ std::optional<Communicator> connect_job() {
   }
   connect_deadline.reset();
   if (exchange.agree_on_outcome(communicator.has_value())) return communicator;
-  if (has_timed_out && exchange.get_first_failed_rank() == bootstrap.rank) {
-    print_failure("not all hosts reached the host of rank 0 over UDP within " +
-                  std::to_string(get_connect_timeout_seconds(bootstrap.size)) +
-                  " s; open all of rankscan's ports in the firewall, or set RANKSCAN_RENDEZVOUS to a reachable "
-                  "HOST:PORT of that host");
-  }
+  if (has_timed_out && exchange.get_first_failed_rank() == bootstrap.rank)
+    print_failure(describe_connect_timeout(bootstrap.size, exchange.has_several_hosts()));
   return std::nullopt;
 }
 

@@ -31,7 +31,7 @@ endfunction()
 foreach(implementation IN LISTS RANKSCAN_MPI_IMPLEMENTATIONS)
   foreach(name IN ITEMS address_space_test arguments_test defaults_test interposition_test known_issue_test
                         late_deadline_test late_rank_test lost_agent_test nonblocking_test progress_test route_test
-                        address_budget_test attachment_budget_test locked_memory_test)
+                        address_budget_test attachment_budget_test late_init_test locked_memory_test)
     set(program ${name}_${implementation})
     add_executable(${program} ${name}.c)
     set_target_properties(${program} PROPERTIES ENABLE_EXPORTS ON)
@@ -51,6 +51,10 @@ foreach(implementation IN LISTS RANKSCAN_MPI_IMPLEMENTATIONS)
     add_binding_test(${prefix}.known_issue_first_${form}_call EXPECT "expected failure: the call did not time out"
                      COMMAND ${launcher} ${preload} RANKSCAN_TIMEOUT=2s ${known_issue_test} ${form})
   endforeach()
+  if(implementation STREQUAL "openmpi") # The test waits for a timeout, whose message does not depend on MPI.
+    add_binding_test(${prefix}.late_init EXPECT "MPI: a rank was paused or slow in MPI_Init[^\n]*to wait longer\n"
+                     COMMAND ${launcher} ${preload} ${late_init_test})
+  endif()
   add_binding_test(${prefix}.lost_agent EXPECT "fails the calls .* the agent of this host has exited"
                    COMMAND ${launcher} ${use_two_hosts} ${preload} RANKSCAN_TIMEOUT=5s ${lost_agent_test})
   add_binding_test(${prefix}.paused_agent COMMAND ${launcher} ${use_two_hosts} ${preload} ${lost_agent_test} pause)
