@@ -119,7 +119,11 @@ void Agent::run_once(Nanoseconds deadline, int wake_descriptor) {
 
   // Datagrams come first: an agent that resumes after a pause must see its peers' answers before its timers expire.
   socket_.receive();
-  if (sources[0].revents != 0) server_.process_events();
+  if (sources[0].revents != 0) {
+    server_.process_events();
+    // A connection that ends before its Hello does not reach on_disconnect.
+    if (is_foreign() && !server_.has_connections()) core_.get_job().finish(get_monotonic_time());
+  }
   on_tick();
 }
 
@@ -272,7 +276,6 @@ void Agent::on_disconnect(int job_rank, pid_t process) {
   if (exit) description += fmt::format(" (it {})", exit->description);
   core_.on_rank_lost(get_monotonic_time(), job_rank, description);
   record_termination({fmt::format("rank {} {}", job_rank, description), has_closed ? EXIT_SUCCESS : EXIT_FAILURE});
-  if (!server_.has_connections()) core_.get_job().finish(get_monotonic_time());
 }
 
 std::optional<std::vector<int>> Agent::take_rank_change() {
@@ -353,8 +356,10 @@ bool Agent::is_blocking_recovery(int job_rank) const {
 }
 
 bool Agent::have_foreign_ranks_exited() const {
-  return std::ssize(foreign_processes_) >= options_.local_rank_count && !server_.has_connections() &&
-         std::ranges::all_of(foreign_processes_, has_process_exited);
+  // A rank that connects late must still learn of an earlier one's exit.
+  const bool is_rank_expected =
+      !foreign_processes_.empty() && std::ssize(foreign_processes_) < options_.local_rank_count;
+  return !is_rank_expected && !server_.has_connections() && std::ranges::all_of(foreign_processes_, has_process_exited);
 }
 
 bool Agent::is_done() const { return core_.get_job().is_disposable(get_monotonic_time()); }

@@ -196,6 +196,28 @@ TEST(ForeignLauncher, NewJobStartsOnTheSocketsOfAKilledOne) {
   for (const auto& rank : start_ranks("steps=10")) expect_finished(rank->wait(), 1);
 }
 
+TEST(ForeignLauncher, AgentExitsIfItsRankIsKilledWhileItStarts) {
+  const TemporaryDirectory directory;
+  const std::string key_variable = "RANKSCAN_KEY_FILE=" + create_key_file(directory);
+  const ProcessResult result =
+      Subprocess({get_program_path("aborted_connect_rank")},
+                 {"RANK=0", "WORLD_SIZE=2", "LOCAL_RANK=0", "LOCAL_WORLD_SIZE=1", "MASTER_ADDR=" + make_rendezvous(),
+                  "RANKSCAN_RENDEZVOUS=" + make_rendezvous(), key_variable})
+          .wait();
+  ASSERT_EQ(result.exit_status, 128 + SIGKILL) << result;
+  pid_t agent = 0;
+  const auto has_agent_exited = [&] {
+    for (const auto& entry : std::filesystem::directory_iterator("/proc")) {
+      agent = static_cast<pid_t>(std::strtol(entry.path().filename().c_str(), nullptr, 10));
+      if (agent > 0 && read_file(entry.path() / "environ").find(key_variable) != std::string::npos) return false;
+    }
+    return true;
+  };
+  if (wait_until(has_agent_exited, std::chrono::seconds(30))) return;
+  ::kill(agent, SIGKILL);
+  FAIL() << "the agent is still running";
+}
+
 TEST(ForeignLauncher, AgentHoldsNoMemoryOfTheApplication) {
   const ProcessResult result = Subprocess({get_program_path("large_heap_rank")}).wait();
   const auto sizes = find_matches(result.standard_output, R"(RssAnon:\s*(\d+) kB)");
