@@ -65,6 +65,13 @@ def _get_copied_state(value: Any) -> Any:
     return None if isinstance(parts, str) else [list(part) if isinstance(part, Iterator) else part for part in parts]
 
 
+def _read_attribute(value: Any, name: str) -> Any:
+    try:
+        return getattr(value, name)
+    except Exception:  # Of a cached property, which the program itself may never read.
+        return _MISSING
+
+
 class _Comparison:
     def __init__(self, is_in_derived_attribute: bool = False) -> None:
         # One that is no field of a dataclass. It needs no __eq__.
@@ -103,9 +110,11 @@ class _Comparison:
             return state is not None and self.are_equal(state, _get_copied_state(second))
         if info.has_contents and not self._are_contents_equal(first, second):
             return False
-        for name in info.member_names.union(getattr(first, "__dict__", ()), getattr(second, "__dict__", ())):
+        first_names, second_names = (info.member_names.union(getattr(item, "__dict__", ())) for item in (first, second))
+        # Reading a name that only one has can evaluate a cached property, so those come last.
+        for name in (*(first_names & second_names), *sorted(first_names ^ second_names)):
             compare_values = self.are_equal if name in (info.field_names or ()) else self._are_derived_values_equal
-            if not compare_values(getattr(first, name, _MISSING), getattr(second, name, _MISSING)):
+            if not compare_values(_read_attribute(first, name), _read_attribute(second, name)):
                 return False
         try:
             # With a NaN, the method does not even equate a value with itself.

@@ -202,6 +202,27 @@ def test_cached_properties_of_parameters_are_ignored():
     assert parameters.percentage == 100 and are_equal(parameters, DerivedRate(1))
 
 
+@dataclasses.dataclass
+class Dividend:
+    holder_count: int
+
+    @functools.cached_property
+    def amount(self):
+        return 600 // self.holder_count
+
+
+def test_cached_properties_of_unequal_parameters_are_not_evaluated():
+    first, second = Dividend(2), Dividend(3)
+    assert first.amount == 300 and not are_equal(first, second) and not are_equal(second, first)
+    assert "amount" not in vars(second)
+
+
+def test_a_cached_property_that_raises_differs_from_an_assigned_value():
+    assigned = Dividend(0)
+    assigned.amount = 0
+    assert not are_equal(assigned, Dividend(0)) and not are_equal(Dividend(0), assigned)
+
+
 @pytest.mark.parametrize("value_dtype", [np.int64, np.longdouble, np.clongdouble])
 def test_padding_of_parameters_is_ignored(value_dtype):
     dtype = np.dtype([("tier", "u1"), ("fees", value_dtype, 2)], align=True)
