@@ -59,7 +59,7 @@ void serve_ranks(Agent& agent) {
 
 int run_agent() {
   // The agent ends when its ranks have; it outlives a signal to all of them in order to report their failure.
-  for (const int signal : {SIGINT, SIGHUP, SIGPIPE, SIGUSR1, SIGUSR2}) std::signal(signal, SIG_IGN);
+  for (const int signal : {SIGINT, SIGTERM, SIGHUP, SIGPIPE, SIGUSR1, SIGUSR2}) std::signal(signal, SIG_IGN);
   ::setpgid(0, 0);
   try {
     raise_descriptor_limit(0, "the ranks");
