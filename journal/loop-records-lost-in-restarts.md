@@ -27,6 +27,4 @@ epoch. My first test restarted all launchers at once. That begins a new job, whi
 **Cost.** Two launchers on one busy machine ran 100 loops of 10 steps. A loop took 18.5 to 27.2 ms before (median 20.6), and 26.4 to 45.0 ms after (median 32.2), in five alternating
 runs. A loop with local output now needs each host's agent at its end. A program that has moved or deleted its output now also fails if all launchers restart in turn, as it did for one.
 
-**Limits.** A host whose state directory fails, or blocks for 5 s, warns and acknowledges from memory, as it does with its votes. A loss is still missed if a majority of the hosts
-is lost for good, one after the other and before any recovery completes, and the others have never received the record. `KnownIssueRecordReplication.*` shows that. A fix
-must make each takeover wait until the responding hosts have equal records. I did not try it.
+**Limits.** A host whose state directory fails, or blocks for 5 s, warns and acknowledges from memory, as it does with its votes. This fix missed [the loss of a majority, one host after the other](record-lost-with-its-majority.md).

@@ -5,6 +5,10 @@ namespace {
 
 constexpr Nanoseconds kMaxStoreTimeoutNs = 5'000'000'000;
 
+bool is_of_latest_epoch(const LoopOutput& loop, const protocol::Membership& membership) {
+  return loop.recovery_count + 1 >= membership.epoch_count;
+}
+
 }  // namespace
 
 HolderService::HolderService(const AgentOptions& options, AgentSocket& socket, RankServer& server,
@@ -16,7 +20,13 @@ HolderService::HolderService(const AgentOptions& options, AgentSocket& socket, R
       file_(options.holder_file_path),
       store_(options.holder_store, file_, std::min(kMaxStoreTimeoutNs, recover_timeout_ns_ / 4)),
       replicator_(
-          {std::bind_front(&HolderService::send_message, this), [this](Bytes record) { store_record(record); }}) {}
+          {std::bind_front(&HolderService::send_message, this), std::bind_front(&HolderService::store_record, this)}) {
+  job_.get_formation().set_acceptance_handler([this](Nanoseconds now) {
+    follow_job(now);
+    hand_over_records(now);
+    return replicator_.is_handed_over();
+  });
+}
 
 void HolderService::follow_job(Nanoseconds now) {
   const std::shared_ptr<const protocol::Membership>& membership = job_.get_formation().get_membership();
@@ -30,11 +40,22 @@ void HolderService::follow_job(Nanoseconds now) {
     for (const auto& [loop_id, loop] : file_.load_state().loops) {
       job_.report_output_records();
       // The hosts have merged those of earlier epochs, and this copy would erase their marks of lost directories.
-      if (loop.recovery_count + 1 < membership->epoch_count) continue;
+      if (!is_of_latest_epoch(loop, *membership)) continue;
       replicator_.append_record(now, encode_fields(loop), protocol::RecordLogKind::kRestored);
     }
   }
+  follow_proposal(now);
   job_.report_undelivered_records(replicator_.has_undelivered_records());
+}
+
+void HolderService::follow_proposal(Nanoseconds now) {
+  const protocol::Membership& membership = *job_.get_formation().get_membership();
+  const std::optional<protocol::AcceptedMembership>& accepted = job_.get_formation().get_proposal();
+  const std::pair versions(membership.version,
+                           accepted ? accepted->update.changes.version : protocol::MembershipVersion());
+  if (std::exchange(versions_, versions) == versions) return;
+  handed_over_bytes_ = 0;
+  replicator_.set_proposal(now, accepted ? apply_membership_update(membership, accepted->update) : std::nullopt);
 }
 
 void HolderService::send_message(const protocol::Address& destination, const protocol::RecordMessage& message) {
@@ -68,10 +89,16 @@ void HolderService::on_message(Nanoseconds now, const protocol::Address& source,
   }
 }
 
-void HolderService::store_record(Bytes record) {
+void HolderService::store_record(Bytes record, protocol::RecordLogKind kind) {
   std::optional<LoopOutput> loop = decode_fields<LoopOutput>(record);
   if (!loop) return;
-  file_.append_entries({{std::move(*loop)}});
+  const bool is_handover = kind == protocol::RecordLogKind::kHandover;
+  std::vector<HolderEntry> entries;
+  if (is_handover && !file_.is_loop_retained(loop->loop_id)) entries.emplace_back(RetainedLoop{loop->loop_id});
+  // Handovers are not ordered, so one replaces no entry of its own epoch, which may be newer or have marks.
+  const std::optional<LoopOutput> stored = is_handover ? file_.find_loop(loop->loop_id) : std::nullopt;
+  if (!stored || stored->recovery_count < loop->recovery_count) entries.emplace_back(std::move(*loop));
+  file_.append_entries(entries);
   job_.report_output_records();  // The ranks may have requested the next epoch already.
 }
 
@@ -89,15 +116,25 @@ void HolderService::on_tick(Nanoseconds now) {
 
 // The file can grow until the ranks have moved.
 void HolderService::hand_over_records(Nanoseconds now) {
-  if (!replicator_.needs_handover(job_.get_formation().get_directive().draining_host_ids)) {
-    handed_over_loops_.clear();
-    return;
-  }
-  for (const auto& [loop_id, loop] : file_.load_state().loops) {
-    if (std::exchange(handed_over_loops_[loop_id], loop) != loop) {
+  if (!replicator_.needs_handover()) return;
+  const std::size_t byte_count = file_.get_byte_count();
+  if (std::exchange(handed_over_bytes_, byte_count) >= byte_count) return;
+  const protocol::Formation& formation = job_.get_formation();
+  const HolderState state = file_.load_state();
+  std::vector<HolderEntry> entries;
+  for (const auto& [loop_id, loop] : state.loops) {
+    if (!state.retained_loop_ids.contains(loop_id)) {
+      // A host that was cut off may know of a loop that never returned, and that the job has since run elsewhere.
+      if (formation.is_spare() && !is_of_latest_epoch(loop, *formation.get_membership())) continue;
+      entries.emplace_back(RetainedLoop{loop_id});
+    }
+    const auto [entry, is_new] = handed_over_loops_.try_emplace(loop_id);
+    if (std::exchange(entry->second, loop.recovery_count) != loop.recovery_count || is_new) {
       replicator_.append_record(now, encode_fields(loop), protocol::RecordLogKind::kHandover);
     }
   }
+  file_.append_entries(entries);
+  job_.report_undelivered_records(replicator_.has_undelivered_records());
 }
 
 void HolderService::answer_requests(Nanoseconds now) {

@@ -44,7 +44,8 @@ class HolderService {
 
   void follow_job(Nanoseconds now);
   void send_message(const protocol::Address& destination, const protocol::RecordMessage& message);
-  void store_record(Bytes record);
+  void store_record(Bytes record, protocol::RecordLogKind kind);
+  void follow_proposal(Nanoseconds now);
   void hand_over_records(Nanoseconds now);
   void answer_requests(Nanoseconds now);
 
@@ -59,7 +60,10 @@ class HolderService {
   protocol::RecordReplicator replicator_;
   std::vector<PendingRequest> requests_;
   std::deque<PendingAcknowledgement> acknowledgements_;
-  std::map<std::uint64_t, LoopOutput> handed_over_loops_;  // By loop_id.
+  std::map<std::uint64_t, std::uint64_t> handed_over_loops_;  // The recovery_count of each loop_id.
+  // The versions of the membership and of its accepted successor.
+  std::pair<protocol::MembershipVersion, protocol::MembershipVersion> versions_;
+  std::size_t handed_over_bytes_ = 0;  // Of file_, at the latest handover under those versions.
 };
 
 }  // namespace rankscan::agent

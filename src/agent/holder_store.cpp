@@ -21,13 +21,17 @@ constexpr Nanoseconds kRetryIntervalNs = 1'000'000'000;
 
 struct FileHeader {
   std::uint64_t magic = 0x444C484E43535200;  // "\0RSCNHLD"
-  std::uint64_t version = 1;                 // Increase it with each change to the encoding of a HolderEntry.
+  std::uint64_t version = 2;                 // Increase it with each change to the encoding of a HolderEntry.
   std::uint64_t job_id = 0;
 };
 
+// Version 2 only adds RetainedLoop.
 bool has_header(Bytes contents, std::uint64_t job_id) {
+  const auto is_header = [&](const FileHeader& header) {
+    return std::ranges::equal(contents.first(sizeof(FileHeader)), encode_fields(header));
+  };
   return contents.size() >= sizeof(FileHeader) &&
-         std::ranges::equal(contents.first(sizeof(FileHeader)), encode_fields(FileHeader{.job_id = job_id}));
+         (is_header({.job_id = job_id}) || is_header({.version = 1, .job_id = job_id}));
 }
 
 std::size_t check_result(file_io::Result result) {
@@ -48,12 +52,12 @@ std::size_t write_bytes(const FileDescriptor& file, std::size_t offset, Bytes by
 std::size_t prepare_file(const FileDescriptor& file, std::uint64_t job_id) {
   std::array<std::byte, sizeof(FileHeader)> header{};
   check_result(file_io::read_at(file.get(), 0, header));
-  if (has_header(header, job_id)) {
-    return align_holder_frame(
-        check_result(file_io::retry_on_interrupt([&] { return ::lseek(file.get(), 0, SEEK_END); })));
+  if (!has_header(header, job_id)) {
+    check_result(file_io::retry_on_interrupt([&] { return ::ftruncate(file.get(), 0); }));
   }
-  check_result(file_io::retry_on_interrupt([&] { return ::ftruncate(file.get(), 0); }));
-  return write_bytes(file, 0, encode_fields(FileHeader{.job_id = job_id}));
+  write_bytes(file, 0, encode_fields(FileHeader{.job_id = job_id}));
+  return align_holder_frame(
+      check_result(file_io::retry_on_interrupt([&] { return ::lseek(file.get(), 0, SEEK_END); })));
 }
 
 std::size_t store_bytes(int directory, const std::string& file_name, std::uint64_t job_id,
@@ -78,6 +82,7 @@ void HolderStore::begin_job(std::uint64_t job_id) {
   state.apply_frames(Bytes(options_.contents).subspan(sizeof(FileHeader)));
   std::vector<HolderEntry> entries;
   for (auto& [loop_id, loop] : state.loops) entries.emplace_back(std::move(loop));
+  for (const std::uint64_t loop_id : state.retained_loop_ids) entries.emplace_back(RetainedLoop{loop_id});
   for (auto& [token, held] : state.held_directories) {
     // The next merge then looks for the files. A new container can have the same file system without them.
     held.mount.file_system_id = Mount::kUnverifiedId;

@@ -82,6 +82,8 @@ void HolderState::apply_entry(HolderEntry entry) {
   } else if (const auto* const running = std::get_if<RunningDirectory>(&entry)) {
     running_paths.erase(running->path);
     if (running->is_open) running_paths.insert(running->path);
+  } else if (const auto* const retained = std::get_if<RetainedLoop>(&entry)) {
+    retained_loop_ids.insert(retained->loop_id);
   } else {
     disk_loss = std::get<DiskLoss>(entry);
   }
@@ -156,6 +158,12 @@ std::optional<LoopOutput> HolderFile::find_loop(std::uint64_t loop_id) {
   load_new_entries();
   const auto entry = state_.loops.find(loop_id);
   return entry != state_.loops.end() ? std::optional(entry->second) : std::nullopt;
+}
+
+bool HolderFile::is_loop_retained(std::uint64_t loop_id) {
+  const std::scoped_lock lock(mutex_);
+  load_new_entries();
+  return state_.retained_loop_ids.contains(loop_id);
 }
 
 std::size_t HolderFile::get_byte_count() const {

@@ -90,7 +90,12 @@ struct DiskLoss {
   static auto get_fields(auto& self) { return std::tie(self.path); }
 };
 
-using HolderEntry = std::variant<LoopOutput, HeldDirectory, RevokedDirectory, RunningDirectory, DiskLoss>;
+// This host may be in the majority that keeps a LoopOutput for the job, so it hands that over even without ranks.
+struct RetainedLoop {
+  std::uint64_t loop_id = 0;
+};
+
+using HolderEntry = std::variant<LoopOutput, HeldDirectory, RevokedDirectory, RunningDirectory, DiskLoss, RetainedLoop>;
 
 struct HolderState {
   std::map<std::uint64_t, LoopOutput> loops;                // By loop_id.
@@ -98,6 +103,7 @@ struct HolderState {
   std::set<std::uint64_t> revoked_tokens;  // Of directories that this host held on a disk that it has lost.
   std::set<std::string> running_paths;
   std::optional<DiskLoss> disk_loss;
+  std::set<std::uint64_t> retained_loop_ids;
 
   void apply_entry(HolderEntry entry);
   // `bytes` are those of a HolderFile, and may have damaged frames. Returns the offset after the last intact one.
@@ -128,6 +134,7 @@ class HolderFile {
   void append_entries(std::span<const HolderEntry> entries);
   [[nodiscard]] HolderState load_state();
   [[nodiscard]] std::optional<LoopOutput> find_loop(std::uint64_t loop_id);
+  [[nodiscard]] bool is_loop_retained(std::uint64_t loop_id);
 
  private:
   void load_new_entries();

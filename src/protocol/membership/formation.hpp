@@ -32,6 +32,10 @@ class Formation {
   void resume_job(Nanoseconds now);
   void set_contacts(Nanoseconds now, std::vector<Address> contacts,
                     std::vector<std::optional<Address>> rendezvous_addresses);
+  // See FormationOptions::prepare_acceptance.
+  void set_acceptance_handler(std::function<bool(Nanoseconds)> handler) {
+    options_.prepare_acceptance = std::move(handler);
+  }
   // An offer's ports stay bound until an epoch is adopted, even if the offer is withdrawn. Adoption withdraws it.
   void set_state(Nanoseconds now, HostState state);
   // The ranks have waited for --recover-timeout. A learner that replaces a host then leaves, without failing the job.
@@ -86,6 +90,7 @@ class Formation {
     return record_.get_state().promise != Ballot{} && record_.is_promise_stored();
   }
   [[nodiscard]] bool has_proposal() const { return record_.get_state().accepted.has_value(); }
+  [[nodiscard]] const std::optional<AcceptedMembership>& get_proposal() const { return record_.get_state().accepted; }
   [[nodiscard]] std::string describe_missing_hosts() const;
   // When the latest message for this agent arrived.
   [[nodiscard]] const std::optional<Nanoseconds>& get_contact_time() const { return contact_time_; }

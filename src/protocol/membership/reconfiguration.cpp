@@ -149,6 +149,9 @@ void Reconfiguration::report_response(Nanoseconds now) {
   const Votes& stored_votes = record_.get_stored_votes();
   const bool are_votes_stored = stored_votes == record_.get_votes();
   should_report_ |= std::exchange(reported_votes_, stored_votes) != stored_votes;
+  const bool has_proposal = poll_ && poll_->proposal;
+  const bool has_accepted = has_proposal && options_.prepare_acceptance(now) && are_votes_stored;
+  should_report_ |= has_accepted && !has_reported_acceptance_;
   // With a fast disk, one response has both the state and the vote. A slow disk delays only the vote.
   // A replacement does not wait: its messages fail the epoch, and each recovery would be complete before its response.
   vote_time_ = !is_member_ || are_votes_stored || record_.is_flushed() ? kNever : std::min(vote_time_, now);
@@ -156,8 +159,7 @@ void Reconfiguration::report_response(Nanoseconds now) {
   if (!std::exchange(should_report_, false)) return;
   HostResponse response = make_response_();
   response.peer.address = *own_address_;
-  const bool has_proposal = poll_ && poll_->proposal;
-  response.has_accepted = has_proposal && are_votes_stored;
+  response.has_accepted = has_reported_acceptance_ = has_accepted;
   // The coordinator has no further use for these.
   if (has_proposal) response.state.offer.reset();
   if (membership_.epoch_count > 0) response.state.settings.reset();
@@ -211,7 +213,11 @@ std::optional<MembershipUpdate> Reconfiguration::on_tick(Nanoseconds now, const 
   report_response(now);
   while (coordinator_) {
     std::optional<Poll> poll = coordinator_->on_tick(now, earlier_proposal_, context);
-    if (const MembershipUpdate* const update = coordinator_->get_chosen_update()) return *update;
+    if (const MembershipUpdate* const update = coordinator_->get_chosen_update()) {
+      // Only the hosts with ranks have the records of the job's own loops, and the quorum may include none of them.
+      const auto is_idle = [this](const Peer& voter) { return !membership_.find_host(voter.host_id); };
+      if (options_.prepare_acceptance(now) || !membership_.is_quorum(is_idle)) return *update;
+    }
     if (!poll) break;
     poll->coordinator_address = own_address_.value();
     on_poll(now, options_.self, *poll);

@@ -88,6 +88,7 @@ class Reconfiguration {
   HostBitmap completed_hosts_;            // The union over the polls of all ballots.
   bool should_forward_poll_ = false;
   bool should_report_ = false;
+  bool has_reported_acceptance_ = false;
   Votes reported_votes_;            // The stored ones, at the latest response.
   Nanoseconds vote_time_ = kNever;  // Since when a vote of this host has awaited its store.
 

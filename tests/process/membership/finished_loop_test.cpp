@@ -91,6 +91,19 @@ TEST_F(ClusterFinishedLoop, ASubgroupsLoopWithoutAMajorityFailsAfterTheRecoverTi
   EXPECT_TRUE(wait_for_log(2, "the program failed: .*no majority of the job's hosts has recorded its directory", 2));
 }
 
+// Host 0 never hears from the loop's host. No epoch begins between the losses, because the moved ranks do not connect.
+TEST_F(ClusterFinishedLoop, ARecordOutlivesTheMajorityThatHasStoredIt) {
+  ASSERT_NO_FATAL_FAILURE(start_subgroup_on_isolated_host("--timeout 2s --takeover-after 100ms"));
+  heal_links({1, 2});
+  ASSERT_TRUE(wait_for_log(2, "the loop has returned", 2));
+  for (const int machine : {2, 1}) {
+    crash_machine(machine);
+    ASSERT_TRUE(wait_for_log(0, "from lost host " + std::to_string(machine)));
+  }
+  open_gate();
+  expect_lost_output(0);
+}
+
 TEST_F(ClusterFinishedLoop, ADrainOfAllHostsWithLocalOutputFailsTheJob) {
   ASSERT_NO_FATAL_FAILURE(drain_both_hosts());
   for (const int spare : {2, 3}) expect_lost_output(spare);

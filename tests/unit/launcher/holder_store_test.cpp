@@ -72,6 +72,19 @@ TEST_F(HolderStoreTest, RestoresTheEntriesBeforeAndAfterAnInterruptedWrite) {
   EXPECT_THAT(file->load_state().loops, ElementsAre(Key(5), Key(7)));
 }
 
+TEST_F(HolderStoreTest, ContinuesAFileOfVersion1) {
+  constexpr int kVersionOffset = 8;
+  start_launcher(1);
+  store_entry(LoopOutput{.loop_id = 5});
+  std::fstream(path).seekp(kVersionOffset).put(1);
+  start_launcher(1);
+  store_entry(RetainedLoop{5});
+  start_launcher(1);
+  EXPECT_THAT(file->load_state().loops, ElementsAre(Key(5)));
+  EXPECT_THAT(file->load_state().retained_loop_ids, ElementsAre(5));
+  EXPECT_EQ(std::ifstream(path).seekg(kVersionOffset).get(), 2);
+}
+
 TEST_F(HolderStoreTest, AnotherJobReplacesTheEntries) {
   start_launcher(1);
   store_entry(LoopOutput{.loop_id = 5});
