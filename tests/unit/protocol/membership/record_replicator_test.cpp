@@ -1,7 +1,6 @@
 #include "protocol/membership/record_replicator.hpp"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <deque>
 #include <numeric>
@@ -27,12 +26,13 @@ class RecordReplication : public testing::Test {
 
   void start_agent(int host) {
     agents_.erase(host);
-    agents_.emplace(
-        host, RecordReplicator::Handlers{
-                  [this, host](const Address& destination, const RecordMessage& message) {
-                    datagrams_.emplace_back(host, destination.port, message);
-                  },
-                  [this, host](Bytes record) { stored_values[host].push_back(decode_fields<int>(record).value()); }});
+    agents_.emplace(host,
+                    RecordReplicator::Handlers{[this, host](const Address& destination, const RecordMessage& message) {
+                                                 datagrams_.emplace_back(host, destination.port, message);
+                                               },
+                                               [this, host](Bytes record, RecordLogKind /*kind*/) {
+                                                 stored_values[host].push_back(decode_fields<int>(record).value());
+                                               }});
     adopt_membership(host);
   }
 
@@ -43,6 +43,17 @@ class RecordReplication : public testing::Test {
   RecordReplicator& get_origin() { return agents_.at(0); }
   RecordReplicator& get_agent(int host) { return agents_.at(host); }
   void append_value(int value) { get_origin().append_record(now_, encode_fields(value)); }
+
+  // The host accepts `membership` as the successor of its own.
+  void accept_proposal(int host) {
+    membership.job_epoch_id = 1;
+    membership.version = {2, 2};
+    get_agent(host).set_proposal(now_, membership);
+  }
+  void hand_over_value(int host, int value) {
+    ASSERT_TRUE(get_agent(host).needs_handover());
+    get_agent(host).append_record(now_, encode_fields(value), RecordLogKind::kHandover);
+  }
 
   void exchange_messages(const std::function<bool(int sender, int receiver)>& is_dropped = nullptr) {
     for (int round = 0; round < 100; ++round, now_ += 1'000'000'000) {
@@ -115,19 +126,6 @@ TEST_F(RecordReplication, ARecordOfAnEarlierEpochIsIgnored) {
   EXPECT_THAT(stored_values, IsEmpty());
 }
 
-TEST_F(RecordReplication, AHandoverIsNeededOnlyIfNoMajorityOfTheHostsRemains) {
-  EXPECT_FALSE(get_origin().needs_handover({0}));
-  EXPECT_TRUE(get_origin().needs_handover({0, 1}));
-  EXPECT_TRUE(get_origin().needs_handover({0, 1, 2}));
-}
-
-TEST_F(RecordReplication, ARestartedHostHandsOverItsRecordsToo) {
-  membership.hosts[0].incarnation = 9;
-  start_agent(0);
-  EXPECT_FALSE(get_origin().needs_handover({}));
-  EXPECT_TRUE(get_origin().needs_handover({0, 1, 2}));
-}
-
 // No epoch begins meanwhile; see placement_policy_test.cpp.
 TEST_F(RecordReplication, ARecordThatOnlyAnIdleVoterHasIsUndeliveredUntilAHostWithRanksHasIt) {
   membership.hosts.pop_back();
@@ -157,18 +155,68 @@ TEST_F(RecordReplication, AHostForwardsItsRestoredRecordsOnceItHasNoRanks) {
   EXPECT_THAT(stored_values[1], ElementsAre(7));
 }
 
-// See journal/loop-records-lost-in-restarts.md.
-using KnownIssueRecordReplication = RecordReplication;
-
-TEST_F(KnownIssueRecordReplication, ARecordOutlivesTheMajorityThatHasStoredIt) {
+TEST_F(RecordReplication, ARecordOutlivesTheMajorityThatHasStoredIt) {
   append_value(7);
   exchange_messages([](int /*sender*/, int receiver) { return receiver == 1; });
   ASSERT_TRUE(get_origin().is_replicated());
-  membership.hosts.erase(membership.hosts.begin());
-  for (const int host : {1, 2}) adopt_membership(host);
+  EXPECT_FALSE(get_agent(2).needs_handover());
+  membership.hosts.erase(membership.hosts.begin());  // Host 1 could then take over from host 2.
+  accept_proposal(2);
+  hand_over_value(2, stored_values[2].at(0));
+  exchange_messages([](int /*sender*/, int receiver) { return receiver == 1; });
+  EXPECT_FALSE(get_agent(2).is_handed_over());
   exchange_messages([](int sender, int /*receiver*/) { return sender == 0; });
-  // Host 1 can now take over from host 2.
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(stored_values[1], ElementsAre(7)), "Actual: {}");
+  EXPECT_TRUE(get_agent(2).is_handed_over());
+  EXPECT_THAT(stored_values[1], ElementsAre(7));
+}
+
+TEST_F(RecordReplication, ARestartedHostHandsOverItsRecordsTooAndWaitsForNoMinority) {
+  membership.hosts[0].incarnation = 9;
+  start_agent(0);
+  accept_proposal(0);
+  hand_over_value(0, 7);
+  EXPECT_FALSE(get_origin().is_handed_over());
+  exchange_messages([](int /*sender*/, int receiver) { return receiver == 1; });
+  EXPECT_TRUE(get_origin().is_handed_over());
+}
+
+// Those hosts may have reported their acceptance before they had the record.
+TEST_F(RecordReplication, AnAcknowledgementAfterAProposalCountsOnlyInTheNextMembership) {
+  for (const int host : {1, 2}) accept_proposal(host);
+  append_value(7);
+  exchange_messages();
+  EXPECT_FALSE(get_origin().is_replicated());
+  adopt_membership(0);
+  EXPECT_TRUE(get_origin().is_replicated());
+}
+
+TEST_F(RecordReplication, EqualHandoversAreNotCopied) {
+  for (const int host : {0, 1, 2}) {
+    accept_proposal(host);
+    hand_over_value(host, 7);
+  }
+  exchange_messages();
+  EXPECT_TRUE(get_origin().is_handed_over());
+  EXPECT_THAT(stored_values, IsEmpty());
+  hand_over_value(0, 8);
+  EXPECT_FALSE(get_origin().is_replicated());
+  exchange_messages();
+  EXPECT_TRUE(get_origin().is_replicated());
+  EXPECT_THAT(stored_values[1], testing::Contains(8));
+}
+
+TEST_F(RecordReplication, AnIdleVoterDeliversAHandoverToAHostWithRanks) {
+  membership.hosts.pop_back();
+  membership.idle_hosts = {{make_peer(2), true}};
+  accept_proposal(0);
+  hand_over_value(0, 7);
+  exchange_messages([](int /*sender*/, int receiver) { return receiver == 1; });
+  for (const int host : {1, 2}) adopt_membership(host);
+  hand_over_value(2, stored_values[2].at(0));
+  EXPECT_TRUE(get_agent(2).has_undelivered_records());
+  exchange_messages([](int sender, int /*receiver*/) { return sender == 0; });
+  EXPECT_FALSE(get_agent(2).has_undelivered_records());
+  EXPECT_THAT(stored_values[1], ElementsAre(7));
 }
 
 }  // namespace
