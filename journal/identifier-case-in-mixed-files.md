@@ -3,7 +3,8 @@
 **Found by** an independent model tester of the reader's fixes. The wrong books had status 0.
 
 `TRD-ab12` and `TRD-AB12` were two trades, because only a file with a single letter case showed that a tool had changed it.
-Such rows are now also refused if they have equal values and may have one time, within 65,536 rows.
+Such rows are now also refused if they have equal values and may have one time. That held only within 65,536 rows until
+[all identified rows](trade-in-two-converted-files.md) were compared (`SharedTradeTest.AChangedLetterCaseIsFoundInDistantRowsOfCsvFiles`).
 
 Cost: two real trades of that kind need `--ignore-column`. The lookups were not timed.
 

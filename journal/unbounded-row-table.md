@@ -4,7 +4,7 @@
 amount of a financing event, dividend or close-out. Every manifest stored all of it, and every launcher decoded it: by extrapolation, 19 GB
 and 50 GiB for 3 billion rows.
 
-## Fix
+## First fix: the tightest bounds (version 5)
 
 The table has the first 65,536 amounts, and at most 20 more for each book. An amount bounds the magnitude of a position, and so the opening position.
 For each book, the rows with the tightest lower and upper bounds are kept, for a long and for a short position, in four groups with different rules.
@@ -22,10 +22,19 @@ The tester's 60 million rows, 7.7% with amounts, in one run each:
 | Manifest | 5 KB | 387 MB | 14 MB |
 | Peak memory of a launcher | 5 MiB | 1,050 MiB | 44 MiB |
 
-## Cost
+## Second fix: all amounts, on disk (version 6)
 
-After the first 65,536 amounts, a wrong one can pass, also in the replay of a CSV file: if its book has unsigned amounts both while long and while short,
-if the payment lies between two readings of its row or has another currency, or if only some amount columns are signed and only its sign is wrong.
+That bound let a wrong amount pass with status 0: if its book had unsigned amounts both while long and while short, if the payment lay between two readings of its row
+or had another currency, or if only its sign was wrong. The tester's complaint had been memory, and dropping rows was the wrong answer to it.
 
-Tests: `RowTableTest.ALongFileStoresOnlyTheTightestAmountsOfEachBook`, `ALongFileStoresAWrongAmountAmongCorrectOnes` and
-`TheSpilledAmountsOfAReversedFileKeepTheirPositions`. `KnownIssueInputTest.ALongFileCanLoseAWrongAmountOfABookThatChangesSides` shows the cost.
+The table keeps the first 65,536 amounts. All others are in compressed blocks (`BlockList`), which the launcher checks one at a time. Shards have them in a file `amounts`,
+which a host must have if it has a usable shard. A spare still needs only the manifest, since it runs only beside hosts that have made the check.
+
+A set of feasible opening positions for each book was considered. It stays small for plain amounts, but each row in another currency excludes a narrow interval of its own.
+
+Cost: 14 bytes for each further amount, in every share, and each launcher reads them all. By extrapolation, 3 billion rows with 1% of amounts add 0.4 GB to a share of 3.4 GB.
+Converting 3 million rows with 7.7% of amounts took 1.14 to 1.29 s and 203 to 212 MiB, against 1.22 to 1.25 s and 195 to 215 MiB, in three alternating runs on 3 cores.
+A file of version 5 lacks the dropped rows, and must be converted again.
+
+Tests: `RowTableTest.ALongFileKeepsAWrongAmountOfABookThatChangesSides`, `TheLaterAmountsOfALongFileBoundTheOpeningPosition`, `ALongFileStoresAWrongAmountAmongCorrectOnes`,
+`TheSpilledAmountsOfAReversedFileKeepTheirPositions`, and `RowListTest.EachShareChecksTheAmountsAfterThoseOfTheManifest`.

@@ -106,10 +106,24 @@ void check_same_naming(const std::vector<std::string>& opening_names, const repl
   symbols.merge_owner_columns(trade_owners, symbols.add_stored_books(traded_names, trades.properties));
 }
 
+// A host without a usable shard needs only the manifest. The hosts that send it the events check their amounts.
+replay::BlockList open_later_amounts(const replay::InputConfig& input, const replay::RowTable& row_table) {
+  if (row_table.list_digests[replay::kAmountList].byte_count == 0) return {};
+  if (std::filesystem::is_directory(input.trade_file)) {
+    const replay::ShardReader shards(input.trade_file);
+    const replay::ShardManifest& manifest = shards.get_manifest();
+    if (shards.list_shard_errors().size() == manifest.selection.list_shards(manifest.layout.shard_count).size()) {
+      return {};
+    }
+  }
+  return replay::open_row_list(*replay::open_event_reader(input), row_table, replay::kAmountList);
+}
+
 void check_stated_amounts(const replay::TradeInput& files, const replay::StatedAmounts::Table& amounts,
-                          replay::EventSource& source) {
+                          replay::BlockList later_amounts, replay::EventSource& source) {
   try {
-    amounts.check_positions([&](std::uint32_t book) { return source.get_opening_position(book); });
+    amounts.check_positions(std::move(later_amounts), source.get_book_count(),
+                            [&](std::uint32_t book) { return source.get_opening_position(book); });
   } catch (const replay::InputError& error) {
     if (std::ranges::equal(amounts.files, files.paths, {}, &replay::StatedAmounts::InputFile::name)) {
       throw;
@@ -160,7 +174,7 @@ PreparedInput::PreparedInput(const ReplayInputOptions& options, LaunchOptions& l
     prepare_opening_books(options, row_table, input);
   }
   replay::EventSource source(input);
-  check_stated_amounts(options.files, row_table.amounts, source);
+  check_stated_amounts(options.files, row_table.amounts, open_later_amounts(input, row_table), source);
   fit_launch_to_books(source.get_book_count(), launch);
   launch.identity = make_replay_identity(config, source);
   if (config.step_count == 0) {

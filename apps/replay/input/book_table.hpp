@@ -9,6 +9,8 @@
 #include <tuple>
 #include <vector>
 
+#include "replay/input/binary/block_list.hpp"
+
 namespace rankscan::replay {
 
 // 01/02/2024 has two readings and 01/02/24 three, and only the whole input can tell which one is meant.
@@ -73,11 +75,20 @@ struct OwnerTable {
   static auto get_fields(auto& self) { return std::tie(self.columns, self.hashed_column_names); }
 };
 
+// The parts of a row table that grow with the input.
+enum RowListKind : std::size_t { kAmountList, kIdentifierList, kRowListCount };
+
+// What a converted input keeps of its CSV rows.
+struct StoredRows {
+  std::vector<std::byte> table{};  // See encode_row_table.
+  std::array<BlockList, kRowListCount> lists{};
+};
+
 struct BookTable {
   std::vector<std::string> names;          // In order of first appearance.
   std::vector<TimeRange> time_ranges;      // By book. Books beyond its end have no times.
   std::vector<BookProperties> properties;  // Likewise.
-  std::vector<std::byte> row_table;        // See encode_row_table.
+  StoredRows rows{};
 };
 
 }  // namespace rankscan::replay

@@ -8,8 +8,7 @@ namespace {
 EventSummary write_events(const EventProducer& produce_events, File& output) {
   TradeFileWriter writer(&output);
   BookTable books = produce_events([&](std::span<const Event> events) { writer.append_events(events); });
-  return writer.finish(std::move(books.names), std::move(books.time_ranges), std::move(books.properties),
-                       books.row_table);
+  return writer.finish(std::move(books.names), std::move(books.time_ranges), std::move(books.properties), books.rows);
 }
 
 }  // namespace

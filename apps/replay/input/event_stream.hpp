@@ -65,8 +65,11 @@ class EventReader {
   // Reads all events, if only the fingerprint can show that some are from another file.
   virtual void check_fingerprint() {}
 
-  // The bytes of BookTable::row_table, which no rank needs.
+  // The parts of StoredRows, which no rank needs. `digest` is from the row table, and is not that of an empty list.
   [[nodiscard]] virtual std::vector<std::byte> read_row_table() const { return {}; }
+  [[nodiscard]] virtual BlockList open_row_list(RowListKind /*kind*/, const BlockDigest& /*digest*/) const {
+    return {};
+  }
 
   // Checks that the events of `plan` are available, and reads ahead of them from now on.
   virtual void prepare_reads(const ReadPlan& /*plan*/) {}

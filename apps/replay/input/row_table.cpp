@@ -11,7 +11,7 @@ namespace rankscan::replay {
 
 std::vector<std::byte> encode_row_table(const RowTable& table) {
   if (table.identifiers.empty() && table.amounts.rows.empty() && table.book_events.rows.empty() &&
-      table.owners.hashed_column_names.empty()) {
+      table.owners.hashed_column_names.empty() && table.list_digests[kIdentifierList].byte_count == 0) {
     return {};
   }
   return encode_fields(table);
@@ -23,8 +23,16 @@ RowTable load_row_table(const EventReader& reader) {
     return {};
   }
   std::optional<RowTable> table = decode_fields<RowTable>(bytes);
+  if (!table) {  // Version 5 ends before the added fields, so no bytes are valid in both versions.
+    table = decode_fields<RowTable>(bytes, 5);
+  }
   const std::size_t book_count = reader.get_summary().book_names.size();
-  if (!table || !table->amounts.has_valid_indices(book_count) ||
+  if (!table ||
+      !std::ranges::all_of(table->amounts.rows,
+                           [&](const auto& row) { return table->amounts.is_valid_row(row, book_count); }) ||
+      std::ranges::any_of(
+          table->identifier_index.books,
+          [&](std::uint32_t book) { return book >= book_count && book != IdentifierTable::kRemovedBook; }) ||
       std::ranges::any_of(table->owners.columns,
                           [&](const OwnerColumn& column) { return column.values.size() > book_count; }) ||
       std::ranges::any_of(table->identifiers, [&](const auto& entry) { return entry.book >= book_count; }) ||
@@ -32,6 +40,10 @@ RowTable load_row_table(const EventReader& reader) {
     throw InputError("the row table of the converted input is invalid; convert it again");
   }
   return std::move(*table);
+}
+
+BlockList open_row_list(const EventReader& reader, const RowTable& table, RowListKind kind) {
+  return table.list_digests[kind].byte_count == 0 ? BlockList() : reader.open_row_list(kind, table.list_digests[kind]);
 }
 
 }  // namespace rankscan::replay

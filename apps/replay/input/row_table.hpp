@@ -1,10 +1,12 @@
 // What a converted input keeps of its CSV rows, for the checks that also need other files or the opening books.
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <tuple>
 #include <vector>
 
+#include "base/field_codec.hpp"
 #include "replay/input/csv/book_event_log.hpp"
 #include "replay/input/csv/identifier_sample.hpp"
 #include "replay/input/event_stream.hpp"
@@ -16,14 +18,21 @@ struct RowTable {
   StatedAmounts::Table amounts;
   BookEventLog::Table book_events;
   OwnerTable owners;
-  std::vector<IdentifierSample::Entry> identifiers;
+  std::vector<IdentifierSample::Entry> identifiers;  // Only of the rows that version 5 has converted.
+  IdentifierTable::Index identifier_index;
+  std::array<BlockDigest, kRowListCount> list_digests{};
 
-  static auto get_fields(auto& self) { return std::tie(self.amounts, self.book_events, self.owners, self.identifiers); }
+  static auto get_fields(auto& self) {
+    return std::tuple_cat(std::tie(self.amounts, self.book_events, self.owners, self.identifiers),
+                          std::tuple(mark_added_in<6>(self.identifier_index), mark_added_in<6>(self.list_digests)));
+  }
 };
 
 // Returns no bytes if `table` has no rows, owner columns or identifiers.
 [[nodiscard]] std::vector<std::byte> encode_row_table(const RowTable& table);
 // Throws InputError if the table of `reader` is corrupt.
 [[nodiscard]] RowTable load_row_table(const EventReader& reader);
+// `table` is that of `reader`. Throws InputError or std::system_error if the list is missing or has another size.
+[[nodiscard]] BlockList open_row_list(const EventReader& reader, const RowTable& table, RowListKind kind);
 
 }  // namespace rankscan::replay

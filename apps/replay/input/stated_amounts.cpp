@@ -3,9 +3,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <cmath>
 
 #include "base/field_codec.hpp"
+#include "replay/input/binary/row_blocks.hpp"
 #include "replay/input/csv/amount_check.hpp"
 #include "replay/input/input_error.hpp"
 
@@ -13,18 +13,6 @@ namespace rankscan::replay {
 namespace {
 
 constexpr std::size_t kSpillBlockRowCount = 1 << 14;
-
-// Rows of different groups have different rules for their sign or magnitude, so neither one's bound implies the
-// other's.
-std::size_t get_rule_group(const StatedAmounts::Row& row) {
-  if (row.amount.may_have_other_currency) {
-    return 0;
-  }
-  if (row.kind == EventKind::kFinancing) {
-    return 1;
-  }
-  return (row.amount.readings.front().value < 0) == (row.price < 0) ? 2 : 3;
-}
 
 void check_row(const StatedAmounts::Row& row, const StatedAmounts::InputFile& file, double position) {
   const double price = static_cast<double>(row.price) / kPriceScale;
@@ -46,36 +34,54 @@ void check_row(const StatedAmounts::Row& row, const StatedAmounts::InputFile& fi
 
 }  // namespace
 
-bool StatedAmounts::Table::has_valid_indices(std::size_t book_count) const {
-  return std::ranges::all_of(rows, [&](const Row& row) {
-    return row.book < book_count && row.file_index < files.size() && !row.amount.readings.empty() &&
-           std::ranges::all_of(row.amount.readings, [&](const StatedAmount::Reading& reading) {
-             return reading.amount_index < files[row.file_index].is_signed.size();
-           });
-  });
+bool StatedAmounts::Table::is_valid_row(const Row& row, std::size_t book_count) const {
+  return row.book < book_count && row.file_index < files.size() && !row.amount.readings.empty() &&
+         std::ranges::all_of(row.amount.readings, [&](const StatedAmount::Reading& reading) {
+           return reading.amount_index < files[row.file_index].is_signed.size();
+         });
 }
 
 void StatedAmounts::Table::check_positions(
+    BlockList later_rows, std::size_t book_count,
     const std::function<Int128(std::uint32_t book)>& get_opening_position) const {
-  for (const Row& row : rows) {
+  const auto check_position = [&](const Row& row) {
     const auto position = static_cast<Int128>(
         row.position.factor * static_cast<__uint128_t>(get_opening_position(row.book)) + row.position.offset);
     check_row(row, files[row.file_index], static_cast<double>(position) / kQuantityScale);
+  };
+  const auto is_valid = [&](const Row& row) { return is_valid_row(row, book_count); };
+  std::ranges::for_each(rows, check_position);
+  while (later_rows.has_next_block()) {
+    std::ranges::for_each(read_next_rows<Row>(later_rows, is_valid), check_position);
   }
 }
 
-void StatedAmounts::add_table(Table table) {
-  const std::scoped_lock lock(mutex_);
-  for (Row& row : table.rows) {
-    row.payment_index += payment_count_;
-    row.file_index += static_cast<std::uint32_t>(table_.files.size());
-    pending_rows_.push_back(std::move(row));
-  }
+void StatedAmounts::add_table(Table table, BlockList later_rows) {
+  converted_file_ = {
+      {table.files, {}}, std::move(later_rows), payment_count_, static_cast<std::uint32_t>(table_.files.size())};
   table_.files.insert(table_.files.end(), table.files.begin(), table.files.end());
+  for (Row& row : table.rows) {
+    add_stored_row(std::move(row));
+  }
+}
+
+void StatedAmounts::add_stored_row(Row row) {
+  row.payment_index += converted_file_.first_payment_index;
+  row.file_index += converted_file_.first_file_index;
+  converted_file_.end_payment_index = row.payment_index + 1;
+  const std::scoped_lock lock(mutex_);
+  pending_rows_.push_back(std::move(row));
 }
 
 void StatedAmounts::add_events(std::span<const Event> events) {
   payment_count_ += std::ranges::count_if(events, pays_for_position);
+  // apply_events() replaces the book of each row.
+  const auto is_valid = [&](const Row& row) { return converted_file_.table.is_valid_row(row, kMaxBookCount); };
+  while (converted_file_.later_rows.has_next_block() && converted_file_.end_payment_index < payment_count_) {
+    for (Row& row : read_next_rows<Row>(converted_file_.later_rows, is_valid)) {
+      add_stored_row(std::move(row));
+    }
+  }
 }
 
 void StatedAmounts::add_row(const Event& event, const StatedAmount& amount, std::uint64_t line) {
@@ -123,47 +129,22 @@ void StatedAmounts::retain_row(Row row) {
     table_.rows.push_back(std::move(row));
     return;
   }
-  const auto update_slot = [&](std::size_t slot_index, double priority) {
-    const auto [entry, is_new] = slots_.try_emplace(row.book * kSlotsPerBook + slot_index);
-    if (is_new || priority > entry->second.priority) {
-      entry->second.priority = priority;
-      entry->second.row = row;
-    }
-  };
-  const auto factor = static_cast<double>(row.position.factor);
-  const double offset = static_cast<double>(static_cast<Int128>(row.position.offset)) / kQuantityScale;
-  const double price = static_cast<double>(row.price) / kPriceScale;
-  // Slots 0 to 3: the first rows that fail after a close-out, or with an opening position of 0.
-  const std::size_t failure_index = factor == 0 ? 0 : 2;
-  if (!may_be_payment(row.amount, row.kind, offset * price)) {
-    update_slot(failure_index, 0);
-  }
-  // Only the end of the file shows which columns are signed. A negative amount is the more likely to be in one.
-  const std::vector<std::uint8_t> is_signed(
-      std::ranges::max(row.amount.readings, {}, &StatedAmount::Reading::amount_index).amount_index + 1, 1);
-  if (has_opposite_sign(row.amount, row.kind, offset * price, is_signed)) {
-    update_slot(failure_index + 1, offset * price > 0 ? 1 : 0);
-  }
-  if (factor == 0 || price == 0) {
-    return;
-  }
-  // Four slots for each rule group: both bounds of the opening position, if the book is long and if it is short.
-  const auto [min_payment, max_payment] = get_payment_bounds(row.amount, row.kind);
-  std::size_t slot_index = 4 * (1 + get_rule_group(row));
-  for (const double signed_offset : {offset, -offset}) {
-    update_slot(slot_index++, (min_payment / std::abs(price) - signed_offset) / factor);
-    update_slot(slot_index++, (signed_offset - max_payment / std::abs(price)) / factor);
+  unwritten_rows_.push_back(std::move(row));
+  if (unwritten_rows_.size() == kSpillBlockRowCount) {
+    write_later_rows();
   }
 }
 
-StatedAmounts::Table StatedAmounts::take_table() {
-  for (auto& [key, slot] : std::exchange(slots_, {})) {
-    table_.rows.push_back(std::move(slot.row));
+void StatedAmounts::write_later_rows() {
+  if (!unwritten_rows_.empty()) {
+    later_rows_.append_block(encode_fields(unwritten_rows_));
+    unwritten_rows_.clear();
   }
-  std::ranges::sort(table_.rows, {}, &Row::payment_index);
-  const auto is_same_row = [](const Row& left, const Row& right) { return left.payment_index == right.payment_index; };
-  table_.rows.erase(std::unique(table_.rows.begin(), table_.rows.end(), is_same_row), table_.rows.end());
-  return std::move(table_);
+}
+
+std::pair<StatedAmounts::Table, BlockList> StatedAmounts::take_rows() {
+  write_later_rows();
+  return {std::move(table_), std::move(later_rows_)};
 }
 
 void StatedAmounts::apply_events(std::span<const Event> events) {

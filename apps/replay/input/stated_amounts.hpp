@@ -1,6 +1,6 @@
 // Compares the amount in the row of an event without a quantity with position times price. Only a replay knows the
 // opening position, so a conversion stores the amounts, and the replay compares them before its first step.
-// Of a long input it stores the first rows, and those that bound each book's opening position most tightly.
+// The first rows are in the row table, and all others in a BlockList.
 #pragma once
 
 #include <cstddef>
@@ -12,7 +12,6 @@
 #include <span>
 #include <string>
 #include <tuple>
-#include <unordered_map>
 #include <utility>
 #include <vector>
 
@@ -45,7 +44,6 @@ struct StatedAmount {
 class StatedAmounts {
  public:
   static constexpr std::size_t kFirstRowCount = 1 << 16;
-  static constexpr std::size_t kSlotsPerBook = 20;  // Each holds one row after the first kFirstRowCount.
 
   struct InputFile {
     std::string name;
@@ -79,9 +77,10 @@ class StatedAmounts {
     std::deque<Row> rows;  // By ascending payment index.
 
     static auto get_fields(auto& self) { return std::tie(self.files, self.rows); }
-    [[nodiscard]] bool has_valid_indices(std::size_t book_count) const;
-    // Throws InputError.
-    void check_positions(const std::function<Int128(std::uint32_t book)>& get_opening_position) const;
+    [[nodiscard]] bool is_valid_row(const Row& row, std::size_t book_count) const;
+    // Checks `rows`, and then `later_rows`. Throws InputError.
+    void check_positions(BlockList later_rows, std::size_t book_count,
+                         const std::function<Int128(std::uint32_t book)>& get_opening_position) const;
   };
 
   // If `is_reversed`, all events are added from the last to the first, before apply_events().
@@ -94,33 +93,42 @@ class StatedAmounts {
     table_.files.back().is_signed.assign(is_signed.begin(), is_signed.end());
   }
   // For a converted file, before its events are added.
-  void add_table(Table table);
+  void add_table(Table table, BlockList later_rows);
   // Each event of the input other than a trade must be passed to one of these.
   void add_events(std::span<const Event> events);
   void add_row(const Event& event, const StatedAmount& amount, std::uint64_t line);
 
   // Takes the final events in order, after their rows were added. Another thread may add later rows meanwhile.
   void apply_events(std::span<const Event> events);
-  [[nodiscard]] Table take_table();
+  // Returns the first kFirstRowCount rows, and the later ones.
+  [[nodiscard]] std::pair<Table, BlockList> take_rows();
 
  private:
-  struct Slot {
-    double priority = 0;
-    Row row;
+  // The converted file whose events are being added.
+  struct ConvertedFile {
+    Table table;  // Without rows.
+    BlockList later_rows;
+    std::uint64_t first_payment_index = 0;
+    std::uint32_t first_file_index = 0;
+    std::uint64_t end_payment_index = 0;  // After the last row that has been read.
   };
 
+  void add_stored_row(Row row);
+  void write_later_rows();
   void spill_pending_rows();
   // Returns the next row to apply, or nullptr.
   Row* peek_pending_row();
   void retain_row(Row row);
 
-  bool is_reversed_;                               // Until the first apply_events().
-  std::mutex mutex_;                               // Guards pending_rows_.
-  std::deque<Row> pending_rows_;                   // Added, but not yet applied.
-  std::optional<File> spill_file_;                 // Blocks of the pending rows of a reversed input.
-  std::vector<std::uint64_t> spill_offsets_{0};    // Of each block, and of the end of the last.
-  Table table_;                                    // Without the rows of slots_.
-  std::unordered_map<std::uint64_t, Slot> slots_;  // By book * kSlotsPerBook + slot index.
+  bool is_reversed_;                             // Until the first apply_events().
+  std::mutex mutex_;                             // Guards pending_rows_.
+  std::deque<Row> pending_rows_;                 // Added, but not yet applied.
+  std::optional<File> spill_file_;               // Blocks of the pending rows of a reversed input.
+  std::vector<std::uint64_t> spill_offsets_{0};  // Of each block, and of the end of the last.
+  ConvertedFile converted_file_;
+  Table table_;
+  std::vector<Row> unwritten_rows_;  // They follow later_rows_.
+  BlockList later_rows_;
   std::uint64_t payment_count_ = 0;
   std::uint64_t applied_payment_count_ = 0;
   std::vector<Position> positions_;  // By book.

@@ -120,8 +120,11 @@ class FileSequenceReader {
     check_event_count(event_count_, input_.expected_event_count);
     row_table_.owners.columns = context_.symbols.get_owner_columns();
     row_table_.book_events = context_.book_events.take_table(input_.csv.row_order == RowOrder::kReverse);
-    return {context_.symbols.get_book_names(), context_.time_order.get_time_ranges(),
-            context_.symbols.get_properties()};
+    row_table_.identifier_index.files = recent_events.get_identifier_table().get_files();
+    BookTable books{context_.symbols.get_book_names(), context_.time_order.get_time_ranges(),
+                    context_.symbols.get_properties()};
+    books.rows.lists[kIdentifierList] = recent_events.get_identifier_table().get_blocks();
+    return books;
   }
 
  private:
@@ -190,10 +193,13 @@ class FileSequenceReader {
     }
   }
 
-  void add_row_table(RowTable table, std::span<const std::uint32_t> books) {
+  void add_row_table(const std::string& file_name, const EventReader& reader, std::span<const std::uint32_t> books) {
+    RowTable table = load_row_table(reader);
     context_.symbols.merge_owner_columns(table.owners.columns, books);
-    context_.recent_events.add_identifier_sample(table.identifiers, books);
-    context_.stated_amounts->add_table(std::move(table.amounts));
+    context_.recent_events.begin_converted_file(
+        file_name, table.identifier_index, open_row_list(reader, table, kIdentifierList), table.identifiers, books);
+    BlockList later_amounts = open_row_list(reader, table, kAmountList);
+    context_.stated_amounts->add_table(std::move(table.amounts), std::move(later_amounts));
     context_.book_events.begin_converted_file(std::move(table.book_events));
     for (const std::string& name : table.owners.hashed_column_names) {
       add_owner_column(name);
@@ -224,8 +230,7 @@ class FileSequenceReader {
       for (const TimeRange& range : summary.time_ranges) {
         context_.repeated_files.add_details(range.first);
       }
-      context_.recent_events.begin_file(name, {});
-      add_row_table(load_row_table(*reader), books);
+      add_row_table(name, *reader, books);
       BookRenumbering renumbering(books);
       reader->copy_events({0, summary.event_count}, [&](std::span<const Event> stored_events) {
         context_.add_events(renumbering.renumber_events(stored_events));
@@ -268,7 +273,7 @@ BookTable read_reversed_files(const TradeInput& input, StatedAmounts& amounts, R
   reversed.time_ranges.resize(reversed.names.size());
   const EventSummary summary = writer.finish(std::move(reversed.names));
   TradeFile reader(file.get_descriptor_path());
-  constexpr std::uint32_t kUnnumbered = UINT32_MAX;
+  constexpr std::uint32_t kUnnumbered = IdentifierTable::kRemovedBook;
   std::vector<std::uint32_t> books(summary.book_names.size(), kUnnumbered);
   BookTable table;
   std::vector<Event> block;
@@ -288,9 +293,8 @@ BookTable read_reversed_files(const TradeInput& input, StatedAmounts& amounts, R
     }
     sink(block);
   }
-  for (IdentifierSample::Entry& entry : row_table.identifiers) {
-    entry.book = books[entry.book];
-  }
+  table.rows = std::move(reversed.rows);
+  row_table.identifier_index.books = books;
   for (OwnerColumn& column : row_table.owners.columns) {
     std::vector<std::string> values(table.names.size());
     for (std::size_t book = 0; book < column.values.size(); ++book) {
@@ -315,8 +319,9 @@ BookTable read_trade_input(const TradeInput& input, const EventSink& sink) {
   BookTable books = input.csv.row_order == RowOrder::kReverse
                         ? read_reversed_files(input, amounts, row_table, apply_events)
                         : read_files(input, input.paths, amounts, row_table, apply_events);
-  row_table.amounts = amounts.take_table();
-  books.row_table = encode_row_table(row_table);
+  std::tie(row_table.amounts, books.rows.lists[kAmountList]) = amounts.take_rows();
+  std::ranges::transform(books.rows.lists, row_table.list_digests.begin(), &BlockList::get_digest);
+  books.rows.table = encode_row_table(row_table);
   return books;
 }
 

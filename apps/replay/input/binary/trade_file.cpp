@@ -29,6 +29,9 @@ TradeFile::TradeFile(const std::filesystem::path& path)
   offset += header_.symbol_table_bytes;
   if (has_keys()) {
     offset += read_time_table(file_, offset, header_.version, summary_);
+    if (header_.version >= 6) {
+      offset = locate_row_lists(offset);
+    }
     if (header_.version >= 5) {
       row_table_ = locate_section(file_, offset, header_.fingerprint);
       offset = row_table_.offset + row_table_.byte_count;
@@ -60,6 +63,24 @@ TradeFileHeader TradeFile::read_header() const {
     throw_corrupt(file_, "the header is invalid");
   }
   return header;
+}
+
+std::uint64_t TradeFile::locate_row_lists(std::uint64_t offset) {
+  std::array<std::uint64_t, kRowListCount> sizes{};
+  const FileSection section = locate_section(file_, offset, 0);
+  if (section.byte_count != sizeof(sizes)) {
+    throw_corrupt(file_, fmt::format("the sizes of the row lists at offset {} are invalid", offset));
+  }
+  std::ranges::copy(read_section(file_, section), std::as_writable_bytes(std::span(sizes)).begin());
+  offset = section.offset + section.byte_count;
+  for (std::size_t kind = 0; kind < kRowListCount; ++kind) {
+    row_list_offsets_[kind] = std::exchange(offset, offset + std::min(sizes[kind], file_.get_size()));
+  }
+  return offset;
+}
+
+BlockList TradeFile::open_row_list(RowListKind kind, const BlockDigest& digest) const {
+  return {File::open_for_reading(file_.get_name()), row_list_offsets_[kind], digest};
 }
 
 std::uint64_t TradeFile::count_blocks() const noexcept {

@@ -1,6 +1,7 @@
 // Random access to a binary trade file, with bounded memory. docs/trade-files.md specifies the format.
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <filesystem>
@@ -25,6 +26,7 @@ class TradeFile final : public EventReader {
   [[nodiscard]] const EventSummary& get_summary() const noexcept override { return summary_; }
   void check_fingerprint() override;
   [[nodiscard]] std::vector<std::byte> read_row_table() const override { return read_section(file_, row_table_); }
+  [[nodiscard]] BlockList open_row_list(RowListKind kind, const BlockDigest& digest) const override;
   void prepare_reads(const ReadPlan& plan) override;
 
  private:
@@ -40,6 +42,8 @@ class TradeFile final : public EventReader {
 
   [[nodiscard]] std::span<const Event> read_valid_range(EventRange range) override;
   [[nodiscard]] TradeFileHeader read_header() const;
+  // Returns the offset of their end.
+  [[nodiscard]] std::uint64_t locate_row_lists(std::uint64_t offset);
   [[nodiscard]] bool has_keys() const noexcept { return header_.version >= 3; }
   [[nodiscard]] std::uint64_t count_blocks() const noexcept;
   [[nodiscard]] BlockKey read_key(std::uint64_t block);
@@ -52,6 +56,7 @@ class TradeFile final : public EventReader {
   std::uint64_t key_table_offset_ = 0;
   std::uint64_t first_cached_block_ = 0;
   std::vector<BlockKey> cached_keys_;  // A part of the key table.
+  std::array<std::uint64_t, kRowListCount> row_list_offsets_{};
   FileSection row_table_;
   EventSummary summary_;
   EventBuffer buffer_;

@@ -56,7 +56,7 @@ void TradeFileWriter::append_events(std::span<const Event> events) {
 }
 
 EventSummary TradeFileWriter::finish(std::vector<std::string> book_names, std::vector<TimeRange> time_ranges,
-                                     std::vector<BookProperties> properties, std::span<const std::byte> row_table) {
+                                     std::vector<BookProperties> properties, const StoredRows& rows) {
   RANKSCAN_ASSERT(book_names.size() <= kMaxBookCount);
   append_block(std::span(block_).first(header_.event_count % kBlockEventCount));
   const std::string table = encode_book_names(book_names);
@@ -66,7 +66,14 @@ EventSummary TradeFileWriter::finish(std::vector<std::string> book_names, std::v
                        std::move(properties)};
   append_bytes(encode_time_table(summary));
   if (file_ != nullptr) {
-    offset_ = write_section(*file_, offset_, header_.fingerprint, row_table);
+    std::array<std::uint64_t, kRowListCount> list_sizes{};
+    std::ranges::transform(rows.lists, list_sizes.begin(),
+                           [](const BlockList& list) { return list.get_digest().byte_count; });
+    offset_ = write_section(*file_, offset_, 0, std::as_bytes(std::span(list_sizes)));
+    for (const BlockList& list : rows.lists) {
+      offset_ = list.copy_blocks(*file_, offset_);
+    }
+    offset_ = write_section(*file_, offset_, header_.fingerprint, rows.table);
   }
   for (BlockKey& key : keys_) {
     key ^= static_cast<BlockKey>(header_.fingerprint);

@@ -20,7 +20,7 @@ class TradeFileWriter {
   void append_events(std::span<const Event> events);
   // Writes the valid `book_names`, the other tables and then the header, which makes the file valid.
   EventSummary finish(std::vector<std::string> book_names, std::vector<TimeRange> time_ranges = {},
-                      std::vector<BookProperties> properties = {}, std::span<const std::byte> row_table = {});
+                      std::vector<BookProperties> properties = {}, const StoredRows& rows = {});
 
  private:
   void write_bytes(std::uint64_t offset, std::span<const std::byte> bytes);

@@ -309,12 +309,6 @@ bool may_be_multiplier(double ratio) {
   return std::abs(quarters - step * std::round(quarters / step)) < kTolerance * quarters;
 }
 
-std::array<double, 2> get_payment_bounds(const StatedAmount& amount, EventKind kind) {
-  const auto [least, greatest] = std::ranges::minmax(
-      amount.readings, {}, [](const StatedAmount::Reading& reading) { return std::abs(reading.value); });
-  return {get_reading_bounds(amount, least.value, kind)[0], get_reading_bounds(amount, greatest.value, kind)[1]};
-}
-
 bool may_be_payment(const StatedAmount& amount, EventKind kind, double payment) {
   if (payment == 0) {  // Any small amount fits it, so each amount must.
     return std::ranges::all_of(amount.readings, [&](const StatedAmount::Reading& reading) {

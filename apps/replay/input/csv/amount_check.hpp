@@ -18,8 +18,6 @@ namespace rankscan::replay {
 // Whether `ratio` is as round as 0.01, 0.5, 1.25 or 50.
 [[nodiscard]] bool may_be_multiplier(double ratio);
 
-// The least and the greatest magnitude of a payment that fits a reading of `amount`, which must have one.
-[[nodiscard]] std::array<double, 2> get_payment_bounds(const StatedAmount& amount, EventKind kind);
 // Whether tax, charges or another currency can explain the difference of one amount from the magnitude of `payment`.
 [[nodiscard]] bool may_be_payment(const StatedAmount& amount, EventKind kind, double payment);
 // Whether amounts in the columns of `is_signed` have the magnitude of `payment`, and none of them has its sign.

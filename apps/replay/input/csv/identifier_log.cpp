@@ -1,28 +1,13 @@
 #include "replay/input/csv/identifier_log.hpp"
 
 #include <algorithm>
-#include <filesystem>
-#include <span>
 #include <tuple>
-
-#include "replay/input/binary/event_buffer.hpp"
 
 namespace rankscan::replay {
 
 void IdentifierLog::add_entry(const Entry& entry) {
   has_kind_[static_cast<std::size_t>(entry.kind)] = true;
-  partitions_.resize(kPartitionCount);
-  Partition& partition = partitions_[entry.hash % kPartitionCount];
-  partition.unwritten_entries.push_back(entry);
-  if (partition.unwritten_entries.size() < kBlockEntryCount) {
-    return;
-  }
-  if (!file_) {
-    file_.emplace(File::create_unnamed(std::filesystem::temp_directory_path()));
-  }
-  file_->write_next(std::as_bytes(std::span(partition.unwritten_entries)));
-  partition.blocks.push_back(block_count_++);
-  partition.unwritten_entries.clear();
+  partitions_.add_entry(entry);
 }
 
 bool IdentifierLog::may_have_other_spellings() const {
@@ -60,13 +45,8 @@ std::optional<std::pair<IdentifierLog::Entry, IdentifierLog::Entry>> IdentifierL
   }
   const auto get_location = [](const Entry& entry) { return std::pair(entry.file_index, std::uint64_t{entry.line}); };
   std::vector<Entry> entries;
-  for (const Partition& partition : partitions_) {
-    entries.resize(partition.blocks.size() * kBlockEntryCount);
-    for (std::size_t index = 0; file_ && index < partition.blocks.size(); ++index) {
-      read_exactly(*file_, partition.blocks[index] * kBlockEntryCount * sizeof(Entry),
-                   std::as_writable_bytes(std::span(entries).subspan(index * kBlockEntryCount, kBlockEntryCount)));
-    }
-    entries.insert(entries.end(), partition.unwritten_entries.begin(), partition.unwritten_entries.end());
+  for (std::size_t index = 0; index < partitions_.get_partition_count(); ++index) {
+    partitions_.read_partition(index, entries);
     std::ranges::sort(entries, {}, [&](const Entry& entry) {
       return std::tuple(entry.hash, entry.second_hash, std::uint64_t{entry.tag}, get_location(entry));
     });

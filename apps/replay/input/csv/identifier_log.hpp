@@ -1,5 +1,4 @@
-// Finds a repeated identifier at any distance. It keeps the identifiers in a temporary file, divided by their hash into
-// partitions that are sorted one at a time.
+// Finds a repeated identifier at any distance.
 #pragma once
 
 #include <array>
@@ -9,7 +8,7 @@
 #include <utility>
 #include <vector>
 
-#include "replay/input/file.hpp"
+#include "replay/input/csv/hash_partitions.hpp"
 
 namespace rankscan::replay {
 
@@ -46,6 +45,7 @@ class IdentifierLog {
   void record_letter_case(bool has_upper_case, bool has_lower_case) {
     files_.back().letter_cases |= (has_upper_case ? 1U : 0U) | (has_lower_case ? 2U : 0U);
   }
+  [[nodiscard]] unsigned get_letter_cases() const noexcept { return files_.back().letter_cases; }
   // The hashes are those of the identifier in upper case.
   void add_entry(const Entry& entry);
   // Returns the entries of two rows that may be one trade, the earlier one first. Unless `may_have_equal_ids`, their
@@ -54,13 +54,6 @@ class IdentifierLog {
 
  private:
   static constexpr std::size_t kKindCount = 4;
-  static constexpr std::size_t kPartitionCount = 1024;
-  static constexpr std::size_t kBlockEntryCount = 512;
-
-  struct Partition {
-    std::vector<std::uint32_t> blocks;  // Indices in the file.
-    std::vector<Entry> unwritten_entries;
-  };
 
   struct FileTraits {
     bool has_both_id_columns = false;  // Of executions, and of trades.
@@ -73,9 +66,7 @@ class IdentifierLog {
   std::vector<FileTraits> files_;
   bool follows_mixed_case_file_ = false;
   std::array<bool, kKindCount> has_kind_{};
-  std::vector<Partition> partitions_;
-  std::optional<File> file_;  // Created for the first full block.
-  std::uint32_t block_count_ = 0;
+  HashPartitions<Entry> partitions_;
 };
 
 }  // namespace rankscan::replay

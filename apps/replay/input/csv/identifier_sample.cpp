@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <array>
 
+#include "replay/hash.hpp"
+#include "replay/input/csv/row_time.hpp"
 #include "replay/input/input_error.hpp"
 
 namespace rankscan::replay {
@@ -23,6 +25,16 @@ std::pair<std::uint64_t, std::uint32_t> get_key(const IdentifierSample::Entry& e
   return {entry.hash / IdentifierSample::kKindCount, entry.book};
 }
 
+std::uint64_t hash_row(const IdentifiedRow& row, bool has_both_id_columns) {
+  using enum IdentifierSample::Kind;
+  const std::array kinds{has_both_id_columns ? kExecutionIdBesideTradeId : kExecutionId, kTradeId,
+                         kTradeIdBesideExecutionId};
+  const std::uint64_t key = row.is_id_unique ? row.id.value : make_nonunique_key(row.id, row.get_event(), row.time);
+  const std::array<std::int64_t, 5> values{row.id.second_value, split_time(row.time).day,
+                                           static_cast<std::int64_t>(row.event_kind), row.quantity, row.price};
+  return hash_object(values, hash_object(key)) * kKindCount + kinds.at(static_cast<std::size_t>(row.id_kind));
+}
+
 }  // namespace
 
 void IdentifierSample::add_entry(const Entry& entry) {
@@ -34,8 +46,18 @@ void IdentifierSample::add_entry(const Entry& entry) {
   }
 }
 
-std::vector<IdentifierSample::Entry> IdentifierSample::take_entries() {
+std::vector<IdentifierSample::Entry> IdentifierSample::take_entries(const IdentifierTable& table) {
+  if (entries_.empty()) {
+    return {};
+  }
+  table.visit_rows([&](const IdentifiedRow& row) {
+    const IdentifierTable::CsvFile& file = table.get_files()[row.csv_file_index];
+    if (!row.is_cancelled) {
+      add_entry({hash_row(row, file.has_both_id_columns), row.book, file.input_index, row.line});
+    }
+  });
   check_and_truncate_entries();
+  std::erase_if(entries_, [](const Entry& entry) { return entry.line != 0; });
   return std::move(entries_);
 }
 
@@ -48,7 +70,7 @@ void IdentifierSample::check_sorted_entries() const {
   std::array<const Entry*, std::size_t{2} * kKindCount> first_entries{};
   for (const Entry& entry : entries_) {
     for (const Entry* const earlier : first_entries) {
-      // IdentifierLog compares two CSV files.
+      // check_no_shared_trade compares the rows that have lines.
       if (earlier != nullptr && get_key(*earlier) == get_key(entry) && earlier->file_index != entry.file_index &&
           (earlier->line == 0 || entry.line == 0) && are_comparable(earlier->hash, entry.hash)) {
         throw InputError(fmt::format(

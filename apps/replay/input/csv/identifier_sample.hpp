@@ -1,5 +1,5 @@
-// Finds an identified row that a converted file shares with another file. A converted file cannot store every
-// identifier, so it stores the smallest hashes: a repeated row has one hash, and is then in the samples of both files.
+// Finds an identified row that a converted file of version 5 shares with another file. That version stored only the
+// smallest hashes: a repeated row has one hash, and is then in the samples of both files.
 #pragma once
 
 #include <cstddef>
@@ -8,6 +8,8 @@
 #include <tuple>
 #include <utility>
 #include <vector>
+
+#include "replay/input/csv/identifier_table.hpp"
 
 namespace rankscan::replay {
 
@@ -21,7 +23,7 @@ class IdentifierSample {
     std::uint64_t hash = 0;  // Of the identifier, the values and the day. Modulo kKindCount, it is the Kind.
     std::uint32_t book = 0;
     std::uint32_t file_index = 0;
-    std::uint64_t line = 0;  // 0 in a converted file.
+    std::uint64_t line = 0;  // 0 in a file of version 5.
 
     static auto get_fields(auto& self) { return std::tie(self.hash, self.book); }
   };
@@ -31,7 +33,8 @@ class IdentifierSample {
   void begin_file(std::string file_name) { file_names_.push_back(std::move(file_name)); }
   // Both throw InputError for a repetition, if `compares_files`.
   void add_entry(const Entry& entry);
-  [[nodiscard]] std::vector<Entry> take_entries();
+  // Compares the entries with the rows of `table`, and returns those that a later conversion needs.
+  [[nodiscard]] std::vector<Entry> take_entries(const IdentifierTable& table);
 
  private:
   void check_and_truncate_entries();

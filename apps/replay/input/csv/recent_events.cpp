@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <array>
 #include <bit>
-#include <cmath>
 #include <cstdlib>
 #include <unordered_map>
 
@@ -13,6 +12,7 @@
 #include "replay/hash.hpp"
 #include "replay/input/csv/column_names.hpp"
 #include "replay/input/csv/row_time.hpp"
+#include "replay/input/csv/shared_trades.hpp"
 #include "replay/input/input_error.hpp"
 #include "replay/input/text.hpp"
 
@@ -29,12 +29,9 @@ std::size_t get_bucket(std::uint64_t key, std::uint32_t book) {
 
 // XOR with the case mask gives the key of the identifier in upper case.
 std::uint64_t make_key(const Event& event, const RowDetails& details) {
-  if (details.is_id_unique) {
-    return details.id_hash;
-  }
-  const std::uint32_t case_mask = details.id_source.case_mask;
-  const std::uint64_t seed = hash_object(split_time(details.time).rest, details.id_hash ^ case_mask);
-  return (hash_object(std::array{event.quantity, event.price}, seed) | 1U << IdentifierLog::kTagBits) ^ case_mask;
+  return details.is_id_unique ? details.id_hash
+                              : make_nonunique_key({.value = details.id_hash, .case_mask = details.id_source.case_mask},
+                                                   event, details.time);
 }
 
 constexpr std::uint64_t kAnyIdentifier = UINT64_MAX;
@@ -82,6 +79,21 @@ void check_unlinked_cancellation(const RowDetails& details, bool has_trade, bool
 RecentEvents::RecentEvents(DuplicatePolicy policy, EventSink sink) : policy_(policy), sink_(std::move(sink)) {}
 
 void RecentEvents::begin_file(std::string file_name, std::span<const std::string> id_column_names) {
+  add_file(file_name, id_column_names);
+  files_.back().csv_file_index = table_.add_csv_file(std::move(file_name), files_.back().has_both_id_columns);
+}
+
+void RecentEvents::begin_converted_file(const std::string& file_name, const IdentifierTable::Index& index,
+                                        BlockList rows, std::span<const IdentifierSample::Entry> sample,
+                                        std::span<const std::uint32_t> books) {
+  add_file(file_name, {});
+  table_.add_converted_file(file_name, index, std::move(rows), books);
+  for (const IdentifierSample::Entry& entry : sample) {
+    sample_.add_entry({entry.hash, books[entry.book], static_cast<std::uint32_t>(files_.size() - 1)});
+  }
+}
+
+void RecentEvents::add_file(std::string file_name, std::span<const std::string> id_column_names) {
   std::vector<IdColumn> id_columns;
   for (const std::string& name : id_column_names) {
     IdColumn& column = id_columns.emplace_back(IdColumn{name, normalize_name(name)});
@@ -198,8 +210,7 @@ std::vector<std::uint64_t> RecentEvents::hash_rounded_forms(std::uint64_t id_has
   std::vector<std::uint64_t> hashes;
   for (const std::uint8_t digit_count : lost_digit_counts_) {
     if (id_hash != 0 && (!source.may_be_rounded || source.lost_digit_count == digit_count)) {
-      const auto unit = static_cast<std::uint64_t>(std::llround(std::pow(10.0, digit_count)));
-      hashes.push_back(hash_object(std::array{(id_hash + unit / 2) / unit, unit}, is_key_of_rounded_row ? 1 : 0));
+      hashes.push_back(hash_rounded_id(id_hash, digit_count, is_key_of_rounded_row ? 1 : 0));
     }
   }
   return hashes;
@@ -370,6 +381,7 @@ bool RecentEvents::expect_repeated_cancellation() {
 }
 
 void RecentEvents::finish_file() {
+  table_.set_letter_cases(files_.back().csv_file_index, log_.get_letter_cases());
   if (!expected_cancellations_.empty()) {
     throw InputError(fmt::format(
         "line {}: the row repeats a cancelled trade, but this file does not cancel it; remove the row, or give it its "
@@ -384,10 +396,30 @@ std::size_t RecentEvents::find_file(std::uint64_t row) const {
   return next_file - files_.begin() - 1;
 }
 
-void RecentEvents::add_identifier_sample(std::span<const IdentifierSample::Entry> entries,
-                                         std::span<const std::uint32_t> books) {
-  for (const IdentifierSample::Entry& entry : entries) {
-    sample_.add_entry({entry.hash, books[entry.book], static_cast<std::uint32_t>(files_.size() - 1)});
+void RecentEvents::store_identifiers(std::uint64_t row, const FileStart& file) {
+  using enum IdentifierLog::Kind;
+  const Identifier& identifier = identifiers_[row % kCapacity];
+  const Event& event = events_[row % kCapacity];
+  const bool is_execution_id = file.id_columns[identifier.source.column_index].is_execution_id;
+  IdentifiedRow stored{.id = {identifier.id_hash, identifier.second_id_hash, identifier.source.case_mask},
+                       .quantity = event.quantity,
+                       .price = event.price,
+                       .line = identifier.line,
+                       .time = identifier.time,
+                       .book = event.book,
+                       .csv_file_index = file.csv_file_index,
+                       .event_kind = event.kind,
+                       .id_kind = is_execution_id ? kExecutionId : kTradeId,
+                       .lost_digit_count = identifier.source.lost_digit_count,
+                       .is_id_unique = identifier.key == identifier.id_hash,
+                       .is_cancelled = states_[row % kCapacity] == State::kCancelled};
+  table_.add_row(stored);
+  if (is_execution_id && identifier.trade_id.value != 0) {
+    stored.id = identifier.trade_id;
+    stored.id_kind = kTradeIdBesideExecutionId;
+    stored.lost_digit_count = 0;
+    stored.is_id_unique = true;
+    table_.add_row(stored);
   }
 }
 
@@ -396,11 +428,16 @@ void RecentEvents::log_identifiers(EventRange rows) {
   for (std::uint64_t row = rows.begin; !identifiers_.empty() && row < rows.end; ++row) {
     const std::size_t index = row % kCapacity;
     const Identifier& identifier = identifiers_[index];
-    if (identifier.key == 0 || states_[index] != State::kLive) {
+    if (identifier.key == 0 || (states_[index] != State::kLive && states_[index] != State::kCancelled)) {
+      continue;
+    }
+    const auto file_index = static_cast<std::uint32_t>(find_file(row));
+    const FileStart& file = files_[file_index];
+    store_identifiers(row, file);
+    if (states_[index] != State::kLive || policy_ == DuplicatePolicy::kKeep) {
       continue;
     }
     const Event& event = events_[index];
-    const auto file_index = static_cast<std::uint32_t>(find_file(row));
     const std::int64_t day = split_time(identifier.time).day;
     const auto add_entry = [&](IdentifierLog::Kind kind, const IdHash& id, std::uint64_t tag) {
       const std::array<std::uint64_t, 6> values{id.value ^ id.case_mask,
@@ -414,26 +451,8 @@ void RecentEvents::log_identifiers(EventRange rows) {
                                           tag % (1U << IdentifierLog::kTagBits), kind});
     };
     using enum IdentifierLog::Kind;
-    const FileStart& file = files_[file_index];
     const bool is_execution_id = file.id_columns[identifier.source.column_index].is_execution_id;
     const std::uint32_t case_mask = identifier.source.case_mask;
-    const auto sample_identifier = [&](IdentifierSample::Kind kind, std::uint64_t value, std::int64_t second_value) {
-      const std::array<std::int64_t, 5> values{second_value, day, static_cast<std::int64_t>(event.kind), event.quantity,
-                                               event.price};
-      sample_.add_entry({hash_object(values, hash_object(value)) * IdentifierSample::kKindCount + kind, event.book,
-                         file_index, identifier.line});
-    };
-    const auto execution_kind =
-        file.has_both_id_columns ? IdentifierSample::kExecutionIdBesideTradeId : IdentifierSample::kExecutionId;
-    sample_identifier(is_execution_id ? execution_kind : IdentifierSample::kTradeId, identifier.key,
-                      identifier.second_id_hash);
-    if (is_execution_id && identifier.trade_id.value != 0) {
-      sample_identifier(IdentifierSample::kTradeIdBesideExecutionId, identifier.trade_id.value,
-                        identifier.trade_id.second_value);
-    }
-    if (policy_ == DuplicatePolicy::kKeep) {
-      continue;
-    }
     add_entry(is_execution_id ? kExecutionId : kTradeId, {identifier.key, identifier.second_id_hash, case_mask},
               case_mask);
     const IdHash trade_id =
@@ -530,6 +549,10 @@ void RecentEvents::finish() {
   log_identifiers({emitted_row_count_, row_count_});
   if (const auto entries = log_.find_repetition(!has_ascending_ids_ && row_count_ > kMaxDistance)) {
     throw_logged_repetition(entries->first, entries->second);
+  }
+  table_.finish_rows();
+  if (policy_ != DuplicatePolicy::kKeep) {
+    check_no_shared_trade(table_, row_count_ > kMaxDistance);
   }
   emit_rows({std::exchange(emitted_row_count_, row_count_), row_count_});
 }
@@ -682,6 +705,18 @@ bool RecentEvents::has_recent_trade_id(std::uint32_t book, std::uint64_t id_hash
   return false;
 }
 
+// A row without a line is in a converted file, whose identifiers are already in table_.
+void RecentEvents::remove_cancelled_trade(std::uint64_t trade_row, std::uint64_t trade_id_hash) {
+  const std::size_t index = trade_row % kCapacity;
+  if (trade_id_hash != 0 && (identifiers_.empty() || identifiers_[index].line == 0)) {
+    table_.cancel_stored_row(events_[index], trade_id_hash);
+  }
+  states_[index] = State::kCancelled;
+  expected_cancellations_.erase(trade_row);
+  paired_row_count_ += trade_row >= files_.back().first_row ? 2 : 0;
+  ++cancellation_count_;
+}
+
 // Cancellations are rare, so a linear search costs less than an index of all trades.
 RowEffect RecentEvents::cancel_trade(const Event& event, const RowDetails& details) {
   const std::uint64_t trade_id_hash = details.reference_hash != 0 ? details.reference_hash : details.id_hash;
@@ -758,10 +793,7 @@ RowEffect RecentEvents::cancel_trade(const Event& event, const RowDetails& detai
   if (details.role == RowRole::kCancellation && event.quantity != 0) {
     check_cancellation_sign(details, events_[index].quantity != event.quantity, identified.row.has_value());
   }
-  states_[index] = State::kCancelled;
-  expected_cancellations_.erase(trade_row);
-  paired_row_count_ += trade_row >= files_.back().first_row ? 2 : 0;
-  ++cancellation_count_;
+  remove_cancelled_trade(trade_row, trade_id_hash);
   return {false, events_[index], -1, identified.row.has_value()};
 }
 

@@ -19,6 +19,7 @@
 #include "replay/input/csv/csv_options.hpp"
 #include "replay/input/csv/identifier_log.hpp"
 #include "replay/input/csv/identifier_sample.hpp"
+#include "replay/input/csv/identifier_table.hpp"
 #include "replay/input/csv/overlap_index.hpp"
 #include "replay/input/event_stream.hpp"
 #include "replay/input/stated_amounts.hpp"
@@ -31,12 +32,6 @@ enum class RowRole : std::uint8_t {
   kSidedCancellation,     // The same, but a trade with the opposite sign must have the same identifier.
   kSameSideCancellation,  // Of a trade with the same book, price and signed quantity.
   kOmittedOrder,          // For OmittedOrderChecker only. It has no event.
-};
-
-struct IdHash {
-  std::uint64_t value = 0;         // The identifier itself if it is a number; 0 without one.
-  std::uint32_t second_value = 0;  // Of an identifier that is no number, in upper case.
-  std::uint32_t case_mask = 0;     // value XOR case_mask is the value of the identifier in upper case.
 };
 
 // Where and how an identifier is written.
@@ -87,6 +82,9 @@ class RecentEvents {
 
   // IdSource::column_index refers to `id_column_names`.
   void begin_file(std::string file_name, std::span<const std::string> id_column_names);
+  // `books` has the index in the input of each book of the file.
+  void begin_converted_file(const std::string& file_name, const IdentifierTable::Index& index, BlockList rows,
+                            std::span<const IdentifierSample::Entry> sample, std::span<const std::uint32_t> books);
   RowEffect add_row(const Event& event, const RowDetails& details);
   // Whether the latest row repeats a cancelled trade, as in exports that overlap. Its file must then cancel it again.
   [[nodiscard]] bool expect_repeated_cancellation();
@@ -96,12 +94,11 @@ class RecentEvents {
   void prefetch_rows(std::span<const Event> events, std::span<const RowDetails> details) const noexcept;
   // For events without an identifier.
   void add_events(std::span<const Event> events);
-  // For the current file, which is converted. `books` has the index in the input of each of its books.
-  void add_identifier_sample(std::span<const IdentifierSample::Entry> entries, std::span<const std::uint32_t> books);
   // Passes the remaining events to the sink.
   void finish();
-  // Follows finish().
-  [[nodiscard]] std::vector<IdentifierSample::Entry> take_identifier_sample() { return sample_.take_entries(); }
+  // Both follow finish().
+  [[nodiscard]] const IdentifierTable& get_identifier_table() const noexcept { return table_; }
+  [[nodiscard]] std::vector<IdentifierSample::Entry> take_identifier_sample() { return sample_.take_entries(table_); }
 
   [[nodiscard]] std::uint64_t get_duplicate_count() const noexcept { return duplicate_count_; }
   [[nodiscard]] std::uint64_t get_cancellation_count() const noexcept { return cancellation_count_; }
@@ -140,6 +137,7 @@ class RecentEvents {
     std::string name;
     std::vector<IdColumn> id_columns;
     bool has_both_id_columns = false;  // Of executions, and of trades.
+    std::uint32_t csv_file_index = 0;  // In table_.
     // Indexed by whether a cancellation without a side has negated the quantity of its trade.
     std::array<bool, 2> has_cancellation{};
     bool has_unlinked_cancellation = false;
@@ -151,6 +149,7 @@ class RecentEvents {
     bool is_order_ambiguous = false;   // Another of them precedes such an event.
   };
 
+  void add_file(std::string file_name, std::span<const std::string> id_column_names);
   void begin_block();
   void wait_for_sink();
   void emit_rows(EventRange rows) const;
@@ -160,6 +159,7 @@ class RecentEvents {
   [[nodiscard]] bool update_greatest_id(std::uint32_t book, std::uint64_t id_hash);
   void update_index();
   void skip_duplicate(std::uint64_t earlier_row, const RowDetails& details, bool has_same_values);
+  void remove_cancelled_trade(std::uint64_t trade_row, std::uint64_t trade_id_hash);
   void remove_repeated_trade(std::uint64_t cancellation_row);
   [[nodiscard]] RowEffect cancel_trade(const Event& event, const RowDetails& details);
   [[nodiscard]] std::vector<std::uint64_t> hash_rounded_forms(std::uint64_t id_hash, const IdSource& source,
@@ -175,6 +175,7 @@ class RecentEvents {
   [[nodiscard]] bool has_recent_trade_id(std::uint32_t book, std::uint64_t id_hash) const;
   static void check_shared_id_column(const FileStart& file, const FileStart& other);
   void check_cancellation_sign(const RowDetails& details, bool is_negated, bool is_linked);
+  void store_identifiers(std::uint64_t row, const FileStart& file);
   void log_identifiers(EventRange rows);
   [[noreturn]] void throw_logged_repetition(const IdentifierLog::Entry& earlier,
                                             const IdentifierLog::Entry& later) const;
@@ -190,6 +191,7 @@ class RecentEvents {
   std::set<std::uint8_t> lost_digit_counts_;                       // Of those identifiers.
   std::map<std::uint64_t, std::uint64_t> expected_cancellations_;  // The line of each such row.
   IdentifierLog log_;
+  IdentifierTable table_;
   IdentifierSample sample_{policy_ != DuplicatePolicy::kKeep};
   bool has_ascending_ids_ = true;
   std::uint64_t row_count_ = 0;

@@ -144,6 +144,10 @@ std::filesystem::path get_shard_path(const std::filesystem::path& directory, std
 
 std::filesystem::path get_manifest_path(const std::filesystem::path& directory) { return directory / "manifest"; }
 
+std::filesystem::path get_row_list_path(const std::filesystem::path& directory, RowListKind kind) {
+  return directory / (kind == kAmountList ? "amounts" : "identifiers");
+}
+
 void write_shard_header(File& file, ShardHeader header) { write_header(file, header); }
 
 ShardHeader read_shard_header(const File& file, const ShardManifest& manifest, std::uint32_t shard) {

@@ -19,9 +19,9 @@ namespace rankscan::replay {
 inline constexpr std::array<char, 8> kManifestMagic{'\x89', 'R', 'S', 'M', 'A', 'N', '\r', '\n'};
 inline constexpr std::array<char, 8> kShardMagic{'\x89', 'R', 'S', 'S', 'H', 'D', '\r', '\n'};
 inline constexpr std::uint32_t kShardFormatVersion = 1;
-// Version 2 added the time table, version 3 the copy count, version 4 the properties of the books, and version 5 the
-// row table.
-inline constexpr std::uint32_t kManifestFormatVersion = 5;
+// Version 2 added the time table, version 3 the copy count, version 4 the properties of the books, version 5 the
+// row table, and version 6 the row lists.
+inline constexpr std::uint32_t kManifestFormatVersion = 6;
 inline constexpr std::uint32_t kMaxShardCount = 1 << 20;
 inline constexpr std::uint32_t kMaxCopyCount = 16;
 
@@ -98,6 +98,7 @@ static_assert(sizeof(ShardHeader) == 64);
 [[nodiscard]] bool is_shard_file(std::string_view start) noexcept;
 [[nodiscard]] std::filesystem::path get_shard_path(const std::filesystem::path& directory, std::uint32_t shard);
 [[nodiscard]] std::filesystem::path get_manifest_path(const std::filesystem::path& directory);
+[[nodiscard]] std::filesystem::path get_row_list_path(const std::filesystem::path& directory, RowListKind kind);
 
 // Sets the checksum of `header`, and writes it.
 void write_shard_header(File& file, ShardHeader header);

@@ -50,6 +50,17 @@ std::vector<std::byte> ShardReader::read_row_table() const {
   return read_section(File::open_for_reading(get_manifest_path(directory_)), manifest_.row_table);
 }
 
+BlockList ShardReader::open_row_list(RowListKind kind, const BlockDigest& digest) const {
+  const std::filesystem::path path = get_row_list_path(directory_, kind);
+  if (!std::filesystem::exists(path)) {
+    throw InputError(
+        fmt::format("{} is missing; copy it together with the shards, or convert the input again", path.string()));
+  }
+  File file = File::open_for_reading(path);
+  check_file_size(file, digest.byte_count);
+  return {std::move(file), 0, digest};
+}
+
 std::optional<std::string> ShardReader::find_shard_error(std::uint32_t index) const {
   try {
     std::ignore = open_shard(directory_, manifest_, index);

@@ -27,6 +27,7 @@ class ShardReader final : public EventReader {
     return manifest_.layout.step_count;
   }
   [[nodiscard]] std::vector<std::byte> read_row_table() const override;
+  [[nodiscard]] BlockList open_row_list(RowListKind kind, const BlockDigest& digest) const override;
   void prepare_reads(const ReadPlan& plan) override;
 
   [[nodiscard]] const ShardManifest& get_manifest() const noexcept { return manifest_; }

@@ -12,6 +12,7 @@
 #include "base/assert.hpp"
 #include "replay/input/binary/trade_file_writer.hpp"
 #include "replay/input/input_error.hpp"
+#include "replay/input/row_table.hpp"
 #include "replay/input/shards/shard_format.hpp"
 
 namespace rankscan::replay {
@@ -179,16 +180,35 @@ ShardSelection select_share(const ShardOptions& options, std::uint32_t host) {
   return {options.host_count, host, std::min(options.copy_count, options.host_count)};
 }
 
-void link_host_directories(const std::filesystem::path& directory, ShardManifest manifest,
-                           std::span<const std::byte> row_table, const ShardOptions& options) {
+// Only a directory with all shards can be read together with other files, for which it needs the identifiers.
+std::vector<RowListKind> select_row_lists(const ShardLayout& layout, std::span<const std::uint32_t> shards) {
+  return shards.size() == layout.shard_count ? std::vector{kAmountList, kIdentifierList} : std::vector{kAmountList};
+}
+
+void write_row_list(const std::filesystem::path& path, const BlockList& list) {
+  if (list.has_next_block()) {
+    File file = File::create_new(path);
+    list.copy_blocks(file, 0);
+    file.sync();
+  }
+}
+
+void link_host_directories(const std::filesystem::path& directory, ShardManifest manifest, const StoredRows& rows,
+                           const ShardOptions& options) {
   for (std::uint32_t host = 0; host < options.host_count; ++host) {
     const std::filesystem::path host_directory = directory / fmt::format("host-{}", host);
     std::filesystem::create_directory(host_directory);
     manifest.selection = select_share(options, host);
-    for (const std::uint32_t shard : manifest.selection.list_shards(manifest.layout.shard_count)) {
+    const std::vector<std::uint32_t> shards = manifest.selection.list_shards(manifest.layout.shard_count);
+    for (const std::uint32_t shard : shards) {
       std::filesystem::create_hard_link(get_shard_path(directory, shard), get_shard_path(host_directory, shard));
     }
-    write_manifest(host_directory, manifest, row_table);
+    for (const RowListKind kind : select_row_lists(manifest.layout, shards)) {
+      if (rows.lists[kind].has_next_block()) {
+        std::filesystem::create_hard_link(get_row_list_path(directory, kind), get_row_list_path(host_directory, kind));
+      }
+    }
+    write_manifest(host_directory, manifest, rows.table);
   }
 }
 
@@ -204,7 +224,7 @@ std::filesystem::path lock_empty_directory(const std::filesystem::path& director
   throw InputError(fmt::format("the directory {} is not empty", directory.string()));
 }
 
-// Calls write_files(shards, row_table), which sets row_table and returns the summary, and then completes or cleans the
+// Calls write_files(shards, rows), which sets rows and returns the summary, and then completes or cleans the
 // directory.
 template <typename WriteFiles>
 EventSummary fill_directory(const std::filesystem::path& directory, const ShardLayout& layout,
@@ -213,12 +233,16 @@ EventSummary fill_directory(const std::filesystem::path& directory, const ShardL
   const std::filesystem::path marker_path = lock_empty_directory(directory);
   try {
     ShardManifest manifest{layout, options.host ? select_share(options, *options.host) : ShardSelection{}};
-    std::vector<std::byte> row_table;
-    manifest.summary = write_files(manifest.selection.list_shards(layout.shard_count), row_table);
-    if (!options.host && options.host_count > 1) {
-      link_host_directories(directory, manifest, row_table, options);
+    const std::vector<std::uint32_t> shards = manifest.selection.list_shards(layout.shard_count);
+    StoredRows rows;
+    manifest.summary = write_files(shards, rows);
+    for (const RowListKind kind : select_row_lists(layout, shards)) {
+      write_row_list(get_row_list_path(directory, kind), rows.lists[kind]);
     }
-    write_manifest(directory, manifest, row_table);
+    if (!options.host && options.host_count > 1) {
+      link_host_directories(directory, manifest, rows, options);
+    }
+    write_manifest(directory, manifest, rows.table);
     sync_parent_directory(std::filesystem::canonical(directory));
     std::filesystem::remove(marker_path);
     return manifest.summary;
@@ -226,7 +250,9 @@ EventSummary fill_directory(const std::filesystem::path& directory, const ShardL
     std::error_code ignored;
     for (const auto& entry : std::filesystem::directory_iterator(directory, ignored)) {
       const std::string name = entry.path().filename();
-      if (name.starts_with("shard-") || name.starts_with("host-") || entry.path() == get_manifest_path(directory)) {
+      if (name.starts_with("shard-") || name.starts_with("host-") || entry.path() == get_manifest_path(directory) ||
+          entry.path() == get_row_list_path(directory, kAmountList) ||
+          entry.path() == get_row_list_path(directory, kIdentifierList)) {
         std::filesystem::remove_all(entry.path(), ignored);
       }
     }
@@ -248,8 +274,12 @@ EventSummary write_shards(const std::function<std::unique_ptr<EventReader>()>& o
       reader->get_stored_step_count().value_or(get_standard_step_count(summary.event_count));
   const ShardLayout layout{summary.event_count, options.step_count != 0 ? options.step_count : default_step_count,
                            options.rank_count};
-  const auto write_files = [&](const std::vector<std::uint32_t>& shards, std::vector<std::byte>& row_table) {
-    row_table = reader->read_row_table();
+  const auto write_files = [&](const std::vector<std::uint32_t>& shards, StoredRows& rows) {
+    const RowTable table = load_row_table(*reader);
+    rows.table = encode_row_table(table);
+    for (const RowListKind kind : select_row_lists(layout, shards)) {
+      rows.lists[kind] = open_row_list(*reader, table, kind);
+    }
     const std::size_t thread_count =
         std::clamp<std::size_t>(std::thread::hardware_concurrency(), 1, std::min(shards.size(), kMaxThreadCount));
     std::vector<std::future<void>> results;
@@ -275,7 +305,7 @@ EventSummary write_shards_in_order(const EventProducer& produce_events, std::uin
   const ShardLayout layout{event_count,
                            options.step_count != 0 ? options.step_count : get_standard_step_count(event_count),
                            options.rank_count};
-  const auto write_files = [&](const std::vector<std::uint32_t>& shards, std::vector<std::byte>& row_table) {
+  const auto write_files = [&](const std::vector<std::uint32_t>& shards, StoredRows& rows) {
     ShardGroupWriter writer(directory, layout, shards, shards.size());
     TradeFileWriter fingerprinter(nullptr);
     std::uint64_t index = 0;
@@ -285,7 +315,7 @@ EventSummary write_shards_in_order(const EventProducer& produce_events, std::uin
       index += events.size();
     });
     RANKSCAN_ASSERT(index == event_count);
-    row_table = std::move(books.row_table);
+    rows = std::move(books.rows);
     EventSummary summary =
         fingerprinter.finish(std::move(books.names), std::move(books.time_ranges), std::move(books.properties));
     writer.finish(get_input_id(summary));

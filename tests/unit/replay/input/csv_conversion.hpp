@@ -85,9 +85,11 @@ inline RowTable load_table(const std::string& binary_file) {
 }
 
 inline void check_amounts(const std::string& binary_file, std::int64_t opening_position) {
-  load_table(binary_file).amounts.check_positions([&](std::uint32_t /*book*/) {
-    return Int128{opening_position} * kQuantityScale;
-  });
+  const File file = make_temporary_file(binary_file);
+  const std::unique_ptr<EventReader> reader = open_stored_events(file.get_descriptor_path());
+  const RowTable table = load_row_table(*reader);
+  table.amounts.check_positions(open_row_list(*reader, table, kAmountList), kMaxBookCount,
+                                [&](std::uint32_t /*book*/) { return Int128{opening_position} * kQuantityScale; });
 }
 
 constexpr Event make_trade(std::int64_t quantity, std::int64_t price, std::uint32_t book = 0) {

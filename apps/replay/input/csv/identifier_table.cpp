@@ -1,0 +1,131 @@
+#include "replay/input/csv/identifier_table.hpp"
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <limits>
+#include <utility>
+
+#include "replay/hash.hpp"
+#include "replay/input/binary/row_blocks.hpp"
+#include "replay/input/csv/row_time.hpp"
+
+namespace rankscan::replay {
+namespace {
+
+constexpr std::size_t kBlockRowCount = 1 << 14;
+constexpr int kMaxLostDigitCount = std::numeric_limits<std::int64_t>::digits10;
+
+std::uint64_t hash_trade(const Event& trade, std::uint64_t id_hash) {
+  return hash_object(
+      std::array<std::int64_t, 4>{trade.quantity, trade.price, trade.book, static_cast<std::int64_t>(trade.kind)},
+      id_hash);
+}
+
+}  // namespace
+
+std::uint64_t make_nonunique_key(const IdHash& id, const Event& event, const RowTime& time) {
+  const std::uint64_t seed = hash_object(split_time(time).rest, id.value ^ id.case_mask);
+  return (hash_object(std::array{event.quantity, event.price}, seed) | 1U << IdentifierLog::kTagBits) ^ id.case_mask;
+}
+
+std::uint64_t hash_rounded_id(std::uint64_t id_hash, unsigned digit_count, std::uint64_t seed) {
+  const auto unit = static_cast<std::uint64_t>(std::llround(std::pow(10.0, digit_count)));
+  return hash_object(std::array{(id_hash + unit / 2) / unit, unit}, seed);
+}
+
+std::uint32_t IdentifierTable::add_csv_file(std::string name, bool has_both_id_columns) {
+  files_.push_back(
+      {.name = std::move(name), .has_both_id_columns = has_both_id_columns, .input_index = input_count_++});
+  return static_cast<std::uint32_t>(files_.size() - 1);
+}
+
+void IdentifierTable::add_converted_file(const std::string& name, const Index& index, BlockList blocks,
+                                         std::span<const std::uint32_t> books) {
+  const auto first_file_index = static_cast<std::uint32_t>(files_.size());
+  for (CsvFile file : index.files) {
+    file.input_index = input_count_;
+    file.converted_name = name;
+    files_.push_back(std::move(file));
+  }
+  ++input_count_;
+  const auto is_valid = [&](const IdentifiedRow& row) {
+    return row.csv_file_index < index.files.size() && row.book < (index.books.empty() ? books : index.books).size();
+  };
+  while (blocks.has_next_block()) {
+    for (IdentifiedRow& row : read_next_rows<IdentifiedRow>(blocks, is_valid)) {
+      if (const std::uint32_t book = index.books.empty() ? row.book : index.books[row.book]; book != kRemovedBook) {
+        row.book = books[book];
+        row.csv_file_index += first_file_index;
+        add_row(row);
+      }
+    }
+  }
+}
+
+void IdentifierTable::add_row(const IdentifiedRow& row) {
+  CsvFile& file = files_[row.csv_file_index];
+  for (std::size_t order = 0; order < kDateOrderCount; ++order) {
+    if (std::isnan(row.time.values[order])) {
+      file.date_orders &= ~(1U << order);
+    }
+  }
+  if (row.lost_digit_count != 0 && row.lost_digit_count <= kMaxLostDigitCount) {
+    lost_digit_counts_.insert(row.lost_digit_count);
+  }
+  if (row.book >= greatest_ids_.size()) {
+    greatest_ids_.resize(row.book + 1);
+  }
+  GreatestIds& greatest = greatest_ids_[row.book];
+  if (std::exchange(greatest.input_index, file.input_index) != file.input_index) {
+    greatest.earlier_id = greatest.id;
+  }
+  const std::uint64_t id_hash = row.id.value ^ row.id.case_mask;
+  greatest.id = std::max(greatest.id, id_hash);
+  has_descending_ids_ = has_descending_ids_ || id_hash <= greatest.earlier_id;
+  has_nonunique_ids_ = has_nonunique_ids_ || !row.is_id_unique;
+  unwritten_rows_.push_back(row);
+  if (unwritten_rows_.size() == kBlockRowCount) {
+    write_rows();
+  }
+}
+
+void IdentifierTable::write_rows() {
+  wait_for_block();
+  pending_block_ =
+      std::async(std::launch::async | std::launch::deferred,
+                 [this, rows = std::exchange(unwritten_rows_, {})] { blocks_.append_block(encode_fields(rows)); });
+  unwritten_rows_.reserve(kBlockRowCount);
+}
+
+void IdentifierTable::wait_for_block() {
+  if (pending_block_.valid()) {
+    pending_block_.get();
+  }
+}
+
+void IdentifierTable::cancel_stored_row(const Event& trade, std::uint64_t id_hash) {
+  cancelled_rows_[hash_trade(trade, id_hash)] = files_.size() - 1;
+}
+
+void IdentifierTable::finish_rows() {
+  if (!unwritten_rows_.empty()) {
+    write_rows();
+  }
+  wait_for_block();
+}
+
+void IdentifierTable::visit_rows(const std::function<void(const IdentifiedRow&)>& visit_row) const {
+  const auto is_valid = [&](const IdentifiedRow& row) { return row.csv_file_index < files_.size(); };
+  for (BlockList blocks = blocks_; blocks.has_next_block();) {
+    for (IdentifiedRow& row : read_next_rows<IdentifiedRow>(blocks, is_valid)) {
+      if (!cancelled_rows_.empty()) {
+        const auto entry = cancelled_rows_.find(hash_trade(row.get_event(), row.id.value));
+        row.is_cancelled = row.is_cancelled || (entry != cancelled_rows_.end() && row.csv_file_index < entry->second);
+      }
+      visit_row(row);
+    }
+  }
+}
+
+}  // namespace rankscan::replay

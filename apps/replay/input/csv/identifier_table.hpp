@@ -1,0 +1,128 @@
+// All identified rows of an input. A converted input stores them, so that it is compared with other files as its CSV
+// files are.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <future>
+#include <set>
+#include <span>
+#include <string>
+#include <tuple>
+#include <unordered_map>
+#include <vector>
+
+#include "replay/input/binary/block_list.hpp"
+#include "replay/input/book_table.hpp"
+#include "replay/input/csv/identifier_log.hpp"
+#include "replay/input/event.hpp"
+
+namespace rankscan::replay {
+
+struct IdHash {
+  std::uint64_t value = 0;         // The identifier itself if it is a number; 0 without one.
+  std::uint32_t second_value = 0;  // Of an identifier that is no number, in upper case.
+  std::uint32_t case_mask = 0;     // value XOR case_mask is the value of the identifier in upper case.
+};
+
+// A CSV row with the identifiers of an execution and of a trade has one for each.
+struct IdentifiedRow {
+  IdHash id;
+  std::int64_t quantity = 0;
+  std::int64_t price = 0;
+  std::uint64_t line = 0;
+  RowTime time;
+  std::uint32_t book = 0;
+  std::uint32_t csv_file_index = 0;
+  EventKind event_kind = EventKind::kTrade;
+  IdentifierLog::Kind id_kind = IdentifierLog::Kind::kTradeId;  // Not kTradeIdWithoutExecutionId.
+  std::uint8_t lost_digit_count = 0;                            // As in IdSource.
+  bool is_id_unique = true;                                     // As in RowDetails.
+  bool is_cancelled = false;
+
+  static auto get_fields(auto& self) {
+    return std::tie(self.id, self.quantity, self.price, self.line, self.time, self.book, self.csv_file_index,
+                    self.event_kind, self.id_kind, self.lost_digit_count, self.is_id_unique, self.is_cancelled);
+  }
+  [[nodiscard]] Event get_event() const noexcept { return {quantity, price, book, event_kind}; }
+};
+
+// Its methods throw InputError or std::system_error.
+class IdentifierTable {
+ public:
+  static constexpr std::uint32_t kRemovedBook = UINT32_MAX;  // All its events were cancelled.
+  static constexpr unsigned kAllDateOrders = (1U << kDateOrderCount) - 1;
+
+  struct CsvFile {
+    std::string name;
+    bool has_both_id_columns = false;           // Of executions, and of trades.
+    std::uint8_t letter_cases = 0;              // As in IdentifierLog.
+    std::uint8_t date_orders = kAllDateOrders;  // A bit for each DateOrder under which all its dates are valid.
+    std::uint32_t input_index = 0;              // The CSV files of one converted input share it.
+    std::string converted_name{};               // Of that input, or empty.
+
+    static auto get_fields(auto& self) { return std::tie(self.name, self.has_both_id_columns, self.letter_cases); }
+  };
+  // What the indices in the stored rows refer to.
+  struct Index {
+    std::vector<CsvFile> files;
+    std::vector<std::uint32_t> books;  // By IdentifiedRow::book. Empty if the books were not renumbered.
+
+    static auto get_fields(auto& self) { return std::tie(self.files, self.books); }
+  };
+
+  // Returns IdentifiedRow::csv_file_index for its rows.
+  [[nodiscard]] std::uint32_t add_csv_file(std::string name, bool has_both_id_columns);
+  // `books` has the index in this input of each book of the file.
+  void add_converted_file(const std::string& name, const Index& index, BlockList blocks,
+                          std::span<const std::uint32_t> books);
+  void add_row(const IdentifiedRow& row);
+  void set_letter_cases(std::uint32_t csv_file_index, unsigned letter_cases) {
+    files_[csv_file_index].letter_cases = static_cast<std::uint8_t>(letter_cases);
+  }
+  // The latest file cancels the trade with `id_hash` of a converted file.
+  void cancel_stored_row(const Event& trade, std::uint64_t id_hash);
+  // Precedes the methods below.
+  void finish_rows();
+
+  // False if no two inputs can share an identifier, as when the identifiers of each book ascend.
+  [[nodiscard]] bool may_share_identifiers() const noexcept {
+    return has_descending_ids_ || (input_count_ > 1 && !lost_digit_counts_.empty());
+  }
+  [[nodiscard]] bool has_nonunique_ids() const noexcept { return has_nonunique_ids_; }
+  // Other than 0.
+  [[nodiscard]] const std::set<std::uint8_t>& get_lost_digit_counts() const noexcept { return lost_digit_counts_; }
+  void visit_rows(const std::function<void(const IdentifiedRow&)>& visit_row) const;
+  [[nodiscard]] const std::vector<CsvFile>& get_files() const noexcept { return files_; }
+  [[nodiscard]] const BlockList& get_blocks() const noexcept { return blocks_; }
+
+ private:
+  // Of one book, in upper case.
+  struct GreatestIds {
+    std::uint32_t input_index = 0;  // Of the latest row.
+    std::uint64_t earlier_id = 0;   // Of the rows before the latest change of input_index.
+    std::uint64_t id = 0;
+  };
+
+  void write_rows();
+  void wait_for_block();
+
+  std::vector<CsvFile> files_;
+  std::uint32_t input_count_ = 0;
+  std::vector<GreatestIds> greatest_ids_;  // By book.
+  bool has_descending_ids_ = false;        // From one input to another.
+  bool has_nonunique_ids_ = false;
+  std::set<std::uint8_t> lost_digit_counts_;
+  std::unordered_map<std::uint64_t, std::size_t> cancelled_rows_;  // The index of the file that cancels each.
+  std::vector<IdentifiedRow> unwritten_rows_;
+  BlockList blocks_;
+  std::future<void> pending_block_;  // Destroyed first, which joins the thread that appends to blocks_.
+};
+
+// The key of an identifier that several trades may share, which includes the values and the time. XOR with the case
+// mask gives the key of the identifier in upper case.
+[[nodiscard]] std::uint64_t make_nonunique_key(const IdHash& id, const Event& event, const RowTime& time);
+// Equal for two numbers that are equal after their last `digit_count` digits are rounded off.
+[[nodiscard]] std::uint64_t hash_rounded_id(std::uint64_t id_hash, unsigned digit_count, std::uint64_t seed = 0);
+
+}  // namespace rankscan::replay

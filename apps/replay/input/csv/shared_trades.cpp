@@ -1,0 +1,201 @@
+#include "replay/input/csv/shared_trades.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+
+#include "replay/hash.hpp"
+#include "replay/input/csv/hash_partitions.hpp"
+#include "replay/input/csv/row_time.hpp"
+#include "replay/input/input_error.hpp"
+
+namespace rankscan::replay {
+namespace {
+
+using CsvFile = IdentifierTable::CsvFile;
+
+// What the rows with one key share, besides the book and the side.
+enum class KeyKind : std::uint8_t { kId, kIdAndValues, kRoundedIdAndValues };
+
+struct Entry {
+  std::uint64_t hash = 0;
+  std::uint32_t second_hash = 0;
+  KeyKind key_kind = KeyKind::kId;
+  IdentifiedRow row;
+
+  [[nodiscard]] std::pair<std::uint64_t, std::uint32_t> get_key() const noexcept { return {hash, second_hash}; }
+};
+
+// A row under one reading of its date.
+struct Reading {
+  const IdentifiedRow* row = nullptr;
+  const CsvFile* file = nullptr;
+  RowTime time;
+  SplitTime local_time;
+  unsigned date_orders = 0;  // That give this reading.
+};
+
+Entry make_entry(const IdentifiedRow& row, KeyKind key_kind, std::uint64_t id_hash) {
+  const bool has_values = key_kind != KeyKind::kId;
+  const std::array<std::int64_t, 7> key{static_cast<std::int64_t>(id_hash),
+                                        row.id.second_value,
+                                        row.book,
+                                        static_cast<std::int64_t>(row.event_kind),
+                                        static_cast<std::int64_t>(key_kind),
+                                        has_values ? row.quantity : static_cast<std::int64_t>(row.quantity < 0),
+                                        has_values ? row.price : 0};
+  return {hash_object(key), static_cast<std::uint32_t>(hash_object(key, 1)), key_kind, row};
+}
+
+void append_readings(const IdentifiedRow& row, const CsvFile& file, std::vector<Reading>& readings) {
+  const std::size_t first_index = readings.size();
+  for (std::size_t order = 0; order < kDateOrderCount; ++order) {
+    const double value = row.time.values[order];
+    if (std::isnan(value) || (file.date_orders != 0 && (file.date_orders & 1U << order) == 0)) {
+      continue;
+    }
+    if (readings.size() == first_index || readings.back().time.values[0] != value) {
+      RowTime time = row.time;
+      time.values.fill(value);
+      readings.push_back({&row, &file, time, split_time(convert_to_local_time(time))});
+    }
+    readings.back().date_orders |= 1U << order;
+  }
+}
+
+// A column may have been renamed, but two columns of one file are numbered independently, and the executions of a
+// trade share its identifier.
+bool have_same_numbering(const Reading& left, const Reading& right) {
+  using enum IdentifierLog::Kind;
+  const auto [low_kind, high_kind] = std::minmax(left.row->id_kind, right.row->id_kind);
+  if (high_kind == kTradeIdBesideExecutionId) {
+    return low_kind == kTradeId;
+  }
+  return low_kind == high_kind || !(left.file->has_both_id_columns || right.file->has_both_id_columns);
+}
+
+bool have_same_values(const IdentifiedRow& left, const IdentifiedRow& right) {
+  return left.get_event() == right.get_event();
+}
+
+// `earlier` is in an earlier input than `later`. A trade that it has cancelled may be booked again.
+bool may_be_same_trade(const Reading& earlier, const Reading& later, KeyKind key_kind) {
+  if (earlier.row->is_cancelled || !have_same_numbering(earlier, later) ||
+      (key_kind == KeyKind::kRoundedIdAndValues && earlier.row->lost_digit_count == later.row->lost_digit_count)) {
+    return false;
+  }
+  const bool is_copy = have_same_values(*earlier.row, *later.row) && may_be_same_time(earlier.time, later.time);
+  // A system whose identifiers are case-sensitive has both letter cases in each file.
+  if (earlier.row->id.case_mask != later.row->id.case_mask && earlier.file->letter_cases == later.file->letter_cases) {
+    return is_copy && earlier.time.scale != RowTime::Scale::kNone && later.time.scale != RowTime::Scale::kNone;
+  }
+  if (is_copy || key_kind != KeyKind::kId) {
+    return is_copy;
+  }
+  // An exchange may number its trades anew each day. Two files write their dates alike, unless they cannot.
+  const unsigned shared_orders = earlier.file->date_orders & later.file->date_orders;
+  return earlier.local_time.day == 0 || later.local_time.day == 0 ||
+         (earlier.local_time.day == later.local_time.day &&
+          (shared_orders == 0 || (earlier.date_orders & later.date_orders) != 0));
+}
+
+std::string describe_row(const Reading& reading) {
+  const CsvFile& file = *reading.file;
+  return fmt::format("line {} of {}{}", reading.row->line, file.name,
+                     file.converted_name.empty() ? "" : fmt::format(" (converted to {})", file.converted_name));
+}
+
+void check_pair(const Reading& left, const Reading& right, KeyKind key_kind, bool compares_csv_files) {
+  const auto& [earlier, later] =
+      std::ranges::minmax(left, right, {}, [](const Reading& reading) { return reading.file->input_index; });
+  if (earlier.file->input_index == later.file->input_index ||
+      (!compares_csv_files && earlier.file->converted_name.empty() && later.file->converted_name.empty()) ||
+      !may_be_same_trade(earlier, later, key_kind)) {
+    return;
+  }
+  if (have_same_values(*earlier.row, *later.row)) {
+    const bool has_dates = earlier.local_time.day != 0 && later.local_time.day != 0;
+    throw InputError(fmt::format(
+        "{} has the identifier{} of {}, so the files may overlap; convert their CSV files in one command "
+        "with --duplicates skip, remove the row, or pass --duplicates keep if the event applies twice",
+        describe_row(later), has_dates ? ", the values and the date" : " and the values", describe_row(earlier)));
+  }
+  throw InputError(
+      fmt::format("{} has the identifier of {} with other values, so the files may overlap; remove the earlier row if "
+                  "the later one corrects it, or pass --duplicates keep if they are two trades",
+                  describe_row(later), describe_row(earlier)));
+}
+
+// The readings are those of the rows with one key. In time order, each is compared with the latest one of every class
+// of rows that may_be_same_trade distinguishes, so the work is linear for a given number of files.
+void check_readings(std::vector<Reading>& readings, KeyKind key_kind, bool compares_csv_files) {
+  constexpr int kMaxZoneDayCount = 2;  // Between the local days of one time.
+  const auto get_class = [](const Reading* reading) {
+    const IdentifiedRow& row = *reading->row;
+    return std::tuple(row.csv_file_index, row.id_kind, row.id.case_mask, row.lost_digit_count, row.is_cancelled,
+                      reading->date_orders, reading->time.scale, reading->time.is_whole_day);
+  };
+  std::ranges::sort(readings, {}, [](const Reading& reading) {
+    return std::tuple(reading.local_time.day != 0, reading.local_time.day, reading.local_time.rest,
+                      reading.row->csv_file_index, reading.row->line);
+  });
+  std::vector<const Reading*> latest_readings;
+  for (const Reading& reading : readings) {
+    std::erase_if(latest_readings, [&](const Reading* other) {
+      return get_class(other) == get_class(&reading) ||
+             (other->local_time.day != 0 && other->local_time.day + kMaxZoneDayCount < reading.local_time.day);
+    });
+    for (const Reading* const other : latest_readings) {
+      check_pair(*other, reading, key_kind, compares_csv_files);
+    }
+    latest_readings.push_back(&reading);
+  }
+}
+
+HashPartitions<Entry> partition_rows(const IdentifierTable& table) {
+  HashPartitions<Entry> partitions;
+  table.visit_rows([&](const IdentifiedRow& row) {
+    const std::uint64_t id_hash = row.id.value ^ row.id.case_mask;
+    if (row.is_id_unique) {
+      partitions.add_entry(make_entry(row, KeyKind::kId, id_hash));
+    }
+    if (table.has_nonunique_ids()) {
+      partitions.add_entry(make_entry(row, KeyKind::kIdAndValues, id_hash));
+    }
+    for (const std::uint8_t digit_count : table.get_lost_digit_counts()) {
+      if (row.lost_digit_count == 0 || row.lost_digit_count == digit_count) {
+        partitions.add_entry(make_entry(row, KeyKind::kRoundedIdAndValues, hash_rounded_id(id_hash, digit_count)));
+      }
+    }
+  });
+  return partitions;
+}
+
+}  // namespace
+
+void check_no_shared_trade(const IdentifierTable& table, bool compares_csv_files) {
+  const std::vector<CsvFile>& files = table.get_files();
+  const auto is_compared = [&](const CsvFile& file) { return compares_csv_files || !file.converted_name.empty(); };
+  if (!table.may_share_identifiers() || std::ranges::none_of(files, is_compared)) {
+    return;
+  }
+  const HashPartitions<Entry> partitions = partition_rows(table);
+  std::vector<Entry> entries;
+  std::vector<Reading> readings;
+  for (std::size_t index = 0; index < partitions.get_partition_count(); ++index) {
+    partitions.read_partition(index, entries);
+    std::ranges::sort(entries, {}, &Entry::get_key);
+    for (auto begin = entries.begin(), end = begin; begin != entries.end(); begin = end) {
+      end = std::find_if(begin, entries.end(), [&](const Entry& entry) { return entry.get_key() != begin->get_key(); });
+      readings.clear();
+      for (auto entry = begin; entry != end && end - begin > 1; ++entry) {
+        append_readings(entry->row, files[entry->row.csv_file_index], readings);
+      }
+      check_readings(readings, begin->key_kind, compares_csv_files);
+    }
+  }
+}
+
+}  // namespace rankscan::replay
