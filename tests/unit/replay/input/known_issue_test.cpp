@@ -69,40 +69,10 @@ TEST(KnownIssueInputTest, AnIdentifierInTwoLetterCasesCountsTwiceIfBothFilesMixC
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(events.size(), 3U), "Which is: 4");
 }
 
-// The first file's sample lacks about half of its identifiers. See journal/trade-in-two-converted-files.md.
-TEST(KnownIssueInputTest, ALongConvertedFileCanShareATradeWithAnotherFile) {
-  const std::string first = convert_numbered_trades(1, 140'000);
-  bool is_refused = true;
-  for (int id = 140'000; is_refused && id > 139'980; --id) {
-    const auto convert_files = [&] { convert_texts({first, convert_numbered_trades(id, id)}); };
-    is_refused = testing::Matches(throws_input_error(""))(convert_files);
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_refused), "is_refused");
-}
-
 // The description has the form of "Ratio 2 applied for 3 shares". See journal/ratio-among-words.md.
 TEST(KnownIssueInputTest, ARatioAmongWordsMayHaveTheQuantityAsItsSmallerTerm) {
   const std::string text = "Description,symbol,side,quantity,price\n2 new for 3,A,split,2,\n";
   EXPECT_NONFATAL_FAILURE(expect_error(text, "may not be a split"), "does not throw");
-}
-
-// The sample has one hash of the identifier, the date and the values. See journal/trade-in-two-converted-files.md.
-TEST(KnownIssueInputTest, AConvertedFileCanShareATradeThatAnotherFileWritesDifferently) {
-  const std::string header = "Trade ID,date,symbol,side,quantity,price\n";
-  const std::string first = convert_to_binary(header + "T1,2031-03-04,A,buy,100,1\nT2,2031-03-04,A,buy,10,1\n");
-  for (const char* row :
-       {"t2,2031-03-04,A,buy,10,1\n", "T2,04/03/2031,A,buy,10,1\n", "T2,2031-03-04,A,buy,10,1.01\n"}) {
-    EXPECT_NONFATAL_FAILURE(expect_sequence_error({first, header + row}, "may overlap"), "does not throw");
-  }
-}
-
-// The wrong amount bounds neither a long nor a short opening position most tightly. See journal/unbounded-row-table.md.
-TEST(KnownIssueInputTest, ALongFileCanLoseAWrongAmountOfABookThatChangesSides) {
-  const std::string binary_file = convert_to_binary(
-      make_first_amount_rows() +
-      "A,financing,,2,200\nA,sell,90,1,90\nA,financing,,2,120\nA,sell,110,1,110\nA,financing,,2,200\n");
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT([&] { check_amounts(binary_file, 100); }, throws_input_error("does not fit")),
-                          "does not throw");
 }
 
 // See journal/file-without-the-netted-column.md.

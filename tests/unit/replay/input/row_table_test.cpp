@@ -125,14 +125,14 @@ TEST(RowTableTest, AConvertedFileDoesNotRepeatAnIdentifiedTrade) {
   }
 }
 
-TEST(RowTableTest, ASampleRevealsAnOverlapOfLongFiles) {
+TEST(RowTableTest, AnOverlapOfLongFilesIsRefused) {
   const std::string first = convert_numbered_trades(1, 140'000);
-  EXPECT_EQ(load_table(first).identifiers.size(), IdentifierSample::kMaxEntryCount);
+  EXPECT_LT(encode_row_table(load_table(first)).size(), 1000U);
   expect_sequence_error({first, convert_numbered_trades(139'950, 280'000)}, "the files may overlap");
   EXPECT_EQ(convert_texts({first, convert_numbered_trades(140'001, 210'000)}).events.size(), 210'000U);
 }
 
-TEST(RowTableTest, ALongFileStoresOnlyTheTightestAmountsOfEachBook) {
+TEST(RowTableTest, TheLaterAmountsOfALongFileBoundTheOpeningPosition) {
   std::string text = make_first_amount_rows();
   for (int position = 1001; position <= 2000; ++position) {
     // With these two amounts, the opening position is between 921.05 and 1088.9.
@@ -140,7 +140,7 @@ TEST(RowTableTest, ALongFileStoresOnlyTheTightestAmountsOfEachBook) {
     text += fmt::format("A,buy,1,1,1\nA,financing,,20,{:.0f}\n", 20 * position * factor);
   }
   const std::string binary_file = merge_files(kAmountHeader + "A,buy,900,1,900\n", convert_to_binary(text));
-  EXPECT_LE(load_table(binary_file).amounts.rows.size(), StatedAmounts::kFirstRowCount + StatedAmounts::kSlotsPerBook);
+  EXPECT_LE(load_table(binary_file).amounts.rows.size(), StatedAmounts::kFirstRowCount);
   EXPECT_NO_THROW(check_amounts(binary_file, 22));
   EXPECT_NO_THROW(check_amounts(binary_file, 188));
   EXPECT_THAT([&] { check_amounts(binary_file, 20); }, throws_input_error("the position 1420 "));
@@ -194,6 +194,29 @@ TEST(RowTableTest, ATradeIsFoundInAnotherIdentifierColumn) {
                                     make_file("Trade ID", "1"), make_file("Exec ID", "2")}) {
     EXPECT_THAT(convert_texts({first, second}).events, SizeIs(3));
   }
+}
+
+TEST(RowTableTest, ALongConvertedFileSharesNoTradeWithAnotherFile) {
+  const std::string first = convert_numbered_trades(1, 140'000);
+  for (const int id : {1, 70'000, 70'001, 140'000}) {
+    expect_sequence_error({first, convert_numbered_trades(id, id)}, fmt::format("the date of line {} of", id + 1));
+  }
+}
+
+TEST(RowTableTest, AConvertedFileSharesNoTradeThatAnotherFileWritesDifferently) {
+  const std::string header = "Trade ID," + kHeader;
+  const std::string first = convert_to_binary(header + "T1,2031-03-04,A,buy,100,1\nT2,2031-03-04,A,buy,10,1\n");
+  for (const char* row :
+       {"t2,2031-03-04,A,buy,10,1\n", "T2,04/03/2031,A,buy,10,1\n", "T2,2031-03-04,A,buy,10,1.01\n"}) {
+    expect_sequence_error({first, header + row}, "may overlap");
+  }
+}
+
+TEST(RowTableTest, ALongFileKeepsAWrongAmountOfABookThatChangesSides) {
+  const std::string binary_file = convert_to_binary(
+      make_first_amount_rows() +
+      "A,financing,,2,200\nA,sell,90,1,90\nA,financing,,2,120\nA,sell,110,1,110\nA,financing,,2,200\n");
+  EXPECT_THAT([&] { check_amounts(binary_file, 100); }, throws_input_error("does not fit"));
 }
 
 }  // namespace
