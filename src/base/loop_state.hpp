@@ -19,9 +19,11 @@ struct UnconfirmedLoopEnd {
 struct LoopState {
   bool is_subgroup = false;
   bool is_in_loop = false;
-  bool is_block_open = false;              // The next successful call ends a block. See BlockHistory.
-  bool must_check_block = false;           // The next call is the first since the split() of that block.
-  int group_depth = 0;                     // The open call groups.
+  bool is_in_internal_call = false;  // In split() or at the start of an epoch, whose calls combine no user data.
+  int group_depth = 0;               // The open call groups.
+  // Unless it is 0, the epoch of the latest restart, and RestartedSubgroupChecks precede the calls. Equal on all ranks.
+  std::uint64_t restart_recovery_count = 0;
+  bool has_restarted_subgroup = false;  // A split() in the open run_with_recovery has created one. Equal on all ranks.
   std::uint64_t first_recovery_count = 0;  // Of the epoch in which this process joined the communicator.
   // All ranks set it in an on_finish that can take long and leaves the output unchanged. The loop then checks that
   // again.

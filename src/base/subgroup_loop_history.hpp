@@ -7,15 +7,13 @@
 #include <map>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <string_view>
 #include <utility>
+#include <vector>
 
-#include "base/block_history.hpp"
+#include "base/loop_order.hpp"
 #include "rankscan/status.hpp"
-
-namespace rankscan {
-class Communicator;
-}  // namespace rankscan
 
 namespace rankscan::detail {
 
@@ -26,6 +24,7 @@ struct ResultHashes {
 };
 
 // One for all connections, because the first connect() of a restarted rank pairs with any connect() of the others.
+// A block is a call of run_with_recovery on the job's communicator.
 struct SubgroupLoopHistory {
   struct EndedLoop {
     std::uint64_t call_hash = 0;  // Of this rank's arguments.
@@ -49,52 +48,32 @@ struct SubgroupLoopHistory {
     return history;
   }
 
-  void record_job_epoch(std::uint64_t job_recovery_count, bool is_recovery) {
-    const std::lock_guard lock(mutex);
-    if (std::exchange(is_between_loops, false)) {
-      for (auto& [key, loop] : completed_loops) loop.may_have_successor = true;
-    }
-    if (is_recovery) has_loop_since_recovery = false;
-    recovery_count = job_recovery_count;
-    first_recovery_count = first_recovery_count.value_or(job_recovery_count);
-    blocks.record_job_epoch(is_recovery);
-    has_blocked_request.store(false, std::memory_order_relaxed);
+  // For the job's calls. They need no lock. The first omits those with LoopState::is_in_internal_call.
+  static void record_call_start(std::uint64_t sequence) {
+    started_sequence_.store(sequence, std::memory_order_relaxed);
+  }
+  static void record_call_success(std::uint64_t sequence, bool is_internal) {
+    std::atomic<std::uint64_t>& latest = is_internal ? internal_sequence_ : succeeded_sequence_;
+    if (sequence > latest.load(std::memory_order_relaxed)) latest.store(sequence, std::memory_order_relaxed);
   }
 
-  void record_subgroup_call() {
-    if (!has_blocked_request.load(std::memory_order_relaxed)) return;
-    const std::lock_guard lock(mutex);
-    blocks.record_delayed_call();
-  }
+  // These three lock `mutex`.
+  void record_job_epoch(std::uint64_t job_recovery_count, bool is_recovery);
+  void begin_block();
+  // A block that ends with a transient failure is not final, because the program may call it again.
+  void end_block(bool is_final);
 
-  void begin_block() {
-    const std::lock_guard lock(mutex);
-    blocks.begin_block();
-  }
-
-  void end_block(bool is_final) {
-    const std::lock_guard lock(mutex);
-    blocks.end_block(is_final);
-  }
-
-  void record_call_after_split() {
-    const std::lock_guard lock(mutex);
-    blocks.record_call_after_split();
-  }
-
-  // Returns this rank's input to a split() of the job.
-  std::vector<BlockFingerprint> begin_split(int rank, int rank_count) {
-    const std::lock_guard lock(mutex);
-    is_between_loops = has_loop_since_recovery;
-    blocks.begin_split();
-    return blocks.list_fingerprints(rank, rank_count, first_recovery_count.value_or(0) > 0);
-  }
-
-  // Returns false inside run_with_recovery, and true if the job's next call ends the block.
-  bool record_split(int rank, std::vector<BlockFingerprint> fingerprints, const std::vector<int>& colors) {
-    const std::lock_guard lock(mutex);
-    blocks.record_split(rank, std::move(fingerprints), colors);
-    return !blocks.is_in_block();
+  // The other members require a lock on `mutex`.
+  void begin_split();
+  void begin_loop(std::uint64_t argument_hash);
+  void record_completed_loop(const CompletedSubgroupLoop& loop, const ResultHashes& result);
+  [[nodiscard]] JobCallProgress get_job_calls() const;
+  [[nodiscard]] bool is_in_block() const { return !block_positions_.empty(); }
+  // The call after which the innermost block begins each attempt, or kMaxJobCallId outside blocks.
+  [[nodiscard]] JobCallId get_retry_position() const { return is_in_block() ? block_positions_.back() : kMaxJobCallId; }
+  // True if this epoch has completed loops, all of which an earlier attempt of the block had completed.
+  [[nodiscard]] bool has_only_repeated_loops() const {
+    return latest_loop_call_.recovery_count == recovery_count && new_result_recovery_count_ != recovery_count;
   }
 
   std::mutex mutex;
@@ -104,19 +83,43 @@ struct SubgroupLoopHistory {
   std::map<std::pair<std::uint64_t, std::uint64_t>, EndedLoop> ended_loops;
   // The first with each configuration and members that has run all its steps.
   std::map<std::pair<std::uint64_t, std::uint64_t>, CompletedLoop> completed_loops;
-  bool has_loop_since_recovery = false;  // One has completed since the job's latest recover().
-  bool is_between_loops = false;         // A split() of the job has followed that, and no loop has begun since.
-  BlockHistory blocks;
-  // A nonblocking call's check_restarted_subgroups has failed in this epoch.
-  std::atomic<bool> has_blocked_request = false;
+  // A successful call and then a split() of the job have followed a loop of this attempt, and no loop has begun since.
+  bool is_between_loops = false;
+  std::uint64_t ended_block_count = 0;
+  bool has_ended_block_after_split = false;
+  LoopOrder order;
+
+ private:
+  struct UnnamedLoop {
+    std::uint64_t id = 0;
+    JobCallId previous_call;  // Of its latest run.
+  };
+
+  [[nodiscard]] JobCallId get_latest_success() const;
+  // True if a later call has succeeded, and no recover() of the job has followed `call`.
+  [[nodiscard]] bool has_attempt_passed(const JobCallId& call) const;
+  // A loop without a name gets the id of an earlier one only if it may be a retry of that loop.
+  std::uint64_t assign_unnamed_id(const ResultHashes& result);
+
+  static inline std::atomic<std::uint64_t> started_sequence_ = 0;
+  static inline std::atomic<std::uint64_t> succeeded_sequence_ = 0;
+  static inline std::atomic<std::uint64_t> internal_sequence_ = 0;
+  JobCallId earlier_success_;  // The latest of earlier epochs.
+  JobCallId attempt_start_;    // Follows the job's latest recover().
+  // The latest started calls when the latest loop completed, and when the latest split() of the job began.
+  JobCallId latest_loop_call_ = kMaxJobCallId;
+  JobCallId latest_split_call_ = kMaxJobCallId;
+  bool has_later_split_ = false;  // Outside blocks, the program is on its way to a loop that may equal the latest.
+  std::uint64_t latest_argument_hash_ = 0;
+  std::map<std::uint64_t, UnnamedLoop> unnamed_loops_;  // Those that the program may retry, by a hash of the result.
+  std::uint64_t latest_unnamed_hash_ = 0;
+  std::uint64_t unnamed_loop_count_ = 0;
+  std::vector<JobCallId> block_positions_;  // The latest successful call before each open block.
+  std::set<std::uint64_t> block_results_;   // ResultHashes::reproducible of the loops in the open blocks.
+  std::optional<std::uint64_t> new_result_recovery_count_;  // When that set last grew.
 };
 
 // `cause` follows "rank N ".
 Status make_sequence_error(int restarted_rank, std::string_view cause);
-
-// Collective, at the end of a block. Fails `job` with the returned kInvalidArgument if a subgroup of restarted ranks
-// may have repeated an earlier block. If a fault interrupts the check, the next call returns that failure.
-// `is_request` is true if the check delays a nonblocking call.
-Status check_restarted_subgroups(Communicator& job, bool is_request = false);
 
 }  // namespace rankscan::detail

@@ -52,10 +52,9 @@ detail::LoopName LoopCall::get_name() const {
   const OutputOptions& output = options_.output;
   // The Python package adds this key to every loop.
   if (std::ranges::all_of(output.identity, [](const auto& entry) { return entry.first == "carry type"; })) {
-    return {output.directory.empty() ? detail::LoopNaming::kNone : detail::LoopNaming::kDirectory, configuration_,
-            configuration_};
+    return {output.directory.empty() ? detail::LoopNaming::kNone : detail::LoopNaming::kDirectory, configuration_};
   }
-  detail::LoopName name{.naming = detail::LoopNaming::kIdentity, .configuration = configuration_};
+  detail::LoopName name{.naming = detail::LoopNaming::kIdentity};
   for (const auto& [key, value] : output.identity) {
     name.hash += storage::compute_checksum(std::as_bytes(std::span(value)),
                                            storage::compute_checksum(std::as_bytes(std::span(key))));

@@ -64,7 +64,13 @@ Status run_with_recovery(Communicator& communicator, const std::function<void()>
     if (is_job) detail::SubgroupLoopHistory::get_instance().end_block(false);
     throw;
   }
-  return is_job ? loop::end_job_block(communicator, status) : status;
+  // The attempt may have combined the loops' results on other subgroups, whose calls have no RestartedSubgroupChecks.
+  // Its ranks may return further apart than the timeout, so only the next call reports a fault.
+  if (std::exchange(detail::get_loop_state(communicator).has_restarted_subgroup, false) && status.ok()) {
+    if (const Status check = communicator.barrier(); check.code() == StatusCode::kInvalidArgument) status = check;
+  }
+  if (is_job) detail::SubgroupLoopHistory::get_instance().end_block(!status.is_transient());
+  return status;
 }
 
 Status loop::run_attempts(Communicator& communicator, const std::function<void()>& attempt,

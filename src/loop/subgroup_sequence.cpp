@@ -36,6 +36,7 @@ struct RestartEvidence {
   std::uint64_t first_recovery_count = 0;  // The latest of a process without the record.
   std::int64_t rank = 0;                   // Of that process.
   std::uint64_t record_recovery_count = UINT64_MAX;
+  std::uint64_t oldest_recovery_count = UINT64_MAX;  // The earliest first_recovery_count of any process.
 
   [[nodiscard]] std::optional<int> find_restarted_rank() const {
     return first_recovery_count > record_recovery_count ? std::optional(static_cast<int>(rank)) : std::nullopt;
@@ -45,6 +46,7 @@ struct RestartEvidence {
 RestartEvidence merge_evidence(const RestartEvidence& lower, const RestartEvidence& upper) noexcept {
   RestartEvidence merged = upper.first_recovery_count > lower.first_recovery_count ? upper : lower;
   merged.record_recovery_count = std::min(lower.record_recovery_count, upper.record_recovery_count);
+  merged.oldest_recovery_count = std::min(lower.oldest_recovery_count, upper.oldest_recovery_count);
   return merged;
 }
 
@@ -56,25 +58,26 @@ SubgroupSequenceCheck::SubgroupSequenceCheck(Communicator& communicator, const L
       call_(call),
       configuration_(key.configuration),
       member_hash_(detail::get_loop_state(communicator).member_hash),
-      call_hash_(hash_call(key, call, communicator.rank(), has_directory)) {
+      call_hash_(hash_call(key, call, communicator.rank(), has_directory)),
+      path_hash_(has_directory ? key.signatures.at(communicator.rank()).input : 0) {
   std::array<RestartEvidence, 3> evidence;
   auto& [of_any_members, of_same_members, of_retry] = evidence;
   {
     SubgroupLoopHistory& history = SubgroupLoopHistory::get_instance();
     const std::lock_guard lock(history.mutex);
-    history.is_between_loops = false;
+    history.begin_loop(configuration_ ^ call_hash_);
     const RestartEvidence missing_record{history.first_recovery_count.value_or(0), communicator.rank()};
     const auto find_later_loop = [&](std::uint64_t member_hash) -> RestartEvidence {
       const auto entry = history.ended_loops.find({configuration_, member_hash});
       if (entry == history.ended_loops.end()) return missing_record;
       // Within one run_with_recovery, equal arguments are a retry of the same loop.
       const auto& ended_loop = entry->second;
-      const bool is_ambiguous = ended_loop.call_hash == call_hash_
-                                    ? ended_loop.block_count < history.blocks.get_ended_block_count()
-                                    : !has_directory || !have_all_ranks_one_path(key);
+      const bool is_ambiguous = ended_loop.call_hash == call_hash_ ? ended_loop.block_count < history.ended_block_count
+                                                                   : !has_directory || !have_all_ranks_one_path(key);
       return is_ambiguous ? RestartEvidence{.record_recovery_count = ended_loop.recovery_count} : RestartEvidence{};
     };
     of_any_members = find_later_loop(kAnyMembers);
+    of_any_members.oldest_recovery_count = missing_record.first_recovery_count;
     of_same_members = find_later_loop(member_hash_);
     const auto entry = history.completed_loops.find({configuration_, member_hash_});
     if (entry == history.completed_loops.end()) {
@@ -82,7 +85,7 @@ SubgroupSequenceCheck::SubgroupSequenceCheck(Communicator& communicator, const L
     } else if (auto& completed_loop = entry->second; completed_loop.call_hash == call_hash_) {
       of_retry.record_recovery_count = completed_loop.recovery_count;
       // Only run_with_recovery is known to retry from its first loop. A directory can be resumed without a failure.
-      const bool is_in_block = history.blocks.is_in_block();
+      const bool is_in_block = history.is_in_block();
       (is_in_block ? completed_loop.may_have_successor : completed_loop.has_successor) |=
           !has_directory && completed_loop.recovery_count == history.recovery_count &&
           communicator.get_recovery_count() == 0;
@@ -103,6 +106,7 @@ SubgroupSequenceCheck::SubgroupSequenceCheck(Communicator& communicator, const L
     throw Error(make_sequence_error(
         *rank, "of the subgroup was restarted, and may be in an earlier step loop than the other ranks"));
   }
+  first_recovery_count_ = of_any_members.oldest_recovery_count;
   restarted_rank_ = of_retry.find_restarted_rank();
 }
 
@@ -129,12 +133,16 @@ void SubgroupSequenceCheck::record_end() const {
   const std::lock_guard lock(history.mutex);
   for (const std::uint64_t member_hash : {kAnyMembers, member_hash_}) {
     history.ended_loops.insert(
-        {{configuration_, member_hash}, {call_hash_, history.blocks.get_ended_block_count(), history.recovery_count}});
+        {{configuration_, member_hash}, {call_hash_, history.ended_block_count, history.recovery_count}});
   }
   if (!result_) return;
   history.completed_loops.insert({{configuration_, member_hash_}, {call_hash_, *result_, history.recovery_count}});
-  history.has_loop_since_recovery = true;
-  history.blocks.record_loop(call_.get_name(), result_->reproducible, result_->complete);
+  const detail::LoopName name = call_.get_name();
+  history.record_completed_loop({name.naming,
+                                 member_hash_,
+                                 {name.hash, configuration_, configuration_ ^ path_hash_, result_->reproducible},
+                                 first_recovery_count_},
+                                *result_);
 }
 
 void RepeatedTimeoutCheck::record_failure(const Status& failure) {
@@ -142,19 +150,13 @@ void RepeatedTimeoutCheck::record_failure(const Status& failure) {
   const std::lock_guard lock(history.mutex);
   const bool is_repetition =
       std::exchange(sequence_, failure.sequence()) == failure.sequence() && failure.code() == StatusCode::kTimeout &&
-      failure.message().find(kRecoveryRequestedText) == std::string::npos && history.blocks.has_only_repeated_loops();
+      failure.message().find(kRecoveryRequestedText) == std::string::npos && history.has_only_repeated_loops();
   timeout_count_ = is_repetition ? timeout_count_ + 1 : 0;
   if (timeout_count_ < kMaxRepeatedTimeoutCount) return;
   throw std::runtime_error(
       fmt::format("{} consecutive attempts repeated finished subgroup loops and then timed out; "
                   "omit finished loops in a retry, set output.resume, or raise --timeout; the last failure: {}",
                   timeout_count_, failure.message()));
-}
-
-Status end_job_block(Communicator& job, const Status& status) {
-  Status outcome = status.ok() ? detail::check_restarted_subgroups(job) : status;
-  SubgroupLoopHistory::get_instance().end_block(!status.is_transient());
-  return outcome;
 }
 
 }  // namespace rankscan::loop

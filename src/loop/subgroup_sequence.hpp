@@ -28,7 +28,9 @@ class SubgroupSequenceCheck {
   std::uint64_t configuration_;
   std::uint64_t member_hash_;
   std::uint64_t call_hash_;
-  std::optional<int> restarted_rank_;  // Set if other ranks have completed such a loop with its earlier process.
+  std::uint64_t path_hash_;                 // 0 without a directory.
+  std::uint64_t first_recovery_count_ = 0;  // When the oldest process of the subgroup first connected.
+  std::optional<int> restarted_rank_;       // Set if other ranks have completed such a loop with its earlier process.
   std::optional<detail::ResultHashes> expected_result_;
   bool must_compare_all_bytes_ = false;  // Nothing but the result can show that the loop is a retry.
   std::optional<detail::ResultHashes> result_;
@@ -45,9 +47,5 @@ class RepeatedTimeoutCheck {
   std::uint64_t sequence_ = 0;
   int timeout_count_ = 0;
 };
-
-// Ends a call of run_with_recovery on the job's communicator, whose attempts gave `status`. Collective. Returns that
-// status, or kInvalidArgument if a subgroup of restarted ranks has repeated an earlier block.
-Status end_job_block(Communicator& job, const Status& status);
 
 }  // namespace rankscan::loop

@@ -1,11 +1,12 @@
 #include "rankscan/communicator.hpp"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 #include <vector>
 
-#include "base/subgroup_loop_history.hpp"
 #include "rank/communicator_state.hpp"
+#include "rank/loop_record_exchange.hpp"
 
 namespace rankscan {
 namespace {
@@ -31,18 +32,14 @@ plan::CallShape make_batch_shape(const protocol::SharedRegion& region, const Bat
 
 // A transient failure is like a fault just after the epoch began: the program's next call returns it.
 Status begin_job_epoch(Communicator& job, runtime::CommunicatorState& state) try {
-  state.get_loop_state().output_tracker->begin_epoch(job,
-                                                     state.get_epoch().get_region().get_settings().has_output_records);
+  const runtime::InternalCallScope scope(state.get_loop_state());
+  const bool has_records = state.get_epoch().get_region().get_settings().has_output_records;
+  const std::uint64_t recovery_count = job.get_recovery_count();  // The tracker may call recover() again.
+  state.get_loop_state().output_tracker->begin_epoch(job, has_records);
+  if (has_records && job.get_recovery_count() == recovery_count) runtime::prepare_restarted_subgroup_checks(job);
   return {};
 } catch (const Error& error) {
   return error.status().is_transient() ? Status() : error.status();
-}
-
-// Precedes the job's first call after a split() outside run_with_recovery. That call returns any failure.
-[[gnu::cold]] void check_block(Communicator& job, detail::LoopState& state, bool is_request) {
-  state.must_check_block = false;
-  static_cast<void>(detail::check_restarted_subgroups(job, is_request));
-  state.is_block_open = true;
 }
 
 }  // namespace
@@ -111,7 +108,6 @@ Status Communicator::recover() {
 }
 
 [[gnu::hot]] Status Communicator::run(const Call& call) {
-  if (state_->get_loop_state().must_check_block) check_block(*this, state_->get_loop_state(), /*is_request=*/false);
   protocol::PendingCall& pending = state_->start(call);
   Status status = state_->wait(pending);
   state_->release(pending);
@@ -120,7 +116,6 @@ Status Communicator::recover() {
 }
 
 [[gnu::hot]] Request Communicator::start(const Call& call, std::shared_ptr<const void> owner) {
-  if (state_->get_loop_state().must_check_block) check_block(*this, state_->get_loop_state(), /*is_request=*/true);
   return {state_, &state_->start(call), std::move(owner)};
 }
 
@@ -171,30 +166,30 @@ std::optional<Communicator> Communicator::split(int color, int key) {
   struct Choice {
     int color = 0;
     int key = 0;
-    detail::BlockFingerprint fingerprint{};
+    runtime::SplitFlags flags{};
   };
-  // Each color and key is non-zero on one rank only, so this all-reduce is an all-gather.
-  const auto merge = make_operator<Choice>("split", {},
-                                           [](const Choice& lower, const Choice& upper) noexcept {
-                                             return Choice{lower.color + upper.color, lower.key + upper.key,
-                                                           merge_fingerprints(lower.fingerprint, upper.fingerprint)};
-                                           },
-                                           {.is_exact = true});
+  // Each field is non-zero on one rank only, so this all-reduce is an all-gather.
+  const auto merge = make_operator<Choice>(
+      "split", {},
+      [](const Choice& lower, const Choice& upper) noexcept {
+        return Choice{lower.color + upper.color, lower.key + upper.key, std::max(lower.flags, upper.flags)};
+      },
+      {.is_exact = true});
   std::vector<Choice> choices(size());
-  choices[rank()] = {color, key};
   detail::LoopState& loop_state = state_->get_loop_state();
-  loop_state.is_block_open = loop_state.must_check_block = false;  // A block may have several splits.
   const bool is_job = !loop_state.is_subgroup;
-  detail::SubgroupLoopHistory& history = detail::SubgroupLoopHistory::get_instance();
-  std::vector<detail::BlockFingerprint> fingerprints;
-  if (is_job) fingerprints = history.begin_split(rank(), size());
-  for (std::size_t index = 0; index < fingerprints.size(); ++index) choices[index].fingerprint = fingerprints[index];
+  choices[rank()] = {color, key, is_job ? runtime::begin_job_split() : runtime::SplitFlags{}};
+  const runtime::InternalCallScope scope(loop_state);
   all_reduce(choices, choices, merge).throw_if_failed();
-  if (is_job) {
-    std::vector<int> colors(choices.size());
-    std::ranges::transform(choices, colors.begin(), &Choice::color);
-    std::ranges::transform(choices, fingerprints.begin(), &Choice::fingerprint);
-    loop_state.must_check_block = history.record_split(rank(), std::move(fingerprints), colors);
+  if (std::ranges::any_of(choices, [](const Choice& choice) { return choice.flags.has_unpublished_records; }))
+    runtime::publish_loop_records(*this);
+  if (loop_state.restart_recovery_count != 0) {
+    std::set<int> surviving_colors;
+    for (const Choice& choice : choices) {
+      if (!choice.flags.is_in_first_block) surviving_colors.insert(choice.color);
+    }
+    loop_state.has_restarted_subgroup |= std::ranges::any_of(
+        choices, [&](const Choice& choice) { return choice.color >= 0 && !surviving_colors.contains(choice.color); });
   }
   if (color < 0) return std::nullopt;
 

@@ -42,7 +42,11 @@ void CommunicatorState::attach() {
   CommunicatorSpec spec = epoch_ ? CommunicatorSpec{.id = spec_.id} : spec_;
   spec.has_output_records = spec_.id == 0 && (loop_state_.output_tracker->has_records() || loop_state_.unconfirmed_end);
   const bool is_recovery = epoch_ != nullptr;
-  loop_state_.is_block_open = loop_state_.must_check_block = false;
+  if (spec_.id == 0 && is_recovery) {
+    detail::SubgroupLoopHistory& history = detail::SubgroupLoopHistory::get_instance();
+    const std::lock_guard lock(history.mutex);
+    spec.has_output_records |= history.order.has_own_records();
+  }
   Attachment attachment = session_->attach(spec);
   try {
     auto epoch =
@@ -50,6 +54,9 @@ void CommunicatorState::attach() {
     loop_state_.reporter->set_shared_counts(&epoch->get_region().get_loop_signals());
     if (is_recovery) epoch_->get_engine().record_recovery();
     epoch_ = std::move(epoch);
+    subgroup_checks_ = {};
+    loop_state_.restart_recovery_count = 0;
+    loop_state_.has_restarted_subgroup = false;
     is_fault_acknowledged_ = false;
     last_sequence_before_fault_ = 0;
   } catch (const std::exception& error) {
@@ -84,7 +91,6 @@ void CommunicatorState::attach() {
   pending.argument_error_code = argument_error_code;
   if (!session_->get_subgroup_fault_flag().load(std::memory_order_relaxed))
     last_sequence_before_fault_ = epoch_->get_engine().get_call_count() + 1;
-  if (loop_state_.is_subgroup) detail::SubgroupLoopHistory::get_instance().record_subgroup_call();
   if (trace_) pending.start_time = get_monotonic_time();
   return pending;
 }
@@ -119,10 +125,22 @@ void CommunicatorState::attach() {
   if (is_fused) {
     add_to_group(pending, call);
   } else {
-    epoch_->get_engine().start(pending, call, batch);
+    start_in_engine(pending, call, batch, loop_state_.is_in_internal_call);
   }
   pending_outputs_.add_call(pending);
   return pending;
+}
+
+[[gnu::hot]] void CommunicatorState::start_in_engine(protocol::PendingCall& pending, const Call& call,
+                                                     protocol::BatchInput batch, bool is_internal) {
+  protocol::RankEngine& engine = epoch_->get_engine();
+  if (!loop_state_.is_subgroup && !is_internal) {
+    // The entry of a loop on the job has shown that all ranks are in that loop.
+    if (loop_state_.restart_recovery_count != 0 && !loop_state_.is_in_loop && call.argument_error == nullptr)
+      subgroup_checks_.start_check(engine, rank_, loop_state_.restart_recovery_count);
+    detail::SubgroupLoopHistory::record_call_start(engine.get_call_count() + 1);
+  }
+  engine.start(pending, call, batch);
 }
 
 void CommunicatorState::add_to_group(protocol::PendingCall& pending, const Call& call) {
@@ -150,7 +168,7 @@ void CommunicatorState::flush_group() {
     const Call call = fused.make_call(&fused == &group->fused_calls.back() ? Commit::kBlocking : Commit::kDeferred);
     protocol::PendingCall& pending = allocate_call(fused.get_argument_error_code());
     group->started_calls.push_back(&pending);
-    epoch_->get_engine().start(pending, call);
+    start_in_engine(pending, call, {}, /*is_internal=*/false);
   }
 }
 
@@ -177,11 +195,8 @@ bool CommunicatorState::test(protocol::PendingCall& pending) {
   if (!pending.outcome) {
     epoch_->wait_until(pending, protocol::Goal::kOutcome);
     pending.outcome = epoch_->get_engine().complete(pending);
-    if (loop_state_.is_subgroup) detail::SubgroupLoopHistory::get_instance().record_subgroup_call();
-    if (loop_state_.is_block_open && pending.outcome->ok()) {
-      loop_state_.is_block_open = false;
-      detail::SubgroupLoopHistory::get_instance().record_call_after_split();
-    }
+    if (!loop_state_.is_subgroup && pending.outcome->ok())
+      detail::SubgroupLoopHistory::record_call_success(pending.sequence, loop_state_.is_in_internal_call);
     if (progress_ != nullptr && pending.outcome->ok()) progress_->call_count.fetch_add(1, std::memory_order_relaxed);
     if (!pending.outcome->ok() || session_->get_subgroup_fault_flag().load(std::memory_order_relaxed))
       acknowledge_outcome(*pending.outcome, pending.sequence);

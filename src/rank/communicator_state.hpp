@@ -8,6 +8,7 @@
 #include "job/trace_writer.hpp"
 #include "rank/pending_outputs.hpp"
 #include "rank/rank_epoch.hpp"
+#include "rank/restarted_subgroup_check.hpp"
 #include "rank/session.hpp"
 #include "rankscan/options.hpp"
 
@@ -71,6 +72,7 @@ class CommunicatorState {
   void acknowledge_outcome(const Status& outcome, std::uint64_t sequence);
   protocol::PendingCall& allocate_call(StatusCode argument_error_code);
   protocol::PendingCall& enqueue_call(const Call& call, protocol::BatchInput batch, StatusCode argument_error_code);
+  void start_in_engine(protocol::PendingCall& pending, const Call& call, protocol::BatchInput batch, bool is_internal);
   void add_to_group(protocol::PendingCall& pending, const Call& call);
   // Starts the fused calls of the open group, if there is one.
   void flush_group();
@@ -95,6 +97,7 @@ class CommunicatorState {
   // Of the epoch's latest call that began without a subgroup's failure. Only a later call revokes that failure.
   std::uint64_t last_sequence_before_fault_ = 0;
   detail::LoopState loop_state_;
+  RestartedSubgroupChecks subgroup_checks_;
 };
 
 }  // namespace rankscan::runtime

@@ -1,54 +1,56 @@
-#include <fmt/core.h>
+#include "rank/restarted_subgroup_check.hpp"
 
 #include <algorithm>
-#include <array>
 
 #include "base/subgroup_loop_history.hpp"
-#include "rankscan/builtin_operators.hpp"
-#include "rankscan/communicator.hpp"
 
-namespace rankscan::detail {
+namespace rankscan::runtime {
 namespace {
 
-// Each report is non-zero on one rank only, so an all-reduce gathers them.
-BlockReport merge_reports(const BlockReport& lower, const BlockReport& upper) noexcept {
-  return {lower.name_hash | upper.name_hash, lower.configuration_hash | upper.configuration_hash,
-          lower.repeats_first_block || upper.repeats_first_block, lower.is_unnamed || upper.is_unnamed};
+// A conflict of some ranks is also one of all, so whether it throws does not depend on the parenthesisation.
+LoopOrderReport merge_reports(const LoopOrderReport& lower, const LoopOrderReport& upper) {
+  LoopOrderReport merged = upper.repeated_call < lower.repeated_call ? upper : lower;
+  merged.resume_position = std::max(lower.resume_position, upper.resume_position);
+  if (merged.repeated_call < merged.resume_position) {
+    throw Error(detail::make_sequence_error(static_cast<int>(merged.rank),
+                                            "of the job was restarted with all ranks of its subgroup, and may have "
+                                            "repeated earlier step loops while other ranks ran later ones"));
+  }
+  return merged;
+}
+
+detail::PerLoopHash<LoopOrderReport> make_reports(int rank, std::uint64_t restart_recovery_count) {
+  detail::SubgroupLoopHistory& history = detail::SubgroupLoopHistory::get_instance();
+  const std::lock_guard lock(history.mutex);
+  detail::PerLoopHash<LoopOrderReport> reports;
+  for (std::size_t kind = 0; kind < reports.size(); ++kind) {
+    const detail::JobCallId position =
+        history.order.get_positions(kind).get_resume_position(history.get_retry_position());
+    // The restarted ranks have taken part in each call since their restart, so it cannot have left them behind.
+    reports[kind] = {history.order.get_repeated_call(kind, history.get_job_calls()), rank,
+                     position.recovery_count < restart_recovery_count ? position : detail::JobCallId{}};
+  }
+  return reports;
 }
 
 }  // namespace
 
-Status make_sequence_error(int restarted_rank, std::string_view cause) {
-  return {
-      StatusCode::kInvalidArgument,
-      fmt::format("rank {} {}; give each loop its own output.identity, and let a restarted rank omit finished loops",
-                  restarted_rank, cause)};
+void RestartedSubgroupChecks::start_check(protocol::RankEngine& engine, int rank,
+                                          std::uint64_t restart_recovery_count) {
+  // A call may run in an exit handler.
+  static const auto& operation =
+      *new auto(make_operator("rankscan-subgroup-loop-order", LoopOrderReport{}, &merge_reports, {.is_exact = true}));
+  while (!checks_.empty() && checks_.front().pending.stage == protocol::CallStage::kFinished) {
+    if (checks_.front().pending.holder != nullptr) *checks_.front().pending.holder = nullptr;
+    checks_.pop_front();
+  }
+  Check& check = checks_.emplace_back();
+  check.reports = make_reports(rank, restart_recovery_count);
+  engine.queue_precondition(check.pending, {.collective = Collective::kAllReduce,
+                                            .commit = Commit::kDeferred,
+                                            .count = check.reports.size(),
+                                            .input = check.reports.data(),
+                                            .operation = operation.get_view()});
 }
 
-Status check_restarted_subgroups(Communicator& job, bool is_request) {
-  SubgroupLoopHistory& history = SubgroupLoopHistory::get_instance();
-  std::unique_lock lock(history.mutex);
-  if (!history.blocks.has_restarted_subgroup()) return {};
-  const BlockHistory blocks = history.blocks;
-  lock.unlock();
-  const auto abandon_check = [&] {
-    if (is_request) history.has_blocked_request.store(true, std::memory_order_relaxed);
-    return Status();
-  };
-
-  std::vector<BlockReport> reports(job.size());
-  reports[job.rank()] = blocks.make_report();
-  const auto operation = make_operator("block-reports", BlockReport{}, &merge_reports, {.is_exact = true});
-  if (!job.all_reduce(reports, reports, operation).ok()) return abandon_check();
-  const auto report = std::ranges::find_if(reports, std::bind_front(&BlockHistory::is_earlier_block, &blocks));
-  std::array<std::int64_t, 1> rank{report - reports.begin()};
-  if (!job.all_reduce(rank, rank, make_min_operator<std::int64_t>()).ok()) return abandon_check();
-  if (rank[0] == job.size()) return {};
-  Status error = make_sequence_error(static_cast<int>(rank[0]),
-                                     "of the job was restarted with all ranks of its subgroup, and may have repeated "
-                                     "earlier step loops while other ranks ran later ones");
-  static_cast<void>(job.fail_call(error));  // Later calls fail too.
-  return error;
-}
-
-}  // namespace rankscan::detail
+}  // namespace rankscan::runtime

@@ -34,6 +34,11 @@ RankEngine::RankEngine(const SharedRegion& region, int rank, Platform& platform,
   advance(0);
 }
 
+void RankEngine::queue_precondition(PendingCall& pending, const Call& call) {
+  pending.reset(call, {}, call_count_ + 1);
+  if (!failure_.is_failed()) calls_.push_call(pending);
+}
+
 [[gnu::hot]] bool RankEngine::poll(PendingCall& pending, Goal goal) {
   if (failure_.is_failed()) return true;
   if (goal == Goal::kTurn) {

@@ -29,6 +29,9 @@ class RankEngine {
   // Resets `pending`, queues the call, and advances as far as possible. Calls begin and finish in order, and only
   // batches overlap each other.
   void start(PendingCall& pending, const Call& call, BatchInput batch = {});
+  // Queues a deferred call that belongs to the next call of start(): it has the same sequence number, and its failure
+  // fails that call. The caller keeps `pending` until CallStage::kFinished, and then clears its holder.
+  void queue_precondition(PendingCall& pending, const Call& call);
 
   // Advances all queued calls. Returns true once `pending` has reached `goal` or has failed.
   bool poll(PendingCall& pending, Goal goal);
