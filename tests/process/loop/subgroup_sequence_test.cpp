@@ -602,10 +602,8 @@ TEST_F(RestartedSubgroup, RecoversIfARequestOfTheJobOverlapsACallOfASubgroup) {
   });
 }
 
-using KnownIssueRestartedSubgroup = RestartedSubgroup;
-
 // See journal/slow-subgroup-disabled-the-check.md.
-TEST_F(KnownIssueRestartedSubgroup, IsRefusedIfOnlyALeaderCallsASubgroupAfterTheInterruptedCheck) {
+TEST_F(RestartedSubgroup, IsRefusedIfOnlyALeaderCallsASubgroupAfterTheInterruptedCheck) {
   const Records records = run_on_ranks(kOptions, [&](Communicator& job) {
     bool must_time_out = job.get_recovery_count() > 0;
     std::array<std::uint64_t, 1> total{};
@@ -631,8 +629,10 @@ TEST_F(KnownIssueRestartedSubgroup, IsRefusedIfOnlyALeaderCallsASubgroupAfterThe
     print_record(status.ok() ? "total " + std::to_string(total[0]) : status.message());
   });
   if (is_rank_process()) return;
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(records.at(0).at(0), "total 5"), "total 5");
+  EXPECT_THAT(records.at(0).at(0), HasSubstr("with all ranks of its subgroup"));
 }
+
+using KnownIssueRestartedSubgroup = RestartedSubgroup;
 
 // The survivors see the same as in IsRefusedAfterItsFirstDayIfEachSubgroupHasItsOwnSettings.
 TEST_F(KnownIssueRestartedSubgroup, MayUseAnIdentityOfAnotherPipelineStageAfterItsFirstDay) {
@@ -643,7 +643,7 @@ TEST_F(KnownIssueRestartedSubgroup, MayUseAnIdentityOfAnotherPipelineStageAfterI
 }
 
 // See journal/restarted-subgroup-repeats-a-day.md.
-TEST_F(KnownIssueRestartedSubgroup, IsRefusedIfACallOfTheJobPrecedesItsLoop) {
+TEST_F(RestartedSubgroup, IsRefusedIfACallOfTheJobPrecedesItsLoop) {
   const Records records = run_on_ranks(kOptions, [&](Communicator& job) {
     const std::uint64_t last_day = job.get_recovery_count() == 0 ? 2 : 1;
     for (std::uint64_t day = 1; day <= last_day; ++day) {
@@ -659,7 +659,7 @@ TEST_F(KnownIssueRestartedSubgroup, IsRefusedIfACallOfTheJobPrecedesItsLoop) {
     }
   });
   if (is_rank_process()) return;
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(records.at(2), testing::Not(testing::ElementsAre("day 1", "day 1"))), "day 1");
+  for (int rank = 0; rank < 3; ++rank) EXPECT_THAT(records.at(rank), testing::ElementsAre("day 1"));
 }
 
 // The carry has an empty std::optional, whose payload differs between attempts.
