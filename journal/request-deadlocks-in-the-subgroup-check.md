@@ -15,3 +15,5 @@ and so each survivor's whole history; I did not build it.
 A [later fix](slow-subgroup-disabled-the-check.md) limits that to unequal orders of calls.
 
 **Tests.** `RestartedSubgroup.RecoversIfARequestOfTheJobOverlapsACallOfASubgroup`.
+
+[A later design](order-of-subgroup-loops.md) replaced this fix: no request waits for the check. `SubgroupLoopOrder.AnOverlappedRequestDoesNotWaitForTheCheck` shows it.

@@ -49,4 +49,6 @@ in general which results that call uses. The repetition is missed in these cases
 | Unnamed days have equal results on the survivors, and the fault precedes the second split | [It equals a retry](only-unnamed-loop-refused.md) |
 | A second fault hits the added calls | Retrying the block instead would never end if its ranks leave it further apart than the timeout |
 
-**Tests.** `RestartedSubgroup.*` and `SubgroupSequence.ASubgroupWhoseRanksAllRestartDoesNotRepeatAnEarlierDay`. `KnownIssueRestartedSubgroup.IsRefusedIfACallOfTheJobPrecedesItsLoop` shows the first remaining case.
+**Tests.** `RestartedSubgroup.*` and `SubgroupSequence.ASubgroupWhoseRanksAllRestartDoesNotRepeatAnEarlierDay`.
+
+[A later design](order-of-subgroup-loops.md) replaced both versions, and lists the cases that remain today.

@@ -13,12 +13,9 @@ subgroup of the next `split()` differ in that count.
 **Failed attempt.** I first compared which members had waited in the check. In a deadlock all have: the timeout releases the first member, the
 subgroup's call completes, and the second reaches the check too.
 
-**Open.** With unequal orders the retry is still unchecked. If the orders differ only within a subgroup that the retry does not create by a `split()`
-of the job, every attempt times out. Neither case has a test.
-
 **Cost.** Two relaxed loads for each call of a subgroup.
 
 **Tests.** `RestartedSubgroup.IsRefusedAfterAFailureHasInterruptedTheCheckOfARequest`.
 
-**Open.** An independent model tester of that fix made the counts unequal without different orders: only each subgroup's first rank made the call, or a member was killed again and counted from 0.
-Two days were summed. No fix was tried; never omitting the check would restore the endless timeouts. `KnownIssueRestartedSubgroup.IsRefusedIfOnlyALeader*` shows the first form.
+**Its gap.** An independent model tester of that fix made the counts unequal without different orders: only each subgroup's first rank made the call, or a member was killed again and counted from 0.
+Two days were summed. [A later design](order-of-subgroup-loops.md) never omits the check. `RestartedSubgroup.IsRefusedIfOnlyALeader*` shows the first form.
