@@ -2,10 +2,10 @@
 
 #include <fmt/format.h>
 #include <poll.h>
-#include <xxhash.h>
 
 #include <set>
 
+#include "agent/rank_process.hpp"
 #include "job/environment.hpp"
 #include "system/clock.hpp"
 #include "system/cpu_quota.hpp"
@@ -97,7 +97,10 @@ Agent::Agent(AgentOptions options)
                [this](int job_rank, const job::RankMessage& message) {
                  std::visit([&](const auto& body) { on_message(job_rank, body); }, message);
                },
-               [this](int job_rank, pid_t process) { on_disconnect(job_rank, process); }}),
+               [this](int job_rank, pid_t process) { on_disconnect(job_rank, process); },
+               [this](pid_t process) {
+                 return !is_foreign() && should_record_exit(process, core_.get_job().list_job_ranks().size());
+               }}),
       socket_(options_, {[this](std::uint64_t epoch_id) { return find_receiver(epoch_id); },
                          [this](const auto& source, const auto& message) { on_control_message(source, message); }}),
       resources_{options_, server_, assign_host_cores(get_allowed_cores(), options_.local_rank_count)},
@@ -209,11 +212,7 @@ void Agent::on_message(int job_rank, const job::Hello& hello) {
 
 std::optional<protocol::RankProcess> Agent::identify_program(int job_rank, const job::Hello& hello) const {
   const pid_t process = server_.get_process(job_rank).value_or(0);
-  const std::string input = read_input_paths(process, hello.initial_input_path);
-  const std::string command = read_command_line(process);  // Read last: if it is not empty, `input` is valid.
-  if (command.empty()) return std::nullopt;
-  return protocol::RankProcess{process, XXH3_64bits(command.data(), command.size()),
-                               XXH3_64bits(input.data(), input.size())};
+  return describe_rank_process(process, hello, server_.get_previous_exit(job_rank));
 }
 
 // The host's cores are those of its ranks together. Ranks that their launcher has bound keep their binding.

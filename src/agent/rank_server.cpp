@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 #include <sys/epoll.h>
 #include <sys/socket.h>
-#include <sys/syscall.h>
 
 #include <algorithm>
 #include <cerrno>
@@ -66,7 +65,7 @@ void RankServer::accept_connections() {
 
 // A forked child of the rank keeps the connection open. Before Linux 5.3, only the connection's end shows an exit.
 void RankServer::watch_exit(Connection& connection) {
-  connection.exit_notifier = FileDescriptor(static_cast<int>(::syscall(SYS_pidfd_open, connection.process, 0)));
+  connection.exit_notifier = open_process_descriptor(connection.process);
   if (connection.exit_notifier.is_open()) {
     watch_descriptor(poller_.get(), connection.exit_notifier.get());
   } else if (errno == ESRCH) {
@@ -118,6 +117,10 @@ bool RankServer::admit(Connection& connection, const std::optional<job::RankMess
   }
   connection.job_rank = hello->job_rank;
   sockets_by_rank_[hello->job_rank] = connection.socket.get();
+  FileDescriptor& descriptor = process_descriptors_[hello->job_rank];
+  connection.previous_exit = find_reaped_exit(std::exchange(descriptor, {}));
+  if (handlers_.should_record_exit && handlers_.should_record_exit(connection.process))
+    descriptor = open_process_descriptor(connection.process);
   return true;
 }
 

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "job/rank_messages.hpp"
+#include "system/process_info.hpp"
 #include "system/unix_socket.hpp"
 
 namespace rankscan::agent {
@@ -15,6 +16,7 @@ class RankServer {
     std::function<bool(int job_rank, pid_t process)> is_rank_process;
     std::function<void(int job_rank, const job::RankMessage& message)> on_message;  // The first is an accepted Hello.
     std::function<void(int job_rank, pid_t process)> on_disconnect;
+    std::function<bool(pid_t process)> should_record_exit;  // For get_previous_exit.
   };
 
   RankServer(FileDescriptor listener, Handlers handlers);
@@ -30,6 +32,10 @@ class RankServer {
   void send_reply(int job_rank, const job::AttachReply& reply, std::span<const int> descriptors = {});
 
   [[nodiscard]] std::optional<pid_t> get_process(int job_rank) const;
+  // Of the process that made the previous connection of a connected rank. Nullopt if that is unknown, or still runs.
+  [[nodiscard]] std::optional<ProcessExit> get_previous_exit(int job_rank) const {
+    return connections_.at(sockets_by_rank_.at(job_rank)).previous_exit;
+  }
   [[nodiscard]] bool has_connections() const { return !connections_.empty(); }
 
  private:
@@ -38,6 +44,7 @@ class RankServer {
     pid_t process = 0;
     std::optional<int> job_rank;   // From the Hello.
     FileDescriptor exit_notifier;  // Readable once `process` has exited. Closed if a launcher reports that.
+    std::optional<ProcessExit> previous_exit;
   };
 
   void accept_connections();
@@ -52,6 +59,7 @@ class RankServer {
   Handlers handlers_;
   std::map<int, Connection> connections_;  // By socket.
   std::map<int, int> sockets_by_rank_;
+  std::map<int, FileDescriptor> process_descriptors_;  // Of each job rank's latest connection, which they outlive.
   // The last connection to end stays open until the agent exits, so that its rank can wait for that.
   FileDescriptor last_socket_;
 };

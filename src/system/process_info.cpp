@@ -2,7 +2,9 @@
 
 #include <fmt/format.h>
 #include <sched.h>
+#include <sys/ioctl.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -66,6 +68,12 @@ ProcessStatus read_status_file(const std::string& path) {
 }
 
 ProcessStatus read_process_status(pid_t process) { return read_status_file(fmt::format("/proc/{}/stat", process)); }
+
+std::string read_process_file(pid_t process, std::string_view name) {
+  std::ostringstream text;
+  text << std::ifstream(fmt::format("/proc/{}/{}", process, name)).rdbuf();
+  return std::move(text).str();
+}
 
 // A tracer that is still attaching has a thread that runs, or whose SIGSTOP is pending.
 bool are_all_threads_in_tracing_stop(pid_t process) {
@@ -135,11 +143,28 @@ bool has_runnable_thread(pid_t process) {
   return false;
 }
 
-std::string read_command_line(pid_t process) {
-  std::ostringstream text;
-  text << std::ifstream(fmt::format("/proc/{}/cmdline", process)).rdbuf();
-  return std::move(text).str();
+FileDescriptor open_process_descriptor(pid_t process) {
+  return FileDescriptor(static_cast<int>(::syscall(SYS_pidfd_open, process, 0)));
 }
+
+// The headers of earlier kernels lack these definitions of <linux/pidfd.h>.
+std::optional<ProcessExit> find_reaped_exit(const FileDescriptor& descriptor) {
+  constexpr std::uint64_t kExitMask = 8;  // PIDFD_INFO_EXIT
+  struct ProcessInfo {                    // The first version of pidfd_info.
+    std::uint64_t mask = kExitMask;
+    std::array<std::uint32_t, 13> identifiers{};
+    std::int32_t wait_status = 0;
+  } info;
+  constexpr unsigned long kGetInfoRequest = _IOWR(0xFF, 11, ProcessInfo);  // PIDFD_GET_INFO
+  if (::ioctl(descriptor.get(), kGetInfoRequest, &info) != 0 || (info.mask & kExitMask) == 0) return std::nullopt;
+  return decode_wait_status(info.wait_status);
+}
+
+std::string read_command_line(pid_t process) { return read_process_file(process, "cmdline"); }
+
+std::string read_environment(pid_t process) { return read_process_file(process, "environ"); }
+
+pid_t read_parent_process(pid_t process) { return read_process_status(process).parent; }
 
 const std::string& get_initial_input_path() {
   std::error_code error;

@@ -9,6 +9,8 @@
 #include <string_view>
 #include <vector>
 
+#include "system/file_descriptor.hpp"
+
 namespace rankscan {
 
 inline constexpr int kSignalStatusOffset = 128;
@@ -28,8 +30,17 @@ std::optional<ProcessExit> find_failed_exit(pid_t process);
 // uninterruptible system call can prevent that for any time. The status is 0 if the kernel does not reveal it.
 std::optional<ProcessExit> find_pending_exit(pid_t process);
 
+// See pidfd_open(2). On failure the result is closed, and errno is set.
+FileDescriptor open_process_descriptor(pid_t process);
+// The exit of a process that any parent has reaped. Returns nullopt before Linux 6.15, or if `descriptor` is closed.
+std::optional<ProcessExit> find_reaped_exit(const FileDescriptor& descriptor);
+
 // The arguments, each followed by a null character. Empty if the process has exited.
 std::string read_command_line(pid_t process);
+// The NAME=VALUE entries with which the program was started, in the same form.
+std::string read_environment(pid_t process);
+// 0 if the parent is in another PID namespace, or `process` is gone.
+pid_t read_parent_process(pid_t process);
 
 // Under `rankscan run`, the path of standard input when this library was loaded. The program may since have reused its
 // descriptor.

@@ -42,8 +42,8 @@ std::optional<TerminationReason> compare_programs(const ResponseList& responses,
   // A silent host may show that the repeated runs are retries.
   if (!have_all_responded || !programs.are_ambiguous()) return std::nullopt;
   return TerminationReason{
-      "a rank was restarted, and it is unknown whether the ranks run different programs of their script, because it "
-      "repeats a command line; give each run its own arguments",
+      "after a fault, it is unknown whether the ranks run different programs of their script, because it repeats a "
+      "command line; give each run its own arguments, and retry only after a failure, with an unchanged environment",
       EXIT_FAILURE};
 }
 

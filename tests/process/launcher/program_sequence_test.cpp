@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <array>
 #include <csignal>
+#include <cstring>
 #include <memory>
 
 #include "job_output.hpp"
@@ -14,20 +15,31 @@ namespace {
 using testing::HasSubstr;
 
 // `script` calls the program as "$0". `set_fault NAME=VALUE` passes RECOVERING_RANK_NAME to the following runs in a
-// file, so that their environment is unchanged. `set_fault` alone removes it.
-ProcessResult run_script(const std::string& options, const std::string& script) {
+// file, so that their environment is unchanged. `set_fault` alone removes it. `setup` precedes the launcher.
+ProcessResult run_script(const std::string& options, const std::string& script, const std::string& setup = "true") {
   const TemporaryDirectory directory;
   const std::string prologue = R"(export RECOVERING_RANK_VARIABLE_FILE="$1/$RANKSCAN_RANK"
       set_fault() { echo "RECOVERING_RANK_$1" >"$RECOVERING_RANK_VARIABLE_FILE"; }
       )";
-  return run_rankscan("run -n 3 --timeout 30s " + options + " --",
-                      {"sh", "-c", prologue + script, get_program_path("recovering_rank"), directory.get_path()});
+  std::vector<std::string> command =
+      make_rankscan_command("run -n 3 --timeout 30s " + options + " --",
+                            {"sh", "-c", prologue + script, get_program_path("recovering_rank"), directory.get_path()});
+  command.insert(command.begin(), {"sh", "-c", setup + R"( && exec "$@")", "sh"});
+  return Subprocess(command).wait();
 }
 
 void expect_refusal(const ProcessResult& result) {
   EXPECT_EQ(result.exit_status, 1) << result;
   EXPECT_THAT(result.standard_output, HasSubstr("the ranks run different programs of their script"));
 }
+
+void expect_two_runs(const ProcessResult& result) {
+  EXPECT_EQ(result.exit_status, 0) << result;
+  EXPECT_EQ(find_matches(result.standard_output, "finished recoveries").size(), 6U) << result;
+}
+
+// The agent has no descriptors left to watch exits, and so acts as before Linux 6.15.
+constexpr const char* kHideExitStatuses = "ulimit -n 70";
 
 using ProgramSequence = testing::TestWithParam<std::string>;
 
@@ -188,7 +200,86 @@ TEST_P(ProgramSequence, AProcessThatDiesBeforeTheAgentReadsItsRequestIsNoProgram
   EXPECT_EQ(find_matches(result.standard_output, "finished recoveries").size(), 3U) << result;
 }
 
+// Bash changes SHLVL and _ when it replaces itself.
+TEST_P(ProgramSequence, BashMayReplaceItselfWithTheRetry) {
+  expect_finished(run_script(GetParam(), R"(exec bash -c '"$@" || exec "$@"' bash "$0" fault=kill victim=1)"), 3, 1);
+}
+
+TEST_P(ProgramSequence, OneRankMayChangeItsArgumentsWhileTheOthersRepeatTheirs) {
+  const std::string script = R"(for day in 1 2; do "$0" unused=$((RANKSCAN_RANK == 0 ? day : 0)) || exit; done)";
+  expect_two_runs(run_script(GetParam(), script));
+  expect_two_runs(run_script(GetParam(), script, kHideExitStatuses));
+}
+
+TEST_P(ProgramSequence, AllRanksMayContinueAfterOneHasExitedWithAnError) {
+  expect_two_runs(run_script(GetParam(), R"([ "$RANKSCAN_RANK" != 1 ] || set_fault FINAL_FAULT=exit
+      DAY=1 "$0" unused=$RANKSCAN_RANK; set_fault; DAY=2 "$0" unused=$RANKSCAN_RANK)"));
+}
+
+TEST_P(ProgramSequence, AScriptMayRetryItsProgramIfExitStatusesAreUnknown) {
+  const std::string program = R"("$0" fault=kill victim=1 recover=0)";
+  expect_finished(run_script(GetParam(), program + " || " + program, kHideExitStatuses), 3, 1);
+}
+
+TEST_P(ProgramSequence, ARestartedRankJoinsNoSecondRunIfExitStatusesAreUnknown) {
+  expect_refusal(run_script(GetParam() + " --max-restarts 1",
+                            R"("$0" victim=1 faults=2 && set_fault FAULT=kill && "$0" victim=1 faults=2)",
+                            kHideExitStatuses));
+}
+
+TEST_P(ProgramSequence, AScriptMayRetryAProgramWithItsOwnArguments) {
+  const std::string program = R"("$0" fault=kill victim=1 unused=$RANKSCAN_RANK)";
+  expect_finished(run_script(GetParam(), program + " || " + program), 3, 1);
+}
+
 INSTANTIATE_TEST_SUITE_P(Hosts, ProgramSequence, testing::Values("", "--virtual-nodes 3"),
+                         [](const auto& test) { return test.param.empty() ? "One" : "Three"; });
+
+// These need the exit statuses of the scripts' processes.
+class ScriptExitStatus : public ProgramSequence {
+ protected:
+  void SetUp() override {
+    if (::strverscmp(read_file("/proc/sys/kernel/osrelease").c_str(), "6.15") < 0)
+      GTEST_SKIP() << "not applicable: the kernel does not keep the exit status of a reaped process";
+  }
+};
+
+// Rank 1 has a fault of `kind` after closing the communicator of its first run. `body` runs for two values of $day.
+ProcessResult fail_after_last_call(const std::string& options, const std::string& kind, const std::string& body,
+                                   const std::string& setup = "true") {
+  return run_script(options,
+                    R"([ "$RANKSCAN_RANK" != 1 ] || set_fault FINAL_FAULT=)" + kind + "; for day in 1 2; do " + body +
+                        " || exit; done",
+                    setup);
+}
+
+void expect_refusal_after_first_run(const ProcessResult& result) {
+  expect_refusal(result);
+  EXPECT_EQ(find_matches(result.standard_output, "finished recoveries").size(), 3U) << result;
+}
+
+TEST_P(ScriptExitStatus, ARetryAfterTheLastCallJoinsNoSecondRun) {
+  for (const char* kind : {"kill", "exit"}) {
+    for (const std::string run : {R"("$0")", R"(DAY=$day "$0")", R"("$0" unused=$day)"}) {
+      SCOPED_TRACE(kind + (" " + run));
+      expect_refusal_after_first_run(fail_after_last_call(GetParam(), kind, "run() { " + run + "; }; run || run"));
+    }
+  }
+}
+
+TEST_P(ScriptExitStatus, ARetryWithOtherArgumentsAfterAKillJoinsNoSecondRun) {
+  expect_refusal_after_first_run(
+      fail_after_last_call(GetParam(), "kill", R"("$0" unused=$day || "$0" unused=resume$day)"));
+}
+
+TEST_P(ScriptExitStatus, OneRankMayUseAProcessForEachConnection) {
+  for (const std::string runs : {R"("$0" && "$0")", R"("$0" unused=1 && "$0" unused=2)"}) {
+    expect_two_runs(
+        run_script(GetParam(), R"([ "$RANKSCAN_RANK" = 0 ] || exec "$0" connections=2 recover=0; )" + runs));
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Hosts, ScriptExitStatus, testing::Values("", "--virtual-nodes 3"),
                          [](const auto& test) { return test.param.empty() ? "One" : "Three"; });
 
 // Each rank is a host of its own. The next program of rank 2 starts a new agent, which has counted no earlier one.

@@ -1,0 +1,107 @@
+#include "protocol/membership/rank_programs.hpp"
+
+namespace rankscan::protocol {
+namespace {
+
+// The ranks of an epoch were in one run. Without a fault, each rank's next connection belongs to the others' next one.
+bool may_be_in_different_runs(const RankPrograms& programs) {
+  const bool has_fault = programs.has_flag(RankPrograms::kNewRank | RankPrograms::kRecovering |
+                                           RankPrograms::kAfterFailure | RankPrograms::kAfterSignal);
+  return (has_fault && programs.index == RankPrograms::kUnequal) ||
+         (programs.has_flag(RankPrograms::kNewRank) && programs.has_flag(RankPrograms::kLaterRun)) ||
+         // A script may repeat the work of the killed process with another Invocation.
+         (programs.has_flag(RankPrograms::kAfterSignal) && programs.has_flag(RankPrograms::kAfterSuccess));
+}
+
+}  // namespace
+
+void RankPrograms::merge(const RankPrograms& other) {
+  if (index != other.index) index = kUnequal;
+  if (command_hash != other.command_hash) command_hash = kUnequal;
+  if (input_hash != other.input_hash) input_hash = kUnequal;
+  flags |= other.flags;
+}
+
+bool RankPrograms::are_mixed() const {
+  const bool may_have_left_run = index == kUnequal && has_flag(kAfterUnknownExit) && has_flag(kReconnecting);
+  return (may_be_in_different_runs(*this) || may_have_left_run) &&
+         (command_hash == kUnequal || (has_flag(kRepeatedCommand) && input_hash == kUnequal));
+}
+
+// If all ranks that are not new have an assumed retry, it may be a second run.
+bool RankPrograms::are_ambiguous() const {
+  return may_be_in_different_runs(*this) && (has_flag(kRepeatedRun) || (has_flag(kLaterRun) && !has_flag(kKnownRun)));
+}
+
+void ProgramHistory::record_connection(const RankProcess& process) {
+  if (process_ && process_->process_id == process.process_id) {
+    is_reconnecting_ = is_healthy_;
+    return;
+  }
+  if (process_) {
+    const std::uint16_t exit_flag = get_exit_flag(process.previous_exit);
+    exit_flags_ |= exit_flag;
+    if (exit_flag == RankPrograms::kAfterSuccess || process.invocation != process_->invocation) {
+      earlier_runs_[process_->invocation.command_hash].insert(process_->invocation.input_hash);
+      ++ended_run_count_;
+      has_assumed_retry_ = false;
+    } else if (exit_flag == RankPrograms::kAfterUnknownExit) {
+      has_assumed_retry_ = true;
+    }
+    is_healthy_ = is_reconnecting_ = is_process_lost_ = false;
+  } else {
+    *this = {};
+  }
+  process_ = process;
+}
+
+std::uint16_t ProgramHistory::get_exit_flag(ExitKind kind) const {
+  if (kind == ExitKind::kSuccess) return RankPrograms::kAfterSuccess;
+  if (kind == ExitKind::kSignal) return RankPrograms::kAfterSignal;
+  return kind == ExitKind::kUnknown && is_healthy_ && !has_failed_call_ ? RankPrograms::kAfterUnknownExit
+                                                                        : RankPrograms::kAfterFailure;
+}
+
+void ProgramHistory::record_epoch() {
+  has_had_epoch_ = is_healthy_ = true;
+  is_reconnecting_ = is_process_lost_ = has_failed_call_ = false;
+  ended_run_count_ = 0;
+  exit_flags_ = 0;
+}
+
+void ProgramHistory::record_outcome(StatusCode code) {
+  has_failed_call_ = code != StatusCode::kOk;
+  if (!has_failed_call_) {
+    is_healthy_ = true;
+  } else if (Status(code, "").is_transient()) {
+    is_restart_unreported_ = false;
+    record_fault();
+  }
+}
+
+bool ProgramHistory::is_restarted() const {
+  return !has_had_epoch_ || is_process_lost_ || is_restart_unreported_ ||
+         (exit_flags_ & ~RankPrograms::kAfterSuccess) != 0;
+}
+
+RankPrograms ProgramHistory::get_programs() const {
+  const Invocation invocation = process_.value_or(RankProcess{}).invocation;
+  RankPrograms programs{.index = ended_run_count_,
+                        .command_hash = invocation.command_hash,
+                        .input_hash = invocation.input_hash,
+                        .flags = exit_flags_};
+  if (has_had_epoch_) {
+    if (exit_flags_ == 0) programs.flags |= is_reconnecting_ ? RankPrograms::kReconnecting : RankPrograms::kRecovering;
+    if (has_assumed_retry_ || !earlier_runs_.empty()) programs.flags |= RankPrograms::kLaterRun;
+    if (!has_assumed_retry_) programs.flags |= RankPrograms::kKnownRun;
+  } else {
+    programs.flags |= RankPrograms::kNewRank;
+  }
+  if (const auto runs = earlier_runs_.find(invocation.command_hash); runs != earlier_runs_.end()) {
+    programs.flags |= RankPrograms::kRepeatedCommand;
+    if (runs->second.contains(invocation.input_hash)) programs.flags |= RankPrograms::kRepeatedRun;
+  }
+  return programs;
+}
+
+}  // namespace rankscan::protocol
