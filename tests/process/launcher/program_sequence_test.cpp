@@ -113,12 +113,14 @@ TEST_P(ProgramSequence, ARestartedRankJoinsNoSecondRunAfterAFailedSubgroupCallIn
 }
 
 // The first run exits with status 1 after the failed call that `scope` selects. Rank 1 is killed in the retry.
-ProcessResult restart_in_retry(const std::string& options, const std::string& scope) {
+ProcessResult restart_in_retry(const std::string& options, const std::string& scope,
+                               const std::string& setup = "true") {
   return run_script(options + " --max-restarts 1", R"(
       set_fault FAILED_CALL=)" + scope + R"(
       [ "$RANKSCAN_RESTART_COUNT" != 0 ] || "$0" fault=kill victim=1 faults=2
       set_fault
-      exec "$0" fault=kill victim=1 faults=2)");
+      exec "$0" fault=kill victim=1 faults=2)",
+                    setup);
 }
 
 TEST_P(ProgramSequence, ARestartedRankJoinsTheRetryAfterAWaitForAnEarlierRequest) {
@@ -200,6 +202,22 @@ TEST_P(ProgramSequence, AProcessThatDiesBeforeTheAgentReadsItsRequestIsNoProgram
   EXPECT_EQ(find_matches(result.standard_output, "finished recoveries").size(), 3U) << result;
 }
 
+TEST_P(ProgramSequence, ARankThatContinuesWithAnotherEnvironmentJoinsNoRecoveryOfTheFirstRun) {
+  const ProcessResult result =
+      run_script(GetParam(), R"(DAY=1 "$0" fault=kill victim=1 || DAY=2 "$0" fault=kill victim=1)");
+  expect_refusal(result);
+  EXPECT_THAT(result.standard_output, testing::Not(HasSubstr("finished recoveries")));
+}
+
+TEST_P(ProgramSequence, ARestartedRankJoinsNoSecondRunAfterAnIgnoredFailure) {
+  const ProcessResult result = run_script(GetParam() + " --max-restarts 1", R"(
+      [ "$RANKSCAN_RESTART_COUNT" = 0 ] || DAY=1 exec "$0" fault=kill victim=1 faults=2
+      DAY=1 RECOVERING_RANK_FAILED_CALL=job "$0" fault=kill victim=1 faults=2
+      DAY=2 exec "$0" fault=kill victim=1 faults=2)");
+  expect_refusal(result);
+  EXPECT_THAT(result.standard_output, testing::Not(HasSubstr("finished recoveries")));
+}
+
 // Bash changes SHLVL and _ when it replaces itself.
 TEST_P(ProgramSequence, BashMayReplaceItselfWithTheRetry) {
   expect_finished(run_script(GetParam(), R"(exec bash -c '"$@" || exec "$@"' bash "$0" fault=kill victim=1)"), 3, 1);
@@ -272,6 +290,10 @@ TEST_P(ScriptExitStatus, ARetryWithOtherArgumentsAfterAKillJoinsNoSecondRun) {
       fail_after_last_call(GetParam(), "kill", R"("$0" unused=$day || "$0" unused=resume$day)"));
 }
 
+TEST_P(ScriptExitStatus, ARestartedRankJoinsTheRetryAfterAnAgreedFailure) {
+  expect_finished(restart_in_retry(GetParam(), "agreed"), 3, 2);
+}
+
 TEST_P(ScriptExitStatus, OneRankMayUseAProcessForEachConnection) {
   for (const std::string runs : {R"("$0" && "$0")", R"("$0" unused=1 && "$0" unused=2)"}) {
     expect_two_runs(
@@ -320,16 +342,17 @@ TEST(KnownIssueProgramSequence, AProgramThatFailsBeforeConnectIsNotReplacedByThe
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(success_count, 0U), "success_count");
 }
 
-// Nothing distinguishes the second run from a retry that exports its attempt number.
-TEST(KnownIssueProgramSequence, ARankThatContinuesWithAnotherEnvironmentJoinsNoRecoveryOfTheFirstRun) {
-  const ProcessResult result = run_script("", R"(DAY=1 "$0" fault=kill victim=1 || DAY=2 "$0" fault=kill victim=1)");
+// The second run stands for one with other file contents. Nothing distinguishes it from a retry.
+TEST(KnownIssueProgramSequence, ARankThatContinuesWithOtherFileContentsJoinsNoRecoveryOfTheFirstRun) {
+  const ProcessResult result = run_script("", R"(input="$1/input$RANKSCAN_RANK"
+      for day in 1 2; do echo $day >"$input"; "$0" fault=kill victim=1 <"$input" && exit; done)");
   ASSERT_TRUE(result.exit_status == 0 || result.exit_status == 1) << result;
   const std::size_t success_count = find_matches(result.standard_output, "finished recoveries").size();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(success_count, 0U), "success_count");
 }
 
-// Rank 1 fails after the last call of day 1. Nothing distinguishes its retry from day 2.
-TEST(KnownIssueProgramSequence, ARetryAfterTheLastCallJoinsNoSecondRun) {
+// The script of rank 1 repeats day 1, although its process has succeeded. Nothing distinguishes that from day 2.
+TEST(KnownIssueProgramSequence, ARetryOfASuccessfulProcessJoinsNoSecondRun) {
   const ProcessResult result = run_script("", R"(
       if DAY=1 "$0" && [ "$RANKSCAN_RANK" != 1 ]; then DAY=2 "$0"; else DAY=1 "$0"; fi)");
   const std::size_t success_count = find_matches(result.standard_output, "finished recoveries").size();
@@ -337,24 +360,39 @@ TEST(KnownIssueProgramSequence, ARetryAfterTheLastCallJoinsNoSecondRun) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(success_count, 3U), "success_count");
 }
 
+TEST(KnownIssueProgramSequence, ARetryAfterTheLastCallJoinsNoSecondRunIfExitStatusesAreUnknown) {
+  const ProcessResult result = fail_after_last_call(
+      "", "kill", R"("$0" unused=$day || { set_fault; exec "$0" unused=$day; })", kHideExitStatuses);
+  const std::size_t success_count = find_matches(result.standard_output, "finished recoveries").size();
+  ASSERT_TRUE(success_count == 3 || success_count == 6) << result;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(success_count, 3U), "success_count");
+}
+
 // The successful call after the subgroup's failure makes the first run look finished.
-TEST(KnownIssueProgramSequence, ARestartedRankJoinsTheRetryAfterAnAgreedFailure) {
-  const ProcessResult result = restart_in_retry("", "agreed");
+TEST(KnownIssueProgramSequence, ARestartedRankJoinsTheRetryAfterAnAgreedFailureIfExitStatusesAreUnknown) {
+  const ProcessResult result = restart_in_retry("", "agreed", kHideExitStatuses);
   if (result.exit_status != 0) {
     EXPECT_THAT(result.standard_error, testing::HasSubstr("repeats a command line"));
   }
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.exit_status, 0), "exit_status");
 }
 
-// The first run ends after a failed call on all ranks, so the second looks like its retry.
-TEST(KnownIssueProgramSequence, ARestartedRankJoinsNoSecondRunAfterAnIgnoredFailure) {
-  const ProcessResult result = run_script("--max-restarts 1", R"(
-      [ "$RANKSCAN_RESTART_COUNT" = 0 ] || DAY=1 exec "$0" fault=kill victim=1 faults=2
-      DAY=1 RECOVERING_RANK_FAILED_CALL=job "$0" fault=kill victim=1 faults=2
-      DAY=2 exec "$0" fault=kill victim=1 faults=2)");
-  ASSERT_TRUE(result.exit_status == 0 || result.exit_status == 1) << result;
-  const std::size_t success_count = find_matches(result.standard_output, "finished recoveries").size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(success_count, 0U), "success_count");
+TEST(KnownIssueProgramSequence, OneRankMayUseAProcessForEachConnectionIfExitStatusesAreUnknown) {
+  const ProcessResult result =
+      run_script("", R"([ "$RANKSCAN_RANK" = 0 ] || exec "$0" connections=2; "$0" && "$0")", kHideExitStatuses);
+  expect_two_runs(result);
+  const std::size_t failure_count = find_matches(result.standard_output, "rank 0 was restarted").size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0U), "failure_count");
+}
+
+// Nothing distinguishes this retry from a second run with another DAY.
+TEST(KnownIssueProgramSequence, ARetryMayExportItsAttemptNumber) {
+  const ProcessResult result =
+      run_script("", R"(ATTEMPT=1 "$0" fault=kill victim=1 || ATTEMPT=2 "$0" fault=kill victim=1)");
+  if (result.exit_status != 0) {
+    EXPECT_THAT(result.standard_error, testing::HasSubstr("with an unchanged environment"));
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.exit_status, 0), "exit_status");
 }
 
 }  // namespace
