@@ -6,6 +6,7 @@
 #include <set>
 
 #include "agent/rank_process.hpp"
+#include "agent/script_record.hpp"
 #include "job/environment.hpp"
 #include "system/clock.hpp"
 #include "system/cpu_quota.hpp"
@@ -212,7 +213,10 @@ void Agent::on_message(int job_rank, const job::Hello& hello) {
 
 std::optional<protocol::RankProcess> Agent::identify_program(int job_rank, const job::Hello& hello) const {
   const pid_t process = server_.get_process(job_rank).value_or(0);
-  return describe_rank_process(process, hello, server_.get_previous_exit(job_rank));
+  auto description = describe_rank_process(process, hello, server_.get_previous_exit(job_rank));
+  if (description && is_foreign() && options_.network.spans_machines && can_launcher_restart_one_script())
+    description->script = record_script_position(options_.job, job_rank, process, description->invocation.command_hash);
+  return description;
 }
 
 // The host's cores are those of its ranks together. Ranks that their launcher has bound keep their binding.

@@ -28,6 +28,7 @@ using CoreMask = std::array<cpu_set_t, 8>;
 // Positions in /proc/PID/stat; see proc(5).
 constexpr int kParentField = 4;
 constexpr int kFlagsField = 9;
+constexpr int kStartTimeField = 22;
 constexpr int kPendingSignalsField = 31;
 constexpr int kCaughtSignalsField = 34;
 constexpr int kExitCodeField = 52;
@@ -38,6 +39,7 @@ struct ProcessStatus {
   char state = '?';
   pid_t parent = 0;
   std::uint64_t flags = 0;
+  std::uint64_t start_time = 0;
   std::uint64_t pending_signals = 0;  // Bit N - 1 for signal N, as in the next.
   std::uint64_t caught_signals = 0;
   int wait_status = 0;  // Of a stopped process, the signal that stopped it.
@@ -58,7 +60,9 @@ ProcessStatus read_status_file(const std::string& path) {
   fields >> status.state >> status.parent;
   for (int field = kParentField + 1; field < kFlagsField; ++field) fields >> text;
   fields >> status.flags;
-  for (int field = kFlagsField + 1; field < kPendingSignalsField; ++field) fields >> text;
+  for (int field = kFlagsField + 1; field < kStartTimeField; ++field) fields >> text;
+  fields >> status.start_time;
+  for (int field = kStartTimeField + 1; field < kPendingSignalsField; ++field) fields >> text;
   fields >> status.pending_signals;
   for (int field = kPendingSignalsField + 1; field < kCaughtSignalsField; ++field) fields >> text;
   fields >> status.caught_signals;
@@ -165,6 +169,8 @@ std::string read_command_line(pid_t process) { return read_process_file(process,
 std::string read_environment(pid_t process) { return read_process_file(process, "environ"); }
 
 pid_t read_parent_process(pid_t process) { return read_process_status(process).parent; }
+
+std::uint64_t read_start_time(pid_t process) { return read_process_status(process).start_time; }
 
 const std::string& get_initial_input_path() {
   std::error_code error;

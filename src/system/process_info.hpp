@@ -41,6 +41,8 @@ std::string read_command_line(pid_t process);
 std::string read_environment(pid_t process);
 // 0 if the parent is in another PID namespace, or `process` is gone.
 pid_t read_parent_process(pid_t process);
+// In clock ticks since boot. It distinguishes processes that have had one identifier.
+std::uint64_t read_start_time(pid_t process);
 
 // Under `rankscan run`, the path of standard input when this library was loaded. The program may since have reused its
 // descriptor.

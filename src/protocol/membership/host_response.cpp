@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <set>
+
 #include "base/index_ranges.hpp"
 
 namespace rankscan::protocol {
@@ -24,6 +26,20 @@ std::optional<TerminationReason> compare_settings(const ResponseList& responses)
   return std::nullopt;
 }
 
+// A script begins with the program that the same script on another host has left. All hosts have offers.
+bool has_restarted_script(const ResponseList& responses) {
+  std::set<std::uint64_t> start_hashes;
+  for (const HostResponse* response : responses) {
+    const RankPrograms& programs = response->state.offer.value().programs;
+    if (programs.has_flag(RankPrograms::kOtherScriptCommand)) start_hashes.insert(programs.script_start_hash);
+  }
+  start_hashes.erase(RankPrograms::kUnequal);
+  return std::ranges::any_of(responses, [&](const HostResponse* response) {
+    const RankPrograms& programs = response->state.offer.value().programs;
+    return programs.has_flag(RankPrograms::kFirstScriptConnection) && start_hashes.contains(programs.script_start_hash);
+  });
+}
+
 // Only the offers of all hosts together would form an epoch.
 std::optional<TerminationReason> compare_programs(const ResponseList& responses, bool have_all_responded) {
   RankPrograms programs;
@@ -33,7 +49,7 @@ std::optional<TerminationReason> compare_programs(const ResponseList& responses,
     if (response == responses.front()) programs = offer->programs;
     programs.merge(offer->programs);
   }
-  if (programs.are_mixed()) {
+  if (programs.are_mixed() || has_restarted_script(responses)) {
     return TerminationReason{
         "the ranks run different programs of their script, because one was restarted or has continued after a failure; "
         "run each program as a job of its own",

@@ -85,11 +85,15 @@ bool ProgramHistory::is_restarted() const {
 }
 
 RankPrograms ProgramHistory::get_programs() const {
-  const Invocation invocation = process_.value_or(RankProcess{}).invocation;
+  const RankProcess process = process_.value_or(RankProcess{});
+  const Invocation& invocation = process.invocation;
   RankPrograms programs{.index = ended_run_count_,
                         .command_hash = invocation.command_hash,
                         .input_hash = invocation.input_hash,
+                        .script_start_hash = process.script.start_hash,
                         .flags = exit_flags_};
+  if (process.script.is_first_connection) programs.flags |= RankPrograms::kFirstScriptConnection;
+  if (process.script.has_other_command) programs.flags |= RankPrograms::kOtherScriptCommand;
   if (has_had_epoch_) {
     if (exit_flags_ == 0) programs.flags |= is_reconnecting_ ? RankPrograms::kReconnecting : RankPrograms::kRecovering;
     if (has_assumed_retry_ || !earlier_runs_.empty()) programs.flags |= RankPrograms::kLaterRun;

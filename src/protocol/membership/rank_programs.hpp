@@ -31,10 +31,14 @@ struct RankPrograms {
   static constexpr std::uint16_t kRepeatedRun = 1U << 9;      // And its input.
   // The rank is not new, and no process with an unknown exit was assumed to be retried.
   static constexpr std::uint16_t kKnownRun = 1U << 10;
+  // See ScriptPosition.
+  static constexpr std::uint16_t kFirstScriptConnection = 1U << 11;
+  static constexpr std::uint16_t kOtherScriptCommand = 1U << 12;
 
   std::uint64_t index = 0;  // How many runs have ended since the rank's latest epoch, or else since its start.
   std::uint64_t command_hash = 0;
   std::uint64_t input_hash = 0;
+  std::uint64_t script_start_hash = 0;
   std::uint16_t flags = 0;  // Those of any of the ranks.
 
   void merge(const RankPrograms& other);
@@ -56,10 +60,18 @@ struct Invocation {
 
 enum class ExitKind : std::uint8_t { kUnknown, kSuccess, kFailure, kSignal };
 
+// Only under a launcher that can restart the script of a single host.
+struct ScriptPosition {
+  std::uint64_t start_hash = 0;  // Of the command lines of the script and of its first program.
+  bool is_first_connection = false;
+  bool has_other_command = false;  // Than that program.
+};
+
 struct RankProcess {
   int process_id = 0;
   Invocation invocation;
   ExitKind previous_exit = ExitKind::kUnknown;  // Of the process that made the rank's previous connection.
+  ScriptPosition script;
 };
 
 // The connections of one rank since it was started.
