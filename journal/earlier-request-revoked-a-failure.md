@@ -9,10 +9,10 @@ failed the job with "repeats a command line".
 
 **Fix.** Only a call that began after the failure revokes it.
 
-**Open.** Ranks that agree on their exit in a new call of the job still count as finished. The agent never learns their status, so they look like a
-run that has handled the failure. Undoing the rule would let a restart mix two runs again, which is worse.
+**Second form.** Ranks that agreed on their exit in a new call of the job still counted as finished. Since Linux 6.15, [their exit status](runs-and-exit-statuses.md)
+decides instead.
 
 **Cost.** One relaxed load for each call.
 
 **Tests.** `ProgramSequence.ARestartedRankJoinsTheRetryAfterAWaitForAnEarlierRequest`.
-`KnownIssueProgramSequence.ARestartedRankJoinsTheRetryAfterAnAgreedFailure` shows the open case.
+`ScriptExitStatus.ARestartedRankJoinsTheRetryAfterAnAgreedFailure` has the second form.

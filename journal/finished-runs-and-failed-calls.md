@@ -12,8 +12,7 @@ failure since the latest epoch.
 make the next `connect()` a recovery, since it announces no restart.
 
 **Cost.** One relaxed load for each call. A run that ignores the failure of its last call and exits with 0 counts as failed, so the next run looks
-like its retry: the script reaps the process, and the agent never learns its status.
+like its retry. [The exit status and the environment](runs-and-exit-statuses.md) now distinguish them.
 
 **Tests.** `ProgramSequence.ARestartedRankJoinsTheRetryAfterAPermanentFailure` and
 `.ARestartedRankJoinsNoSecondRunAfterAFailedSubgroupCallInTheFirst`.
-`KnownIssueProgramSequence.ARestartedRankJoinsNoSecondRunAfterAnIgnoredFailure` shows the cost.

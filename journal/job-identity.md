@@ -42,7 +42,8 @@ longer compares that option. The survey of the directories already combined it o
 
 No launcher can tell two `run` jobs apart that have one key and one rendezvous, and differ only in their environment, in the
 contents of files, or in paths that differ between their own hosts too. Those need `--job-name`. Comparing environments
-would refuse most hosts, since schedulers and shells set variables that differ on each. Test, expected to fail:
+would refuse most hosts, since schedulers and shells set variables that differ on each. No selection of variables or files helps: host 0 with `INPUT=a` and host 1 with `INPUT=b`
+are either halves of two jobs or one valid job without a fault, and every process and message is the same in both. Test, expected to fail:
 `KnownIssueCommandIdentity.AHostWithAnotherEnvironmentIsRefused`.
 
 ## Wrong guesses

@@ -1,4 +1,4 @@
-# Open: a rank with one process for each connection counts as restarted
+# A rank with one process for each connection counted as restarted
 
 **Found by** an independent model tester of retries.
 
@@ -6,7 +6,7 @@
 
 **Cause.** [Every new process counts as restarted](retry-between-two-connections.md) until its first epoch.
 
-**No fix.** The connections and command lines equal those of a script's retry after a kill between the days. Undoing the rule would let that retry
-contribute day 0 to day 1, which is worse. The changelog has the upgrade step.
+**Fix.** A process whose predecessor has [exited with 0](runs-and-exit-statuses.md) does not. Before Linux 6.15 the agent sees the same as for a retry after a kill
+between the days, and the call still fails.
 
-**Tests.** None shows the needless failure.
+**Test.** `ScriptExitStatus.OneRankMayUseAProcessForEachConnection`.

@@ -88,12 +88,10 @@ shows it. The agent sees exactly the connections of a valid job in which a scrip
 A complete fix needs the program to name itself in `connect()`. Until then a script must stop at a failure, with `set -e` or `&&`.
 
 ## What remains
-A script may continue with the second of two equal command lines after the first has failed. `program; cp day2 input; program` then makes the same connections as the valid retry `program || program`, so no check
-can refuse only the first. Comparing the environment would cover a part of these, but refuse a retry that exports its attempt number.
-`KnownIssueProgramSequence.ARankThatContinuesWithAnotherEnvironmentJoinsNoRecoveryOfTheFirstRun` shows it. Under another launcher each
+[One rule with exit statuses](runs-and-exit-statuses.md) has since replaced the counts above, and that entry lists the scripts that have no fix. Under another launcher each
 program has its own agent, so only command lines are compared. The step loops of one process
 [now recognise each other](loops-on-several-connections.md). A job whose ranks have their own arguments now fails if its
-script also retries or skips a program.
+script also skips a program.
 
 ## Test
 `tests/process/launcher/program_sequence_test.cpp`. Its four cases of mixed programs fail without the fix; the four valid ones
