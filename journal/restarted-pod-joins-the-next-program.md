@@ -21,7 +21,8 @@ gives rank 0 one more option in the second job.
 
 **Cost.** That file stays in the temporary directory. An offer has 8 more bytes.
 
-**What remains.** With its own arguments, the restarted pod equals a valid one that omits the finished program. With one command line for both runs, the others' second run equals a retry, since no agent lives to see
+**What remains.** With its own arguments, the restarted pod equals a valid one that omits the finished program; the tester's script was of that kind. A script that repeats its first program itself equals a valid one
+in which only the others change their arguments. With one command line for both runs, the others' second run equals a retry, since no agent lives to see
 their exit. The restart is also missed without a writable temporary directory, if the first program connects twice, if a wrapper such as `timeout` is each program's parent, or if the script omits its first
 program but repeats a later one. Giving each program its own `MASTER_PORT` avoids all of these.
 

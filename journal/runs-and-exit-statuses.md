@@ -34,11 +34,25 @@ On an earlier kernel, or with too few descriptors, the former guess applies: a p
 Rows 1, 4 and 5 remain there.
 
 ## Cost
-One descriptor for each rank that runs in a script. An offer is 7 bytes shorter. Three scripts that release 0.3.0 accepted are refused, each with a message, because a wrong one makes the same connections:
+One descriptor for each rank that runs in a script. Four kinds of valid script are now refused, each with a message, because a wrong one makes the same connections:
 
 - A retry that changes a variable, unless all ranks retry and none restarts.
 - A retry after an exit with 0, likewise.
 - `program; program` without any difference, if the first fails on only some ranks.
+- `first; second`, if `first` is killed after its last call, and `second` repeats its command line or has arguments for each rank.
+
+Conversely, ranks with their own arguments may now retry. That refusal had also hidden the last row below for such ranks.
+
+A matrix of 624 two-day scripts varied how the day is passed, own arguments, `&&`, `;` or a retry, and the kind and point of one fault. Each ran once:
+
+| Build | Wrong sum | Job fails | Job succeeds |
+|---|---|---|---|
+| 573733a | 232 | 152 | 240 |
+| f9e72a1 | 70 | 334 | 220 |
+| This rule | 6 | 414 | 204 |
+| This rule without exit statuses | 70 | 314 | 240 |
+
+All 6 belong to the last row below.
 
 ## What has no fix
 Each of these makes the same processes, statuses and connections as a valid job.
@@ -47,7 +61,7 @@ Each of these makes the same processes, statuses and connections as a valid job.
 |---|---|
 | `first; second`, where `first` fails on one rank before `connect()` | That rank has its own program or arguments. There is no fault |
 | A script repeats a successful process, because a later command has failed | The second run. There is no fault |
-| `first \|\| first --resume; second`, where `first` exits with an error after its last call | `first; second` with that status, and arguments for each rank |
+| `first \|\| first --retry; second`, where `first` exits with an error after its last call | `first; second` with that status, and arguments for each rank |
 | A script continues after a failure with a run that differs only in file contents | `program \|\| program`, which the manual permits |
 
 Counting processes that load the library and fail would find a part of the first row. It would need a connection to the agent from every such process, and miss an absent program or an error before `import`.

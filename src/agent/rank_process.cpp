@@ -11,6 +11,16 @@ namespace {
 
 std::uint64_t hash_text(std::string_view text) { return XXH3_64bits(text.data(), text.size()); }
 
+// As in the identity of a job, --resume does not count.
+std::uint64_t hash_command_line(const std::string& command) {
+  std::istringstream arguments(command);
+  std::uint64_t hash = 0;
+  for (std::string argument; std::getline(arguments, argument, '\0');) {
+    if (argument != "--resume") hash = XXH3_64bits_withSeed(argument.data(), argument.size(), hash);
+  }
+  return hash;
+}
+
 // A shell changes the omitted variables by itself, and may change the order of the others.
 std::uint64_t hash_environment(pid_t process) {
   std::istringstream entries(read_environment(process));
@@ -37,7 +47,7 @@ std::optional<protocol::RankProcess> describe_rank_process(pid_t process, const 
   const std::string command = read_command_line(process);  // Read last: if it is not empty, the others are valid.
   if (command.empty()) return std::nullopt;
   return protocol::RankProcess{
-      process, {hash_text(command), input_hash, environment_hash}, classify_exit(previous_exit)};
+      process, {hash_command_line(command), input_hash, environment_hash}, classify_exit(previous_exit)};
 }
 
 // The process that was started as the rank has no successor. The launcher does not require these descriptors, so they

@@ -218,6 +218,10 @@ TEST_P(ProgramSequence, ARestartedRankJoinsNoSecondRunAfterAnIgnoredFailure) {
   EXPECT_THAT(result.standard_output, testing::Not(HasSubstr("finished recoveries")));
 }
 
+TEST_P(ProgramSequence, ARetryMayAddTheResumeOption) {
+  expect_finished(run_script(GetParam(), R"("$0" fault=kill victim=1 || "$0" fault=kill victim=1 --resume)"), 3, 1);
+}
+
 // Bash changes SHLVL and _ when it replaces itself.
 TEST_P(ProgramSequence, BashMayReplaceItselfWithTheRetry) {
   expect_finished(run_script(GetParam(), R"(exec bash -c '"$@" || exec "$@"' bash "$0" fault=kill victim=1)"), 3, 1);

@@ -1,0 +1,13 @@
+# A retry with --resume was refused
+
+**Found by** an independent model tester of the clients.
+
+**Symptom.** Under `program || program --resume`, one kill failed the job with "the ranks run different programs of their script".
+
+**Cause.** [A retry](runs-and-exit-statuses.md) needed an equal command line.
+
+**Fix.** That argument does not count, as in [the identity of a job](job-identity.md). Any other still makes a new run, since `first || second` looks the same.
+
+**Cost.** `program && program --resume` now repeats a command line, so a restart in its second run fails the job even if the script skips the first.
+
+**Test.** `ProgramSequence.ARetryMayAddTheResumeOption`.
