@@ -1,5 +1,7 @@
 #include "agent/holder_service.hpp"
 
+#include "system/diagnostic.hpp"
+
 namespace rankscan::agent {
 namespace {
 
@@ -112,6 +114,26 @@ void HolderService::on_tick(Nanoseconds now) {
     acknowledgements_.pop_front();
   }
   if (!requests_.empty()) answer_requests(now);
+  check_disks_after_declaration(now);
+}
+
+void HolderService::check_disks_after_declaration(Nanoseconds now) {
+  const protocol::Formation& formation = job_.get_formation();
+  const std::optional<protocol::JobOutcome>& declared = formation.get_declared_outcome();
+  if (!declared || !declared->is_complete() || !formation.get_membership()) return;
+  const std::optional<DiskLoss> loss = disk_check_.on_tick(now, [&]() -> std::vector<HeldDirectory> {
+    std::vector<pid_t> processes;
+    for (const int job_rank : formation.get_membership()->list_ranks(formation.get_self().host_id)) {
+      if (const std::optional<pid_t> process = server_.get_process(job_rank)) processes.push_back(*process);
+    }
+    // The paths of a rank in a container of its own mean nothing here.
+    if (processes.empty() || formation.has_job_ended() || !std::ranges::all_of(processes, has_same_mounts)) return {};
+    return file_.load_state().list_unshared_directories();
+  });
+  if (!loss) return;
+  print_diagnostic("error: " + describe_disk_loss(*loss));
+  file_.append_entries({{*loss}});
+  job_.report_lost_output();
 }
 
 // The file can grow until the ranks have moved.
@@ -152,7 +174,7 @@ void HolderService::answer_requests(Nanoseconds now) {
 }
 
 Nanoseconds HolderService::get_next_deadline() const {
-  Nanoseconds deadline = replicator_.get_next_deadline();
+  Nanoseconds deadline = std::min(replicator_.get_next_deadline(), disk_check_.get_next_deadline());
   for (const PendingRequest& request : requests_) deadline = std::min(deadline, request.deadline);
   return deadline;
 }

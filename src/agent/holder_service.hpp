@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "agent/agent_socket.hpp"
+#include "agent/final_disk_check.hpp"
 #include "agent/holder_store.hpp"
 #include "agent/rank_server.hpp"
 #include "protocol/membership/hosted_communicator.hpp"
@@ -48,6 +49,7 @@ class HolderService {
   void follow_proposal(Nanoseconds now);
   void hand_over_records(Nanoseconds now);
   void answer_requests(Nanoseconds now);
+  void check_disks_after_declaration(Nanoseconds now);
 
   AgentSocket& socket_;
   RankServer& server_;
@@ -55,6 +57,7 @@ class HolderService {
   Nanoseconds recover_timeout_ns_;
   HolderFile file_;
   HolderStore store_;
+  FinalDiskCheck disk_check_;
   std::uint64_t job_id_ = 0;
   std::uint64_t epoch_id_ = 0;
   protocol::RecordReplicator replicator_;

@@ -1,9 +1,7 @@
 #include "loop/directory_probe.hpp"
 
-#include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/stat.h>
-#include <sys/statvfs.h>
 
 #include <filesystem>
 
@@ -27,22 +25,6 @@ std::uint64_t hash_directory(const storage::Directory& directory) try {
   return storage::hash_text(fmt::format("{} {}", manifest->directory_id, sum));
 } catch (const std::runtime_error&) {
   return 0;
-}
-
-// Returns 0 if `root` is missing. Some file systems derive f_fsid from the device, or have none. The root's birth time
-// then tells a new one on that device from the old one.
-std::uint64_t read_file_system_id(const std::string& root) {
-  struct statx status {};
-  struct statvfs file_system {};
-  if (::statx(AT_FDCWD, root.c_str(), 0, STATX_INO | STATX_BTIME, &status) != 0 ||
-      ::statvfs(root.c_str(), &file_system) != 0) {
-    return 0;
-  }
-  if (file_system.f_fsid != 0) status.stx_dev_major = status.stx_dev_minor = 0;
-  if ((status.stx_mask & STATX_BTIME) == 0) status.stx_btime = {};
-  return storage::hash_text(fmt::format("{} {} {} {} {} {}", file_system.f_fsid, status.stx_dev_major,
-                                        status.stx_dev_minor, status.stx_ino, status.stx_btime.tv_sec,
-                                        status.stx_btime.tv_nsec));
 }
 
 std::optional<dev_t> read_device(const std::filesystem::path& path) {

@@ -341,12 +341,7 @@ void OutputHolders::check_earlier_output(Communicator& communicator, std::uint64
 HolderState OutputHolders::record_disk_loss() {
   HolderState state = file_.load_state();
   HolderState required;
-  for (const auto& [loop_id, loop] : state.loops) {
-    for (const OutputDirectory& directory : loop.directories) {
-      const auto held = state.held_directories.find(directory.token);
-      if (held != state.held_directories.end() && !held->second.is_shared) required.held_directories.insert(*held);
-    }
-  }
+  for (const HeldDirectory& held : state.list_unshared_directories()) required.apply_entry(held);
   for (const HolderEntry& entry :
        run_probe_task(nullptr, get_max_io_timeout(state), std::bind_front(&verify_held_directories, required))) {
     if (const auto* const revoked = std::get_if<RevokedDirectory>(&entry)) {

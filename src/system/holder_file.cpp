@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <unistd.h>
 #include <xxhash.h>
 
@@ -64,6 +66,23 @@ void check_transfer(file_io::Result result, std::size_t expected_bytes) {
 
 }  // namespace
 
+// Some file systems derive f_fsid from the device, or have none. The root's birth time
+// then tells a new one on that device from the old one.
+std::uint64_t read_file_system_id(const std::string& root) {
+  struct statx status {};
+  struct statvfs file_system {};
+  if (::statx(AT_FDCWD, root.c_str(), 0, STATX_INO | STATX_BTIME, &status) != 0 ||
+      ::statvfs(root.c_str(), &file_system) != 0) {
+    return 0;
+  }
+  if (file_system.f_fsid != 0) status.stx_dev_major = status.stx_dev_minor = 0;
+  if ((status.stx_mask & STATX_BTIME) == 0) status.stx_btime = {};
+  const std::string text =
+      fmt::format("{} {} {} {} {} {}", file_system.f_fsid, status.stx_dev_major, status.stx_dev_minor, status.stx_ino,
+                  status.stx_btime.tv_sec, status.stx_btime.tv_nsec);
+  return XXH3_64bits(text.data(), text.size());
+}
+
 const OutputDirectory* LoopOutput::find_lost_directory() const {
   const auto directory = std::ranges::find(directories, true, &OutputDirectory::is_lost);
   return directory != directories.end() ? &*directory : nullptr;
@@ -109,6 +128,17 @@ bool HolderState::has_lost_own_directory() const {
     }
   }
   return disk_loss.has_value();
+}
+
+std::vector<HeldDirectory> HolderState::list_unshared_directories() const {
+  std::vector<HeldDirectory> directories;
+  for (const auto& [loop_id, loop] : loops) {
+    for (const OutputDirectory& directory : loop.directories) {
+      const auto held = held_directories.find(directory.token);
+      if (held != held_directories.end() && !held->second.is_shared) directories.push_back(held->second);
+    }
+  }
+  return directories;
 }
 
 FileDescriptor HolderFile::create_file() {

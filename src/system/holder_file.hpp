@@ -60,6 +60,9 @@ struct Mount {
   static auto get_fields(auto& self) { return std::tie(self.path, self.file_system_id); }
 };
 
+// Returns 0 if `root` is missing.
+[[nodiscard]] std::uint64_t read_file_system_id(const std::string& root);
+
 // This host has the files of an OutputDirectory. The program may have moved or deleted them since.
 struct HeldDirectory {
   std::uint64_t token = 0;
@@ -110,6 +113,8 @@ struct HolderState {
   std::size_t apply_frames(Bytes bytes);
   // True if output is lost with a disk of this host, and not only because another host has left.
   [[nodiscard]] bool has_lost_own_directory() const;
+  // The held directories on which the job depends, and which no other host has used.
+  [[nodiscard]] std::vector<HeldDirectory> list_unshared_directories() const;
 };
 
 // Thread-safe. Several processes may use one file, and any of them may be killed in a write.

@@ -81,7 +81,15 @@ std::string describe_missing_hosts(const ResponseList& responses, const std::vec
 std::optional<JobOutcome> find_output_loss(const ResponseList& responses) {
   for (const HostResponse* response : responses) {
     const std::optional<JobOutcome>& result = response->state.result;
-    if (response->state.condition.has_lost_output && result && !result->is_complete()) return result;
+    if (!response->state.condition.has_lost_output) continue;
+    if (result && !result->is_complete()) return result;
+    // The agent has found the loss while its ranks still run.
+    if (!result) {
+      return JobOutcome{
+          .message = fmt::format(
+              "the output of a finished step loop is incomplete, because a file system of {} was unmounted or replaced",
+              format_host(*response))};
+    }
   }
   return std::nullopt;
 }

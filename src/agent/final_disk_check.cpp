@@ -1,0 +1,54 @@
+#include "agent/final_disk_check.hpp"
+
+#include <filesystem>
+#include <thread>
+
+namespace rankscan::agent {
+namespace {
+
+constexpr Nanoseconds kStartDelayNs = 250'000'000;  // Most ranks have exited by then.
+constexpr Nanoseconds kResultPollIntervalNs = 10'000'000;
+
+// If the new file system has the path, only a rank can compare the files.
+std::optional<DiskLoss> find_disk_loss(const std::vector<HeldDirectory>& directories) {
+  for (const HeldDirectory& held : directories) {
+    std::error_code error;
+    if (read_file_system_id(held.mount.path) == held.mount.file_system_id) continue;
+    if (std::filesystem::is_empty(held.path, error) || error.value() == ENOENT) return DiskLoss{held.path};
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+bool has_same_mounts(pid_t process) {
+  const auto is_equal = [process](const std::string& link) {
+    std::error_code error;
+    const std::filesystem::path own_target = std::filesystem::read_symlink("/proc/self" + link, error);
+    return !error && own_target == std::filesystem::read_symlink("/proc/" + std::to_string(process) + link, error);
+  };
+  return is_equal("/ns/mnt") && is_equal("/root");
+}
+
+std::optional<DiskLoss> FinalDiskCheck::on_tick(Nanoseconds now,
+                                                const std::function<std::vector<HeldDirectory>()>& list_directories) {
+  if (!deadline_) deadline_ = now + kStartDelayNs;
+  if (now < *deadline_) return std::nullopt;
+  deadline_ = kNever;
+  if (!result_.valid()) {
+    std::vector<HeldDirectory> directories = list_directories();
+    if (directories.empty()) return std::nullopt;
+    std::packaged_task<std::optional<DiskLoss>()> task(std::bind_front(find_disk_loss, std::move(directories)));
+    result_ = task.get_future();
+    try {
+      std::thread(std::move(task)).detach();
+    } catch (const std::system_error&) {
+      return std::nullopt;  // The ranks' own check remains.
+    }
+  }
+  if (result_.wait_for(std::chrono::seconds(0)) == std::future_status::ready) return result_.get();
+  deadline_ = now + kResultPollIntervalNs;
+  return std::nullopt;
+}
+
+}  // namespace rankscan::agent
