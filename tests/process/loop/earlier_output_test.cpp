@@ -4,6 +4,8 @@
 #include <sys/mount.h>
 #include <unistd.h>
 
+#include <thread>
+
 #include "loop/deposit_loop.hpp"
 #include "rankscan/recovery.hpp"
 #include "transport/keys.hpp"
@@ -254,6 +256,8 @@ class ReplacedDisk : public EarlierOutput {
     }
   }
 
+  [[nodiscard]] const std::string& get_setup() const { return setup_; }
+
  private:
   std::string setup_;
 };
@@ -483,7 +487,7 @@ TEST_F(KnownIssueReplacedDisk, FailsAllHostsUnderAnotherLauncher) {
   expect_loss_on_host_two_only();
 }
 
-TEST_F(KnownIssueReplacedDisk, FailsAllHostsIfItsRankOutlastsTheWaitAfterADeclaration) {
+TEST_F(ReplacedDisk, FailsAllHostsIfItsRankOutlastsTheWaitAfterADeclaration) {
   run_separate_hosts(R"("$rankscan" run -n 3 --nodes 3 --node-rank $host --rendezvous $RANKSCAN_RENDEZVOUS )"
                      R"(--key-file "$0/job.key" --state-directory "$0/state" --timeout 3s --)",
                      [&](Communicator& job) {
@@ -491,7 +495,24 @@ TEST_F(KnownIssueReplacedDisk, FailsAllHostsIfItsRankOutlastsTheWaitAfterADeclar
                        if (job.rank() != 2) return;
                        EXPECT_TRUE(wait_until([&] { return exists(directory / "exit_status0"); }));
                      });
-  expect_loss_on_host_two_only();
+  expect_loss_on_hosts({"0", "1", "2"});
+  expect_replaced_disk_message();
+}
+
+// To the agent, the rank's file system looks replaced.
+TEST_F(ReplacedDisk, DiffersFromADiskThatOnlyTheRankHasMounted) {
+  const auto run_program = [&] {
+    Communicator job = Communicator::connect();
+    make_loop(1, "2").run_and_check(job);
+    job.declare_job_complete();
+    std::this_thread::sleep_for(std::chrono::seconds(1));  // The agent's check has no effect to wait for.
+  };
+  run_processes("", run_program,
+                make_isolated_command(get_setup(), {"sh", "-c", R"(rankscan=$1; shift 3
+                  "$rankscan" run -n 1 -- unshare --mount sh -c 'mount -t tmpfs tmpfs "$0/2" && exec "$@"' "$0" "$@"
+                  printf $? >"$0/exit_status")",
+                                                    directory}));
+  EXPECT_EQ(read_file(directory / "exit_status"), "0");
 }
 
 TEST_F(ReplacedDisk, AfterTheLastLoopFailsTheJob) {
