@@ -65,18 +65,25 @@ void report_success(const ReplayOptions& options, const replay::ReplayMonitor& m
   if (monitor.has_result()) print_result(options, monitor);
 }
 
+// Steps are saved only if a checkpoint lets readers read them. A stop with missing output writes a snapshot instead.
+const char* describe_stopped_output(const replay::ReplayProgress& progress) {
+  if (progress.missing_output_count > 0) {
+    return ", but wrote no checkpoint, because some of their output is lost; continue it with --resume, which "
+           "recomputes that output";
+  }
+  // A recovery after the stop's checkpoint can run further steps.
+  return progress.saved_step_count >= progress.step_count ? ", which are saved; continue it with --resume"
+                                                          : "; continue it with --resume";
+}
+
 void report_failure(const ReplayOptions& options, const replay::ReplayMonitor& monitor, int job_status) {
   const replay::ReplayProgress& progress = monitor.get_progress();
   if (progress.verification == replay::Verification::kDifferent) print_result(options, monitor);
   const bool is_terminated = job_status == kSignalStatusOffset + SIGTERM;
   const std::string steps = fmt::format("{} of {} steps", progress.step_count.load(), options.config.step_count);
   if (progress.is_stopped) {
-    const char* const advice =
-        progress.missing_output_count > 0
-            ? ", which are saved except for lost output; continue it with --resume, which recomputes that output"
-            : ", which are saved; continue it with --resume";
     print_diagnostic(fmt::format("a stop request or SIGTERM stopped the replay after {}{}", steps,
-                                 options.config.output_directory.empty() ? "" : advice));
+                                 options.config.output_directory.empty() ? "" : describe_stopped_output(progress)));
   } else if (is_terminated && progress.error_code == StatusCode::kUnavailable) {
     print_diagnostic("the replay was stopped while it waited for other ranks, so it has saved no further checkpoint");
   } else if (const std::string error = monitor.read_error(); !error.empty()) {
