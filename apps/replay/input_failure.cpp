@@ -12,11 +12,11 @@
 
 namespace rankscan::replay {
 
-void InputFailureHandler::request_eviction(const std::system_error& error, std::optional<std::uint64_t> fold_step) {
+void InputFailureHandler::request_eviction(const std::system_error& error, std::uint64_t step) {
   // With the last two, ext4 and XFS report corrupt metadata.
   constexpr std::array kDiskErrors{EIO, EUCLEAN, EBADMSG};
   if (std::ranges::count(kDiskErrors, error.code().value()) == 0 || communicator_.get_host_count() == 1) return;
-  failed_fold_step_ = signal_ ? std::min(failed_fold_step_, fold_step) : fold_step;
+  last_failed_step_ = std::max(last_failed_step_, step);
   if (!signal_recovery_count_) {
     print_diagnostic(fmt::format("warning: {}", error.what()));
     signal_.emplace(detail::get_loop_state(communicator_).reporter, LoopSignal::kDiskFailure);

@@ -15,35 +15,35 @@ class InputFailureHandler {
   explicit InputFailureHandler(Communicator& communicator) : communicator_(communicator) {}
 
   // A disk's error in `read_input` becomes a RecoveryRequest, unless a recovery has already failed to move this rank.
+  // `step` is the one that needs the input: 0 before the first step, and the step count after the last.
   template <typename Function>
-  auto run_guarded(const Function& read_input, std::optional<std::uint64_t> fold_step = std::nullopt) {
+  auto run_guarded(std::uint64_t step, const Function& read_input) {
     // A host that keeps its ranks must stay available for a takeover.
     if (signal_ && signal_recovery_count_ != communicator_.get_recovery_count()) signal_.reset();
     try {
       return read_input();
     } catch (const std::system_error& error) {
-      request_eviction(error, fold_step);
+      request_eviction(error, step);
       throw;
     }
   }
 
-  // The loop repeats a speculative fold without a recovery, so a success for the same `step` withdraws the request.
-  template <typename Function>
-  void run_guarded_fold(std::uint64_t step, const Function& fold) {
-    run_guarded(fold, step);
-    if (signal_ && failed_fold_step_ == step) {
-      signal_.reset();
-      signal_recovery_count_.reset();
-    }
+  // Errors were transient if their steps get applied, with or without a recovery. That withdraws the request, and lets
+  // a later error make a new one. A bad sector prevents it, and so causes only one recovery.
+  void record_applied_step(std::uint64_t step) {
+    if (!signal_recovery_count_ || step < last_failed_step_) return;
+    signal_.reset();
+    signal_recovery_count_.reset();
+    last_failed_step_ = 0;
   }
 
  private:
-  void request_eviction(const std::system_error& error, std::optional<std::uint64_t> fold_step);
+  void request_eviction(const std::system_error& error, std::uint64_t step);
 
   Communicator& communicator_;
   std::optional<ScopedLoopSignal> signal_;
-  std::optional<std::uint64_t> signal_recovery_count_;  // Outlasts a recovery, so a bad sector causes only one.
-  std::optional<std::uint64_t> failed_fold_step_;       // The earliest. Empty if a read outside a fold has failed too.
+  std::optional<std::uint64_t> signal_recovery_count_;  // It outlasts a recovery.
+  std::uint64_t last_failed_step_ = 0;
 };
 
 }  // namespace rankscan::replay

@@ -41,11 +41,12 @@ StepLoopSummary ReplayRules::run_loop_on(Communicator& communicator, StepLoopOpt
     return find_surcharged_books(carry);
   };
   auto fold = [&](std::uint64_t step, const SurchargedBooks& books, Maps maps) {
-    input_handler.run_guarded_fold(
+    input_handler.run_guarded(
         step, [&] { kernel_.fold_events(partition_.get_range(step, rank_), get_fee_rates(books), maps); });
   };
   auto apply = [&](std::uint64_t step, const SurchargedBooks& books, Maps state, StepOutput& output) {
-    input_handler.run_guarded([&] { apply_events(partition_.get_range(step, rank_), books, state, output); });
+    input_handler.run_guarded(step, [&] { apply_events(partition_.get_range(step, rank_), books, state, output); });
+    input_handler.record_applied_step(step);
   };
   return StepLoop(communicator, make_affine_operator(), std::move(options))
       .run(std::move(initial), get_parameters, fold, apply);

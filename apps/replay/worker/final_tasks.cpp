@@ -169,6 +169,9 @@ bool FinalTasks::wait_for_input_task(std::shared_future<void>& task) {
     } catch (const RecoveryRequest&) {
       task = {};  // No host with a copy of a shard has answered, so the next attempt starts again.
       throw;
+    } catch (const std::system_error&) {
+      task = {};  // A read error may not recur after the recovery that InputFailureHandler requests.
+      throw;
     }
   });
 }

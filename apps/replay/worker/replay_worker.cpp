@@ -67,7 +67,7 @@ class ReplayWorker {
       StepLoopOptions loop_options;
       run_with_recovery(communicator_, [&] {
         agree_on_step_count();
-        input_handler_.run_guarded([&] {
+        input_handler_.run_guarded(0, [&] {
           rules_.emplace(options_.config, communicator_.rank(), communicator_.size());
           loop_options = make_loop_options();
         });
@@ -186,7 +186,9 @@ class ReplayWorker {
     const auto check_result = [&] {
       return final_tasks_.check_output(reported, source) && final_tasks_.verify_result(reported);
     };
-    if (!input_handler_.run_guarded(check_result) || !final_tasks_.write_closing_file(reported, source)) return false;
+    if (!input_handler_.run_guarded(summary.step_count, check_result) ||
+        !final_tasks_.write_closing_file(reported, source))
+      return false;
     if (snapshot) monitor_->write_summary(summarize_result(*snapshot, source, final_tasks_.is_verified_on_any_host()));
     return true;
   }
