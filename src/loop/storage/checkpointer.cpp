@@ -1,10 +1,18 @@
 #include "loop/storage/checkpointer.hpp"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/assert.hpp"
 
 namespace rankscan::storage {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr Clock::duration kMinSnapshotDelay = std::chrono::seconds(1);
+
+}  // namespace
 
 void Checkpointer::begin_epoch(bool is_writer) noexcept {
   RANKSCAN_ASSERT(io_.group.get_rank_count() < kCheckpointedRank);
@@ -22,6 +30,24 @@ std::optional<Checkpoint> Checkpointer::load_checkpoint(std::uint64_t max_step) 
   if (step == 0) return std::nullopt;
   const bool is_sender = io_.group.reduce_max(found.step == step ? io_.group.get_rank() : 0) == io_.group.get_rank();
   return Checkpoint{step, io_.group.all_gather_bytes(is_sender ? found.state : std::span<const std::byte>())};
+}
+
+void Checkpointer::wait_for_durable_output(const Checkpoint& checkpoint) {
+  const Clock::time_point start_time = Clock::now();
+  const IoThread::Ticket ticket = io_.io_thread.submit_task([files = files_] { files->sync_files(); });
+  Clock::time_point snapshot_time = Clock::time_point::max();
+  bool needs_snapshot = is_writer_;
+  bool is_durable = false;
+  do {
+    is_durable = io_.io_thread.wait_for_task(ticket, io_.max_blocking_time);
+    const Clock::time_point now = Clock::now();
+    // A snapshot takes about as long as this rank's synchronisation, and can delay the checkpoint by that time.
+    if (is_durable) snapshot_time = std::min(snapshot_time, now + std::max(now - start_time, kMinSnapshotDelay));
+    if (needs_snapshot && now >= snapshot_time && io_.is_job_stopping()) {
+      needs_snapshot = false;
+      io_.io_thread.submit_task(make_write_task(checkpoint, CheckpointKind::kSnapshot, true));
+    }
+  } while (io_.group.reduce_max(is_durable ? 0 : 1) != 0);
 }
 
 void Checkpointer::save_checkpoint(Checkpoint checkpoint, CheckpointKind kind) {

@@ -25,6 +25,9 @@ class Checkpointer {
   [[nodiscard]] bool is_writer() const noexcept { return is_writer_; }
 
   std::optional<Checkpoint> load_checkpoint(std::uint64_t max_step);
+  // Collective: synchronises the output of all ranks. If other ranks delay that during a stop, each writer that has
+  // finished stores `checkpoint` as a snapshot, which claims no output, so that a resume need not repeat the steps.
+  void wait_for_durable_output(const Checkpoint& checkpoint);
   // Collective: returns once every directory has the file. It supersedes the checkpoint in progress. The output before
   // it must be durable.
   void save_checkpoint(Checkpoint checkpoint, CheckpointKind kind);

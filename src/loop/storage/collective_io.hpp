@@ -16,6 +16,7 @@ struct CollectiveIo {
   RankGroup& group;
   IoThread& io_thread;
   std::chrono::nanoseconds max_blocking_time;
+  std::function<bool()> is_job_stopping;  // Ranks learn of a stop at different times.
 
   // Collective: runs `task` on the I/O thread after all earlier tasks, and returns its result once every rank has one.
   template <typename Task>

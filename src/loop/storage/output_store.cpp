@@ -42,7 +42,8 @@ OutputStore::OutputStore(Communicator& communicator, const OutputOptions& option
                    .launch = read_launch(communicator, directory_key),
                    .max_blocking_time = get_max_blocking_time(communicator.get_timeout()),
                    .can_log_states = can_log_states,
-                   .reporter = detail::get_loop_state(communicator).reporter},
+                   .reporter = detail::get_loop_state(communicator).reporter,
+                   .is_job_stopping = [&communicator] { return communicator.poll_job_request() == JobRequest::kStop; }},
                   options, step_count) {}
 
 OutputStore::OutputStore(StoreEnvironment environment, const OutputOptions& options, std::uint64_t step_count)
@@ -54,7 +55,7 @@ OutputStore::OutputStore(StoreEnvironment& environment, const OutputOptions& opt
       files_(std::make_shared<RankFiles>(*environment.file_system, *group_, options, manifest)),
       io_thread_(files_->watchdog, environment.reporter),
       appender_(io_thread_, files_, group_->get_rank(), environment.max_blocking_time),
-      io_{*group_, io_thread_, environment.max_blocking_time},
+      io_{*group_, io_thread_, environment.max_blocking_time, std::move(environment.is_job_stopping)},
       pause_controller_(io_, appender_),
       checkpointer_(io_, files_, options.checkpoint_interval),
       can_log_states_(environment.can_log_states),
@@ -127,6 +128,7 @@ void OutputStore::start_checkpoint(Checkpoint checkpoint) {
 
 MissingOutput OutputStore::save(Checkpoint checkpoint) {
   submit_output_before(checkpoint.step);
+  checkpointer_.wait_for_durable_output(checkpoint);
   MissingOutput missing = auditor_->sync_output(checkpoint.step);
   checkpointer_.save_checkpoint(std::move(checkpoint),
                                 missing.extent_count == 0 ? CheckpointKind::kSaved : CheckpointKind::kSnapshot);

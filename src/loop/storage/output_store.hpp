@@ -53,6 +53,7 @@ struct StoreEnvironment {
   // False for sparse states, and for an operator that rounds, whose bits depend on all lower ranks' partial results.
   bool can_log_states = false;
   std::shared_ptr<LoopReporter> reporter{};
+  std::function<bool()> is_job_stopping = [] { return false; };
 };
 
 // It orders the work of its parts: DirectorySurvey, OutputAppender, PauseController, Checkpointer and OutputAuditor.
@@ -102,7 +103,8 @@ class OutputStore {
   void start_checkpoint(Checkpoint checkpoint);
   // True on the lowest rank of each directory.
   [[nodiscard]] bool writes_checkpoints() const noexcept { return checkpointer_.is_writer(); }
-  // Collective: runs the pause that on_signals() has asked for, or else waits until no rank's disk is behind.
+  // Collective: runs the pause that on_signals() has asked for, or else waits until no rank's disk is behind or
+  // the job is stopping.
   void wait_for_disks() { pause_controller_.run_pause(); }
   // True if a file operation has failed in a directory that no other host is known to use. The store is then unusable,
   // but the job can continue without this host.
@@ -113,7 +115,7 @@ class OutputStore {
   }
 
   // Collective: returns once `checkpoint` and the output before it are durable, except for the output that it returns.
-  // For a drain or a stop.
+  // For a drain or a stop. A stop may be killed before a blocked disk responds, so it writes snapshots meanwhile.
   MissingOutput save(Checkpoint checkpoint);
   // Collective: calls save() for the last step, then returns steps whose output is missing or corrupt on some rank. If
   // there are none, the run is complete. After such steps, `checkpoint` is ignored.

@@ -32,11 +32,12 @@ void PauseController::run_pause() {
     std::exchange(task_, nullptr)();
     if (!is_behind) return;
   }
-  bool is_written = false;
+  enum : std::uint8_t { kWritten, kWriting, kStopping } state = kWriting;
   do {
-    is_written = appender_.wait_for_writes(io_.max_blocking_time);
+    state = appender_.wait_for_writes(io_.max_blocking_time) ? kWritten : kWriting;
+    if (io_.is_job_stopping()) state = kStopping;
     std::ignore = appender_.poll_congestion();
-  } while (io_.group.reduce_max(is_written ? 0 : 1) != 0);
+  } while (io_.group.reduce_max(state) == kWriting);
 }
 
 }  // namespace rankscan::storage

@@ -29,6 +29,7 @@ class PauseController {
   // Returns true if all ranks must call run_pause().
   [[nodiscard]] bool on_signals(std::uint64_t total);
   // Collective. Unless the task is the only reason for the pause, it polls with short calls until no disk is behind.
+  // A stop ends that wait: the next batch halts the loop, and OutputStore::save handles a disk that stays blocked.
   void run_pause();
 
  private:
