@@ -44,8 +44,9 @@ bool HangPolicy::should_abandon(int exiting_sample_count, bool is_job_ending) co
   return (exiting_sample_count - 1) * kSampleIntervalNs >= get_reap_timeout(is_job_ending);
 }
 
-bool HangPolicy::is_exit_blocked(int idle_sample_count) const {
-  return idle_sample_count * kSampleIntervalNs >= std::clamp(limit_ns_, kMinBlockedTimeNs, kMaxBlockedExitTimeNs);
+bool HangPolicy::is_exit_blocked(int idle_sample_count, bool is_job_stopping) const {
+  return idle_sample_count * kSampleIntervalNs >=
+         (is_job_stopping ? kFinalReapTimeoutNs : std::clamp(limit_ns_, kMinBlockedTimeNs, kMaxBlockedExitTimeNs));
 }
 
 std::string HangPolicy::describe_kill() const {

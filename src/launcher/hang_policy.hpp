@@ -26,8 +26,9 @@ class HangPolicy {
   // successor must not start early; `is_job_ending` means that there is none.
   [[nodiscard]] Nanoseconds get_reap_timeout(bool is_job_ending) const;
   [[nodiscard]] bool should_abandon(int exiting_sample_count, bool is_job_ending) const;
-  // For such a process, by the samples in which it has neither used nor waited for a core.
-  [[nodiscard]] bool is_exit_blocked(int idle_sample_count) const;
+  // For such a process, by the samples in which it has neither used nor waited for a core. A stop waits less,
+  // because the eviction of its host must fit into --grace-period.
+  [[nodiscard]] bool is_exit_blocked(int idle_sample_count, bool is_job_stopping) const;
   // For a write of the state file. It expires before an agent that waits for the write counts as hung.
   [[nodiscard]] Nanoseconds get_store_timeout() const { return limit_ns_ == kNever ? kNever : limit_ns_ / 2; }
   // Follows the name of the process.

@@ -149,9 +149,9 @@ std::vector<RankExit> RankProcesses::abandon_blocked_ranks(bool is_job_ending) {
   return exits;
 }
 
-bool RankProcesses::has_blocked_rank() const {
-  return std::ranges::any_of(ranks_by_process_, [this](const auto& entry) {
-    return hang_policy_.is_exit_blocked(ranks_.at(entry.second).idle_sample_count);
+bool RankProcesses::has_blocked_rank(bool is_job_stopping) const {
+  return std::ranges::any_of(ranks_by_process_, [&](const auto& entry) {
+    return hang_policy_.is_exit_blocked(ranks_.at(entry.second).idle_sample_count, is_job_stopping);
   });
 }
 

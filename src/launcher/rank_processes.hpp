@@ -49,7 +49,7 @@ class RankProcesses {
   [[nodiscard]] bool has_pending_ranks() const { return !pending_ranks_.empty(); }
   [[nodiscard]] bool has_running_ranks() const { return !ranks_by_process_.empty(); }
   // A rank has ended, and the kernel makes no progress with its exit. abandon_blocked_ranks() updates it.
-  [[nodiscard]] bool has_blocked_rank() const;
+  [[nodiscard]] bool has_blocked_rank(bool is_job_stopping) const;
   // `process` was started as `rank`, or descends from the one that was.
   [[nodiscard]] bool is_rank_process(int rank, pid_t process) const;
   [[nodiscard]] bool would_sigterm_kill_a_rank() const;

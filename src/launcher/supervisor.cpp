@@ -69,7 +69,8 @@ void Supervisor::run() {
       job_status_.record_agent_activity(agent_index_, AgentActivity::kRunning);
       ranks_.kill_hung_ranks();
       abandon_blocked_ranks();
-      agent_.set_disk_blocked(ranks_.has_blocked_rank());  // A rank that has ended cannot report its disk.
+      // A rank that has ended cannot report its disk.
+      agent_.set_disk_blocked(ranks_.has_blocked_rank(phase_ == Phase::kStopping));
       flush_log_backlog(0);
       status_reporter_.publish_report(now, agent_.make_local_report(now));
     }
@@ -108,7 +109,9 @@ void Supervisor::on_rank_exit(const RankExit& rank_exit) {
 }
 
 void Supervisor::abandon_blocked_ranks() {
-  const bool is_job_ending = has_job_failed_ || phase_ >= Phase::kStopping || !ranks_.may_start_ranks() ||
+  // An abandoned rank ends the job, while a stop can still recover and save its state until any rank has left.
+  const bool is_stop_ending = phase_ >= Phase::kStopping && agent_.get_termination();
+  const bool is_job_ending = has_job_failed_ || is_stop_ending || !ranks_.may_start_ranks() ||
                              context_.memory.get_completion_flag() || job_status_.has_agreed_outcome();
   for (const RankExit& rank_exit : ranks_.abandon_blocked_ranks(is_job_ending)) on_rank_exit(rank_exit);
 }
