@@ -4,6 +4,7 @@
 
 #include <memory>
 
+#include "base/copy_placement.hpp"
 #include "cli/worker_job.hpp"
 #include "common/worker_memory.hpp"
 #include "replay/input/binary/event_buffer.hpp"
@@ -58,8 +59,11 @@ int launch_replay_workers(const job::LaunchOptions& launch, replay::ReplayWorker
       const std::size_t byte_count = manifest.get_size();
       replay::read_exactly(manifest, 0, {manifest_copy.emplace(byte_count).get_address(), byte_count});
       config.input.manifest_file = manifest_copy->get_path();
-      config.input.host_table =
-          shard_service.emplace(replay::make_shard_handler(config.input.trade_file)).get_table_path();
+      // No drain relies on a host that has lacked shards since its start.
+      const bool is_intact = launch.input_share_host_id != kNoShare && launch.input_share_host_id != kIncompleteShare;
+      shard_service.emplace(replay::make_shard_handler(config.input.trade_file),
+                            is_intact ? replay::make_shard_probe(config.input.trade_file) : nullptr);
+      config.input.host_table = shard_service->get_table_path();
     }
   }
   std::vector<std::string> arguments;

@@ -39,6 +39,7 @@ class Agent final : private protocol::AgentPlatform {
   // The next seven are those of protocol::AgentCore and protocol::HostedCommunicator.
   void record_crash(int job_rank) { core_.record_crash(get_monotonic_time(), job_rank); }
   void set_disk_blocked(bool is_blocked) { core_.set_disk_blocked(get_monotonic_time(), is_blocked); }
+  void set_input_unreadable(bool is_unreadable) { core_.set_input_unreadable(get_monotonic_time(), is_unreadable); }
   void request_drain() { core_.request_drain(get_monotonic_time()); }
   void request_stop() { core_.request_stop(get_monotonic_time()); }
   [[nodiscard]] bool is_drained() const { return core_.is_drained(); }

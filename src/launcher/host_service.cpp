@@ -41,8 +41,10 @@ FileDescriptor wait_for_port(const protocol::Address& address) {
 
 }  // namespace
 
-HostService::HostService(transport::RequestHandler handle_request)
-    : handle_request_(std::move(handle_request)), join_flag_(map_inherited_memory(1)) {}
+HostService::HostService(transport::RequestHandler handle_request, std::function<void()> read_input)
+    : handle_request_(std::move(handle_request)),
+      input_probe_(std::move(read_input)),
+      join_flag_(map_inherited_memory(1)) {}
 
 HostService::~HostService() {
   if (server_ <= 0) return;
@@ -90,7 +92,7 @@ void HostService::run_server(bool is_restart) const {
     wait_for_join();
     return handle_request_(request);
   });
-  while (true) ::pause();
+  input_probe_.run_reads();
 }
 
 // A job that waits only for this host's files could otherwise finish before this launcher has joined it, and the

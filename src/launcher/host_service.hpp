@@ -12,6 +12,7 @@
 #include <string>
 
 #include "job/host_table.hpp"
+#include "launcher/input_probe.hpp"
 #include "protocol/membership/membership.hpp"
 #include "transport/request_server.hpp"
 
@@ -19,7 +20,8 @@ namespace rankscan::launcher {
 
 class HostService {
  public:
-  explicit HostService(transport::RequestHandler handle_request);
+  // `read_input` is that of InputProbe.
+  explicit HostService(transport::RequestHandler handle_request, std::function<void()> read_input = nullptr);
   HostService(const HostService&) = delete;
   HostService& operator=(const HostService&) = delete;
   ~HostService();
@@ -34,6 +36,7 @@ class HostService {
 
   // The agent calls it with its latest membership, which may be null or unchanged.
   void publish_hosts(const protocol::Membership* membership, const protocol::Peer& self);
+  [[nodiscard]] InputProbe& get_input_probe() { return input_probe_; }
 
  private:
   void fork_server(bool is_restart);
@@ -42,6 +45,7 @@ class HostService {
   void wait_for_join() const;
 
   transport::RequestHandler handle_request_;
+  InputProbe input_probe_;
   job::HostTable table_;
   std::shared_ptr<std::byte> join_flag_;  // The agent sets it, and the server reads it.
   Nanoseconds join_deadline_ = 0;

@@ -71,6 +71,8 @@ void Supervisor::run() {
       abandon_blocked_ranks();
       // A rank that has ended cannot report its disk.
       agent_.set_disk_blocked(ranks_.has_blocked_rank(phase_ == Phase::kStopping));
+      if (HostService* const service = context_.extensions.service)
+        agent_.set_input_unreadable(service->get_input_probe().sample_failure());
       flush_log_backlog(0);
       status_reporter_.publish_report(now, agent_.make_local_report(now));
     }

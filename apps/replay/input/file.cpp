@@ -152,6 +152,18 @@ void File::try_direct_reads() noexcept {
   }
 }
 
+void File::probe_device() && {
+  ::fcntl(descriptor_.get(), F_SETFL, ::fcntl(descriptor_.get(), F_GETFL) | O_DIRECT);
+  read_alignment_ = kDirectIoAlignment;
+  alignas(kDirectIoAlignment) std::array<std::byte, kDirectIoAlignment> block;
+  try {
+    std::ignore = read_at(0, block);
+  } catch (const std::system_error& error) {
+    // A file system may accept the flag and need a larger alignment.
+    if (error.code() != std::errc::invalid_argument) throw;
+  }
+}
+
 void File::write_at(std::uint64_t offset, std::span<const std::byte> bytes) {
   write_all(bytes.size(), name_,
             [&](std::size_t done) { return file_io::write_at(descriptor_.get(), offset + done, bytes.subspan(done)); });

@@ -42,6 +42,7 @@ class AgentCore {
   void record_crash(Nanoseconds now, int job_rank) { tracker_.record_crash(now, job_rank); }
   // While set, the host counts as having a failed disk, which its ranks cannot report, and is evicted if possible.
   void set_disk_blocked(Nanoseconds now, bool is_blocked) { tracker_.set_disk_blocked(now, is_blocked); }
+  void set_input_unreadable(Nanoseconds now, bool is_unreadable) { tracker_.set_input_unreadable(now, is_unreadable); }
   // This host is terminating. It keeps running and restarting its ranks until is_drained() or the action is kStop.
   void request_drain(Nanoseconds now) { tracker_.request_drain(now); }
   // Makes the action kStop on all hosts.

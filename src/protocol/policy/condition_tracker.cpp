@@ -46,6 +46,10 @@ void ConditionTracker::set_disk_blocked(Nanoseconds now, bool is_blocked) {
   if (std::exchange(is_disk_blocked_, is_blocked) != is_blocked) deadline_ = now;
 }
 
+void ConditionTracker::set_input_unreadable(Nanoseconds now, bool is_unreadable) {
+  if (std::exchange(condition_.has_unreadable_input, is_unreadable) != is_unreadable) deadline_ = now;
+}
+
 void ConditionTracker::record_message(const FormationMessage& message, const Formation& job) {
   if (condition_.is_draining && job.get_membership() && message.get_version() == job.get_version() &&
       !job.get_membership()->list_ranks(message.sender_host_id).empty()) {

@@ -23,15 +23,8 @@ bool has_all_shards(const ShareLayout& layout, const std::map<int, int>& copy_co
   return true;
 }
 
-bool has_failed_disk(const Membership& current, const HostResponse& response) {
-  const int host_id = response.peer.host_id;
-  return response.state.condition.has_failed_disk ||
-         (!current.find_host(host_id) &&
-          current.policy.get_record(host_id).quarantine_reason == EvictionReason::kFailedDisk);
-}
-
-// A rank reads its input from any running host that stores it. A failed disk may be the one with the shards, so a
-// drain, whose alternative is a stop, does not count them.
+// A rank reads its input from any running host that stores it. A drain, whose alternative is a stop, counts only the
+// hosts that can read their shards now. The alternative to an eviction is a failure, so it counts all.
 bool keeps_all_input(const Membership& current, const HostSurvey& survey, const std::set<int>& vacated_ids) {
   const ShareLayout job_layout{static_cast<int>(current.list_rank_hosts().size()),
                                static_cast<int>(current.initial_rank_counts.size())};
@@ -48,9 +41,9 @@ bool keeps_all_input(const Membership& current, const HostSurvey& survey, const 
       const HostCapacity& capacity = response->capacity;
       const int host_id = response->peer.host_id;
       has_any_share |= capacity.input_copy_count > 0;
-      if (is_any_host_leaving && has_failed_disk(current, *response)) continue;
       if (response->state.condition.is_draining || vacated_ids.contains(host_id)) continue;
-      const int share_id = capacity.input_share_host_id.value_or(host_id);
+      const bool is_unusable = is_any_host_leaving && response->state.condition.has_unreadable_input;
+      const int share_id = is_unusable ? kNoShare : capacity.input_share_host_id.value_or(host_id);
       if (share_id == kAllShares) return true;
       needs_remote_shards |= share_id < 0 || capacity.input_copy_count > 0;
       if (share_id < 0 || capacity.input_copy_count == 0) continue;

@@ -71,6 +71,16 @@ transport::RequestHandler make_shard_handler(const std::filesystem::path& direct
   };
 }
 
+std::function<void()> make_shard_probe(const std::filesystem::path& directory) {
+  const ShardManifest manifest = read_manifest(directory);
+  const std::vector<std::uint32_t> shards = manifest.selection.list_shards(manifest.layout.shard_count);
+  if (shards.empty()) return nullptr;
+  return [directory, manifest, shards, index = std::size_t{0}]() mutable {
+    open_shard(directory, manifest, shards[index]).file.probe_device();
+    index = (index + 1) % shards.size();
+  };
+}
+
 void fetch_shard_events(job::ReplicaClient& client, const ShardManifest& manifest, std::uint32_t shard,
                         EventRange range, EventBuffer& buffer, const std::stop_token& stop_token) {
   RANKSCAN_ASSERT(range.end - range.begin <= kMaxTransferEventCount);
