@@ -10,6 +10,7 @@
 
 #include "harness/process_tracer.hpp"
 #include "launcher/job_output.hpp"
+#include "loop/storage/checkpoint_file.hpp"
 #include "replay/replay_job.hpp"
 
 namespace rankscan::test {
@@ -128,6 +129,17 @@ class LocalDisks : public testing::Test {
     return {get_program_path("fail_reads"), fmt::format("{}/part-{:05}", get_output_path(host), 2 * host), trade_path};
   }
 
+  // Of the latest snapshot in the host's directory, or 0.
+  [[nodiscard]] std::uint64_t read_snapshot_step(int host) const {
+    std::uint64_t step = 0;
+    for (const auto& entry : std::filesystem::directory_iterator(get_output_path(host))) {
+      const std::string name = entry.path().filename();
+      if (storage::parse_checkpoint_name(name)) continue;
+      step = std::max(step, storage::parse_checkpoint_name(name, storage::CheckpointKind::kSnapshot).value_or(0));
+    }
+    return step;
+  }
+
   // Stops the job after its first step, and expects that to succeed.
   void stop_running_job() {
     ASSERT_TRUE(wait_until([&] {
@@ -177,18 +189,21 @@ TEST_F(LocalDisks, AHostWhoseFinalFsyncFailsIsEvicted) {
   expect_eviction();
 }
 
-TEST_F(LocalDisks, AHostWhoseFsyncFailsInAStopIsEvictedAndTheOthersSaveACheckpoint) {
+TEST_F(LocalDisks, AHostWhoseFsyncFailsInAStopIsEvictedAndTheOthersWriteASnapshot) {
   const Command wrapper = make_fsync_wrapper(kFaultyHost, EIO);
   if (!can_run(wrapper)) GTEST_SKIP() << "cannot intercept system calls";
   workload = "--generate 100000 --steps 16000000";
   start_hosts("--window 1 --checkpoint-interval 1000s", wrapper);
   ASSERT_NO_FATAL_FAILURE(stop_running_job());
   EXPECT_THAT(errors, HasSubstr("Input/output error"));
-  EXPECT_THAT(errors,
-              testing::ContainsRegex("stopped the replay after [1-9][0-9]* of 16000000 steps, which are saved"));
+  EXPECT_THAT(errors, testing::ContainsRegex(
+                          "stopped the replay after [1-9][0-9]* of 16000000 steps, but wrote no checkpoint"));
+  EXPECT_GT(read_snapshot_step(0), 0);
+  EXPECT_EQ(read_saved_step(get_output_path(0)), 0);
+  EXPECT_THAT(errors, testing::Not(HasSubstr("are saved")));
 }
 
-TEST_F(LocalDisks, ASpareReplacesAHostWhoseFsyncFailsInAStopAndTheJobSavesACheckpoint) {
+TEST_F(LocalDisks, ASpareReplacesAHostWhoseFsyncFailsInAStopAndTheJobWritesASnapshot) {
   const Command wrapper = make_fsync_wrapper(kFaultyHost, EIO);
   if (!can_run(wrapper)) GTEST_SKIP() << "cannot intercept system calls";
   workload = "--generate 100000 --steps 16000000";
@@ -198,8 +213,10 @@ TEST_F(LocalDisks, ASpareReplacesAHostWhoseFsyncFailsInAStopAndTheJobSavesACheck
   ASSERT_TRUE(
       wait_until([&] { return hosts[kSpare]->read_standard_error().find("waits as a spare") != std::string::npos; }));
   ASSERT_NO_FATAL_FAILURE(stop_running_job());
-  EXPECT_THAT(hosts[kSpare]->read_standard_error(),
-              testing::ContainsRegex("stopped the replay after [1-9][0-9]* of 16000000 steps, which are saved"));
+  EXPECT_THAT(
+      hosts[kSpare]->read_standard_error(),
+      testing::ContainsRegex("stopped the replay after [1-9][0-9]* of 16000000 steps, but wrote no checkpoint"));
+  EXPECT_GT(read_snapshot_step(kSpare), 0);
 }
 
 using KnownIssueBlockedDisk = LocalDisks;

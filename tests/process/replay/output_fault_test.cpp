@@ -117,7 +117,7 @@ TEST_F(ReplayOutputFaults, AStopDuringARepairReportsThatOutputIsMissing) {
   ::kill(launcher.get_pid(), SIGTERM);
   const ProcessResult stopped = launcher.wait();
   EXPECT_EQ(stopped.exit_status, 128 + SIGTERM) << stopped;
-  EXPECT_THAT(stopped.standard_error, HasSubstr("400 of 400 steps, which are saved except for lost output"));
+  EXPECT_THAT(stopped.standard_error, HasSubstr("400 of 400 steps, but wrote no checkpoint"));
   EXPECT_THAT(stopped.standard_error, testing::Not(HasSubstr("saved 400 of 400 steps\n")));
   EXPECT_EQ(run_rankscan("records --check", {output_directory}).exit_status, 1);
   expect_all_records(Subprocess(make_command("--resume")).wait());
