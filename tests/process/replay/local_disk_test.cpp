@@ -140,14 +140,43 @@ class LocalDisks : public testing::Test {
     return step;
   }
 
+  // 0 until a host reports it.
+  [[nodiscard]] std::uint64_t query_step_count() const {
+    const ProcessResult status =
+        run_rankscan("status --json --rendezvous " + make_rendezvous(), {"--key-file", key_file});
+    const nlohmann::json count = nlohmann::json::parse(status.standard_output).at("completed_step_count");
+    return count.is_number() ? count.get<std::uint64_t>() : 0;
+  }
+
+  void wait_for_step_after(std::uint64_t step_count) const {
+    ASSERT_TRUE(wait_until([&] { return query_step_count() > step_count; }));
+  }
+
+  [[nodiscard]] Command make_stop_command() const {
+    return make_rankscan_command("stop --rendezvous " + make_rendezvous(), {"--key-file", key_file});
+  }
+
+  // Kills a stopping job once its healthy hosts have a snapshot, as the end of its grace period would.
+  void expect_resume_from_snapshot(std::unique_ptr<Subprocess> stop_client = nullptr) {
+    for (const int host : {0, 1, 3}) ASSERT_TRUE(wait_until([&] { return read_snapshot_step(host) > 0; }));
+    const std::uint64_t snapshot_step = read_snapshot_step(0);
+    stop_client.reset();  // It would stop the next job too.
+    for (const int signal : {SIGSTOP, SIGKILL}) {
+      for (const auto& [host, process] : hosts) signal_process_tree(*process, signal);
+    }
+    for (const auto& [host, process] : hosts) {
+      EXPECT_THAT(process->wait().standard_error, testing::Not(HasSubstr("quarantine")));
+      EXPECT_EQ(read_saved_step(get_output_path(host)), 0);
+    }
+    std::filesystem::remove_all(directory.get_path() / "state");
+    start_hosts("--resume --timeout 30s --evict-slow-hosts never");
+    EXPECT_EQ(expect_all_records({0, 1, 2, 3})["first_step"], snapshot_step);
+  }
+
   // Stops the job after its first step, and expects that to succeed.
   void stop_running_job() {
-    ASSERT_TRUE(wait_until([&] {
-      const ProcessResult status =
-          run_rankscan("status --json --rendezvous " + make_rendezvous(), {"--key-file", key_file});
-      return nlohmann::json::parse(status.standard_output).at("completed_step_count") > 0;
-    }));
-    ASSERT_EQ(run_rankscan("stop --rendezvous " + make_rendezvous(), {"--key-file", key_file}).exit_status, 0);
+    ASSERT_NO_FATAL_FAILURE(wait_for_step_after(0));
+    ASSERT_EQ(Subprocess(make_stop_command()).wait().exit_status, 0);
     for (const auto& [host, process] : hosts) {
       const ProcessResult result = process->wait();
       EXPECT_EQ(result.exit_status, 143) << result;
@@ -157,6 +186,9 @@ class LocalDisks : public testing::Test {
 
   // Lockstep makes a job last long enough for a fault to arrive while it runs.
   static constexpr const char* kSlowOptions = "--window 1 --checkpoint-interval 20ms";
+  // No timeout ends a stop that waits for a disk.
+  static constexpr const char* kLongStopOptions =
+      "--window 1 --checkpoint-interval 1000s --timeout 30s --io-timeout 1000s --grace-period 1000s";
 
   TemporaryDirectory directory;
   std::string key_file = create_key_file(directory);
@@ -219,16 +251,23 @@ TEST_F(LocalDisks, ASpareReplacesAHostWhoseFsyncFailsInAStopAndTheJobWritesASnap
   EXPECT_GT(read_snapshot_step(kSpare), 0);
 }
 
-using KnownIssueBlockedDisk = LocalDisks;
-
-TEST_F(KnownIssueBlockedDisk, AHostWhoseFsyncBlocksInAStopIsEvictedAndTheOthersSaveACheckpoint) {
+TEST_F(LocalDisks, AStopReportsNoSavedStepsIfAnFsyncOutlastsTheGracePeriod) {
   const Command wrapper = make_fsync_wrapper(kFaultyHost, 0);
   if (!can_run(wrapper)) GTEST_SKIP() << "cannot intercept system calls";
   workload = "--generate 100000 --steps 16000000";
   start_hosts("--window 1 --checkpoint-interval 1000s --timeout 30s --grace-period 2s", wrapper);
   ASSERT_NO_FATAL_FAILURE(stop_running_job());
   EXPECT_THAT(errors, HasSubstr("the stop may have saved no checkpoint"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(errors, HasSubstr("which are saved")), "which are saved");
+  EXPECT_THAT(errors, testing::Not(HasSubstr("which are saved")));
+}
+
+TEST_F(LocalDisks, AStopWritesSnapshotsWhileAnFsyncBlocks) {
+  const Command wrapper = make_fsync_wrapper(kFaultyHost, 0);
+  if (!can_run(wrapper)) GTEST_SKIP() << "cannot intercept system calls";
+  workload = "--generate 40000 --steps 400000";
+  start_hosts(kLongStopOptions, wrapper);
+  ASSERT_NO_FATAL_FAILURE(wait_for_step_after(0));
+  expect_resume_from_snapshot(std::make_unique<Subprocess>(make_stop_command()));
 }
 
 TEST_F(LocalDisks, AStopIsConfirmedAlthoughARankCannotExitAfterTheGracePeriod) {
