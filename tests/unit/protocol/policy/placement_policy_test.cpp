@@ -216,6 +216,7 @@ TEST_F(Policy, ADrainDoesNotCountTheShardsOfAHostWithAFailedDisk) {
   add_host(kSpareId);
   for (const int host_id : {4, kSpareId}) responses.at(host_id).capacity.input_share_host_id = kAllShares;
   membership.policy.add_eviction({kSpareId, EvictionReason::kFailedDisk});
+  get_condition(kSpareId).has_unreadable_input = true;
   get_condition(4).has_failed_disk = true;
   EXPECT_EQ(decide_after(0).directive.evicted_host_ids, std::vector{4});
   get_condition(4).has_failed_disk = false;
