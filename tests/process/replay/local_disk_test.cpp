@@ -270,6 +270,42 @@ TEST_F(LocalDisks, AStopWritesSnapshotsWhileAnFsyncBlocks) {
   expect_resume_from_snapshot(std::make_unique<Subprocess>(make_stop_command()));
 }
 
+TEST_F(LocalDisks, SigtermToAllLaunchersWritesSnapshotsWhileTheJobWaitsForAWrite) {
+  const Command wrapper{get_program_path("throttle_writes"), "2000", get_output_path(kFaultyHost)};
+  if (!can_run(wrapper)) GTEST_SKIP() << "cannot intercept system calls";
+  // A rank fills a block within 17 steps, and the job cannot pass its second one.
+  workload = "--generate 400000 --steps 100";
+  start_hosts(std::string(kLongStopOptions) + " --evict-slow-hosts never", wrapper);
+  ASSERT_NO_FATAL_FAILURE(wait_for_step_after(0));
+  for (std::uint64_t step_count = query_step_count();
+       wait_until([&] { return query_step_count() > step_count; }, std::chrono::milliseconds(600));) {
+    step_count = query_step_count();
+  }
+  for (const auto& [host, process] : hosts) {
+    ::kill(host == kFaultyHost ? find_descendants(process->get_pid()).at(0) : process->get_pid(), SIGTERM);
+  }
+  expect_resume_from_snapshot();
+}
+
+TEST_F(LocalDisks, AStopEvictsAHostWhoseKilledRankCannotExit) {
+  const Command wrapper = make_fsync_wrapper(kFaultyHost, 0);
+  if (!can_run(wrapper)) GTEST_SKIP() << "cannot intercept system calls";
+  workload = "--generate 100000 --steps 16000000";
+  start_hosts(kLongStopOptions, wrapper);
+  ASSERT_NO_FATAL_FAILURE(wait_for_step_after(0));
+  const Subprocess stop(make_stop_command());
+  // The snapshot shows that this host's agent has begun the stop.
+  ASSERT_TRUE(wait_until([&] { return read_snapshot_step(kFaultyHost) > 0; }));
+  const pid_t rank = find_rank_process(*hosts[kFaultyHost], 2 * kFaultyHost);
+  ASSERT_NE(rank, 0);
+  const ProcessTracer tracer(rank);
+  if (!tracer.is_attached()) GTEST_SKIP() << "ptrace is not permitted";
+  ::kill(rank, SIGKILL);
+  const ProcessResult result = hosts[0]->wait();
+  EXPECT_EQ(result.exit_status, 143) << result;
+  EXPECT_THAT(result.standard_error, testing::ContainsRegex("stopped the replay after [1-9]"));
+}
+
 TEST_F(LocalDisks, AStopIsConfirmedAlthoughARankCannotExitAfterTheGracePeriod) {
   workload = "--generate 100000 --steps 16000000";
   start_hosts(std::string(kSlowOptions) + " --timeout 30s --takeover-after never --grace-period 1s");
@@ -325,6 +361,33 @@ TEST_F(LocalDisks, HostsTakeOverRanksAfterATransientReadError) {
   signal_process_tree(*hosts[kFaultyHost], SIGKILL);
   EXPECT_TRUE(wait_for_message(0, "takeover: ")) << hosts[0]->read_standard_error();
 }
+
+class TransientReadErrors : public LocalDisks, public testing::WithParamInterface<int> {};
+
+// The loop tries a step three times, so two consecutive errors cause no recovery, and three cause one.
+TEST_P(TransientReadErrors, AHostSurvivesSeveralAndTakesOverRanksAfterwards) {
+  constexpr int kLastHost = kHostCount - 1;  // Its last rank gets the only event of a step.
+  const std::filesystem::path trigger_path = directory.get_path() / "trigger";
+  const std::string trade_path = directory.get_path() / "trades.bin";
+  ASSERT_EQ(run_rankscan("convert --generate 40000", {trade_path}).exit_status, 0);
+  workload = "--steps 4000000 --trades " + trade_path;
+  const Command wrapper{get_program_path("fail_reads_transiently"), std::to_string(GetParam()), trigger_path,
+                        trade_path};
+  if (!can_run(wrapper)) GTEST_SKIP() << "cannot intercept system calls";
+  for (int host = 0; host < kHostCount; ++host) {
+    start_host(host, "--window 1 --timeout 30s --evict-slow-hosts never", host == kLastHost ? wrapper : Command());
+  }
+  ASSERT_NO_FATAL_FAILURE(wait_for_step_after(200));  // The rank has cached the file's keys.
+  for (int index = 0; index < 3; ++index) {
+    create_directory(trigger_path);
+    ASSERT_TRUE(wait_until([&] { return !exists(trigger_path); })) << hosts[kLastHost]->read_standard_error();
+  }
+  ::kill(hosts[kFaultyHost]->get_pid(), SIGTERM);
+  EXPECT_TRUE(wait_until([&] { return hosts[0]->read_standard_error().find("drain: ") != std::string::npos; }));
+  EXPECT_THAT(hosts[0]->read_standard_error(), HasSubstr("from host 2 to hosts 0, 3"));
+}
+
+INSTANTIATE_TEST_SUITE_P(ErrorCounts, TransientReadErrors, testing::Values(2, 3));
 
 TEST_F(LocalDisks, AJobStopsIfNoHostCanReadTheTradeFile) {
   if (!can_run(make_read_wrapper(0))) GTEST_SKIP() << "cannot intercept system calls";

@@ -111,9 +111,10 @@ class RemoteShards : public testing::Test {
   }
 
   // The first `complete_count` of three hosts get all shards, and the others only the manifest.
-  void copy_all_shards(int complete_count) {
+  void copy_all_shards(int complete_count, int step_count = 600'000) {
     host_count_ = rank_count_ = 3;
-    ASSERT_EQ(run_rankscan("convert --generate 600000 --steps 600000 -n 3", {get_path("all")}).exit_status, 0);
+    const std::string arguments = fmt::format("convert --generate 600000 --steps {} -n 3", step_count);
+    ASSERT_EQ(run_rankscan(arguments, {get_path("all")}).exit_status, 0);
     for (int host = 0; host < host_count_; ++host) {
       create_directories(get_share(host));
       copy(get_path(host < complete_count ? "all" : "all/manifest"), get_share(host));
@@ -182,6 +183,31 @@ TEST_F(RemoteShards, ADrainStopsTheJobIfTheOtherCompleteDirectoryHasATruncatedSh
   copy_all_shards(2);
   resize_file(get_shard(1, 2), 0);
   expect_stop_after_drain(0);
+}
+
+TEST_F(RemoteShards, ADrainStopsTheJobIfTheOtherCopiesHaveBecomeUnreadable) {
+  copy_all_shards(2, 16'000'000);
+  start_hosts("--recover-timeout 10s");
+  wait_for_next_checkpoint(get_path("output"));
+  rename(get_share(1), get_path("unmounted"));
+  wait_for_message(1, "a drain will not rely on this host's input");
+  ::kill(hosts_.at(0)->get_pid(), SIGTERM);
+  for (const auto& [host, process] : hosts_) {
+    const ProcessResult result = process->wait();
+    EXPECT_EQ(result.exit_status, 128 + SIGTERM) << result;
+  }
+}
+
+TEST_F(RemoteShards, AHostDrainsOnceTheOtherCopiesAreReadableAgain) {
+  copy_all_shards(2, 16'000'000);
+  start_hosts();
+  wait_for_next_checkpoint(get_path("output"));
+  rename(get_share(1), get_path("unmounted"));
+  wait_for_message(1, "a drain will not rely on this host's input");
+  rename(get_path("unmounted"), get_share(1));
+  wait_for_message(1, "can read its input again");
+  ::kill(hosts_.at(0)->get_pid(), SIGTERM);
+  wait_for_message(0, "has drained");
 }
 
 TEST_F(RemoteShards, ADrainOfASpareWithTheOnlyCopiesStopsTheJob) {

@@ -223,6 +223,22 @@ TEST_F(Policy, ADrainDoesNotCountTheShardsOfAHostWithAFailedDisk) {
   EXPECT_EQ(drain_hosts({4}).directive.action, JobAction::kStop);
 }
 
+TEST_F(Policy, ADrainCountsTheReadableShardsOfAHostThatWasEvictedForItsDisk) {
+  for (auto& [host_id, response] : responses) response.capacity.input_share_host_id = kNoShare;
+  add_host(kSpareId);
+  for (const int host_id : {4, kSpareId}) responses.at(host_id).capacity.input_share_host_id = kAllShares;
+  membership.policy.add_eviction({kSpareId, EvictionReason::kFailedDisk});
+  EXPECT_EQ(drain_hosts({4}).directive.action, JobAction::kDrain);
+}
+
+TEST_F(Policy, ADrainStopsTheJobIfNoRemainingHostCanReadItsShards) {
+  for (auto& [host_id, response] : responses) {
+    response.capacity.input_share_host_id = kAllShares;
+    response.state.condition.has_unreadable_input = host_id != 4;
+  }
+  EXPECT_EQ(drain_hosts({4}).directive.action, JobAction::kStop);
+}
+
 TEST_F(Policy, AFailedDiskDoesNotPreventADrainWithoutShards) {
   add_host(kSpareId);
   membership.policy.add_eviction({kSpareId, EvictionReason::kFailedDisk});
