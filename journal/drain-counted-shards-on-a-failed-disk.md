@@ -11,3 +11,5 @@
 **Tests.** `Policy.ADrainDoesNotCountTheShardsOfAHostWithAFailedDisk` and `Policy.AFailedDiskDoesNotPreventADrainWithoutShards`. The tester's case now gives 143 on all hosts.
 
 **Cost.** The policy does not know which disk has failed. If that host's shards are intact on another disk, the job now stops although it could have continued.
+
+[A probe of the shards](drain-misjudges-a-shard-disk.md) has since replaced this rule.

@@ -16,4 +16,4 @@ Asking the agent was a race too: the ranks can learn of the halt from another ho
 failed in 8 of 200 parallel runs, always for the missing message. A rank now prints every disk failure that it reports, once. Outside a
 stop, the log therefore has that error from each affected rank as well as from the launcher.
 
-Test: `LocalDisks.AHostWhoseFsyncFailsInAStopIsEvictedAndTheOthersSaveACheckpoint`.
+Test: `LocalDisks.AHostWhoseFsyncFailsInAStopIsEvictedAndTheOthersWriteASnapshot`. The message has [since been corrected](stop-called-a-snapshot-saved.md).

@@ -17,4 +17,4 @@ the other ranks survive that signal and wait in `recover()`.
 `rankscan stop` synchronously, which returns only when the job has ended, so the host was killed too late.
 
 **A second trigger.** An independent model tester of the operator's tools froze a host's disk during a stop, with an idle spare, and the stop saved nothing. With this fix
-the same script saved a snapshot in 3 of 3 runs. Test: `LocalDisks.ASpareReplacesAHostWhoseFsyncFailsInAStopAndTheJobSavesACheckpoint`.
+the same script saved a snapshot in 3 of 3 runs. Test: `LocalDisks.ASpareReplacesAHostWhoseFsyncFailsInAStopAndTheJobWritesASnapshot`.

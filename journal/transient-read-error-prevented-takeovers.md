@@ -13,13 +13,20 @@ A rank that has outlived the recovery clears the signal before its next read. It
 cause recoveries without end. That alone did not fix the tester's case: the loop had repeated a speculative `fold` without any recovery.
 A successful `fold` of the earliest failed step therefore clears the signal too.
 
-**Cost.** A second such error in a process that has outlived that recovery still fails the job, however much later it occurs.
+## A second error failed the job
 
-## Test
+An independent model tester of that fix showed its cost. A rank that had outlived one recovery failed all hosts at any later error, although
+its host could now be evicted.
 
-`LocalDisks.HostsTakeOverRanksAfterATransientReadError`.
+One rule now replaces the case of the repeated `fold`: a rank forgets its errors, and withdraws its signal, once it has applied the last step that failed.
+A bad sector prevents that, and so still causes only one recovery. Each further recovery is for a later step, so they end. `--verify` now also reads again after the
+recovery; it had rethrown the stored exception. No test covers that part.
 
-## Open
+My first version forgot an error at any progress of the job, but needed the special case beside it. I also suspected that two consecutive errors,
+which cause no recovery, left the signal set. The test showed that they did not.
 
-An independent model tester of that fix showed its cost: the second error fails all hosts although the rank could now move, which it did before the fix. Forgetting the first error once its step has been
-applied is left to try. It has no test yet.
+**Cost.** A disk with many transient errors whose ranks cannot move now slows the job with recoveries instead of failing it.
+
+## Tests
+
+`LocalDisks.HostsTakeOverRanksAfterATransientReadError` and `TransientReadErrors.AHostSurvivesSeveralAndTakesOverRanksAfterwards`.
