@@ -60,7 +60,8 @@ int launch_replay_workers(const job::LaunchOptions& launch, replay::ReplayWorker
       replay::read_exactly(manifest, 0, {manifest_copy.emplace(byte_count).get_address(), byte_count});
       config.input.manifest_file = manifest_copy->get_path();
       // No drain relies on a host that has lacked shards since its start.
-      const bool is_intact = launch.input_share_host_id != kNoShare && launch.input_share_host_id != kIncompleteShare;
+      const int share_id = launch.input_share_host_id.value_or(kNoShare);
+      const bool is_intact = share_id >= 0 || share_id == kAllShares;
       shard_service.emplace(replay::make_shard_handler(config.input.trade_file),
                             is_intact ? replay::make_shard_probe(config.input.trade_file) : nullptr);
       config.input.host_table = shard_service->get_table_path();
