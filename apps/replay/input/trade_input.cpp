@@ -180,6 +180,10 @@ class FileSequenceReader {
       reader.add_chunk(std::move(chunk));
     }
     const std::uint64_t filtered_row_count = reader.finish();
+    std::vector<std::string> owner_names(header.columns.owner_fields.size());
+    std::ranges::transform(header.columns.owner_fields, owner_names.begin(),
+                           [&](std::size_t field) { return header.columns.names[field]; });
+    context_.symbols.check_owner_roles(owner_names);
     if (input_.expected_event_count && !chunks.is_compressed() && reader.get_footer_line() == 0) {
       check_final_line_end(header.columns, last_character);
     }

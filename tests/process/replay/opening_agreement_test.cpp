@@ -268,6 +268,42 @@ TEST_F(OpeningAgreementTest, ASecondCurrencyMayHaveTheRate100BesideANetAmount) {
   EXPECT_EQ(result.exit_status, 0) << result;
 }
 
+TEST_F(OpeningAgreementTest, ColumnsWithOneRoleAreComparedWhateverTheirNames) {
+  const std::string text = "Portfolio,Client ID," + kHeader + "Main,7,A,buy,1,1,1\n";
+  const auto replay_opening = [&](const char* columns, const char* values) {
+    return replay_text(text, fmt::format("symbol,position,cash,fees,Portfolio,{}\nA,1,0,0,Main,{}\n", columns, values));
+  };
+  for (const char* column : {"Customer number", "Client #", "Client"}) {
+    expect_refusal(replay_opening(column, "8"), "belongs to another account");
+    EXPECT_EQ(replay_opening(column, "7").exit_status, 0) << column;
+  }
+  EXPECT_EQ(replay_opening("Client", "Kim").exit_status, 0);
+  EXPECT_EQ(replay_opening("Client no", "N/A").exit_status, 0);
+  EXPECT_EQ(replay_opening("Client no,Client code", "1234,7").exit_status, 0);
+}
+
+TEST_F(OpeningAgreementTest, TwoTradeFilesHaveOneClientUnderTwoColumnNames) {
+  const std::string first = write_input("first.csv", "Portfolio,Client ID," + kHeader + "Main,7,A,buy,1,1,1\n");
+  ASSERT_EQ(run_rankscan("convert", {first, first + ".bin"}).exit_status, 0);
+  for (const std::string& path : {first, first + ".bin"}) {
+    const auto replay_rows = [&](const char* rows) {
+      return run_rankscan("replay -n 1",
+                          {"--trades", path, write_input("second.csv", "Portfolio,Client no," + kHeader + rows)});
+    };
+    expect_refusal(replay_rows("Main,8,A,buy,2,1,2\n"), "belongs to another account");
+    EXPECT_EQ(replay_rows("Main,7,A,buy,2,1,2\nMain,8,B,buy,2,1,2\n").exit_status, 0);
+  }
+}
+
+TEST_F(OpeningAgreementTest, AnEqualAccountNumberHidesNoOtherHolder) {
+  for (const std::string column : {"Account holder", "Account name", "Client name"}) {
+    const std::string text = fmt::format("Account no,{},{}1,Kim,A,buy,1,1,1\n", column, kHeader);
+    const std::string opening = "symbol,position,cash,fees,Account no," + column + "\nA,1,0,0,1,";
+    expect_refusal(replay_text(text, opening + "Lee\n"), "belongs to another account");
+    EXPECT_EQ(replay_text(text, opening + "KIM\n").exit_status, 0) << column;
+  }
+}
+
 using KnownIssueAmbiguousRow = OpeningAgreementTest;
 
 // See journal/one-account-column-hid-another.md.

@@ -45,40 +45,19 @@ bool is_account_number_name(const std::string& name) {
   return kOwnerNames.matches_name(name) && kAccountNumberNames.matches_name(name) && !has_owner_attribute_word(name);
 }
 
-// Several owners may each have a portfolio named "Main".
-constexpr NamePattern kSubdivisionNames{"BOOK FUND", "PORTFOLIO SUB"};
-
 std::size_t find_trade_column(const CsvFields& names, const OwnerTable& trade_owners, std::string_view column_name) {
   const std::size_t field = find_same_column(column_name, list_column_names(trade_owners.columns), names);
   return field < names.size() ? field : kNoField;
 }
 
-// The owner columns that the trades have too: those that identify an owner if `is_id`, and else those that describe
-// one.
-std::vector<std::size_t> find_shared_owner_fields(const CsvFields& names, const OwnerTable& trade_owners, bool is_id) {
+// The columns with the role of an owner column of the trades. A status or a manager may change overnight.
+std::vector<std::size_t> find_compared_owner_fields(const CsvFields& names, const OwnerTable& trade_owners) {
   std::vector<std::size_t> fields;
-  for (const OwnerColumn& column : trade_owners.columns) {
-    const std::string& name = column.name;
-    if (const std::size_t field = find_trade_column(names, trade_owners, name);
-        field != kNoField && is_id == (is_owner_id_name(name) || NamePattern{"BOOK FUND"}.matches_name(name)) &&
-        (is_id || !(has_owner_measure_word(name) || NamePattern{"", "STATUS MANAGER"}.matches_name(name)))) {
-      fields.push_back(field);
-    }
-  }
-  return fields;
-}
-
-// A description counts only if no identifier is compared. That of a subdivision does not identify its owner.
-std::vector<std::size_t> find_compared_owner_fields(const CsvFields& names, const OwnerTable& trade_owners,
-                                                    std::size_t owner_field) {
-  const std::vector<std::size_t> id_fields = find_shared_owner_fields(names, trade_owners, true);
-  std::vector<std::size_t> fields = id_fields;
-  for (const std::size_t field : find_shared_owner_fields(names, trade_owners, false)) {
-    const auto identifies_owner = [&](std::size_t id_field) {
-      return id_field != kNoField &&
-             (!kSubdivisionNames.matches_name(names[id_field]) || kSubdivisionNames.matches_name(names[field]));
-    };
-    if (!identifies_owner(owner_field) && std::ranges::none_of(id_fields, identifies_owner)) {
+  for (std::size_t field = 0; field < names.size(); ++field) {
+    const std::string noun = parse_owner_role(names[field]).noun;
+    const auto has_role = [&](const OwnerColumn& column) { return parse_owner_role(column.name).noun == noun; };
+    if (!noun.empty() && std::ranges::any_of(trade_owners.columns, has_role) &&
+        (is_owner_id_name(names[field]) || !NamePattern{"", "STATUS MANAGER"}.matches_name(noun))) {
       fields.push_back(field);
     }
   }
@@ -93,8 +72,11 @@ std::size_t find_owner_field(CsvFields names, const OwnerTable& trade_owners) {
     }
   }
   // These are compared with the trades' columns of their own names.
-  for (const std::size_t field : find_shared_owner_fields(names, trade_owners, true)) {
-    names[field].clear();
+  for (const OwnerColumn& column : trade_owners.columns) {
+    if (const std::size_t field = find_trade_column(names, trade_owners, column.name);
+        field != kNoField && is_owner_id_name(column.name)) {
+      names[field].clear();
+    }
   }
   constexpr NamePattern kOwnerIdNames{
       "ACCOUNTID ACCOUNTNO ACCOUNTNUMBER ACCT ACCTID ACCTNO ACCID ACCNO CLIENT CLIENTID CLIENTCODE CUSTOMER CUSTOMERID "
@@ -188,7 +170,7 @@ class BookRowParser {
       }
     }
     if (account_field_ == kNoField) {
-      shared_owner_fields_ = find_compared_owner_fields(names_, trade_owners, owner_field_);
+      shared_owner_fields_ = find_compared_owner_fields(names_, trade_owners);
     }
     // Cash and fees may be left out, unless a column with another name might hold them.
     const bool has_other_columns = names_.size() - std::ranges::count(names_, "") > count_known_columns(names_);

@@ -42,6 +42,15 @@ bool is_word_of_token(std::string_view word, std::string_view token) {
   return false;
 }
 
+std::string_view remove_id_suffix(std::string_view name) {
+  std::string_view noun = name;
+  has_word("ID NO NR NUM NUMBER NUMMER CODE", [&](std::string_view suffix) {
+    noun.remove_suffix(noun.ends_with(suffix) ? suffix.size() : 0);
+    return noun.size() < name.size();
+  });
+  return noun;
+}
+
 }  // namespace
 
 bool NamePattern::matches_name(std::string_view column_name) const {
@@ -79,11 +88,8 @@ bool has_owner_attribute_word(std::string_view column_name) {
 
 bool is_owner_id_name(std::string_view column_name) {
   const std::string name = normalize_name(column_name);
-  std::string_view noun = name;
-  const bool has_id_suffix = has_word("ID NO NR NUM NUMBER NUMMER CODE", [&](std::string_view suffix) {
-    noun.remove_suffix(noun.ends_with(suffix) ? suffix.size() : 0);
-    return noun.size() < name.size();
-  });
+  const std::string_view noun = remove_id_suffix(name);
+  const bool has_id_suffix = noun.size() < name.size();
   if (WordList{"ACC CLIENT CUSTOMER OWNER KONTO DEPOT"}.contains_word(noun)) {
     return true;
   }
@@ -94,6 +100,23 @@ bool is_owner_id_name(std::string_view column_name) {
 
 bool is_owner_name(std::string_view column_name) {
   return kOwnerNames.matches_name(column_name) || is_owner_id_name(column_name);
+}
+
+OwnerRole parse_owner_role(std::string_view column_name) {
+  constexpr auto kSynonyms = std::to_array<std::pair<std::string_view, std::string_view>>(
+      {{"ACCOUNT", "ACC"}, {"ACCT", "ACC"}, {"KONTO", "ACC"}, {"CUSTOMER", "CLIENT"}});
+  if (has_owner_measure_word(column_name) && !is_owner_id_name(column_name)) {
+    return {};
+  }
+  const std::string name = normalize_name(column_name);
+  OwnerRole role{std::string(remove_id_suffix(name))};
+  role.has_id_suffix = role.noun != name || column_name.ends_with('#');
+  for (const auto& [word, synonym] : kSynonyms) {
+    if (const std::size_t index = role.noun.find(word); index != std::string::npos) {
+      role.noun.replace(index, word.size(), synonym);
+    }
+  }
+  return role;
 }
 
 std::size_t find_same_column(std::string_view name, std::span<const std::string> own_names,

@@ -124,6 +124,12 @@ inline constexpr NamePattern kOwnerNames{
 [[nodiscard]] bool has_owner_measure_word(std::string_view column_name);
 // Whether the column identifies or describes an owner.
 [[nodiscard]] bool is_owner_name(std::string_view column_name);
+// What an owner column names, whatever its spelling: "Client ID" and "Customer no" have equal roles.
+struct OwnerRole {
+  std::string noun;            // Empty for a measure.
+  bool has_id_suffix = false;  // Otherwise the column may hold names.
+};
+[[nodiscard]] OwnerRole parse_owner_role(std::string_view column_name);
 // Returns the index in `other_names` of the column `name`, or other_names.size(). Punctuation other than "%" is
 // ignored, unless it distinguishes two of `own_names`, which are the columns of the file of `name`.
 [[nodiscard]] std::size_t find_same_column(std::string_view name, std::span<const std::string> own_names,

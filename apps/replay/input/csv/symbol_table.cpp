@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <map>
 
 #include "replay/input/csv/book_properties.hpp"
 #include "replay/input/csv/column_names.hpp"
@@ -63,6 +64,49 @@ std::string round_long_number(std::string_view text) {
                                    ? "letter case; read the CSV files with --symbol-case upper"
                                    : "its Unicode form or case, leading or trailing zeros, a leading ' or #, or a "
                                      "final period; spell both alike"));
+}
+
+[[noreturn]] void throw_other_owner(std::string_view book_name, std::string_view earlier_column,
+                                    std::string_view earlier_value, std::string_view column, std::string_view value) {
+  const bool is_renamed = earlier_column != column;
+  throw InputError(fmt::format(
+      "{0} belongs to another account in an earlier file: column {1} is {2} there, but {3}{4} here; read each CSV "
+      "trade "
+      "file with --account-column {5} for one book for each account, or with --ignore-column {5} to net them{6}",
+      describe_book(split_book_name(book_name)), quote_value(earlier_column), quote_value(earlier_value),
+      is_renamed ? fmt::format("column {} is ", quote_value(column)) : "", quote_value(value), quote_value(column),
+      is_renamed ? " or if the two columns are numbered differently" : ""));
+}
+
+// Each side has the columns of one role, which may number an owner differently, so one equal pair suffices. A column
+// such as "Client" may have a name where "Client no" has a number.
+void check_owner_role(std::span<const OwnerColumn* const> earlier_columns, std::span<const OwnerColumn* const> columns,
+                      std::size_t book, std::string_view book_name) {
+  const auto get_value = [&](const OwnerColumn* column) {
+    return book < column->values.size() && !is_absent_name(column->values[book])
+               ? std::string_view(column->values[book])
+               : "";
+  };
+  const auto has_digit = [&](const OwnerColumn* column) { return std::ranges::any_of(get_value(column), is_digit); };
+  std::optional<std::pair<const OwnerColumn*, const OwnerColumn*>> conflict;
+  for (const OwnerColumn* const earlier : earlier_columns) {
+    for (const OwnerColumn* const later : columns) {
+      if (get_value(earlier).empty() || get_value(later).empty()) {
+        continue;
+      }
+      if (hash_owner(get_value(earlier)) == hash_owner(get_value(later))) {
+        return;
+      }
+      if (has_digit(earlier) == has_digit(later) ||
+          parse_owner_role((has_digit(later) ? earlier : later)->name).has_id_suffix) {
+        conflict = {earlier, later};
+      }
+    }
+  }
+  if (conflict) {
+    const auto [earlier, later] = *conflict;
+    throw_other_owner(book_name, earlier->name, get_value(earlier), later->name, get_value(later));
+  }
 }
 
 }  // namespace
@@ -164,20 +208,37 @@ void SymbolTable::merge_owner_columns(std::span<const OwnerColumn> columns, std:
   const std::vector<std::string> names = list_column_names(columns);
   std::vector<std::string> known_names(property_columns_.size());
   std::ranges::transform(property_columns_, known_names.begin(), &PropertyColumn::name);
+  std::vector<std::string> merged_names;
   for (const OwnerColumn& column : columns) {
     const std::size_t index = find_same_column(column.name, names, known_names);
-    const std::string& name = index < known_names.size() ? known_names[index] : column.name;
+    const std::string& name = merged_names.emplace_back(index < known_names.size() ? known_names[index] : column.name);
     for (std::size_t book = 0; book < column.values.size(); ++book) {
       if (const auto first_value = record_property(books[book], BookProperty::kOwner, name, column.values[book])) {
-        throw InputError(
-            fmt::format("{0} belongs to another account in an earlier file: column {1} is {2} there, but {3} here; "
-                        "read each CSV trade file with --account-column {1} for one book for each account, or with "
-                        "--ignore-column {1} to net them",
-                        describe_book(split_book_name(names_[books[book]])), quote_value(column.name),
-                        quote_value(*first_value), quote_value(column.values[book])));
+        throw_other_owner(names_[books[book]], column.name, *first_value, column.name, column.values[book]);
       }
     }
   }
+  check_owner_roles(merged_names);
+}
+
+void SymbolTable::check_owner_roles(std::span<const std::string> names) {
+  std::vector<OwnerColumn> columns = get_owner_columns();
+  std::map<std::string, std::array<std::vector<const OwnerColumn*>, 2>> columns_by_role;  // Earlier, and of this file.
+  for (const OwnerColumn& column : earlier_owner_columns_) {
+    columns_by_role[parse_owner_role(column.name).noun][0].push_back(&column);
+  }
+  for (const OwnerColumn& column : columns) {
+    if (std::ranges::any_of(names, [&](const std::string& name) { return equals_ignoring_case(name, column.name); })) {
+      columns_by_role[parse_owner_role(column.name).noun][1].push_back(&column);
+    }
+  }
+  columns_by_role.erase("");
+  for (const auto& [noun, sides] : columns_by_role) {
+    for (std::size_t book = 0; book < names_.size(); ++book) {
+      check_owner_role(sides[0], sides[1], book, names_[book]);
+    }
+  }
+  earlier_owner_columns_ = std::move(columns);
 }
 
 std::vector<OwnerColumn> SymbolTable::get_owner_columns() const {

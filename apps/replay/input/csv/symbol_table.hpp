@@ -32,8 +32,12 @@ class SymbolTable {
   // Records the first value of `column` for `book`, and returns it if `value` differs.
   [[nodiscard]] std::optional<std::string> record_property(std::uint32_t book, BookProperty property,
                                                            std::string_view column, std::string_view value);
-  // `books` has the index here of each book of `columns`. Fails if a book has another value in a column of that name.
+  // `books` has the index here of each book of `columns`. Fails if a book has another value in a column of that name,
+  // or if check_owner_roles() does.
   void merge_owner_columns(std::span<const OwnerColumn> columns, std::span<const std::uint32_t> books);
+  // Follows each file, whose owner columns have `names`. Fails if a book has other values in them than in the earlier
+  // files' columns with the same OwnerRole.
+  void check_owner_roles(std::span<const std::string> names);
   [[nodiscard]] std::vector<OwnerColumn> get_owner_columns() const;
   // Fails if `properties` contradict those of `book`, whichever columns or files they come from.
   void merge_properties(std::uint32_t book, const BookProperties& properties);
@@ -65,6 +69,7 @@ class SymbolTable {
   std::unordered_map<std::string, std::uint32_t> books_by_spelling_;  // Finds names that look alike.
   std::unordered_map<std::string, std::uint32_t> legacy_books_;       // By their names without placeholders.
   std::vector<PropertyColumn> property_columns_;
+  std::vector<OwnerColumn> earlier_owner_columns_;     // At the latest check_owner_roles().
   std::vector<std::optional<std::string>> contracts_;  // Of each book.
   std::vector<BookProperties> properties_;             // Of each book.
   std::string key_;                                    // Reused, so that a lookup does not allocate.
