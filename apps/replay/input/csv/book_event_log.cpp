@@ -18,6 +18,14 @@
 namespace rankscan::replay {
 namespace {
 
+// Two brokers may book one split or dividend some days apart.
+constexpr int kMinDayCount = 14;
+
+std::uint64_t hash_values(const Event& event, std::int64_t quantity) {
+  return hash_object(
+      std::array<std::int64_t, 4>{quantity, event.price, event.book, static_cast<std::int64_t>(event.kind)});
+}
+
 std::string quote_account(std::string_view account) {
   std::string text(account);
   std::ranges::replace(text, '\n', ' ');
@@ -72,6 +80,8 @@ BookEventLog::Table BookEventLog::take_table(bool is_reversed) {
 
 void BookEventLog::begin_converted_file(Table table) {
   ++file_count_;
+  is_converted_file_ = true;
+  lacks_distant_rows_ = table.rows.size() == 2 * RecentEvents::kMaxDistance;
   pending_rows_ = std::move(table.rows);
   for (Row& row : pending_rows_) {
     row.event_index += event_count_;
@@ -82,6 +92,8 @@ void BookEventLog::begin_converted_file(Table table) {
 
 void BookEventLog::begin_file(std::string file_name, std::span<const std::string> id_column_names) {
   ++file_count_;
+  is_converted_file_ = false;
+  lacks_distant_rows_ = false;
   table_.csv_file_names.push_back(std::move(file_name));
   id_columns_.resize(id_column_names.size());
   std::ranges::transform(id_column_names, id_columns_.begin(), normalize_name);
@@ -94,7 +106,7 @@ void BookEventLog::check_entries(std::uint64_t hash, const Entry& entry, Source 
     const auto& entries = newer_entries_.contains(key) ? newer_entries_ : older_entries_;
     if (const auto match = entries.find(key); match != entries.end()) {
       for (const Entry& earlier : match->second) {
-        if (earlier.line != 0 && earlier.*source != entry.*source) {
+        if (earlier.is_used && earlier.*source != entry.*source) {
           check_entry(earlier);
         }
       }
@@ -133,6 +145,8 @@ void BookEventLog::add_events(std::span<const Event> events) {
         throw InputError(fmt::format("converted from {}: {}", table_.csv_file_names[row.csv_file_index], error.what()));
       }
       pending_rows_.pop_front();
+    } else if (compares_files_ && !lacks_distant_rows_) {
+      check_event(event, {});
     }
     ++event_count_;
   }
@@ -154,7 +168,11 @@ void BookEventLog::add_row(const Event& event, const Row& row) {
   if (last_rows_.size() > RecentEvents::kMaxDistance) {
     last_rows_.pop_front();
   }
-  const Entry entry{row, file_count_ - 1, event.price};
+  check_event(event, row);
+}
+
+void BookEventLog::check_event(const Event& event, const Row& row) {
+  const Entry entry{row, file_count_ - 1, event.price, is_converted_file_, true};
   if (event.kind == EventKind::kCloseOut) {
     check_close_out(event.book, entry);
     return;
@@ -166,6 +184,10 @@ void BookEventLog::add_row(const Event& event, const Row& row) {
   if (compares_files_ && has_own_date(entry.time)) {
     check_files(event, entry);
   }
+  if (compares_files_ &&
+      (event.kind == EventKind::kSplit || (event.kind == EventKind::kDividend && event.quantity == 0))) {
+    check_unnetted_files(event, entry);
+  }
   newer_row_count_ += newer_entries_.size() > key_count ? 1 : 0;
   if (newer_row_count_ == RecentEvents::kMaxDistance) {
     older_entries_ = std::exchange(newer_entries_, {});
@@ -174,10 +196,7 @@ void BookEventLog::add_row(const Event& event, const Row& row) {
 }
 
 void BookEventLog::check_files(const Event& event, const Entry& entry) {
-  const auto hash_event = [&](std::int64_t quantity) {
-    return hash_object(
-        std::array<std::int64_t, 4>{quantity, event.price, event.book, static_cast<std::int64_t>(event.kind)});
-  };
+  const auto hash_event = [&](std::int64_t quantity) { return hash_values(event, quantity); };
   const auto check_entry = [&](const Entry& earlier) {
     // Only identifiers of one column show that two events differ.
     if ((entry.id_column.empty() || earlier.id_column != entry.id_column || earlier.id_hash == entry.id_hash) &&
@@ -201,9 +220,41 @@ void BookEventLog::check_files(const Event& event, const Entry& entry) {
   }
 }
 
-// Two brokers may book one split or dividend some days apart. Financing is daily.
+// If only one of two files was read with --ignore-column, the rows of the other have no netted account. An equal event
+// in them is that of the book's owner, if they name one.
+void BookEventLog::check_unnetted_files(const Event& event, const Entry& entry) {
+  const auto check_entry = [&](const Entry& earlier) {
+    const Entry& netted = entry.account.empty() ? earlier : entry;
+    const Entry& other = entry.account.empty() ? entry : earlier;
+    if (netted.account.empty() || netted.account == "-" || !other.account.empty() ||
+        !(netted.is_converted || other.is_converted) ||
+        hash_owner(netted.account) == symbols_.get_properties()[event.book].owner_hash ||
+        (has_own_date(netted.time) && has_own_date(other.time) &&
+         get_least_distance(netted.time, other.time) >= kMinDayCount * kSecondsPerDay)) {
+      return;
+    }
+    throw InputError(
+        fmt::format("{} of {} has the {} of {} in line {} ({}), but it applies to their netted position; list each "
+                    "such event once, "
+                    "convert all files with --account-column, or pass --duplicates keep if the event applies twice",
+                    other.line == 0 ? "a row without a date" : fmt::format("line {}", other.line),
+                    other.line == 0 ? "another file" : table_.csv_file_names[other.csv_file_index],
+                    event.kind == EventKind::kSplit ? "split" : "dividend", quote_account(netted.account), netted.line,
+                    table_.csv_file_names[netted.csv_file_index]));
+  };
+  const std::uint64_t dated_hash = hash_values(event, event.quantity);  // check_files() adds those entries.
+  const std::uint64_t undated_hash = hash_object(std::array{dated_hash, dated_hash});
+  has_netted_rows_ = has_netted_rows_ || !entry.account.empty();
+  if (has_netted_rows_) {
+    check_entries(dated_hash, entry, &Entry::file_index, kMinDayCount, check_entry);
+    check_entries(undated_hash, entry, &Entry::file_index, 0, check_entry);
+  }
+  if (!has_own_date(entry.time)) {
+    add_entry(undated_hash, entry, &Entry::file_index);
+  }
+}
+
 void BookEventLog::check_accounts(const Event& event, const Entry& entry) {
-  constexpr int kMinDayCount = 14;
   const bool is_daily = event.kind == EventKind::kFinancing;
   const double min_distance = kSecondsPerDay * (is_daily ? 0.75 : kMinDayCount);
   const std::uint64_t hash = hash_object(std::array{event.book, static_cast<std::uint32_t>(event.kind)});

@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "replay/input/csv/recent_events.hpp"
+#include "replay/input/csv/symbol_table.hpp"
 
 namespace rankscan::replay {
 
@@ -42,7 +43,8 @@ class BookEventLog {
     [[nodiscard]] bool has_valid_indices() const;
   };
 
-  explicit BookEventLog(bool compares_files) : compares_files_(compares_files) {}
+  // `symbols` outlives the log.
+  BookEventLog(bool compares_files, const SymbolTable& symbols) : compares_files_(compares_files), symbols_(symbols) {}
 
   void begin_file(std::string file_name, std::span<const std::string> id_column_names);
   void begin_converted_file(Table table);
@@ -59,11 +61,16 @@ class BookEventLog {
   struct Entry : Row {
     std::size_t file_index = 0;  // All rows of a converted file have the same one.
     std::int64_t price = 0;
+    bool is_converted = false;
+    bool is_used = false;
   };
-  // The latest row with a key, and the latest one from another file or account. An unused entry has the line 0.
+  // The latest row with a key, and the latest one from another file or account.
   using EntryPair = std::array<Entry, 2>;
 
   void add_row(const Event& event, const Row& row);
+  // `row` is empty for an event without a date or a netted account.
+  void check_event(const Event& event, const Row& row);
+  void check_unnetted_files(const Event& event, const Entry& entry);
   void check_files(const Event& event, const Entry& entry);
   void check_accounts(const Event& event, const Entry& entry);
   void check_close_out(std::uint32_t book, const Entry& entry);
@@ -75,6 +82,10 @@ class BookEventLog {
   void add_entry(std::uint64_t hash, const Entry& entry, Source Entry::*source);
 
   bool compares_files_;
+  const SymbolTable& symbols_;
+  bool is_converted_file_ = false;   // Of the current file.
+  bool lacks_distant_rows_ = false;  // Of the current file's table.
+  bool has_netted_rows_ = false;
   std::size_t file_count_ = 0;
   std::uint64_t event_count_ = 0;  // Without trades.
   Table table_;                    // Without last_rows_.

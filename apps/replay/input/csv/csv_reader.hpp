@@ -34,7 +34,7 @@ struct InputContext {
         omitted_orders(options.row_order),
         recent_events(options.duplicate_policy, std::move(sink)),
         repeated_files(file_count > 1 && options.duplicate_policy != DuplicatePolicy::kKeep),
-        book_events(file_count > 1 && options.duplicate_policy != DuplicatePolicy::kKeep) {}
+        book_events(file_count > 1 && options.duplicate_policy != DuplicatePolicy::kKeep, symbols) {}
 
   // For events without RowDetails.
   void add_events(std::span<const Event> events);

@@ -289,5 +289,28 @@ TEST(BookEventTest, AnIgnoredDescriptionOfAnAccountNumberIsNoSecondAccount) {
   expect_sequence_error({"Portfolio," + first, "Portfolio," + second}, "a row without an account", options);
 }
 
+TEST(BookEventTest, AFileThatIsReadWithoutNettingDoesNotRepeatANettedEvent) {
+  for (const char* row : {"A,split,2,\n", "A,dividend,,1\n"}) {
+    const auto make_netted_file = [&](const char* date) {
+      return convert_to_binary(fmt::format("account,date,{}X,{},{}", kHeader, date, row),
+                               {.ignored_columns = {"account"}});
+    };
+    const auto make_file = [&](const char* columns, const char* values) {
+      return fmt::format("{0}{1}{2}{3}{2}B,buy,1,1\n", columns, kHeader, values, row);
+    };
+    const std::string first = make_netted_file("2031-03-14");
+    for (const std::string& other :
+         {make_file("date,", "2031-03-15,"), make_file("account,date,", "Y,2031-03-15,"), make_file("", "")}) {
+      expect_sequence_error({first, other}, "netted position");
+      expect_sequence_error({convert_to_binary(other), make_netted_file("2031-03-20")}, "netted position");
+      EXPECT_THAT(convert_texts({first, other}, {.duplicate_policy = DuplicatePolicy::kKeep}).events, SizeIs(3));
+    }
+    for (const std::string& other : {make_file("date,", "2031-03-28,"), make_file("account,date,", "X,2031-03-21,"),
+                                     "date," + kHeader + "2031-03-15,A,split,3,\n2031-03-15,A,dividend,,2\n"}) {
+      EXPECT_THAT(convert_texts({first, other}).events, SizeIs(3)) << other;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace rankscan::replay
