@@ -1,7 +1,7 @@
 #include "replay/input/csv/row_selector.hpp"
 
 #include <algorithm>
-#include <charconv>
+#include <cmath>
 #include <numeric>
 #include <utility>
 
@@ -55,6 +55,9 @@ bool has_identifier(const CsvRow& row, const CsvColumns& columns) {
 }
 
 constexpr WordList kUnitWords{"NEW OLD SHARE SHARES UNIT UNITS"};
+constexpr WordList kMonths{
+    "JAN JANUARY FEB FEBRUARY MAR MARCH APR APRIL MAY JUN JUNE JUL JULY AUG AUGUST SEP SEPT SEPTEMBER OCT OCTOBER "
+    "NOV NOVEMBER DEC DECEMBER"};
 constexpr double kMaxDayOfMonth = 31;
 constexpr std::string_view kDigits = "0123456789";
 constexpr std::string_view kNumberJoiners = ":/-";
@@ -82,9 +85,6 @@ std::array<double, 2> parse_share_count(std::string_view number) {
 
 // Whether the upper-case `text` ends as "split of Mar 14" does. In "14 Mar 3", the day precedes the month.
 bool ends_with_day_of_month(std::string_view text) {
-  constexpr WordList kMonths{
-      "JAN JANUARY FEB FEBRUARY MAR MARCH APR APRIL MAY JUN JUNE JUL JULY AUG AUGUST SEP SEPT SEPTEMBER OCT OCTOBER "
-      "NOV NOVEMBER DEC DECEMBER"};
   const std::vector<std::string> words = split_words(text);
   return words.size() >= 2 && kMonths.contains_word(words.end()[-2]) &&
          estimate_magnitude(words.back()) <= kMaxDayOfMonth &&
@@ -173,38 +173,94 @@ bool is_certain_old_for_new(std::span<const std::string> before, std::span<const
           (ends_with_new_units || std::ranges::all_of(after, is_neutral)));
 }
 
-// Whether `text` has two counts with any words and "for" between them, as in "1 new share for every 10 held", that are
-// a fraction in lowest terms of which `ratio` is the greater term.
-bool states_fraction_of_ratio(std::string_view text, std::int64_t ratio) {
-  const std::vector<std::string_view> counts = find_counts(text);
-  const auto parse_term = [](std::string_view count, std::int64_t& term) {
-    return std::from_chars(count.begin(), count.end(), term).ptr == count.end();
+// Two successive counts of a description.
+struct CountPair {
+  std::array<double, 2> terms{};
+  std::vector<std::string> before;  // All words before the first count.
+  std::vector<std::string> between;
+  std::vector<std::string> after;  // Up to the next count.
+
+  [[nodiscard]] std::span<const std::string> get_words_before_for() const {
+    return {between.begin(), std::ranges::find(between, "FOR")};
+  }
+  [[nodiscard]] bool may_be_old_for_new() const { return begins_with_old_units(get_words_before_for(), after); }
+  [[nodiscard]] bool is_old_for_new() const { return is_certain_old_for_new(before, between, after); }
+};
+
+// Whether the words alone make the counts a ratio, as in "2 new for 3". A greater number may be a symbol or an account.
+bool has_ratio_words(const CountPair& pair) {
+  constexpr double kMaxBareTerm = 100;
+  const bool has_quantifier = ends_with_quantifier(pair.between);
+  return kUnitWords.contains_word(pair.between.front()) &&
+         pair.between.size() == pair.get_words_before_for().size() + (has_quantifier ? 2 : 1) &&
+         (has_quantifier || (pair.terms[1] <= kMaxBareTerm && pair.terms[1] == std::floor(pair.terms[1])) ||
+          (!pair.after.empty() && (kUnitWords.contains_word(pair.after.front()) || pair.after.front() == "HELD")));
+}
+
+// Whether the counts are a fraction in lowest terms of which `ratio` is the greater term.
+bool is_fraction_of_ratio(const CountPair& pair, std::int64_t ratio) {
+  const auto [low, high] = std::ranges::minmax(pair.terms);
+  return high == static_cast<double>(ratio) && low == std::floor(low) && std::gcd(std::llround(low), ratio) == 1;
+}
+
+// The new units may be all of them, or the additional ones. A suggested order suffices for a refusal. Only a certain
+// one prevents it, except for a position as in "100 shares exchanged for 1000".
+bool confirms_ratio(const CountPair& pair, std::int64_t ratio) {
+  const auto [first, second] = pair.terms;
+  const auto is_multiple = [](double product, double count, std::int64_t factor) {
+    return std::abs(product - count * static_cast<double>(factor)) < product * 1e-12;
   };
+  if (!pair.may_be_old_for_new() && !pair.is_old_for_new()) {
+    return is_multiple(first, second, ratio) || is_multiple(first, second, ratio - 1);
+  }
+  return is_multiple(second, first, ratio) &&
+         (pair.is_old_for_new() || ratio == 1 || (first != 1 && !ends_with_quantifier(pair.between)));
+}
+
+// Whether the count at `index` belongs to a date or to a ratio such as "10 for 1" that follows it.
+bool begins_other_phrase(std::string_view text, std::span<const std::string_view> counts, std::size_t index,
+                         const CountPair& pair) {
+  return ends_with_day_of_month({text.begin(), counts[index].end()}) ||
+         (!pair.after.empty() && kMonths.contains_word(pair.after.front()) &&
+          WordList{"ON OF"}.contains_word(pair.between.back())) ||
+         (index + 1 < counts.size() && pair.after.size() == 1 && WordList{"FOR TO"}.contains_word(pair.after.front()));
+}
+
+// Whether `text` has two counts with any words and "for" between them, as in "1 new share for every 10 held", that
+// state another ratio.
+bool states_other_ratio_in_words(std::string_view text, std::int64_t ratio) {
+  const std::vector<std::string_view> counts = find_counts(text);
   for (std::size_t index = 1; index < counts.size(); ++index) {
     const std::string_view first = counts[index - 1];
     const std::string_view second = counts[index];
-    const std::vector<std::string> words = split_words({first.end(), second.begin()});
-    const std::span<const std::string> first_words(words.begin(), std::ranges::find(words, "FOR"));
-    std::array<std::int64_t, 2> terms{};
-    if (first_words.size() == words.size() || !parse_term(first, terms[0]) || !parse_term(second, terms[1]) ||
-        std::ranges::max(terms) != ratio || std::gcd(terms[0], terms[1]) != 1) {
+    CountPair pair{{parse_share_count(first)[0], parse_share_count(second)[0]},
+                   split_words({text.begin(), first.begin()}),
+                   split_words({first.end(), second.begin()}),
+                   split_words({second.end(), index + 1 < counts.size() ? counts[index + 1].begin() : text.end()})};
+    const std::span<const std::string> first_words = pair.get_words_before_for();
+    // As in "10 for 1 share split for 10 shares".
+    const bool ends_earlier_ratio = index > 1 && !pair.before.empty() && pair.before.back() == "FOR" &&
+                                    WordList{"SPLIT"}.contains_any(first_words) &&
+                                    !ends_with_day_of_month({text.begin(), counts[index - 2].end()}) &&
+                                    split_words({counts[index - 2].end(), first.begin()}).size() == 1;
+    if (first_words.size() == pair.between.size() || count_joiners(first) + count_joiners(second) > 0 ||
+        ends_earlier_ratio || begins_other_phrase(text, counts, index, pair)) {
       continue;
     }
     // As in "10 to 1 split for 10 shares", "Q1 split for 10 shares" and "Mar 3 booked for 10 shares".
-    const bool may_be_unrelated = counts.size() > 2 ||
-                                  (first.begin() != text.begin() && is_letter(first.begin()[-1])) ||
-                                  ends_with_day_of_month({text.begin(), first.end()});
-    if (may_be_unrelated && !kUnitWords.contains_any(first_words) && !WordList{"EVERY EACH"}.contains_any(words)) {
-      continue;
-    }
-    const std::vector<std::string> before = split_words({text.begin(), first.begin()});
-    const std::vector<std::string> after =
-        split_words({second.end(), index + 1 < counts.size() ? counts[index + 1].begin() : text.end()});
-    // A suggested order suffices for a refusal, but only a certain one prevents it.
-    if (terms[1] == 1 ? terms[0] != 1 &&
-                            (begins_with_old_units(first_words, after) || is_certain_old_for_new(before, words, after))
-                      : terms[0] != 1 || !is_certain_old_for_new(before, words, after)) {
-      return true;
+    const bool may_be_label = (first.begin() != text.begin() && is_letter(first.begin()[-1])) ||
+                              ends_with_day_of_month({text.begin(), first.end()});
+    const bool has_unit_words =
+        kUnitWords.contains_any(first_words) || WordList{"EVERY EACH"}.contains_any(pair.between);
+    const bool precedes_label = (second.end() != text.end() && is_letter(*second.end())) ||
+                                (!pair.after.empty() && kMonths.contains_word(pair.after.front()));
+    const bool is_ratio = is_fraction_of_ratio(pair, ratio) ? has_unit_words || !(may_be_label || counts.size() > 2)
+                                                            : has_ratio_words(pair) && !may_be_label && !precedes_label;
+    if (is_ratio && !confirms_ratio(pair, ratio)) {
+      pair.terms = {parse_share_count(first)[1], parse_share_count(second)[1]};  // Under a decimal comma.
+      if (!confirms_ratio(pair, ratio)) {
+        return true;
+      }
     }
   }
   return false;
@@ -218,7 +274,7 @@ bool contradicts_split(std::string_view column_name, std::string_view text, std:
     const double divisor = colon == std::string_view::npos ? 1 : estimate_magnitudes(text.substr(colon + 1))[0];
     return std::ranges::count(estimate_magnitudes(text.substr(0, colon)), divisor * static_cast<double>(ratio)) == 0;
   }
-  return states_other_ratio(std::string(text), ratio) || states_fraction_of_ratio(text, ratio) ||
+  return states_other_ratio(std::string(text), ratio) || states_other_ratio_in_words(text, ratio) ||
          NamePattern{"REVERSE", "REVERSESPLIT REVERSESTOCKSPLIT REVSPLIT CONSOLIDATION"}.matches_name(text);
 }
 

@@ -281,6 +281,41 @@ TEST(BookEventTest, ARatioWithAnUncertainOrderIsRefused) {
   }
 }
 
+TEST(BookEventTest, TheWordsOfARatioRevealAnyTerms) {
+  const auto make_file = [](const char* description) {
+    return fmt::format("date,Description,{}2031-03-14,\"{}\",A,split,2,\n", kHeader, description);
+  };
+  for (const char* description :
+       {"2 new for 3", "3 shares of ACME for 2", "50 new shares for every 100 held", "0.5 new for 1 old",
+        "200 old shares for 100 new", "2 shares exchanged for every 4", "500 shares for 1,000 held"}) {
+    SCOPED_TRACE(description);
+    expect_error(make_file(description), "so the row may not be a split");
+  }
+  for (const char* description :
+       {"Ratio 2 applied for 3 shares", "200 new shares for every 100 held", "100 new shares for 100 held",
+        "100 old shares for 200 new", "100 shares exchanged for 200", "2,400 shares for 1,200 held",
+        "0.6 shares for 0.3 held", "900 shares for 7203 Toyota", "900 shares for 3M Co",
+        "900 shares credited for 14 March", "900 shares for 2 for 1 split", "900 shares for account 12"}) {
+    EXPECT_NO_THROW(convert_text(make_file(description))) << description;
+  }
+}
+
+TEST(BookEventTest, ADayOrAPositionAfterARatioIsNoSecondRatio) {
+  const auto make_file = [](const char* description) {
+    return fmt::format("date,Description,{}2031-05-14,{},A,split,10,\n", kHeader, description);
+  };
+  for (const char* description :
+       {"10 for 1 share split for holders of record on May 10", "10 for 1 share split for 10 shares",
+        "10-for-1 split: 9 additional shares for each share held on 10 May 2031"}) {
+    EXPECT_NO_THROW(convert_text(make_file(description))) << description;
+  }
+  for (const char* description : {"May 10 for 1 new share for 10 old", "10 shares of old stock for 1 share",
+                                  "1 new share for every 10 May 2031", "May 10 for 1 post-split share for 10"}) {
+    SCOPED_TRACE(description);
+    expect_error(make_file(description), "so the row may not be a split");
+  }
+}
+
 TEST(BookEventTest, AnIgnoredDescriptionOfAnAccountNumberIsNoSecondAccount) {
   const CsvOptions options{.ignored_columns = {"Account manager"}};
   const std::string first = "Account manager,date," + kHeader + "U1,X,2031-03-14,A,dividend,,0.1\n";
