@@ -273,7 +273,7 @@ TEST_F(OpeningAgreementTest, ColumnsWithOneRoleAreComparedWhateverTheirNames) {
   const auto replay_opening = [&](const char* columns, const char* values) {
     return replay_text(text, fmt::format("symbol,position,cash,fees,Portfolio,{}\nA,1,0,0,Main,{}\n", columns, values));
   };
-  for (const char* column : {"Customer number", "Client #", "Client"}) {
+  for (const char* column : {"Client no", "Customer number", "Client #", "Client"}) {
     expect_refusal(replay_opening(column, "8"), "belongs to another account");
     EXPECT_EQ(replay_opening(column, "7").exit_status, 0) << column;
   }
@@ -305,13 +305,6 @@ TEST_F(OpeningAgreementTest, AnEqualAccountNumberHidesNoOtherHolder) {
 }
 
 using KnownIssueAmbiguousRow = OpeningAgreementTest;
-
-// See journal/one-account-column-hid-another.md.
-TEST_F(KnownIssueAmbiguousRow, AnEqualColumnHidesAClientInColumnsWithDifferentNames) {
-  const ProcessResult result = replay_text("Portfolio,Client ID," + kHeader + "Main,7,A,buy,1,1,1\n",
-                                           "symbol,position,cash,fees,Portfolio,Client no\nA,1,0,0,Main,8\n");
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(result.exit_status, 0), "exit_status");
-}
 
 // The row equals one with a price in cents. See journal/netted-accounts-ratios-and-second-amounts.md.
 TEST_F(KnownIssueAmbiguousRow, AnExchangeRateForOneHundredUnitsIsRefused) {

@@ -69,29 +69,11 @@ TEST(KnownIssueInputTest, AnIdentifierInTwoLetterCasesCountsTwiceIfBothFilesMixC
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(events.size(), 3U), "Which is: 4");
 }
 
-// The description has the form of "Ratio 2 applied for 3 shares". See journal/ratio-among-words.md.
-TEST(KnownIssueInputTest, ARatioAmongWordsMayHaveTheQuantityAsItsSmallerTerm) {
-  const std::string text = "Description,symbol,side,quantity,price\n2 new for 3,A,split,2,\n";
-  EXPECT_NONFATAL_FAILURE(expect_error(text, "may not be a split"), "does not throw");
-}
-
-// See journal/file-without-the-netted-column.md.
-TEST(KnownIssueInputTest, AFileThatIsReadWithoutNettingCanRepeatANettedSplit) {
-  const std::string header = "date,symbol,side,quantity,price\n";
-  const std::string first =
-      convert_to_binary("account," + header + "X,2031-03-14,A,split,2,\n", {.ignored_columns = {"account"}});
-  EXPECT_NONFATAL_FAILURE(expect_sequence_error({first, header + "2031-03-15,A,split,2,\n"}, "netted position"),
-                          "does not throw");
-}
-
-// See journal/ratio-among-words.md.
+// "Old Dominion" has the form of "Old Acme", the predecessor of Acme. See journal/ratio-among-words.md.
 TEST(KnownIssueInputTest, ACorrectSplitThatResemblesAReverseSplitIsRefused) {
-  for (const char* description :
-       {"10 for 1 share split for holders of record on May 10", "10 shares of Old Dominion for 1 share"}) {
-    const std::string text =
-        "date,Description,symbol,side,quantity,price\n2031-05-14," + std::string(description) + ",A,split,10,\n";
-    EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(convert_text(text)), "may not be a split");
-  }
+  const std::string text =
+      "Description,symbol,side,quantity,price\n10 shares of Old Dominion for 1 share,A,split,10,\n";
+  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(convert_text(text)), "may not be a split");
 }
 
 }  // namespace
