@@ -5,9 +5,11 @@ that column gave 400 units instead of 200, with status 0. Only a file with the c
 
 If `--ignore-column` names an account column, the rows of a file that lacks it now count as rows without an account.
 
-A file that is read by a command without that option is still not compared. No fix was tried: it would index the dated events of every input, netted or not.
+A file that was read by a command without that option was still not compared. `BookEventLog::check_unnetted_files` now refuses its split or dividend if a netted account has an equal one
+within 14 days, or one of them has no date, unless the file names that account. The fear that this needs a further index was a wrong guess: equal dated events already had one.
+Treating its rows as those without an account was considered, but would refuse one account's different dividends. Cost: two such events that are real need `--duplicates keep`.
 
-Tests: `BookEventTest.AFileWithoutTheNettedColumnHasRowsWithoutAnAccount`; `KnownIssueInputTest.AFileThatIsReadWithoutNettingCanRepeatANettedSplit`.
+Tests: `BookEventTest.AFileWithoutTheNettedColumnHasRowsWithoutAnAccount` and `AFileThatIsReadWithoutNettingDoesNotRepeatANettedEvent`.
 
 An independent model tester of consecutive nights found a regression: with `--ignore-column "Account manager"`, two files with one `Account no` counted as two accounts,
 and their dividends were refused. A file with an account number now ignores the absence of a column that only describes an account.

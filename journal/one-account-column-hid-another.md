@@ -26,7 +26,19 @@ Tests: `OpeningAgreementTest.AnyNumberOfAnAccountOrAClientIsTheOwner`, `AnEqualC
 | A changed `Account status`, and the trades' `N/A`, were refused | Both counted as accounts | Neither is compared as a further column, and nor is a manager |
 
 Tests: `PunctuationMayDistinguishTwoAccountColumns`, `AnEqualPortfolioHidesNoOtherOwner` and `NeitherAStatusNorAPlaceholderNamesAnAccount`.
-Only one pair of columns with different names is compared, as `KnownIssueAmbiguousRow.AnEqualColumnHidesAClientInColumnsWithDifferentNames` shows. No fix was tried.
 
 An independent model tester of consecutive nights then found that the trades' portfolio `NA` and client `Nan` matched any opening file, with status 0. The fix for `N/A` had cleared
 every null value. It now uses `is_absent_name`, which keeps possible names. Test: `OpeningAgreementTest.ANameThatResemblesAPlaceholderIsCompared`.
+
+## Roles instead of names
+
+Only one pair of columns with different names was compared, so an equal `Portfolio` hid `Client ID` 7 and `Client no` 8, also between two trade files. And the exemption
+of descriptions had narrowed the manual's promise: two brokers may each have an account 1, with different holders.
+
+`SymbolTable::check_owner_roles` now runs after each file, and compares all columns with one noun, whatever their suffix or synonym. The exemption and its special cases
+are gone; only a status, a manager and a measure such as a weight are not compared with the opening file. Comparing all identifiers with one another was considered, but a
+client's number differs from that of the account. `Client` Kim beside `Client no` 7 is accepted, since a name cannot contradict a number.
+
+Cost: an account whose name or holder changes overnight needs the new value in the opening file. Two numberings of one client need `--ignore-column`.
+
+Tests: `ColumnsWithOneRoleAreComparedWhateverTheirNames`, `TwoTradeFilesHaveOneClientUnderTwoColumnNames` and `AnEqualAccountNumberHidesNoOtherHolder`.

@@ -12,10 +12,9 @@ Rejecting dates with unknown words was considered, but `2031年3月14日` has th
 refuse `900 shares received for 100 held`.
 
 Cost: `Ratio 10 applied for 7 shares` needs `--ignore-column`. A real ratio of 14 for 100 directly after a month's name is no longer refused, unless the
-quantity is one of its terms. `2 new for 3` with the quantity 2 still passes, since it has the form of `Ratio 2 applied for 3 shares`.
+quantity is one of its terms. `2 new for 3` with the quantity 2 still passed, since it has the form of `Ratio 2 applied for 3 shares`.
 
 Tests: `BookEventTest.NeitherWordsNorTheFormOfADateHideARatio` and `ADayOfAMonthBeforeAPositionIsNoRatio`.
-`KnownIssueInputTest.ARatioAmongWordsMayHaveTheQuantityAsItsSmallerTerm` shows what remains.
 
 A later tester found that `1 old share for 10 new shares` was refused, and that `10 old shares for 1 new share` and `3M Co 1 new for 10 old` passed.
 The order of the counts was assumed, and a third number disabled the check. Now `old`, `new`, `held` and `exchanged` give the order. Beside a third number,
@@ -29,6 +28,16 @@ as forward splits, with status 0. It was a wrong guess that `exchanged` or `old`
 Such a word now only causes a refusal. `1 ... for 10` passes in two forms: `1 old ... for 10 new`, and `Each 1 share exchanged for 10 shares` without other words.
 Cost: other correct descriptions with the old units first are refused again. Test: `BookEventTest.ARatioWithAnUncertainOrderIsRefused`.
 
-**Open.** The same tester found that `2 for 1 share split for holders of record on May 2` and `10 shares of Old Dominion for 1 share` are refused.
-No fix was tried, because the obvious exceptions would accept `10 shares of old stock for 1 share` and `May 10 for 1 new share for 10 old`.
-Test: `KnownIssueInputTest.ACorrectSplitThatResemblesAReverseSplitIsRefused`.
+## Words instead of terms
+
+`2 new for 3` and `50 new shares for every 100 held` passed as splits of 2. The first does not have the form of `Ratio 2 applied for 3 shares` after all: a unit follows its
+first count, and `for` directly precedes its second. Such a pair is now a ratio whatever its terms, and must give the quantity as all new units or as the additional ones.
+A bare second number above 100 may be a symbol or an account, so it still counts only if one term is the quantity.
+
+The same tester found that `2 for 1 share split for holders of record on May 2` was refused. A day beside a month is no second term now, and the `1` of `2 for 1 share split` no first one.
+`May 10 for 1 new share for 10 old` is still refused. Tests: `BookEventTest.TheWordsOfARatioRevealAnyTerms` and `ADayOrAPositionAfterARatioIsNoSecondRatio`.
+
+## What no reader can tell
+
+`10 shares of Old Dominion for 1 share` stays refused. It differs from the reverse split `10 shares of Old Acme for 1 share` only in which companies exist.
+`2 given for 3` passes as a split of 2, since it has the form of `Ratio 2 applied for 3 shares`. `KnownIssueInputTest` shows both.

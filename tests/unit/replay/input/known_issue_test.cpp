@@ -69,6 +69,12 @@ TEST(KnownIssueInputTest, AnIdentifierInTwoLetterCasesCountsTwiceIfBothFilesMixC
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(events.size(), 3U), "Which is: 4");
 }
 
+// The description has the form of "Ratio 2 applied for 3 shares". See journal/ratio-among-words.md.
+TEST(KnownIssueInputTest, ARatioWithoutAUnitMayHaveTheQuantityAsItsSmallerTerm) {
+  const std::string text = "Description,symbol,side,quantity,price\n2 given for 3,A,split,2,\n";
+  EXPECT_NONFATAL_FAILURE(expect_error(text, "may not be a split"), "does not throw");
+}
+
 // "Old Dominion" has the form of "Old Acme", the predecessor of Acme. See journal/ratio-among-words.md.
 TEST(KnownIssueInputTest, ACorrectSplitThatResemblesAReverseSplitIsRefused) {
   const std::string text =
