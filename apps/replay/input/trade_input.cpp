@@ -120,7 +120,7 @@ class FileSequenceReader {
     check_event_count(event_count_, input_.expected_event_count);
     row_table_.owners.columns = context_.symbols.get_owner_columns();
     row_table_.book_events = context_.book_events.take_table(input_.csv.row_order == RowOrder::kReverse);
-    row_table_.identifier_index.files = recent_events.get_identifier_table().get_files();
+    row_table_.identifier_index = recent_events.get_identifier_index();
     BookTable books{context_.symbols.get_book_names(), context_.time_order.get_time_ranges(),
                     context_.symbols.get_properties()};
     books.rows.lists[kIdentifierList] = recent_events.get_identifier_table().get_blocks();
@@ -200,8 +200,9 @@ class FileSequenceReader {
   void add_row_table(const std::string& file_name, const EventReader& reader, std::span<const std::uint32_t> books) {
     RowTable table = load_row_table(reader);
     context_.symbols.merge_owner_columns(table.owners.columns, books);
-    context_.recent_events.begin_converted_file(
-        file_name, table.identifier_index, open_row_list(reader, table, kIdentifierList), table.identifiers, books);
+    context_.recent_events.begin_converted_file(file_name, reader.get_summary().event_count, table.identifier_index,
+                                                open_row_list(reader, table, kIdentifierList), table.identifiers,
+                                                books);
     BlockList later_amounts = open_row_list(reader, table, kAmountList);
     context_.stated_amounts->add_table(std::move(table.amounts), std::move(later_amounts));
     context_.book_events.begin_converted_file(std::move(table.book_events));

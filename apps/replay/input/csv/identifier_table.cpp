@@ -16,6 +16,10 @@ namespace {
 constexpr std::size_t kBlockRowCount = 1 << 14;
 constexpr int kMaxLostDigitCount = std::numeric_limits<std::int64_t>::digits10;
 
+constexpr std::size_t kIrregularIdBitCount = 1 << 24;
+
+std::size_t get_irregular_bit(std::uint64_t id_hash) { return hash_object(id_hash) % kIrregularIdBitCount; }
+
 std::uint64_t hash_trade(const Event& trade, std::uint64_t id_hash) {
   return hash_object(
       std::array<std::int64_t, 4>{trade.quantity, trade.price, trade.book, static_cast<std::int64_t>(trade.kind)},
@@ -41,7 +45,7 @@ std::uint32_t IdentifierTable::add_csv_file(std::string name, bool has_both_id_c
 }
 
 void IdentifierTable::add_converted_file(const std::string& name, const Index& index, BlockList blocks,
-                                         std::span<const std::uint32_t> books) {
+                                         std::span<const std::uint32_t> books, std::uint64_t end_row_index) {
   const auto first_file_index = static_cast<std::uint32_t>(files_.size());
   for (CsvFile file : index.files) {
     file.input_index = input_count_;
@@ -57,6 +61,9 @@ void IdentifierTable::add_converted_file(const std::string& name, const Index& i
       if (const std::uint32_t book = index.books.empty() ? row.book : index.books[row.book]; book != kRemovedBook) {
         row.book = books[book];
         row.csv_file_index += first_file_index;
+        // The stored indices also count the rows that left no event.
+        const std::uint64_t distance = index.books.empty() ? index.row_count - row.row_index : row.row_index + 1;
+        row.row_index = end_row_index - std::min(distance, end_row_index);
         add_row(row);
       }
     }
@@ -81,13 +88,34 @@ void IdentifierTable::add_row(const IdentifiedRow& row) {
     greatest.earlier_id = greatest.id;
   }
   const std::uint64_t id_hash = row.id.value ^ row.id.case_mask;
+  may_repeat_ids_ =
+      may_repeat_ids_ || id_hash <= greatest.id || row.state == IdentifiedRow::State::kUnlinkedCancellation;
   greatest.id = std::max(greatest.id, id_hash);
   has_descending_ids_ = has_descending_ids_ || id_hash <= greatest.earlier_id;
   has_nonunique_ids_ = has_nonunique_ids_ || !row.is_id_unique;
+  record_irregular_row(row);
   unwritten_rows_.push_back(row);
   if (unwritten_rows_.size() == kBlockRowCount) {
     write_rows();
   }
+}
+
+void IdentifierTable::record_irregular_row(const IdentifiedRow& row) {
+  const RowTime& time = row.time;
+  const std::tuple time_form(time.scale, time.values[kDayFirst] == time.values[kYearFirst], time.zone_minutes);
+  if (!first_time_form_) {
+    first_time_form_ = time_form;
+  }
+  if (row.state != IdentifiedRow::State::kLive || time_form != first_time_form_) {
+    irregular_ids_.resize(kIrregularIdBitCount);
+    irregular_ids_[get_irregular_bit(row.id.value ^ row.id.case_mask)] = true;
+  }
+}
+
+// The reference of a cancellation has no case mask.
+bool IdentifierTable::has_id_of_irregular_row(const IdentifiedRow& row) const {
+  return !irregular_ids_.empty() && (irregular_ids_[get_irregular_bit(row.id.value)] ||
+                                     irregular_ids_[get_irregular_bit(row.id.value ^ row.id.case_mask)]);
 }
 
 void IdentifierTable::write_rows() {
@@ -104,8 +132,8 @@ void IdentifierTable::wait_for_block() {
   }
 }
 
-void IdentifierTable::cancel_stored_row(const Event& trade, std::uint64_t id_hash) {
-  cancelled_rows_[hash_trade(trade, id_hash)] = files_.size() - 1;
+void IdentifierTable::cancel_stored_row(const Event& trade, std::uint64_t id_hash, std::uint64_t first_row_index) {
+  cancelled_rows_[hash_trade(trade, id_hash)] = {files_.size() - 1, first_row_index};
 }
 
 void IdentifierTable::finish_rows() {
@@ -119,9 +147,12 @@ void IdentifierTable::visit_rows(const std::function<void(const IdentifiedRow&)>
   const auto is_valid = [&](const IdentifiedRow& row) { return row.csv_file_index < files_.size(); };
   for (BlockList blocks = blocks_; blocks.has_next_block();) {
     for (IdentifiedRow& row : read_next_rows<IdentifiedRow>(blocks, is_valid)) {
-      if (!cancelled_rows_.empty()) {
+      if (!cancelled_rows_.empty() && row.state == IdentifiedRow::State::kLive) {
         const auto entry = cancelled_rows_.find(hash_trade(row.get_event(), row.id.value));
-        row.is_cancelled = row.is_cancelled || (entry != cancelled_rows_.end() && row.csv_file_index < entry->second);
+        if (entry != cancelled_rows_.end() && row.csv_file_index < entry->second.csv_file_index &&
+            row.row_index >= entry->second.first_row_index) {
+          row.state = IdentifiedRow::State::kCancelledAfterConversion;
+        }
       }
       visit_row(row);
     }

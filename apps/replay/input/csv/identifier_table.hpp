@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <functional>
 #include <future>
+#include <optional>
 #include <set>
 #include <span>
 #include <string>
@@ -27,10 +28,18 @@ struct IdHash {
 
 // A CSV row with the identifiers of an execution and of a trade has one for each.
 struct IdentifiedRow {
+  enum class State : std::uint8_t {
+    kLive,
+    kCancelled,
+    kUnlinkedCancellation,      // No recent row had its identifier, so it has removed an equal trade.
+    kCancelledAfterConversion,  // By such a row. It is stored as kLive.
+  };
+
   IdHash id;
   std::int64_t quantity = 0;
   std::int64_t price = 0;
   std::uint64_t line = 0;
+  std::uint64_t row_index = 0;  // As in RecentEvents. That of a converted file may be too low.
   RowTime time;
   std::uint32_t book = 0;
   std::uint32_t csv_file_index = 0;
@@ -38,11 +47,12 @@ struct IdentifiedRow {
   IdentifierLog::Kind id_kind = IdentifierLog::Kind::kTradeId;  // Not kTradeIdWithoutExecutionId.
   std::uint8_t lost_digit_count = 0;                            // As in IdSource.
   bool is_id_unique = true;                                     // As in RowDetails.
-  bool is_cancelled = false;
+  State state = State::kLive;
 
   static auto get_fields(auto& self) {
-    return std::tie(self.id, self.quantity, self.price, self.line, self.time, self.book, self.csv_file_index,
-                    self.event_kind, self.id_kind, self.lost_digit_count, self.is_id_unique, self.is_cancelled);
+    return std::tie(self.id, self.quantity, self.price, self.line, self.row_index, self.time, self.book,
+                    self.csv_file_index, self.event_kind, self.id_kind, self.lost_digit_count, self.is_id_unique,
+                    self.state);
   }
   [[nodiscard]] Event get_event() const noexcept { return {quantity, price, book, event_kind}; }
 };
@@ -66,22 +76,23 @@ class IdentifierTable {
   // What the indices in the stored rows refer to.
   struct Index {
     std::vector<CsvFile> files;
-    std::vector<std::uint32_t> books;  // By IdentifiedRow::book. Empty if the books were not renumbered.
+    std::vector<std::uint32_t> books;  // By IdentifiedRow::book. Empty unless the rows are in reverse order.
+    std::uint64_t row_count = 0;       // With or without identifiers.
 
-    static auto get_fields(auto& self) { return std::tie(self.files, self.books); }
+    static auto get_fields(auto& self) { return std::tie(self.files, self.books, self.row_count); }
   };
 
   // Returns IdentifiedRow::csv_file_index for its rows.
   [[nodiscard]] std::uint32_t add_csv_file(std::string name, bool has_both_id_columns);
-  // `books` has the index in this input of each book of the file.
+  // `books` has the index in this input of each book of the file, whose events end at `end_row_index`.
   void add_converted_file(const std::string& name, const Index& index, BlockList blocks,
-                          std::span<const std::uint32_t> books);
+                          std::span<const std::uint32_t> books, std::uint64_t end_row_index);
   void add_row(const IdentifiedRow& row);
   void set_letter_cases(std::uint32_t csv_file_index, unsigned letter_cases) {
     files_[csv_file_index].letter_cases = static_cast<std::uint8_t>(letter_cases);
   }
-  // The latest file cancels the trade with `id_hash` of a converted file.
-  void cancel_stored_row(const Event& trade, std::uint64_t id_hash);
+  // The latest file cancels the trade with `id_hash`, if a converted file has it from `first_row_index` on.
+  void cancel_stored_row(const Event& trade, std::uint64_t id_hash, std::uint64_t first_row_index);
   // Precedes the methods below.
   void finish_rows();
 
@@ -89,6 +100,10 @@ class IdentifierTable {
   [[nodiscard]] bool may_share_identifiers() const noexcept {
     return has_descending_ids_ || (input_count_ > 1 && !lost_digit_counts_.empty());
   }
+  // A row is irregular if it is not live, or its time has another form than the first row's. IdentifierLog cannot
+  // compare such rows. Both methods may also return true by chance.
+  [[nodiscard]] bool may_repeat_irregular_row() const noexcept { return may_repeat_ids_ && !irregular_ids_.empty(); }
+  [[nodiscard]] bool has_id_of_irregular_row(const IdentifiedRow& row) const;
   [[nodiscard]] bool has_nonunique_ids() const noexcept { return has_nonunique_ids_; }
   // Other than 0.
   [[nodiscard]] const std::set<std::uint8_t>& get_lost_digit_counts() const noexcept { return lost_digit_counts_; }
@@ -104,6 +119,12 @@ class IdentifierTable {
     std::uint64_t id = 0;
   };
 
+  struct Cancellation {
+    std::size_t csv_file_index = 0;
+    std::uint64_t first_row_index = 0;
+  };
+
+  void record_irregular_row(const IdentifiedRow& row);
   void write_rows();
   void wait_for_block();
 
@@ -113,7 +134,10 @@ class IdentifierTable {
   bool has_descending_ids_ = false;        // From one input to another.
   bool has_nonunique_ids_ = false;
   std::set<std::uint8_t> lost_digit_counts_;
-  std::unordered_map<std::uint64_t, std::size_t> cancelled_rows_;  // The index of the file that cancels each.
+  bool may_repeat_ids_ = false;
+  std::optional<std::tuple<RowTime::Scale, bool, std::int16_t>> first_time_form_;
+  std::vector<bool> irregular_ids_;  // By hash. Empty without such rows.
+  std::unordered_map<std::uint64_t, Cancellation> cancelled_rows_;
   std::vector<IdentifiedRow> unwritten_rows_;
   BlockList blocks_;
   std::future<void> pending_block_;  // Destroyed first, which joins the thread that appends to blocks_.

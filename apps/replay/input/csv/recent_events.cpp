@@ -83,11 +83,12 @@ void RecentEvents::begin_file(std::string file_name, std::span<const std::string
   files_.back().csv_file_index = table_.add_csv_file(std::move(file_name), files_.back().has_both_id_columns);
 }
 
-void RecentEvents::begin_converted_file(const std::string& file_name, const IdentifierTable::Index& index,
-                                        BlockList rows, std::span<const IdentifierSample::Entry> sample,
+void RecentEvents::begin_converted_file(const std::string& file_name, std::uint64_t event_count,
+                                        const IdentifierTable::Index& index, BlockList rows,
+                                        std::span<const IdentifierSample::Entry> sample,
                                         std::span<const std::uint32_t> books) {
   add_file(file_name, {});
-  table_.add_converted_file(file_name, index, std::move(rows), books);
+  table_.add_converted_file(file_name, index, std::move(rows), books, row_count_ + event_count);
   for (const IdentifierSample::Entry& entry : sample) {
     sample_.add_entry({entry.hash, books[entry.book], static_cast<std::uint32_t>(files_.size() - 1)});
   }
@@ -405,6 +406,7 @@ void RecentEvents::store_identifiers(std::uint64_t row, const FileStart& file) {
                        .quantity = event.quantity,
                        .price = event.price,
                        .line = identifier.line,
+                       .row_index = row,
                        .time = identifier.time,
                        .book = event.book,
                        .csv_file_index = file.csv_file_index,
@@ -412,7 +414,8 @@ void RecentEvents::store_identifiers(std::uint64_t row, const FileStart& file) {
                        .id_kind = is_execution_id ? kExecutionId : kTradeId,
                        .lost_digit_count = identifier.source.lost_digit_count,
                        .is_id_unique = identifier.key == identifier.id_hash,
-                       .is_cancelled = states_[row % kCapacity] == State::kCancelled};
+                       .state = states_[row % kCapacity] == State::kLive ? IdentifiedRow::State::kLive
+                                                                         : IdentifiedRow::State::kCancelled};
   table_.add_row(stored);
   if (is_execution_id && identifier.trade_id.value != 0) {
     stored.id = identifier.trade_id;
@@ -551,9 +554,7 @@ void RecentEvents::finish() {
     throw_logged_repetition(entries->first, entries->second);
   }
   table_.finish_rows();
-  if (policy_ != DuplicatePolicy::kKeep) {
-    check_no_shared_trade(table_, row_count_ > kMaxDistance);
-  }
+  check_no_shared_trade(table_, kMaxDistance, policy_ == DuplicatePolicy::kKeep);
   emit_rows({std::exchange(emitted_row_count_, row_count_), row_count_});
 }
 
@@ -705,11 +706,28 @@ bool RecentEvents::has_recent_trade_id(std::uint32_t book, std::uint64_t id_hash
   return false;
 }
 
-// A row without a line is in a converted file, whose identifiers are already in table_.
-void RecentEvents::remove_cancelled_trade(std::uint64_t trade_row, std::uint64_t trade_id_hash) {
+// Only the end of the input shows whether the identifier of an unlinked cancellation is that of a distant or converted
+// row.
+void RecentEvents::remove_cancelled_trade(std::uint64_t trade_row, const RowDetails& details, bool is_linked) {
   const std::size_t index = trade_row % kCapacity;
-  if (trade_id_hash != 0 && (identifiers_.empty() || identifiers_[index].line == 0)) {
-    table_.cancel_stored_row(events_[index], trade_id_hash);
+  const Event& trade = events_[index];
+  if (const std::uint64_t id_hash = details.reference_hash != 0 ? details.reference_hash : details.id_hash;
+      id_hash != 0 && !is_linked) {
+    using enum IdentifierLog::Kind;
+    table_.add_row({.id = {id_hash},
+                    .quantity = trade.quantity,
+                    .price = trade.price,
+                    .line = details.line,
+                    .row_index = row_count_,
+                    .time = details.time,
+                    .book = trade.book,
+                    .csv_file_index = files_.back().csv_file_index,
+                    .event_kind = trade.kind,
+                    .id_kind = details.id_hash != 0 && get_id_column(details).is_execution_id ? kExecutionId : kTradeId,
+                    .state = IdentifiedRow::State::kUnlinkedCancellation});
+    if (identifiers_.empty() || identifiers_[index].line == 0) {  // The trade is in a converted file.
+      table_.cancel_stored_row(trade, id_hash, row_count_ - get_max_distance());
+    }
   }
   states_[index] = State::kCancelled;
   expected_cancellations_.erase(trade_row);
@@ -793,7 +811,7 @@ RowEffect RecentEvents::cancel_trade(const Event& event, const RowDetails& detai
   if (details.role == RowRole::kCancellation && event.quantity != 0) {
     check_cancellation_sign(details, events_[index].quantity != event.quantity, identified.row.has_value());
   }
-  remove_cancelled_trade(trade_row, trade_id_hash);
+  remove_cancelled_trade(trade_row, details, identified.row.has_value());
   return {false, events_[index], -1, identified.row.has_value()};
 }
 

@@ -83,7 +83,8 @@ class RecentEvents {
   // IdSource::column_index refers to `id_column_names`.
   void begin_file(std::string file_name, std::span<const std::string> id_column_names);
   // `books` has the index in the input of each book of the file.
-  void begin_converted_file(const std::string& file_name, const IdentifierTable::Index& index, BlockList rows,
+  void begin_converted_file(const std::string& file_name, std::uint64_t event_count,
+                            const IdentifierTable::Index& index, BlockList rows,
                             std::span<const IdentifierSample::Entry> sample, std::span<const std::uint32_t> books);
   RowEffect add_row(const Event& event, const RowDetails& details);
   // Whether the latest row repeats a cancelled trade, as in exports that overlap. Its file must then cancel it again.
@@ -96,7 +97,8 @@ class RecentEvents {
   void add_events(std::span<const Event> events);
   // Passes the remaining events to the sink.
   void finish();
-  // Both follow finish().
+  // These three follow finish().
+  [[nodiscard]] IdentifierTable::Index get_identifier_index() const { return {table_.get_files(), {}, row_count_}; }
   [[nodiscard]] const IdentifierTable& get_identifier_table() const noexcept { return table_; }
   [[nodiscard]] std::vector<IdentifierSample::Entry> take_identifier_sample() { return sample_.take_entries(table_); }
 
@@ -159,7 +161,7 @@ class RecentEvents {
   [[nodiscard]] bool update_greatest_id(std::uint32_t book, std::uint64_t id_hash);
   void update_index();
   void skip_duplicate(std::uint64_t earlier_row, const RowDetails& details, bool has_same_values);
-  void remove_cancelled_trade(std::uint64_t trade_row, std::uint64_t trade_id_hash);
+  void remove_cancelled_trade(std::uint64_t trade_row, const RowDetails& details, bool is_linked);
   void remove_repeated_trade(std::uint64_t cancellation_row);
   [[nodiscard]] RowEffect cancel_trade(const Event& event, const RowDetails& details);
   [[nodiscard]] std::vector<std::uint64_t> hash_rounded_forms(std::uint64_t id_hash, const IdSource& source,

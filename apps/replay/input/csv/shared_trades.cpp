@@ -15,9 +15,10 @@ namespace rankscan::replay {
 namespace {
 
 using CsvFile = IdentifierTable::CsvFile;
+using State = IdentifiedRow::State;
 
-// What the rows with one key share, besides the book and the side.
-enum class KeyKind : std::uint8_t { kId, kIdAndValues, kRoundedIdAndValues };
+// What the rows with one key share, besides the book. All but the last include the side.
+enum class KeyKind : std::uint8_t { kId, kIdAndValues, kRoundedIdAndValues, kExactIdAndMagnitudes };
 
 struct Entry {
   std::uint64_t hash = 0;
@@ -80,13 +81,19 @@ bool have_same_values(const IdentifiedRow& left, const IdentifiedRow& right) {
   return left.get_event() == right.get_event();
 }
 
-// `earlier` is in an earlier input than `later`. A trade that it has cancelled may be booked again.
+// A cancelled trade may be booked again.
 bool may_be_same_trade(const Reading& earlier, const Reading& later, KeyKind key_kind) {
-  if (earlier.row->is_cancelled || !have_same_numbering(earlier, later) ||
+  if (earlier.row->state != State::kLive ||
       (key_kind == KeyKind::kRoundedIdAndValues && earlier.row->lost_digit_count == later.row->lost_digit_count)) {
     return false;
   }
-  const bool is_copy = have_same_values(*earlier.row, *later.row) && may_be_same_time(earlier.time, later.time);
+  // One file has one precision, and its identifiers may be case-sensitive.
+  const bool is_same_file = earlier.file == later.file;
+  if (is_same_file && (earlier.row->id.value != later.row->id.value || earlier.row->id_kind != later.row->id_kind)) {
+    return false;
+  }
+  const bool is_copy = have_same_values(*earlier.row, *later.row) &&
+                       (is_same_file ? is_same_time : may_be_same_time)(earlier.time, later.time);
   // A system whose identifiers are case-sensitive has both letter cases in each file.
   if (earlier.row->id.case_mask != later.row->id.case_mask && earlier.file->letter_cases == later.file->letter_cases) {
     return is_copy && earlier.time.scale != RowTime::Scale::kNone && later.time.scale != RowTime::Scale::kNone;
@@ -107,13 +114,36 @@ std::string describe_row(const Reading& reading) {
                      file.converted_name.empty() ? "" : fmt::format(" (converted to {})", file.converted_name));
 }
 
-void check_pair(const Reading& left, const Reading& right, KeyKind key_kind, bool compares_csv_files) {
-  const auto& [earlier, later] =
-      std::ranges::minmax(left, right, {}, [](const Reading& reading) { return reading.file->input_index; });
-  if (earlier.file->input_index == later.file->input_index ||
-      (!compares_csv_files && earlier.file->converted_name.empty() && later.file->converted_name.empty()) ||
-      !may_be_same_trade(earlier, later, key_kind)) {
+void check_pair(const Reading& left, const Reading& right, KeyKind key_kind, std::uint64_t max_distance) {
+  const auto& [earlier, later] = std::ranges::minmax(left, right, {}, [](const Reading& reading) {
+    return std::pair(reading.row->csv_file_index, reading.row->line);
+  });
+  const bool has_converted_row = !earlier.file->converted_name.empty() || !later.file->converted_name.empty();
+  const bool is_recent = !has_converted_row && later.row->row_index - earlier.row->row_index <= max_distance;
+  if ((has_converted_row && earlier.file->input_index == later.file->input_index) ||
+      !have_same_numbering(earlier, later)) {
     return;
+  }
+  if (key_kind == KeyKind::kExactIdAndMagnitudes) {
+    if (!is_recent && later.row->state == State::kUnlinkedCancellation &&
+        earlier.row->state != State::kCancelledAfterConversion) {
+      throw InputError(
+          fmt::format("{} is a cancellation with the identifier and the values of {}, but would remove another trade, "
+                      "because that row is "
+                      "converted or more than {} rows earlier; remove the cancellation, and its trade unless an "
+                      "earlier row cancels that",
+                      describe_row(later), describe_row(earlier), max_distance));
+    }
+    return;
+  }
+  if ((is_recent && earlier.file == later.file) || !may_be_same_trade(earlier, later, key_kind)) {
+    return;
+  }
+  if (!has_converted_row) {
+    throw InputError(fmt::format(
+        "{} has the identifier of {}{}; remove the rows that repeat a trade, or pass --duplicates keep if they are two "
+        "trades",
+        describe_row(later), describe_row(earlier), earlier.file == later.file ? "" : ", so the files may overlap"));
   }
   if (have_same_values(*earlier.row, *later.row)) {
     const bool has_dates = earlier.local_time.day != 0 && later.local_time.day != 0;
@@ -130,11 +160,11 @@ void check_pair(const Reading& left, const Reading& right, KeyKind key_kind, boo
 
 // The readings are those of the rows with one key. In time order, each is compared with the latest one of every class
 // of rows that may_be_same_trade distinguishes, so the work is linear for a given number of files.
-void check_readings(std::vector<Reading>& readings, KeyKind key_kind, bool compares_csv_files) {
+void check_readings(std::vector<Reading>& readings, KeyKind key_kind, std::uint64_t max_distance) {
   constexpr int kMaxZoneDayCount = 2;  // Between the local days of one time.
   const auto get_class = [](const Reading* reading) {
     const IdentifiedRow& row = *reading->row;
-    return std::tuple(row.csv_file_index, row.id_kind, row.id.case_mask, row.lost_digit_count, row.is_cancelled,
+    return std::tuple(row.csv_file_index, row.id_kind, row.id.case_mask, row.lost_digit_count, row.state,
                       reading->date_orders, reading->time.scale, reading->time.is_whole_day);
   };
   std::ranges::sort(readings, {}, [](const Reading& reading) {
@@ -143,20 +173,32 @@ void check_readings(std::vector<Reading>& readings, KeyKind key_kind, bool compa
   });
   std::vector<const Reading*> latest_readings;
   for (const Reading& reading : readings) {
+    for (const Reading* const other : latest_readings) {
+      check_pair(*other, reading, key_kind, max_distance);
+    }
     std::erase_if(latest_readings, [&](const Reading* other) {
       return get_class(other) == get_class(&reading) ||
              (other->local_time.day != 0 && other->local_time.day + kMaxZoneDayCount < reading.local_time.day);
     });
-    for (const Reading* const other : latest_readings) {
-      check_pair(*other, reading, key_kind, compares_csv_files);
-    }
     latest_readings.push_back(&reading);
   }
 }
 
-HashPartitions<Entry> partition_rows(const IdentifierTable& table) {
+HashPartitions<Entry> partition_rows(const IdentifierTable& table, bool keeps_duplicates) {
   HashPartitions<Entry> partitions;
   table.visit_rows([&](const IdentifiedRow& row) {
+    const bool may_be_irregular = table.has_id_of_irregular_row(row);
+    if (may_be_irregular) {
+      IdentifiedRow reduced = row;  // As a cancellation, which may have any side and time, refers to it.
+      reduced.id = {row.id.value};
+      reduced.quantity = std::abs(row.quantity);
+      reduced.time = {};
+      partitions.add_entry(make_entry(reduced, KeyKind::kExactIdAndMagnitudes, row.id.value));
+    }
+    if (keeps_duplicates || row.state == State::kUnlinkedCancellation ||
+        !(may_be_irregular || table.may_share_identifiers())) {
+      return;
+    }
     const std::uint64_t id_hash = row.id.value ^ row.id.case_mask;
     if (row.is_id_unique) {
       partitions.add_entry(make_entry(row, KeyKind::kId, id_hash));
@@ -175,13 +217,12 @@ HashPartitions<Entry> partition_rows(const IdentifierTable& table) {
 
 }  // namespace
 
-void check_no_shared_trade(const IdentifierTable& table, bool compares_csv_files) {
+void check_no_shared_trade(const IdentifierTable& table, std::uint64_t max_distance, bool keeps_duplicates) {
   const std::vector<CsvFile>& files = table.get_files();
-  const auto is_compared = [&](const CsvFile& file) { return compares_csv_files || !file.converted_name.empty(); };
-  if (!table.may_share_identifiers() || std::ranges::none_of(files, is_compared)) {
+  if ((keeps_duplicates || !table.may_share_identifiers()) && !table.may_repeat_irregular_row()) {
     return;
   }
-  const HashPartitions<Entry> partitions = partition_rows(table);
+  const HashPartitions<Entry> partitions = partition_rows(table, keeps_duplicates);
   std::vector<Entry> entries;
   std::vector<Reading> readings;
   for (std::size_t index = 0; index < partitions.get_partition_count(); ++index) {
@@ -193,7 +234,7 @@ void check_no_shared_trade(const IdentifierTable& table, bool compares_csv_files
       for (auto entry = begin; entry != end && end - begin > 1; ++entry) {
         append_readings(entry->row, files[entry->row.csv_file_index], readings);
       }
-      check_readings(readings, begin->key_kind, compares_csv_files);
+      check_readings(readings, begin->key_kind, max_distance);
     }
   }
 }

@@ -1,12 +1,13 @@
-// Finds an identified row that two files of an input share, whatever their formats, their lengths and the forms of
-// their dates.
+// Finds a repeated trade or cancellation that RecentEvents cannot see, whatever the formats of the files, their lengths
+// and the forms of their dates.
 #pragma once
 
 #include "replay/input/csv/identifier_table.hpp"
 
 namespace rankscan::replay {
 
-// Throws InputError for such a row. Two CSV files are compared only if `compares_csv_files`.
-void check_no_shared_trade(const IdentifierTable& table, bool compares_csv_files);
+// Throws InputError for such a row. RecentEvents has seen the CSV rows within `max_distance` of each other.
+// If `keeps_duplicates`, only cancellations are checked.
+void check_no_shared_trade(const IdentifierTable& table, std::uint64_t max_distance, bool keeps_duplicates);
 
 }  // namespace rankscan::replay

@@ -95,5 +95,57 @@ TEST(SharedTradeTest, ACancelledTradeMayBeBookedAgainButNotRemainInAnEarlierFile
   expect_overlap(make_file(trade, columns), make_file(trade + cancellation, columns));
 }
 
+class DistantRowTest : public testing::Test {
+ protected:
+  static std::string make_row(const char* type, const char* id, const char* time = "2031-03-04") {
+    return fmt::format("{},{},{},A,buy,100,2\n", type, id, time);
+  }
+
+  static std::string make_gap() {
+    std::string rows;
+    for (std::size_t index = 0; index < RecentEvents::kMaxDistance; ++index) {
+      rows += "Trade,,,B,buy,1,1\n";
+    }
+    return rows;
+  }
+
+  const std::string header_ = make_file("", "type,Trade ID,time");
+  const std::string trade_ = make_row("Trade", "T1");
+  const std::string equal_trade_ = make_row("Trade", "T9");
+  const std::string cancellation_ = make_row("Trade Cancel", "T1");
+  const std::string split_ = "Split,S1,2031-03-04,A,split,2,\n";
+  const std::string gap_ = make_gap();
+};
+
+TEST_F(DistantRowTest, NeitherACancellationNorTheFormOfATimeHidesARepetition) {
+  const std::string message = "has the identifier of line 2";
+  expect_error(header_ + trade_ + gap_ + trade_ + cancellation_, message);
+  expect_error(header_ + trade_ + gap_ + make_row("Trade", "T1", ""), message);
+  expect_error(
+      header_ + make_row("Trade", "T1", "2031-03-04T20:00-05:00") + gap_ + make_row("Trade", "T1", "2031-03-05T01:00Z"),
+      message);
+  EXPECT_NO_THROW(convert_text(header_ + trade_ + cancellation_ + gap_ + trade_));
+}
+
+TEST_F(DistantRowTest, TheCancellationOfADistantTradeRemovesNoEqualOne) {
+  const std::string message = "would remove another trade";
+  const std::string first = header_ + trade_ + split_ + gap_ + equal_trade_;
+  expect_error(first + cancellation_, message, {.duplicate_policy = DuplicatePolicy::kKeep});
+  const std::string binary_file = convert_to_binary(first);
+  expect_sequence_error({binary_file, header_ + cancellation_}, message);
+  for (const char* id : {"T9", "C1"}) {
+    EXPECT_NO_THROW(convert_texts({binary_file, header_ + make_row("Trade Cancel", id)})) << id;
+  }
+}
+
+TEST_F(DistantRowTest, ACancellationThatRepeatsAConvertedOneRemovesNoEqualTrade) {
+  for (const char* id : {"T1", "C1"}) {
+    const std::string row = make_row("Trade Cancel", id);
+    const std::string first = convert_to_binary(header_ + equal_trade_ + trade_ + row);
+    expect_sequence_error({first, header_ + row}, "would remove another trade");
+    EXPECT_THAT(convert_texts({first, header_ + make_row("Trade Cancel", "T9")}).events, SizeIs(0));
+  }
+}
+
 }  // namespace
 }  // namespace rankscan::replay
