@@ -9,13 +9,7 @@
 
 namespace rankscan::replay {
 
-std::vector<std::byte> encode_row_table(const RowTable& table) {
-  if (table.identifiers.empty() && table.amounts.rows.empty() && table.book_events.rows.empty() &&
-      table.owners.hashed_column_names.empty() && table.list_digests[kIdentifierList].byte_count == 0) {
-    return {};
-  }
-  return encode_fields(table);
-}
+std::vector<std::byte> encode_row_table(const RowTable& table) { return encode_fields(table); }
 
 RowTable load_row_table(const EventReader& reader) {
   const std::vector<std::byte> bytes = reader.read_row_table();
@@ -36,7 +30,11 @@ RowTable load_row_table(const EventReader& reader) {
       std::ranges::any_of(table->owners.columns,
                           [&](const OwnerColumn& column) { return column.values.size() > book_count; }) ||
       std::ranges::any_of(table->identifiers, [&](const auto& entry) { return entry.book >= book_count; }) ||
-      !table->book_events.has_valid_indices()) {
+      !table->book_events.has_valid_indices() || !table->instruments.has_valid_indices(book_count) ||
+      std::ranges::any_of(table->amount_conventions, [](const SourceConventions& source) {
+        return source.conventions.written_signs.size() != source.amount_fields.size() ||
+               source.conventions.directions.size() != source.amount_fields.size() + 1;
+      })) {
     throw InputError("the row table of the converted input is invalid; convert it again");
   }
   return std::move(*table);

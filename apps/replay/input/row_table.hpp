@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/field_codec.hpp"
+#include "replay/input/csv/amount_signs.hpp"
 #include "replay/input/csv/book_event_log.hpp"
 #include "replay/input/csv/identifier_sample.hpp"
 #include "replay/input/event_stream.hpp"
@@ -21,14 +22,16 @@ struct RowTable {
   std::vector<IdentifierSample::Entry> identifiers;  // Only of the rows that version 5 has converted.
   IdentifierTable::Index identifier_index;
   std::array<BlockDigest, kRowListCount> list_digests{};
+  InstrumentTable instruments;
+  std::vector<SourceConventions> amount_conventions;
 
   static auto get_fields(auto& self) {
     return std::tuple_cat(std::tie(self.amounts, self.book_events, self.owners, self.identifiers),
-                          std::tuple(mark_added_in<6>(self.identifier_index), mark_added_in<6>(self.list_digests)));
+                          std::tuple(mark_added_in<6>(self.identifier_index), mark_added_in<6>(self.list_digests),
+                                     mark_added_in<6>(self.instruments), mark_added_in<6>(self.amount_conventions)));
   }
 };
 
-// Returns no bytes if `table` has no rows, owner columns or identifiers.
 [[nodiscard]] std::vector<std::byte> encode_row_table(const RowTable& table);
 // Throws InputError if the table of `reader` is corrupt.
 [[nodiscard]] RowTable load_row_table(const EventReader& reader);

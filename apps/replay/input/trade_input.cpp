@@ -119,6 +119,10 @@ class FileSequenceReader {
     }
     check_event_count(event_count_, input_.expected_event_count);
     row_table_.owners.columns = context_.symbols.get_owner_columns();
+    row_table_.instruments = context_.symbols.get_instruments();
+    for (const auto& [source, conventions] : context_.amount_conventions) {
+      row_table_.amount_conventions.push_back({source.first, source.second, conventions});
+    }
     row_table_.book_events = context_.book_events.take_table(input_.csv.row_order == RowOrder::kReverse);
     row_table_.identifier_index = recent_events.get_identifier_index();
     BookTable books{context_.symbols.get_book_names(), context_.time_order.get_time_ranges(),
@@ -200,6 +204,11 @@ class FileSequenceReader {
   void add_row_table(const std::string& file_name, const EventReader& reader, std::span<const std::uint32_t> books) {
     RowTable table = load_row_table(reader);
     context_.symbols.merge_owner_columns(table.owners.columns, books);
+    context_.symbols.merge_instruments(table.instruments, books);
+    for (const auto& [names, fields, conventions] : table.amount_conventions) {
+      merge_conventions(context_.amount_conventions.try_emplace({names, fields}, conventions).first->second,
+                        conventions);
+    }
     context_.recent_events.begin_converted_file(file_name, reader.get_summary().event_count, table.identifier_index,
                                                 open_row_list(reader, table, kIdentifierList), table.identifiers,
                                                 books);
@@ -267,6 +276,20 @@ BookTable read_files(const TradeInput& input, const std::vector<std::string>& pa
   return reader.finish();
 }
 
+constexpr std::uint32_t kUnnumbered = IdentifierTable::kRemovedBook;
+
+// `values` are by book, and `books` has the new index of each.
+template <typename Value>
+void renumber_values(std::vector<Value>& values, std::span<const std::uint32_t> books, std::size_t book_count) {
+  std::vector<Value> new_values(book_count);
+  for (std::size_t book = 0; book < values.size(); ++book) {
+    if (books[book] != kUnnumbered) {
+      new_values[books[book]] = std::move(values[book]);
+    }
+  }
+  values = std::move(new_values);
+}
+
 // Stores all rows from the newest to the oldest, and reads them backwards. Books are numbered again, so that the result
 // equals that of files in ascending order.
 BookTable read_reversed_files(const TradeInput& input, StatedAmounts& amounts, RowTable& row_table,
@@ -278,7 +301,6 @@ BookTable read_reversed_files(const TradeInput& input, StatedAmounts& amounts, R
   reversed.time_ranges.resize(reversed.names.size());
   const EventSummary summary = writer.finish(std::move(reversed.names));
   TradeFile reader(file.get_descriptor_path());
-  constexpr std::uint32_t kUnnumbered = IdentifierTable::kRemovedBook;
   std::vector<std::uint32_t> books(summary.book_names.size(), kUnnumbered);
   BookTable table;
   std::vector<Event> block;
@@ -301,14 +323,12 @@ BookTable read_reversed_files(const TradeInput& input, StatedAmounts& amounts, R
   table.rows = std::move(reversed.rows);
   row_table.identifier_index.books = books;
   for (OwnerColumn& column : row_table.owners.columns) {
-    std::vector<std::string> values(table.names.size());
-    for (std::size_t book = 0; book < column.values.size(); ++book) {
-      if (books[book] != kUnnumbered) {
-        values[books[book]] = std::move(column.values[book]);
-      }
-    }
-    column.values = std::move(values);
+    renumber_values(column.values, books, table.names.size());
   }
+  for (PropertyColumn& column : row_table.instruments.columns) {
+    renumber_values(column.values, books, table.names.size());
+  }
+  renumber_values(row_table.instruments.contracts, books, table.names.size());
   return table;
 }
 

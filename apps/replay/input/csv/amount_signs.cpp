@@ -7,6 +7,42 @@
 #include "replay/input/csv/number_reader.hpp"
 
 namespace rankscan::replay {
+namespace {
+
+bool is_consistent(const AmountSigns::Convention& convention) {
+  using enum AmountSigns::Payment;
+  const auto has_negative = [&](AmountSigns::Payment payment) { return convention[payment].value_or(false); };
+  const bool has_positive_paid_dividend = !convention[kDividendPaid].value_or(true);
+  // Only a column of costs, in which sales are negative, has a negative amount for a dividend that is received.
+  return !(has_negative(kPurchase) && (has_negative(kSale) || has_positive_paid_dividend)) &&
+         (!has_negative(kDividendReceived) || has_negative(kSale));
+}
+
+// Returns false if a payment has two signs.
+bool merge_signs(std::vector<AmountSigns::Convention>& conventions, std::span<const AmountSigns::Convention> others) {
+  for (std::size_t index = 0; index < std::min(conventions.size(), others.size()); ++index) {
+    for (std::size_t payment = 0; payment < AmountSigns::kPaymentCount; ++payment) {
+      if (const std::optional<bool> sign = others[index][payment];
+          sign && std::exchange(conventions[index][payment], sign) == !*sign) {
+        return false;
+      }
+    }
+  }
+  return true;
+}
+
+}  // namespace
+
+void merge_conventions(AmountSigns::Conventions& conventions, const AmountSigns::Conventions& other) {
+  if (!merge_signs(conventions.directions, other.directions) ||
+      !merge_signs(conventions.written_signs, other.written_signs) ||
+      !std::ranges::all_of(conventions.directions, is_consistent)) {
+    throw InputError(
+        "the signs of its amounts do not fit those of an earlier file with the same header, so a row may be a "
+        "reversal; "
+        "convert the CSV files in one command to get the line and the fix");
+  }
+}
 
 AmountSigns::AmountSigns(const CsvColumns& columns)
     : columns_(columns),
@@ -87,11 +123,7 @@ void AmountSigns::add_sign(const CsvRow& row, const Event& event, std::size_t am
     convention[event_payment] = is_negative(row, amount_index);
   }
   ++revision_;
-  const auto has_negative = [&](Payment payment) { return convention[payment].value_or(false); };
-  const bool has_positive_paid_dividend = !convention[kDividendPaid].value_or(true);
-  // Only a column of costs, in which sales are negative, has a negative amount for a dividend that is received.
-  if (has_other_sign || (has_negative(kPurchase) && (has_negative(kSale) || has_positive_paid_dividend)) ||
-      (has_negative(kDividendReceived) && !has_negative(kSale))) {
+  if (has_other_sign || !is_consistent(convention)) {
     const std::size_t field = columns_.amount_fields[amount_index];
     throw_row_error(row,
                     "column {} is {}, whose sign does not fit the event or the earlier amounts, so this row or an "

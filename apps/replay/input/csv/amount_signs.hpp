@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <optional>
+#include <tuple>
 #include <vector>
 
 #include "replay/input/csv/csv_columns.hpp"
@@ -18,10 +19,17 @@ namespace rankscan::replay {
 class AmountSigns {
  public:
   enum Payment : std::uint8_t { kPurchase, kSale, kDividendReceived, kDividendPaid, kPaymentCount };
-  using Convention = std::array<std::optional<bool>, kPaymentCount>;  // Whether each payment is negative.
+  // Whether each payment is negative.
+  struct Convention : std::array<std::optional<bool>, kPaymentCount> {
+    static auto get_fields(auto& self) {
+      return std::tie(self[kPurchase], self[kSale], self[kDividendReceived], self[kDividendPaid]);
+    }
+  };
   struct Conventions {
     std::vector<Convention> directions;
     std::vector<Convention> written_signs;  // Of each column. All debits may have a minus sign, but not only some.
+
+    static auto get_fields(auto& self) { return std::tie(self.directions, self.written_signs); }
   };
 
   // `columns` outlives this object.
@@ -59,6 +67,18 @@ class AmountSigns {
   Conventions conventions_;
   std::size_t revision_ = 0;
 };
+
+// Files with one header and the same amount fields come from one source, and sign their amounts alike.
+struct SourceConventions {
+  CsvFields column_names;
+  std::vector<std::uint64_t> amount_fields;
+  AmountSigns::Conventions conventions;
+
+  static auto get_fields(auto& self) { return std::tie(self.column_names, self.amount_fields, self.conventions); }
+};
+
+// Adds the signs of a converted file to those of the earlier files of its source. Throws InputError if they conflict.
+void merge_conventions(AmountSigns::Conventions& conventions, const AmountSigns::Conventions& other);
 
 // The sign of a financing amount depends on the position, so it is compared only within a book. Throws InputError.
 void check_financing_signs(const CsvRow& row, const CsvColumns& columns, const Event& event, SymbolTable& symbols);

@@ -251,6 +251,45 @@ std::vector<OwnerColumn> SymbolTable::get_owner_columns() const {
   return columns;
 }
 
+bool InstrumentTable::has_valid_indices(std::size_t book_count) const {
+  return contracts.size() <= book_count &&
+         std::ranges::all_of(columns, [&](const PropertyColumn& column) { return column.values.size() <= book_count; });
+}
+
+void SymbolTable::merge_instruments(const InstrumentTable& table, std::span<const std::uint32_t> books) {
+  for (const PropertyColumn& column : table.columns) {
+    for (std::size_t book = 0; book < column.values.size(); ++book) {
+      if (const auto first_value = record_property(books[book], column.property, column.name, column.values[book])) {
+        throw InputError(
+            fmt::format("column {} has {} for {}, but {} in an earlier file; convert the CSV files in one command to "
+                        "get the line and the fix",
+                        quote_value(column.name.substr(0, column.name.find('\n'))), quote_value(column.values[book]),
+                        describe_book(split_book_name(names_[books[book]])), quote_value(*first_value)));
+      }
+    }
+  }
+  for (std::size_t book = 0; book < table.contracts.size(); ++book) {
+    const std::optional<std::string>& contract = table.contracts[book];
+    if (!contract) {
+      continue;
+    }
+    if (const std::string_view first_contract = record_contract(books[book], *contract);
+        !equals_ignoring_case(first_contract, *contract)) {
+      throw InputError(fmt::format(
+          "{} has the contract terms {}, but {} in an earlier file; convert the CSV files with one --symbol-column for "
+          "each column "
+          "that identifies an instrument, or with --ignore-column for those terms if it is one instrument",
+          describe_book(split_book_name(names_[books[book]])), quote_value(*contract), quote_value(first_contract)));
+    }
+  }
+}
+
+InstrumentTable SymbolTable::get_instruments() const {
+  InstrumentTable table{property_columns_, contracts_};
+  std::erase_if(table.columns, [](const PropertyColumn& column) { return column.property == BookProperty::kOwner; });
+  return table;
+}
+
 void SymbolTable::merge_properties(std::uint32_t book, const BookProperties& properties) {
   merge_book_properties(properties_[book], properties, names_[book]);
 }

@@ -18,6 +18,23 @@ namespace rankscan::replay {
 // A value that all rows of a book must share.
 enum class BookProperty : std::uint8_t { kOwner, kCurrency, kType };
 
+struct PropertyColumn {
+  BookProperty property = BookProperty::kOwner;
+  std::string name;                 // That of the CSV column. A line feed and any qualifier may follow.
+  std::vector<std::string> values;  // Of each book. Empty until a row has had one.
+
+  static auto get_fields(auto& self) { return std::tie(self.property, self.name, self.values); }
+};
+
+// What the rows of each book have shown about its instrument, for the files that follow a converted one.
+struct InstrumentTable {
+  std::vector<PropertyColumn> columns;                // Other than those of owners.
+  std::vector<std::optional<std::string>> contracts;  // Of each book.
+
+  static auto get_fields(auto& self) { return std::tie(self.columns, self.contracts); }
+  [[nodiscard]] bool has_valid_indices(std::size_t book_count) const;
+};
+
 // Its methods throw InputError, without a line number.
 class SymbolTable {
  public:
@@ -39,6 +56,9 @@ class SymbolTable {
   // files' columns with the same OwnerRole.
   void check_owner_roles(std::span<const std::string> names);
   [[nodiscard]] std::vector<OwnerColumn> get_owner_columns() const;
+  // As merge_owner_columns().
+  void merge_instruments(const InstrumentTable& table, std::span<const std::uint32_t> books);
+  [[nodiscard]] InstrumentTable get_instruments() const;
   // Fails if `properties` contradict those of `book`, whichever columns or files they come from.
   void merge_properties(std::uint32_t book, const BookProperties& properties);
   // Returns the first `contract` that was passed for `book`: its strike, expiry and the like, or empty for none.
@@ -52,12 +72,6 @@ class SymbolTable {
   [[nodiscard]] SymbolCase get_symbol_case() const noexcept { return symbol_case_; }
 
  private:
-  struct PropertyColumn {
-    BookProperty property;
-    std::string name;
-    std::vector<std::string> values;  // Of each book. Empty until a row has had one.
-  };
-
   // A stored name may look like those of the books from `first_stored_book` on.
   std::uint32_t find_or_add_book(const BookName& name, std::optional<std::size_t> first_stored_book);
   // For the new book in key_.

@@ -219,5 +219,23 @@ TEST(RowTableTest, ALongFileKeepsAWrongAmountOfABookThatChangesSides) {
   EXPECT_THAT([&] { check_amounts(binary_file, 100); }, throws_input_error("does not fit"));
 }
 
+TEST(RowTableTest, AConvertedFileKeepsItsContractsSecurityCodesAndAmountSigns) {
+  for (const auto& [column, first_value, other_value, message] :
+       {std::array{"Expiry", "2031-03-21", "2031-06-20", "the contract"},
+        {"Expiry", "", "2031-06-20", "the contract"},
+        {"ISIN", "ES0113900J37", "FR0000120578", "FR0000120578"},
+        {"Net amount", "-10", "10", "reversal"}}) {
+    const std::string header = fmt::format("{},symbol,side,quantity,price\n", column);
+    const std::string first = fmt::format("{}{},A,buy,5,2\n,B,buy,1,1\n", header, first_value);
+    const std::string second = fmt::format("{}{},A,buy,2,5\n", header, other_value);
+    for (const std::string& file : {first, convert_to_binary(first), convert_to_binary(first, kReverse),
+                                    merge_files(header + ",C,buy,1,1\n", convert_to_binary(first))}) {
+      expect_sequence_error({file, second}, message);
+      expect_sequence_error({file, convert_to_binary(second)}, message);
+      EXPECT_NO_THROW(convert_texts({file, convert_to_binary(fmt::format("{}{},A,buy,2,5\n", header, first_value))}));
+    }
+  }
+}
+
 }  // namespace
 }  // namespace rankscan::replay
