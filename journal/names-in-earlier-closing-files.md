@@ -13,4 +13,7 @@ A subtotal before the last row of a file in the closing format still becomes a b
 can have written the same bytes. Commit `573733a` wrote exactly the file of `KnownIssueOpeningSubtotal` from a night in which a book `Total` had
 the trades of both `A` and `B`. Every closing file must open, so no reader can refuse it.
 
+An independent model tester of the operator's tools found the converse: a real closing file is refused if its last book is named `TOTAL` and equals the sum of the others.
+Its bytes are those of a file with a final row of sums, which is far more common. The message gives the way out, which is to move that row to the top.
+
 Tests: `OpeningAgreementTest.APlaceholderOrARoundedNumberInAClosingFileOpensNoSecondBook`; `KnownIssueOpeningSubtotal` shows what remains.

@@ -335,5 +335,13 @@ TEST_F(KnownIssueOpeningSubtotal, ASubtotalInTheClosingFormatIsABook) {
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(result.exit_status, 0), "exit_status");
 }
 
+// The file equals one whose last row is a spreadsheet's sum.
+TEST_F(KnownIssueOpeningSubtotal, ALastBookThatIsNamedAndValuedAsATotalIsRefused) {
+  const ProcessResult result =
+      replay_text(kHeader + "A,buy,1,1,1\n", "symbol,position,cash,fees\nA,1,5,0\nTOTAL,1,5,0\n");
+  expect_refusal(result, "the last row holds the totals");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.exit_status, 0), "exit_status");
+}
+
 }  // namespace
 }  // namespace rankscan::test

@@ -29,6 +29,7 @@ constexpr auto kZones = std::to_array<std::pair<std::string_view, int>>(
      {"CEST", 2}, {"MEZ", 1},  {"MESZ", 2}, {"EET", 2},   {"EEST", 3},  {"EST", -5},  {"EDT", -4},
      {"CST", -6}, {"CDT", -5}, {"MST", -7}, {"MDT", -6},  {"PST", -8},  {"PDT", -7},  {"HKT", 8},
      {"SGT", 8},  {"JST", 9},  {"KST", 9},  {"AEST", 10}, {"AEDT", 11}, {"NZST", 12}, {"NZDT", 13}});
+constexpr std::size_t kNanosecondDigitCount = 9;
 constexpr double kNoDate = std::numeric_limits<double>::quiet_NaN();
 
 struct Number {
@@ -50,6 +51,23 @@ double convert_date_to_seconds(std::uint64_t year, std::uint64_t month, std::uin
 }
 
 RowTime make_time(double value, Scale scale) { return {{value, value, value}, scale}; }
+
+// `digits` are the decimals of a second.
+std::int32_t parse_nanosecond(std::string_view digits) {
+  std::int32_t nanosecond = 0;
+  for (std::size_t index = 0; index < kNanosecondDigitCount; ++index) {
+    nanosecond = nanosecond * 10 + (index < digits.size() ? digits[index] - '0' : 0);
+  }
+  return nanosecond;
+}
+
+// Whether `number` has 9 decimals, or has the length of a count of nanoseconds since midnight or 1970.
+bool ends_with_nanoseconds(std::string_view number) {
+  const std::size_t digit_count = number.size() - (number.find_last_not_of("0123456789") + 1);
+  return digit_count == number.size()
+             ? digit_count == 14 || digit_count >= 18
+             : digit_count == kNanosecondDigitCount && number[number.size() - digit_count - 1] == '.';
+}
 
 bool is_year(std::uint64_t value) { return value >= 1900 && value < 2100; }
 
@@ -150,6 +168,7 @@ class TimeScanner {
     has_seconds_ = take_separator(separator);
     seconds_ += has_seconds_ ? static_cast<double>(take_number().value) : 0;
     if (take_separator('.') || take_separator(',') || take_separator(':')) {
+      nanosecond_ = parse_nanosecond({text_.begin(), std::ranges::find_if_not(text_, is_digit)});
       for (double unit = 0.1; !text_.empty() && is_digit(text_.front()); text_.remove_prefix(1)) {
         seconds_ += unit * (text_.front() - '0');
         unit *= 0.1;
@@ -235,6 +254,7 @@ class TimeScanner {
       time.zone = offset_seconds_ ? Zone::kOffset : Zone::kName;
     }
     time.has_seconds = has_seconds_;
+    time.nanosecond = nanosecond_;
     time.word_hash = has_clock_ && !offset_seconds_ ? word_hash_ : 0;
     if (has_clock_ && (part_count_ == 0 || (!is_date_ && is_base_date()))) {
       return time;
@@ -259,6 +279,7 @@ class TimeScanner {
   bool has_seconds_ = false;
   std::uint64_t hour_ = 0;
   double seconds_ = 0;  // After the hour.
+  std::int32_t nanosecond_ = 0;
   std::optional<bool> is_afternoon_;
   std::optional<double> offset_seconds_;  // It takes precedence over the name of a zone.
   std::optional<int> zone_hours_;
@@ -280,7 +301,11 @@ std::optional<RowTime> parse_time_field(std::string_view text, bool is_date) {
   if (std::from_chars(digits.data(), end, number).ptr != end) {
     return std::nullopt;
   }
-  return make_time(number, Scale::kNumber);
+  RowTime time = make_time(number, Scale::kNumber);
+  if (ends_with_nanoseconds(digits)) {
+    time.nanosecond = parse_nanosecond(text.substr(text.size() - kNanosecondDigitCount));
+  }
+  return time;
 }
 
 // The units in a second, if `time` is a Unix timestamp of 1989 to 2100, and otherwise 0.
@@ -334,10 +359,20 @@ double get_aligned_distance(const RowTime& left, const RowTime& right) {
   for (std::size_t order = 0; order < kDateOrderCount; ++order) {
     distance = std::fmin(distance, std::abs(get_value(left, order) - get_value(right, order)));
   }
-  return distance;
+  return distance == 0 ? std::abs(get_rounded_interval(left, right)) * 1e-9 : distance;
 }
 
 }  // namespace
+
+// A longer interval would have changed the values, so one of the times has other units.
+std::int32_t get_rounded_interval(const RowTime& left, const RowTime& right) {
+  constexpr double kMaxRoundedNanoseconds = 50'000;
+  if (left.nanosecond == right.nanosecond || left.nanosecond < 0 || right.nanosecond < 0) {
+    return 0;
+  }
+  const double interval = std::remainder(right.nanosecond - left.nanosecond, 1e9);
+  return std::abs(interval) < kMaxRoundedNanoseconds ? static_cast<std::int32_t>(interval) : 0;
+}
 
 RowTime convert_to_local_time(RowTime time) {
   for (double& value : time.values) {
@@ -371,6 +406,7 @@ std::optional<RowTime> parse_row_time(std::string_view date_text, std::string_vi
   date->zone = time->zone;
   date->zone_minutes = time->zone_minutes;
   date->has_seconds = time->has_seconds;
+  date->nanosecond = time->nanosecond;
   return date;
 }
 

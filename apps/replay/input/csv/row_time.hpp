@@ -22,6 +22,8 @@ inline constexpr double kSecondsPerDay = 86'400;
 // Converts Unix timestamps of any unit and a spreadsheet's day numbers to seconds, and a time with a zone to local
 // time, where the two times need that to be compared. Returns false if they cannot be compared.
 [[nodiscard]] bool convert_to_same_scale(RowTime& left, RowTime& right);
+// For two times with equal values: the nanoseconds by which `right` is later than `left`, or 0 if unknown.
+[[nodiscard]] std::int32_t get_rounded_interval(const RowTime& left, const RowTime& right);
 // Under the reading of their dates and of an absent zone that brings them closest. Infinite if they cannot be compared.
 [[nodiscard]] double get_least_distance(RowTime left, RowTime right);
 // Whether both are absent, or one time in any two notations.

@@ -24,6 +24,9 @@ double count_days(const RowTime& left, const RowTime& right, std::size_t order) 
 }
 
 bool is_earlier(const RowTime& left, const RowTime& right, std::size_t order) {
+  if (!left.is_whole_day && left.values[order] == right.values[order]) {
+    return get_rounded_interval(left, right) > 0;
+  }
   return left.is_whole_day ? left.values[order] + kSecondsPerDay <= right.values[order]
                            : left.values[order] < right.values[order];
 }

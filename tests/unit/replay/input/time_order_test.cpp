@@ -153,5 +153,22 @@ TEST(TimeOrderTest, AVersion3FileHasTheLocalTimeOfANamedZone) {
   EXPECT_NO_THROW(check_after_version_3("2031-03-03 09:30-05:00"));
 }
 
+TEST(TimeOrderTest, NanosecondsOrderAndDistinguishTwoRows) {
+  for (const auto& [earlier, later] :
+       {std::pair<std::string, std::string>{",2031-01-02T10:00:00Z", ",2031-01-02T10:00:00.0000001Z"},
+        {"2031-01-02,09:59:59.999999999", "2031-01-02,10:00:00.000000001"},
+        {",1925114400000000000", ",1925114400000000001"},
+        {",1925114400.000000001", ",1925114400.000000002"},
+        {"2031-01-02,36000000000001", "2031-01-02,36000000000002"}}) {
+    const auto make_file = [](const std::string& first, const std::string& second) {
+      return fmt::format("ID,date,time,symbol,side,quantity,price\n7,{},A,buy,5,2\n7,{},A,buy,5,2\n", first, second);
+    };
+    const CsvOptions options{.duplicate_policy = DuplicatePolicy::kSkip};
+    EXPECT_EQ(convert_text(make_file(earlier, later), options).size(), 2U) << later;
+    EXPECT_EQ(convert_text(make_file(later, later), options).size(), 1U) << later;
+    expect_error(make_file(later, earlier), "is earlier than in line 2", options);
+  }
+}
+
 }  // namespace
 }  // namespace rankscan::replay
