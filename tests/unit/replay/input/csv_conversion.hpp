@@ -73,7 +73,7 @@ inline std::string convert_numbered_trades(int first_id, int last_id) {
 // Returns a header and the StatedAmounts::kFirstRowCount rows whose amounts are all stored. They fit any opening
 // position.
 inline std::string make_first_amount_rows() {
-  std::string text = "symbol,side,quantity,price,amount\nZ,close-out,,1,\nZ,buy,10,1,10\n";
+  std::string text = "symbol,side,quantity,price,amount\nZ,close-out,,1,\nZ,buy,10,1,\n";
   for (std::size_t index = 0; index < StatedAmounts::kFirstRowCount; ++index) {
     text += "Z,financing,,2,20\n";
   }
