@@ -36,7 +36,8 @@ std::function<bool()> make_signal_check() {
 
 std::string record_python_error(const py::error_already_set& error) {
   if (!error.matches(PyExc_Exception)) pending_interrupt = std::make_exception_ptr(error);
-  return py::str("{}: {}").format(error.type().attr("__name__"), error.value());
+  const py::str text = py::str("{}: {}").format(error.type().attr("__name__"), error.value());
+  return text.attr("encode")("utf-8", "backslashreplace").cast<std::string>();  // A file name can have surrogates.
 }
 
 void throw_callback_error(const py::error_already_set& error, const std::string& text) {
