@@ -23,8 +23,8 @@ target_compile_definitions(rankscan_python PRIVATE RANKSCAN_VERSION="${PROJECT_V
 set_target_properties(rankscan_python PROPERTIES OUTPUT_NAME _core LIBRARY_OUTPUT_DIRECTORY ${package_directory}
                                                  INSTALL_RPATH "$ORIGIN/lib;$ORIGIN/../../..")
 
-set(package_files __init__.py __main__.py _core.pyi _dtypes.py _errors.py _output.py _parameters.py _step_loop.py
-                  affine.py py.typed)
+set(package_files __init__.py __main__.py _core.pyi _dtypes.py _errors.py _output.py _parameter_copy.py
+                  _parameters.py _step_loop.py affine.py py.typed)
 list(TRANSFORM package_files PREPEND rankscan/)
 foreach(file IN LISTS package_files)
   configure_file(${file} ${PROJECT_BINARY_DIR}/python/${file} COPYONLY)

@@ -151,10 +151,10 @@ class _Comparison:
         return _are_arrays_equal(np.asarray(first), np.asarray(second))
 
 
-def are_equal(first: Any, second: Any) -> bool:
+def are_equal(first: Any, second: Any, is_derived_attribute: bool = False) -> bool:
     """Unlike ==, this accepts arrays at any depth, tells 1 from 1.0 and 0.0 from -0.0, and equates two NaNs.
 
     It ignores the padding of arrays, and compares the exponents of decimals. For a dataclass, or a subclass of a type
     that it compares by content, all attributes must be equal too, and a hand-written __eq__ must agree.
     """
-    return _Comparison().are_equal(first, second)
+    return _Comparison(is_derived_attribute).are_equal(first, second)

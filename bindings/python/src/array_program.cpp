@@ -101,7 +101,7 @@ StepProgram::Parameters ArrayProgram::compute_parameters(std::uint64_t step, std
     const py::object value = call_python(get_parameters_, py::int_(step), make_argument(carry));
     if (candidate != nullptr && are_values_equal(get_object(candidate.get()), value)) return candidate;
     // The function may return an object that its next call overwrites.
-    py::object copy = call_python(deep_copy_, value);
+    py::object copy = call_python(copy_parameters_, value);
     if (!are_values_equal(copy, value)) {
       throw_invalid_argument("the result {!r} differs from its own copy; use a dataclass, or define __eq__", value);
     }
@@ -135,7 +135,7 @@ py::object ArrayProgram::call_apply(std::uint64_t step, const void* parameters, 
   exceptions_.erase(exceptions_.begin(), exceptions_.lower_bound(step));
   output_.open(output);
   try {
-    py::object returned = call_python(apply_, py::int_(step), get_object(parameters), state, output_object_);
+    py::object returned = call_python(apply_, py::int_(step), restore_parameters(parameters), state, output_object_);
     output_.close();
     return returned;
   } catch (...) {
@@ -195,7 +195,18 @@ std::string ArrayProgram::record_exception(std::uint64_t step, const py::error_a
 }
 
 bool ArrayProgram::are_values_equal(py::handle first, py::handle second) const {
-  return first.is(second) || call_python(are_equal_, first, second).cast<bool>();
+  return first.is(second) || call_python(are_equal_, get_copied_value(first), get_copied_value(second)).cast<bool>();
+}
+
+py::object ArrayProgram::get_copied_value(py::handle object) const {
+  if (py::type::handle_of(object).is(identity_copy_type_)) return object.attr("value");
+  return py::reinterpret_borrow<py::object>(object);
+}
+
+py::object ArrayProgram::restore_parameters(const void* parameters) const {
+  const py::handle object = get_object(parameters);
+  if (py::type::handle_of(object).is(identity_copy_type_)) return call_python(object.attr("restore_identities"));
+  return py::reinterpret_borrow<py::object>(object);
 }
 
 }  // namespace rankscan::python

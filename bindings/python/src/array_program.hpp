@@ -60,7 +60,8 @@ class ArrayProgram final : public StepProgram {
   void run_fold(std::uint64_t step, const void* parameters, const auto& pass_vector) {
     check_not_interrupted();
     run_with_gil(step, [&] {
-      pass_vector([&](py::handle input) { return call_python(fold_, py::int_(step), get_object(parameters), input); });
+      pass_vector(
+          [&](py::handle input) { return call_python(fold_, py::int_(step), restore_parameters(parameters), input); });
     });
   }
   void run_apply(std::uint64_t step, const void* parameters, StepOutput& output, const auto& pass_vector) {
@@ -90,6 +91,9 @@ class ArrayProgram final : public StepProgram {
   };
 
   static py::handle get_object(const void* parameters) { return static_cast<PyObject*>(const_cast<void*>(parameters)); }
+  // The object may be an IdentityCopy. These return the value to compare, and the one for fold and apply.
+  py::object get_copied_value(py::handle object) const;
+  py::object restore_parameters(const void* parameters) const;
   static void check_not_interrupted();
 
   py::object call_apply(std::uint64_t step, const void* parameters, py::handle state, const StepOutput& output);
@@ -112,7 +116,8 @@ class ArrayProgram final : public StepProgram {
   py::object apply_;
   bool is_in_place_;
   py::object are_equal_ = py::module_::import("rankscan._parameters").attr("are_equal");
-  py::object deep_copy_ = py::module_::import("copy").attr("deepcopy");
+  py::object copy_parameters_ = py::module_::import("rankscan._parameter_copy").attr("copy_parameters");
+  py::object identity_copy_type_ = py::module_::import("rankscan._parameter_copy").attr("IdentityCopy");
   py::object output_object_ = py::cast(BufferedStepOutput());
   BufferedStepOutput& output_ = output_object_.cast<BufferedStepOutput&>();
   std::map<std::uint64_t, RaisedException> exceptions_;  // The latest one of each step that has not been applied.

@@ -1,6 +1,7 @@
 """One rank of the Python tests: `rank_program.py NAME` runs check_NAME on the communicator of the job."""
 
 import contextlib
+import dataclasses
 import functools
 import mmap
 import os
@@ -287,6 +288,59 @@ def check_exit_in_fold_with_signal_handler(world):
         check_exit_in_fold(world)
     except (SystemExit, rankscan.Error) as error:
         print(error, flush=True)
+
+
+def check_exception_of_signal_handler(world):
+    def raise_timeout(*arguments):
+        raise TimeoutError("watchdog")
+
+    def fold_step(step, phase, values):
+        if step >= 500 and phase == 0:
+            signal.raise_signal(signal.SIGALRM)
+        values[0] = 1
+
+    signal.signal(signal.SIGALRM, raise_timeout)
+    try:
+        rankscan.StepLoop(world, rankscan.SUM, 1000, window=64).run(
+            [0], lambda step, carry: int(carry[0] >= 500 * world.size), fold_step, lambda *arguments: None)
+        print("discarded", flush=True)
+    except rankscan.OperatorFailedError as error:
+        assert "watchdog" in str(error)
+
+
+def check_identity_parameters(world):
+    @dataclasses.dataclass(eq=False)
+    class Tier:
+        fee: int
+
+    standard, premium, overwritten = Tier(1), Tier(2), Tier(0)
+    rebates = {premium: 1000}
+    reused_list = [standard, overwritten]
+
+    def select_tier(step, carry):
+        return premium if step % 2 else standard
+
+    def overwrite_parameters(step, carry):
+        reused_list[0] = select_tier(step, carry)
+        overwritten.fee = step
+        return reused_list
+
+    def compute_amount(tiers):
+        return rebates.get(tiers[0], 0) + tiers[1].fee
+
+    for get_parameters in (lambda step, carry: (select_tier(step, carry), Tier(step)), overwrite_parameters):
+        result = rankscan.StepLoop(world, rankscan.SUM, 100, window=16).run(
+            [0], get_parameters, lambda step, tiers, values: values + compute_amount(tiers),
+            lambda step, tiers, state, output: output.add_to_digest(compute_amount(tiers)))
+        assert result.carry[0] == result.digest == (50 * 1000 + sum(range(100))) * world.size
+
+
+def check_exception_with_surrogate(world):
+    def fold_step(*arguments):
+        raise OSError(os.fsdecode(b"trades-\xff.csv"))
+
+    with pytest.raises(rankscan.OperatorFailedError, match="OSError: trades-"):
+        rankscan.StepLoop(world, rankscan.SUM, 1).run([0], None, fold_step, lambda *arguments: None)
 
 
 def check_forked_child(world):

@@ -40,6 +40,7 @@ def run_command(*arguments, **options):
     ("exit_during_daemon_calls", ""), ("exit_during_daemon_calls", "--virtual-nodes 3"),
     ("exit_during_daemon_operator", ""), ("group", "--virtual-nodes 2"), ("fail_call", ""),
     ("host_of_each_rank", "--virtual-nodes 2"), ("kill_after_completion", "--virtual-nodes 2"),
+    ("identity_parameters", ""), ("exception_with_surrogate", ""),
     ("nested_field_views", ""), ("exit_in_fold", ""), ("records_in_payload_field", ""),
     ("strided_view_of_pending_output", ""), ("shadowed_signal_module", ""), ("field_view_of_request", ""),
     ("field_view_of_unstructured_array", ""), ("long_field_view", "--agreement none"),
@@ -55,6 +56,15 @@ def test_known_issue_exit_in_fold_with_signal_handler():
                                      sys.executable, Path(__file__).with_name("rank_program.py"),
                                      "exit_in_fold_with_signal_handler"):
         pytest.fail("sys.exit() in a mispredicted fold has ended the loop")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="See journal/python-exceptions-of-signal-handlers.md")
+def test_known_issue_exception_of_signal_handler():
+    if "discarded" in run_command(BUILD_DIRECTORY / "bin/rankscan", "run", "-n", "3", "--timeout", "30s", "--",
+                                  sys.executable, Path(__file__).with_name("rank_program.py"),
+                                  "exception_of_signal_handler"):
+        pytest.fail("the loop has discarded the exception of a signal handler")
 
 
 @pytest.mark.parametrize("name, expected", [("stop_request", "None\nstop\n"), ("stopped_loop", "0\ninterrupted\n")])
