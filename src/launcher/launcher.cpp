@@ -18,6 +18,7 @@
 #include "system/error_stream.hpp"
 #include "system/holder_file.hpp"
 #include "system/polling.hpp"
+#include "system/process_groups.hpp"
 #include "system/process_info.hpp"
 #include "system/system_error.hpp"
 #include "transport/keys.hpp"
@@ -123,6 +124,7 @@ class Launcher {
   void start_agent(std::size_t index);
   void run_agent(std::size_t index, pid_t launcher);
   void reap_agents();
+  void kill_orphaned_groups(std::size_t index, pid_t agent);
   void reap_orphans(std::size_t index, pid_t target, Nanoseconds timeout_ns);
   void abandon_blocked_agents();
   [[nodiscard]] bool is_job_ending() const { return is_terminating_ || job_status_->has_agreed_outcome(); }
@@ -372,8 +374,23 @@ void Launcher::reap_agents() {
     int wait_status = 0;
     ::waitpid(agent, &wait_status, 0);
     reap_orphans(index, -agent, hang_policy_.get_reap_timeout(wait_status == 0 || is_job_ending()));
+    if (wait_status != 0) kill_orphaned_groups(index, agent);
     on_agent_exit(index, decode_wait_status(wait_status));
   }
+}
+
+// A rank that has left the group of its dead agent would otherwise run beside its successor.
+void Launcher::kill_orphaned_groups(std::size_t index, pid_t agent) {
+  const std::string host_variable =
+      "RANKSCAN_HOLDER_FILE=" + HolderFile::get_path(::getpid(), holder_files_[index]) + '\0';
+  const std::set<pid_t> groups = list_descendant_groups([&](pid_t process, pid_t group) {
+    return group != agent && !hosts_by_process_.contains(group) &&
+           read_environment(process).find(host_variable) != std::string::npos;
+  });
+  for (const pid_t group : groups) ::kill(-group, SIGKILL);
+  const Nanoseconds deadline = add_duration(get_monotonic_time(), hang_policy_.get_reap_timeout(is_job_ending()));
+  for (const pid_t group : groups)
+    reap_orphans(index, -group, std::max<Nanoseconds>(deadline - get_monotonic_time(), 0));
 }
 
 // An agent may be killed after a rank has exited, and before it could record that. `target` is as in waitpid.

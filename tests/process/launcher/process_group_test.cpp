@@ -1,0 +1,62 @@
+// timeout(1) runs each rank's program in a new process group.
+#include <algorithm>
+#include <csignal>
+
+#include "job_output.hpp"
+#include "system/process_info.hpp"
+
+namespace rankscan::test {
+namespace {
+
+// Each program prints its host, its process and its agent, and runs until it is signalled or its wrapper times out.
+class RankProcessGroup : public testing::Test {
+ protected:
+  void SetUp() override { ASSERT_TRUE(wait_for_matches(job_, "started", 2)); }
+  void TearDown() override {
+    for (const pid_t process : list_processes(R"(program=(\d+))")) {
+      if (read_command_line(process).find(directory_.get_path()) != std::string::npos) ::kill(process, SIGKILL);
+    }
+  }
+
+  [[nodiscard]] std::vector<pid_t> list_processes(const std::string& pattern) const {
+    std::vector<pid_t> processes;
+    for (const std::string& match : find_matches(job_.read_standard_output(), pattern))
+      processes.push_back(std::stoi(match));
+    return processes;
+  }
+  Subprocess& get_job() { return job_; }
+
+ private:
+  static constexpr const char* kScript = R"(timeout 100 sh -c 'trap "echo handled; exit 0" TERM
+      echo "host=$RANKSCAN_HOST program=$$ agent=$1 started"; while :; do sleep 0.1; done' "$0" $PPID; exit)";
+
+  TemporaryDirectory directory_;  // Its path identifies the programs.
+  Subprocess job_{make_rankscan_command("run -n 2 --virtual-nodes 2 --max-restarts 1 --",
+                                        {"sh", "-c", std::string("trap : TERM; ") + kScript, directory_.get_path()})};
+};
+
+TEST_F(RankProcessGroup, EndsWithItsAgent) {
+  const pid_t other_program = list_processes(R"(host=0 program=(\d+))").at(0);
+  const pid_t program = list_processes(R"(host=1 program=(\d+))").at(0);
+  ::kill(list_processes(R"(host=1 program=\d+ agent=(\d+))").at(0), SIGKILL);
+  ASSERT_TRUE(wait_for_matches(get_job(), "started", 3));
+  EXPECT_TRUE(wait_until([&] { return has_process_exited(program); }, std::chrono::seconds(20)));
+  EXPECT_FALSE(has_process_exited(other_program));
+}
+
+TEST_F(RankProcessGroup, EndsWithTheLauncher) {
+  ::kill(get_job().get_pid(), SIGKILL);
+  EXPECT_TRUE(wait_until([&] { return std::ranges::all_of(list_processes(R"(program=(\d+))"), has_process_exited); },
+                         std::chrono::seconds(20)));
+}
+
+TEST_F(RankProcessGroup, GetsSigterm) {
+  ::kill(get_job().get_pid(), SIGTERM);
+  const ProcessResult result = get_job().wait();
+  EXPECT_THAT(result.standard_output,
+              testing::AllOf(testing::HasSubstr("[0] handled"), testing::HasSubstr("[1] handled")))
+      << result;
+}
+
+}  // namespace
+}  // namespace rankscan::test
