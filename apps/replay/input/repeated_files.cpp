@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <array>
 #include <cmath>
 #include <filesystem>
@@ -28,8 +29,11 @@ void check_distinct_paths(const std::vector<std::string>& paths) {
 
 void RepeatedFileChecker::hash_events(std::span<const Event> events, int count) {
   current_file_.row_count += events.size();
+  while (book_hashes_.size() < book_names_.size()) {
+    book_hashes_.push_back(hash_bytes(std::as_bytes(std::span(book_names_[book_hashes_.size()]))));
+  }
   for (const Event& event : events) {
-    const std::uint64_t seed = std::uint64_t{event.book} * 8 + static_cast<std::uint64_t>(event.kind);
+    const std::uint64_t seed = book_hashes_[event.book] + static_cast<std::uint64_t>(event.kind);
     current_file_.event_hash +=
         static_cast<std::uint64_t>(count) * hash_object(std::array{event.quantity, event.price}, hash_object(seed));
   }
@@ -51,9 +55,29 @@ void RepeatedFileChecker::add_details(const RowTime& time, std::uint64_t id_hash
 void RepeatedFileChecker::finish_file(const std::string& name, std::uint64_t total_skipped_count) {
   FileSignature file = std::exchange(current_file_, {});
   const std::uint64_t skipped_count = total_skipped_count - std::exchange(total_skipped_count_, total_skipped_count);
-  if (file.event_hash == 0) {
-    return;
+  std::vector<FileSignature> signatures = std::exchange(parts_, {});
+  for (FileSignature& part : signatures) {
+    part.name = fmt::format("{} (converted to {})", part.name, name);
   }
+  if (file.event_hash != 0) {
+    file.name = name;
+    signatures.insert(signatures.begin(), file);
+  }
+  if (is_enabled_ && skipped_count < file.row_count) {
+    std::ranges::for_each(signatures, [&](const FileSignature& signature) { check_signature(signature); });
+  }
+  for (const FileSignature& signature : signatures) {
+    earlier_files_.emplace(signature.event_hash, signature);
+  }
+}
+
+std::vector<RepeatedFileChecker::FileSignature> RepeatedFileChecker::list_signatures() const {
+  std::vector<FileSignature> signatures(earlier_files_.size());
+  std::ranges::transform(earlier_files_, signatures.begin(), [](const auto& entry) { return entry.second; });
+  return signatures;
+}
+
+void RepeatedFileChecker::check_signature(const FileSignature& file) const {
   for (auto [entry, end] = earlier_files_.equal_range(file.event_hash); entry != end; ++entry) {
     const FileSignature& earlier = entry->second;
     const bool has_other_id =
@@ -63,15 +87,12 @@ void RepeatedFileChecker::finish_file(const std::string& name, std::uint64_t tot
                                   earlier.earliest_time.has_seconds &&
                                   file.earliest_time.scale == earlier.earliest_time.scale &&
                                   get_least_distance(file.earliest_time, earlier.earliest_time) >= 1;
-    if (skipped_count < file.row_count && !has_other_id && !has_other_second &&
-        may_be_same_time(file.earliest_time, earlier.earliest_time)) {
+    if (!has_other_id && !has_other_second && may_be_same_time(file.earliest_time, earlier.earliest_time)) {
       throw InputError(
           fmt::format("{} has the same events as {}, so they would be applied twice; give only one of these files",
-                      name, earlier.name));
+                      file.name, earlier.name));
     }
   }
-  file.name = name;
-  earlier_files_.emplace(file.event_hash, file);
 }
 
 }  // namespace rankscan::replay

@@ -4,7 +4,9 @@
 #include <cstdint>
 #include <span>
 #include <string>
+#include <tuple>
 #include <unordered_map>
+#include <utility>
 #include <vector>
 
 #include "replay/input/book_table.hpp"
@@ -19,8 +21,21 @@ void check_distinct_paths(const std::vector<std::string>& paths);
 // are distinct only if their earliest times or their least identifiers differ.
 class RepeatedFileChecker {
  public:
+  struct FileSignature {
+    std::string name;
+    std::uint64_t row_count = 0;
+    std::uint64_t event_hash = 0;  // A sum over the events, so that a cancellation can be subtracted.
+    RowTime earliest_time;
+    std::uint64_t least_id_hash = 0;
+
+    static auto get_fields(auto& self) {
+      return std::tie(self.name, self.event_hash, self.row_count, self.earliest_time, self.least_id_hash);
+    }
+  };
+
   // A disabled checker accepts every file, and costs no time.
-  explicit RepeatedFileChecker(bool is_enabled) : is_enabled_(is_enabled) {}
+  RepeatedFileChecker(bool is_enabled, const std::vector<std::string>& book_names)
+      : is_enabled_(is_enabled), book_names_(book_names) {}
 
   // Each of `events` is a row that adds `count` such events to the file.
   void add_events(std::span<const Event> events, int count = 1) {
@@ -33,19 +48,18 @@ class RepeatedFileChecker {
   // Throws InputError if the rows since the previous call repeat a file, unless all were skipped or cancelled.
   // `total_skipped_count` includes the earlier files.
   void finish_file(const std::string& name, std::uint64_t total_skipped_count);
+  // The signatures of the files from which the current one was converted.
+  void add_parts(std::vector<FileSignature> parts) { parts_ = std::move(parts); }
+  [[nodiscard]] std::vector<FileSignature> list_signatures() const;
 
  private:
-  struct FileSignature {
-    std::string name;
-    std::uint64_t row_count = 0;
-    std::uint64_t event_hash = 0;  // A sum over the events, so that a cancellation can be subtracted.
-    RowTime earliest_time;
-    std::uint64_t least_id_hash = 0;
-  };
-
+  void check_signature(const FileSignature& file) const;
   void hash_events(std::span<const Event> events, int count);
 
   bool is_enabled_;
+  const std::vector<std::string>& book_names_;
+  std::vector<std::uint64_t> book_hashes_;  // Of the names, since another input numbers the books differently.
+  std::vector<FileSignature> parts_;
   std::uint64_t total_skipped_count_ = 0;
   FileSignature current_file_;
   std::unordered_multimap<std::uint64_t, FileSignature> earlier_files_;  // By event_hash.

@@ -11,6 +11,7 @@
 #include "replay/input/csv/book_event_log.hpp"
 #include "replay/input/csv/identifier_sample.hpp"
 #include "replay/input/event_stream.hpp"
+#include "replay/input/repeated_files.hpp"
 #include "replay/input/stated_amounts.hpp"
 
 namespace rankscan::replay {
@@ -24,11 +25,13 @@ struct RowTable {
   std::array<BlockDigest, kRowListCount> list_digests{};
   InstrumentTable instruments;
   std::vector<SourceConventions> amount_conventions;
+  std::vector<RepeatedFileChecker::FileSignature> file_signatures;  // Empty for the conversion of one CSV file.
 
   static auto get_fields(auto& self) {
     return std::tuple_cat(std::tie(self.amounts, self.book_events, self.owners, self.identifiers),
                           std::tuple(mark_added_in<6>(self.identifier_index), mark_added_in<6>(self.list_digests),
-                                     mark_added_in<6>(self.instruments), mark_added_in<6>(self.amount_conventions)));
+                                     mark_added_in<6>(self.instruments), mark_added_in<6>(self.amount_conventions),
+                                     mark_added_in<6>(self.file_signatures)));
   }
 };
 

@@ -29,10 +29,23 @@ std::string remove_fraction_zeros(std::string text) {
   return text;
 }
 
+// "1,001" and the formula ="1001", with which an export keeps a number as text, both become "1001".
+std::string remove_number_format(std::string_view text) {
+  if (text.size() > 3 && text.starts_with("=\"") && text.ends_with('"')) {
+    text = text.substr(2, text.size() - 3);
+  }
+  std::string result(text);
+  if (text.size() > 4 && text[text.size() - 4] == ',' &&
+      text.find_first_not_of("0123456789,") == std::string_view::npos) {
+    std::erase(result, ',');
+  }
+  return result;
+}
+
 // Removes what varies when a name is typed again or passes through a spreadsheet: letter case, the Unicode form,
 // leading zeros, apostrophes and number signs, zeros at the end of a fraction and a final period.
 std::string fold_spelling(std::string_view text) {
-  std::string spelling = remove_fraction_zeros(fold_unicode(std::string(text)));
+  std::string spelling = remove_fraction_zeros(fold_unicode(remove_number_format(text)));
   spelling.erase(spelling.find_last_not_of('.') + 1);
   return spelling.erase(0, spelling.find_first_not_of("0'#"));
 }
@@ -62,8 +75,8 @@ std::string round_long_number(std::string_view text) {
                                describe_book(split_book_name(name)), describe_book(split_book_name(earlier_name)),
                                equals_ignoring_case(name, earlier_name)
                                    ? "letter case; read the CSV files with --symbol-case upper"
-                                   : "its Unicode form or case, leading or trailing zeros, a leading ' or #, or a "
-                                     "final period; spell both alike"));
+                                   : "its Unicode form or case, leading or trailing zeros, a leading ' or #, a number "
+                                     "format, or a final period; spell both alike"));
 }
 
 [[noreturn]] void throw_other_owner(std::string_view book_name, std::string_view earlier_column,

@@ -237,5 +237,21 @@ TEST(RowTableTest, AConvertedFileKeepsItsContractsSecurityCodesAndAmountSigns) {
   }
 }
 
+TEST(RowTableTest, AFileDoesNotRepeatAPartOfAConvertedFile) {
+  const std::string part = kAmountHeader + "A,buy,10,1,10\nB,buy,20,1,20\n";
+  const std::string merged = merge_files(kAmountHeader + "B,buy,1,1,1\n", part);
+  expect_sequence_error({merged, part}, "has the same events as");
+  expect_sequence_error({part, merged}, "has the same events as");
+  EXPECT_THAT(convert_texts({merged, part}, {.duplicate_policy = DuplicatePolicy::kKeep}).events, SizeIs(5));
+  EXPECT_THAT(convert_texts({merged, kAmountHeader + "B,buy,10,1,10\nA,buy,20,1,20\n"}).events, SizeIs(5));
+}
+
+TEST(RowTableTest, AFormattedNumberOpensNoSecondBookBesideAStoredOne) {
+  const std::string first = convert_to_binary(kAmountHeader + "1001,buy,1,1,1\n");
+  for (const char* symbol : {R"("1,001")", R"("=""1001""")"}) {
+    expect_sequence_error({first, kAmountHeader + symbol + ",split,2,,\n"}, "spell both alike");
+  }
+}
+
 }  // namespace
 }  // namespace rankscan::replay
