@@ -1,4 +1,4 @@
-# Open: a closing file name of over 218 bytes fails
+# A closing file name of over 218 bytes fails
 
 **Found by** an independent model tester of consecutive nights.
 
@@ -6,6 +6,6 @@
 
 **Cause.** The temporary file's suffix grew from 21 to 37 bytes when it got a hash of the books, and `NAME_MAX` is 255.
 
-**No fix was tried**, for lack of time.
+**Fix.** [A new protocol](closing-file-protocol.md) uses temporary names of a fixed length.
 
-**Test.** `KnownIssueBooksReplacement.AFileNameMayHave219Bytes`.
+**Test.** `BooksReplacement.AFileNameMayHaveTheGreatestLength`.

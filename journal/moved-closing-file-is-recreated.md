@@ -1,4 +1,4 @@
-# Open: a host without ranks recreates a closing file that was moved
+# A host without ranks recreates a closing file that was moved
 
 **Found by** an independent model tester of storage.
 
@@ -7,7 +7,7 @@ in 7 of 8 runs. The books were those of its job. A paused host can do so after a
 
 **Cause.** An absent file means either that the path is local, so that this host must write it, or that another host's file was moved.
 
-**Options.** None was implemented.
+**Rejected options.**
 
 | Option | Why not |
 |---|---|
@@ -16,4 +16,6 @@ in 7 of 8 runs. The books were those of its job. A paused host can do so after a
 | Compare the directory's modification time | Any other file in the directory would fail a healthy spare |
 | Leave a permanent marker beside the closing file | It would work, but adds a file to the user's directory for each closing path |
 
-**Test.** `KnownIssueClosingFile.AHostWithoutRanksDoesNotRecreateAFileThatWasMoved`.
+**Fix.** [A new protocol](closing-file-protocol.md) leaves a receipt for each running launcher. The tester's script passed 4 of 4 runs.
+
+**Tests.** `LocalDisks.AHostWithoutRanksDoesNotRecreateAFileThatWasMoved` and `BooksReplacement.NoLateWriterRecreatesARemovedFile`.

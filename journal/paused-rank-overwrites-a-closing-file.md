@@ -19,4 +19,5 @@ version check and `rename` had the same effect. We had wrongly called that unfix
 
 **Cost.** At least one more all-reduce for each replay, and one directory listing for each writer; neither was timed. Temporary names are 16 characters longer.
 
-**Open.** A writer cannot fence if it may not list the directory, or if an NFS client's cached listing lacks the other file. NFS was not tested.
+**Former gap.** A writer could not fence if it might not list the directory. [A new protocol](closing-file-protocol.md) has replaced this fix, and lists a directory of its own.
+The test is `BooksReplacement.AWriterFencesInADirectoryThatItCannotList`.

@@ -1,4 +1,4 @@
-# Open: a paused host's closing write fails a later job
+# A paused host's closing write fails a later job
 
 **Found by** an independent model tester of consecutive nights.
 
@@ -7,6 +7,6 @@ The later job exited with 1 and "has changed while this host ran", in 4 of 105 r
 
 **Cause**, inferred from the code. The paused host renames its temporary file although the target already has its books, which changes the modification time.
 
-**No fix was tried**, for lack of time. Omitting that rename may suffice.
+**Fix.** [A new protocol](closing-file-protocol.md) lets the running job write again instead of failing. The tester's campaign passed 31 of 31 runs, which alone would be too few to show that.
 
-**Test.** `KnownIssueBooksReplacement.APausedWriterOfEqualBooksKeepsTheModificationTime` shows the rename, but runs no second job.
+**Tests.** `LocalDisks.AJobWritesItsClosingFileAgainIfAnotherWriterIntervenes` and `BooksReplacement.AWriterThatContinuesDuringALaterJobCostsItAtMostOneAttempt`.

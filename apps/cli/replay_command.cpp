@@ -17,6 +17,7 @@
 #include "replay/worker/replay_report.hpp"
 #include "system/diagnostic.hpp"
 #include "system/process_info.hpp"
+#include "transport/keys.hpp"
 
 namespace rankscan::cli {
 namespace {
@@ -47,7 +48,7 @@ void print_result(const ReplayOptions& options, const replay::ReplayMonitor& mon
 
 // A host that has lost its ranks may have the result of an earlier attempt, and may not have completed its tasks.
 void report_success(const ReplayOptions& options, const replay::ReplayMonitor& monitor,
-                    replay::ClosingVersion closing_version) {
+                    const replay::LauncherClosing& closing) {
   if (!monitor.has_result()) {
     print_diagnostic("the job ended while this launcher had no ranks; the hosts with ranks have its result");
     if (!options.config.output_directory.empty()) {
@@ -61,7 +62,7 @@ void report_success(const ReplayOptions& options, const replay::ReplayMonitor& m
   if (!summary) throw std::runtime_error("the job is complete, but its outcome is not that of a replay");
   replay::ReplayConfig remaining = options.config;
   if (monitor.get_progress().has_closing_file) remaining.closing_path.clear();
-  replay::run_final_tasks_locally(remaining, *summary, closing_version);
+  replay::run_final_tasks_locally(remaining, *summary, closing);
   if (monitor.has_result()) print_result(options, monitor);
 }
 
@@ -103,15 +104,17 @@ int run_replay(ReplayOptions options) {
   replay::ReplayConfig& config = options.config;
   config.is_blocking = options.commit == "blocking";
   config.closing_path = options.input.closing_path;
-  const replay::ClosingVersion closing_version = replay::inspect_closing_file(config);
+  config.launcher_id = transport::generate_random_id();
+  replay::check_closing_directory_responds(config);
   replay::create_directory_for_closing_file(config);
   const PreparedInput input(options.input, options.launch, config.is_verified, config);
 
+  const replay::LauncherClosing closing(config, options.launch.node_count > 0);
   const replay::ReplayMonitor monitor;
   const int job_status =
       launch_replay_workers(options.launch, {config, monitor.get_path(), options.launch.node_count > 0});
   if (job_status == EXIT_SUCCESS) {
-    report_success(options, monitor, closing_version);
+    report_success(options, monitor, closing);
   } else {
     if (config.may_adopt_step_count) {
       config.step_count = replay::read_resumed_step_count(config).value_or(config.step_count);

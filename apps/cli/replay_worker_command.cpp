@@ -41,6 +41,7 @@ void visit_fields(Options& options, Visitor&& visit) {
   visit("--io-timeout-ns", config.io_timeout_ns);
   visit("--verify", config.is_verified);
   visit("--closing", config.closing_path);
+  visit("--launcher-id", config.launcher_id);
   visit("--monitor", options.monitor_path);
   visit("--report-on-each-host", options.reports_on_each_host);
 }

@@ -38,6 +38,7 @@ struct ReplayConfig {
   // These two may differ between hosts.
   bool is_verified = false;
   std::string closing_path;
+  std::uint64_t launcher_id = 0;  // Random. It is the owner of each StagedFile of this launcher and its ranks.
 };
 
 }  // namespace rankscan::replay

@@ -1,7 +1,6 @@
 #include "replay/worker/final_tasks.hpp"
 
 #include <fmt/core.h>
-#include <xxhash.h>
 
 #include <array>
 #include <chrono>
@@ -29,6 +28,10 @@ constexpr std::chrono::nanoseconds kMinPollInterval = std::chrono::milliseconds(
 constexpr std::chrono::nanoseconds kMaxPollInterval = std::chrono::milliseconds(50);
 // A task that ends within this time completes the job despite a request to drain or to stop.
 constexpr Nanoseconds kRequestDelayNs = 1'000'000'000;
+// Each late host of an earlier job can defeat one attempt.
+constexpr int kMaxClosingAttemptCount = 100;
+// Staged files that remain are harmless, so a blocked disk delays the launcher's exit by no more than this.
+constexpr Nanoseconds kRemovalTimeoutNs = 5'000'000'000;
 
 // The thread is detached, because a rank must be able to exit before the task ends.
 std::shared_future<void> start_task(std::function<void()> function) {
@@ -54,8 +57,6 @@ std::vector<NamedBook> list_named_books(const Snapshot& result, const EventSourc
   return books;
 }
 
-std::uint64_t hash_text(std::string_view text) { return XXH3_64bits(text.data(), text.size()); }
-
 // Returns true if they are equal, and otherwise prints the differences.
 bool compare_with_sequential_replay(const ReplayConfig& config, const Snapshot& result) {
   const EventSource source(config.input);
@@ -69,51 +70,9 @@ bool compare_with_sequential_replay(const ReplayConfig& config, const Snapshot& 
   return actual == expected;
 }
 
-// On a shared file system, a host with ranks has written the file.
-bool has_closing_file(const std::filesystem::path& path, std::uint64_t books_hash) {
-  if (!std::filesystem::is_regular_file(path)) return false;
-  const File file = File::open_for_reading(path);
-  std::string text(file.get_size(), '\0');
-  text.resize(file.read_at(0, std::as_writable_bytes(std::span(text))));
-  if (hash_text(text) != books_hash) return false;
-  file.sync();
-  return true;
-}
-
-ClosingVersion read_closing_version(const std::filesystem::path& path) {
-  std::error_code error;
-  const std::filesystem::file_time_type time = std::filesystem::last_write_time(path, error);
-  return !error && std::filesystem::is_regular_file(path, error) ? ClosingVersion(time) : std::nullopt;
-}
-
-// Throws instead of replacing a file that has other books, and has changed since `known_version`.
-void replace_closing_file(const std::string& path, const std::vector<NamedBook>& books, ClosingVersion known_version) {
-  const auto check_version = [&] {
-    const ClosingVersion version = read_closing_version(path);
-    if (!version || version == known_version) return;
-    try {
-      if (has_closing_file(path, hash_text(format_books_file(books)))) return;
-    } catch (const std::system_error& error) {
-      if (error.code().value() == ESTALE) return;  // On NFS, another host is replacing the file now.
-      throw;
-    }
-    throw std::runtime_error(
-        fmt::format("--closing {} has changed while this host ran, and has other books; it is kept, because a later "
-                    "job may have written it",
-                    path));
-  };
-  write_books_file(path, books, check_version);
-}
-
 [[noreturn]] void throw_closing_timeout(const ReplayConfig& config) {
   throw std::runtime_error(fmt::format("writing --closing {} has blocked for {} (--io-timeout)", config.closing_path,
                                        format_duration(config.io_timeout_ns)));
-}
-
-void check_closing_directory_responds(const ReplayConfig& config) {
-  if (!run_probe_process([&] { check_books_file_destination(config.closing_path); }, config.io_timeout_ns)) {
-    throw_closing_timeout(config);
-  }
 }
 
 // `access` owns its data, because it outlives a timeout.
@@ -176,33 +135,54 @@ bool FinalTasks::wait_for_input_task(std::shared_future<void>& task) {
   });
 }
 
-bool FinalTasks::write_closing_file(const Snapshot* result, const EventSource& source) {
-  const std::string& closing_path = config_.closing_path;
-  const auto wait_for_task = [this](const std::shared_future<void>& task) {
-    const Nanoseconds deadline = add_duration(get_monotonic_time(), config_.io_timeout_ns);
-    return wait_for_all_hosts([&] {
-      if (!task.valid() || is_task_complete(task)) return true;
-      if (get_monotonic_time() < deadline) return false;
-      throw_closing_timeout(config_);
+// Collective. `phase` owns its data, because it outlives a recovery.
+bool FinalTasks::run_closing_phase(bool is_writer, std::function<void()> phase) {
+  if (is_writer) {
+    closing_write_ = start_task([previous = closing_write_, phase = std::move(phase)] {
+      if (previous.valid()) previous.get();
+      phase();
     });
-  };
-  const bool should_write = result != nullptr && !closing_path.empty() && !closing_write_.valid();
-  const auto version = std::make_shared<ClosingVersion>();
-  std::shared_future<void> version_read;
-  if (should_write)
-    version_read = start_task([closing_path, version] { *version = read_closing_version(closing_path); });
-  // This collective call proves that the job was still running after the read, so `version` is not a later job's.
-  if (!wait_for_task(version_read)) return false;
-  if (should_write) {
-    closing_write_ =
-        start_task([closing_path, version, books = list_named_books(*result, source), path = monitor_path_] {
-          ReplayMonitor monitor(path);
-          if (monitor.get_progress().has_closing_file) return;  // A pipe must get the books once.
-          replace_closing_file(closing_path, books, *version);
-          monitor.on_closing_file_written();
-        });
   }
-  return wait_for_task(closing_write_);
+  const Nanoseconds deadline = add_duration(get_monotonic_time(), config_.io_timeout_ns);
+  return wait_for_all_hosts([&] {
+    if (!closing_write_.valid() || is_task_complete(closing_write_)) return true;
+    if (get_monotonic_time() < deadline) return false;
+    throw_closing_timeout(config_);
+  });
+}
+
+// After a recovery all hosts write again, because a new reporting rank has staged a file that they must revoke.
+bool FinalTasks::write_closing_file(const Snapshot* result, const EventSource& source) {
+  const bool is_writer = result != nullptr && !config_.closing_path.empty();
+  const std::string text = is_writer ? format_books_file(list_named_books(*result, source)) : "";
+  const auto write = std::make_shared<std::optional<ClosingWrite>>();
+  const auto is_confirmed = std::make_shared<bool>(!is_writer);
+  const auto stage_file = [write, config = config_] { write->emplace(config); };
+  const auto publish_books = [write, text, path = monitor_path_] {
+    ReplayMonitor monitor(path);
+    const bool is_regular_file = write->value().is_regular_file();
+    // A pipe must get the books once.
+    if (is_regular_file || !monitor.get_progress().has_closing_file) write->value().publish_books(text);
+    if (!is_regular_file) monitor.on_closing_file_written();
+  };
+  const auto confirm_books = [write, is_confirmed, path = monitor_path_] {
+    *is_confirmed = write->value().confirm_books();
+    if (*is_confirmed) ReplayMonitor(path).on_closing_file_written();
+  };
+  for (int attempt = 0;; ++attempt) {
+    std::array<std::uint64_t, 1> is_missing{*is_confirmed ? 0U : 1U};
+    communicator_.all_reduce(is_missing, is_missing, make_max_operator<std::uint64_t>()).throw_if_failed();
+    if (is_missing[0] == 0) return true;
+    if (attempt == kMaxClosingAttemptCount) {
+      throw std::runtime_error(
+          fmt::format("other writers have interfered with {} attempts to write the file of --closing", attempt));
+    }
+    // The collective call that ends the first phase proves that the job was still running after each file was staged.
+    if (!run_closing_phase(is_writer, stage_file) || !run_closing_phase(is_writer, publish_books) ||
+        !run_closing_phase(is_writer, confirm_books)) {
+      return false;
+    }
+  }
 }
 
 bool FinalTasks::wait_for_all_hosts(const std::function<bool()>& is_local_task_complete) {
@@ -224,20 +204,53 @@ bool FinalTasks::wait_for_all_hosts(const std::function<bool()>& is_local_task_c
 }
 
 ResultSummary summarize_result(const Snapshot& result, const EventSource& source, bool is_verified) {
-  return {result.digest, hash_text(format_books_file(list_named_books(result, source))), is_verified, result.step};
+  return {result.digest, hash_closing_text(format_books_file(list_named_books(result, source))), is_verified,
+          result.step};
 }
 
-ClosingVersion inspect_closing_file(const ReplayConfig& config) {
-  if (config.closing_path.empty()) return std::nullopt;
-  check_closing_directory_responds(config);
-  return read_closing_version(config.closing_path);
+void check_closing_directory_responds(const ReplayConfig& config) {
+  if (config.closing_path.empty()) return;
+  if (!run_probe_process([&] { check_books_file_destination(config.closing_path); }, config.io_timeout_ns)) {
+    throw_closing_timeout(config);
+  }
 }
 
-void run_final_tasks_locally(const ReplayConfig& config, const ResultSummary& agreed, ClosingVersion initial_version) {
+LauncherClosing::LauncherClosing(ReplayConfig config, bool can_end_without_ranks) : config_(std::move(config)) {
+  if (config_.closing_path.empty()) return;
+  check_closing_directory_responds(config_);
+  try {
+    write_.emplace(config_);
+  } catch (const std::system_error& error) {
+    // A resume can free space before the ranks stage their files.
+    if (error.code().value() != ENOSPC && error.code().value() != EDQUOT) throw;
+    staging_error_ = std::current_exception();
+  }
+  // The staged file has then only checked the directory.
+  if (!can_end_without_ranks && !is_stream(config_.closing_path)) {
+    remove_staged_files(config_.closing_path, config_.launcher_id);
+  }
+}
+
+LauncherClosing::~LauncherClosing() {
+  if (config_.closing_path.empty()) return;
+  try {
+    std::ignore = run_probe_process([&] { remove_staged_files(config_.closing_path, config_.launcher_id); },
+                                    std::min(config_.io_timeout_ns, kRemovalTimeoutNs));
+  } catch (const std::exception& error) {
+    print_diagnostic(fmt::format("warning: cannot remove the temporary files of --closing: {}", error.what()));
+  }
+}
+
+const LateClosingWrite& LauncherClosing::get_write() const {
+  if (staging_error_) std::rethrow_exception(staging_error_);
+  return write_.value();
+}
+
+void run_final_tasks_locally(const ReplayConfig& config, const ResultSummary& agreed, const LauncherClosing& closing) {
   const auto is_file_missing = std::make_shared<bool>(false);
   if (!config.closing_path.empty()) {
-    access_closing_file(config, [is_file_missing, path = config.closing_path, hash = agreed.books_hash] {
-      *is_file_missing = !has_closing_file(path, hash);
+    access_closing_file(config, [is_file_missing, write = closing.get_write(), hash = agreed.books_hash] {
+      *is_file_missing = !write.is_delivered(hash);
     });
   }
   const bool needs_closing_file = *is_file_missing;
@@ -262,8 +275,8 @@ void run_final_tasks_locally(const ReplayConfig& config, const ResultSummary& ag
         option, result.digest, agreed.digest));
   }
   if (!needs_closing_file) return;
-  access_closing_file(config, std::bind_front(replace_closing_file, config.closing_path,
-                                              list_named_books(result, source), initial_version));
+  access_closing_file(config, std::bind_front(&LateClosingWrite::write_books, closing.get_write(),
+                                              format_books_file(list_named_books(result, source))));
 }
 
 }  // namespace rankscan::replay

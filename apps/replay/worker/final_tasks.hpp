@@ -2,7 +2,7 @@
 // of any is the outcome of the job on all hosts.
 #pragma once
 
-#include <filesystem>
+#include <exception>
 #include <functional>
 #include <future>
 #include <optional>
@@ -12,6 +12,7 @@
 #include "replay/config.hpp"
 #include "replay/event_source.hpp"
 #include "replay/snapshot.hpp"
+#include "replay/worker/closing_file.hpp"
 #include "replay/worker/replay_monitor.hpp"
 
 namespace rankscan::replay {
@@ -34,6 +35,7 @@ class FinalTasks {
 
  private:
   [[nodiscard]] bool wait_for_input_task(std::shared_future<void>& task);
+  [[nodiscard]] bool run_closing_phase(bool is_writer, std::function<void()> phase);
   [[nodiscard]] bool wait_for_all_hosts(const std::function<bool()>& is_local_task_complete);
 
   Communicator& communicator_;
@@ -48,15 +50,28 @@ class FinalTasks {
 
 [[nodiscard]] ResultSummary summarize_result(const Snapshot& result, const EventSource& source, bool is_verified);
 
-// The modification time of a regular closing file. Absent if there is none.
-using ClosingVersion = std::optional<std::filesystem::file_time_type>;
+// Throws if the directory of the closing file blocks for --io-timeout.
+void check_closing_directory_responds(const ReplayConfig& config);
 
-// For a launcher at its start. Throws if the directory of the closing file blocks for --io-timeout.
-[[nodiscard]] ClosingVersion inspect_closing_file(const ReplayConfig& config);
+// A launcher's part of --closing. It is constructed before the host joins the job, and outlives the host's ranks.
+class LauncherClosing {
+ public:
+  LauncherClosing(ReplayConfig config, bool can_end_without_ranks);
+  LauncherClosing(const LauncherClosing&) = delete;
+  LauncherClosing& operator=(const LauncherClosing&) = delete;
+  ~LauncherClosing();  // Removes the staged files of the launcher and its ranks.
+
+  // Throws the error for which the construction could not stage the file.
+  [[nodiscard]] const LateClosingWrite& get_write() const;
+
+ private:
+  ReplayConfig config_;
+  std::optional<LateClosingWrite> write_;
+  std::exception_ptr staging_error_;
+};
 
 // For the launcher of a host that had no ranks when the job completed with the result `agreed`. It recomputes the books
-// unless the job has already done what `config` asks for. Throws if it cannot, or if it gets another result. It
-// replaces only `initial_version` of the closing file, because a later job may have run while this host was paused.
-void run_final_tasks_locally(const ReplayConfig& config, const ResultSummary& agreed, ClosingVersion initial_version);
+// unless the job has already done what `config` asks for. Throws if it cannot, or if it gets another result.
+void run_final_tasks_locally(const ReplayConfig& config, const ResultSummary& agreed, const LauncherClosing& closing);
 
 }  // namespace rankscan::replay

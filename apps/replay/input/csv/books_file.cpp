@@ -2,12 +2,9 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/param.h>
-#include <xxhash.h>
 
 #include <algorithm>
 #include <cmath>
-#include <random>
 #include <unordered_map>
 
 #include "replay/input/csv/book_properties.hpp"
@@ -22,6 +19,7 @@
 #include "replay/input/csv/table_shape.hpp"
 #include "replay/input/event.hpp"
 #include "replay/input/input_error.hpp"
+#include "replay/input/staged_file.hpp"
 #include "replay/input/text.hpp"
 
 namespace rankscan::replay {
@@ -344,6 +342,8 @@ bool is_open_for_writing(const std::filesystem::path& path) {
   return false;
 }
 
+}  // namespace
+
 void check_is_replaceable(const std::filesystem::path& path) {
   constexpr std::uint64_t kMaxFileBytes = kMaxBookCount * 1024;
   if (!std::filesystem::exists(path)) {
@@ -362,80 +362,9 @@ void check_is_replaceable(const std::filesystem::path& path) {
   }
 }
 
-// A pipe or a terminal is written directly.
 bool is_stream(const std::filesystem::path& path) {
   return std::filesystem::is_fifo(path) || std::filesystem::is_character_file(path);
 }
-
-// weakly_canonical alone stops at a link whose target does not exist.
-std::filesystem::path resolve_symbolic_links(const std::filesystem::path& path) {
-  std::filesystem::path target_path = std::filesystem::weakly_canonical(path);
-  for (int link_count = 0; std::filesystem::is_symlink(target_path); ++link_count) {
-    if (link_count == MAXSYMLINKS) throw std::system_error(ELOOP, std::generic_category(), path.string());
-    target_path =
-        std::filesystem::weakly_canonical(target_path.parent_path() / std::filesystem::read_symlink(target_path));
-  }
-  return target_path;
-}
-
-// Equal for all writers of `text`, such as the hosts of one job.
-std::string make_temporary_prefix(const std::filesystem::path& path, std::string_view text) {
-  return fmt::format("{}.{:016x}", path.string(), XXH3_64bits(text.data(), text.size()));
-}
-
-std::filesystem::path make_temporary_path(const std::filesystem::path& path, std::string_view text = "") {
-  std::random_device random;
-  return fmt::format("{}{:08x}{:08x}.tmp", make_temporary_prefix(path, text), random(), random());
-}
-
-bool is_temporary_path(std::string_view candidate, const std::filesystem::path& path) {
-  constexpr std::size_t kDigitCount = 32;
-  const std::string prefix = path.string() + '.';
-  if (!candidate.starts_with(prefix)) return false;
-  candidate.remove_prefix(prefix.size());
-  return candidate.find_first_not_of("0123456789abcdef") == kDigitCount && candidate.substr(kDigitCount) == ".tmp";
-}
-
-// Removes the temporary files of writers with another `text`, as far as permitted, so that their renames fail.
-void fence_other_writers(const std::filesystem::path& path, std::string_view text) {
-  const std::string own_prefix = make_temporary_prefix(path, text);
-  for (const std::filesystem::directory_entry& entry : std::filesystem::directory_iterator(
-           std::filesystem::absolute(path).parent_path(), std::filesystem::directory_options::skip_permission_denied)) {
-    const std::string candidate = path.parent_path() / entry.path().filename();
-    if (!is_temporary_path(candidate, path) || candidate.starts_with(own_prefix)) continue;
-    std::error_code ignored;
-    std::filesystem::remove(candidate, ignored);
-  }
-}
-
-// Returns false if another writer has fenced this one. Each writer creates its temporary file before it fences, and
-// fences before `check_target`. So no other text can reach `path` between that check and a successful rename.
-bool try_replace_file(const std::filesystem::path& path, std::string_view text,
-                      const std::function<void()>& check_target) {
-  const std::filesystem::path temporary_path = make_temporary_path(path, text);
-  File file = File::create_new(temporary_path);
-  std::error_code ignored;
-  try {
-    if (std::filesystem::exists(path)) {
-      std::filesystem::permissions(temporary_path, std::filesystem::status(path).permissions());
-    }
-    file.write_next(std::as_bytes(std::span(text)));
-    file.sync();
-    fence_other_writers(path, text);
-    if (check_target) check_target();
-    std::filesystem::rename(temporary_path, path);
-  } catch (const std::system_error& error) {
-    const bool is_missing = error.code().value() == ENOENT || error.code().value() == ESTALE;
-    if (std::filesystem::remove(temporary_path, ignored) || !is_missing) throw;
-    return false;
-  } catch (...) {
-    std::filesystem::remove(temporary_path, ignored);
-    throw;
-  }
-  return true;
-}
-
-}  // namespace
 
 std::vector<NamedBook> read_books_file(const std::filesystem::path& path, SymbolCase symbol_case,
                                        std::optional<char> decimal_separator, BookDetails* details,
@@ -501,22 +430,7 @@ void check_books_file_destination(const std::filesystem::path& path) {
     return;
   }
   check_is_replaceable(path);
-  const std::filesystem::path temporary_path = make_temporary_path(resolve_symbolic_links(path));
-  std::ignore = File::create_new(temporary_path);
-  std::filesystem::remove(temporary_path);
-}
-
-void write_books_file(const std::filesystem::path& path, std::span<const NamedBook> books,
-                      const std::function<void()>& check_target) {
-  const std::string text = format_books_file(books);
-  if (is_stream(path)) {
-    File::open_stream(path).write_next(std::as_bytes(std::span(text)));
-    return;
-  }
-  check_is_replaceable(path);  // It may have been created during the replay.
-  const std::filesystem::path target_path = resolve_symbolic_links(path);
-  while (!try_replace_file(target_path, text, check_target)) check_is_replaceable(path);
-  sync_parent_directory(target_path);
+  std::filesystem::remove(create_sibling_file(resolve_symbolic_links(path)));
 }
 
 }  // namespace rankscan::replay

@@ -3,7 +3,6 @@
 
 #include <array>
 #include <filesystem>
-#include <functional>
 #include <span>
 #include <string>
 #include <vector>
@@ -42,12 +41,11 @@ struct BookDetails {
 
 [[nodiscard]] std::string format_books_file(std::span<const NamedBook> books);
 
-// Fails unless write_books_file can create `path`, or would replace only an empty file or a file that it wrote.
+// True for a pipe or a terminal, which is written directly.
+[[nodiscard]] bool is_stream(const std::filesystem::path& path);
+// Fails unless `path` is absent, empty or a closing file.
+void check_is_replaceable(const std::filesystem::path& path);
+// Fails unless `path` is a stream, or is replaceable and in a writable directory.
 void check_books_file_destination(const std::filesystem::path& path);
-
-// Replaces a regular file atomically and durably, so several hosts may write the same path. `check_target`
-// runs directly before the replacement, and throws to prevent it. It runs again if a writer of other books intervenes.
-void write_books_file(const std::filesystem::path& path, std::span<const NamedBook> books,
-                      const std::function<void()>& check_target = nullptr);
 
 }  // namespace rankscan::replay

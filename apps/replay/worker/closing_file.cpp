@@ -1,0 +1,95 @@
+#include "replay/worker/closing_file.hpp"
+
+#include <fmt/core.h>
+#include <xxhash.h>
+
+#include <stdexcept>
+
+#include "replay/input/csv/books_file.hpp"
+#include "replay/input/file.hpp"
+
+namespace rankscan::replay {
+namespace {
+
+// Returns nullopt if there is no regular file. Its contents are durable afterwards.
+std::optional<std::uint64_t> read_closing_hash(const std::filesystem::path& path) {
+  constexpr int kMaxAttemptCount = 10;
+  for (int attempt = 1;; ++attempt) {
+    try {
+      if (!std::filesystem::is_regular_file(path)) return std::nullopt;
+      const File file = File::open_for_reading(path);
+      std::string text(file.get_size(), '\0');
+      text.resize(file.read_at(0, std::as_writable_bytes(std::span(text))));
+      file.sync();
+      return hash_closing_text(text);
+    } catch (const std::system_error& error) {
+      if (error.code().value() == ENOENT) return std::nullopt;
+      // On NFS, ESTALE means that another host has just replaced the file.
+      if (error.code().value() != ESTALE || attempt == kMaxAttemptCount) throw;
+    }
+  }
+}
+
+std::optional<std::filesystem::file_time_type> read_modification_time(const std::filesystem::path& path) {
+  std::error_code error;
+  const std::filesystem::file_time_type time = std::filesystem::last_write_time(path, error);
+  return error ? std::nullopt : std::optional(time);
+}
+
+}  // namespace
+
+std::uint64_t hash_closing_text(std::string_view text) { return XXH3_64bits(text.data(), text.size()); }
+
+ClosingWrite::ClosingWrite(const ReplayConfig& config) : path_(config.closing_path) {
+  if (!is_stream(path_)) staged_.emplace(path_, config.launcher_id);
+}
+
+void ClosingWrite::publish_books(std::string_view text) {
+  if (!staged_) {
+    if (!is_stream(path_)) throw std::runtime_error(fmt::format("--closing {} is no longer a pipe or a device", path_));
+    File::open_stream(path_).write_next(std::as_bytes(std::span(text)));
+    return;
+  }
+  check_is_replaceable(staged_->get_target_path());  // It may have been created during the replay.
+  if (staged_->try_publish(text)) published_hash_ = hash_closing_text(text);
+}
+
+bool ClosingWrite::confirm_books() const {
+  if (!staged_) return true;
+  if (!published_hash_) return false;
+  staged_->revoke_all_files(*published_hash_);
+  return read_closing_hash(staged_->get_target_path()).value_or(*published_hash_) == *published_hash_;
+}
+
+LateClosingWrite::LateClosingWrite(const ReplayConfig& config) : write_(config) {
+  if (!write_.staged_) return;
+  initial_time_ = read_modification_time(write_.path_);
+  const std::optional<std::uint64_t> hash = read_closing_hash(write_.path_);
+  if (hash && write_.staged_->has_any_receipt(*hash)) confirmed_hash_ = hash;
+}
+
+bool LateClosingWrite::is_delivered(std::uint64_t books_hash) const {
+  if (!write_.staged_) return false;
+  if (const std::optional<std::uint64_t> hash = read_closing_hash(write_.path_)) return hash == books_hash;
+  return write_.staged_->has_receipt(books_hash) || confirmed_hash_ == books_hash;
+}
+
+void LateClosingWrite::write_books(std::string_view text) {
+  if (!write_.staged_) {
+    write_.publish_books(text);
+    return;
+  }
+  if (is_delivered(hash_closing_text(text))) return;
+  // Only a job of this release revokes writers. The time also shows the change of any other program.
+  const auto time = read_modification_time(write_.path_);
+  if (!time || time == initial_time_) write_.publish_books(text);
+  const bool is_confirmed =
+      write_.confirm_books() && resolve_symbolic_links(write_.path_) == write_.staged_->get_target_path();
+  if (is_confirmed || is_delivered(hash_closing_text(text))) return;
+  throw std::runtime_error(
+      fmt::format("--closing {} or its directory has changed while this host ran; the file is not replaced, because a "
+                  "later job may have written it",
+                  write_.path_));
+}
+
+}  // namespace rankscan::replay

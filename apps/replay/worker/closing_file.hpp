@@ -1,0 +1,51 @@
+// One host's write of --closing, by the protocol of staged_file.hpp. Each function may block on the file system.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "replay/config.hpp"
+#include "replay/input/staged_file.hpp"
+
+namespace rankscan::replay {
+
+[[nodiscard]] std::uint64_t hash_closing_text(std::string_view text);
+
+// One attempt. The job must be known to have been running at some time between the construction and publish_books.
+class ClosingWrite {
+ public:
+  explicit ClosingWrite(const ReplayConfig& config);
+
+  // False for a pipe or a terminal, which is written directly.
+  [[nodiscard]] bool is_regular_file() const { return staged_.has_value(); }
+  // It has no effect if the attempt has been revoked.
+  void publish_books(std::string_view text);
+  // Revokes all other writers. Returns false if this attempt was revoked, or if one of them has replaced its books.
+  [[nodiscard]] bool confirm_books() const;
+
+ private:
+  friend class LateClosingWrite;
+
+  std::string path_;
+  std::optional<StagedFile> staged_;
+  std::optional<std::uint64_t> published_hash_;
+};
+
+// The attempt of a launcher, in case its host has no ranks at the end. It is constructed before the host joins the job.
+class LateClosingWrite {
+ public:
+  explicit LateClosingWrite(const ReplayConfig& config);
+
+  // True if the path has these books, or if it has had them since the construction and the file was then moved away.
+  [[nodiscard]] bool is_delivered(std::uint64_t books_hash) const;
+  // Throws unless the books are delivered afterwards. It replaces no file that has changed since the construction.
+  void write_books(std::string_view text);
+
+ private:
+  ClosingWrite write_;
+  std::optional<std::filesystem::file_time_type> initial_time_;
+  // Of books that a job had confirmed before the construction. That job may still be running, and be this host's.
+  std::optional<std::uint64_t> confirmed_hash_;
+};
+
+}  // namespace rankscan::replay
