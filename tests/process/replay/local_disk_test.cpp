@@ -478,9 +478,18 @@ TEST_F(LocalDisks, ARankThatPausesBeforeItInspectsTheClosingFileKeepsThatOfALate
   EXPECT_EQ(read_file(path), expected);
 }
 
-using KnownIssueClosingFile = LocalDisks;
+TEST_F(LocalDisks, AJobWritesItsClosingFileAgainIfAnotherWriterIntervenes) {
+  const std::string path = directory.get_path() / "closing.csv";
+  const std::string expected_path = directory.get_path() / "expected.csv";
+  ASSERT_NO_FATAL_FAILURE(run_with_fault_during_closing([&] {
+    run_replay("-n 1 --generate 1000", {"--closing", path});
+  }));
+  for (const auto& [host, process] : hosts) EXPECT_EQ(process->wait().exit_status, 0);
+  run_replay("-n 1 " + workload, {"--closing", expected_path});
+  EXPECT_EQ(read_file(path), read_file(expected_path));
+}
 
-TEST_F(KnownIssueClosingFile, AHostWithoutRanksDoesNotRecreateAFileThatWasMoved) {
+TEST_F(LocalDisks, AHostWithoutRanksDoesNotRecreateAFileThatWasMoved) {
   const std::filesystem::path path = directory.get_path() / "closing.csv";
   const std::filesystem::path moved_path = directory.get_path() / "opening.csv";
   const std::filesystem::path pipe_path = directory.get_path() / "closing-pipe";
@@ -494,7 +503,8 @@ TEST_F(KnownIssueClosingFile, AHostWithoutRanksDoesNotRecreateAFileThatWasMoved)
   rename(path, moved_path);
   EXPECT_EQ(Subprocess({"cat", pipe_path}).wait().exit_status, 0);
   for (const auto& [host, process] : hosts) EXPECT_EQ(process->wait().exit_status, 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(exists(path)) << "recreated", "recreated");
+  EXPECT_FALSE(exists(path));
+  run_replay("-n 1 " + workload, {"--closing", path});
   EXPECT_EQ(read_file(path), read_file(moved_path));
 }
 

@@ -1,87 +1,171 @@
-#include <gtest/gtest-spi.h>
+// Writers of one closing file that pause between the steps of their protocol.
 #include <gtest/gtest.h>
-#include <sys/fsuid.h>
+#include <sys/prctl.h>
 #include <unistd.h>
 
 #include <chrono>
 #include <cstdlib>
-#include <utility>
+#include <fstream>
+#include <sstream>
 
 #include "replay/input/csv/books_file.hpp"
+#include "replay/worker/closing_file.hpp"
 
 namespace rankscan::replay {
 namespace {
 
+namespace fs = std::filesystem;
+
+constexpr uid_t kUnprivilegedUserId = 65534;
+
 class BooksReplacement : public testing::Test {
  protected:
-  void SetUp() override { ASSERT_NE(::mkdtemp(directory.data()), nullptr); }
-  void TearDown() override { std::filesystem::remove_all(directory); }
-
-  [[nodiscard]] std::string get_path() const { return directory + "/books.csv"; }
-
-  // Another writer runs between the first check and the rename. A second check throws std::domain_error.
-  void write_with_concurrent_writer(const std::string& other_path, const std::vector<NamedBook>& other_books) const {
-    bool has_checked = false;
-    write_books_file(get_path(), books, [&] {
-      if (std::exchange(has_checked, true)) throw std::domain_error("the target has changed");
-      write_books_file(other_path, other_books);
-    });
+  void SetUp() override {
+    ASSERT_NE(::mkdtemp(directory.data()), nullptr);
+    path = directory + "/books.csv";
+  }
+  void TearDown() override {
+    ASSERT_EQ(::seteuid(::getuid()), 0);
+    ::prctl(PR_SET_DUMPABLE, 1);  // A change of the user has cleared it.
+    fs::permissions(directory, fs::perms::owner_all);
+    fs::remove_all(directory);
   }
 
-  std::string directory = std::filesystem::temp_directory_path() / "rankscan-XXXXXX";
-  std::vector<NamedBook> books{{"A", {1, 2, 3}}};
-  std::vector<NamedBook> later_books{{"A", {4, 5, 6}}};
+  ReplayConfig make_config() { return {.closing_path = path, .launcher_id = ++launcher_count_}; }
+
+  void run_job(const std::string& text) {
+    ClosingWrite write(make_config());
+    write.publish_books(text);
+    EXPECT_TRUE(write.confirm_books());
+  }
+
+  void end_launchers() const {
+    for (std::uint64_t id = 1; id <= launcher_count_; ++id) remove_staged_files(path, id);
+  }
+
+  [[nodiscard]] std::string read_books() const { return (std::ostringstream() << std::ifstream(path).rdbuf()).str(); }
+  [[nodiscard]] auto count_files() const { return std::ranges::distance(fs::directory_iterator(directory)); }
+
+  // Returns false unless this process can act as another user in the directory.
+  [[nodiscard]] bool become_other_user() const {
+    std::error_code error;
+    return ::seteuid(kUnprivilegedUserId) == 0 && fs::exists(directory, error);
+  }
+
+  std::string directory = fs::temp_directory_path() / "rankscan-XXXXXX";
+  std::string path;
+  std::string books = format_books_file({{{"A", {1, 2, 3}}}});
+  std::string later_books = format_books_file({{{"A", {4, 5, 6}}}});
+
+ private:
+  std::uint64_t launcher_count_ = 0;
 };
 
 TEST_F(BooksReplacement, AWriterThatPausesBeforeItsRenameCannotReplaceLaterBooks) {
-  EXPECT_THROW(write_with_concurrent_writer(get_path(), later_books), std::domain_error);
-  EXPECT_TRUE(read_books_file(get_path()) == later_books);
-  EXPECT_EQ(std::ranges::distance(std::filesystem::directory_iterator(directory)), 1);
+  ClosingWrite paused(make_config());
+  run_job(later_books);
+  paused.publish_books(books);
+  EXPECT_FALSE(paused.confirm_books());
+  EXPECT_EQ(read_books(), later_books);
+  end_launchers();
+  EXPECT_EQ(count_files(), 1);
 }
 
-TEST_F(BooksReplacement, AWriterOfEqualBooksOrOfAnotherPathDoesNotFence) {
-  EXPECT_NO_THROW(write_with_concurrent_writer(get_path(), books));
-  EXPECT_NO_THROW(write_with_concurrent_writer(get_path() + ".1", later_books));
-  EXPECT_NO_THROW(write_with_concurrent_writer(directory + "/books", later_books));
-  EXPECT_TRUE(read_books_file(get_path()) == books);
+TEST_F(BooksReplacement, AWriterOfTheSameJobOrOfAnotherPathDoesNotFence) {
+  std::vector writes{ClosingWrite(make_config()), ClosingWrite(make_config())};
+  for (const char* const name : {"/books.csv.1", "/books"}) {
+    path = directory + name;
+    run_job(later_books);
+  }
+  path = directory + "/books.csv";
+  for (ClosingWrite& write : writes) write.publish_books(books);
+  for (const ClosingWrite& write : writes) EXPECT_TRUE(write.confirm_books());
+  EXPECT_EQ(read_books(), books);
 }
 
-using KnownIssueBooksReplacement = BooksReplacement;
-
-TEST_F(KnownIssueBooksReplacement, AWriterFencesInADirectoryThatItCannotList) {
-  constexpr uid_t kUnprivilegedUserId = 65534;
-  std::filesystem::permissions(directory, std::filesystem::perms{0333});
-  ::setfsuid(kUnprivilegedUserId);  // It affects only root, which may list any directory.
+TEST_F(BooksReplacement, AWriterFencesInADirectoryThatItCannotList) {
+  fs::permissions(directory, fs::perms{0333});
+  std::ignore = become_other_user();  // Root may list any directory.
   std::error_code list_error;
   std::error_code lookup_error;
-  const std::filesystem::directory_iterator entries(directory, list_error);
-  const bool is_applicable = list_error && std::filesystem::exists(directory, lookup_error);
-  if (is_applicable) {
-    EXPECT_NO_THROW(write_with_concurrent_writer(get_path(), later_books));
+  const fs::directory_iterator entries(directory, list_error);
+  if (!list_error || !fs::exists(directory, lookup_error)) {
+    GTEST_SKIP() << "not applicable: cannot create an accessible directory that cannot be listed";
   }
-  ::setfsuid(::geteuid());
-  std::filesystem::permissions(directory, std::filesystem::perms::owner_all);
-  if (!is_applicable) GTEST_SKIP() << "not applicable: cannot create an accessible directory that cannot be listed";
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(read_books_file(get_path()) == books) << "earlier books", "earlier books");
+  ClosingWrite paused(make_config());
+  run_job(later_books);
+  paused.publish_books(books);
+  EXPECT_EQ(read_books(), later_books);
 }
 
-// A later job takes the new modification time for another job's write. See journal/stale-host-fails-a-later-job.md.
-TEST_F(KnownIssueBooksReplacement, APausedWriterOfEqualBooksKeepsTheModificationTime) {
-  std::filesystem::file_time_type version;
-  write_books_file(get_path(), books, [&] {
-    write_books_file(get_path(), books);
-    std::filesystem::last_write_time(get_path(), std::filesystem::last_write_time(get_path()) - std::chrono::hours(1));
-    version = std::filesystem::last_write_time(get_path());
-  });
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(std::filesystem::last_write_time(get_path()) == version), "version");
+TEST_F(BooksReplacement, AWriterThatContinuesDuringALaterJobCostsItAtMostOneAttempt) {
+  std::vector paused{ClosingWrite(make_config()), ClosingWrite(make_config())};
+  ClosingWrite later(make_config());
+  paused[0].publish_books(books);
+  later.publish_books(later_books);
+  EXPECT_EQ(read_books(), later_books);
+  paused[1].publish_books(books);
+  EXPECT_FALSE(later.confirm_books());
+  run_job(later_books);
+  EXPECT_EQ(read_books(), later_books);
 }
 
-// See journal/long-closing-file-name.md.
-TEST_F(KnownIssueBooksReplacement, AFileNameMayHave219Bytes) {
-  if (::pathconf(directory.c_str(), _PC_NAME_MAX) != 255) GTEST_SKIP() << "not applicable: NAME_MAX is not 255";
-  EXPECT_NO_THROW(write_books_file(directory + '/' + std::string(218, 'a'), books));
-  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(write_books_file(directory + '/' + std::string(219, 'a'), books)),
-                          "File name too long");
+TEST_F(BooksReplacement, AFileNameMayHaveTheGreatestLength) {
+  path = directory + '/' + std::string(::pathconf(directory.c_str(), _PC_NAME_MAX), 'a');
+  check_books_file_destination(path);
+  run_job(books);
+  EXPECT_EQ(read_books(), books);
+}
+
+TEST_F(BooksReplacement, NoLateWriterRecreatesARemovedFile) {
+  ClosingWrite paused(make_config());
+  std::vector spares{LateClosingWrite(make_config())};
+  run_job(books);
+  spares.emplace_back(make_config());  // It joins after the write.
+  fs::remove(path);
+  paused.publish_books(books);
+  for (LateClosingWrite& spare : spares) EXPECT_NO_THROW(spare.write_books(books));
+  EXPECT_FALSE(fs::exists(path));
+}
+
+TEST_F(BooksReplacement, ASpareFailsAfterALaterJobWhoseFileWasRemovedToo) {
+  LateClosingWrite spare(make_config());
+  run_job(later_books);
+  fs::remove(path);
+  EXPECT_THROW(spare.write_books(books), std::runtime_error);
+  EXPECT_FALSE(fs::exists(path));
+}
+
+TEST_F(BooksReplacement, ASpareWritesBooksThatOnlyAFinishedJobHadWrittenThere) {
+  run_job(books);
+  end_launchers();
+  LateClosingWrite spare(make_config());
+  fs::remove(path);
+  spare.write_books(books);
+  EXPECT_EQ(read_books(), books);
+}
+
+TEST_F(BooksReplacement, TheFileOfAKilledLauncherExpires) {
+  const StagedFile killed(path, 0);
+  run_job(books);
+  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(directory)) {
+    fs::last_write_time(entry, entry.last_write_time() - std::chrono::days(8));
+  }
+  run_job(later_books);
+  end_launchers();
+  EXPECT_EQ(count_files(), 1);
+}
+
+TEST_F(BooksReplacement, TheFileOfAKilledLauncherDoesNotExcludeAnotherUser) {
+  for (const int mode : {0777, 01777}) {
+    ASSERT_EQ(::seteuid(::getuid()), 0);
+    fs::permissions(directory, static_cast<fs::perms>(mode));
+    path = directory + '/' + std::to_string(mode);
+    const StagedFile killed(path, 0);
+    if (!become_other_user()) GTEST_SKIP() << "not applicable: cannot act as another user";
+    run_job(books);
+    EXPECT_EQ(read_books(), books);
+  }
 }
 
 }  // namespace
