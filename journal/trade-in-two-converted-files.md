@@ -49,6 +49,9 @@ Cost of `rankscan convert` for two files of 1.5 million timed rows each, in thre
 | Random | Both CSV files | 1.89 to 1.97 | 3.99 to 4.19 | 161 to 165 | 187 to 204 | 171.0 MB |
 | Random | Both converted | 0.11 to 0.12 | 2.82 to 3.01 | 15 | 31 | 171.0 MB |
 
+With the [row indices](cancellation-of-a-distant-trade.md) that came later, both CSV files took 2.16 to 2.19 s and 144.9 MB with ascending identifiers (before: 1.37 to 1.42 s),
+and 3.47 to 3.69 s and 178.6 MB with random ones (1.61 to 1.85 s).
+
 The replay of one converted input reads none of these rows. Converted files that reuse an identifier on one date, or without dates, are now refused as their CSV files are.
 
 ## What remains
