@@ -77,6 +77,8 @@ void FusedCall::append_input(Member& member, int rank) {
     std::byte* result = pending.staging.reserve(3 * stride);
     pending.prepend_initial_value(0, call.count, result + stride, stride, result);
     input = result;
+    // finish_members reads it again, and a later call may have written the caller's buffer by then.
+    pending.call.initial = std::memcpy(result + stride, call.initial, byte_count);
   }
   std::memcpy(&input_[member.offset], input, byte_count);
 }
