@@ -4,6 +4,7 @@
 
 #include "base/failure_text.hpp"
 #include "base/index_ranges.hpp"
+#include "protocol/policy/move_rules.hpp"
 #include "protocol/policy/policy_events.hpp"
 #include "protocol/view_change/overlay.hpp"
 
@@ -174,6 +175,12 @@ void AgentCore::on_rank_lost(Nanoseconds now, int job_rank, const std::string& d
           {fmt::format("{}rank {} of the job {}", kLostMemberText, job_rank, description)});
     }
   }
+}
+
+void AgentCore::record_crash(Nanoseconds now, int job_rank) {
+  const Formation& job = get_job().get_formation();
+  if (!job.get_membership() || should_count_crash(*job.get_membership(), job.get_self().host_id, job_rank))
+    tracker_.record_crash(now, job_rank);
 }
 
 void AgentCore::record_subgroup_departure(int job_rank, const HostedCommunicator& subgroup) {

@@ -39,7 +39,7 @@ class AgentCore {
   void on_close(Nanoseconds now, int job_rank, std::uint64_t communicator_id);
   void on_rank_lost(Nanoseconds now, int job_rank, const std::string& description);
   // The rank has failed, and is about to be restarted. A host on which that keeps happening is quarantined.
-  void record_crash(Nanoseconds now, int job_rank) { tracker_.record_crash(now, job_rank); }
+  void record_crash(Nanoseconds now, int job_rank);
   // While set, the host counts as having a failed disk, which its ranks cannot report, and is evicted if possible.
   void set_disk_blocked(Nanoseconds now, bool is_blocked) { tracker_.set_disk_blocked(now, is_blocked); }
   void set_input_unreadable(Nanoseconds now, bool is_unreadable) { tracker_.set_input_unreadable(now, is_unreadable); }

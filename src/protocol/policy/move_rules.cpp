@@ -1,5 +1,6 @@
 #include "protocol/policy/move_rules.hpp"
 
+#include <numeric>
 #include <span>
 
 namespace rankscan::protocol {
@@ -80,6 +81,18 @@ bool is_move_profitable(Nanoseconds remaining_ns, double time_factor, Nanosecond
 Nanoseconds get_probation_time(const HostRecord& record) {
   if (record.crash_count <= 0) return kFirstProbationNs;
   return kRepeatedProbationNs << std::min(record.crash_count - 1, kMaxProbationDoublingCount);
+}
+
+bool should_count_crash(const Membership& membership, int host_id, int job_rank) {
+  const auto& rank_counts = membership.initial_rank_counts;
+  if (host_id >= 0 && host_id < std::ssize(rank_counts)) {
+    const int first_rank = std::accumulate(rank_counts.begin(), rank_counts.begin() + host_id, 0);
+    if (job_rank >= first_rank && job_rank < first_rank + rank_counts[host_id]) return true;
+  }
+  return std::ranges::none_of(membership.policy.records, [&](const HostRecord& record) {
+    return record.quarantine_count > 0 && record.quarantine_reason == EvictionReason::kCrashLoop &&
+           !membership.find_host(record.host_id);
+  });
 }
 
 std::optional<Membership> evict_slow_hosts(const Membership& current, const PolicyState& state,

@@ -17,6 +17,10 @@ bool is_move_profitable(Nanoseconds remaining_ns, double time_factor, Nanosecond
 // How long a host must have been idle before it gets ranks. It grows if the host keeps losing the ranks that it gets.
 Nanoseconds get_probation_time(const HostRecord& record);
 
+// Whether a crash of `job_rank` counts against its host. One of a moved rank does not while a host is without ranks for
+// a crash loop: that rank is the likelier cause of both.
+bool should_count_crash(const Membership& membership, int host_id, int job_rank);
+
 // The placement without the slow hosts of the survey's requests. Returns nullopt if that saves too little, if more than
 // a quarter of --nodes would be slow or evicted as slow, if another host is silent, or if evict_hosts refuses.
 std::optional<Membership> evict_slow_hosts(const Membership& current, const PolicyState& state,
