@@ -6,6 +6,8 @@ namespace rankscan::protocol {
 namespace {
 
 constexpr Nanoseconds kHopsPerInterval = 4;
+// Enough for the wait for reports, a stalled ballot and its successor.
+constexpr Nanoseconds kMinIntervalsPerViewChange = 12;
 // Silent hosts delay a decision in proportion to the view change timeout, so a long call timeout does not extend it.
 constexpr Nanoseconds kMaxPreferredTimeoutNs = 2'000'000'000;
 // A datagram costs its two hosts up to 0.15 ms, so heartbeats take at most 0.75% of a core.
@@ -33,7 +35,9 @@ Nanoseconds compute_timeout_extension(int view_change_count, int neighbor_count)
 }
 
 Nanoseconds compute_timer_interval(const EpochSettings& settings) {
-  return std::max(settings.view_change_timeout_ns / kIntervalsPerViewChange, kHopsPerInterval * get_latency(settings));
+  const Nanoseconds timeout_ns = settings.view_change_timeout_ns;
+  return std::clamp(kHopsPerInterval * get_latency(settings), timeout_ns / kIntervalsPerViewChange,
+                    std::max<Nanoseconds>(timeout_ns / kMinIntervalsPerViewChange, 1));
 }
 
 // A neighbor gets at most one message for each round trip, and the messages leave a part of the core idle.

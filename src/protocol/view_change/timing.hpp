@@ -15,7 +15,7 @@ Nanoseconds compute_view_change_timeout(Nanoseconds timeout_ns, Nanoseconds late
 // for a few.
 Nanoseconds compute_timeout_extension(int view_change_count, int neighbor_count);
 
-// The unit of the view change's timers: 1/32 of its timeout, but at least two round trips.
+// The unit of the view change's timers: two round trips, but from 1/32 to 1/12 of its timeout.
 Nanoseconds compute_timer_interval(const EpochSettings& settings);
 
 // The mean time between two messages that a host sends in a view change. What arrives meanwhile is merged, so this

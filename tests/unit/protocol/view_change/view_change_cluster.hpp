@@ -59,12 +59,14 @@ class ViewChangeCluster {
     }
   };
 
-  explicit ViewChangeCluster(int host_count, std::uint64_t seed = 0, int tie_breaker = 0)
+  explicit ViewChangeCluster(int host_count, std::uint64_t seed = 0, int tie_breaker = 0,
+                             Nanoseconds measured_latency_ns = kHopNs)
       : hosts(host_count), endpoints_(make_endpoints(host_count, kRanksPerHost)), paths_(host_count), random_(seed) {
     settings_.host_count = host_count;
     settings_.tie_breaker = tie_breaker;
-    settings_.costs = {.latency_ns = kHopNs, .message_overhead_ns = kSendCostNs + kReceiveCostNs};
-    settings_.view_change_timeout_ns = compute_view_change_timeout(settings_.timeout_ns, kHopNs);
+    settings_.costs = {.latency_ns = static_cast<double>(measured_latency_ns),
+                       .message_overhead_ns = kSendCostNs + kReceiveCostNs};
+    settings_.view_change_timeout_ns = compute_view_change_timeout(settings_.timeout_ns, measured_latency_ns);
     for (int index = 0; index < host_count; ++index) {
       settings_.host = index;
       hosts[index].overlay = std::make_unique<OverlayNode>(0, settings_);

@@ -80,6 +80,30 @@ TEST(ViewChange, MinorityTakesACommitOnlyFromAPeerThatItReaches) {
   }
 }
 
+void expect_agreement_without_last_host(Nanoseconds measured_latency_ns, Nanoseconds hop_ns) {
+  for (const int host_count : {3, 5, 16}) {
+    SCOPED_TRACE(testing::Message() << host_count << " hosts, latency " << measured_latency_ns);
+    ViewChangeCluster cluster(host_count, 0, 0, measured_latency_ns);
+    cluster.hop_ns = hop_ns;
+    cluster.hosts.back().paused_until = kNever;
+    cluster.start_all_hosts();
+    cluster.run_for(cluster.get_view_change_timeout());
+    expect_agreement(cluster, 0, host_count - 1);
+  }
+}
+
+TEST(ViewChange, MajorityAgreesWithAnOverestimatedLatency) {
+  for (const int latency_ms : {30, 125, 500, 60'000}) {
+    expect_agreement_without_last_host(latency_ms * kMillisecond, ViewChangeCluster::kHopNs);
+  }
+}
+
+TEST(ViewChange, MajorityAgreesOnSlowLinks) {
+  for (const int latency_ms : {10, 20, 30, 40}) {
+    expect_agreement_without_last_host(latency_ms * kMillisecond, latency_ms * kMillisecond);
+  }
+}
+
 TEST(ViewChange, HostsThatGaveUpStillVote) {
   ViewChangeCluster cluster(3);
   cluster.is_link_up = [](int, int) { return false; };
