@@ -93,6 +93,7 @@ WaitReason LaneExecutor::execute(ExecutionState& run, const plan::Instruction& i
   }
   switch (instruction.opcode) {
     case plan::Opcode::kCombine:
+      if (is_excluded_by_decision(run, commit_index)) return WaitReason::kLeader;
       combine(run, instruction, rounding);
       break;
     case plan::Opcode::kCopy:
@@ -125,6 +126,14 @@ WaitReason LaneExecutor::execute(ExecutionState& run, const plan::Instruction& i
   }
   if (reason == WaitReason::kNone) ++run.instruction_index;
   return reason;
+}
+
+// The remaining applications of a failed call could take far longer than its timeout. `commit_index` is 0 until the
+// engine has read the decision, and the engine then advances the run again.
+bool LaneExecutor::is_excluded_by_decision(const ExecutionState& run, ExecutionIndex commit_index) const {
+  return (lane_.control->state.load(std::memory_order_relaxed) & LaneControl::kDecided) != 0 &&
+         run.execution > commit_index && !run.is_prepared &&
+         !(run.cached->plan.is_pipelined && run.cached->plan.agreement == Agreement::kNone);
 }
 
 void LaneExecutor::copy(const ExecutionState& run, const plan::Instruction& instruction) const {

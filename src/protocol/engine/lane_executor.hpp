@@ -50,6 +50,7 @@ class LaneExecutor {
   // Executes the instruction at the run's position, or a batch of them, and moves past what it has executed.
   WaitReason execute(ExecutionState& run, const plan::Instruction& instruction, ExecutionIndex commit_index,
                      RoundingDetector& rounding);
+  [[nodiscard]] bool is_excluded_by_decision(const ExecutionState& run, ExecutionIndex commit_index) const;
   void prefetch_operands(const ExecutionState& run) const;
   void prefetch_results(const ExecutionState& run) const;
   void copy(const ExecutionState& run, const plan::Instruction& instruction) const;
