@@ -1,6 +1,7 @@
 #include "agent/epoch_setup.hpp"
 
 #include "agent/agent_socket.hpp"
+#include "protocol/shared_region/shared_region.hpp"
 #include "protocol/view_change/overlay.hpp"
 #include "protocol/view_change/timing.hpp"
 #include "system/shared_memory.hpp"
@@ -46,6 +47,13 @@ protocol::HostOffer describe_host(const std::vector<int>& ranks, const AgentOpti
     offer.max_payload_bytes = std::min(offer.max_payload_bytes, get_max_payload_bytes(contact));
   }
   return offer;
+}
+
+void check_mapping_limits(int host_count) {
+  if (!has_mapping_limit()) return;
+  protocol::EpochConfig config{.settings = {.host_count = host_count, .has_mapping_limit = true}};
+  for (int host = 0; host < host_count; ++host) config.endpoints.push_back({host, 1, 1, host});
+  const SharedMapping mapping(create_shared_memory(protocol::get_shared_region_bytes(config)));
 }
 
 protocol::EpochSettings make_epoch_settings(const protocol::Membership& membership, int host,

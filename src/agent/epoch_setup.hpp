@@ -12,6 +12,9 @@ namespace rankscan::agent {
 // The offer without its ports. `ranks` are the host's members, ascending. Throws Error(kUnavailable).
 protocol::HostOffer describe_host(const std::vector<int>& ranks, const AgentOptions& options, const HostCores& cores);
 
+// Throws Error(kResourceExhausted) unless this process can map the shared memory of one rank among `host_count` hosts.
+void check_mapping_limits(int host_count);
+
 // `host` is an index into membership.hosts. has_exclusive_cores is left false.
 protocol::EpochConfig make_epoch_config(const protocol::Membership& membership, int host, const protocol::Key& job_key,
                                         const protocol::LinkEmulation& link);

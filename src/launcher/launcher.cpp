@@ -9,6 +9,7 @@
 #include <numeric>
 #include <thread>
 
+#include "agent/epoch_setup.hpp"
 #include "base/rank_placement.hpp"
 #include "job/trace_writer.hpp"
 #include "launcher/state_writer.hpp"
@@ -509,6 +510,8 @@ int run_launcher(const job::LaunchOptions& options, const std::vector<std::strin
     return kCommandNotFoundStatus;
   }
   validate_options(options);
+  // A spare would otherwise fail only when it gets ranks, and the job with it.
+  if (options.is_spare) agent::check_mapping_limits(options.get_host_count());
   std::fflush(nullptr);
   return Launcher(options,
                   {.executable = *executable,
