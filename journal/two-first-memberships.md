@@ -15,3 +15,4 @@ none can vote, and which none knows to have ended.
 
 **Test.** `KnownIssueTakeover.HostsThatJoinTwoFirstMembershipsInTurnNeedNoOperator`. It depends on the seed: a change to the protocol's
 messages can alter the scenario without fixing the bug, and the test then needs another seed.
+The repeated calibration did so. Seed 11873687 has the same two memberships and the same error.

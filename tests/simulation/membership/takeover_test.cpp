@@ -76,7 +76,7 @@ TEST(Takeover, ADuplicateNodeRankStartsNoSecondJob) { EXPECT_NO_THROW(run_fault_
 
 // In this scenario, two first memberships list the same agents. See journal/two-first-memberships.md.
 TEST(KnownIssueTakeover, HostsThatJoinTwoFirstMembershipsInTurnNeedNoOperator) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(run_fault_scenario(3055)),
+  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(run_fault_scenario(11873687)),
                           "hosts that have kept their state need no operator");
 }
 
