@@ -1,5 +1,6 @@
 // Which repeated faults of one host cost it its ranks, and what `rankscan status` then shows.
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 
 #include <csignal>
 #include <memory>
@@ -72,6 +73,20 @@ TEST_F(Quarantine, HostLosesItsRanksAtTheThirdCrashOfARank) {
     ASSERT_TRUE(wait_for_recovery(count));
   }
   expect_job_to_continue_without_last_host();
+}
+
+using KnownIssueQuarantine = Quarantine;
+
+TEST_F(KnownIssueQuarantine, CrashOfARankStillCountsAfterARestartOfItsHost) {
+  signal_rank(*hosts[2], 2, SIGKILL);
+  ASSERT_TRUE(wait_for_recovery(1));
+  for (int count = 2; count <= 3; ++count) {
+    signal_process_tree(*hosts[2], SIGKILL);
+    hosts[2]->wait();
+    start_host(2);
+    ASSERT_TRUE(wait_for_recovery(count));
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(hosts[0]->read_standard_error(), HasSubstr("keeps crashing")), "keeps crashing");
 }
 
 TEST_F(Quarantine, RankThatCausesRepeatedTimeoutsIsNoBrokenLink) {

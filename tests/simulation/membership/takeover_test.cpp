@@ -80,6 +80,12 @@ TEST(KnownIssueTakeover, HostsThatJoinTwoFirstMembershipsInTurnNeedNoOperator) {
                           "hosts that have kept their state need no operator");
 }
 
+// See journal/wait-for-a-job-that-started-without-a-host.md.
+TEST(KnownIssueTakeover, AnEarlierJobThatStartedWithoutAHostNeedsNoOperator) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(run_fault_scenario(10553093)),
+                          "hosts that have kept their state need no operator");
+}
+
 TEST(Takeover, RanksMoveToTheirBackupsWhicheverHostIsLost) {
   constexpr int kHostCount = 7;
   for (int victim = 0; victim < kHostCount; ++victim) {
