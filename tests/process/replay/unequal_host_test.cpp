@@ -9,8 +9,6 @@
 namespace rankscan::test {
 namespace {
 
-using testing::HasSubstr;
-
 class UnequalHost : public testing::Test {
  protected:
   static constexpr int kSpare = 3;
