@@ -5,7 +5,9 @@
 
 #include "agent/core_balancer.hpp"
 #include "base/assert.hpp"
+#include "launcher/signal_source.hpp"
 #include "system/diagnostic.hpp"
+#include "system/process_groups.hpp"
 
 namespace rankscan::launcher {
 
@@ -161,6 +163,29 @@ bool RankProcesses::would_sigterm_kill_a_rank() const {
     return !has_signal_handler(entry.first, SIGTERM) ||
            (connected_process != entry.first && !has_signal_handler(connected_process, SIGTERM));
   });
+}
+
+void RankProcesses::signal_ranks(int signal) const {
+  const bool is_termination = is_termination_signal(signal);
+  std::set<pid_t> targets;  // As in kill().
+  std::set<pid_t> unconnected_processes;
+  for (const auto& [process, rank] : ranks_by_process_) {
+    const std::optional<pid_t> connected_process = agent_.get_process(rank);
+    if (!connected_process && !is_termination) continue;
+    if (!connected_process && !agent_.has_closed(rank)) unconnected_processes.insert(process);
+    const pid_t group = ::getpgid(connected_process.value_or(process));
+    if (group > 1 && group != ::getpgrp())
+      targets.insert(is_termination ? -group : connected_process.value_or(process));
+  }
+  if (!unconnected_processes.empty()) {
+    const auto is_unconnected = [&](pid_t process, pid_t /*group*/) {
+      while (process > 1 && !unconnected_processes.contains(process)) process = read_parent_process(process);
+      return process > 1;
+    };
+    for (const pid_t group : list_descendant_groups(is_unconnected)) targets.insert(-group);
+  }
+  for (const pid_t target : targets) ::kill(target, signal);
+  ::kill(0, signal);
 }
 
 std::optional<int> RankProcesses::find_incomplete_rank() const {

@@ -53,6 +53,9 @@ class RankProcesses {
   // `process` was started as `rank`, or descends from the one that was.
   [[nodiscard]] bool is_rank_process(int rank, pid_t process) const;
   [[nodiscard]] bool would_sigterm_kill_a_rank() const;
+  // Signals the agent's process group, and the ranks that a wrapper such as timeout(1) has moved to another one. A
+  // termination signal also reaches their groups, and all groups of a rank that has not connected yet.
+  void signal_ranks(int signal) const;
 
  private:
   struct Rank {

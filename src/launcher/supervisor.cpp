@@ -178,7 +178,7 @@ void Supervisor::on_signal(int signal) {
   if (signal == SIGCHLD) {
     while (const std::optional<RankExit> rank_exit = ranks_.reap_rank()) on_rank_exit(*rank_exit);
   } else if (!is_termination_signal(signal)) {
-    signal_group_and_descendants(signal);
+    ranks_.signal_ranks(signal);
   } else if (signal != SIGTERM) {
     signal_ = signal;
     terminate_ranks(Phase::kInterrupted, signal);
@@ -211,7 +211,7 @@ void Supervisor::terminate_ranks(Phase phase, int signal) {
   if (phase == Phase::kStopping && agent_.is_job_running() && ranks_.would_sigterm_kill_a_rank()) {
     deferred_stop_time_ = get_monotonic_time();
   } else {
-    signal_group_and_descendants(signal);
+    ranks_.signal_ranks(signal);
   }
   continue_stopped_processes();
 }
@@ -221,7 +221,7 @@ void Supervisor::send_deferred_sigterm() {
   const Nanoseconds timeout_ns = agent_.is_job_request_polled() ? kSaveTimeoutNs : kPollTimeoutNs;
   if (get_monotonic_time() < deferred_stop_time_ + timeout_ns) return;
   deferred_stop_time_ = kNever;
-  signal_group_and_descendants(SIGTERM);
+  ranks_.signal_ranks(SIGTERM);
 }
 
 // Reacts to a stop, a failure or the outcome of the whole job.
@@ -256,7 +256,7 @@ void Supervisor::run_termination_timers() {
   const Nanoseconds now = get_monotonic_time();
   if (now >= terminate_time_) {
     context_.memory.get_signal_flag() = true;
-    signal_group_and_descendants(SIGTERM);
+    ranks_.signal_ranks(SIGTERM);
     terminate_time_ = kNever;
     kill_time_ = std::min(kill_time_, now + kTerminationGraceNs);
   }
