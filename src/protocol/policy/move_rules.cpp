@@ -85,10 +85,10 @@ Nanoseconds get_probation_time(const HostRecord& record) {
 
 bool should_count_crash(const Membership& membership, int host_id, int job_rank) {
   const auto& rank_counts = membership.initial_rank_counts;
-  if (host_id >= 0 && host_id < std::ssize(rank_counts)) {
-    const int first_rank = std::accumulate(rank_counts.begin(), rank_counts.begin() + host_id, 0);
-    if (job_rank >= first_rank && job_rank < first_rank + rank_counts[host_id]) return true;
-  }
+  if (host_id < 0 || host_id >= std::ssize(rank_counts)) return true;
+  const int first_rank = std::accumulate(rank_counts.begin(), rank_counts.begin() + host_id, 0);
+  const auto is_own_rank = [&](int rank) { return rank >= first_rank && rank < first_rank + rank_counts[host_id]; };
+  if (is_own_rank(job_rank) || std::ranges::none_of(membership.list_ranks(host_id), is_own_rank)) return true;
   return std::ranges::none_of(membership.policy.records, [&](const HostRecord& record) {
     return record.quarantine_count > 0 && record.quarantine_reason == EvictionReason::kCrashLoop &&
            !membership.find_host(record.host_id);

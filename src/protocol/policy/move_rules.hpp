@@ -18,7 +18,7 @@ bool is_move_profitable(Nanoseconds remaining_ns, double time_factor, Nanosecond
 Nanoseconds get_probation_time(const HostRecord& record);
 
 // Whether a crash of `job_rank` counts against its host. One of a moved rank does not while a host is without ranks for
-// a crash loop: that rank is the likelier cause of both.
+// a crash loop: that rank is the likelier cause of both. A host with only moved ranks is judged by those.
 bool should_count_crash(const Membership& membership, int host_id, int job_rank);
 
 // The placement without the slow hosts of the survey's requests. Returns nullopt if that saves too little, if more than

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "protocol/policy/move_rules.hpp"
 #include "protocol/policy/policy_events.hpp"
 
 namespace rankscan::protocol {
@@ -402,6 +403,14 @@ TEST_F(Policy, JudgesCrashesOfRanksAgainstTheOtherHosts) {
   EXPECT_TRUE(decide_after(0).epoch_state);
   get_condition(2).crash_count = 13;
   EXPECT_THAT(decide_after(0).placement.value().list_ranks(2), IsEmpty());
+}
+
+TEST_F(Policy, CountsTheCrashesOfASpareThatHasReplacedACrashingHost) {
+  add_host(kSpareId);
+  leave_epoch();
+  get_condition(2).crash_count = 3;
+  const Membership placement = decide_after(0).placement.value();
+  EXPECT_TRUE(should_count_crash(placement, kSpareId, placement.list_ranks(kSpareId).at(0)));
 }
 
 TEST_F(Policy, CrashingHostKeepsRanksThatCannotMove) {
