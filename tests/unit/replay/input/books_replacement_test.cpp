@@ -1,4 +1,5 @@
 // Writers of one closing file that pause between the steps of their protocol.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <sys/prctl.h>
 #include <unistd.h>
@@ -166,6 +167,18 @@ TEST_F(BooksReplacement, TheFileOfAKilledLauncherDoesNotExcludeAnotherUser) {
     run_job(books);
     EXPECT_EQ(read_books(), books);
   }
+}
+
+// See journal/closing-file-protocol.md.
+using KnownIssueBooksReplacement = BooksReplacement;
+
+TEST_F(KnownIssueBooksReplacement, TheReceiptOfAKilledLauncherDoesNotCountForARerun) {
+  const LateClosingWrite killed_launcher(make_config());
+  run_job("symbol,position,cash\n");
+  LateClosingWrite spare(make_config());
+  fs::remove(path);
+  spare.write_books("symbol,position,cash\n");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(fs::exists(path)), "fs::exists");
 }
 
 }  // namespace
