@@ -33,3 +33,6 @@ Each launcher removes its entries when it exits, and the last one removes the di
 NFS was not tested. Step 3 lists a directory that the same client has just changed, which should invalidate its cached listing.
 
 **Tests.** `BooksReplacement.*`, and the closing files of `LocalDisks.*` and `ReplayOutcome.*`.
+
+**Open.** An independent model tester of this protocol killed a launcher, and reran the job with that host as a spare. Its old local file had equal books, and was moved after the start. The killed launcher's receipt counted as one of
+the new job, so the spare exited with 0 and wrote no file. No fix was tried; a receipt would have to name its job. `KnownIssueBooksReplacement.TheReceiptOfAKilledLauncherDoesNotCountForARerun` shows it.

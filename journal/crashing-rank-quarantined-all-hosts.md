@@ -11,6 +11,9 @@
 **Rejected.** Exempting each host that has inherited such a rank, as the rule for slow hosts does, would exempt nearly all, since the ranks are spread. Carrying the restart count to the new host would make the
 limit exact, but the crashes of a faulty host would then use up the restarts of its ranks. So the manual now says that a move resets the count.
 
-**Cost.** A faulty spare that replaces a quarantined host fails the job at `--max-restarts`, instead of being quarantined too.
+**Failed attempt.** The exemption first covered spares too. An independent model tester of that fix replaced a faulty host with a faulty spare, and the job failed although three hosts were healthy. A host with none of
+its own ranks is now judged by the moved ones.
 
-**Test.** `RestartLimit.ARankThatAlwaysCrashesQuarantinesOnlyOneHost`.
+**Cost.** A rank that crashes everywhere still quarantines each spare once.
+
+**Test.** `RestartLimit.ARankThatAlwaysCrashesQuarantinesOnlyOneHost` and `Policy.CountsTheCrashesOfASpareThatHasReplacedACrashingHost`.

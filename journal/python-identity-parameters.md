@@ -12,6 +12,9 @@
 
 **Cost.** For such parameters only, one more comparison before each `fold` and `apply`, and the memory of the originals.
 
+**Limit.** An independent model tester of this fix used two constants with equal fields. The loop takes them for equal, so `fold` can get the other one. That breaks the manual's rule to treat equal parameters alike, which now
+names this case. A lookup with `[]` used to raise `KeyError` for the copy, and now gives a wrong result. Comparing identities would make every new instance a misprediction, and fail valid programs.
+
 **Test.** `check_identity_parameters` in `rank_program.py`.
 
 ## Dictionaries in another order
