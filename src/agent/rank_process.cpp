@@ -12,7 +12,7 @@ namespace {
 std::uint64_t hash_text(std::string_view text) { return XXH3_64bits(text.data(), text.size()); }
 
 // As in the identity of a job, --resume does not count.
-std::uint64_t hash_command_line(const std::string& command) {
+std::uint64_t hash_retry_command(const std::string& command) {
   std::istringstream arguments(command);
   std::uint64_t hash = 0;
   for (std::string argument; std::getline(arguments, argument, '\0');) {
@@ -46,8 +46,11 @@ std::optional<protocol::RankProcess> describe_rank_process(pid_t process, const 
   const std::uint64_t environment_hash = hash_environment(process);
   const std::string command = read_command_line(process);  // Read last: if it is not empty, the others are valid.
   if (command.empty()) return std::nullopt;
-  return protocol::RankProcess{
-      process, {hash_command_line(command), input_hash, environment_hash}, classify_exit(previous_exit)};
+  return protocol::RankProcess{process,
+                               {hash_text(command), input_hash, environment_hash},
+                               classify_exit(previous_exit),
+                               {},
+                               hash_retry_command(command)};
 }
 
 // The process that was started as the rank has no successor. The launcher does not require these descriptors, so they

@@ -33,7 +33,7 @@ bool RankPrograms::are_ambiguous() const {
   return may_be_in_different_runs(*this) && (has_flag(kRepeatedRun) || (has_flag(kLaterRun) && !has_flag(kKnownRun)));
 }
 
-void ProgramHistory::record_connection(const RankProcess& process) {
+void ProgramHistory::record_connection(RankProcess process) {
   if (process_ && process_->process_id == process.process_id) {
     is_reconnecting_ = is_healthy_;
     return;
@@ -41,6 +41,16 @@ void ProgramHistory::record_connection(const RankProcess& process) {
   if (process_) {
     const std::uint16_t exit_flag = get_exit_flag(process.previous_exit);
     exit_flags_ |= exit_flag;
+    const bool has_failed =
+        exit_flag == RankPrograms::kAfterUnknownExit ? is_process_lost_ : exit_flag != RankPrograms::kAfterSuccess;
+    Invocation retry = process.invocation;
+    retry.command_hash = process_->invocation.command_hash;
+    // A retry may add --resume. It then stands for the command line with which its run began.
+    if (has_failed && process.retry_command_hash && process.retry_command_hash == process_->retry_command_hash &&
+        retry == process_->invocation) {
+      process.invocation = retry;
+      process.script.has_other_command = process_->script.has_other_command;
+    }
     if (exit_flag == RankPrograms::kAfterSuccess || process.invocation != process_->invocation) {
       earlier_runs_[process_->invocation.command_hash].insert(process_->invocation.input_hash);
       ++ended_run_count_;

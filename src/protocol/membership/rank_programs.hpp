@@ -72,12 +72,13 @@ struct RankProcess {
   Invocation invocation;
   ExitKind previous_exit = ExitKind::kUnknown;  // Of the process that made the rank's previous connection.
   ScriptPosition script;
+  std::optional<std::uint64_t> retry_command_hash = std::nullopt;  // Of the command line without --resume.
 };
 
 // The connections of one rank since it was started.
 class ProgramHistory {
  public:
-  void record_connection(const RankProcess& process);
+  void record_connection(RankProcess process);
   // The rank has got an epoch of any communicator.
   void record_epoch();
   void record_outcome(StatusCode code);

@@ -181,6 +181,11 @@ TEST_F(PodScript, ARestartedPodDoesNotJoinAProgramThatHasReplacedItsScript) {
               HasSubstr("the ranks run different programs"));
 }
 
+TEST_F(PodScript, ARestartedPodDoesNotJoinARunThatAddsTheResumeOption) {
+  EXPECT_THAT(restart_between(R"("$0" unused=first)", R"("$0" unused=first --resume)").standard_output,
+              HasSubstr("the ranks run different programs"));
+}
+
 TEST_F(PodScript, PodsMaySwapTheirArguments) {
   expect_success(R"("$0" unused=a && "$0" unused=b && exit)", R"("$0" unused=b && exec "$0" unused=a)");
 }

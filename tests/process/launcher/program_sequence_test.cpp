@@ -222,6 +222,12 @@ TEST_P(ProgramSequence, ARetryMayAddTheResumeOption) {
   expect_finished(run_script(GetParam(), R"("$0" fault=kill victim=1 || "$0" fault=kill victim=1 --resume)"), 3, 1);
 }
 
+TEST_P(ProgramSequence, AScriptMaySkipAFinishedRunThatLacksTheResumeOption) {
+  const std::string script = R"([ "$RANKSCAN_RESTART_COUNT" != 0 ] || "$0" victim=1 faults=2 >/dev/null || exit
+      set_fault FAULT=kill; "$0" victim=1 faults=2 --resume)";
+  expect_finished(run_script(GetParam() + " --max-restarts 1", script), 3, 2);
+}
+
 // Bash changes SHLVL and _ when it replaces itself.
 TEST_P(ProgramSequence, BashMayReplaceItselfWithTheRetry) {
   expect_finished(run_script(GetParam(), R"(exec bash -c '"$@" || exec "$@"' bash "$0" fault=kill victim=1)"), 3, 1);
