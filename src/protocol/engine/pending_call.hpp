@@ -22,6 +22,7 @@ class StagingBuffer {
  public:
   // Discards the contents. Throws Error(kResourceExhausted).
   std::byte* reserve(std::uint64_t byte_count);
+  [[nodiscard]] const std::byte* get_data() const noexcept { return memory_.get(); }
   [[nodiscard]] std::uint64_t get_capacity() const noexcept { return capacity_; }
 
  private:
@@ -66,6 +67,7 @@ struct CallProgress {
   CallStage stage = CallStage::kQueued;
   bool is_value_read = false;  // wait_provisional has returned it.
   bool is_commit_requested = false;
+  bool has_saved_batch_input = false;  // The writer has run already, on `saved_sources`.
 
   std::uint64_t previous_blocking_sequence = 0;  // Of the latest earlier call with Commit::kBlocking.
 
@@ -90,6 +92,7 @@ struct PendingCall : CallProgress {
   Destinations destinations{};  // Of a pipelined call's segments: staging memory, or the caller's outputs.
   // On the leader, while a batch with BatchScope::kLedRanks holds shared memory. Null for an empty prefix.
   std::vector<const std::byte*> rank_prefixes;
+  StagingBuffer saved_sources;  // See ValueTransfer::save_sources.
 
   // Prepares the object for a new call. It keeps its staging memory.
   void reset(const Call& new_call, BatchInput new_batch, std::uint64_t new_sequence);

@@ -36,7 +36,24 @@ RankEngine::RankEngine(const SharedRegion& region, int rank, Platform& platform,
 
 void RankEngine::queue_precondition(PendingCall& pending, const Call& call) {
   pending.reset(call, {}, call_count_ + 1);
-  if (!failure_.is_failed()) calls_.push_call(pending);
+  if (failure_.is_failed()) return;
+  calls_.push_call(pending);
+  has_unsaved_sources_ = true;
+}
+
+// A batch's writer runs when it would without preconditions. Its own precondition requires all earlier calls to have
+// finished, so it cannot be entered before that.
+void RankEngine::save_sources_if_due() {
+  PendingCall& pending = *calls_.get_newest();
+  if (pending.batch.write_input != nullptr) {
+    for (const PendingCall* call = calls_.get_oldest(); call->sequence != pending.sequence; call = call->next) {
+      if (call->sequence == call->next->sequence) continue;  // A precondition.
+      if (call->get_max_depth() == 1 || call->sequence + pending.get_max_depth() <= pending.sequence) return;
+    }
+    validate_call(pending, rank_, rank_count_);
+  }
+  has_unsaved_sources_ = false;
+  values_.save_sources(pending);
 }
 
 [[gnu::hot]] bool RankEngine::poll(PendingCall& pending, Goal goal) {
@@ -49,6 +66,7 @@ void RankEngine::queue_precondition(PendingCall& pending, const Call& call) {
   }
   const auto has_reached_goal = [&] {
     if (goal == Goal::kOutcome) return is_committed(pending);
+    if (goal == Goal::kInputWritten && pending.has_saved_batch_input) return true;
     return pending.stage >= (goal == Goal::kValue ? CallStage::kFinished : CallStage::kEntered);
   };
   // Even if a decision has committed the call, so that later calls have the same execution numbers as on the other
@@ -224,6 +242,7 @@ void RankEngine::halt_at(ExecutionIndex execution, const Cause& cause) {
 // Returns false if there is no execution to enter, or if it must wait for earlier ones.
 [[gnu::hot]] bool RankEngine::enter_next_execution() {
   if (is_halted_) return false;
+  if (has_unsaved_sources_) save_sources_if_due();
   // The sequencer assumes that executions finish by their barriers. Up to the commit index that is safe in any case,
   // because the members entered those executions before the decision. A later execution could overwrite messages that a
   // host still needs.
