@@ -7,6 +7,7 @@
 
 #include "base/loop_reporter.hpp"
 #include "base/output_tracker.hpp"
+#include "rankscan/status.hpp"
 
 namespace rankscan::detail {
 
@@ -24,6 +25,8 @@ struct LoopState {
   // Unless it is 0, the epoch of the latest restart, and RestartedSubgroupChecks precede the calls. Equal on all ranks.
   std::uint64_t restart_recovery_count = 0;
   bool has_restarted_subgroup = false;  // A split() in the open run_with_recovery has created one. Equal on all ranks.
+  // What a check would have found in the latest split(), unless a checked call has followed. Equal on all ranks.
+  Status split_conflict;
   std::uint64_t first_recovery_count = 0;  // Of the epoch in which this process joined the communicator.
   // All ranks set it in an on_finish that can take long and leaves the output unchanged. The loop then checks that
   // again.

@@ -65,9 +65,12 @@ Status run_with_recovery(Communicator& communicator, const std::function<void()>
     throw;
   }
   // The attempt may have combined the loops' results on other subgroups, whose calls have no RestartedSubgroupChecks.
-  // Its ranks may return further apart than the timeout, so only the next call reports a fault.
+  // Its ranks may return further apart than the timeout, so only the next call reports a fault. The verdict of the
+  // attempt's last split() then replaces that of the barrier.
   if (std::exchange(detail::get_loop_state(communicator).has_restarted_subgroup, false) && status.ok()) {
-    if (const Status check = communicator.barrier(); check.code() == StatusCode::kInvalidArgument) status = check;
+    const Status split_conflict = detail::get_loop_state(communicator).split_conflict;
+    const Status check = communicator.barrier();
+    if (!check.ok()) status = check.code() == StatusCode::kInvalidArgument ? check : split_conflict;
   }
   if (is_job) detail::SubgroupLoopHistory::get_instance().end_block(!status.is_transient());
   return status;

@@ -183,6 +183,8 @@ std::optional<Communicator> Communicator::split(int color, int key) {
   all_reduce(choices, choices, merge).throw_if_failed();
   if (std::ranges::any_of(choices, [](const Choice& choice) { return choice.flags.has_unpublished_records; }))
     runtime::publish_loop_records(*this);
+  if (loop_state.has_restarted_subgroup)
+    loop_state.split_conflict = runtime::find_loop_order_conflict(*this, loop_state.restart_recovery_count);
   if (loop_state.restart_recovery_count != 0) {
     std::set<int> surviving_colors;
     for (const Choice& choice : choices) {

@@ -42,7 +42,7 @@ void CommunicatorState::attach() {
   CommunicatorSpec spec = epoch_ ? CommunicatorSpec{.id = spec_.id} : spec_;
   spec.has_output_records = spec_.id == 0 && (loop_state_.output_tracker->has_records() || loop_state_.unconfirmed_end);
   const bool is_recovery = epoch_ != nullptr;
-  if (spec_.id == 0 && is_recovery) {
+  if (spec_.id == 0) {
     detail::SubgroupLoopHistory& history = detail::SubgroupLoopHistory::get_instance();
     const std::lock_guard lock(history.mutex);
     spec.has_output_records |= history.order.has_own_records();
@@ -57,6 +57,7 @@ void CommunicatorState::attach() {
     subgroup_checks_ = {};
     loop_state_.restart_recovery_count = 0;
     loop_state_.has_restarted_subgroup = false;
+    loop_state_.split_conflict = {};
     is_fault_acknowledged_ = false;
     last_sequence_before_fault_ = 0;
   } catch (const std::exception& error) {
@@ -136,8 +137,10 @@ void CommunicatorState::attach() {
   protocol::RankEngine& engine = epoch_->get_engine();
   if (!loop_state_.is_subgroup && !is_internal) {
     // The entry of a loop on the job has shown that all ranks are in that loop.
-    if (loop_state_.restart_recovery_count != 0 && !loop_state_.is_in_loop && call.argument_error == nullptr)
+    if (loop_state_.restart_recovery_count != 0 && !loop_state_.is_in_loop && call.argument_error == nullptr) {
       subgroup_checks_.start_check(engine, rank_, loop_state_.restart_recovery_count);
+      loop_state_.split_conflict = {};
+    }
     detail::SubgroupLoopHistory::record_call_start(engine.get_call_count() + 1);
   }
   engine.start(pending, call, batch);

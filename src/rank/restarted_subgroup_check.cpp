@@ -7,15 +7,23 @@
 namespace rankscan::runtime {
 namespace {
 
-// A conflict of some ranks is also one of all, so whether it throws does not depend on the parenthesisation.
-LoopOrderReport merge_reports(const LoopOrderReport& lower, const LoopOrderReport& upper) {
+LoopOrderReport merge_reports(const LoopOrderReport& lower, const LoopOrderReport& upper) noexcept {
   LoopOrderReport merged = upper.repeated_call < lower.repeated_call ? upper : lower;
   merged.resume_position = std::max(lower.resume_position, upper.resume_position);
-  if (merged.repeated_call < merged.resume_position) {
-    throw Error(detail::make_sequence_error(static_cast<int>(merged.rank),
-                                            "of the job was restarted with all ranks of its subgroup, and may have "
-                                            "repeated earlier step loops while other ranks ran later ones"));
-  }
+  return merged;
+}
+
+Status check_report(const LoopOrderReport& report) {
+  if (report.repeated_call >= report.resume_position) return {};
+  return detail::make_sequence_error(static_cast<int>(report.rank),
+                                     "of the job was restarted with all ranks of its subgroup, and may have "
+                                     "repeated earlier step loops while other ranks ran later ones");
+}
+
+// A conflict of some ranks is also one of all, so whether it throws does not depend on the parenthesisation.
+LoopOrderReport merge_and_check_reports(const LoopOrderReport& lower, const LoopOrderReport& upper) {
+  const LoopOrderReport merged = merge_reports(lower, upper);
+  check_report(merged).throw_if_failed();
   return merged;
 }
 
@@ -35,11 +43,22 @@ detail::PerLoopHash<LoopOrderReport> make_reports(int rank, std::uint64_t restar
 
 }  // namespace
 
+Status find_loop_order_conflict(Communicator& job, std::uint64_t restart_recovery_count) {
+  const auto operation =
+      make_operator("rankscan-loop-order-reports", LoopOrderReport{}, &merge_reports, {.is_exact = true});
+  detail::PerLoopHash<LoopOrderReport> reports = make_reports(job.rank(), restart_recovery_count);
+  job.all_reduce(reports, reports, operation).throw_if_failed();
+  for (const LoopOrderReport& report : reports) {
+    if (Status conflict = check_report(report); !conflict.ok()) return conflict;
+  }
+  return {};
+}
+
 void RestartedSubgroupChecks::start_check(protocol::RankEngine& engine, int rank,
                                           std::uint64_t restart_recovery_count) {
   // A call may run in an exit handler.
-  static const auto& operation =
-      *new auto(make_operator("rankscan-subgroup-loop-order", LoopOrderReport{}, &merge_reports, {.is_exact = true}));
+  static const auto& operation = *new auto(
+      make_operator("rankscan-subgroup-loop-order", LoopOrderReport{}, &merge_and_check_reports, {.is_exact = true}));
   while (!checks_.empty() && checks_.front().pending.stage == protocol::CallStage::kFinished) {
     if (checks_.front().pending.holder != nullptr) *checks_.front().pending.holder = nullptr;
     checks_.pop_front();

@@ -7,6 +7,7 @@
 
 #include "base/loop_records.hpp"
 #include "protocol/engine/rank_engine.hpp"
+#include "rankscan/communicator.hpp"
 
 namespace rankscan::runtime {
 
@@ -15,6 +16,10 @@ struct LoopOrderReport {
   std::int64_t rank = 0;  // That has repeated the loop.
   detail::JobCallId resume_position{};
 };
+
+// Collective, in an InternalCallScope. Returns the error with which a check would fail now. Throws Error if its call
+// fails.
+Status find_loop_order_conflict(Communicator& job, std::uint64_t restart_recovery_count);
 
 // The checks of one epoch. Each is an all-reduce whose operator throws, so no rank waits for it or reads its result.
 class RestartedSubgroupChecks {

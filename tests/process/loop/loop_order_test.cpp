@@ -63,6 +63,44 @@ class SubgroupLoopOrder : public DepositLoopTest {
     EXPECT_EQ(outcome, expected);
   }
 
+  // A check precedes each call of `body`. All ranks share one lane.
+  void run_after_restart(const std::function<void(Communicator&)>& body) {
+    run_on_ranks("-n 3 --cores 1 --max-restarts 3 --timeout 30s", [&](Communicator& job) {
+      run_days(job, {.retry = Retry::kOmitDays}).throw_if_failed();
+      body(job);
+    });
+  }
+
+  // Kills rank 2 once all ranks have called this.
+  void kill_between_days(Communicator& job) {
+    std::filesystem::create_directory(directory / std::to_string(job.rank()));
+    EXPECT_TRUE(
+        wait_until([&] { return exists(directory / "0") && exists(directory / "1") && exists(directory / "2"); }));
+    kill_once(job, 2);
+  }
+
+  static void run_named_loop(Communicator& job, const std::string& day) {
+    DepositLoop loop;
+    loop.options.output.identity = {{"day", day}};
+    if (std::optional<Communicator> group = job.split(job.rank() / 2)) loop.run_and_check(*group);
+  }
+
+  // The subgroups' loops, and then a call on other subgroups.
+  static void run_day_with_columns(Communicator& job, const std::string& day) {
+    run_named_loop(job, day);
+    if (std::optional<Communicator> column = job.split(job.rank() % 2)) column->barrier().throw_if_failed();
+  }
+
+  // Rank 0 returns only after rank 1 has called mark_block_end(), which makes a barrier between them time out.
+  void delay_block_end(const Communicator& job) const {
+    if (job.rank() == 0) {
+      EXPECT_TRUE(wait_until([&] { return exists(directory / "end1"); }));
+    }
+  }
+  void mark_block_end(const Communicator& job) const {
+    std::filesystem::create_directory(directory / ("end" + std::to_string(job.rank())));
+  }
+
  private:
   static int sum_days(Communicator& job, Communicator& group, SumCall call, int day) {
     const auto operation = make_sum_operator<int>();
@@ -203,6 +241,88 @@ TEST_F(SubgroupLoopOrder, AcceptsTheRetryOfAnUnnamedLoopAfterAFaultInTheNextSpli
   });
 }
 
+TEST_F(SubgroupLoopOrder, TheCheckPreservesTheViewsThatTheNextCallReads) {
+  run_after_restart([](Communicator& job) {
+    const auto operation = make_sum_operator<std::int64_t>();
+    for (const bool is_batch : {true, false}) {
+      for (int concurrency = 1; concurrency <= 2; ++concurrency) {
+        for (std::size_t count = 4; count <= 40; count += 4) {
+          const Batch batch{.operation = operation.get_view(), .count = count, .concurrency = concurrency};
+          const auto start_batch = [&](std::span<const std::int64_t> values) {
+            return job.start_batch(
+                batch, [&](std::span<std::byte> input) { std::memcpy(input.data(), values.data(), input.size()); });
+          };
+          std::vector<std::int64_t> values(count, 100);
+          Request first = start_batch(values);
+          const std::span<const std::int64_t> prefix = first.wait_provisional().get_prefix<std::int64_t>();
+          Request second =
+              is_batch ? start_batch(prefix) : job.start_all_reduce(prefix, values, operation, Commit::kDeferred);
+          const std::span<const std::int64_t> total = second.wait_provisional().get_total<std::int64_t>();
+          EXPECT_EQ(std::vector(total.begin(), total.end()), std::vector<std::int64_t>(count, 300))
+              << "is_batch " << is_batch;
+          first.wait().throw_if_failed();
+          second.wait().throw_if_failed();
+        }
+      }
+    }
+  });
+}
+
+TEST_F(SubgroupLoopOrder, ConcurrentBatchesDoNotWaitForTheCheck) {
+  run_after_restart([](Communicator& job) {
+    const auto operation = make_sum_operator<int>();
+    Communicator group = job.create_subgroup(std::vector{0, 1, 2}, 1);
+    job.reset_statistics();
+    if (job.rank() != 0) group.barrier().throw_if_failed();
+    std::vector<Request> requests;
+    for (const int value : {1, 2}) {
+      requests.push_back(
+          job.start_batch({.operation = operation.get_view(), .count = 1, .concurrency = 2},
+                          [&](std::span<std::byte> input) { std::memcpy(input.data(), &value, sizeof value); }));
+    }
+    if (job.rank() == 0) group.barrier().throw_if_failed();
+    EXPECT_EQ(requests[0].wait_provisional().get_total<int>()[0], 3);
+    EXPECT_EQ(requests[1].wait_provisional().get_total<int>()[0], 6);
+    for (Request& request : requests) request.wait().throw_if_failed();
+    EXPECT_EQ(job.get_statistics().calls, 2U);
+  });
+}
+
+TEST_F(SubgroupLoopOrder, RefusesARepetitionAfterANewConnection) {
+  run_processes("-n 3 --max-restarts 1 --timeout 30s", [&] {
+    auto job = std::make_unique<Communicator>(Communicator::connect());
+    run_named_loop(*job, "1");
+    Status status = job->barrier();
+    if (job->get_recovery_count() == 0) {
+      kill_between_days(*job);
+      EXPECT_TRUE(job->barrier().is_transient());
+      job.reset();
+      job = std::make_unique<Communicator>(Communicator::connect());
+      run_named_loop(*job, "2");
+      status = job->barrier();
+    }
+    EXPECT_THAT(status.message(), testing::HasSubstr("with all ranks of its subgroup"));
+  });
+}
+
+TEST_F(SubgroupLoopOrder, RefusesARepetitionIfTheBarrierOfRunWithRecoveryFails) {
+  run_on_ranks("-n 3 --max-restarts 1 --timeout 30s", [&](Communicator& job) {
+    const bool is_restarted = job.get_recovery_count() > 0;
+    if (!is_restarted) {
+      run_with_recovery(job, [&] { run_day_with_columns(job, "1"); }).throw_if_failed();
+      kill_between_days(job);
+    }
+    const Status status = run_with_recovery(job, [&] {
+      run_day_with_columns(job, is_restarted ? "1" : "2");
+      mark_block_end(job);
+      if (job.rank() != 1) return;
+      EXPECT_TRUE(wait_until([&] { return exists(directory / "end0") && exists(directory / "end2"); }));
+      std::_Exit(EXIT_SUCCESS);
+    });
+    EXPECT_THAT(status.message(), testing::HasSubstr("with all ranks of its subgroup"));
+  });
+}
+
 // See journal/order-of-subgroup-loops.md.
 using KnownIssueSubgroupLoopOrder = SubgroupLoopOrder;
 
@@ -223,6 +343,39 @@ TEST_F(KnownIssueSubgroupLoopOrder, AcceptsOmittedDaysWithCreateSubgroupAndWitho
       run_program({.retry = Retry::kOmitDays, .uses_create_subgroup = true, .has_identity = false});
   if (is_rank_process()) return;
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, kSuccess), kRefusal);
+}
+
+TEST_F(KnownIssueSubgroupLoopOrder, RefusesARepetitionWithOwnRecoveryAndOnlySplitsOfTheJob) {
+  const Records records = run_on_ranks("-n 3 --max-restarts 1 --timeout 30s", [&](Communicator& job) {
+    const bool is_restarted = job.get_recovery_count() > 0;
+    if (!is_restarted) {
+      run_day_with_columns(job, "1");
+      kill_between_days(job);
+    }
+    const Status status = retry_attempt(job, [&] { run_day_with_columns(job, is_restarted ? "1" : "2"); });
+    print_record(status.ok() ? kSuccess : kRefusal);
+  });
+  if (is_rank_process()) return;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(records.at(2).at(0), kRefusal), kSuccess);
+}
+
+TEST_F(KnownIssueSubgroupLoopOrder, RanksMayEndAnAttemptFurtherApartThanTheTimeout) {
+  const Records records = run_on_ranks("-n 3 --max-restarts 1 --timeout 5s", [&](Communicator& job) {
+    if (job.get_recovery_count() == 0) {
+      run_with_recovery(job, [&] { run_day_with_columns(job, "1"); }).throw_if_failed();
+      kill_between_days(job);
+    }
+    run_with_recovery(job, [&] {
+      run_named_loop(job, "2");
+      job.barrier().throw_if_failed();
+      delay_block_end(job);
+    }).throw_if_failed();
+    mark_block_end(job);
+    const Status status = job.barrier();
+    print_record(status.ok() ? kSuccess : status.message());
+  });
+  if (is_rank_process()) return;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(records.at(1).at(0), kSuccess), "did not enter the call");
 }
 
 }  // namespace
