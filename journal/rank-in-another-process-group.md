@@ -12,8 +12,10 @@ A process that has called `setsid` is left alone, since it may be a daemon.
 
 An agent sends each of its own signals to its descendants' groups too. `timeout` forwards some signals, so a program can get one twice.
 
-**Open.** SIGTSTP suspends only the agents' groups, and a stop does not resume a stopped process of another group.
+On SIGTSTP, the launcher suspends those groups after the agents', and resumes them with itself.
+
+**Open.** A program in a new session outlives its agent, and a stop does not resume a stopped process of another group.
 
 **Cost.** One pass over `/proc` after an agent has failed, and for each signal to the ranks.
 
-**Tests.** `RankProcessGroup.*`.
+**Tests.** `RankProcessGroup.*`. `KnownIssueRankSession.EndsWithItsAgent` shows the new session.

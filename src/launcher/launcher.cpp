@@ -342,7 +342,11 @@ void Launcher::on_signal(int signal) {
   // The agents lead background process groups, which the terminal does not signal.
   if (signal == SIGTSTP) {
     signal_agents(SIGSTOP);
+    const std::set<pid_t> groups =
+        list_descendant_groups([&](pid_t /*process*/, pid_t group) { return !hosts_by_process_.contains(group); });
+    for (const pid_t group : groups) ::kill(-group, SIGSTOP);
     std::raise(SIGSTOP);
+    for (const pid_t group : groups) ::kill(-group, SIGCONT);
     signal_agents(SIGCONT);
     return;
   }

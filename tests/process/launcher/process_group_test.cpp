@@ -1,6 +1,9 @@
 // timeout(1) runs each rank's program in a new process group.
+#include <gtest/gtest-spi.h>
+
 #include <algorithm>
 #include <csignal>
+#include <fstream>
 
 #include "job_output.hpp"
 #include "system/process_info.hpp"
@@ -56,6 +59,36 @@ TEST_F(RankProcessGroup, GetsSigterm) {
   EXPECT_THAT(result.standard_output,
               testing::AllOf(testing::HasSubstr("[0] handled"), testing::HasSubstr("[1] handled")))
       << result;
+}
+
+TEST_F(RankProcessGroup, IsSuspendedWithTheLauncher) {
+  const auto is_stopped = [](pid_t process) {
+    std::string status;
+    std::getline(std::ifstream("/proc/" + std::to_string(process) + "/stat"), status);
+    // A shell waits uninterruptibly for a child that has stopped between vfork() and exec().
+    return status.find(") T ") != std::string::npos || status.find("(sh) D ") != std::string::npos;
+  };
+  std::vector<pid_t> processes = list_processes(R"(program=(\d+))");
+  processes.push_back(get_job().get_pid());
+  ::kill(get_job().get_pid(), SIGTSTP);
+  EXPECT_TRUE(wait_until([&] { return std::ranges::all_of(processes, is_stopped); }, std::chrono::seconds(20)));
+  ::kill(get_job().get_pid(), SIGCONT);
+  EXPECT_TRUE(wait_until([&] { return std::ranges::none_of(processes, is_stopped); }, std::chrono::seconds(20)));
+}
+
+// See journal/rank-in-another-process-group.md.
+TEST(KnownIssueRankSession, EndsWithItsAgent) {
+  const TemporaryDirectory directory;  // Its removal ends the programs.
+  const std::string script = R"(setsid sh -c 'echo "host=$RANKSCAN_HOST program=$$ agent=$1 started"
+      while [ -d "$0" ]; do sleep 0.1; done' "$0" $PPID; exit)";
+  Subprocess job(make_rankscan_command("run -n 2 --virtual-nodes 2 --max-restarts 1 --",
+                                       {"sh", "-c", script, directory.get_path()}));
+  ASSERT_TRUE(wait_for_matches(job, "started", 2));
+  const std::string output = job.read_standard_output();
+  const pid_t program = std::stoi(find_matches(output, R"(host=1 program=(\d+))").at(0));
+  ::kill(std::stoi(find_matches(output, R"(host=1 program=\d+ agent=(\d+))").at(0)), SIGKILL);
+  ASSERT_TRUE(wait_for_matches(job, "started", 3));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_process_exited(program)), "has_process_exited");
 }
 
 }  // namespace
