@@ -52,7 +52,7 @@ The new refusals have unnamed loops, or are the second case below. An all-reduce
 | No restart | 1.21 to 1.49 µs | 1.13 to 1.50 µs |
 | After a restart on day 2 | 1.46 to 1.62 µs | 2.94 to 3.14 µs |
 
-**Cost.** That doubling lasts for the rest of the job. The program's own batches then no longer overlap, and `start_batch` waits for all ranks. A `split` after new loops takes one more
+**Cost.** That doubling lasts for the rest of the job. The program's own batches then no longer overlap, and [their inputs are copied](subgroup-check-overwrote-a-view.md). A `split` after new loops takes one more
 all-reduce for each 64 records. A process keeps a few hundred bytes for each of its distinct loops, and 16 records for each other subgroup.
 
 A fault in a `split` that directly follows an unnamed loop no longer counts as a step towards another day, because no call has succeeded since. That accepts a loop on rows before a split

@@ -8,6 +8,6 @@
 
 **Fix.** That argument does not count, as in [the identity of a job](job-identity.md). Any other still makes a new run, since `first || second` looks the same.
 
-**Cost.** `program && program --resume` now repeats a command line, so a restart in its second run fails the job even if the script skips the first.
+**Failed attempt.** The first version ignored it [after a success too](resume-hid-a-second-run.md).
 
 **Test.** `ProgramSequence.ARetryMayAddTheResumeOption`.

@@ -217,6 +217,15 @@ TEST_F(KnownIssuePodScript, ARestartedPodWithItsOwnArgumentsDoesNotJoinTheSecond
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(success_count, 1U), "success_count");
 }
 
+// See journal/resume-hid-a-second-run.md.
+TEST_F(KnownIssuePodScript, ARestartedPodJoinsARetryThatAddsTheResumeOption) {
+  const ProcessResult result = restart_between(R"("$0" unused=first)", R"({ false || "$0" unused=first --resume; })");
+  if (result.exit_status != 0) {
+    EXPECT_THAT(result.standard_output, HasSubstr("the ranks run different programs"));
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.exit_status, 0), "exit_status");
+}
+
 TEST(ForeignLauncher, ExportedRankAndWorldSizeDoNotSplitAnMpiJob) {
   check_mpi_launcher({"env", "RANK=0", "WORLD_SIZE=1", "mpiexec.mpich"});
 }
