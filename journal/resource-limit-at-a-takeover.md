@@ -12,5 +12,5 @@ So did all survivors of a lost host if one of them was at its `ulimit -u`.
 **What remains.** A host can still exceed a limit with the ranks that it gets. No check at the start decides that, because their number is unknown,
 and other processes count towards `ulimit -u`. No fix was tried. It needs a new cause of eviction, which a rank that cannot create a thread must report too.
 
-**Tests.** `UnequalHost.SpareThatCannotCreateSharedMemoryIsRefused`. A test of the process limit, with launchers under another user ID, showed the
+**Tests.** `UnequalHost.SpareThatCannotCreateSharedMemoryIsRefused`, and `KnownIssueResourceLimit.*` for `ulimit -f`. A test of the process limit, with launchers under another user ID, showed the
 symptom on idle cores. It was dropped: it failed in 16 of 20 runs on overloaded cores, where `rankscan status` printed nothing. That was not traced.
