@@ -188,12 +188,14 @@ struct CountPair {
 };
 
 // Whether the words alone make the counts a ratio, as in "2 new for 3". A greater number may be a symbol or an account.
-bool has_ratio_words(const CountPair& pair) {
+// If `is_ratio_stated` elsewhere, a bare second count may be anything, as in "2:1, 1000 shares for 50 USD".
+bool has_ratio_words(const CountPair& pair, bool is_ratio_stated) {
   constexpr double kMaxBareTerm = 100;
   const bool has_quantifier = ends_with_quantifier(pair.between);
   return kUnitWords.contains_word(pair.between.front()) &&
          pair.between.size() == pair.get_words_before_for().size() + (has_quantifier ? 2 : 1) &&
-         (has_quantifier || (pair.terms[1] <= kMaxBareTerm && pair.terms[1] == std::floor(pair.terms[1])) ||
+         (has_quantifier ||
+          (!is_ratio_stated && pair.terms[1] <= kMaxBareTerm && pair.terms[1] == std::floor(pair.terms[1])) ||
           (!pair.after.empty() && (kUnitWords.contains_word(pair.after.front()) || pair.after.front() == "HELD")));
 }
 
@@ -217,19 +219,34 @@ bool confirms_ratio(const CountPair& pair, std::int64_t ratio) {
          (pair.is_old_for_new() || ratio == 1 || (first != 1 && !ends_with_quantifier(pair.between)));
 }
 
-// Whether the count at `index` belongs to a date or to a ratio such as "10 for 1" that follows it.
-bool begins_other_phrase(std::string_view text, std::span<const std::string_view> counts, std::size_t index,
-                         const CountPair& pair) {
-  return ends_with_day_of_month({text.begin(), counts[index].end()}) ||
-         (!pair.after.empty() && kMonths.contains_word(pair.after.front()) &&
-          WordList{"ON OF"}.contains_word(pair.between.back())) ||
-         (index + 1 < counts.size() && pair.after.size() == 1 && WordList{"FOR TO"}.contains_word(pair.after.front()));
+// Whether the second count of `pair`, with which `text` ends, belongs to a date.
+bool ends_with_date(std::string_view text, const CountPair& pair) {
+  return ends_with_day_of_month(text) || (!pair.after.empty() && kMonths.contains_word(pair.after.front()) &&
+                                          WordList{"ON OF"}.contains_word(pair.between.back()));
+}
+
+// Whether the `counts` of one text state `ratio` as in "2:1", "2 for 1" or "2 to 1".
+bool states_plain_ratio(std::span<const std::string_view> counts, std::int64_t ratio) {
+  const std::string term = std::to_string(ratio);
+  const auto is_ratio = [&](std::string_view first, std::string_view second) {
+    const std::vector<std::string> words = split_words({first.end(), second.begin()});
+    return first == term && second == "1" && words.size() == 1 && WordList{"FOR TO"}.contains_any(words);
+  };
+  return std::ranges::count(counts, term + ":1") > 0 || std::ranges::adjacent_find(counts, is_ratio) != counts.end();
+}
+
+// Reads "Exchange 500 shares for 1000" as "500 shares exchanged for 1000".
+bool confirms_ratio_as_exchange(CountPair pair, std::int64_t ratio) {
+  pair.between.insert(std::ranges::find(pair.between, "FOR"), "EXCHANGED");
+  return pair.before.size() == 1 && WordList{"EXCHANGE EXCHANGED"}.contains_any(pair.before) &&
+         confirms_ratio(pair, ratio);
 }
 
 // Whether `text` has two counts with any words and "for" between them, as in "1 new share for every 10 held", that
 // state another ratio.
 bool states_other_ratio_in_words(std::string_view text, std::int64_t ratio) {
   const std::vector<std::string_view> counts = find_counts(text);
+  const bool is_ratio_stated = states_plain_ratio(counts, ratio);
   for (std::size_t index = 1; index < counts.size(); ++index) {
     const std::string_view first = counts[index - 1];
     const std::string_view second = counts[index];
@@ -244,7 +261,7 @@ bool states_other_ratio_in_words(std::string_view text, std::int64_t ratio) {
                                     !ends_with_day_of_month({text.begin(), counts[index - 2].end()}) &&
                                     split_words({counts[index - 2].end(), first.begin()}).size() == 1;
     if (first_words.size() == pair.between.size() || count_joiners(first) + count_joiners(second) > 0 ||
-        ends_earlier_ratio || begins_other_phrase(text, counts, index, pair)) {
+        ends_earlier_ratio || ends_with_date({text.begin(), second.end()}, pair)) {
       continue;
     }
     // As in "10 to 1 split for 10 shares", "Q1 split for 10 shares" and "Mar 3 booked for 10 shares".
@@ -254,9 +271,10 @@ bool states_other_ratio_in_words(std::string_view text, std::int64_t ratio) {
         kUnitWords.contains_any(first_words) || WordList{"EVERY EACH"}.contains_any(pair.between);
     const bool precedes_label = (second.end() != text.end() && is_letter(*second.end())) ||
                                 (!pair.after.empty() && kMonths.contains_word(pair.after.front()));
-    const bool is_ratio = is_fraction_of_ratio(pair, ratio) ? has_unit_words || !(may_be_label || counts.size() > 2)
-                                                            : has_ratio_words(pair) && !may_be_label && !precedes_label;
-    if (is_ratio && !confirms_ratio(pair, ratio)) {
+    const bool is_ratio = is_fraction_of_ratio(pair, ratio)
+                              ? has_unit_words || !(may_be_label || counts.size() > 2)
+                              : has_ratio_words(pair, is_ratio_stated) && !may_be_label && !precedes_label;
+    if (is_ratio && !confirms_ratio(pair, ratio) && !confirms_ratio_as_exchange(pair, ratio)) {
       pair.terms = {parse_share_count(first)[1], parse_share_count(second)[1]};  // Under a decimal comma.
       if (!confirms_ratio(pair, ratio)) {
         return true;

@@ -347,5 +347,23 @@ TEST(BookEventTest, AFileThatIsReadWithoutNettingDoesNotRepeatANettedEvent) {
   }
 }
 
+TEST(BookEventTest, OnlyAStatedRatioExplainsAThirdCount) {
+  const auto make_file = [](const char* description) {
+    return fmt::format("date,Description,{}2031-03-14,\"{}\",A,split,2,\n", kHeader, description);
+  };
+  for (const char* description :
+       {"Split 1 share for 2 to 50 shares", "Split 1 new share for every 2, for 14 March 2031",
+        "2 new for 3 for 500 shares", "Split 2:1, 50 new shares for every 100", "Exchange 1 share for 2 shares",
+        "Exchange 500 new shares for 1000 shares", "Exchange 500 shares for every 1000",
+        "Exchange 500 shares for 1000 held"}) {
+    SCOPED_TRACE(description);
+    expect_error(make_file(description), "so the row may not be a split");
+  }
+  for (const char* description : {"Exchange 500 shares for 1000 shares", "Split 2:1, 1000 shares for 50 USD each",
+                                  "2 for 1 split of 25 shares for 3 lots"}) {
+    EXPECT_NO_THROW(convert_text(make_file(description))) << description;
+  }
+}
+
 }  // namespace
 }  // namespace rankscan::replay
