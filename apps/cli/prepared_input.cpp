@@ -106,16 +106,9 @@ void check_same_naming(const std::vector<std::string>& opening_names, const repl
   symbols.merge_owner_columns(trade_owners, symbols.add_stored_books(traded_names, trades.properties));
 }
 
-// A host without a usable shard needs only the manifest. The hosts that send it the events check their amounts.
+// A host without a usable shard checks them too, since its ranks read any shard that arrives later.
 replay::BlockList open_later_amounts(const replay::InputConfig& input, const replay::RowTable& row_table) {
   if (row_table.list_digests[replay::kAmountList].byte_count == 0) return {};
-  if (std::filesystem::is_directory(input.trade_file)) {
-    const replay::ShardReader shards(input.trade_file);
-    const replay::ShardManifest& manifest = shards.get_manifest();
-    if (shards.list_shard_errors().size() == manifest.selection.list_shards(manifest.layout.shard_count).size()) {
-      return {};
-    }
-  }
   return replay::open_row_list(*replay::open_event_reader(input), row_table, replay::kAmountList);
 }
 
