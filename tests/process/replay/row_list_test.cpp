@@ -49,10 +49,15 @@ TEST_F(RowListTest, EachShareChecksTheAmountsAfterThoseOfTheManifest) {
   expect_refusal(replay_share(), "amounts is corrupt");
   std::filesystem::remove(list_path);
   expect_refusal(replay_share(), "amounts is missing");
-  // A host that reads all shards from others needs only the manifest.
+  // The shards may arrive after the launcher has started.
   std::filesystem::remove(get_path("shards/host-1/shard-00000"));
   std::filesystem::remove(get_path("shards/host-1/shard-00001"));
-  expect_refusal(replay_share(), "shard-00000 is missing");
+  expect_refusal(replay_share(), "amounts is missing");
+  std::filesystem::remove_all(get_path("shards"));
+  ASSERT_EQ(run_rankscan("convert --ranks 2 --nodes 2", {path, get_path("shards")}).exit_status, 0);
+  std::filesystem::remove(get_path("shards/host-1/shard-00000"));
+  std::filesystem::remove(get_path("shards/host-1/shard-00001"));
+  expect_refusal(replay_share(), "line 65541: the position 10 ");
 }
 
 TEST_F(RowListTest, ShardsThatAreConvertedAgainKeepTheirIdentifiers) {
