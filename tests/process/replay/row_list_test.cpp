@@ -73,6 +73,17 @@ TEST_F(RowListTest, ShardsThatAreConvertedAgainKeepTheirIdentifiers) {
   EXPECT_EQ(append_row("T2,2031-03-04,A,buy,10,2\n").exit_status, 0);
 }
 
+TEST_F(RowListTest, GatheredSharesCanBeConverted) {
+  const std::string path = write_input("first.csv", "Trade ID,symbol,side,quantity,price\nT1,A,buy,10,1\n");
+  ASSERT_EQ(run_rankscan("convert --ranks 6 --nodes 3 --copies 2", {path, get_path("shares")}).exit_status, 0);
+  for (const char* share : {"shares/host-1", "shares/host-2"}) {
+    using std::filesystem::copy_options;
+    std::filesystem::copy(get_path(share), get_path("gathered"), copy_options::recursive | copy_options::skip_existing);
+  }
+  EXPECT_EQ(run_rankscan("convert --ranks 4", {get_path("gathered"), get_path("four")}).exit_status, 0);
+  EXPECT_EQ(run_rankscan("convert", {get_path("gathered"), get_path("all.bin")}).exit_status, 0);
+}
+
 TEST_F(RowListTest, TheSampleOfVersion5IsStillCompared) {
   const std::string second =
       write_input("second.csv", "Trade ID,date,symbol,side,quantity,price\nT1,2031-03-13,ACME,buy,1,90\n");

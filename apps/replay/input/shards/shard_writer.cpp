@@ -180,9 +180,10 @@ ShardSelection select_share(const ShardOptions& options, std::uint32_t host) {
   return {options.host_count, host, std::min(options.copy_count, options.host_count)};
 }
 
-// Only a directory with all shards can be read together with other files, for which it needs the identifiers.
-std::vector<RowListKind> select_row_lists(const ShardLayout& layout, std::span<const std::uint32_t> shards) {
-  return shards.size() == layout.shard_count ? std::vector{kAmountList, kIdentifierList} : std::vector{kAmountList};
+// Only a conversion needs the identifiers. They accompany shard 0, so any shares that together have all shards have
+// them too. `shards` are ascending.
+std::vector<RowListKind> select_row_lists(std::span<const std::uint32_t> shards) {
+  return !shards.empty() && shards.front() == 0 ? std::vector{kAmountList, kIdentifierList} : std::vector{kAmountList};
 }
 
 void write_row_list(const std::filesystem::path& path, const BlockList& list) {
@@ -203,7 +204,7 @@ void link_host_directories(const std::filesystem::path& directory, ShardManifest
     for (const std::uint32_t shard : shards) {
       std::filesystem::create_hard_link(get_shard_path(directory, shard), get_shard_path(host_directory, shard));
     }
-    for (const RowListKind kind : select_row_lists(manifest.layout, shards)) {
+    for (const RowListKind kind : select_row_lists(shards)) {
       if (rows.lists[kind].has_next_block()) {
         std::filesystem::create_hard_link(get_row_list_path(directory, kind), get_row_list_path(host_directory, kind));
       }
@@ -236,7 +237,7 @@ EventSummary fill_directory(const std::filesystem::path& directory, const ShardL
     const std::vector<std::uint32_t> shards = manifest.selection.list_shards(layout.shard_count);
     StoredRows rows;
     manifest.summary = write_files(shards, rows);
-    for (const RowListKind kind : select_row_lists(layout, shards)) {
+    for (const RowListKind kind : select_row_lists(shards)) {
       write_row_list(get_row_list_path(directory, kind), rows.lists[kind]);
     }
     if (!options.host && options.host_count > 1) {
@@ -277,7 +278,7 @@ EventSummary write_shards(const std::function<std::unique_ptr<EventReader>()>& o
   const auto write_files = [&](const std::vector<std::uint32_t>& shards, StoredRows& rows) {
     const RowTable table = load_row_table(*reader);
     rows.table = encode_row_table(table);
-    for (const RowListKind kind : select_row_lists(layout, shards)) {
+    for (const RowListKind kind : select_row_lists(shards)) {
       rows.lists[kind] = open_row_list(*reader, table, kind);
     }
     const std::size_t thread_count =
