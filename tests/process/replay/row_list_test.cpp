@@ -65,7 +65,11 @@ TEST_F(RowListTest, ShardsThatAreConvertedAgainKeepTheirIdentifiers) {
   const std::string first = write_input("first.csv", header + "T1,2031-03-04,A,buy,10,1\n");
   ASSERT_EQ(run_rankscan("convert --ranks 2 --nodes 2 --expect-events 1", {first, get_path("two")}).exit_status, 0);
   ASSERT_EQ(run_rankscan("convert --ranks 4 --nodes 4", {get_path("two/host-1"), get_path("four")}).exit_status, 0);
-  EXPECT_FALSE(std::filesystem::exists(get_path("four/host-1/identifiers")));
+  for (const char* share : {"four/host-0", "four/host-1", "four/host-2", "four/host-3"}) {
+    EXPECT_EQ(std::filesystem::exists(get_path(share) / "identifiers"),
+              std::filesystem::exists(get_path(share) / "shard-00000"))
+        << share;
+  }
   const auto append_row = [&](const char* row) {
     return run_rankscan("convert", {get_path("four"), write_input("second.csv", header + row), get_path("all.bin")});
   };
