@@ -14,6 +14,18 @@
 #include "replay/input/input_error.hpp"
 
 namespace rankscan::replay {
+namespace {
+
+// 0 means no identifier.
+std::uint64_t select_least_hash(std::uint64_t left, std::uint64_t right) {
+  return left == 0 || (right != 0 && right < left) ? right : left;
+}
+
+std::string describe_file(const RepeatedFileChecker::FileSignature& file) {
+  return file.converted_name.empty() ? file.name : fmt::format("{} (converted to {})", file.name, file.converted_name);
+}
+
+}  // namespace
 
 void check_distinct_paths(const std::vector<std::string>& paths) {
   std::set<std::filesystem::path> canonical_paths;
@@ -47,23 +59,22 @@ void RepeatedFileChecker::add_details(const RowTime& time, std::uint64_t id_hash
   for (std::size_t order = 0; is_enabled_ && order < kDateOrderCount && time.scale == earliest_time.scale; ++order) {
     earliest_time.values[order] = std::fmin(earliest_time.values[order], time.values[order]);
   }
-  if (id_hash != 0 && (current_file_.least_id_hash == 0 || id_hash < current_file_.least_id_hash)) {
-    current_file_.least_id_hash = id_hash;
-  }
+  current_file_.least_id_hash = select_least_hash(current_file_.least_id_hash, id_hash);
 }
 
 void RepeatedFileChecker::finish_file(const std::string& name, std::uint64_t total_skipped_count) {
   FileSignature file = std::exchange(current_file_, {});
+  least_id_hash_ = select_least_hash(least_id_hash_, file.least_id_hash);
   const std::uint64_t skipped_count = total_skipped_count - std::exchange(total_skipped_count_, total_skipped_count);
   std::vector<FileSignature> signatures = std::exchange(parts_, {});
   for (FileSignature& part : signatures) {
-    part.name = fmt::format("{} (converted to {})", part.name, name);
+    part.converted_name = name;
   }
   if (file.event_hash != 0) {
     file.name = name;
     signatures.insert(signatures.begin(), file);
   }
-  if (is_enabled_ && skipped_count < file.row_count) {
+  if (is_enabled_ && !keeps_duplicates_ && skipped_count < file.row_count) {
     std::ranges::for_each(signatures, [&](const FileSignature& signature) { check_signature(signature); });
   }
   for (const FileSignature& signature : signatures) {
@@ -90,7 +101,7 @@ void RepeatedFileChecker::check_signature(const FileSignature& file) const {
     if (!has_other_id && !has_other_second && may_be_same_time(file.earliest_time, earlier.earliest_time)) {
       throw InputError(
           fmt::format("{} has the same events as {}, so they would be applied twice; give only one of these files",
-                      file.name, earlier.name));
+                      describe_file(file), describe_file(earlier)));
     }
   }
 }

@@ -27,15 +27,16 @@ class RepeatedFileChecker {
     std::uint64_t event_hash = 0;  // A sum over the events, so that a cancellation can be subtracted.
     RowTime earliest_time;
     std::uint64_t least_id_hash = 0;
+    std::string converted_name;  // Of the input that has this file as a part, or empty.
 
     static auto get_fields(auto& self) {
       return std::tie(self.name, self.event_hash, self.row_count, self.earliest_time, self.least_id_hash);
     }
   };
 
-  // A disabled checker accepts every file, and costs no time.
-  RepeatedFileChecker(bool is_enabled, const std::vector<std::string>& book_names)
-      : is_enabled_(is_enabled), book_names_(book_names) {}
+  // A disabled checker accepts every file, and costs no time. One that `keeps_duplicates` only computes the signatures.
+  RepeatedFileChecker(bool is_enabled, bool keeps_duplicates, const std::vector<std::string>& book_names)
+      : is_enabled_(is_enabled), keeps_duplicates_(keeps_duplicates), book_names_(book_names) {}
 
   // Each of `events` is a row that adds `count` such events to the file.
   void add_events(std::span<const Event> events, int count = 1) {
@@ -51,16 +52,20 @@ class RepeatedFileChecker {
   // The signatures of the files from which the current one was converted.
   void add_parts(std::vector<FileSignature> parts) { parts_ = std::move(parts); }
   [[nodiscard]] std::vector<FileSignature> list_signatures() const;
+  // Of all finished files, or 0.
+  [[nodiscard]] std::uint64_t get_least_id_hash() const noexcept { return least_id_hash_; }
 
  private:
   void check_signature(const FileSignature& file) const;
   void hash_events(std::span<const Event> events, int count);
 
   bool is_enabled_;
+  bool keeps_duplicates_;
   const std::vector<std::string>& book_names_;
   std::vector<std::uint64_t> book_hashes_;  // Of the names, since another input numbers the books differently.
   std::vector<FileSignature> parts_;
   std::uint64_t total_skipped_count_ = 0;
+  std::uint64_t least_id_hash_ = 0;
   FileSignature current_file_;
   std::unordered_multimap<std::uint64_t, FileSignature> earlier_files_;  // By event_hash.
 };

@@ -33,7 +33,7 @@ struct InputContext {
         time_order(options.row_order),
         omitted_orders(options.row_order),
         recent_events(options.duplicate_policy, std::move(sink)),
-        repeated_files(file_count > 1 && options.duplicate_policy != DuplicatePolicy::kKeep, symbols.get_book_names()),
+        repeated_files(file_count > 1, options.duplicate_policy == DuplicatePolicy::kKeep, symbols.get_book_names()),
         book_events(file_count > 1 && options.duplicate_policy != DuplicatePolicy::kKeep, symbols) {}
 
   // For events without RowDetails.

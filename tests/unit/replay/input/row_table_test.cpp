@@ -253,5 +253,30 @@ TEST(RowTableTest, AFormattedNumberOpensNoSecondBookBesideAStoredOne) {
   }
 }
 
+TEST(RowTableTest, AConversionThatKeepsDuplicatesStoresItsParts) {
+  const std::string part = kAmountHeader + "A,buy,10,1,10\nB,buy,20,1,20\n";
+  const std::string merged =
+      merge_files(kAmountHeader + "B,buy,1,1,1\n", part, {.duplicate_policy = DuplicatePolicy::kKeep});
+  expect_sequence_error({merged, part}, "has the same events as");
+}
+
+TEST(RowTableTest, OtherIdentifiersDistinguishAFileFromAConvertedOne) {
+  const auto make_file = [](int id, int quantity) {
+    return fmt::format("Trade ID,{}{},2031-03-14,A,buy,{},1\n", kHeader, id, quantity);
+  };
+  const std::string merged = merge_files(convert_to_binary(make_file(1, 5)), make_file(2, 7));
+  EXPECT_THAT(convert_texts({merged, make_file(3, 5)}).events, SizeIs(3));
+  EXPECT_THROW(convert_texts({merged, make_file(1, 5)}), InputError);
+}
+
+TEST(RowTableTest, ARollingConversionGrowsLinearly) {
+  constexpr std::size_t kFileCount = 50;
+  std::string history = kHeader + ",A,buy,1,1\n";
+  for (std::size_t quantity = 2; quantity <= kFileCount; ++quantity) {
+    history = merge_files(history, fmt::format("{},A,buy,{},1\n", kHeader, quantity));
+  }
+  EXPECT_LT(history.size(), 600 * kFileCount);
+}
+
 }  // namespace
 }  // namespace rankscan::replay
