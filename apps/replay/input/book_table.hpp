@@ -34,7 +34,8 @@ struct RowTime {
   std::int16_t zone_minutes = 0;  // East of Greenwich. They have been subtracted from `values`.
   Zone zone = Zone::kAbsent;
   bool has_seconds = false;  // The time of day was written with seconds.
-  // Within the second, or -1 if unknown. It orders two times whose `values` are rounded alike, and is not stored.
+  // Within the second, or -1 if unknown. It orders two times whose `values` are rounded alike. Only
+  // RowTable::range_nanoseconds stores it.
   std::int32_t nanosecond = -1;
 
   static auto get_fields(auto& self) {

@@ -203,8 +203,8 @@ class FileSequenceReader {
     }
   }
 
-  void add_row_table(const std::string& file_name, const EventReader& reader, std::span<const std::uint32_t> books) {
-    RowTable table = load_row_table(reader);
+  void add_row_table(const std::string& file_name, const EventReader& reader, RowTable table,
+                     std::span<const std::uint32_t> books) {
     context_.symbols.merge_owner_columns(table.owners.columns, books);
     context_.repeated_files.add_parts(std::move(table.file_signatures));
     context_.repeated_files.add_details({}, table.least_id_hash);
@@ -238,17 +238,23 @@ class FileSequenceReader {
       const EventSummary& summary = reader->get_summary();
       const std::vector<std::uint32_t> books =
           context_.symbols.add_stored_books(summary.book_names, summary.properties);
+      RowTable table = load_row_table(*reader);
       if (input_.csv.row_order != RowOrder::kFile) {
         context_.time_order.begin_file(name, "");
         for (std::size_t book = 0; book < summary.time_ranges.size(); ++book) {
-          context_.time_order.check_range(books[book], summary.time_ranges[book]);
+          TimeRange range = summary.time_ranges[book];
+          if (book < table.range_nanoseconds.size()) {
+            range.first.nanosecond = table.range_nanoseconds[book][0];
+            range.last.nanosecond = table.range_nanoseconds[book][1];
+          }
+          context_.time_order.check_range(books[book], range);
         }
         context_.time_order.finish_file();
       }
       for (const TimeRange& range : summary.time_ranges) {
         context_.repeated_files.add_details(range.first);
       }
-      add_row_table(name, *reader, books);
+      add_row_table(name, *reader, std::move(table), books);
       BookRenumbering renumbering(books);
       reader->copy_events({0, summary.event_count}, [&](std::span<const Event> stored_events) {
         context_.add_events(renumbering.renumber_events(stored_events));
@@ -350,6 +356,9 @@ BookTable read_trade_input(const TradeInput& input, const EventSink& sink) {
                         : read_files(input, input.paths, amounts, row_table, apply_events);
   std::tie(row_table.amounts, books.rows.lists[kAmountList]) = amounts.take_rows();
   std::ranges::transform(books.rows.lists, row_table.list_digests.begin(), &BlockList::get_digest);
+  for (const auto& [first, last] : books.time_ranges) {
+    row_table.range_nanoseconds.push_back({first.nanosecond, last.nanosecond});
+  }
   books.rows.table = encode_row_table(row_table);
   return books;
 }

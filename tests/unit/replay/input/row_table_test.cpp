@@ -278,5 +278,16 @@ TEST(RowTableTest, ARollingConversionGrowsLinearly) {
   EXPECT_LT(history.size(), 600 * kFileCount);
 }
 
+TEST(RowTableTest, AConvertedFileKeepsTheNanosecondsOfItsTimeRanges) {
+  const auto make_row = [](int nanosecond, const char* event) {
+    return fmt::format("2031-03-14 10:00:00.{:09},A,{}\n", nanosecond, event);
+  };
+  const std::string first = convert_to_binary(kHeader + make_row(10, "buy,5,1") + make_row(90, "split,2,"));
+  const std::string second = kHeader + make_row(50, "buy,100,1");
+  expect_sequence_error({first, second}, "is earlier than");
+  expect_sequence_error({first, convert_to_binary(second)}, "is earlier than");
+  EXPECT_THAT(convert_texts({first, convert_to_binary(kHeader + make_row(95, "buy,100,1"))}).events, SizeIs(3));
+}
+
 }  // namespace
 }  // namespace rankscan::replay
