@@ -27,7 +27,8 @@ bool is_binary_trade_file(std::string_view start) {
 }
 
 // Ignoring one of these would give other books than the user asked for.
-void check_no_csv_option(const std::string& path, const CsvOptions& options) {
+void check_no_csv_option(const std::string& path, const TradeInput& input) {
+  const CsvOptions& options = input.csv;
   const auto check_option = [&](bool is_set, const char* name) {
     if (is_set) {
       throw InputError(fmt::format("{} is already converted, so {} cannot apply; pass it when you convert the CSV file",
@@ -36,6 +37,8 @@ void check_no_csv_option(const std::string& path, const CsvOptions& options) {
   };
   check_option(!options.filters.empty(), "--where or --where-not");
   check_option(options.row_order == RowOrder::kReverse, "--row-order reverse");
+  // Another file of the input may need the option.
+  check_option(!options.side_values.empty() && input.paths.size() == 1, "--side-value");
 }
 
 // A user may mistake --symbol for a filter.
@@ -231,7 +234,7 @@ class FileSequenceReader {
   }
 
   void read_stored_events(const std::string& name, const std::filesystem::path& path) {
-    check_no_csv_option(name, input_.csv);
+    check_no_csv_option(name, input_);
     try {
       const std::unique_ptr<EventReader> reader = open_stored_events(path);
       reader->check_fingerprint();
@@ -377,7 +380,7 @@ bool is_stored_input(const TradeInput& input) {
 
 EventSummary check_stored_input(const TradeInput& input) {
   const std::string& path = input.paths.front();
-  check_no_csv_option(path, input.csv);
+  check_no_csv_option(path, input);
   check_symbol_option(input.csv, false);
   const std::unique_ptr<EventReader> reader = open_stored_events(path);
   check_accounts(path, reader->get_summary().book_names, !input.csv.account_column.empty());

@@ -289,5 +289,12 @@ TEST(RowTableTest, AConvertedFileKeepsTheNanosecondsOfItsTimeRanges) {
   EXPECT_THAT(convert_texts({first, convert_to_binary(kHeader + make_row(95, "buy,100,1"))}).events, SizeIs(3));
 }
 
+TEST(RowTableTest, SideValuesCannotApplyToASoleConvertedFile) {
+  const CsvOptions options{.side_values = {{"B", true}}};
+  const std::string converted = convert_to_binary(kHeader + ",A,B,5,1\n");
+  expect_error(converted, "--side-value cannot apply", options);
+  EXPECT_THAT(convert_texts({converted, kHeader + ",A,B,6,1\n"}, options).events, SizeIs(2));
+}
+
 }  // namespace
 }  // namespace rankscan::replay
