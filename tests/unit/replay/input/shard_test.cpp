@@ -226,11 +226,11 @@ TEST_F(ShardTest, AMissingForeignOrTruncatedShardFailsBeforeAnyRead) {
 
 TEST_F(ShardTest, DetectsEveryChangedByte) {
   const std::filesystem::path directory = write_directory(make_csv_text(6), {2, 2});
-  const auto read_directory = [&] {
-    ShardReader reader(directory);
-    reader.copy_events({0, 6}, [](auto) {});
-    std::ignore = load_row_table(reader);
-  };
+  const FileSection table = read_manifest(directory).row_table;
+  const auto read_events = [&] { ShardReader(directory).copy_events({0, 6}, [](auto) {}); };
+  const auto read_table = [&] { std::ignore = load_row_table(ShardReader(directory)); };
+  ASSERT_NO_THROW(read_events());
+  ASSERT_NO_THROW(read_table());
   for (const auto& path : {get_manifest_path(directory), get_shard_path(directory, 1)}) {
     File file = File::open_for_writing(path);
     for (std::uint64_t offset = 0; offset < file.get_size(); ++offset) {
@@ -239,7 +239,13 @@ TEST_F(ShardTest, DetectsEveryChangedByte) {
       std::array<std::byte, 1> original{};
       read_exactly(file, offset, original);
       file.write_at(offset, std::array{original[0] ^ std::byte{1}});
-      EXPECT_THROW(read_directory(), InputError) << path << offset;
+      // The checksum of the row table precedes its contents.
+      if (path.filename() == "manifest" && offset >= table.offset - sizeof(table.checksum) &&
+          offset < table.offset + table.byte_count) {
+        EXPECT_THROW(read_table(), InputError) << path << offset;
+      } else {
+        EXPECT_THROW(read_events(), InputError) << path << offset;
+      }
       file.write_at(offset, original);
     }
   }
