@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <chrono>
 #include <cmath>
 
 #include "replay/hash.hpp"
@@ -38,6 +39,19 @@ struct Reading {
   unsigned date_orders = 0;  // That give this reading.
 };
 
+// A time of the form YYYYMMDDHHMMSSmmm is stored as a number, but has a day.
+SplitTime split_local_time(const RowTime& time) {
+  const double number = time.values[0];
+  if (time.scale == RowTime::Scale::kNumber && number >= 1.9e16 && number < 2.2e16) {
+    const auto digits = static_cast<int>(number / 1e9);
+    const std::chrono::year_month_day date = std::chrono::year(digits / 10'000) / (digits / 100 % 100) / (digits % 100);
+    if (date.ok()) {
+      return {std::chrono::sys_days(date).time_since_epoch().count(), number};
+    }
+  }
+  return split_time(convert_to_local_time(time));
+}
+
 Entry make_entry(const IdentifiedRow& row, KeyKind key_kind, std::uint64_t id_hash) {
   const bool has_values = key_kind != KeyKind::kId;
   const std::array<std::int64_t, 7> key{static_cast<std::int64_t>(id_hash),
@@ -60,7 +74,7 @@ void append_readings(const IdentifiedRow& row, const CsvFile& file, std::vector<
     if (readings.size() == first_index || readings.back().time.values[0] != value) {
       RowTime time = row.time;
       time.values.fill(value);
-      readings.push_back({&row, &file, time, split_time(convert_to_local_time(time))});
+      readings.push_back({&row, &file, time, split_local_time(time)});
     }
     readings.back().date_orders |= 1U << order;
   }

@@ -147,5 +147,11 @@ TEST_F(DistantRowTest, ACancellationThatRepeatsAConvertedOneRemovesNoEqualTrade)
   }
 }
 
+TEST(SharedTradeTest, ATimeOfSeventeenDigitsHasADay) {
+  const std::string first = make_file("1,20310314100000123,A,buy,5,1\n");
+  expect_no_overlap(first, make_file("1,20310315100000123,A,buy,6,2\n"));
+  expect_overlap(first, make_file("1,20310314235959999,A,buy,6,2\n"));
+}
+
 }  // namespace
 }  // namespace rankscan::replay
