@@ -5,6 +5,8 @@
 A time was a double of seconds since 1970. It now also has its nanosecond, which decides only between two equal doubles.
 Integer times were considered, but would change three stored tables, and still need floating point for a spreadsheet's day numbers.
 
-The nanosecond is not stored. The order of a converted file and another file is therefore checked only to the double's precision, and two such rows with one `ID` and equal values are refused.
+At first the nanosecond was not stored. A tester of the reader's fixes found that a file could then begin 40 ns before the end of a converted one, so a purchase followed a later split.
+The row table now has it for the first and last time of each book, in 8 bytes (`RowTableTest.AConvertedFileKeepsTheNanosecondsOfItsTimeRanges`).
+Identified rows are stored without it, so two such rows with one `ID` and equal values are refused if one is converted.
 
 Test: `TimeOrderTest.NanosecondsOrderAndDistinguishTwoRows`.

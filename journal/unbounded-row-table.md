@@ -28,7 +28,7 @@ That bound let a wrong amount pass with status 0: if its book had unsigned amoun
 or had another currency, or if only its sign was wrong. The tester's complaint had been memory, and dropping rows was the wrong answer to it.
 
 The table keeps the first 65,536 amounts. All others are in compressed blocks (`BlockList`), which the launcher checks one at a time. Shards have them in a file `amounts`,
-which a host must have if it has a usable shard. A spare still needs only the manifest, since it runs only beside hosts that have made the check.
+which [every host must have](late-shards-skipped-the-amounts.md).
 
 A set of feasible opening positions for each book was considered. It stays small for plain amounts, but each row in another currency excludes a narrow interval of its own.
 

@@ -82,5 +82,13 @@ TEST(KnownIssueInputTest, ACorrectSplitThatResemblesAReverseSplitIsRefused) {
   EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(convert_text(text)), "may not be a split");
 }
 
+// With the new shares first, as is usual, both are reverse splits. See journal/ratio-before-a-third-count.md.
+TEST(KnownIssueInputTest, ACorrectSplitWithTheOldPositionFirstIsRefused) {
+  for (const std::string description : {"Split 100 shares for 200 shares", "Split: exchange of 50 shares for 100"}) {
+    const std::string text = "Description,symbol,side,quantity,price\n" + description + ",A,split,2,\n";
+    EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(convert_text(text)), "may not be a split");
+  }
+}
+
 }  // namespace
 }  // namespace rankscan::replay
