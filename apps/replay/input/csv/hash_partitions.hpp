@@ -1,6 +1,7 @@
 // Entries in a temporary file, divided by their member `hash` into partitions that are read one at a time.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <filesystem>
@@ -38,10 +39,21 @@ class HashPartitions {
     const Partition& partition = partitions_[partition_index];
     entries.resize(partition.blocks.size() * kBlockEntryCount);
     for (std::size_t index = 0; file_ && index < partition.blocks.size(); ++index) {
-      read_exactly(*file_, partition.blocks[index] * kBlockEntryCount * sizeof(Entry),
-                   std::as_writable_bytes(std::span(entries).subspan(index * kBlockEntryCount, kBlockEntryCount)));
+      read_block(*file_, partition.blocks[index],
+                 std::span(entries).subspan(index * kBlockEntryCount, kBlockEntryCount));
     }
     entries.insert(entries.end(), partition.unwritten_entries.begin(), partition.unwritten_entries.end());
+  }
+
+  // Holds one block in memory.
+  void visit_partition(std::size_t partition_index, const auto& visit_entry) const {
+    const Partition& partition = partitions_[partition_index];
+    std::vector<Entry> entries(partition.blocks.empty() ? 0 : kBlockEntryCount);
+    for (std::size_t index = 0; file_ && index < partition.blocks.size(); ++index) {
+      read_block(*file_, partition.blocks[index], entries);
+      std::ranges::for_each(entries, visit_entry);
+    }
+    std::ranges::for_each(partition.unwritten_entries, visit_entry);
   }
 
  private:
@@ -52,6 +64,10 @@ class HashPartitions {
     std::vector<std::uint32_t> blocks;  // Indices in the file.
     std::vector<Entry> unwritten_entries;
   };
+
+  static void read_block(const File& file, std::size_t block_index, std::span<Entry> entries) {
+    read_exactly(file, block_index * kBlockEntryCount * sizeof(Entry), std::as_writable_bytes(entries));
+  }
 
   std::vector<Partition> partitions_;
   std::optional<File> file_;  // Created for the first full block.

@@ -28,6 +28,10 @@ std::uint64_t hash_trade(const Event& trade, std::uint64_t id_hash) {
 
 }  // namespace
 
+TimeForm get_time_form(const RowTime& time) {
+  return {time.scale, time.values[kDayFirst] == time.values[kYearFirst], time.zone_minutes};
+}
+
 std::uint64_t make_nonunique_key(const IdHash& id, const Event& event, const RowTime& time) {
   const std::uint64_t seed = hash_object(split_time(time).rest, id.value ^ id.case_mask);
   return (hash_object(std::array{event.quantity, event.price}, seed) | 1U << IdentifierLog::kTagBits) ^ id.case_mask;
@@ -93,6 +97,7 @@ void IdentifierTable::add_row(const IdentifiedRow& row) {
   greatest.id = std::max(greatest.id, id_hash);
   has_descending_ids_ = has_descending_ids_ || id_hash <= greatest.earlier_id;
   has_nonunique_ids_ = has_nonunique_ids_ || !row.is_id_unique;
+  has_unlinked_cancellations_ = has_unlinked_cancellations_ || row.state == IdentifiedRow::State::kUnlinkedCancellation;
   record_irregular_row(row);
   unwritten_rows_.push_back(row);
   if (unwritten_rows_.size() == kBlockRowCount) {
@@ -101,8 +106,7 @@ void IdentifierTable::add_row(const IdentifiedRow& row) {
 }
 
 void IdentifierTable::record_irregular_row(const IdentifiedRow& row) {
-  const RowTime& time = row.time;
-  const std::tuple time_form(time.scale, time.values[kDayFirst] == time.values[kYearFirst], time.zone_minutes);
+  const TimeForm time_form = get_time_form(row.time);
   if (!first_time_form_) {
     first_time_form_ = time_form;
   }
@@ -157,6 +161,36 @@ void IdentifierTable::visit_rows(const std::function<void(const IdentifiedRow&)>
       visit_row(row);
     }
   }
+}
+
+// A cancellation removes one trade. If it matches several rows, each of them may still be live.
+BlockList IdentifierTable::get_blocks() const {
+  using enum IdentifiedRow::State;
+  std::unordered_map<std::uint64_t, std::uint64_t> match_counts;
+  if (!cancelled_rows_.empty()) {
+    visit_rows([&](const IdentifiedRow& row) {
+      if (row.state == kCancelledAfterConversion) {
+        ++match_counts[hash_trade(row.get_event(), row.id.value)];
+      }
+    });
+  }
+  if (match_counts.empty()) {
+    return blocks_;
+  }
+  BlockList blocks;
+  std::vector<IdentifiedRow> rows;
+  visit_rows([&](const IdentifiedRow& row) {
+    if (rows.size() == kBlockRowCount) {
+      blocks.append_block(encode_fields(rows));
+      rows.clear();
+    }
+    rows.push_back(row);
+    if (row.state == kCancelledAfterConversion) {
+      rows.back().state = match_counts.at(hash_trade(row.get_event(), row.id.value)) == 1 ? kCancelled : kLive;
+    }
+  });
+  blocks.append_block(encode_fields(rows));
+  return blocks;
 }
 
 }  // namespace rankscan::replay

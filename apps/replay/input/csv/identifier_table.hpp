@@ -32,7 +32,7 @@ struct IdentifiedRow {
     kLive,
     kCancelled,
     kUnlinkedCancellation,      // No recent row had its identifier, so it has removed an equal trade.
-    kCancelledAfterConversion,  // By such a row. It is stored as kLive.
+    kCancelledAfterConversion,  // By such a row. It is stored as kCancelled or kLive.
   };
 
   IdHash id;
@@ -56,6 +56,10 @@ struct IdentifiedRow {
   }
   [[nodiscard]] Event get_event() const noexcept { return {quantity, price, book, event_kind}; }
 };
+
+// The scale, whether the date has one reading, and the zone.
+using TimeForm = std::tuple<RowTime::Scale, bool, std::int16_t>;
+[[nodiscard]] TimeForm get_time_form(const RowTime& time);
 
 // Its methods throw InputError or std::system_error.
 class IdentifierTable {
@@ -105,11 +109,13 @@ class IdentifierTable {
   [[nodiscard]] bool may_repeat_irregular_row() const noexcept { return may_repeat_ids_ && !irregular_ids_.empty(); }
   [[nodiscard]] bool has_id_of_irregular_row(const IdentifiedRow& row) const;
   [[nodiscard]] bool has_nonunique_ids() const noexcept { return has_nonunique_ids_; }
+  [[nodiscard]] bool has_unlinked_cancellations() const noexcept { return has_unlinked_cancellations_; }
   // Other than 0.
   [[nodiscard]] const std::set<std::uint8_t>& get_lost_digit_counts() const noexcept { return lost_digit_counts_; }
   void visit_rows(const std::function<void(const IdentifiedRow&)>& visit_row) const;
   [[nodiscard]] const std::vector<CsvFile>& get_files() const noexcept { return files_; }
-  [[nodiscard]] const BlockList& get_blocks() const noexcept { return blocks_; }
+  // The rows as a converted file stores them. They are rewritten if a converted trade was cancelled.
+  [[nodiscard]] BlockList get_blocks() const;
 
  private:
   // Of one book, in upper case.
@@ -133,9 +139,10 @@ class IdentifierTable {
   std::vector<GreatestIds> greatest_ids_;  // By book.
   bool has_descending_ids_ = false;        // From one input to another.
   bool has_nonunique_ids_ = false;
+  bool has_unlinked_cancellations_ = false;
   std::set<std::uint8_t> lost_digit_counts_;
   bool may_repeat_ids_ = false;
-  std::optional<std::tuple<RowTime::Scale, bool, std::int16_t>> first_time_form_;
+  std::optional<TimeForm> first_time_form_;
   std::vector<bool> irregular_ids_;  // By hash. Empty without such rows.
   std::unordered_map<std::uint64_t, Cancellation> cancelled_rows_;
   std::vector<IdentifiedRow> unwritten_rows_;

@@ -553,6 +553,7 @@ void RecentEvents::finish() {
   if (const auto entries = log_.find_repetition(!has_ascending_ids_ && row_count_ > kMaxDistance)) {
     throw_logged_repetition(entries->first, entries->second);
   }
+  log_ = {};  // Releases its temporary file.
   table_.finish_rows();
   check_no_shared_trade(table_, kMaxDistance, policy_ == DuplicatePolicy::kKeep);
   emit_rows({std::exchange(emitted_row_count_, row_count_), row_count_});

@@ -6,6 +6,7 @@
 #include <array>
 #include <chrono>
 #include <cmath>
+#include <unordered_map>
 
 #include "replay/hash.hpp"
 #include "replay/input/csv/hash_partitions.hpp"
@@ -198,16 +199,16 @@ void check_readings(std::vector<Reading>& readings, KeyKind key_kind, std::uint6
   }
 }
 
-HashPartitions<Entry> partition_rows(const IdentifierTable& table, bool keeps_duplicates) {
-  HashPartitions<Entry> partitions;
+void visit_entries(const IdentifierTable& table, bool keeps_duplicates,
+                   const std::function<void(const Entry&)>& visit_entry) {
   table.visit_rows([&](const IdentifiedRow& row) {
     const bool may_be_irregular = table.has_id_of_irregular_row(row);
-    if (may_be_irregular) {
+    if (may_be_irregular && table.has_unlinked_cancellations()) {
       IdentifiedRow reduced = row;  // As a cancellation, which may have any side and time, refers to it.
       reduced.id = {row.id.value};
       reduced.quantity = std::abs(row.quantity);
       reduced.time = {};
-      partitions.add_entry(make_entry(reduced, KeyKind::kExactIdAndMagnitudes, row.id.value));
+      visit_entry(make_entry(reduced, KeyKind::kExactIdAndMagnitudes, row.id.value));
     }
     if (keeps_duplicates || row.state == State::kUnlinkedCancellation ||
         !(may_be_irregular || table.may_share_identifiers())) {
@@ -215,17 +216,83 @@ HashPartitions<Entry> partition_rows(const IdentifierTable& table, bool keeps_du
     }
     const std::uint64_t id_hash = row.id.value ^ row.id.case_mask;
     if (row.is_id_unique) {
-      partitions.add_entry(make_entry(row, KeyKind::kId, id_hash));
+      visit_entry(make_entry(row, KeyKind::kId, id_hash));
     }
     if (table.has_nonunique_ids()) {
-      partitions.add_entry(make_entry(row, KeyKind::kIdAndValues, id_hash));
+      visit_entry(make_entry(row, KeyKind::kIdAndValues, id_hash));
     }
     for (const std::uint8_t digit_count : table.get_lost_digit_counts()) {
       if (row.lost_digit_count == 0 || row.lost_digit_count == digit_count) {
-        partitions.add_entry(make_entry(row, KeyKind::kRoundedIdAndValues, hash_rounded_id(id_hash, digit_count)));
+        visit_entry(make_entry(row, KeyKind::kRoundedIdAndValues, hash_rounded_id(id_hash, digit_count)));
       }
     }
   });
+}
+
+// Two entries with one key and one class need no comparison: neither is the cancellation that the key is for, or an
+// earlier conversion has compared them, or IdentifierLog has.
+std::uint64_t hash_comparison_class(const Entry& entry, std::uint64_t entry_index, const CsvFile& file) {
+  const auto hash_values = [](auto... values) { return hash_object(std::array{static_cast<std::int64_t>(values)...}); };
+  const IdentifiedRow& row = entry.row;
+  if (entry.key_kind == KeyKind::kExactIdAndMagnitudes && row.state != State::kUnlinkedCancellation) {
+    return 0;
+  }
+  if (!file.converted_name.empty()) {
+    return hash_values(1, file.input_index);
+  }
+  if (row.state != State::kLive) {
+    return hash_values(2, entry_index);
+  }
+  const auto [scale, has_one_reading, zone_minutes] = get_time_form(row.time);
+  return hash_values(3, row.csv_file_index, scale, has_one_reading, zone_minutes, has_own_date(row.time),
+                     row.time.is_whole_day, row.is_id_unique, row.lost_digit_count);
+}
+
+// Returns for each entry whether its key occurs in several classes, or an empty vector if no key does.
+std::vector<bool> select_entries(const IdentifierTable& table, bool keeps_duplicates) {
+  struct Summary {
+    std::uint64_t hash = 0;
+    std::uint64_t class_hash = 0;
+    std::uint64_t entry_index = 0;
+  };
+  struct KeyClasses {
+    std::uint64_t first_hash = 0;
+    bool are_mixed = false;
+  };
+  HashPartitions<Summary> summaries;
+  std::uint64_t entry_count = 0;
+  visit_entries(table, keeps_duplicates, [&](const Entry& entry) {
+    const CsvFile& file = table.get_files()[entry.row.csv_file_index];
+    summaries.add_entry({entry.hash, hash_comparison_class(entry, entry_count, file), entry_count});
+    ++entry_count;
+  });
+  std::vector<bool> is_selected;
+  for (std::size_t index = 0; index < summaries.get_partition_count(); ++index) {
+    std::unordered_map<std::uint64_t, KeyClasses> classes_by_key;
+    summaries.visit_partition(index, [&](const Summary& summary) {
+      KeyClasses& classes = classes_by_key.try_emplace(summary.hash, KeyClasses{summary.class_hash}).first->second;
+      classes.are_mixed = classes.are_mixed || classes.first_hash != summary.class_hash;
+    });
+    summaries.visit_partition(index, [&](const Summary& summary) {
+      if (classes_by_key.at(summary.hash).are_mixed) {
+        is_selected.resize(entry_count);
+        is_selected[summary.entry_index] = true;
+      }
+    });
+  }
+  return is_selected;
+}
+
+HashPartitions<Entry> partition_rows(const IdentifierTable& table, bool keeps_duplicates) {
+  HashPartitions<Entry> partitions;
+  if (const std::vector<bool> is_selected = select_entries(table, keeps_duplicates); !is_selected.empty()) {
+    std::uint64_t entry_index = 0;
+    visit_entries(table, keeps_duplicates, [&](const Entry& entry) {
+      if (is_selected[entry_index++]) {
+        partitions.add_entry(entry);
+      }
+    });
+  }
   return partitions;
 }
 

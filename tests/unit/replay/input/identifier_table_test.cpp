@@ -1,0 +1,95 @@
+// What a conversion stores about identifiers, and the space that comparing them takes.
+#include <fmt/format.h>
+#include <gtest/gtest-spi.h>
+#include <sys/resource.h>
+
+#include <csignal>
+
+#include "replay/input/csv/row_time.hpp"
+#include "replay/input/csv/shared_trades.hpp"
+#include "unit/replay/input/csv_conversion.hpp"
+
+namespace rankscan::replay {
+namespace {
+
+std::string convert_pair(const std::string& first, const std::string& second) {
+  const File history = make_temporary_file(first);
+  const File day = make_temporary_file(second);
+  const PreparedTradeFile prepared({{history.get_descriptor_path(), day.get_descriptor_path()}, {}});
+  return read_contents(File::open_for_reading(prepared.get_path()));
+}
+
+TEST(IdentifierTableTest, ARollingConversionStoresTheCancellationOfAConvertedTrade) {
+  const std::string header = "Exec type,Trade ID,date,symbol,side,quantity,price\n";
+  const std::string first = header + "Trade,1,2031-03-04,A,buy,10,1\n";
+  const std::string cancellation = header + "Trade Cancel,1,2031-03-04,A,buy,10,1\n";
+  const std::string history = convert_pair(convert_to_binary(first + "Trade,2,2031-03-04,A,buy,10,1\n"), cancellation);
+  EXPECT_EQ(convert_texts({history, header + "Trade,1,2031-03-04,A,buy,10,2\n"}).events.size(), 2U);
+  expect_sequence_error({history, header + "Trade,2,2031-03-04,A,buy,10,2\n"}, "the files may overlap");
+  expect_sequence_error({history, cancellation + "Trade,3,2031-03-04,A,buy,7,1\n"}, "would remove another trade");
+
+  const std::string two_days = convert_pair(convert_to_binary(first), header + "Trade,1,2031-03-05,A,buy,10,1\n");
+  expect_sequence_error({convert_pair(two_days, cancellation), header + "Trade,1,2031-03-05,A,buy,10,2\n"},
+                        "the files may overlap");
+}
+
+class ComparisonSpaceTest : public testing::Test {
+ protected:
+  static constexpr std::size_t kRowCount = 200'000;
+  static constexpr std::size_t kMaxFileSize = kRowCount * 56;
+
+  void SetUp() override {
+    ASSERT_EQ(::getrlimit(RLIMIT_FSIZE, &original_limit_), 0);
+    original_handler_ = std::signal(SIGXFSZ, SIG_IGN);
+    const rlimit limit{kMaxFileSize, original_limit_.rlim_max};
+    ASSERT_EQ(::setrlimit(RLIMIT_FSIZE, &limit), 0);
+  }
+
+  void TearDown() override {
+    EXPECT_EQ(::setrlimit(RLIMIT_FSIZE, &original_limit_), 0);
+    EXPECT_NE(std::signal(SIGXFSZ, original_handler_), SIG_ERR);
+  }
+
+  std::string text_ = "Trade ID,date,symbol,side,quantity,price\n";
+
+ private:
+  rlimit original_limit_{};
+  void (*original_handler_)(int) = SIG_DFL;
+};
+
+TEST_F(ComparisonSpaceTest, ASecondFormOfTimeNeedsNoCopyOfTheRows) {
+  for (std::size_t index = 0; index < kRowCount; ++index) {
+    text_ += fmt::format("T{},{},A,buy,1,1\n", index, index == 0 ? "" : "2031-03-04");
+  }
+  EXPECT_EQ(convert_text(text_).size(), kRowCount);
+}
+
+TEST_F(ComparisonSpaceTest, AnIdentifierThatOnlyOneConvertedFileRepeatsNeedsNoCopyOfItsRows) {
+  const std::string second = text_ + "5,2031-03-05,A,buy,1,3\n";
+  for (std::size_t index = 1; index < kRowCount; ++index) {
+    text_ += "MANUAL,2031-03-04,A,buy,1,1\n";
+  }
+  const std::string first = convert_to_binary(text_, {.duplicate_policy = DuplicatePolicy::kKeep});
+  EXPECT_EQ(convert_texts({first, second}).events.size(), kRowCount);
+}
+
+TEST(KnownIssueSharedIdentifier, MemoryIsBoundedIfTwoFilesShareAFrequentIdentifier) {
+  constexpr std::int64_t kMaxResidentKibibytes = 64 << 10;
+  IdentifierTable table;
+  for (const auto& [date, row_count] : {std::pair("2031-03-04", 600'000U), std::pair("2031-03-05", 1U)}) {
+    IdentifiedRow row{.id = {1},
+                      .time = parse_row_time(date, "").value_or(RowTime{}),
+                      .csv_file_index = table.add_csv_file(date, false)};
+    for (row.line = 1; row.line <= row_count; ++row.line) {
+      table.add_row(row);
+    }
+  }
+  table.finish_rows();
+  check_no_shared_trade(table, RecentEvents::kMaxDistance, false);
+  rusage usage{};
+  ASSERT_EQ(::getrusage(RUSAGE_SELF, &usage), 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(usage.ru_maxrss, kMaxResidentKibibytes), "kMaxResidentKibibytes");
+}
+
+}  // namespace
+}  // namespace rankscan::replay
