@@ -98,7 +98,10 @@ bool have_same_values(const IdentifiedRow& left, const IdentifiedRow& right) {
 
 // A cancelled trade may be booked again.
 bool may_be_same_trade(const Reading& earlier, const Reading& later, KeyKind key_kind) {
-  if (earlier.row->state != State::kLive ||
+  // One cancellation marks all converted copies of a trade, but removes only one.
+  const bool share_cancellation = earlier.row->state == State::kCancelledAfterConversion &&
+                                  later.row->state == earlier.row->state && have_same_values(*earlier.row, *later.row);
+  if ((earlier.row->state != State::kLive && !share_cancellation) ||
       (key_kind == KeyKind::kRoundedIdAndValues && earlier.row->lost_digit_count == later.row->lost_digit_count)) {
     return false;
   }

@@ -33,6 +33,14 @@ TEST(IdentifierTableTest, ARollingConversionStoresTheCancellationOfAConvertedTra
                         "the files may overlap");
 }
 
+TEST(IdentifierTableTest, ACancellationDoesNotHideATradeInTwoConvertedFiles) {
+  const std::string header = "Exec type,Trade ID,date,symbol,side,quantity,price\n";
+  const std::string first = header + "Trade,1,2031-03-04,A,buy,10,1\n";
+  expect_sequence_error({convert_to_binary(first), convert_to_binary(first + "Trade,2,2031-03-04,A,buy,7,1\n"),
+                         header + "Trade Cancel,1,2031-03-04,A,buy,10,1\n"},
+                        "has the identifier, the values and the date");
+}
+
 class ComparisonSpaceTest : public testing::Test {
  protected:
   static constexpr std::size_t kRowCount = 200'000;
