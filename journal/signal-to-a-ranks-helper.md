@@ -6,8 +6,10 @@
 
 **Cause.** That fix sent every signal to every group among the agent's descendants.
 
-**Fix.** Once a rank has connected, a termination signal reaches only the agent's group and that of the connected process. Another signal reaches only that process outside the agent's group. SIGKILL still reaches all groups.
+**Fix.** A termination signal omits the groups that descend from the process which has connected last as a rank. Another signal reaches only the connected process outside the agent's group. SIGKILL still reaches all groups.
+
+**Failed attempt.** I first listed the groups to signal, instead of those to omit. The next tester found what that list lacked: a program that had closed its communicator, which then outlived the launcher, and a script between two wrappers.
 
 **Limit.** Before its `connect()`, the agent cannot tell a rank's program from a helper, and a termination signal reaches both.
 
-**Test.** `HelperProcess.OutlivesTheSignalsToItsRank`.
+**Tests.** `HelperProcess.*` and `LaterProcessGroup.*`.

@@ -80,9 +80,6 @@ class Agent final : private protocol::AgentPlatform {
   }
   // The connected process, which may be a descendant of the one that was started as the rank.
   [[nodiscard]] std::optional<pid_t> get_process(int job_rank) const { return server_.get_process(job_rank); }
-  [[nodiscard]] bool has_closed(int job_rank) const {
-    return core_.get_job().has_member(job_rank) && core_.get_job().has_closed(job_rank);
-  }
   [[nodiscard]] bool have_foreign_ranks_exited() const;
   // After finish(): the agent may exit.
   [[nodiscard]] bool is_done() const;

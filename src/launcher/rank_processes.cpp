@@ -166,25 +166,21 @@ bool RankProcesses::would_sigterm_kill_a_rank() const {
 }
 
 void RankProcesses::signal_ranks(int signal) const {
-  const bool is_termination = is_termination_signal(signal);
-  std::set<pid_t> targets;  // As in kill().
-  std::set<pid_t> unconnected_processes;
-  for (const auto& [process, rank] : ranks_by_process_) {
-    const std::optional<pid_t> connected_process = agent_.get_process(rank);
-    if (!connected_process && !is_termination) continue;
-    if (!connected_process && !agent_.has_closed(rank)) unconnected_processes.insert(process);
-    const pid_t group = ::getpgid(connected_process.value_or(process));
-    if (group > 1 && group != ::getpgrp())
-      targets.insert(is_termination ? -group : connected_process.value_or(process));
-  }
-  if (!unconnected_processes.empty()) {
-    const auto is_unconnected = [&](pid_t process, pid_t /*group*/) {
-      while (process > 1 && !unconnected_processes.contains(process)) process = read_parent_process(process);
-      return process > 1;
+  if (is_termination_signal(signal)) {
+    std::set<pid_t> programs;
+    for (const auto& [rank, state] : ranks_) programs.insert(state.program);
+    const auto is_no_helper = [&](pid_t process, pid_t /*group*/) {
+      pid_t ancestor = read_parent_process(process);
+      while (ancestor > 1 && !programs.contains(ancestor)) ancestor = read_parent_process(ancestor);
+      return ancestor <= 1;
     };
-    for (const pid_t group : list_descendant_groups(is_unconnected)) targets.insert(-group);
+    for (const pid_t group : list_descendant_groups(is_no_helper)) ::kill(-group, signal);
+  } else {
+    for (const auto& [process, rank] : ranks_by_process_) {
+      const pid_t program = agent_.get_process(rank).value_or(0);
+      if (program > 1 && ::getpgid(program) != ::getpgrp()) ::kill(program, signal);
+    }
   }
-  for (const pid_t target : targets) ::kill(target, signal);
   ::kill(0, signal);
 }
 

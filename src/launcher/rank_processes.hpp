@@ -53,8 +53,10 @@ class RankProcesses {
   // `process` was started as `rank`, or descends from the one that was.
   [[nodiscard]] bool is_rank_process(int rank, pid_t process) const;
   [[nodiscard]] bool would_sigterm_kill_a_rank() const;
-  // Signals the agent's process group, and the ranks that a wrapper such as timeout(1) has moved to another one. A
-  // termination signal also reaches their groups, and all groups of a rank that has not connected yet.
+  // `process` has connected as `rank`.
+  void record_program(int rank, pid_t process) { ranks_.at(rank).program = process; }
+  // Signals the agent's process group, and the programs that a wrapper such as timeout(1) has moved to another one. A
+  // termination signal reaches all groups except those of a program's own descendants.
   void signal_ranks(int signal) const;
 
  private:
@@ -62,6 +64,7 @@ class RankProcesses {
     pid_t process = 0;
     int restart_count = 0;            // Against --max-restarts.
     int uncounted_restart_count = 0;  // After a takeover or during a drain.
+    pid_t program = 0;                // The process that has connected last.
     int hung_sample_count = 0;
     int exiting_sample_count = 0;
     int idle_sample_count = 0;  // The latest of those in which it has neither used nor waited for a core.

@@ -39,7 +39,11 @@ Supervisor::Supervisor(agent::AgentOptions options, RankCommand command, Launche
 }
 
 agent::AgentOptions Supervisor::add_callbacks(agent::AgentOptions options) {
-  options.is_rank_process = [this](int rank, pid_t process) { return ranks_.is_rank_process(rank, process); };
+  options.is_rank_process = [this](int rank, pid_t process) {
+    const bool is_accepted = ranks_.is_rank_process(rank, process);
+    if (is_accepted) ranks_.record_program(rank, process);
+    return is_accepted;
+  };
   options.report_failure = [this](std::uint64_t identifier, const std::string& message) {
     if (phase_ < Phase::kStopping) job_status_.report_once(identifier, message);
   };

@@ -91,5 +91,15 @@ TEST(KnownIssueRankSession, EndsWithItsAgent) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_process_exited(program)), "has_process_exited");
 }
 
+TEST(LaterProcessGroup, GetsSigtermAfterAnEarlierProgramHasClosedItsCommunicator) {
+  constexpr const char* kScript = R"(trap : TERM; "$0" && timeout 100 sh -c 'trap "echo handled; exit 0" TERM
+      echo started; for index in $(seq 200); do sleep 0.1; done'; exit)";
+  Subprocess job(make_rankscan_command("run -n 1 --", {"sh", "-c", kScript, get_program_path("recovering_rank")}));
+  ASSERT_TRUE(wait_for_matches(job, "started", 1));
+  ::kill(job.get_pid(), SIGTERM);
+  const ProcessResult result = job.wait();
+  EXPECT_THAT(result.standard_output, testing::HasSubstr("handled")) << result;
+}
+
 }  // namespace
 }  // namespace rankscan::test
