@@ -41,6 +41,16 @@ TEST(IdentifierTableTest, ACancellationDoesNotHideATradeInTwoConvertedFiles) {
                         "has the identifier, the values and the date");
 }
 
+// See journal/rebooking-in-a-rolling-conversion.md.
+TEST(KnownIssueRebooking, IsAcceptedIfTheCancellationMatchedSeveralConvertedTrades) {
+  const std::string header = "Exec type,Trade ID,date,symbol,side,quantity,price\n";
+  const std::string two_days = convert_pair(convert_to_binary(header + "Trade,1,2031-03-04,A,buy,10,1\n"),
+                                            header + "Trade,1,2031-03-05,A,buy,10,1\n");
+  const std::string history = convert_pair(two_days, header + "Trade Cancel,1,2031-03-05,A,buy,10,1\n");
+  const auto convert_rebooking = [&] { convert_pair(history, header + "Trade,1,2031-03-05,A,buy,10,2\n"); };
+  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(convert_rebooking()), "the files may overlap");
+}
+
 class ComparisonSpaceTest : public testing::Test {
  protected:
   static constexpr std::size_t kRowCount = 200'000;
