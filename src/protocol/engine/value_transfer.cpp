@@ -46,7 +46,11 @@ namespace rankscan::protocol {
     return;
   }
   if (const InputWriter* writer = run.pending->batch.write_input) {
-    (*writer)({slot, run.value_bytes});
+    // An in-place slot holds an earlier prefix, whose view the writer of Communicator::start_batch may read.
+    const bool may_alias_view = run.cached->is_in_place && !run.is_led();
+    std::byte* input = may_alias_view ? batch_input_.reserve(run.value_bytes) : slot;
+    (*writer)({input, run.value_bytes});
+    if (may_alias_view) copy_vector(slot, input, run.value_bytes);
     return;
   }
   if (run.pending->has_initial_value(rank_)) {

@@ -46,6 +46,7 @@ class ValueTransfer {
   std::array<PendingCall*, kMaxBatchConcurrency> batch_area_holders_{};
   std::array<ExecutionIndex, kMaxBatchConcurrency> batch_area_executions_{};  // The latest execution of each area.
   StagingBuffer initial_operands_;
+  StagingBuffer batch_input_;
 };
 
 }  // namespace rankscan::protocol

@@ -115,6 +115,30 @@ TEST_P(Batches, TheBitsOfARoundingOperatorDependOnNeitherCountNorConcurrency) {
   });
 }
 
+TEST_P(Batches, AWriterDoesNotOverwriteTheViewsOfEarlierResults) {
+  run_job([](Communicator& world) {
+    for (const std::uint64_t count : {8, 1024}) {
+      for (int concurrency = 1; concurrency <= kMaxBatchConcurrency; ++concurrency) {
+        std::vector<Request> requests(concurrency);
+        for (int index = 0; index < concurrency; ++index) {
+          requests[index] = start_checked_batch(world, index, count, concurrency);
+        }
+        std::deque<Provisional> values;
+        for (Request& request : requests) values.push_back(request.wait_provisional());
+        const InputWriter write_input = [&](std::span<std::byte> input) {
+          std::ranges::fill(input, std::byte{0});
+          for (int index = 0; index < concurrency; ++index) {
+            expect_fold(values[index].get_prefix<LinearMap>(), world.rank(), index, count);
+            expect_fold(values[index].get_total<LinearMap>(), kRankCount, index, count);
+          }
+        };
+        requests.push_back(world.start_batch({get_compose_view(), count, concurrency}, write_input));
+        for (Request& request : requests) request.wait().throw_if_failed();
+      }
+    }
+  });
+}
+
 TEST_P(Batches, AnErrorOnOneRankFailsAllRanksAndSkipsLaterWriters) {
   const auto body = [](Communicator& world) {
     const auto check_failure = [&](const Batch& deviating_batch, StatusCode code, const std::string& message_part) {
