@@ -13,19 +13,30 @@ bool may_be_in_different_runs(const RankPrograms& programs) {
          (programs.has_flag(RankPrograms::kAfterSignal) && programs.has_flag(RankPrograms::kAfterSuccess));
 }
 
+std::uint64_t get_process_command_hash(const RankPrograms& programs) {
+  return programs.process_command_hash.value_or(programs.command_hash);
+}
+
+void set_process_command_hash(RankPrograms& programs, std::uint64_t hash) {
+  programs.process_command_hash = hash != programs.command_hash ? std::optional(hash) : std::nullopt;
+}
+
 }  // namespace
 
 void RankPrograms::merge(const RankPrograms& other) {
+  const std::uint64_t process_hash = get_process_command_hash(*this);
   if (index != other.index) index = kUnequal;
   if (command_hash != other.command_hash) command_hash = kUnequal;
   if (input_hash != other.input_hash) input_hash = kUnequal;
   flags |= other.flags;
+  set_process_command_hash(*this, process_hash == get_process_command_hash(other) ? process_hash : kUnequal);
 }
 
 bool RankPrograms::are_mixed() const {
   const bool may_have_left_run = index == kUnequal && has_flag(kAfterUnknownExit) && has_flag(kReconnecting);
+  const bool has_unequal_commands = command_hash == kUnequal && get_process_command_hash(*this) == kUnequal;
   return (may_be_in_different_runs(*this) || may_have_left_run) &&
-         (command_hash == kUnequal || (has_flag(kRepeatedCommand) && input_hash == kUnequal));
+         (has_unequal_commands || (has_flag(kRepeatedCommand) && input_hash == kUnequal));
 }
 
 // If all ranks that are not new have an assumed retry, it may be a second run.
@@ -38,6 +49,7 @@ void ProgramHistory::record_connection(RankProcess process) {
     is_reconnecting_ = is_healthy_;
     return;
   }
+  const std::uint64_t process_command_hash = process.invocation.command_hash;
   if (process_) {
     const std::uint16_t exit_flag = get_exit_flag(process.previous_exit);
     exit_flags_ |= exit_flag;
@@ -53,6 +65,7 @@ void ProgramHistory::record_connection(RankProcess process) {
     }
     if (exit_flag == RankPrograms::kAfterSuccess || process.invocation != process_->invocation) {
       earlier_runs_[process_->invocation.command_hash].insert(process_->invocation.input_hash);
+      if (const auto hash = process_->retry_command_hash) earlier_retry_command_hashes_.insert(*hash);
       ++ended_run_count_;
       has_assumed_retry_ = false;
     } else if (exit_flag == RankPrograms::kAfterUnknownExit) {
@@ -63,6 +76,9 @@ void ProgramHistory::record_connection(RankProcess process) {
     *this = {};
   }
   process_ = process;
+  const bool is_repeated =
+      process.retry_command_hash && earlier_retry_command_hashes_.contains(*process.retry_command_hash);
+  process_command_hash_ = is_repeated ? RankPrograms::kUnequal : process_command_hash;
 }
 
 std::uint16_t ProgramHistory::get_exit_flag(ExitKind kind) const {
@@ -102,6 +118,7 @@ RankPrograms ProgramHistory::get_programs() const {
                         .input_hash = invocation.input_hash,
                         .script_start_hash = process.script.start_hash,
                         .flags = exit_flags_};
+  set_process_command_hash(programs, process_command_hash_);
   if (process.script.is_first_connection) programs.flags |= RankPrograms::kFirstScriptConnection;
   if (process.script.has_other_command) programs.flags |= RankPrograms::kOtherScriptCommand;
   if (has_had_epoch_) {

@@ -40,6 +40,9 @@ struct RankPrograms {
   std::uint64_t input_hash = 0;
   std::uint64_t script_start_hash = 0;
   std::uint16_t flags = 0;  // Those of any of the ranks.
+  // Of the process, if it differs from `command_hash`, which is that of the run's first process. kUnequal if the
+  // command line, apart from --resume, is also that of an earlier run.
+  std::optional<std::uint64_t> process_command_hash = std::nullopt;
 
   void merge(const RankPrograms& other);
   [[nodiscard]] bool has_flag(std::uint16_t flag) const { return (flags & flag) != 0; }
@@ -99,6 +102,8 @@ class ProgramHistory {
 
   std::optional<RankProcess> process_;                             // As of its first connection.
   std::map<std::uint64_t, std::set<std::uint64_t>> earlier_runs_;  // Input hashes by command hash.
+  std::set<std::uint64_t> earlier_retry_command_hashes_;           // Of those runs.
+  std::uint64_t process_command_hash_ = 0;                         // See RankPrograms.
   std::uint64_t ended_run_count_ = 0;                              // Since the latest epoch.
   std::uint16_t exit_flags_ = 0;                                   // Likewise.
   bool has_failed_call_ = false;                                   // Likewise.

@@ -228,6 +228,20 @@ TEST_P(ProgramSequence, AScriptMaySkipAFinishedRunThatLacksTheResumeOption) {
   expect_finished(run_script(GetParam() + " --max-restarts 1", script), 3, 2);
 }
 
+TEST_P(ProgramSequence, ARestartedRankAndTheRetriesMayAllAddTheResumeOption) {
+  const std::string script = R"(run() { "$0" fault=kill victim=1 faults=2 recover=0 "$@"; }
+      [ "$RANKSCAN_RESTART_COUNT" != 0 ] || { "$0" && run; [ "$RANKSCAN_RANK" != 1 ] || kill -9 $$; } >/dev/null
+      run --resume)";
+  expect_finished(run_script(GetParam() + " --max-restarts 1", script), 3, 2);
+}
+
+TEST_P(ProgramSequence, ARestartedRankJoinsNoRetryThatHasTheCommandLineOfAnEarlierRun) {
+  expect_refusal(run_script(GetParam() + " --max-restarts 1", R"(run() { "$0" victim=1 faults=2 recover=0 "$@"; }
+      run --resume || exit
+      set_fault FAULT=kill; run; [ "$RANKSCAN_RANK" != 1 ] || kill -9 $$
+      run --resume)"));
+}
+
 // Bash changes SHLVL and _ when it replaces itself.
 TEST_P(ProgramSequence, BashMayReplaceItselfWithTheRetry) {
   expect_finished(run_script(GetParam(), R"(exec bash -c '"$@" || exec "$@"' bash "$0" fault=kill victim=1)"), 3, 1);
