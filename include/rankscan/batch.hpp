@@ -1,4 +1,4 @@
-// A batch is a deferred exclusive scan with total that copies neither its input nor its result, and that can be in
+// A batch is a deferred exclusive scan with total that avoids copies of its input and its result, and that can be in
 // flight together with other batches. Its vector usually concatenates those of several steps of a loop.
 #pragma once
 
