@@ -40,6 +40,11 @@ Nanoseconds compute_timer_interval(const EpochSettings& settings) {
                     std::max<Nanoseconds>(timeout_ns / kMinIntervalsPerViewChange, 1));
 }
 
+Nanoseconds compute_min_report_wait(const EpochSettings& settings) {
+  return std::min(2 * get_latency(settings), settings.view_change_timeout_ns / 2) +
+         compute_timer_interval(settings) / 2;
+}
+
 // A neighbor gets at most one message for each round trip, and the messages leave a part of the core idle.
 Nanoseconds compute_send_spacing(const EpochSettings& settings, int neighbor_count) {
   const Nanoseconds degree = std::max(neighbor_count, 1);

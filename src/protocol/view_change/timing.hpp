@@ -18,6 +18,10 @@ Nanoseconds compute_timeout_extension(int view_change_count, int neighbor_count)
 // The unit of the view change's timers: two round trips, but from 1/32 to 1/12 of its timeout.
 Nanoseconds compute_timer_interval(const EpochSettings& settings);
 
+// A host that learns of a view change from a message reports after a round trip and its send spacing. The round trip
+// counts as at most half of the timeout, which leaves time for a ballot if the latency is overestimated.
+Nanoseconds compute_min_report_wait(const EpochSettings& settings);
+
 // The mean time between two messages that a host sends in a view change. What arrives meanwhile is merged, so this
 // bounds the host's traffic, however many hosts take part.
 Nanoseconds compute_send_spacing(const EpochSettings& settings, int neighbor_count);

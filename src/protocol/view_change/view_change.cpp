@@ -261,8 +261,8 @@ Nanoseconds ViewChange::get_ballot_time() const {
   if (state.proposal || inherited_proposal_ || report_count_ == epoch_.settings.host_count) return 0;
   // When a partition heals, further reports are only just behind the first quorum.
   if (are_missing_hosts_suspected()) return report_time_ + interval_ns_;
-  return std::max(report_time_ + kStallIntervalCount * interval_ns_,
-                  std::min(kCollectionIntervalCount * interval_ns_, epoch_.settings.view_change_timeout_ns / 3));
+  return std::max({report_time_ + kStallIntervalCount * interval_ns_, compute_min_report_wait(epoch_.settings),
+                   std::min(kCollectionIntervalCount * interval_ns_, epoch_.settings.view_change_timeout_ns / 3)});
 }
 
 // Early enough that the ranks see the agent's kNoQuorum, which names the cause, before their own timers expire.

@@ -104,6 +104,30 @@ TEST(ViewChange, MajorityAgreesOnSlowLinks) {
   }
 }
 
+// The last host has a late rank, so it reports only after a round trip. No ballot would finish within the timeout.
+TEST(ViewChange, AllHostsAgreeOnSlowLinksIfOneFreezesOnAMessage) {
+  for (const int host_count : {3, 5}) {
+    for (const int latency_ms : {150, 170, 200}) {
+      SCOPED_TRACE(testing::Message() << host_count << " hosts, " << latency_ms << " ms");
+      ViewChangeCluster cluster(host_count, 0, 0, latency_ms * kMillisecond);
+      cluster.hop_ns = latency_ms * kMillisecond;
+      for (int host = 0; host < host_count - 1; ++host) cluster.start_host(host);
+      cluster.run_for(cluster.get_view_change_timeout());
+      expect_agreement(cluster, 0, host_count);
+    }
+  }
+}
+
+// The calibration reports at most 125 ms. See journal/late-report-on-slow-links.md.
+TEST(KnownIssueViewChange, AllHostsAgreeOnLinksSlowerThanTheCalibrationLimit) {
+  ViewChangeCluster cluster(3, 0, 0, 125 * kMillisecond);
+  cluster.hop_ns = 200 * kMillisecond;
+  for (const int host : {0, 1}) cluster.start_host(host);
+  cluster.run_for(cluster.get_view_change_timeout());
+  ASSERT_TRUE(cluster.hosts[0].decision_times.contains(ViewChangeCluster::kJob));
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(cluster.get_decision(0).code, StatusCode::kNoQuorum), "kNoQuorum");
+}
+
 TEST(ViewChange, HostsThatGaveUpStillVote) {
   ViewChangeCluster cluster(3);
   cluster.is_link_up = [](int, int) { return false; };
