@@ -16,3 +16,6 @@ none can vote, and which none knows to have ended.
 **Test.** `KnownIssueTakeover.HostsThatJoinTwoFirstMembershipsInTurnNeedNoOperator`. It depends on the seed: a change to the protocol's
 messages can alter the scenario without fixing the bug, and the test then needs another seed.
 The repeated calibration did so. Seed 11873687 has the same two memberships and the same error.
+
+**Before that change.** An independent tester's sweep of f9e72a1 found a returned host that never became a voter in seed 14031338, and
+[five blocked starts](wait-for-a-job-that-started-without-a-host.md). Whether that seed has two first memberships was not checked.

@@ -7,6 +7,7 @@ and several rendezvous addresses. It was not tried on real processes.
 keep exiting with "hosts ... of an earlier job, which may still be running", although no state was lost. In the same sweep, seed 23890700 violated
 "every returned host becomes a voter".
 
-**Cause.** Not traced, and no fix was tried. The sweep did not run before the [calibration changed](outage-during-calibration.md), which alters what a seed does.
+**Cause.** Not traced, and no fix was tried. Both symptoms precede the [change of the calibration](outage-during-calibration.md), which alters what a seed does.
+An independent tester's sweep of f9e72a1 found the blocked start in seeds 10031771, 11676567, 27662220, 30510257 and 30776872, and the missing voter in 14031338.
 
 **Test.** `KnownIssueTakeover.AnEarlierJobThatStartedWithoutAHostNeedsNoOperator`. It depends on the seed.

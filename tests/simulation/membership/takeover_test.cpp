@@ -86,6 +86,11 @@ TEST(KnownIssueTakeover, AnEarlierJobThatStartedWithoutAHostNeedsNoOperator) {
                           "hosts that have kept their state need no operator");
 }
 
+// See journal/second-job-after-a-majority-lost-its-state.md.
+TEST(KnownIssueTakeover, HostsThatHaveLostTheirStateStartNoSecondJob) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(run_fault_scenario(20613560)), "a second job beside one with witnesses");
+}
+
 TEST(Takeover, RanksMoveToTheirBackupsWhicheverHostIsLost) {
   constexpr int kHostCount = 7;
   for (int victim = 0; victim < kHostCount; ++victim) {

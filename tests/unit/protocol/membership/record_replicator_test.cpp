@@ -1,6 +1,7 @@
 #include "protocol/membership/record_replicator.hpp"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <deque>
 #include <numeric>
@@ -217,6 +218,23 @@ TEST_F(RecordReplication, AnIdleVoterDeliversAHandoverToAHostWithRanks) {
   exchange_messages([](int sender, int /*receiver*/) { return sender == 0; });
   EXPECT_FALSE(get_agent(2).has_undelivered_records());
   EXPECT_THAT(stored_values[1], ElementsAre(7));
+}
+
+using KnownIssueRecordHandover = RecordReplication;
+
+// Only the links of host 0 work. See journal/handover-needs-direct-links.md.
+TEST_F(KnownIssueRecordHandover, ReachesAMajorityThroughAnotherHost) {
+  for (const int host : {3, 4}) membership.hosts.push_back(make_peer(host));
+  for (const int host : {0, 1, 2, 3, 4}) start_agent(host);
+  for (const int host : {0, 1, 2, 3, 4}) {
+    accept_proposal(host);
+    hand_over_value(host, 7);
+  }
+  exchange_messages([](int sender, int receiver) { return sender != 0 && receiver != 0; });
+  ASSERT_TRUE(get_origin().is_handed_over());
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(get_agent(1).is_handed_over()), "is_handed_over");
+  exchange_messages();
+  EXPECT_TRUE(get_agent(1).is_handed_over());
 }
 
 }  // namespace
