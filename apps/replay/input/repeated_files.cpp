@@ -64,7 +64,6 @@ void RepeatedFileChecker::add_details(const RowTime& time, std::uint64_t id_hash
 
 void RepeatedFileChecker::finish_file(const std::string& name, std::uint64_t total_skipped_count) {
   FileSignature file = std::exchange(current_file_, {});
-  least_id_hash_ = select_least_hash(least_id_hash_, file.least_id_hash);
   const std::uint64_t skipped_count = total_skipped_count - std::exchange(total_skipped_count_, total_skipped_count);
   std::vector<FileSignature> signatures = std::exchange(parts_, {});
   for (FileSignature& part : signatures) {

@@ -52,8 +52,6 @@ class RepeatedFileChecker {
   // The signatures of the files from which the current one was converted.
   void add_parts(std::vector<FileSignature> parts) { parts_ = std::move(parts); }
   [[nodiscard]] std::vector<FileSignature> list_signatures() const;
-  // Of all finished files, or 0.
-  [[nodiscard]] std::uint64_t get_least_id_hash() const noexcept { return least_id_hash_; }
 
  private:
   void check_signature(const FileSignature& file) const;
@@ -65,7 +63,6 @@ class RepeatedFileChecker {
   std::vector<std::uint64_t> book_hashes_;  // Of the names, since another input numbers the books differently.
   std::vector<FileSignature> parts_;
   std::uint64_t total_skipped_count_ = 0;
-  std::uint64_t least_id_hash_ = 0;
   FileSignature current_file_;
   std::unordered_multimap<std::uint64_t, FileSignature> earlier_files_;  // By event_hash.
 };

@@ -26,15 +26,13 @@ struct RowTable {
   InstrumentTable instruments;
   std::vector<SourceConventions> amount_conventions;
   std::vector<RepeatedFileChecker::FileSignature> file_signatures;  // Empty for the conversion of one CSV file.
-  std::uint64_t least_id_hash = 0;                                  // For the signature of the whole input.
   std::vector<std::array<std::int32_t, 2>> range_nanoseconds;  // By book: of the first and last time of its TimeRange.
 
   static auto get_fields(auto& self) {
     return std::tuple_cat(std::tie(self.amounts, self.book_events, self.owners, self.identifiers),
                           std::tuple(mark_added_in<6>(self.identifier_index), mark_added_in<6>(self.list_digests),
                                      mark_added_in<6>(self.instruments), mark_added_in<6>(self.amount_conventions),
-                                     mark_added_in<6>(self.file_signatures), mark_added_in<6>(self.least_id_hash),
-                                     mark_added_in<6>(self.range_nanoseconds)));
+                                     mark_added_in<6>(self.file_signatures), mark_added_in<6>(self.range_nanoseconds)));
   }
 };
 

@@ -52,7 +52,8 @@ std::vector<IdentifierSample::Entry> IdentifierSample::take_entries(const Identi
   }
   table.visit_rows([&](const IdentifiedRow& row) {
     const IdentifierTable::CsvFile& file = table.get_files()[row.csv_file_index];
-    if (row.state == IdentifiedRow::State::kLive || row.state == IdentifiedRow::State::kCancelled) {
+    if (row.state == IdentifiedRow::State::kLive || row.state == IdentifiedRow::State::kCancelled ||
+        row.state == IdentifiedRow::State::kStoredAsCancelled) {
       add_entry({hash_row(row, file.has_both_id_columns), row.book, file.input_index, row.line});
     }
   });

@@ -186,7 +186,7 @@ BlockList IdentifierTable::get_blocks() const {
     }
     rows.push_back(row);
     if (row.state == kCancelledAfterConversion) {
-      rows.back().state = match_counts.at(hash_trade(row.get_event(), row.id.value)) == 1 ? kCancelled : kLive;
+      rows.back().state = match_counts.at(hash_trade(row.get_event(), row.id.value)) == 1 ? kStoredAsCancelled : kLive;
     }
   });
   blocks.append_block(encode_fields(rows));

@@ -32,7 +32,8 @@ struct IdentifiedRow {
     kLive,
     kCancelled,
     kUnlinkedCancellation,      // No recent row had its identifier, so it has removed an equal trade.
-    kCancelledAfterConversion,  // By such a row. It is stored as kCancelled or kLive.
+    kCancelledAfterConversion,  // By such a row. It is stored as kStoredAsCancelled or kLive.
+    kStoredAsCancelled,         // It may be booked again only with other values or another time.
   };
 
   IdHash id;

@@ -101,7 +101,8 @@ bool may_be_same_trade(const Reading& earlier, const Reading& later, KeyKind key
   // One cancellation marks all converted copies of a trade, but removes only one.
   const bool share_cancellation = earlier.row->state == State::kCancelledAfterConversion &&
                                   later.row->state == earlier.row->state && have_same_values(*earlier.row, *later.row);
-  if ((earlier.row->state != State::kLive && !share_cancellation) ||
+  const bool refuses_only_copy = earlier.row->state == State::kStoredAsCancelled;
+  if ((earlier.row->state != State::kLive && !share_cancellation && !refuses_only_copy) ||
       (key_kind == KeyKind::kRoundedIdAndValues && earlier.row->lost_digit_count == later.row->lost_digit_count)) {
     return false;
   }
@@ -116,7 +117,7 @@ bool may_be_same_trade(const Reading& earlier, const Reading& later, KeyKind key
   if (earlier.row->id.case_mask != later.row->id.case_mask && earlier.file->letter_cases == later.file->letter_cases) {
     return is_copy && earlier.time.scale != RowTime::Scale::kNone && later.time.scale != RowTime::Scale::kNone;
   }
-  if (is_copy || key_kind != KeyKind::kId) {
+  if (is_copy || refuses_only_copy || key_kind != KeyKind::kId) {
     return is_copy;
   }
   // An exchange may number its trades anew each day. Two files write their dates alike, unless they cannot.

@@ -61,6 +61,13 @@ inline std::string convert_to_binary(const std::string& text, const CsvOptions& 
   return read_contents(File::open_for_reading(prepared.get_path()));
 }
 
+inline std::string convert_pair(const std::string& first, const std::string& second) {
+  const File history = make_temporary_file(first);
+  const File day = make_temporary_file(second);
+  const PreparedTradeFile prepared({{history.get_descriptor_path(), day.get_descriptor_path()}, {}});
+  return read_contents(File::open_for_reading(prepared.get_path()));
+}
+
 // Returns a binary file of equal trades with the identifiers from `first_id` to `last_id`.
 inline std::string convert_numbered_trades(int first_id, int last_id) {
   std::string text = "Trade ID,date,symbol,side,quantity,price\n";

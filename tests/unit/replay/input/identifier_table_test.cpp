@@ -12,13 +12,6 @@
 namespace rankscan::replay {
 namespace {
 
-std::string convert_pair(const std::string& first, const std::string& second) {
-  const File history = make_temporary_file(first);
-  const File day = make_temporary_file(second);
-  const PreparedTradeFile prepared({{history.get_descriptor_path(), day.get_descriptor_path()}, {}});
-  return read_contents(File::open_for_reading(prepared.get_path()));
-}
-
 TEST(IdentifierTableTest, ARollingConversionStoresTheCancellationOfAConvertedTrade) {
   const std::string header = "Exec type,Trade ID,date,symbol,side,quantity,price\n";
   const std::string first = header + "Trade,1,2031-03-04,A,buy,10,1\n";
@@ -42,6 +35,23 @@ TEST(IdentifierTableTest, ACancellationDoesNotHideATradeInTwoConvertedFiles) {
 }
 
 // See journal/rebooking-in-a-rolling-conversion.md.
+TEST(IdentifierTableTest, AnExportOfAConvertedFileWithAnotherIdentifierColumnIsRefused) {
+  const std::string first = convert_to_binary("Exec ID,date,symbol,side,quantity,price\nE1,2031-03-04,A,buy,5,1\n");
+  const std::string second = "Trade ID,date,symbol,side,quantity,price\nT1,2031-03-04,A,buy,5,1\n";
+  expect_sequence_error({first, second}, "has the same events as");
+  expect_sequence_error({first, second}, "has the same events as", {.duplicate_policy = DuplicatePolicy::kSkip});
+  expect_sequence_error({first, convert_to_binary(second)}, "has the same events as");
+}
+
+TEST(IdentifierTableTest, AStaleExportDoesNotRestoreATradeThatARollingConversionCancelled) {
+  const std::string header = "Exec type,Trade ID,date,symbol,side,quantity,price\n";
+  const std::string trade = header + "Trade,1,2031-03-04 10:00:01,A,buy,5,1\n";
+  const std::string history = convert_pair(convert_to_binary(trade + "Trade,2,2031-03-04 10:00:02,B,buy,7,1\n"),
+                                           header + "Trade Cancel,1,2031-03-04 11:00:00,A,buy,5,1\n");
+  expect_sequence_error({history, trade}, "the files may overlap");
+  EXPECT_EQ(convert_texts({history, header + "Trade,1,2031-03-04 12:00:01,A,buy,5,1\n"}).events.size(), 2U);
+}
+
 TEST(KnownIssueRebooking, IsAcceptedIfTheCancellationMatchedSeveralConvertedTrades) {
   const std::string header = "Exec type,Trade ID,date,symbol,side,quantity,price\n";
   const std::string two_days = convert_pair(convert_to_binary(header + "Trade,1,2031-03-04,A,buy,10,1\n"),
