@@ -41,3 +41,10 @@ The same tester found that `2 for 1 share split for holders of record on May 2` 
 
 `10 shares of Old Dominion for 1 share` stays refused. It differs from the reverse split `10 shares of Old Acme for 1 share` only in which companies exist.
 `2 given for 3` passes as a split of 2, since it has the form of `Ratio 2 applied for 3 shares`. `KnownIssueInputTest` shows both.
+
+## Still open
+
+An independent model tester of trade files found these. No fix was attempted for lack of time, and `KnownIssueInputTest` shows both.
+
+- `Exchange: 50 shares received for 500 shares` and `10:1 split, 5 new shares for 50 existing` pass as splits of 10, as in f9e72a1.
+- `Received 300 shares for 4.0 for 1.0 split` is refused as a split of 4, because `states_plain_ratio` compares text. So are the forms `4 : 1` and `4 for one`. f9e72a1 accepted them.
