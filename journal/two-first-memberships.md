@@ -19,3 +19,7 @@ The repeated calibration did so. Seed 11873687 has the same two memberships and 
 
 **Before that change.** An independent tester's sweep of f9e72a1 found a returned host that never became a voter in seed 14031338, and
 [five blocked starts](wait-for-a-job-that-started-without-a-host.md). Whether that seed has two first memberships was not checked.
+
+## Violations that were not traced
+An independent model tester's sweeps of about 24,000 seeds reported five more. At f9e72a1, seeds 1608015, 7100461 and 28817463 needed an operator although the hosts had kept their state, and seed 10245228 failed a job
+before its recover timeout. Seed 3811297 failed at 92bbb0b. A seed reproduces only at its commit, and none of these has a test.
