@@ -101,5 +101,18 @@ TEST(LaterProcessGroup, GetsSigtermAfterAnEarlierProgramHasClosedItsCommunicator
   EXPECT_THAT(result.standard_output, testing::HasSubstr("handled")) << result;
 }
 
+// See journal/program-outlives-its-script.md.
+TEST(KnownIssueOrphanedProgram, IsKilledBeforeTheLauncherExits) {
+  constexpr const char* kScript =
+      R"(timeout 100 sh -c 'trap "" TERM; echo "program=$$ started"; exec sleep 100'; exit)";
+  Subprocess job(make_rankscan_command("run -n 1 --", {"sh", "-c", kScript}));
+  ASSERT_TRUE(wait_for_matches(job, "started", 1));
+  ::kill(job.get_pid(), SIGTERM);
+  const pid_t program = std::stoi(find_matches(job.wait().standard_output, R"(program=(\d+))").at(0));
+  const bool has_exited = has_process_exited(program);
+  if (!has_exited) ::kill(program, SIGKILL);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_exited), "has_exited");
+}
+
 }  // namespace
 }  // namespace rankscan::test
