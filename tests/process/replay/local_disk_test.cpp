@@ -358,6 +358,7 @@ TEST_F(LocalDisks, HostsTakeOverRanksAfterATransientReadError) {
   for (int host = 0; host < kHostCount; ++host) ASSERT_TRUE(wait_for_message(host, "trades.bin: Input/output error"));
   // The first checkpoint may have begun before the recovery.
   for (int index = 0; index < 2; ++index) wait_for_next_checkpoint(get_output_path(0));
+  signal_process_tree(*hosts[kFaultyHost], SIGSTOP);  // A rank that outlived its wrapper would get ENOSYS.
   signal_process_tree(*hosts[kFaultyHost], SIGKILL);
   EXPECT_TRUE(wait_for_message(0, "takeover: ")) << hosts[0]->read_standard_error();
 }
