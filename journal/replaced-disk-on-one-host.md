@@ -37,4 +37,4 @@ A longer wait would instead let a hung rank block a job that is declared complet
 
 **Open.** Under another launcher, only the rank with the disk exits with 1 (`KnownIssueReplacedDisk.*`). Each rank there exits by itself, and no outcome is agreed. To fail the others, each would have to wait at
 its exit for the check of the last rank, which blocks programs whose ranks end at different times. No protocol closes the window entirely, because a disk can be replaced after another host has exited.
-`mpiexec`, `srun` and `torchrun` fail the job for that one status. A rank with its own mounts that outlasts the wait also still fails alone; it would need a thread of its own for the check, which was not built.
+`mpiexec`, `srun` and `torchrun` fail the job for that one status. A rank with its own mounts that outlasts the wait also still fails alone; it would need a thread of its own for the check, which was not built (`KnownIssueReplacedDisk.FailsAllHostsIfALateRankHasMountsOfItsOwn`).

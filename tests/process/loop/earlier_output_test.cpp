@@ -244,6 +244,18 @@ class ReplacedDisk : public EarlierOutput {
         body);
   }
 
+  // Rank 2 exits after host 0, whose rank declares the job complete. The command `wrapper` starts each rank.
+  void run_with_late_rank(const std::string& wrapper) {
+    run_separate_hosts(R"("$rankscan" run -n 3 --nodes 3 --node-rank $host --rendezvous $RANKSCAN_RENDEZVOUS )"
+                       R"(--key-file "$0/job.key" --state-directory "$0/state" --timeout 3s -- )" +
+                           wrapper,
+                       [&](Communicator& job) {
+                         if (job.rank() == 0) job.declare_job_complete();
+                         if (job.rank() != 2) return;
+                         EXPECT_TRUE(wait_until([&] { return exists(directory / "exit_status0"); }));
+                       });
+  }
+
   void expect_replaced_disk_message() const {
     EXPECT_THAT(read_file(directory / "errors2"), testing::HasSubstr("was unmounted or replaced"));
   }
@@ -487,14 +499,13 @@ TEST_F(KnownIssueReplacedDisk, FailsAllHostsUnderAnotherLauncher) {
   expect_loss_on_host_two_only();
 }
 
+TEST_F(KnownIssueReplacedDisk, FailsAllHostsIfALateRankHasMountsOfItsOwn) {
+  run_with_late_rank("unshare --mount");
+  expect_loss_on_host_two_only();
+}
+
 TEST_F(ReplacedDisk, FailsAllHostsIfItsRankOutlastsTheWaitAfterADeclaration) {
-  run_separate_hosts(R"("$rankscan" run -n 3 --nodes 3 --node-rank $host --rendezvous $RANKSCAN_RENDEZVOUS )"
-                     R"(--key-file "$0/job.key" --state-directory "$0/state" --timeout 3s --)",
-                     [&](Communicator& job) {
-                       if (job.rank() == 0) job.declare_job_complete();
-                       if (job.rank() != 2) return;
-                       EXPECT_TRUE(wait_until([&] { return exists(directory / "exit_status0"); }));
-                     });
+  run_with_late_rank("");
   expect_loss_on_hosts({"0", "1", "2"});
   expect_replaced_disk_message();
 }
