@@ -6,16 +6,37 @@
 
 **Cause.** The loop keeps a deep copy, because the next call may overwrite the value. Its guard compared the copy's fields, whereas the dictionary compares identities.
 
-**Fix.** If the copy has such objects, the loop keeps the originals too. `fold` and `apply` get each original that still equals its copy.
+**Fix.** If the copy has such objects, the loop keeps the originals too, and gives them to `fold` and `apply`. If they have been overwritten, it calls `get_parameters` again with the same arguments.
 
 **Rejected.** Refusing these classes would break valid programs, since `eq=False` is usual for a dataclass of arrays. Sharing frozen ones misses the others, and a frozen one's array can still be overwritten.
 
 **Cost.** For such parameters only, one more comparison before each `fold` and `apply`, and the memory of the originals.
 
-**Limit.** An independent model tester of this fix used two constants with equal fields. The loop takes them for equal, so `fold` can get the other one. That breaks the manual's rule to treat equal parameters alike, which now
-names this case. A lookup with `[]` used to raise `KeyError` for the copy, and now gives a wrong result. Comparing identities would make every new instance a misprediction, and fail valid programs.
-
 **Test.** `check_identity_parameters` in `rank_program.py`.
+
+## Two constants with equal fields
+
+**Found by** an independent model tester of the first fix.
+
+**Symptom.** The loop took two such constants for equal, so `fold` got the other one. A lookup with `[]` had raised `KeyError` for the copy, and now gave a wrong result.
+
+**Fix.** The loop calls `get_parameters` twice. An object that both calls return is a constant, and is compared by identity as well. A new one cannot be in a table of the program, so its fields suffice.
+If two values differ only in their constants, both calls are repeated for each value, because a cache may have replaced an entry.
+
+| Option, none of them built | Why not |
+|---|---|
+| Compare all identities | Every new instance would be a misprediction, and fail the check before `apply` |
+| Reference counts or weak references | They depend on what `fold` and `apply` retain, so ranks could disagree |
+| Refuse two constants with equal fields | A table of terms for each step has them |
+
+**Wrong guess.** I kept the first fix's test of whether an original is intact. It missed a reused list that holds the other constant, and an overwritten object behind a hand-written `__eq__`.
+
+**Measurement.** 600 generated loops on 4 ranks used constants, new instances, caches, and overwritten objects, in eight kinds of container. 115 were wrong before, and none is wrong or fails now.
+
+**Cost.** With new instances, a step of an otherwise empty loop took 180 to 274 µs instead of 89 to 136 µs, in three alternating runs on a busy machine; with constants, 104 to 121 instead of 87 to 121 µs.
+Each such value keeps a copy of its carry. A cache whose key is finer than the fields now causes mispredictions.
+
+**Tests.** `check_constants_with_equal_fields` and `check_overwritten_object_behind_own_equality`. `check_new_and_cached_identity_parameters` guards the valid programs.
 
 ## Dictionaries in another order
 The same tester built a dictionary from a set, so its order differed between ranks, and the loop failed with `MismatchError`. Ignoring the order would give a wrong result to a `fold` that iterates over the dictionary.

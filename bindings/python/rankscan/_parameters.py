@@ -82,6 +82,8 @@ class _Comparison:
 
     def are_equal(self, first: Any, second: Any) -> bool:
         if first is second:
+            if hasattr(first, "__dataclass_fields__"):  # Its __deepcopy__ may return the object itself.
+                self._visited_pairs[id(first), id(second)] = (first, second)
             return True
         if type(first) is not type(second) or isinstance(first, type):
             return False
@@ -158,3 +160,15 @@ def are_equal(first: Any, second: Any, is_derived_attribute: bool = False) -> bo
     that it compares by content, all attributes must be equal too, and a hand-written __eq__ must agree.
     """
     return _Comparison(is_derived_attribute).are_equal(first, second)
+
+
+def is_compared_by_identity(value: Any) -> bool:
+    return type(value).__eq__ is object.__eq__
+
+
+def match_identity_objects(first: Any, second: Any) -> list[tuple[Any, Any]] | None:
+    """Returns None unless are_equal, and otherwise the corresponding objects that == would compare by identity."""
+    comparison = _Comparison()
+    if not comparison.are_equal(first, second):
+        return None
+    return [pair for pair in comparison._visited_pairs.values() if is_compared_by_identity(pair[0])]

@@ -102,8 +102,9 @@ StepProgram::Parameters ArrayProgram::compute_parameters(std::uint64_t step, std
     if (candidate != nullptr && are_values_equal(get_object(candidate.get()), value)) return candidate;
     // The function may return an object that its next call overwrites.
     py::object copy = call_python(copy_parameters_, value);
-    if (!are_values_equal(copy, value)) {
-      throw_invalid_argument("the result {!r} differs from its own copy; use a dataclass, or define __eq__", value);
+    if (is_identity_copy(copy)) {
+      call_python(copy.attr("find_constants"), get_parameters_, py::int_(step), copy_vector(carry));
+      if (candidate != nullptr && are_values_equal(get_object(candidate.get()), copy)) return candidate;
     }
     return {copy.release().ptr(), &release_object};
   });
@@ -195,17 +196,16 @@ std::string ArrayProgram::record_exception(std::uint64_t step, const py::error_a
 }
 
 bool ArrayProgram::are_values_equal(py::handle first, py::handle second) const {
-  return first.is(second) || call_python(are_equal_, get_copied_value(first), get_copied_value(second)).cast<bool>();
+  return first.is(second) || call_python(are_equal_, first, second).cast<bool>();
 }
 
-py::object ArrayProgram::get_copied_value(py::handle object) const {
-  if (py::type::handle_of(object).is(identity_copy_type_)) return object.attr("value");
-  return py::reinterpret_borrow<py::object>(object);
+bool ArrayProgram::is_identity_copy(py::handle object) const {
+  return py::type::handle_of(object).is(identity_copy_type_);
 }
 
 py::object ArrayProgram::restore_parameters(const void* parameters) const {
   const py::handle object = get_object(parameters);
-  if (py::type::handle_of(object).is(identity_copy_type_)) return call_python(object.attr("restore_identities"));
+  if (is_identity_copy(object)) return call_python(object.attr("restore_identities"));
   return py::reinterpret_borrow<py::object>(object);
 }
 

@@ -91,8 +91,8 @@ class ArrayProgram final : public StepProgram {
   };
 
   static py::handle get_object(const void* parameters) { return static_cast<PyObject*>(const_cast<void*>(parameters)); }
-  // The object may be an IdentityCopy. These return the value to compare, and the one for fold and apply.
-  py::object get_copied_value(py::handle object) const;
+  [[nodiscard]] bool is_identity_copy(py::handle object) const;
+  // Returns the value for fold and apply, also of an IdentityCopy.
   py::object restore_parameters(const void* parameters) const;
   static void check_not_interrupted();
 
@@ -115,7 +115,7 @@ class ArrayProgram final : public StepProgram {
   py::object fold_;
   py::object apply_;
   bool is_in_place_;
-  py::object are_equal_ = py::module_::import("rankscan._parameters").attr("are_equal");
+  py::object are_equal_ = py::module_::import("rankscan._parameter_copy").attr("are_parameters_equal");
   py::object copy_parameters_ = py::module_::import("rankscan._parameter_copy").attr("copy_parameters");
   py::object identity_copy_type_ = py::module_::import("rankscan._parameter_copy").attr("IdentityCopy");
   py::object output_object_ = py::cast(BufferedStepOutput());

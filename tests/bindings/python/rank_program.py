@@ -3,6 +3,7 @@
 import contextlib
 import dataclasses
 import functools
+import itertools
 import mmap
 import os
 import signal
@@ -333,6 +334,75 @@ def check_identity_parameters(world):
             [0], get_parameters, lambda step, tiers, values: values + compute_amount(tiers),
             lambda step, tiers, state, output: output.add_to_digest(compute_amount(tiers)))
         assert result.carry[0] == result.digest == (50 * 1000 + sum(range(100))) * world.size
+
+
+def run_tier_loop(world, select_tier, get_amount, **options):
+    """Compares a loop with its sequential program. The parameters are select_tier(level), and the carry sets level."""
+    def get_tier(step, carry):
+        return select_tier(int(carry[0]) // (20 * world.size) % 3)
+
+    result = rankscan.StepLoop(world, rankscan.SUM, 200, window=16, **options).run(
+        [0, 0], get_tier, lambda step, tier, values: [1, get_amount(tier)],
+        lambda step, tier, state, output: output.add_to_digest(get_amount(tier)))
+    expected = sum(get_amount(get_tier(step, [step * world.size])) for step in range(200)) * world.size
+    assert result.carry[1] == result.digest == expected
+    return result.statistics
+
+
+@dataclasses.dataclass(eq=False)
+class FeeTier:
+    fee: int
+
+
+def check_constants_with_equal_fields(world):
+    class SharedTier(FeeTier):
+        def __deepcopy__(self, memo):
+            return self
+
+    for tier_type, is_uniform in itertools.product((FeeTier, SharedTier), (False, True)):
+        tiers = [tier_type(1) for _ in range(3)]
+        rebates = dict(zip(tiers, (10, 200, 3000)))
+        reused_list = [None]
+
+        def overwrite_list(level):
+            reused_list[0] = tiers[level]
+            return reused_list
+
+        def overwrite_fee(level):
+            tiers[0].fee = level
+            return tiers[0]
+
+        cases = [(tiers.__getitem__, rebates.__getitem__), (overwrite_list, lambda items: rebates[items[0]]),
+                 (lambda level: tiers[1] if level == 1 else tier_type(1), lambda tier: rebates.get(tier, 0)),
+                 (lambda level: [tiers[0], tiers[1], tiers[level % 2], tier_type(1)], lambda items: rebates[items[2]]),
+                 (lambda level: {tiers[level]: 0}, lambda table: sum(map(rebates.__getitem__, table)))]
+        if tier_type is FeeTier:
+            cases.append((overwrite_fee, lambda tier: rebates.get(tier, 0) + tier.fee))
+        for select_tier, get_amount in cases:
+            run_tier_loop(world, select_tier, get_amount, has_uniform_parameters=is_uniform)
+
+
+def check_new_and_cached_identity_parameters(world):
+    for cache_size in (0, 1, 2, None):
+        select_tier = functools.lru_cache(cache_size)(FeeTier)
+        assert run_tier_loop(world, select_tier, lambda tier: tier.fee)["parameter_change_count"] == 9
+        run_tier_loop(world, functools.lru_cache(cache_size)(lambda level: FeeTier(1)), lambda tier: tier.fee)
+
+
+def check_overwritten_object_behind_own_equality(world):
+    tier = FeeTier(0)
+
+    class Terms:
+        def __init__(self, level):
+            self.level, self.tier = level, tier
+            tier.fee = level
+
+        def __eq__(self, other):
+            return self.level == other.level
+
+    result = rankscan.StepLoop(world, rankscan.SUM, 100, window=16).run(
+        [0], lambda step, carry: Terms(step), lambda step, terms, values: [terms.tier.fee], lambda *arguments: None)
+    assert result.carry[0] == sum(range(100)) * world.size
 
 
 def check_exception_with_surrogate(world):
