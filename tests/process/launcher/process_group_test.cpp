@@ -78,17 +78,16 @@ TEST_F(RankProcessGroup, IsSuspendedWithTheLauncher) {
 
 // See journal/rank-in-another-process-group.md.
 TEST(KnownIssueRankSession, EndsWithItsAgent) {
-  const TemporaryDirectory directory;  // Its removal ends the programs.
-  const std::string script = R"(setsid sh -c 'echo "host=$RANKSCAN_HOST program=$$ agent=$1 started"
-      while [ -d "$0" ]; do sleep 0.1; done' "$0" $PPID; exit)";
-  Subprocess job(make_rankscan_command("run -n 2 --virtual-nodes 2 --max-restarts 1 --",
-                                       {"sh", "-c", script, directory.get_path()}));
-  ASSERT_TRUE(wait_for_matches(job, "started", 2));
-  const std::string output = job.read_standard_output();
-  const pid_t program = std::stoi(find_matches(output, R"(host=1 program=(\d+))").at(0));
-  ::kill(std::stoi(find_matches(output, R"(host=1 program=\d+ agent=(\d+))").at(0)), SIGKILL);
-  ASSERT_TRUE(wait_for_matches(job, "started", 3));
+  constexpr const char* kScript = R"(echo script=$$ parent=$PPID; setsid "$0" recoveries=100; exit)";
+  Subprocess job(make_rankscan_command("run -n 1 --max-restarts 1 --",
+                                       {"sh", "-c", kScript, get_program_path("recovering_rank")}));
+  ASSERT_TRUE(wait_for_matches(job, "connected", 1));
+  const pid_t program = std::stoi(find_matches(job.read_standard_output(), R"(pid=(\d+))").at(0));
+  ::kill(std::stoi(find_matches(job.read_standard_output(), R"(parent=(\d+))").at(0)), SIGKILL);
+  ASSERT_TRUE(wait_for_matches(job, "connected", 2));
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_process_exited(program)), "has_process_exited");
+  for (const std::string& process : find_matches(job.read_standard_output(), R"(pid=(\d+))"))
+    ::kill(std::stoi(process), SIGKILL);
 }
 
 TEST(LaterProcessGroup, GetsSigtermAfterAnEarlierProgramHasClosedItsCommunicator) {
