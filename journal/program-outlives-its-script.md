@@ -1,11 +1,18 @@
-# A program under timeout(1) outlives its script and the launcher (open)
+# A program under timeout(1) outlived its script and the launcher
 
 **Found by** an independent model tester, during a recorded check.
 
 **Symptom.** A rank was `bash -c 'timeout 99 program && true'`, and the program handled SIGTERM and continued. The launcher exited within 0.5 s, and the program kept running. Earlier releases do the same.
 
-**Cause.** The signal ends the script, so the agent has no ranks left and exits before its SIGKILL is due. The launcher kills [other process groups](rank-in-another-process-group.md) only after an agent has failed.
+**Cause.** The signal ends the script, so the agent had no ranks left and exited before its SIGKILL was due. The launcher kills [other process groups](rank-in-another-process-group.md) only after an agent has failed.
 
-**Not fixed,** and no fix was tried. The agent should wait for each rank's last connected process too.
+**Fix.** Before it exits, the agent waits until its SIGKILL is due for the programs of the ranks that have not succeeded, and for the other groups that it has signalled. It then kills them. If no signal was sent,
+as when a killed script has failed the job, it kills those programs at once. The wait follows the agreement on the outcome, so no other host waits for it. The agent first closes its ranks' sockets, because a
+program in `recover()` would otherwise wait for an agent that waits for it.
 
-**Test.** `KnownIssueOrphanedProgram.IsKilledBeforeTheLauncherExits`.
+**Rejected, without being built.** Waiting only for the connected process misses a program that has not reached `connect()`, as in the test. Killing all groups at the agent's exit would cut short a program that
+is saving its state, and [a program's helper](signal-to-a-ranks-helper.md).
+
+**Cost.** Such a program now delays its launcher's exit for up to `--grace-period`, as it does without a script.
+
+**Tests.** `OrphanedProgram.*`, `RankSession.IsKilledAfterTheGracePeriodIfItOutlivesItsScript` and `RankSession.EndsWhenItsScriptFailsTheJob`.

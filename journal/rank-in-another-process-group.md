@@ -8,14 +8,34 @@ a killed launcher, and got no SIGTERM in a stop.
 **Cause.** `timeout` creates a process group. Only the agent's group was signalled, and the parent-death signal kills only the wrapper.
 
 **Fix.** Before it replaces an agent, the launcher kills the other groups of its session that descend from it and have that host's environment. A list of the started ranks' own groups would miss `timeout` within a script.
-A process that has called `setsid` is left alone, since it may be a daemon.
 
 An agent sends each of its own signals to its descendants' groups too. `timeout` forwards some signals, so a program can get one twice.
 
 On SIGTSTP, the launcher suspends those groups after the agents', and resumes them with itself.
 
-**Open.** A program in a new session outlives its agent, and a stop does not resume a stopped process of another group.
-
 **Cost.** One pass over `/proc` after an agent has failed, and for each signal to the ranks.
 
-**Tests.** `RankProcessGroup.*`. `KnownIssueRankSession.EndsWithItsAgent` shows the new session.
+**Tests.** `RankProcessGroup.*`.
+
+## A new session
+
+That fix left every process alone that had called `setsid`, since it may be a daemon. So a program under `setsid` still ran beside its successor. With 4 ranks on 2 hosts, a killed agent left 2 programs
+running, and a killed launcher 4. Under `exec setsid`, a stop sent no SIGTERM, and took the whole `--grace-period`.
+
+**Fix.** What distinguishes a program from a daemon is that it connects. Before its first reply, the agent records that process and its start time in the memory that it shares with the launcher. Each
+signal then covers the program's session like the launcher's own, so a script inside that session ends too. No process can join an existing session, so this reaches nothing foreign. The agent also kills the
+program before it restarts the rank. Both numbers are now 0, also under `setsid -fw` and in a PID namespace.
+
+**Rejected, without being built.**
+
+- A pidfd for each program dies with the agent, which is when the launcher needs it. The start time needs no descriptor and no recent kernel.
+- Walking up from the program and killing each ancestor's group could reach a subreaper above a dead launcher, such as the user's service manager.
+- The kernel could kill the program when its agent's end of a socket closes (`O_ASYNC` and `F_SETSIG`). Descriptors close before the parent-death signal is sent, so `program || true` could exit with 0
+  first, and count as a success.
+
+**Cost.** One read of `/proc` for each connection, and one for each rank and signal. SIGINT ended 1,024 wrapped ranks on 4 cores in 0.35, 0.35 and 0.55 s, against 0.37, 0.35 and 0.37 s before.
+
+**Tests.** `RankSession.*`.
+
+**Open.** If the launcher and the agent are killed together, no process is left to kill a program under a wrapper. `KnownIssueRankSession.EndsIfItsAgentAndItsLauncherAreKilledTogether` shows that. Only a
+rank's latest program is recorded; an earlier one has closed its communicator. A stop does not resume a stopped process of another group.

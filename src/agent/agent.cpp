@@ -207,6 +207,7 @@ void Agent::on_message(int job_rank, const job::Hello& hello) {
   if (const auto node = disconnected_ranks_.extract(job_rank))
     core_.on_rank_lost(get_monotonic_time(), job_rank, node.mapped().description);
   if (is_foreign()) add_foreign_rank(job_rank);
+  if (options_.on_rank_connected) options_.on_rank_connected(job_rank, server_.get_process(job_rank).value_or(0));
   resources_.has_rank_mapping_limit |= hello.has_mapping_limit;
   core_.on_rank_connected(job_rank, resolve_settings(options_, hello), identify_program(job_rank, hello));
 }

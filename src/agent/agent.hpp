@@ -83,6 +83,8 @@ class Agent final : private protocol::AgentPlatform {
   [[nodiscard]] bool have_foreign_ranks_exited() const;
   // After finish(): the agent may exit.
   [[nodiscard]] bool is_done() const;
+  // After the last run_once(): to the processes of the ranks, the agent has exited.
+  void close_rank_sockets() { server_.close_sockets(); }
 
  private:
   // A rank whose connection has ended, and whose exit the supervisor has not reported yet.

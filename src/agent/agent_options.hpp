@@ -48,6 +48,7 @@ struct AgentOptions {
 
   // Decides whether a process of the same user may connect as a rank. If empty, any may.
   std::function<bool(int job_rank, pid_t process)> is_rank_process;
+  std::function<void(int job_rank, pid_t process)> on_rank_connected;  // Before any reply to `process`. May be empty.
   // Receives each failure that this host learns. All hosts give the same `identifier` for the same failure.
   std::function<void(std::uint64_t identifier, const std::string& message)> report_failure;
   std::function<std::string()> on_job_declared_complete;  // Returns the message of the outcome.

@@ -41,6 +41,13 @@ void RankServer::stop_listening() {
   ::shutdown(listener_.get(), SHUT_RDWR);
 }
 
+void RankServer::close_sockets() {
+  listener_ = {};
+  sockets_by_rank_.clear();
+  connections_.clear();
+  last_socket_ = {};
+}
+
 // Both limits keep a process that connects in a loop from using up the agent's time or its descriptors.
 void RankServer::accept_connections() {
   constexpr int kMaxAcceptCount = 256;

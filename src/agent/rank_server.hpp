@@ -26,6 +26,8 @@ class RankServer {
   void process_events();
   // Refuses all further connections, but keeps the name of the socket.
   void stop_listening();
+  // Closes the listener and all connections, without calling a handler.
+  void close_sockets();
   // Handles what a rank sent before it exited, and closes its connection without calling on_disconnect.
   void disconnect(int job_rank);
   // Has no effect if the rank is not connected.

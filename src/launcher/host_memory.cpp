@@ -2,6 +2,7 @@
 
 #include "base/assert.hpp"
 #include "protocol/shared_region/shared_region.hpp"
+#include "system/process_info.hpp"
 #include "system/shared_memory.hpp"
 
 namespace rankscan::launcher {
@@ -22,12 +23,18 @@ struct HostMemory::Header {
   std::atomic<bool> are_ranks_signalled;
 };
 
+struct HostMemory::ProgramRecord {
+  pid_t process;
+  std::uint32_t start_time;  // The low bits, so that one instruction writes the record.
+};
+
 std::vector<HostMemory> HostMemory::create(const job::LaunchOptions& options, std::size_t local_host_count) {
+  static_assert(std::atomic<ProgramRecord>::is_always_lock_free);
   // Over twice the size of a membership and a proposal without compression. The memory is sparse.
   const std::size_t rank_count = options.rank_count;
   const std::size_t slot_bytes = 65536 + std::size_t{512} * options.get_host_count() + 96 * rank_count;
-  const std::size_t host_bytes =
-      protocol::round_up(sizeof(Header) + rank_count * sizeof(pid_t) + 2 * slot_bytes, protocol::kPageBytes);
+  const std::size_t host_bytes = protocol::round_up(
+      sizeof(Header) + rank_count * (sizeof(ProgramRecord) + sizeof(pid_t)) + 2 * slot_bytes, protocol::kPageBytes);
   const std::shared_ptr<std::byte> memory = map_inherited_memory(local_host_count * host_bytes);
   std::vector<HostMemory> hosts;
   for (std::size_t index = 0; index < local_host_count; ++index) {
@@ -102,6 +109,27 @@ std::vector<int> HostMemory::collect_completed_ranks() const {
   return {};
 }
 
+void HostMemory::record_program(int rank, pid_t process) const {
+  RANKSCAN_ASSERT(rank >= 0 && std::cmp_less(rank, rank_count_));
+  const std::uint64_t start_time = read_start_time(process);
+  if (start_time != 0) get_program_records()[rank] = ProgramRecord{process, static_cast<std::uint32_t>(start_time)};
+}
+
+std::optional<pid_t> HostMemory::find_program(int rank) const {
+  const ProgramRecord record = get_program_records()[rank];
+  if (record.process <= 0 || static_cast<std::uint32_t>(read_start_time(record.process)) != record.start_time)
+    return std::nullopt;
+  return record.process;
+}
+
+std::set<pid_t> HostMemory::list_programs() const {
+  std::set<pid_t> programs;
+  for (int rank = 0; std::cmp_less(rank, rank_count_); ++rank) {
+    if (const std::optional<pid_t> program = find_program(rank)) programs.insert(*program);
+  }
+  return programs;
+}
+
 std::atomic<bool>& HostMemory::get_signal_flag() const { return get_header().are_ranks_signalled; }
 
 std::atomic<int>& HostMemory::get_open_pipe_count() const { return get_header().open_pipe_count; }
@@ -110,8 +138,12 @@ std::atomic<bool>& HostMemory::get_completion_flag() const { return get_header()
 
 HostMemory::Header& HostMemory::get_header() const { return *reinterpret_cast<Header*>(memory_.get()); }
 
+std::span<std::atomic<HostMemory::ProgramRecord>> HostMemory::get_program_records() const {
+  return {reinterpret_cast<std::atomic<ProgramRecord>*>(memory_.get() + sizeof(Header)), rank_count_};
+}
+
 std::span<std::atomic<pid_t>> HostMemory::get_rank_records() const {
-  return {reinterpret_cast<std::atomic<pid_t>*>(memory_.get() + sizeof(Header)), rank_count_};
+  return {reinterpret_cast<std::atomic<pid_t>*>(get_program_records().data() + rank_count_), rank_count_};
 }
 
 std::atomic<pid_t>& HostMemory::get_rank_record(int rank) const {
@@ -120,7 +152,7 @@ std::atomic<pid_t>& HostMemory::get_rank_record(int rank) const {
 }
 
 std::byte* HostMemory::get_slot(std::size_t index) const {
-  return memory_.get() + sizeof(Header) + get_rank_records().size_bytes() + index * slot_bytes_;
+  return reinterpret_cast<std::byte*>(get_rank_records().data() + rank_count_) + index * slot_bytes_;
 }
 
 }  // namespace rankscan::launcher

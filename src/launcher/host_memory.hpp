@@ -7,6 +7,8 @@
 #include <atomic>
 #include <map>
 #include <memory>
+#include <optional>
+#include <set>
 #include <vector>
 
 #include "job/job_options.hpp"
@@ -37,6 +39,12 @@ class HostMemory {
   // starts all ranks again. No agent may be running.
   [[nodiscard]] std::vector<int> collect_completed_ranks() const;
 
+  // A rank's program is the process that has connected last as that rank. It may be the started process, or outlive it.
+  void record_program(int rank, pid_t process) const;
+  // These two omit a program that has been reaped, even if another process has its identifier.
+  [[nodiscard]] std::optional<pid_t> find_program(int rank) const;
+  [[nodiscard]] std::set<pid_t> list_programs() const;
+
   // The pipes of ranks that the agent has not yet relayed to their end.
   [[nodiscard]] std::atomic<int>& get_open_pipe_count() const;
   // Set once a rank of this host has declared the job complete.
@@ -46,17 +54,19 @@ class HostMemory {
 
  private:
   struct Header;
+  struct ProgramRecord;
 
   HostMemory(std::shared_ptr<std::byte> memory, std::size_t rank_count, std::size_t slot_bytes)
       : memory_(std::move(memory)), rank_count_(rank_count), slot_bytes_(slot_bytes) {}
 
   [[nodiscard]] std::vector<int> list_assigned_ranks() const;
   [[nodiscard]] Header& get_header() const;
+  [[nodiscard]] std::span<std::atomic<ProgramRecord>> get_program_records() const;
   [[nodiscard]] std::span<std::atomic<pid_t>> get_rank_records() const;
   [[nodiscard]] std::atomic<pid_t>& get_rank_record(int rank) const;
   [[nodiscard]] std::byte* get_slot(std::size_t index) const;
 
-  std::shared_ptr<std::byte> memory_;  // The header, a record for each rank of the job, and two slots for the state.
+  std::shared_ptr<std::byte> memory_;  // The header, two records for each rank of the job, and two slots for the state.
   std::size_t rank_count_;
   std::size_t slot_bytes_;
 };

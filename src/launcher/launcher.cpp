@@ -125,7 +125,7 @@ class Launcher {
   void start_agent(std::size_t index);
   void run_agent(std::size_t index, pid_t launcher);
   void reap_agents();
-  void kill_orphaned_groups(std::size_t index, pid_t agent);
+  void kill_orphaned_groups(std::size_t index, pid_t agent, Nanoseconds timeout_ns);
   void reap_orphans(std::size_t index, pid_t target, Nanoseconds timeout_ns);
   void abandon_blocked_agents();
   [[nodiscard]] bool is_job_ending() const { return is_terminating_ || job_status_->has_agreed_outcome(); }
@@ -342,11 +342,13 @@ void Launcher::on_signal(int signal) {
   // The agents lead background process groups, which the terminal does not signal.
   if (signal == SIGTSTP) {
     signal_agents(SIGSTOP);
-    const std::set<pid_t> groups =
-        list_descendant_groups([&](pid_t /*process*/, pid_t group) { return !hosts_by_process_.contains(group); });
-    for (const pid_t group : groups) ::kill(-group, SIGSTOP);
+    std::set<pid_t> programs;
+    for (const HostMemory& memory : memories_) programs.merge(memory.list_programs());
+    const SignalTargets targets = find_signal_targets(
+        programs, [&](pid_t /*process*/, pid_t group) { return !hosts_by_process_.contains(group); });
+    targets.send_signal(SIGSTOP);
     std::raise(SIGSTOP);
-    for (const pid_t group : groups) ::kill(-group, SIGCONT);
+    targets.send_signal(SIGCONT);
     signal_agents(SIGCONT);
     return;
   }
@@ -379,23 +381,27 @@ void Launcher::reap_agents() {
     int wait_status = 0;
     ::waitpid(agent, &wait_status, 0);
     reap_orphans(index, -agent, hang_policy_.get_reap_timeout(wait_status == 0 || is_job_ending()));
-    if (wait_status != 0) kill_orphaned_groups(index, agent);
+    if (wait_status != 0) kill_orphaned_groups(index, agent, hang_policy_.get_reap_timeout(is_job_ending()));
     on_agent_exit(index, decode_wait_status(wait_status));
   }
 }
 
-// A rank that has left the group of its dead agent would otherwise run beside its successor.
-void Launcher::kill_orphaned_groups(std::size_t index, pid_t agent) {
+// A rank that has left the group or the session of its dead agent would otherwise run beside its successor.
+void Launcher::kill_orphaned_groups(std::size_t index, pid_t agent, Nanoseconds timeout_ns) {
   const std::string host_variable =
       "RANKSCAN_HOLDER_FILE=" + HolderFile::get_path(::getpid(), holder_files_[index]) + '\0';
-  const std::set<pid_t> groups = list_descendant_groups([&](pid_t process, pid_t group) {
+  const std::set<pid_t> programs = memories_[index].list_programs();
+  const SignalTargets targets = find_signal_targets(programs, [&](pid_t process, pid_t group) {
     return group != agent && !hosts_by_process_.contains(group) &&
-           read_environment(process).find(host_variable) != std::string::npos;
+           (programs.contains(process) || read_environment(process).find(host_variable) != std::string::npos);
   });
-  for (const pid_t group : groups) ::kill(-group, SIGKILL);
-  const Nanoseconds deadline = add_duration(get_monotonic_time(), hang_policy_.get_reap_timeout(is_job_ending()));
-  for (const pid_t group : groups)
+  targets.send_signal(SIGKILL);
+  const Nanoseconds deadline = add_duration(get_monotonic_time(), timeout_ns);
+  for (const pid_t group : targets.groups)
     reap_orphans(index, -group, std::max<Nanoseconds>(deadline - get_monotonic_time(), 0));
+  // A program need not be a child of the launcher.
+  while (!std::ranges::all_of(memories_[index].list_programs(), has_process_exited) && get_monotonic_time() < deadline)
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
 }
 
 // An agent may be killed after a rank has exited, and before it could record that. `target` is as in waitpid.
@@ -446,6 +452,7 @@ void Launcher::abandon_blocked_agents() {
     if (has_finished) {
       print_diagnostic("warning: " + message);
     } else {
+      kill_orphaned_groups(index, process, 0);
       record_lost_output(index, message);
       job_status_->record_termination({message, EXIT_FAILURE});
     }

@@ -28,6 +28,9 @@ void RankProcesses::assign_ranks(const std::vector<int>& ranks, bool is_takeover
     kill_rank(rank, process);
     agent_.forget_rank(rank);
   }
+  for (const int rank : assigned_ranks_) {
+    if (has_moved(rank)) kill_program(rank);
+  }
   std::erase_if(ranks_by_process_, [&](const auto& entry) { return has_moved(entry.second); });
   std::erase_if(ranks_, [&](const auto& entry) { return has_moved(entry.first); });
   std::erase_if(pending_ranks_, has_moved);
@@ -41,6 +44,7 @@ void RankProcesses::assign_ranks(const std::vector<int>& ranks, bool is_takeover
 void RankProcesses::restart_rank(int rank, bool is_counted) {
   Rank& entry = ranks_.at(rank);
   RANKSCAN_ASSERT(may_start_ranks_ && !memory_.has_rank_succeeded(rank));
+  kill_program(rank);
   ++(is_counted ? entry.restart_count : entry.uncounted_restart_count);
   entry.process = 0;
   entry.hung_sample_count = 0;
@@ -100,18 +104,44 @@ std::optional<RankExit> RankProcesses::reap_rank() {
 
 void RankProcesses::kill_all_ranks() const {
   for (const auto& [process, rank] : ranks_by_process_) kill_rank(rank, process);
+  kill_orphans();
+}
+
+bool RankProcesses::has_orphans() {
+  forget_empty_groups();
+  return !signalled_groups_.empty() || std::ranges::any_of(assigned_ranks_, [this](int rank) {
+    const std::optional<pid_t> program = memory_.has_rank_succeeded(rank) ? std::nullopt : memory_.find_program(rank);
+    return program && !has_process_exited(*program);
+  });
+}
+
+void RankProcesses::kill_orphans() const {
+  SignalTargets{.groups = signalled_groups_}.send_signal(SIGKILL);
+  for (const int rank : assigned_ranks_) {
+    if (!memory_.has_rank_succeeded(rank)) kill_program(rank);
+  }
+}
+
+// The kernel may reuse the identifier of an empty group.
+void RankProcesses::forget_empty_groups() {
+  std::erase_if(signalled_groups_, [](pid_t group) { return ::kill(-group, 0) != 0; });
 }
 
 // `process` may be a wrapper of the connected process. It is killed first, so that it cannot exit with status 0.
 void RankProcesses::kill_rank(int rank, pid_t process) const {
   RANKSCAN_ASSERT(process > 0);
   ::kill(process, SIGKILL);
-  if (const std::optional<pid_t> connected_process = agent_.get_process(rank)) ::kill(*connected_process, SIGKILL);
+  kill_program(rank);
+}
+
+void RankProcesses::kill_program(int rank) const {
+  if (const std::optional<pid_t> program = memory_.find_program(rank)) ::kill(*program, SIGKILL);
 }
 
 // While the job runs, the call timeout finds a hung rank. Before connect() and after its last call a rank may compute
 // for any time, so there only a stopped one counts as hung. A short recovery is not delayed by reading /proc.
 void RankProcesses::kill_hung_ranks() {
+  forget_empty_groups();
   const bool is_job_running = agent_.is_job_running() || !pending_ranks_.empty();
   const bool is_job_stalled = !std::exchange(was_job_running_, is_job_running) && !is_job_running;
   for (const auto& [process, rank] : ranks_by_process_) {
@@ -165,22 +195,21 @@ bool RankProcesses::would_sigterm_kill_a_rank() const {
   });
 }
 
-void RankProcesses::signal_ranks(int signal) const {
-  if (is_termination_signal(signal)) {
-    std::set<pid_t> programs;
-    for (const auto& [rank, state] : ranks_) programs.insert(state.program);
-    const auto is_no_helper = [&](pid_t process, pid_t /*group*/) {
+void RankProcesses::signal_ranks(int signal) {
+  const std::set<pid_t> programs = memory_.list_programs();
+  SignalTargets targets{.programs = programs};
+  if (signal == SIGKILL) {
+    targets = find_signal_targets(programs, [](pid_t /*process*/, pid_t /*group*/) { return true; });
+    targets.groups.merge(signalled_groups_);
+  } else if (is_termination_signal(signal)) {
+    targets = find_signal_targets(programs, [&](pid_t process, pid_t /*group*/) {
       pid_t ancestor = read_parent_process(process);
       while (ancestor > 1 && !programs.contains(ancestor)) ancestor = read_parent_process(ancestor);
       return ancestor <= 1;
-    };
-    for (const pid_t group : list_descendant_groups(is_no_helper)) ::kill(-group, signal);
-  } else {
-    for (const auto& [process, rank] : ranks_by_process_) {
-      const pid_t program = agent_.get_process(rank).value_or(0);
-      if (program > 1 && ::getpgid(program) != ::getpgrp()) ::kill(program, signal);
-    }
+    });
+    signalled_groups_.insert(targets.groups.begin(), targets.groups.end());
   }
+  targets.send_signal(signal);
   ::kill(0, signal);
 }
 

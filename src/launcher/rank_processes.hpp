@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "agent/agent.hpp"
 #include "launcher/hang_policy.hpp"
@@ -40,7 +41,12 @@ class RankProcesses {
   void kill_hung_ranks();
   // Forgets the ranks that cannot be reaped in time, and returns a failure for each.
   std::vector<RankExit> abandon_blocked_ranks(bool is_job_ending);
+  // Also kills the orphans.
   void kill_all_ranks() const;
+  // Once no rank runs, the orphans are the programs of the ranks that have not succeeded, and the other process groups
+  // that have got a termination signal.
+  [[nodiscard]] bool has_orphans();
+  void kill_orphans() const;
 
   [[nodiscard]] const std::vector<int>& get_assigned_ranks() const { return assigned_ranks_; }
   // The lowest assigned rank that has not succeeded.
@@ -53,18 +59,15 @@ class RankProcesses {
   // `process` was started as `rank`, or descends from the one that was.
   [[nodiscard]] bool is_rank_process(int rank, pid_t process) const;
   [[nodiscard]] bool would_sigterm_kill_a_rank() const;
-  // `process` has connected as `rank`.
-  void record_program(int rank, pid_t process) { ranks_.at(rank).program = process; }
-  // Signals the agent's process group, and the programs that a wrapper such as timeout(1) has moved to another one. A
-  // termination signal reaches all groups except those of a program's own descendants.
-  void signal_ranks(int signal) const;
+  // Signals the agent's process group and the ranks' programs. SIGKILL also reaches all groups of find_signal_targets,
+  // and a termination signal all but those of a program's own descendants.
+  void signal_ranks(int signal);
 
  private:
   struct Rank {
     pid_t process = 0;
     int restart_count = 0;            // Against --max-restarts.
     int uncounted_restart_count = 0;  // After a takeover or during a drain.
-    pid_t program = 0;                // The process that has connected last.
     int hung_sample_count = 0;
     int exiting_sample_count = 0;
     int idle_sample_count = 0;  // The latest of those in which it has neither used nor waited for a core.
@@ -72,6 +75,8 @@ class RankProcesses {
   };
 
   void kill_rank(int rank, pid_t process) const;
+  void kill_program(int rank) const;
+  void forget_empty_groups();
 
   agent::Agent& agent_;
   const HangPolicy& hang_policy_;
@@ -82,6 +87,7 @@ class RankProcesses {
   std::map<int, Rank> ranks_;
   std::deque<int> pending_ranks_;
   std::map<pid_t, int> ranks_by_process_;
+  std::set<pid_t> signalled_groups_;  // Those that have got a termination signal, except the agent's.
   bool may_start_ranks_ = true;
   bool was_job_running_ = true;  // At the previous sample.
 };

@@ -2,11 +2,13 @@
 
 #include <fmt/format.h>
 
+#include <thread>
+
 #include "base/assert.hpp"
 #include "system/clock.hpp"
 #include "system/diagnostic.hpp"
 #include "system/error_stream.hpp"
-#include "system/process_groups.hpp"
+#include "system/polling.hpp"
 
 namespace rankscan::launcher {
 namespace {
@@ -21,6 +23,7 @@ constexpr Nanoseconds kSignalSkewNs = 250'000'000;
 // In a stop, a rank that SIGTERM would kill has this long to poll for the request, and then to save its state.
 constexpr Nanoseconds kPollTimeoutNs = 500'000'000;
 constexpr Nanoseconds kSaveTimeoutNs = 20'000'000'000;
+constexpr Nanoseconds kOrphanPollIntervalNs = 10'000'000;
 
 }  // namespace
 
@@ -39,11 +42,8 @@ Supervisor::Supervisor(agent::AgentOptions options, RankCommand command, Launche
 }
 
 agent::AgentOptions Supervisor::add_callbacks(agent::AgentOptions options) {
-  options.is_rank_process = [this](int rank, pid_t process) {
-    const bool is_accepted = ranks_.is_rank_process(rank, process);
-    if (is_accepted) ranks_.record_program(rank, process);
-    return is_accepted;
-  };
+  options.is_rank_process = [this](int rank, pid_t process) { return ranks_.is_rank_process(rank, process); };
+  options.on_rank_connected = [this](int rank, pid_t process) { context_.memory.record_program(rank, process); };
   options.report_failure = [this](std::uint64_t identifier, const std::string& message) {
     if (phase_ < Phase::kStopping) job_status_.report_once(identifier, message);
   };
@@ -89,8 +89,27 @@ void Supervisor::run() {
   }
   record_exit_reason();
   job_status_.record_agent_activity(agent_index_, AgentActivity::kFlushingOutput);
-  if (job_.virtual_node_count == 0 || ranks_.get_assigned_ranks().empty() || agent_.get_membership() == nullptr) return;
-  for (const protocol::Peer& host : agent_.get_membership()->former_hosts) job_status_.dismiss_agent(host.host_id);
+  if (job_.virtual_node_count != 0 && !ranks_.get_assigned_ranks().empty() && agent_.get_membership() != nullptr) {
+    for (const protocol::Peer& host : agent_.get_membership()->former_hosts) job_status_.dismiss_agent(host.host_id);
+  }
+  end_orphans();
+}
+
+// A signal may end a script, but not its program. That program has as much time as a rank, without delaying the
+// outcome.
+void Supervisor::end_orphans() {
+  if (!ranks_.has_orphans()) return;
+  agent_.close_rank_sockets();
+  while (kill_time_ != kNever && ranks_.has_orphans()) {
+    wait_until_readable(context_.signals.get_descriptor(), get_monotonic_time() + kOrphanPollIntervalNs);
+    while (const std::optional<int> signal = context_.signals.read_signal()) on_signal(*signal);
+    send_deferred_sigterm();
+    run_termination_timers();
+  }
+  ranks_.kill_orphans();
+  const Nanoseconds deadline = get_monotonic_time() + kTerminationGraceNs / 4;
+  while (ranks_.has_orphans() && get_monotonic_time() < deadline)
+    std::this_thread::sleep_for(std::chrono::nanoseconds(kOrphanPollIntervalNs));
 }
 
 void Supervisor::assign_ranks(const std::vector<int>& ranks) {
@@ -178,7 +197,7 @@ void Supervisor::record_termination(const protocol::TerminationReason& terminati
 }
 
 void Supervisor::on_signal(int signal) {
-  if (::getppid() != context_.launcher) signal_group_and_descendants(SIGKILL);
+  if (::getppid() != context_.launcher) ranks_.signal_ranks(SIGKILL);
   if (signal == SIGCHLD) {
     while (const std::optional<RankExit> rank_exit = ranks_.reap_rank()) on_rank_exit(*rank_exit);
   } else if (!is_termination_signal(signal)) {
@@ -265,12 +284,13 @@ void Supervisor::run_termination_timers() {
     kill_time_ = std::min(kill_time_, now + kTerminationGraceNs);
   }
   if (now < kill_time_) return;
+  const bool has_processes = ranks_.has_running_ranks() || ranks_.has_orphans();
   ranks_.kill_all_ranks();
   kill_time_ = kNever;
   if (phase_ == Phase::kRunning) return;
   // The drain or the stop has not finished within --grace-period.
   ranks_.disable_rank_starts();
-  if (phase_ == Phase::kStopping && ranks_.has_running_ranks()) {
+  if (phase_ == Phase::kStopping && has_processes) {
     const std::string message = fmt::format(
         "warning: killed the ranks that still ran after {} (--grace-period), so the stop may have saved no checkpoint",
         format_duration(job_.grace_period_ns));

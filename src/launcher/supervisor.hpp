@@ -78,6 +78,7 @@ class Supervisor {
   bool try_finish();
   [[nodiscard]] protocol::JobOutcome make_local_result() const;
   void record_exit_reason();
+  void end_orphans();
   [[nodiscard]] bool has_ranks() const {
     return ranks_.has_running_ranks() || ranks_.has_pending_ranks() || !deferred_exits_.empty();
   }

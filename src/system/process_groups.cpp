@@ -10,8 +10,23 @@
 
 namespace rankscan {
 
-std::set<pid_t> list_descendant_groups(const std::function<bool(pid_t process, pid_t group)>& is_selected) {
-  std::set<pid_t> groups;
+// The groups come first, so that a killed program's script does not run its next command.
+void SignalTargets::send_signal(int signal) const {
+  for (const pid_t group : groups) ::kill(-group, signal);
+  for (const pid_t program : programs) {
+    const pid_t group = ::getpgid(program);
+    if (group != ::getpgrp() && !groups.contains(group)) ::kill(program, signal);
+  }
+}
+
+SignalTargets find_signal_targets(const std::set<pid_t>& programs,
+                                  const std::function<bool(pid_t process, pid_t group)>& is_selected) {
+  const pid_t own_session = ::getsid(0);
+  std::set<pid_t> sessions = {own_session};
+  for (const pid_t program : programs) {
+    if (const pid_t session = ::getsid(program); session > 1) sessions.insert(session);
+  }
+  SignalTargets targets{.programs = programs};
   std::set<pid_t> examined_groups = {::getpgrp()};
   std::error_code error;
   for (std::filesystem::directory_iterator entry("/proc", error); entry != std::filesystem::directory_iterator();
@@ -19,21 +34,19 @@ std::set<pid_t> list_descendant_groups(const std::function<bool(pid_t process, p
     const auto process = static_cast<pid_t>(std::strtol(entry->path().filename().c_str(), nullptr, 10));
     const pid_t group = process > 0 ? ::getpgid(process) : 0;
     // For kill(), the groups 0 and 1 have other meanings.
-    if (group <= 1 || examined_groups.contains(group) || ::getsid(process) != ::getsid(0)) continue;
-    if (is_descendant(process, ::getpid())) {
+    if (group <= 1 || examined_groups.contains(group)) continue;
+    const pid_t session = ::getsid(process);
+    if (!sessions.contains(session)) continue;
+    // No process can join an existing session, so all members of a program's new session stem from the caller.
+    if (session != own_session || is_descendant(process, ::getpid())) {
       if (!is_selected(process, group)) continue;
-      groups.insert(group);
+      targets.groups.insert(group);
     } else if (has_process_exited(process)) {
       continue;
     }
     examined_groups.insert(group);
   }
-  return groups;
-}
-
-void signal_group_and_descendants(int signal) {
-  for (const pid_t group : list_descendant_groups([](pid_t, pid_t) { return true; })) ::kill(-group, signal);
-  ::kill(0, signal);
+  return targets;
 }
 
 }  // namespace rankscan

@@ -1,4 +1,5 @@
-// A wrapper such as timeout(1) moves its program to a new process group, which a signal to the caller's group misses.
+// A wrapper such as timeout(1) or setsid(1) moves its program to a new process group or session, which a signal to the
+// caller's group misses.
 #pragma once
 
 #include <sys/types.h>
@@ -8,10 +9,19 @@
 
 namespace rankscan {
 
-// The other groups of the caller's session that consist of its descendants, and have a process that `is_selected`.
-std::set<pid_t> list_descendant_groups(const std::function<bool(pid_t process, pid_t group)>& is_selected);
+// Processes outside the caller's group.
+struct SignalTargets {
+  std::set<pid_t> groups;
+  std::set<pid_t> programs;
 
-// Signals all such groups, and then the caller's own.
-void signal_group_and_descendants(int signal);
+  // A program that is in one of `groups` gets `signal` once, and one in the caller's group does not get it.
+  void send_signal(int signal) const;
+};
+
+// `programs` are or were descendants of the caller. Returns them, and those of the following groups that have a process
+// that `is_selected`: the other groups of the caller's session that consist of its descendants, and all groups of the
+// other sessions of `programs`. A daemon has a session of its own, so it is never a target.
+SignalTargets find_signal_targets(const std::set<pid_t>& programs,
+                                  const std::function<bool(pid_t process, pid_t group)>& is_selected);
 
 }  // namespace rankscan

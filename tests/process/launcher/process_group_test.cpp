@@ -1,6 +1,4 @@
 // timeout(1) runs each rank's program in a new process group.
-#include <gtest/gtest-spi.h>
-
 #include <algorithm>
 #include <csignal>
 #include <fstream>
@@ -76,20 +74,6 @@ TEST_F(RankProcessGroup, IsSuspendedWithTheLauncher) {
   EXPECT_TRUE(wait_until([&] { return std::ranges::none_of(processes, is_stopped); }, std::chrono::seconds(20)));
 }
 
-// See journal/rank-in-another-process-group.md.
-TEST(KnownIssueRankSession, EndsWithItsAgent) {
-  constexpr const char* kScript = R"(echo script=$$ parent=$PPID; setsid "$0" recoveries=100; exit)";
-  Subprocess job(make_rankscan_command("run -n 1 --max-restarts 1 --",
-                                       {"sh", "-c", kScript, get_program_path("recovering_rank")}));
-  ASSERT_TRUE(wait_for_matches(job, "connected", 1));
-  const pid_t program = std::stoi(find_matches(job.read_standard_output(), R"(pid=(\d+))").at(0));
-  ::kill(std::stoi(find_matches(job.read_standard_output(), R"(parent=(\d+))").at(0)), SIGKILL);
-  ASSERT_TRUE(wait_for_matches(job, "connected", 2));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_process_exited(program)), "has_process_exited");
-  for (const std::string& process : find_matches(job.read_standard_output(), R"(pid=(\d+))"))
-    ::kill(std::stoi(process), SIGKILL);
-}
-
 TEST(LaterProcessGroup, GetsSigtermAfterAnEarlierProgramHasClosedItsCommunicator) {
   constexpr const char* kScript = R"(trap : TERM; "$0" && timeout 100 sh -c 'trap "echo handled; exit 0" TERM
       echo started; for index in $(seq 200); do sleep 0.1; done'; exit)";
@@ -100,8 +84,7 @@ TEST(LaterProcessGroup, GetsSigtermAfterAnEarlierProgramHasClosedItsCommunicator
   EXPECT_THAT(result.standard_output, testing::HasSubstr("handled")) << result;
 }
 
-// See journal/program-outlives-its-script.md.
-TEST(KnownIssueOrphanedProgram, IsKilledBeforeTheLauncherExits) {
+TEST(OrphanedProgram, IsKilledBeforeTheLauncherExits) {
   constexpr const char* kScript =
       R"(timeout 100 sh -c 'trap "" TERM; echo "program=$$ started"; exec sleep 100'; exit)";
   Subprocess job(make_rankscan_command("run -n 1 --", {"sh", "-c", kScript}));
@@ -110,7 +93,18 @@ TEST(KnownIssueOrphanedProgram, IsKilledBeforeTheLauncherExits) {
   const pid_t program = std::stoi(find_matches(job.wait().standard_output, R"(program=(\d+))").at(0));
   const bool has_exited = has_process_exited(program);
   if (!has_exited) ::kill(program, SIGKILL);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_exited), "has_exited");
+  EXPECT_TRUE(has_exited);
+}
+
+TEST(OrphanedProgram, MayFinishWithinTheGracePeriod) {
+  constexpr const char* kScript = R"(timeout 100 sh -c 'trap "trap \"\" TERM; sleep 1; echo saved; exit" TERM
+      echo started; for index in $(seq 200); do sleep 0.1; done'; exit)";
+  Subprocess job(make_rankscan_command("run -n 1 --", {"sh", "-c", kScript}));
+  ASSERT_TRUE(wait_for_matches(job, "started", 1));
+  ::kill(job.get_pid(), SIGTERM);
+  const ProcessResult result = job.wait();
+  EXPECT_THAT(result.standard_output, testing::HasSubstr("[0] saved")) << result;
+  EXPECT_THAT(result.standard_error, testing::Not(testing::HasSubstr("--grace-period"))) << result;
 }
 
 }  // namespace
