@@ -1,12 +1,19 @@
-# A step loop discards a signal handler's exception (open)
+# A step loop discarded a signal handler's exception
 
 **Found by** an independent model tester of the client interfaces.
 
 **Symptom.** A watchdog's handler raised `TimeoutError`. Of 500 loops, 72 succeeded with the right result, and 121 failed with `MismatchError`.
 
-**Cause.** Python raises it in whatever function runs. The loop discards the exceptions of speculated steps, and cannot tell this one from the function's own.
+**Cause.** Python raises it in whatever function runs. The loop discards the exceptions of speculated steps, and could not tell this one from the function's own.
 
-**Not fixed,** and no fix was built. Wrapping the program's handlers would change what `signal.getsignal` returns. Searching the traceback for a handler's code is left to try; it would also settle
-[`sys.exit()` in a speculated step](python-exit-in-a-speculated-step.md).
+**Fix.** The package searches the traceback for a handler's call, and then treats the exception like `KeyboardInterrupt`. Such a frame has its own caller as the argument after an integer, or the code of an
+installed handler, since a handler may delete its parameters. Wrapping the program's handlers instead would change what `signal.getsignal` returns.
 
-**Test.** `test_known_issue_exception_of_signal_handler`.
+**First attempt.** With only that search, 97 of 500 loops under a random timer still succeeded. `str()` runs pending handlers, so the exception arose while the loop formatted a mispredicted step's own. After that was fixed,
+1 of 1,200 failed with "cannot be converted to an array", because pybind11's conversion clears any exception. Now the handler's rank raises it in 1,500 of 1,500 loops, and the others raise `OperatorFailedError`.
+The comparison of parameters also catches exceptions, and now passes on a handler's.
+
+**Cost.** The handler's rank raises the exception itself instead of `OperatorFailedError`, also in a plain call's operator. As after Ctrl-C, an interrupted `get_parameters` or operator is called once more.
+A function that is installed as a handler, and that a mispredicted step also calls, can end the loop with its exception.
+
+**Tests.** `check_exception_of_signal_handler`, `check_signal_while_*` and `test_the_comparison_of_parameters_raises_the_exception_of_a_signal_handler`.

@@ -9,6 +9,7 @@
 **Fix.** If the program has no Python signal handler, either at the loop's start or at the exception, a step's `SystemExit` is treated like its other exceptions. If it is the loop's failure, that rank raises it again.
 Calling `fold` a second time would tell the two sources apart in all programs, but would delay a handler's exit for as long as `fold` blocks.
 
-**Open.** With a handler, `SystemExit` still ends the loop in a speculated step.
+**With a handler,** `SystemExit` still ended the loop in a speculated step. The loop now [looks for the handler in the traceback](python-exceptions-of-signal-handlers.md). The old rule remains only if a handler
+is not written in Python, because that leaves no frame.
 
-**Tests.** `check_exit_in_fold` in `rank_program.py`, and `test_known_issue_exit_in_fold_with_signal_handler`.
+**Tests.** `check_exit_in_fold` and `check_exit_in_fold_with_signal_handler` in `rank_program.py`.

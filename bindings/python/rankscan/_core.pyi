@@ -149,6 +149,9 @@ def run_step_loop(
 ) -> StepLoopResult: ...
 
 
+def is_raised_by_signal_handler(error: BaseException) -> bool: ...
+
+
 def connect(
     *, timeout: float | None = None, agreement: Literal["uniform", "survivors", "none"] | None = None,
 ) -> Communicator: ...

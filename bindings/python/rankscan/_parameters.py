@@ -1,7 +1,6 @@
 """Compares the values that a step loop's get_parameters returns."""
 
 import collections
-import contextlib
 import dataclasses
 import decimal
 import functools
@@ -12,6 +11,8 @@ from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
+
+from ._core import is_raised_by_signal_handler
 
 _CONTENT_TYPES = (float, int, str, complex, decimal.Decimal, tuple, list, np.ndarray, np.generic, dict)
 # The attributes of their types are private state, and no part of the value.
@@ -56,11 +57,17 @@ def _inspect_type(value_type: Any) -> _TypeInfo:
                      method if is_hand_written else None)
 
 
+def _raise_if_from_signal_handler(error: Exception) -> None:
+    if is_raised_by_signal_handler(error):
+        raise error
+
+
 def _get_copied_state(value: Any) -> Any:
     """Returns what copy.deepcopy rebuilds `value` from, or None if it shares the object instead."""
     try:
         parts = value.__reduce_ex__(4)
-    except TypeError:
+    except TypeError as error:
+        _raise_if_from_signal_handler(error)
         return None
     return None if isinstance(parts, str) else [list(part) if isinstance(part, Iterator) else part for part in parts]
 
@@ -68,7 +75,8 @@ def _get_copied_state(value: Any) -> Any:
 def _read_attribute(value: Any, name: str) -> Any:
     try:
         return getattr(value, name)
-    except Exception:  # Of a cached property, which the program itself may never read.
+    except Exception as error:  # Of a cached property, which the program itself may never read.
+        _raise_if_from_signal_handler(error)
         return _MISSING
 
 
@@ -105,9 +113,11 @@ class _Comparison:
         if not info.has_contents and info.field_names is None:
             if not self._is_in_derived_attribute or isinstance(first, bytes):
                 return bool(first == second)
-            with contextlib.suppress(ValueError):  # An array has no truth value.
+            try:
                 if first == second:
                     return True
+            except ValueError as error:  # An array has no truth value.
+                _raise_if_from_signal_handler(error)
             state = _get_copied_state(first)
             return state is not None and self.are_equal(state, _get_copied_state(second))
         if info.has_contents and not self._are_contents_equal(first, second):
@@ -122,7 +132,8 @@ class _Comparison:
             # With a NaN, the method does not even equate a value with itself.
             return (info.own_equality is None or bool(info.own_equality(first, second))
                     or not info.own_equality(first, first))
-        except ValueError:  # An array has no truth value.
+        except ValueError as error:  # An array has no truth value.
+            _raise_if_from_signal_handler(error)
             return True
 
     def _are_contents_equal(self, first: Any, second: Any) -> bool:

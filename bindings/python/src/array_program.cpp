@@ -1,7 +1,6 @@
 #include "array_program.hpp"
 
 #include <algorithm>
-#include <csignal>
 #include <cstring>
 #include <utility>
 
@@ -19,17 +18,6 @@ bool has_other_references(py::handle object) {
   const py::ssize_t offset = Py_TYPE(object.ptr())->tp_weaklistoffset;
   return object.ref_count() != 1 || offset <= 0 ||
          *reinterpret_cast<PyObject**>(reinterpret_cast<char*>(object.ptr()) + offset) != nullptr;
-}
-
-// True if the program has installed a Python signal handler, which may call sys.exit() inside any function.
-bool has_signal_handlers() {
-  const py::module_ signal_module = py::module_::import("_signal");  // A program's signal.py cannot shadow it.
-  const py::object default_handler = signal_module.attr("default_int_handler");
-  for (int number = 1; number < NSIG; ++number) {
-    const py::object handler = signal_module.attr("getsignal")(number);
-    if (PyCallable_Check(handler.ptr()) != 0 && !handler.is(default_handler)) return true;
-  }
-  return false;
 }
 
 }  // namespace
@@ -70,7 +58,6 @@ ArrayProgram::ArrayProgram(const py::array& initial, py::object parameter_functi
       shape_(initial.shape(), initial.shape() + initial.ndim()),
       value_mask_(make_value_mask(dtype_, 1)),
       argument_(make_array(dtype_, shape_)),
-      had_signal_handlers_(has_signal_handlers()),
       get_parameters_(std::move(parameter_function)),
       fold_(std::move(fold_function)),
       apply_(std::move(apply_function)),
@@ -111,9 +98,11 @@ StepProgram::Parameters ArrayProgram::compute_parameters(std::uint64_t step, std
 }
 
 bool ArrayProgram::are_equal(const void* first_parameters, const void* second_parameters) {
-  return first_parameters == second_parameters || run_with_gil(kNoStep, [&] {
-           return are_values_equal(get_object(first_parameters), get_object(second_parameters));
-         });
+  if (first_parameters == second_parameters) return true;
+  return defer_interrupt([&] {
+    return run_with_gil(kNoStep,
+                        [&] { return are_values_equal(get_object(first_parameters), get_object(second_parameters)); });
+  });
 }
 
 void ArrayProgram::fold(std::uint64_t step, const void* parameters, std::span<std::byte> input) {
@@ -189,9 +178,11 @@ std::string ArrayProgram::record_exception(std::uint64_t step, const py::error_a
   if (error.trace()) PyException_SetTraceback(error.value().ptr(), error.trace().ptr());
   // A step's own sys.exit() counts only if the sequential program makes that call too.
   const bool is_exit_of_step = step != kNoStep && !pending_interrupt && error.matches(PyExc_SystemExit) &&
-                               !is_thread_stopped() && !had_signal_handlers_ && !has_signal_handlers();
-  exceptions_[step] = {record_python_error(error), error.value()};
-  if (is_exit_of_step) pending_interrupt = nullptr;
+                               !is_thread_stopped() && !signal_handlers_.has_native_handler() &&
+                               !signal_handlers_.is_in_traceback(error.trace());
+  exceptions_[step] = {
+      is_exit_of_step ? describe_python_error(error, signal_handlers_) : record_python_error(error, signal_handlers_),
+      error.value()};
   return exceptions_[step].text;
 }
 

@@ -110,7 +110,7 @@ class ArrayProgram final : public StepProgram {
   std::vector<py::ssize_t> shape_;
   std::vector<std::byte> value_mask_;  // For one item of dtype_. It is zero for each byte that belongs to no field.
   py::array argument_;
-  bool had_signal_handlers_;  // When the loop began. A handler may remove itself before it exits.
+  SignalHandlers signal_handlers_;
   py::object get_parameters_;
   py::object fold_;
   py::object apply_;

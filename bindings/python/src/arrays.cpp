@@ -5,6 +5,8 @@
 #include <utility>
 #include <vector>
 
+#include "interpreter.hpp"
+
 namespace rankscan::python {
 namespace {
 
@@ -99,8 +101,15 @@ std::string describe_array(const py::array& array) {
 }
 
 py::array convert_to_array(py::handle value, const char* parameter_name) {
-  py::array array = py::array::ensure(value, py::array::c_style);
-  if (!array) throw_invalid_argument("{} cannot be converted to an array", parameter_name);
+  // py::array::ensure would discard an interrupt, which NumPy checks for while it reads a sequence.
+  using py::detail::npy_api;
+  auto array = py::reinterpret_steal<py::array>(npy_api::get().PyArray_FromAny_(
+      value.ptr(), nullptr, 0, 0, npy_api::NPY_ARRAY_ENSUREARRAY_ | npy_api::NPY_ARRAY_C_CONTIGUOUS_, nullptr));
+  if (!array) {
+    py::error_already_set error;
+    if (is_interrupt(error)) throw std::move(error);
+    throw_invalid_argument("{} cannot be converted to an array", parameter_name);
+  }
   check_plain_data(value, array, parameter_name);
   return array;
 }

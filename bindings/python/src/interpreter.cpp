@@ -34,9 +34,22 @@ std::function<bool()> make_signal_check() {
   };
 }
 
-std::string record_python_error(const py::error_already_set& error) {
-  if (!error.matches(PyExc_Exception)) pending_interrupt = std::make_exception_ptr(error);
-  const py::str text = py::str("{}: {}").format(error.type().attr("__name__"), error.value());
+bool is_interrupt(const py::error_already_set& error, const SignalHandlers& handlers) {
+  return !error.matches(PyExc_Exception) || handlers.is_in_traceback(error.trace());
+}
+
+std::string record_python_error(const py::error_already_set& error, const SignalHandlers& handlers) {
+  if (is_interrupt(error, handlers)) pending_interrupt = std::make_exception_ptr(error);
+  return describe_python_error(error, handlers);
+}
+
+std::string describe_python_error(const py::error_already_set& error, const SignalHandlers& handlers) {
+  py::str text = error.type().attr("__name__");
+  try {
+    text = py::str("{}: {}").format(text, error.value());
+  } catch (const py::error_already_set& nested_error) {  // str() runs the handlers of pending signals.
+    if (is_interrupt(nested_error, handlers)) pending_interrupt = std::make_exception_ptr(nested_error);
+  }
   return text.attr("encode")("utf-8", "backslashreplace").cast<std::string>();  // A file name can have surrogates.
 }
 

@@ -12,6 +12,7 @@
 
 #include "rankscan/status.hpp"
 #include "shutdown.hpp"
+#include "signal_handlers.hpp"
 
 namespace rankscan::python {
 
@@ -49,8 +50,13 @@ inline thread_local std::exception_ptr pending_interrupt;
 // is_thread_stopped().
 std::function<bool()> make_signal_check();
 
-// Returns the type and the text of `error`. An interrupt, such as KeyboardInterrupt, also becomes pending_interrupt.
-std::string record_python_error(const py::error_already_set& error);
+// True for any exception of a signal handler, and for one such as KeyboardInterrupt that is no Exception.
+bool is_interrupt(const py::error_already_set& error, const SignalHandlers& handlers = {});
+
+// Returns the type and the text of `error`. An interrupt also becomes pending_interrupt.
+std::string record_python_error(const py::error_already_set& error, const SignalHandlers& handlers = {});
+// The same, except that only an interrupt during the formatting becomes pending_interrupt.
+std::string describe_python_error(const py::error_already_set& error, const SignalHandlers& handlers);
 
 // Throws the C++ exception for `error`, with the message `text`. A MemoryError becomes a std::bad_alloc, which the
 // library does not expect other ranks to have too.

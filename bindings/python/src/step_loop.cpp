@@ -219,6 +219,8 @@ void define_step_loop(py::module_& module) {
       .def("touch_elements", &SparseArrayView::touch_elements, "indices"_a,
            "Return an array of the elements at the distinct indices. Changes to it are stored when the call returns.");
   module.def("run_step_loop", &run_loop, py::call_guard<ActiveCallScope>());
+  module.def("is_raised_by_signal_handler",
+             [](py::handle error) { return SignalHandlers().is_in_traceback(error.attr("__traceback__")); });
 }
 
 }  // namespace rankscan::python

@@ -1,0 +1,78 @@
+#include "signal_handlers.hpp"
+
+#include <algorithm>
+#include <csignal>
+
+namespace rankscan::python {
+namespace {
+
+// Returns the code object that a call of `handler` executes first, or None.
+py::object find_code(py::object handler) {
+  const py::object partial_type = py::module_::import("_functools").attr("partial");
+  while (py::isinstance(handler, partial_type)) handler = handler.attr("func");
+  if (PyFunction_Check(handler.ptr()) == 0 && PyMethod_Check(handler.ptr()) == 0) handler = handler.attr("__call__");
+  return py::getattr(handler, "__code__", py::none());
+}
+
+std::vector<py::object> find_installed_codes() {
+  const py::module_ signal_module = py::module_::import("_signal");  // A program's signal.py cannot shadow it.
+  const py::object default_handler = signal_module.attr("default_int_handler");
+  std::vector<py::object> codes;
+  for (int number = 1; number < NSIG; ++number) {
+    const py::object handler = signal_module.attr("getsignal")(number);
+    if (PyCallable_Check(handler.ptr()) != 0 && !handler.is(default_handler)) codes.push_back(find_code(handler));
+  }
+  return codes;
+}
+
+// Python passes a handler the signal's number and the interrupted frame, which becomes the handler's caller. A handler
+// may delete or assign these parameters, so its code counts too, unless it still has other values in its *args: the
+// wrapper of a decorator has one code object for all functions.
+bool is_handler_call(py::handle frame, const std::vector<py::object>& handler_codes) {
+  const py::object code = frame.attr("f_code");
+  const py::tuple names = code.attr("co_varnames");
+  const py::object get_local = frame.attr("f_locals").attr("get");
+  const auto count = code.attr("co_argcount").cast<std::size_t>();
+  std::vector<py::object> arguments;
+  arguments.reserve(count);
+  for (std::size_t index = 0; index < count; ++index) arguments.push_back(get_local(names[index]));
+  py::object variadic_arguments = py::none();
+  if ((code.attr("co_flags").cast<int>() & CO_VARARGS) != 0) {
+    variadic_arguments = get_local(names[count + code.attr("co_kwonlyargcount").cast<std::size_t>()]);
+  }
+  const bool has_variadic_arguments = PyTuple_Check(variadic_arguments.ptr()) != 0 && py::len(variadic_arguments) > 0;
+  if (has_variadic_arguments) {
+    for (const py::handle value : variadic_arguments) arguments.push_back(py::reinterpret_borrow<py::object>(value));
+  }
+  const py::object caller = frame.attr("f_back");
+  const auto are_handler_arguments = [&](const py::object& first, const py::object& second) {
+    return PyLong_Check(first.ptr()) != 0 && second.is(caller) && !caller.is_none();
+  };
+  return std::ranges::adjacent_find(arguments, are_handler_arguments) != arguments.end() ||
+         (!has_variadic_arguments &&
+          std::ranges::any_of(handler_codes, [&](const py::object& other) { return other.is(code); }));
+}
+
+}  // namespace
+
+SignalHandlers::SignalHandlers() : initial_codes_(find_installed_codes()) {}
+
+bool SignalHandlers::is_in_traceback(py::object traceback) const {
+  const std::vector<py::object> codes = get_codes();
+  for (; traceback && !traceback.is_none(); traceback = traceback.attr("tb_next")) {
+    if (is_handler_call(traceback.attr("tb_frame"), codes)) return true;
+  }
+  return false;
+}
+
+bool SignalHandlers::has_native_handler() const {
+  return std::ranges::any_of(get_codes(), [](const py::object& code) { return code.is_none(); });
+}
+
+std::vector<py::object> SignalHandlers::get_codes() const {
+  std::vector<py::object> codes = find_installed_codes();
+  codes.insert(codes.end(), initial_codes_.begin(), initial_codes_.end());
+  return codes;
+}
+
+}  // namespace rankscan::python

@@ -1,0 +1,29 @@
+// Tells the exception of a Python signal handler from one of the function that the handler has interrupted.
+#pragma once
+
+#include <pybind11/pybind11.h>
+
+#include <vector>
+
+namespace rankscan::python {
+
+namespace py = pybind11;
+
+// The installed handlers, and those that were installed at the construction, because a handler may remove itself.
+// All members require the GIL. They execute no bytecode, in which a further handler could run.
+class SignalHandlers {
+ public:
+  SignalHandlers();
+
+  // True if `traceback`, which may be null, has the call of a handler.
+  [[nodiscard]] bool is_in_traceback(py::object traceback) const;
+  // True if a handler is no Python function, and so leaves no frame in a traceback.
+  [[nodiscard]] bool has_native_handler() const;
+
+ private:
+  [[nodiscard]] std::vector<py::object> get_codes() const;
+
+  std::vector<py::object> initial_codes_;  // None for a native handler.
+};
+
+}  // namespace rankscan::python
