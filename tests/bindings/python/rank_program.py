@@ -18,6 +18,7 @@ import rankscan
 
 COMPOSE = rankscan.Operator("compose", lambda lower, upper: upper @ lower, np.eye(2, dtype=np.int64), exact=True,
                             element_wise=True)
+INTERRUPTED_LOOP_ERRORS = (rankscan.OperatorFailedError, rankscan.CallInterruptedError)
 
 
 def make_input(rank, count=3):
@@ -283,30 +284,72 @@ def check_exit_in_fold(world):
         run_loop(1001)
 
 
+def add_wrapper(function):
+    return lambda *arguments: function(*arguments)
+
+
 def check_exit_in_fold_with_signal_handler(world):
     signal.signal(signal.SIGUSR1, lambda *arguments: sys.exit(1))
-    try:
-        check_exit_in_fold(world)
-    except (SystemExit, rankscan.Error) as error:
-        print(error, flush=True)
+    check_exit_in_fold(world)
+
+
+def run_mispredicted_loop(world, on_misprediction):
+    def fold_step(step, phase, values):
+        if step >= 500 and phase == 0 and world.rank == 1:
+            return on_misprediction()
+        values[0] = 1
+
+    return rankscan.StepLoop(world, rankscan.SUM, 1000, window=64).run(
+        [0], lambda step, carry: int(carry[0] >= 500 * world.size), fold_step, lambda *arguments: None)
 
 
 def check_exception_of_signal_handler(world):
-    def raise_timeout(*arguments):
-        raise TimeoutError("watchdog")
+    def raise_error(*arguments):
+        raise error_type("watchdog")
 
-    def fold_step(step, phase, values):
-        if step >= 500 and phase == 0:
+    def remove_and_raise(number, frame):
+        del number, frame
+        signal.signal(signal.SIGALRM, signal.SIG_IGN)
+        raise_error()
+
+    class Watchdog:
+        def __call__(self, number, frame):
+            frame = frame.f_back
+            raise_error()
+
+    handlers = [raise_error, remove_and_raise, Watchdog(), Watchdog().__call__, add_wrapper(remove_and_raise),
+                functools.partial(Watchdog.__call__, None)]
+    for error_type, handler in itertools.product((TimeoutError, SystemExit), handlers):
+        signal.signal(signal.SIGALRM, handler)
+        with pytest.raises(error_type if world.rank == 1 else INTERRUPTED_LOOP_ERRORS):
+            run_mispredicted_loop(world, lambda: signal.raise_signal(signal.SIGALRM))
+        world.recover()
+    # The wrapper has the handler's code object.
+    signal.signal(signal.SIGALRM, add_wrapper(raise_error))
+    assert run_mispredicted_loop(world, lambda: add_wrapper(divmod)(1, 0)).carry[0] == 1000 * world.size
+
+
+def check_signal_while_an_exception_is_formatted(world):
+    class SignallingError(Exception):
+        def __str__(self):
             signal.raise_signal(signal.SIGALRM)
-        values[0] = 1
 
-    signal.signal(signal.SIGALRM, raise_timeout)
-    try:
-        rankscan.StepLoop(world, rankscan.SUM, 1000, window=64).run(
-            [0], lambda step, carry: int(carry[0] >= 500 * world.size), fold_step, lambda *arguments: None)
-        print("discarded", flush=True)
-    except rankscan.OperatorFailedError as error:
-        assert "watchdog" in str(error)
+    def raise_error():
+        raise SignallingError
+
+    signal.signal(signal.SIGALRM, lambda *arguments: 1 // 0)
+    with pytest.raises(ZeroDivisionError if world.rank == 1 else INTERRUPTED_LOOP_ERRORS):
+        run_mispredicted_loop(world, raise_error)
+
+
+def check_signal_while_a_result_is_converted(world):
+    class SignallingVector:
+        def __array__(self, *arguments, **keywords):
+            signal.raise_signal(signal.SIGALRM)
+
+    signal.signal(signal.SIGALRM, lambda *arguments: 1 // 0)
+    with pytest.raises(ZeroDivisionError if world.rank == 1 else INTERRUPTED_LOOP_ERRORS):
+        run_mispredicted_loop(world, SignallingVector)
 
 
 def check_identity_parameters(world):

@@ -10,6 +10,7 @@ import math
 import os
 import pickle
 import shutil
+import signal
 import subprocess
 import sys
 import types
@@ -32,6 +33,11 @@ def run_command(*arguments, **options):
     return result.stdout
 
 
+def run_rank_program(name, launch_options=""):
+    return run_command(BUILD_DIRECTORY / "bin/rankscan", "run", "-n", "3", "--timeout", "30s", *launch_options.split(),
+                       "--", sys.executable, Path(__file__).with_name("rank_program.py"), name)
+
+
 @pytest.mark.parametrize("name, launch_options", [
     ("collectives", ""), ("collectives", "--virtual-nodes 2"), ("builtin_operators", ""), ("affine_operator", ""),
     ("deferred_commit", "--virtual-nodes 3"), ("split", ""), ("invalid_arguments", ""), ("operator_failures", ""),
@@ -40,33 +46,26 @@ def run_command(*arguments, **options):
     ("exit_during_daemon_calls", ""), ("exit_during_daemon_calls", "--virtual-nodes 3"),
     ("exit_during_daemon_operator", ""), ("group", "--virtual-nodes 2"), ("fail_call", ""),
     ("host_of_each_rank", "--virtual-nodes 2"), ("kill_after_completion", "--virtual-nodes 2"),
-    ("identity_parameters", ""), ("exception_with_surrogate", ""), ("constants_with_equal_fields", ""),
-    ("constants_with_equal_fields", "--cores 1"), ("new_and_cached_identity_parameters", ""),
-    ("new_and_cached_identity_parameters", "--cores 1"), ("overwritten_object_behind_own_equality", ""),
+    ("identity_parameters", ""), ("exception_with_surrogate", ""),
     ("nested_field_views", ""), ("exit_in_fold", ""), ("records_in_payload_field", ""),
     ("strided_view_of_pending_output", ""), ("shadowed_signal_module", ""), ("field_view_of_request", ""),
     ("field_view_of_unstructured_array", ""), ("long_field_view", "--agreement none"),
 ])
 def test_three_ranks(name, launch_options):
-    run_command(BUILD_DIRECTORY / "bin/rankscan", "run", "-n", "3", "--timeout", "30s", *launch_options.split(), "--",
-                sys.executable, Path(__file__).with_name("rank_program.py"), name)
+    run_rank_program(name, launch_options)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="See journal/python-exit-in-a-speculated-step.md")
-def test_known_issue_exit_in_fold_with_signal_handler():
-    if "mispredicted" in run_command(BUILD_DIRECTORY / "bin/rankscan", "run", "-n", "3", "--timeout", "30s", "--",
-                                     sys.executable, Path(__file__).with_name("rank_program.py"),
-                                     "exit_in_fold_with_signal_handler"):
-        pytest.fail("sys.exit() in a mispredicted fold has ended the loop")
+@pytest.mark.parametrize("launch_options", ["", "--cores 1"])
+@pytest.mark.parametrize("name", ["constants_with_equal_fields", "new_and_cached_identity_parameters",
+                                  "overwritten_object_behind_own_equality"])
+def test_parameters_that_are_compared_by_identity(name, launch_options):
+    run_rank_program(name, launch_options)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="See journal/python-exceptions-of-signal-handlers.md")
-def test_known_issue_exception_of_signal_handler():
-    if "discarded" in run_command(BUILD_DIRECTORY / "bin/rankscan", "run", "-n", "3", "--timeout", "30s", "--",
-                                  sys.executable, Path(__file__).with_name("rank_program.py"),
-                                  "exception_of_signal_handler"):
-        pytest.fail("the loop has discarded the exception of a signal handler")
+@pytest.mark.parametrize("name", ["exit_in_fold_with_signal_handler", "exception_of_signal_handler",
+                                  "signal_while_an_exception_is_formatted", "signal_while_a_result_is_converted"])
+def test_signal_handlers(name):
+    run_rank_program(name)
 
 
 @pytest.mark.parametrize("name, expected", [("stop_request", "None\nstop\n"), ("stopped_loop", "0\ninterrupted\n")])
@@ -233,6 +232,22 @@ def test_a_cached_property_that_raises_differs_from_an_assigned_value():
     assigned = Dividend(0)
     assigned.amount = 0
     assert not are_equal(assigned, Dividend(0)) and not are_equal(Dividend(0), assigned)
+
+
+def test_the_comparison_of_parameters_raises_the_exception_of_a_signal_handler():
+    class SignallingDividend(Dividend):
+        @functools.cached_property
+        def amount(self):
+            signal.raise_signal(signal.SIGUSR1)
+
+    assigned = SignallingDividend(1)
+    assigned.amount = 0
+    previous_handler = signal.signal(signal.SIGUSR1, lambda *arguments: 1 // 0)
+    try:
+        with pytest.raises(ZeroDivisionError):
+            are_equal(assigned, SignallingDividend(1))
+    finally:
+        signal.signal(signal.SIGUSR1, previous_handler)
 
 
 @pytest.mark.parametrize("value_dtype", [np.int64, np.longdouble, np.clongdouble])
