@@ -20,6 +20,11 @@ class OutputRecomputer;
 // The names and values of everything that determines a run's output, such as {"input", "2027-01-08.csv"}.
 using RunIdentity = std::vector<std::pair<std::string, std::string>>;
 
+namespace detail {
+// A binding whose element types are known only at run time adds this parameter to every identity. It names no input.
+inline constexpr const char* kCarryTypeName = "carry type";
+}  // namespace detail
+
 struct OutputOptions {
   // On a shared file system or on each host's own disk. If it is empty, nothing is stored.
   std::filesystem::path directory;

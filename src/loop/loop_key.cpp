@@ -5,6 +5,7 @@
 #include "base/loop_state.hpp"
 #include "loop/exception_status.hpp"
 #include "loop/storage/checksum.hpp"
+#include "loop/storage/manifest.hpp"
 #include "loop/storage/output_store.hpp"
 
 namespace rankscan::loop {
@@ -50,16 +51,10 @@ detail::ResultHashes LoopCall::hash_result(Communicator& communicator, std::span
 
 detail::LoopName LoopCall::get_name() const {
   const OutputOptions& output = options_.output;
-  // The Python package adds this key to every loop.
-  if (std::ranges::all_of(output.identity, [](const auto& entry) { return entry.first == "carry type"; })) {
+  if (std::ranges::all_of(output.identity, storage::is_added_by_binding)) {
     return {output.directory.empty() ? detail::LoopNaming::kNone : detail::LoopNaming::kDirectory, configuration_};
   }
-  detail::LoopName name{.naming = detail::LoopNaming::kIdentity};
-  for (const auto& [key, value] : output.identity) {
-    name.hash += storage::compute_checksum(std::as_bytes(std::span(value)),
-                                           storage::compute_checksum(std::as_bytes(std::span(key))));
-  }
-  return name;
+  return {detail::LoopNaming::kIdentity, storage::hash_identity(output.identity)};
 }
 
 bool LoopCall::matches_key(const LoopKey& key, MatchLevel level) {

@@ -80,7 +80,7 @@ class LoopRun {
     if (!loop.attr("window").is_none()) options_.window = convert_count(loop.attr("window"), 1, "window");
     if (!loop.attr("output").is_none()) options_.output = convert_output_options(loop.attr("output"));
     // The loop itself compares only the carry's byte count, among the ranks and with a checkpoint.
-    options_.output.identity.emplace_back("carry type", describe_array(initial));
+    options_.output.identity.emplace_back(detail::kCarryTypeName, describe_array(initial));
     options_.commit = py::bool_(loop.attr("deferred")) ? Commit::kDeferred : Commit::kBlocking;
     options_.is_in_place = is_sparse || py::bool_(loop.attr("is_in_place"));
     if (const py::object interval = loop.attr("in_place_check_interval"); !interval.is_none()) {

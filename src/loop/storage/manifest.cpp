@@ -36,13 +36,6 @@ std::uint64_t hash_parameter(std::uint64_t name_hash, std::string_view value) {
   return compute_checksum(std::as_bytes(std::span(value)), name_hash);
 }
 
-// A sum, so that the order of the parameters does not matter.
-std::uint64_t hash_identity(const RunIdentity& identity) {
-  std::uint64_t hash = 0;
-  for (const auto& [name, value] : identity) hash += hash_parameter(hash_name(name), value);
-  return hash;
-}
-
 // Many JSON parsers round integers above 2^53.
 std::string format_id(std::uint64_t id) { return fmt::format("{:016x}", id); }
 std::uint64_t parse_id(const Json& text) { return std::stoull(text.get<std::string>(), nullptr, 16); }
@@ -86,9 +79,20 @@ struct IntegerRangeCheck : nlohmann::detail::json_sax_acceptor<Json> {
 
 }  // namespace
 
+std::uint64_t hash_identity(const RunIdentity& identity) {
+  std::uint64_t hash = 0;
+  for (const auto& [name, value] : identity) hash += hash_parameter(hash_name(name), value);
+  return hash;
+}
+
+bool is_added_by_binding(const RunIdentity::value_type& parameter) noexcept {
+  return parameter.first == detail::kCarryTypeName;
+}
+
 // The program's parameters precede the step count.
 bool Manifest::has_program_identity() const noexcept {
-  return !identity.empty() && identity.front().first != kStepCountName;
+  const auto parameter = std::ranges::find_if_not(identity, is_added_by_binding);
+  return parameter != identity.end() && parameter->first != kStepCountName;
 }
 
 Manifest make_manifest(const OutputOptions& options, std::uint64_t step_count, int rank_count) {

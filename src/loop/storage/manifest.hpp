@@ -48,6 +48,10 @@ struct Manifest {
   [[nodiscard]] bool has_program_identity() const noexcept;
 };
 
+// The order of the parameters does not matter.
+[[nodiscard]] std::uint64_t hash_identity(const RunIdentity& identity);
+[[nodiscard]] bool is_added_by_binding(const RunIdentity::value_type& parameter) noexcept;
+
 // Adds the step count to the identity, and the rank count unless the options allow another.
 [[nodiscard]] Manifest make_manifest(const OutputOptions& options, std::uint64_t step_count, int rank_count);
 // Returns the step count with which make_manifest gives `run_id` as its run_id or identity_id. `options` allows another

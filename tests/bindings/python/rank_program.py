@@ -448,6 +448,30 @@ def check_overwritten_object_behind_own_equality(world):
     assert result.carry[0] == sum(range(100)) * world.size
 
 
+def check_loop_without_identity(world):
+    """Stores rank N's output in the directory f"{RUNS[N]}{N}". The input is ord(RUNS[0])."""
+    runs = os.environ["RUNS"]
+    output = rankscan.OutputOptions(f"{runs[world.rank]}{world.rank}", resume=True)
+    try:
+        rankscan.StepLoop(world, rankscan.SUM, 4, output=output).run(
+            [0], None, lambda *arguments: [ord(runs[0])], lambda step, _, state, output: output.append_bytes(state))
+    except rankscan.Error as error:
+        print(error, flush=True)
+
+
+def check_dictionary_order(world):
+    def get_fees(step, carry):
+        names = "ab" if world.rank == 0 or carry[0] < 30 else "ba"
+        return dict.fromkeys(names, 1)
+
+    try:
+        result = rankscan.StepLoop(world, rankscan.SUM, 100, window=16).run(
+            [0], get_fees, lambda step, fees, values: [fees["a"]], lambda *arguments: None)
+        assert result.carry[0] == 100 * world.size
+    except rankscan.MismatchError:
+        print("mismatch", flush=True)
+
+
 def check_exception_with_surrogate(world):
     def fold_step(*arguments):
         raise OSError(os.fsdecode(b"trades-\xff.csv"))

@@ -33,9 +33,9 @@ def run_command(*arguments, **options):
     return result.stdout
 
 
-def run_rank_program(name, launch_options=""):
+def run_rank_program(name, launch_options="", **options):
     return run_command(BUILD_DIRECTORY / "bin/rankscan", "run", "-n", "3", "--timeout", "30s", *launch_options.split(),
-                       "--", sys.executable, Path(__file__).with_name("rank_program.py"), name)
+                       "--", sys.executable, Path(__file__).with_name("rank_program.py"), name, **options)
 
 
 @pytest.mark.parametrize("name, launch_options", [
@@ -66,6 +66,23 @@ def test_parameters_that_are_compared_by_identity(name, launch_options):
                                   "signal_while_an_exception_is_formatted", "signal_while_a_result_is_converted"])
 def test_signal_handlers(name):
     run_rank_program(name)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="See journal/python-dictionary-order.md")
+def test_known_issue_dictionary_order_differs_between_ranks():
+    if "mismatch" in run_rank_program("dictionary_order"):
+        pytest.fail("the loop has failed for parameters that are equal except for their order")
+
+
+def test_directories_of_two_runs_without_an_identity_are_refused(tmp_path):
+    def run_job(runs):
+        return run_rank_program("loop_without_identity", "--virtual-nodes 3", cwd=tmp_path,
+                                env=os.environ | {"RUNS": runs})
+
+    assert [run_job(runs) for runs in ("aaa", "bbb", "aaa")] == [""] * 3
+    assert "no identity names the input" in run_job("bab")
+    with pytest.raises(rankscan.Error, match="no identity names the input"):
+        rankscan.OutputReader(*(tmp_path / name for name in ("b0", "a1", "b2")))
 
 
 @pytest.mark.parametrize("name, expected", [("stop_request", "None\nstop\n"), ("stopped_loop", "0\ninterrupted\n")])
