@@ -9,4 +9,6 @@
 **Not tried.** A `split` [can compute the verdict](barrier-of-run-with-recovery.md), but here it would find no conflict: a `split` orders two loops only as the last call of a block. If every `split` ordered them, a valid
 retry of a loop on rows and a loop on columns would look like two days whenever the survivors reuse their first result.
 
+[A valid program makes the same calls](counting-subgroup-loops.md), so no rule can refuse only this one.
+
 **Test.** `KnownIssueSubgroupLoopOrder.RefusesARepetitionWithOwnRecoveryAndOnlySplitsOfTheJob`.

@@ -37,7 +37,3 @@ If two values differ only in their constants, both calls are repeated for each v
 Each such value keeps a copy of its carry. A cache whose key is finer than the fields now causes mispredictions.
 
 **Tests.** `check_constants_with_equal_fields` and `check_overwritten_object_behind_own_equality`. `check_new_and_cached_identity_parameters` guards the valid programs.
-
-## Dictionaries in another order
-The same tester built a dictionary from a set, so its order differed between ranks, and the loop failed with `MismatchError`. Ignoring the order would give a wrong result to a `fold` that iterates over the dictionary.
-Parameters must be equal on all ranks, and the manual now says that this includes the order.
