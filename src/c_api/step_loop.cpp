@@ -62,7 +62,7 @@ class CallbackProgram : public Base {
     const std::vector<std::byte>& mask = loop_.operation->value_mask;
     for (std::size_t index = 0; !mask.empty() && index < vector.size(); ++index)
       vector[index] &= mask[index % mask.size()];
-    return !mask.empty();
+    return true;  // Without a mask, all bytes are part of the value.
   }
 
  protected:
