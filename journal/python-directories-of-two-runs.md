@@ -12,3 +12,10 @@ records of both. A C++ loop is [refused](directory-of-another-run.md).
 **Cost.** Python loops without an identity get the refusals of C++ loops: for directories that two jobs have started, even with equal input, and for a path that an omitted loop has used.
 
 **Test.** `test_directories_of_two_runs_without_an_identity_are_refused`.
+
+## Two further symptoms
+
+An independent model tester of the clients found the same cause. Daily loops reused one path, and after a restart of all ranks day 1 continued day 2's checkpoint (1914 instead of 1500), which 573733a refused. The fix above covers that.
+
+On subgroups of one host, day 2 also counted as the repetition of a lost day 1, so the job exited with 0 without that output. The records of finished loops had two more tests for an empty identity.
+All now use `has_program_parameter`. Test: `LastLoop.WithOnlyACarryTypeIsNotRecomputedByTheNextLoop`.

@@ -51,7 +51,7 @@ detail::ResultHashes LoopCall::hash_result(Communicator& communicator, std::span
 
 detail::LoopName LoopCall::get_name() const {
   const OutputOptions& output = options_.output;
-  if (std::ranges::all_of(output.identity, storage::is_added_by_binding)) {
+  if (!storage::has_program_parameter(output.identity)) {
     return {output.directory.empty() ? detail::LoopNaming::kNone : detail::LoopNaming::kDirectory, configuration_};
   }
   return {detail::LoopNaming::kIdentity, storage::hash_identity(output.identity)};

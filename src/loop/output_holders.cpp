@@ -129,13 +129,15 @@ std::optional<std::uint64_t> find_loop_index(const ResultLog& log, std::uint64_t
 bool is_recomputed_by(const LoopOutput& lost, const LoopOutput& loop, const OutputOptions& output) {
   return lost.run_id == loop.run_id && lost.owner_rank == loop.owner_rank &&
          std::ranges::all_of(lost.directories, &OutputDirectory::is_lost) &&
-         (!output.identity.empty() || lost.directories.front().path == get_absolute_path(output));
+         (storage::has_program_parameter(output.identity) ||
+          lost.directories.front().path == get_absolute_path(output));
 }
 
 }  // namespace
 
 std::uint64_t get_output_id(const storage::RunStart& start, const RunIdentity& identity, std::uint64_t path_hash) {
-  const std::uint64_t origin_id = start.origin_id == 0 && identity.empty() ? path_hash : start.origin_id;
+  const std::uint64_t origin_id =
+      start.origin_id == 0 && !storage::has_program_parameter(identity) ? path_hash : start.origin_id;
   return storage::hash_text(fmt::format("{} {}", start.run_id, origin_id));
 }
 

@@ -36,6 +36,10 @@ std::uint64_t hash_parameter(std::uint64_t name_hash, std::string_view value) {
   return compute_checksum(std::as_bytes(std::span(value)), name_hash);
 }
 
+bool is_added_by_binding(const RunIdentity::value_type& parameter) noexcept {
+  return parameter.first == detail::kCarryTypeName;
+}
+
 // Many JSON parsers round integers above 2^53.
 std::string format_id(std::uint64_t id) { return fmt::format("{:016x}", id); }
 std::uint64_t parse_id(const Json& text) { return std::stoull(text.get<std::string>(), nullptr, 16); }
@@ -85,8 +89,8 @@ std::uint64_t hash_identity(const RunIdentity& identity) {
   return hash;
 }
 
-bool is_added_by_binding(const RunIdentity::value_type& parameter) noexcept {
-  return parameter.first == detail::kCarryTypeName;
+bool has_program_parameter(const RunIdentity& identity) noexcept {
+  return !std::ranges::all_of(identity, is_added_by_binding);
 }
 
 // The program's parameters precede the step count.

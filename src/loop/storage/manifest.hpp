@@ -50,7 +50,8 @@ struct Manifest {
 
 // The order of the parameters does not matter.
 [[nodiscard]] std::uint64_t hash_identity(const RunIdentity& identity);
-[[nodiscard]] bool is_added_by_binding(const RunIdentity::value_type& parameter) noexcept;
+// False if `identity` is empty, apart from what a binding has added.
+[[nodiscard]] bool has_program_parameter(const RunIdentity& identity) noexcept;
 
 // Adds the step count to the identity, and the rank count unless the options allow another.
 [[nodiscard]] Manifest make_manifest(const OutputOptions& options, std::uint64_t step_count, int rank_count);

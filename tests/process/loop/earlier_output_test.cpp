@@ -413,6 +413,25 @@ TEST_F(LastLoop, OnASubgroupOfOneHostSurvivesThatHostInASharedDirectory) {
   expect_job_success();
 }
 
+// Both days have the identity of a Python loop that its program has not named.
+TEST_F(LastLoop, WithOnlyACarryTypeIsNotRecomputedByTheNextLoop) {
+  run_job(kLaunch, [&](Communicator& job) {
+    const auto run_day = [&](std::uint64_t day) {
+      Communicator group = *job.split(job.rank());
+      DepositLoop loop = make_loop(day, get_local_disk(job));
+      loop.options.output.identity = {{detail::kCarryTypeName, "uint64"}};
+      if (job.rank() == 2) loop.run_and_check(group);
+    };
+    if (!has_host_left()) {
+      run_day(1);
+      if (job.rank() == 2) std::filesystem::remove_all(directory / "2");
+    }
+    lose_last_host_and_recover(job);
+    std::ignore = catch_error([&] { run_day(2); });
+  });
+  expect_job_failure();
+}
+
 using KnownIssueLastLoop = LastLoop;
 
 // The repetition looks like the program's next loop.
