@@ -127,6 +127,7 @@ typedef struct rankscan_statistics {
 /* `options` may be NULL. */
 RANKSCAN_EXPORT rankscan_code rankscan_connect(const rankscan_connect_options* options,
                                                rankscan_communicator** communicator);
+/* Takes effect once all requests of `communicator` are destroyed, including complete ones. */
 RANKSCAN_EXPORT void rankscan_close(rankscan_communicator* communicator);
 RANKSCAN_EXPORT rankscan_code rankscan_recover(rankscan_communicator* communicator);
 /* A negative `color` sets *child to NULL. */
