@@ -80,6 +80,18 @@ bool FormationCoordinator::has_quorum(Predicate has_voted) const {
   });
 }
 
+// A majority of the node ranks without this job's state may have started another job. A quorum can be smaller than
+// that, and must not continue this job with such hosts as learners.
+bool FormationCoordinator::has_required_node_votes(Nanoseconds now) const {
+  if (!membership_.settings.needs_node_majority) return true;
+  std::vector<Peer> voters = membership_.list_voters();
+  std::erase_if(voters, [&](const Peer& voter) {
+    const auto vote = votes_.find(voter.host_id);
+    return vote == votes_.end() || now - vote->second.arrival_time >= options_.get_silence_timeout();
+  });
+  return membership_.includes_required_node_ranks(voters);
+}
+
 bool FormationCoordinator::is_recent(Nanoseconds now, const Entry& entry) const {
   return now - entry.arrival_time < options_.get_silence_timeout();
 }
@@ -137,7 +149,12 @@ std::optional<Poll> FormationCoordinator::on_tick(Nanoseconds now, const std::op
         "a host with ranks that has the job's state directory; if all have lost it, restart all hosts with "
         "--force-new-job";
   } else if (summary_.is_waiting && !summary_.have_all_responded && membership_.settings.needs_node_majority) {
-    summary_.missing_hosts += "; with --start-timeout, the job continues only on a majority of the node ranks";
+    summary_.missing_hosts +=
+        "; with --start-timeout, the job continues only on a majority of the node ranks that have its state directory";
+  } else if (summary_.is_waiting && !has_required_node_votes(now)) {
+    summary_.missing_hosts =
+        "a majority of the node ranks with the job's state directory; with --start-timeout, hosts without it may have "
+        "started another job";
   }
   Poll poll = make_poll(now);
   poll.is_flooded = poll.number > 1 && (is_repeated || !responses.silent_host_ids.empty() || summary_.is_released);
@@ -173,7 +190,7 @@ std::optional<MembershipUpdate> FormationCoordinator::build_proposal(Nanoseconds
   if (summary_.termination) return std::nullopt;
   std::optional<Membership> next = decision.epoch_state ? build_epoch(responses) : std::move(decision.placement);
   if (next) {
-    if (!has_epoch_ended_ || !next->has_required_node_ranks()) return std::nullopt;
+    if (!has_epoch_ended_ || !next->has_required_node_ranks() || !has_required_node_votes(now)) return std::nullopt;
     if (decision.epoch_state) next->policy = std::move(*decision.epoch_state);
     next->placement_version.reset();
     // Learners become voters at once, because a placement may remove voters on which the quorum depends.

@@ -68,11 +68,12 @@ bool Membership::has_missing_hosts() const {
   return version.generation == 1 && std::ranges::any_of(hosts, &Peer::is_missing);
 }
 
-// Idle hosts do not count, because an epoch continues without them. A sub-communicator has no initial_rank_counts.
-bool Membership::has_required_node_ranks() const {
+// A sub-communicator has no initial_rank_counts.
+bool Membership::includes_required_node_ranks(const std::vector<Peer>& peers) const {
   const auto has_node_rank = [](const Peer& peer) { return peer.host_id < kFirstSpareHostId; };
   return !settings.needs_node_majority || initial_rank_counts.empty() ||
-         is_majority(std::ranges::count_if(hosts, has_node_rank), settings.host_count, find_host(0).has_value());
+         is_majority(std::ranges::count_if(peers, has_node_rank), settings.host_count,
+                     std::ranges::count(peers, 0, &Peer::host_id) > 0);
 }
 
 std::vector<int> Membership::list_ranks(int host_id) const {

@@ -109,8 +109,11 @@ struct Membership {
   [[nodiscard]] bool can_choose_successor(const std::function<bool(const Peer&)>& is_included) const;
   // Such a membership runs nothing. It only lets a majority of the node ranks choose the next one.
   [[nodiscard]] bool has_missing_hosts() const;
-  // False if JobSettings::needs_node_majority forbids this placement.
-  [[nodiscard]] bool has_required_node_ranks() const;
+  // False if JobSettings::needs_node_majority forbids this placement. Idle hosts do not count, because an epoch
+  // continues without them.
+  [[nodiscard]] bool has_required_node_ranks() const { return includes_required_node_ranks(hosts); }
+  // False if that setting applies, and `peers` lack a majority of the node ranks.
+  [[nodiscard]] bool includes_required_node_ranks(const std::vector<Peer>& peers) const;
   [[nodiscard]] MembershipVersion get_placement_version() const { return placement_version.value_or(version); }
   // Ascending. Empty if `host_id` is not listed.
   [[nodiscard]] std::vector<int> list_ranks(int host_id) const;

@@ -203,6 +203,43 @@ TEST(MissingHosts, AJobThatNeedsANodeMajorityNeverRunsBesideHostsThatHaveLostThe
   EXPECT_THAT(job.list_running_hosts(), ElementsAre(1, 2));
 }
 
+// The first job shrinks to hosts 1 and 2, of which host 1 alone is a quorum. Host 0 may remember the second job or not.
+TEST(MissingHosts, AJobThatNeedsANodeMajorityDoesNotResumeAfterThatMajorityHasLostItsState) {
+  for (const bool is_state_lost_again : {false, true}) {
+    PartialJob job(make_run_settings(3, 2 * kSecondNs));
+    job.start_launchers({0, 1, 2});
+    ASSERT_TRUE(job.run_until_step());
+    job.kill_hosts({0});
+    ASSERT_TRUE(job.run_until_step());
+    partition_ports(job, {2});
+    job.kill_hosts({2});
+    job.erase_disks();
+    job.start_launchers({0, 2});
+    ASSERT_TRUE(job.run_until_step(2 * kStartTimeoutNs));
+    job.kill_hosts({0, 2});
+    job.set_partition(nullptr);
+    if (is_state_lost_again) job.erase_disks();
+    job.start_launchers({0});
+    EXPECT_FALSE(job.run_until_step(kStartTimeoutNs));
+    EXPECT_THAT(job.get_hosts().at(2)->get_job_communicator().get_formation().describe_missing_hosts(),
+                HasSubstr("a majority of the node ranks"));
+  }
+}
+
+TEST(MissingHosts, AJobThatNeedsANodeMajorityAdmitsAMinorityThatHasLostItsState) {
+  PartialJob job(make_run_settings(3, kNever));
+  job.start_launchers({0, 1, 2});
+  ASSERT_TRUE(job.run_until_step());
+  for (const int host_id : {0, 1, 2}) {
+    job.kill_hosts({host_id});
+    job.erase_disks();
+    job.start_launchers({host_id});
+    ASSERT_TRUE(job.run_until_step());
+  }
+  EXPECT_EQ(job.get_checker().get_jobs().size(), 1);
+  job.expect_completion({0, 1, 2});
+}
+
 // Hosts 0 and 3 and a duplicate of host 4 are a majority of the node ranks, and so are hosts 1, 2 and 4.
 TEST(MissingHosts, OfTwoMajoritiesWithADuplicateOnlyTheOneWithMostRendezvousAddressesStarts) {
   PartialJob job(make_run_settings(5, kNever));

@@ -86,10 +86,8 @@ TEST(KnownIssueTakeover, AnEarlierJobThatStartedWithoutAHostNeedsNoOperator) {
                           "hosts that have kept their state need no operator");
 }
 
-// See journal/second-job-after-a-majority-lost-its-state.md.
-TEST(KnownIssueTakeover, HostsThatHaveLostTheirStateStartNoSecondJob) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(run_fault_scenario(20613560)), "a second job beside one with witnesses");
-}
+// In this scenario, a host of a second job restarts, and finds the only voter that the first job has left.
+TEST(Takeover, AHostOfASecondJobDoesNotResumeTheFirst) { EXPECT_NO_THROW(run_fault_scenario(20613560)); }
 
 TEST(Takeover, RanksMoveToTheirBackupsWhicheverHostIsLost) {
   constexpr int kHostCount = 7;
