@@ -44,9 +44,12 @@ which ended the job before the [eviction](hung-disk-failed-the-replay.md) at 5 t
 instead. The usual 8 s would not fit: with the timeout and `--kill-after` they make 20 s, and a stop gives a recovery 18.75 s. The tester's case
 now writes snapshots after 15 s (2 of 2).
 
+After SIGTERM to all launchers that stop still stored nothing new, and took 22 s, because a draining host got no ranks. A failed `fsync` had the same effect.
+A draining host stays until the end of a stop, so the eviction of a failed disk now gives it ranks if it finds no other placement.
+The takeover of a lost host does not, since that host may only have exited first.
+
 ## Limits and cost
 
-- After SIGTERM to all launchers no host may take the blocked rank, so that stop stores nothing new, as with a lost host. It took 22 s, because it now waits for the recovery.
 - Nothing can be stored if the disks of all directories stay blocked.
 - A disk that is over twice as slow as another one can cause a needless snapshot.
 
@@ -54,4 +57,5 @@ now writes snapshots after 15 s (2 of 2).
 
 In `LocalDisks`: `AStopWritesSnapshotsWhileAnFsyncBlocks`, `SigtermToAllLaunchersWritesSnapshotsWhileTheJobWaitsForAWrite`,
 `AStopEvictsAHostWhoseKilledRankCannotExit` and `AStopIsConfirmedAlthoughARankCannotExitAfterTheGracePeriod`. The second first passed without the change to the pause,
-because its signal came too early. Also `Signals.AStopBySigtermWarnsIfItKillsRanksAfterTheGracePeriod`.
+because its signal came too early. `SigtermToAllLaunchersEvictsAHostWhoseKilledRankCannotExit` and `SigtermToAllLaunchersEvictsAHostWhoseFsyncFails` cover the draining hosts.
+Also `Signals.AStopBySigtermWarnsIfItKillsRanksAfterTheGracePeriod`.

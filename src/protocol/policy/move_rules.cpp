@@ -148,7 +148,16 @@ std::optional<Membership> evict_failed_disks(const Membership& current, const Po
     if (response->state.condition.has_failed_disk) host_ids.insert(response->peer.host_id);
   }
   if (host_ids.empty() || !is_eviction_enabled(current)) return std::nullopt;
-  return evict_hosts(current, state, survey, host_ids, EvictionReason::kFailedDisk);
+  if (auto next = evict_hosts(current, state, survey, host_ids, EvictionReason::kFailedDisk)) return next;
+  // The policy evicts beside a draining host only in a stop, for which that host stays. So it can take ranks.
+  std::vector<HostResponse> responses;
+  responses.reserve(survey.hosts.size());
+  HostSurvey stop_survey = survey;
+  for (const HostResponse*& response : stop_survey.hosts) {
+    responses.emplace_back(*response).state.condition.is_draining = false;
+    response = &responses.back();
+  }
+  return evict_hosts(current, state, stop_survey, host_ids, EvictionReason::kFailedDisk);
 }
 
 std::optional<Membership> rebalance_ranks(const Membership& current, const PolicyState& state,

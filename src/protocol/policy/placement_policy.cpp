@@ -41,6 +41,15 @@ bool is_any_record_undelivered(const HostSurvey& survey) {
   });
 }
 
+// A host with a failed disk that keeps its ranks fails the job, whereas a draining host that keeps them only stops it.
+bool would_drain_prevent_eviction(const Membership& current, const PolicyState& state, const HostSurvey& survey,
+                                  std::set<int> leaving_ids) {
+  const std::optional<Membership> placement = evict_failed_disks(current, state, survey);
+  if (!placement) return false;
+  for (const Eviction& eviction : placement->policy.evictions) leaving_ids.insert(eviction.host_id);
+  return !evict_hosts(current, state, survey, leaving_ids, EvictionReason::kDrain);
+}
+
 // Maps the time from which a silent host may lose its ranks to its identifier.
 using ExpiryTimes = std::multimap<Nanoseconds, int>;
 
@@ -143,7 +152,9 @@ bool PlacementPolicy::decide_drain(const HostSurvey& survey, PolicyDecision& dec
   if (!is_stop_certain && !has_reached(decision_time)) return true;
 
   std::optional<Membership> placement;
-  if (!is_stop_certain) placement = evict_hosts(membership_, state_, survey, draining_ids_, EvictionReason::kDrain);
+  if (!is_stop_certain && !would_drain_prevent_eviction(membership_, state_, survey, draining_ids_)) {
+    placement = evict_hosts(membership_, state_, survey, draining_ids_, EvictionReason::kDrain);
+  }
   if (!placement) {
     if (!is_stop_certain && may_late_hosts_allow_drain(survey) &&
         !has_reached(first_request_time_ + kMaxCoalescingNs)) {

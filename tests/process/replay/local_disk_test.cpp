@@ -184,6 +184,19 @@ class LocalDisks : public testing::Test {
     }
   }
 
+  // Sends SIGTERM to the launchers of `host_ids`, and expects the job to stop with a snapshot or a checkpoint.
+  void expect_stored_steps_after_sigterm(const std::vector<int>& host_ids, bool has_wrapper) {
+    for (const int host : host_ids) {
+      const pid_t process = hosts[host]->get_pid();
+      ::kill(has_wrapper && host == kFaultyHost ? find_descendants(process).at(0) : process, SIGTERM);
+    }
+    for (const int host : {0, 1, 3}) {
+      const ProcessResult result = hosts[host]->wait();
+      EXPECT_EQ(result.exit_status, 143) << result;
+      EXPECT_TRUE(read_snapshot_step(host) > 0 || read_saved_step(get_output_path(host)) > 0) << result;
+    }
+  }
+
   // Lockstep makes a job last long enough for a fault to arrive while it runs.
   static constexpr const char* kSlowOptions = "--window 1 --checkpoint-interval 20ms";
   // No timeout ends a stop that waits for a disk.
@@ -304,6 +317,37 @@ TEST_F(LocalDisks, AStopEvictsAHostWhoseKilledRankCannotExit) {
   const ProcessResult result = hosts[0]->wait();
   EXPECT_EQ(result.exit_status, 143) << result;
   EXPECT_THAT(result.standard_error, testing::ContainsRegex("stopped the replay after [1-9]"));
+}
+
+TEST_F(LocalDisks, SigtermToAllLaunchersEvictsAHostWhoseKilledRankCannotExit) {
+  workload = "--generate 100000 --steps 16000000";
+  start_hosts(kLongStopOptions);
+  ASSERT_NO_FATAL_FAILURE(wait_for_step_after(0));
+  const pid_t rank = find_rank_process(*hosts[kFaultyHost], 2 * kFaultyHost);
+  ASSERT_NE(rank, 0);
+  const ProcessTracer tracer(rank);
+  if (!tracer.is_attached()) GTEST_SKIP() << "ptrace is not permitted";
+  ::kill(rank, SIGKILL);
+  expect_stored_steps_after_sigterm({0, 1, 2, 3}, false);
+}
+
+TEST_F(LocalDisks, SigtermToAllLaunchersEvictsAHostWhoseFsyncFails) {
+  const Command wrapper = make_fsync_wrapper(kFaultyHost, EIO);
+  if (!can_run(wrapper)) GTEST_SKIP() << "cannot intercept system calls";
+  workload = "--generate 100000 --steps 16000000";
+  start_hosts(kLongStopOptions, wrapper);
+  ASSERT_NO_FATAL_FAILURE(wait_for_step_after(0));
+  expect_stored_steps_after_sigterm({0, 1, 2, 3}, true);
+}
+
+// Two of four hosts are no majority, so only one of the two can lose its ranks.
+TEST_F(LocalDisks, ADrainStopsTheJobIfAnotherHostsFsyncFailsInIt) {
+  const Command wrapper = make_fsync_wrapper(kFaultyHost, EIO);
+  if (!can_run(wrapper)) GTEST_SKIP() << "cannot intercept system calls";
+  workload = "--generate 100000 --steps 16000000";
+  start_hosts(kLongStopOptions, wrapper);
+  ASSERT_NO_FATAL_FAILURE(wait_for_step_after(0));
+  expect_stored_steps_after_sigterm({0}, true);
 }
 
 TEST_F(LocalDisks, AStopIsConfirmedAlthoughARankCannotExitAfterTheGracePeriod) {

@@ -240,6 +240,18 @@ TEST_F(Policy, ADrainStopsTheJobIfNoRemainingHostCanReadItsShards) {
   EXPECT_EQ(drain_hosts({4}).directive.action, JobAction::kStop);
 }
 
+TEST_F(Policy, AFailedDiskIsEvictedBeforeTheDrainOfTheOtherCopyOfItsShards) {
+  for (auto& [host_id, response] : responses) response.capacity.input_copy_count = 2;
+  get_condition(2).has_failed_disk = true;
+  leave_epoch();
+  EXPECT_EQ(drain_hosts({1}).directive.evicted_host_ids, std::vector{2});
+}
+
+TEST_F(Policy, ADrainPrecedesAnEvictionThatRemainsPossible) {
+  get_condition(2).has_failed_disk = true;
+  EXPECT_EQ(drain_hosts({1}).directive, (JobDirective{.action = JobAction::kDrain, .draining_host_ids = {1}}));
+}
+
 TEST_F(Policy, AFailedDiskDoesNotPreventADrainWithoutShards) {
   add_host(kSpareId);
   membership.policy.add_eviction({kSpareId, EvictionReason::kFailedDisk});
