@@ -8,11 +8,11 @@
 
 1. Each reporting rank stages a file in a hidden directory beside the target, whose name is a hash of the target's. The next collective call proves that the job was still running.
 2. It writes the books there, and renames the file to the target. Another collective call follows, so the hosts of one job do not revoke each other.
-3. It renames every remaining staged file to a receipt with the hash of the books. No earlier writer can succeed after that, so it reads the target.
+3. It renames every remaining staged file to a receipt with the hash of the books and the job's identifier. No earlier writer can succeed after that, so it reads the target.
 4. If any host has lost its staged file or read other books, all repeat these steps. A stale host cannot, because its calls fail.
 
 A launcher stages a file before it joins the job, for the case that it ends without ranks. With a local path that file is still there, and the launcher publishes it. With a shared path it has a receipt
-of its job's books, and writes nothing even if the file was moved. Otherwise it exits with 1. A launcher that joins after step 3 takes the other hosts' receipts for its own, if the target then has those books.
+of its job's books, and writes nothing even if the file was moved. Otherwise it exits with 1. A launcher that joins after step 3 takes the receipts of its job for its own, if the target then has those books.
 Each launcher removes its entries when it exits, and the last one removes the directory.
 
 | Option, not built | Why not |
@@ -24,7 +24,7 @@ Each launcher removes its entries when it exits, and the last one removes the di
 | Omit the rename if the books are equal | It fixes one fault, and a rerun would keep the old modification time, which `make` compares |
 
 **Cost.**
-- While a job of several hosts runs, the closing file has a hidden directory beside it. A killed launcher leaves an entry, which a job with other books removes after seven days. The directory is writable for whoever
+- While a job of several hosts runs, the closing file has a hidden directory beside it. A killed launcher leaves an entry, which a later job removes after seven days. The directory is writable for whoever
   may write to its parent, by the mode bits. In a sticky directory each user has a private one.
 - Each replay makes at least three more all-reduces, and each writer reads its file back. After a recovery at the end, all hosts write their regular files again.
 - A stale host's books can be visible between a later job's steps 2 and 4, before any of its hosts exits.
@@ -34,5 +34,18 @@ NFS was not tested. Step 3 lists a directory that the same client has just chang
 
 **Tests.** `BooksReplacement.*`, and the closing files of `LocalDisks.*` and `ReplayOutcome.*`.
 
-**Open.** An independent model tester of this protocol killed a launcher, and reran the job with that host as a spare. Its old local file had equal books, and was moved after the start. The killed launcher's receipt counted as one of
-the new job, so the spare exited with 0 and wrote no file. No fix was tried; a receipt would have to name its job. `KnownIssueBooksReplacement.TheReceiptOfAKilledLauncherDoesNotCountForARerun` shows it.
+## A receipt of an earlier job counted
+
+**Found by** an independent model tester of this protocol, who killed a launcher and reran the job with that host as a spare.
+
+**Symptom.** The spare's old local file had equal books, and was moved after the start. The spare exited with 0 and wrote no file.
+
+**Cause.** A receipt had only the hash of the books. So the killed launcher's receipt looked like one of a job that the spare had joined after step 3.
+
+**Fix.** A receipt also names the job that has left it, and the job's outcome tells each launcher that identifier. Another owner's receipt counts only for
+that job. A launcher's own receipt still counts whichever job has left it, because that job confirmed the books after the launcher had started.
+
+**Cost.** 17 more bytes in each receipt's name and in the outcome. A rerun renames the receipts of killed launchers even if its books are equal.
+
+**Tests.** `ReplayOutcome.ASpareWritesItsClosingFileDespiteTheReceiptOfAnEarlierJob`, `BooksReplacement.TheReceiptOfAKilledLauncherDoesNotCountForARerun` and
+`BooksReplacement.APausedSpareAcceptsTheReceiptOfARerunWithEqualBooks`.

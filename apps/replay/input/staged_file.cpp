@@ -8,6 +8,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <charconv>
 #include <chrono>
 #include <vector>
 
@@ -20,7 +21,7 @@ namespace {
 namespace fs = std::filesystem;
 using transport::generate_random_id;
 
-// A staged file's name is its owner's identifier and a random one. A receipt's name continues with ".HASH".
+// A staged file's name is its owner's identifier and a random one. A receipt's name continues with ".HASH-JOB".
 constexpr std::size_t kNameLength = 32;
 // Killed owners leave their receipts behind. A live owner without its receipt can only fail needlessly.
 constexpr std::chrono::days kReceiptLifetime{7};
@@ -76,7 +77,8 @@ void check_directory_owner(const fs::path& directory, const fs::path& own_file) 
   }
 }
 
-// Returns the names of the staged files and of the receipts.
+// Returns the names of the staged files and of the receipts. The lookup of one name could be answered from an NFS
+// client's cache, which opening the directory revalidates.
 std::vector<std::string> list_entries(const fs::path& directory) {
   std::vector<std::string> names;
   std::error_code error;
@@ -87,12 +89,7 @@ std::vector<std::string> list_entries(const fs::path& directory) {
   return names;
 }
 
-std::string format_receipt_suffix(std::uint64_t text_hash) { return fmt::format(".{:016x}", text_hash); }
-
-// A lookup could be answered from an NFS client's cache, which opening the directory revalidates.
-bool has_entry(const fs::path& path) {
-  return std::ranges::count(list_entries(path.parent_path()), path.filename().native()) != 0;
-}
+std::string format_hash_field(std::uint64_t text_hash) { return fmt::format(".{:016x}-", text_hash); }
 
 }  // namespace
 
@@ -151,9 +148,9 @@ bool StagedFile::try_publish(std::string_view text) const {
   return true;
 }
 
-void StagedFile::revoke_all_files(std::uint64_t text_hash) const {
+void StagedFile::revoke_all_files(std::uint64_t text_hash, std::uint64_t job_id) const {
   const fs::path directory = path_.parent_path();
-  const std::string suffix = format_receipt_suffix(text_hash);
+  const std::string suffix = fmt::format("{}{:016x}", format_hash_field(text_hash), job_id);
   const fs::file_time_type expiry_time = fs::file_time_type::clock::now() - kReceiptLifetime;
   const auto try_revoke = [&](const std::string& name) {
     if (name.ends_with(suffix)) return true;
@@ -168,16 +165,25 @@ void StagedFile::revoke_all_files(std::uint64_t text_hash) const {
   }
 }
 
-bool StagedFile::is_staged() const { return has_entry(path_); }
-
-bool StagedFile::has_receipt(std::uint64_t text_hash) const {
-  return has_entry(path_.native() + format_receipt_suffix(text_hash));
+bool StagedFile::is_staged() const {
+  return std::ranges::count(list_entries(path_.parent_path()), path_.filename().native()) != 0;
 }
 
-bool StagedFile::has_any_receipt(std::uint64_t text_hash) const {
-  const std::string suffix = format_receipt_suffix(text_hash);
+bool StagedFile::has_receipt(std::uint64_t text_hash) const {
+  const std::string prefix = path_.filename().native() + format_hash_field(text_hash);
   return std::ranges::any_of(list_entries(path_.parent_path()),
-                             [&](const std::string& name) { return name.ends_with(suffix); });
+                             [&](const std::string& name) { return name.starts_with(prefix); });
+}
+
+std::vector<std::uint64_t> StagedFile::list_receipt_job_ids(std::uint64_t text_hash) const {
+  const std::string hash_field = format_hash_field(text_hash);
+  std::vector<std::uint64_t> job_ids;
+  for (const std::string& name : list_entries(path_.parent_path())) {
+    if (name.compare(kNameLength, hash_field.size(), hash_field) != 0) continue;
+    std::from_chars(name.data() + kNameLength + hash_field.size(), name.data() + name.size(), job_ids.emplace_back(),
+                    16);
+  }
+  return job_ids;
 }
 
 void remove_staged_files(const fs::path& target_path, std::uint64_t owner_id) {

@@ -2,13 +2,14 @@
 //
 // A rename cannot be conditional on its target, but it fails without its source. So each writer stages its source while
 // its job still runs, in a hidden directory beside the target. A job that has replaced the target revokes all staged
-// files before it ends, by renaming each to a receipt, which tells a late writer the hash of the contents. The
-// directory disappears with its last file. See journal/closing-file-protocol.md. Failures are std::system_error.
+// files before it ends, by renaming each to a receipt, which tells a late writer that job and the hash of the contents.
+// The directory disappears with its last file. See journal/closing-file-protocol.md. Failures are std::system_error.
 #pragma once
 
 #include <cstdint>
 #include <filesystem>
 #include <string_view>
+#include <vector>
 
 namespace rankscan::replay {
 
@@ -26,13 +27,14 @@ class StagedFile {
   // Replaces the target with `text`, atomically and durably. Returns false if this file is no longer staged.
   [[nodiscard]] bool try_publish(std::string_view text) const;
   // Revokes the target's staged files of all owners. Until this returns, any of them may still replace the target.
-  void revoke_all_files(std::uint64_t text_hash) const;
+  void revoke_all_files(std::uint64_t text_hash, std::uint64_t job_id) const;
 
   [[nodiscard]] const std::filesystem::path& get_target_path() const { return target_path_; }
   [[nodiscard]] bool is_staged() const;
-  // Whether the latest revocation has left a receipt with `text_hash` for this file, or for any file.
+  // Whether the latest revocation has left a receipt with `text_hash` for this file.
   [[nodiscard]] bool has_receipt(std::uint64_t text_hash) const;
-  [[nodiscard]] bool has_any_receipt(std::uint64_t text_hash) const;
+  // The job of each receipt with `text_hash`, for the files of all owners.
+  [[nodiscard]] std::vector<std::uint64_t> list_receipt_job_ids(std::uint64_t text_hash) const;
 
  private:
   std::filesystem::path target_path_;

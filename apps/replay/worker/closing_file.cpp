@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <xxhash.h>
 
+#include <algorithm>
 #include <stdexcept>
 
 #include "replay/input/csv/books_file.hpp"
@@ -54,10 +55,10 @@ void ClosingWrite::publish_books(std::string_view text) {
   if (staged_->try_publish(text)) published_hash_ = hash_closing_text(text);
 }
 
-bool ClosingWrite::confirm_books() const {
+bool ClosingWrite::confirm_books(std::uint64_t job_id) const {
   if (!staged_) return true;
   if (!published_hash_) return false;
-  staged_->revoke_all_files(*published_hash_);
+  staged_->revoke_all_files(*published_hash_, job_id);
   return read_closing_hash(staged_->get_target_path()).value_or(*published_hash_) == *published_hash_;
 }
 
@@ -65,27 +66,27 @@ LateClosingWrite::LateClosingWrite(const ReplayConfig& config) : write_(config) 
   if (!write_.staged_) return;
   initial_time_ = read_modification_time(write_.path_);
   const std::optional<std::uint64_t> hash = read_closing_hash(write_.path_);
-  if (hash && write_.staged_->has_any_receipt(*hash)) confirmed_hash_ = hash;
+  if (hash) confirming_job_ids_ = write_.staged_->list_receipt_job_ids(*hash);
 }
 
-bool LateClosingWrite::is_delivered(std::uint64_t books_hash) const {
+bool LateClosingWrite::is_delivered(std::uint64_t books_hash, std::uint64_t job_id) const {
   if (!write_.staged_) return false;
   if (const std::optional<std::uint64_t> hash = read_closing_hash(write_.path_)) return hash == books_hash;
-  return write_.staged_->has_receipt(books_hash) || confirmed_hash_ == books_hash;
+  return write_.staged_->has_receipt(books_hash) || std::ranges::count(confirming_job_ids_, job_id) > 0;
 }
 
-void LateClosingWrite::write_books(std::string_view text) {
+void LateClosingWrite::write_books(std::string_view text, std::uint64_t job_id) {
   if (!write_.staged_) {
     write_.publish_books(text);
     return;
   }
-  if (is_delivered(hash_closing_text(text))) return;
+  if (is_delivered(hash_closing_text(text), job_id)) return;
   // Only a job of this release revokes writers. The time also shows the change of any other program.
   const auto time = read_modification_time(write_.path_);
   if (!time || time == initial_time_) write_.publish_books(text);
   const bool is_confirmed =
-      write_.confirm_books() && resolve_symbolic_links(write_.path_) == write_.staged_->get_target_path();
-  if (is_confirmed || is_delivered(hash_closing_text(text))) return;
+      write_.confirm_books(job_id) && resolve_symbolic_links(write_.path_) == write_.staged_->get_target_path();
+  if (is_confirmed || is_delivered(hash_closing_text(text), job_id)) return;
   throw std::runtime_error(
       fmt::format("--closing {} or its directory has changed while this host ran; the file is not replaced, because a "
                   "later job may have written it",

@@ -3,6 +3,7 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "replay/config.hpp"
 #include "replay/input/staged_file.hpp"
@@ -21,7 +22,7 @@ class ClosingWrite {
   // It has no effect if the attempt has been revoked.
   void publish_books(std::string_view text);
   // Revokes all other writers. Returns false if this attempt was revoked, or if one of them has replaced its books.
-  [[nodiscard]] bool confirm_books() const;
+  [[nodiscard]] bool confirm_books(std::uint64_t job_id) const;
 
  private:
   friend class LateClosingWrite;
@@ -36,16 +37,17 @@ class LateClosingWrite {
  public:
   explicit LateClosingWrite(const ReplayConfig& config);
 
-  // True if the path has these books, or if it has had them since the construction and the file was then moved away.
-  [[nodiscard]] bool is_delivered(std::uint64_t books_hash) const;
+  // True if the path has these books, or if the file was moved away after a job had confirmed them. Before the
+  // construction, only the job `job_id` counts.
+  [[nodiscard]] bool is_delivered(std::uint64_t books_hash, std::uint64_t job_id) const;
   // Throws unless the books are delivered afterwards. It replaces no file that has changed since the construction.
-  void write_books(std::string_view text);
+  void write_books(std::string_view text, std::uint64_t job_id);
 
  private:
   ClosingWrite write_;
   std::optional<std::filesystem::file_time_type> initial_time_;
-  // Of books that a job had confirmed before the construction. That job may still be running, and be this host's.
-  std::optional<std::uint64_t> confirmed_hash_;
+  // The jobs that had confirmed the path's books at the construction. One may still be running, and be this host's.
+  std::vector<std::uint64_t> confirming_job_ids_;
 };
 
 }  // namespace rankscan::replay

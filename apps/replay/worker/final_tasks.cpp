@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "base/duration.hpp"
+#include "base/loop_state.hpp"
 #include "rankscan/builtin_operators.hpp"
 #include "rankscan/recovery.hpp"
 #include "replay/input/book_name.hpp"
@@ -95,6 +96,8 @@ FinalTasks::FinalTasks(Communicator& communicator, const ReplayConfig& config, s
       monitor_path_(std::move(monitor_path)),
       is_stop_requested_(std::move(is_stop_requested)) {}
 
+std::uint64_t FinalTasks::get_job_id() const { return detail::get_loop_state(communicator_).job_id; }
+
 bool FinalTasks::check_output(const Snapshot* result, const EventSource& source) {
   if (!has_ambiguous_identity(source)) return true;
   if (result != nullptr && !config_.output_directory.empty() && !output_check_.valid()) {
@@ -103,12 +106,24 @@ bool FinalTasks::check_output(const Snapshot* result, const EventSource& source)
   return wait_for_input_task(output_check_);
 }
 
+void FinalTasks::agree_on_verification(ReplayMonitor* monitor) {
+  const bool is_known =
+      is_verified_on_any_host_ || (monitor != nullptr && monitor->get_progress().is_verification_required);
+  std::array<std::uint64_t, 1> is_required{is_known ? 1U : 0U};
+  communicator_.all_reduce(is_required, is_required, make_max_operator<std::uint64_t>()).throw_if_failed();
+  is_verified_on_any_host_ = is_required[0] != 0;
+  if (is_verified_on_any_host_ && monitor != nullptr) monitor->require_verification();
+}
+
 bool FinalTasks::verify_result(const Snapshot* result) {
-  std::array<std::uint64_t, 1> has_option{config_.is_verified ? 1U : 0U};
-  communicator_.all_reduce(has_option, has_option, make_max_operator<std::uint64_t>()).throw_if_failed();
-  is_verified_on_any_host_ = has_option[0] != 0;
   if (!is_verified_on_any_host_) return true;
-  if (result != nullptr && config_.is_verified && !verification_.valid()) {
+  // If no host with --verify has ranks any more, the highest reporting rank verifies instead.
+  const std::uint64_t offer = result != nullptr ? static_cast<std::uint64_t>(communicator_.rank()) + 1 : 0;
+  std::array best_offer{config_.is_verified ? UINT64_MAX : offer};
+  communicator_.all_reduce(best_offer, best_offer, make_max_operator<std::uint64_t>()).throw_if_failed();
+  if (result != nullptr && (config_.is_verified || best_offer[0] == offer) && !verification_.valid()) {
+    if (!config_.is_verified)
+      print_diagnostic("no host with --verify has ranks any more, so this host verifies the result");
     verification_ = start_task([config = config_, result = *result, path = monitor_path_] {
       ReplayMonitor monitor(path);
       if (monitor.get_progress().verification == Verification::kEqual) return;
@@ -165,8 +180,8 @@ bool FinalTasks::write_closing_file(const Snapshot* result, const EventSource& s
     if (is_regular_file || !monitor.get_progress().has_closing_file) write->value().publish_books(text);
     if (!is_regular_file) monitor.on_closing_file_written();
   };
-  const auto confirm_books = [write, is_confirmed, path = monitor_path_] {
-    *is_confirmed = write->value().confirm_books();
+  const auto confirm_books = [write, is_confirmed, path = monitor_path_, job_id = get_job_id()] {
+    *is_confirmed = write->value().confirm_books(job_id);
     if (*is_confirmed) ReplayMonitor(path).on_closing_file_written();
   };
   for (int attempt = 0;; ++attempt) {
@@ -203,9 +218,10 @@ bool FinalTasks::wait_for_all_hosts(const std::function<bool()>& is_local_task_c
   }
 }
 
-ResultSummary summarize_result(const Snapshot& result, const EventSource& source, bool is_verified) {
+ResultSummary summarize_result(const Snapshot& result, const EventSource& source, bool is_verified,
+                               std::uint64_t job_id) {
   return {result.digest, hash_closing_text(format_books_file(list_named_books(result, source))), is_verified,
-          result.step};
+          result.step, job_id};
 }
 
 void check_closing_directory_responds(const ReplayConfig& config) {
@@ -249,8 +265,8 @@ const LateClosingWrite& LauncherClosing::get_write() const {
 void run_final_tasks_locally(const ReplayConfig& config, const ResultSummary& agreed, const LauncherClosing& closing) {
   const auto is_file_missing = std::make_shared<bool>(false);
   if (!config.closing_path.empty()) {
-    access_closing_file(config, [is_file_missing, write = closing.get_write(), hash = agreed.books_hash] {
-      *is_file_missing = !write.is_delivered(hash);
+    access_closing_file(config, [is_file_missing, write = closing.get_write(), agreed] {
+      *is_file_missing = !write.is_delivered(agreed.books_hash, agreed.job_id);
     });
   }
   const bool needs_closing_file = *is_file_missing;
@@ -268,7 +284,7 @@ void run_final_tasks_locally(const ReplayConfig& config, const ResultSummary& ag
   print_diagnostic(fmt::format("recomputing the books with a sequential replay, for {}", option));
   Snapshot result = replay_sequentially(config.input, config.surcharge, agreed.step_count);
   result.step = agreed.step_count;
-  if (summarize_result(result, source, agreed.is_verified) != agreed) {
+  if (summarize_result(result, source, agreed.is_verified, agreed.job_id) != agreed) {
     throw std::runtime_error(fmt::format(
         "{}: the sequential replay on this host has the digest {:016x} or other books than the job, whose digest is "
         "{:016x}",
@@ -276,7 +292,7 @@ void run_final_tasks_locally(const ReplayConfig& config, const ResultSummary& ag
   }
   if (!needs_closing_file) return;
   access_closing_file(config, std::bind_front(&LateClosingWrite::write_books, closing.get_write(),
-                                              format_books_file(list_named_books(result, source))));
+                                              format_books_file(list_named_books(result, source)), agreed.job_id));
 }
 
 }  // namespace rankscan::replay

@@ -24,14 +24,19 @@ class FinalTasks {
   FinalTasks(Communicator& communicator, const ReplayConfig& config, std::string monitor_path,
              std::function<bool()> is_stop_requested);
 
+  // Collective, at the start of each attempt. It keeps a host's --verify in force after that host has left the job.
+  // `monitor` is null except on a reporting rank.
+  void agree_on_verification(ReplayMonitor* monitor);
+
   // These are collective, and return false if the job stops first. `result` is null except on a reporting rank.
   // After a recovery they continue the tasks of the earlier attempt. They throw the exception of a task.
   [[nodiscard]] bool check_output(const Snapshot* result, const EventSource& source);
   [[nodiscard]] bool verify_result(const Snapshot* result);
   [[nodiscard]] bool write_closing_file(const Snapshot* result, const EventSource& source);
 
-  // After verify_result: whether any host has --verify.
+  // Whether any host that has had ranks has --verify.
   [[nodiscard]] bool is_verified_on_any_host() const { return is_verified_on_any_host_; }
+  [[nodiscard]] std::uint64_t get_job_id() const;
 
  private:
   [[nodiscard]] bool wait_for_input_task(std::shared_future<void>& task);
@@ -45,10 +50,11 @@ class FinalTasks {
   std::shared_future<void> output_check_;
   std::shared_future<void> verification_;
   std::shared_future<void> closing_write_;
-  bool is_verified_on_any_host_ = false;
+  bool is_verified_on_any_host_ = config_.is_verified;
 };
 
-[[nodiscard]] ResultSummary summarize_result(const Snapshot& result, const EventSource& source, bool is_verified);
+[[nodiscard]] ResultSummary summarize_result(const Snapshot& result, const EventSource& source, bool is_verified,
+                                             std::uint64_t job_id);
 
 // Throws if the directory of the closing file blocks for --io-timeout.
 void check_closing_directory_responds(const ReplayConfig& config);

@@ -14,14 +14,15 @@ constexpr std::size_t kMaxResultBytes = std::size_t{48} << 20U;
 }  // namespace
 
 std::string format_result_summary(const ResultSummary& summary) {
-  return fmt::format("{:016x} {:016x} {:d} {:x}", summary.digest, summary.books_hash, summary.is_verified,
-                     summary.step_count);
+  return fmt::format("{:016x} {:016x} {:d} {:x} {:x}", summary.digest, summary.books_hash, summary.is_verified,
+                     summary.step_count, summary.job_id);
 }
 
 std::optional<ResultSummary> parse_result_summary(const std::string& text) {
   ResultSummary summary;
   std::istringstream fields(text);
-  fields >> std::hex >> summary.digest >> summary.books_hash >> summary.is_verified >> summary.step_count;
+  fields >> std::hex >> summary.digest >> summary.books_hash >> summary.is_verified >> summary.step_count >>
+      summary.job_id;
   return fields ? std::optional(summary) : std::nullopt;
 }
 
@@ -59,13 +60,14 @@ void ReplayMonitor::write_summary(const ResultSummary& summary) noexcept {
   progress_.summary_books_hash = summary.books_hash;
   progress_.is_summary_verified = summary.is_verified;
   progress_.summary_step_count = summary.step_count;
+  progress_.summary_job_id = summary.job_id;
   progress_.has_summary = true;
 }
 
 std::optional<ResultSummary> ReplayMonitor::read_summary() const noexcept {
   if (!progress_.has_summary) return std::nullopt;
   return ResultSummary{progress_.summary_digest, progress_.summary_books_hash, progress_.is_summary_verified,
-                       progress_.summary_step_count};
+                       progress_.summary_step_count, progress_.summary_job_id};
 }
 
 void ReplayMonitor::on_verification(bool is_equal, double seconds) noexcept {

@@ -26,6 +26,7 @@ struct ResultSummary {
   std::uint64_t books_hash = 0;  // Of the text of the closing file.
   bool is_verified = false;      // On any host.
   std::uint64_t step_count = 0;  // The ranks may have taken it from another host's output directory.
+  std::uint64_t job_id = 0;      // It is in the receipts of the closing file.
 
   friend bool operator==(const ResultSummary&, const ResultSummary&) = default;
 };
@@ -55,6 +56,7 @@ struct ReplayProgress {
   std::atomic<bool> has_error;
   std::atomic<double> claimed_attempt_id;
   std::atomic<ResultLocation> result;
+  std::atomic<bool> is_verification_required;  // A host that has had ranks in this job has --verify.
   std::atomic<Verification> verification;
   std::atomic<double> verify_seconds;
   std::atomic<bool> has_closing_file;
@@ -62,6 +64,7 @@ struct ReplayProgress {
   std::atomic<std::uint64_t> summary_digest;
   std::atomic<std::uint64_t> summary_books_hash;
   std::atomic<std::uint64_t> summary_step_count;
+  std::atomic<std::uint64_t> summary_job_id;
   std::atomic<bool> is_summary_verified;
   std::atomic<StatusCode> error_code;
   std::atomic<std::size_t> error_bytes;
@@ -101,6 +104,7 @@ class ReplayMonitor {
   void on_start(std::uint64_t step);
   void on_progress(const StepLoopProgress& loop_progress);
   void on_stop() noexcept { progress_.is_stopped = true; }
+  void require_verification() noexcept { progress_.is_verification_required = true; }
   void on_verification(bool is_equal, double seconds) noexcept;
   void on_closing_file_written() noexcept { progress_.has_closing_file = true; }
 

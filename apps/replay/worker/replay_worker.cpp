@@ -133,6 +133,7 @@ class ReplayWorker {
     } else if (!progress_bar_) {
       progress_bar_.emplace(get_monitor(), options_.config.step_count, communicator_.size());
     }
+    final_tasks_.agree_on_verification(is_reporter() ? &get_monitor() : nullptr);
     if (const std::chrono::nanoseconds timeout(options_.config.input_timeout_ns); timeout.count() != 0) {
       wait_for_input(communicator_, rules_->get_source(), first_step,
                      {timeout, is_reporter(), [] { return is_stop_requested.load(); }});
@@ -189,7 +190,10 @@ class ReplayWorker {
     if (!input_handler_.run_guarded(summary.step_count, check_result) ||
         !final_tasks_.write_closing_file(reported, source))
       return false;
-    if (snapshot) monitor_->write_summary(summarize_result(*snapshot, source, final_tasks_.is_verified_on_any_host()));
+    if (snapshot) {
+      monitor_->write_summary(
+          summarize_result(*snapshot, source, final_tasks_.is_verified_on_any_host(), final_tasks_.get_job_id()));
+    }
     return true;
   }
 

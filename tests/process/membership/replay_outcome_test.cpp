@@ -82,9 +82,9 @@ class ReplayOutcome : public testing::Test {
     }
   }
 
- private:
   static constexpr const char* kInput = "--generate 60000 --steps 20";
 
+ private:
   TemporaryDirectory directory_;
   std::string key_file_ = create_key_file(directory_);
   std::string rendezvous_ = make_rendezvous();
@@ -139,6 +139,36 @@ TEST_F(ReplayOutcome, AVerificationThatFailsOnOneHostFailsAllHostsBeforeAnyClosi
   ASSERT_TRUE(wait_for_log(0, "shard-00003"));
   expect_exit_status({0, 1, 2}, 1);
   for (int host = 0; host < kHostCount; ++host) EXPECT_FALSE(std::filesystem::exists(get_closing_path(host)));
+}
+
+// The FIFO keeps the job running until host 2 has left. Its verification leaves with it.
+TEST_F(ReplayOutcome, AnotherHostVerifiesAfterTheOnlyHostWithTheOptionHasLeft) {
+  ASSERT_EQ(::mkfifo(get_closing_path(0).c_str(), S_IRUSR | S_IWUSR), 0);
+  for (int host = 0; host < kHostCount; ++host) start_host(host, host == 2 ? "--verify" : "");
+  ASSERT_TRUE(wait_until([&] { return std::filesystem::exists(get_closing_path(2)); }));
+  ::kill(get_launcher(2).get_pid(), SIGTERM);
+  expect_exit_status({2}, kStoppedStatus);
+  const FileDescriptor reader(::open(get_closing_path(0).c_str(), O_RDONLY | O_NONBLOCK));
+  expect_exit_status({0, 1}, 0);
+  EXPECT_THAT(get_launcher(0).read_standard_error() + get_launcher(1).read_standard_error(),
+              HasSubstr("this host verifies the result"));
+}
+
+TEST_F(ReplayOutcome, ASpareWritesItsClosingFileDespiteTheReceiptOfAnEarlierJob) {
+  const std::string expected_books = compute_expected_books();
+  const std::filesystem::path path = get_closing_path(kSpare);
+  // The killed launcher leaves its staged file, which the next job renames to a receipt.
+  start_host(kSpare);
+  ASSERT_TRUE(wait_for_log(kSpare, "still missing"));
+  signal_process_tree(get_launcher(kSpare), SIGKILL);
+  get_launcher(kSpare).wait();
+  run_replay(std::string("-n 1 ") + kInput, {"--closing", path});
+  start_blocked_job();
+  start_spare();
+  ASSERT_TRUE(std::filesystem::remove(path));
+  EXPECT_EQ(read_fifo(), expected_books);
+  expect_exit_status({0, 1, 2, kSpare}, 0);
+  EXPECT_EQ(read_file(path), expected_books);
 }
 
 TEST_F(ReplayOutcome, ABlockedClosingFileFailsAllHostsAtTheIoTimeout) {

@@ -1,5 +1,4 @@
 // Writers of one closing file that pause between the steps of their protocol.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <sys/prctl.h>
 #include <unistd.h>
@@ -18,6 +17,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr uid_t kUnprivilegedUserId = 65534;
+constexpr std::uint64_t kJobId = 0xfedcba9876543210;
 
 class BooksReplacement : public testing::Test {
  protected:
@@ -37,7 +37,7 @@ class BooksReplacement : public testing::Test {
   void run_job(const std::string& text) {
     ClosingWrite write(make_config());
     write.publish_books(text);
-    EXPECT_TRUE(write.confirm_books());
+    EXPECT_TRUE(write.confirm_books(kJobId));
   }
 
   void end_launchers() const {
@@ -66,7 +66,7 @@ TEST_F(BooksReplacement, AWriterThatPausesBeforeItsRenameCannotReplaceLaterBooks
   ClosingWrite paused(make_config());
   run_job(later_books);
   paused.publish_books(books);
-  EXPECT_FALSE(paused.confirm_books());
+  EXPECT_FALSE(paused.confirm_books(kJobId));
   EXPECT_EQ(read_books(), later_books);
   end_launchers();
   EXPECT_EQ(count_files(), 1);
@@ -80,7 +80,7 @@ TEST_F(BooksReplacement, AWriterOfTheSameJobOrOfAnotherPathDoesNotFence) {
   }
   path = directory + "/books.csv";
   for (ClosingWrite& write : writes) write.publish_books(books);
-  for (const ClosingWrite& write : writes) EXPECT_TRUE(write.confirm_books());
+  for (const ClosingWrite& write : writes) EXPECT_TRUE(write.confirm_books(kJobId));
   EXPECT_EQ(read_books(), books);
 }
 
@@ -106,7 +106,7 @@ TEST_F(BooksReplacement, AWriterThatContinuesDuringALaterJobCostsItAtMostOneAtte
   later.publish_books(later_books);
   EXPECT_EQ(read_books(), later_books);
   paused[1].publish_books(books);
-  EXPECT_FALSE(later.confirm_books());
+  EXPECT_FALSE(later.confirm_books(kJobId));
   run_job(later_books);
   EXPECT_EQ(read_books(), later_books);
 }
@@ -125,7 +125,7 @@ TEST_F(BooksReplacement, NoLateWriterRecreatesARemovedFile) {
   spares.emplace_back(make_config());  // It joins after the write.
   fs::remove(path);
   paused.publish_books(books);
-  for (LateClosingWrite& spare : spares) EXPECT_NO_THROW(spare.write_books(books));
+  for (LateClosingWrite& spare : spares) EXPECT_NO_THROW(spare.write_books(books, kJobId));
   EXPECT_FALSE(fs::exists(path));
 }
 
@@ -133,7 +133,7 @@ TEST_F(BooksReplacement, ASpareFailsAfterALaterJobWhoseFileWasRemovedToo) {
   LateClosingWrite spare(make_config());
   run_job(later_books);
   fs::remove(path);
-  EXPECT_THROW(spare.write_books(books), std::runtime_error);
+  EXPECT_THROW(spare.write_books(books, kJobId), std::runtime_error);
   EXPECT_FALSE(fs::exists(path));
 }
 
@@ -142,7 +142,7 @@ TEST_F(BooksReplacement, ASpareWritesBooksThatOnlyAFinishedJobHadWrittenThere) {
   end_launchers();
   LateClosingWrite spare(make_config());
   fs::remove(path);
-  spare.write_books(books);
+  spare.write_books(books, kJobId);
   EXPECT_EQ(read_books(), books);
 }
 
@@ -169,16 +169,21 @@ TEST_F(BooksReplacement, TheFileOfAKilledLauncherDoesNotExcludeAnotherUser) {
   }
 }
 
-// See journal/closing-file-protocol.md.
-using KnownIssueBooksReplacement = BooksReplacement;
-
-TEST_F(KnownIssueBooksReplacement, TheReceiptOfAKilledLauncherDoesNotCountForARerun) {
+TEST_F(BooksReplacement, TheReceiptOfAKilledLauncherDoesNotCountForARerun) {
   const LateClosingWrite killed_launcher(make_config());
-  run_job("symbol,position,cash\n");
+  run_job(books);
   LateClosingWrite spare(make_config());
   fs::remove(path);
-  spare.write_books("symbol,position,cash\n");
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(fs::exists(path)), "fs::exists");
+  spare.write_books(books, kJobId + 1);
+  EXPECT_EQ(read_books(), books);
+}
+
+TEST_F(BooksReplacement, APausedSpareAcceptsTheReceiptOfARerunWithEqualBooks) {
+  LateClosingWrite spare(make_config());
+  run_job(books);
+  fs::remove(path);
+  EXPECT_NO_THROW(spare.write_books(books, kJobId - 1));
+  EXPECT_FALSE(fs::exists(path));
 }
 
 }  // namespace
