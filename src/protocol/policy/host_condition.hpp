@@ -66,14 +66,17 @@ struct HostCondition {
   bool has_undelivered_records = false;  // See RecordReplicator.
   bool has_lost_output = false;          // The host's result is the loss of a finished loop's output.
   SpeedReport speed;
+  RestartCounts restart_counts;  // Those that exceed the counts of the membership.
 
   [[nodiscard]] bool is_terminating() const { return is_draining || is_stop_requested; }
   [[nodiscard]] bool needs_coordinator() const { return is_terminating() || speed.move_request; }
   bool operator==(const HostCondition&) const = default;
   static auto get_fields(auto& self) {
-    return std::tie(self.is_draining, self.is_stop_requested, self.crash_count, self.is_epoch_running,
-                    self.has_timed_out, self.unreachable_peers, self.has_failed_disk, self.has_unreadable_input,
-                    self.has_output_records, self.has_undelivered_records, self.has_lost_output, self.speed);
+    return std::tuple_cat(
+        std::tie(self.is_draining, self.is_stop_requested, self.crash_count, self.is_epoch_running, self.has_timed_out,
+                 self.unreachable_peers, self.has_failed_disk, self.has_unreadable_input, self.has_output_records,
+                 self.has_undelivered_records, self.has_lost_output, self.speed),
+        std::tuple(Packed(self.restart_counts)));
   }
 };
 
