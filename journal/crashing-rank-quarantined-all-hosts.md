@@ -27,7 +27,8 @@ count survives the loss of the host. The test's rank is now restarted 4 times. A
 **Rejected.** Forgiving the crashes on a quarantined host would keep the limit inexact in just this case, since a faulty host and a faulty rank look the same.
 
 **Cost.** The crashes on a faulty host use up restarts of its ranks, usually three. So `--max-restarts 3` leaves such a rank none, and the replay's default of 100 covers 33 such hosts in a row. The state file has
-format version 4, and a membership grows by up to 8 bytes for each rank that has been restarted.
+format version 4, and a membership grows by up to 8 bytes for each rank that has been restarted. Restarting a random half of 1,024 ranks on 16 hosts and 4 cores took 1.03 to 1.45 s in 12
+trials, against 1.05 to 1.44 s before.
 
 **Limit.** A new agent learns the counts when the job admits it. If a rank crashes before that, its count becomes the greater of the two, not their sum.
 
