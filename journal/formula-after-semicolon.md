@@ -9,3 +9,12 @@ removes it. The quote is included because `;""=1` is an empty quoted string foll
 file whose symbol contains `;'` before one of these characters is read without that apostrophe.
 
 Test: `BooksFileTest.TextStaysTextInASpreadsheetThatSplitsAtSemicolons`.
+
+## That reading opened a second book
+
+An independent model tester of the operator's tools opened a night with such a file of 573733a. `A;'-B` became `A;-B`, and the night's split applied to a new, empty book, with status 0.
+
+The two releases write the same bytes for those two names, so no reader can tell which one a file means. Names that differ only in apostrophes after a semicolon now count as two spellings of one name, and are refused together.
+Cost: two such books need `--symbol-case distinct`. The earlier release's output for a night with that opening book does not resume until the apostrophe is doubled in the opening file.
+
+Test: `OpeningAgreementTest.AnApostropheAfterASemicolonInAnEarlierClosingFileOpensNoSecondBook`.

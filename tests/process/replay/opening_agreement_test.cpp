@@ -112,6 +112,13 @@ TEST_F(OpeningAgreementTest, APlaceholderOrARoundedNumberInAClosingFileOpensNoSe
   }
 }
 
+// An earlier version wrote this name unescaped, so the reader takes its apostrophe for an escape.
+TEST_F(OpeningAgreementTest, AnApostropheAfterASemicolonInAnEarlierClosingFileOpensNoSecondBook) {
+  const std::string text = kHeader + "A;'-B,split,2,,\n";
+  expect_refusal(replay_text(text, "symbol,position,cash,fees\n\"A;'-B\",100,5,0\n"), "--symbol-case distinct");
+  EXPECT_EQ(replay_text(text, "symbol,position,cash,fees\n\"A;''-B\",100,5,0\n").exit_status, 0);
+}
+
 TEST_F(OpeningAgreementTest, OneOfSeveralAmountsMustFit) {
   const std::string header = "Notional," + kHeader;
   EXPECT_EQ(replay_text(header + "93500,A,financing,,0.025,-12.5\n93500,A,dividend,,0.2,100\n").exit_status, 0);

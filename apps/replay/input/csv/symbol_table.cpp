@@ -43,9 +43,13 @@ std::string remove_number_format(std::string_view text) {
 }
 
 // Removes what varies when a name is typed again or passes through a spreadsheet: letter case, the Unicode form,
-// leading zeros, apostrophes and number signs, zeros at the end of a fraction and a final period.
+// leading zeros, apostrophes and number signs, zeros at the end of a fraction and a final period. Apostrophes after a
+// semicolon count as leading, because a spreadsheet may begin a cell there.
 std::string fold_spelling(std::string_view text) {
   std::string spelling = remove_fraction_zeros(fold_unicode(remove_number_format(text)));
+  for (std::size_t index = spelling.find(";'"); index != std::string::npos; index = spelling.find(";'", index)) {
+    spelling.erase(index + 1, 1);
+  }
   spelling.erase(spelling.find_last_not_of('.') + 1);
   return spelling.erase(0, spelling.find_first_not_of("0'#"));
 }
@@ -71,12 +75,13 @@ std::string round_long_number(std::string_view text) {
 }
 
 [[noreturn]] void throw_similar_names(std::string_view name, std::string_view earlier_name) {
-  throw InputError(fmt::format("{} differs from {} only in {} for one book, or pass --symbol-case distinct for two",
-                               describe_book(split_book_name(name)), describe_book(split_book_name(earlier_name)),
-                               equals_ignoring_case(name, earlier_name)
-                                   ? "letter case; read the CSV files with --symbol-case upper"
-                                   : "its Unicode form or case, leading or trailing zeros, a leading ' or #, a number "
-                                     "format, or a final period; spell both alike"));
+  throw InputError(
+      fmt::format("{} differs from {} only in {} for one book, or pass --symbol-case distinct for two",
+                  describe_book(split_book_name(name)), describe_book(split_book_name(earlier_name)),
+                  equals_ignoring_case(name, earlier_name)
+                      ? "letter case; read the CSV files with --symbol-case upper"
+                      : "its Unicode form or case, leading or trailing zeros, a leading ' or #, a ' after a "
+                        "semicolon, a number format, or a final period; spell both alike"));
 }
 
 [[noreturn]] void throw_other_owner(std::string_view book_name, std::string_view earlier_column,
