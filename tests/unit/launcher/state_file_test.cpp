@@ -1,6 +1,7 @@
 #include "launcher/state_file.hpp"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <xxhash.h>
 
 #include <fstream>
@@ -171,6 +172,22 @@ TEST_F(StateFileTest, AFileWithTheNameOfAnEarlierReleaseKeepsItsVotes) {
   options.rendezvous = rendezvous;
   options.state_directory = directory;
   EXPECT_EQ(encode_fields(open_file().load_state()), encode_state(42));
+}
+
+// See journal/earlier-state-file-and-another-rendezvous.md.
+using KnownIssueStateFile = StateFileTest;
+
+TEST_F(KnownIssueStateFile, TheEndedJobsOfAnEarlierReleaseAreKnownAtEachRendezvous) {
+  protocol::DurableState state;
+  state.ended_jobs = make_version_1_state().ended_jobs;
+  options.rendezvous = "";
+  ASSERT_TRUE(open_file().store_state(encode_fields(state)));
+  options.state_directory = directory;
+  options.rendezvous = "first:7000";
+  ASSERT_EQ(open_file().load_state().ended_jobs.size(), 1U);
+  options.rendezvous = "first:7001";
+  const std::size_t ended_job_count = open_file().load_state().ended_jobs.size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ended_job_count, 1U), "Which is: 0");
 }
 
 TEST_F(StateFileTest, TwoRunningLaunchersNeverShareAState) {
