@@ -20,6 +20,12 @@ The repeated calibration did so. Seed 11873687 has the same two memberships and 
 **Before that change.** An independent tester's sweep of f9e72a1 found a returned host that never became a voter in seed 14031338, and
 [five blocked starts](wait-for-a-job-that-started-without-a-host.md). Whether that seed has two first memberships was not checked.
 
-## Violations that were not traced
-An independent model tester's sweeps of about 24,000 seeds reported five more. At f9e72a1, seeds 1608015, 7100461 and 28817463 needed an operator although the hosts had kept their state, and seed 10245228 failed a job
-before its recover timeout. Seed 3811297 failed at 92bbb0b. A seed reproduces only at its commit, and none of these has a test.
+## Five further seeds
+An independent model tester's sweeps of about 24,000 seeds reported five more violations. Each was traced at its commit. None breaks a property of safety.
+
+| Seed | Commit | Trace |
+|---|---|---|
+| 1608015, 7100461 | f9e72a1 | This bug: two first memberships within 6 and 34 ms, and the same final error |
+| 28817463 | f9e72a1 | Two first memberships within 24 ms, after which host 0 gets an old state. The starts failed until `--force-new-job` |
+| 10245228 | f9e72a1 | A job that had made no call ended with "two hosts have --node-rank 0", which was true. The checker knows no such cause of an early failure |
+| 3811297 | 92bbb0b | [A replaced host lost its vote](displaced-voter-changes-its-identifier.md). Only this seed still fails |

@@ -86,6 +86,11 @@ TEST(KnownIssueTakeover, AnEarlierJobThatStartedWithoutAHostNeedsNoOperator) {
                           "hosts that have kept their state need no operator");
 }
 
+// See journal/displaced-voter-changes-its-identifier.md.
+TEST(KnownIssueTakeover, AReplacedHostThatRestartsKeepsItsVote) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(run_fault_scenario(3811297)), "a majority continues without an operator");
+}
+
 // In this scenario, a host of a second job restarts, and finds the only voter that the first job has left.
 TEST(Takeover, AHostOfASecondJobDoesNotResumeTheFirst) { EXPECT_NO_THROW(run_fault_scenario(20613560)); }
 
