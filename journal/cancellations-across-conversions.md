@@ -1,10 +1,43 @@
-# Open bugs of cancellations across conversions
+# Cancellations across conversions
 
-**Found by** an independent model tester of trade files. No fix was attempted for lack of time. Converting the CSV files in one command avoids all four. The last two are regressions against f9e72a1.
+**Found by** an independent model tester of trade files, except the three marked †, which the differential check below found. All wrong books had status 0.
 
-| Symptom | Cause | Test in `KnownIssueInputTest` |
+| Symptom | Cause | Fix |
 |---|---|---|
-| A CSV file and a later converted file share a trade, which a third cancels. The position is 5 instead of 0 | The CSV row becomes cancelled, so the converted copy counts as a rebooking. Rows do not record where their cancellation is, which would distinguish the two | `ACancellationHidesAnOverlapWithALaterConvertedFile` |
-| A cancellation with its own `Exec ID` and an earlier file's `Trade ID` removes an equal trade of its own, separately converted file. After a split, the position is 20 instead of 10 | `remove_cancelled_trade` stores only the `Exec ID` | `AConvertedCancellationWithItsOwnExecutionIdRemovesAnotherTrade` |
-| A rolling conversion refuses the second of two days' equal cancellations with one identifier | `check_pair` matches it with the first day's cancelled row | `EqualCancellationsOnTwoDaysAreRefusedInARollingConversion` |
-| A rolling conversion refuses a rebooking if `Exec ID` equals `Trade ID` | `get_blocks` counts the trade's two stored rows as two matches, so both stay live | `ARebookingWithEqualExecutionAndTradeIdsIsRefusedInARollingConversion` |
+| A CSV file and a later converted file share a trade, which a third cancels. The position was 5 instead of 0 | The CSV row became cancelled, so the converted copy counted as a rebooking | `IdentifierTable` records which converted files precede the cancellation. An equal row there is refused |
+| † With identifiers that restart each day, the cancellation of a converted trade removed the CSV row of an earlier day, before a split | Only the CSV row has its identifier in `RecentEvents` | The same, on any date |
+| A cancellation with its own `Exec ID` and an earlier file's `Trade ID` removed an equal trade of its own, separately converted file. The position was 20 instead of 10 | Only the `Exec ID` was stored | The `Trade ID` is stored too, unless the removed trade has it. It is refused if the search for equal trades missed all that have it |
+| † `--duplicates skip` skipped the cancellation of a converted rebooking | It had the identifier of the first cancellation, and the rebooking had none | It is refused if an equal converted trade follows the first cancellation |
+| † `--duplicates skip` skipped the cancellation of `T2`, also in one CSV file | An unlinked cancellation had removed `T2`, the latest equal trade, instead of `T1` | It is refused while an equal trade remains |
+| A rolling conversion refused the second of two equal cancellations with one identifier | It matched the first one's rows | Those are ignored if a live trade follows them, and the two cancellations have different times |
+| A rolling conversion refused a rebooking if `Exec ID` equals `Trade ID` | `get_blocks` counted the trade's two stored rows as two matches | It counts lines |
+
+The first version of the first fix was a condition in `may_be_same_trade`, which compares only rows of one date, so it missed the second case.
+
+Cost: no stored format changes. A file that was converted alone, and whose cancellation has an earlier file's `Trade ID`, is refused even if no split lies between the equal trades.
+
+Tests: `ConvertedCancellationTest`.
+
+## Differential check
+
+A script generated histories of 3 to 9 rows with cancellations, rebookings, a split, restarting identifiers and several identifier columns, and cut them into files, some of which overlapped.
+It converted each as CSV files, in mixes of converted and CSV files, and incrementally, and compared the books with those of the history.
+
+The last run had 2,000 new histories and 20,941 conversions, and includes the fix for [identifier columns](export-with-another-identifier-column.md).
+
+| Result in 2d48c31 | Result now | Conversions |
+|---|---|---|
+| Wrong books | Refused | 132 |
+| Wrong books | Wrong books | 31, all overlaps in identifier columns of different names without `--duplicates skip` |
+| Refused | Right books | 330 |
+| Right books | Refused | 219, of which 169 have CSV files that were refused too |
+
+No conversion newly gave wrong books. An earlier run also found the second case below, once.
+
+## What remains
+
+- A converted file has a trade, its cancellation and an unchanged rebooking. A later file's cancellation is refused, because the first one's time is not stored, and the row may repeat it
+  (`KnownIssueSecondCancellation`). Accepting a time after the rebooking's is unsound: a rebooking may have the original time. The CSV files pass if the cancellations have different times.
+- A file that is converted alone has a cancellation whose identifiers no trade has, and an equal trade. That trade is removed, although the row may refer to an earlier file's.
+  Such a file equals a valid one.
+- A file of version 6 does not have the `Trade ID`s of its cancellations.

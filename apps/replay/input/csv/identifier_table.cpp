@@ -54,6 +54,7 @@ void IdentifierTable::add_converted_file(const std::string& name, const Index& i
   for (CsvFile file : index.files) {
     file.input_index = input_count_;
     file.converted_name = name;
+    latest_converted_file_index_ = static_cast<std::uint32_t>(files_.size());
     files_.push_back(std::move(file));
   }
   ++input_count_;
@@ -140,6 +141,18 @@ void IdentifierTable::cancel_stored_row(const Event& trade, std::uint64_t id_has
   cancelled_rows_[hash_trade(trade, id_hash)] = {files_.size() - 1, first_row_index};
 }
 
+void IdentifierTable::cancel_csv_row(std::uint32_t csv_file_index, std::uint64_t row_index) {
+  if (csv_file_index < latest_converted_file_index_) {
+    intervening_file_indices_[row_index] = latest_converted_file_index_;
+  }
+}
+
+std::uint32_t IdentifierTable::get_converted_file_before_cancellation(const IdentifiedRow& row) const {
+  const auto entry = intervening_file_indices_.find(row.row_index);
+  const bool is_csv_row = files_[row.csv_file_index].converted_name.empty();
+  return is_csv_row && entry != intervening_file_indices_.end() ? entry->second : 0;
+}
+
 void IdentifierTable::finish_rows() {
   if (!unwritten_rows_.empty()) {
     write_rows();
@@ -168,8 +181,10 @@ BlockList IdentifierTable::get_blocks() const {
   using enum IdentifiedRow::State;
   std::unordered_map<std::uint64_t, std::uint64_t> match_counts;
   if (!cancelled_rows_.empty()) {
+    std::pair<std::uint32_t, std::uint64_t> previous_position;  // Both identifiers of a row may match.
     visit_rows([&](const IdentifiedRow& row) {
-      if (row.state == kCancelledAfterConversion) {
+      const std::pair position(row.csv_file_index, row.line);
+      if (row.state == kCancelledAfterConversion && std::exchange(previous_position, position) != position) {
         ++match_counts[hash_trade(row.get_event(), row.id.value)];
       }
     });
@@ -186,7 +201,7 @@ BlockList IdentifierTable::get_blocks() const {
     }
     rows.push_back(row);
     if (row.state == kCancelledAfterConversion) {
-      rows.back().state = match_counts.at(hash_trade(row.get_event(), row.id.value)) == 1 ? kStoredAsCancelled : kLive;
+      rows.back().state = match_counts[hash_trade(row.get_event(), row.id.value)] == 1 ? kStoredAsCancelled : kLive;
     }
   });
   blocks.append_block(encode_fields(rows));

@@ -98,6 +98,8 @@ class IdentifierTable {
   }
   // The latest file cancels the trade with `id_hash`, if a converted file has it from `first_row_index` on.
   void cancel_stored_row(const Event& trade, std::uint64_t id_hash, std::uint64_t first_row_index);
+  // The latest file cancels that row of a CSV file.
+  void cancel_csv_row(std::uint32_t csv_file_index, std::uint64_t row_index);
   // Precedes the methods below.
   void finish_rows();
 
@@ -113,6 +115,8 @@ class IdentifierTable {
   [[nodiscard]] bool has_unlinked_cancellations() const noexcept { return has_unlinked_cancellations_; }
   // Other than 0.
   [[nodiscard]] const std::set<std::uint8_t>& get_lost_digit_counts() const noexcept { return lost_digit_counts_; }
+  // The csv_file_index of the latest converted rows between the CSV row `row` and its cancellation, or 0 for none.
+  [[nodiscard]] std::uint32_t get_converted_file_before_cancellation(const IdentifiedRow& row) const;
   void visit_rows(const std::function<void(const IdentifiedRow&)>& visit_row) const;
   [[nodiscard]] const std::vector<CsvFile>& get_files() const noexcept { return files_; }
   // The rows as a converted file stores them. They are rewritten if a converted trade was cancelled.
@@ -146,6 +150,9 @@ class IdentifierTable {
   std::optional<TimeForm> first_time_form_;
   std::vector<bool> irregular_ids_;  // By hash. Empty without such rows.
   std::unordered_map<std::uint64_t, Cancellation> cancelled_rows_;
+  // By the row_index of a cancelled CSV row: the latest converted file between that row and its cancellation.
+  std::unordered_map<std::uint64_t, std::uint32_t> intervening_file_indices_;
+  std::uint32_t latest_converted_file_index_ = 0;
   std::vector<IdentifiedRow> unwritten_rows_;
   BlockList blocks_;
   std::future<void> pending_block_;  // Destroyed first, which joins the thread that appends to blocks_.

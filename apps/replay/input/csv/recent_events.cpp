@@ -364,6 +364,30 @@ void RecentEvents::check_is_no_repeated_cancellation(const Event& event, const R
   }
 }
 
+// For a cancellation that would be skipped, because it has the identifier of `cancelled_row`. `converted_row` is the
+// latest equal trade of a converted file, whose identifier is unknown here, or 0.
+void RecentEvents::check_no_other_target(const RowDetails& details, std::uint64_t cancelled_row, bool has_equal_trade,
+                                         std::uint64_t converted_row) const {
+  const Identifier& cancelled = identifiers_[cancelled_row % kCapacity];
+  if (policy_ == DuplicatePolicy::kSkip && has_equal_trade && cancelled.is_cancelled_without_link) {
+    throw InputError(fmt::format(
+        "line {}: the row cancels the trade in line {} ({}), but an earlier cancellation without its identifier may "
+        "refer to that trade or to an equal one; give each cancellation the identifier of its trade",
+        details.line, cancelled.line, files_[find_file(cancelled_row)].name));
+  }
+  if (policy_ == DuplicatePolicy::kSkip && converted_row > cancelled_row) {
+    throw InputError(fmt::format(
+        "line {}: the row may repeat a cancellation, or cancel a trade that {} books again; convert the CSV files in "
+        "one command",
+        details.line, files_[find_file(converted_row)].name));
+  }
+}
+
+// False for a row of a converted file.
+bool RecentEvents::has_line(std::uint64_t row) const {
+  return !identifiers_.empty() && identifiers_[row % kCapacity].line != 0;
+}
+
 bool RecentEvents::expect_repeated_cancellation() {
   const std::size_t latest_index = (row_count_ - 1) % kCapacity;
   if (identifiers_.empty() || identifiers_[latest_index].key == 0) {
@@ -397,11 +421,12 @@ std::size_t RecentEvents::find_file(std::uint64_t row) const {
   return next_file - files_.begin() - 1;
 }
 
-void RecentEvents::store_identifiers(std::uint64_t row, const FileStart& file) {
+// A row with the identifiers of an execution and of a trade is stored once for each.
+void RecentEvents::store_identifiers(std::uint64_t row, const Event& event, const Identifier& identifier,
+                                     IdentifiedRow::State state, const FileStart& file) {
   using enum IdentifierLog::Kind;
-  const Identifier& identifier = identifiers_[row % kCapacity];
-  const Event& event = events_[row % kCapacity];
-  const bool is_execution_id = file.id_columns[identifier.source.column_index].is_execution_id;
+  // A cancellation may have a reference in a file without identifier columns.
+  const bool is_execution_id = identifier.key != 0 && file.id_columns[identifier.source.column_index].is_execution_id;
   IdentifiedRow stored{.id = {identifier.id_hash, identifier.second_id_hash, identifier.source.case_mask},
                        .quantity = event.quantity,
                        .price = event.price,
@@ -413,9 +438,8 @@ void RecentEvents::store_identifiers(std::uint64_t row, const FileStart& file) {
                        .event_kind = event.kind,
                        .id_kind = is_execution_id ? kExecutionId : kTradeId,
                        .lost_digit_count = identifier.source.lost_digit_count,
-                       .is_id_unique = identifier.key == identifier.id_hash,
-                       .state = states_[row % kCapacity] == State::kLive ? IdentifiedRow::State::kLive
-                                                                         : IdentifiedRow::State::kCancelled};
+                       .is_id_unique = identifier.key == 0 || identifier.key == identifier.id_hash,
+                       .state = state};
   table_.add_row(stored);
   if (is_execution_id && identifier.trade_id.value != 0) {
     stored.id = identifier.trade_id;
@@ -436,11 +460,13 @@ void RecentEvents::log_identifiers(EventRange rows) {
     }
     const auto file_index = static_cast<std::uint32_t>(find_file(row));
     const FileStart& file = files_[file_index];
-    store_identifiers(row, file);
-    if (states_[index] != State::kLive || policy_ == DuplicatePolicy::kKeep) {
+    const Event& event = events_[index];
+    const bool is_live = states_[index] == State::kLive;
+    store_identifiers(row, event, identifier, is_live ? IdentifiedRow::State::kLive : IdentifiedRow::State::kCancelled,
+                      file);
+    if (!is_live || policy_ == DuplicatePolicy::kKeep) {
       continue;
     }
-    const Event& event = events_[index];
     const std::int64_t day = split_time(identifier.time).day;
     const auto add_entry = [&](IdentifierLog::Kind kind, const IdHash& id, std::uint64_t tag) {
       const std::array<std::uint64_t, 6> values{id.value ^ id.case_mask,
@@ -711,24 +737,26 @@ bool RecentEvents::has_recent_trade_id(std::uint32_t book, std::uint64_t id_hash
 // row.
 void RecentEvents::remove_cancelled_trade(std::uint64_t trade_row, const RowDetails& details, bool is_linked) {
   const std::size_t index = trade_row % kCapacity;
-  const Event& trade = events_[index];
+  const Identifier trade = identifiers_.empty() ? Identifier{} : identifiers_[index];
   if (const std::uint64_t id_hash = details.reference_hash != 0 ? details.reference_hash : details.id_hash;
       id_hash != 0 && !is_linked) {
-    using enum IdentifierLog::Kind;
-    table_.add_row({.id = {id_hash},
-                    .quantity = trade.quantity,
-                    .price = trade.price,
-                    .line = details.line,
-                    .row_index = row_count_,
-                    .time = details.time,
-                    .book = trade.book,
-                    .csv_file_index = files_.back().csv_file_index,
-                    .event_kind = trade.kind,
-                    .id_kind = details.id_hash != 0 && get_id_column(details).is_execution_id ? kExecutionId : kTradeId,
-                    .state = IdentifiedRow::State::kUnlinkedCancellation});
-    if (identifiers_.empty() || identifiers_[index].line == 0) {  // The trade is in a converted file.
-      table_.cancel_stored_row(trade, id_hash, row_count_ - get_max_distance());
+    const bool has_same_trade_id =
+        trade.trade_id.value == details.trade_id.value || trade.id_hash == details.trade_id.value;
+    const Identifier cancellation{.key = details.id_hash,
+                                  .id_hash = id_hash,
+                                  .trade_id = {has_same_trade_id ? 0 : details.trade_id.value},
+                                  .line = details.line,
+                                  .time = details.time,
+                                  .source = {.column_index = details.id_source.column_index}};
+    store_identifiers(row_count_, events_[index], cancellation, IdentifiedRow::State::kUnlinkedCancellation,
+                      files_.back());
+    if (!has_line(trade_row)) {
+      table_.cancel_stored_row(events_[index], id_hash, row_count_ - get_max_distance());
     }
+  }
+  if (trade.key != 0) {
+    identifiers_[index].is_cancelled_without_link = !is_linked;
+    table_.cancel_csv_row(files_[find_file(trade_row)].csv_file_index, trade_row);
   }
   states_[index] = State::kCancelled;
   expected_cancellations_.erase(trade_row);
@@ -743,6 +771,7 @@ RowEffect RecentEvents::cancel_trade(const Event& event, const RowDetails& detai
   Candidates identified;                       // the trades with that identifier,
   Candidates others;                           // the other trades,
   std::optional<std::uint64_t> cancelled_row;  // and the earlier instance of this row.
+  std::uint64_t latest_converted_row = 0;      // Of `others`.
   bool is_side_ambiguous = false;
   bool is_repeated = false;
   bool is_linked = false;  // To a cancelled trade. A repetition of that trade would be among `identified`.
@@ -775,6 +804,7 @@ RowEffect RecentEvents::cancel_trade(const Event& event, const RowDetails& detai
       cancelled_row = has_same_id && !cancelled_row ? row : cancelled_row;
       continue;
     }
+    latest_converted_row = std::max(latest_converted_row, has_line(row) ? 0 : row);
     Candidates& candidates = is_identified ? identified : others;
     candidates.is_order_ambiguous = candidates.has_later_event;
     // If both sides of the trade are in the book, the row cancels its own side.
@@ -787,6 +817,7 @@ RowEffect RecentEvents::cancel_trade(const Event& event, const RowDetails& detai
     is_side_ambiguous = is_side_ambiguous || (!is_identified && other.quantity != reference.quantity);
   }
   if (!identified.row && cancelled_row) {
+    check_no_other_target(details, *cancelled_row, others.row.has_value(), latest_converted_row);
     skip_duplicate(*cancelled_row, details, true);
     if (!is_linked) {
       remove_repeated_trade(*cancelled_row);

@@ -126,6 +126,7 @@ class RecentEvents {
     IdSource source{};
     std::uint32_t second_id_hash = 0;
     std::uint32_t previous_row = 0;  // In the same bucket, modulo 2^32.
+    bool is_cancelled_without_link = false;
   };
   struct IdColumn {
     std::string name;
@@ -169,6 +170,9 @@ class RecentEvents {
   void update_overlap_index();
   [[nodiscard]] std::optional<std::uint64_t> find_in_earlier_files(const Event& event, const RowDetails& details);
   void check_is_no_repeated_cancellation(const Event& event, const RowDetails& details);
+  void check_no_other_target(const RowDetails& details, std::uint64_t cancelled_row, bool has_equal_trade,
+                             std::uint64_t converted_row) const;
+  [[nodiscard]] bool has_line(std::uint64_t row) const;
   void check_is_not_in_overlap(const Event& event, const RowDetails& details);
   void check_identifier_case(const Event& event, const RowDetails& details);
   [[nodiscard]] const IdColumn& get_id_column(std::uint64_t row) const;
@@ -177,7 +181,8 @@ class RecentEvents {
   [[nodiscard]] bool has_recent_trade_id(std::uint32_t book, std::uint64_t id_hash) const;
   static void check_shared_id_column(const FileStart& file, const FileStart& other);
   void check_cancellation_sign(const RowDetails& details, bool is_negated, bool is_linked);
-  void store_identifiers(std::uint64_t row, const FileStart& file);
+  void store_identifiers(std::uint64_t row, const Event& event, const Identifier& identifier,
+                         IdentifiedRow::State state, const FileStart& file);
   void log_identifiers(EventRange rows);
   [[noreturn]] void throw_logged_repetition(const IdentifierLog::Entry& earlier,
                                             const IdentifierLog::Entry& later) const;

@@ -6,6 +6,7 @@
 #include <array>
 #include <chrono>
 #include <cmath>
+#include <iterator>
 #include <unordered_map>
 
 #include "replay/hash.hpp"
@@ -36,7 +37,7 @@ struct Reading {
   const IdentifiedRow* row = nullptr;
   const CsvFile* file = nullptr;
   RowTime time;
-  SplitTime local_time;
+  SplitTime local_time{};
   unsigned date_orders = 0;  // That give this reading.
 };
 
@@ -133,29 +134,99 @@ std::string describe_row(const Reading& reading) {
                      file.converted_name.empty() ? "" : fmt::format(" (converted to {})", file.converted_name));
 }
 
-void check_pair(const Reading& left, const Reading& right, KeyKind key_kind, std::uint64_t max_distance) {
-  const auto& [earlier, later] = std::ranges::minmax(left, right, {}, [](const Reading& reading) {
-    return std::pair(reading.row->csv_file_index, reading.row->line);
-  });
-  const bool has_converted_row = !earlier.file->converted_name.empty() || !later.file->converted_name.empty();
-  const bool is_recent = !has_converted_row && later.row->row_index - earlier.row->row_index <= max_distance;
-  if ((has_converted_row && earlier.file->input_index == later.file->input_index) ||
-      !have_same_numbering(earlier, later)) {
-    return;
+std::pair<std::uint32_t, std::uint64_t> get_position(const Reading& reading) {
+  return {reading.row->csv_file_index, reading.row->line};
+}
+
+bool is_converted(const Reading& reading) { return !reading.file->converted_name.empty(); }
+
+bool were_converted_together(const Reading& left, const Reading& right) {
+  return is_converted(left) && left.file->input_index == right.file->input_index;
+}
+
+// Whether the unlinked `cancellation` has found the `earlier` trade with its key, unless may_miss_row is true for them.
+bool has_found_trade(const Reading& cancellation, const Reading& earlier) {
+  using enum IdentifierLog::Kind;
+  const State state = earlier.row->state;
+  if (cancellation.row->id_kind == kTradeIdBesideExecutionId) {
+    return earlier.row->id_kind != kExecutionId && state == State::kLive;
   }
-  if (key_kind == KeyKind::kExactIdAndMagnitudes) {
-    if (!is_recent && later.row->state == State::kUnlinkedCancellation &&
-        earlier.row->state != State::kCancelledAfterConversion) {
-      throw InputError(
-          fmt::format("{} is a cancellation with the identifier and the values of {}, but would remove another trade, "
-                      "because that row is "
-                      "converted or more than {} rows earlier; remove the cancellation, and its trade unless an "
-                      "earlier row cancels that",
-                      describe_row(later), describe_row(earlier), max_distance));
+  return !is_converted(cancellation) && state == State::kCancelledAfterConversion &&
+         have_same_numbering(earlier, cancellation);
+}
+
+// Whether the unlinked `cancellation` may belong to the `earlier` row with its key, and have removed another trade.
+// `has_later_trade` is true if has_found_trade is for a row between the two.
+bool may_miss_row(const Reading& cancellation, const Reading& earlier, bool has_later_trade,
+                  std::uint64_t max_distance) {
+  using enum IdentifierLog::Kind;
+  const State state = earlier.row->state;
+  const bool is_recent =
+      !is_converted(cancellation) && cancellation.row->row_index - earlier.row->row_index <= max_distance;
+  if (were_converted_together(earlier, cancellation) || (is_recent && !is_converted(earlier))) {
+    return false;
+  }
+  // Such an identifier links no trade, so it suffices that the search for equal trades has included `earlier`.
+  if (cancellation.row->id_kind == kTradeIdBesideExecutionId) {
+    return !is_recent && !has_later_trade && earlier.row->id_kind != kExecutionId &&
+           state != State::kUnlinkedCancellation;
+  }
+  // The cancellation of a row that is kStoredAsCancelled is stored too, and shows whether this one repeats it.
+  const bool is_superseded =
+      has_later_trade && (state == State::kStoredAsCancelled || (state == State::kUnlinkedCancellation &&
+                                                                 !may_be_same_time(earlier.time, cancellation.time)));
+  return have_same_numbering(earlier, cancellation) && state != State::kCancelledAfterConversion && !is_superseded;
+}
+
+// The readings are those of the rows with one key of KeyKind::kExactIdAndMagnitudes.
+void check_cancellations(std::vector<Reading>& readings, std::uint64_t max_distance) {
+  std::ranges::sort(readings, std::greater(), get_position);
+  for (auto cancellation = readings.begin(); cancellation != readings.end(); ++cancellation) {
+    if (cancellation->row->state != State::kUnlinkedCancellation) {
+      continue;
     }
-    return;
+    bool has_later_trade = false;
+    for (const Reading& earlier : std::span(cancellation + 1, readings.end())) {
+      if (may_miss_row(*cancellation, earlier, has_later_trade, max_distance)) {
+        throw InputError(fmt::format(
+            "{} is a cancellation with the identifier and the values of {}, but would remove another trade, because "
+            "that row is converted or more than {} rows earlier; {}remove the cancellation, and its trade unless an "
+            "earlier row cancels that",
+            describe_row(*cancellation), describe_row(earlier), max_distance,
+            is_converted(*cancellation) || is_converted(earlier) ? "convert the CSV files in one command, or " : ""));
+      }
+      has_later_trade = has_later_trade || has_found_trade(*cancellation, earlier);
+    }
   }
-  if ((is_recent && earlier.file == later.file) || !may_be_same_trade(earlier, later, key_kind)) {
+}
+
+// A cancellation prefers the CSV row with its identifier, because RecentEvents has none of a converted file. The
+// readings are those of the rows with one key.
+void check_cancelled_csv_rows(const IdentifierTable& table, std::span<const Reading> readings, KeyKind key_kind) {
+  for (const Reading& earlier : readings) {
+    const std::uint32_t last_file_index = table.get_converted_file_before_cancellation(*earlier.row);
+    const auto may_be_cancelled = [&](const Reading& later) {
+      return is_converted(later) && later.row->state == State::kLive &&
+             later.row->csv_file_index > earlier.row->csv_file_index && later.row->csv_file_index <= last_file_index &&
+             have_same_numbering(earlier, later) && have_same_values(*earlier.row, *later.row) &&
+             (key_kind != KeyKind::kRoundedIdAndValues || earlier.row->lost_digit_count != later.row->lost_digit_count);
+    };
+    const auto later = last_file_index == 0 ? readings.end() : std::ranges::find_if(readings, may_be_cancelled);
+    if (later != readings.end()) {
+      throw InputError(fmt::format(
+          "{} has the identifier and the values of {}, so the files may overlap, and a later cancellation may refer to "
+          "either row; convert the CSV files in one command",
+          describe_row(*later), describe_row(earlier)));
+    }
+  }
+}
+
+void check_pair(const Reading& left, const Reading& right, KeyKind key_kind, std::uint64_t max_distance) {
+  const auto& [earlier, later] = std::ranges::minmax(left, right, {}, get_position);
+  const bool has_converted_row = is_converted(earlier) || is_converted(later);
+  const bool is_recent = !has_converted_row && later.row->row_index - earlier.row->row_index <= max_distance;
+  if (were_converted_together(earlier, later) || !have_same_numbering(earlier, later) ||
+      (is_recent && earlier.file == later.file) || !may_be_same_trade(earlier, later, key_kind)) {
     return;
   }
   if (!has_converted_row) {
@@ -208,10 +279,9 @@ void visit_entries(const IdentifierTable& table, bool keeps_duplicates,
   table.visit_rows([&](const IdentifiedRow& row) {
     const bool may_be_irregular = table.has_id_of_irregular_row(row);
     if (may_be_irregular && table.has_unlinked_cancellations()) {
-      IdentifiedRow reduced = row;  // As a cancellation, which may have any side and time, refers to it.
+      IdentifiedRow reduced = row;  // As a cancellation, which may have any side, refers to it.
       reduced.id = {row.id.value};
       reduced.quantity = std::abs(row.quantity);
-      reduced.time = {};
       visit_entry(make_entry(reduced, KeyKind::kExactIdAndMagnitudes, row.id.value));
     }
     if (keeps_duplicates || row.state == State::kUnlinkedCancellation ||
@@ -316,9 +386,17 @@ void check_no_shared_trade(const IdentifierTable& table, std::uint64_t max_dista
     for (auto begin = entries.begin(), end = begin; begin != entries.end(); begin = end) {
       end = std::find_if(begin, entries.end(), [&](const Entry& entry) { return entry.get_key() != begin->get_key(); });
       readings.clear();
+      if (begin->key_kind == KeyKind::kExactIdAndMagnitudes) {
+        std::transform(begin, end, std::back_inserter(readings), [&](const Entry& entry) {
+          return Reading{&entry.row, &files[entry.row.csv_file_index], entry.row.time};
+        });
+        check_cancellations(readings, max_distance);
+        continue;
+      }
       for (auto entry = begin; entry != end && end - begin > 1; ++entry) {
         append_readings(entry->row, files[entry->row.csv_file_index], readings);
       }
+      check_cancelled_csv_rows(table, readings, begin->key_kind);
       check_readings(readings, begin->key_kind, max_distance);
     }
   }

@@ -34,7 +34,6 @@ TEST(IdentifierTableTest, ACancellationDoesNotHideATradeInTwoConvertedFiles) {
                         "has the identifier, the values and the date");
 }
 
-// See journal/rebooking-in-a-rolling-conversion.md.
 TEST(IdentifierTableTest, AnExportOfAConvertedFileWithAnotherIdentifierColumnIsRefused) {
   const std::string first = convert_to_binary("Exec ID,date,symbol,side,quantity,price\nE1,2031-03-04,A,buy,5,1\n");
   const std::string second = "Trade ID,date,symbol,side,quantity,price\nT1,2031-03-04,A,buy,5,1\n";
@@ -52,6 +51,7 @@ TEST(IdentifierTableTest, AStaleExportDoesNotRestoreATradeThatARollingConversion
   EXPECT_EQ(convert_texts({history, header + "Trade,1,2031-03-04 12:00:01,A,buy,5,1\n"}).events.size(), 2U);
 }
 
+// See journal/rebooking-in-a-rolling-conversion.md.
 TEST(KnownIssueRebooking, IsAcceptedIfTheCancellationMatchedSeveralConvertedTrades) {
   const std::string header = "Exec type,Trade ID,date,symbol,side,quantity,price\n";
   const std::string two_days = convert_pair(convert_to_binary(header + "Trade,1,2031-03-04,A,buy,10,1\n"),

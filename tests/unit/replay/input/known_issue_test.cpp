@@ -1,5 +1,5 @@
-// Inputs that give wrong books, and valid ones that are refused. See journal/cancellations-across-conversions.md,
-// journal/truncated-and-dropped-input.md, journal/repeated-and-cancelled-rows.md and journal/amount-check.md.
+// Inputs that give wrong books, and valid ones that are refused. See journal/truncated-and-dropped-input.md,
+// journal/repeated-and-cancelled-rows.md and journal/amount-check.md.
 #include <gtest/gtest-spi.h>
 #include <unistd.h>
 
@@ -110,16 +110,6 @@ TEST(KnownIssueInputTest, ACorrectSplitWithAShareCountBeforeAnUnusualRatioIsRefu
 const std::string kTradeIdHeader = "Trade ID,date,ExecType,symbol,side,quantity,price\n";
 const std::string kTradeFile = kTradeIdHeader + "1,2031-03-14,Trade,A,buy,5,1\n";
 const std::string kTwoTradeFile = kTradeFile + "2,2031-03-14,Trade,B,buy,7,1\n";
-const std::string kCancellationFile = kTradeIdHeader + "1,2031-03-14,Trade Cancel,A,buy,5,1\n";
-
-// Converts each text together with the conversion of the preceding ones.
-std::string convert_incrementally(const std::vector<std::string>& texts) {
-  std::string history = convert_to_binary(texts.front());
-  for (const std::string& text : std::span(texts).subspan(1)) {
-    history = convert_pair(history, text);
-  }
-  return history;
-}
 
 TEST(KnownIssueInputTest, SkippingDuplicatesAcceptsAPartOfAConvertedFileWithAnotherIdentifierColumn) {
   const std::vector<std::string> texts{convert_to_binary(kTwoTradeFile),
@@ -127,35 +117,6 @@ TEST(KnownIssueInputTest, SkippingDuplicatesAcceptsAPartOfAConvertedFileWithAnot
   const CsvOptions options{.duplicate_policy = DuplicatePolicy::kSkip};
   expect_sequence_error({kTwoTradeFile, texts.back()}, "a column with another name", options);
   EXPECT_NONFATAL_FAILURE(EXPECT_THROW(convert_texts(texts, options), InputError), "throws nothing");
-}
-
-TEST(KnownIssueInputTest, ACancellationHidesAnOverlapWithALaterConvertedFile) {
-  const std::vector<std::string> texts{kTradeFile, convert_to_binary(kTwoTradeFile), kCancellationFile};
-  EXPECT_NONFATAL_FAILURE(EXPECT_THROW(convert_texts(texts), InputError), "throws nothing");
-}
-
-TEST(KnownIssueInputTest, AConvertedCancellationWithItsOwnExecutionIdRemovesAnotherTrade) {
-  const std::string header = "Exec ID," + kTradeIdHeader;
-  const std::vector<std::string> texts{
-      convert_to_binary(header + "E1,T1,2031-03-14,Trade,A,buy,10,1\n"),
-      convert_to_binary(header + ",,2031-03-14,,A,split,2,\nE4,T4,2031-03-14,Trade,A,buy,10,1\n"
-                                 "E5,T1,2031-03-14,Trade Cancel,A,buy,10,1\n")};
-  EXPECT_NONFATAL_FAILURE(EXPECT_THROW(convert_texts(texts), InputError), "throws nothing");
-}
-
-TEST(KnownIssueInputTest, EqualCancellationsOnTwoDaysAreRefusedInARollingConversion) {
-  const std::vector<std::string> texts{kTwoTradeFile, kCancellationFile,
-                                       kTradeIdHeader + "1,2031-03-15,Trade,A,buy,5,1\n3,2031-03-15,Trade,B,buy,9,1\n",
-                                       kTradeIdHeader + "1,2031-03-15,Trade Cancel,A,buy,5,1\n"};
-  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(convert_incrementally(texts)), "would remove another trade");
-}
-
-TEST(KnownIssueInputTest, ARebookingWithEqualExecutionAndTradeIdsIsRefusedInARollingConversion) {
-  const std::string header = "Exec ID," + kTradeIdHeader;
-  const std::vector<std::string> texts{header + "1,1,2031-03-14,Trade,A,buy,5,1\n2,2,2031-03-14,Trade,B,buy,7,1\n",
-                                       header + "1,1,2031-03-14,Trade Cancel,A,buy,5,1\n",
-                                       header + "1,1,2031-03-14,Trade,A,buy,5,2\n"};
-  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(convert_incrementally(texts)), "the files may overlap");
 }
 
 }  // namespace
