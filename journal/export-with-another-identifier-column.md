@@ -4,9 +4,30 @@
 
 **Cause.** A regression: [the signature](incomplete-file-signatures.md) of a converted file had gained its least identifier, but not the column's name. Any other identifier made it another file.
 
-**Fix.** That change is undone. Cost: a distinct file with the events and the earliest time of a converted one is refused again (`KnownIssueFileSignature`).
+**First fix.** That change was undone, so a distinct file with the events and the earliest time of a converted one was refused again. An export of only a part of a
+converted file still applied twice, although `--duplicates skip` refused the CSV files.
 
-Test: `IdentifierTableTest.AnExportOfAConvertedFileWithAnotherIdentifierColumnIsRefused`.
+**Fix.** Format 7 stores a hash of the name of each CSV file's identifier columns.
 
-**Still open.** Such an export of only a part of a converted file applies twice, as it did before the regression, although `--duplicates skip` refuses the CSV files.
-Storing and comparing the column names was not attempted for lack of time. Test: `KnownIssueInputTest.SkippingDuplicatesAcceptsAPartOfAConvertedFileWithAnotherIdentifierColumn`.
+- Other identifiers distinguish two files with equal events only in columns of one name. That holds for two CSV files too, which used to apply twice.
+- With `--duplicates skip` and columns of several names, `check_no_shared_trade` also groups rows by their values alone, and refuses two that may have one time.
+  For a file of version 6 it knows only whether the column is one of executions.
+
+| Considered | Why not |
+|---|---|
+| Refusing equal values and times whatever the column | Equal trades on one date with consecutive identifiers are ordinary |
+| The headers that version 6 stores for the signs of amounts | They belong to no file, and do not show which columns were ignored |
+| Trying version 7 and then 6 on the row table | The new fields are not at its end, so its zeros might decode under both. It has a suffix instead |
+| Treating the unknown column of a version 6 signature as another one | A differential check showed new refusals of short files |
+
+Cost: a new version of trade files and manifests, which earlier builds refuse, with 16 bytes for each CSV file and 9 for each signature. Two CSV files with equal events and earliest times
+but other identifier columns need `--duplicates keep`. The comparison by values is one more key for each row; it also includes cancelled trades, which CSV files are not refused for.
+
+Tests: `IdentifierTableTest.AnExportOfAConvertedFileWithAnotherIdentifierColumnIsRefused`, `AnExportOfAWholeFileIsRefusedUnlessItsIdentifierColumnHasTheSameName`,
+`SkippingDuplicatesRefusesAPartOfAConvertedFileWithAnotherIdentifierColumn`, `RowTableTest.OtherIdentifiersDistinguishAFileFromAConvertedOne` and
+`StoredFormats.TheIdentifiersOfFormatVersion6AreChecked`. The [differential check](cancellations-across-conversions.md#differential-check) covers this too.
+
+## What remains
+
+Without `--duplicates skip`, a partial export with other identifiers looks like another broker's equal trades, also in CSV files.
+With it, a converted trade without an identifier is not compared, since its time is not stored (`KnownIssueInputTest.SkippingDuplicatesAcceptsAPartOfAConvertedFileWithoutIdentifiers`).

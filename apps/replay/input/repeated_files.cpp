@@ -62,8 +62,18 @@ void RepeatedFileChecker::add_details(const RowTime& time, std::uint64_t id_hash
   current_file_.least_id_hash = select_least_hash(current_file_.least_id_hash, id_hash);
 }
 
+void RepeatedFileChecker::set_id_summary(const IdSummary& summary) {
+  current_file_.least_id_hash = summary.least_hash;
+  current_file_.id_column_hash = summary.column_hash;
+  current_file_.has_summary = true;
+}
+
 void RepeatedFileChecker::finish_file(const std::string& name, std::uint64_t total_skipped_count) {
   FileSignature file = std::exchange(current_file_, {});
+  const IdSummary earlier = id_summary_.value_or(IdSummary{.column_hash = file.id_column_hash});
+  id_summary_ = file.id_column_hash != 0 && file.id_column_hash == earlier.column_hash
+                    ? IdSummary{select_least_hash(earlier.least_hash, file.least_id_hash), earlier.column_hash}
+                    : IdSummary{};
   const std::uint64_t skipped_count = total_skipped_count - std::exchange(total_skipped_count_, total_skipped_count);
   std::vector<FileSignature> signatures = std::exchange(parts_, {});
   for (FileSignature& part : signatures) {
@@ -90,8 +100,12 @@ std::vector<RepeatedFileChecker::FileSignature> RepeatedFileChecker::list_signat
 void RepeatedFileChecker::check_signature(const FileSignature& file) const {
   for (auto [entry, end] = earlier_files_.equal_range(file.event_hash); entry != end; ++entry) {
     const FileSignature& earlier = entry->second;
-    const bool has_other_id =
-        file.least_id_hash != 0 && earlier.least_id_hash != 0 && file.least_id_hash != earlier.least_id_hash;
+    // A part of version 6 has no column, and is compared as that version did.
+    const bool have_same_column =
+        file.id_column_hash == earlier.id_column_hash ||
+        (std::min(file.id_column_hash, earlier.id_column_hash) == 0 && !file.has_summary && !earlier.has_summary);
+    const bool has_other_id = file.least_id_hash != 0 && earlier.least_id_hash != 0 &&
+                              file.least_id_hash != earlier.least_id_hash && have_same_column;
     // One equal event is too little evidence that a copy has replaced the seconds by zeros.
     const bool has_other_second = file.row_count == 1 && file.earliest_time.has_seconds &&
                                   earlier.earliest_time.has_seconds &&
@@ -99,7 +113,8 @@ void RepeatedFileChecker::check_signature(const FileSignature& file) const {
                                   get_least_distance(file.earliest_time, earlier.earliest_time) >= 1;
     if (!has_other_id && !has_other_second && may_be_same_time(file.earliest_time, earlier.earliest_time)) {
       throw InputError(
-          fmt::format("{} has the same events as {}, so they would be applied twice; give only one of these files",
+          fmt::format("{} has the same events as {}, so they would be applied twice; give only one of these files, or "
+                      "pass --duplicates keep if both apply",
                       describe_file(file), describe_file(earlier)));
     }
   }

@@ -8,18 +8,38 @@
 #include "replay/input/input_error.hpp"
 
 namespace rankscan::replay {
+namespace {
 
-std::vector<std::byte> encode_row_table(const RowTable& table) { return encode_fields(table); }
+// A table is copied as it is into a file of a later version, so it must show its own version. No earlier table ends
+// with these bytes, which are neither a count of nanoseconds nor the index of a book.
+constexpr std::array kVersion7Suffix{std::byte{7}, std::byte{0}, std::byte{0}, std::byte{0x7F}};
+
+std::optional<RowTable> decode_row_table(Bytes bytes) {
+  if (bytes.size() >= kVersion7Suffix.size() &&
+      std::ranges::equal(bytes.last(kVersion7Suffix.size()), kVersion7Suffix)) {
+    return decode_fields<RowTable>(bytes.first(bytes.size() - kVersion7Suffix.size()));
+  }
+  std::optional<RowTable> table = decode_fields<RowTable>(bytes, 6);
+  if (!table) {  // Version 5 ends before the added fields, so no bytes are valid in both versions.
+    table = decode_fields<RowTable>(bytes, 5);
+  }
+  return table;
+}
+
+}  // namespace
+
+std::vector<std::byte> encode_row_table(const RowTable& table) {
+  std::vector<std::byte> bytes = encode_fields(table);
+  bytes.insert(bytes.end(), kVersion7Suffix.begin(), kVersion7Suffix.end());
+  return bytes;
+}
 
 RowTable load_row_table(const EventReader& reader) {
   const std::vector<std::byte> bytes = reader.read_row_table();
   if (bytes.empty()) {
     return {};
   }
-  std::optional<RowTable> table = decode_fields<RowTable>(bytes);
-  if (!table) {  // Version 5 ends before the added fields, so no bytes are valid in both versions.
-    table = decode_fields<RowTable>(bytes, 5);
-  }
+  std::optional<RowTable> table = decode_row_table(bytes);
   const std::size_t book_count = reader.get_summary().book_names.size();
   if (!table ||
       !std::ranges::all_of(table->amounts.rows,

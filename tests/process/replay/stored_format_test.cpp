@@ -59,8 +59,9 @@ TEST(StoredFormats, ARunResumesFromTheBinaryTradeFileAndFromItsCsvFile) {
 }
 
 TEST(StoredFormats, ARunResumesFromEveryLaterFormatOfItsInput) {
-  for (const char* name : {"0.2.0/trades.bin", "0.3.0/trades.bin", "0.3.0/shards", "0.3.0/trades-4.bin",
-                           "0.3.0/shards-4", "0.3.0/trades-5.bin", "0.3.0/shards-5"}) {
+  for (const char* name :
+       {"0.2.0/trades.bin", "0.3.0/trades.bin", "0.3.0/shards", "0.3.0/trades-4.bin", "0.3.0/shards-4",
+        "0.3.0/trades-5.bin", "0.3.0/shards-5", "0.3.0/trades-6.bin", "0.3.0/shards-6"}) {
     EXPECT_EQ(
         resume_stored_run("0.2.0/file-run", "-n 2 --fee-bps 1.5", {"--trades", get_stored_path(name)}, 16)["digest"],
         "7db38848d3dbd5a1")
@@ -70,7 +71,7 @@ TEST(StoredFormats, ARunResumesFromEveryLaterFormatOfItsInput) {
 
 TEST(StoredFormats, TheStoredTimesOfAnInputAreChecked) {
   for (const char* name : {"0.3.0/trades.bin", "0.3.0/shards", "0.3.0/trades-4.bin", "0.3.0/shards-4",
-                           "0.3.0/trades-5.bin", "0.3.0/shards-5"}) {
+                           "0.3.0/trades-5.bin", "0.3.0/shards-5", "0.3.0/trades-6.bin", "0.3.0/shards-6"}) {
     const auto append_trade = [&](const char* date) {
       const TemporaryDirectory directory;
       const std::filesystem::path path = directory.get_path() / "next.csv";
@@ -79,6 +80,20 @@ TEST(StoredFormats, TheStoredTimesOfAnInputAreChecked) {
     };
     EXPECT_THAT(append_trade("2031-03-12").standard_error, testing::HasSubstr("is earlier than the last time")) << name;
     EXPECT_EQ(append_trade("2031-03-13").exit_status, 0) << name;
+  }
+}
+
+TEST(StoredFormats, TheIdentifiersOfFormatVersion6AreChecked) {
+  for (const char* name : {"0.3.0/trades-6.bin", "0.3.0/shards-6"}) {
+    const auto append_trade = [&](const char* column, const char* id) {
+      const TemporaryDirectory directory;
+      const std::filesystem::path path = directory.get_path() / "next.csv";
+      std::ofstream(path) << column << ",date,symbol,side,quantity,price\n" << id << ",2031-03-13,ACME,buy,1,90\n";
+      return run_rankscan("convert --duplicates skip", {get_stored_path(name), path, directory.get_path() / "all.bin"});
+    };
+    EXPECT_THAT(append_trade("Trade ID", "T1").standard_error, testing::HasSubstr("the files may overlap")) << name;
+    EXPECT_THAT(append_trade("Exec ID", "E1").standard_error, testing::HasSubstr("a column with another name")) << name;
+    EXPECT_EQ(append_trade("Trade ID", "T71").exit_status, 0) << name;
   }
 }
 

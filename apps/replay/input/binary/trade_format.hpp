@@ -18,8 +18,8 @@ static_assert(std::endian::native == std::endian::little, "the structures are st
 // The first byte is not text, and the line end detects a transfer in text mode.
 inline constexpr std::array<char, 8> kTradeFileMagic{'\x89', 'R', 'S', 'T', 'R', 'D', '\r', '\n'};
 // Version 2 added accounts and dividends with a quantity, version 3 the time table and the key table, version 4 the
-// properties of the books, version 5 the row table, and version 6 the row lists.
-inline constexpr std::uint32_t kTradeFileVersion = 6;
+// properties of the books, version 5 the row table, version 6 the row lists, and version 7 the identifier columns.
+inline constexpr std::uint32_t kTradeFileVersion = 7;
 inline constexpr std::size_t kMaxSymbolTableBytes = kMaxBookCount * (1 + kMaxSymbolBytes);
 
 // The fingerprint is chained over blocks of this many events.

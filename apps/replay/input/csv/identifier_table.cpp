@@ -98,6 +98,8 @@ void IdentifierTable::add_row(const IdentifiedRow& row) {
   greatest.id = std::max(greatest.id, id_hash);
   has_descending_ids_ = has_descending_ids_ || id_hash <= greatest.earlier_id;
   has_nonunique_ids_ = has_nonunique_ids_ || !row.is_id_unique;
+  has_execution_ids_ = has_execution_ids_ || row.id_kind == IdentifierLog::Kind::kExecutionId;
+  has_trade_ids_ = has_trade_ids_ || row.id_kind == IdentifierLog::Kind::kTradeId;
   has_unlinked_cancellations_ = has_unlinked_cancellations_ || row.state == IdentifiedRow::State::kUnlinkedCancellation;
   record_irregular_row(row);
   unwritten_rows_.push_back(row);
@@ -121,6 +123,16 @@ void IdentifierTable::record_irregular_row(const IdentifiedRow& row) {
 bool IdentifierTable::has_id_of_irregular_row(const IdentifiedRow& row) const {
   return !irregular_ids_.empty() && (irregular_ids_[get_irregular_bit(row.id.value)] ||
                                      irregular_ids_[get_irregular_bit(row.id.value ^ row.id.case_mask)]);
+}
+
+bool IdentifierTable::has_mixed_id_columns() const {
+  std::set<std::uint64_t> hashes;
+  for (const CsvFile& file : files_) {
+    hashes.insert(file.id_column_hashes.begin(), file.id_column_hashes.end());
+  }
+  hashes.erase(0);
+  return input_count_ > 1 && (hashes.size() > 1 || (has_execution_ids_ && has_trade_ids_)) &&
+         std::ranges::any_of(files_, [](const CsvFile& file) { return !file.converted_name.empty(); });
 }
 
 void IdentifierTable::write_rows() {

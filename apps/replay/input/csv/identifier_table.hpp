@@ -2,6 +2,7 @@
 // files are.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <functional>
 #include <future>
@@ -13,6 +14,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "base/field_codec.hpp"
 #include "replay/input/binary/block_list.hpp"
 #include "replay/input/book_table.hpp"
 #include "replay/input/csv/identifier_log.hpp"
@@ -58,6 +60,10 @@ struct IdentifiedRow {
   [[nodiscard]] Event get_event() const noexcept { return {quantity, price, book, event_kind}; }
 };
 
+// Of the names of the columns that identify rows of a file: one for executions, and one for trades. 0 if there is no
+// such column, or if the file was converted before version 7.
+using IdColumnHashes = std::array<std::uint64_t, 2>;
+
 // The scale, whether the date has one reading, and the zone.
 using TimeForm = std::tuple<RowTime::Scale, bool, std::int16_t>;
 [[nodiscard]] TimeForm get_time_form(const RowTime& time);
@@ -75,8 +81,12 @@ class IdentifierTable {
     std::uint8_t date_orders = kAllDateOrders;  // A bit for each DateOrder under which all its dates are valid.
     std::uint32_t input_index = 0;              // The CSV files of one converted input share it.
     std::string converted_name{};               // Of that input, or empty.
+    IdColumnHashes id_column_hashes{};
 
-    static auto get_fields(auto& self) { return std::tie(self.name, self.has_both_id_columns, self.letter_cases); }
+    static auto get_fields(auto& self) {
+      return std::tuple_cat(std::tie(self.name, self.has_both_id_columns, self.letter_cases),
+                            std::tuple(mark_added_in<7>(self.id_column_hashes)));
+    }
   };
   // What the indices in the stored rows refer to.
   struct Index {
@@ -96,6 +106,9 @@ class IdentifierTable {
   void set_letter_cases(std::uint32_t csv_file_index, unsigned letter_cases) {
     files_[csv_file_index].letter_cases = static_cast<std::uint8_t>(letter_cases);
   }
+  void set_id_columns(std::uint32_t csv_file_index, const IdColumnHashes& hashes) {
+    files_[csv_file_index].id_column_hashes = hashes;
+  }
   // The latest file cancels the trade with `id_hash`, if a converted file has it from `first_row_index` on.
   void cancel_stored_row(const Event& trade, std::uint64_t id_hash, std::uint64_t first_row_index);
   // The latest file cancels that row of a CSV file.
@@ -113,6 +126,8 @@ class IdentifierTable {
   [[nodiscard]] bool has_id_of_irregular_row(const IdentifiedRow& row) const;
   [[nodiscard]] bool has_nonunique_ids() const noexcept { return has_nonunique_ids_; }
   [[nodiscard]] bool has_unlinked_cancellations() const noexcept { return has_unlinked_cancellations_; }
+  // Whether there are several inputs, of which one is converted, and rows are identified by columns of several names.
+  [[nodiscard]] bool has_mixed_id_columns() const;
   // Other than 0.
   [[nodiscard]] const std::set<std::uint8_t>& get_lost_digit_counts() const noexcept { return lost_digit_counts_; }
   // The csv_file_index of the latest converted rows between the CSV row `row` and its cancellation, or 0 for none.
@@ -144,6 +159,8 @@ class IdentifierTable {
   std::vector<GreatestIds> greatest_ids_;  // By book.
   bool has_descending_ids_ = false;        // From one input to another.
   bool has_nonunique_ids_ = false;
+  bool has_execution_ids_ = false;
+  bool has_trade_ids_ = false;  // Of rows without an execution identifier.
   bool has_unlinked_cancellations_ = false;
   std::set<std::uint8_t> lost_digit_counts_;
   bool may_repeat_ids_ = false;

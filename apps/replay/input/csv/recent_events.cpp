@@ -405,7 +405,18 @@ bool RecentEvents::expect_repeated_cancellation() {
   return false;
 }
 
+IdColumnHashes RecentEvents::hash_id_columns() const {
+  IdColumnHashes hashes{};
+  for (const IdColumn& column : files_.back().id_columns) {
+    if (column.is_used) {
+      hashes[column.is_execution_id ? 0 : 1] += hash_bytes(std::as_bytes(std::span(column.normalized_name)));
+    }
+  }
+  return hashes;
+}
+
 void RecentEvents::finish_file() {
+  table_.set_id_columns(files_.back().csv_file_index, hash_id_columns());
   table_.set_letter_cases(files_.back().csv_file_index, log_.get_letter_cases());
   if (!expected_cancellations_.empty()) {
     throw InputError(fmt::format(
@@ -581,7 +592,7 @@ void RecentEvents::finish() {
   }
   log_ = {};  // Releases its temporary file.
   table_.finish_rows();
-  check_no_shared_trade(table_, kMaxDistance, policy_ == DuplicatePolicy::kKeep);
+  check_no_shared_trade(table_, kMaxDistance, policy_);
   emit_rows({std::exchange(emitted_row_count_, row_count_), row_count_});
 }
 

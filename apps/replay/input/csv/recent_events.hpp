@@ -91,6 +91,8 @@ class RecentEvents {
   [[nodiscard]] bool expect_repeated_cancellation();
   // Fails if the file has not done so.
   void finish_file();
+  // Of the current file.
+  [[nodiscard]] IdColumnHashes hash_id_columns() const;
   // Requests the memory that add_row is going to need for the rows that follow events[0].
   void prefetch_rows(std::span<const Event> events, std::span<const RowDetails> details) const noexcept;
   // For events without an identifier.

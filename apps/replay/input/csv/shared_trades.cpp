@@ -21,7 +21,7 @@ using CsvFile = IdentifierTable::CsvFile;
 using State = IdentifiedRow::State;
 
 // What the rows with one key share, besides the book. All but the last include the side.
-enum class KeyKind : std::uint8_t { kId, kIdAndValues, kRoundedIdAndValues, kExactIdAndMagnitudes };
+enum class KeyKind : std::uint8_t { kId, kIdAndValues, kRoundedIdAndValues, kValues, kExactIdAndMagnitudes };
 
 struct Entry {
   std::uint64_t hash = 0;
@@ -221,8 +221,32 @@ void check_cancelled_csv_rows(const IdentifierTable& table, std::span<const Read
   }
 }
 
+// 0 if it is unknown.
+std::uint64_t get_id_column_hash(const IdentifiedRow& row, const CsvFile& file) {
+  return file.id_column_hashes[row.id_kind == IdentifierLog::Kind::kExecutionId ? 0 : 1];
+}
+
+// For two rows with equal values. RecentEvents does the same for CSV files.
+void check_id_columns(const Reading& earlier, const Reading& later) {
+  const std::uint64_t earlier_hash = get_id_column_hash(*earlier.row, *earlier.file);
+  const std::uint64_t later_hash = get_id_column_hash(*later.row, *later.file);
+  const bool have_other_columns = earlier.row->id_kind != later.row->id_kind ||
+                                  (earlier_hash != 0 && later_hash != 0 && earlier_hash != later_hash);
+  if (have_other_columns && (is_converted(earlier) || is_converted(later)) &&
+      !were_converted_together(earlier, later) && may_be_same_time(earlier.time, later.time)) {
+    throw InputError(fmt::format(
+        "{} has the values of {}, whose identifier is in a column with another name; remove it if it repeats that row, "
+        "and otherwise omit --duplicates skip, or give the two columns one name",
+        describe_row(later), describe_row(earlier)));
+  }
+}
+
 void check_pair(const Reading& left, const Reading& right, KeyKind key_kind, std::uint64_t max_distance) {
   const auto& [earlier, later] = std::ranges::minmax(left, right, {}, get_position);
+  if (key_kind == KeyKind::kValues) {
+    check_id_columns(earlier, later);
+    return;
+  }
   const bool has_converted_row = is_converted(earlier) || is_converted(later);
   const bool is_recent = !has_converted_row && later.row->row_index - earlier.row->row_index <= max_distance;
   if (were_converted_together(earlier, later) || !have_same_numbering(earlier, later) ||
@@ -274,9 +298,21 @@ void check_readings(std::vector<Reading>& readings, KeyKind key_kind, std::uint6
   }
 }
 
-void visit_entries(const IdentifierTable& table, bool keeps_duplicates,
+// Files that are declared to overlap may have one trade with unrelated identifiers.
+bool needs_comparison_by_values(const IdentifierTable& table, DuplicatePolicy policy) {
+  return policy == DuplicatePolicy::kSkip && table.has_mixed_id_columns();
+}
+
+void visit_entries(const IdentifierTable& table, DuplicatePolicy policy,
                    const std::function<void(const Entry&)>& visit_entry) {
+  const bool compares_values = needs_comparison_by_values(table, policy);
   table.visit_rows([&](const IdentifiedRow& row) {
+    if (compares_values && row.state != State::kUnlinkedCancellation &&
+        row.id_kind != IdentifierLog::Kind::kTradeIdBesideExecutionId) {
+      IdentifiedRow reduced = row;
+      reduced.id = {};
+      visit_entry(make_entry(reduced, KeyKind::kValues, 0));
+    }
     const bool may_be_irregular = table.has_id_of_irregular_row(row);
     if (may_be_irregular && table.has_unlinked_cancellations()) {
       IdentifiedRow reduced = row;  // As a cancellation, which may have any side, refers to it.
@@ -284,7 +320,7 @@ void visit_entries(const IdentifierTable& table, bool keeps_duplicates,
       reduced.quantity = std::abs(row.quantity);
       visit_entry(make_entry(reduced, KeyKind::kExactIdAndMagnitudes, row.id.value));
     }
-    if (keeps_duplicates || row.state == State::kUnlinkedCancellation ||
+    if (policy == DuplicatePolicy::kKeep || row.state == State::kUnlinkedCancellation ||
         !(may_be_irregular || table.may_share_identifiers())) {
       return;
     }
@@ -303,13 +339,16 @@ void visit_entries(const IdentifierTable& table, bool keeps_duplicates,
   });
 }
 
-// Two entries with one key and one class need no comparison: neither is the cancellation that the key is for, or an
-// earlier conversion has compared them, or IdentifierLog has.
+// Two entries with one key and one class need no comparison: neither is the cancellation that the key is for, or the
+// key has no identifier and they have one column, or an earlier conversion has compared them, or IdentifierLog has.
 std::uint64_t hash_comparison_class(const Entry& entry, std::uint64_t entry_index, const CsvFile& file) {
   const auto hash_values = [](auto... values) { return hash_object(std::array{static_cast<std::int64_t>(values)...}); };
   const IdentifiedRow& row = entry.row;
   if (entry.key_kind == KeyKind::kExactIdAndMagnitudes && row.state != State::kUnlinkedCancellation) {
     return 0;
+  }
+  if (entry.key_kind == KeyKind::kValues) {
+    return hash_values(4, row.id_kind, get_id_column_hash(row, file));
   }
   if (!file.converted_name.empty()) {
     return hash_values(1, file.input_index);
@@ -323,7 +362,7 @@ std::uint64_t hash_comparison_class(const Entry& entry, std::uint64_t entry_inde
 }
 
 // Returns for each entry whether its key occurs in several classes, or an empty vector if no key does.
-std::vector<bool> select_entries(const IdentifierTable& table, bool keeps_duplicates) {
+std::vector<bool> select_entries(const IdentifierTable& table, DuplicatePolicy policy) {
   struct Summary {
     std::uint64_t hash = 0;
     std::uint64_t class_hash = 0;
@@ -335,7 +374,7 @@ std::vector<bool> select_entries(const IdentifierTable& table, bool keeps_duplic
   };
   HashPartitions<Summary> summaries;
   std::uint64_t entry_count = 0;
-  visit_entries(table, keeps_duplicates, [&](const Entry& entry) {
+  visit_entries(table, policy, [&](const Entry& entry) {
     const CsvFile& file = table.get_files()[entry.row.csv_file_index];
     summaries.add_entry({entry.hash, hash_comparison_class(entry, entry_count, file), entry_count});
     ++entry_count;
@@ -357,11 +396,11 @@ std::vector<bool> select_entries(const IdentifierTable& table, bool keeps_duplic
   return is_selected;
 }
 
-HashPartitions<Entry> partition_rows(const IdentifierTable& table, bool keeps_duplicates) {
+HashPartitions<Entry> partition_rows(const IdentifierTable& table, DuplicatePolicy policy) {
   HashPartitions<Entry> partitions;
-  if (const std::vector<bool> is_selected = select_entries(table, keeps_duplicates); !is_selected.empty()) {
+  if (const std::vector<bool> is_selected = select_entries(table, policy); !is_selected.empty()) {
     std::uint64_t entry_index = 0;
-    visit_entries(table, keeps_duplicates, [&](const Entry& entry) {
+    visit_entries(table, policy, [&](const Entry& entry) {
       if (is_selected[entry_index++]) {
         partitions.add_entry(entry);
       }
@@ -372,12 +411,13 @@ HashPartitions<Entry> partition_rows(const IdentifierTable& table, bool keeps_du
 
 }  // namespace
 
-void check_no_shared_trade(const IdentifierTable& table, std::uint64_t max_distance, bool keeps_duplicates) {
+void check_no_shared_trade(const IdentifierTable& table, std::uint64_t max_distance, DuplicatePolicy policy) {
   const std::vector<CsvFile>& files = table.get_files();
-  if ((keeps_duplicates || !table.may_share_identifiers()) && !table.may_repeat_irregular_row()) {
+  if ((policy == DuplicatePolicy::kKeep || !table.may_share_identifiers()) && !table.may_repeat_irregular_row() &&
+      !needs_comparison_by_values(table, policy)) {
     return;
   }
-  const HashPartitions<Entry> partitions = partition_rows(table, keeps_duplicates);
+  const HashPartitions<Entry> partitions = partition_rows(table, policy);
   std::vector<Entry> entries;
   std::vector<Reading> readings;
   for (std::size_t index = 0; index < partitions.get_partition_count(); ++index) {
@@ -396,7 +436,9 @@ void check_no_shared_trade(const IdentifierTable& table, std::uint64_t max_dista
       for (auto entry = begin; entry != end && end - begin > 1; ++entry) {
         append_readings(entry->row, files[entry->row.csv_file_index], readings);
       }
-      check_cancelled_csv_rows(table, readings, begin->key_kind);
+      if (begin->key_kind != KeyKind::kValues) {
+        check_cancelled_csv_rows(table, readings, begin->key_kind);
+      }
       check_readings(readings, begin->key_kind, max_distance);
     }
   }

@@ -2,12 +2,13 @@
 // and the forms of their dates.
 #pragma once
 
+#include "replay/input/csv/csv_options.hpp"
 #include "replay/input/csv/identifier_table.hpp"
 
 namespace rankscan::replay {
 
 // Throws InputError for such a row. RecentEvents has seen the CSV rows within `max_distance` of each other.
-// If `keeps_duplicates`, only cancellations are checked.
-void check_no_shared_trade(const IdentifierTable& table, std::uint64_t max_distance, bool keeps_duplicates);
+// With DuplicatePolicy::kKeep, only cancellations are checked.
+void check_no_shared_trade(const IdentifierTable& table, std::uint64_t max_distance, DuplicatePolicy policy);
 
 }  // namespace rankscan::replay

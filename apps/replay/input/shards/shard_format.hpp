@@ -20,8 +20,8 @@ inline constexpr std::array<char, 8> kManifestMagic{'\x89', 'R', 'S', 'M', 'A', 
 inline constexpr std::array<char, 8> kShardMagic{'\x89', 'R', 'S', 'S', 'H', 'D', '\r', '\n'};
 inline constexpr std::uint32_t kShardFormatVersion = 1;
 // Version 2 added the time table, version 3 the copy count, version 4 the properties of the books, version 5 the
-// row table, and version 6 the row lists.
-inline constexpr std::uint32_t kManifestFormatVersion = 6;
+// row table, version 6 the row lists, and version 7 the identifier columns.
+inline constexpr std::uint32_t kManifestFormatVersion = 7;
 inline constexpr std::uint32_t kMaxShardCount = 1 << 20;
 inline constexpr std::uint32_t kMaxCopyCount = 16;
 

@@ -42,6 +42,35 @@ TEST(IdentifierTableTest, AnExportOfAConvertedFileWithAnotherIdentifierColumnIsR
   expect_sequence_error({first, convert_to_binary(second)}, "has the same events as");
 }
 
+TEST(IdentifierTableTest, AnExportOfAWholeFileIsRefusedUnlessItsIdentifierColumnHasTheSameName) {
+  const auto make_file = [](const char* column, const char* id) {
+    return fmt::format("{},date,symbol,side,quantity,price\n{},2031-03-04,A,buy,5,1\n", column, id);
+  };
+  const std::string first = make_file("Trade ID", "T1");
+  for (const std::string& file : {first, convert_to_binary(first)}) {
+    expect_sequence_error({file, make_file("Deal ID", "D1")}, "has the same events as");
+    EXPECT_EQ(convert_texts({file, convert_to_binary(make_file("trade_id", "T2"))}).events.size(), 2U);
+  }
+}
+
+TEST(IdentifierTableTest, SkippingDuplicatesRefusesAPartOfAConvertedFileWithAnotherIdentifierColumn) {
+  const CsvOptions options{.duplicate_policy = DuplicatePolicy::kSkip};
+  const auto make_file = [](const char* column, const char* rows) {
+    return fmt::format("{},date,symbol,side,quantity,price\n{}", column, rows);
+  };
+  const std::string first = make_file("Trade ID", "1,2031-03-14,A,buy,5,1\n2,2031-03-14,B,buy,7,1\n");
+  const std::string history = convert_pair(convert_to_binary(make_file("ID", "9,2031-03-13,B,buy,7,1\n")), first);
+  for (const char* column : {"Exec ID", "Deal ID", "Transaction ID"}) {
+    const std::string second = make_file(column, "E2,2031-03-14,B,buy,7,1\n");
+    for (const std::string& file : {first, convert_to_binary(first), history}) {
+      expect_sequence_error({file, second}, "a column with another name", options);
+      expect_sequence_error({file, convert_to_binary(second)}, "a column with another name", options);
+      EXPECT_NO_THROW(convert_texts({file, make_file(column, "E2,2031-03-15,B,buy,7,1\n")}, options));
+    }
+  }
+  EXPECT_NO_THROW(convert_texts({history, make_file("Trade ID", "3,2031-03-14,B,buy,7,1\n")}, options));
+}
+
 TEST(IdentifierTableTest, AStaleExportDoesNotRestoreATradeThatARollingConversionCancelled) {
   const std::string header = "Exec type,Trade ID,date,symbol,side,quantity,price\n";
   const std::string trade = header + "Trade,1,2031-03-04 10:00:01,A,buy,5,1\n";
@@ -113,7 +142,7 @@ TEST(KnownIssueSharedIdentifier, MemoryIsBoundedIfTwoFilesShareAFrequentIdentifi
     }
   }
   table.finish_rows();
-  check_no_shared_trade(table, RecentEvents::kMaxDistance, false);
+  check_no_shared_trade(table, RecentEvents::kMaxDistance, DuplicatePolicy::kRefuse);
   rusage usage{};
   ASSERT_EQ(::getrusage(RUSAGE_SELF, &usage), 0);
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(usage.ru_maxrss, kMaxResidentKibibytes), "kMaxResidentKibibytes");

@@ -107,16 +107,14 @@ TEST(KnownIssueInputTest, ACorrectSplitWithAShareCountBeforeAnUnusualRatioIsRefu
   }
 }
 
-const std::string kTradeIdHeader = "Trade ID,date,ExecType,symbol,side,quantity,price\n";
-const std::string kTradeFile = kTradeIdHeader + "1,2031-03-14,Trade,A,buy,5,1\n";
-const std::string kTwoTradeFile = kTradeFile + "2,2031-03-14,Trade,B,buy,7,1\n";
-
-TEST(KnownIssueInputTest, SkippingDuplicatesAcceptsAPartOfAConvertedFileWithAnotherIdentifierColumn) {
-  const std::vector<std::string> texts{convert_to_binary(kTwoTradeFile),
-                                       "Exec ID,date,symbol,side,quantity,price\nE2,2031-03-14,B,buy,7,1\n"};
+// A converted file has no times of its rows without identifiers. See journal/export-with-another-identifier-column.md.
+TEST(KnownIssueInputTest, SkippingDuplicatesAcceptsAPartOfAConvertedFileWithoutIdentifiers) {
+  const std::string first = "date,symbol,side,quantity,price\n2031-03-14,A,buy,5,1\n2031-03-14,B,buy,7,1\n";
+  const std::string second = "Exec ID,date,symbol,side,quantity,price\nE2,2031-03-14,B,buy,7,1\n";
   const CsvOptions options{.duplicate_policy = DuplicatePolicy::kSkip};
-  expect_sequence_error({kTwoTradeFile, texts.back()}, "a column with another name", options);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THROW(convert_texts(texts, options), InputError), "throws nothing");
+  expect_sequence_error({first, second}, "an identifier in both files", options);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THROW(convert_texts({convert_to_binary(first), second}, options), InputError),
+                          "throws nothing");
 }
 
 }  // namespace
