@@ -42,9 +42,18 @@ The same tester found that `2 for 1 share split for holders of record on May 2` 
 `10 shares of Old Dominion for 1 share` stays refused. It differs from the reverse split `10 shares of Old Acme for 1 share` only in which companies exist.
 `2 given for 3` passes as a split of 2, since it has the form of `Ratio 2 applied for 3 shares`. `KnownIssueInputTest` shows both.
 
-## Still open
+## Both positions, and other notations
 
-An independent model tester of trade files found these. No fix was attempted for lack of time, and `KnownIssueInputTest` shows both.
+An independent model tester of trade files found these. The first two gave wrong books with status 0.
 
-- `Exchange: 50 shares received for 500 shares` and `10:1 split, 5 new shares for 50 existing` pass as splits of 10, as in f9e72a1.
-- `Received 300 shares for 4.0 for 1.0 split` is refused as a split of 4, because `states_plain_ratio` compares text. So are the forms `4 : 1` and `4 for one`. f9e72a1 accepted them.
+| Description | Cause | Fix |
+|---|---|---|
+| `Exchange: 50 shares received for 500 shares` passed as a split of 10 | An initial `Exchange` reversed the order, whatever the verb | It does so only if the unit, or the unit and `of` with a name, precedes `for` |
+| `10:1 split, 5 new shares for 50 existing` passed too | Only `held` made the second count a term | The existing list of words for old units does |
+| `Received 300 shares for 4.0 for 1.0 split`, `4 : 1` and `4 for one` were refused as a split of 4 | `states_plain_ratio` compared text | It compares values |
+
+A first version took any colon between two numbers as a ratio, which `Mar 4: 1` and the time `4:01` also are.
+
+Cost: `Exchange 500 shares ACME for 1000 shares` needs `--ignore-column`, as does a name that ends like a participle, such as `of Acme Limited`.
+
+Tests: `BookEventTest.AReverseSplitThatStatesBothPositionsIsRefused` and `ARatioInAnyNotationExplainsAShareCountBeforeIt`.

@@ -55,6 +55,7 @@ bool has_identifier(const CsvRow& row, const CsvColumns& columns) {
 }
 
 constexpr WordList kUnitWords{"NEW OLD SHARE SHARES UNIT UNITS"};
+constexpr WordList kOldWords{"OLD HELD EXISTING"};
 constexpr WordList kMonths{
     "JAN JANUARY FEB FEBRUARY MAR MARCH APR APRIL MAY JUN JUNE JUL JULY AUG AUGUST SEP SEPT SEPTEMBER OCT OCTOBER "
     "NOV NOVEMBER DEC DECEMBER"};
@@ -144,7 +145,6 @@ std::vector<std::string_view> find_counts(std::string_view text) {
 
 // Whether the words after the first count, and those after the second, suggest that the old units come first.
 bool begins_with_old_units(std::span<const std::string> first_words, std::span<const std::string> second_words) {
-  constexpr WordList kOldWords{"OLD HELD EXISTING"};
   second_words = second_words.first(std::min<std::size_t>(second_words.size(), 2));
   if (WordList{"NEW"}.contains_any(first_words) || kOldWords.contains_any(second_words)) {
     return false;
@@ -196,7 +196,8 @@ bool has_ratio_words(const CountPair& pair, bool is_ratio_stated) {
          pair.between.size() == pair.get_words_before_for().size() + (has_quantifier ? 2 : 1) &&
          (has_quantifier ||
           (!is_ratio_stated && pair.terms[1] <= kMaxBareTerm && pair.terms[1] == std::floor(pair.terms[1])) ||
-          (!pair.after.empty() && (kUnitWords.contains_word(pair.after.front()) || pair.after.front() == "HELD")));
+          (!pair.after.empty() &&
+           (kUnitWords.contains_word(pair.after.front()) || kOldWords.contains_word(pair.after.front()))));
 }
 
 // Whether the counts are a fraction in lowest terms of which `ratio` is the greater term.
@@ -225,20 +226,36 @@ bool ends_with_date(std::string_view text, const CountPair& pair) {
                                           WordList{"ON OF"}.contains_word(pair.between.back()));
 }
 
-// Whether the `counts` of one text state `ratio` as in "2:1", "2 for 1" or "2 to 1".
-bool states_plain_ratio(std::span<const std::string_view> counts, std::int64_t ratio) {
-  const std::string term = std::to_string(ratio);
-  const auto is_ratio = [&](std::string_view first, std::string_view second) {
-    const std::vector<std::string> words = split_words({first.end(), second.begin()});
-    return first == term && second == "1" && words.size() == 1 && WordList{"FOR TO"}.contains_any(words);
-  };
-  return std::ranges::count(counts, term + ":1") > 0 || std::ranges::adjacent_find(counts, is_ratio) != counts.end();
+// Whether one of the `counts` of `text` states `ratio` as in "2:1", "2.0 for 1.0" or "2 to one".
+bool states_plain_ratio(std::string_view text, std::span<const std::string_view> counts, std::int64_t ratio) {
+  for (std::size_t index = 0; index < counts.size(); ++index) {
+    const std::string_view first = counts[index].substr(0, counts[index].find(':'));
+    std::string_view second = counts[index].substr(std::min(first.size() + 1, counts[index].size()));
+    if (second.empty()) {
+      second = index + 1 < counts.size() ? counts[index + 1] : text.substr(text.size());
+    }
+    const std::string_view between(first.end(), second.begin());
+    const std::vector<std::string> words = split_words(between);
+    const bool has_separator =
+        words.empty() ? between == ":" || between == " : " : WordList{"FOR TO"}.contains_word(words.front());
+    const auto has_value = [](std::string_view term, std::int64_t value) {
+      return count_joiners(term) == 0 && !term.starts_with('0') &&
+             parse_share_count(term)[0] == static_cast<double>(value);
+    };
+    if (has_value(first, ratio) && has_separator && (words.size() > 1 ? words[1] == "ONE" : has_value(second, 1))) {
+      return true;
+    }
+  }
+  return false;
 }
 
-// Reads "Exchange 500 shares for 1000" as "500 shares exchanged for 1000".
+// Reads "Exchange 500 shares of ACME for 1000" as "500 shares exchanged for 1000". Another verb, as in "Exchange: 50
+// shares received for 500", may give the opposite order.
 bool confirms_ratio_as_exchange(CountPair pair, std::int64_t ratio) {
+  const std::span<const std::string> words = pair.get_words_before_for();
+  const bool may_have_verb = words.size() > 1 && (words[1] != "OF" || words.back().ends_with("ED"));
   pair.between.insert(std::ranges::find(pair.between, "FOR"), "EXCHANGED");
-  return pair.before.size() == 1 && WordList{"EXCHANGE EXCHANGED"}.contains_any(pair.before) &&
+  return pair.before.size() == 1 && WordList{"EXCHANGE EXCHANGED"}.contains_any(pair.before) && !may_have_verb &&
          confirms_ratio(pair, ratio);
 }
 
@@ -246,7 +263,7 @@ bool confirms_ratio_as_exchange(CountPair pair, std::int64_t ratio) {
 // state another ratio.
 bool states_other_ratio_in_words(std::string_view text, std::int64_t ratio) {
   const std::vector<std::string_view> counts = find_counts(text);
-  const bool is_ratio_stated = states_plain_ratio(counts, ratio);
+  const bool is_ratio_stated = states_plain_ratio(text, counts, ratio);
   for (std::size_t index = 1; index < counts.size(); ++index) {
     const std::string_view first = counts[index - 1];
     const std::string_view second = counts[index];

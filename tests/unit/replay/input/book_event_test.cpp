@@ -365,5 +365,35 @@ TEST(BookEventTest, OnlyAStatedRatioExplainsAThirdCount) {
   }
 }
 
+TEST(BookEventTest, AReverseSplitThatStatesBothPositionsIsRefused) {
+  const auto make_file = [](const char* description) {
+    return fmt::format("date,Description,{}2031-03-14,\"{}\",A,split,10,\n", kHeader, description);
+  };
+  for (const char* description :
+       {"Exchange: 50 shares received for 500 shares", "Exchange: 50 shares of ACME issued for 500 shares",
+        "10:1 split, 5 new shares for 50 existing"}) {
+    SCOPED_TRACE(description);
+    expect_error(make_file(description), "so the row may not be a split");
+  }
+  for (const char* description :
+       {"Exchange: 500 shares received for 50 shares", "Exchange 50 shares of ACME Inc. for 500 shares",
+        "10:1 split, 500 new shares for 50 existing", "10:1 split, 450 new shares for 50 existing"}) {
+    EXPECT_NO_THROW(convert_text(make_file(description))) << description;
+  }
+}
+
+TEST(BookEventTest, ARatioInAnyNotationExplainsAShareCountBeforeIt) {
+  const auto make_file = [](const char* ratio) {
+    return fmt::format("date,Description,{}2031-03-14,Received 300 shares for {} split,A,split,4,\n", kHeader, ratio);
+  };
+  for (const char* ratio : {"4 for 1", "4.0 for 1.0", "4 : 1", "4 for one", "4-to-one"}) {
+    EXPECT_NO_THROW(convert_text(make_file(ratio))) << ratio;
+  }
+  for (const char* ratio : {"4.0 for 3.0", "4 : 3", "4 for three", "5 for one", "7 at 4:01", "7 on Mar 4: 1"}) {
+    SCOPED_TRACE(ratio);
+    expect_error(make_file(ratio), "so the row may not be a split");
+  }
+}
+
 }  // namespace
 }  // namespace rankscan::replay
