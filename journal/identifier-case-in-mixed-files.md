@@ -8,7 +8,10 @@ Such rows are now also refused if they have equal values and may have one time. 
 
 Cost: two real trades of that kind need `--ignore-column`. The lookups were not timed.
 
-Without times no reader can tell. A system with case-sensitive identifiers issues `Ab` and `aB`, and two fills of one order have equal values;
-`IdentifierTest.CaseSensitiveIdentifiersAreDistinct` requires that such files are accepted.
+It was a wrong guess that no reader can tell without times. A system with case-sensitive identifiers issues `Ab` and `aB`, and two fills of one order have equal values,
+so `IdentifierTest.CaseSensitiveIdentifiersAreDistinct` requires that such files are accepted. But those files show it: one of them has the identifier in two letter cases.
+Rows without times and with equal values are now refused unless a file does.
 
-Tests: `IdentifierTest.EqualValuesAndTimesRevealAChangedLetterCaseInFilesWithBothCases`; `KnownIssueInputTest` shows what remains.
+Cost: two real equal trades without times whose identifiers differ only in case, each alone in its file, need `--duplicates keep`.
+
+Tests: `IdentifierTest.EqualValuesAndTimesRevealAChangedLetterCaseInFilesWithBothCases` and `SharedTradeTest.EqualValuesRevealAChangedLetterCaseInFilesWithoutTimes`.

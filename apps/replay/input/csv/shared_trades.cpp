@@ -7,6 +7,7 @@
 #include <chrono>
 #include <cmath>
 #include <iterator>
+#include <set>
 #include <unordered_map>
 
 #include "replay/hash.hpp"
@@ -38,7 +39,8 @@ struct Reading {
   const CsvFile* file = nullptr;
   RowTime time;
   SplitTime local_time{};
-  unsigned date_orders = 0;  // That give this reading.
+  unsigned date_orders = 0;       // That give this reading.
+  bool has_case_variant = false;  // Another row of its file has its identifier in another letter case.
 };
 
 // A time of the form YYYYMMDDHHMMSSmmm is stored as a number, but has a day.
@@ -114,9 +116,11 @@ bool may_be_same_trade(const Reading& earlier, const Reading& later, KeyKind key
   }
   const bool is_copy = have_same_values(*earlier.row, *later.row) &&
                        (is_same_file ? is_same_time : may_be_same_time)(earlier.time, later.time);
-  // A system whose identifiers are case-sensitive has both letter cases in each file.
+  // A system whose identifiers are case-sensitive has both letter cases in each file. Without times, equal values
+  // outweigh that unless a file shows that the case distinguishes trades.
   if (earlier.row->id.case_mask != later.row->id.case_mask && earlier.file->letter_cases == later.file->letter_cases) {
-    return is_copy && earlier.time.scale != RowTime::Scale::kNone && later.time.scale != RowTime::Scale::kNone;
+    const bool have_times = earlier.time.scale != RowTime::Scale::kNone && later.time.scale != RowTime::Scale::kNone;
+    return is_copy && (have_times || !(earlier.has_case_variant || later.has_case_variant));
   }
   if (is_copy || refuses_only_copy || key_kind != KeyKind::kId) {
     return is_copy;
@@ -272,6 +276,21 @@ void check_pair(const Reading& left, const Reading& right, KeyKind key_kind, std
                   describe_row(later), describe_row(earlier)));
 }
 
+// The readings are those of the rows with one key.
+void mark_case_variants(std::vector<Reading>& readings) {
+  const auto get_case_mask = [](const Reading& reading) { return reading.row->id.case_mask; };
+  if (std::ranges::adjacent_find(readings, std::not_equal_to(), get_case_mask) == readings.end()) {
+    return;
+  }
+  std::unordered_map<const CsvFile*, std::set<std::uint32_t>> case_masks;
+  for (const Reading& reading : readings) {
+    case_masks[reading.file].insert(get_case_mask(reading));
+  }
+  for (Reading& reading : readings) {
+    reading.has_case_variant = case_masks[reading.file].size() > 1;
+  }
+}
+
 // The readings are those of the rows with one key. In time order, each is compared with the latest one of every class
 // of rows that may_be_same_trade distinguishes, so the work is linear for a given number of files.
 void check_readings(std::vector<Reading>& readings, KeyKind key_kind, std::uint64_t max_distance) {
@@ -285,6 +304,7 @@ void check_readings(std::vector<Reading>& readings, KeyKind key_kind, std::uint6
     return std::tuple(reading.local_time.day != 0, reading.local_time.day, reading.local_time.rest,
                       reading.row->csv_file_index, reading.row->line);
   });
+  mark_case_variants(readings);
   std::vector<const Reading*> latest_readings;
   for (const Reading& reading : readings) {
     for (const Reading* const other : latest_readings) {

@@ -60,15 +60,6 @@ TEST(KnownIssueInputTest, ACommentMarkBeforeASymbolWithoutABookIsAPartOfIt) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(events.size(), 1U), "Which is: 2");
 }
 
-// Both files use both letter cases, as files with case-sensitive identifiers do, and have no times.
-TEST(KnownIssueInputTest, AnIdentifierInTwoLetterCasesCountsTwiceIfBothFilesMixCases) {
-  const std::string header = "Trade ID,symbol,side,quantity,price\n";
-  const std::vector<Event> events = convert_texts({header + "TRD-ab12,A,buy,100,10\nFx1,A,buy,1,10\n",
-                                                   header + "TRD-AB12,A,buy,100,10\nFx2,A,buy,2,10\n"})
-                                        .events;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(events.size(), 3U), "Which is: 4");
-}
-
 // The description has the form of "Ratio 2 applied for 3 shares". See journal/ratio-among-words.md.
 TEST(KnownIssueInputTest, ARatioWithoutAUnitMayHaveTheQuantityAsItsSmallerTerm) {
   const std::string text = "Description,symbol,side,quantity,price\n2 given for 3,A,split,2,\n";

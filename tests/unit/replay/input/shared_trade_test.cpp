@@ -66,6 +66,15 @@ TEST(SharedTradeTest, CaseSensitiveIdentifiersAreDistinctUnlessTheirRowsAreEqual
   expect_overlap(first, make_file(other_row + "Ab,2031-03-04,A,buy,3,1\n"));
 }
 
+TEST(SharedTradeTest, EqualValuesRevealAChangedLetterCaseInFilesWithoutTimes) {
+  const std::string first = make_file("TRD-ab12,A,buy,100,10\nFx1,A,buy,1,10\n", "Trade ID");
+  const std::string second = make_file("TRD-AB12,A,buy,100,10\nFx2,A,buy,2,10\n", "Trade ID");
+  expect_sequence_error({first, second}, "the files may overlap");
+  expect_overlap(first, second);
+  expect_no_overlap(first, make_file("TRD-AB12,A,buy,101,10\nFx2,A,buy,2,10\n", "Trade ID"));
+  expect_no_overlap(first + "TRD-aB12,A,buy,3,10\n", second);
+}
+
 TEST(SharedTradeTest, AChangedLetterCaseIsFoundInDistantRowsOfCsvFiles) {
   std::string first = make_file("TRD-ab12,2031-03-04,A,buy,100,10\n");
   for (std::size_t index = 0; index < RecentEvents::kMaxDistance; ++index) {
