@@ -22,6 +22,8 @@ converted file still applied twice, although `--duplicates skip` refused the CSV
 
 Cost: a new version of trade files and manifests, which earlier builds refuse, with 16 bytes for each CSV file and 9 for each signature. Two CSV files with equal events and earliest times
 but other identifier columns need `--duplicates keep`. The comparison by values is one more key for each row; it also includes cancelled trades, which CSV files are not refused for.
+With `--duplicates skip`, a converted file and a CSV file of a million rows each took 2.70 to 3.12 s instead of 1.17 to 1.38 s if their columns differed, and otherwise 1.09 to 1.26 s
+against 1.18 to 1.33 s (three alternating runs on 4 cores of a loaded machine).
 
 Tests: `IdentifierTableTest.AnExportOfAConvertedFileWithAnotherIdentifierColumnIsRefused`, `AnExportOfAWholeFileIsRefusedUnlessItsIdentifierColumnHasTheSameName`,
 `SkippingDuplicatesRefusesAPartOfAConvertedFileWithAnotherIdentifierColumn`, `RowTableTest.OtherIdentifiersDistinguishAFileFromAConvertedOne` and
