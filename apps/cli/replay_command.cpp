@@ -166,7 +166,7 @@ void add_replay_command(CLI::App& app, int& exit_status) {
   add_duration_option(*command, "--checkpoint-interval", config.checkpoint_interval_ns, "The time between checkpoints")
       ->needs(output);
   add_duration_option(*command, "--io-timeout", config.io_timeout_ns,
-                      "Stop if an operation on the output or the closing file blocks this long");
+                      "Time limit of an operation on the output or the closing file (default: 60s)");
   command->add_flag("--verify", config.is_verified, "Compare the result with a sequential replay");
   command->add_option("--commit", options->commit, "When a step's outcome is agreed")
       ->check(CLI::IsMember({"deferred", "blocking"}))
