@@ -147,6 +147,7 @@ void Agent::on_tick() {
   resources_.overlays.on_tick(now);
   status_.on_tick(now);
   holders_.on_tick(now);
+  resolve_declaration(now);
   acknowledge_declarations(now);
   report_long_wait(now);
   if (const auto line = timeline_ ? timeline_->observe_job(now, core_.get_job()) : std::nullopt)
@@ -156,6 +157,31 @@ void Agent::on_tick() {
   if (mismatch && !core_.get_job().get_epoch() && !std::exchange(has_reported_mismatch_, true)) {
     print_diagnostic("warning: " + *mismatch);
   }
+}
+
+void Agent::resolve_declaration(Nanoseconds now) {
+  if (!deferred_declaration_) return;
+  protocol::HostedCommunicator& job = core_.get_job();
+  const protocol::Formation& formation = job.get_formation();
+  const bool must_check = !formation.get_declared_outcome();
+  const bool needs_poll = must_check && !(deferred_declaration_->follows_loop && formation.is_member());
+  if (get_epoch_count() != deferred_declaration_->epoch_count) {
+    pending_declarations_.clear();  // Their ranks have restarted, or have stopped waiting.
+    declaration_deadline_ = kNever;
+  } else if (const auto removed = must_check ? holders_.find_removed_output() : std::nullopt) {
+    record_termination({*removed, EXIT_FAILURE});
+    declaration_deadline_ = now;
+  } else if (const auto unconfirmed =
+                 needs_poll ? holders_.find_unconfirmed_output(deferred_declaration_->request_time) : std::nullopt) {
+    job.request_polls(true);
+    if (now < declaration_deadline_ && !formation.has_job_ended() && !formation.is_excluded()) return;
+    // A host that is cut off must not fail a healthy majority.
+    if (formation.is_member() && !job.is_cut_off(now)) record_termination({*unconfirmed, EXIT_FAILURE});
+  } else {
+    declare_job_complete();
+  }
+  deferred_declaration_.reset();
+  job.request_polls(false);
 }
 
 void Agent::acknowledge_declarations(Nanoseconds now) {
@@ -206,7 +232,7 @@ bool Agent::needs_rendezvous_address() const {
 void Agent::on_message(int job_rank, const job::Hello& hello) {
   if (const auto node = disconnected_ranks_.extract(job_rank))
     core_.on_rank_lost(get_monotonic_time(), job_rank, node.mapped().description);
-  if (is_foreign()) add_foreign_rank(job_rank);
+  is_foreign() ? add_foreign_rank(job_rank) : holders_.record_rank_mounts(job_rank);
   if (options_.on_rank_connected) options_.on_rank_connected(job_rank, server_.get_process(job_rank).value_or(0));
   resources_.has_rank_mapping_limit |= hello.has_mapping_limit;
   core_.on_rank_connected(job_rank, resolve_settings(options_, hello), identify_program(job_rank, hello));
@@ -257,7 +283,11 @@ void Agent::on_message(int job_rank, const job::CompletionNotice& notice) {
   pending_declarations_.emplace_back(job_rank, notice.request_id);
   const Nanoseconds timeout_ns = job::get_recover_timeout(options_.job, options_.network.spans_machines);
   declaration_deadline_ = std::min(declaration_deadline_, add_duration(get_monotonic_time(), timeout_ns));
-  if (!is_foreign()) declare_job_complete();
+  if (is_foreign()) return;
+  const Nanoseconds now = get_monotonic_time();
+  if (!deferred_declaration_) deferred_declaration_ = {now, get_epoch_count()};
+  deferred_declaration_->follows_loop |= notice.follows_loop;
+  resolve_declaration(now);
 }
 
 void Agent::on_message(int job_rank, const job::ReplicationRequest& request) {
@@ -318,13 +348,19 @@ void Agent::finish(const protocol::JobOutcome& local_result) {
   const std::vector<int> ranks = membership != nullptr ? membership->list_ranks(get_host_id()) : std::vector<int>();
   // A host that leaves after a declaration keeps its files, so only a lost disk overrides one.
   const std::optional<protocol::JobOutcome>& declared = core_.get_job().get_formation().get_declared_outcome();
-  const bool can_change_outcome = declared && declared->is_complete()
-                                      ? holders_.has_lost_own_directory()
-                                      : local_result.kind != protocol::OutcomeKind::kFailed;
+  const bool is_declared = declared && declared->is_complete();
+  if ((is_declared || local_result.is_complete()) && !ranks.empty() &&
+      !holders_.check_disks_at_exit(get_monotonic_time())) {
+    return;
+  }
+  const bool can_change_outcome =
+      is_declared ? holders_.has_lost_own_directory() : local_result.kind != protocol::OutcomeKind::kFailed;
   // A host without ranks has missed the latest epochs, in which the loop may have run again.
   const bool must_check = can_change_outcome && !ranks.empty() && options_.find_lost_output;
-  const std::optional<std::string> loss = must_check ? options_.find_lost_output(ranks) : std::nullopt;
+  std::optional<std::string> loss = must_check ? options_.find_lost_output(ranks) : std::nullopt;
   if (loss && holders_.has_lost_own_directory()) core_.get_job().report_lost_output();
+  if (!loss && is_declared) loss = holders_.describe_restored_loss();
+  if (!loss && !is_declared && local_result.is_complete()) loss = holders_.find_removed_output();
   core_.get_job().finish(get_monotonic_time(), loss ? protocol::JobOutcome{.message = *loss} : local_result);
 }
 

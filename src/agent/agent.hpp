@@ -33,7 +33,7 @@ class Agent final : private protocol::AgentPlatform {
   RankState on_rank_exit(int job_rank, const std::string& description, bool is_failure);
   // A rank will not return, so no further epoch can form.
   void record_termination(const protocol::TerminationReason& termination);
-  // All ranks of this host have ended.
+  // All ranks of this host have ended. It may have no effect yet, so the caller repeats it after each run_once().
   void finish(const protocol::JobOutcome& local_result);
   void declare_job_complete();
   // The next nine are those of protocol::AgentCore and protocol::HostedCommunicator.
@@ -96,6 +96,13 @@ class Agent final : private protocol::AgentPlatform {
     bool was_open = false;
   };
 
+  // It takes effect once the hosts with the output of finished loops are known to be in the job.
+  struct DeferredDeclaration {
+    Nanoseconds request_time = 0;
+    std::uint32_t epoch_count = 0;
+    bool follows_loop = false;  // See job::CompletionNotice.
+  };
+
   // Returns nullopt for a process that has exited: its Hello can be read after on_rank_exit.
   [[nodiscard]] std::optional<protocol::RankProcess> identify_program(int job_rank, const job::Hello& hello) const;
   void on_message(int job_rank, const job::Hello& hello);
@@ -109,6 +116,7 @@ class Agent final : private protocol::AgentPlatform {
   void on_control_message(const protocol::Address& source, const ControlMessage& message);
   void on_disconnect(int job_rank, pid_t process);
   void on_tick();
+  void resolve_declaration(Nanoseconds now);
   void acknowledge_declarations(Nanoseconds now);
   void report_long_wait(Nanoseconds now);
   HostCores assign_host_cores(std::vector<int> allowed_cores, int local_rank_count, bool may_pin = true);
@@ -116,6 +124,9 @@ class Agent final : private protocol::AgentPlatform {
   [[nodiscard]] bool needs_rendezvous_address() const;
   [[nodiscard]] EpochReceiver* find_receiver(std::uint64_t epoch_id) const;
   [[nodiscard]] HostEpoch* find_epoch(std::uint64_t epoch_id) const;
+  [[nodiscard]] std::uint32_t get_epoch_count() const {
+    return get_membership() != nullptr ? get_membership()->epoch_count : 0;
+  }
   [[nodiscard]] bool is_foreign() const { return options_.host_count == 0; }
 
   std::unique_ptr<protocol::EpochDriver> create_epoch_driver(std::uint64_t communicator_id, int rank_count) override;
@@ -139,6 +150,7 @@ class Agent final : private protocol::AgentPlatform {
   std::map<int, DisconnectedRank> disconnected_ranks_;
   std::vector<std::pair<int, std::uint64_t>> pending_declarations_;  // The job rank and the request identifier.
   Nanoseconds declaration_deadline_ = kNever;
+  std::optional<DeferredDeclaration> deferred_declaration_;
   std::map<int, std::vector<int>> foreign_rank_cores_;
   std::vector<pid_t> foreign_processes_;
   std::optional<Nanoseconds> wait_warning_time_;  // While ranks wait for an epoch.

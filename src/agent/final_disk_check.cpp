@@ -6,17 +6,18 @@
 namespace rankscan::agent {
 namespace {
 
-constexpr Nanoseconds kStartDelayNs = 250'000'000;  // Most ranks have exited by then.
-constexpr Nanoseconds kResultPollIntervalNs = 10'000'000;
+constexpr Nanoseconds kResultPollIntervalNs = 2'000'000;
 
 // If the new file system has the path, only a rank can compare the files.
-std::optional<DiskLoss> find_disk_loss(const std::vector<HeldDirectory>& directories) {
+DiskCheckResult check_directories(const std::vector<HeldDirectory>& directories) {
+  DiskCheckResult result;
   for (const HeldDirectory& held : directories) {
     std::error_code error;
-    if (read_file_system_id(held.mount.path) == held.mount.file_system_id) continue;
-    if (std::filesystem::is_empty(held.path, error) || error.value() == ENOENT) return DiskLoss{held.path};
+    if (!std::filesystem::is_empty(held.path, error) && error.value() != ENOENT) continue;
+    if (read_file_system_id(held.mount.path) != held.mount.file_system_id) return {DiskLoss{held.path}};
+    result.moved_directories.push_back(held);
   }
-  return std::nullopt;
+  return result;
 }
 
 }  // namespace
@@ -30,25 +31,25 @@ bool has_same_mounts(pid_t process) {
   return is_equal("/ns/mnt") && is_equal("/root");
 }
 
-std::optional<DiskLoss> FinalDiskCheck::on_tick(Nanoseconds now,
-                                                const std::function<std::vector<HeldDirectory>()>& list_directories) {
-  if (!deadline_) deadline_ = now + kStartDelayNs;
-  if (now < *deadline_) return std::nullopt;
+DiskCheckResult FinalDiskCheck::on_tick(Nanoseconds now,
+                                        const std::function<std::vector<HeldDirectory>()>& list_directories) {
+  if (!deadline_) deadline_ = now + start_delay_ns_;
+  if (now < *deadline_) return {};
   deadline_ = kNever;
   if (!result_.valid()) {
     std::vector<HeldDirectory> directories = list_directories();
-    if (directories.empty()) return std::nullopt;
-    std::packaged_task<std::optional<DiskLoss>()> task(std::bind_front(find_disk_loss, std::move(directories)));
+    if (directories.empty()) return {};
+    std::packaged_task<DiskCheckResult()> task(std::bind_front(check_directories, std::move(directories)));
     result_ = task.get_future();
     try {
       std::thread(std::move(task)).detach();
     } catch (const std::system_error&) {
-      return std::nullopt;  // The ranks' own check remains.
+      return {};  // The ranks' own check remains.
     }
   }
   if (result_.wait_for(std::chrono::seconds(0)) == std::future_status::ready) return result_.get();
   deadline_ = now + kResultPollIntervalNs;
-  return std::nullopt;
+  return {};
 }
 
 }  // namespace rankscan::agent

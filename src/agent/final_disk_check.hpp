@@ -1,5 +1,5 @@
-// A rank checks the disks of its host's finished loops when it closes the job's communicator. After a declaration the
-// outcome does not wait long for that, so the agent checks them if its ranks are still running.
+// A rank checks the disks of its host's finished loops in each recovery, and when it closes the job's communicator. The
+// agent checks them where the job can complete without either; see HolderService.
 #pragma once
 
 #include <functional>
@@ -13,16 +13,28 @@ namespace rankscan::agent {
 // Whether `process` is known to have this process's mount namespace and root directory.
 [[nodiscard]] bool has_same_mounts(pid_t process);
 
+struct DiskCheckResult {
+  std::optional<DiskLoss> loss;
+  // Missing or empty on an unchanged file system, so the program has moved or deleted their files.
+  std::vector<HeldDirectory> moved_directories;
+};
+
 class FinalDiskCheck {
  public:
-  // Called in each tick after the declaration. It checks the result of `list_directories` once, on a thread, and
-  // returns a loss at most once.
-  std::optional<DiskLoss> on_tick(Nanoseconds now, const std::function<std::vector<HeldDirectory>()>& list_directories);
+  explicit FinalDiskCheck(Nanoseconds start_delay_ns = 0) : start_delay_ns_(start_delay_ns) {}
+
+  // The first call starts the delay. It checks the result of `list_directories` once, on a thread, and returns a
+  // nonempty result at most once.
+  DiskCheckResult on_tick(Nanoseconds now, const std::function<std::vector<HeldDirectory>()>& list_directories);
   [[nodiscard]] Nanoseconds get_next_deadline() const { return deadline_.value_or(kNever); }
+  [[nodiscard]] bool is_running() const { return get_next_deadline() != kNever; }
+  // No tick needs to follow.
+  void cancel_check() { deadline_ = kNever; }
 
  private:
+  Nanoseconds start_delay_ns_;
   std::optional<Nanoseconds> deadline_;  // Absent before the first tick.
-  std::future<std::optional<DiskLoss>> result_;
+  std::future<DiskCheckResult> result_;
 };
 
 }  // namespace rankscan::agent

@@ -1,15 +1,14 @@
 #include "agent/holder_service.hpp"
 
+#include "agent/absent_holders.hpp"
 #include "system/diagnostic.hpp"
 
 namespace rankscan::agent {
 namespace {
 
 constexpr Nanoseconds kMaxStoreTimeoutNs = 5'000'000'000;
-
-bool is_of_latest_epoch(const LoopOutput& loop, const protocol::Membership& membership) {
-  return loop.recovery_count + 1 >= membership.epoch_count;
-}
+constexpr Nanoseconds kDeclarationCheckDelayNs = 250'000'000;  // Most ranks have exited by then.
+constexpr Nanoseconds kExitCheckTimeoutNs = 3'000'000'000;
 
 }  // namespace
 
@@ -21,6 +20,7 @@ HolderService::HolderService(const AgentOptions& options, AgentSocket& socket, R
       recover_timeout_ns_(job::get_recover_timeout(options.job, options.network.spans_machines)),
       file_(options.holder_file_path),
       store_(options.holder_store, file_, std::min(kMaxStoreTimeoutNs, recover_timeout_ns_ / 4)),
+      declaration_check_(kDeclarationCheckDelayNs),
       replicator_(
           {std::bind_front(&HolderService::send_message, this), std::bind_front(&HolderService::store_record, this)}) {
   job_.get_formation().set_acceptance_handler([this](Nanoseconds now) {
@@ -36,9 +36,15 @@ void HolderService::follow_job(Nanoseconds now) {
   replicator_.set_membership(now, job_.get_formation().get_self(), membership);
   if (std::exchange(epoch_id_, membership->get_job_epoch_id()) != membership->get_job_epoch_id()) {
     handed_over_loops_.clear();
+    if (std::exchange(restored_epoch_id_, std::nullopt)) restore_check_.cancel_check();
+    if (std::exchange(restored_loss_, std::nullopt)) job_.withdraw_lost_output();
   }
   if (std::exchange(job_id_, membership->job_id) != membership->job_id) {
     store_.begin_job(job_id_);
+    // A host that has stored a declaration has left after it. One without ranks may have outdated entries.
+    const protocol::Formation& formation = job_.get_formation();
+    if (!formation.get_declared_outcome() && membership->find_host(formation.get_self().host_id) && file_.has_entries())
+      restored_epoch_id_ = epoch_id_;
     for (const auto& [loop_id, loop] : file_.load_state().loops) {
       job_.report_output_records();
       // The hosts have merged those of earlier epochs, and this copy would erase their marks of lost directories.
@@ -70,6 +76,7 @@ void HolderService::send_message(const protocol::Address& destination, const pro
 
 void HolderService::on_request(Nanoseconds now, int job_rank, const job::ReplicationRequest& request) {
   follow_job(now);
+  record_rank_mounts(job_rank);
   for (const std::uint64_t loop_id : request.loop_ids) {
     const std::optional<LoopOutput> loop = file_.find_loop(loop_id);
     if (loop && job_.get_formation().is_member()) replicator_.append_record(now, encode_fields(*loop));
@@ -115,13 +122,16 @@ void HolderService::on_tick(Nanoseconds now) {
   }
   if (!requests_.empty()) answer_requests(now);
   check_disks_after_declaration(now);
+  check_restored_directories(now);
+  if (exit_deadline_) continue_exit_check(now);
 }
 
+// After a declaration the outcome does not wait long for the ranks to close the job's communicator.
 void HolderService::check_disks_after_declaration(Nanoseconds now) {
   const protocol::Formation& formation = job_.get_formation();
   const std::optional<protocol::JobOutcome>& declared = formation.get_declared_outcome();
   if (!declared || !declared->is_complete() || !formation.get_membership()) return;
-  const std::optional<DiskLoss> loss = disk_check_.on_tick(now, [&]() -> std::vector<HeldDirectory> {
+  const DiskCheckResult result = declaration_check_.on_tick(now, [&]() -> std::vector<HeldDirectory> {
     std::vector<pid_t> processes;
     for (const int job_rank : formation.get_membership()->list_ranks(formation.get_self().host_id)) {
       if (const std::optional<pid_t> process = server_.get_process(job_rank)) processes.push_back(*process);
@@ -130,10 +140,98 @@ void HolderService::check_disks_after_declaration(Nanoseconds now) {
     if (processes.empty() || formation.has_job_ended() || !std::ranges::all_of(processes, has_same_mounts)) return {};
     return file_.load_state().list_unshared_directories();
   });
-  if (!loss) return;
-  print_diagnostic("error: " + describe_disk_loss(*loss));
-  file_.append_entries({{*loss}});
+  if (result.loss) record_disk_loss(*result.loss);
+}
+
+void HolderService::record_disk_loss(const DiskLoss& loss) {
+  print_diagnostic("error: " + describe_disk_loss(loss));
+  file_.append_entries({{loss}});
   job_.report_lost_output();
+}
+
+void HolderService::record_rank_mounts(int job_rank) {
+  has_same_mounts_[job_rank] = has_same_mounts(server_.get_process(job_rank).value_or(0));
+}
+
+bool HolderService::have_ranks_same_mounts() const {
+  return !has_same_mounts_.empty() &&
+         std::ranges::all_of(has_same_mounts_, [](const auto& entry) { return entry.second; });
+}
+
+bool HolderService::have_all_ranks_closed() const {
+  return std::ranges::all_of(job_.list_job_ranks(), [this](int job_rank) { return job_.has_closed(job_rank); });
+}
+
+// The restarted ranks check nothing if the others end without a recovery.
+void HolderService::check_restored_directories(Nanoseconds now) {
+  if (!restored_epoch_id_ || (!restore_check_.is_running() && !have_ranks_same_mounts())) return;
+  const DiskCheckResult result = restore_check_.on_tick(now, [this] {
+    std::vector<HeldDirectory> directories = file_.load_state().list_unshared_directories();
+    std::erase_if(directories,
+                  [](const HeldDirectory& held) { return held.mount.file_system_id != Mount::kUnverifiedId; });
+    return directories;
+  });
+  if (!result.loss) return;
+  restored_loss_ = result.loss;
+  job_.report_lost_output();
+}
+
+std::optional<std::string> HolderService::describe_restored_loss() const {
+  return restored_loss_ ? std::optional(describe_disk_loss(*restored_loss_)) : std::nullopt;
+}
+
+bool HolderService::check_disks_at_exit(Nanoseconds now) {
+  if (!exit_deadline_) {
+    exit_deadline_ = now + kExitCheckTimeoutNs;
+    continue_exit_check(now);
+  }
+  const bool is_pending = restore_check_.is_running() || (exit_check_.is_running() && !have_all_ranks_closed());
+  return !is_pending || now >= *exit_deadline_;
+}
+
+// A rank that has closed the job's communicator has checked the disks, and its script may unmount them afterwards.
+void HolderService::continue_exit_check(Nanoseconds now) {
+  const DiskCheckResult result = exit_check_.on_tick(now, [this]() -> std::vector<HeldDirectory> {
+    if (!have_ranks_same_mounts() || (have_all_ranks_closed() && job_.get_formation().get_declared_outcome()))
+      return {};
+    const HolderState state = file_.load_state();
+    std::vector<HeldDirectory> directories = state.list_unshared_directories();
+    std::erase_if(directories, [&](const HeldDirectory& held) {
+      return state.disk_loss || held.mount.file_system_id == Mount::kUnverifiedId;
+    });
+    return directories;
+  });
+  if (result.loss && !have_all_ranks_closed()) record_disk_loss(*result.loss);
+  // This host's next launcher must not take the missing path for a loss.
+  std::vector<HolderEntry> entries;
+  for (HeldDirectory held : result.moved_directories) {
+    held.path = held.mount.path;
+    entries.emplace_back(std::move(held));
+  }
+  file_.append_entries(entries);
+}
+
+std::optional<std::string> HolderService::describe_output_of_hosts(const std::set<int>& host_ids) {
+  if (host_ids.empty()) return std::nullopt;
+  const auto directory = find_directory_of_hosts(file_.load_state(), *job_.get_epoch_membership(), host_ids);
+  return directory ? std::optional(describe_lost_output("a finished step loop", *directory)) : std::nullopt;
+}
+
+std::optional<std::string> HolderService::find_removed_output() {
+  const protocol::Membership* const epoch = job_.get_epoch_membership();
+  if (epoch == nullptr || !job_.get_formation().is_member()) return std::nullopt;
+  return describe_output_of_hosts(list_removed_hosts(*epoch, *job_.get_formation().get_membership()));
+}
+
+std::optional<std::string> HolderService::find_unconfirmed_output(Nanoseconds start_time) {
+  const protocol::Formation& formation = job_.get_formation();
+  if (job_.get_epoch_membership() != nullptr && formation.is_member())
+    return describe_output_of_hosts(formation.list_unconfirmed_hosts(start_time));
+  // This host has lost its ranks, and its own directories no longer count.
+  for (const auto& [loop_id, loop] : file_.load_state().loops) {
+    if (!loop.directories.empty()) return describe_lost_output("a finished step loop", loop.directories.front());
+  }
+  return std::nullopt;
 }
 
 // The file can grow until the ranks have moved.
@@ -174,7 +272,8 @@ void HolderService::answer_requests(Nanoseconds now) {
 }
 
 Nanoseconds HolderService::get_next_deadline() const {
-  Nanoseconds deadline = std::min(replicator_.get_next_deadline(), disk_check_.get_next_deadline());
+  Nanoseconds deadline = std::min({replicator_.get_next_deadline(), declaration_check_.get_next_deadline(),
+                                   restore_check_.get_next_deadline(), exit_check_.get_next_deadline()});
   for (const PendingRequest& request : requests_) deadline = std::min(deadline, request.deadline);
   return deadline;
 }

@@ -26,6 +26,19 @@ class HolderService {
   void on_tick(Nanoseconds now);
   [[nodiscard]] Nanoseconds get_next_deadline() const;
   [[nodiscard]] bool has_lost_own_directory() { return file_.load_state().has_lost_own_directory(); }
+  // When the rank connects, and when it has finished a loop.
+  void record_rank_mounts(int job_rank);
+
+  // The rest covers a job that completes without a further epoch, whose merge would have found the loss.
+
+  // Returns the error message if a host that may hold output has lost its ranks since the latest epoch.
+  [[nodiscard]] std::optional<std::string> find_removed_output();
+  // The same for a host that the latest poll lacks, or for any other host if no poll has arrived after `start_time`.
+  [[nodiscard]] std::optional<std::string> find_unconfirmed_output(Nanoseconds start_time);
+  // The error message if this launcher has joined a running epoch without the output of its predecessor.
+  [[nodiscard]] std::optional<std::string> describe_restored_loss() const;
+  // Once all ranks have exited. Returns false while the host's result must wait for a check of its disks.
+  [[nodiscard]] bool check_disks_at_exit(Nanoseconds now);
 
  private:
   struct PendingRequest {
@@ -50,6 +63,12 @@ class HolderService {
   void hand_over_records(Nanoseconds now);
   void answer_requests(Nanoseconds now);
   void check_disks_after_declaration(Nanoseconds now);
+  void check_restored_directories(Nanoseconds now);
+  void continue_exit_check(Nanoseconds now);
+  void record_disk_loss(const DiskLoss& loss);
+  [[nodiscard]] bool have_ranks_same_mounts() const;
+  [[nodiscard]] bool have_all_ranks_closed() const;
+  [[nodiscard]] std::optional<std::string> describe_output_of_hosts(const std::set<int>& host_ids);
 
   AgentSocket& socket_;
   RankServer& server_;
@@ -57,7 +76,13 @@ class HolderService {
   Nanoseconds recover_timeout_ns_;
   HolderFile file_;
   HolderStore store_;
-  FinalDiskCheck disk_check_;
+  FinalDiskCheck declaration_check_;
+  FinalDiskCheck restore_check_;
+  FinalDiskCheck exit_check_;
+  std::optional<Nanoseconds> exit_deadline_;        // Of the wait for exit_check_. Absent before that check.
+  std::optional<std::uint64_t> restored_epoch_id_;  // The epoch in which the host has returned, until the next one.
+  std::optional<DiskLoss> restored_loss_;           // The next epoch's merge supersedes it.
+  std::map<int, bool> has_same_mounts_;             // By job rank.
   std::uint64_t job_id_ = 0;
   std::uint64_t epoch_id_ = 0;
   protocol::RecordReplicator replicator_;

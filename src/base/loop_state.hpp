@@ -34,6 +34,7 @@ struct LoopState {
   std::uint64_t job_id = 0;            // Random. It outlives the job's launchers.
   std::shared_ptr<void> result_log{};  // A loop::ResultLog, or null before the first loop.
   std::optional<UnconfirmedLoopEnd> unconfirmed_end{};
+  std::optional<Nanoseconds> final_barrier_time{};  // When that of a loop on the job's communicator last succeeded.
   std::shared_ptr<LoopReporter> reporter = std::make_shared<LoopReporter>();
   std::shared_ptr<OutputTracker> output_tracker{};  // That of the job's communicator.
   std::optional<int> first_job_rank{};              // Of a subgroup's rank 0.

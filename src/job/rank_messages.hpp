@@ -68,6 +68,9 @@ struct CloseNotice {
 // The work of the whole job is complete. The agent sends an AttachReply once the loss of its host cannot undo that.
 struct CompletionNotice {
   std::uint64_t request_id = 0;
+  bool follows_loop = false;  // The final barrier of a step loop has just shown that all hosts are in the job.
+
+  static auto get_fields(auto& self) { return std::tie(self.request_id, self.follows_loop); }
 };
 
 // Asks the agent to copy entries of the host's HolderFile to the other hosts. Its AttachReply has kOk once a majority

@@ -11,6 +11,7 @@
 #include "rank/restarted_subgroup_check.hpp"
 #include "rank/session.hpp"
 #include "rankscan/options.hpp"
+#include "system/clock.hpp"
 
 namespace rankscan::runtime {
 
@@ -55,7 +56,10 @@ class CommunicatorState {
 
   Status recover();
   void declare_job_complete() noexcept {
-    if (loop_state_.output_tracker->can_declare_completion()) session_->declare_job_complete();
+    constexpr Nanoseconds kMaxBarrierAgeNs = 250'000'000;  // Less than the time after which a poll misses a host.
+    const std::optional<Nanoseconds>& barrier_time = loop_state_.final_barrier_time;
+    const bool follows_loop = barrier_time && get_monotonic_time() - *barrier_time < kMaxBarrierAgeNs;
+    if (loop_state_.output_tracker->can_declare_completion()) session_->declare_job_complete(follows_loop);
   }
 
   // Attaches to a new communicator of `members`, which are ranks of this one. It reads no mutable state.

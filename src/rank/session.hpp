@@ -50,7 +50,8 @@ class Session {
   // True from a subgroup's failed call until the next successful call of the job.
   std::atomic<bool>& get_subgroup_fault_flag() { return has_subgroup_fault_; }
 
-  virtual void declare_job_complete() noexcept = 0;
+  // See job::CompletionNotice.
+  virtual void declare_job_complete(bool follows_loop) noexcept = 0;
 
   // See detail::ReplicateRecords.
   virtual StatusCode replicate_records(const detail::RecordReplication& replication) = 0;

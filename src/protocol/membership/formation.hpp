@@ -105,6 +105,9 @@ class Formation {
   [[nodiscard]] bool is_declaration_replicated() const { return summary_.is_declaration_replicated; }
   // Whether polls have shown this host in contact with a quorum throughout the last `duration_ns`.
   [[nodiscard]] bool has_had_quorum(Nanoseconds now, Nanoseconds duration_ns) const;
+  // The other hosts with ranks, except those that a poll after `start_time` shows as complete, or as responding with
+  // their stored state.
+  [[nodiscard]] std::set<int> list_unconfirmed_hosts(Nanoseconds start_time) const;
   // When this host first knew of a failure, a declaration or the end of the job.
   [[nodiscard]] Nanoseconds get_conclusion_time() const { return conclusion_time_; }
   // When this host last learned that all the hosts respond which the outcome needs.

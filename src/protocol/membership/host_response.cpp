@@ -83,13 +83,11 @@ std::optional<JobOutcome> find_output_loss(const ResponseList& responses) {
     const std::optional<JobOutcome>& result = response->state.result;
     if (!response->state.condition.has_lost_output) continue;
     if (result && !result->is_complete()) return result;
-    // The agent has found the loss while its ranks still run.
-    if (!result) {
-      return JobOutcome{
-          .message = fmt::format(
-              "the output of a finished step loop is incomplete, because a file system of {} was unmounted or replaced",
-              format_host(*response))};
-    }
+    // The agent has found the loss while its ranks still run, or the host's next launcher has found it.
+    return JobOutcome{
+        .message = fmt::format(
+            "the output of a finished step loop is incomplete, because a file system of {} was unmounted or replaced",
+            format_host(*response))};
   }
   return std::nullopt;
 }
@@ -133,7 +131,7 @@ std::optional<JobOutcome> derive_outcome(const ResponseSummary& summary, const R
   }
   if (worst && worst->is_complete() && !(summary.have_all_responded && have_all_results(responses)))
     return std::nullopt;
-  return worst;
+  return worst && worst->is_complete() ? find_output_loss(responses).value_or(*worst) : worst;
 }
 
 }  // namespace rankscan::protocol

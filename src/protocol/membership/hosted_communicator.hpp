@@ -43,6 +43,7 @@ class HostedCommunicator {
     condition.has_output_records = condition_.has_output_records;
     condition.has_undelivered_records = condition_.has_undelivered_records;
     condition.has_lost_output = condition_.has_lost_output;
+    condition.needs_polls = condition_.needs_polls;
     has_changed_ |= std::exchange(condition_, condition) != condition;
   }
   // Before on_attach. It lasts as long as the agent.
@@ -52,6 +53,9 @@ class HostedCommunicator {
   }
   // Before finish, whose result then overrides a declaration.
   void report_lost_output() { has_changed_ |= !std::exchange(condition_.has_lost_output, true); }
+  void withdraw_lost_output() { has_changed_ |= std::exchange(condition_.has_lost_output, false); }
+  // For Formation::list_unconfirmed_hosts.
+  void request_polls(bool is_needed) { has_changed_ |= std::exchange(condition_.needs_polls, is_needed) != is_needed; }
   // No member will use the communicator again.
   void finish(Nanoseconds now);
   // The same for the job's communicator under a launcher, whose hosts then agree on the outcome. `local_result` is
@@ -79,6 +83,7 @@ class HostedCommunicator {
   // A member has never asked for an epoch.
   [[nodiscard]] bool has_late_members() const;
   [[nodiscard]] bool is_waiting() const { return wait_start_time_ != kNever; }
+  [[nodiscard]] bool is_cut_off(Nanoseconds now) const;
   // The host has no ranks, but may get some.
   [[nodiscard]] bool is_awaiting_ranks() const;
   [[nodiscard]] std::optional<TerminationReason> get_termination() const;
@@ -121,7 +126,6 @@ class HostedCommunicator {
   void attach_assigned_members();
   void check_wait(Nanoseconds now);
   void fail_wait(Nanoseconds now, const std::string& message);
-  [[nodiscard]] bool is_cut_off(Nanoseconds now) const;
   void record_local_error(const Error& error);
   [[nodiscard]] bool has_state(int job_rank, MemberState state) const;
   [[nodiscard]] bool is_job_communicator() const { return job_ranks_.empty(); }

@@ -1,0 +1,43 @@
+# A job completed without a finished loop's output if no recovery followed the fault
+
+**Found by** an independent model tester of the core.
+
+**Symptom.** Three hosts finished a loop with local output, and their ranks then made no call. All remaining launchers exited with 0, and the reader reported a missing part.
+
+| Fault on host 2 | The program then | Statuses before | After |
+|---|---|---|---|
+| Drain | declares the job complete | 0, 0, 143 | 1, 1, 143 |
+| SIGKILL | declares it | 0, 0 | 1, 1 |
+| Reboot with an empty output directory | declares it | 0, 0, 0 | 1, 1, 1 |
+| That reboot, after its rank has exited with 0 | returns 0 | 0, 0, 0 | 1, 1, 1 |
+| Its file system is replaced | calls `std::exit(0)` | 0, 0, 0 | 1, 1, 1 |
+
+**Cause.** Only ranks [looked for a loss](loop-finished-output.md): in the merge that begins an epoch, and in the destructor of the job's communicator. A job can complete without either.
+
+**Fix.** A host's output counts as delivered when its ranks have all exited with 0, or when the job is declared complete. Until then the host must stay in the job, and at any time a lost disk
+that an agent finds overrides completion. The agents enforce that between epochs:
+- A declaration takes effect only if no host that may hold output has lost its ranks since the latest epoch, and a later poll shows each such host as complete, or as responding with its stored state.
+  Otherwise it waits for up to `--recover-timeout`, and then fails the job. The final barrier of a loop replaces the poll for 250 ms, so the replay declares as before. A complete result has the first check too.
+- A launcher that returns in a running epoch looks for its stored directories once a rank has connected. A loss overrides a declaration, and its predecessor's result. The next epoch withdraws that report, because
+  its merge finds the same loss, and the loop may then run again.
+- An agent checks the disks before it reports a complete result, unless all its ranks have closed the communicator. It also notes the directories that the program has moved, for the host's next launcher.
+
+| Option, not built | Why not |
+|---|---|
+| Let the coordinator require every holder's response for the outcome | It cannot tell a host that left before the declaration from one that left after it, without a further stored field |
+| Always wait for a poll | A host that is killed just after the replay's last barrier would fail a replay that has finished |
+| Record the hosts of each directory | It needs a new stored format, and a subgroup's record reaches other hosts without them |
+| Check the disks in an exit handler of the rank | `_exit` and `os._exit` skip it |
+
+**Tests.** Six tests of `OutputWithoutRecovery.*` and two of `UnclosedCommunicator.*` fail without the fix. The other seven cover shared directories, moved and deleted output, a host that returns in time, and a
+rank's own mounts. My first drain tests omitted `--takeover-after`, and so tested a stop.
+
+**Cost.** None of this was timed. Only a job with a finished loop in local directories pays.
+- A declaration that does not follow a loop at once waits for an election and a poll, and for a paused or absent host.
+- A record names no hosts. For a loop of an earlier epoch, and for a subgroup's directories other than its first, any other host may be the holder. So the loss of a host just before the declaration can fail
+  a job whose output is whole. So can that of a host which has shared its directory with only some of the others, and a reboot that loses the state directory but keeps the output.
+- An agent starts one more short thread. If its ranks have not closed the communicator, its result waits up to 3 s for a blocked disk.
+- `Poll`, `HostCondition` and `CompletionNotice` have one more field. No stored format changes.
+
+**Open.** An agent cannot check the paths of a rank in a mount namespace of its own. If such a rank does not close the communicator, or its host reboots and no recovery follows, a replaced disk stays unnoticed
+(`KnownIssueUnclosedCommunicator.*`). The same holds for a reboot if the job ends before a new rank has connected. Entering the rank's namespace needs privileges, and keeping it open would keep its file systems mounted.

@@ -1,0 +1,54 @@
+// Runs a step loop with output in a directory of its host, and then makes no call. It ends once the file GATE exists.
+// These files beside GATE modify it:
+//   declare  It then declares the job complete.
+//   early    Only rank 0 waits for GATE.
+//   move     It renames its output directory after the loop.
+//   shared   All hosts use one output directory.
+//   skip     A process that starts after the loop has finished exits with 0, without connecting.
+//
+// Usage: local_work_rank GATE
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <cstdio>
+#include <filesystem>
+#include <rankscan/rankscan.hpp>
+
+namespace {
+
+constexpr useconds_t kPollIntervalUs = 5000;
+
+void run_loop(rankscan::Communicator& world, const std::filesystem::path& output) {
+  rankscan::StepLoop loop(world, rankscan::make_sum_operator<int>(),
+                          {.step_count = 10, .output = {.directory = output}});
+  loop.run(
+      std::vector{0}, [](std::uint64_t /*step*/, std::span<const int> /*carry*/) { return 0; },
+      [](std::uint64_t /*step*/, int /*parameters*/, std::span<int> input) { input[0] = 1; },
+      [](std::uint64_t /*step*/, int /*parameters*/, std::span<int> state, rankscan::StepOutput& step_output) {
+        step_output.append_record(state[0]);
+      });
+}
+
+}  // namespace
+
+int main(int /*argc*/, char** argv) {
+  std::setvbuf(stdout, nullptr, _IOLBF, 0);
+  try {
+    const std::filesystem::path gate = argv[1];
+    const std::filesystem::path directory = gate.parent_path();
+    if (exists(directory / "finished") && exists(directory / "skip")) return EXIT_SUCCESS;
+    rankscan::Communicator world = rankscan::Communicator::connect();
+    const std::string name = exists(directory / "shared") ? "shared" : std::to_string(world.get_host_index());
+    const std::filesystem::path output = directory / "output" / name;
+    run_loop(world, output);
+    if (world.rank() % 2 == 0 && exists(directory / "move")) rename(output, output.string() + ".moved");
+    create_directory(directory / "finished");
+    fmt::print("the loop has returned\n");
+    if (world.rank() != 0 && exists(directory / "early")) return EXIT_SUCCESS;
+    while (!exists(gate)) ::usleep(kPollIntervalUs);
+    if (exists(directory / "declare")) world.declare_job_complete();
+  } catch (const std::exception& error) {
+    fmt::print("the program failed: {}\n", error.what());
+    return EXIT_FAILURE;
+  }
+}
