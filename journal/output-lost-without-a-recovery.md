@@ -29,8 +29,9 @@ that an agent finds overrides completion. The agents enforce that between epochs
 | Record the hosts of each directory | It needs a new stored format, and a subgroup's record reaches other hosts without them |
 | Check the disks in an exit handler of the rank | `_exit` and `os._exit` skip it |
 
-**Tests.** Six tests of `OutputWithoutRecovery.*` and two of `UnclosedCommunicator.*` fail without the fix. The other seven cover shared directories, moved and deleted output, a host that returns in time, and a
-rank's own mounts. My first drain tests omitted `--takeover-after`, and so tested a stop.
+**Tests.** Seven tests of `OutputWithoutRecovery.*` and two of `UnclosedCommunicator.*` fail without the fix. The other seven cover shared directories, moved and deleted output, a host that returns in time, and a
+rank's own mounts. My first drain tests omitted `--takeover-after`, and so tested a stop. My first version accepted any poll after the declaration, but a running coordinator lists a host for 0.6 s after
+its last response. An overloaded test run showed that with status 0, so the declaration now waits that long if it finds a coordinator (`ACrashBetweenTwoPollsFailsTheJob`).
 
 **Cost.** None of this was timed. Only a job with a finished loop in local directories pays.
 - A declaration that does not follow a loop at once waits for an election and a poll, and for a paused or absent host.

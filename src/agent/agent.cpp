@@ -172,7 +172,7 @@ void Agent::resolve_declaration(Nanoseconds now) {
     record_termination({*removed, EXIT_FAILURE});
     declaration_deadline_ = now;
   } else if (const auto unconfirmed =
-                 needs_poll ? holders_.find_unconfirmed_output(deferred_declaration_->request_time) : std::nullopt) {
+                 needs_poll ? holders_.find_unconfirmed_output(deferred_declaration_->poll_start_time) : std::nullopt) {
     job.request_polls(true);
     if (now < declaration_deadline_ && !formation.has_job_ended() && !formation.is_excluded()) return;
     // A host that is cut off must not fail a healthy majority.
@@ -285,7 +285,8 @@ void Agent::on_message(int job_rank, const job::CompletionNotice& notice) {
   declaration_deadline_ = std::min(declaration_deadline_, add_duration(get_monotonic_time(), timeout_ns));
   if (is_foreign()) return;
   const Nanoseconds now = get_monotonic_time();
-  if (!deferred_declaration_) deferred_declaration_ = {now, get_epoch_count()};
+  if (!deferred_declaration_)
+    deferred_declaration_ = {core_.get_job().get_formation().get_confirmation_start_time(now), get_epoch_count()};
   deferred_declaration_->follows_loop |= notice.follows_loop;
   resolve_declaration(now);
 }

@@ -98,7 +98,7 @@ class Agent final : private protocol::AgentPlatform {
 
   // It takes effect once the hosts with the output of finished loops are known to be in the job.
   struct DeferredDeclaration {
-    Nanoseconds request_time = 0;
+    Nanoseconds poll_start_time = 0;
     std::uint32_t epoch_count = 0;
     bool follows_loop = false;  // See job::CompletionNotice.
   };

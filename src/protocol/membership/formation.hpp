@@ -108,6 +108,10 @@ class Formation {
   // The other hosts with ranks, except those that a poll after `start_time` shows as complete, or as responding with
   // their stored state.
   [[nodiscard]] std::set<int> list_unconfirmed_hosts(Nanoseconds start_time) const;
+  // The `start_time` that excludes the responses from before `now`. A running coordinator may still list those.
+  [[nodiscard]] Nanoseconds get_confirmation_start_time(Nanoseconds now) const {
+    return reconfiguration_ && reconfiguration_->get_poll() ? now + options_.get_silence_timeout() : now;
+  }
   // When this host first knew of a failure, a declaration or the end of the job.
   [[nodiscard]] Nanoseconds get_conclusion_time() const { return conclusion_time_; }
   // When this host last learned that all the hosts respond which the outcome needs.

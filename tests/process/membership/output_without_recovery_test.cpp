@@ -76,6 +76,16 @@ TEST_F(OutputWithoutRecovery, ACrashBeforeTheDeclarationFailsTheJob) {
   expect_lost_output({0, 1});
 }
 
+// The complete host keeps a coordinator running, whose next polls still list the lost host.
+TEST_F(OutputWithoutRecovery, ACrashBetweenTwoPollsFailsTheJob) {
+  ASSERT_NO_FATAL_FAILURE(finish_loop({"declare", "middle"}, "--recover-timeout 10s"));
+  std::this_thread::sleep_for(std::chrono::seconds(1));
+  crash_machine(2);
+  open_gate();
+  // Host 1 may time out first, with another message.
+  expect_exit_status({0, 1}, 1);
+}
+
 TEST_F(OutputWithoutRecovery, ASharedDirectorySurvivesACrashBeforeTheDeclaration) {
   ASSERT_NO_FATAL_FAILURE(finish_loop({"declare", "shared"}));
   crash_machine(2);

@@ -2,6 +2,7 @@
 // These files beside GATE modify it:
 //   declare  It then declares the job complete.
 //   early    Only rank 0 waits for GATE.
+//   middle   The ranks of host 1 do not wait for GATE.
 //   move     It renames its output directory after the loop.
 //   shared   All hosts use one output directory.
 //   skip     A process that starts after the loop has finished exits with 0, without connecting.
@@ -45,6 +46,7 @@ int main(int /*argc*/, char** argv) {
     create_directory(directory / "finished");
     fmt::print("the loop has returned\n");
     if (world.rank() != 0 && exists(directory / "early")) return EXIT_SUCCESS;
+    if (world.get_host_index() == 1 && exists(directory / "middle")) return EXIT_SUCCESS;
     while (!exists(gate)) ::usleep(kPollIntervalUs);
     if (exists(directory / "declare")) world.declare_job_complete();
   } catch (const std::exception& error) {
