@@ -16,3 +16,8 @@ is saving its state, and [a program's helper](signal-to-a-ranks-helper.md).
 **Cost.** Such a program now delays its launcher's exit for up to `--grace-period`, as it does without a script.
 
 **Tests.** `OrphanedProgram.*`, `RankSession.IsKilledAfterTheGracePeriodIfItOutlivesItsScript` and `RankSession.EndsWhenItsScriptFailsTheJob`.
+
+## An unlimited grace period gave no time
+
+An independent model tester of that fix found that `--grace-period none` killed such a program at once, while it saved. The wait took a kill time of "never" to mean that no kill was scheduled.
+A flag now says that. Test: `OrphanedProgram.MayFinishWithinAnUnlimitedGracePeriod`.

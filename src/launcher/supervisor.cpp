@@ -100,7 +100,7 @@ void Supervisor::run() {
 void Supervisor::end_orphans() {
   if (!ranks_.has_orphans()) return;
   agent_.close_rank_sockets();
-  while (kill_time_ != kNever && ranks_.has_orphans()) {
+  while (is_kill_scheduled_ && ranks_.has_orphans()) {
     wait_until_readable(context_.signals.get_descriptor(), get_monotonic_time() + kOrphanPollIntervalNs);
     while (const std::optional<int> signal = context_.signals.read_signal()) on_signal(*signal);
     send_deferred_sigterm();
@@ -210,7 +210,7 @@ void Supervisor::on_signal(int signal) {
     signal_ = signal;
     phase_ = std::max(phase_, Phase::kDraining);
     context_.memory.get_signal_flag() = true;
-    kill_time_ = std::min(kill_time_, get_kill_time(job_, signal));
+    schedule_kill(get_kill_time(job_, signal));
     continue_stopped_processes();
     // Without --nodes, a signal to the launcher addresses all hosts of the job.
     if (job_.node_count == 0 && job_status_.get_termination_signal() != 0) {
@@ -231,7 +231,7 @@ void Supervisor::terminate_ranks(Phase phase, int signal) {
   const bool is_spare = ranks_.get_assigned_ranks().empty() && agent_.get_membership() != nullptr;
   if (phase != Phase::kStopping || agent_.get_termination() || !(is_spare || agent_.is_job_request_polled()))
     ranks_.disable_rank_starts();
-  kill_time_ = std::min(kill_time_, get_kill_time(job_, signal));
+  schedule_kill(get_kill_time(job_, signal));
   if (phase == Phase::kStopping && agent_.is_job_running() && ranks_.would_sigterm_kill_a_rank()) {
     deferred_stop_time_ = get_monotonic_time();
   } else {
@@ -276,18 +276,24 @@ void Supervisor::record_agreed_outcome(const protocol::JobOutcome& outcome) {
   job_status_.record_agreed_outcome(outcome);
 }
 
+void Supervisor::schedule_kill(Nanoseconds time) {
+  kill_time_ = std::min(kill_time_, time);
+  is_kill_scheduled_ = true;
+}
+
 void Supervisor::run_termination_timers() {
   const Nanoseconds now = get_monotonic_time();
   if (now >= terminate_time_) {
     context_.memory.get_signal_flag() = true;
     ranks_.signal_ranks(SIGTERM);
     terminate_time_ = kNever;
-    kill_time_ = std::min(kill_time_, now + kTerminationGraceNs);
+    schedule_kill(now + kTerminationGraceNs);
   }
   if (now < kill_time_) return;
   const bool has_processes = ranks_.has_running_ranks() || ranks_.has_orphans();
   ranks_.kill_all_ranks();
   kill_time_ = kNever;
+  is_kill_scheduled_ = false;
   if (phase_ == Phase::kRunning) return;
   // The drain or the stop has not finished within --grace-period.
   ranks_.disable_rank_starts();

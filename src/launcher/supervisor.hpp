@@ -73,6 +73,7 @@ class Supervisor {
   void send_deferred_sigterm();
   void follow_job();
   void record_agreed_outcome(const protocol::JobOutcome& outcome);
+  void schedule_kill(Nanoseconds time);
   void run_termination_timers();
   // Reports the host's result once it has no ranks. Returns true if the agent may exit.
   bool try_finish();
@@ -96,6 +97,7 @@ class Supervisor {
   Phase phase_ = Phase::kRunning;
   int signal_ = 0;  // The termination signal that this agent has received, or 0.
   bool has_job_failed_ = false;
+  bool is_kill_scheduled_ = false;           // Also if the grace period is unlimited, so that kill_time_ is kNever.
   Nanoseconds deferred_stop_time_ = kNever;  // The start of a stop whose SIGTERM has not been sent.
   Nanoseconds terminate_time_ = kNever;
   Nanoseconds kill_time_ = kNever;

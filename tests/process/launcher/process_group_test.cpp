@@ -96,16 +96,20 @@ TEST(OrphanedProgram, IsKilledBeforeTheLauncherExits) {
   EXPECT_TRUE(has_exited);
 }
 
-TEST(OrphanedProgram, MayFinishWithinTheGracePeriod) {
+void expect_orphan_to_finish(const std::string& options) {
   constexpr const char* kScript = R"(timeout 100 sh -c 'trap "trap \"\" TERM; sleep 1; echo saved; exit" TERM
       echo started; for index in $(seq 200); do sleep 0.1; done'; exit)";
-  Subprocess job(make_rankscan_command("run -n 1 --", {"sh", "-c", kScript}));
+  Subprocess job(make_rankscan_command("run -n 1 " + options + " --", {"sh", "-c", kScript}));
   ASSERT_TRUE(wait_for_matches(job, "started", 1));
   ::kill(job.get_pid(), SIGTERM);
   const ProcessResult result = job.wait();
   EXPECT_THAT(result.standard_output, testing::HasSubstr("[0] saved")) << result;
   EXPECT_THAT(result.standard_error, testing::Not(testing::HasSubstr("--grace-period"))) << result;
 }
+
+TEST(OrphanedProgram, MayFinishWithinTheGracePeriod) { expect_orphan_to_finish(""); }
+
+TEST(OrphanedProgram, MayFinishWithinAnUnlimitedGracePeriod) { expect_orphan_to_finish("--grace-period none"); }
 
 }  // namespace
 }  // namespace rankscan::test
