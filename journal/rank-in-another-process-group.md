@@ -39,3 +39,8 @@ program before it restarts the rank. Both numbers are now 0, also under `setsid 
 
 **Open.** If the launcher and the agent are killed together, no process is left to kill a program under a wrapper. `KnownIssueRankSession.EndsIfItsAgentAndItsLauncherAreKilledTogether` shows that. Only a
 rank's latest program is recorded; an earlier one has closed its communicator. A stop does not resume a stopped process of another group.
+
+## Suspending a program under script(1)
+
+An independent model tester of the fix for new sessions found that a job under `script` hung after Ctrl-Z and `fg`. `script` reads the SIGCHLD of its stopped program after it has resumed, and then stops itself.
+No order of the signals avoids that, so a program on a terminal of its own is not suspended, as before that fix. Test: `RankSession.OnAPseudoTerminalLeavesNoStoppedWrapperAfterASuspension`.

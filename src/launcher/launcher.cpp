@@ -344,6 +344,8 @@ void Launcher::on_signal(int signal) {
     signal_agents(SIGSTOP);
     std::set<pid_t> programs;
     for (const HostMemory& memory : memories_) programs.merge(memory.list_programs());
+    // A wrapper such as script(1) would stop itself once it resumes and finds that its program had stopped.
+    std::erase_if(programs, has_other_terminal);
     const SignalTargets targets = find_signal_targets(
         programs, [&](pid_t /*process*/, pid_t group) { return !hosts_by_process_.contains(group); });
     targets.send_signal(SIGSTOP);

@@ -27,6 +27,7 @@ using CoreMask = std::array<cpu_set_t, 8>;
 
 // Positions in /proc/PID/stat; see proc(5).
 constexpr int kParentField = 4;
+constexpr int kTerminalField = 7;
 constexpr int kFlagsField = 9;
 constexpr int kStartTimeField = 22;
 constexpr int kPendingSignalsField = 31;
@@ -38,6 +39,7 @@ constexpr std::uint64_t kExitingFlag = 0x4;  // PF_EXITING
 struct ProcessStatus {
   char state = '?';
   pid_t parent = 0;
+  int terminal = 0;  // The device number of the controlling terminal, or 0.
   std::uint64_t flags = 0;
   std::uint64_t start_time = 0;
   std::uint64_t pending_signals = 0;  // Bit N - 1 for signal N, as in the next.
@@ -58,7 +60,9 @@ ProcessStatus read_status_file(const std::string& path) {
   std::istringstream fields(text.substr(text.rfind(')') + 1));
   fields.imbue(std::locale::classic());
   fields >> status.state >> status.parent;
-  for (int field = kParentField + 1; field < kFlagsField; ++field) fields >> text;
+  for (int field = kParentField + 1; field < kTerminalField; ++field) fields >> text;
+  fields >> status.terminal;
+  for (int field = kTerminalField + 1; field < kFlagsField; ++field) fields >> text;
   fields >> status.flags;
   for (int field = kFlagsField + 1; field < kStartTimeField; ++field) fields >> text;
   fields >> status.start_time;
@@ -171,6 +175,10 @@ std::string read_environment(pid_t process) { return read_process_file(process, 
 pid_t read_parent_process(pid_t process) { return read_process_status(process).parent; }
 
 std::uint64_t read_start_time(pid_t process) { return read_process_status(process).start_time; }
+
+bool has_other_terminal(pid_t process) {
+  return ::getsid(process) != ::getsid(0) && read_process_status(process).terminal != 0;
+}
 
 const std::string& get_initial_input_path() {
   std::error_code error;

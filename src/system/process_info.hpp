@@ -43,6 +43,8 @@ std::string read_environment(pid_t process);
 pid_t read_parent_process(pid_t process);
 // In clock ticks since boot. It distinguishes processes that have had one identifier.
 std::uint64_t read_start_time(pid_t process);
+// `process` has a controlling terminal, and another session than the caller.
+bool has_other_terminal(pid_t process);
 
 // Under `rankscan run`, the path of standard input when this library was loaded. The program may since have reused its
 // descriptor.

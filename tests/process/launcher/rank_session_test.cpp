@@ -2,6 +2,7 @@
 #include <gtest/gtest-spi.h>
 
 #include <csignal>
+#include <thread>
 
 #include "job_output.hpp"
 #include "system/process_info.hpp"
@@ -100,6 +101,17 @@ TEST_F(RankSession, IsKilledAfterTheGracePeriodIfItOutlivesItsScript) {
   ::kill(get_job().get_pid(), SIGTERM);
   EXPECT_EQ(get_job().wait().exit_status, 128 + SIGTERM);
   EXPECT_TRUE(wait_for_exit("pid"));
+}
+
+TEST_F(RankSession, OnAPseudoTerminalLeavesNoStoppedWrapperAfterASuspension) {
+  start_job("--timeout none", R"(exec script -qec "$*" /dev/null)", "fault=hang");
+  ASSERT_TRUE(wait_for_matches(get_job(), "fault", 1));
+  ::kill(get_job().get_pid(), SIGTSTP);
+  ASSERT_TRUE(wait_until([&] { return is_process_stopped(get_job().get_pid()); }));
+  std::this_thread::sleep_for(std::chrono::milliseconds(200));  // The program's SIGCHLD must precede the resumption.
+  ::kill(get_job().get_pid(), SIGCONT);
+  ::kill(find_process("pid"), SIGKILL);
+  EXPECT_TRUE(wait_for_exit("script"));
 }
 
 TEST_F(RankSession, IsSuspendedWithTheLauncher) {
