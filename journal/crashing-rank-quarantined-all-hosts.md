@@ -8,7 +8,8 @@
 
 **Fix.** While a host is without ranks for a crash loop, a moved rank's crash does not count against its new host. That host's own ranks and its agent still count.
 
-**Rejected.** Exempting each host that has inherited such a rank, as the rule for slow hosts does, would exempt nearly all, since the ranks are spread.
+**Rejected.** Exempting each host that has inherited such a rank, as the rule for slow hosts does, would exempt nearly all, since the ranks are spread. Carrying the restart count to the new host would make the
+limit exact, but the crashes of a faulty host would then use up the restarts of its ranks. So the manual now says that a move resets the count.
 
 **Failed attempt.** The exemption first covered spares too. An independent model tester of that fix replaced a faulty host with a faulty spare, and the job failed although three hosts were healthy. A host with none of
 its own ranks is now judged by the moved ones.
@@ -17,19 +18,17 @@ its own ranks is now judged by the moved ones.
 
 **Test.** `RestartLimit.ARankThatAlwaysCrashesQuarantinesOnlyOneHost` and `Policy.CountsTheCrashesOfASpareThatHasReplacedACrashingHost`.
 
-## The count follows the rank
+## Carrying the count was built, and undone
 
-That fix left `--max-restarts` a limit for each rank and agent process: with `--max-restarts 4`, the test's rank was restarted 7 times. A new agent on the same host also counted from 0.
+A rank's count still begins at 0 on each host and under each agent: with `--max-restarts 4`, the test's rank is restarted 7 times. Commit `d21bf0a` put the counts into the membership, which made that 4.
+It assumed that a faulty host uses about three restarts of a rank. An independent model tester of that fix showed otherwise:
 
-**Fix.** Each host reports the counts that exceed the membership's, and the coordinator puts the greater ones into the next membership. A restarted rank needs that membership before its `connect()` returns, so the
-count survives the loss of the host. The test's rank is now restarted 4 times. A move, a lost host and a killed agent still use no restart of a rank.
+| Case | With the carried count | Without |
+|---|---|---|
+| One faulty host, `replay --max-restarts 4`. Its ranks return to it after each quarantine | Fails after 34 s, 2 of 2 | Continues |
+| Default options, three healthy hosts, one faulty host and nine faulty spares. A rank that crashes at its start does so 4 to 17 times before a quarantine takes effect | Fails after 95 s, 2 of 2 | Continues after 252 crashes |
+| A rank crashes everywhere, with `--max-restarts 40` and two spares | 53 to 65 starts, 5 of 5 | More |
 
-**Rejected.** Forgiving the crashes on a quarantined host would keep the limit inexact in just this case, since a faulty host and a faulty rank look the same.
+So the limit was still inexact, and nights failed that healthy hosts could finish. That is worse than extra restarts. An exact count would need a delay between restarts, and a placement that considers the counts.
 
-**Cost.** The crashes on a faulty host use up restarts of its ranks, usually three. So `--max-restarts 3` leaves such a rank none, and the replay's default of 100 covers 33 such hosts in a row. The state file has
-format version 4, and a membership grows by up to 8 bytes for each rank that has been restarted. Restarting a random half of 1,024 ranks on 16 hosts and 4 cores took 1.03 to 1.45 s in 12
-trials, against 1.05 to 1.44 s before.
-
-**Limit.** A new agent learns the counts when the job admits it. If a rank crashes before that, its count becomes the greater of the two, not their sum.
-
-**Tests.** `HostTakeover.RankKeepsItsRestartCount*`. `HostTakeover.LostHostsUseNoRestartOfTheirRanks` guards what must not count.
+**Test.** `KnownIssueRestartCount.MovesToASpareWithItsRank`.

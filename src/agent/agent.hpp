@@ -36,10 +36,8 @@ class Agent final : private protocol::AgentPlatform {
   // All ranks of this host have ended. It may have no effect yet, so the caller repeats it after each run_once().
   void finish(const protocol::JobOutcome& local_result);
   void declare_job_complete();
-  // The next nine are those of protocol::AgentCore and protocol::HostedCommunicator.
+  // The next seven are those of protocol::AgentCore and protocol::HostedCommunicator.
   void record_crash(int job_rank) { core_.record_crash(get_monotonic_time(), job_rank); }
-  void record_restart(int job_rank) { core_.record_restart(get_monotonic_time(), job_rank); }
-  [[nodiscard]] const protocol::RestartCounts& get_restart_counts() const { return core_.get_restart_counts(); }
   void set_disk_blocked(bool is_blocked) { core_.set_disk_blocked(get_monotonic_time(), is_blocked); }
   void set_input_unreadable(bool is_unreadable) { core_.set_input_unreadable(get_monotonic_time(), is_unreadable); }
   void request_drain() { core_.request_drain(get_monotonic_time()); }

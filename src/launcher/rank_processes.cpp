@@ -35,7 +35,7 @@ void RankProcesses::assign_ranks(const std::vector<int>& ranks, bool is_takeover
   std::erase_if(ranks_, [&](const auto& entry) { return has_moved(entry.first); });
   std::erase_if(pending_ranks_, has_moved);
   for (const int rank : ranks) {
-    const bool is_new = ranks_.try_emplace(rank, Rank{.restart_count = is_takeover ? 1 : 0}).second;
+    const bool is_new = ranks_.try_emplace(rank, Rank{.uncounted_restart_count = is_takeover ? 1 : 0}).second;
     if (is_new && may_start_ranks_) pending_ranks_.push_back(rank);
   }
   assigned_ranks_ = ranks;
@@ -45,8 +45,7 @@ void RankProcesses::restart_rank(int rank, bool is_counted) {
   Rank& entry = ranks_.at(rank);
   RANKSCAN_ASSERT(may_start_ranks_ && !memory_.has_rank_succeeded(rank));
   kill_program(rank);
-  ++entry.restart_count;
-  if (is_counted) agent_.record_restart(rank);
+  ++(is_counted ? entry.restart_count : entry.uncounted_restart_count);
   entry.process = 0;
   entry.hung_sample_count = 0;
   entry.exiting_sample_count = 0;
@@ -64,7 +63,7 @@ std::optional<protocol::TerminationReason> RankProcesses::spawn_pending_ranks() 
         {.rank = rank,
          .local_rank = static_cast<int>(std::ranges::lower_bound(assigned_ranks_, rank) - assigned_ranks_.begin()),
          .local_rank_count = static_cast<int>(assigned_ranks_.size()),
-         .restart_count = state.restart_count + host_restart_count_});
+         .restart_count = state.restart_count + state.uncounted_restart_count + host_restart_count_});
   }
   const std::vector<pid_t> processes = spawner_.spawn(launches);
   std::optional<protocol::TerminationReason> failure;
@@ -95,7 +94,8 @@ std::optional<RankExit> RankProcesses::reap_rank() {
     const auto node = ranks_by_process_.extract(process);
     if (node.empty()) continue;
     const Rank& entry = ranks_.at(node.mapped());
-    RankExit result{node.mapped(), decode_wait_status(wait_status), hang_policy_.should_kill(entry.hung_sample_count)};
+    RankExit result{node.mapped(), decode_wait_status(wait_status), entry.restart_count,
+                    hang_policy_.should_kill(entry.hung_sample_count)};
     if (result.was_hung) result.exit.description = hang_policy_.describe_kill();
     return result;
   }
@@ -174,6 +174,7 @@ std::vector<RankExit> RankProcesses::abandon_blocked_ranks(bool is_job_ending) {
     if (!hang_policy_.should_abandon(state.exiting_sample_count, is_job_ending || is_permanent_failure)) return false;
     exits.push_back({.rank = rank,
                      .exit = {std::max(exit->exit_status, EXIT_FAILURE), exit->is_signal, kBlockedExitText},
+                     .restart_count = state.restart_count,
                      .is_abandoned = true});
     return true;
   });

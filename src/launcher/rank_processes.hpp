@@ -17,6 +17,7 @@ namespace rankscan::launcher {
 struct RankExit {
   int rank = 0;
   ProcessExit exit;
+  int restart_count = 0;  // Against --max-restarts.
   bool was_hung = false;
   bool is_abandoned = false;  // The process could not be reaped.
 };
@@ -29,7 +30,7 @@ class RankProcesses {
 
   // `ranks` ascend. New ones become pending, and those that have moved to another host are killed.
   void assign_ranks(const std::vector<int>& ranks, bool is_takeover);
-  // The rank has exited, and may_start_ranks() holds. `is_counted` means against --max-restarts.
+  // The rank has exited, and may_start_ranks() holds.
   void restart_rank(int rank, bool is_counted);
   // Starts one batch of the pending ranks, so that the agent keeps answering. Returns the first failure.
   std::optional<protocol::TerminationReason> spawn_pending_ranks();
@@ -65,7 +66,8 @@ class RankProcesses {
  private:
   struct Rank {
     pid_t process = 0;
-    int restart_count = 0;  // By this agent, including a takeover.
+    int restart_count = 0;            // Against --max-restarts.
+    int uncounted_restart_count = 0;  // After a takeover or during a drain.
     int hung_sample_count = 0;
     int exiting_sample_count = 0;
     int idle_sample_count = 0;  // The latest of those in which it has neither used nor waited for a core.

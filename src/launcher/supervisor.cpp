@@ -182,8 +182,7 @@ void Supervisor::resolve_rank_exit(const RankExit& rank_exit, const agent::Agent
 }
 
 std::string Supervisor::explain_no_restart(const RankExit& rank_exit, const agent::Agent::RankState& state) const {
-  if (protocol::get_restart_count(agent_.get_restart_counts(), rank_exit.rank) >= job_.max_restarts)
-    return fmt::format("--max-restarts is {}", job_.max_restarts);
+  if (rank_exit.restart_count >= job_.max_restarts) return fmt::format("--max-restarts is {}", job_.max_restarts);
   if (rank_exit.is_abandoned) return "one of its writes may still take effect";
   if (state.has_closed) return "it had closed its communicator";
   if (!rank_exit.exit.is_signal && !state.is_open) return "it was not connected";

@@ -40,9 +40,6 @@ class AgentCore {
   void on_rank_lost(Nanoseconds now, int job_rank, const std::string& description);
   // The rank has failed, and is about to be restarted. A host on which that keeps happening is quarantined.
   void record_crash(Nanoseconds now, int job_rank);
-  // For a restart that counts against --max-restarts. The count follows the rank to another host or agent.
-  void record_restart(Nanoseconds now, int job_rank) { tracker_.record_restart(now, job_rank); }
-  [[nodiscard]] const RestartCounts& get_restart_counts() const { return tracker_.get_restart_counts(); }
   // While set, the host counts as having a failed disk, which its ranks cannot report, and is evicted if possible.
   void set_disk_blocked(Nanoseconds now, bool is_blocked) { tracker_.set_disk_blocked(now, is_blocked); }
   void set_input_unreadable(Nanoseconds now, bool is_unreadable) { tracker_.set_input_unreadable(now, is_unreadable); }

@@ -42,13 +42,6 @@ void ConditionTracker::record_crash(Nanoseconds now, int job_rank) {
   deadline_ = now;
 }
 
-void ConditionTracker::record_restart(Nanoseconds now, int job_rank) {
-  const RestartCounts counts = {{job_rank, get_restart_count(restart_counts_, job_rank) + 1}};
-  merge_restart_counts(restart_counts_, counts);
-  merge_restart_counts(condition_.restart_counts, counts);
-  deadline_ = now;
-}
-
 void ConditionTracker::set_disk_blocked(Nanoseconds now, bool is_blocked) {
   if (std::exchange(is_disk_blocked_, is_blocked) != is_blocked) deadline_ = now;
 }
@@ -133,22 +126,11 @@ void ConditionTracker::observe_membership(const HostedCommunicator& job) {
   is_epoch_current_ = epoch != nullptr && epoch->hosts == formation.get_membership()->hosts;
   prober_.reset();
   requester_.observe_membership(now_, *formation.get_membership(), formation.get_self().host_id);
-  adopt_restart_counts(*formation.get_membership(), formation.get_self());
   if (acknowledgement_time_ != kNever) acknowledgement_time_ = now_;  // A quorum has chosen the membership.
   if (std::exchange(epoch_id_, epoch_id) == epoch_id) return;
   if (!std::exchange(has_timed_out_, false)) peer_ids_.clear();
   observed_communicator_ids_.clear();
   crashed_ranks_.clear();
-}
-
-// A membership that does not list this agent may be that of an earlier job.
-void ConditionTracker::adopt_restart_counts(const Membership& membership, const Peer& self) {
-  if (!membership.find_member(self)) return;
-  const RestartCounts& agreed_counts = membership.policy.restart_counts;
-  merge_restart_counts(restart_counts_, agreed_counts);
-  std::erase_if(condition_.restart_counts, [&](const RestartCount& entry) {
-    return entry.count <= get_restart_count(agreed_counts, entry.job_rank);
-  });
 }
 
 void ConditionTracker::update_action(const HostedCommunicator& job) {

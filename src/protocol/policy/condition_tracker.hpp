@@ -15,7 +15,6 @@ class ConditionTracker {
   void request_drain(Nanoseconds now);
   void request_stop(Nanoseconds now);
   void record_crash(Nanoseconds now, int job_rank);
-  void record_restart(Nanoseconds now, int job_rank);
   void set_disk_blocked(Nanoseconds now, bool is_blocked);
   void set_input_unreadable(Nanoseconds now, bool is_unreadable);
   // For a failure of the epoch that stands for a timeout.
@@ -30,7 +29,6 @@ class ConditionTracker {
 
   [[nodiscard]] Nanoseconds get_next_deadline() const { return deadline_; }
   [[nodiscard]] const HostCondition& get_condition() const { return condition_; }
-  [[nodiscard]] const RestartCounts& get_restart_counts() const { return restart_counts_; }
   [[nodiscard]] JobAction get_action() const { return action_; }
   [[nodiscard]] bool is_stopping_alone() const { return is_stopping_alone_; }
   // True once the ranks' time to leave the epoch by themselves has passed.
@@ -39,7 +37,6 @@ class ConditionTracker {
 
  private:
   void observe_membership(const HostedCommunicator& job);
-  void adopt_restart_counts(const Membership& membership, const Peer& self);
   bool may_recover_during_stop(const HostedCommunicator& job);
   void update_action(const HostedCommunicator& job);
   void update_departure(const HostedCommunicator& job);
@@ -70,7 +67,6 @@ class ConditionTracker {
 
   std::set<int> crashed_ranks_;  // Of the crash that was counted last.
   Nanoseconds crash_time_ = kNever;
-  RestartCounts restart_counts_;  // On this host and on earlier ones.
 
   std::uint64_t epoch_id_ = 0;                         // Of the job's current epoch.
   bool has_timed_out_ = false;                         // In the job's current epoch, or in one of its subgroups.

@@ -67,17 +67,14 @@ struct HostCondition {
   bool has_lost_output = false;          // The host has lost its own copy of a finished loop's output.
   bool needs_polls = false;              // A declaration waits until they show the hosts with such output.
   SpeedReport speed;
-  RestartCounts restart_counts;  // Those that exceed the counts of the membership.
 
   [[nodiscard]] bool is_terminating() const { return is_draining || is_stop_requested; }
   [[nodiscard]] bool needs_coordinator() const { return is_terminating() || needs_polls || speed.move_request; }
   bool operator==(const HostCondition&) const = default;
   static auto get_fields(auto& self) {
-    return std::tuple_cat(
-        std::tie(self.is_draining, self.is_stop_requested, self.crash_count, self.is_epoch_running, self.has_timed_out,
-                 self.unreachable_peers, self.has_failed_disk, self.has_unreadable_input, self.has_output_records,
-                 self.has_undelivered_records, self.has_lost_output, self.needs_polls, self.speed),
-        std::tuple(Packed(self.restart_counts)));
+    return std::tie(self.is_draining, self.is_stop_requested, self.crash_count, self.is_epoch_running,
+                    self.has_timed_out, self.unreachable_peers, self.has_failed_disk, self.has_unreadable_input,
+                    self.has_output_records, self.has_undelivered_records, self.has_lost_output, self.needs_polls, self.speed);
   }
 };
 

@@ -128,9 +128,6 @@ void PlacementPolicy::observe_hosts(const HostSurvey& survey) {
     stop_time_ = std::min(stop_time_, now_);
   }
   state_ = membership_.policy.make_successor(std::max<Nanoseconds>(now_ - adoption_time_, 0));
-  for (const HostResponse* response : survey.hosts) {
-    merge_restart_counts(state_.restart_counts, response->state.condition.restart_counts);
-  }
   for (const auto& [host_id, incarnations] : new_incarnations_) {
     state_.add_crashes(host_id, static_cast<int>(incarnations.size()));
   }

@@ -22,24 +22,8 @@ Nanoseconds subtract_duration(Nanoseconds duration_ns, Nanoseconds elapsed_ns) {
 
 }  // namespace
 
-int get_restart_count(const RestartCounts& counts, int job_rank) {
-  const auto entry = std::ranges::lower_bound(counts, job_rank, {}, &RestartCount::job_rank);
-  return entry != counts.end() && entry->job_rank == job_rank ? entry->count : 0;
-}
-
-void merge_restart_counts(RestartCounts& counts, const RestartCounts& other_counts) {
-  for (const RestartCount& other : other_counts) {
-    const auto entry = std::ranges::lower_bound(counts, other.job_rank, {}, &RestartCount::job_rank);
-    if (entry != counts.end() && entry->job_rank == other.job_rank) {
-      entry->count = std::max(entry->count, other.count);
-    } else {
-      counts.insert(entry, other);
-    }
-  }
-}
-
 PolicyState PolicyState::make_successor(Nanoseconds elapsed_ns) const {
-  PolicyState next{.restart_counts = restart_counts};
+  PolicyState next;
   for (HostRecord record : records) {
     record.crash_expiry_ns = subtract_duration(record.crash_expiry_ns, elapsed_ns);
     record.quarantine_ns = subtract_duration(record.quarantine_ns, elapsed_ns);

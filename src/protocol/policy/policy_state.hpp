@@ -77,22 +77,6 @@ struct HostRecord {
   }
 };
 
-// Of one rank, against --max-restarts.
-struct RestartCount {
-  int job_rank = 0;
-  int count = 0;
-
-  bool operator==(const RestartCount&) const = default;
-  static auto get_fields(auto& self) { return std::tie(self.job_rank, self.count); }
-};
-
-// By ascending rank, without the ranks whose count is 0.
-using RestartCounts = std::vector<RestartCount>;
-
-int get_restart_count(const RestartCounts& counts, int job_rank);
-// Keeps the greater count of each rank.
-void merge_restart_counts(RestartCounts& counts, const RestartCounts& other_counts);
-
 struct PolicyState {
   std::vector<HostRecord> records;  // By ascending identifier, for the hosts with a crash or a quarantine.
   // These three describe the recovery that led to this membership.
@@ -101,7 +85,6 @@ struct PolicyState {
   std::vector<SilentHost> silent_hosts;  // So that the move of other ranks does not restart --takeover-after.
   bool has_output_records = false;       // On any host, if this membership begins an epoch. See EpochSettings.
   bool has_reconnecting_rank = false;    // Likewise. See RankPrograms::kReconnecting.
-  RestartCounts restart_counts;          // In the whole job, so that a rank keeps its count on another host or agent.
 
   // The state for a membership that is proposed `elapsed_ns` after the adoption of this one.
   [[nodiscard]] PolicyState make_successor(Nanoseconds elapsed_ns) const;
@@ -117,7 +100,7 @@ struct PolicyState {
   static auto get_fields(auto& self) {
     return std::tuple(Packed(self.records), Packed(self.evictions), Packed(self.broken_links),
                       Packed(self.silent_hosts), mark_added_in<3>(self.has_output_records),
-                      mark_added_in<3>(self.has_reconnecting_rank), mark_added_in<4>(Packed(self.restart_counts)));
+                      mark_added_in<3>(self.has_reconnecting_rank));
   }
 };
 

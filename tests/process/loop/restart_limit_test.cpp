@@ -21,7 +21,7 @@ TEST(RestartLimit, ARankThatAlwaysCrashesQuarantinesOnlyOneHost) {
   const Records records = run_processes("-n 5 --virtual-nodes 5 --max-restarts 4 --takeover-after 60s --timeout 30s",
                                         run_rank, make_failing_job_wrapper());
   if (is_rank_process()) return;
-  EXPECT_THAT(records.at(4), testing::ElementsAre("5", "5", "5", "4", "4"));
+  EXPECT_THAT(records.at(4), testing::ElementsAre("5", "5", "5", "4", "4", "4", "4", "4"));
 }
 
 }  // namespace
