@@ -44,3 +44,11 @@ rank's latest program is recorded; an earlier one has closed its communicator. A
 
 An independent model tester of the fix for new sessions found that a job under `script` hung after Ctrl-Z and `fg`. `script` reads the SIGCHLD of its stopped program after it has resumed, and then stops itself.
 No order of the signals avoids that, so a program on a terminal of its own is not suspended, as before that fix. Test: `RankSession.OnAPseudoTerminalLeavesNoStoppedWrapperAfterASuspension`.
+
+## Open: a forwarded signal arrives twice
+
+The same tester used wrappers that create a session and forward signals, with a program that a second SIGTERM ends. Before the fix, 20 of 20 such programs saved their state. Now 5 do under `dumb-init`, and none under
+`setsid` with a `trap`. With a handler that stays installed, all 20 save. `timeout` and `tini` already gave the duplicate.
+
+The agent cannot tell whether a wrapper forwards: `trap : TERM` has a handler and does not, and `dumb-init` has none and does. Without the direct signal, a program under a wrapper that does not forward gets only SIGKILL,
+so the duplicate stays. Test: `KnownIssueRankSession.GetsOneSigtermIfItsWrapperForwardsIt`.

@@ -74,7 +74,8 @@ struct HostCondition {
   static auto get_fields(auto& self) {
     return std::tie(self.is_draining, self.is_stop_requested, self.crash_count, self.is_epoch_running,
                     self.has_timed_out, self.unreachable_peers, self.has_failed_disk, self.has_unreadable_input,
-                    self.has_output_records, self.has_undelivered_records, self.has_lost_output, self.needs_polls, self.speed);
+                    self.has_output_records, self.has_undelivered_records, self.has_lost_output, self.needs_polls,
+                    self.speed);
   }
 };
 

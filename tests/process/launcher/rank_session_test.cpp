@@ -126,6 +126,19 @@ TEST_F(RankSession, IsSuspendedWithTheLauncher) {
 
 using KnownIssueRankSession = RankSession;
 
+// The inner script is in the program's group. The wrapper forwards the signal once the first one has been handled.
+TEST_F(KnownIssueRankSession, GetsOneSigtermIfItsWrapperForwardsIt) {
+  start_job("--grace-period 60s", R"(setsid sh -c 'trap "echo signalled; touch $0/signalled" TERM
+      env --ignore-signal=TERM "$@" & while [ -d "$0" ]; do sleep 0.1; done' "$0" "$@" & inner=$!
+      trap 'until [ -e "$0/signalled" ]; do sleep 0.1; done; kill $inner' TERM; wait; wait)",
+            "fault=hang");
+  ASSERT_TRUE(wait_for_matches(get_job(), "fault", 1));
+  ::kill(get_job().get_pid(), SIGTERM);
+  ASSERT_TRUE(wait_for_matches(get_job(), "signalled", 1));
+  const bool has_second_signal = wait_for_matches(get_job(), "signalled", 2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_second_signal), "has_second_signal");
+}
+
 // See journal/rank-in-another-process-group.md. The stopped launcher cannot react to its agent's death.
 TEST_F(KnownIssueRankSession, EndsIfItsAgentAndItsLauncherAreKilledTogether) {
   start_job("", kScript);
