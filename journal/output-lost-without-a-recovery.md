@@ -36,7 +36,7 @@ its last response. An overloaded test run showed that with status 0, so the decl
 **Cost.** None of this was timed. Only a job with a finished loop in local directories pays.
 - A declaration that does not follow a loop at once waits for an election and a poll, and for a paused or absent host.
 - A record names no hosts. For a loop of an earlier epoch, and for a subgroup's directories other than its first, any other host may be the holder. So the loss of a host just before the declaration can fail
-  a job whose output is whole. So can that of a host which has shared its directory with only some of the others, and a reboot that loses the state directory but keeps the output.
+  a job whose output is whole (`KnownIssueOutputWithoutRecovery.*`). So can that of a host which has shared its directory with only some of the others, and a reboot that loses the state directory but keeps the output.
 - An agent starts one more short thread. If its ranks have not closed the communicator, its result waits up to 3 s for a blocked disk.
 - `Poll`, `HostCondition` and `CompletionNotice` have one more field. No stored format changes.
 

@@ -1,4 +1,6 @@
 // A host leaves, or loses its output, after the last loop, and no recovery follows. See programs/local_work_rank.cpp.
+#include <gtest/gtest-spi.h>
+
 #include <thread>
 
 #include "membership/cluster_fixture.hpp"
@@ -143,6 +145,18 @@ TEST_F(OutputWithoutRecovery, ADeclarationDoesNotWaitForACompleteHostThatHasLeft
   crash_machine(2);
   open_gate();
   expect_exit_status({0, 1}, 0);
+}
+
+using KnownIssueOutputWithoutRecovery = OutputWithoutRecovery;
+
+// The record of a subgroup's loop does not name its hosts.
+TEST_F(KnownIssueOutputWithoutRecovery, ASubgroupsOutputSurvivesTheCrashOfAnotherHost) {
+  ASSERT_NO_FATAL_FAILURE(finish_loop({"declare", "middle", "split"}, "--recover-timeout 10s"));
+  crash_machine(2);
+  open_gate();
+  // The message depends on whether the declaration or the wait for host 2 times out first.
+  const int exit_status = wait_for_exit(0).exit_status;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(exit_status, 0), "Which is: 1\n");
 }
 
 }  // namespace

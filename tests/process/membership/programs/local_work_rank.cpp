@@ -6,6 +6,7 @@
 //   move     It renames its output directory after the loop.
 //   shared   All hosts use one output directory.
 //   skip     A process that starts after the loop has finished exits with 0, without connecting.
+//   split    Only hosts 0 and 1 run the loop, on a subgroup.
 //
 // Usage: local_work_rank GATE
 #include <fmt/core.h>
@@ -41,7 +42,14 @@ int main(int /*argc*/, char** argv) {
     rankscan::Communicator world = rankscan::Communicator::connect();
     const std::string name = exists(directory / "shared") ? "shared" : std::to_string(world.get_host_index());
     const std::filesystem::path output = directory / "output" / name;
-    run_loop(world, output);
+    if (exists(directory / "split")) {
+      const bool is_member = world.get_host_index() < 2;
+      rankscan::Communicator group = world.split(is_member ? 0 : 1).value();
+      if (is_member) run_loop(group, output);
+      world.barrier().throw_if_failed();
+    } else {
+      run_loop(world, output);
+    }
     if (world.rank() % 2 == 0 && exists(directory / "move")) rename(output, output.string() + ".moved");
     create_directory(directory / "finished");
     fmt::print("the loop has returned\n");
