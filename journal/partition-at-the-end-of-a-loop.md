@@ -8,7 +8,8 @@ recovered inside the loop. In the manual's pattern for subgroups, all ranks then
 **Cause.** Only a later loop on the same communicator tells such a rank that its loop has ended. On a subgroup, its `recover()` failed permanently, because the others had closed the subgroup.
 
 **Fix.** That failure is now the transient `kRankFailed`, so the job recovers and repeats the attempt. It has no cost without the fault. My first version did that at any point of the loop, and a new tester showed that
-a member that never calls the loop then made the job retry forever. It now applies only after the last step (`SubgroupSequence.AMemberThatOmitsTheLoopFailsTheJob`).
+a member that never calls the loop then made the job retry forever. It now applies only after the last step (`SubgroupSequence.AMemberThatOmitsTheLoopFailsTheJob`),
+and once [at the entry](partition-at-the-entry-of-a-loop.md).
 
 **Test.** `RecoveryPolicy.TheJobMayRecoverFromASubgroupThatTheOtherMembersHaveClosed`. The tester's script with real partitions passes too.
 

@@ -50,6 +50,7 @@ void SubgroupLoopHistory::end_block(bool is_final) {
     record_call_success(sequence, /*is_internal=*/false);
   }
   ++ended_block_count;
+  if (!is_in_block()) has_retried_loop_entry = false;
   has_ended_block_after_split = latest_split_call_ != kMaxJobCallId;
   unnamed_loops_.clear();
   block_results_.clear();

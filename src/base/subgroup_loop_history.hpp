@@ -85,6 +85,9 @@ struct SubgroupLoopHistory {
   std::map<std::pair<std::uint64_t, std::uint64_t>, CompletedLoop> completed_loops;
   // A successful call and then a split() of the job have followed a loop of this attempt, and no loop has begun since.
   bool is_between_loops = false;
+  // A member has closed a subgroup at the entry of a loop, since the latest outermost block ended or completed_loops
+  // grew.
+  bool has_retried_loop_entry = false;
   std::uint64_t ended_block_count = 0;
   bool has_ended_block_after_split = false;
   LoopOrder order;

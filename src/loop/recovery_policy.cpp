@@ -2,10 +2,12 @@
 
 #include <fmt/core.h>
 
+#include <mutex>
 #include <stdexcept>
 #include <string>
 
 #include "base/failure_text.hpp"
+#include "base/subgroup_loop_history.hpp"
 
 namespace rankscan::loop {
 namespace {
@@ -22,6 +24,10 @@ bool has_text(const Status& failure, std::string_view text) {
 // The code also reports a live rank that has left the epoch after kNoQuorum.
 bool is_process_lost(const Status& failure) {
   return failure.code() == StatusCode::kRankFailed && !has_text(failure, kCalledRecoverText);
+}
+
+bool is_recovery_refused_by_closure(const Status& failure) {
+  return failure.code() == StatusCode::kUnavailable && has_text(failure, kClosedMemberText);
 }
 
 }  // namespace
@@ -58,13 +64,29 @@ bool RecoveryPolicy::should_recover(const Status& failure, std::uint64_t step) {
 Status RecoveryPolicy::explain_failure(const Status& failure, bool has_run_all_steps) const {
   if (!is_subgroup_ || !(is_process_lost(failure) || failure.code() == StatusCode::kUnavailable)) return failure;
   // This rank was cut off at the end of a loop that has returned on the others. They wait on the job's communicator.
-  if (has_run_all_steps && failure.code() == StatusCode::kUnavailable && has_text(failure, kClosedMemberText))
-    return {StatusCode::kRankFailed, failure.message()};
+  if (has_run_all_steps && is_recovery_refused_by_closure(failure)) return {StatusCode::kRankFailed, failure.message()};
   // The rank was lost while the others recovered from a timeout. The job's communicator can replace it all the same.
   const bool is_lost_in_recovery = failure.code() == StatusCode::kUnavailable && has_text(failure, kLostMemberText);
   return append_to_message(is_lost_in_recovery ? Status(StatusCode::kRankFailed, failure.message()) : failure,
                            "; a step loop on a subgroup cannot replace a lost rank, because the new process joins only "
                            "the job's communicator: recover that one, create the subgroup again and rerun the loop");
+}
+
+// A member closes the subgroup if the call before the loop has failed only there, and then recovers the job. One that
+// omits the loop looks the same, but does so in each attempt. So the job gets one retry.
+Status RecoveryPolicy::explain_entry_failure(const Status& failure) const {
+  const bool is_call_failed_by_closure = failure.code() == StatusCode::kRankFailed && has_text(failure, kClosedText);
+  if (!is_subgroup_ || !(is_recovery_refused_by_closure(failure) || is_call_failed_by_closure))
+    return explain_failure(failure, false);
+  detail::SubgroupLoopHistory& history = detail::SubgroupLoopHistory::get_instance();
+  const std::lock_guard lock(history.mutex);
+  if (history.has_retried_loop_entry) {
+    return {StatusCode::kUnavailable,
+            failure.message() + "; a member has closed its subgroup instead of calling the step loop in two attempts"};
+  }
+  if (is_call_failed_by_closure) return explain_failure(failure, false);
+  history.has_retried_loop_entry = true;
+  return {StatusCode::kRankFailed, failure.message()};
 }
 
 }  // namespace rankscan::loop

@@ -24,6 +24,8 @@ class RecoveryPolicy {
   [[nodiscard]] bool should_recover(const Status& failure, std::uint64_t step);
   // Returns the `failure` that has ended the loop, with the reason why no recovery was possible.
   Status explain_failure(const Status& failure, bool has_run_all_steps) const;
+  // The same for a loop whose ranks have not agreed on its key. It updates the process's SubgroupLoopHistory.
+  Status explain_entry_failure(const Status& failure) const;
 
  private:
   bool is_subgroup_;

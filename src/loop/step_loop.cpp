@@ -275,7 +275,8 @@ const LoopRecord& LoopRunner::record_outcome(const Status& status) {
     record.carry = std::move(result_.carry);
     record.output_id = output_id_;
   } else {
-    record.set_status(recovery_policy_.explain_failure(status, record.key.is_finishing));
+    record.set_status(record.key.is_agreed ? recovery_policy_.explain_failure(status, record.key.is_finishing)
+                                           : recovery_policy_.explain_entry_failure(status));
   }
   return get_result_log(context_.communicator).add_own_record(std::move(record));
 }

@@ -136,7 +136,9 @@ void SubgroupSequenceCheck::record_end() const {
         {{configuration_, member_hash}, {call_hash_, history.ended_block_count, history.recovery_count}});
   }
   if (!result_) return;
-  history.completed_loops.insert({{configuration_, member_hash_}, {call_hash_, *result_, history.recovery_count}});
+  const SubgroupLoopHistory::CompletedLoop completed_loop{call_hash_, *result_, history.recovery_count};
+  if (history.completed_loops.insert({{configuration_, member_hash_}, completed_loop}).second)
+    history.has_retried_loop_entry = false;
   const detail::LoopName name = call_.get_name();
   history.record_completed_loop({name.naming,
                                  member_hash_,

@@ -1,6 +1,8 @@
 // One loop for each of two days, each on a new subgroup. A restarted rank begins with day 1 again.
 #include <gtest/gtest-spi.h>
 
+#include <thread>
+
 #include "loop/deposit_loop.hpp"
 #include "rankscan/recovery.hpp"
 
@@ -119,6 +121,82 @@ TEST_F(SubgroupSequence, AMemberThatOmitsTheLoopFailsTheJob) {
         run_with_recovery(job, run_attempt, [&](const Status&) { return job.get_recovery_count() < 3; });
     EXPECT_FALSE(status.ok() || status.is_transient()) << status.message();
   });
+}
+
+class ClosedSubgroup : public DepositLoopTest {
+ protected:
+  static constexpr const char* kJobOptions = "-n 2 --timeout 1s";
+  static constexpr std::uint64_t kMaxRecoveryCount = 8;
+
+  // With `is_omitted`, rank 1 closes the subgroup instead of calling `loop`. With `is_late`, the loop has timed out on
+  // rank 0 by then, as if only rank 1 had got kNoQuorum for a call that precedes the loop.
+  static void run_day(Communicator& job, const DepositLoop& loop, bool is_omitted, bool is_late = true) {
+    if (std::optional<Communicator> group = job.split(0)) {
+      if (job.rank() == 0 || !is_omitted) {
+        loop.run_and_check(*group);
+      } else if (is_late) {
+        std::this_thread::sleep_for(job.get_timeout() * 3 / 2);
+      }
+    }
+    job.barrier().throw_if_failed();
+  }
+
+  static Status run_bounded_block(Communicator& job, const std::function<void()>& attempt) {
+    return run_with_recovery(job, attempt, [&](const Status&) { return job.get_recovery_count() < kMaxRecoveryCount; });
+  }
+};
+
+TEST_F(ClosedSubgroup, EachBlockIsRetriedIfAMemberClosesItAtTheEntryOfTheLoop) {
+  run_on_ranks(kJobOptions, [&](Communicator& job) {
+    for (int day = 0; day < 3; ++day) {
+      bool is_omitted = true;
+      run_bounded_block(job, [&] { run_day(job, {}, std::exchange(is_omitted, false)); }).throw_if_failed();
+    }
+  });
+}
+
+TEST_F(ClosedSubgroup, OneBlockIsRetriedForEachLoopWithItsOwnIdentity) {
+  run_on_ranks(kJobOptions, [&](Communicator& job) {
+    std::array is_omitted{true, true};
+    run_bounded_block(job, [&] {
+      for (std::size_t day = 0; day < is_omitted.size(); ++day) {
+        DepositLoop loop;
+        loop.options.output.identity = {{"day", std::to_string(day)}};
+        run_day(job, loop, std::exchange(is_omitted.at(day), false));
+      }
+    }).throw_if_failed();
+  });
+}
+
+TEST_F(ClosedSubgroup, AMemberThatAlwaysOmitsTheSecondLoopFailsTheJob) {
+  run_on_ranks(kJobOptions, [&](Communicator& job) {
+    const Status status = run_bounded_block(job, [&] {
+      run_bounded_block(job, [&] { run_day(job, {}, false); }).throw_if_failed();
+      run_day(job, {}, true);
+    });
+    EXPECT_FALSE(status.is_transient());
+    EXPECT_THAT(status.message(), HasSubstr("instead of calling the step loop"));
+  });
+}
+
+TEST_F(ClosedSubgroup, AMemberThatOmitsTheLoopFailsTheJobIfItIsLateOnlyOnce) {
+  run_on_ranks("-n 2 --timeout 2s", [&](Communicator& job) {
+    bool is_late = true;
+    const Status status = run_bounded_block(job, [&] { run_day(job, {}, true, std::exchange(is_late, false)); });
+    EXPECT_FALSE(status.is_transient());
+    EXPECT_THAT(status.message(), HasSubstr("instead of calling the step loop"));
+  });
+}
+
+// See journal/partition-at-the-entry-of-a-loop.md.
+using KnownIssueClosedSubgroup = ClosedSubgroup;
+
+TEST_F(KnownIssueClosedSubgroup, AMemberThatAlwaysClosesItAtOnceFailsTheJob) {
+  const Records records = run_on_ranks("-n 2 --timeout 30s", [&](Communicator& job) {
+    print_record(run_bounded_block(job, [&] { run_day(job, {}, true, false); }).is_transient() ? "retry" : "end");
+  });
+  if (is_rank_process()) return;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(records.at(0).at(0), "end"), "retry");
 }
 
 // Rank 2 is a subgroup of its own, and prints each day that it completes.
