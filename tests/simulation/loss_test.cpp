@@ -1,5 +1,6 @@
 // What loss and slow links cost long vectors and jobs on many hosts, in simulated time.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "protocol/messaging/path_mtu.hpp"
@@ -77,6 +78,22 @@ TEST(Simulation, ManyHostsKeepSucceedingWithFivePercentLoss) {
   settings.plan.algorithm = plan::Algorithm::kTree;
   settings.max_segment_bytes = 4096;
   expect_success(job, {.loss_percent = 5});
+}
+
+// The deadline is at 875 ms. See journal/partition-that-ends-near-the-deadline.md.
+TEST(KnownIssueSimulation, CallsSucceedIfAPartitionEnds150MillisecondsBeforeTheDeadline) {
+  Job job = make_job(5, {.collective = Collective::kExclusiveScan}, 3);
+  job.config.settings.costs.latency_ns = 8e6;
+  set_timeout(job.config.settings, 2000 * kMillisecond);
+  int timeout_count = 0;
+  for (int boundary = 0; boundary < 10; ++boundary) {
+    expect_success(job, {.faults = {{FaultKind::kInboundPartition, 500 * kMillisecond, boundary}}});
+    const History history = run_epoch(job, {.faults = {{FaultKind::kInboundPartition, 725 * kMillisecond, boundary}}});
+    const StatusCode code = history.ranks.front().calls.back().status.value_or(Status()).code();
+    EXPECT_THAT(code, testing::AnyOf(StatusCode::kOk, StatusCode::kTimeout));
+    timeout_count += code == StatusCode::kTimeout ? 1 : 0;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(timeout_count, 0), "timeout_count");
 }
 
 class SimulatedLink : public testing::TestWithParam<bool> {

@@ -128,6 +128,41 @@ TEST(KnownIssueViewChange, AllHostsAgreeOnLinksSlowerThanTheCalibrationLimit) {
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(cluster.get_decision(0).code, StatusCode::kNoQuorum), "kNoQuorum");
 }
 
+// See journal/lost-host-on-slow-links.md.
+TEST(KnownIssueViewChange, MajorityAgreesOnLinksOf120Milliseconds) {
+  ViewChangeCluster cluster(3, 0, 0, 120 * kMillisecond);
+  cluster.hop_ns = 120 * kMillisecond;
+  cluster.run_for(1000 * kMillisecond);
+  cluster.hosts.back().paused_until = kNever;
+  cluster.run_for(875 * kMillisecond);  // The deadline of a call on such links.
+  cluster.start_all_hosts();
+  cluster.run_for(cluster.get_view_change_timeout());
+  ASSERT_THAT(cluster.get_decision(0).code, testing::AnyOf(StatusCode::kTimeout, StatusCode::kNoQuorum));
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(cluster.get_decision(0).code, StatusCode::kNoQuorum), "kNoQuorum");
+}
+
+// The last host has only its link to `peer`. See journal/live-host-outside-the-overlay.md.
+TEST(KnownIssueViewChange, AHostWithOneLinkTakesPartInTheDecision) {
+  constexpr int kLastHost = 15;
+  int excluded_count = 0;
+  int no_quorum_count = 0;
+  for (int peer = 0; peer < kLastHost; ++peer) {
+    ViewChangeCluster cluster(kLastHost + 1);
+    cluster.is_link_up = [peer](int source, int destination) {
+      return std::max(source, destination) != kLastHost || std::min(source, destination) == peer;
+    };
+    cluster.run_for(ViewChangeCluster::kCallDeadlineNs);
+    cluster.start_all_hosts();
+    cluster.run_for(cluster.get_view_change_timeout());
+    const bool has_no_quorum = cluster.get_decision(kLastHost).code == StatusCode::kNoQuorum;
+    expect_agreement(cluster, 0, has_no_quorum ? kLastHost : kLastHost + 1);
+    no_quorum_count += has_no_quorum ? 1 : 0;
+    excluded_count += cluster.get_decision(0).failed_ranks.empty() ? 0 : 1;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(excluded_count, 0), "excluded_count");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(no_quorum_count, 0), "no_quorum_count");
+}
+
 TEST(ViewChange, HostsThatGaveUpStillVote) {
   ViewChangeCluster cluster(3);
   cluster.is_link_up = [](int, int) { return false; };
