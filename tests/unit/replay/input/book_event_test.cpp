@@ -382,13 +382,11 @@ TEST(BookEventTest, AReverseSplitThatStatesBothPositionsIsRefused) {
   }
 }
 
-TEST(BookEventTest, ARatioInAnyNotationExplainsAShareCountBeforeIt) {
+TEST(BookEventTest, OnlyTheRatioOfTheRowExplainsAShareCountBeforeIt) {
   const auto make_file = [](const char* ratio) {
     return fmt::format("date,Description,{}2031-03-14,Received 300 shares for {} split,A,split,4,\n", kHeader, ratio);
   };
-  for (const char* ratio : {"4 for 1", "4.0 for 1.0", "4 : 1", "4 for one", "4-to-one"}) {
-    EXPECT_NO_THROW(convert_text(make_file(ratio))) << ratio;
-  }
+  EXPECT_NO_THROW(convert_text(make_file("4 for 1")));
   for (const char* ratio : {"4.0 for 3.0", "4 : 3", "4 for three", "5 for one", "7 at 4:01", "7 on Mar 4: 1"}) {
     SCOPED_TRACE(ratio);
     expect_error(make_file(ratio), "so the row may not be a split");

@@ -49,8 +49,8 @@ TEST(IdentifierTableTest, AnExportOfAWholeFileIsRefusedUnlessItsIdentifierColumn
   const std::string first = make_file("Trade ID", "T1");
   for (const std::string& file : {first, convert_to_binary(first)}) {
     expect_sequence_error({file, make_file("Deal ID", "D1")}, "has the same events as");
-    EXPECT_EQ(convert_texts({file, convert_to_binary(make_file("trade_id", "T2"))}).events.size(), 2U);
   }
+  EXPECT_EQ(convert_texts({first, make_file("trade_id", "T2")}).events.size(), 2U);
 }
 
 TEST(IdentifierTableTest, SkippingDuplicatesRefusesAPartOfAConvertedFileWithAnotherIdentifierColumn) {

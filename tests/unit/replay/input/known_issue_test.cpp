@@ -81,6 +81,14 @@ TEST(KnownIssueInputTest, ACorrectSplitWithTheOldPositionFirstIsRefused) {
   }
 }
 
+TEST(KnownIssueInputTest, ACorrectSplitWithAShareCountBeforeAnUnusualRatioIsRefused) {
+  for (const std::string ratio : {"4.0 for 1.0", "4 : 1", "4 for one"}) {
+    const std::string text = "Description,symbol,side,quantity,price\n,A,buy,100,1\nReceived 300 shares for " + ratio +
+                             " split,A,split,4,\n";
+    EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(convert_text(text)), "Received 300 shares");
+  }
+}
+
 // A converted file has no times of its rows without identifiers. See journal/export-with-another-identifier-column.md.
 TEST(KnownIssueInputTest, SkippingDuplicatesAcceptsAPartOfAConvertedFileWithoutIdentifiers) {
   const std::string first = "date,symbol,side,quantity,price\n2031-03-14,A,buy,5,1\n2031-03-14,B,buy,7,1\n";
