@@ -18,3 +18,6 @@ The two releases write the same bytes for those two names, so no reader can tell
 Cost: two such books need `--symbol-case distinct`. The earlier release's output for a night with that opening book does not resume until the apostrophe is doubled in the opening file.
 
 Test: `OpeningAgreementTest.AnApostropheAfterASemicolonInAnEarlierClosingFileOpensNoSecondBook`.
+
+An independent model tester of trade files found that the first message led back to the second book. It advised spelling both alike, although both files had the same text, or `--symbol-case distinct`.
+It now says to add an apostrophe in the opening file in that case. Test: `OpeningAgreementTest.TheAdviceForAnApostropheAfterASemicolonIsToEscapeIt`.

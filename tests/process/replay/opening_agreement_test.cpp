@@ -119,6 +119,11 @@ TEST_F(OpeningAgreementTest, AnApostropheAfterASemicolonInAnEarlierClosingFileOp
   EXPECT_EQ(replay_text(text, "symbol,position,cash,fees\n\"A;''-B\",100,5,0\n").exit_status, 0);
 }
 
+TEST_F(OpeningAgreementTest, TheAdviceForAnApostropheAfterASemicolonIsToEscapeIt) {
+  expect_refusal(replay_text(kHeader + "A;'-B,split,2,,\n", "symbol,position,cash,fees\n\"A;'-B\",100,5,0\n"),
+                 "after that semicolon in the opening file");
+}
+
 TEST_F(OpeningAgreementTest, OneOfSeveralAmountsMustFit) {
   const std::string header = "Notional," + kHeader;
   EXPECT_EQ(replay_text(header + "93500,A,financing,,0.025,-12.5\n93500,A,dividend,,0.2,100\n").exit_status, 0);

@@ -42,14 +42,19 @@ std::string remove_number_format(std::string_view text) {
   return result;
 }
 
+// Removes those that follow a semicolon.
+std::string remove_inner_apostrophes(std::string text) {
+  for (std::size_t index = text.find(";'"); index != std::string::npos; index = text.find(";'", index)) {
+    text.erase(index + 1, 1);
+  }
+  return text;
+}
+
 // Removes what varies when a name is typed again or passes through a spreadsheet: letter case, the Unicode form,
 // leading zeros, apostrophes and number signs, zeros at the end of a fraction and a final period. Apostrophes after a
 // semicolon count as leading, because a spreadsheet may begin a cell there.
 std::string fold_spelling(std::string_view text) {
-  std::string spelling = remove_fraction_zeros(fold_unicode(remove_number_format(text)));
-  for (std::size_t index = spelling.find(";'"); index != std::string::npos; index = spelling.find(";'", index)) {
-    spelling.erase(index + 1, 1);
-  }
+  std::string spelling = remove_inner_apostrophes(remove_fraction_zeros(fold_unicode(remove_number_format(text))));
   spelling.erase(spelling.find_last_not_of('.') + 1);
   return spelling.erase(0, spelling.find_first_not_of("0'#"));
 }
@@ -74,14 +79,23 @@ std::string round_long_number(std::string_view text) {
   return is_number && number >= 1e11 ? fmt::format("{:.5E}", number) : std::string(text);
 }
 
+// Describes the difference between two similar names, and how to remove it.
+std::string_view describe_difference(std::string_view name, std::string_view earlier_name) {
+  if (equals_ignoring_case(name, earlier_name)) {
+    return "letter case; read the CSV files with --symbol-case upper";
+  }
+  if (remove_inner_apostrophes(std::string(name)) == remove_inner_apostrophes(std::string(earlier_name))) {
+    return "a ' after a semicolon, which may be an escape in an opening file. If both files have the same text, it is "
+           "one book: add another ' after that semicolon in the opening file. Otherwise, spell both alike";
+  }
+  return "its Unicode form or case, leading or trailing zeros, a leading ' or #, a ' after a semicolon, a number "
+         "format, or a final period; spell both alike";
+}
+
 [[noreturn]] void throw_similar_names(std::string_view name, std::string_view earlier_name) {
-  throw InputError(
-      fmt::format("{} differs from {} only in {} for one book, or pass --symbol-case distinct for two",
-                  describe_book(split_book_name(name)), describe_book(split_book_name(earlier_name)),
-                  equals_ignoring_case(name, earlier_name)
-                      ? "letter case; read the CSV files with --symbol-case upper"
-                      : "its Unicode form or case, leading or trailing zeros, a leading ' or #, a ' after a "
-                        "semicolon, a number format, or a final period; spell both alike"));
+  throw InputError(fmt::format("{} differs from {} only in {} for one book, or pass --symbol-case distinct for two",
+                               describe_book(split_book_name(name)), describe_book(split_book_name(earlier_name)),
+                               describe_difference(name, earlier_name)));
 }
 
 [[noreturn]] void throw_other_owner(std::string_view book_name, std::string_view earlier_column,
