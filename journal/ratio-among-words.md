@@ -44,16 +44,23 @@ The same tester found that `2 for 1 share split for holders of record on May 2` 
 
 ## Both positions, and other notations
 
-An independent model tester of trade files found these. The first two gave wrong books with status 0.
+An independent model tester of trade files found these. All gave wrong books with status 0.
 
 | Description | Cause | Fix |
 |---|---|---|
 | `Exchange: 50 shares received for 500 shares` passed as a split of 10 | An initial `Exchange` reversed the order, whatever the verb | It does so only if the unit, or the unit and `of` with a name, precedes `for` |
 | `10:1 split, 5 new shares for 50 existing` passed too | Only `held` made the second count a term | The existing list of words for old units does |
-| `Received 300 shares for 4.0 for 1.0 split`, `4 : 1` and `4 for one` were refused as a split of 4 | `states_plain_ratio` compared text | It compares values |
+| `10:1 split, 5 new for 50` passed too | A stated ratio excused any bare second count | It does not excuse one that is the ratio times the first count |
 
-A first version took any colon between two numbers as a ratio, which `Mar 4: 1` and the time `4:01` also are.
+Cost: `2:1 split, 25 shares for 50 USD` needs `--ignore-column`.
 
-Cost: `Exchange 500 shares ACME for 1000 shares` needs `--ignore-column`, as does a name that ends like a participle, such as `of Acme Limited`.
+Tests: `BookEventTest.AReverseSplitThatStatesBothPositionsIsRefused` and `AStatedRatioHidesNoReverseSplit`.
 
-Tests: `BookEventTest.AReverseSplitThatStatesBothPositionsIsRefused` and `ARatioInAnyNotationExplainsAShareCountBeforeIt`.
+## Needless refusals that remain
+
+`KnownIssueInputTest` shows both.
+
+- `Received 300 shares for 4.0 for 1.0 split`, and the forms `4 : 1` and `4 for one`, are refused as a split of 4, because `states_plain_ratio` compares text. Comparing values was tried and undone:
+  the tester found that `Split 10 to one: 5 shares for 50` then passed as a split of 10. The rule above would still have let `10 : 1 split, 5 new for 53` pass.
+- `Exchange 50 shares in ACME for 500 shares` is refused, as are `shares common stock`, `shares surrendered` and `of Acme Limited`: 9 of the tester's 18 phrasings. A list of the verbs that reverse the order
+  would give wrong books for each one that it lacks, such as `rcvd`. Accepting `in` would do so for `Exchange: 50 shares in return for 500 shares`.

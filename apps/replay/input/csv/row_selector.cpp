@@ -226,27 +226,14 @@ bool ends_with_date(std::string_view text, const CountPair& pair) {
                                           WordList{"ON OF"}.contains_word(pair.between.back()));
 }
 
-// Whether one of the `counts` of `text` states `ratio` as in "2:1", "2.0 for 1.0" or "2 to one".
-bool states_plain_ratio(std::string_view text, std::span<const std::string_view> counts, std::int64_t ratio) {
-  for (std::size_t index = 0; index < counts.size(); ++index) {
-    const std::string_view first = counts[index].substr(0, counts[index].find(':'));
-    std::string_view second = counts[index].substr(std::min(first.size() + 1, counts[index].size()));
-    if (second.empty()) {
-      second = index + 1 < counts.size() ? counts[index + 1] : text.substr(text.size());
-    }
-    const std::string_view between(first.end(), second.begin());
-    const std::vector<std::string> words = split_words(between);
-    const bool has_separator =
-        words.empty() ? between == ":" || between == " : " : WordList{"FOR TO"}.contains_word(words.front());
-    const auto has_value = [](std::string_view term, std::int64_t value) {
-      return count_joiners(term) == 0 && !term.starts_with('0') &&
-             parse_share_count(term)[0] == static_cast<double>(value);
-    };
-    if (has_value(first, ratio) && has_separator && (words.size() > 1 ? words[1] == "ONE" : has_value(second, 1))) {
-      return true;
-    }
-  }
-  return false;
+// Whether the `counts` of one text state `ratio` as in "2:1", "2 for 1" or "2 to 1".
+bool states_plain_ratio(std::span<const std::string_view> counts, std::int64_t ratio) {
+  const std::string term = std::to_string(ratio);
+  const auto is_ratio = [&](std::string_view first, std::string_view second) {
+    const std::vector<std::string> words = split_words({first.end(), second.begin()});
+    return first == term && second == "1" && words.size() == 1 && WordList{"FOR TO"}.contains_any(words);
+  };
+  return std::ranges::count(counts, term + ":1") > 0 || std::ranges::adjacent_find(counts, is_ratio) != counts.end();
 }
 
 // Reads "Exchange 500 shares of ACME for 1000" as "500 shares exchanged for 1000". Another verb, as in "Exchange: 50
@@ -263,7 +250,7 @@ bool confirms_ratio_as_exchange(CountPair pair, std::int64_t ratio) {
 // state another ratio.
 bool states_other_ratio_in_words(std::string_view text, std::int64_t ratio) {
   const std::vector<std::string_view> counts = find_counts(text);
-  const bool is_ratio_stated = states_plain_ratio(text, counts, ratio);
+  const bool is_ratio_stated = states_plain_ratio(counts, ratio);
   for (std::size_t index = 1; index < counts.size(); ++index) {
     const std::string_view first = counts[index - 1];
     const std::string_view second = counts[index];
@@ -288,9 +275,11 @@ bool states_other_ratio_in_words(std::string_view text, std::int64_t ratio) {
         kUnitWords.contains_any(first_words) || WordList{"EVERY EACH"}.contains_any(pair.between);
     const bool precedes_label = (second.end() != text.end() && is_letter(*second.end())) ||
                                 (!pair.after.empty() && kMonths.contains_word(pair.after.front()));
-    const bool is_ratio = is_fraction_of_ratio(pair, ratio)
-                              ? has_unit_words || !(may_be_label || counts.size() > 2)
-                              : has_ratio_words(pair, is_ratio_stated) && !may_be_label && !precedes_label;
+    // As in "10:1 split, 5 new for 50", where the stated ratio may be that of a reverse split.
+    const bool is_inverse = pair.terms[1] == pair.terms[0] * static_cast<double>(ratio);
+    const bool is_ratio = is_fraction_of_ratio(pair, ratio) ? has_unit_words || !(may_be_label || counts.size() > 2)
+                                                            : has_ratio_words(pair, is_ratio_stated && !is_inverse) &&
+                                                                  !may_be_label && !precedes_label;
     if (is_ratio && !confirms_ratio(pair, ratio) && !confirms_ratio_as_exchange(pair, ratio)) {
       pair.terms = {parse_share_count(first)[1], parse_share_count(second)[1]};  // Under a decimal comma.
       if (!confirms_ratio(pair, ratio)) {

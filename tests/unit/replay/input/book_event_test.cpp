@@ -382,6 +382,14 @@ TEST(BookEventTest, AReverseSplitThatStatesBothPositionsIsRefused) {
   }
 }
 
+TEST(BookEventTest, AStatedRatioHidesNoReverseSplit) {
+  for (const char* description : {"Split 10 to one: 5 shares for 50", "10 : 1 split, 5 new for 53",
+                                  "10.0:1.0 split, 5 new for 50", "10:1 split, 5 new for 50"}) {
+    SCOPED_TRACE(description);
+    expect_error(fmt::format("Description,{}\"{}\",A,split,10,\n", kHeader, description), "may not be a split");
+  }
+}
+
 TEST(BookEventTest, OnlyTheRatioOfTheRowExplainsAShareCountBeforeIt) {
   const auto make_file = [](const char* ratio) {
     return fmt::format("date,Description,{}2031-03-14,Received 300 shares for {} split,A,split,4,\n", kHeader, ratio);
