@@ -34,6 +34,22 @@ The last run had 2,000 new histories and 20,941 conversions, and includes the fi
 
 No conversion newly gave wrong books. An earlier run also found the second case below, once.
 
+## Four more cases
+
+The tester found these after those fixes. Each gave wrong books with status 0, in 2d48c31 too, and is now refused.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| The cancellation of a converted sale removed a CSV purchase with its identifier, or was skipped as a repetition of that one's cancellation | A linked CSV row was preferred, even of the opposite side | `IdentifierTable` records such a cancellation. It is refused if a converted row of its own side has its identifier |
+| With `--duplicates keep`, the cancellation of a converted trade still removed an earlier day's CSV row | The option disabled all comparisons by identifier | It leaves `check_cancelled_csv_rows` enabled |
+| A CSV row's copy in a later converted file was cancelled there, and a second cancellation removed the CSV row instead of an equal execution | Only a live copy counted | A cancelled copy counts if it may have the same time |
+| `--duplicates skip` skipped the rebooking of `T1` after an unlinked cancellation, also in one CSV file | The cancellation had removed `T2`, the latest equal trade | The earlier equal trades are marked, and their repetition is refused |
+
+Refusing the first case for any equal converted trade was not chosen: a file may negate its cancellations, and equal opposite trades are ordinary.
+
+Cost: one more pass over the stored identifiers if the first case may apply, and with `--duplicates skip` one more over the recent rows for each unlinked cancellation. Neither was timed.
+An overlap that repeats a marked trade is refused too, and so is the second case if no split lies between the trades.
+
 ## What remains
 
 - A converted file has a trade, its cancellation and an unchanged rebooking. A later file's cancellation is refused, because the first one's time is not stored, and the row may repeat it
@@ -41,3 +57,5 @@ No conversion newly gave wrong books. An earlier run also found the second case 
 - A file that is converted alone has a cancellation whose identifiers no trade has, and an equal trade. That trade is removed, although the row may refer to an earlier file's.
   Such a file equals a valid one.
 - A file of version 6 does not have the `Trade ID`s of its cancellations.
+- The `identifiers` files of versions 6 and 7 differ for such a cancellation, and for a row with a fallback identifier. Shares that the two versions converted from one such CSV file cannot be gathered and converted;
+  the message advises converting them again.

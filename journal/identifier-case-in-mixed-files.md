@@ -13,5 +13,7 @@ so `IdentifierTest.CaseSensitiveIdentifiersAreDistinct` requires that such files
 Rows without times and with equal values are now refused unless a file does.
 
 Cost: two real equal trades without times whose identifiers differ only in case, each alone in its file, need `--duplicates keep`.
+Only rows of one book and side are compared, so a pair in other books is no evidence. An independent model tester of trade files saw this refusal for two files of 1,500 rows with consecutive base-62 identifiers.
+No fix was attempted (`KnownIssueInputTest.EqualTradesWithCaseSensitiveIdentifiersAndNoTimesAreRefused`).
 
 Tests: `IdentifierTest.EqualValuesAndTimesRevealAChangedLetterCaseInFilesWithBothCases` and `SharedTradeTest.EqualValuesRevealAChangedLetterCaseInFilesWithoutTimes`.

@@ -62,18 +62,8 @@ void RepeatedFileChecker::add_details(const RowTime& time, std::uint64_t id_hash
   current_file_.least_id_hash = select_least_hash(current_file_.least_id_hash, id_hash);
 }
 
-void RepeatedFileChecker::set_id_summary(const IdSummary& summary) {
-  current_file_.least_id_hash = summary.least_hash;
-  current_file_.id_column_hash = summary.column_hash;
-  current_file_.has_summary = true;
-}
-
 void RepeatedFileChecker::finish_file(const std::string& name, std::uint64_t total_skipped_count) {
   FileSignature file = std::exchange(current_file_, {});
-  const IdSummary earlier = id_summary_.value_or(IdSummary{.column_hash = file.id_column_hash});
-  id_summary_ = file.id_column_hash != 0 && file.id_column_hash == earlier.column_hash
-                    ? IdSummary{select_least_hash(earlier.least_hash, file.least_id_hash), earlier.column_hash}
-                    : IdSummary{};
   const std::uint64_t skipped_count = total_skipped_count - std::exchange(total_skipped_count_, total_skipped_count);
   std::vector<FileSignature> signatures = std::exchange(parts_, {});
   for (FileSignature& part : signatures) {
@@ -102,8 +92,7 @@ void RepeatedFileChecker::check_signature(const FileSignature& file) const {
     const FileSignature& earlier = entry->second;
     // A part of version 6 has no column, and is compared as that version did.
     const bool have_same_column =
-        file.id_column_hash == earlier.id_column_hash ||
-        (std::min(file.id_column_hash, earlier.id_column_hash) == 0 && !file.has_summary && !earlier.has_summary);
+        file.id_column_hash == earlier.id_column_hash || file.id_column_hash == 0 || earlier.id_column_hash == 0;
     const bool has_other_id = file.least_id_hash != 0 && earlier.least_id_hash != 0 &&
                               file.least_id_hash != earlier.least_id_hash && have_same_column;
     // One equal event is too little evidence that a copy has replaced the seconds by zeros.

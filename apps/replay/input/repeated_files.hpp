@@ -2,7 +2,6 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
 #include <span>
 #include <string>
 #include <tuple>
@@ -19,14 +18,9 @@ namespace rankscan::replay {
 // Throws InputError if two of `paths` lead to one file or directory.
 void check_distinct_paths(const std::vector<std::string>& paths);
 
-// The identifiers of an input whose files all have them in columns of one name. Both members are 0 for any other.
-struct IdSummary {
-  std::uint64_t least_hash = 0;
-  std::uint64_t column_hash = 0;
-};
-
 // A file is compared as it would be converted by itself, whatever the order of its rows. Two files with equal events
-// are distinct only if their earliest times differ, or their least identifiers in columns of one name.
+// are distinct only if their earliest times differ, or their least identifiers in columns of one name. A whole
+// converted input has no least identifier, because a copy of its CSV file may have altered identifiers.
 class RepeatedFileChecker {
  public:
   struct FileSignature {
@@ -36,13 +30,12 @@ class RepeatedFileChecker {
     RowTime earliest_time;
     std::uint64_t least_id_hash = 0;
     std::uint64_t id_column_hash = 0;  // Of its name, or 0 if that is unknown.
-    bool has_summary = false;          // It is that of a whole converted input, and has its IdSummary.
     std::string converted_name;        // Of the input that has this file as a part, or empty.
 
     static auto get_fields(auto& self) {
       return std::tuple_cat(
           std::tie(self.name, self.event_hash, self.row_count, self.earliest_time, self.least_id_hash),
-          std::tuple(mark_added_in<7>(self.id_column_hash), mark_added_in<7>(self.has_summary)));
+          std::tuple(mark_added_in<7>(self.id_column_hash)));
     }
   };
 
@@ -60,15 +53,12 @@ class RepeatedFileChecker {
   void add_details(const RowTime& time, std::uint64_t id_hash = 0);
   // For a CSV file.
   void set_id_column(std::uint64_t column_hash) { current_file_.id_column_hash = column_hash; }
-  // For a converted input.
-  void set_id_summary(const IdSummary& summary);
   // Throws InputError if the rows since the previous call repeat a file, unless all were skipped or cancelled.
   // `total_skipped_count` includes the earlier files.
   void finish_file(const std::string& name, std::uint64_t total_skipped_count);
   // The signatures of the files from which the current one was converted.
   void add_parts(std::vector<FileSignature> parts) { parts_ = std::move(parts); }
   [[nodiscard]] std::vector<FileSignature> list_signatures() const;
-  [[nodiscard]] IdSummary get_id_summary() const { return id_summary_.value_or(IdSummary{}); }
 
  private:
   void check_signature(const FileSignature& file) const;
@@ -81,7 +71,6 @@ class RepeatedFileChecker {
   std::vector<FileSignature> parts_;
   std::uint64_t total_skipped_count_ = 0;
   FileSignature current_file_;
-  std::optional<IdSummary> id_summary_;                                  // Of the finished files.
   std::unordered_multimap<std::uint64_t, FileSignature> earlier_files_;  // By event_hash.
 };
 

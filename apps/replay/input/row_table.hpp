@@ -27,14 +27,12 @@ struct RowTable {
   std::vector<SourceConventions> amount_conventions;
   std::vector<RepeatedFileChecker::FileSignature> file_signatures;  // Empty for the conversion of one CSV file.
   std::vector<std::array<std::int32_t, 2>> range_nanoseconds;  // By book: of the first and last time of its TimeRange.
-  IdSummary id_summary;
 
   static auto get_fields(auto& self) {
     return std::tuple_cat(std::tie(self.amounts, self.book_events, self.owners, self.identifiers),
                           std::tuple(mark_added_in<6>(self.identifier_index), mark_added_in<6>(self.list_digests),
                                      mark_added_in<6>(self.instruments), mark_added_in<6>(self.amount_conventions),
-                                     mark_added_in<6>(self.file_signatures), mark_added_in<6>(self.range_nanoseconds),
-                                     mark_added_in<7>(self.id_summary)));
+                                     mark_added_in<6>(self.file_signatures), mark_added_in<6>(self.range_nanoseconds)));
   }
 };
 

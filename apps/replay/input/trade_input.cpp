@@ -123,7 +123,6 @@ class FileSequenceReader {
     check_event_count(event_count_, input_.expected_event_count);
     row_table_.owners.columns = context_.symbols.get_owner_columns();
     row_table_.file_signatures = context_.repeated_files.list_signatures();
-    row_table_.id_summary = context_.repeated_files.get_id_summary();
     row_table_.instruments = context_.symbols.get_instruments();
     for (const auto& [source, conventions] : context_.amount_conventions) {
       row_table_.amount_conventions.push_back({source.first, source.second, conventions});
@@ -210,7 +209,6 @@ class FileSequenceReader {
                      std::span<const std::uint32_t> books) {
     context_.symbols.merge_owner_columns(table.owners.columns, books);
     context_.repeated_files.add_parts(std::move(table.file_signatures));
-    context_.repeated_files.set_id_summary(table.id_summary);
     context_.symbols.merge_instruments(table.instruments, books);
     for (const auto& [names, fields, conventions] : table.amount_conventions) {
       merge_conventions(context_.amount_conventions.try_emplace({names, fields}, conventions).first->second,

@@ -115,8 +115,12 @@ std::uint64_t CsvReader::finish() {
   tokenizer_.finish();
   parser_.finish();
   context_.recent_events.finish_file();
-  const auto [execution_column_hash, trade_column_hash] = context_.recent_events.hash_id_columns();
-  context_.repeated_files.set_id_column(execution_column_hash != 0 ? execution_column_hash : trade_column_hash);
+  for (const std::uint64_t column_hash : context_.recent_events.hash_id_columns()) {
+    if (column_hash != 0) {
+      context_.repeated_files.set_id_column(column_hash);
+      break;
+    }
+  }
   context_.time_order.finish_file();
   context_.amount_conventions[{header_.columns.names, header_.columns.amount_fields}] =
       parser_.get_amount_signs().get_conventions();

@@ -165,6 +165,16 @@ std::uint32_t IdentifierTable::get_converted_file_before_cancellation(const Iden
   return is_csv_row && entry != intervening_file_indices_.end() ? entry->second : 0;
 }
 
+void IdentifierTable::add_opposite_cancellation(const Event& trade, std::uint64_t id_hash, std::uint64_t line) {
+  opposite_cancellations_[hash_trade(trade, id_hash)] = {files_.size() - 1, line};
+}
+
+const IdentifierTable::RowPosition* IdentifierTable::find_opposite_cancellation(const IdentifiedRow& row) const {
+  const auto entry = opposite_cancellations_.find(hash_trade(row.get_event(), row.id.value));
+  const bool is_found = entry != opposite_cancellations_.end() && row.csv_file_index < entry->second.csv_file_index;
+  return is_found ? &entry->second : nullptr;
+}
+
 void IdentifierTable::finish_rows() {
   if (!unwritten_rows_.empty()) {
     write_rows();

@@ -50,19 +50,23 @@ struct IdentifiedRow {
   IdentifierLog::Kind id_kind = IdentifierLog::Kind::kTradeId;  // Not kTradeIdWithoutExecutionId.
   std::uint8_t lost_digit_count = 0;                            // As in IdSource.
   bool is_id_unique = true;                                     // As in RowDetails.
+  bool has_fallback_id = false;  // Its column is not the first one of its kind. False before version 7.
   State state = State::kLive;
 
   static auto get_fields(auto& self) {
-    return std::tie(self.id, self.quantity, self.price, self.line, self.row_index, self.time, self.book,
-                    self.csv_file_index, self.event_kind, self.id_kind, self.lost_digit_count, self.is_id_unique,
-                    self.state);
+    return std::tuple_cat(std::tie(self.id, self.quantity, self.price, self.line, self.row_index, self.time, self.book,
+                                   self.csv_file_index, self.event_kind, self.id_kind, self.lost_digit_count),
+                          std::tuple(pack_flags(self.is_id_unique, self.has_fallback_id)), std::tie(self.state));
   }
   [[nodiscard]] Event get_event() const noexcept { return {quantity, price, book, event_kind}; }
 };
 
-// Of the names of the columns that identify rows of a file: one for executions, and one for trades. 0 if there is no
-// such column, or if the file was converted before version 7.
-using IdColumnHashes = std::array<std::uint64_t, 2>;
+// Of the names of the columns that identify rows of a file, by get_id_column_slot. Several fallback columns of one kind
+// share a sum. 0 if there is no such column, or if the file was converted before version 7.
+using IdColumnHashes = std::array<std::uint64_t, 4>;
+[[nodiscard]] constexpr std::size_t get_id_column_slot(bool is_execution_id, bool is_fallback) noexcept {
+  return (is_execution_id ? 0 : 2) + (is_fallback ? 1 : 0);
+}
 
 // The scale, whether the date has one reading, and the zone.
 using TimeForm = std::tuple<RowTime::Scale, bool, std::int16_t>;
@@ -87,6 +91,10 @@ class IdentifierTable {
       return std::tuple_cat(std::tie(self.name, self.has_both_id_columns, self.letter_cases),
                             std::tuple(mark_added_in<7>(self.id_column_hashes)));
     }
+  };
+  struct RowPosition {
+    std::size_t csv_file_index = 0;
+    std::uint64_t line = 0;
   };
   // What the indices in the stored rows refer to.
   struct Index {
@@ -113,6 +121,9 @@ class IdentifierTable {
   void cancel_stored_row(const Event& trade, std::uint64_t id_hash, std::uint64_t first_row_index);
   // The latest file cancels that row of a CSV file.
   void cancel_csv_row(std::uint32_t csv_file_index, std::uint64_t row_index);
+  // That `line` of the latest file has the values of the converted `trade`, but its `id_hash` has linked it to a CSV
+  // row of the opposite side.
+  void add_opposite_cancellation(const Event& trade, std::uint64_t id_hash, std::uint64_t line);
   // Precedes the methods below.
   void finish_rows();
 
@@ -130,8 +141,15 @@ class IdentifierTable {
   [[nodiscard]] bool has_mixed_id_columns() const;
   // Other than 0.
   [[nodiscard]] const std::set<std::uint8_t>& get_lost_digit_counts() const noexcept { return lost_digit_counts_; }
+  // Whether get_converted_file_before_cancellation is not 0 for some row.
+  [[nodiscard]] bool has_converted_file_before_cancellation() const noexcept {
+    return !intervening_file_indices_.empty();
+  }
   // The csv_file_index of the latest converted rows between the CSV row `row` and its cancellation, or 0 for none.
   [[nodiscard]] std::uint32_t get_converted_file_before_cancellation(const IdentifiedRow& row) const;
+  [[nodiscard]] bool has_opposite_cancellations() const noexcept { return !opposite_cancellations_.empty(); }
+  // The latest one that follows the file of `row`, with its identifier and values, or null.
+  [[nodiscard]] const RowPosition* find_opposite_cancellation(const IdentifiedRow& row) const;
   void visit_rows(const std::function<void(const IdentifiedRow&)>& visit_row) const;
   [[nodiscard]] const std::vector<CsvFile>& get_files() const noexcept { return files_; }
   // The rows as a converted file stores them. They are rewritten if a converted trade was cancelled.
@@ -167,6 +185,7 @@ class IdentifierTable {
   std::optional<TimeForm> first_time_form_;
   std::vector<bool> irregular_ids_;  // By hash. Empty without such rows.
   std::unordered_map<std::uint64_t, Cancellation> cancelled_rows_;
+  std::unordered_map<std::uint64_t, RowPosition> opposite_cancellations_;
   // By the row_index of a cancelled CSV row: the latest converted file between that row and its cancellation.
   std::unordered_map<std::uint64_t, std::uint32_t> intervening_file_indices_;
   std::uint32_t latest_converted_file_index_ = 0;

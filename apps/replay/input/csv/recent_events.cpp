@@ -74,6 +74,13 @@ void check_unlinked_cancellation(const RowDetails& details, bool has_trade, bool
   }
 }
 
+[[noreturn]] void throw_ambiguous_order(const RowDetails& details) {
+  throw InputError(fmt::format(
+      "line {}: the row may cancel one of several equal trades, and another event lies between them; remove "
+      "it and the trade that it cancels",
+      details.line));
+}
+
 }  // namespace
 
 RecentEvents::RecentEvents(DuplicatePolicy policy, EventSink sink) : policy_(policy), sink_(std::move(sink)) {}
@@ -99,6 +106,7 @@ void RecentEvents::add_file(std::string file_name, std::span<const std::string> 
   for (const std::string& name : id_column_names) {
     IdColumn& column = id_columns.emplace_back(IdColumn{name, normalize_name(name)});
     column.is_execution_id = kExecutionIdNames.matches_name(name);
+    column.is_fallback = std::ranges::count(id_columns, column.is_execution_id, &IdColumn::is_execution_id) > 1;
     column.follows_other_column = std::ranges::any_of(files_, [&](const FileStart& file) {
       return std::ranges::any_of(file.id_columns, [&](const IdColumn& other) {
         return other.is_used && other.normalized_name != column.normalized_name;
@@ -190,6 +198,12 @@ RowEffect RecentEvents::add_row(const Event& event, const RowDetails& details) {
     if (const std::optional<std::uint64_t> row = find_same_identifier(event, details)) {
       const std::size_t index = *row % kCapacity;
       skip_duplicate(*row, details, events_[index] == event && is_same_time(identifiers_[index].time, details.time));
+      if (identifiers_[index].may_be_cancelled) {
+        throw InputError(fmt::format(
+            "line {}: the row may repeat line {} ({}) or book it again, because a cancellation without its identifier "
+            "may refer to that trade or to an equal one; give each cancellation the identifier of its trade",
+            details.line, identifiers_[index].line, files_[find_file(*row)].name));
+      }
       append_row(event, details, State::kDuplicate);
       return {false, event, *row < files_.back().first_row ? 1 : 0};
     }
@@ -409,7 +423,8 @@ IdColumnHashes RecentEvents::hash_id_columns() const {
   IdColumnHashes hashes{};
   for (const IdColumn& column : files_.back().id_columns) {
     if (column.is_used) {
-      hashes[column.is_execution_id ? 0 : 1] += hash_bytes(std::as_bytes(std::span(column.normalized_name)));
+      hashes[get_id_column_slot(column.is_execution_id, column.is_fallback)] +=
+          hash_bytes(std::as_bytes(std::span(column.normalized_name)));
     }
   }
   return hashes;
@@ -438,25 +453,28 @@ void RecentEvents::store_identifiers(std::uint64_t row, const Event& event, cons
   using enum IdentifierLog::Kind;
   // A cancellation may have a reference in a file without identifier columns.
   const bool is_execution_id = identifier.key != 0 && file.id_columns[identifier.source.column_index].is_execution_id;
-  IdentifiedRow stored{.id = {identifier.id_hash, identifier.second_id_hash, identifier.source.case_mask},
-                       .quantity = event.quantity,
-                       .price = event.price,
-                       .line = identifier.line,
-                       .row_index = row,
-                       .time = identifier.time,
-                       .book = event.book,
-                       .csv_file_index = file.csv_file_index,
-                       .event_kind = event.kind,
-                       .id_kind = is_execution_id ? kExecutionId : kTradeId,
-                       .lost_digit_count = identifier.source.lost_digit_count,
-                       .is_id_unique = identifier.key == 0 || identifier.key == identifier.id_hash,
-                       .state = state};
+  IdentifiedRow stored{
+      .id = {identifier.id_hash, identifier.second_id_hash, identifier.source.case_mask},
+      .quantity = event.quantity,
+      .price = event.price,
+      .line = identifier.line,
+      .row_index = row,
+      .time = identifier.time,
+      .book = event.book,
+      .csv_file_index = file.csv_file_index,
+      .event_kind = event.kind,
+      .id_kind = is_execution_id ? kExecutionId : kTradeId,
+      .lost_digit_count = identifier.source.lost_digit_count,
+      .is_id_unique = identifier.key == 0 || identifier.key == identifier.id_hash,
+      .has_fallback_id = identifier.key != 0 && file.id_columns[identifier.source.column_index].is_fallback,
+      .state = state};
   table_.add_row(stored);
   if (is_execution_id && identifier.trade_id.value != 0) {
     stored.id = identifier.trade_id;
     stored.id_kind = kTradeIdBesideExecutionId;
     stored.lost_digit_count = 0;
     stored.is_id_unique = true;
+    stored.has_fallback_id = false;
     table_.add_row(stored);
   }
 }
@@ -744,6 +762,15 @@ bool RecentEvents::has_recent_trade_id(std::uint32_t book, std::uint64_t id_hash
   return false;
 }
 
+// An unlinked cancellation removes the latest equal trade, which is `cancelled_row`, but may refer to an earlier one.
+void RecentEvents::mark_equal_trades(std::uint64_t cancelled_row) {
+  for (std::uint64_t row = row_count_ - get_max_distance(); row < cancelled_row; ++row) {
+    if (events_[row % kCapacity] == events_[cancelled_row % kCapacity] && states_[row % kCapacity] == State::kLive) {
+      identifiers_[row % kCapacity].may_be_cancelled = true;
+    }
+  }
+}
+
 // Only the end of the input shows whether the identifier of an unlinked cancellation is that of a distant or converted
 // row.
 void RecentEvents::remove_cancelled_trade(std::uint64_t trade_row, const RowDetails& details, bool is_linked) {
@@ -769,10 +796,32 @@ void RecentEvents::remove_cancelled_trade(std::uint64_t trade_row, const RowDeta
     identifiers_[index].is_cancelled_without_link = !is_linked;
     table_.cancel_csv_row(files_[find_file(trade_row)].csv_file_index, trade_row);
   }
+  if (!is_linked && policy_ == DuplicatePolicy::kSkip) {
+    mark_equal_trades(trade_row);
+  }
   states_[index] = State::kCancelled;
   expected_cancellations_.erase(trade_row);
   paired_row_count_ += trade_row >= files_.back().first_row ? 2 : 0;
   ++cancellation_count_;
+}
+
+// `cancelled_row` is the latest row with the identifier of the cancellation, and none is live. `is_linked` is true if
+// one is a cancelled trade.
+RowEffect RecentEvents::skip_repeated_cancellation(const Event& event, const RowDetails& details,
+                                                   std::uint64_t cancelled_row, bool is_linked) {
+  if (!is_linked && states_[cancelled_row % kCapacity] == State::kDuplicate) {
+    throw InputError(fmt::format(
+        "line {}: the row cancels a trade that is more than {} rows earlier, and only its skipped copy in line {} ({}) "
+        "is recent; remove the repeated rows from the earlier file, or remove the cancellation and each copy of its "
+        "trade",
+        details.line, kMaxDistance, identifiers_[cancelled_row % kCapacity].line,
+        files_[find_file(cancelled_row)].name));
+  }
+  skip_duplicate(cancelled_row, details, true);
+  if (!is_linked) {
+    remove_repeated_trade(cancelled_row);
+  }
+  return {false, event, cancelled_row < files_.back().first_row ? -1 : 0, true};
 }
 
 // Cancellations are rare, so a linear search costs less than an index of all trades.
@@ -783,6 +832,7 @@ RowEffect RecentEvents::cancel_trade(const Event& event, const RowDetails& detai
   Candidates others;                           // the other trades,
   std::optional<std::uint64_t> cancelled_row;  // and the earlier instance of this row.
   std::uint64_t latest_converted_row = 0;      // Of `others`.
+  bool has_equal_converted_trade = false;      // Of the same side.
   bool is_side_ambiguous = false;
   bool is_repeated = false;
   bool is_linked = false;  // To a cancelled trade. A repetition of that trade would be among `identified`.
@@ -816,6 +866,7 @@ RowEffect RecentEvents::cancel_trade(const Event& event, const RowDetails& detai
       continue;
     }
     latest_converted_row = std::max(latest_converted_row, has_line(row) ? 0 : row);
+    has_equal_converted_trade = has_equal_converted_trade || (!has_line(row) && other == event);
     Candidates& candidates = is_identified ? identified : others;
     candidates.is_order_ambiguous = candidates.has_later_event;
     // If both sides of the trade are in the book, the row cancels its own side.
@@ -827,13 +878,13 @@ RowEffect RecentEvents::cancel_trade(const Event& event, const RowDetails& detai
     const Event& reference = may_negate ? events_[*candidates.row % kCapacity] : event;
     is_side_ambiguous = is_side_ambiguous || (!is_identified && other.quantity != reference.quantity);
   }
+  const std::optional<std::uint64_t> linked_row = identified.row ? identified.row : cancelled_row;
+  if (linked_row && has_equal_converted_trade && events_[*linked_row % kCapacity] != event) {
+    table_.add_opposite_cancellation(event, trade_id_hash, details.line);
+  }
   if (!identified.row && cancelled_row) {
     check_no_other_target(details, *cancelled_row, others.row.has_value(), latest_converted_row);
-    skip_duplicate(*cancelled_row, details, true);
-    if (!is_linked) {
-      remove_repeated_trade(*cancelled_row);
-    }
-    return {false, event, *cancelled_row < files_.back().first_row ? -1 : 0, true};
+    return skip_repeated_cancellation(event, details, *cancelled_row, is_linked);
   }
   if (!identified.row) {
     check_unlinked_cancellation(details, others.row && (details.reference_hash == 0 || !has_identifiers_),
@@ -841,21 +892,18 @@ RowEffect RecentEvents::cancel_trade(const Event& event, const RowDetails& detai
   }
   const Candidates& candidates = identified.row ? identified : others;
   if (candidates.is_order_ambiguous) {
-    throw InputError(fmt::format(
-        "line {}: the row may cancel one of several equal trades, and another event lies between them; remove "
-        "it and the trade that it cancels",
-        details.line));
+    throw_ambiguous_order(details);
   }
   const std::uint64_t trade_row = candidates.row.value_or(0);
   if (identified.row ? trade_row < files_.back().first_row : policy_ == DuplicatePolicy::kSkip) {
     check_is_no_repeated_cancellation(event, details);
   }
-  const std::size_t index = trade_row % kCapacity;
+  const Event& trade = events_[trade_row % kCapacity];
   if (details.role == RowRole::kCancellation && event.quantity != 0) {
-    check_cancellation_sign(details, events_[index].quantity != event.quantity, identified.row.has_value());
+    check_cancellation_sign(details, trade.quantity != event.quantity, identified.row.has_value());
   }
   remove_cancelled_trade(trade_row, details, identified.row.has_value());
-  return {false, events_[index], -1, identified.row.has_value()};
+  return {false, trade, -1, identified.row.has_value()};
 }
 
 }  // namespace rankscan::replay

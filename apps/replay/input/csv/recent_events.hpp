@@ -129,12 +129,14 @@ class RecentEvents {
     std::uint32_t second_id_hash = 0;
     std::uint32_t previous_row = 0;  // In the same bucket, modulo 2^32.
     bool is_cancelled_without_link = false;
+    bool may_be_cancelled = false;  // An unlinked cancellation has removed an equal trade instead.
   };
   struct IdColumn {
     std::string name;
     std::string normalized_name;
     bool follows_other_column = false;  // An earlier file has identifiers in a column with another name.
     bool is_used = false;
+    bool is_fallback = false;  // It is not the first column of its kind.
     bool is_execution_id = false;
   };
   struct FileStart {
@@ -172,6 +174,9 @@ class RecentEvents {
   void update_overlap_index();
   [[nodiscard]] std::optional<std::uint64_t> find_in_earlier_files(const Event& event, const RowDetails& details);
   void check_is_no_repeated_cancellation(const Event& event, const RowDetails& details);
+  [[nodiscard]] RowEffect skip_repeated_cancellation(const Event& event, const RowDetails& details,
+                                                     std::uint64_t cancelled_row, bool is_linked);
+  void mark_equal_trades(std::uint64_t cancelled_row);
   void check_no_other_target(const RowDetails& details, std::uint64_t cancelled_row, bool has_equal_trade,
                              std::uint64_t converted_row) const;
   [[nodiscard]] bool has_line(std::uint64_t row) const;

@@ -210,7 +210,7 @@ void check_cancelled_csv_rows(const IdentifierTable& table, std::span<const Read
   for (const Reading& earlier : readings) {
     const std::uint32_t last_file_index = table.get_converted_file_before_cancellation(*earlier.row);
     const auto may_be_cancelled = [&](const Reading& later) {
-      return is_converted(later) && later.row->state == State::kLive &&
+      return is_converted(later) && (later.row->state == State::kLive || may_be_same_time(earlier.time, later.time)) &&
              later.row->csv_file_index > earlier.row->csv_file_index && later.row->csv_file_index <= last_file_index &&
              have_same_numbering(earlier, later) && have_same_values(*earlier.row, *later.row) &&
              (key_kind != KeyKind::kRoundedIdAndValues || earlier.row->lost_digit_count != later.row->lost_digit_count);
@@ -225,9 +225,28 @@ void check_cancelled_csv_rows(const IdentifierTable& table, std::span<const Read
   }
 }
 
+// For the same reason, a cancellation prefers a CSV row of the opposite side to a converted row of its own side.
+void check_opposite_cancellations(const IdentifierTable& table) {
+  if (!table.has_opposite_cancellations()) {
+    return;
+  }
+  table.visit_rows([&](const IdentifiedRow& row) {
+    const Reading trade{&row, &table.get_files()[row.csv_file_index], row.time};
+    const bool may_be_live = row.state == State::kLive || row.state == State::kCancelledAfterConversion;
+    if (const auto* const cancellation = table.find_opposite_cancellation(row);
+        cancellation != nullptr && is_converted(trade) && may_be_live) {
+      throw InputError(fmt::format(
+          "line {} of {} may cancel {}, but a CSV row of the opposite side has that identifier too; convert the CSV "
+          "files in one command",
+          cancellation->line, table.get_files()[cancellation->csv_file_index].name, describe_row(trade)));
+    }
+  });
+}
+
 // 0 if it is unknown.
 std::uint64_t get_id_column_hash(const IdentifiedRow& row, const CsvFile& file) {
-  return file.id_column_hashes[row.id_kind == IdentifierLog::Kind::kExecutionId ? 0 : 1];
+  return file
+      .id_column_hashes[get_id_column_slot(row.id_kind == IdentifierLog::Kind::kExecutionId, row.has_fallback_id)];
 }
 
 // For two rows with equal values. RecentEvents does the same for CSV files.
@@ -297,8 +316,8 @@ void check_readings(std::vector<Reading>& readings, KeyKind key_kind, std::uint6
   constexpr int kMaxZoneDayCount = 2;  // Between the local days of one time.
   const auto get_class = [](const Reading* reading) {
     const IdentifiedRow& row = *reading->row;
-    return std::tuple(row.csv_file_index, row.id_kind, row.id.case_mask, row.lost_digit_count, row.state,
-                      reading->date_orders, reading->time.scale, reading->time.is_whole_day);
+    return std::tuple(row.csv_file_index, row.id_kind, row.has_fallback_id, row.id.case_mask, row.lost_digit_count,
+                      row.state, reading->date_orders, reading->time.scale, reading->time.is_whole_day);
   };
   std::ranges::sort(readings, {}, [](const Reading& reading) {
     return std::tuple(reading.local_time.day != 0, reading.local_time.day, reading.local_time.rest,
@@ -323,6 +342,11 @@ bool needs_comparison_by_values(const IdentifierTable& table, DuplicatePolicy po
   return policy == DuplicatePolicy::kSkip && table.has_mixed_id_columns();
 }
 
+// With DuplicatePolicy::kKeep, only check_cancelled_csv_rows needs the rows with one identifier.
+bool needs_comparison_by_ids(const IdentifierTable& table, DuplicatePolicy policy) {
+  return policy != DuplicatePolicy::kKeep || table.has_converted_file_before_cancellation();
+}
+
 void visit_entries(const IdentifierTable& table, DuplicatePolicy policy,
                    const std::function<void(const Entry&)>& visit_entry) {
   const bool compares_values = needs_comparison_by_values(table, policy);
@@ -340,7 +364,7 @@ void visit_entries(const IdentifierTable& table, DuplicatePolicy policy,
       reduced.quantity = std::abs(row.quantity);
       visit_entry(make_entry(reduced, KeyKind::kExactIdAndMagnitudes, row.id.value));
     }
-    if (policy == DuplicatePolicy::kKeep || row.state == State::kUnlinkedCancellation ||
+    if (!needs_comparison_by_ids(table, policy) || row.state == State::kUnlinkedCancellation ||
         !(may_be_irregular || table.may_share_identifiers())) {
       return;
     }
@@ -432,9 +456,10 @@ HashPartitions<Entry> partition_rows(const IdentifierTable& table, DuplicatePoli
 }  // namespace
 
 void check_no_shared_trade(const IdentifierTable& table, std::uint64_t max_distance, DuplicatePolicy policy) {
+  check_opposite_cancellations(table);
   const std::vector<CsvFile>& files = table.get_files();
-  if ((policy == DuplicatePolicy::kKeep || !table.may_share_identifiers()) && !table.may_repeat_irregular_row() &&
-      !needs_comparison_by_values(table, policy)) {
+  if ((!needs_comparison_by_ids(table, policy) || !table.may_share_identifiers()) &&
+      !table.may_repeat_irregular_row() && !needs_comparison_by_values(table, policy)) {
     return;
   }
   const HashPartitions<Entry> partitions = partition_rows(table, policy);
@@ -459,7 +484,9 @@ void check_no_shared_trade(const IdentifierTable& table, std::uint64_t max_dista
       if (begin->key_kind != KeyKind::kValues) {
         check_cancelled_csv_rows(table, readings, begin->key_kind);
       }
-      check_readings(readings, begin->key_kind, max_distance);
+      if (policy != DuplicatePolicy::kKeep) {
+        check_readings(readings, begin->key_kind, max_distance);
+      }
     }
   }
 }

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 #include <gtest/gtest-spi.h>
 
+#include "replay/input/csv/recent_events.hpp"
 #include "unit/replay/input/csv_conversion.hpp"
 
 namespace rankscan::replay {
@@ -46,6 +47,65 @@ TEST(ConvertedCancellationTest, TheCancellationOfAConvertedTradeRemovesNoCsvRowO
   const std::string first = kHeader + make_trade_row("1") + ",2031-03-14,,A,split,2,\n";
   const std::string second = convert_to_binary(kHeader + make_trade_row("1", "2031-03-20"));
   expect_sequence_error({first, second, kHeader + make_cancellation_row("1", "2031-03-20")}, kAdvice);
+}
+
+TEST(ConvertedCancellationTest, KeepingDuplicatesRemovesNoCsvRowOfAnEarlierDay) {
+  const CsvOptions options{.duplicate_policy = DuplicatePolicy::kKeep};
+  const std::string first = kHeader + make_trade_row("1") + ",2031-03-14,,A,split,2,\n";
+  const std::string second = convert_to_binary(kHeader + make_trade_row("1", "2031-03-20"));
+  expect_sequence_error({first, second, kHeader + make_cancellation_row("1", "2031-03-20")}, kAdvice, options);
+
+  const std::string other = convert_to_binary(kHeader + kOtherTrade + make_trade_row("3"));
+  const std::string last = kHeader + kOtherTrade + make_cancellation_row("1");
+  EXPECT_THAT(convert_texts({kHeader + make_trade_row("1"), other, last}, options).events, SizeIs(3));
+}
+
+TEST(ConvertedCancellationTest, TheCancellationOfAConvertedSaleRemovesNoPurchase) {
+  const std::string purchase = kHeader + make_trade_row("1");
+  const std::string sale = convert_to_binary(kHeader + "1,2031-03-14,Trade,A,sell,5,1\n");
+  const std::string cancellation = kHeader + "1,2031-03-14,Trade Cancel,A,sell,5,1\n";
+  expect_sequence_error({purchase, sale, cancellation}, kAdvice);
+  expect_sequence_error({sale, purchase, cancellation}, kAdvice);
+  expect_sequence_error({sale, purchase + make_cancellation_row("1"), cancellation}, kAdvice,
+                        {.duplicate_policy = DuplicatePolicy::kSkip});
+
+  const std::string other_sale = convert_to_binary(kHeader + "2,2031-03-14,Trade,A,sell,5,1\n");
+  EXPECT_THAT(convert_texts({other_sale, purchase, cancellation}).events, SizeIs(1));
+  EXPECT_THAT(convert_texts({sale, purchase + make_cancellation_row("1")}).events, SizeIs(1));
+}
+
+TEST(ConvertedCancellationTest, ACancelledConvertedCopyHidesNoOverlap) {
+  const std::string header = "Original trade ID," + kTwoIdHeader;
+  const std::string first = header + make_trade_row(",E1,T1");
+  const std::string second =
+      first + make_trade_row(",E2,T1") + make_cancellation_row("T1,E3,T3") + ",E5," + kOtherTrade;
+  expect_sequence_error({first, convert_to_binary(second), header + make_cancellation_row("T1,E4,T4")}, kAdvice,
+                        {.duplicate_policy = DuplicatePolicy::kSkip});
+}
+
+TEST(ConvertedCancellationTest, ARebookingAfterAnUnlinkedCancellationIsNoDuplicate) {
+  const CsvOptions options{.duplicate_policy = DuplicatePolicy::kSkip};
+  const std::string trades = kHeader + make_trade_row("T1") + make_trade_row("T2");
+  const std::string advice = "give each cancellation the identifier of its trade";
+  expect_sequence_error({trades + make_cancellation_row("C1") + make_trade_row("T1")}, advice, options);
+  expect_sequence_error({trades + make_cancellation_row("C1"), kHeader + make_trade_row("T1")}, advice, options);
+  EXPECT_THAT(convert_texts({trades + make_cancellation_row("T1") + make_trade_row("T1")}, options).events, SizeIs(2));
+}
+
+TEST(ConvertedCancellationTest, TheSkippedCopyOfADistantTradeMakesNoCancellationADuplicate) {
+  const CsvOptions options{.duplicate_policy = DuplicatePolicy::kSkip};
+  std::string first = kHeader + make_trade_row("1");
+  const std::string cancellation = make_cancellation_row("1");
+  EXPECT_THAT(convert_texts({first + kOtherTrade, first + cancellation, kHeader + cancellation}, options).events,
+              SizeIs(1));
+  for (std::size_t index = 0; index < RecentEvents::kMaxDistance / 2; ++index) {
+    first += fmt::format("{},2031-03-14,Trade,B,buy,7,1\n", index + 2);
+  }
+  EXPECT_THAT(
+      [&] {
+        convert_texts({first, first + cancellation}, options);
+      },
+      testing::ThrowsMessage<InputError>(testing::HasSubstr("only its skipped copy")));
 }
 
 TEST(ConvertedCancellationTest, ACancellationWithItsOwnExecutionIdRemovesNoOtherTrade) {

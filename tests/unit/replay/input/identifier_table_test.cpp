@@ -42,6 +42,31 @@ TEST(IdentifierTableTest, AnExportOfAConvertedFileWithAnotherIdentifierColumnIsR
   expect_sequence_error({first, convert_to_binary(second)}, "has the same events as");
 }
 
+TEST(IdentifierTableTest, ACopyOfAConvertedFileWithAlteredIdentifiersIsRefused) {
+  const auto make_file = [](const char* id) {
+    return fmt::format("Trade ID,date,symbol,side,quantity,price\n{},2031-03-04,A,buy,5,1\n", id);
+  };
+  const std::string original = convert_to_binary(make_file("123456789012345678"));
+  for (const char* id : {"123456789012345000", "1"}) {
+    expect_sequence_error({original, make_file(id)}, "has the same events as");
+    expect_sequence_error({make_file(id), original}, "has the same events as");
+    expect_sequence_error({original, convert_to_binary(make_file(id))}, "has the same events as");
+  }
+}
+
+TEST(IdentifierTableTest, SkippingDuplicatesComparesTheIdentifierColumnOfEachConvertedRow) {
+  const CsvOptions options{.duplicate_policy = DuplicatePolicy::kSkip};
+  const std::string header = "Trade ID,Match ID,date,symbol,side,quantity,price\n";
+  const std::string first = header + "T1,901,2031-03-14,A,buy,5,1\n,902,2031-03-14,B,buy,7,1\n";
+  const std::string other_row = ",904,2031-03-14,C,buy,1,1\n";
+  for (const std::string& file : {first, convert_to_binary(first)}) {
+    for (const std::string& second : {header, header + other_row}) {
+      EXPECT_NO_THROW(convert_texts({file, second + "T3,903,2031-03-14,A,buy,5,1\n"}, options));
+      expect_sequence_error({file, second + "T2,902,2031-03-14,B,buy,7,1\n"}, "a column with another name", options);
+    }
+  }
+}
+
 TEST(IdentifierTableTest, AnExportOfAWholeFileIsRefusedUnlessItsIdentifierColumnHasTheSameName) {
   const auto make_file = [](const char* column, const char* id) {
     return fmt::format("{},date,symbol,side,quantity,price\n{},2031-03-04,A,buy,5,1\n", column, id);

@@ -89,6 +89,34 @@ TEST(KnownIssueInputTest, ACorrectSplitWithAShareCountBeforeAnUnusualRatioIsRefu
   }
 }
 
+// It has the form of the reverse split "Exchange 50 shares received for 500". See journal/ratio-among-words.md.
+TEST(KnownIssueInputTest, ACorrectExchangeWithWordsAfterItsUnitIsRefused) {
+  for (const std::string words : {"common stock", "in ACME", "surrendered"}) {
+    const std::string text =
+        "Description,symbol,side,quantity,price\nExchange 50 shares " + words + " for 500 shares,A,split,10,\n";
+    EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(convert_text(text)), "may not be a split");
+  }
+}
+
+// Only another book shows that the identifiers are case-sensitive. See journal/identifier-case-in-mixed-files.md.
+TEST(KnownIssueInputTest, EqualTradesWithCaseSensitiveIdentifiersAndNoTimesAreRefused) {
+  const std::string header = "Trade ID,symbol,side,quantity,price\n";
+  const std::vector<std::string> texts{header + "Xab,A,buy,5,1\nXaB,B,buy,7,1\n", header + "XAb,A,buy,5,1\n"};
+  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(convert_texts(texts)), "has the identifier of");
+}
+
+// The row equals another broker's trade. See journal/export-with-another-identifier-column.md.
+TEST(KnownIssueInputTest, APartialExportWithAnotherIdentifierColumnAppliesTwice) {
+  const std::string first =
+      "Trade ID,date,symbol,side,quantity,price\nT1,2031-03-14,A,buy,5,1\nT2,2031-03-14,B,buy,7,1\n";
+  const std::string second = "Exec ID,date,symbol,side,quantity,price\nE2,2031-03-14,B,buy,7,1\n";
+  for (const std::string& file : {first, convert_to_binary(first)}) {
+    expect_sequence_error({file, second}, "a column with another name", {.duplicate_policy = DuplicatePolicy::kSkip});
+    const std::vector<Event> events = convert_texts({file, second}).events;
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(events.size(), 2U), "Which is: 3");
+  }
+}
+
 // A converted file has no times of its rows without identifiers. See journal/export-with-another-identifier-column.md.
 TEST(KnownIssueInputTest, SkippingDuplicatesAcceptsAPartOfAConvertedFileWithoutIdentifiers) {
   const std::string first = "date,symbol,side,quantity,price\n2031-03-14,A,buy,5,1\n2031-03-14,B,buy,7,1\n";
