@@ -50,6 +50,8 @@ Refusing the first case for any equal converted trade was not chosen: a file may
 Cost: one more pass over the stored identifiers if the first case may apply, and with `--duplicates skip` one more over the recent rows for each unlinked cancellation. Neither was timed.
 An overlap that repeats a marked trade is refused too, and so is the second case if no split lies between the trades.
 
+The differential check was repeated against 2d48c31 with 700 new histories, and with 1,300 of the tester's generators. No conversion newly gave wrong books.
+
 ## What remains
 
 - A converted file has a trade, its cancellation and an unchanged rebooking. A later file's cancellation is refused, because the first one's time is not stored, and the row may repeat it
