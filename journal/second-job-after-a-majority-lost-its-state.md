@@ -9,8 +9,9 @@ The two jobs did not make calls at the same time.
 **Cause.** The first job had shrunk to hosts 1 and 2, of which host 1 alone is a quorum. It needs ranks on a majority of the node ranks, but a learner counted
 towards that. So host 1 listed host 0, and gave it the ranks of host 2.
 
-**Fix.** With that setting, the coordinator proposes a placement or an epoch only if it has recent votes of a majority of the node ranks. That majority
-shares a node rank with the one that started the second job, and such a host has no vote. The quorum for the outcome is unchanged,
+**Fix.** With that setting, the coordinator proposes a placement or an epoch only if a majority of the node ranks have recently
+responded with the job's state, as voters or as [returned hosts](returned-host-did-not-count.md). That majority
+shares a node rank with the one that started the second job, and such a host lacks that state. The quorum for the outcome is unchanged,
 so the first job fails at `--recover-timeout` and the next start needs no operator.
 
 | Option, not built | Why not |
@@ -20,6 +21,7 @@ so the first job fails at `--recover-timeout` and the next start needs no operat
 
 **Cost.** Such a job now fails if a host is replaced without its state, and the other hosts that respond are no majority of the node ranks. For example,
 a job of three hosts that has lost one no longer survives the replacement of a second. Host 1 cannot tell that case from the one above.
+The same holds for a job that has started without one of three hosts, if that host first arrives after a second is lost.
 The replay, and `run` without a start timeout, are not affected.
 
 | 2,261 seeds with that setting | Before | After |

@@ -183,9 +183,12 @@ bool DurableRecord::can_vote_as(const Peer& peer, std::uint64_t job_id) const {
 // A host that was never listed is not displaced: the membership may list a predecessor that died after reporting.
 bool DurableRecord::is_displaced(const Membership& membership) const {
   const Peer* const listed = membership.find_listed_peer(options_.self.host_id);
-  return listed != nullptr && !is_own_agent(*listed) &&
-         std::ranges::any_of(state_.incarnations,
-                             [&](const auto& entry) { return entry.was_listed && entry.job_id == membership.job_id; });
+  return listed != nullptr && !is_own_agent(*listed) && has_listed_agent(membership.job_id);
+}
+
+bool DurableRecord::has_listed_agent(std::uint64_t job_id) const {
+  return std::ranges::any_of(state_.incarnations,
+                             [&](const auto& entry) { return entry.was_listed && entry.job_id == job_id; });
 }
 
 bool DurableRecord::is_obsolete_first_membership(const Membership& membership) const {

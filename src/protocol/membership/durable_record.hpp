@@ -50,6 +50,9 @@ class DurableRecord {
   [[nodiscard]] Nanoseconds get_next_deadline() const { return is_flushed() ? kNever : deadline_; }
   // In the stored membership.
   [[nodiscard]] bool is_voter() const { return has_vote_ && is_stored_; }
+  // Whether a membership of the job has listed this host, which has neither lost its state nor joined another job
+  // since.
+  [[nodiscard]] bool has_kept_state(std::uint64_t job_id) const { return is_stored_ && has_listed_agent(job_id); }
   // Whether `peer` is this agent, or an earlier one of which the state has every vote.
   [[nodiscard]] bool is_own_agent(const Peer& peer) const;
   // Whether it is, and has joined no job other than `job_id`.
@@ -65,6 +68,7 @@ class DurableRecord {
   [[nodiscard]] std::optional<HostHistory> make_history(const std::vector<JobInquiry>& inquiries) const;
 
  private:
+  [[nodiscard]] bool has_listed_agent(std::uint64_t job_id) const;
   void update_incarnations(const Membership& membership);
   void remove_incarnations(const std::function<bool(const StoredIncarnation&)>& should_remove);
   void begin_store();

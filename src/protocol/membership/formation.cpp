@@ -63,7 +63,10 @@ void Formation::set_state(Nanoseconds now, HostState state) {
 
 HostResponse Formation::make_response() {
   HostResponse response{options_.self, ++sequence_, epoch_count_, false, HostRole::kSpare, options_.capacity, state_};
-  if (options_.self.host_id < kFirstSpareHostId || record_.get_state().was_voter) response.role = HostRole::kLearner;
+  if (options_.self.host_id < kFirstSpareHostId || record_.get_state().was_voter) {
+    response.role =
+        is_spare() && record_.has_kept_state(membership_->job_id) ? HostRole::kReturned : HostRole::kLearner;
+  }
   if (is_voter()) response.role = record_.is_promise_stored() ? HostRole::kVoter : HostRole::kStoring;
   // The host that had the reason may have exited, and the coordinator may have changed.
   response.state.termination = summary_.termination;

@@ -82,15 +82,22 @@ bool FormationCoordinator::has_quorum(Predicate has_voted) const {
 }
 
 // A majority of the node ranks without this job's state may have started another job. A quorum can be smaller than
-// that, and must not continue this job with such hosts as learners.
-bool FormationCoordinator::has_required_node_votes(Nanoseconds now) const {
+// that, and must not continue this job with such hosts as learners. A returned host has no vote, but has that state.
+bool FormationCoordinator::has_required_node_states(Nanoseconds now) const {
   if (!membership_.settings.needs_node_majority) return true;
-  std::vector<Peer> voters = membership_.list_voters();
-  std::erase_if(voters, [&](const Peer& voter) {
-    const auto vote = votes_.find(voter.host_id);
-    return vote == votes_.end() || now - vote->second.arrival_time >= options_.get_silence_timeout();
-  });
-  return membership_.includes_required_node_ranks(voters);
+  const auto has_recent_vote = [&](const Peer& peer) {
+    const auto vote = votes_.find(peer.host_id);
+    return vote != votes_.end() && now - vote->second.arrival_time < options_.get_silence_timeout();
+  };
+  std::vector<Peer> peers = membership_.list_voters();
+  std::erase_if(peers, std::not_fn(has_recent_vote));
+  for (const auto& [host_id, entry] : spares_) {
+    const HostResponse& response = entry.response;
+    if (response.role == HostRole::kReturned && is_recent(now, entry) && !has_recent_vote(response.peer)) {
+      peers.push_back(response.peer);
+    }
+  }
+  return membership_.includes_required_node_ranks(peers);
 }
 
 bool FormationCoordinator::is_recent(Nanoseconds now, const Entry& entry) const {
@@ -152,7 +159,7 @@ std::optional<Poll> FormationCoordinator::on_tick(Nanoseconds now, const std::op
   } else if (summary_.is_waiting && !summary_.have_all_responded && membership_.settings.needs_node_majority) {
     summary_.missing_hosts +=
         "; with --start-timeout, the job continues only on a majority of the node ranks that have its state directory";
-  } else if (summary_.is_waiting && !has_required_node_votes(now)) {
+  } else if (summary_.is_waiting && !has_required_node_states(now)) {
     summary_.missing_hosts =
         "a majority of the node ranks with the job's state directory; with --start-timeout, hosts without it may have "
         "started another job";
@@ -191,7 +198,7 @@ std::optional<MembershipUpdate> FormationCoordinator::build_proposal(Nanoseconds
   if (summary_.termination) return std::nullopt;
   std::optional<Membership> next = decision.epoch_state ? build_epoch(responses) : std::move(decision.placement);
   if (next) {
-    if (!has_epoch_ended_ || !next->has_required_node_ranks() || !has_required_node_votes(now)) return std::nullopt;
+    if (!has_epoch_ended_ || !next->has_required_node_ranks() || !has_required_node_states(now)) return std::nullopt;
     if (decision.epoch_state) next->policy = std::move(*decision.epoch_state);
     next->placement_version.reset();
     // Learners become voters at once, because a placement may remove voters on which the quorum depends.

@@ -61,7 +61,7 @@ class FormationCoordinator {
 
   template <typename Predicate>
   [[nodiscard]] bool has_quorum(Predicate has_voted) const;
-  [[nodiscard]] bool has_required_node_votes(Nanoseconds now) const;
+  [[nodiscard]] bool has_required_node_states(Nanoseconds now) const;
   [[nodiscard]] bool is_recent(Nanoseconds now, const Entry& entry) const;
   [[nodiscard]] RecentResponses list_recent_responses(Nanoseconds now) const;
   [[nodiscard]] std::optional<Membership> build_epoch(const RecentResponses& responses) const;

@@ -70,10 +70,11 @@ struct HostCapacity {
 };
 
 enum class HostRole : std::uint8_t {
-  kSpare,    // It has never had ranks in this job, and needs no vote.
-  kLearner,  // It does not vote in the current membership, but should in the next.
-  kStoring,  // A voter whose promise is not stored yet, so its response is no vote.
-  kVoter,    // Its response is a promise, and with has_accepted an acceptance.
+  kSpare,     // It has never had ranks in this job, and needs no vote.
+  kLearner,   // It does not vote in the current membership, but should in the next.
+  kReturned,  // A learner without ranks that an earlier membership has listed, and that has kept its state since.
+  kStoring,   // A voter whose promise is not stored yet, so its response is no vote.
+  kVoter,     // Its response is a promise, and with has_accepted an acceptance.
 };
 
 struct HostResponse {

@@ -36,6 +36,7 @@ class PartialJob : public SimulatedJob {
     for (const int host_id : host_ids) kill_host(get_port(host_id));
   }
   void erase_disks() { disks_.clear(); }
+  DurableState& get_disk(int host_id) { return *disks_.at(host_id); }
   [[nodiscard]] const Membership* get_membership(int host_id) const {
     return get_hosts().at(get_port(host_id))->get_membership();
   }
@@ -223,6 +224,31 @@ TEST(MissingHosts, AJobThatNeedsANodeMajorityDoesNotResumeAfterThatMajorityHasLo
     EXPECT_FALSE(job.run_until_step(kStartTimeoutNs));
     EXPECT_THAT(job.get_hosts().at(2)->get_job_communicator().get_formation().describe_missing_hosts(),
                 HasSubstr("a majority of the node ranks"));
+  }
+}
+
+// The takeover removes the vote of host 2, and the job cannot return it while host 1 is lost.
+TEST(MissingHosts, AJobThatNeedsANodeMajorityCountsAReturnedHostOnlyWithItsState) {
+  enum class Return : std::uint8_t { kRestart, kReconnection, kEmptyState, kRestoredState };
+  for (const Return kind : {Return::kRestart, Return::kReconnection, Return::kEmptyState, Return::kRestoredState}) {
+    SCOPED_TRACE(static_cast<int>(kind));
+    PartialJob job(make_run_settings(3, 2 * kSecondNs));
+    job.start_launchers({0, 1, 2});
+    ASSERT_TRUE(job.run_until_step());
+    partition_ports(job, {3});
+    if (kind != Return::kReconnection) job.kill_hosts({2});
+    job.run_for(kStartTimeoutNs);
+    ASSERT_THAT(job.list_running_hosts(), ElementsAre(0, 1));
+    job.kill_hosts({1});
+    ASSERT_FALSE(job.run_until_step(kStartTimeoutNs));
+    job.set_partition(nullptr);
+    if (kind == Return::kEmptyState) job.erase_disks();
+    if (kind == Return::kRestoredState) job.get_disk(2).revoke_votes();
+    if (kind != Return::kReconnection) job.start_launchers({2});
+    const bool has_state = kind == Return::kRestart || kind == Return::kReconnection;
+    ASSERT_EQ(job.run_until_step(kStartTimeoutNs), has_state);
+    EXPECT_EQ(job.get_checker().get_jobs().size(), 1);
+    if (has_state) job.expect_completion({0, 2});
   }
 }
 
