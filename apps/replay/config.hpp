@@ -20,6 +20,8 @@ struct InputConfig {
   std::uint64_t input_id = 0;    // Of trade_file when the launcher checked it, or 0 for any.
   std::string host_table;        // The path of a job::HostTable, if shards may come from other hosts.
   std::string manifest_file;     // With host_table: a copy of the shards' manifest, which outlives their disk.
+  // With host_table: how long a read waits for a host that has its shard. If 0, it requests a recovery instead.
+  std::int64_t shard_timeout_ns = 0;
 };
 
 struct ReplayConfig {

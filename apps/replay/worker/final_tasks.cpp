@@ -49,6 +49,12 @@ bool is_task_complete(const std::shared_future<void>& task) {
   return true;
 }
 
+// A recovery waits only for the shards of remaining steps. A task blocks no call, so it waits for its shards itself.
+ReplayConfig make_task_config(ReplayConfig config) {
+  config.input.shard_timeout_ns = config.input_timeout_ns;
+  return config;
+}
+
 std::vector<NamedBook> list_named_books(const Snapshot& result, const EventSource& source) {
   std::vector<NamedBook> books(source.get_book_count());
   for (std::size_t book = 0; book < books.size(); ++book) {
@@ -101,7 +107,7 @@ std::uint64_t FinalTasks::get_job_id() const { return detail::get_loop_state(com
 bool FinalTasks::check_output(const Snapshot* result, const EventSource& source) {
   if (!has_ambiguous_identity(source)) return true;
   if (result != nullptr && !config_.output_directory.empty() && !output_check_.valid()) {
-    output_check_ = start_task([config = config_] { check_finished_output(config); });
+    output_check_ = start_task([config = make_task_config(config_)] { check_finished_output(config); });
   }
   return wait_for_input_task(output_check_);
 }
@@ -124,7 +130,7 @@ bool FinalTasks::verify_result(const Snapshot* result) {
   if (result != nullptr && (config_.is_verified || best_offer[0] == offer) && !verification_.valid()) {
     if (!config_.is_verified)
       print_diagnostic("no host with --verify has ranks any more, so this host verifies the result");
-    verification_ = start_task([config = config_, result = *result, path = monitor_path_] {
+    verification_ = start_task([config = make_task_config(config_), result = *result, path = monitor_path_] {
       ReplayMonitor monitor(path);
       if (monitor.get_progress().verification == Verification::kEqual) return;
       const double start_seconds = monitor.get_elapsed_seconds();
@@ -140,9 +146,6 @@ bool FinalTasks::wait_for_input_task(std::shared_future<void>& task) {
   return wait_for_all_hosts([&] {
     try {
       return !task.valid() || is_task_complete(task);
-    } catch (const RecoveryRequest&) {
-      task = {};  // No host with a copy of a shard has answered, so the next attempt starts again.
-      throw;
     } catch (const std::system_error&) {
       task = {};  // A read error may not recur after the recovery that InputFailureHandler requests.
       throw;

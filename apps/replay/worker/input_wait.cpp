@@ -1,15 +1,13 @@
 #include "replay/worker/input_wait.hpp"
 
-#include <fmt/core.h>
-
 #include <algorithm>
 #include <array>
+#include <utility>
 
-#include "base/duration.hpp"
 #include "rankscan/builtin_operators.hpp"
 #include "rankscan/recovery.hpp"
 #include "replay/input/input_error.hpp"
-#include "system/diagnostic.hpp"
+#include "replay/input/shards/cluster_shard_reader.hpp"
 
 namespace rankscan::replay {
 namespace {
@@ -58,11 +56,8 @@ void wait_for_input(Communicator& communicator, const EventSource& source, std::
     const std::string agreed_cause = broadcast_text(communicator, cause.value_or(""), state.waiting_rank);
     if (state.request == JobRequest::kStop) throw InputError("the replay was stopped while " + agreed_cause);
     if (state.request == JobRequest::kDrain) throw RecoveryRequest("ranks have to move while " + agreed_cause);
-    const std::string limit = fmt::format("{} (--recover-timeout)", format_duration(options.timeout.count()));
-    if (state.elapsed_ns >= options.timeout.count()) throw InputError(fmt::format("after {}, {}", limit, agreed_cause));
-    if (options.is_reporter && !std::exchange(has_warned, true)) {
-      print_diagnostic(fmt::format("warning: waiting up to {}, because {}", limit, agreed_cause));
-    }
+    report_shard_wait(agreed_cause, state.elapsed_ns, options.timeout.count(),
+                      options.is_reporter && !std::exchange(has_warned, true));
   }
 }
 

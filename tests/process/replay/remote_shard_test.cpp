@@ -1,5 +1,7 @@
 // Launchers that each have their own directory of shards read from one another what they lack.
+#include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/stat.h>
 
 #include <csignal>
 #include <fstream>
@@ -119,6 +121,20 @@ class RemoteShards : public testing::Test {
       create_directories(get_share(host));
       copy(get_path(host < complete_count ? "all" : "all/manifest"), get_share(host));
     }
+  }
+
+  // Host 0 has --verify and the only copy of each shard. The FIFO keeps the job running after its last step.
+  void kill_verifying_host(const std::string& options) {
+    events_ = "--generate 600000 --steps 20";
+    copy_all_shards(1, 20);
+    ASSERT_EQ(::mkfifo(get_path("fifo").c_str(), S_IRUSR | S_IWUSR), 0);
+    start_host(0, fmt::format("{} --verify --closing {}", options, get_path("closing.csv").string()));
+    start_host(1, fmt::format("{} --closing {}", options, get_path("fifo").string()));
+    start_host(2, options);
+    ASSERT_TRUE(wait_until([&] { return exists(get_path("closing.csv")); }));
+    ::kill(hosts_.at(0)->get_pid(), SIGKILL);
+    hosts_.extract(0).mapped()->wait();
+    wait_for_message(2, "this host verifies the result");
   }
 
   void expect_failure(const std::string& message) {
@@ -351,6 +367,21 @@ TEST_F(RemoteShards, VerificationReadsAnotherCopyOfADamagedShard) {
   start_hosts("--verify");
   EXPECT_THAT(expect_success(), HasSubstr("host-0/shard-00001 is corrupt"));
   EXPECT_EQ(result_["verified"], true);
+}
+
+TEST_F(RemoteShards, VerificationWaitsForTheOnlyHostWithAShard) {
+  ASSERT_NO_FATAL_FAILURE(kill_verifying_host(""));
+  ASSERT_NO_FATAL_FAILURE(wait_for_message(2, "waiting up to 5min (--recover-timeout), because no reachable host"));
+  start_host(0);
+  const FileDescriptor reader(::open(get_path("fifo").c_str(), O_RDONLY | O_NONBLOCK));
+  expect_success();
+}
+
+TEST_F(RemoteShards, VerificationFailsAtTheRecoverTimeoutWithoutAShard) {
+  ASSERT_NO_FATAL_FAILURE(kill_verifying_host("--recover-timeout 10s"));
+  EXPECT_EQ(hosts_.at(1)->wait().exit_status, 1);
+  hosts_.erase(1);
+  expect_failure("after 10s (--recover-timeout), no reachable host has a copy of shard-");
 }
 
 TEST_F(RemoteShards, SharesOfGeneratedEventsWithOtherBookCountsAreNotCombined) {

@@ -2,7 +2,11 @@
 
 #include <fmt/core.h>
 
+#include <utility>
+
+#include "base/duration.hpp"
 #include "rankscan/recovery.hpp"
+#include "replay/input/input_error.hpp"
 #include "replay/input/shards/shard_transfer.hpp"
 #include "system/clock.hpp"
 #include "system/diagnostic.hpp"
@@ -19,6 +23,12 @@ constexpr std::size_t kMaxLoadingShardCount = 8;  // Each chunk in transit has a
 
 }  // namespace
 
+void report_shard_wait(const std::string& cause, Nanoseconds elapsed_ns, Nanoseconds timeout_ns, bool should_warn) {
+  const std::string limit = fmt::format("{} (--recover-timeout)", format_duration(timeout_ns));
+  if (elapsed_ns >= timeout_ns) throw InputError(fmt::format("after {}, {}", limit, cause));
+  if (should_warn) print_diagnostic(fmt::format("warning: waiting up to {}, because {}", limit, cause));
+}
+
 ClusterShardReader::RemoteShard::RemoteShard(ClusterShardReader& reader, std::uint32_t index)
     : buffer(reader.local_.get_manifest().layout.count_events(index),
              reader.local_.choose_read_ahead_sizes(index, kMaxTransferEventCount),
@@ -26,8 +36,9 @@ ClusterShardReader::RemoteShard::RemoteShard(ClusterShardReader& reader, std::ui
                fetch_shard_events(reader.client_, reader.local_.get_manifest(), index, range, chunk, stop_token);
              }) {}
 
-ClusterShardReader::ClusterShardReader(std::filesystem::path directory, ShardManifest manifest, job::HostTable hosts)
-    : local_(std::move(directory), std::move(manifest)), client_(std::move(hosts)) {}
+ClusterShardReader::ClusterShardReader(std::filesystem::path directory, ShardManifest manifest, job::HostTable hosts,
+                                       Nanoseconds timeout_ns)
+    : local_(std::move(directory), std::move(manifest)), client_(std::move(hosts)), timeout_ns_(timeout_ns) {}
 
 void ClusterShardReader::prepare_reads(const ReadPlan& plan) {
   remote_shards_.clear();
@@ -77,8 +88,10 @@ std::span<const Event> ClusterShardReader::read_remote_events(const ShardLocatio
   for (Clock::time_point deadline; !buffer.wait_for_event(location.range.begin, deadline);
        deadline = Clock::now() + kPollInterval) {
     const std::optional<job::BlockedFetch> fetch = client_.find_blocked_fetch();
-    if (fetch && get_monotonic_time() - fetch->start_time >= kMaxBlockedTimeNs)
-      throw RecoveryRequest(fetch->description);
+    const Nanoseconds blocked_ns = fetch ? get_monotonic_time() - fetch->start_time : 0;
+    if (!fetch || blocked_ns < kMaxBlockedTimeNs) continue;
+    if (timeout_ns_ == 0) throw RecoveryRequest(fetch->description);
+    report_shard_wait(fetch->description, blocked_ns, timeout_ns_, !std::exchange(has_warned_, true));
   }
   return buffer.read_events(location.range);
 }

@@ -10,11 +10,16 @@
 
 namespace rankscan::replay {
 
+// Throws InputError with `cause` once `elapsed_ns` has reached `timeout_ns`. Until then it prints a warning on request.
+void report_shard_wait(const std::string& cause, Nanoseconds elapsed_ns, Nanoseconds timeout_ns, bool should_warn);
+
 // A read throws RecoveryRequest if no host answers that may have its events, and InputError if all hosts lack them.
 class ClusterShardReader final : public EventReader {
  public:
-  // `directory` need not exist.
-  ClusterShardReader(std::filesystem::path directory, ShardManifest manifest, job::HostTable hosts);
+  // `directory` need not exist. Unless `timeout_ns` is 0, a read waits that long for a host and then throws InputError,
+  // instead of RecoveryRequest. That is only for a thread that takes no part in collective calls.
+  ClusterShardReader(std::filesystem::path directory, ShardManifest manifest, job::HostTable hosts,
+                     Nanoseconds timeout_ns);
 
   [[nodiscard]] const EventSummary& get_summary() const noexcept override { return local_.get_summary(); }
   [[nodiscard]] std::optional<std::uint64_t> get_stored_step_count() const noexcept override {
@@ -39,6 +44,8 @@ class ClusterShardReader final : public EventReader {
 
   ShardReader local_;
   job::ReplicaClient client_;
+  Nanoseconds timeout_ns_;
+  bool has_warned_ = false;
   ReadPlan plan_;
   std::map<std::uint32_t, RemoteShard> remote_shards_;
 };
