@@ -117,6 +117,16 @@ TEST(KnownIssueInputTest, APartialExportWithAnotherIdentifierColumnAppliesTwice)
   }
 }
 
+// A spreadsheet keeps 15 digits. See journal/export-with-another-identifier-column.md.
+TEST(KnownIssueInputTest, ACopyOfACsvFileWithAlteredIdentifiersAppliesTwice) {
+  const std::string header = "Trade ID,date,symbol,side,quantity,price\n";
+  const std::string original = header + "123456789012345678,2031-03-14,A,buy,5,1\n";
+  EXPECT_THROW(convert_texts({original, original}), InputError);
+  const std::vector<Event> events =
+      convert_texts({original, header + "123456789012345000,2031-03-14,A,buy,5,1\n"}).events;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(events.size(), 1U), "Which is: 2");
+}
+
 // A converted file has no times of its rows without identifiers. See journal/export-with-another-identifier-column.md.
 TEST(KnownIssueInputTest, SkippingDuplicatesAcceptsAPartOfAConvertedFileWithoutIdentifiers) {
   const std::string first = "date,symbol,side,quantity,price\n2031-03-14,A,buy,5,1\n2031-03-14,B,buy,7,1\n";
