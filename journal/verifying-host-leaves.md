@@ -18,6 +18,11 @@ If no host with the option has ranks at the end, the highest reporting rank veri
 
 **Cost.** One more all-reduce in each attempt, and one less at the end of a job without the option. A verification that had passed on the host that leaves is repeated.
 
+An independent model tester of a job's end measured 37 and 51 s for a substitute, against 4.4 and 4.6 s on the host with all shards (20 million events, 4,096 shards, 8 hosts
+on loopback). That slowness remains: the sequential replay has no read plan, so it fetches small chunks in turn. A plan was not tried, since its buffers grow with the host count.
+The substitute also printed 2,560 warnings, one for each shard of another share. Only a shard of the host's own share now causes one, which
+`RemoteShards.VerificationDoesNotWarnAboutTheShardsOfOtherShares` tests.
+
 **Limit.** The option of a host that has never had ranks is unknown to the job. That host verifies by itself after the job, and only its own status shows the result.
 
 **Test.** `ReplayOutcome.AnotherHostVerifiesAfterTheOnlyHostWithTheOptionHasLeft`.

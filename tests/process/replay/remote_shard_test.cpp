@@ -123,10 +123,16 @@ class RemoteShards : public testing::Test {
     }
   }
 
-  // Host 0 has --verify and the only copy of each shard. The FIFO keeps the job running after its last step.
-  void kill_verifying_host(const std::string& options) {
+  // Host 0 has --verify and all shards. The FIFO keeps the job running after its last step.
+  void kill_verifying_host(const std::string& options, bool has_shares = false) {
     events_ = "--generate 600000 --steps 20";
-    copy_all_shards(1, 20);
+    if (has_shares) {
+      convert_input(3, 3, "--copies 2");
+      remove_all(get_share(0));
+      ASSERT_EQ(run_rankscan(fmt::format("convert {} -n 3", events_), {get_share(0)}).exit_status, 0);
+    } else {
+      copy_all_shards(1, 20);
+    }
     ASSERT_EQ(::mkfifo(get_path("fifo").c_str(), S_IRUSR | S_IWUSR), 0);
     start_host(0, fmt::format("{} --verify --closing {}", options, get_path("closing.csv").string()));
     start_host(1, fmt::format("{} --closing {}", options, get_path("fifo").string()));
@@ -375,6 +381,12 @@ TEST_F(RemoteShards, VerificationWaitsForTheOnlyHostWithAShard) {
   start_host(0);
   const FileDescriptor reader(::open(get_path("fifo").c_str(), O_RDONLY | O_NONBLOCK));
   expect_success();
+}
+
+TEST_F(RemoteShards, VerificationDoesNotWarnAboutTheShardsOfOtherShares) {
+  ASSERT_NO_FATAL_FAILURE(kill_verifying_host("", true));
+  const FileDescriptor reader(::open(get_path("fifo").c_str(), O_RDONLY | O_NONBLOCK));
+  EXPECT_THAT(expect_success(), Not(HasSubstr("looking for a copy")));
 }
 
 TEST_F(RemoteShards, VerificationFailsAtTheRecoverTimeoutWithoutAShard) {

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "base/duration.hpp"
@@ -77,7 +78,12 @@ std::span<const Event> ClusterShardReader::read_valid_range(EventRange range) {
     try {
       return local_.read_located_events(location);
     } catch (const std::runtime_error& error) {
-      print_diagnostic(fmt::format("warning: looking for a copy on another host, because {}", error.what()));
+      const ShardManifest& manifest = local_.get_manifest();
+      const std::vector<int> hosts = manifest.selection.list_hosts(manifest.layout.shard_count, location.shard);
+      // A shard of another share is absent by design.
+      if (std::ranges::count(hosts, static_cast<int>(manifest.selection.host)) != 0) {
+        print_diagnostic(fmt::format("warning: looking for a copy on another host, because {}", error.what()));
+      }
     }
   }
   return read_remote_events(location);
