@@ -14,6 +14,19 @@ installed handler, since a handler may delete its parameters. Wrapping the progr
 The comparison of parameters also catches exceptions, and now passes on a handler's.
 
 **Cost.** The handler's rank raises the exception itself instead of `OperatorFailedError`, also in a plain call's operator. As after Ctrl-C, an interrupted `get_parameters` or operator is called once more.
-A function that is installed as a handler, and that a mispredicted step also calls, can end the loop with its exception.
+A function that is installed as a handler, and that a mispredicted step also calls with an integer or a frame, can end the loop with its exception.
 
 **Tests.** `check_exception_of_signal_handler`, `check_signal_while_*` and `test_the_comparison_of_parameters_raises_the_exception_of_a_signal_handler`.
+
+## Three defects of the search
+
+**Found by** an independent model tester of the bindings.
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| A mispredicted step's own exception ended the loop, without a signal | The step called the handler, or its decorator's wrapper, without arguments | The code object counts only if a parameter is deleted, an integer or a frame | `check_exception_of_step_with_code_of_signal_handler` |
+| `except Terminated: sys.exit(143)` in a mispredicted step was discarded | Only the last exception was searched | For `SystemExit`, the search follows `__cause__` and `__context__` | `check_exit_after_exception_of_signal_handler` |
+| `AttributeError` instead of the step's exception, or a lost exit | The locals of `eval` were a NumPy record, which has no `get` | Only the frames of functions are inspected | `check_frame_whose_locals_are_no_dictionary` |
+
+**Rejected.** Following the chain of every exception would end a loop that runs inside the `except` clause for a handler's exception, at its first mispredicted exception. So a step that replaces a handler's exception
+with another `Exception` owns the new one. Reverting the search would discard a watchdog's exception again.

@@ -37,3 +37,18 @@ If two values differ only in their constants, both calls are repeated for each v
 Each such value keeps a copy of its carry. A cache whose key is finer than the fields now causes mispredictions.
 
 **Tests.** `check_constants_with_equal_fields` and `check_overwritten_object_behind_own_equality`. `check_new_and_cached_identity_parameters` guards the valid programs.
+
+## Three defects of the second fix
+
+**Found by** an independent model tester of the bindings.
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| A total of 12000 instead of 1168200, for a constant whose `__deepcopy__` returns itself, inside a tuple | `deepcopy` shares that tuple, and the comparison does not visit a shared object's contents | A shared dataclass or container makes the value an `IdentityCopy`, and an object that no comparison visits is a constant | `check_constants_in_shared_objects` |
+| `MismatchError` within 7 s, with a cache whose entries expire after 1 s | An entry expired between the four repeated calls, on one rank | Two objects differ only if they do so in three attempts | `check_expiring_identity_parameters` |
+| "get_parameters must be pure", for a constant whose cached property is a closure | The copy evaluated the property to another closure | That check compares only contents and fields | `check_constants_with_cached_closure` |
+
+**Rejected, and not built.** Visiting the contents of shared objects would read a large table in each step, which its `__deepcopy__` exists to avoid. Interleaved calls would evict each other's entry from a cache of one.
+Giving `fold` the copy instead of the error would let it miss the constant in a dictionary.
+
+**Cost.** Two constants with equal fields take 12 further calls of `get_parameters` instead of 4. A cache that replaces one entry in each of the three attempts can still cause `MismatchError`.

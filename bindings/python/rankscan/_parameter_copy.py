@@ -6,9 +6,16 @@ from typing import Any
 
 from numpy.typing import NDArray
 
-from ._parameters import are_equal, is_compared_by_identity, match_identity_objects
+from ._parameters import are_equal, is_compared_by_identity, match_objects
 
 _ObjectsByCopyId = dict[int, Any]
+_Pairs = list[tuple[Any, Any]]
+_ATTEMPT_COUNT = 3
+
+
+def _get_object(objects: _ObjectsByCopyId, copied: Any) -> Any:
+    """An object that deepcopy has shared is its own copy, and needs no entry."""
+    return objects.get(id(copied), copied)
 
 
 class IdentityCopy:
@@ -18,8 +25,7 @@ class IdentityCopy:
     The other objects are new in each call, so only their fields can matter.
     """
 
-    def __init__(self, original: Any, value: Any, identity_pairs: list[tuple[Any, Any]],
-                 has_uncompared_objects: bool) -> None:
+    def __init__(self, original: Any, value: Any, identity_pairs: _Pairs, has_uncompared_objects: bool) -> None:
         self.value = value
         self._has_uncompared_objects = has_uncompared_objects  # An own __eq__ hides them, and so their overwriting.
         self._original = original
@@ -38,7 +44,8 @@ class IdentityCopy:
         if not self._has_uncompared_objects and self._matches_result(self._original, self._original_objects):
             return self._original
         result = self._repeat_call()
-        if not are_equal(self.value, result):
+        # The copy may have evaluated a cached property to another object, such as a closure.
+        if not are_equal(self.value, result, ignores_derived_attributes=True):
             raise ValueError(f"get_parameters must be pure, but returned {self.value!r} and then {result!r}")
         return result
 
@@ -46,42 +53,59 @@ class IdentityCopy:
         """`other` is an IdentityCopy, or a result of get_parameters, which matches only if it has no new object."""
         if not isinstance(other, IdentityCopy):
             return self._matches_result(other, self._constants)
-        pairs = match_identity_objects(self.value, other.value)
-        if pairs is None:
+        match = match_objects(self.value, other.value)
+        if match is None:
             return False
-        copy_ids = [(id(own_copy), id(other_copy)) for own_copy, other_copy in pairs]
 
-        def are_identical(first: _ObjectsByCopyId, second: _ObjectsByCopyId) -> bool:
-            return all(first.get(own_id) is second.get(other_id) for own_id, other_id in copy_ids)
+        def select_different(pairs: _Pairs, first: _ObjectsByCopyId, second: _ObjectsByCopyId) -> _Pairs:
+            return [pair for pair in pairs if _get_object(first, pair[0]) is not _get_object(second, pair[1])]
 
-        # A cache may have replaced a constant meanwhile. That must not matter, because it can differ between ranks.
-        return (are_identical(self._constants, other._constants)
-                or are_identical(*(parameters._select_constants(parameters._compute_objects())
-                                   for parameters in (self, other))))
+        pairs = select_different(match.identity_pairs, self._constants, other._constants)
+        # A cache may have replaced a constant meanwhile, or do so during an attempt. That must not matter, because it
+        # can differ between ranks.
+        for _ in range(_ATTEMPT_COUNT):
+            if pairs:
+                pairs = select_different(pairs, self._select_constants(self._compute_objects()),
+                                         other._select_constants(other._compute_objects()))
+        return not pairs
 
     def _matches_result(self, result: Any, objects: _ObjectsByCopyId) -> bool:
-        pairs = match_identity_objects(self.value, result)
-        return pairs is not None and all(objects.get(id(copied)) is item for copied, item in pairs)
+        match = match_objects(self.value, result)
+        return match is not None and all(_get_object(objects, copied) is item for copied, item in match.identity_pairs)
+
+    def _compute_pairs(self) -> _Pairs:
+        match = match_objects(self.value, self._repeat_call())
+        return [] if match is None else match.identity_pairs
 
     def _compute_objects(self) -> _ObjectsByCopyId:
-        return {id(copied): item for copied, item in match_identity_objects(self.value, self._repeat_call()) or ()}
+        return {id(copied): item for copied, item in self._compute_pairs()}
 
     def _select_constants(self, latest_objects: _ObjectsByCopyId) -> _ObjectsByCopyId:
-        return {copy_id: item for copy_id, item in self._compute_objects().items()
-                if latest_objects.get(copy_id) is item}
+        """Calls get_parameters again. The result has None for a new object."""
+        return {id(copied): item if _get_object(latest_objects, copied) is item else None
+                for copied, item in self._compute_pairs()}
+
+
+def _may_have_identity_objects(shared_object: Any) -> bool:
+    """deepcopy shares an object whose __deepcopy__ returns it, and a tuple whose items it shares."""
+    if type(shared_object) is tuple:
+        return any(map(_may_have_identity_objects, shared_object))
+    return isinstance(shared_object, (tuple, list, dict)) or hasattr(shared_object, "__dataclass_fields__")
 
 
 def copy_parameters(original: Any) -> Any:
     """Returns a deep copy of `original`, or an IdentityCopy whose find_constants must be called next."""
     memo: dict[int, Any] = {}
     value = copy.deepcopy(original, memo)
-    pairs = match_identity_objects(value, original)
-    if pairs is None:
+    match = match_objects(value, original)
+    if match is None:
         raise ValueError(f"the result {original!r} differs from its own copy; use a dataclass, or define __eq__")
     # deepcopy lists the objects that it has copied under the id of the memo.
     uncompared_ids = {id(item) for item in memo.get(id(memo), ()) if is_compared_by_identity(item)}
-    uncompared_ids.difference_update(id(item) for _, item in pairs)
-    return IdentityCopy(original, value, pairs, bool(uncompared_ids)) if pairs or uncompared_ids else value
+    uncompared_ids.difference_update(id(item) for _, item in match.identity_pairs)
+    if match.identity_pairs or uncompared_ids or any(map(_may_have_identity_objects, match.shared_objects)):
+        return IdentityCopy(original, value, match.identity_pairs, bool(uncompared_ids))
+    return value
 
 
 def are_parameters_equal(first: Any, second: Any) -> bool:

@@ -7,7 +7,7 @@ import functools
 import math
 import types
 from collections.abc import Callable, Iterator
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -81,17 +81,18 @@ def _read_attribute(value: Any, name: str) -> Any:
 
 
 class _Comparison:
-    def __init__(self, is_in_derived_attribute: bool = False) -> None:
+    def __init__(self, is_in_derived_attribute: bool = False, ignores_derived_attributes: bool = False) -> None:
         # One that is no field of a dataclass. It needs no __eq__.
         self._is_in_derived_attribute = is_in_derived_attribute
+        self._ignores_derived_attributes = ignores_derived_attributes
+        self._shared_objects: list[Any] = []  # Both values have them, so their contents are not visited.
         # By their ids, which the references keep unique. A pair counts as equal when it is met again, because any
         # difference ends the whole comparison.
         self._visited_pairs: dict[tuple[int, int], tuple[Any, Any]] = {}
 
     def are_equal(self, first: Any, second: Any) -> bool:
         if first is second:
-            if hasattr(first, "__dataclass_fields__"):  # Its __deepcopy__ may return the object itself.
-                self._visited_pairs[id(first), id(second)] = (first, second)
+            self._shared_objects.append(first)
             return True
         if type(first) is not type(second) or isinstance(first, type):
             return False
@@ -105,8 +106,10 @@ class _Comparison:
         return self._are_objects_equal(first, second, info)
 
     def _are_derived_values_equal(self, first: Any, second: Any) -> bool:
+        if self._ignores_derived_attributes:
+            return True
         comparison = _Comparison(is_in_derived_attribute=True)
-        comparison._visited_pairs = self._visited_pairs
+        comparison._visited_pairs, comparison._shared_objects = self._visited_pairs, self._shared_objects
         return comparison.are_equal(first, second)
 
     def _are_objects_equal(self, first: Any, second: Any, info: _TypeInfo) -> bool:
@@ -164,22 +167,28 @@ class _Comparison:
         return _are_arrays_equal(np.asarray(first), np.asarray(second))
 
 
-def are_equal(first: Any, second: Any, is_derived_attribute: bool = False) -> bool:
+def are_equal(first: Any, second: Any, ignores_derived_attributes: bool = False) -> bool:
     """Unlike ==, this accepts arrays at any depth, tells 1 from 1.0 and 0.0 from -0.0, and equates two NaNs.
 
     It ignores the padding of arrays, and compares the exponents of decimals. For a dataclass, or a subclass of a type
     that it compares by content, all attributes must be equal too, and a hand-written __eq__ must agree.
     """
-    return _Comparison(is_derived_attribute).are_equal(first, second)
+    return _Comparison(ignores_derived_attributes=ignores_derived_attributes).are_equal(first, second)
 
 
 def is_compared_by_identity(value: Any) -> bool:
     return type(value).__eq__ is object.__eq__
 
 
-def match_identity_objects(first: Any, second: Any) -> list[tuple[Any, Any]] | None:
-    """Returns None unless are_equal, and otherwise the corresponding objects that == would compare by identity."""
+class ObjectMatch(NamedTuple):
+    identity_pairs: list[tuple[Any, Any]]  # The corresponding, distinct objects that == would compare by identity.
+    shared_objects: list[Any]
+
+
+def match_objects(first: Any, second: Any) -> ObjectMatch | None:
+    """Returns None unless are_equal."""
     comparison = _Comparison()
     if not comparison.are_equal(first, second):
         return None
-    return [pair for pair in comparison._visited_pairs.values() if is_compared_by_identity(pair[0])]
+    return ObjectMatch([pair for pair in comparison._visited_pairs.values() if is_compared_by_identity(pair[0])],
+                       comparison._shared_objects)

@@ -1,5 +1,7 @@
 #include "signal_handlers.hpp"
 
+#include <frameobject.h>
+
 #include <algorithm>
 #include <csignal>
 
@@ -26,20 +28,24 @@ std::vector<py::object> find_installed_codes() {
 }
 
 // Python passes a handler the signal's number and the interrupted frame, which becomes the handler's caller. A handler
-// may delete or assign these parameters, so its code counts too, unless it still has other values in its *args: the
-// wrapper of a decorator has one code object for all functions.
+// may delete or assign these parameters, so its code counts too if one is deleted, an integer or a frame, unless it
+// still has other values in its *args: the wrapper of a decorator has one code object for all functions.
 bool is_handler_call(py::handle frame, const std::vector<py::object>& handler_codes) {
   const py::object code = frame.attr("f_code");
+  const int flags = code.attr("co_flags").cast<int>();
+  if ((flags & CO_OPTIMIZED) == 0) return false;  // It is no function, and its locals can be any mapping.
+  const py::object deleted = py::ellipsis();
   const py::tuple names = code.attr("co_varnames");
   const py::object get_local = frame.attr("f_locals").attr("get");
   const auto count = code.attr("co_argcount").cast<std::size_t>();
   std::vector<py::object> arguments;
   arguments.reserve(count);
-  for (std::size_t index = 0; index < count; ++index) arguments.push_back(get_local(names[index]));
-  py::object variadic_arguments = py::none();
-  if ((code.attr("co_flags").cast<int>() & CO_VARARGS) != 0) {
+  for (std::size_t index = 0; index < count; ++index) arguments.push_back(get_local(names[index], deleted));
+  py::object variadic_arguments = py::tuple();
+  if ((flags & CO_VARARGS) != 0) {
     variadic_arguments = get_local(names[count + code.attr("co_kwonlyargcount").cast<std::size_t>()]);
   }
+  if (PyTuple_Check(variadic_arguments.ptr()) == 0) arguments.push_back(deleted);
   const bool has_variadic_arguments = PyTuple_Check(variadic_arguments.ptr()) != 0 && py::len(variadic_arguments) > 0;
   if (has_variadic_arguments) {
     for (const py::handle value : variadic_arguments) arguments.push_back(py::reinterpret_borrow<py::object>(value));
@@ -48,8 +54,11 @@ bool is_handler_call(py::handle frame, const std::vector<py::object>& handler_co
   const auto are_handler_arguments = [&](const py::object& first, const py::object& second) {
     return PyLong_Check(first.ptr()) != 0 && second.is(caller) && !caller.is_none();
   };
+  const auto may_be_handler_argument = [&](const py::object& value) {
+    return value.is(deleted) || PyLong_Check(value.ptr()) != 0 || PyFrame_Check(value.ptr()) != 0;
+  };
   return std::ranges::adjacent_find(arguments, are_handler_arguments) != arguments.end() ||
-         (!has_variadic_arguments &&
+         (!has_variadic_arguments && std::ranges::any_of(arguments, may_be_handler_argument) &&
           std::ranges::any_of(handler_codes, [&](const py::object& other) { return other.is(code); }));
 }
 
@@ -61,6 +70,21 @@ bool SignalHandlers::is_in_traceback(py::object traceback) const {
   const std::vector<py::object> codes = get_codes();
   for (; traceback && !traceback.is_none(); traceback = traceback.attr("tb_next")) {
     if (is_handler_call(traceback.attr("tb_frame"), codes)) return true;
+  }
+  return false;
+}
+
+bool SignalHandlers::is_in_exception_chain(const py::object& exception) const {
+  std::vector<py::object> chain{exception};
+  for (std::size_t index = 0; index < chain.size(); ++index) {
+    if (is_in_traceback(py::reinterpret_steal<py::object>(PyException_GetTraceback(chain[index].ptr())))) return true;
+    for (const auto get_link : {&PyException_GetCause, &PyException_GetContext}) {
+      const auto link = py::reinterpret_steal<py::object>(get_link(chain[index].ptr()));
+      const auto is_link = [&](const py::object& other) { return other.is(link); };
+      if (link && PyExceptionInstance_Check(link.ptr()) != 0 && std::ranges::none_of(chain, is_link)) {
+        chain.push_back(link);
+      }
+    }
   }
   return false;
 }

@@ -17,6 +17,8 @@ class SignalHandlers {
 
   // True if `traceback`, which may be null, has the call of a handler.
   [[nodiscard]] bool is_in_traceback(py::object traceback) const;
+  // The same for the tracebacks of `exception` and, recursively, of its __cause__ and __context__.
+  [[nodiscard]] bool is_in_exception_chain(const py::object& exception) const;
   // True if a handler is no Python function, and so leaves no frame in a traceback.
   [[nodiscard]] bool has_native_handler() const;
 

@@ -329,6 +329,56 @@ def check_exception_of_signal_handler(world):
     assert run_mispredicted_loop(world, lambda: add_wrapper(divmod)(1, 0)).carry[0] == 1000 * world.size
 
 
+def check_exception_of_step_with_code_of_signal_handler(world):
+    def fail_job(number=None, frame=None):
+        raise RuntimeError("mispredicted")
+
+    for function in (fail_job, add_wrapper(fail_job)):
+        signal.signal(signal.SIGALRM, function)
+        assert run_mispredicted_loop(world, function).carry[0] == 1000 * world.size
+
+
+def check_exit_after_exception_of_signal_handler(world):
+    def exit_in_except_clause():
+        try:
+            signal.raise_signal(signal.SIGALRM)
+        except ZeroDivisionError:
+            sys.exit("watchdog")
+
+    def exit_with_cause():
+        try:
+            signal.raise_signal(signal.SIGALRM)
+        except ZeroDivisionError as error:
+            cause = error
+        raise SystemExit("watchdog") from cause
+
+    def exit_with_itself_as_cause():
+        error = SystemExit("mispredicted")
+        raise error from error
+
+    signal.signal(signal.SIGALRM, lambda *arguments: 1 // 0)
+    for function in (exit_in_except_clause, exit_with_cause):
+        with pytest.raises(SystemExit if world.rank == 1 else INTERRUPTED_LOOP_ERRORS):
+            run_mispredicted_loop(world, function)
+        world.recover()
+    assert run_mispredicted_loop(world, exit_with_itself_as_cause).carry[0] == 1000 * world.size
+    try:
+        signal.raise_signal(signal.SIGALRM)
+    except ZeroDivisionError:  # It becomes the __context__ of each exception in the loop.
+        assert run_mispredicted_loop(world, {}.popitem).carry[0] == 1000 * world.size
+
+
+def check_frame_whose_locals_are_no_dictionary(world):
+    record = np.array([(0, signal.raise_signal)], [("price", "i8"), ("send_signal", "O")])[0]
+    with pytest.raises(rankscan.OperatorFailedError, match="IndexError"):
+        rankscan.StepLoop(world, rankscan.SUM, 10).run(
+            [0], None, lambda *arguments: eval("price[3]", {}, record), lambda *arguments: None)
+    world.recover()
+    signal.signal(signal.SIGALRM, lambda *arguments: sys.exit("watchdog"))
+    with pytest.raises(SystemExit if world.rank == 1 else INTERRUPTED_LOOP_ERRORS):
+        run_mispredicted_loop(world, lambda: eval(f"send_signal({signal.SIGALRM:d})", {}, record))
+
+
 def check_signal_while_an_exception_is_formatted(world):
     class SignallingError(Exception):
         def __str__(self):
@@ -423,6 +473,52 @@ def check_constants_with_equal_fields(world):
             cases.append((overwrite_fee, lambda tier: rebates.get(tier, 0) + tier.fee))
         for select_tier, get_amount in cases:
             run_tier_loop(world, select_tier, get_amount, has_uniform_parameters=is_uniform)
+
+
+def check_constants_in_shared_objects(world):
+    class SharedTier(FeeTier):
+        def __deepcopy__(self, memo):
+            return self
+
+    @dataclasses.dataclass
+    class SharedTerms:
+        tiers: list
+
+        def __deepcopy__(self, memo):
+            return self
+
+    tiers = [SharedTier(1) for _ in range(3)]
+    rebates = dict(zip(tiers, (10, 200, 3000)))
+    cases = [(lambda level: ((tiers[level], 1),), lambda items: rebates[items[0][0]]),
+             (lambda level: (SharedTier(level), 1), lambda items: items[0].fee),
+             (lambda level: SharedTerms([tiers[level]]), lambda terms: rebates[terms.tiers[0]])]
+    for (select_tier, get_amount), cache_size in itertools.product(cases, (0, None)):
+        statistics = run_tier_loop(world, functools.lru_cache(cache_size)(select_tier), get_amount)
+        assert statistics["parameter_change_count"] == 9
+
+
+def check_expiring_identity_parameters(world):
+    def select_tier(level):
+        nonlocal call_count
+        call_count += 1
+        return [make_tier(level, offset, (call_count + offset) // (17 + world.rank)) for offset in (0, 4, 8)]
+
+    call_count = 0
+    make_tier = functools.cache(lambda level, offset, generation: FeeTier(level))
+    assert run_tier_loop(world, select_tier, lambda tiers: tiers[0].fee)["parameter_change_count"] == 9
+
+
+def check_constants_with_cached_closure(world):
+    class LazyTier(FeeTier):
+        @functools.cached_property
+        def compute_fee(self):
+            return lambda quantity: self.fee * quantity
+
+    for fees, is_uniform in itertools.product(((1, 2, 3), (1, 1, 1)), (True, False)):
+        tiers = [LazyTier(fee) for fee in fees]
+        rebates = dict(zip(tiers, (10, 200, 3000)))
+        run_tier_loop(world, tiers.__getitem__, lambda tier: tier.compute_fee(3) + rebates.get(tier, 0),
+                      has_uniform_parameters=is_uniform)
 
 
 def check_new_and_cached_identity_parameters(world):

@@ -57,13 +57,17 @@ def test_three_ranks(name, launch_options):
 
 @pytest.mark.parametrize("launch_options", ["", "--cores 1"])
 @pytest.mark.parametrize("name", ["constants_with_equal_fields", "new_and_cached_identity_parameters",
-                                  "overwritten_object_behind_own_equality"])
+                                  "overwritten_object_behind_own_equality", "constants_in_shared_objects",
+                                  "expiring_identity_parameters", "constants_with_cached_closure"])
 def test_parameters_that_are_compared_by_identity(name, launch_options):
     run_rank_program(name, launch_options)
 
 
 @pytest.mark.parametrize("name", ["exit_in_fold_with_signal_handler", "exception_of_signal_handler",
-                                  "signal_while_an_exception_is_formatted", "signal_while_a_result_is_converted"])
+                                  "signal_while_an_exception_is_formatted", "signal_while_a_result_is_converted",
+                                  "exception_of_step_with_code_of_signal_handler",
+                                  "exit_after_exception_of_signal_handler",
+                                  "frame_whose_locals_are_no_dictionary"])
 def test_signal_handlers(name):
     run_rank_program(name)
 
