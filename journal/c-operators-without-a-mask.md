@@ -11,5 +11,7 @@ That rank got the previous day's carry, and the others' next loop delivered 700 
 That would leave the check off for a user's operator without padding, for which nobody sets a mask.
 
 **Cost.** A C program whose elements have uninitialised padding and no mask can now be refused after a restart in `on_finish`, or in a retry of a subgroup's loop. It needs a mask.
+An independent model tester of the bindings ran such a program, and got only "this restarted rank has omitted step loop 1". That error now names the padding and the mask,
+as do those of a restarted rank that cannot tell its loop, of a resume with another initial carry, and of the check of `is_in_place`.
 
 **Tests.** `c_api.omitted_loop_builtin` and `c_api.omitted_loop_user`.

@@ -8,14 +8,13 @@
 
 #include "loop/broadcast_fields.hpp"
 #include "loop/storage/checksum.hpp"
+#include "loop/storage/manifest.hpp"
 
 namespace rankscan::loop {
 namespace {
 
 // These names and the formats of their values are stored in manifests.
 constexpr const char* kOperatorName = "operator's name";
-constexpr const char* kInitialChecksumName = "initial carry's checksum";
-
 // Like check_same_settings, it ignores the order of different names.
 std::uint64_t hash_settings(std::vector<Setting> settings) {
   std::ranges::stable_sort(settings, {}, &Setting::name);
@@ -72,7 +71,7 @@ LoopConfiguration describe_configuration(const OperatorView& operation, std::siz
 
 OutputOptions extend_identity(OutputOptions output, const OperatorView& operation, std::uint64_t initial_checksum) {
   output.added_identity.emplace_back(kOperatorName, operation.name);
-  output.added_identity.emplace_back(kInitialChecksumName, fmt::format("{:016x}", initial_checksum));
+  output.added_identity.emplace_back(storage::kInitialChecksumName, fmt::format("{:016x}", initial_checksum));
   return output;
 }
 

@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "base/loop_state.hpp"
+#include "base/padding_hint.hpp"
 #include "loop/broadcast_fields.hpp"
 #include "loop/recovery_policy.hpp"
 #include "loop/storage/output_store.hpp"
@@ -151,8 +152,8 @@ const LoopRecord* enter_loop(Communicator& communicator, const LoopConfiguration
       if (position.has_key == 0 && key.is_finishing && call.contradicts_key(key)) {
         throw std::runtime_error(
             fmt::format("this restarted rank has omitted step loop {}, which has not returned on the other ranks; "
-                        "record a loop as finished only after it has returned",
-                        position.loop_index + 1));
+                        "record a loop as finished only after it has returned{}",
+                        position.loop_index + 1, kPaddingHint));
       }
     }
     return nullptr;

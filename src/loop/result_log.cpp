@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/assert.hpp"
+#include "base/padding_hint.hpp"
 #include "loop/storage/checksum.hpp"
 
 namespace rankscan::loop {
@@ -95,8 +96,10 @@ const LoopRecord* ResultLog::replay_loop(const KeyMatcher& matches, std::uint64_
     const std::optional<std::uint64_t> index = select_loop(std::move(candidates), matches);
     if (!index) {
       throw std::runtime_error(
-          "this restarted rank cannot tell which of the program's step loops it has called; give each loop its own "
-          "output.identity");
+          std::string(
+              "this restarted rank cannot tell which of the program's step loops it has called; give each loop its own "
+              "output.identity") +
+          kPaddingHint);
     }
     next_index_ = *index;
   }

@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "base/assert.hpp"
+#include "base/padding_hint.hpp"
 
 namespace rankscan::loop {
 namespace {
@@ -54,6 +55,7 @@ StepFailure make_promise_failure(std::uint64_t step, int first_rank, int last_ra
         fmt::format(". This check covers ranks {} to {}; with in_place_check_interval = 1, the loop checks each rank",
                     first_rank, last_rank);
   }
+  message += kPaddingHint;
   return make_step_failure(step, StepPhase::kPromise, last_rank, {StatusCode::kInvalidArgument, std::move(message)});
 }
 

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 #include <stdexcept>
 
+#include "base/padding_hint.hpp"
 #include "loop/storage/checksum.hpp"
 
 namespace rankscan::storage {
@@ -140,8 +141,9 @@ void check_same_identity(const RunIdentity& found, const RunIdentity& expected, 
       const std::string found_value = find_value(found, parameter.first);
       const std::string expected_value = find_value(expected, parameter.first);
       if (found_value != expected_value) {
-        throw std::runtime_error(fmt::format("{} belongs to another run: its {} is {}, not {}", origin, parameter.first,
-                                             found_value, expected_value));
+        throw std::runtime_error(fmt::format("{} belongs to another run: its {} is {}, not {}{}", origin,
+                                             parameter.first, found_value, expected_value,
+                                             parameter.first == kInitialChecksumName ? kPaddingHint : ""));
       }
     }
   }

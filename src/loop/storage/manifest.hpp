@@ -12,6 +12,8 @@
 
 namespace rankscan::storage {
 
+inline constexpr const char* kInitialChecksumName = "initial carry's checksum";
+
 inline constexpr std::uint32_t kFormatVersion = 2;  // Of blocks and checkpoints.
 inline constexpr std::string_view kManifestName = "manifest.json";
 

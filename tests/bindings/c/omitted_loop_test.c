@@ -55,6 +55,7 @@ int main(int argument_count, char** arguments) {
                                    .on_finish = finish_loop};
   CHECK(rankscan_run_step_loop(world, &loop, &carry, 1, NULL) == RANKSCAN_INVALID_ARGUMENT);
   CHECK(strstr(rankscan_get_error_message(), "has omitted step loop 1") != NULL);
+  CHECK(strstr(rankscan_get_error_message(), "elements with padding need an operator with a value mask") != NULL);
   rankscan_destroy_operator(user_operator);
   rankscan_close(world);
   return EXIT_SUCCESS;
