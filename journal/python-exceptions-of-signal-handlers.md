@@ -30,3 +30,6 @@ A function that is installed as a handler, and that a mispredicted step also cal
 
 **Rejected.** Following the chain of every exception would end a loop that runs inside the `except` clause for a handler's exception, at its first mispredicted exception. So a step that replaces a handler's exception
 with another `Exception` owns the new one. Reverting the search would discard a watchdog's exception again.
+
+The same tester noted that the test accepted any message on the other ranks. They got only "the rank was interrupted", which now continues with the exception's type and text.
+`check_exit_of_native_signal_handler` covers a handler that leaves no frame.

@@ -64,8 +64,14 @@ ArrayProgram::ArrayProgram(const py::array& initial, py::object parameter_functi
       is_in_place_(is_in_place) {}
 
 // The loop discards the exceptions of speculated steps, but an interrupt must end it.
-void ArrayProgram::check_not_interrupted() {
-  if (pending_interrupt) throw std::runtime_error("the rank was interrupted");
+void ArrayProgram::check_not_interrupted() const {
+  if (!pending_interrupt) return;
+  const GilLock lock;
+  try {
+    std::rethrow_exception(pending_interrupt);
+  } catch (const py::error_already_set& error) {
+    throw std::runtime_error("the rank was interrupted by " + describe_python_error(error, signal_handlers_));
+  }
 }
 
 bool ArrayProgram::clear_padding(std::span<std::byte> vector) noexcept {

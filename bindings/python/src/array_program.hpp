@@ -94,7 +94,7 @@ class ArrayProgram final : public StepProgram {
   [[nodiscard]] bool is_identity_copy(py::handle object) const;
   // Returns the value for fold and apply, also of an IdentityCopy.
   py::object restore_parameters(const void* parameters) const;
-  static void check_not_interrupted();
+  void check_not_interrupted() const;
 
   py::object call_apply(std::uint64_t step, const void* parameters, py::handle state, const StepOutput& output);
   // Like copy_vector, but it reuses the previous result unless a function has kept that or changed its type.
