@@ -32,4 +32,6 @@ A function that is installed as a handler, and that a mispredicted step also cal
 with another `Exception` owns the new one. Reverting the search would discard a watchdog's exception again.
 
 The same tester noted that the test accepted any message on the other ranks. They got only "the rank was interrupted", which now continues with the exception's type and text.
+Requiring that error in every loop failed 1 of about 200 runs of these tests on a loaded machine: as after Ctrl-C, a rank that becomes idle with a pending interrupt aborts its call, and the others raise `CallInterruptedError`.
+Preventing that would make Ctrl-C wait for a blocked rank, so the test accepts that one error, and requires the text in at least one of 12 loops.
 `check_exit_of_native_signal_handler` covers a handler that leaves no frame.

@@ -18,7 +18,6 @@ import rankscan
 
 COMPOSE = rankscan.Operator("compose", lambda lower, upper: upper @ lower, np.eye(2, dtype=np.int64), exact=True,
                             element_wise=True)
-INTERRUPTED_LOOP_ERRORS = (rankscan.OperatorFailedError, rankscan.CallInterruptedError)
 
 
 def make_input(rank, count=3):
@@ -293,9 +292,21 @@ def check_exit_in_fold_with_signal_handler(world):
     check_exit_in_fold(world)
 
 
-def run_mispredicted_loop(world, on_misprediction):
+@contextlib.contextmanager
+def expect_interrupt(world, error_type, text, ranks=(1,)):
+    """A rank that becomes idle after its signal aborts its call. The others then get no text, and maybe no signal."""
+    with pytest.raises(BaseException) as raised:
+        yield raised
+    if raised.type is rankscan.CallInterruptedError and set(ranks) != {world.rank}:
+        raised.match("was interrupted")
+    else:
+        assert raised.type is (error_type if world.rank in ranks else rankscan.OperatorFailedError), raised.value
+        raised.match(text)
+
+
+def run_mispredicted_loop(world, on_misprediction, ranks=(1,)):
     def fold_step(step, phase, values):
-        if step >= 500 and phase == 0 and world.rank == 1:
+        if step >= 500 and phase == 0 and world.rank in ranks:
             return on_misprediction()
         values[0] = 1
 
@@ -319,14 +330,25 @@ def check_exception_of_signal_handler(world):
 
     handlers = [raise_error, remove_and_raise, Watchdog(), Watchdog().__call__, add_wrapper(remove_and_raise),
                 functools.partial(Watchdog.__call__, None)]
-    for error_type, handler in itertools.product((TimeoutError, SystemExit), handlers):
-        signal.signal(signal.SIGALRM, handler)
-        with pytest.raises(error_type if world.rank == 1 else INTERRUPTED_LOOP_ERRORS):
-            run_mispredicted_loop(world, lambda: signal.raise_signal(signal.SIGALRM))
-        world.recover()
+    for ranks in ((1,), range(world.size)):
+        messages = []
+        for error_type, handler in itertools.product((TimeoutError, SystemExit), handlers):
+            signal.signal(signal.SIGALRM, handler)
+            with expect_interrupt(world, error_type, "watchdog", ranks) as raised:
+                run_mispredicted_loop(world, lambda: signal.raise_signal(signal.SIGALRM), ranks)
+            messages.append(str(raised.value))
+            world.recover()
+        assert any("watchdog" in message for message in messages)
     # The wrapper has the handler's code object.
     signal.signal(signal.SIGALRM, add_wrapper(raise_error))
     assert run_mispredicted_loop(world, lambda: add_wrapper(divmod)(1, 0)).carry[0] == 1000 * world.size
+
+
+def check_exit_of_native_signal_handler(world):
+    # It calls sys.exit(number) without a Python frame.
+    signal.signal(signal.SIGALRM, functools.partial(min, key=sys.exit))
+    with expect_interrupt(world, SystemExit, f"{signal.SIGALRM:d}$"):
+        run_mispredicted_loop(world, lambda: signal.raise_signal(signal.SIGALRM))
 
 
 def check_exception_of_step_with_code_of_signal_handler(world):
@@ -358,7 +380,7 @@ def check_exit_after_exception_of_signal_handler(world):
 
     signal.signal(signal.SIGALRM, lambda *arguments: 1 // 0)
     for function in (exit_in_except_clause, exit_with_cause):
-        with pytest.raises(SystemExit if world.rank == 1 else INTERRUPTED_LOOP_ERRORS):
+        with expect_interrupt(world, SystemExit, "watchdog"):
             run_mispredicted_loop(world, function)
         world.recover()
     assert run_mispredicted_loop(world, exit_with_itself_as_cause).carry[0] == 1000 * world.size
@@ -375,7 +397,7 @@ def check_frame_whose_locals_are_no_dictionary(world):
             [0], None, lambda *arguments: eval("price[3]", {}, record), lambda *arguments: None)
     world.recover()
     signal.signal(signal.SIGALRM, lambda *arguments: sys.exit("watchdog"))
-    with pytest.raises(SystemExit if world.rank == 1 else INTERRUPTED_LOOP_ERRORS):
+    with expect_interrupt(world, SystemExit, "watchdog"):
         run_mispredicted_loop(world, lambda: eval(f"send_signal({signal.SIGALRM:d})", {}, record))
 
 
@@ -388,7 +410,7 @@ def check_signal_while_an_exception_is_formatted(world):
         raise SignallingError
 
     signal.signal(signal.SIGALRM, lambda *arguments: 1 // 0)
-    with pytest.raises(ZeroDivisionError if world.rank == 1 else INTERRUPTED_LOOP_ERRORS):
+    with expect_interrupt(world, ZeroDivisionError, "by zero"):
         run_mispredicted_loop(world, raise_error)
 
 
@@ -398,7 +420,7 @@ def check_signal_while_a_result_is_converted(world):
             signal.raise_signal(signal.SIGALRM)
 
     signal.signal(signal.SIGALRM, lambda *arguments: 1 // 0)
-    with pytest.raises(ZeroDivisionError if world.rank == 1 else INTERRUPTED_LOOP_ERRORS):
+    with expect_interrupt(world, ZeroDivisionError, "by zero"):
         run_mispredicted_loop(world, SignallingVector)
 
 

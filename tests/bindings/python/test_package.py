@@ -66,7 +66,7 @@ def test_parameters_that_are_compared_by_identity(name, launch_options):
 @pytest.mark.parametrize("name", ["exit_in_fold_with_signal_handler", "exception_of_signal_handler",
                                   "signal_while_an_exception_is_formatted", "signal_while_a_result_is_converted",
                                   "exception_of_step_with_code_of_signal_handler",
-                                  "exit_after_exception_of_signal_handler",
+                                  "exit_after_exception_of_signal_handler", "exit_of_native_signal_handler",
                                   "frame_whose_locals_are_no_dictionary"])
 def test_signal_handlers(name):
     run_rank_program(name)
