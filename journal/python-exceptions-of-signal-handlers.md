@@ -35,3 +35,6 @@ The same tester noted that the test accepted any message on the other ranks. The
 Requiring that error in every loop failed 1 of about 200 runs of these tests on a loaded machine: as after Ctrl-C, a rank that becomes idle with a pending interrupt aborts its call, and the others raise `CallInterruptedError`.
 Preventing that would make Ctrl-C wait for a blocked rank, so the test accepts that one error, and requires the text in at least one of 12 loops.
 `check_exit_of_native_signal_handler` covers a handler that leaves no frame.
+
+**Open.** An `Exception` of such a handler still counts as the interrupted function's, so a mispredicted step discards it. No fix was built: without a frame, only ending the loop on every exception would catch it.
+`test_known_issue_exception_of_native_signal_handler` shows it.

@@ -351,6 +351,13 @@ def check_exit_of_native_signal_handler(world):
         run_mispredicted_loop(world, lambda: signal.raise_signal(signal.SIGALRM))
 
 
+def check_exception_of_native_signal_handler(world):
+    signal.signal(signal.SIGALRM, divmod)  # It raises TypeError without a Python frame.
+    with contextlib.suppress(TypeError, rankscan.OperatorFailedError, rankscan.CallInterruptedError):
+        run_mispredicted_loop(world, lambda: signal.raise_signal(signal.SIGALRM))
+        print("discarded", flush=True)
+
+
 def check_exception_of_step_with_code_of_signal_handler(world):
     def fail_job(number=None, frame=None):
         raise RuntimeError("mispredicted")

@@ -72,6 +72,13 @@ def test_signal_handlers(name):
     run_rank_program(name)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="See journal/python-exceptions-of-signal-handlers.md")
+def test_known_issue_exception_of_native_signal_handler():
+    if "discarded" in run_rank_program("exception_of_native_signal_handler"):
+        pytest.fail("the loop has discarded the exception of a signal handler that is not written in Python")
+
+
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="See journal/python-dictionary-order.md")
 def test_known_issue_dictionary_order_differs_between_ranks():
     if "mismatch" in run_rank_program("dictionary_order"):
