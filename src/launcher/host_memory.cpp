@@ -23,7 +23,8 @@ struct HostMemory::Header {
   std::atomic<bool> are_ranks_signalled;
 };
 
-struct HostMemory::ProgramRecord {
+// With a lesser alignment, Clang would call libatomic.
+struct alignas(std::uint64_t) HostMemory::ProgramRecord {
   pid_t process;
   std::uint32_t start_time;  // The low bits, so that one instruction writes the record.
 };
