@@ -9,10 +9,12 @@
 
 #include "base/copy_placement.hpp"
 #include "launcher/job_output.hpp"
+#include "rankscan/status.hpp"
 #include "replay/input/shards/shard_format.hpp"
 #include "replay/replay_job.hpp"
 #include "transport/address.hpp"
 #include "transport/secure_stream.hpp"
+#include "transport/udp_socket.hpp"
 
 namespace rankscan::test {
 namespace {
@@ -294,6 +296,14 @@ TEST_F(RemoteShards, AServerWithAnotherKeyAtALostHostsPortSuppliesNoEvents) {
   convert_input(3, 3, "--copies 1");
   start_hosts();
   kill_hosts({0});
+  // The agent outlives its launcher for a moment, and another job exits if its rendezvous port is taken.
+  ASSERT_TRUE(wait_until([] {
+    try {
+      return transport::bind_udp_socket(transport::resolve_host_and_port(make_rendezvous())).get() >= 0;
+    } catch (const Error&) {
+      return false;
+    }
+  }));
   {
     const TemporaryDirectory other_directory;
     // It waits for its second host, and serves the same shards meanwhile.
