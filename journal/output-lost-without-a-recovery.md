@@ -40,5 +40,25 @@ its last response. An overloaded test run showed that with status 0, so the decl
 - An agent starts one more short thread. If its ranks have not closed the communicator, its result waits up to 3 s for a blocked disk.
 - `Poll`, `HostCondition` and `CompletionNotice` have one more field. No stored format changes.
 
+**A second review.** An independent model tester of a job's end found five problems in that fix. Three are fixed:
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| A drain, a stop or a signal ended the last rank while its declaration waited, and the job exited with 143 or 137 (21 of 21 runs; 0 before the first fix) | The agent reported its result, and the job ended before the poll | The result waits for the declaration, for up to 3 s. Without that limit, a lost host would delay a stop or a failure by `--recover-timeout` | `ADeclarationOutlivesTheLastRank` |
+| A host returned with only `lost+found` at the output path, and the job exited with 0 (4 of 4) | Any entry counted as the output | The agent looks for `manifest.json`. A mount point may stand for moved output, so there it only ignores `lost+found` | `ARebootWithOtherEntriesInTheOutputDirectoryFailsTheJob` |
+| A script moved the output off an otherwise empty file system, its launcher restarted, and the job failed (3 of 3; a regression) | The next launcher took the empty mount point for a loss | If the mount point is empty after the move, the entry gets an empty `Mount`, which no agent checks. The stored format is the same | `MovedOutput.*` |
+
+Each test fails without its fix. The tester's scripts then gave the expected statuses in 9 of 9, 4 of 4 and 3 of 3 runs. Skipping every moved directory would be simpler, but would miss
+the loss of output that was moved within its file system. The other two are open, and no fix was built:
+- **A host dies inside a loop's final barrier**, for example while rank 0 is in `on_finish`. The barrier proves only that each host had entered it, so it succeeds, and a declaration in the next 250 ms
+  skips the poll. The other hosts exit with 0, without that host's part (4 of 4, and also before the first fix; `KnownIssueOutputWithoutRecovery.ACrashInTheFinalBarrierFailsTheJob`). A replay has
+  the same window, of about one barrier. A poll after a barrier that a view change has decided would close it. But a replay whose output is whole on the absent host's disk would then wait for
+  `--recover-timeout` and fail, where it now succeeds.
+- **A script unmounts the disk after a program that calls `exit(0)`**, as in `program && mv output archive && umount`. The job fails although nothing is lost (4 of 4; a regression;
+  `KnownIssueUnclosedCommunicator.AScriptMayArchiveTheOutputAndUnmountItsDisk`). The agent checks when the script exits, and cannot tell this from a lost disk. A check when the program
+  disconnects would race with the script, so the status would vary between runs.
+
+A killed agent still loses a waiting declaration, and the job then fails. If the output directory is itself a mount point, any entry other than `lost+found` still counts as its output. Neither has a test.
+
 **Open.** An agent cannot check the paths of a rank in a mount namespace of its own. If such a rank does not close the communicator, or its host reboots and no recovery follows, a replaced disk stays unnoticed
 (`KnownIssueUnclosedCommunicator.*`). The same holds for a reboot if the job ends before a new rank has connected. Entering the rank's namespace needs privileges, and keeping it open would keep its file systems mounted.

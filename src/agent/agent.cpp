@@ -22,6 +22,8 @@ namespace {
 constexpr Nanoseconds kExitStatusDelayNs = 20'000'000;
 // On some large networks, the time to open idle paths grows with the number of hosts that do so at once.
 constexpr Nanoseconds kStartTimeoutPerHostNs = 18'000'000;
+// Enough for an election and a poll. A declaration that waits for a lost host must not delay a stop or a failure.
+constexpr Nanoseconds kMaxResultDelayNs = 3'000'000'000;
 
 protocol::JobSettings resolve_settings(const AgentOptions& options, const job::Hello& hello) {
   const job::LaunchOptions& job = options.job;
@@ -344,6 +346,12 @@ void Agent::record_termination(const protocol::TerminationReason& termination) {
 }
 
 void Agent::finish(const protocol::JobOutcome& local_result) {
+  // The job could end with this result before the poll that confirms the declaration.
+  if (deferred_declaration_) {
+    Nanoseconds& result_deadline = deferred_declaration_->result_deadline;
+    result_deadline = std::min(result_deadline, get_monotonic_time() + kMaxResultDelayNs);
+    if (get_monotonic_time() < result_deadline) return;
+  }
   // A stop fails too, because the job that resumes may omit the loop.
   const protocol::Membership* const membership = get_membership();
   const std::vector<int> ranks = membership != nullptr ? membership->list_ranks(get_host_id()) : std::vector<int>();

@@ -98,7 +98,8 @@ class Agent final : private protocol::AgentPlatform {
   struct DeferredDeclaration {
     Nanoseconds poll_start_time = 0;
     std::uint32_t epoch_count = 0;
-    bool follows_loop = false;  // See job::CompletionNotice.
+    bool follows_loop = false;             // See job::CompletionNotice.
+    Nanoseconds result_deadline = kNever;  // Until then finish() reports no result. Set by its first call.
   };
 
   // Returns nullopt for a process that has exited: its Hello can be read after on_rank_exit.

@@ -7,15 +7,33 @@ namespace rankscan::agent {
 namespace {
 
 constexpr Nanoseconds kResultPollIntervalNs = 2'000'000;
+constexpr const char* kManifestName = "manifest.json";  // Of every output format. The agent does not link loop/.
 
-// If the new file system has the path, only a rank can compare the files.
+// A new ext4 file system has lost+found.
+bool is_missing_or_empty(const std::filesystem::path& path) {
+  std::error_code error;
+  std::filesystem::directory_iterator entry(path, error);
+  if (error) return error.value() == ENOENT;
+  if (entry != end(entry) && entry->path().filename() == "lost+found") entry.increment(error);
+  return !error && entry == end(entry);
+}
+
+// The entry of a directory that the program has moved names its mount point, which has no manifest.
+bool are_files_missing(const HeldDirectory& held) {
+  if (held.path == held.mount.path) return is_missing_or_empty(held.path);
+  std::error_code error;
+  return !exists(std::filesystem::path(held.path) / kManifestName, error) && !error;
+}
+
+// If the new file system has a manifest at the path, only a rank can compare the files.
 DiskCheckResult check_directories(const std::vector<HeldDirectory>& directories) {
   DiskCheckResult result;
-  for (const HeldDirectory& held : directories) {
-    std::error_code error;
-    if (!std::filesystem::is_empty(held.path, error) && error.value() != ENOENT) continue;
+  for (HeldDirectory held : directories) {
+    if (held.mount.path.empty() || !are_files_missing(held)) continue;
     if (read_file_system_id(held.mount.path) != held.mount.file_system_id) return {DiskLoss{held.path}};
-    result.moved_directories.push_back(held);
+    held.path = held.mount.path;
+    if (is_missing_or_empty(held.path)) held.mount = {};
+    result.moved_directories.push_back(std::move(held));
   }
   return result;
 }

@@ -15,7 +15,8 @@ namespace rankscan::agent {
 
 struct DiskCheckResult {
   std::optional<DiskLoss> loss;
-  // Missing or empty on an unchanged file system, so the program has moved or deleted their files.
+  // New entries for directories whose files are missing on an unchanged file system, so the program has moved or
+  // deleted them. The path is the mount point. If that is empty, the file system has no output, and `mount` is cleared.
   std::vector<HeldDirectory> moved_directories;
 };
 

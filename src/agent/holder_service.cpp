@@ -203,12 +203,7 @@ void HolderService::continue_exit_check(Nanoseconds now) {
   });
   if (result.loss && !have_all_ranks_closed()) record_disk_loss(*result.loss);
   // This host's next launcher must not take the missing path for a loss.
-  std::vector<HolderEntry> entries;
-  for (HeldDirectory held : result.moved_directories) {
-    held.path = held.mount.path;
-    entries.emplace_back(std::move(held));
-  }
-  file_.append_entries(entries);
+  file_.append_entries(std::vector<HolderEntry>(result.moved_directories.begin(), result.moved_directories.end()));
 }
 
 std::optional<std::string> HolderService::describe_output_of_hosts(const std::set<int>& host_ids) {

@@ -80,5 +80,11 @@ TEST_F(KnownIssueUnclosedCommunicator, AReplacedDiskFailsTheJobIfItsRankHasMount
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(exit_status, "1 "), "Which is: \"0 \"");
 }
 
+TEST_F(KnownIssueUnclosedCommunicator, AScriptMayArchiveTheOutputAndUnmountItsDisk) {
+  const std::string result = run_job([](Communicator& /*job*/) {},
+                                     R"(sh -c '"$@" && mv "$0/disk/output" "$0/archive" && umount "$0/disk"' "$0")");
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(result, testing::StartsWith("0 ")), "was unmounted or replaced");
+}
+
 }  // namespace
 }  // namespace rankscan::test

@@ -147,7 +147,38 @@ TEST_F(OutputWithoutRecovery, ADeclarationDoesNotWaitForACompleteHostThatHasLeft
   expect_exit_status({0, 1}, 0);
 }
 
+// The complete hosts keep a coordinator running, so the declaration waits for more than 0.6 s.
+TEST_F(OutputWithoutRecovery, ADeclarationOutlivesTheLastRank) {
+  ASSERT_NO_FATAL_FAILURE(finish_ranks_of_other_hosts({"early", "declare", "alarm"}));
+  open_gate();
+  expect_exit_status({0, 1, 2}, 0);
+}
+
+TEST_F(OutputWithoutRecovery, ARebootWithOtherEntriesInTheOutputDirectoryFailsTheJob) {
+  ASSERT_NO_FATAL_FAILURE(finish_ranks_of_other_hosts({"early"}));
+  crash_machine(2);
+  ASSERT_GT(remove_all(get_output_directory() / "2"), 0U);
+  for (const char* const name : {"lost+found", "other"}) create_directories(get_output_directory() / "2" / name);
+  start_machine(2);
+  ASSERT_NO_FATAL_FAILURE(wait_for_repeated_ranks());
+  open_gate();
+  expect_lost_output({0, 1});
+}
+
 using KnownIssueOutputWithoutRecovery = OutputWithoutRecovery;
+
+// The barrier succeeds because host 2 had entered it, and the declaration then waits for no poll.
+TEST_F(KnownIssueOutputWithoutRecovery, ACrashInTheFinalBarrierFailsTheJob) {
+  for (const char* const name : {"declare", "finish"}) create_directory(get_output_directory().parent_path() / name);
+  define_program(3, "--timeout 5s --recover-timeout 20s", "local_work_rank");
+  for (const int machine : {0, 1, 2}) start_machine(machine);
+  for (const int machine : {0, 1, 2}) ASSERT_TRUE(wait_for_log(machine, "on_finish has begun", 2));
+  std::this_thread::sleep_for(std::chrono::seconds(1));  // Nothing shows when a host has entered the barrier.
+  crash_machine(2);
+  open_gate();
+  const int exit_status = wait_for_exit(0).exit_status;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(exit_status, 1), "Which is: 0\n");
+}
 
 // The record of a subgroup's loop does not name its hosts.
 TEST_F(KnownIssueOutputWithoutRecovery, ASubgroupsOutputSurvivesTheCrashOfAnotherHost) {

@@ -1,7 +1,9 @@
 // Runs a step loop with output in a directory of its host, and then makes no call. It ends once the file GATE exists.
 // These files beside GATE modify it:
+//   alarm    SIGALRM ends it 0.3 s after it has found GATE.
 //   declare  It then declares the job complete.
 //   early    Only rank 0 waits for GATE.
+//   finish   Rank 0 waits for GATE in on_finish too.
 //   middle   The ranks of host 1 do not wait for GATE.
 //   move     It renames its output directory after the loop.
 //   shared   All hosts use one output directory.
@@ -19,10 +21,21 @@
 namespace {
 
 constexpr useconds_t kPollIntervalUs = 5000;
+constexpr useconds_t kAlarmDelayUs = 300'000;
 
-void run_loop(rankscan::Communicator& world, const std::filesystem::path& output) {
-  rankscan::StepLoop loop(world, rankscan::make_sum_operator<int>(),
-                          {.step_count = 10, .output = {.directory = output}});
+void wait_for_gate(const std::filesystem::path& gate) {
+  while (!exists(gate)) ::usleep(kPollIntervalUs);
+}
+
+void run_loop(rankscan::Communicator& world, const std::filesystem::path& output, const std::filesystem::path& gate) {
+  rankscan::StepLoopOptions options{.step_count = 10, .output = {.directory = output}};
+  if (exists(gate.parent_path() / "finish")) {
+    options.on_finish = [&](auto& /*communicator*/, auto /*carry*/) {
+      fmt::print("on_finish has begun\n");
+      if (world.rank() == 0) wait_for_gate(gate);
+    };
+  }
+  rankscan::StepLoop loop(world, rankscan::make_sum_operator<int>(), options);
   loop.run(
       std::vector{0}, [](std::uint64_t /*step*/, std::span<const int> /*carry*/) { return 0; },
       [](std::uint64_t /*step*/, int /*parameters*/, std::span<int> input) { input[0] = 1; },
@@ -45,17 +58,18 @@ int main(int /*argc*/, char** argv) {
     if (exists(directory / "split")) {
       const bool is_member = world.get_host_index() < 2;
       rankscan::Communicator group = world.split(is_member ? 0 : 1).value();
-      if (is_member) run_loop(group, output);
+      if (is_member) run_loop(group, output, gate);
       world.barrier().throw_if_failed();
     } else {
-      run_loop(world, output);
+      run_loop(world, output, gate);
     }
     if (world.rank() % 2 == 0 && exists(directory / "move")) rename(output, output.string() + ".moved");
     create_directory(directory / "finished");
     fmt::print("the loop has returned\n");
     if (world.rank() != 0 && exists(directory / "early")) return EXIT_SUCCESS;
     if (world.get_host_index() == 1 && exists(directory / "middle")) return EXIT_SUCCESS;
-    while (!exists(gate)) ::usleep(kPollIntervalUs);
+    wait_for_gate(gate);
+    if (exists(directory / "alarm")) ::ualarm(kAlarmDelayUs, 0);
     if (exists(directory / "declare")) world.declare_job_complete();
   } catch (const std::exception& error) {
     fmt::print("the program failed: {}\n", error.what());
