@@ -68,7 +68,7 @@ struct CloseNotice {
 // The work of the whole job is complete. The agent sends an AttachReply once the loss of its host cannot undo that.
 struct CompletionNotice {
   std::uint64_t request_id = 0;
-  bool follows_loop = false;  // The final barrier of a step loop has just shown that all hosts are in the job.
+  bool follows_loop = false;  // All hosts have just entered the final barrier of a step loop.
 
   static auto get_fields(auto& self) { return std::tie(self.request_id, self.follows_loop); }
 };
