@@ -11,3 +11,19 @@
 Cost: such exports must be given without their overlap.
 
 Test: `ConvertedCancellationTest.TheSkippedCopyOfADistantTradeMakesNoCancellationADuplicate`.
+
+## That fix was incomplete
+
+The tester then found three cases in which another row hid the copy.
+
+| Case | Symptom |
+|---|---|
+| A recent sale had the identifier of the distant purchase | The sale was removed, with status 0 |
+| Two equal executions of one `Trade ID` were both cancelled | The second cancellation was skipped, with status 0 |
+| The cancellation had its own `Exec ID` | The message advised removing "both rows", which left the original in the earlier file |
+
+A skipped copy now records the distance to its trade, until that is cancelled. `check_no_distant_target` refuses a cancellation that would remove the trade if it were recent.
+
+Cost: with the fix for [ordinary overlaps](cancellations-across-conversions.md#two-regressions-of-those-fixes), 8 bytes for each recent row, or 1 MiB. Cancelling a trade with a skipped copy takes one more pass over the later rows, which was not timed.
+
+Test: `ConvertedCancellationTest.TheCancellationOfADistantTradeWithASkippedCopyIsRefusedDespiteOtherRows`.

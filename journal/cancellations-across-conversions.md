@@ -48,7 +48,21 @@ The tester found these after those fixes. Each gave wrong books with status 0, i
 Refusing the first case for any equal converted trade was not chosen: a file may negate its cancellations, and equal opposite trades are ordinary.
 
 Cost: one more pass over the stored identifiers if the first case may apply, and with `--duplicates skip` one more over the recent rows for each unlinked cancellation. Neither was timed.
-An overlap that repeats a marked trade is refused too, and so is the second case if no split lies between the trades.
+The second case is refused even if no split lies between the trades.
+
+## Two regressions of those fixes
+
+An independent model tester of trade files found both.
+
+**Ordinary overlaps were refused.** Any repetition of a marked trade was an error, so an overlap failed if it had two equal trades and a cancellation with its own `Exec ID`.
+It was a wrong guess that this is rare: with round lots, 32 of 60 such generated nights failed. An overlap repeats the trade before the cancellation, whereas a rebooking follows it.
+A marked trade now records its first such cancellation. Its copy is skipped, and the file is refused only if it does not repeat that cancellation afterwards. All 60 nights have the right books.
+Test: `ConvertedCancellationTest.AnOverlapMayRepeatEqualTradesWithTheirUnlinkedCancellation`.
+
+**The advice to convert the CSV files in one command led to wrong books.** Identifiers restarted each day, and the cancellation of today's purchase `1` was written as a sale. It removed yesterday's equal sale `1`,
+in 2d48c31 too, because a cancellation prefers its own side. It is now refused if the latest trades of the two sides with its identifier have different dates, unless it has the date of its own side.
+Preferring the cancellation's date was not chosen, since the row may cancel yesterday's sale. Cost: that valid input is refused too.
+Test: `ConvertedCancellationTest.ANegatedCancellationRemovesNoOppositeTradeOfAnEarlierDay`.
 
 The differential check was repeated against 2d48c31 with 700 new histories, and with 1,300 of the tester's generators. No conversion newly gave wrong books.
 
@@ -58,6 +72,8 @@ The differential check was repeated against 2d48c31 with 700 new histories, and 
   (`KnownIssueSecondCancellation`). Accepting a time after the rebooking's is unsound: a rebooking may have the original time. The CSV files pass if the cancellations have different times.
 - A file that is converted alone has a cancellation whose identifiers no trade has, and an equal trade. That trade is removed, although the row may refer to an earlier file's.
   Such a file equals a valid one.
+- One file has the purchase of a cross. A second has the sale and the cancellation of the purchase, and is converted alone. That removes the sale, with status 0 (`KnownIssueCancelledCross`; found by the same tester, in 2d48c31 too).
+  By itself, the file equals one that negates its cancellations, and a linked cancellation is not stored. Storing it would change the contents of converted files and of their shares, and was not attempted.
 - A file of version 6 does not have the `Trade ID`s of its cancellations.
 - The `identifiers` files of versions 6 and 7 differ for such a cancellation, and for a row with a fallback identifier. Shares that the two versions converted from one such CSV file cannot be gathered and converted;
   the message advises converting them again.

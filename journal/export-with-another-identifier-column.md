@@ -47,3 +47,6 @@ A distinct file with the events and the earliest time of a converted one is refu
 
 Without `--duplicates skip`, a partial export with other identifiers looks like another broker's equal trades, also in CSV files (`KnownIssueInputTest.APartialExportWithAnotherIdentifierColumnAppliesTwice`).
 With it, a converted trade without an identifier is not compared, since its time is not stored (`KnownIssueInputTest.SkippingDuplicatesAcceptsAPartOfAConvertedFileWithoutIdentifiers`).
+
+That includes a row with a blank `Trade ID` and a `Match ID` in a file that 573733a converted, because that version read only one identifier column. An overlap applies the row twice, with status 0, also under
+`--duplicates skip` (`KnownIssueInputTest.ARowWithABlankTradeIdInAFileOfVersion5AppliesTwice`). An independent model tester of trade files suggested the case. The file lacks the identifier, so no fix was attempted; convert its CSV file again.

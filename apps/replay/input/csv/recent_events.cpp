@@ -74,6 +74,18 @@ void check_unlinked_cancellation(const RowDetails& details, bool has_trade, bool
   }
 }
 
+// An exchange may number its trades anew each day, and a file may negate its cancellations. `days` are those of the
+// identified trades, as in Candidates.
+void check_sides_have_one_date(const RowDetails& details, const std::array<std::int64_t, 2>& days) {
+  const auto [opposite_day, own_day] = days;
+  if (opposite_day != 0 && own_day != 0 && own_day != opposite_day && own_day != split_time(details.time).day) {
+    throw InputError(fmt::format(
+        "line {}: the row may cancel a purchase or a sale with its identifier, which have different dates; remove it "
+        "and the trade that it cancels",
+        details.line));
+  }
+}
+
 [[noreturn]] void throw_ambiguous_order(const RowDetails& details) {
   throw InputError(fmt::format(
       "line {}: the row may cancel one of several equal trades, and another event lies between them; remove "
@@ -198,13 +210,7 @@ RowEffect RecentEvents::add_row(const Event& event, const RowDetails& details) {
     if (const std::optional<std::uint64_t> row = find_same_identifier(event, details)) {
       const std::size_t index = *row % kCapacity;
       skip_duplicate(*row, details, events_[index] == event && is_same_time(identifiers_[index].time, details.time));
-      if (identifiers_[index].may_be_cancelled) {
-        throw InputError(fmt::format(
-            "line {}: the row may repeat line {} ({}) or book it again, because a cancellation without its identifier "
-            "may refer to that trade or to an equal one; give each cancellation the identifier of its trade",
-            details.line, identifiers_[index].line, files_[find_file(*row)].name));
-      }
-      append_row(event, details, State::kDuplicate);
+      append_skipped_copy(event, details, *row);
       return {false, event, *row < files_.back().first_row ? 1 : 0};
     }
   }
@@ -217,6 +223,20 @@ RowEffect RecentEvents::add_row(const Event& event, const RowDetails& details) {
   }
   append_row(event, details, State::kLive);
   return {true, event, 1};
+}
+
+// An overlap that repeats a trade also repeats the later cancellations, whereas a rebooking follows them.
+void RecentEvents::append_skipped_copy(const Event& event, const RowDetails& details, std::uint64_t original_row) {
+  Identifier& original = identifiers_[original_row % kCapacity];
+  original.has_skipped_copy = true;
+  if (original.cancellation_distance != 0) {
+    const std::size_t index = (original_row + original.cancellation_distance) % kCapacity;
+    unconfirmed_copies_.emplace(make_overlap_key(events_[index], true, identifiers_[index].id_hash),
+                                UnconfirmedCopy{details.line, original.line, find_file(original_row)});
+  }
+  const std::uint64_t row = row_count_;
+  append_row(event, details, State::kDuplicate);
+  identifiers_[row % kCapacity].original_distance = static_cast<std::uint32_t>(row - original_row);
 }
 
 // An exact identifier has a form for each rounding that the input has shown, and a rounded one has its own.
@@ -438,6 +458,13 @@ void RecentEvents::finish_file() {
         "line {}: the row repeats a cancelled trade, but this file does not cancel it; remove the row, or give it its "
         "own time if the trade was booked again",
         expected_cancellations_.begin()->second));
+  }
+  if (!unconfirmed_copies_.empty()) {
+    const UnconfirmedCopy& copy = unconfirmed_copies_.begin()->second;
+    throw InputError(fmt::format(
+        "line {}: the row may repeat line {} ({}) or book it again, because a cancellation without its identifier "
+        "may refer to that trade or to an equal one; give each cancellation the identifier of its trade",
+        copy.line, copy.original_line, files_[copy.original_file_index].name));
   }
 }
 
@@ -765,9 +792,62 @@ bool RecentEvents::has_recent_trade_id(std::uint32_t book, std::uint64_t id_hash
 // An unlinked cancellation removes the latest equal trade, which is `cancelled_row`, but may refer to an earlier one.
 void RecentEvents::mark_equal_trades(std::uint64_t cancelled_row) {
   for (std::uint64_t row = row_count_ - get_max_distance(); row < cancelled_row; ++row) {
-    if (events_[row % kCapacity] == events_[cancelled_row % kCapacity] && states_[row % kCapacity] == State::kLive) {
-      identifiers_[row % kCapacity].may_be_cancelled = true;
+    const std::size_t index = row % kCapacity;
+    if (events_[index] == events_[cancelled_row % kCapacity] && states_[index] == State::kLive &&
+        identifiers_[index].cancellation_distance == 0) {
+      identifiers_[index].cancellation_distance = static_cast<std::uint32_t>(row_count_ - row);
     }
+  }
+}
+
+void RecentEvents::detach_skipped_copies(std::uint64_t trade_row) {
+  for (std::uint64_t row = trade_row + 1; row < row_count_; ++row) {
+    if (states_[row % kCapacity] == State::kDuplicate &&
+        identifiers_[row % kCapacity].original_distance == row - trade_row) {
+      identifiers_[row % kCapacity].original_distance = 0;
+    }
+  }
+}
+
+// Ignores a `candidate` that is no such copy.
+void RecentEvents::update_distant_copy(std::optional<DistantCopy>& best, const DistantCopy& candidate) const {
+  if (states_[candidate.row % kCapacity] != State::kDuplicate) {
+    return;
+  }
+  const std::uint64_t original_row = candidate.row - identifiers_[candidate.row % kCapacity].original_distance;
+  if (row_count_ - original_row > kMaxDistance &&
+      (!best || std::pair(candidate.is_identified, candidate.has_same_side) >
+                    std::pair(best->is_identified, best->has_same_side))) {
+    best = candidate;
+  }
+}
+
+// Fails if the cancellation would remove the trade of `copy` if that were recent.
+void RecentEvents::check_no_distant_target(const Event& event, const RowDetails& details,
+                                           const std::optional<DistantCopy>& copy,
+                                           std::optional<std::uint64_t> identified_row, bool has_other_row) const {
+  if (!copy) {
+    return;
+  }
+  if (identified_row ? copy->is_identified && copy->has_same_side && events_[*identified_row % kCapacity] != event
+                     : copy->is_identified || (!has_other_row && details.reference_hash == 0)) {
+    throw_distant_trade(details, copy->row);
+  }
+}
+
+void RecentEvents::throw_distant_trade(const RowDetails& details, std::uint64_t copy_row) const {
+  throw InputError(fmt::format(
+      "line {}: the row cancels a trade that is more than {} rows earlier, and only its skipped copy in line {} ({}) "
+      "is recent; remove the repeated rows from the earlier file, or remove the cancellation and each copy of its "
+      "trade",
+      details.line, kMaxDistance, identifiers_[copy_row % kCapacity].line, files_[find_file(copy_row)].name));
+}
+
+// The rows are visited from the latest to the earliest.
+void RecentEvents::update_latest_day(Candidates& candidates, std::uint64_t row, const Event& cancellation) const {
+  std::int64_t& day = candidates.latest_days[events_[row % kCapacity] == cancellation ? 1 : 0];
+  if (day == 0 && has_line(row)) {
+    day = split_time(identifiers_[row % kCapacity].time).day;
   }
 }
 
@@ -799,6 +879,9 @@ void RecentEvents::remove_cancelled_trade(std::uint64_t trade_row, const RowDeta
   if (!is_linked && policy_ == DuplicatePolicy::kSkip) {
     mark_equal_trades(trade_row);
   }
+  if (trade.has_skipped_copy) {
+    detach_skipped_copies(trade_row);
+  }
   states_[index] = State::kCancelled;
   expected_cancellations_.erase(trade_row);
   paired_row_count_ += trade_row >= files_.back().first_row ? 2 : 0;
@@ -810,18 +893,30 @@ void RecentEvents::remove_cancelled_trade(std::uint64_t trade_row, const RowDeta
 RowEffect RecentEvents::skip_repeated_cancellation(const Event& event, const RowDetails& details,
                                                    std::uint64_t cancelled_row, bool is_linked) {
   if (!is_linked && states_[cancelled_row % kCapacity] == State::kDuplicate) {
-    throw InputError(fmt::format(
-        "line {}: the row cancels a trade that is more than {} rows earlier, and only its skipped copy in line {} ({}) "
-        "is recent; remove the repeated rows from the earlier file, or remove the cancellation and each copy of its "
-        "trade",
-        details.line, kMaxDistance, identifiers_[cancelled_row % kCapacity].line,
-        files_[find_file(cancelled_row)].name));
+    throw_distant_trade(details, cancelled_row);
   }
   skip_duplicate(cancelled_row, details, true);
+  if (details.id_hash != 0) {
+    unconfirmed_copies_.erase(make_overlap_key(event, true, details.id_hash));
+  }
   if (!is_linked) {
     remove_repeated_trade(cancelled_row);
   }
   return {false, event, cancelled_row < files_.back().first_row ? -1 : 0, true};
+}
+
+// Whether the reference of a cancellation is an identifier of `row`. `is_repeated` is true if a later row that is not
+// live has the cancellation's own identifier.
+bool RecentEvents::is_referenced(std::uint64_t row, const RowDetails& details, bool is_repeated) const {
+  const std::size_t index = row % kCapacity;
+  const std::uint64_t id_hash = identifiers_.empty() ? 0 : identifiers_[index].id_hash;
+  // Equal executions may share a trade identifier, so it does not link a repeated cancellation to an earlier one.
+  const std::uint64_t shared_id_hash = id_hash == 0 ? 0 : identifiers_[index].trade_id.value;
+  return (id_hash == details.reference_hash &&
+          (shared_id_hash == 0 || details.reference_kind != ReferenceKind::kTradeId ||
+           !has_recent_trade_id(events_[index].book, id_hash))) ||
+         (shared_id_hash == details.reference_hash && details.reference_kind != ReferenceKind::kExecutionId &&
+          !(is_repeated && states_[index] == State::kLive));
 }
 
 // Cancellations are rare, so a linear search costs less than an index of all trades.
@@ -833,6 +928,7 @@ RowEffect RecentEvents::cancel_trade(const Event& event, const RowDetails& detai
   std::optional<std::uint64_t> cancelled_row;  // and the earlier instance of this row.
   std::uint64_t latest_converted_row = 0;      // Of `others`.
   bool has_equal_converted_trade = false;      // Of the same side.
+  std::optional<DistantCopy> distant_copy;
   bool is_side_ambiguous = false;
   bool is_repeated = false;
   bool is_linked = false;  // To a cancelled trade. A repetition of that trade would be among `identified`.
@@ -849,26 +945,20 @@ RowEffect RecentEvents::cancel_trade(const Event& event, const RowDetails& detai
     }
     const std::uint64_t id_hash = identifiers_.empty() ? 0 : identifiers_[index].id_hash;
     const bool has_own_id = id_hash != 0 && id_hash == details.id_hash && !has_separate_numbering(row, details);
-    // Equal executions may share a trade identifier, so it does not link a repeated cancellation to an earlier one.
-    const std::uint64_t shared_id_hash = id_hash == 0 ? 0 : identifiers_[index].trade_id.value;
-    const bool is_referenced =
-        (id_hash == details.reference_hash &&
-         (shared_id_hash == 0 || details.reference_kind != ReferenceKind::kTradeId ||
-          !has_recent_trade_id(event.book, id_hash))) ||
-        (shared_id_hash == details.reference_hash && details.reference_kind != ReferenceKind::kExecutionId &&
-         !(is_repeated && states_[index] == State::kLive));
-    const bool is_identified = details.reference_hash != 0 ? is_referenced : has_own_id;
+    const bool is_identified = details.reference_hash != 0 ? is_referenced(row, details, is_repeated) : has_own_id;
     if (states_[index] != State::kLive) {
       is_repeated = is_repeated || has_own_id;
       const bool has_same_id = has_own_id || is_identified;
       is_linked = is_linked || (has_same_id && states_[index] == State::kCancelled);
       cancelled_row = has_same_id && !cancelled_row ? row : cancelled_row;
+      update_distant_copy(distant_copy, {row, is_identified, other == event});
       continue;
     }
     latest_converted_row = std::max(latest_converted_row, has_line(row) ? 0 : row);
     has_equal_converted_trade = has_equal_converted_trade || (!has_line(row) && other == event);
     Candidates& candidates = is_identified ? identified : others;
     candidates.is_order_ambiguous = candidates.has_later_event;
+    update_latest_day(candidates, row, event);
     // If both sides of the trade are in the book, the row cancels its own side.
     if (!candidates.row || (is_identified && other.quantity == event.quantity)) {
       candidates.row = row;
@@ -878,6 +968,8 @@ RowEffect RecentEvents::cancel_trade(const Event& event, const RowDetails& detai
     const Event& reference = may_negate ? events_[*candidates.row % kCapacity] : event;
     is_side_ambiguous = is_side_ambiguous || (!is_identified && other.quantity != reference.quantity);
   }
+  check_no_distant_target(event, details, distant_copy, identified.row, others.row || cancelled_row);
+  check_sides_have_one_date(details, identified.latest_days);
   const std::optional<std::uint64_t> linked_row = identified.row ? identified.row : cancelled_row;
   if (linked_row && has_equal_converted_trade && events_[*linked_row % kCapacity] != event) {
     table_.add_opposite_cancellation(event, trade_id_hash, details.line);

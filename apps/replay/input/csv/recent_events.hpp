@@ -128,8 +128,12 @@ class RecentEvents {
     IdSource source{};
     std::uint32_t second_id_hash = 0;
     std::uint32_t previous_row = 0;  // In the same bucket, modulo 2^32.
+    // In rows, or 0: to the first unlinked cancellation that has removed an equal trade instead of this one,
+    std::uint32_t cancellation_distance = 0;
+    // and from a skipped copy back to its trade, until that is cancelled.
+    std::uint32_t original_distance = 0;
     bool is_cancelled_without_link = false;
-    bool may_be_cancelled = false;  // An unlinked cancellation has removed an equal trade instead.
+    bool has_skipped_copy = false;
   };
   struct IdColumn {
     std::string name;
@@ -149,11 +153,25 @@ class RecentEvents {
     std::array<bool, 2> has_cancellation{};
     bool has_unlinked_cancellation = false;
   };
+  // A skipped copy of a trade that an unlinked cancellation may refer to. It may be a rebooking.
+  struct UnconfirmedCopy {
+    std::uint64_t line = 0;
+    std::uint64_t original_line = 0;
+    std::size_t original_file_index = 0;
+  };
+  // A recent skipped copy of a live trade that is too distant to be cancelled.
+  struct DistantCopy {
+    std::uint64_t row = 0;
+    bool is_identified = false;  // By the cancellation.
+    bool has_same_side = false;  // As the cancellation.
+  };
   // The live trades that a cancellation could remove.
   struct Candidates {
     std::optional<std::uint64_t> row;  // The best of them.
     bool has_later_event = false;      // That depends on the position, and precedes `row`.
     bool is_order_ambiguous = false;   // Another of them precedes such an event.
+    // Indexed by whether the trade has the side of the cancellation. 0 for none, or for a row without a date.
+    std::array<std::int64_t, 2> latest_days{};
   };
 
   void add_file(std::string file_name, std::span<const std::string> id_column_names);
@@ -176,6 +194,13 @@ class RecentEvents {
   void check_is_no_repeated_cancellation(const Event& event, const RowDetails& details);
   [[nodiscard]] RowEffect skip_repeated_cancellation(const Event& event, const RowDetails& details,
                                                      std::uint64_t cancelled_row, bool is_linked);
+  void append_skipped_copy(const Event& event, const RowDetails& details, std::uint64_t original_row);
+  void detach_skipped_copies(std::uint64_t trade_row);
+  void update_distant_copy(std::optional<DistantCopy>& best, const DistantCopy& candidate) const;
+  void check_no_distant_target(const Event& event, const RowDetails& details, const std::optional<DistantCopy>& copy,
+                               std::optional<std::uint64_t> identified_row, bool has_other_row) const;
+  [[noreturn]] void throw_distant_trade(const RowDetails& details, std::uint64_t copy_row) const;
+  void update_latest_day(Candidates& candidates, std::uint64_t row, const Event& cancellation) const;
   void mark_equal_trades(std::uint64_t cancelled_row);
   void check_no_other_target(const RowDetails& details, std::uint64_t cancelled_row, bool has_equal_trade,
                              std::uint64_t converted_row) const;
@@ -186,6 +211,7 @@ class RecentEvents {
   [[nodiscard]] const IdColumn& get_id_column(const RowDetails& details) const;
   [[nodiscard]] bool has_separate_numbering(std::uint64_t row, const RowDetails& details) const;
   [[nodiscard]] bool has_recent_trade_id(std::uint32_t book, std::uint64_t id_hash) const;
+  [[nodiscard]] bool is_referenced(std::uint64_t row, const RowDetails& details, bool is_repeated) const;
   static void check_shared_id_column(const FileStart& file, const FileStart& other);
   void check_cancellation_sign(const RowDetails& details, bool is_negated, bool is_linked);
   void store_identifiers(std::uint64_t row, const Event& event, const Identifier& identifier,
@@ -204,6 +230,8 @@ class RecentEvents {
   bool has_rounded_ids_ = false;
   std::set<std::uint8_t> lost_digit_counts_;                       // Of those identifiers.
   std::map<std::uint64_t, std::uint64_t> expected_cancellations_;  // The line of each such row.
+  // By the overlap key of the cancellation that the current file must repeat.
+  std::map<std::uint64_t, UnconfirmedCopy> unconfirmed_copies_;
   IdentifierLog log_;
   IdentifierTable table_;
   IdentifierSample sample_{policy_ != DuplicatePolicy::kKeep};

@@ -108,6 +108,47 @@ TEST(ConvertedCancellationTest, TheSkippedCopyOfADistantTradeMakesNoCancellation
       testing::ThrowsMessage<InputError>(testing::HasSubstr("only its skipped copy")));
 }
 
+TEST(ConvertedCancellationTest, AnOverlapMayRepeatEqualTradesWithTheirUnlinkedCancellation) {
+  const CsvOptions options{.duplicate_policy = DuplicatePolicy::kSkip};
+  const std::string first =
+      kTwoIdHeader + make_trade_row("E1,T1") + make_trade_row("E2,T2") + make_cancellation_row("E3,T2");
+  const std::string second = first + make_trade_row("E4,T4") + make_cancellation_row("E5,T4") + "E6," + kOtherTrade;
+  EXPECT_THAT(convert_texts({first, second}, options).events, SizeIs(2));
+  EXPECT_THAT(convert_texts({first, second, second + make_trade_row("E7,T7")}, options).events, SizeIs(3));
+  expect_sequence_error({first, first + make_trade_row("E1,T1")}, "or book it again", options);
+}
+
+// Returns two exports. The second has all rows of the first, which begins with `trade_row`, and then `later_rows`.
+std::vector<std::string> make_long_overlap(const std::string& trade_row, const std::string& later_rows) {
+  std::string first = "Original trade ID," + kTwoIdHeader + trade_row;
+  for (std::size_t index = 0; index < RecentEvents::kMaxDistance / 2; ++index) {
+    first += fmt::format(",F{0},G{0},2031-03-14,Trade,B,buy,7,1\n", index);
+  }
+  return {first, first + later_rows};
+}
+
+TEST(ConvertedCancellationTest, TheCancellationOfADistantTradeWithASkippedCopyIsRefusedDespiteOtherRows) {
+  const CsvOptions options{.duplicate_policy = DuplicatePolicy::kSkip};
+  const std::string trade = make_trade_row(",E1,T1");
+  const std::string sale = ",E1,T1,2031-03-14,Trade,A,sell,5,1\n";
+  for (const std::string& rows :
+       {sale + make_cancellation_row(",E1,T1"), make_cancellation_row(",E2,T1"),
+        make_trade_row(",E2,T1") + make_cancellation_row("T1,E3,T3") + make_cancellation_row("T1,E4,T4")}) {
+    expect_sequence_error(make_long_overlap(trade, rows), "only its skipped copy", options);
+  }
+  const std::string cancelled_sale = sale + ",E1,T1,2031-03-14,Trade Cancel,A,sell,5,1\n";
+  EXPECT_THAT(convert_texts(make_long_overlap(trade, cancelled_sale), options).events,
+              SizeIs(RecentEvents::kMaxDistance / 2 + 1));
+}
+
+TEST(ConvertedCancellationTest, ANegatedCancellationRemovesNoOppositeTradeOfAnEarlierDay) {
+  const std::string sale = kHeader + "1,2031-03-14,Trade,A,sell,5,1\n";
+  const std::string purchase = kHeader + make_trade_row("1", "2031-03-15");
+  expect_sequence_error({sale, purchase + "1,2031-03-15,Trade Cancel,A,sell,5,1\n"}, "which have different dates");
+  EXPECT_THAT(convert_texts({sale, purchase + make_cancellation_row("1", "2031-03-15")}).events, SizeIs(1));
+  EXPECT_THAT(convert_texts({sale, purchase + "1,2031-03-14,Trade Cancel,A,sell,5,1\n"}).events, SizeIs(1));
+}
+
 TEST(ConvertedCancellationTest, ACancellationWithItsOwnExecutionIdRemovesNoOtherTrade) {
   const std::string first = kTwoIdHeader + make_trade_row("E1,T1");
   const std::string second = kTwoIdHeader + ",,2031-03-14,,A,split,2,\n" + make_trade_row("E4,T4");
@@ -172,6 +213,16 @@ TEST(ConvertedCancellationTest, ARollingConversionAcceptsARebookingWithEqualExec
                                                      kTwoIdHeader + make_cancellation_row("1,1"),
                                                      kTwoIdHeader + "1,1,2031-03-14,Trade,A,buy,5,2\n"});
   EXPECT_THAT(convert_text(history), SizeIs(2));
+}
+
+// By itself, the second file equals one that negates its cancellations.
+TEST(KnownIssueCancelledCross, RemovesThePurchaseIfTheFileWithTheSaleIsConvertedAlone) {
+  const std::string first = kHeader + make_trade_row("1");
+  const std::string second = kHeader + "1,2031-03-14,Trade,A,sell,5,1\n" + kOtherTrade + make_cancellation_row("1");
+  EXPECT_LT(convert_texts({first, second}).events.at(0).quantity, 0);
+  const std::vector<Event> events = convert_texts({first, convert_to_binary(second)}).events;
+  ASSERT_THAT(events, SizeIs(2));
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(events[0].quantity, 0), "actual: 500000000 vs 0");
 }
 
 // The time of the first cancellation is not stored, so the second may repeat it.

@@ -137,5 +137,25 @@ TEST(KnownIssueInputTest, SkippingDuplicatesAcceptsAPartOfAConvertedFileWithoutI
                           "throws nothing");
 }
 
+// Commit 573733a did not read the `Match ID`. See journal/export-with-another-identifier-column.md.
+TEST(KnownIssueInputTest, ARowWithABlankTradeIdInAFileOfVersion5AppliesTwice) {
+  using std::string_literals::operator""s;
+  const std::string header = "Trade ID,Match ID,date,symbol,side,quantity,price\n";
+  const std::string shared_row = ",902,2031-03-13,ACME,buy,2,90\n";
+  const std::string first = header + "T1,901,2031-03-13,ACME,buy,1,90\n" + shared_row;
+  const std::string first_converted_by_573733a =
+      "\x89\x52\x53\x54\x52\x44\x0d\x0a\x03\x00\x00\x00\x05\x00\x00\x00\x02\x00\x00\x00\x00\x00\x00\x00"
+      "\xaa\x12\xe3\x05\x7a\x15\x9f\x3d\xa8\x3b\xb2\xc1\x8a\x32\xf8\xf1\x9a\xff\x33\x29\x38\xf1\x8a\x43"
+      "\x00\xe1\xf5\x05\x00\x00\x00\x00\x00\x1a\x71\x18\x02\x00\x00\x00\x00\x00\x00\x00\x75\x55\x11\x08"
+      "\x00\xc2\xeb\x0b\x00\x00\x00\x00\x00\x1a\x71\x18\x02\x00\x00\x00\x00\x00\x00\x00\x56\x14\x18\xd0"
+      "\x04\x41\x43\x4d\x45\x00\x00\x00\xa0\xa9\xc6\xdc\x41\x00\x00\x00\xa0\xa9\xc6\xdc\x41\x03\x00\x00"
+      "\x00\x01\x00\x00\x00\x00\x00\x00\xa0\xa9\xc6\xdc\x41\x00\x00\x00\xa0\xa9\xc6\xdc\x41\x03\x00\x00"
+      "\x00\x01\x00\x00\x00\x68\xde\x34\xde\x27\x03\x9e\x00\x59\xa6\x44\x0c"s;
+  const CsvOptions options{.duplicate_policy = DuplicatePolicy::kSkip};
+  EXPECT_EQ(convert_texts({first, header + shared_row}, options).events.size(), 2U);
+  const std::vector<Event> events = convert_texts({first_converted_by_573733a, header + shared_row}, options).events;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(events.size(), 2U), "Which is: 3");
+}
+
 }  // namespace
 }  // namespace rankscan::replay
