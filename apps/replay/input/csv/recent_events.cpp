@@ -742,7 +742,8 @@ void RecentEvents::skip_duplicate(std::uint64_t earlier_row, const RowDetails& d
 // duplicate, because a rebooking may reuse its identifier. It is in the file of the repeated cancellation.
 void RecentEvents::remove_repeated_trade(std::uint64_t cancellation_row) {
   const Event& cancellation = events_[cancellation_row % kCapacity];
-  std::unordered_map<std::uint64_t, RowTime> cancelled_times;  // By key.
+  std::unordered_map<std::uint64_t, RowTime> cancelled_times;            // By key.
+  std::unordered_multimap<std::uint64_t, std::uint64_t> cancelled_rows;  // By id_hash.
   for (std::uint64_t row = row_count_ - get_max_distance(); row < row_count_; ++row) {
     const std::size_t index = row % kCapacity;
     if (!has_same_magnitudes(events_[index], cancellation) || identifiers_[index].key == 0) {
@@ -750,14 +751,35 @@ void RecentEvents::remove_repeated_trade(std::uint64_t cancellation_row) {
     }
     if (row < cancellation_row && states_[index] == State::kCancelled) {
       cancelled_times[identifiers_[index].key] = identifiers_[index].time;
-    } else if (const auto entry = cancelled_times.find(identifiers_[index].key);
-               row > cancellation_row && row >= files_.back().first_row && states_[index] == State::kLive &&
-               entry != cancelled_times.end() && may_be_same_time(entry->second, identifiers_[index].time)) {
+      cancelled_rows.emplace(identifiers_[index].id_hash, row);
+    }
+    if (row <= cancellation_row || row < files_.back().first_row || states_[index] != State::kLive) {
+      continue;
+    }
+    if (const auto entry = cancelled_times.find(identifiers_[index].key);
+        entry != cancelled_times.end() && may_be_same_time(entry->second, identifiers_[index].time)) {
       states_[index] = State::kDuplicate;
       expected_cancellations_.erase(row);
       ++duplicate_count_;
       return;
     }
+    const auto [begin, end] = cancelled_rows.equal_range(identifiers_[index].id_hash);
+    std::for_each(begin, end, [&](const auto& entry) { check_is_no_copy_with_other_key(entry.second, row); });
+  }
+}
+
+// A trade identifier is unique only in a file without execution identifiers, so two copies of a row may have different
+// keys. The rows have the same id_hash.
+void RecentEvents::check_is_no_copy_with_other_key(std::uint64_t cancelled_row, std::uint64_t live_row) const {
+  const Identifier& cancelled = identifiers_[cancelled_row % kCapacity];
+  const Identifier& live = identifiers_[live_row % kCapacity];
+  if ((cancelled.key == cancelled.id_hash) != (live.key == live.id_hash) &&
+      events_[cancelled_row % kCapacity] == events_[live_row % kCapacity] &&
+      may_be_same_time(cancelled.time, live.time)) {
+    throw InputError(fmt::format(
+        "line {}: the row may repeat the cancelled trade in line {} ({}), but only one of the files has unique "
+        "identifiers in that column; remove all rows that repeat that file",
+        live.line, cancelled.line, files_[find_file(cancelled_row)].name));
   }
 }
 

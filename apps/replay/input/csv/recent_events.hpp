@@ -186,6 +186,7 @@ class RecentEvents {
   void skip_duplicate(std::uint64_t earlier_row, const RowDetails& details, bool has_same_values);
   void remove_cancelled_trade(std::uint64_t trade_row, const RowDetails& details, bool is_linked);
   void remove_repeated_trade(std::uint64_t cancellation_row);
+  void check_is_no_copy_with_other_key(std::uint64_t cancelled_row, std::uint64_t live_row) const;
   [[nodiscard]] RowEffect cancel_trade(const Event& event, const RowDetails& details);
   [[nodiscard]] std::vector<std::uint64_t> hash_rounded_forms(std::uint64_t id_hash, const IdSource& source,
                                                               bool is_key_of_rounded_row) const;

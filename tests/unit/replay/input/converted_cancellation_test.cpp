@@ -118,6 +118,15 @@ TEST(ConvertedCancellationTest, AnOverlapMayRepeatEqualTradesWithTheirUnlinkedCa
   expect_sequence_error({first, first + make_trade_row("E1,T1")}, "or book it again", options);
 }
 
+TEST(ConvertedCancellationTest, AnOverlapRestoresNoCancelledTradeWithABlankExecutionId) {
+  const CsvOptions options{.duplicate_policy = DuplicatePolicy::kSkip};
+  const std::string first = kTwoIdHeader + make_trade_row(",T1") + make_cancellation_row(",C1");
+  const std::string second = first + "E2," + kOtherTrade;
+  expect_sequence_error({first, second}, "may repeat the cancelled trade in line 2", options);
+  EXPECT_THAT(convert_texts({first, first + "," + kOtherTrade}, options).events, SizeIs(1));
+  EXPECT_THAT(convert_texts({second, second + make_trade_row("E3,T3")}, options).events, SizeIs(2));
+}
+
 // Returns two exports. The second has all rows of the first, which begins with `trade_row`, and then `later_rows`.
 std::vector<std::string> make_long_overlap(const std::string& trade_row, const std::string& later_rows) {
   std::string first = "Original trade ID," + kTwoIdHeader + trade_row;
