@@ -59,6 +59,11 @@ It was a wrong guess that this is rare: with round lots, 32 of 60 such generated
 A marked trade now records its first such cancellation. Its copy is skipped, and the file is refused only if it does not repeat that cancellation afterwards. All 60 nights have the right books.
 Test: `ConvertedCancellationTest.AnOverlapMayRepeatEqualTradesWithTheirUnlinkedCancellation`.
 
+A differential check showed that the refusal had hidden two older bugs, for equal trades with both linked and unlinked cancellations. Each left a cancelled trade in the books, with status 0.
+A repeated unlinked cancellation removed the copy of a trade that a linked one had cancelled; it now considers only trades that were cancelled without a link. A new linked cancellation of a trade that an unlinked one had removed
+was skipped if it found a copy of that trade first; it is now refused, as without the overlap. Test: `ConvertedCancellationTest.AnOverlapWithLinkedAndUnlinkedCancellationsRestoresNoTrade`.
+After these fixes, 9,000 generated overlaps with both kinds of cancellation gave no wrong books.
+
 **The advice to convert the CSV files in one command led to wrong books.** Identifiers restarted each day, and the cancellation of today's purchase `1` was written as a sale. It removed yesterday's equal sale `1`,
 in 2d48c31 too, because a cancellation prefers its own side. It is now refused if the latest trades of the two sides with its identifier have different dates, unless it has the date of its own side.
 Preferring the cancellation's date was not chosen, since the row may cancel yesterday's sale. Cost: that valid input is refused too.

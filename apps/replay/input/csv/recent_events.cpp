@@ -749,7 +749,8 @@ void RecentEvents::remove_repeated_trade(std::uint64_t cancellation_row) {
     if (!has_same_magnitudes(events_[index], cancellation) || identifiers_[index].key == 0) {
       continue;
     }
-    if (row < cancellation_row && states_[index] == State::kCancelled) {
+    if (row < cancellation_row && states_[index] == State::kCancelled &&
+        identifiers_[index].is_cancelled_without_link) {
       cancelled_times[identifiers_[index].key] = identifiers_[index].time;
       cancelled_rows.emplace(identifiers_[index].id_hash, row);
     }
@@ -759,6 +760,7 @@ void RecentEvents::remove_repeated_trade(std::uint64_t cancellation_row) {
     if (const auto entry = cancelled_times.find(identifiers_[index].key);
         entry != cancelled_times.end() && may_be_same_time(entry->second, identifiers_[index].time)) {
       states_[index] = State::kDuplicate;
+      identifiers_[index].is_cancelled_without_link = true;
       expected_cancellations_.erase(row);
       ++duplicate_count_;
       return;
@@ -822,11 +824,14 @@ void RecentEvents::mark_equal_trades(std::uint64_t cancelled_row) {
   }
 }
 
+// A later cancellation finds a skipped copy before its trade, so the copy records how that was cancelled.
 void RecentEvents::detach_skipped_copies(std::uint64_t trade_row) {
   for (std::uint64_t row = trade_row + 1; row < row_count_; ++row) {
     if (states_[row % kCapacity] == State::kDuplicate &&
         identifiers_[row % kCapacity].original_distance == row - trade_row) {
       identifiers_[row % kCapacity].original_distance = 0;
+      identifiers_[row % kCapacity].is_cancelled_without_link =
+          identifiers_[trade_row % kCapacity].is_cancelled_without_link;
     }
   }
 }

@@ -127,6 +127,17 @@ TEST(ConvertedCancellationTest, AnOverlapRestoresNoCancelledTradeWithABlankExecu
   EXPECT_THAT(convert_texts({second, second + make_trade_row("E3,T3")}, options).events, SizeIs(2));
 }
 
+TEST(ConvertedCancellationTest, AnOverlapWithLinkedAndUnlinkedCancellationsRestoresNoTrade) {
+  const CsvOptions options{.duplicate_policy = DuplicatePolicy::kSkip};
+  const std::string first = kHeader + make_trade_row("T1") + make_trade_row("T2") + make_cancellation_row("C1");
+  const std::string second = first + make_cancellation_row("T1");
+  EXPECT_THAT(convert_texts({second, second + kOtherTrade}, options).events, SizeIs(1));
+  expect_sequence_error({first, first + make_cancellation_row("T2")}, "an earlier cancellation without", options);
+  expect_sequence_error({kHeader + make_trade_row("T2") + kOtherTrade + make_trade_row("T3"),
+                         kHeader + make_trade_row("T3") + make_cancellation_row("C1") + make_cancellation_row("T3")},
+                        "an earlier cancellation without", options);
+}
+
 // Returns two exports. The second has all rows of the first, which begins with `trade_row`, and then `later_rows`.
 std::vector<std::string> make_long_overlap(const std::string& trade_row, const std::string& later_rows) {
   std::string first = "Original trade ID," + kTwoIdHeader + trade_row;
