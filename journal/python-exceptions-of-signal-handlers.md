@@ -38,3 +38,10 @@ Preventing that would make Ctrl-C wait for a blocked rank, so the test accepts t
 
 **Open.** An `Exception` of such a handler still counts as the interrupted function's, so a mispredicted step discards it. No fix was built: without a frame, only ending the loop on every exception would catch it.
 `test_known_issue_exception_of_native_signal_handler` shows it.
+
+## Open: two exits whose origin is misjudged
+
+An independent model tester of those corrections found both. No fix was tried, because each earlier change to this search traded one case for another. `test_known_issue_origin_of_an_exit` shows them.
+
+- A handler assigns strings to both of its parameters, and calls `sys.exit` within a mispredicted step. Its frame then looks like a direct call of the same function, so the exit is discarded. Before the search, it ended the job.
+- A loop runs within the `except` clause for a handler's exception. A mispredicted step's `sys.exit` has that exception as its context, and so ends the job, as it did before.

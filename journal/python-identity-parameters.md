@@ -52,3 +52,11 @@ Each such value keeps a copy of its carry. A cache whose key is finer than the f
 Giving `fold` the copy instead of the error would let it miss the constant in a dictionary.
 
 **Cost.** Two constants with equal fields take 12 further calls of `get_parameters` instead of 4. A cache that replaces one entry in each of the three attempts can still cause `MismatchError`.
+
+## A third tester's finds
+
+An independent model tester of those corrections found no wrong result, and two needless failures.
+
+- A shared object whose `__getattr__` raises `KeyError` failed step 0, because the test for a dataclass asked the instance. It now asks the type. Test: `shared_object_with_own_getattr`.
+- **Open.** Cached dataclasses have a `cached_property` that returns a closure, and only one rank reads it. The loop fails with `MismatchError`, which 573733a did not. Probably that rank's comparison evaluates the property
+  to a second closure. No fix was tried; skipping such a property would hide one that the program has assigned. Test: `test_known_issue_cached_closure_of_one_rank`.

@@ -1,6 +1,7 @@
 """Copies the values that a step loop's get_parameters returns, because its next call may overwrite them."""
 
 import copy
+import dataclasses
 from collections.abc import Callable
 from typing import Any
 
@@ -90,7 +91,7 @@ def _may_have_identity_objects(shared_object: Any) -> bool:
     """deepcopy shares an object whose __deepcopy__ returns it, and a tuple whose items it shares."""
     if type(shared_object) is tuple:
         return any(map(_may_have_identity_objects, shared_object))
-    return isinstance(shared_object, (tuple, list, dict)) or hasattr(shared_object, "__dataclass_fields__")
+    return isinstance(shared_object, (tuple, list, dict)) or dataclasses.is_dataclass(type(shared_object))
 
 
 def copy_parameters(original: Any) -> Any:

@@ -358,6 +358,30 @@ def check_exception_of_native_signal_handler(world):
         print("discarded", flush=True)
 
 
+def check_exit_of_handler_that_assigns_its_parameters(world):
+    def exit_with_names(number, frame):
+        number, frame = signal.Signals(number).name, frame.f_code.co_name
+        sys.exit(f"{number} in {frame}")
+
+    signal.signal(signal.SIGALRM, exit_with_names)
+    with contextlib.suppress(SystemExit, rankscan.OperatorFailedError, rankscan.CallInterruptedError):
+        run_mispredicted_loop(world, lambda: signal.raise_signal(signal.SIGALRM))
+        print("discarded", flush=True)
+
+
+def check_exit_of_step_within_except_clause(world):
+    signal.signal(signal.SIGALRM, lambda number, frame: 1 / 0)
+    try:
+        signal.raise_signal(signal.SIGALRM)
+    except ZeroDivisionError:
+        try:
+            run_mispredicted_loop(world, sys.exit)
+        except SystemExit:
+            print("exited", flush=True)
+        except (rankscan.OperatorFailedError, rankscan.CallInterruptedError):
+            assert world.rank != 1
+
+
 def check_exception_of_step_with_code_of_signal_handler(world):
     def fail_job(number=None, frame=None):
         raise RuntimeError("mispredicted")
@@ -595,6 +619,40 @@ def check_dictionary_order(world):
         assert result.carry[0] == 100 * world.size
     except rankscan.MismatchError:
         print("mismatch", flush=True)
+
+
+def check_cached_closure_of_one_rank(world):
+    @dataclasses.dataclass
+    class Schedule:
+        fee: int
+
+        @functools.cached_property
+        def compute_fee(self):
+            return lambda: self.fee
+
+    get_schedule = functools.lru_cache(2)(Schedule)
+    try:
+        result = rankscan.StepLoop(world, rankscan.SUM, 400, window=16).run(
+            [0, 0], lambda step, carry: get_schedule(int(carry[0]) // (20 * world.size)),
+            lambda step, schedule, values: [1, schedule.compute_fee() if world.rank == 1 else schedule.fee],
+            lambda *arguments: None)
+        assert result.carry[1] == world.size * sum(step // 20 for step in range(400))
+    except rankscan.MismatchError:
+        print("mismatch", flush=True)
+
+
+def check_shared_object_with_own_getattr(world):
+    class Settings:
+        def __getattr__(self, name):
+            return {"fee": 3}[name]
+
+        def __deepcopy__(self, memo):
+            return self
+
+    settings = Settings()
+    result = rankscan.StepLoop(world, rankscan.SUM, 10).run(
+        [0], lambda step, carry: [settings], lambda step, items, values: [items[0].fee], lambda *arguments: None)
+    assert result.carry[0] == 30 * world.size
 
 
 def check_exception_with_surrogate(world):

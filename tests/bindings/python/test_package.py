@@ -50,6 +50,7 @@ def run_rank_program(name, launch_options="", **options):
     ("nested_field_views", ""), ("exit_in_fold", ""), ("records_in_payload_field", ""),
     ("strided_view_of_pending_output", ""), ("shadowed_signal_module", ""), ("field_view_of_request", ""),
     ("field_view_of_unstructured_array", ""), ("long_field_view", "--agreement none"),
+    ("shared_object_with_own_getattr", ""),
 ])
 def test_three_ranks(name, launch_options):
     run_rank_program(name, launch_options)
@@ -83,6 +84,21 @@ def test_known_issue_exception_of_native_signal_handler():
 def test_known_issue_dictionary_order_differs_between_ranks():
     if "mismatch" in run_rank_program("dictionary_order"):
         pytest.fail("the loop has failed for parameters that are equal except for their order")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="See journal/python-exceptions-of-signal-handlers.md")
+@pytest.mark.parametrize("name, symptom", [("exit_of_handler_that_assigns_its_parameters", "discarded"),
+                                           ("exit_of_step_within_except_clause", "exited")])
+def test_known_issue_origin_of_an_exit(name, symptom):
+    if symptom in run_rank_program(name):
+        pytest.fail("the loop has confused the exit of a signal handler with that of a mispredicted step")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="See journal/python-identity-parameters.md")
+def test_known_issue_cached_closure_of_one_rank():
+    if "mismatch" in run_rank_program("cached_closure_of_one_rank"):
+        pytest.fail("the loop has failed for a cached property that only one rank has evaluated")
 
 
 def test_directories_of_two_runs_without_an_identity_are_refused(tmp_path):
