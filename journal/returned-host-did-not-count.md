@@ -44,3 +44,11 @@ On separate launchers, the tester's three cases finish in 9 of 9 runs.
 **Cost.** The roles have other numbers in messages. No stored format changes.
 
 **Test.** `MissingHosts.AJobThatNeedsANodeMajorityCountsAReturnedHostOnlyWithItsState`.
+
+## Open: a host that returns with its earlier state directory
+
+An independent model tester of this fix renamed a removed host's state directory, ran a second job with that host and another one that had lost its state, and renamed the directory back.
+The first job resumed in 5 of 5 runs, as it did before either fix, and both jobs exited with 0. Without this fix it did not resume.
+
+That host is indistinguishable from one that was merely away, and no host that answers knows of the second job. So a rule that admits returned hosts cannot exclude it.
+The fix stays, because successive ordinary faults are far more likely. Test: `KnownIssueMissingHosts.AHostThatReturnsWithItsEarlierStateResumesNoJob`.

@@ -227,6 +227,27 @@ TEST(MissingHosts, AJobThatNeedsANodeMajorityDoesNotResumeAfterThatMajorityHasLo
   }
 }
 
+// Host 0 runs the second job without its state directory. See journal/returned-host-did-not-count.md.
+TEST(KnownIssueMissingHosts, AHostThatReturnsWithItsEarlierStateResumesNoJob) {
+  PartialJob job(make_run_settings(3, 2 * kSecondNs));
+  job.start_launchers({0, 1, 2});
+  ASSERT_TRUE(job.run_until_step());
+  job.kill_hosts({0});
+  ASSERT_TRUE(job.run_until_step());
+  const DurableState earlier_state = job.get_disk(0);
+  partition_ports(job, {2});
+  job.kill_hosts({2});
+  job.erase_disks();
+  job.start_launchers({0, 2});
+  ASSERT_TRUE(job.run_until_step(2 * kStartTimeoutNs));
+  job.kill_hosts({0, 2});
+  job.set_partition(nullptr);
+  job.get_disk(0) = earlier_state;
+  job.start_launchers({0});
+  // The checker throws when the first job completes a call after the second.
+  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(job.run_until_step(kStartTimeoutNs)), "have started a second job");
+}
+
 // The takeover removes the vote of host 2, and the job cannot return it while host 1 is lost.
 TEST(MissingHosts, AJobThatNeedsANodeMajorityCountsAReturnedHostOnlyWithItsState) {
   enum class Return : std::uint8_t { kRestart, kReconnection, kEmptyState, kRestoredState };
