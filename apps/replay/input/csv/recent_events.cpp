@@ -201,6 +201,9 @@ RowEffect RecentEvents::add_row(const Event& event, const RowDetails& details) {
     }
     const RowEffect effect = cancel_trade(event, details);
     append_row(event, details, State::kCancellation);
+    if (!identifiers_.empty()) {
+      identifiers_[(row_count_ - 1) % kCapacity].removed_key = removed_key_;
+    }
     return effect;
   }
   const bool is_identifier_checked = details.id_hash != 0 && policy_ != DuplicatePolicy::kKeep;
@@ -744,6 +747,7 @@ void RecentEvents::remove_repeated_trade(std::uint64_t cancellation_row) {
   const Event& cancellation = events_[cancellation_row % kCapacity];
   std::unordered_map<std::uint64_t, RowTime> cancelled_times;            // By key.
   std::unordered_multimap<std::uint64_t, std::uint64_t> cancelled_rows;  // By id_hash.
+  std::optional<std::uint64_t> unmatched_copy_row;
   for (std::uint64_t row = row_count_ - get_max_distance(); row < row_count_; ++row) {
     const std::size_t index = row % kCapacity;
     if (!has_same_magnitudes(events_[index], cancellation) || identifiers_[index].key == 0) {
@@ -767,6 +771,17 @@ void RecentEvents::remove_repeated_trade(std::uint64_t cancellation_row) {
     }
     const auto [begin, end] = cancelled_rows.equal_range(identifiers_[index].id_hash);
     std::for_each(begin, end, [&](const auto& entry) { check_is_no_copy_with_other_key(entry.second, row); });
+    if (identifiers_[index].key == identifiers_[cancellation_row % kCapacity].removed_key) {
+      unmatched_copy_row = row;
+    }
+  }
+  // The cancelled trade is no longer recent, or only the earlier instance of the cancellation has a link to it.
+  if (unmatched_copy_row) {
+    throw InputError(fmt::format(
+        "line {}: the row has the identifier of the trade that line {} ({}) has cancelled, and this file repeats that "
+        "cancellation; remove the repeated rows from one of the files",
+        identifiers_[*unmatched_copy_row % kCapacity].line, identifiers_[cancellation_row % kCapacity].line,
+        files_[find_file(cancellation_row)].name));
   }
 }
 
@@ -909,6 +924,7 @@ void RecentEvents::remove_cancelled_trade(std::uint64_t trade_row, const RowDeta
   if (trade.has_skipped_copy) {
     detach_skipped_copies(trade_row);
   }
+  removed_key_ = trade.key;
   states_[index] = State::kCancelled;
   expected_cancellations_.erase(trade_row);
   paired_row_count_ += trade_row >= files_.back().first_row ? 2 : 0;
@@ -923,6 +939,7 @@ RowEffect RecentEvents::skip_repeated_cancellation(const Event& event, const Row
     throw_distant_trade(details, cancelled_row);
   }
   skip_duplicate(cancelled_row, details, true);
+  removed_key_ = identifiers_[cancelled_row % kCapacity].removed_key;
   if (details.id_hash != 0) {
     unconfirmed_copies_.erase(make_overlap_key(event, true, details.id_hash));
   }
@@ -986,8 +1003,9 @@ RowEffect RecentEvents::cancel_trade(const Event& event, const RowDetails& detai
     Candidates& candidates = is_identified ? identified : others;
     candidates.is_order_ambiguous = candidates.has_later_event;
     update_latest_day(candidates, row, event);
-    // If both sides of the trade are in the book, the row cancels its own side.
-    if (!candidates.row || (is_identified && other.quantity == event.quantity)) {
+    // If both sides of the trade are in the book, the row cancels its own side. Of equal trades, it cancels the latest.
+    if (!candidates.row || (is_identified && other.quantity == event.quantity &&
+                            events_[*candidates.row % kCapacity].quantity != event.quantity)) {
       candidates.row = row;
     }
     // A file without identifiers may negate the quantity of the trade.

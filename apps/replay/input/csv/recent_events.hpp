@@ -132,6 +132,7 @@ class RecentEvents {
     std::uint32_t cancellation_distance = 0;
     // and from a skipped copy back to its trade, until that is cancelled.
     std::uint32_t original_distance = 0;
+    std::uint64_t removed_key = 0;  // Of a cancellation: the key of its trade.
     bool is_cancelled_without_link = false;
     bool has_skipped_copy = false;
   };
@@ -229,7 +230,8 @@ class RecentEvents {
   EventRange overlap_rows_{};  // The rows for which overlap_index_ is up to date.
   bool has_identifiers_ = false;
   bool has_rounded_ids_ = false;
-  std::set<std::uint8_t> lost_digit_counts_;                       // Of those identifiers.
+  std::set<std::uint8_t> lost_digit_counts_;  // Of those identifiers.
+  std::uint64_t removed_key_ = 0;             // Identifier::removed_key of the row that is being added.
   std::map<std::uint64_t, std::uint64_t> expected_cancellations_;  // The line of each such row.
   // By the overlap key of the cancellation that the current file must repeat.
   std::map<std::uint64_t, UnconfirmedCopy> unconfirmed_copies_;

@@ -127,6 +127,53 @@ TEST(ConvertedCancellationTest, AnOverlapRestoresNoCancelledTradeWithABlankExecu
   EXPECT_THAT(convert_texts({second, second + make_trade_row("E3,T3")}, options).events, SizeIs(2));
 }
 
+TEST(ConvertedCancellationTest, AnOverlapThatLacksTheLinkOfACancellationRestoresNoTrade) {
+  const std::string header = "date,ExecType,symbol,side,quantity,price\n";
+  const std::string linked = "Exec ID,ExecRefID," + header + make_trade_row("E1,") + make_cancellation_row("E2,E1");
+  const std::string unlinked = "Exec ID," + header + make_trade_row("E1") + make_cancellation_row("E2");
+  expect_sequence_error({linked, unlinked + kOtherTrade}, "repeats that cancellation",
+                        {.duplicate_policy = DuplicatePolicy::kSkip});
+}
+
+// The first copy of the trade is no longer recent when its cancellation repeats.
+TEST(ConvertedCancellationTest, ALongOverlapRestoresNoCancelledTrade) {
+  std::string text = kTwoIdHeader + make_trade_row("E1,T1");
+  for (int index = 2; index <= 40000; ++index) {
+    text += index == 30000 ? make_cancellation_row("E30000,T1")
+                           : fmt::format("E{0},T{0},2031-03-14,Trade,F,buy,1,1\n", index);
+  }
+  expect_sequence_error({text, text + "E0," + kOtherTrade}, "repeats that cancellation",
+                        {.duplicate_policy = DuplicatePolicy::kSkip});
+}
+
+TEST(ConvertedCancellationTest, ACancellationRemovesTheLatestTradeWithItsIdentifier) {
+  const std::string rebooked_trade = make_trade_row("T1", "2031-03-15");
+  const std::string text = "Transaction ID,date,ExecType,symbol,side,quantity,price\n" + make_trade_row("T1") +
+                           rebooked_trade + make_cancellation_row("T1", "2031-03-15") + rebooked_trade;
+  EXPECT_THAT(convert_texts({text}, {.duplicate_policy = DuplicatePolicy::kSkip}).events, SizeIs(2));
+}
+
+// See "What remains" in the journal.
+TEST(KnownIssueCancellationTarget, AFileThatIsConvertedAloneKeepsItsTradeIfAnEarlierOneIsCancelled) {
+  const std::string header = "Exec ID,date,ExecType,symbol,side,quantity,price\n";
+  const std::string first = header + make_trade_row("E1") + ",2031-03-15,,A,split,2,\n";
+  const std::string second = header + make_trade_row("E2", "2031-03-16") + make_cancellation_row("E3", "2031-03-16") +
+                             "E4,2031-03-16,Trade,B,buy,7,1\n";
+  EXPECT_THROW(convert_texts({first, second}), InputError);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THROW(convert_texts({first, convert_to_binary(second)}), InputError),
+                          "throws nothing");
+}
+
+TEST(KnownIssueCancellationTarget, AnOverlapMayAddTheLinkOfACancellation) {
+  const std::string first =
+      kTwoIdHeader + make_trade_row("E1,T1") + make_trade_row("E2,T2") + make_cancellation_row("E3,T3");
+  const std::string second = "Exec ID,Trade ID,Original trade ID,date,ExecType,symbol,side,quantity,price\n" +
+                             make_trade_row("E1,T1,") + make_trade_row("E2,T2,") + make_cancellation_row("E3,T3,T1") +
+                             "E4,T4,,2031-03-14,Trade,A,buy,7,1\n";
+  const CsvOptions options{.duplicate_policy = DuplicatePolicy::kSkip};
+  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(convert_texts({first, second}, options)), "rows earlier");
+}
+
 TEST(ConvertedCancellationTest, AnOverlapWithLinkedAndUnlinkedCancellationsRestoresNoTrade) {
   const CsvOptions options{.duplicate_policy = DuplicatePolicy::kSkip};
   const std::string first = kHeader + make_trade_row("T1") + make_trade_row("T2") + make_cancellation_row("C1");
