@@ -62,3 +62,14 @@ A killed agent still loses a waiting declaration, and the job then fails. If the
 
 **Open.** An agent cannot check the paths of a rank in a mount namespace of its own. If such a rank does not close the communicator, or its host reboots and no recovery follows, a replaced disk stays unnoticed
 (`KnownIssueUnclosedCommunicator.*`). The same holds for a reboot if the job ends before a new rank has connected. Entering the rank's namespace needs privileges, and keeping it open would keep its file systems mounted.
+
+## Open after the last correction
+
+An independent model tester of the recorded check found these. No fix was tried, for lack of time. The first three follow the exit of a host's ranks, while another host still works.
+
+| Case | Result | Cause | Test |
+|---|---|---|---|
+| The host returns with `manifest.json` but no parts, as after a rollback | Status 0 without that output, 4 of 4, as before | The agent looks only for the manifest | `KnownIssueFinalDiskCheck.AReplacedFileSystemWithOnlyAManifestIsLost` |
+| The script has archived the output but left other entries, and a reboot empties the file system | Status 1 with all output readable, 8 of 8; a regression | The agent cannot tell whether a remaining entry is the archive | `KnownIssueFinalDiskCheck.OutputThatWasMovedElsewhereIsNotLostWithItsEmptyDirectory` |
+| The script has archived the output and unmounted its disk, and the launcher restarts | Status 1, 4 of 4; a regression | The check at the exit ignores that loss, but records nothing for the next launcher | None |
+| A host with output is killed, the others declare the job complete, and all launchers get SIGTERM | Status 1 instead of 143, 5 of 5. Before these fixes it was 0, without that output | The result's wait of 3 s and the coordinator's of 3.75 s exceed the 5 s for which a stopping host stays | None |

@@ -1,9 +1,11 @@
 #include "agent/final_disk_check.hpp"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <unistd.h>
 
 #include <filesystem>
+#include <fstream>
 #include <thread>
 
 namespace rankscan::agent {
@@ -48,6 +50,26 @@ TEST_F(MovedOutput, AFileSystemThatBecomesEmptyLaterIsLost) {
   EXPECT_FALSE(run_check(held).loss);
   remove(mount_point / "archive");
   EXPECT_TRUE(run_check(held).loss);
+}
+
+// See journal/output-lost-without-a-recovery.md.
+using KnownIssueFinalDiskCheck = MovedOutput;
+
+TEST_F(KnownIssueFinalDiskCheck, OutputThatWasMovedElsewhereIsNotLostWithItsEmptyDirectory) {
+  create_directory(mount_point / "output");
+  const HeldDirectory held = record_move();
+  remove(mount_point / "output");
+  const bool is_lost = run_check(held).loss.has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_lost), "is_lost");
+}
+
+TEST_F(KnownIssueFinalDiskCheck, AReplacedFileSystemWithOnlyAManifestIsLost) {
+  const HeldDirectory held{1, mount_point / "output", {mount_point, Mount::kUnverifiedId}};
+  create_directory(mount_point / "output");
+  ASSERT_TRUE(run_check(held).loss);
+  ASSERT_TRUE(std::ofstream(mount_point / "output/manifest.json") << "{}");
+  const bool is_lost = run_check(held).loss.has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_lost), "is_lost");
 }
 
 }  // namespace
