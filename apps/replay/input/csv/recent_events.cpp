@@ -1003,9 +1003,8 @@ RowEffect RecentEvents::cancel_trade(const Event& event, const RowDetails& detai
     Candidates& candidates = is_identified ? identified : others;
     candidates.is_order_ambiguous = candidates.has_later_event;
     update_latest_day(candidates, row, event);
-    // If both sides of the trade are in the book, the row cancels its own side. Of equal trades, it cancels the latest.
-    if (!candidates.row || (is_identified && other.quantity == event.quantity &&
-                            events_[*candidates.row % kCapacity].quantity != event.quantity)) {
+    // If both sides of the trade are in the book, the row cancels its own side.
+    if (!candidates.row || (is_identified && other.quantity == event.quantity)) {
       candidates.row = row;
     }
     // A file without identifiers may negate the quantity of the trade.
