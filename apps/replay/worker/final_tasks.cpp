@@ -104,6 +104,13 @@ FinalTasks::FinalTasks(Communicator& communicator, const ReplayConfig& config, s
 
 std::uint64_t FinalTasks::get_job_id() const { return detail::get_loop_state(communicator_).job_id; }
 
+// With many books, the formatting can exceed the timeout of the next call.
+bool FinalTasks::report_result(bool is_reporter, const std::function<void()>& write_result) {
+  std::shared_future<void> task;
+  if (is_reporter) task = std::async(std::launch::async, write_result).share();
+  return wait_for_all_hosts([&] { return !task.valid() || is_task_complete(task); });
+}
+
 bool FinalTasks::check_output(const Snapshot* result, const EventSource& source) {
   if (!has_ambiguous_identity(source)) return true;
   if (result != nullptr && !config_.output_directory.empty() && !output_check_.valid()) {

@@ -34,6 +34,10 @@ class FinalTasks {
   [[nodiscard]] bool verify_result(const Snapshot* result);
   [[nodiscard]] bool write_closing_file(const Snapshot* result, const EventSource& source);
 
+  // Collective, and false if the job stops first. `write_result` runs only on a reporting rank, and ends before this
+  // returns or throws.
+  [[nodiscard]] bool report_result(bool is_reporter, const std::function<void()>& write_result);
+
   // Whether any host that has had ranks has --verify.
   [[nodiscard]] bool is_verified_on_any_host() const { return is_verified_on_any_host_; }
   [[nodiscard]] std::uint64_t get_job_id() const;

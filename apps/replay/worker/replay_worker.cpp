@@ -171,18 +171,16 @@ class ReplayWorker {
   // Collective. Returns false if the job stops first.
   bool finish_replay(const StepLoopSummary& summary, std::span<const std::byte> carry) {
     std::optional<Snapshot> snapshot;
-    nlohmann::ordered_json result;
-    if (is_reporter()) {
-      result = describe_result(summary, snapshot.emplace(make_snapshot(summary.step_count, summary.digest, carry)));
-    }
+    if (is_reporter()) snapshot.emplace(make_snapshot(summary.step_count, summary.digest, carry));
     const apps::LoopReport report =
         apps::gather_loop_report(communicator_, step_calls_.value(), timer_, sizeof(AffineMap), 0);
-    if (snapshot) {
-      nlohmann::ordered_json object = apps::convert_to_json(report);
-      object.update(result);
-      monitor_->write_result(dump_json(object));
-    }
     const Snapshot* const reported = snapshot ? &*snapshot : nullptr;
+    const auto write_result = [&] {
+      nlohmann::ordered_json object = apps::convert_to_json(report);
+      object.update(describe_result(summary, *reported));
+      get_monitor().write_result(dump_json(object));
+    };
+    if (!final_tasks_.report_result(reported != nullptr, write_result)) return false;
     const EventSource& source = rules_->get_source();
     const auto check_result = [&] {
       return final_tasks_.check_output(reported, source) && final_tasks_.verify_result(reported);
