@@ -11,7 +11,7 @@ add_layer(rank rankscan_job)
 # These two see only the public headers of the layers that implement them.
 add_layer(loop rankscan_operators rankscan_system nlohmann_json::nlohmann_json)
 target_link_libraries(rankscan_loop INTERFACE $<LINK_ONLY:rankscan_rank>)
-target_link_libraries(rankscan_rank INTERFACE $<LINK_ONLY:rankscan_loop>) # For base/output_tracker.hpp.
+target_link_libraries(rankscan_rank INTERFACE $<LINK_ONLY:rankscan_loop>) # For confirm_loop_end.
 add_layer(c_api)
 add_layer(agent rankscan_job)
 add_layer(launcher rankscan_agent ${RANKSCAN_EVENT_LIBRARY})
@@ -35,7 +35,6 @@ target_link_libraries(rankscan PRIVATE $<BUILD_INTERFACE:rankscan_loop>)
 target_include_directories(rankscan PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
                                            $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>)
 target_link_options(rankscan PRIVATE LINKER:--exclude-libs,ALL,--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
-target_link_options(rankscan PRIVATE LINKER:-z,nodelete) # For system/exit_status.cpp.
 set_property(TARGET rankscan APPEND PROPERTY LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 target_compile_features(rankscan PUBLIC cxx_std_20)
 # Before 1.0, a minor release may change the binary interface.

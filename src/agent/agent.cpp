@@ -22,8 +22,6 @@ namespace {
 constexpr Nanoseconds kExitStatusDelayNs = 20'000'000;
 // On some large networks, the time to open idle paths grows with the number of hosts that do so at once.
 constexpr Nanoseconds kStartTimeoutPerHostNs = 18'000'000;
-// Enough for an election and a poll. A declaration that waits for a lost host must not delay a stop or a failure.
-constexpr Nanoseconds kMaxResultDelayNs = 3'000'000'000;
 
 protocol::JobSettings resolve_settings(const AgentOptions& options, const job::Hello& hello) {
   const job::LaunchOptions& job = options.job;
@@ -115,8 +113,7 @@ Agent::Agent(AgentOptions options)
 
 void Agent::run_once(Nanoseconds deadline, int wake_descriptor) {
   deadline = std::min({deadline, socket_.get_next_deadline(), core_.get_next_deadline(), resolver_.get_next_deadline(),
-                       resources_.overlays.get_next_deadline(), status_.get_next_deadline(),
-                       holders_.get_next_deadline(), declaration_deadline_});
+                       resources_.overlays.get_next_deadline(), status_.get_next_deadline(), declaration_deadline_});
   for (const auto& [job_rank, rank] : disconnected_ranks_) deadline = std::min(deadline, rank.report_time);
   const timespec timeout = to_timespec(deadline - get_monotonic_time());
   std::array<pollfd, 3> sources = {
@@ -148,8 +145,6 @@ void Agent::on_tick() {
   options_.host_id = get_host_id();
   resources_.overlays.on_tick(now);
   status_.on_tick(now);
-  holders_.on_tick(now);
-  resolve_declaration(now);
   acknowledge_declarations(now);
   report_long_wait(now);
   if (const auto line = timeline_ ? timeline_->observe_job(now, core_.get_job()) : std::nullopt)
@@ -159,31 +154,6 @@ void Agent::on_tick() {
   if (mismatch && !core_.get_job().get_epoch() && !std::exchange(has_reported_mismatch_, true)) {
     print_diagnostic("warning: " + *mismatch);
   }
-}
-
-void Agent::resolve_declaration(Nanoseconds now) {
-  if (!deferred_declaration_) return;
-  protocol::HostedCommunicator& job = core_.get_job();
-  const protocol::Formation& formation = job.get_formation();
-  const bool must_check = !formation.get_declared_outcome();
-  const bool needs_poll = must_check && !(deferred_declaration_->follows_loop && formation.is_member());
-  if (get_epoch_count() != deferred_declaration_->epoch_count) {
-    pending_declarations_.clear();  // Their ranks have restarted, or have stopped waiting.
-    declaration_deadline_ = kNever;
-  } else if (const auto removed = must_check ? holders_.find_removed_output() : std::nullopt) {
-    record_termination({*removed, EXIT_FAILURE});
-    declaration_deadline_ = now;
-  } else if (const auto unconfirmed =
-                 needs_poll ? holders_.find_unconfirmed_output(deferred_declaration_->poll_start_time) : std::nullopt) {
-    job.request_polls(true);
-    if (now < declaration_deadline_ && !formation.has_job_ended() && !formation.is_excluded()) return;
-    // A host that is cut off must not fail a healthy majority.
-    if (formation.is_member() && !job.is_cut_off(now)) record_termination({*unconfirmed, EXIT_FAILURE});
-  } else {
-    declare_job_complete();
-  }
-  deferred_declaration_.reset();
-  job.request_polls(false);
 }
 
 void Agent::acknowledge_declarations(Nanoseconds now) {
@@ -220,7 +190,6 @@ void Agent::on_control_message(const protocol::Address& source, const ControlMes
   if (const auto* const status = std::get_if<protocol::StatusMessage>(&message)) status_.on_message(now, *status);
   if (const auto* const request = std::get_if<protocol::StatusRequest>(&message))
     status_.on_request(now, source, *request);
-  holders_.on_message(now, source, message);
 }
 
 // After a takeover, the first host keeps looking for a rendezvous host that returns at another address.
@@ -234,7 +203,7 @@ bool Agent::needs_rendezvous_address() const {
 void Agent::on_message(int job_rank, const job::Hello& hello) {
   if (const auto node = disconnected_ranks_.extract(job_rank))
     core_.on_rank_lost(get_monotonic_time(), job_rank, node.mapped().description);
-  is_foreign() ? add_foreign_rank(job_rank) : holders_.record_rank_mounts(job_rank);
+  if (is_foreign()) add_foreign_rank(job_rank);
   if (options_.on_rank_connected) options_.on_rank_connected(job_rank, server_.get_process(job_rank).value_or(0));
   resources_.has_rank_mapping_limit |= hello.has_mapping_limit;
   core_.on_rank_connected(job_rank, resolve_settings(options_, hello), identify_program(job_rank, hello));
@@ -285,16 +254,7 @@ void Agent::on_message(int job_rank, const job::CompletionNotice& notice) {
   pending_declarations_.emplace_back(job_rank, notice.request_id);
   const Nanoseconds timeout_ns = job::get_recover_timeout(options_.job, options_.network.spans_machines);
   declaration_deadline_ = std::min(declaration_deadline_, add_duration(get_monotonic_time(), timeout_ns));
-  if (is_foreign()) return;
-  const Nanoseconds now = get_monotonic_time();
-  if (!deferred_declaration_)
-    deferred_declaration_ = {core_.get_job().get_formation().get_confirmation_start_time(now), get_epoch_count()};
-  deferred_declaration_->follows_loop |= notice.follows_loop;
-  resolve_declaration(now);
-}
-
-void Agent::on_message(int job_rank, const job::ReplicationRequest& request) {
-  holders_.on_request(get_monotonic_time(), job_rank, request);
+  if (!is_foreign()) declare_job_complete();
 }
 
 void Agent::on_disconnect(int job_rank, pid_t process) {
@@ -346,31 +306,7 @@ void Agent::record_termination(const protocol::TerminationReason& termination) {
 }
 
 void Agent::finish(const protocol::JobOutcome& local_result) {
-  // The job could end with this result before the poll that confirms the declaration.
-  if (deferred_declaration_) {
-    Nanoseconds& result_deadline = deferred_declaration_->result_deadline;
-    result_deadline = std::min(result_deadline, get_monotonic_time() + kMaxResultDelayNs);
-    if (get_monotonic_time() < result_deadline) return;
-  }
-  // A stop fails too, because the job that resumes may omit the loop.
-  const protocol::Membership* const membership = get_membership();
-  const std::vector<int> ranks = membership != nullptr ? membership->list_ranks(get_host_id()) : std::vector<int>();
-  // A host that leaves after a declaration keeps its files, so only a lost disk overrides one.
-  const std::optional<protocol::JobOutcome>& declared = core_.get_job().get_formation().get_declared_outcome();
-  const bool is_declared = declared && declared->is_complete();
-  if ((is_declared || local_result.is_complete()) && !ranks.empty() &&
-      !holders_.check_disks_at_exit(get_monotonic_time())) {
-    return;
-  }
-  const bool can_change_outcome =
-      is_declared ? holders_.has_lost_own_directory() : local_result.kind != protocol::OutcomeKind::kFailed;
-  // A host without ranks has missed the latest epochs, in which the loop may have run again.
-  const bool must_check = can_change_outcome && !ranks.empty() && options_.find_lost_output;
-  std::optional<std::string> loss = must_check ? options_.find_lost_output(ranks) : std::nullopt;
-  if (loss && holders_.has_lost_own_directory()) core_.get_job().report_lost_output();
-  if (!loss && is_declared) loss = holders_.describe_restored_loss();
-  if (!loss && !is_declared && local_result.is_complete()) loss = holders_.find_removed_output();
-  core_.get_job().finish(get_monotonic_time(), loss ? protocol::JobOutcome{.message = *loss} : local_result);
+  core_.get_job().finish(get_monotonic_time(), local_result);
 }
 
 void Agent::declare_job_complete() {

@@ -5,7 +5,6 @@
 #include "agent/agent_socket.hpp"
 #include "agent/core_claims.hpp"
 #include "agent/epoch_resources.hpp"
-#include "agent/holder_service.hpp"
 #include "agent/recovery_timeline.hpp"
 #include "agent/rendezvous_resolver.hpp"
 #include "agent/status_service.hpp"
@@ -33,7 +32,7 @@ class Agent final : private protocol::AgentPlatform {
   RankState on_rank_exit(int job_rank, const std::string& description, bool is_failure);
   // A rank will not return, so no further epoch can form.
   void record_termination(const protocol::TerminationReason& termination);
-  // All ranks of this host have ended. It may have no effect yet, so the caller repeats it after each run_once().
+  // All ranks of this host have ended.
   void finish(const protocol::JobOutcome& local_result);
   void declare_job_complete();
   // The next seven are those of protocol::AgentCore and protocol::HostedCommunicator.
@@ -94,14 +93,6 @@ class Agent final : private protocol::AgentPlatform {
     bool was_open = false;
   };
 
-  // It takes effect once the hosts with the output of finished loops are known to be in the job.
-  struct DeferredDeclaration {
-    Nanoseconds poll_start_time = 0;
-    std::uint32_t epoch_count = 0;
-    bool follows_loop = false;             // See job::CompletionNotice.
-    Nanoseconds result_deadline = kNever;  // Until then finish() reports no result. Set by its first call.
-  };
-
   // Returns nullopt for a process that has exited: its Hello can be read after on_rank_exit.
   [[nodiscard]] std::optional<protocol::RankProcess> identify_program(int job_rank, const job::Hello& hello) const;
   void on_message(int job_rank, const job::Hello& hello);
@@ -111,11 +102,9 @@ class Agent final : private protocol::AgentPlatform {
   void on_message(int job_rank, const job::FaultReceipt& receipt) { core_.on_fault_returned(job_rank, receipt.code); }
   void on_message(int job_rank, const job::CloseNotice& notice);
   void on_message(int job_rank, const job::CompletionNotice& notice);
-  void on_message(int job_rank, const job::ReplicationRequest& request);
   void on_control_message(const protocol::Address& source, const ControlMessage& message);
   void on_disconnect(int job_rank, pid_t process);
   void on_tick();
-  void resolve_declaration(Nanoseconds now);
   void acknowledge_declarations(Nanoseconds now);
   void report_long_wait(Nanoseconds now);
   HostCores assign_host_cores(std::vector<int> allowed_cores, int local_rank_count, bool may_pin = true);
@@ -123,9 +112,6 @@ class Agent final : private protocol::AgentPlatform {
   [[nodiscard]] bool needs_rendezvous_address() const;
   [[nodiscard]] EpochReceiver* find_receiver(std::uint64_t epoch_id) const;
   [[nodiscard]] HostEpoch* find_epoch(std::uint64_t epoch_id) const;
-  [[nodiscard]] std::uint32_t get_epoch_count() const {
-    return get_membership() != nullptr ? get_membership()->epoch_count : 0;
-  }
   [[nodiscard]] bool is_foreign() const { return options_.host_count == 0; }
 
   std::unique_ptr<protocol::EpochDriver> create_epoch_driver(std::uint64_t communicator_id, int rank_count) override;
@@ -144,12 +130,10 @@ class Agent final : private protocol::AgentPlatform {
   RendezvousResolver resolver_{options_.job.rendezvous, options_.network.rendezvous_addresses};
   protocol::AgentCore core_;
   StatusService status_{options_, socket_, core_};
-  HolderService holders_{options_, socket_, server_, core_.get_job()};
   // Ranks whose connection has ended, with the time until which their exit status may still arrive.
   std::map<int, DisconnectedRank> disconnected_ranks_;
   std::vector<std::pair<int, std::uint64_t>> pending_declarations_;  // The job rank and the request identifier.
   Nanoseconds declaration_deadline_ = kNever;
-  std::optional<DeferredDeclaration> deferred_declaration_;
   std::map<int, std::vector<int>> foreign_rank_cores_;
   std::vector<pid_t> foreign_processes_;
   std::optional<Nanoseconds> wait_warning_time_;  // While ranks wait for an epoch.

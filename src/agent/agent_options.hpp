@@ -5,7 +5,6 @@
 #include <string>
 #include <vector>
 
-#include "agent/holder_store.hpp"
 #include "agent/rendezvous_resolver.hpp"
 #include "job/job_options.hpp"
 #include "protocol/membership/durable_state.hpp"
@@ -52,10 +51,6 @@ struct AgentOptions {
   // Receives each failure that this host learns. All hosts give the same `identifier` for the same failure.
   std::function<void(std::uint64_t identifier, const std::string& message)> report_failure;
   std::function<std::string()> on_job_declared_complete;  // Returns the message of the outcome.
-  std::string holder_file_path;                           // See HolderFile. Empty under a foreign launcher.
-  HolderStoreOptions holder_store;
-  // Returns the message of the failure if a host with these ranks knows that the output of a finished loop is lost.
-  std::function<std::optional<std::string>(std::span<const int>)> find_lost_output;
 };
 
 }  // namespace rankscan::agent

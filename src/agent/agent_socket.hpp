@@ -8,7 +8,6 @@
 #include "agent/subgroup_backlog.hpp"
 #include "base/fragments.hpp"
 #include "protocol/membership/formation_messages.hpp"
-#include "protocol/membership/record_replicator.hpp"
 #include "protocol/status/status_messages.hpp"
 #include "transport/control_channel.hpp"
 
@@ -18,7 +17,7 @@ class EpochReceiver;
 
 // Sealed with the job key.
 using ControlMessage = std::variant<protocol::FormationMessage, protocol::StatusMessage, protocol::StatusRequest,
-                                    protocol::StatusResponse, protocol::RecordMessage>;
+                                    protocol::StatusResponse>;
 
 // Of the path to `peer`, or UINT32_MAX if this host has no route to it.
 std::uint32_t get_max_payload_bytes(const protocol::Address& peer);

@@ -6,8 +6,11 @@
 #include <optional>
 
 #include "base/loop_reporter.hpp"
-#include "base/output_tracker.hpp"
 #include "rankscan/status.hpp"
+
+namespace rankscan {
+class Communicator;
+}  // namespace rankscan
 
 namespace rankscan::detail {
 
@@ -34,12 +37,17 @@ struct LoopState {
   std::uint64_t job_id = 0;            // Random. It outlives the job's launchers.
   std::shared_ptr<void> result_log{};  // A loop::ResultLog, or null before the first loop.
   std::optional<UnconfirmedLoopEnd> unconfirmed_end{};
-  std::optional<Nanoseconds> final_barrier_time{};  // When that of a loop on the job's communicator last succeeded.
   std::shared_ptr<LoopReporter> reporter = std::make_shared<LoopReporter>();
-  std::shared_ptr<OutputTracker> output_tracker{};  // That of the job's communicator.
-  std::optional<int> first_job_rank{};              // Of a subgroup's rank 0.
-  std::uint64_t member_hash = 0;                    // Of a subgroup's job ranks.
-  bool has_canonical_tree = true;                   // The bits of a rounding operator do not depend on the layout.
+  std::uint64_t member_hash = 0;   // Of a subgroup's job ranks.
+  bool has_canonical_tree = true;  // The bits of a rounding operator do not depend on the layout.
 };
 
 }  // namespace rankscan::detail
+
+namespace rankscan::loop {
+
+// Collective, as the first calls of an epoch of the job. Returns true if any rank has an unconfirmed end of a loop that
+// has succeeded. The epoch has then failed on those ranks, and the others have begun a further one. Throws Error.
+[[nodiscard]] bool confirm_loop_end(Communicator& job);
+
+}  // namespace rankscan::loop

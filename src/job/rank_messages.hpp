@@ -68,27 +68,10 @@ struct CloseNotice {
 // The work of the whole job is complete. The agent sends an AttachReply once the loss of its host cannot undo that.
 struct CompletionNotice {
   std::uint64_t request_id = 0;
-  bool follows_loop = false;  // All hosts have just entered the final barrier of a step loop.
-
-  static auto get_fields(auto& self) { return std::tie(self.request_id, self.follows_loop); }
 };
 
-// Asks the agent to copy entries of the host's HolderFile to the other hosts. Its AttachReply has kOk once a majority
-// has all entries that were requested so far. Otherwise it follows after timeout_ns, and has kTimeout, or kUnavailable
-// if elapsed_ns has reached --recover-timeout.
-struct ReplicationRequest {
-  std::uint64_t request_id = 0;
-  std::vector<std::uint64_t> loop_ids;  // Empty if the rank only continues to wait.
-  Nanoseconds timeout_ns = 0;
-  Nanoseconds elapsed_ns = 0;  // Since the rank's first request for these entries.
-
-  static auto get_fields(auto& self) {
-    return std::tie(self.request_id, self.loop_ids, self.timeout_ns, self.elapsed_ns);
-  }
-};
-
-using RankMessage = std::variant<Hello, AttachRequest, CancelRequest, FailureNotice, CloseNotice, CompletionNotice,
-                                 ReplicationRequest, FaultReceipt>;
+using RankMessage =
+    std::variant<Hello, AttachRequest, CancelRequest, FailureNotice, CloseNotice, CompletionNotice, FaultReceipt>;
 
 inline constexpr std::uint64_t kAnyRequest = 0;  // In the reply by which the agent refuses a connection.
 inline constexpr int kNoCore = -1;

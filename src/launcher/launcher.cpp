@@ -17,7 +17,6 @@
 #include "system/clock.hpp"
 #include "system/diagnostic.hpp"
 #include "system/error_stream.hpp"
-#include "system/holder_file.hpp"
 #include "system/polling.hpp"
 #include "system/process_groups.hpp"
 #include "system/process_info.hpp"
@@ -68,10 +67,9 @@ std::size_t count_required_descriptors(const job::LaunchOptions& options) {
 
 // The launcher's environment without the variables that describe a rank of an enclosing job.
 std::vector<std::string> copy_environment() {
-  constexpr std::array<std::string_view, 9> kReplacedPrefixes = {
-      "RANKSCAN_RANK=",       "RANKSCAN_SIZE=",          "RANKSCAN_LOCAL_",           "RANKSCAN_HOST=",
-      "RANKSCAN_AGENT=",      "RANKSCAN_RESTART_COUNT=", "RANKSCAN_RECOVER_TIMEOUT=", "RANKSCAN_LAUNCH_ID=",
-      "RANKSCAN_HOLDER_FILE="};
+  constexpr std::array<std::string_view, 8> kReplacedPrefixes = {
+      "RANKSCAN_RANK=",  "RANKSCAN_SIZE=",          "RANKSCAN_LOCAL_",           "RANKSCAN_HOST=",
+      "RANKSCAN_AGENT=", "RANKSCAN_RESTART_COUNT=", "RANKSCAN_RECOVER_TIMEOUT=", "RANKSCAN_LAUNCH_ID="};
   std::vector<std::string> variables;
   for (char** entry = environ; *entry != nullptr; ++entry) {
     const auto is_prefix = [entry](std::string_view prefix) { return std::string_view(*entry).starts_with(prefix); };
@@ -121,7 +119,6 @@ class Launcher {
   };
 
   void bind_networks();
-  [[nodiscard]] bool report_unreleased_output() const;
   void start_agent(std::size_t index);
   void run_agent(std::size_t index, pid_t launcher);
   void reap_agents();
@@ -148,9 +145,7 @@ class Launcher {
       options_.node_count > 0 ? agent::resolve_rendezvous(options_.rendezvous, job::get_recover_timeout(options_, true))
                               : agent::RendezvousAddresses{};
   std::uint64_t launcher_id_ = transport::generate_random_id() | 1U;
-  std::vector<FileDescriptor> holder_files_;  // One for each host. See HolderFile.
-  std::optional<StateFile> state_file_;       // Only with --nodes.
-  agent::HolderStoreOptions holder_store_;
+  std::optional<StateFile> state_file_;  // Only with --nodes.
   std::vector<HostMemory> memories_ = HostMemory::create(options_, std::max(options_.virtual_node_count, 1));
   std::shared_ptr<JobStatus> job_status_ = JobStatus::create();
   std::optional<job::TraceFile> trace_;
@@ -176,12 +171,10 @@ Launcher::Launcher(job::LaunchOptions options, RankCommand command, JobExtension
   if (options_.node_count > 0) {
     state_file_.emplace(find_state_directory(options_, job::get_process_variable), options_, key_);
     memories_.front().store_state(encode_fields(state_file_->load_state()));
-    holder_store_ = state_file_->load_holder_store();
   }
   bind_networks();
   if (!options_.metrics_address.empty()) metrics_listener_ = listen_for_metrics(options_.metrics_address);
   command_.environment.push_back(fmt::format("RANKSCAN_LAUNCH_ID={:016x}", launcher_id_));
-  while (holder_files_.size() < hosts_.size()) holder_files_.push_back(HolderFile::create_file());
   if (!options_.trace_file.empty()) {
     // Machines have their own clocks and may share a file system, so each writes its own file.
     const std::string suffix = options_.node_rank == 0 ? "" : fmt::format(".{}", options_.node_rank);
@@ -227,33 +220,11 @@ int Launcher::run() {
     }
   }
   delay_termination_signals();
-  // Another host may have declared the job complete, without knowing of the loss.
-  for (const FileDescriptor& file : holder_files_) {
-    if (job_status_->get_exit_status() != EXIT_SUCCESS) break;
-    const std::optional<DiskLoss> loss = HolderFile(HolderFile::get_path(::getpid(), file)).load_state().disk_loss;
-    if (loss) job_status_->record_output_loss(describe_disk_loss(*loss));
-  }
   const int exit_status = job_status_->get_exit_status();
-  if (exit_status == kSignalStatusOffset + SIGTERM && report_unreleased_output()) return EXIT_FAILURE;
   if (exit_status == EXIT_SUCCESS && job_status_->has_failure()) {
     print_diagnostic("the hosts have agreed that the job is complete despite that failure");
   }
   return exit_status;
-}
-
-// Returns true if the job may have completed with output that only this host has. Status 143 would let an operator
-// discard its disk. A loop records its directory before its last call.
-bool Launcher::report_unreleased_output() const {
-  if (options_.node_count == 0 || job_status_->has_agreed_outcome() || job_status_->is_drained()) return false;
-  const HolderState state = HolderFile(HolderFile::get_path(::getpid(), holder_files_.front())).load_state();
-  const auto held =
-      std::ranges::find_if(state.held_directories, [](const auto& entry) { return !entry.second.is_shared; });
-  if (held == state.held_directories.end()) return false;
-  print_diagnostic(fmt::format(
-      "error: this host has neither drained nor learned the job's outcome. The job may be complete, so {} may have the "
-      "only copy of a part of its output",
-      held->second.path));
-  return true;
 }
 
 void Launcher::start_agent(std::size_t index) {
@@ -292,16 +263,13 @@ void Launcher::run_agent(std::size_t index, pid_t launcher) {
     host.network.contacts.push_back(transport::get_bound_address(next_network.socket.get()));
   }
   for (Host& other : hosts_) other.network = {};
-  const std::string holder_file_path = HolderFile::get_path(launcher, holder_files_[index]);
-  HolderFile holder_file(holder_file_path);
-  holder_files_.clear();
 
   const std::vector<int> ranks = list_initial_ranks(options_, host.host_id);
   const std::string socket_name = fmt::format("rankscan-{:016x}", transport::generate_random_id());
   command_.environment.insert(
       command_.environment.end(),
       {fmt::format("RANKSCAN_SIZE={}", options_.rank_count), fmt::format("RANKSCAN_HOST={}", host.host_id),
-       "RANKSCAN_AGENT=" + socket_name, "RANKSCAN_HOLDER_FILE=" + holder_file_path,
+       "RANKSCAN_AGENT=" + socket_name,
        "RANKSCAN_RECOVER_TIMEOUT=" + format_duration(job::get_recover_timeout(options_, host.network.spans_machines))});
 
   StateWriter writer(state_file_ ? &*state_file_ : nullptr, memories_[index], hang_policy_.get_store_timeout());
@@ -317,16 +285,7 @@ void Launcher::run_agent(std::size_t index, pid_t launcher) {
        .durable_state = memories_[index].load_state(),
        .launcher_id = launcher_id_,
        .store_state = std::bind_front(&StateWriter::begin_store, &writer),
-       .finish_store = std::bind_front(&StateWriter::finish_store, &writer),
-       .holder_file_path = holder_file_path,
-       .holder_store = std::move(holder_store_),
-       .find_lost_output =
-           [&](std::span<const int> host_ranks) {
-             std::optional<std::string> loss = find_lost_output(holder_file.load_state(), host_ranks);
-             // After a signal the launcher prints no other failure.
-             if (loss && job_status_->get_termination_signal() != 0) job_status_->record_output_loss(*loss);
-             return loss;
-           }},
+       .finish_store = std::bind_front(&StateWriter::finish_store, &writer)},
       std::move(command_),
       {launcher, *job_status_, signals_, memories_[index], host.restart_count, host.completed_ranks, extensions_});
   if (host.termination) supervisor.abandon_host(*host.termination);
@@ -390,12 +349,15 @@ void Launcher::reap_agents() {
 
 // A rank that has left the group or the session of its dead agent would otherwise run beside its successor.
 void Launcher::kill_orphaned_groups(std::size_t index, pid_t agent, Nanoseconds timeout_ns) {
-  const std::string host_variable =
-      "RANKSCAN_HOLDER_FILE=" + HolderFile::get_path(::getpid(), holder_files_[index]) + '\0';
+  const auto has_host_environment = [&](pid_t process) {
+    const std::string environment = read_environment(process);
+    return environment.find(fmt::format("RANKSCAN_LAUNCH_ID={:016x}", launcher_id_) + '\0') != std::string::npos &&
+           environment.find(fmt::format("RANKSCAN_HOST={}", hosts_[index].host_id) + '\0') != std::string::npos;
+  };
   const std::set<pid_t> programs = memories_[index].list_programs();
   const SignalTargets targets = find_signal_targets(programs, [&](pid_t process, pid_t group) {
     return group != agent && !hosts_by_process_.contains(group) &&
-           (programs.contains(process) || read_environment(process).find(host_variable) != std::string::npos);
+           (programs.contains(process) || has_host_environment(process));
   });
   targets.send_signal(SIGKILL);
   const Nanoseconds deadline = add_duration(get_monotonic_time(), timeout_ns);

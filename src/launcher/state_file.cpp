@@ -291,12 +291,6 @@ protocol::DurableState StateFile::load_state() const {
   return std::move(stored->state);
 }
 
-agent::HolderStoreOptions StateFile::load_holder_store() const {
-  if (!lock_.is_open()) return {};
-  const fs::path path = replace_extension(path_, "outputs");
-  return {directory_.get(), path.filename(), read_file(path)};
-}
-
 bool StateFile::store_state(Bytes encoded_state) {
   if (!lock_.is_open()) return true;
   try {

@@ -3,8 +3,8 @@
 
 #include <filesystem>
 
-#include "agent/holder_store.hpp"
 #include "job/environment.hpp"
+#include "job/job_options.hpp"
 #include "protocol/membership/durable_state.hpp"
 #include "system/file_descriptor.hpp"
 
@@ -23,8 +23,6 @@ class StateFile {
   // A missing or damaged file gives an empty state. A copy of a file, or a file that could not be locked, may lack
   // later votes, so its votes are revoked. Throws Error for a later format version, unless --force-new-job is given.
   [[nodiscard]] protocol::DurableState load_state() const;
-  // For the file beside this one, which the same lock protects. A missing or unreadable file has no contents.
-  [[nodiscard]] agent::HolderStoreOptions load_holder_store() const;
   // Replaces the file atomically and durably with the encoded state, or else removes it. Returns false if a later
   // launcher could still vote with an older state.
   bool store_state(Bytes encoded_state);

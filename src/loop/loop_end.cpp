@@ -3,7 +3,6 @@
 #include "base/loop_state.hpp"
 #include "loop/loop_entry.hpp"
 #include "loop/storage/rank_group.hpp"
-#include "system/clock.hpp"
 
 namespace rankscan::loop {
 
@@ -14,7 +13,6 @@ void run_final_barrier(Communicator& communicator) {
     state.unconfirmed_end = detail::UnconfirmedLoopEnd{get_result_log(communicator).get_end_index()};
   }
   status.throw_if_failed();
-  if (!state.is_subgroup) state.final_barrier_time = get_monotonic_time();
 }
 
 bool confirm_loop_end(Communicator& job) {

@@ -10,8 +10,4 @@ namespace rankscan::loop {
 // Collective. Throws Error, and sets LoopState::unconfirmed_end if the other ranks' outcome is unknown.
 void run_final_barrier(Communicator& communicator);
 
-// Collective, as the first calls of an epoch of the job. Returns true if any rank has an unconfirmed end of a loop that
-// has succeeded. The epoch has then failed on those ranks, and the others have begun a further one. Throws Error.
-[[nodiscard]] bool confirm_loop_end(Communicator& job);
-
 }  // namespace rankscan::loop

@@ -28,7 +28,6 @@ struct LoopRecord {
   std::vector<int> failed_ranks{};
   StepLoopSummary summary{};
   std::vector<std::byte> carry{};
-  std::uint64_t output_id = 0;  // See get_output_id(). 0 unless the loop has returned, and has an output directory.
 
   Status get_status() const;
   void set_status(const Status& status);
@@ -36,7 +35,7 @@ struct LoopRecord {
   static auto get_fields(auto& self) {
     return std::tie(self.key, self.recovery_count, self.code, self.message, self.sequence, self.failed_ranks,
                     self.summary.step_count, self.summary.is_stopped, self.summary.digest, self.summary.statistics,
-                    self.carry, self.output_id);
+                    self.carry);
   }
 };
 

@@ -16,7 +16,6 @@
 #include "loop/loop_end.hpp"
 #include "loop/loop_entry.hpp"
 #include "loop/loop_scope.hpp"
-#include "loop/output_holders.hpp"
 #include "loop/recovery_policy.hpp"
 #include "loop/repair/background_repair.hpp"
 #include "loop/repair/group_repair.hpp"
@@ -73,7 +72,6 @@ class LoopRunner {
   Snapshot restore_state(std::uint64_t max_step);
   Snapshot run_steps(Snapshot start, std::uint64_t end_step);
   [[nodiscard]] VectorDescription describe_vectors() const;
-  [[nodiscard]] const storage::SurveyResult& get_survey() const { return context_.store->get_auditor().get_survey(); }
   bool complete_output();
   bool repeat_steps(storage::StepRange steps);
   JobRequest agree_on_halt_request();
@@ -94,8 +92,6 @@ class LoopRunner {
   Snapshot result_;
   StepLoopSummary summary_;
   bool is_delivered_ = false;  // This rank has reached the final barrier, and only timeouts have followed.
-  OutputHolders& output_holders_ = get_output_holders(context_.communicator);
-  std::uint64_t output_id_ = 0;
   std::optional<ScopedLoopSignal> disk_failure_signal_;
   std::uint64_t failed_repair_count_ = 0;
 };
@@ -112,10 +108,7 @@ void LoopRunner::run_attempt() {
       context_.halt_request = request;
     }
     replayed_record_ = enter_loop(communicator, configuration_, call_, key_, entry_recovery_count_);
-    if (replayed_record_ != nullptr) {
-      output_holders_.inspect_replayed_output(replayed_record_->output_id, context_.options.output);
-      return;
-    }
+    if (replayed_record_ != nullptr) return;
     if (agree_on_delivery()) {
       run_final_barrier(communicator);
       return;
@@ -124,12 +117,6 @@ void LoopRunner::run_attempt() {
       sequence_check_.emplace(communicator, key_, call_, !context_.options.output.directory.empty());
     unconfirmed_end.reset();
     const bool is_complete = run_recoverable(&LoopRunner::run_and_save_steps);
-    if (is_complete) {
-      // This loop has saved its own output first, so a resume repeats none of its steps.
-      output_holders_.check_earlier_output(communicator, output_id_);
-      if (context_.store)
-        output_holders_.record_output(communicator, output_id_, get_survey(), context_.options.output);
-    }
     if (is_complete || agree_on_halt_request() == JobRequest::kStop) {
       deliver_result(!is_complete);
       return;
@@ -180,11 +167,6 @@ bool LoopRunner::run_and_save_steps() {
         options.step_count, operation.is_exact && !context_.operation.is_sparse(), directory_key_);
   }
   Snapshot start = restore_state(context_.store ? context_.store->open().begin : options.step_count);
-  if (context_.store) {
-    output_id_ = get_output_id(get_survey().run_start, options.output.identity, key_.signatures.at(0).input);
-    if (!get_survey().is_shared && std::cmp_equal(get_survey().rank_ranges.front().first, context_.communicator.rank()))
-      output_holders_.record_running_directory(options.output, true);
-  }
   context_.progress.step_count = start.step;
   recovery_policy_.record_start(start.step);
   if (options.on_start) {
@@ -215,11 +197,6 @@ JobRequest LoopRunner::agree_on_halt_request() {
   context_.communicator.all_reduce(values, values, make_max_operator<std::uint64_t>()).throw_if_failed();
   const auto request = static_cast<JobRequest>(values[0]);
   RANKSCAN_ASSERT(request != JobRequest::kNone);
-  // The job that resumes may omit the earlier loops, and then knows nothing of their output.
-  if (request == JobRequest::kStop) {
-    output_holders_.check_earlier_output(context_.communicator, output_id_);
-    output_holders_.discard_lost_output(output_id_);
-  }
   // A program that never requests a stop has no reason to read is_stopped, and would take the carry for the final one.
   if (request == JobRequest::kStop && values[1] == 0) {
     throw Error(StatusCode::kInterrupted,
@@ -259,11 +236,6 @@ void LoopRunner::deliver_result(bool is_stopped) {
 
 const LoopRecord& LoopRunner::record_outcome(const Status& status) {
   detail::get_loop_state(context_.communicator).unconfirmed_end.reset();
-  // The program may now move or delete the directory. A loop that has completed its output has closed it already.
-  const OutputOptions& output = context_.options.output;
-  if (!output.directory.empty() && (replayed_record_ != nullptr || !status.ok() || summary_.is_stopped)) {
-    output_holders_.record_running_directory(output, false);
-  }
   if (replayed_record_ != nullptr) {
     return *replayed_record_;
   }
@@ -273,7 +245,6 @@ const LoopRecord& LoopRunner::record_outcome(const Status& status) {
   if (status.ok()) {
     record.summary = summary_;
     record.carry = std::move(result_.carry);
-    record.output_id = output_id_;
   } else {
     record.set_status(record.key.is_agreed ? recovery_policy_.explain_failure(status, record.key.is_finishing)
                                            : recovery_policy_.explain_entry_failure(status));

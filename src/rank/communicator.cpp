@@ -34,9 +34,10 @@ plan::CallShape make_batch_shape(const protocol::SharedRegion& region, const Bat
 Status begin_job_epoch(Communicator& job, runtime::CommunicatorState& state) try {
   const runtime::InternalCallScope scope(state.get_loop_state());
   const bool has_records = state.get_epoch().get_region().get_settings().has_output_records;
-  const std::uint64_t recovery_count = job.get_recovery_count();  // The tracker may call recover() again.
-  state.get_loop_state().output_tracker->begin_epoch(job, has_records);
-  if (has_records && job.get_recovery_count() == recovery_count) runtime::prepare_restarted_subgroup_checks(job);
+  if (!has_records) return {};
+  const std::uint64_t recovery_count = job.get_recovery_count();
+  std::ignore = loop::confirm_loop_end(job);  // It may call recover() again.
+  if (job.get_recovery_count() == recovery_count) runtime::prepare_restarted_subgroup_checks(job);
   return {};
 } catch (const Error& error) {
   return error.status().is_transient() ? Status() : error.status();
@@ -52,10 +53,7 @@ detail::LoopState& detail::get_loop_state(Communicator& communicator) noexcept {
 
 Communicator Communicator::connect(const ConnectOptions& options) {
   const std::shared_ptr<runtime::Session> session = runtime::Session::connect(options);
-  // Each communicator that shares the tracker also owns the session.
-  auto tracker = detail::make_output_tracker(std::bind_front(&runtime::Session::replicate_records, session.get()));
-  Communicator job(
-      std::make_shared<runtime::CommunicatorState>(session, runtime::CommunicatorSpec{}, options, std::move(tracker)));
+  Communicator job(std::make_shared<runtime::CommunicatorState>(session, runtime::CommunicatorSpec{}, options));
   begin_job_epoch(job, *job.state_).throw_if_failed();
   return job;
 }
@@ -156,7 +154,6 @@ bool Communicator::should_chain(const Batch& batch, detail::BatchScope scope,
 }
 
 Status Communicator::fail_call(const Status& cause) {
-  state_->get_loop_state().output_tracker->wait_if_orphaned();
   const bool is_resource_error = cause.code() == StatusCode::kResourceExhausted;
   const StatusCode code = is_resource_error ? cause.code() : StatusCode::kInvalidArgument;
   return Request(state_, &state_->start({.argument_error = cause.message().c_str()}, {}, code)).wait();

@@ -14,16 +14,13 @@
 
 namespace rankscan::runtime {
 
-CommunicatorState::CommunicatorState(std::shared_ptr<Session> session, CommunicatorSpec spec, ConnectOptions options,
-                                     std::shared_ptr<detail::OutputTracker> output_tracker)
+CommunicatorState::CommunicatorState(std::shared_ptr<Session> session, CommunicatorSpec spec, ConnectOptions options)
     : session_(std::move(session)), spec_(std::move(spec)), options_(std::move(options)) {
   trace_ = job::TraceWriter::open(session_->get_job_rank(), spec_.id);
-  loop_state_.output_tracker = std::move(output_tracker);
   attach();
   rank_ = epoch_->get_rank();
   rank_count_ = epoch_->get_region().get_topology().get_rank_count();
   loop_state_.is_subgroup = spec_.id != 0;
-  if (loop_state_.is_subgroup) loop_state_.first_job_rank = spec_.job_ranks.front();
   loop_state_.member_hash = XXH3_64bits(spec_.job_ranks.data(), std::span(spec_.job_ranks).size_bytes());
   loop_state_.has_canonical_tree =
       epoch_->get_region().get_settings().plan.parenthesisation != Parenthesisation::kLayout;
@@ -33,14 +30,13 @@ CommunicatorState::CommunicatorState(std::shared_ptr<Session> session, Communica
 
 CommunicatorState::~CommunicatorState() {
   loop_state_.reporter->set_shared_counts(nullptr);  // A blocked I/O thread may outlive the shared memory.
-  if (!loop_state_.is_subgroup) loop_state_.output_tracker->check_disks();
   session_->close(spec_.id);
 }
 
 void CommunicatorState::attach() {
   // Without the members, a recovery cannot create a subgroup again that the agent has disposed of.
   CommunicatorSpec spec = epoch_ ? CommunicatorSpec{.id = spec_.id} : spec_;
-  spec.has_output_records = spec_.id == 0 && (loop_state_.output_tracker->has_records() || loop_state_.unconfirmed_end);
+  spec.has_output_records = spec_.id == 0 && loop_state_.unconfirmed_end;
   const bool is_recovery = epoch_ != nullptr;
   if (spec_.id == 0) {
     detail::SubgroupLoopHistory& history = detail::SubgroupLoopHistory::get_instance();
@@ -251,7 +247,7 @@ std::shared_ptr<CommunicatorState> CommunicatorState::create_child(std::span<con
   const std::array<std::uint64_t, 2> origin = {spec_.id, tag};
   CommunicatorSpec spec{.id = XXH3_64bits(origin.data(), sizeof origin) | 1U};  // 0 is the job's communicator.
   for (const int member : members) spec.job_ranks.push_back(spec_.job_ranks.empty() ? member : spec_.job_ranks[member]);
-  return std::make_shared<CommunicatorState>(session_, std::move(spec), options_, loop_state_.output_tracker);
+  return std::make_shared<CommunicatorState>(session_, std::move(spec), options_);
 }
 
 }  // namespace rankscan::runtime

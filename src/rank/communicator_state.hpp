@@ -18,8 +18,7 @@ namespace rankscan::runtime {
 class CommunicatorState {
  public:
   // Blocks until all members have attached. Throws Error.
-  CommunicatorState(std::shared_ptr<Session> session, CommunicatorSpec spec, ConnectOptions options,
-                    std::shared_ptr<detail::OutputTracker> output_tracker);
+  CommunicatorState(std::shared_ptr<Session> session, CommunicatorSpec spec, ConnectOptions options);
   CommunicatorState(const CommunicatorState&) = delete;
   CommunicatorState& operator=(const CommunicatorState&) = delete;
   ~CommunicatorState();
@@ -55,12 +54,7 @@ class CommunicatorState {
   void end_group();
 
   Status recover();
-  void declare_job_complete() noexcept {
-    constexpr Nanoseconds kMaxBarrierAgeNs = 250'000'000;  // Less than the time after which a poll misses a host.
-    const std::optional<Nanoseconds>& barrier_time = loop_state_.final_barrier_time;
-    const bool follows_loop = barrier_time && get_monotonic_time() - *barrier_time < kMaxBarrierAgeNs;
-    if (loop_state_.output_tracker->can_declare_completion()) session_->declare_job_complete(follows_loop);
-  }
+  void declare_job_complete() noexcept { session_->declare_job_complete(); }
 
   // Attaches to a new communicator of `members`, which are ranks of this one. It reads no mutable state.
   [[nodiscard]] std::shared_ptr<CommunicatorState> create_child(std::span<const int> members, std::uint64_t tag) const;

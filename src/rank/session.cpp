@@ -40,8 +40,7 @@ class AgentSession final : public Session {
     send_message(job::FailureNotice{communicator_id, epoch_id});
   }
   void acknowledge_fault(StatusCode code) noexcept override { send_message(job::FaultReceipt{code}); }
-  void declare_job_complete(bool follows_loop) noexcept override;
-  StatusCode replicate_records(const detail::RecordReplication& replication) override;
+  void declare_job_complete() noexcept override;
   void close(std::uint64_t communicator_id) noexcept override { send_message(job::CloseNotice{communicator_id}); }
 
  private:
@@ -128,22 +127,13 @@ Attachment AgentSession::attach(const CommunicatorSpec& spec) {
   return {reply.message.rank, std::move(reply.descriptors[0]), std::move(reply.descriptors[1])};
 }
 
-void AgentSession::declare_job_complete(bool follows_loop) noexcept {
+void AgentSession::declare_job_complete() noexcept {
   const std::uint64_t request_id = ++request_count_;
   try {
-    if (send_message(job::CompletionNotice{request_id, follows_loop})) wait_for_reply(request_id);
+    if (send_message(job::CompletionNotice{request_id})) wait_for_reply(request_id);
   } catch (...) {
     return;  // An interrupt or a stopped agent ends only the wait.
   }
-}
-
-StatusCode AgentSession::replicate_records(const detail::RecordReplication& replication) try {
-  const std::uint64_t request_id = ++request_count_;
-  send_message(
-      job::ReplicationRequest{request_id, replication.loop_ids, replication.timeout_ns, replication.elapsed_ns});
-  return wait_for_reply(request_id).message.code;
-} catch (const Error& error) {
-  return error.status().code();
 }
 
 AgentSession::Reply AgentSession::wait_for_reply(std::uint64_t request_id) {

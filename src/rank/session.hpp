@@ -7,8 +7,8 @@
 #include <string>
 #include <vector>
 
-#include "base/output_tracker.hpp"
 #include "rankscan/options.hpp"
+#include "rankscan/status.hpp"
 #include "system/file_descriptor.hpp"
 
 namespace rankscan::runtime {
@@ -16,7 +16,7 @@ namespace rankscan::runtime {
 struct CommunicatorSpec {
   std::uint64_t id = 0;             // 0 for the job's communicator.
   std::vector<int> job_ranks;       // The job rank of each member, in order. Empty for the job's communicator.
-  bool has_output_records = false;  // See OutputTracker::has_records().
+  bool has_output_records = false;  // See EpochSettings.
 };
 
 // One epoch of one communicator.
@@ -51,10 +51,7 @@ class Session {
   std::atomic<bool>& get_subgroup_fault_flag() { return has_subgroup_fault_; }
 
   // See job::CompletionNotice.
-  virtual void declare_job_complete(bool follows_loop) noexcept = 0;
-
-  // See detail::ReplicateRecords.
-  virtual StatusCode replicate_records(const detail::RecordReplication& replication) = 0;
+  virtual void declare_job_complete() noexcept = 0;
 
   // After this, the exit of the process does not fail the communicator.
   virtual void close(std::uint64_t communicator_id) noexcept = 0;

@@ -32,10 +32,6 @@ class Formation {
   void resume_job(Nanoseconds now);
   void set_contacts(Nanoseconds now, std::vector<Address> contacts,
                     std::vector<std::optional<Address>> rendezvous_addresses);
-  // See FormationOptions::prepare_acceptance.
-  void set_acceptance_handler(std::function<bool(Nanoseconds)> handler) {
-    options_.prepare_acceptance = std::move(handler);
-  }
   // An offer's ports stay bound until an epoch is adopted, even if the offer is withdrawn. Adoption withdraws it.
   void set_state(Nanoseconds now, HostState state);
   // The ranks have waited for --recover-timeout. A learner that replaces a host then leaves, without failing the job.
@@ -90,7 +86,6 @@ class Formation {
     return record_.get_state().promise != Ballot{} && record_.is_promise_stored();
   }
   [[nodiscard]] bool has_proposal() const { return record_.get_state().accepted.has_value(); }
-  [[nodiscard]] const std::optional<AcceptedMembership>& get_proposal() const { return record_.get_state().accepted; }
   [[nodiscard]] std::string describe_missing_hosts() const;
   // When the latest message for this agent arrived.
   [[nodiscard]] const std::optional<Nanoseconds>& get_contact_time() const { return contact_time_; }
@@ -105,13 +100,6 @@ class Formation {
   [[nodiscard]] bool is_declaration_replicated() const { return summary_.is_declaration_replicated; }
   // Whether polls have shown this host in contact with a quorum throughout the last `duration_ns`.
   [[nodiscard]] bool has_had_quorum(Nanoseconds now, Nanoseconds duration_ns) const;
-  // The other hosts with ranks, except those that a poll after `start_time` shows as complete, or as responding with
-  // their stored state.
-  [[nodiscard]] std::set<int> list_unconfirmed_hosts(Nanoseconds start_time) const;
-  // The `start_time` that excludes the responses from before `now`. A running coordinator may still list those.
-  [[nodiscard]] Nanoseconds get_confirmation_start_time(Nanoseconds now) const {
-    return reconfiguration_ && reconfiguration_->get_poll() ? now + options_.get_silence_timeout() : now;
-  }
   // When this host first knew of a failure, a declaration or the end of the job.
   [[nodiscard]] Nanoseconds get_conclusion_time() const { return conclusion_time_; }
   // When this host last learned that all the hosts respond which the outcome needs.

@@ -39,7 +39,6 @@ void FormationCoordinator::on_response(Nanoseconds now, const HostResponse& resp
     // list_recent_responses omits the replacement of a complete host.
     if (std::optional<Entry>& member = hosts_[*host].member; member && hosts_[*host].is_complete()) {
       member->response.state.condition.is_stop_requested |= response.state.condition.is_stop_requested;
-      member->response.state.condition.has_lost_output |= response.state.condition.has_lost_output;
     }
   } else {
     entry = &spares_[response.peer.host_id];
@@ -106,7 +105,7 @@ bool FormationCoordinator::is_recent(Nanoseconds now, const Entry& entry) const 
 
 // A replacement takes precedence, because starting it declares its predecessor dead. One that has failed must not end
 // a job that still has the member. A member's result is final: the new launcher of a complete host runs its ranks
-// again, and they can only fail. Of such a host, only a request to stop the job and lost output count.
+// again, and they can only fail. Of such a host, only a request to stop the job counts.
 FormationCoordinator::RecentResponses FormationCoordinator::list_recent_responses(Nanoseconds now) const {
   RecentResponses responses;
   for (std::size_t index = 0; index < hosts_.size(); ++index) {
@@ -343,8 +342,6 @@ Poll FormationCoordinator::make_poll(Nanoseconds now) {
     const auto has_responded = [&](const std::optional<Entry>& entry) { return entry && is_recent(now, *entry); };
     if (has_responded(hosts_[host].member) || has_responded(hosts_[host].replacement)) {
       set_host_bit(poll.responded_hosts, host);
-      if (!has_responded(hosts_[host].member) && hosts_[host].replacement->response.role <= HostRole::kLearner)
-        set_host_bit(poll.learner_hosts, host);
     }
     if (hosts_[host].is_complete()) set_host_bit(poll.completed_hosts, host);
   }

@@ -66,20 +66,6 @@ std::optional<JobOutcome> Formation::get_outcome() const {
   return has_taken_part ? job.outcome : std::nullopt;
 }
 
-std::set<int> Formation::list_unconfirmed_hosts(Nanoseconds start_time) const {
-  const bool has_poll = reconfiguration_ && reconfiguration_->get_poll() &&
-                        reconfiguration_->get_quorum_time().value_or(start_time) > start_time;
-  const Poll poll = has_poll ? *reconfiguration_->get_poll() : Poll();
-  std::set<int> host_ids;
-  for (int host = 0; host < std::ssize(membership_->hosts); ++host) {
-    if (has_host_bit(poll.completed_hosts, host)) continue;
-    if (!poll.has_responded(host) || has_host_bit(poll.learner_hosts, host))
-      host_ids.insert(membership_->hosts[host].host_id);
-  }
-  host_ids.erase(options_.self.host_id);
-  return host_ids;
-}
-
 JobPhase Formation::get_phase() const {
   if (summary_.declared_outcome) {
     return summary_.declared_outcome->is_complete() ? JobPhase::kCompleting : JobPhase::kAborting;

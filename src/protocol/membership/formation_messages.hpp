@@ -143,14 +143,12 @@ struct Poll {
   ResponseSummary summary;
   HostBitmap responded_hosts;  // The coordinator has a recent response.
   HostBitmap completed_hosts;  // The member has reported a complete result under this membership.
-  HostBitmap learner_hosts;    // The recent response is only that of a new launcher without the host's stored state.
   std::optional<MembershipUpdate> proposal;
 
   [[nodiscard]] bool has_responded(int host) const { return has_host_bit(responded_hosts, host); }
   static auto get_fields(auto& self) {
-    return std::tuple_cat(
-        std::tie(self.number, self.is_flooded, self.coordinator_address, self.summary, self.proposal),
-        std::tuple(Packed(self.responded_hosts), Packed(self.completed_hosts), Packed(self.learner_hosts)));
+    return std::tuple_cat(std::tie(self.number, self.is_flooded, self.coordinator_address, self.summary, self.proposal),
+                          std::tuple(Packed(self.responded_hosts), Packed(self.completed_hosts)));
   }
 };
 

@@ -43,8 +43,6 @@ struct FormationOptions {
   std::function<std::optional<bool>(const DurableState&)> store_state;
   // Returns the result of the store in the background, or nullopt if `should_wait` is false and it still runs.
   std::function<std::optional<bool>(bool should_wait)> finish_store;
-  // Called in each tick while a poll has a proposal. The host reports its acceptance only once this returns true.
-  std::function<bool(Nanoseconds now)> prepare_acceptance = [](Nanoseconds /*now*/) { return true; };
 
   // --start-timeout: after this time the host votes for a start without the missing hosts.
   Nanoseconds missing_host_timeout_ns = kNever;

@@ -78,20 +78,6 @@ std::string describe_missing_hosts(const ResponseList& responses, const std::vec
   return fmt::format("{}", fmt::join(parts, "; "));
 }
 
-std::optional<JobOutcome> find_output_loss(const ResponseList& responses) {
-  for (const HostResponse* response : responses) {
-    const std::optional<JobOutcome>& result = response->state.result;
-    if (!response->state.condition.has_lost_output) continue;
-    if (result && !result->is_complete()) return result;
-    // The agent has found the loss while its ranks still run, or the host's next launcher has found it.
-    return JobOutcome{
-        .message = fmt::format(
-            "the output of a finished step loop is incomplete, because a file system of {} was unmounted or replaced",
-            format_host(*response))};
-  }
-  return std::nullopt;
-}
-
 }  // namespace
 
 bool update_summary(ResponseSummary& summary, const ResponseList& responses, const std::vector<int>& silent_host_ids) {
@@ -118,7 +104,7 @@ bool have_all_results(const ResponseList& responses) {
 }
 
 std::optional<JobOutcome> derive_outcome(const ResponseSummary& summary, const ResponseList& responses) {
-  if (summary.declared_outcome) return find_output_loss(responses).value_or(*summary.declared_outcome);
+  if (summary.declared_outcome) return summary.declared_outcome;
   std::optional<JobOutcome> worst;
   for (const HostResponse* response : responses) {
     const std::optional<JobOutcome>& result = response->state.result;
@@ -131,7 +117,7 @@ std::optional<JobOutcome> derive_outcome(const ResponseSummary& summary, const R
   }
   if (worst && worst->is_complete() && !(summary.have_all_responded && have_all_results(responses)))
     return std::nullopt;
-  return worst && worst->is_complete() ? find_output_loss(responses).value_or(*worst) : worst;
+  return worst;
 }
 
 }  // namespace rankscan::protocol

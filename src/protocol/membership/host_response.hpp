@@ -125,7 +125,7 @@ bool update_summary(ResponseSummary& summary, const ResponseList& responses, con
 bool have_all_results(const ResponseList& responses);
 
 // The outcome that follows from the responses of the hosts with ranks, or nullopt if that needs further results.
-// In order of precedence: lost output, a declaration, a stop without a failed host, the first failure or stop, and
+// In order of precedence: a declaration, a stop without a failed host, the first failure or stop, and
 // completion.
 std::optional<JobOutcome> derive_outcome(const ResponseSummary& summary, const ResponseList& responses);
 

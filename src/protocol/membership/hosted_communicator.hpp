@@ -41,21 +41,10 @@ class HostedCommunicator {
   void fail_waiting_members(const std::string& message, StatusCode code = StatusCode::kUnavailable);
   void set_condition(HostCondition condition) {
     condition.has_output_records = condition_.has_output_records;
-    condition.has_undelivered_records = condition_.has_undelivered_records;
-    condition.has_lost_output = condition_.has_lost_output;
-    condition.needs_polls = condition_.needs_polls;
     has_changed_ |= std::exchange(condition_, condition) != condition;
   }
   // Before on_attach. It lasts as long as the agent.
   void report_output_records() { has_changed_ |= !std::exchange(condition_.has_output_records, true); }
-  void report_undelivered_records(bool has_any) {
-    has_changed_ |= std::exchange(condition_.has_undelivered_records, has_any) != has_any;
-  }
-  // Before finish, whose result then overrides a declaration.
-  void report_lost_output() { has_changed_ |= !std::exchange(condition_.has_lost_output, true); }
-  void withdraw_lost_output() { has_changed_ |= std::exchange(condition_.has_lost_output, false); }
-  // For Formation::list_unconfirmed_hosts.
-  void request_polls(bool is_needed) { has_changed_ |= std::exchange(condition_.needs_polls, is_needed) != is_needed; }
   // No member will use the communicator again.
   void finish(Nanoseconds now);
   // The same for the job's communicator under a launcher, whose hosts then agree on the outcome. `local_result` is

@@ -150,7 +150,7 @@ void Reconfiguration::report_response(Nanoseconds now) {
   const bool are_votes_stored = stored_votes == record_.get_votes();
   should_report_ |= std::exchange(reported_votes_, stored_votes) != stored_votes;
   const bool has_proposal = poll_ && poll_->proposal;
-  const bool has_accepted = has_proposal && options_.prepare_acceptance(now) && are_votes_stored;
+  const bool has_accepted = has_proposal && are_votes_stored;
   should_report_ |= has_accepted && !has_reported_acceptance_;
   // With a fast disk, one response has both the state and the vote. A slow disk delays only the vote.
   // A replacement does not wait: its messages fail the epoch, and each recovery would be complete before its response.
@@ -213,11 +213,7 @@ std::optional<MembershipUpdate> Reconfiguration::on_tick(Nanoseconds now, const 
   report_response(now);
   while (coordinator_) {
     std::optional<Poll> poll = coordinator_->on_tick(now, earlier_proposal_, context);
-    if (const MembershipUpdate* const update = coordinator_->get_chosen_update()) {
-      // Only the hosts with ranks have the records of the job's own loops, and the quorum may include none of them.
-      const auto is_idle = [this](const Peer& voter) { return !membership_.find_host(voter.host_id); };
-      if (options_.prepare_acceptance(now) || !membership_.is_quorum(is_idle)) return *update;
-    }
+    if (const MembershipUpdate* const update = coordinator_->get_chosen_update()) return *update;
     if (!poll) break;
     poll->coordinator_address = own_address_.value();
     on_poll(now, options_.self, *poll);

@@ -61,21 +61,17 @@ struct HostCondition {
   bool has_timed_out = false;     // A call timed out in that epoch.
   std::optional<std::vector<UnreachablePeer>> unreachable_peers;  // Absent until a directed probe is complete.
   bool has_failed_disk = false;
-  bool has_unreadable_input = false;     // The host cannot serve the shards of its HostCapacity now.
-  bool has_output_records = false;       // See EpochSettings.
-  bool has_undelivered_records = false;  // See RecordReplicator.
-  bool has_lost_output = false;          // The host has lost its own copy of a finished loop's output.
-  bool needs_polls = false;              // A declaration waits until they show the hosts with such output.
+  bool has_unreadable_input = false;  // The host cannot serve the shards of its HostCapacity now.
+  bool has_output_records = false;    // See EpochSettings.
   SpeedReport speed;
 
   [[nodiscard]] bool is_terminating() const { return is_draining || is_stop_requested; }
-  [[nodiscard]] bool needs_coordinator() const { return is_terminating() || needs_polls || speed.move_request; }
+  [[nodiscard]] bool needs_coordinator() const { return is_terminating() || speed.move_request; }
   bool operator==(const HostCondition&) const = default;
   static auto get_fields(auto& self) {
     return std::tie(self.is_draining, self.is_stop_requested, self.crash_count, self.is_epoch_running,
                     self.has_timed_out, self.unreachable_peers, self.has_failed_disk, self.has_unreadable_input,
-                    self.has_output_records, self.has_undelivered_records, self.has_lost_output, self.needs_polls,
-                    self.speed);
+                    self.has_output_records, self.speed);
   }
 };
 

@@ -34,13 +34,6 @@ bool have_all_offers(const HostSurvey& survey) {
                              [](const HostResponse* response) { return response->state.offer.has_value(); });
 }
 
-// An epoch merges only the records of the hosts with ranks. The job never depends on a host that has had no vote.
-bool is_any_record_undelivered(const HostSurvey& survey) {
-  return std::ranges::any_of(survey.spares, [](const HostResponse* response) {
-    return response->role != HostRole::kSpare && response->state.condition.has_undelivered_records;
-  });
-}
-
 // A host with a failed disk that keeps its ranks fails the job, whereas a draining host that keeps them only stops it.
 bool would_drain_prevent_eviction(const Membership& current, const PolicyState& state, const HostSurvey& survey,
                                   std::set<int> leaving_ids) {
@@ -94,11 +87,9 @@ PolicyDecision PlacementPolicy::make_decision(Nanoseconds now, const HostSurvey&
     }
   }
   RANKSCAN_ASSERT(!decision.placement || (has_quorum && !survey.is_terminated));
-  if (!is_epoch_deferred && !decision.placement && survey.silent_hosts.empty() && !is_any_record_undelivered(survey)) {
-    // A host's response can be older than the records that an idle host has delivered to it.
+  if (!is_epoch_deferred && !decision.placement && survey.silent_hosts.empty()) {
     const auto has_records = [](const HostResponse* host) { return host->state.condition.has_output_records; };
-    decision.epoch_state.emplace(state_).has_output_records =
-        std::ranges::any_of(survey.hosts, has_records) || std::ranges::any_of(survey.spares, has_records);
+    decision.epoch_state.emplace(state_).has_output_records = std::ranges::any_of(survey.hosts, has_records);
     decision.epoch_state->has_reconnecting_rank = std::ranges::any_of(survey.hosts, [](const HostResponse* host) {
       return host->state.offer && host->state.offer->programs.has_flag(RankPrograms::kReconnecting);
     });

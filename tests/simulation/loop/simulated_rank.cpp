@@ -28,8 +28,7 @@ class SimulatedSession final : public runtime::Session {
   // The engine notifies the agent through its process.
   void notify_failure(std::uint64_t /*communicator_id*/, std::uint64_t /*epoch_id*/) noexcept override {}
   void acknowledge_fault(StatusCode /*code*/) noexcept override {}
-  void declare_job_complete(bool /*follows_loop*/) noexcept override {}
-  StatusCode replicate_records(const detail::RecordReplication& /*replication*/) override { return StatusCode::kOk; }
+  void declare_job_complete() noexcept override {}
   void close(std::uint64_t /*communicator_id*/) noexcept override {}
 
  private:

@@ -191,16 +191,6 @@ TEST_F(Policy, WaitsForAListedSpareBeforeItStops) {
   EXPECT_EQ(decide_after(2500 * kMillisecondNs).directive.action, JobAction::kStop);
 }
 
-TEST_F(Policy, NoEpochBeginsWhileAnIdleVoterHasUndeliveredRecords) {
-  leave_epoch();
-  add_host(kSpareId).state.condition = {.has_output_records = true, .has_undelivered_records = true};
-  EXPECT_TRUE(decide_after(0).epoch_state);
-  responses.at(kSpareId).role = HostRole::kVoter;
-  EXPECT_FALSE(decide_after(60 * kSecondNs).epoch_state);
-  get_condition(kSpareId).has_undelivered_records = false;
-  EXPECT_TRUE(decide_after(0).epoch_state.value_or(PolicyState()).has_output_records);
-}
-
 TEST_F(Policy, StopsIfTheOnlyOtherCopyOfARanksInputDrainsToo) {
   for (auto& [host_id, response] : responses) response.capacity.input_copy_count = 2;
   EXPECT_EQ(drain_hosts({1}).directive.action, JobAction::kDrain);
