@@ -62,7 +62,7 @@ class EventSource {
   [[nodiscard]] std::span<const Event> read_events(EventRange range);
 
   void read_block(EventRange range, EventBlock& block) {
-    block.event_count = std::min<std::uint64_t>(range.end - range.begin, EventBlock::kCapacity);
+    block.reset(std::min<std::uint64_t>(range.end - range.begin, EventBlock::kCapacity));
     if (generator_ && renumbering_.is_identity()) return generator_->generate_block(range.begin, block);
     visit_events({range.begin, range.begin + block.event_count},
                  [&](std::uint64_t index, const Event& event) { block.set_event(index - range.begin, event); });

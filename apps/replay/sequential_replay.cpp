@@ -7,7 +7,7 @@
 namespace rankscan::replay {
 namespace {
 
-void replay_event(std::uint64_t index, const Event& event, FeeRate fee_rate, Snapshot& result) {
+void replay_event(std::uint64_t index, const Event& event, FeeRate fee_rate, FeeRate base_rate, Snapshot& result) {
   AffineState& state = result.books[event.book];
   const auto emit_record = [&](std::uint16_t leg) {
     const Record record{index, event.book, static_cast<std::uint16_t>(event.kind), leg, state};
@@ -18,7 +18,7 @@ void replay_event(std::uint64_t index, const Event& event, FeeRate fee_rate, Sna
     case EventKind::kTrade:
       add_checked(position, Int128{event.quantity});
       subtract_checked(cash, Int128{event.quantity} * event.price);
-      add_checked(fees, compute_fee(event.quantity, event.price, fee_rate));
+      add_checked(fees, compute_trade_fee(event, fee_rate, base_rate));
       emit_record(0);
       break;
     case EventKind::kFinancing:
@@ -63,7 +63,7 @@ void replay_event(std::uint64_t index, const Event& event, FeeRate fee_rate, Sna
       fee_rates[book] = {config.fee_rate.numerator + (is_within_limit ? 0 : surcharge.rate.numerator)};
     }
     source.visit_events(partition.get_range(step, 0), [&](std::uint64_t index, const Event& event) {
-      replay_event(index, event, fee_rates[event.book], result);
+      replay_event(index, event, fee_rates[event.book], config.fee_rate, result);
     });
   }
   return result;

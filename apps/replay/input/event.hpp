@@ -11,6 +11,7 @@ namespace rankscan::replay {
 inline constexpr int kQuantityDecimals = 8;  // Also of a position.
 inline constexpr int kPriceDecimals = 8;
 inline constexpr int kMoneyDecimals = kQuantityDecimals + kPriceDecimals;  // Cash and fees: quantity * price is exact.
+inline constexpr int kDeclaredFeeDecimals = kPriceDecimals;
 inline constexpr std::int64_t kQuantityScale = 100'000'000;
 inline constexpr std::int64_t kPriceScale = 100'000'000;
 
@@ -18,7 +19,7 @@ inline constexpr std::size_t kMaxBookCount = 65'536;
 inline constexpr std::size_t kMaxSymbolBytes = 255;  // Of a book name: the symbol, and the account with its separator.
 
 enum class EventKind : std::uint8_t {
-  kTrade,          // position += quantity; cash -= quantity * price; fees += compute_fee(...). A sale has quantity < 0.
+  kTrade,          // position += quantity; cash -= quantity * price; fees += its fee. A sale has quantity < 0.
   kFinancing,      // fees += position * price, where price is the charge for one unit held.
   kDividend,       // cash += (quantity, or position if that is 0) * price, where price is the payment for one unit.
   kSplit,          // position *= quantity, where quantity is an unscaled integer ratio of at least 1.
@@ -27,12 +28,22 @@ enum class EventKind : std::uint8_t {
 };
 inline constexpr EventKind kLastEventKind = EventKind::kCloseOut;
 
-// A field that the kind does not use is 0. Neither quantity nor price is INT64_MIN, so both can be negated.
+// The fee of a trade. Any other event has kComputed, and no fee.
+enum class FeeKind : std::uint8_t {
+  kComputed,  // compute_fee at the book's rate in that step.
+  kDeclared,  // Event::declared_fee, whatever the rate is.
+  kRefunded,  // Minus compute_fee at the rate without a surcharge: the trade reverses one whose fee was computed.
+};
+inline constexpr FeeKind kLastFeeKind = FeeKind::kRefunded;
+
+// A field that the kinds do not use is 0. No field is INT64_MIN, so each can be negated.
 struct Event {
   std::int64_t quantity = 0;
   std::int64_t price = 0;
   std::uint32_t book = 0;  // Index into the symbol table.
   EventKind kind = EventKind::kTrade;
+  FeeKind fee_kind = FeeKind::kComputed;
+  std::int64_t declared_fee = 0;  // With kDeclaredFeeDecimals. It is negative for a rebate or a refund.
 
   friend bool operator==(const Event&, const Event&) = default;
 };

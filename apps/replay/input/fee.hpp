@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "rankscan/affine.hpp"
+#include "replay/input/event.hpp"
 
 namespace rankscan::replay {
 
@@ -40,6 +41,15 @@ struct FeeRate {
   const std::uint64_t remainder_fee =
       units / kFeeRateScale * remainder + (units % kFeeRateScale * remainder + kFeeRateScale / 2) / kFeeRateScale;
   return static_cast<Int128>(static_cast<__uint128_t>(units) * unit_fee + remainder_fee);
+}
+
+// `base_rate` is `rate` without its surcharge.
+[[nodiscard]] inline Int128 compute_trade_fee(const Event& trade, FeeRate rate, FeeRate base_rate) noexcept {
+  if (trade.fee_kind == FeeKind::kComputed) [[likely]] {
+    return compute_fee(trade.quantity, trade.price, rate);
+  }
+  return trade.fee_kind == FeeKind::kDeclared ? Int128{trade.declared_fee} * kQuantityScale
+                                              : -compute_fee(trade.quantity, trade.price, base_rate);
 }
 
 }  // namespace rankscan::replay

@@ -74,4 +74,14 @@ RANKSCAN_TARGET_AVX512 void store_products(WordVector low_words, __m512d estimat
   }
 }
 
+void apply_explicit_fees(FeeRate base_rate, EventBlock& block) noexcept {
+  for (std::uint64_t mask = block.explicit_fee_mask; mask != 0; mask &= mask - 1) {
+    const std::size_t index = std::countr_zero(mask);
+    Event trade = block.get_event(index);
+    trade.fee_kind = block.fee_kinds[index];
+    trade.declared_fee = block.declared_fees[index];
+    block.fees[index] = compute_trade_fee(trade, base_rate, base_rate);
+  }
+}
+
 }  // namespace rankscan::replay

@@ -176,7 +176,7 @@ void load_initial_value(const Snapshot& snapshot, std::vector<AffineMap>& initia
   snapshot.record_count = total[kRecordCounter].counter;
 }
 
-StepKernel::StepKernel(const InputConfig& config) : source_(config) {}
+StepKernel::StepKernel(const InputConfig& config) : source_(config), base_fee_rate_(config.fee_rate) {}
 
 template <typename Maps, typename RecordSink>
 void StepKernel::apply_events(EventRange range, std::span<const FeeRate> fee_rates, Maps maps, RecordSink& sink) {
@@ -184,6 +184,7 @@ void StepKernel::apply_events(EventRange range, std::span<const FeeRate> fee_rat
     source_.read_block(range, block);
     const auto get_map = look_up_maps<RecordSink>(block, maps);
     price_trades(fee_rates, block);
+    if (block.explicit_fee_mask != 0) apply_explicit_fees(base_fee_rate_, block);
     std::size_t index = 0;
     try {
       for (const std::size_t event_count = block.event_count; index < event_count; ++index) {

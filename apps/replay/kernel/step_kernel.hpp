@@ -55,6 +55,7 @@ class StepKernel {
                                 std::vector<Record>* records);
 
   EventSource source_;
+  FeeRate base_fee_rate_;
 };
 
 }  // namespace rankscan::replay

@@ -4,6 +4,7 @@
 #include <xxhash.h>
 
 #include <cstring>
+#include <vector>
 
 #include "base/assert.hpp"
 
@@ -58,6 +59,7 @@ void encode_events(std::span<const Event> events, std::uint64_t first_seed, std:
   RANKSCAN_ASSERT(events.size() == stored.size());
   for (std::size_t index = 0; index < events.size(); ++index) {
     const Event& event = events[index];
+    RANKSCAN_ASSERT(event.fee_kind == FeeKind::kComputed);
     stored[index] = {.quantity = event.quantity,
                      .price = event.price,
                      .book = static_cast<std::uint16_t>(event.book),
@@ -70,12 +72,11 @@ void encode_events(std::span<const Event> events, std::uint64_t first_seed, std:
 
 std::size_t decode_events_in_place(std::span<Event> events, std::uint64_t first_seed, BlockKey key,
                                    std::size_t book_count) noexcept {
+  std::vector<StoredEvent> stored(events.size());
+  std::memcpy(static_cast<void*>(stored.data()), events.data(), stored.size() * sizeof(StoredEvent));
   for (std::size_t index = 0; index < events.size(); ++index) {
-    static_assert(sizeof(StoredEvent) == sizeof(Event));
-    StoredEvent event;
-    std::memcpy(static_cast<void*>(&event), &events[index], sizeof(event));
-    if ((event.checksum ^ key) != compute_event_checksum(&events[index], first_seed + index) ||
-        !is_valid(event, book_count)) {
+    const StoredEvent& event = stored[index];
+    if ((event.checksum ^ key) != compute_event_checksum(&event, first_seed + index) || !is_valid(event, book_count)) {
       return index;
     }
     events[index] = {event.quantity, event.price, event.book, static_cast<EventKind>(event.kind)};

@@ -56,7 +56,7 @@ static_assert(sizeof(StoredEvent) == 24);
 // The checksum of events[i] is seeded with first_seed + i. Both spans have the same size.
 void encode_events(std::span<const Event> events, std::uint64_t first_seed, std::span<StoredEvent> stored) noexcept;
 
-// Each element of `events` holds the bytes of a StoredEvent. Returns the number of events decoded, which is less than
+// `events` begins with as many StoredEvent as it has elements. Returns the number of events decoded, which is less than
 // events.size() if the next one is corrupt or invalid.
 [[nodiscard]] std::size_t decode_events_in_place(std::span<Event> events, std::uint64_t first_seed, BlockKey key,
                                                  std::size_t book_count) noexcept;
