@@ -2,7 +2,6 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
 #include <string>
 
 #include "rankscan/affine.hpp"
@@ -15,8 +14,9 @@ struct BookRow {
   AffineState state{};
   std::string currency{};  // Empty if it is unknown.
   EventTime last_time{};   // Of the book's latest event in any earlier replay.
-  // Of the events of the replay that wrote the row; see get_input_id. A handwritten row has none.
-  std::optional<std::uint64_t> input_id{};
+  // Of its latest event whose effect depends on the position. The number 0 stands for such an event without a time.
+  EventTime last_position_event_time{};
+  std::uint64_t last_event_hash = 0;  // Identifies the input that the book has last been given, or is 0 if unknown.
 
   friend bool operator==(const BookRow&, const BookRow&) = default;
 };

@@ -70,8 +70,13 @@ struct BookMetadata {
   // Of those events of the book that have a time.
   EventTime first_time{};
   EventTime last_time{};
+  EventTime last_position_event_time{};  // As in BookRow.
+  std::uint64_t last_event_hash = 0;     // Likewise.
 
-  static auto get_fields(auto& self) { return std::tie(self.currency, self.first_time, self.last_time); }
+  static auto get_fields(auto& self) {
+    return std::tie(self.currency, self.first_time, self.last_time, self.last_position_event_time,
+                    self.last_event_hash);
+  }
   friend bool operator==(const BookMetadata&, const BookMetadata&) = default;
 };
 
