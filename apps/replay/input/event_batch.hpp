@@ -29,6 +29,11 @@ class TextColumn {
   }
   [[nodiscard]] std::size_t size() const noexcept { return end_offsets_.size(); }
   [[nodiscard]] bool empty() const noexcept { return end_offsets_.empty(); }
+  // Keeps the capacity.
+  void clear() noexcept {
+    bytes_.clear();
+    end_offsets_.clear();
+  }
 
   friend bool operator==(const TextColumn&, const TextColumn&) = default;
 

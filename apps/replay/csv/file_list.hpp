@@ -1,0 +1,34 @@
+// The files of an input, in the order in which they apply.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace rankscan::replay {
+
+struct InputFile {
+  std::string path;
+  bool may_be_empty = false;  // A `_SUCCESS` marker shows that its writer has finished.
+};
+
+// Replaces each directory by the files below it, ordered by name with numbers compared by value, unless
+// `is_stored_directory` accepts it. Markers such as `_SUCCESS`, hidden files and `lost+found` are omitted. Throws
+// InputError for a directory that has no file or is still being written.
+[[nodiscard]] std::vector<InputFile> list_input_files(
+    std::span<const std::string> paths, const std::function<bool(const std::filesystem::path&)>& is_stored_directory);
+
+// Compares runs of digits by value, so that "part-2" precedes "part-10".
+[[nodiscard]] bool is_natural_less(std::string_view left, std::string_view right) noexcept;
+
+// A directory named `name=value` gives each row of the files below it a further column.
+struct PathSegment {
+  std::string name;
+  std::string value;
+};
+[[nodiscard]] std::vector<PathSegment> parse_path_segments(const std::filesystem::path& path);
+
+}  // namespace rankscan::replay

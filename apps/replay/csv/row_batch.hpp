@@ -1,0 +1,88 @@
+// Consecutive rows of one trade file, by column. Each row has passed every check that needs no other row.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <string>
+#include <tuple>
+#include <vector>
+
+#include "rankscan/affine.hpp"
+#include "replay/input/event.hpp"
+#include "replay/input/event_batch.hpp"
+#include "replay/input/event_time.hpp"
+#include "replay/schema/currency.hpp"
+#include "replay/schema/schema.hpp"
+
+namespace rankscan::replay {
+
+inline constexpr char kKeySeparator = '\x1F';  // Between the parts of a key. No part contains it.
+inline constexpr std::int64_t kNoSequenceNumber = -1;
+
+// A row that cancels or corrects a trade. A correction or a reversal states a whole trade. A cancellation may omit
+// values, which are 0 in its Event, and those that it states are the trade's own: the quantity is not negated.
+struct Amendment {
+  std::uint32_t row = 0;  // Index in the batch.
+  // The row's own key if it has no reference. Only a reversal may have neither.
+  std::string referenced_key;
+  bool has_book = true;  // Always true without Schema::has_global_keys(), and so are has_side and has_quantity.
+  bool has_side = true;  // Otherwise the quantity is a magnitude.
+  bool has_quantity = true;
+  bool has_price = true;
+  EventTime original_time{};
+};
+
+// What a row says that its event pays, with kMoneyDecimals.
+struct StatedPayment {
+  Int128 amount = 0;   // Received by the book, after the charges. A magnitude unless is_signed.
+  Int128 charges = 0;  // Paid by the book.
+  Int128 tolerance = 0;
+  bool is_signed = false;
+
+  // `gross_payment` is what the book receives before the charges: position * price for a dividend or a close-out, and
+  // its negation for financing.
+  [[nodiscard]] bool matches_payment(Int128 gross_payment) const noexcept;
+
+  static auto get_fields(auto& self) { return std::tie(self.amount, self.charges, self.tolerance, self.is_signed); }
+};
+
+// The amount of an event that pays for the whole position, which no single row can check.
+struct PositionPayment {
+  std::uint32_t row = 0;  // Index in the batch.
+  StatedPayment payment;
+};
+
+struct RowBatch {
+  std::uint32_t file_index = 0;
+  std::uint64_t first_line = 0;  // Of the parsed text in its file, from 1.
+
+  // Each parser numbers the books that it meets, from 0, across all its batches and files. Event::book is that number.
+  // `new_book_names` continue that parser's list; they are valid, joined and in the Unicode form NFC, but two
+  // spellings of one name may give it twice, and a book may be listed without being used.
+  std::uint32_t parser_index = 0;
+  std::vector<std::string> new_book_names;
+
+  // One element for each row. A price includes its multiplier.
+  std::vector<Event> events;
+  std::vector<RowAction> actions;
+  std::vector<std::uint32_t> line_offsets;  // From first_line.
+
+  // One element for each row, or none if the file has no such column.
+  TextColumn keys;  // Empty for a row without a key. The parts are the key columns, and then the key scope columns.
+  std::vector<EventTime> times;
+  std::vector<std::int64_t> sequence_numbers;
+  std::vector<Currency> currencies;  // None if no row of this batch states one.
+
+  std::vector<TextColumn> kept_columns;  // As in Schema::get_kept_names(), each with one element for each row.
+
+  // By ascending row.
+  std::vector<Amendment> amendments;
+  std::vector<PositionPayment> position_payments;
+
+  [[nodiscard]] std::size_t get_row_count() const noexcept { return events.size(); }
+  [[nodiscard]] std::uint64_t get_line(std::size_t row) const noexcept { return first_line + line_offsets[row]; }
+  // Keeps the capacity.
+  void clear_rows() noexcept;
+};
+
+}  // namespace rankscan::replay

@@ -1,0 +1,28 @@
+// The currency of a row: the value of its currency column, or else the sign beside its price.
+#pragma once
+
+#include <array>
+#include <optional>
+#include <string_view>
+
+namespace rankscan::replay {
+
+// An upper-case code such as "USD", or a sign that several currencies share: "$" or "¥".
+struct Currency {
+  std::array<char, 8> bytes{};  // Padded with zeros. All are zero if no currency is stated.
+
+  [[nodiscard]] bool empty() const noexcept { return bytes[0] == '\0'; }
+  [[nodiscard]] std::string_view get_text() const noexcept;
+  friend bool operator==(const Currency&, const Currency&) = default;
+};
+
+// Returns nullopt unless `text` is a currency sign, or a code of up to 8 letters and digits.
+[[nodiscard]] std::optional<Currency> parse_currency(std::string_view text);
+
+// The more specific of two currencies, or nullopt if they contradict each other. An empty one contradicts none.
+[[nodiscard]] std::optional<Currency> merge_currencies(const Currency& left, const Currency& right) noexcept;
+
+// Removes a currency sign or a common code from either end of `text`, and returns its currency, or an empty one.
+[[nodiscard]] Currency remove_currency_sign(std::string_view& text);
+
+}  // namespace rankscan::replay

@@ -1,0 +1,178 @@
+// What the columns and codes of a trade file mean. The syntax of a file is detected, but its meaning is declared here
+// or follows from the documented column names.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <initializer_list>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "rankscan/affine.hpp"
+#include "replay/input/event.hpp"
+#include "replay/input/event_time.hpp"
+
+namespace rankscan::replay {
+
+enum class Role : std::uint8_t {
+  kSymbol,   // The values of several such columns are joined by spaces.
+  kAccount,  // Likewise.
+  kSide,
+  kQuantity,
+  kPrice,
+  kMultiplier,  // Of the price.
+  kFee,         // Accrues in the book. Several such columns are added.
+  kAmount,      // Is checked against quantity * price and the charges.
+  kCharge,      // Is included in the amount. Several such columns are added.
+  kCurrency,
+  kDate,
+  kTime,
+  kZone,
+  kOriginalTime,  // Of the trade that the row reverses.
+  kSequence,
+  kAction,
+  kKey,
+  kReference,  // The key of the trade that the row cancels or corrects. There is one for each key column, or none.
+  kKeyScope,   // A part of both the key and the reference, such as a venue.
+  kKeep,
+  kIgnore,
+};
+inline constexpr std::size_t kRoleCount = static_cast<std::size_t>(Role::kIgnore) + 1;
+
+class RoleSet {
+ public:
+  constexpr RoleSet() = default;
+  constexpr RoleSet(std::initializer_list<Role> roles) noexcept {
+    for (const Role role : roles) {
+      insert(role);
+    }
+  }
+
+  constexpr void insert(Role role) noexcept { bits_ |= 1U << static_cast<unsigned>(role); }
+  [[nodiscard]] constexpr bool contains(Role role) const noexcept { return intersects({role}); }
+  [[nodiscard]] constexpr bool intersects(RoleSet other) const noexcept { return (bits_ & other.bits_) != 0; }
+  [[nodiscard]] constexpr bool empty() const noexcept { return bits_ == 0; }
+  friend bool operator==(RoleSet, RoleSet) = default;
+
+ private:
+  std::uint32_t bits_ = 0;
+};
+
+enum class RowAction : std::uint8_t {
+  kBook,
+  kCancel,
+  kReverse,  // A cancellation that books the opposite trade if its trade is not in the input.
+  kCorrect,  // The row's event replaces the trade that it refers to.
+  kSkip,     // No RowBatch has such a row.
+};
+
+struct SideMeaning {
+  EventKind kind = EventKind::kTrade;
+  bool is_sale = false;
+
+  friend bool operator==(const SideMeaning&, const SideMeaning&) = default;
+};
+
+// A value of a column, and its meaning under the column's roles.
+struct Code {
+  std::string value;
+  std::optional<SideMeaning> side;
+  std::optional<RowAction> action;
+};
+
+// What the sign of an amount, a fee or a charge says.
+enum class SignConvention : std::uint8_t {
+  kUnsigned,  // An amount is a magnitude. A fee or charge is positive if the book pays it.
+  kCash,      // The value is negative if the book pays it.
+  kCost,      // The value is positive if the book pays it.
+};
+
+inline constexpr Int128 kHalfCent = Int128{kQuantityScale} * kPriceScale / 200;
+
+struct ColumnDeclaration {
+  std::string name;  // A name in the header or in a path segment `name=value`, or a column number from 1.
+  RoleSet roles;
+  bool is_optional = false;  // A file may lack the column.
+  std::vector<Code> codes;   // If there are any, they replace the documented codes.
+  // If set, the column has no other values.
+  std::optional<std::vector<std::string>> allowed_values;
+  std::string time_format;
+  SignConvention sign = SignConvention::kUnsigned;
+  Int128 tolerance = kHalfCent;  // Of an amount, with kMoneyDecimals.
+};
+
+enum class SymbolCase : std::uint8_t {
+  kConsistent,  // Two symbols that look alike, as "bp" and "BP" do, are an error.
+  kUpper,       // ASCII letters are changed to upper case first.
+  kDistinct,    // Symbols are compared byte by byte.
+};
+
+enum class RowOrder : std::uint8_t {
+  kAscending,  // The order of the file. A book whose times decrease is an error.
+  kFile,       // The order of the file, whatever the times are.
+  kReverse,    // From the last row to the first. A book whose times increase in the file is an error.
+};
+
+// The treatment of a row with the key of an earlier row, and of a file with the events of an earlier file.
+enum class DuplicatePolicy : std::uint8_t {
+  kRefuse,
+  kSkip,  // Skips such a row if its values are equal too, and refuses the other cases.
+  kKeep,
+};
+
+// How a quoted field contains a quote.
+enum class Escape : std::uint8_t {
+  kDouble,     // As two quotes.
+  kBackslash,  // After a backslash.
+  kNone,       // No field is quoted, and a quote is an ordinary character.
+};
+
+// A row is read if, in each column, it matches one of the including filters and none of the excluding ones.
+struct RowFilter {
+  std::string column;
+  std::string value;
+  bool is_excluding = false;
+};
+
+// The last row of each file, which shows that the file is complete.
+struct Trailer {
+  std::string first_field;
+  std::size_t row_count_field = 0;  // From 1, or 0 if the trailer does not count the rows between it and the header.
+};
+
+struct Schema {
+  // A column without a declaration needs a documented name. The order is that of the parts of a symbol or a key.
+  std::vector<ColumnDeclaration> columns;
+  std::vector<Code> side_codes;  // Of any side column. They take precedence over its other codes.
+  std::vector<RowFilter> filters;
+  std::string symbol;                       // Of the files without a symbol column.
+  std::int64_t multiplier = kPriceScale;    // Of all prices, with kPriceDecimals.
+  bool has_signed_quantities = false;       // The sign of the quantity is the side, and no side column is read.
+  bool has_opposite_cancellations = false;  // A cancellation has the opposite side of its trade.
+  SymbolCase symbol_case = SymbolCase::kConsistent;
+  RowOrder row_order = RowOrder::kAscending;
+  DuplicatePolicy duplicate_policy = DuplicatePolicy::kRefuse;
+
+  // Syntax. What is unset is detected.
+  std::optional<char> delimiter;
+  std::optional<char> decimal_separator;
+  std::optional<Escape> escape;
+  std::optional<DateLayout> date_layout;
+  std::optional<std::uint64_t> header_line;   // From 1, or 0 for a file without a header.
+  std::optional<std::string> comment_prefix;  // Rows that begin with it are skipped. Empty if no row is a comment.
+  std::vector<std::string> null_markers;      // In addition to the documented ones.
+  std::optional<Trailer> trailer;
+
+  [[nodiscard]] bool declares_role(Role role) const noexcept;
+  // A declared key identifies a trade in the whole input. A key that is known only by its documented name identifies
+  // it together with its book and the sign of its quantity, because both sides of a trade may have one identifier.
+  [[nodiscard]] bool has_global_keys() const noexcept { return declares_role(Role::kKey); }
+  // The names of RowBatch::kept_columns.
+  [[nodiscard]] std::vector<std::string> get_kept_names() const;
+  // Adds `role` to the column `name`, which is declared first if necessary.
+  ColumnDeclaration& declare_column(std::string_view name, Role role);
+};
+
+}  // namespace rankscan::replay
