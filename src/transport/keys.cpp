@@ -16,6 +16,28 @@ namespace {
 constexpr std::size_t kKeyDigitCount = 2 * sizeof(protocol::Key);
 constexpr std::size_t kMaxKeyFileBytes = 256;
 
+static_assert(sizeof(protocol::Key) == crypto_box_PUBLICKEYBYTES);
+static_assert(sizeof(protocol::Key) == crypto_box_SECRETKEYBYTES);
+
+using EncryptedKey = std::array<unsigned char, sizeof(protocol::Key) + crypto_box_SEALBYTES>;
+
+template <typename Array>
+std::string format_hexadecimal(const Array& bytes) {
+  std::array<char, 2 * sizeof(Array) + 1> digits{};
+  return ::sodium_bin2hex(digits.data(), digits.size(), bytes.data(), bytes.size());
+}
+
+template <typename Array>
+std::optional<Array> parse_hexadecimal(std::string_view text) {
+  if (text.size() < 2 * sizeof(Array) || text.find('\0') != std::string_view::npos) return std::nullopt;
+  Array bytes;
+  std::size_t byte_count = 0;
+  const int result =
+      ::sodium_hex2bin(bytes.data(), bytes.size(), text.data(), text.size(), " \t\r\n", &byte_count, nullptr);
+  if (result != 0 || byte_count != bytes.size()) return std::nullopt;
+  return bytes;
+}
+
 protocol::Key derive_key(const protocol::Key& parent_key, std::string_view context, std::uint64_t id) {
   initialize_sodium();
   protocol::Key key;
@@ -44,20 +66,9 @@ std::uint64_t generate_random_id() {
   return id;
 }
 
-std::string format_key(const protocol::Key& key) {
-  std::array<char, kKeyDigitCount + 1> digits{};
-  return ::sodium_bin2hex(digits.data(), digits.size(), key.data(), key.size());
-}
+std::string format_key(const protocol::Key& key) { return format_hexadecimal(key); }
 
-std::optional<protocol::Key> parse_key(std::string_view text) {
-  if (text.size() < kKeyDigitCount || text.find('\0') != std::string_view::npos) return std::nullopt;
-  protocol::Key key;
-  std::size_t byte_count = 0;
-  const int result =
-      ::sodium_hex2bin(key.data(), key.size(), text.data(), text.size(), " \t\r\n", &byte_count, nullptr);
-  if (result != 0 || byte_count != key.size()) return std::nullopt;
-  return key;
-}
+std::optional<protocol::Key> parse_key(std::string_view text) { return parse_hexadecimal<protocol::Key>(text); }
 
 void write_key_file(const std::filesystem::path& path, const protocol::Key& key) {
   const FileDescriptor file(::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR | S_IWUSR));
@@ -92,6 +103,31 @@ protocol::Key read_key_file(const std::filesystem::path& path) {
                             path.string(), file_status.st_mode & ALLPERMS));
   }
   return *key;
+}
+
+KeyRecipient::KeyRecipient() {
+  initialize_sodium();
+  ::crypto_box_keypair(public_key_.data(), secret_key_.data());
+}
+
+protocol::Key KeyRecipient::decrypt_key(std::string_view ciphertext) const {
+  const std::optional<EncryptedKey> bytes = parse_hexadecimal<EncryptedKey>(ciphertext);
+  protocol::Key key;
+  if (!bytes ||
+      ::crypto_box_seal_open(key.data(), bytes->data(), bytes->size(), public_key_.data(), secret_key_.data()) != 0) {
+    throw Error(StatusCode::kUnavailable, "cannot decrypt the job key that rank 0 has sent");
+  }
+  return key;
+}
+
+std::string encrypt_key(const protocol::Key& key, std::string_view public_key) {
+  initialize_sodium();
+  const std::optional<protocol::Key> recipient = parse_key(public_key);
+  EncryptedKey bytes;
+  if (!recipient || ::crypto_box_seal(bytes.data(), key.data(), key.size(), recipient->data()) != 0) {
+    throw Error(StatusCode::kUnavailable, "cannot encrypt the job key, because a rank has sent an invalid public key");
+  }
+  return format_hexadecimal(bytes);
 }
 
 // The contexts have crypto_kdf_CONTEXTBYTES characters.

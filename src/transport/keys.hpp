@@ -24,6 +24,23 @@ void write_key_file(const std::filesystem::path& path, const protocol::Key& key)
 // Throws Error(kInvalidArgument), also if the file's group or other users have access to it.
 protocol::Key read_key_file(const std::filesystem::path& path);
 
+// An ephemeral X25519 key pair, with which a process receives the job key over a channel that others can read.
+class KeyRecipient {
+ public:
+  KeyRecipient();
+
+  [[nodiscard]] std::string format_public_key() const { return format_key(public_key_); }
+  // Throws Error(kUnavailable) unless `ciphertext` is the result of encrypt_key for this object's public key.
+  [[nodiscard]] protocol::Key decrypt_key(std::string_view ciphertext) const;
+
+ private:
+  protocol::Key public_key_{};
+  protocol::Key secret_key_{};
+};
+
+// Returns hexadecimal digits. Throws Error(kUnavailable) if `public_key` is invalid.
+std::string encrypt_key(const protocol::Key& key, std::string_view public_key);
+
 // Nonces restart in each epoch, so an epoch key must never repeat. A random salt ensures that for as long as a key file
 // is in use, which the 64 bits of `epoch_id` alone would not.
 protocol::Key derive_salted_key(const protocol::Key& job_key, const std::array<std::uint64_t, 2>& salt);
