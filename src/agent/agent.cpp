@@ -5,9 +5,8 @@
 
 #include <set>
 
-#include "agent/rank_process.hpp"
-#include "agent/script_record.hpp"
 #include "job/environment.hpp"
+#include "job/program_identity.hpp"
 #include "system/clock.hpp"
 #include "system/cpu_quota.hpp"
 #include "system/diagnostic.hpp"
@@ -94,14 +93,11 @@ HostCores Agent::assign_host_cores(std::vector<int> allowed_cores, int local_ran
 Agent::Agent(AgentOptions options)
     : options_(std::move(options)),
       server_(std::move(options_.listener),
-              {options_.is_rank_process,
+              {options_.admit_process,
                [this](int job_rank, const job::RankMessage& message) {
                  std::visit([&](const auto& body) { on_message(job_rank, body); }, message);
                },
-               [this](int job_rank, pid_t process) { on_disconnect(job_rank, process); },
-               [this](pid_t process) {
-                 return !is_foreign() && should_record_exit(process, core_.get_job().list_job_ranks().size());
-               }}),
+               [this](int job_rank, pid_t process) { on_disconnect(job_rank, process); }}),
       socket_(options_, {[this](std::uint64_t epoch_id) { return find_receiver(epoch_id); },
                          [this](const auto& source, const auto& message) { on_control_message(source, message); }}),
       resources_{options_, server_, assign_host_cores(get_allowed_cores(), options_.local_rank_count)},
@@ -204,17 +200,9 @@ void Agent::on_message(int job_rank, const job::Hello& hello) {
   if (const auto node = disconnected_ranks_.extract(job_rank))
     core_.on_rank_lost(get_monotonic_time(), job_rank, node.mapped().description);
   if (is_foreign()) add_foreign_rank(job_rank);
-  if (options_.on_rank_connected) options_.on_rank_connected(job_rank, server_.get_process(job_rank).value_or(0));
   resources_.has_rank_mapping_limit |= hello.has_mapping_limit;
-  core_.on_rank_connected(job_rank, resolve_settings(options_, hello), identify_program(job_rank, hello));
-}
-
-std::optional<protocol::RankProcess> Agent::identify_program(int job_rank, const job::Hello& hello) const {
-  const pid_t process = server_.get_process(job_rank).value_or(0);
-  auto description = describe_rank_process(process, hello, server_.get_previous_exit(job_rank));
-  if (description && is_foreign() && options_.network.spans_machines && can_launcher_restart_one_script())
-    description->script = record_script_position(options_.job, job_rank, process, description->invocation.command_hash);
-  return description;
+  core_.on_rank_connected(job_rank, resolve_settings(options_, hello),
+                          job::name_program(hello, options_.launch_command));
 }
 
 // The host's cores are those of its ranks together. Ranks that their launcher has bound keep their binding.
@@ -284,12 +272,10 @@ std::optional<std::vector<int>> Agent::take_rank_change() {
 void Agent::forget_rank(int job_rank) {
   server_.disconnect(job_rank);
   disconnected_ranks_.erase(job_rank);
-  core_.forget_programs(job_rank);
 }
 
 Agent::RankState Agent::on_rank_exit(int job_rank, const std::string& description, bool is_failure) {
   server_.disconnect(job_rank);
-  core_.forget_programs(job_rank);
   const auto node = disconnected_ranks_.extract(job_rank);
   protocol::HostedCommunicator& job = core_.get_job();
   const RankState state{node ? node.mapped().was_open : job.is_open(job_rank), job.has_closed(job_rank)};

@@ -93,13 +93,10 @@ class Agent final : private protocol::AgentPlatform {
     bool was_open = false;
   };
 
-  // Returns nullopt for a process that has exited: its Hello can be read after on_rank_exit.
-  [[nodiscard]] std::optional<protocol::RankProcess> identify_program(int job_rank, const job::Hello& hello) const;
   void on_message(int job_rank, const job::Hello& hello);
   void on_message(int job_rank, const job::AttachRequest& request);
   void on_message(int job_rank, const job::CancelRequest& request);
   void on_message(int job_rank, const job::FailureNotice& notice);
-  void on_message(int job_rank, const job::FaultReceipt& receipt) { core_.on_fault_returned(job_rank, receipt.code); }
   void on_message(int job_rank, const job::CloseNotice& notice);
   void on_message(int job_rank, const job::CompletionNotice& notice);
   void on_control_message(const protocol::Address& source, const ControlMessage& message);

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "agent/rank_server.hpp"
 #include "agent/rendezvous_resolver.hpp"
 #include "job/job_options.hpp"
 #include "protocol/membership/durable_state.hpp"
@@ -45,9 +46,8 @@ struct AgentOptions {
   std::function<std::optional<bool>(const protocol::DurableState& state)> store_state;
   std::function<std::optional<bool>(bool should_wait)> finish_store;
 
-  // Decides whether a process of the same user may connect as a rank. If empty, any may.
-  std::function<bool(int job_rank, pid_t process)> is_rank_process;
-  std::function<void(int job_rank, pid_t process)> on_rank_connected;  // Before any reply to `process`. May be empty.
+  std::vector<std::string> launch_command;  // That of each rank. Empty under a foreign launcher, as is the next.
+  AdmissionHandler admit_process;
   // Receives each failure that this host learns. All hosts give the same `identifier` for the same failure.
   std::function<void(std::uint64_t identifier, const std::string& message)> report_failure;
   std::function<std::string()> on_job_declared_complete;  // Returns the message of the outcome.

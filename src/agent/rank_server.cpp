@@ -66,7 +66,7 @@ void RankServer::accept_connections() {
       continue;
     watch_descriptor(poller_.get(), descriptor);
     Connection& connection = connections_.emplace(descriptor, Connection{std::move(socket), *process}).first->second;
-    if (!handlers_.is_rank_process) watch_exit(connection);
+    if (!handlers_.admit_process) watch_exit(connection);
   }
 }
 
@@ -95,40 +95,42 @@ bool RankServer::read_messages(Connection& connection) {
   while (const std::optional<Packet> packet = receive_packet(connection.socket.get())) {
     if (packet->bytes.empty()) return false;
     const std::optional<job::RankMessage> message = decode_fields<job::RankMessage>(packet->bytes);
-    if (!connection.job_rank && !admit(connection, message)) return false;
+    try {
+      if (!connection.job_rank) admit(connection, message);
+    } catch (const Error& error) {
+      const Status& refusal = error.status();
+      send_packet(connection.socket.get(),
+                  encode_fields(job::AttachReply{.code = refusal.code(), .message = refusal.message()}));
+      return false;
+    }
     if (!message) return false;
     handlers_.on_message(connection.job_rank.value(), *message);
   }
   return true;
 }
 
-bool RankServer::admit(Connection& connection, const std::optional<job::RankMessage>& message) {
+void RankServer::admit(Connection& connection, const std::optional<job::RankMessage>& message) {
   const job::Hello* const hello = message ? std::get_if<job::Hello>(&*message) : nullptr;
-  std::string refusal;
   if (hello == nullptr || hello->version != job::kAgentProtocolVersion) {
-    refusal = "the rankscan library and the agent have different protocol versions";
-  } else if (handlers_.is_rank_process && !handlers_.is_rank_process(hello->job_rank, connection.process)) {
-    refusal = fmt::format("process {} was not started as rank {} of this job", connection.process, hello->job_rank);
-  } else if (const auto earlier = sockets_by_rank_.find(hello->job_rank); earlier != sockets_by_rank_.end()) {
+    throw Error(StatusCode::kUnavailable, "the rankscan library and the agent have different protocol versions");
+  }
+  const FileDescriptor hangup_pipe =
+      handlers_.admit_process ? handlers_.admit_process(*hello, connection.process) : FileDescriptor();
+  if (const auto earlier = sockets_by_rank_.find(hello->job_rank); earlier != sockets_by_rank_.end()) {
     const int earlier_socket = earlier->second;
     if (read_messages(connections_.at(earlier_socket))) {
-      refusal = fmt::format("rank {} is already connected; use split() for further communicators", hello->job_rank);
-    } else {
-      close_connection(earlier_socket);
+      throw Error(StatusCode::kUnavailable,
+                  fmt::format("rank {} is already connected; use split() for further communicators", hello->job_rank));
     }
+    close_connection(earlier_socket);
   }
-  if (!refusal.empty()) {
-    send_packet(connection.socket.get(),
-                encode_fields(job::AttachReply{.code = StatusCode::kUnavailable, .message = refusal}));
-    return false;
+  if (hangup_pipe.is_open()) {
+    const bool is_sent = send_packet(connection.socket.get(), encode_fields(job::AttachReply{job::kHangupPipeRequest}),
+                                     std::array{hangup_pipe.get()});
+    check_system_call(is_sent ? 0 : -1, "pass a descriptor to the rank");
   }
   connection.job_rank = hello->job_rank;
   sockets_by_rank_[hello->job_rank] = connection.socket.get();
-  FileDescriptor& descriptor = process_descriptors_[hello->job_rank];
-  connection.previous_exit = find_reaped_exit(std::exchange(descriptor, {}));
-  if (handlers_.should_record_exit && handlers_.should_record_exit(connection.process))
-    descriptor = open_process_descriptor(connection.process);
-  return true;
 }
 
 void RankServer::close_connection(int socket) {

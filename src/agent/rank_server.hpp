@@ -10,13 +10,16 @@
 
 namespace rankscan::agent {
 
+// Decides whether a process of the same user may connect with this Hello. It throws Error to refuse. Its result, if
+// that is open, is passed to the process for kill_on_hangup.
+using AdmissionHandler = std::function<FileDescriptor(const job::Hello& hello, pid_t process)>;
+
 class RankServer {
  public:
   struct Handlers {
-    std::function<bool(int job_rank, pid_t process)> is_rank_process;
+    AdmissionHandler admit_process;                                                 // Empty under a foreign launcher.
     std::function<void(int job_rank, const job::RankMessage& message)> on_message;  // The first is an accepted Hello.
     std::function<void(int job_rank, pid_t process)> on_disconnect;
-    std::function<bool(pid_t process)> should_record_exit;  // For get_previous_exit.
   };
 
   RankServer(FileDescriptor listener, Handlers handlers);
@@ -34,10 +37,6 @@ class RankServer {
   void send_reply(int job_rank, const job::AttachReply& reply, std::span<const int> descriptors = {});
 
   [[nodiscard]] std::optional<pid_t> get_process(int job_rank) const;
-  // Of the process that made the previous connection of a connected rank. Nullopt if that is unknown, or still runs.
-  [[nodiscard]] std::optional<ProcessExit> get_previous_exit(int job_rank) const {
-    return connections_.at(sockets_by_rank_.at(job_rank)).previous_exit;
-  }
   [[nodiscard]] bool has_connections() const { return !connections_.empty(); }
 
  private:
@@ -46,14 +45,14 @@ class RankServer {
     pid_t process = 0;
     std::optional<int> job_rank;   // From the Hello.
     FileDescriptor exit_notifier;  // Readable once `process` has exited. Closed if a launcher reports that.
-    std::optional<ProcessExit> previous_exit;
   };
 
   void accept_connections();
   void watch_exit(Connection& connection);
   void end_connection_of_exited_process(int exit_notifier);
   bool read_messages(Connection& connection);
-  bool admit(Connection& connection, const std::optional<job::RankMessage>& message);
+  // Throws Error to refuse the connection.
+  void admit(Connection& connection, const std::optional<job::RankMessage>& message);
   void close_connection(int socket);
 
   FileDescriptor listener_;
@@ -61,7 +60,6 @@ class RankServer {
   Handlers handlers_;
   std::map<int, Connection> connections_;  // By socket.
   std::map<int, int> sockets_by_rank_;
-  std::map<int, FileDescriptor> process_descriptors_;  // Of each job rank's latest connection, which they outlive.
   // The last connection to end stays open until the agent exits, so that its rank can wait for that.
   FileDescriptor last_socket_;
 };

@@ -22,12 +22,14 @@ struct Hello {
   std::optional<Nanoseconds> timeout_ns;  // From ConnectOptions.
   std::optional<Agreement> agreement;
   Parenthesisation parenthesisation = Parenthesisation::kAuto;
-  bool has_mapping_limit = false;  // The rank can have one that its agent lacks.
-  std::string initial_input_path;  // See get_initial_input_path.
+  bool has_mapping_limit = false;         // The rank can have one that its agent lacks.
+  std::uint64_t image_id = 0;             // Random. It differs after an exec, which keeps the process identifier.
+  std::string program_name;               // RANKSCAN_PROGRAM, or empty.
+  std::vector<std::string> command_line;  // From read_own_command_line, unless there is a program_name.
 
   static auto get_fields(auto& self) {
     return std::tie(self.version, self.job_rank, self.timeout_ns, self.agreement, self.parenthesisation,
-                    self.has_mapping_limit, self.initial_input_path);
+                    self.has_mapping_limit, self.image_id, self.program_name, self.command_line);
   }
 };
 
@@ -56,11 +58,6 @@ struct FailureNotice {
   std::uint64_t epoch_id = 0;
 };
 
-// A call has returned a failure to the program. Sent once in each epoch.
-struct FaultReceipt {
-  StatusCode code = StatusCode::kOk;  // kOk if a call of the job has succeeded after a subgroup's failure.
-};
-
 struct CloseNotice {
   std::uint64_t communicator_id = 0;
 };
@@ -70,10 +67,11 @@ struct CompletionNotice {
   std::uint64_t request_id = 0;
 };
 
-using RankMessage =
-    std::variant<Hello, AttachRequest, CancelRequest, FailureNotice, CloseNotice, CompletionNotice, FaultReceipt>;
+using RankMessage = std::variant<Hello, AttachRequest, CancelRequest, FailureNotice, CloseNotice, CompletionNotice>;
 
 inline constexpr std::uint64_t kAnyRequest = 0;  // In the reply by which the agent refuses a connection.
+// In a reply to the Hello, whose packet carries a descriptor for kill_on_hangup.
+inline constexpr std::uint64_t kHangupPipeRequest = UINT64_MAX;
 inline constexpr int kNoCore = -1;
 
 // On success the packet carries the shared memory and, if there are several endpoints, the endpoint's socket.

@@ -39,7 +39,7 @@ class HostMemory {
   // starts all ranks again. No agent may be running.
   [[nodiscard]] std::vector<int> collect_completed_ranks() const;
 
-  // A rank's program is the process that has connected last as that rank. It may be the started process, or outlive it.
+  // A rank's program is the process that has connected as that rank. It may be the started process, or outlive it.
   void record_program(int rank, pid_t process) const;
   // These two omit a program that has been reaped, even if another process has its identifier.
   [[nodiscard]] std::optional<pid_t> find_program(int rank) const;

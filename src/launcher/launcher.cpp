@@ -285,8 +285,9 @@ void Launcher::run_agent(std::size_t index, pid_t launcher) {
        .durable_state = memories_[index].load_state(),
        .launcher_id = launcher_id_,
        .store_state = std::bind_front(&StateWriter::begin_store, &writer),
-       .finish_store = std::bind_front(&StateWriter::finish_store, &writer)},
-      std::move(command_),
+       .finish_store = std::bind_front(&StateWriter::finish_store, &writer),
+       .launch_command = command_.arguments},
+      command_,
       {launcher, *job_status_, signals_, memories_[index], host.restart_count, host.completed_ranks, extensions_});
   if (host.termination) supervisor.abandon_host(*host.termination);
   if (index == 0 && metrics_listener_.is_open()) supervisor.serve_metrics(metrics_listener_.get());

@@ -7,6 +7,7 @@
 #include "base/assert.hpp"
 #include "launcher/signal_source.hpp"
 #include "system/diagnostic.hpp"
+#include "system/hangup_pipe.hpp"
 #include "system/process_groups.hpp"
 
 namespace rankscan::launcher {
@@ -47,6 +48,7 @@ void RankProcesses::restart_rank(int rank, bool is_counted) {
   kill_program(rank);
   ++(is_counted ? entry.restart_count : entry.uncounted_restart_count);
   entry.process = 0;
+  entry.program.reset();
   entry.hung_sample_count = 0;
   entry.exiting_sample_count = 0;
   entry.idle_sample_count = 0;
@@ -86,6 +88,27 @@ std::optional<protocol::TerminationReason> RankProcesses::spawn_pending_ranks() 
 void RankProcesses::disable_rank_starts() {
   may_start_ranks_ = false;
   pending_ranks_.clear();
+}
+
+FileDescriptor RankProcesses::admit_process(const job::Hello& hello, pid_t process) {
+  const auto entry = ranks_.find(hello.job_rank);
+  if (entry == ranks_.end() || !is_descendant(process, entry->second.process)) {
+    throw Error(StatusCode::kUnavailable,
+                fmt::format("process {} was not started as rank {} of this job", process, hello.job_rank));
+  }
+  Rank& rank = entry->second;
+  if (rank.program) {
+    if (rank.program->process == process && rank.program->image_id == hello.image_id) return {};
+    violation_ = fmt::format(
+        "a second process has called connect() as rank {}; run each program as a job of its own, and leave retries to "
+        "--max-restarts",
+        hello.job_rank);
+    throw Error(StatusCode::kInvalidArgument, *violation_);
+  }
+  Pipe pipe = process == rank.process ? Pipe{} : create_pipe();
+  rank.program = {process, hello.image_id, std::move(pipe.write_end)};
+  memory_.record_program(hello.job_rank, process);
+  return std::move(pipe.read_end);
 }
 
 std::optional<RankExit> RankProcesses::reap_rank() {
@@ -217,11 +240,6 @@ std::optional<int> RankProcesses::find_incomplete_rank() const {
   const auto has_succeeded = [this](int rank) { return memory_.has_rank_succeeded(rank); };
   const auto rank = std::ranges::find_if_not(assigned_ranks_, has_succeeded);
   return rank == assigned_ranks_.end() ? std::nullopt : std::optional(*rank);
-}
-
-bool RankProcesses::is_rank_process(int rank, pid_t process) const {
-  const auto entry = ranks_.find(rank);
-  return entry != ranks_.end() && is_descendant(process, entry->second.process);
 }
 
 }  // namespace rankscan::launcher

@@ -35,6 +35,11 @@ class RankProcesses {
   // Starts one batch of the pending ranks, so that the agent keeps answering. Returns the first failure.
   std::optional<protocol::TerminationReason> spawn_pending_ranks();
   void disable_rank_starts();
+  // See agent::AdmissionHandler. Each start of a rank has one program: the first process that connects, which is the
+  // started one or a descendant. That program dies with the agent. A second one is a violation.
+  FileDescriptor admit_process(const job::Hello& hello, pid_t process);
+  // Why the job must fail, whatever the ranks' exit statuses are.
+  std::optional<std::string> take_violation() { return std::exchange(violation_, std::nullopt); }
   // Does not block.
   std::optional<RankExit> reap_rank();
   // Call these two once in each sample interval of the HangPolicy.
@@ -56,16 +61,20 @@ class RankProcesses {
   [[nodiscard]] bool has_running_ranks() const { return !ranks_by_process_.empty(); }
   // A rank has ended, and the kernel makes no progress with its exit. abandon_blocked_ranks() updates it.
   [[nodiscard]] bool has_blocked_rank(bool is_job_stopping) const;
-  // `process` was started as `rank`, or descends from the one that was.
-  [[nodiscard]] bool is_rank_process(int rank, pid_t process) const;
   [[nodiscard]] bool would_sigterm_kill_a_rank() const;
   // Signals the agent's process group and the ranks' programs. SIGKILL also reaches all groups of find_signal_targets,
   // and a termination signal all but those of a program's own descendants.
   void signal_ranks(int signal);
 
  private:
+  struct Program {
+    pid_t process = 0;
+    std::uint64_t image_id = 0;  // See job::Hello.
+    FileDescriptor hangup_pipe;  // The write end. Closed for the agent's own child, which has PR_SET_PDEATHSIG.
+  };
   struct Rank {
     pid_t process = 0;
+    std::optional<Program> program;   // Of the current start.
     int restart_count = 0;            // Against --max-restarts.
     int uncounted_restart_count = 0;  // After a takeover or during a drain.
     int hung_sample_count = 0;
@@ -88,6 +97,7 @@ class RankProcesses {
   std::deque<int> pending_ranks_;
   std::map<pid_t, int> ranks_by_process_;
   std::set<pid_t> signalled_groups_;  // Those that have got a termination signal, except the agent's.
+  std::optional<std::string> violation_;
   bool may_start_ranks_ = true;
   bool was_job_running_ = true;  // At the previous sample.
 };

@@ -42,8 +42,9 @@ Supervisor::Supervisor(agent::AgentOptions options, RankCommand command, Launche
 }
 
 agent::AgentOptions Supervisor::add_callbacks(agent::AgentOptions options) {
-  options.is_rank_process = [this](int rank, pid_t process) { return ranks_.is_rank_process(rank, process); };
-  options.on_rank_connected = [this](int rank, pid_t process) { context_.memory.record_program(rank, process); };
+  options.admit_process = [this](const job::Hello& hello, pid_t process) {
+    return ranks_.admit_process(hello, process);
+  };
   options.report_failure = [this](std::uint64_t identifier, const std::string& message) {
     if (phase_ < Phase::kStopping) job_status_.report_once(identifier, message);
   };
@@ -66,6 +67,11 @@ void Supervisor::run() {
     if (HostService* const service = context_.extensions.service)
       service->publish_hosts(agent_.get_membership(), agent_.get_self());
     if (const auto ranks = agent_.take_rank_change()) assign_ranks(*ranks);
+    if (const std::optional<std::string> violation = ranks_.take_violation()) {
+      // An earlier process may have declared the job complete.
+      job_status_.record_output_loss(*violation);
+      record_termination({*violation, EXIT_FAILURE});
+    }
     follow_job();
     resolve_deferred_exits();
     send_deferred_sigterm();

@@ -54,8 +54,6 @@ void CommunicatorState::attach() {
     loop_state_.restart_recovery_count = 0;
     loop_state_.has_restarted_subgroup = false;
     loop_state_.split_conflict = {};
-    is_fault_acknowledged_ = false;
-    last_sequence_before_fault_ = 0;
   } catch (const std::exception& error) {
     // The other members have the epoch already, and would wait for this rank until their timeout.
     session_->cancel_attachment(spec_.id, error.what());
@@ -86,8 +84,6 @@ void CommunicatorState::attach() {
   free_calls_.pop_back();
   retained_bytes_ -= pending.staging.get_capacity();
   pending.argument_error_code = argument_error_code;
-  if (!session_->get_subgroup_fault_flag().load(std::memory_order_relaxed))
-    last_sequence_before_fault_ = epoch_->get_engine().get_call_count() + 1;
   if (trace_) pending.start_time = get_monotonic_time();
   return pending;
 }
@@ -197,19 +193,9 @@ bool CommunicatorState::test(protocol::PendingCall& pending) {
     if (!loop_state_.is_subgroup && pending.outcome->ok())
       detail::SubgroupLoopHistory::record_call_success(pending.sequence, loop_state_.is_in_internal_call);
     if (progress_ != nullptr && pending.outcome->ok()) progress_->call_count.fetch_add(1, std::memory_order_relaxed);
-    if (!pending.outcome->ok() || session_->get_subgroup_fault_flag().load(std::memory_order_relaxed))
-      acknowledge_outcome(*pending.outcome, pending.sequence);
     if (trace_) trace_->record_call(pending.call, pending.sequence, pending.start_time, *pending.outcome);
   }
   return *pending.outcome;
-}
-
-void CommunicatorState::acknowledge_outcome(const Status& outcome, std::uint64_t sequence) {
-  if (is_fault_acknowledged_ || (outcome.ok() && (loop_state_.is_subgroup || sequence <= last_sequence_before_fault_)))
-    return;
-  is_fault_acknowledged_ = !outcome.ok();
-  session_->get_subgroup_fault_flag().store(loop_state_.is_subgroup, std::memory_order_relaxed);
-  session_->acknowledge_fault(outcome.code());
 }
 
 Status CommunicatorState::recover() {

@@ -67,7 +67,6 @@ class CommunicatorState {
   static constexpr std::uint64_t kMaxRetainedBytes = std::uint64_t{16} << 20U;
 
   void attach();
-  void acknowledge_outcome(const Status& outcome, std::uint64_t sequence);
   protocol::PendingCall& allocate_call(StatusCode argument_error_code);
   protocol::PendingCall& enqueue_call(const Call& call, protocol::BatchInput batch, StatusCode argument_error_code);
   void start_in_engine(protocol::PendingCall& pending, const Call& call, protocol::BatchInput batch, bool is_internal);
@@ -91,9 +90,6 @@ class CommunicatorState {
   ConnectOptions options_;
   int rank_ = 0;
   int rank_count_ = 0;
-  bool is_fault_acknowledged_ = false;  // In this epoch.
-  // Of the epoch's latest call that began without a subgroup's failure. Only a later call revokes that failure.
-  std::uint64_t last_sequence_before_fault_ = 0;
   detail::LoopState loop_state_;
   RestartedSubgroupChecks subgroup_checks_;
 };

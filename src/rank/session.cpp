@@ -3,19 +3,24 @@
 #include <fmt/format.h>
 #include <sys/socket.h>
 
+#include <atomic>
 #include <condition_variable>
 #include <map>
 #include <mutex>
 
 #include "base/backoff_timer.hpp"
 #include "base/field_codec.hpp"
+#include "job/environment.hpp"
+#include "job/program_identity.hpp"
 #include "job/rank_messages.hpp"
 #include "rank/agent_connection.hpp"
 #include "system/clock.hpp"
+#include "system/hangup_pipe.hpp"
 #include "system/polling.hpp"
 #include "system/process_info.hpp"
 #include "system/shared_memory.hpp"
 #include "system/unix_socket.hpp"
+#include "transport/keys.hpp"
 #include "transport/udp_socket.hpp"
 
 namespace rankscan::runtime {
@@ -39,7 +44,6 @@ class AgentSession final : public Session {
   void notify_failure(std::uint64_t communicator_id, std::uint64_t epoch_id) noexcept override {
     send_message(job::FailureNotice{communicator_id, epoch_id});
   }
-  void acknowledge_fault(StatusCode code) noexcept override { send_message(job::FaultReceipt{code}); }
   void declare_job_complete() noexcept override;
   void close(std::uint64_t communicator_id) noexcept override { send_message(job::CloseNotice{communicator_id}); }
 
@@ -77,11 +81,17 @@ AgentSession::AgentSession(const ConnectOptions& options)
     : on_idle_(options.on_idle),
       idle_interval_ns_(options.idle_interval.count()),
       connection_(connect_to_agent(options)) {
+  static const std::uint64_t image_id = transport::generate_random_id();
   job::Hello hello{.job_rank = connection_.job_rank,
                    .agreement = options.agreement,
                    .parenthesisation = options.parenthesisation,
                    .has_mapping_limit = has_mapping_limit(),
-                   .initial_input_path = get_initial_input_path()};
+                   .image_id = image_id};
+  // A bootstrap has chosen its processes itself.
+  if (!options.bootstrap) {
+    hello.program_name = job::get_process_variable("RANKSCAN_PROGRAM").value_or("");
+    if (hello.program_name.empty()) hello.command_line = job::read_own_command_line();
+  }
   if (options.timeout) hello.timeout_ns = options.timeout->count();
   send_message(hello);
 }
@@ -172,6 +182,13 @@ void AgentSession::store_reply(Packet packet) {
           .value_or(job::AttachReply{.code = StatusCode::kUnavailable, .message = "the agent of this host has exited"});
   if (reply.request_id == job::kAnyRequest) {
     connection_error_ = reply;
+  } else if (reply.request_id == job::kHangupPipeRequest) {
+    try {
+      packet.descriptors.resize(1);
+      kill_on_hangup(packet.descriptors.front());
+    } catch (const Error& error) {
+      connection_error_ = {.code = error.status().code(), .message = error.status().message()};
+    }
   } else {
     replies_[reply.request_id] = {reply, std::move(packet.descriptors)};
   }

@@ -1,7 +1,6 @@
 // A rank's connection to the agent of its host.
 #pragma once
 
-#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <string>
@@ -45,19 +44,11 @@ class Session {
   // Asks the agent to start a view change, if `epoch_id` is still the communicator's epoch. Does not block.
   virtual void notify_failure(std::uint64_t communicator_id, std::uint64_t epoch_id) noexcept = 0;
 
-  // See job::FaultReceipt. Does not block.
-  virtual void acknowledge_fault(StatusCode code) noexcept = 0;
-  // True from a subgroup's failed call until the next successful call of the job.
-  std::atomic<bool>& get_subgroup_fault_flag() { return has_subgroup_fault_; }
-
   // See job::CompletionNotice.
   virtual void declare_job_complete() noexcept = 0;
 
   // After this, the exit of the process does not fail the communicator.
   virtual void close(std::uint64_t communicator_id) noexcept = 0;
-
- private:
-  std::atomic<bool> has_subgroup_fault_ = false;
 };
 
 }  // namespace rankscan::runtime

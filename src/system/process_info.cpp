@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 #include <sched.h>
-#include <sys/ioctl.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
@@ -14,7 +13,6 @@
 #include <cstring>
 #include <filesystem>
 #include <fstream>
-#include <regex>
 #include <sstream>
 
 #include "rankscan/status.hpp"
@@ -106,11 +104,6 @@ bool is_stopped_by_signal(pid_t process) {
   return state == 'T' || (state == 't' && are_all_threads_in_tracing_stop(process));
 }
 
-// Only the agent of `rankscan run` sees several programs of a rank, and so compares their inputs.
-[[gnu::constructor]] void record_initial_input_path() {
-  if (std::getenv("RANKSCAN_AGENT") != nullptr) get_initial_input_path();
-}
-
 }  // namespace
 
 ProcessExit decode_wait_status(int wait_status) {
@@ -155,19 +148,6 @@ FileDescriptor open_process_descriptor(pid_t process) {
   return FileDescriptor(static_cast<int>(::syscall(SYS_pidfd_open, process, 0)));
 }
 
-// The headers of earlier kernels lack these definitions of <linux/pidfd.h>.
-std::optional<ProcessExit> find_reaped_exit(const FileDescriptor& descriptor) {
-  constexpr std::uint64_t kExitMask = 8;  // PIDFD_INFO_EXIT
-  struct ProcessInfo {                    // The first version of pidfd_info.
-    std::uint64_t mask = kExitMask;
-    std::array<std::uint32_t, 13> identifiers{};
-    std::int32_t wait_status = 0;
-  } info;
-  constexpr unsigned long kGetInfoRequest = _IOWR(0xFF, 11, ProcessInfo);  // PIDFD_GET_INFO
-  if (::ioctl(descriptor.get(), kGetInfoRequest, &info) != 0 || (info.mask & kExitMask) == 0) return std::nullopt;
-  return decode_wait_status(info.wait_status);
-}
-
 std::string read_command_line(pid_t process) { return read_process_file(process, "cmdline"); }
 
 std::string read_environment(pid_t process) { return read_process_file(process, "environ"); }
@@ -178,39 +158,6 @@ std::uint64_t read_start_time(pid_t process) { return read_process_status(proces
 
 bool has_other_terminal(pid_t process) {
   return ::getsid(process) != ::getsid(0) && read_process_status(process).terminal != 0;
-}
-
-const std::string& get_initial_input_path() {
-  std::error_code error;
-  static const std::string path = std::filesystem::read_symlink("/proc/self/fd/0", error);
-  return path;
-}
-
-std::string read_input_paths(pid_t process, const std::string& initial_input_path) {
-  std::error_code error;
-  const auto read_link = [&](std::string_view name) {
-    return std::filesystem::read_symlink(fmt::format("/proc/{}/{}", process, name), error).string();
-  };
-  // The permissions of a descriptor's link give its access mode.
-  const auto is_input_readable = [&](pid_t owner) {
-    const auto status = std::filesystem::symlink_status(fmt::format("/proc/{}/fd/0", owner), error);
-    return (status.permissions() & std::filesystem::perms::owner_read) != std::filesystem::perms::none;
-  };
-  std::string paths = read_link("fd/0");
-  const std::string own_input_path = std::filesystem::read_symlink("/proc/self/fd/0", error);
-  if (paths == own_input_path && is_input_readable(process) == is_input_readable(::getpid())) {
-    paths = "/dev/null";
-  } else if (!is_input_readable(process)) {
-    paths = fmt::format("closed by {}", process);  // See reserve_standard_descriptors.
-  }
-  paths += '\0' + (initial_input_path == own_input_path ? "/dev/null" : initial_input_path);
-  paths += '\0' + read_link("cwd");
-  static const std::regex descriptor_path(R"(/(?:dev|proc/self)/(fd/\d{1,9}))");
-  const std::string command = read_command_line(process);
-  for (std::sregex_iterator match(command.begin(), command.end(), descriptor_path), end; match != end; ++match) {
-    paths += '\0' + read_link(match->str(1));
-  }
-  return paths;
 }
 
 bool is_process_stopped(pid_t process) { return read_process_status(process).is_stopped(); }

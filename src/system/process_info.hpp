@@ -32,8 +32,6 @@ std::optional<ProcessExit> find_pending_exit(pid_t process);
 
 // See pidfd_open(2). On failure the result is closed, and errno is set.
 FileDescriptor open_process_descriptor(pid_t process);
-// The exit of a process that any parent has reaped. Returns nullopt before Linux 6.15, or if `descriptor` is closed.
-std::optional<ProcessExit> find_reaped_exit(const FileDescriptor& descriptor);
 
 // The arguments, each followed by a null character. Empty if the process has exited.
 std::string read_command_line(pid_t process);
@@ -46,15 +44,6 @@ std::uint64_t read_start_time(pid_t process);
 // `process` has a controlling terminal, and another session than the caller.
 bool has_other_terminal(pid_t process);
 
-// Under `rankscan run`, the path of standard input when this library was loaded. The program may since have reused its
-// descriptor.
-const std::string& get_initial_input_path();
-
-// The paths of standard input, of the working directory, and of the descriptors that the arguments name, separated by
-// null characters. The caller's own standard input is given as /dev/null, which a launcher substitutes for it in all
-// ranks but rank 0. One that `process` has closed differs from that of every other process. `initial_input_path` is
-// get_initial_input_path() of `process`.
-std::string read_input_paths(pid_t process, const std::string& initial_input_path);
 bool is_process_stopped(pid_t process);
 // A thread runs, or waits for a core.
 bool has_runnable_thread(pid_t process);

@@ -93,9 +93,8 @@ void AgentCore::add_rank(int job_rank) {
   local_ranks_.insert(std::ranges::upper_bound(local_ranks_, job_rank), job_rank);
 }
 
-void AgentCore::on_rank_connected(int job_rank, const JobSettings& settings,
-                                  const std::optional<RankProcess>& process) {
-  if (process) context_.programs[job_rank].record_connection(*process);
+void AgentCore::on_rank_connected(int job_rank, const JobSettings& settings, std::string program) {
+  context_.programs[job_rank] = std::move(program);
   if (!context_.settings) context_.settings = settings;
   if (const auto difference =
           describe_difference(*context_.settings, "an earlier rank", settings, fmt::format("rank {}", job_rank))) {
@@ -163,7 +162,6 @@ void AgentCore::on_close(Nanoseconds now, int job_rank, std::uint64_t communicat
 }
 
 void AgentCore::on_rank_lost(Nanoseconds now, int job_rank, const std::string& description) {
-  context_.programs[job_rank].record_process_loss();
   for (const auto& [id, communicator] : communicators_) {
     communicator->on_member_lost(now, job_rank, StatusCode::kRankFailed, description);
     // A new process joins only the job's communicator, so no recovery can complete. See abort_first_formation for

@@ -25,11 +25,8 @@ class AgentCore {
 
   // Names one of the host's initial ranks.
   void add_rank(int job_rank);
-  void on_rank_connected(int job_rank, const JobSettings& settings, const std::optional<RankProcess>& process = {});
-  // A call of the rank has returned `code`. kOk revokes an earlier failure.
-  void on_fault_returned(int job_rank, StatusCode code) { context_.programs[job_rank].record_outcome(code); }
-  // The rank's command has ended, so its next connection is that of a restart.
-  void forget_programs(int job_rank) { context_.programs.erase(job_rank); }
+  // The job has an epoch only if `program` is equal on all ranks.
+  void on_rank_connected(int job_rank, const JobSettings& settings, std::string program = {});
   // `job_ranks` are the members of a sub-communicator, in order. They are empty in a recovery.
   void on_attach(Nanoseconds now, int job_rank, std::uint64_t request_id, std::uint64_t communicator_id,
                  const std::vector<int>& job_ranks);

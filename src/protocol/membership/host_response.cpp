@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <set>
-
 #include "base/index_ranges.hpp"
 
 namespace rankscan::protocol {
@@ -26,41 +24,19 @@ std::optional<TerminationReason> compare_settings(const ResponseList& responses)
   return std::nullopt;
 }
 
-// A script begins with the program that the same script on another host has left. All hosts have offers.
-bool has_restarted_script(const ResponseList& responses) {
-  std::set<std::uint64_t> start_hashes;
-  for (const HostResponse* response : responses) {
-    const RankPrograms& programs = response->state.offer.value().programs;
-    if (programs.has_flag(RankPrograms::kOtherScriptCommand)) start_hashes.insert(programs.script_start_hash);
-  }
-  start_hashes.erase(RankPrograms::kUnequal);
-  return std::ranges::any_of(responses, [&](const HostResponse* response) {
-    const RankPrograms& programs = response->state.offer.value().programs;
-    return programs.has_flag(RankPrograms::kFirstScriptConnection) && start_hashes.contains(programs.script_start_hash);
-  });
-}
-
 // Only the offers of all hosts together would form an epoch.
-std::optional<TerminationReason> compare_programs(const ResponseList& responses, bool have_all_responded) {
-  RankPrograms programs;
+std::optional<TerminationReason> compare_programs(const ResponseList& responses) {
+  std::optional<TerminationReason> conflict;
   for (const HostResponse* response : responses) {
-    const std::optional<HostOffer>& offer = response->state.offer;
-    if (!offer) return std::nullopt;
-    if (response == responses.front()) programs = offer->programs;
-    programs.merge(offer->programs);
-  }
-  if (programs.are_mixed() || has_restarted_script(responses)) {
-    return TerminationReason{
-        "the ranks run different programs of their script, because one was restarted or has continued after a failure; "
-        "run each program as a job of its own",
+    if (!response->state.offer) return std::nullopt;
+    const std::string& first_program = responses.front()->state.offer.value().program;
+    const std::string& program = response->state.offer->program;
+    if (conflict || program == first_program) continue;
+    conflict = {
+        describe_program_conflict(first_program, format_host(*responses.front()), program, format_host(*response)),
         EXIT_FAILURE};
   }
-  // A silent host may show that the repeated runs are retries.
-  if (!have_all_responded || !programs.are_ambiguous()) return std::nullopt;
-  return TerminationReason{
-      "after a fault, it is unknown whether the ranks run different programs of their script, because it repeats a "
-      "command line; give each run its own arguments, and retry only after a failure, with an unchanged environment",
-      EXIT_FAILURE};
+  return conflict;
 }
 
 std::string describe_missing_hosts(const ResponseList& responses, const std::vector<int>& silent_host_ids) {
@@ -80,9 +56,20 @@ std::string describe_missing_hosts(const ResponseList& responses, const std::vec
 
 }  // namespace
 
+std::string describe_program_conflict(const std::string& first_program, const std::string& first_owner,
+                                      const std::string& second_program, const std::string& second_owner) {
+  const auto format_program = [](const std::string& program) {
+    return program.empty() ? "the launcher's command" : "'" + program + "'";
+  };
+  return fmt::format(
+      "the ranks run different programs: {} has {}, and {} has {}; if they belong together, give them the same "
+      "RANKSCAN_PROGRAM",
+      first_owner, format_program(first_program), second_owner, format_program(second_program));
+}
+
 bool update_summary(ResponseSummary& summary, const ResponseList& responses, const std::vector<int>& silent_host_ids) {
   bool has_changed = merge_termination(summary.termination, compare_settings(responses));
-  has_changed |= merge_termination(summary.termination, compare_programs(responses, silent_host_ids.empty()));
+  has_changed |= merge_termination(summary.termination, compare_programs(responses));
   bool are_all_finished = silent_host_ids.empty();
   summary.is_waiting = false;
   for (const HostResponse* response : responses) {

@@ -6,7 +6,6 @@
 
 #include "base/copy_placement.hpp"
 #include "protocol/membership/membership.hpp"
-#include "protocol/membership/rank_programs.hpp"
 #include "protocol/membership/termination_reason.hpp"
 #include "protocol/policy/host_condition.hpp"
 
@@ -21,14 +20,14 @@ struct HostOffer {
   std::uint32_t max_payload_bytes = 0;  // Of a UDP datagram.
   std::uint64_t receive_buffer_bytes = 0;
   bool has_mapping_limit = false;  // See EpochSettings.
-  RankPrograms programs;
+  std::string program;             // For the job's communicator: that of all the host's ranks. See job::name_program.
   // For a sub-communicator: that of the newest overlay that all its voters are known to have adopted, or 0.
   std::uint32_t overlay_count = 0;
 
   static auto get_fields(auto& self) {
     return std::tuple_cat(std::tie(self.endpoints, self.ports, self.lanes_per_core, self.cipher, self.max_payload_bytes,
                                    self.receive_buffer_bytes, self.has_mapping_limit),
-                          std::tuple(OmittedIfDefault(self.programs), OmittedIfDefault(self.overlay_count)));
+                          std::tuple(OmittedIfDefault(self.program), OmittedIfDefault(self.overlay_count)));
   }
 };
 
@@ -117,7 +116,11 @@ struct ResponseSummary {
   }
 };
 
-// Unequal settings and mixed programs terminate the communicator. Returns true if `termination`, `declared_outcome` or
+// Explains why two ranks with these programs cannot share an epoch. An owner is a rank or a host.
+std::string describe_program_conflict(const std::string& first_program, const std::string& first_owner,
+                                      const std::string& second_program, const std::string& second_owner);
+
+// Unequal settings or programs terminate the communicator. Returns true if `termination`, `declared_outcome` or
 // `is_released` changed.
 bool update_summary(ResponseSummary& summary, const ResponseList& responses, const std::vector<int>& silent_host_ids);
 

@@ -267,9 +267,13 @@ HostOffer HostedCommunicator::make_offer() {
   std::ranges::sort(ranks);
   HostOffer offer = driver_->make_offer(ranks);
   if (!is_job_communicator()) return offer;
-  offer.programs = context_.programs[ranks.front()].get_programs();
-  for (const int rank : ranks) offer.programs.merge(context_.programs[rank].get_programs());
-  if (replacement_generation_ != 0) offer.programs.index = replacement_generation_;
+  offer.program = context_.programs[ranks.front()];
+  for (const int rank : ranks) {
+    if (context_.programs[rank] == offer.program) continue;
+    throw Error(StatusCode::kInvalidArgument,
+                describe_program_conflict(offer.program, fmt::format("rank {}", ranks.front()), context_.programs[rank],
+                                          fmt::format("rank {}", rank)));
+  }
   return offer;
 }
 
@@ -284,9 +288,6 @@ void HostedCommunicator::adopt_membership(Nanoseconds now) {
   // The time that a host needed to find the job must not shorten the recovery that it joins.
   if (previous_version == MembershipVersion{} && wait_start_time_ != kNever) wait_start_time_ = now;
   const Membership& membership = *formation_.get_membership();
-  if (previous_version == MembershipVersion{} && membership.settings.host_count == 0 && !formation_.is_member()) {
-    replacement_generation_ = membership.version.generation;
-  }
   if (membership.has_missing_hosts()) report_missing_hosts(membership);
   update_members(membership);
   // To the previous epoch, if it had not started. A rank that has moved away must not get it.
@@ -353,16 +354,12 @@ void HostedCommunicator::begin_epoch(Nanoseconds now) {
   }
   epoch_membership_ = formation_.get_membership();
   for (auto& [job_rank, member] : members_) {
-    const bool is_waiting = member.state == MemberState::kWaiting;
-    if (is_waiting) member.state = MemberState::kAssigned;
-    // No failed call has told a reconnecting rank that this one begins its program again.
-    const bool is_unreported_restart =
-        epoch_membership_->policy.has_reconnecting_rank && context_.programs[job_rank].is_restarted();
-    if (is_job_communicator()) context_.programs[job_rank].set_restart_unreported(is_unreported_restart);
-    if (is_unreported_restart || !is_waiting) {
-      const char* const event = is_waiting ? "was restarted, and other ranks are in a later connect()"
-                                           : "left while the communicator was being formed";
-      start_view_change(now, {StatusCode::kRankFailed, fmt::format("rank {} {}", member.rank, event), {member.rank}});
+    if (member.state == MemberState::kWaiting) {
+      member.state = MemberState::kAssigned;
+    } else {
+      start_view_change(now, {StatusCode::kRankFailed,
+                              fmt::format("rank {} left while the communicator was being formed", member.rank),
+                              {member.rank}});
     }
   }
   awaits_release_ = !is_job_communicator();
@@ -379,7 +376,6 @@ void HostedCommunicator::attach_assigned_members() {
   for (auto& [job_rank, member] : members_) {
     if (member.state != MemberState::kAssigned) continue;
     member.state = MemberState::kAttached;
-    context_.programs[job_rank].record_epoch();
     driver_->attach_rank(member.rank, member.request_id);
   }
 }
@@ -429,8 +425,6 @@ void HostedCommunicator::fail_waiting_members(const std::string& message, Status
     member.state = MemberState::kAbsent;
     // The subgroup may be disposed of before the rank closes it.
     if (!is_job_communicator()) context_.failed_subgroup_ranks.insert(job_rank);
-    // A program may repeat a failed connect() without expecting a restart.
-    if (ProgramHistory& history = context_.programs[job_rank]; !history.is_reconnecting()) history.record_fault();
     context_.platform.refuse_attachment(job_rank, member.request_id, code, "cannot assemble all ranks: " + message);
   }
   has_changed_ = true;

@@ -10,9 +10,9 @@ namespace rankscan::protocol {
 struct HostContext {
   AgentPlatform& platform;
   Nanoseconds recover_timeout_ns = kNever;
-  std::optional<JobSettings> settings;     // Known once a rank has connected.
-  std::map<int, ProgramHistory> programs;  // By job rank.
-  std::set<int> failed_subgroup_ranks;     // See AgentCore::has_left_failed_subgroup.
+  std::optional<JobSettings> settings;  // Known once a rank has connected.
+  std::map<int, std::string> programs;  // By job rank, as of its latest connection. See HostOffer.
+  std::set<int> failed_subgroup_ranks;  // See AgentCore::has_left_failed_subgroup.
 };
 
 class HostedCommunicator {
@@ -129,9 +129,6 @@ class HostedCommunicator {
   std::unique_ptr<EpochDriver> driver_;
   Formation formation_;
   MembershipVersion adopted_version_;
-  // Under a foreign launcher each program starts its own agent. If this one has found the job running, the generation
-  // at that time is the RankPrograms::index of its ranks.
-  std::uint64_t replacement_generation_ = 0;
   MembershipVersion followed_job_version_;
   std::shared_ptr<const Membership> epoch_membership_;
   std::map<int, Member> members_;  // By job rank.

@@ -90,9 +90,6 @@ PolicyDecision PlacementPolicy::make_decision(Nanoseconds now, const HostSurvey&
   if (!is_epoch_deferred && !decision.placement && survey.silent_hosts.empty()) {
     const auto has_records = [](const HostResponse* host) { return host->state.condition.has_output_records; };
     decision.epoch_state.emplace(state_).has_output_records = std::ranges::any_of(survey.hosts, has_records);
-    decision.epoch_state->has_reconnecting_rank = std::ranges::any_of(survey.hosts, [](const HostResponse* host) {
-      return host->state.offer && host->state.offer->programs.has_flag(RankPrograms::kReconnecting);
-    });
   }
   return decision;
 }

@@ -84,7 +84,7 @@ struct PolicyState {
   std::vector<BrokenLink> broken_links;
   std::vector<SilentHost> silent_hosts;  // So that the move of other ranks does not restart --takeover-after.
   bool has_output_records = false;       // On any host, if this membership begins an epoch. See EpochSettings.
-  bool has_reconnecting_rank = false;    // Likewise. See RankPrograms::kReconnecting.
+  bool has_reconnecting_rank = false;    // Only part of the stored format.
 
   // The state for a membership that is proposed `elapsed_ns` after the adoption of this one.
   [[nodiscard]] PolicyState make_successor(Nanoseconds elapsed_ns) const;

@@ -27,7 +27,6 @@ class SimulatedSession final : public runtime::Session {
   void cancel_attachment(std::uint64_t /*communicator_id*/, const std::string& /*reason*/) override {}
   // The engine notifies the agent through its process.
   void notify_failure(std::uint64_t /*communicator_id*/, std::uint64_t /*epoch_id*/) noexcept override {}
-  void acknowledge_fault(StatusCode /*code*/) noexcept override {}
   void declare_job_complete() noexcept override {}
   void close(std::uint64_t /*communicator_id*/) noexcept override {}
 

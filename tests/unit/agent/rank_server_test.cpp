@@ -10,7 +10,8 @@ namespace {
 
 TEST(RankServer, KeepsFewConnectionsOfAProcessThatSendsNoHello) {
   const std::string name = "rankscan-rank-server-test-" + std::to_string(::getpid());
-  RankServer server(listen_on_unix_socket(name), {.is_rank_process = [](int, pid_t) { return true; }});
+  RankServer server(listen_on_unix_socket(name),
+                    {.admit_process = [](const job::Hello&, pid_t) { return FileDescriptor(); }});
   std::vector<FileDescriptor> sockets;
   int open_count = 0;
   while (sockets.size() < 100) {
