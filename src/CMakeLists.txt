@@ -8,8 +8,10 @@ add_layer(protocol rankscan_plan rankscan_operators)
 add_layer(transport rankscan_protocol rankscan_system PkgConfig::sodium)
 add_layer(job rankscan_transport nlohmann_json::nlohmann_json)
 add_layer(rank rankscan_job)
-# These two see only the public headers of the layers that implement them.
-add_layer(loop rankscan_operators rankscan_system nlohmann_json::nlohmann_json)
+# These three see only the public headers of the layers that implement them.
+add_layer(storage rankscan_transport nlohmann_json::nlohmann_json)
+target_link_libraries(rankscan_storage INTERFACE $<LINK_ONLY:rankscan_rank>)
+add_layer(loop rankscan_storage rankscan_operators rankscan_system nlohmann_json::nlohmann_json)
 target_link_libraries(rankscan_loop INTERFACE $<LINK_ONLY:rankscan_rank>)
 target_link_libraries(rankscan_rank INTERFACE $<LINK_ONLY:rankscan_loop>) # For confirm_loop_end.
 add_layer(c_api)
@@ -28,7 +30,7 @@ target_link_libraries(rankscan_core INTERFACE rankscan_launcher rankscan_loop ra
 # What users link. It exports the public API only, and contains neither the agent nor the launcher.
 add_library(rankscan SHARED)
 add_library(rankscan::rankscan ALIAS rankscan)
-foreach(layer IN ITEMS base operators rank loop c_api)
+foreach(layer IN ITEMS base operators rank storage loop c_api)
   target_sources(rankscan PRIVATE $<TARGET_OBJECTS:rankscan_${layer}>)
 endforeach()
 target_link_libraries(rankscan PRIVATE $<BUILD_INTERFACE:rankscan_loop>)

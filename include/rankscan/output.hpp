@@ -15,8 +15,6 @@
 
 namespace rankscan {
 
-class OutputRecomputer;
-
 // The names and values of everything that determines a run's output, such as {"input", "2027-01-08.csv"}.
 using RunIdentity = std::vector<std::pair<std::string, std::string>>;
 
@@ -44,9 +42,6 @@ struct OutputOptions {
   // Parameters that an earlier version of the program omitted from `identity`. They are stored and compared in the same
   // way, except that a directory that lacks one is accepted.
   RunIdentity added_identity;
-  // With it, all hosts recompute the output of a lost disk while the steps continue; see output_recomputer.hpp.
-  // Otherwise the ranks whose output it was recompute it after the last step. It requires is_in_place.
-  std::shared_ptr<OutputRecomputer> recomputer{};
 };
 
 // Reads the saved output as one stream of bytes: step by step, and within a step in rank order. It returns only bytes

@@ -6,7 +6,6 @@
 #include "rankscan/communicator.hpp"
 #include "rankscan/operator.hpp"
 #include "rankscan/output.hpp"
-#include "rankscan/output_recomputer.hpp"
 #include "rankscan/recovery.hpp"
 #include "rankscan/rounding_affine.hpp"
 #include "rankscan/status.hpp"

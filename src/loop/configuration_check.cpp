@@ -7,8 +7,8 @@
 #include <stdexcept>
 
 #include "loop/broadcast_fields.hpp"
-#include "loop/storage/checksum.hpp"
-#include "loop/storage/manifest.hpp"
+#include "storage/format/checksum.hpp"
+#include "storage/format/manifest.hpp"
 
 namespace rankscan::loop {
 namespace {

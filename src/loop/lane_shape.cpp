@@ -39,7 +39,7 @@ LaneShape choose_lane_shape(const BlockOperator& operation, const detail::LaneGe
   LaneShape shape{.rank_count = rank_count,
                   .max_window = find_window(scale * kMaxWindowBytes, /*is_power_of_two=*/scale == 1),
                   .has_blocks = has_lane_inputs && (operation.is_sparse() || rank_count > 1),
-                  .has_carries = rank_count > 1 || settings.has_state_log || !settings.has_uniform_parameters};
+                  .has_carries = rank_count > 1 || !settings.has_uniform_parameters};
   // Sparse blocks mostly take address space, of which a lane has enough for 3/4 of two batches. Their memory is limited
   // at run time.
   if (shape.has_blocks && operation.is_sparse()) {

@@ -16,13 +16,12 @@ namespace rankscan::loop {
   return step_count & (highest_bit | highest_bit >> 1U);
 }
 
-// All but has_state_log are equal on all ranks.
+// Equal on all ranks.
 struct LaneSettings {
   std::uint64_t window = kAutoWindow;     // StepLoopOptions::window.
   std::uint64_t max_steps_in_flight = 1;  // What the communicator's batches can hold.
   detail::BatchScope scope = detail::BatchScope::kRanks;
   bool is_in_place = false;
-  bool has_state_log = false;
   bool has_uniform_parameters = false;
 };
 

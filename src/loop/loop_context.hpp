@@ -7,10 +7,10 @@
 
 #include "loop/block_operator.hpp"
 #include "loop/snapshot.hpp"
-#include "loop/storage/output_store.hpp"
 #include "loop/timeout_history.hpp"
 #include "loop/work_budget.hpp"
 #include "rankscan/step_program.hpp"
+#include "storage/output_store.hpp"
 
 namespace rankscan::loop {
 

@@ -2,7 +2,7 @@
 
 #include "base/loop_state.hpp"
 #include "loop/loop_entry.hpp"
-#include "loop/storage/rank_group.hpp"
+#include "storage/rank_group.hpp"
 
 namespace rankscan::loop {
 

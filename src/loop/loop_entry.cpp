@@ -12,7 +12,7 @@
 #include "base/padding_hint.hpp"
 #include "loop/broadcast_fields.hpp"
 #include "loop/recovery_policy.hpp"
-#include "loop/storage/output_store.hpp"
+#include "storage/output_store.hpp"
 
 namespace rankscan::loop {
 namespace {

@@ -4,9 +4,9 @@
 
 #include "base/loop_state.hpp"
 #include "loop/exception_status.hpp"
-#include "loop/storage/checksum.hpp"
-#include "loop/storage/manifest.hpp"
-#include "loop/storage/output_store.hpp"
+#include "storage/format/checksum.hpp"
+#include "storage/format/manifest.hpp"
+#include "storage/output_store.hpp"
 
 namespace rankscan::loop {
 namespace {

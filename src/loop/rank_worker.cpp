@@ -23,7 +23,6 @@ LaneMemory make_lane_memory(const LoopContext& context, BatchScanner& scanner) {
                                              .max_steps_in_flight = scanner.get_max_steps_in_flight(),
                                              .scope = scanner.get_scope(),
                                              .is_in_place = context.is_in_place(),
-                                             .has_state_log = context.store && context.store->has_state_log(),
                                              .has_uniform_parameters = context.options.has_uniform_parameters});
   return {context.operation, shape, scanner.get_lane().get_memory()};
 }

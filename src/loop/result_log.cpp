@@ -6,7 +6,7 @@
 
 #include "base/assert.hpp"
 #include "base/padding_hint.hpp"
-#include "loop/storage/checksum.hpp"
+#include "storage/format/checksum.hpp"
 
 namespace rankscan::loop {
 namespace {

@@ -59,7 +59,6 @@ void StepApplier::enable_checks(std::uint64_t first_step, std::uint64_t interval
     has_fold_failed = !check_fold(state);
     if (!has_fold_failed && !state_.budget.try_continue_apply()) return BacklogCause::kBudget;
   }
-  if (store_ != nullptr && store_->has_state_log()) log_state(accepted, state);
   is_stored_ = store_ != nullptr && store_->needs_output(next_step_);
   try {
     state_.operation.apply_block(state_.program, next_step_, get_parameters(), state, *this);
@@ -92,13 +91,6 @@ bool StepApplier::restore_true_parameters(const AcceptedStep& accepted) {
 
 const void* StepApplier::get_parameters() const noexcept {
   return true_parameters_ != nullptr ? true_parameters_.get() : folder_.get_parameters(next_step_);
-}
-
-void StepApplier::log_state(const AcceptedStep& accepted, const std::byte* state) {
-  const BlockOperator& operation = state_.operation;
-  const bool is_dense = get_header(state).form == BlockForm::kDense;
-  store_->log_state({operation.get_vector(state), is_dense ? operation.get_vector_bytes() : 0},
-                    state_.memory.get_carry(accepted.carry_slot), accepted.has_new_parameters);
 }
 
 // Computes state·input from this rank's own vector. Either may overflow although the state does not, and the step is

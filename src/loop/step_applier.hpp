@@ -12,7 +12,7 @@
 #include "loop/rank_state.hpp"
 #include "loop/step_failure.hpp"
 #include "loop/step_folder.hpp"
-#include "loop/storage/output_store.hpp"
+#include "storage/output_store.hpp"
 
 namespace rankscan::loop {
 
@@ -55,7 +55,6 @@ class StepApplier final : private StepOutput {
   void add_to_digest(std::uint64_t value) noexcept override { digest_ += value; }
 
   BacklogCause apply_next_step();
-  void log_state(const AcceptedStep& accepted, const std::byte* state);
   bool restore_true_parameters(const AcceptedStep& accepted);
   [[nodiscard]] const void* get_parameters() const noexcept;
   bool check_input(const std::byte* state);

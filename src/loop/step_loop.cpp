@@ -15,10 +15,9 @@
 #include "loop/configuration_check.hpp"
 #include "loop/loop_end.hpp"
 #include "loop/loop_entry.hpp"
+#include "loop/loop_output.hpp"
 #include "loop/loop_scope.hpp"
 #include "loop/recovery_policy.hpp"
-#include "loop/repair/background_repair.hpp"
-#include "loop/repair/group_repair.hpp"
 #include "loop/step_failure.hpp"
 #include "loop/subgroup_sequence.hpp"
 #include "rankscan/builtin_operators.hpp"
@@ -49,14 +48,14 @@ class LoopRunner {
         configuration_(describe_configuration(operation, initial.size(), options)),
         call_(program, context_.operation, options, initial, configuration_.result_hash, communicator.rank()),
         key_{.configuration = configuration_.result_hash},
-        directory_key_(get_result_log(communicator).allocate_directory_key(options.output.directory)),
+        output_(context_, get_result_log(communicator).allocate_directory_key(options.output.directory)),
         entry_recovery_count_(communicator.get_recovery_count()),
         recovery_policy_(detail::get_loop_state(communicator).is_subgroup) {}
 
   void run_attempt();
   // Returns false if the loop must not recover from the transient `failure`.
   bool handle_failure(const Status& failure) {
-    report_disk_failure();
+    output_.report_disk_failure();
     is_delivered_ = is_delivered_ && failure.code() == StatusCode::kTimeout;
     return recovery_policy_.should_recover(failure, context_.progress.step_count);
   }
@@ -64,27 +63,22 @@ class LoopRunner {
   const LoopRecord& record_outcome(const Status& status);
 
  private:
-  bool report_disk_failure();
   bool run_recoverable(bool (LoopRunner::*phase)());
-  bool audit_output();
+  bool audit_output() { return output_.validate_commit(); }
   bool run_and_save_steps();
   Snapshot select_snapshot(std::uint64_t max_step);
   Snapshot restore_state(std::uint64_t max_step);
   Snapshot run_steps(Snapshot start, std::uint64_t end_step);
-  [[nodiscard]] VectorDescription describe_vectors() const;
-  bool complete_output();
-  bool repeat_steps(storage::StepRange steps);
   JobRequest agree_on_halt_request();
   bool agree_on_delivery();
   void deliver_result(bool is_stopped);
 
   LoopContext context_;
-  BackgroundRepair background_repair_{context_};
   std::optional<BatchPipeline> pipeline_;
   LoopConfiguration configuration_;
   LoopCall call_;
   LoopKey key_;
-  std::uint64_t directory_key_;
+  LoopOutput output_;
   std::uint64_t entry_recovery_count_;
   RecoveryPolicy recovery_policy_;
   const LoopRecord* replayed_record_ = nullptr;          // Set if the loop had already ended on other ranks.
@@ -92,8 +86,6 @@ class LoopRunner {
   Snapshot result_;
   StepLoopSummary summary_;
   bool is_delivered_ = false;  // This rank has reached the final barrier, and only timeouts have followed.
-  std::optional<ScopedLoopSignal> disk_failure_signal_;
-  std::uint64_t failed_repair_count_ = 0;
 };
 
 void LoopRunner::run_attempt() {
@@ -125,18 +117,6 @@ void LoopRunner::run_attempt() {
   }
 }
 
-// Asks the next recovery to move this host's ranks if its disk has failed. Returns false if there is nothing new to
-// report: a rank that has outlived that recovery cannot move, and fails the job with the disk's error.
-bool LoopRunner::report_disk_failure() {
-  const detail::LoopState& state = detail::get_loop_state(context_.communicator);
-  if (disk_failure_signal_ || state.is_subgroup || context_.communicator.get_host_count() == 1 || !context_.store ||
-      !context_.store->has_local_disk_failed()) {
-    return false;
-  }
-  disk_failure_signal_.emplace(state.reporter, LoopSignal::kDiskFailure);
-  return true;
-}
-
 // Returns the result of `phase`. A failure of this host's disk in it starts a recovery.
 bool LoopRunner::run_recoverable(bool (LoopRunner::*phase)()) {
   const ScopedLoopSignal signal(detail::get_loop_state(context_.communicator).reporter, LoopSignal::kRecoverable);
@@ -145,7 +125,7 @@ bool LoopRunner::run_recoverable(bool (LoopRunner::*phase)()) {
   } catch (const Error&) {
     throw;
   } catch (const std::exception& error) {
-    if (!report_disk_failure()) throw;
+    if (!output_.report_disk_failure()) throw;
     // A stopping launcher logs no failed epoch, and this rank may not have received the stop request yet.
     print_diagnostic(fmt::format("warning: {}", error.what()));
     throw RecoveryRequest(error.what());
@@ -155,39 +135,27 @@ bool LoopRunner::run_recoverable(bool (LoopRunner::*phase)()) {
 // Runs steps until the loop is complete or halts, and saves the state after them. Returns true if it is complete.
 bool LoopRunner::run_and_save_steps() {
   const StepLoopOptions& options = context_.options;
-  background_repair_.cancel_round();
   if (const auto index =
           context_.operation.find_identity_change(key_.initial.data(), context_.operation.get_element_count())) {
     throw Error(make_identity_error(*index, "the initial carry"));
   }
-  if (!options.output.directory.empty() && !context_.store) {
-    const OperatorView& operation = context_.operation.get_vector_operator();
-    context_.store = std::make_unique<storage::OutputStore>(
-        context_.communicator, extend_identity(options.output, operation, call_.hash_vector(key_.initial)),
-        options.step_count, operation.is_exact && !context_.operation.is_sparse(), directory_key_);
-  }
-  Snapshot start = restore_state(context_.store ? context_.store->open().begin : options.step_count);
+  Snapshot start = restore_state(output_.open(options.output.directory.empty() ? 0 : call_.hash_vector(key_.initial)));
   context_.progress.step_count = start.step;
   recovery_policy_.record_start(start.step);
   if (options.on_start) {
     context_.invoke_callback(options.on_start, start.step);
   }
-  if (context_.store) background_repair_.begin_epoch(start.step, describe_vectors());
   recovery_policy_.record_missing_output(context_.progress.missing_output_count);
   result_ = run_steps(std::move(start), options.step_count);
   context_.history.add_snapshot(result_);
   key_.is_finishing = key_.is_finishing || result_.step == options.step_count;
   if (sequence_check_ && result_.step == options.step_count) sequence_check_->check_result(result_);
 
-  const bool is_complete = result_.step == options.step_count && (!context_.store || complete_output());
-  if (context_.store) {
-    if (!is_complete) {
-      background_repair_.cancel_round();
-      context_.record_missing_output(context_.store->save({result_.step, encode_checkpoint_state(result_)}));
-    }
-    if (context_.progress.missing_output_count == 0) context_.progress.saved_step_count = result_.step;
-    context_.notify_progress();
-  }
+  const auto repeat_steps = [this](storage::StepRange steps) {
+    return run_steps(restore_state(steps.begin), steps.end).step == steps.end;
+  };
+  const bool is_complete = result_.step == options.step_count && output_.commit(result_, repeat_steps);
+  if (!is_complete) output_.save(result_);
   return is_complete;
 }
 
@@ -204,9 +172,6 @@ JobRequest LoopRunner::agree_on_halt_request() {
   }
   return request;
 }
-
-// After complete_output(). Returns true if the output is still complete. It reads no part file again.
-bool LoopRunner::audit_output() { return !context_.store || context_.store->finish({}).is_empty(); }
 
 // True if only the final barrier is left. Repeating an on_finish that has outlasted the timeout would time out again.
 bool LoopRunner::agree_on_delivery() {
@@ -269,20 +234,7 @@ Snapshot LoopRunner::select_snapshot(std::uint64_t max_step) {
 }
 
 Snapshot LoopRunner::restore_state(std::uint64_t max_step) {
-  Snapshot snapshot = select_snapshot(max_step);
-  if (!context_.store || snapshot.step == max_step) {
-    return snapshot;
-  }
-  const std::optional<storage::Checkpoint> checkpoint = context_.store->load_checkpoint(max_step);
-  if (checkpoint && checkpoint->step > snapshot.step) {
-    snapshot = decode_checkpoint_state(checkpoint->step, checkpoint->state);
-    if (snapshot.carry.size() != key_.initial.size()) {
-      throw std::runtime_error(
-          fmt::format("the checkpoint in {} belongs to another run: its carry has {} bytes, not {}",
-                      context_.options.output.directory.string(), snapshot.carry.size(), key_.initial.size()));
-    }
-  }
-  return snapshot;
+  return output_.load_later_state(select_snapshot(max_step), max_step);
 }
 
 Snapshot LoopRunner::run_steps(Snapshot start, std::uint64_t end_step) {
@@ -294,40 +246,6 @@ Snapshot LoopRunner::run_steps(Snapshot start, std::uint64_t end_step) {
   Snapshot end = pipeline_->run_steps();
   pipeline_.reset();
   return end;
-}
-
-VectorDescription LoopRunner::describe_vectors() const {
-  constexpr std::size_t kMinOperandAlignment = 64;
-  return {key_.initial, std::max(kMinOperandAlignment, context_.operation.get_vector_operator().element_alignment)};
-}
-
-// Recomputes the output that is still missing, in the cheapest way that works. Returns false if the loop halts first.
-bool LoopRunner::complete_output() {
-  while (background_repair_.wait_for_round()) {
-    const storage::StepRange steps = context_.store->finish({result_.step, encode_checkpoint_state(result_)});
-    if (steps.is_empty()) {
-      context_.progress.missing_output_count = 0;
-      return true;
-    }
-    RepairOutcome outcome = background_repair_.start_round(context_.store->get_missing_output());
-    if (outcome == RepairOutcome::kFailed)
-      outcome = run_repair_groups(context_, describe_vectors(), failed_repair_count_);
-    if (outcome == RepairOutcome::kStopped || (outcome == RepairOutcome::kFailed && !repeat_steps(steps))) break;
-  }
-  return false;
-}
-
-// Runs `steps` again on all ranks. Returns false if the loop halts first.
-bool LoopRunner::repeat_steps(storage::StepRange steps) {
-  // An estimate, which takes the gaps to be spread evenly over `steps`.
-  context_.update_repair = [&store = *context_.store, &progress = context_.progress, steps] {
-    const storage::StepRange remaining{std::max(store.get_next_step(), steps.begin), steps.end};
-    progress.missing_output_count = static_cast<std::uint64_t>(__uint128_t{store.get_missing_output().extent_count} *
-                                                               remaining.get_length() / steps.get_length());
-  };
-  const bool is_complete = run_steps(restore_state(steps.begin), steps.end).step == steps.end;
-  context_.update_repair = nullptr;
-  return is_complete;
 }
 
 }  // namespace
@@ -342,8 +260,6 @@ StepLoopSummary run_step_loop(Communicator& communicator, const OperatorView& op
       if (scope.is_nested())
         throw std::invalid_argument("a step loop cannot run inside another one of its communicator; run it afterwards");
       loop::check_loop_arguments(operation, carry.size());
-      if (options.output.recomputer && !options.is_in_place)
-        throw std::invalid_argument("output.recomputer requires the option is_in_place");
       runner.emplace(communicator, operation, program, carry, options);
     }
     runner->run_attempt();

@@ -4,8 +4,8 @@
 #include <stdexcept>
 
 #include "fuzz/fuzz_input.hpp"
-#include "loop/storage/checkpoint_file.hpp"
-#include "loop/storage/manifest.hpp"
+#include "storage/format/checkpoint_file.hpp"
+#include "storage/format/manifest.hpp"
 
 namespace rankscan::storage {
 namespace {

@@ -4,7 +4,6 @@ Between the "start" and "finish" lines that history.py describes, a log has thes
 
     begin     on_start was called: "epoch", "first_step", "eviction_count"
     apply     `apply` was called for consecutive steps: "first_step", "step_count", and the "checksum" of its arguments
-    recompute The output recomputer was called "step_count" times
     saved     on_progress reported another saved step count: "step_count"
     result    The loop returned: "step_count", "digest", "carry", "discarded_step_count", "chained_step_count"
     deliver   on_finish was called, with the same fields
@@ -96,8 +95,6 @@ class LoopChecker:
                 if next_step != self._reference.step_count:
                     next_step = record["first_step"] + record["step_count"]
                 yield from self._check_applied_steps(record, time_ns)
-            elif record["event"] == "recompute":
-                self.report.status_counts["recomputed steps"] += record["step_count"]
             elif record["event"] == "saved":
                 self._saves.append((time_ns, record["step_count"]))
             elif record["event"] == "stopped":

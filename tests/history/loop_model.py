@@ -26,7 +26,7 @@ class LoopSettings:
     commit: str = "deferred"
     checkpoint_interval_ms: int = 10
     step_delay_us: int = 0  # `apply` sleeps this long, until the log directory has a file named "stop".
-    mode: str = "vectors"  # With the exact arithmetic also "in-place" or "touched". Both have an output recomputer.
+    mode: str = "vectors"  # With the exact arithmetic also "in-place" or "touched".
 
     def encode(self) -> str:
         return json.dumps(dataclasses.asdict(self))

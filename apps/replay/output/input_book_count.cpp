@@ -6,10 +6,10 @@
 #include <set>
 #include <stdexcept>
 
-#include "loop/storage/part_reader.hpp"
 #include "replay/input/input_error.hpp"
 #include "replay/output/step_division.hpp"
 #include "replay/replay_rules.hpp"
+#include "storage/format/part_reader.hpp"
 
 namespace rankscan::replay {
 namespace {

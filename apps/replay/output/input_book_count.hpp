@@ -4,9 +4,9 @@
 
 #include <optional>
 
-#include "loop/storage/directory.hpp"
 #include "replay/event_source.hpp"
 #include "replay/snapshot.hpp"
+#include "storage/io/directory.hpp"
 
 namespace rankscan::replay {
 

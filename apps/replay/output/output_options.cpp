@@ -8,16 +8,16 @@
 #include <stdexcept>
 
 #include "loop/configuration_check.hpp"
-#include "loop/storage/checksum.hpp"
-#include "loop/storage/directory_survey.hpp"
-#include "loop/storage/directory_task.hpp"
-#include "loop/storage/part_reader.hpp"
 #include "replay/input/decimal.hpp"
 #include "replay/kernel/step_kernel.hpp"
 #include "replay/output/input_book_count.hpp"
 #include "replay/output/metadata.hpp"
 #include "replay/output/step_division.hpp"
 #include "replay/output/version_1.hpp"
+#include "storage/catalog/directory_survey.hpp"
+#include "storage/format/checksum.hpp"
+#include "storage/format/part_reader.hpp"
+#include "storage/io/directory_task.hpp"
 #include "system/diagnostic.hpp"
 
 namespace rankscan::replay {

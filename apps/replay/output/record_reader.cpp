@@ -4,12 +4,12 @@
 
 #include <algorithm>
 
-#include "loop/storage/merged_output.hpp"
-#include "loop/storage/rank_files.hpp"
 #include "replay/input/input_error.hpp"
 #include "replay/output/output_options.hpp"
 #include "replay/output/step_division.hpp"
 #include "replay/output/version_1.hpp"
+#include "storage/merged_output.hpp"
+#include "storage/rank_files.hpp"
 
 namespace rankscan::replay {
 namespace {

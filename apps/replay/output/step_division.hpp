@@ -2,11 +2,11 @@
 // fingerprint, but a rank's stored records fit only the division that wrote them.
 #pragma once
 
-#include "loop/storage/part_reader.hpp"
 #include "rankscan/output.hpp"
 #include "replay/config.hpp"
 #include "replay/input/partition.hpp"
 #include "replay/record.hpp"
+#include "storage/format/part_reader.hpp"
 
 namespace rankscan::replay {
 

@@ -3,8 +3,8 @@
 
 #include <bit>
 
-#include "loop/storage/version_1.hpp"
 #include "replay/snapshot.hpp"
+#include "storage/migration/version_1.hpp"
 
 namespace rankscan::replay {
 

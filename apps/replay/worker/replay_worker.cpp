@@ -23,7 +23,6 @@
 #include "replay/worker/input_wait.hpp"
 #include "replay/worker/replay_monitor.hpp"
 #include "replay/worker/replay_progress_bar.hpp"
-#include "replay/worker/replay_recomputer.hpp"
 #include "replay/worker/replay_report.hpp"
 #include "system/process_info.hpp"
 
@@ -100,7 +99,6 @@ class ReplayWorker {
   StepLoopOptions make_loop_options() {
     const ReplayConfig& config = options_.config;
     OutputOptions output = make_output_options(config, rules_->get_source());
-    output.recomputer = make_replay_recomputer(config, communicator_.rank(), communicator_.size());
     return {.step_count = config.step_count,
             .window = config.window,
             .output = std::move(output),

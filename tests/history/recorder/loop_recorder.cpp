@@ -3,7 +3,6 @@
 //
 // The first form is a rank of a StepLoop, which logs the arguments of its callbacks. SETTINGS is a JSON object with the
 // fields of LoopSettings in loop_model.py. The second form prints the saved output. check_loop.py judges both.
-#include <atomic>
 #include <csignal>
 #include <thread>
 
@@ -36,11 +35,6 @@ class LoopRecorder {
     options.output.directory = output_directory;
     options.output.resume = true;
     options.output.checkpoint_interval = std::chrono::milliseconds(settings_.at("checkpoint_interval_ms").get<int>());
-    if (program_.is_in_place) {
-      options.output.recomputer =
-          make_output_recomputer<LoopElement>(std::bind_front(&LoopProgram::get_parameters, program_),
-                                              std::bind_front(&LoopRecorder::recompute_step, this));
-    }
     options.on_start = [this](std::uint64_t first_step) {
       write_event({{"event", "begin"},
                    {"epoch", communicator_.get_recovery_count()},
@@ -98,13 +92,6 @@ class LoopRecorder {
     std::this_thread::sleep_for(step_delay_ * (is_slow_ ? kSlowdownFactor : 1));
   }
 
-  // Runs on the loop's background thread.
-  void recompute_step(int rank, std::uint64_t step, std::uint64_t parameters, std::span<LoopElement> state,
-                      StepOutput& output) {
-    output.append_record(program_.apply_step(rank, step, parameters, state));
-    ++recomputed_count_;
-  }
-
   void write_applied_steps() {
     const AppliedSteps applied = std::exchange(applied_, {});
     if (applied.step_count == 0) return;
@@ -131,9 +118,6 @@ class LoopRecorder {
   }
 
   void record_progress(const StepLoopProgress& progress) {
-    if (const std::uint64_t count = recomputed_count_.exchange(0)) {
-      log_.write_record({{"event", "recompute"}, {"step_count", count}, {"start_ns", get_time_ns()}});
-    }
     write_applied_steps();
     if (std::exchange(saved_step_count_, progress.saved_step_count) != progress.saved_step_count) {
       write_event({{"event", "saved"}, {"step_count", saved_step_count_}});
@@ -150,7 +134,6 @@ class LoopRecorder {
   HistoryLog log_;
   AppliedSteps applied_;
   std::uint64_t saved_step_count_ = 0;
-  std::atomic<std::uint64_t> recomputed_count_ = 0;  // The calls of recompute_step that are not logged yet.
   bool is_slow_ = false;
 };
 

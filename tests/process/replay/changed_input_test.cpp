@@ -7,8 +7,8 @@
 #include <fstream>
 
 #include "launcher/job_output.hpp"
-#include "loop/storage/manifest.hpp"
 #include "replay/replay_job.hpp"
+#include "storage/format/manifest.hpp"
 
 namespace rankscan::test {
 namespace {

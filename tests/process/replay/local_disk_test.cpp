@@ -10,8 +10,8 @@
 
 #include "harness/process_tracer.hpp"
 #include "launcher/job_output.hpp"
-#include "loop/storage/checkpoint_file.hpp"
 #include "replay/replay_job.hpp"
+#include "storage/format/checkpoint_file.hpp"
 
 namespace rankscan::test {
 namespace {

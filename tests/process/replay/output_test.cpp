@@ -6,8 +6,8 @@
 
 #include <fstream>
 
-#include "loop/storage/checkpoint_file.hpp"
 #include "replay/replay_job.hpp"
+#include "storage/format/checkpoint_file.hpp"
 
 namespace rankscan::test {
 namespace {

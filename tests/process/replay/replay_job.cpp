@@ -6,7 +6,7 @@
 #include <csignal>
 #include <fstream>
 
-#include "loop/storage/checkpoint_file.hpp"
+#include "storage/format/checkpoint_file.hpp"
 
 namespace rankscan::test {
 namespace {

@@ -1,0 +1,84 @@
+#include "loop/loop_output.hpp"
+
+#include <fmt/core.h>
+
+#include <stdexcept>
+
+#include "base/loop_state.hpp"
+#include "loop/configuration_check.hpp"
+
+namespace rankscan::loop {
+
+std::uint64_t LoopOutput::open(std::uint64_t initial_checksum) {
+  const StepLoopOptions& options = context_.options;
+  if (options.output.directory.empty()) return options.step_count;
+  if (!context_.store) {
+    context_.store = std::make_unique<storage::OutputStore>(
+        context_.communicator,
+        extend_identity(options.output, context_.operation.get_vector_operator(), initial_checksum), options.step_count,
+        false, directory_key_);
+  }
+  const std::uint64_t max_step = context_.store->open().begin;
+  context_.record_missing_output(
+      context_.store->get_auditor().find_gaps(max_step == options.step_count ? 0 : max_step));
+  return max_step;
+}
+
+Snapshot LoopOutput::load_later_state(Snapshot snapshot, std::uint64_t max_step) {
+  if (!context_.store || snapshot.step == max_step) return snapshot;
+  const std::optional<storage::Checkpoint> checkpoint = context_.store->load_checkpoint(max_step);
+  if (!checkpoint || checkpoint->step <= snapshot.step) return snapshot;
+  Snapshot stored = decode_checkpoint_state(checkpoint->step, checkpoint->state);
+  if (stored.carry.size() != snapshot.carry.size()) {
+    throw std::runtime_error(fmt::format("the checkpoint in {} belongs to another run: its carry has {} bytes, not {}",
+                                         context_.options.output.directory.string(), stored.carry.size(),
+                                         snapshot.carry.size()));
+  }
+  return stored;
+}
+
+bool LoopOutput::commit(const Snapshot& result, const RepeatSteps& repeat_steps) {
+  if (!context_.store) return true;
+  while (true) {
+    const storage::StepRange steps = context_.store->finish({result.step, encode_checkpoint_state(result)});
+    context_.record_missing_output(context_.store->get_missing_output());
+    if (steps.is_empty()) break;
+    // An estimate, which takes the gaps to be spread evenly over `steps`.
+    context_.update_repair = [&store = *context_.store, &progress = context_.progress, steps] {
+      const storage::StepRange remaining{std::max(store.get_next_step(), steps.begin), steps.end};
+      progress.missing_output_count = static_cast<std::uint64_t>(__uint128_t{store.get_missing_output().extent_count} *
+                                                                 remaining.get_length() / steps.get_length());
+    };
+    const bool is_repeated = repeat_steps(steps);
+    context_.update_repair = nullptr;
+    if (!is_repeated) return false;
+  }
+  record_saved_step_count(result.step);
+  return true;
+}
+
+bool LoopOutput::validate_commit() { return !context_.store || context_.store->finish({}).is_empty(); }
+
+void LoopOutput::save(const Snapshot& state) {
+  if (!context_.store) return;
+  context_.record_missing_output(context_.store->save({state.step, encode_checkpoint_state(state)}));
+  record_saved_step_count(context_.progress.missing_output_count == 0 ? state.step
+                                                                      : context_.progress.saved_step_count);
+}
+
+bool LoopOutput::report_disk_failure() {
+  const detail::LoopState& state = detail::get_loop_state(context_.communicator);
+  if (disk_failure_signal_ || state.is_subgroup || context_.communicator.get_host_count() == 1 || !context_.store ||
+      !context_.store->has_local_disk_failed()) {
+    return false;
+  }
+  disk_failure_signal_.emplace(state.reporter, LoopSignal::kDiskFailure);
+  return true;
+}
+
+void LoopOutput::record_saved_step_count(std::uint64_t step_count) {
+  context_.progress.saved_step_count = step_count;
+  context_.notify_progress();
+}
+
+}  // namespace rankscan::loop

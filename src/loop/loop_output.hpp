@@ -1,0 +1,44 @@
+// The output directory of one loop on one rank. Without a directory, every method returns at once.
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "loop/loop_context.hpp"
+
+namespace rankscan::loop {
+
+// It owns context.store. All methods but report_disk_failure() are collective.
+class LoopOutput {
+ public:
+  // Runs `steps` again on all ranks, from the nearest earlier state. Returns false if the loop halts first.
+  using RepeatSteps = std::function<bool(storage::StepRange steps)>;
+
+  // directory_key differs between the loops of a program, but not between the processes that run one loop.
+  LoopOutput(LoopContext& context, std::uint64_t directory_key) : context_(context), directory_key_(directory_key) {}
+
+  // Begins an attempt. Returns the latest step at which it may start.
+  std::uint64_t open(std::uint64_t initial_checksum);
+  // Returns the latest stored state up to max_step if it is later than `snapshot`, and otherwise `snapshot`.
+  Snapshot load_later_state(Snapshot snapshot, std::uint64_t max_step);
+  // After the last step: recomputes the output that has no copy, and commits the run. Returns false if the loop halts
+  // first.
+  bool commit(const Snapshot& result, const RepeatSteps& repeat_steps);
+  // After commit(). Returns true if the committed output is still complete.
+  bool validate_commit();
+  // Saves the state of a loop that halts.
+  void save(const Snapshot& state);
+
+  // Asks the next recovery to move this host's ranks if its disk has failed. Returns false if there is nothing new to
+  // report: a rank that has outlived that recovery cannot move, and fails the job with the disk's error.
+  bool report_disk_failure();
+
+ private:
+  void record_saved_step_count(std::uint64_t step_count);
+
+  LoopContext& context_;
+  std::uint64_t directory_key_;
+  std::optional<ScopedLoopSignal> disk_failure_signal_;
+};
+
+}  // namespace rankscan::loop

@@ -1,0 +1,89 @@
+#include "storage/format/block_buffer.hpp"
+
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <cstring>
+#include <new>
+#include <tuple>
+#include <utility>
+
+#include "base/assert.hpp"
+#include "storage/format/checksum.hpp"
+
+namespace rankscan::storage {
+namespace {
+
+std::byte* check_mapping(void* address) {
+  if (address == MAP_FAILED) throw std::bad_alloc();
+  return static_cast<std::byte*>(address);
+}
+
+}  // namespace
+
+BlockBuffer::BlockBuffer(std::size_t capacity_bytes)
+    : data_(check_mapping(::mmap(nullptr, capacity_bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0))),
+      capacity_bytes_(capacity_bytes) {
+  // open(2) requires this of a private buffer of direct I/O, in case the program forks.
+  ::madvise(data_, capacity_bytes_, MADV_DONTFORK);
+}
+
+BlockBuffer::~BlockBuffer() { ::munmap(data_, capacity_bytes_); }
+
+void BlockBuffer::reset(std::uint64_t first_step) noexcept {
+  closed_bytes_ = 0;
+  open_bytes_ = 0;
+  first_step_ = first_step;
+  index_.clear();
+}
+
+[[gnu::hot]] std::span<std::byte> BlockBuffer::extend_extent(std::size_t byte_count) {
+  if (byte_count > SIZE_MAX / 4) throw std::bad_alloc();
+  const std::size_t required_bytes = get_block_bytes(closed_bytes_ + open_bytes_ + byte_count, index_.size() + 1);
+  if (required_bytes > capacity_bytes_) [[unlikely]] {
+    const std::size_t new_capacity_bytes = std::max(required_bytes, 2 * capacity_bytes_);
+    data_ = check_mapping(::mremap(data_, capacity_bytes_, new_capacity_bytes, MREMAP_MAYMOVE));
+    capacity_bytes_ = new_capacity_bytes;
+  }
+  std::byte* const begin = data_ + sizeof(BlockHeader) + closed_bytes_ + open_bytes_;
+  open_bytes_ += byte_count;
+  return {begin, byte_count};
+}
+
+[[gnu::hot]] void BlockBuffer::close_extent() {
+  std::ignore = extend_extent(0);  // Reserves the index entry.
+  index_.push_back({open_bytes_, compute_checksum(get_open_extent())});
+  closed_bytes_ += std::exchange(open_bytes_, 0);
+}
+
+void BlockBuffer::split_at(std::uint64_t step, BlockBuffer& tail) {
+  RANKSCAN_ASSERT(first_step_ <= step && step < get_steps().end);
+  const std::span<const IndexEntry> moved_entries = std::span(index_).subspan(step - first_step_);
+  for (const IndexEntry& entry : moved_entries) closed_bytes_ -= entry.byte_count;
+  const std::byte* extent = data_ + sizeof(BlockHeader) + closed_bytes_;
+  tail.reset(step);
+  for (const IndexEntry& entry : moved_entries) {
+    std::copy_n(extent, entry.byte_count, tail.extend_extent(entry.byte_count).begin());
+    tail.close_extent();
+    extent += entry.byte_count;
+  }
+  index_.resize(step - first_step_);
+  open_bytes_ = 0;
+}
+
+std::span<const std::byte> BlockBuffer::encode_block(BlockHeader header, std::uint64_t file_offset) noexcept {
+  RANKSCAN_ASSERT(index_.size() <= kMaxBlockStepCount && get_encoded_bytes() <= capacity_bytes_);
+  RANKSCAN_ASSERT(file_offset % kBlockAlignment == 0);
+  const std::span<const std::byte> index_bytes = std::as_bytes(std::span(index_));
+  header.step_count = static_cast<std::uint32_t>(index_.size());
+  header.first_step = first_step_;
+  header.payload_bytes = closed_bytes_;
+  header.index_checksum = compute_checksum(index_bytes);
+  header.checksum = header.compute_header_checksum(file_offset);
+  std::memcpy(data_, &header, sizeof(header));
+  std::byte* const padding = std::ranges::copy(index_bytes, data_ + sizeof(header) + closed_bytes_).out;
+  std::fill(padding, data_ + get_encoded_bytes(), std::byte{0});
+  return {data_, get_encoded_bytes()};
+}
+
+}  // namespace rankscan::storage

@@ -1,0 +1,233 @@
+#include "storage/format/manifest.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <stdexcept>
+
+#include "base/padding_hint.hpp"
+#include "storage/format/checksum.hpp"
+
+namespace rankscan::storage {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr const char* kFormatName = "rankscan-output";
+constexpr std::uint32_t kManifestVersion = 3;
+constexpr const char* kStepCountName = "step count";
+
+// The JSON library copies and prints a value recursively. Returns a discarded value if `text` is nested deeper.
+constexpr int kMaxJsonDepth = 512;
+Json parse_json(std::string_view text, int max_depth) {
+  bool is_too_deep = false;
+  const auto check_depth = [&](int depth, Json::parse_event_t /*event*/, Json& /*value*/) {
+    is_too_deep = is_too_deep || depth > max_depth;
+    return !is_too_deep;
+  };
+  Json value = Json::parse(text, check_depth, false);
+  if (is_too_deep) return Json::value_t::discarded;
+  return value;
+}
+
+std::uint64_t hash_name(std::string_view name) { return compute_checksum(std::as_bytes(std::span(name))); }
+
+std::uint64_t hash_parameter(std::uint64_t name_hash, std::string_view value) {
+  return compute_checksum(std::as_bytes(std::span(value)), name_hash);
+}
+
+bool is_added_by_binding(const RunIdentity::value_type& parameter) noexcept {
+  return parameter.first == detail::kCarryTypeName;
+}
+
+// Many JSON parsers round integers above 2^53.
+std::string format_id(std::uint64_t id) { return fmt::format("{:016x}", id); }
+std::uint64_t parse_id(const Json& text) { return std::stoull(text.get<std::string>(), nullptr, 16); }
+
+// The end of the file: its last member, which is the checksum of all text before it.
+std::string format_trailer(std::string_view text) {
+  return fmt::format(",\n  \"checksum\": \"{:016x}\"\n}}\n", compute_checksum(std::as_bytes(std::span(text))));
+}
+
+std::string find_value(const RunIdentity& identity, const std::string& name) {
+  const auto parameter = std::ranges::find(identity, name, &RunIdentity::value_type::first);
+  return parameter == identity.end() ? "unset" : parameter->second;
+}
+
+Manifest parse_fields(const Json& object) {
+  const bool is_version_2 = object.at("version") != kManifestVersion;
+  Manifest manifest{.run_id = parse_id(object.at("run_id")),
+                    .identity_id = parse_id(object.at(is_version_2 ? "run_id" : "identity_id")),
+                    .origin_id = is_version_2 ? 0 : parse_id(object.at("origin_id")),
+                    .step_count = object.at("step_count"),
+                    .directory_id = parse_id(object.at("directory_id"))};
+  for (const auto& parameter : object.at("identity").items()) {
+    manifest.identity.emplace_back(parameter.key(), parameter.value().get<std::string>());
+  }
+  for (const Json& id : object.at("launch_ids")) manifest.launch_ids.push_back(parse_id(id));
+  if (object.contains("metadata")) manifest.metadata = object["metadata"].dump();
+  if (const auto parts = object.find("version_1_parts"); parts != object.end()) {
+    manifest.version_1_parts = {parse_id(parts->at("identity_checksum")), parts->at("durable_step_count")};
+  }
+  return manifest;
+}
+
+// The JSON library reads an integer of more than 64 bits as a floating-point number.
+struct IntegerRangeCheck : nlohmann::detail::json_sax_acceptor<Json> {
+  static bool number_float(double /*value*/, const std::string& text) {
+    if (text.find_first_not_of("-0123456789") != std::string::npos) return true;
+    throw std::invalid_argument(
+        fmt::format("the integer {} in the output's metadata exceeds 64 bits; store it as a string", text));
+  }
+};
+
+}  // namespace
+
+std::uint64_t hash_identity(const RunIdentity& identity) {
+  std::uint64_t hash = 0;
+  for (const auto& [name, value] : identity) hash += hash_parameter(hash_name(name), value);
+  return hash;
+}
+
+bool has_program_parameter(const RunIdentity& identity) noexcept {
+  return !std::ranges::all_of(identity, is_added_by_binding);
+}
+
+// The program's parameters precede the step count.
+bool Manifest::has_program_identity() const noexcept {
+  const auto parameter = std::ranges::find_if_not(identity, is_added_by_binding);
+  return parameter != identity.end() && parameter->first != kStepCountName;
+}
+
+Manifest make_manifest(const OutputOptions& options, std::uint64_t step_count, int rank_count) {
+  if (!options.metadata.empty() && parse_json(options.metadata, kMaxJsonDepth).is_discarded()) {
+    throw std::invalid_argument(
+        fmt::format("the output's metadata is not valid JSON of at most {} levels", kMaxJsonDepth));
+  }
+  IntegerRangeCheck range_check;
+  if (!options.metadata.empty()) Json::sax_parse(options.metadata, &range_check);
+  Manifest manifest{.identity = options.identity, .step_count = step_count, .metadata = options.metadata};
+  manifest.identity.emplace_back(kStepCountName, std::to_string(step_count));
+  if (!options.allows_other_rank_count) manifest.identity.emplace_back("rank count", std::to_string(rank_count));
+  manifest.identity_id = hash_identity(manifest.identity);
+  manifest.identity.insert(manifest.identity.end(), options.added_identity.begin(), options.added_identity.end());
+  manifest.added_identity = options.added_identity;
+  manifest.run_id = hash_identity(manifest.identity);
+  return manifest;
+}
+
+// An id is a sum of one term for each parameter, so a candidate changes only two terms.
+std::optional<std::uint64_t> find_step_count(const OutputOptions& options, std::string_view parameter_name,
+                                             std::uint64_t run_id, std::uint64_t max_step_count) {
+  const std::array name_hashes{hash_name(parameter_name), hash_name(kStepCountName)};
+  const Manifest base = make_manifest(options, 0, 0);
+  const std::uint64_t base_terms =
+      hash_parameter(name_hashes[0], find_value(base.identity, std::string(parameter_name))) +
+      hash_parameter(name_hashes[1], "0");
+  for (std::uint64_t count = 1; count <= max_step_count; ++count) {
+    const fmt::format_int digits(count);
+    const std::string_view value(digits.data(), digits.size());
+    const std::uint64_t change =
+        hash_parameter(name_hashes[0], value) + hash_parameter(name_hashes[1], value) - base_terms;
+    if (base.run_id + change == run_id || base.identity_id + change == run_id) return count;
+  }
+  return std::nullopt;
+}
+
+void check_same_identity(const RunIdentity& found, const RunIdentity& expected, std::string_view origin) {
+  for (const RunIdentity* identity : {&expected, &found}) {
+    for (const auto& parameter : *identity) {
+      const std::string found_value = find_value(found, parameter.first);
+      const std::string expected_value = find_value(expected, parameter.first);
+      if (found_value != expected_value) {
+        throw std::runtime_error(fmt::format("{} belongs to another run: its {} is {}, not {}{}", origin,
+                                             parameter.first, found_value, expected_value,
+                                             parameter.first == kInitialChecksumName ? kPaddingHint : ""));
+      }
+    }
+  }
+}
+
+void check_same_run(const Manifest& found, const Manifest& expected, std::string_view origin) {
+  if (found.identity_id == expected.identity_id) {
+    for (const auto& parameter : found.identity) {
+      const auto other = std::ranges::find(expected.added_identity, parameter.first, &RunIdentity::value_type::first);
+      if (other != expected.added_identity.end()) check_same_identity({parameter}, {*other}, origin);
+    }
+    return;
+  }
+  check_same_identity(found.identity, expected.identity, origin);
+  throw std::runtime_error(fmt::format("{} belongs to another run", origin));
+}
+
+void check_same_start(RunStart found, RunStart expected, const Manifest& run, std::string_view origin) {
+  if (found.run_id != expected.run_id) {
+    throw std::runtime_error(fmt::format("{} belongs to another run: its run_id is {}, not {}", origin,
+                                         format_id(found.run_id), format_id(expected.run_id)));
+  }
+  if (found.origin_id != expected.origin_id && !run.has_program_identity()) {
+    throw std::runtime_error(fmt::format(
+        "{} belongs to another run: another job started it, and no identity names the input of either", origin));
+  }
+}
+
+std::vector<std::byte> encode_manifest(const Manifest& manifest) {
+  Json object{{"format", kFormatName},
+              {"version", kManifestVersion},
+              {"run_id", format_id(manifest.run_id)},
+              {"identity_id", format_id(manifest.identity_id)},
+              {"origin_id", format_id(manifest.origin_id)},
+              {"step_count", manifest.step_count},
+              {"identity", Json::object()}};
+  for (const auto& [name, value] : manifest.identity) object["identity"][name] = value;
+  if (!manifest.metadata.empty()) object["metadata"] = Json::parse(manifest.metadata);
+  if (const auto& parts = manifest.version_1_parts) {
+    object["version_1_parts"] = {{"identity_checksum", format_id(parts->identity_checksum)},
+                                 {"durable_step_count", parts->durable_step_count}};
+  }
+  object["launch_ids"] = Json::array();
+  for (const std::uint64_t id : manifest.launch_ids) object["launch_ids"].push_back(format_id(id));
+  object["directory_id"] = format_id(manifest.directory_id);
+  std::string text = object.dump(2, ' ', false, Json::error_handler_t::replace);
+  text.erase(text.rfind('\n'));
+  text += format_trailer(text);
+  const std::span<const std::byte> bytes = std::as_bytes(std::span(text));
+  return {bytes.begin(), bytes.end()};
+}
+
+Manifest decode_manifest(std::span<const std::byte> content, std::string_view origin) {
+  const std::string_view text(reinterpret_cast<const char*>(content.data()), content.size());
+  const Json object = parse_json(text, kMaxJsonDepth + 1);
+  if (!object.is_discarded() && (!object.contains("format") || object["format"] != kFormatName)) {
+    throw std::runtime_error(fmt::format("{} is not the manifest of a rankscan output directory", origin));
+  }
+  if (object.contains("version") && object["version"].is_number() && object["version"] != 2 &&
+      object["version"] != kManifestVersion) {
+    throw std::runtime_error(fmt::format("{} has format version {}, and this program reads 2 and {}", origin,
+                                         object["version"].dump(), kManifestVersion));
+  }
+  const std::size_t trailer_offset = text.size() - std::min(text.size(), format_trailer("").size());
+  if (object.is_discarded() || text.substr(trailer_offset) != format_trailer(text.substr(0, trailer_offset))) {
+    throw std::runtime_error(fmt::format("{} is truncated or corrupt. Delete it and resume the run", origin));
+  }
+  try {
+    return parse_fields(object);
+  } catch (const std::exception& error) {
+    throw std::runtime_error(fmt::format("{} is not a valid manifest: {}", origin, error.what()));
+  }
+}
+
+std::optional<Manifest> read_manifest(const Directory& directory) {
+  const std::optional<std::vector<std::byte>> content = directory.read_file(kManifestName);
+  if (!content) return std::nullopt;
+  return decode_manifest(*content, directory.get_path(kManifestName));
+}
+
+void publish_manifest(const Directory& directory, Manifest manifest) {
+  manifest.directory_id = generate_unique_id();
+  directory.create();
+  directory.publish_file(kManifestName, encode_manifest(manifest));
+}
+
+}  // namespace rankscan::storage

@@ -1,0 +1,82 @@
+// manifest.json, which describes an output directory and assigns it to one run. It is created once and never changes.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "rankscan/output.hpp"
+#include "storage/io/directory.hpp"
+
+namespace rankscan::storage {
+
+inline constexpr const char* kInitialChecksumName = "initial carry's checksum";
+
+inline constexpr std::uint32_t kFormatVersion = 2;  // Of blocks and checkpoints.
+inline constexpr std::string_view kManifestName = "manifest.json";
+
+// The part files of format version 1 that belong to a migrated run.
+struct Version1Parts {
+  std::uint64_t identity_checksum = 0;   // Of the identity in their headers.
+  std::uint64_t durable_step_count = 0;  // The step of their checkpoint.
+};
+
+// What all directories of a run copy from its first one.
+struct RunStart {
+  std::uint64_t run_id = 0;
+  std::uint64_t origin_id = 0;
+};
+
+struct Manifest {
+  // Every checkpoint and block carries it, and those with another one are ignored. It is a hash of the whole identity
+  // with which the run started, or identity_id if the run started before manifest version 3.
+  std::uint64_t run_id = 0;
+  std::uint64_t identity_id = 0;  // A hash of the identity without added_identity.
+  // The launch id under which the run started. It tells runs of one identity apart. 0 before manifest version 3.
+  std::uint64_t origin_id = 0;
+  RunIdentity identity;
+  std::uint64_t step_count = 0;
+  std::string metadata;
+  // The launchers of the job that created the directory. Their restarted ranks continue the run without `resume`.
+  std::vector<std::uint64_t> launch_ids;
+  std::uint64_t directory_id = 0;  // Random, so that hosts find out whether they share the directory.
+  std::optional<Version1Parts> version_1_parts;
+  RunIdentity added_identity;  // Of the options that made this manifest. It is stored as a part of `identity`.
+
+  [[nodiscard]] RunStart get_start() const noexcept { return {run_id, origin_id}; }
+  // True if the program has named a parameter.
+  [[nodiscard]] bool has_program_identity() const noexcept;
+};
+
+// The order of the parameters does not matter.
+[[nodiscard]] std::uint64_t hash_identity(const RunIdentity& identity);
+// False if `identity` is empty, apart from what a binding has added.
+[[nodiscard]] bool has_program_parameter(const RunIdentity& identity) noexcept;
+
+// Adds the step count to the identity, and the rank count unless the options allow another.
+[[nodiscard]] Manifest make_manifest(const OutputOptions& options, std::uint64_t step_count, int rank_count);
+// Returns the step count with which make_manifest gives `run_id` as its run_id or identity_id. `options` allows another
+// rank count, and its identity has the step count too, as `parameter_name`.
+[[nodiscard]] std::optional<std::uint64_t> find_step_count(const OutputOptions& options,
+                                                           std::string_view parameter_name, std::uint64_t run_id,
+                                                           std::uint64_t max_step_count);
+
+// Both throw an error that names `origin`, the first parameter that differs, and both of its values. check_same_run
+// does not compare run_id and origin_id, which a job takes from the stored run.
+void check_same_identity(const RunIdentity& found, const RunIdentity& expected, std::string_view origin);
+void check_same_run(const Manifest& found, const Manifest& expected, std::string_view origin);
+// Throws unless the directories of two starts with the identity of `run` have the same output. If the program has named
+// no parameter, equal identities are no evidence of that.
+void check_same_start(RunStart found, RunStart expected, const Manifest& run, std::string_view origin);
+
+[[nodiscard]] std::vector<std::byte> encode_manifest(const Manifest& manifest);
+// Throws an error that names `origin` unless the content is an intact manifest of version 2 or 3.
+[[nodiscard]] Manifest decode_manifest(std::span<const std::byte> content, std::string_view origin);
+
+[[nodiscard]] std::optional<Manifest> read_manifest(const Directory& directory);
+// Creates the directory and, unless it has one, its manifest, with a new directory_id.
+void publish_manifest(const Directory& directory, Manifest manifest);
+
+}  // namespace rankscan::storage

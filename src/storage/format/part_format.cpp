@@ -1,0 +1,50 @@
+#include "storage/format/part_format.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <charconv>
+
+#include "storage/format/checksum.hpp"
+
+namespace rankscan::storage {
+namespace {
+
+// Generations up to this one are decimal, and later ones have 16 hexadecimal digits. So a backup such as
+// part-00001.20270108 is no part.
+constexpr std::uint64_t kMaxDecimalGeneration = 99'999;
+constexpr std::ptrdiff_t kHexadecimalDigitCount = 16;
+constexpr std::uint32_t kMaxRank = 1U << 20U;
+
+// By PartKind. The 2 is the version of the state log's entries; logs of version 1 are ignored.
+constexpr std::array<std::string_view, 3> kNamePrefixes{"part-", "states2-", "recomputed-"};
+
+}  // namespace
+
+std::uint64_t BlockHeader::compute_header_checksum(std::uint64_t file_offset) const noexcept {
+  return compute_checksum(std::as_bytes(std::span(this, 1)).first(offsetof(BlockHeader, checksum)), file_offset);
+}
+
+std::uint64_t generate_part_generation() { return (generate_unique_id() >> 2U) | (std::uint64_t{1} << 62U); }
+
+std::string format_part_name(PartName part) {
+  const std::string name = fmt::format("{}{:05}", kNamePrefixes.at(static_cast<std::size_t>(part.kind)), part.rank);
+  if (part.generation > kMaxDecimalGeneration) return fmt::format("{}.{:016x}", name, part.generation);
+  return part.generation == 0 ? name : fmt::format("{}.{}", name, part.generation);
+}
+
+std::optional<PartName> parse_part_name(std::string_view name) {
+  const auto* const prefix =
+      std::ranges::find_if(kNamePrefixes, [&](std::string_view text) { return name.starts_with(text); });
+  if (prefix == kNamePrefixes.end()) return std::nullopt;
+  PartName part{.kind = static_cast<PartKind>(prefix - kNamePrefixes.begin())};
+  const char* const name_end = name.data() + name.size();
+  const char* const rank_end = std::from_chars(name.data() + prefix->size(), name_end, part.rank).ptr;
+  if (rank_end != name_end) {
+    std::from_chars(rank_end + 1, name_end, part.generation, name_end - rank_end > kHexadecimalDigitCount ? 16 : 10);
+  }
+  if (part.rank > kMaxRank || format_part_name(part) != name) return std::nullopt;
+  return part;
+}
+
+}  // namespace rankscan::storage

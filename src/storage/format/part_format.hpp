@@ -1,0 +1,76 @@
+// A part file holds output of one rank, in blocks of ascending steps. One process creates it and appends to it, and no
+// other ever writes to it. docs/output-directory.md specifies the format.
+#pragma once
+
+#include <array>
+#include <bit>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "storage/format/manifest.hpp"
+
+namespace rankscan::storage {
+
+static_assert(std::endian::native == std::endian::little, "headers are stored in native byte order");
+
+// Direct I/O needs it, a write never touches a sector of an earlier block, and a reader finds the block that follows a
+// corrupt one.
+inline constexpr std::size_t kBlockAlignment = 4096;
+inline constexpr std::uint32_t kMaxBlockStepCount = 1024;
+
+// Describes an extent: one rank's output of one step.
+struct IndexEntry {
+  std::uint64_t byte_count = 0;
+  std::uint64_t checksum = 0;
+};
+
+// A block is this header, the extents of consecutive steps, an IndexEntry for each, and padding. A block without steps
+// is a sync marker: its writer's fsync of all earlier blocks has succeeded.
+struct BlockHeader {
+  std::array<char, 8> magic{'R', 'S', 'O', 'U', 'T', 'P', 'U', 'T'};
+  std::uint32_t version = kFormatVersion;
+  std::uint32_t step_count = 0;
+  std::uint64_t run_id = 0;
+  std::uint32_t rank = 0;
+  std::uint32_t rank_count = 0;
+  std::uint64_t first_step = 0;
+  std::uint64_t payload_bytes = 0;  // Of all extents.
+  std::uint64_t index_checksum = 0;
+  std::uint64_t checksum = 0;
+
+  // The file offset is the seed, so that a header inside a program's own output is not taken for one.
+  [[nodiscard]] std::uint64_t compute_header_checksum(std::uint64_t file_offset) const noexcept;
+};
+static_assert(sizeof(BlockHeader) == 64);
+
+[[nodiscard]] constexpr std::uint64_t get_block_bytes(std::uint64_t payload_bytes, std::uint64_t step_count) noexcept {
+  const std::uint64_t used_bytes = sizeof(BlockHeader) + payload_bytes + step_count * sizeof(IndexEntry);
+  return (used_bytes + kBlockAlignment - 1) / kBlockAlignment * kBlockAlignment;
+}
+
+// A file of kRecomputed is named after the rank that wrote it, and holds blocks of any ranks and steps.
+enum class PartKind : std::uint32_t { kOutput, kStateLog, kRecomputed };
+
+// part-RANK in generation 0, and part-RANK.GENERATION otherwise; the other kinds have "states2" and "recomputed" in
+// place of "part". Only the first attempt of a new run has generation 0. Every later one draws a random generation, so
+// that the names differ from those on disks that it cannot see. Earlier releases counted generations from 1.
+struct PartName {
+  std::uint32_t rank = 0;
+  std::uint64_t generation = 0;
+  PartKind kind = PartKind::kOutput;
+};
+
+struct PartGenerations {
+  std::vector<std::uint64_t> stored;  // Of the files in all directories of the job, ascending.
+  std::uint64_t next = 0;             // For new files. If such a file exists, the following generations are tried.
+};
+
+// Returns a generation that no other call returns, nor any of its near successors.
+[[nodiscard]] std::uint64_t generate_part_generation();
+
+[[nodiscard]] std::string format_part_name(PartName part);
+[[nodiscard]] std::optional<PartName> parse_part_name(std::string_view name);
+
+}  // namespace rankscan::storage

@@ -1,0 +1,149 @@
+#include "storage/format/part_reader.hpp"
+
+#include <algorithm>
+#include <cstring>
+#include <system_error>
+#include <utility>
+
+#include "storage/format/checksum.hpp"
+#include "storage/migration/version_1.hpp"
+
+namespace rankscan::storage {
+
+static_assert(sizeof(Version1ExtentHeader) == sizeof(BlockHeader));
+
+bool StoredBlock::belongs_to(const Manifest& manifest) const noexcept {
+  const bool has_run_id =
+      header.version == kFormatVersion
+          ? header.run_id == manifest.run_id
+          : manifest.version_1_parts && header.run_id == manifest.version_1_parts->identity_checksum;
+  return has_run_id && header.rank < header.rank_count && header.first_step <= manifest.step_count &&
+         header.step_count <= manifest.step_count - header.first_step;
+}
+
+PartReader::PartReader(const Directory& directory, std::string name, std::size_t buffer_bytes, bool keeps_file_open)
+    : directory_(&directory), name_(std::move(name)), buffer_bytes_(buffer_bytes), keeps_file_open_(keeps_file_open) {
+  try {
+    status_ = directory.read_status(name_);
+  } catch (const std::system_error& error) {
+    if (!is_file_damaged(error)) throw;
+  }
+  file_bytes_ = status_ ? status_->byte_count : 0;
+}
+
+std::size_t PartReader::read_file(std::uint64_t offset, std::span<std::byte> bytes) {
+  std::size_t byte_count = 0;
+  try {
+    if (!file_) file_ = directory_->open_file(name_);
+    if (file_) byte_count = file_->read_at(offset, bytes);
+  } catch (const std::system_error& error) {
+    if (!is_file_damaged(error)) throw;
+  }
+  if (!keeps_file_open_) file_.reset();
+  return byte_count;
+}
+
+std::optional<StoredBlock> PartReader::read_next_block() {
+  if (version_1_header_) return read_version_1_block();
+  StoredBlock block;
+  for (; next_block_offset_ < file_bytes_; next_block_offset_ += kBlockAlignment) {
+    BlockHeader& header = block.header;
+    block.file_offset = next_block_offset_;
+    if (read_file(block.file_offset, std::as_writable_bytes(std::span(&header, 1))) == sizeof(header) &&
+        header.magic == BlockHeader().magic && header.version == kFormatVersion &&
+        header.checksum == header.compute_header_checksum(block.file_offset) &&
+        header.step_count <= kMaxBlockStepCount && header.payload_bytes <= UINT64_MAX / 4) {
+      next_block_offset_ += get_block_bytes(header.payload_bytes, header.step_count);
+      return block;
+    }
+    if (block.file_offset == 0 && read_version_1_header()) return read_version_1_block();
+    block.follows_corruption = true;
+  }
+  return std::nullopt;
+}
+
+bool PartReader::read_version_1_header() {
+  Version1PartHeader header;
+  if (read_file(0, std::as_writable_bytes(std::span(&header, 1))) != sizeof(header) || !header.is_valid()) {
+    return false;
+  }
+  version_1_header_ = BlockHeader{.version = 1,
+                                  .step_count = 1,
+                                  .run_id = Version1Run{header.identity}.get_parts().identity_checksum,
+                                  .rank = static_cast<std::uint32_t>(header.rank),
+                                  .rank_count = static_cast<std::uint32_t>(header.identity.back())};
+  next_block_offset_ = sizeof(header);
+  return true;
+}
+
+std::optional<StoredBlock> PartReader::read_version_1_block() {
+  Version1ExtentHeader header;
+  Extent header_extent{next_block_offset_, sizeof(header)};
+  const std::span<const std::byte> bytes = read_chunk(header_extent);
+  if (!version_1_header_ || bytes.size() != sizeof(header)) return std::nullopt;
+  std::memcpy(&header, bytes.data(), sizeof(header));
+  if (!has_valid_checksum(header) || header.record_count > file_bytes_ / kVersion1RecordBytes) return std::nullopt;
+  StoredBlock block{
+      .header = *version_1_header_, .file_offset = next_block_offset_, .first_record_index = header.first_record_index};
+  block.header.first_step = header.step;
+  block.header.payload_bytes = header.record_count * kVersion1RecordBytes;
+  block.header.index_checksum = header.records_checksum;
+  next_block_offset_ += sizeof(header) + block.header.payload_bytes;
+  return block;
+}
+
+std::vector<Extent> PartReader::read_index(const StoredBlock& block) {
+  const BlockHeader& header = block.header;
+  std::uint64_t offset = block.file_offset + sizeof(header);
+  if (header.version == 1) return {{offset, header.payload_bytes, header.index_checksum}};
+  const std::uint64_t index_offset = offset + header.payload_bytes;
+  std::vector<IndexEntry> index(header.step_count);
+  const std::span<std::byte> bytes = std::as_writable_bytes(std::span(index));
+  if (read_file(index_offset, bytes) != bytes.size() || compute_checksum(bytes) != header.index_checksum) return {};
+  std::vector<Extent> extents;
+  extents.reserve(index.size());
+  for (const IndexEntry& entry : index) {
+    if (entry.byte_count > index_offset - offset) return {};
+    extents.push_back({offset, entry.byte_count, entry.checksum});
+    offset += entry.byte_count;
+  }
+  return extents;
+}
+
+bool PartReader::verify_extent(const StoredBlock& block, Extent extent) {
+  std::uint64_t checksum = 0;
+  if (block.header.version == 1) {
+    std::uint64_t record_index = block.first_record_index;
+    for (auto chunk = read_chunk(extent); !chunk.empty(); chunk = read_chunk(extent)) {
+      for (; chunk.size() >= kVersion1RecordBytes; chunk = chunk.subspan(kVersion1RecordBytes)) {
+        checksum += compute_checksum(chunk.first(kVersion1RecordBytes), record_index++);
+      }
+    }
+  } else if (extent.byte_count <= buffer_bytes_) {
+    checksum = compute_checksum(read_chunk(extent));
+  } else {
+    checksum = compute_stream_checksum([&] { return read_chunk(extent); });
+  }
+  return extent.byte_count == 0 && checksum == extent.checksum;
+}
+
+std::span<const std::byte> PartReader::read_chunk(Extent& extent) {
+  const std::size_t byte_count = std::min<std::uint64_t>(extent.byte_count, buffer_bytes_);
+  if (byte_count == 0 || extent.file_offset + byte_count > file_bytes_) return {};
+  if (extent.file_offset < buffer_offset_ || extent.file_offset + byte_count > buffer_offset_ + buffer_.size()) {
+    buffer_offset_ = extent.file_offset;
+    buffer_.resize(
+        std::min<std::uint64_t>(std::clamp(kReadAheadBytes, byte_count, buffer_bytes_), file_bytes_ - buffer_offset_));
+    std::size_t read_bytes = read_file(buffer_offset_, buffer_);
+    // An unreadable sector may lie in the read-ahead only.
+    if (read_bytes < byte_count) read_bytes = read_file(buffer_offset_, std::span(buffer_).first(byte_count));
+    buffer_.resize(read_bytes);
+    if (read_bytes < byte_count) return {};
+  }
+  const std::span<const std::byte> chunk = std::span(buffer_).subspan(extent.file_offset - buffer_offset_, byte_count);
+  extent.file_offset += byte_count;
+  extent.byte_count -= byte_count;
+  return chunk;
+}
+
+}  // namespace rankscan::storage

@@ -1,0 +1,81 @@
+// Reads a part file of either format version with bounded memory. An unreadable sector counts as corruption.
+#pragma once
+
+#include <algorithm>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "storage/format/part_format.hpp"
+#include "storage/format/step_set.hpp"
+#include "storage/io/directory.hpp"
+
+namespace rankscan::storage {
+
+// A block whose header is intact. In format version 1 each step is a block, and there are no sync markers.
+struct StoredBlock {
+  BlockHeader header;
+  std::uint64_t file_offset = 0;
+  bool follows_corruption = false;
+  std::uint64_t first_record_index = 0;  // In format version 1, where it seeds the checksum.
+
+  [[nodiscard]] StepRange get_steps() const noexcept {
+    return {header.first_step, header.first_step + header.step_count};
+  }
+  [[nodiscard]] bool belongs_to(const Manifest& manifest) const noexcept;
+};
+
+struct Extent {
+  std::uint64_t file_offset = 0;
+  std::uint64_t byte_count = 0;
+  std::uint64_t checksum = 0;
+};
+
+class PartReader {
+ public:
+  static constexpr std::size_t kReadAheadBytes = std::size_t{256} << 10U;
+
+  // A file that is missing or cannot be looked up has no blocks. An extent is read twice if it exceeds buffer_bytes, a
+  // multiple of kBlockAlignment. Unless keeps_file_open is set, the reader holds no descriptor between reads.
+  PartReader(const Directory& directory, std::string name, std::size_t buffer_bytes = kReadAheadBytes,
+             bool keeps_file_open = true);
+
+  [[nodiscard]] std::string get_path() const { return directory_->get_path(name_); }
+  // As of the construction. The reader ignores what is appended later.
+  [[nodiscard]] const std::optional<FileStatus>& get_status() const noexcept { return status_; }
+
+  // Restricts the reader to the blocks between two file offsets.
+  void select_blocks(std::uint64_t begin_offset, std::uint64_t end_offset) noexcept {
+    next_block_offset_ = begin_offset;
+    file_bytes_ = std::min(file_bytes_, end_offset);
+  }
+
+  // Returns nullopt at the end of the file.
+  [[nodiscard]] std::optional<StoredBlock> read_next_block();
+  // Returns an extent for each of the block's steps, or none if its index is corrupt.
+  [[nodiscard]] std::vector<Extent> read_index(const StoredBlock& block);
+  [[nodiscard]] bool verify_extent(const StoredBlock& block, Extent extent);
+  // Returns the next bytes of `extent` and removes them from it. They are valid until the next call of any method, and
+  // empty only if the extent is empty or unreadable.
+  [[nodiscard]] std::span<const std::byte> read_chunk(Extent& extent);
+
+ private:
+  std::size_t read_file(std::uint64_t offset, std::span<std::byte> bytes);
+  bool read_version_1_header();
+  std::optional<StoredBlock> read_version_1_block();
+
+  const Directory* directory_;
+  std::string name_;
+  std::size_t buffer_bytes_;
+  bool keeps_file_open_;
+  std::optional<FileStatus> status_;
+  std::uint64_t file_bytes_ = 0;
+  std::optional<File> file_;
+  std::vector<std::byte> buffer_;
+  std::uint64_t buffer_offset_ = 0;
+  std::uint64_t next_block_offset_ = 0;
+  std::optional<BlockHeader> version_1_header_;  // Its run_id is the checksum of the file's identity.
+};
+
+}  // namespace rankscan::storage

@@ -1,0 +1,238 @@
+#include "storage/io/directory.hpp"
+
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <system_error>
+#include <utility>
+
+namespace rankscan::storage {
+namespace {
+
+// The kernel would leave dirty pages for the next fsync, and the disk idle until then.
+constexpr std::uint64_t kWritebackBytes = std::uint64_t{1} << 20U;
+
+}  // namespace
+
+template <typename Call>
+FileSystem::Result Directory::run_operation(const char* verb, const std::string& path, int allowed_error,
+                                            Call&& call) const {
+  if (watchdog_) watchdog_->begin_operation(verb, path);
+  const auto end_operation = [](IoWatchdog* watchdog) { watchdog->end_operation(); };
+  const std::unique_ptr<IoWatchdog, decltype(end_operation)> guard(watchdog_.get(), end_operation);
+  const FileSystem::Result result = call(*file_system_);
+  if (result < 0 && result != -allowed_error) {
+    throw std::system_error(static_cast<int>(-result), std::generic_category(),
+                            fmt::format("cannot {} {}", verb, path));
+  }
+  return result;
+}
+
+File::File(const Directory& directory, std::string path, int descriptor)
+    : directory_(&directory), path_(std::move(path)), descriptor_(descriptor) {}
+
+File::File(File&& other) noexcept : directory_(other.directory_), descriptor_(-1) { *this = std::move(other); }
+
+File& File::operator=(File&& other) noexcept {
+  std::swap(directory_, other.directory_);
+  std::swap(path_, other.path_);
+  std::swap(descriptor_, other.descriptor_);
+  is_direct_ = other.is_direct_;
+  appended_bytes_ = other.appended_bytes_;
+  writeback_offset_ = other.writeback_offset_;
+  return *this;
+}
+
+File::~File() {
+  if (descriptor_ >= 0) directory_->file_system_->close_file(descriptor_);
+}
+
+std::size_t File::read_at(std::uint64_t offset, std::span<std::byte> buffer) const {
+  std::size_t total_bytes = 0;
+  while (total_bytes < buffer.size()) {
+    const std::size_t byte_count = directory_->run_operation("read", path_, 0, [&](FileSystem& file_system) {
+      return file_system.read_at(descriptor_, offset + total_bytes, buffer.subspan(total_bytes));
+    });
+    if (byte_count == 0) break;
+    total_bytes += byte_count;
+  }
+  return total_bytes;
+}
+
+void File::request_direct_io() { is_direct_ = directory_->file_system_->set_direct_io(descriptor_, true) == 0; }
+
+void File::append(std::span<const std::byte> bytes) {
+  appended_bytes_ += bytes.size();
+  while (!bytes.empty()) {
+    const FileSystem::Result result =
+        directory_->run_operation("write", path_, is_direct_ ? EINVAL : 0,
+                                  [&](FileSystem& file_system) { return file_system.append(descriptor_, bytes); });
+    if (result >= 0) {
+      bytes = bytes.subspan(result);
+    } else {
+      directory_->file_system_->set_direct_io(descriptor_, false);
+      is_direct_ = false;
+    }
+  }
+  if (!is_direct_ && appended_bytes_ - writeback_offset_ >= kWritebackBytes) {
+    directory_->run_operation("write", path_, ENOSYS, [&](FileSystem& file_system) {
+      return file_system.start_writeback(descriptor_, writeback_offset_, appended_bytes_ - writeback_offset_);
+    });
+    writeback_offset_ = appended_bytes_;
+  }
+}
+
+void File::sync() const {
+  directory_->run_operation("synchronise", path_, 0,
+                            [&](FileSystem& file_system) { return file_system.sync_file(descriptor_); });
+}
+
+Directory::Directory(FileSystem& file_system, const std::filesystem::path& path, std::shared_ptr<IoWatchdog> watchdog)
+    : file_system_(&file_system), path_(std::filesystem::absolute(path)), watchdog_(std::move(watchdog)) {
+  if (!path_.has_filename()) path_ = path_.parent_path();
+}
+
+std::vector<std::string> Directory::list_files() const {
+  std::vector<std::string> names;
+  run_operation("list", path_, ENOENT,
+                [&](FileSystem& file_system) { return file_system.list_directory(path_, names); });
+  return names;
+}
+
+std::optional<FileStatus> Directory::read_status(std::string_view name) const {
+  const std::string path = get_path(name);
+  FileStatus status;
+  const FileSystem::Result result = run_operation(
+      "look up", path, ENOENT, [&](FileSystem& file_system) { return file_system.read_status(path, status); });
+  return result == 0 ? std::optional(status) : std::nullopt;
+}
+
+std::optional<File> Directory::open_file(std::string_view name) const {
+  const std::string path = get_path(name);
+  const FileSystem::Result result =
+      run_operation("open", path, ENOENT, [&](FileSystem& file_system) { return file_system.open_for_reading(path); });
+  if (result < 0) return std::nullopt;
+  return File(*this, path, static_cast<int>(result));
+}
+
+std::optional<std::vector<std::byte>> Directory::read_file(std::string_view name) const {
+  const std::optional<File> file = open_file(name);
+  const std::optional<FileStatus> status = file ? read_status(name) : std::nullopt;
+  if (!file || !status) return std::nullopt;
+  std::vector<std::byte> content(status->byte_count);
+  content.resize(file->read_at(0, content));
+  return content;
+}
+
+void Directory::create() const {
+  if (!path_.has_relative_path()) return;
+  const Directory parent(*file_system_, path_.parent_path(), watchdog_);
+  if (!parent.read_status(path_.filename().native())) {
+    parent.create();
+    run_operation("create", path_, EEXIST,
+                  [&](FileSystem& file_system) { return file_system.create_directory(path_); });
+  }
+  // Another process may have created the directory, and been killed before this.
+  parent.sync();
+}
+
+std::optional<File> Directory::create_file(std::string_view name) const {
+  const std::string path = get_path(name);
+  const FileSystem::Result result =
+      run_operation("create", path, EEXIST, [&](FileSystem& file_system) { return file_system.create_file(path); });
+  if (result < 0) return std::nullopt;
+  return File(*this, path, static_cast<int>(result));
+}
+
+void Directory::publish_file(std::string_view name, std::span<const std::byte> content) const {
+  std::optional<File> file;
+  while (!file) file = create_file(fmt::format("{}.{:016x}.tmp", name, generate_unique_id()));
+  const std::string path = get_path(name);
+  const std::string temporary_path = file->get_path();
+  const auto remove_temporary_file = [&] {
+    // An error must not hide an earlier one, and a temporary file that stays is harmless.
+    run_operation("remove", temporary_path, 0, [&](FileSystem& file_system) {
+      file_system.remove_file(temporary_path);
+      return 0;
+    });
+  };
+  try {
+    file->append(content);
+    file->sync();
+    const auto rename_file = [&](FileSystem& file_system) {
+      return file_system.rename_exclusively(temporary_path, path);
+    };
+    if (run_operation("create", path, EEXIST, rename_file) < 0) remove_temporary_file();
+  } catch (const std::system_error&) {
+    remove_temporary_file();
+    throw;
+  }
+  sync();
+}
+
+void Directory::remove_file(std::string_view name) const {
+  const std::string path = get_path(name);
+  run_operation("remove", path, ENOENT, [&](FileSystem& file_system) { return file_system.remove_file(path); });
+}
+
+void Directory::sync() const {
+  // A parent directory need not be readable.
+  const auto descriptor = static_cast<int>(run_operation(
+      "open", path_, EACCES, [&](FileSystem& file_system) { return file_system.open_for_reading(path_); }));
+  if (descriptor >= 0) sync_existing_file(File(*this, path_, descriptor));
+}
+
+// The file system may be read-only, or have no fsync for directories. Nothing more can be done then.
+void Directory::sync_existing_file(const File& file) const {
+  run_operation("synchronise", file.path_, EINVAL, [&](FileSystem& file_system) {
+    const FileSystem::Result result = file_system.sync_file(file.descriptor_);
+    return result == -EROFS ? 0 : result;
+  });
+}
+
+void Directory::sync_with_ancestors() const {
+  sync();
+  if (path_.has_relative_path()) Directory(*file_system_, path_.parent_path(), watchdog_).sync_with_ancestors();
+}
+
+bool Directory::flush_file(std::string_view name) const {
+  std::optional<File> file;
+  try {
+    file = open_file(name);
+  } catch (const std::system_error& error) {
+    if (!is_file_damaged(error)) throw;
+  }
+  if (!file) return true;
+  bool is_intact = true;
+  try {
+    sync_existing_file(*file);
+  } catch (const std::system_error&) {
+    // Linux reports an earlier process's failed write-back once, to the next fsync. A disk that still fails, fails
+    // again.
+    is_intact = false;
+    sync_existing_file(*file);
+  }
+  run_operation("drop the cached pages of", file->path_, ENOSYS,
+                [&](FileSystem& file_system) { return file_system.drop_cached_pages(file->descriptor_); });
+  return is_intact;
+}
+
+bool is_file_damaged(const std::system_error& error) noexcept {
+  // File systems report corrupt metadata as EUCLEAN, and a wrong checksum of it as EBADMSG.
+  return error.code().value() == EIO || error.code().value() == EUCLEAN || error.code().value() == EBADMSG;
+}
+
+std::vector<Directory> make_directories(std::span<const std::filesystem::path> paths) {
+  std::vector<Directory> directories;
+  for (const std::filesystem::path& path : paths) directories.emplace_back(get_kernel_file_system(), path);
+  return directories;
+}
+
+std::uint64_t generate_unique_id() {
+  std::uint64_t id = 0;
+  if (::getentropy(&id, sizeof(id)) != 0) throw std::system_error(errno, std::generic_category(), "getentropy");
+  return id;
+}
+
+}  // namespace rankscan::storage

@@ -1,0 +1,98 @@
+// Files in an output directory. There is no way to overwrite or truncate one, or to write to another process's file.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <system_error>
+#include <vector>
+
+#include "storage/io/file_system.hpp"
+#include "storage/io/io_watchdog.hpp"
+
+namespace rankscan::storage {
+
+class Directory;
+
+// Its Directory must outlive it.
+class File {
+ public:
+  File(const Directory& directory, std::string path, int descriptor);
+  File(File&& other) noexcept;
+  File& operator=(File&& other) noexcept;
+  ~File();
+
+  [[nodiscard]] const std::string& get_path() const noexcept { return path_; }
+  // Returns the byte count, which is less than buffer.size() only at the end of the file.
+  [[nodiscard]] std::size_t read_at(std::uint64_t offset, std::span<std::byte> buffer) const;
+  // Lets later appends bypass the page cache, where the file system accepts their alignment.
+  void request_direct_io();
+  void append(std::span<const std::byte> bytes);
+  void sync() const;
+
+ private:
+  friend class Directory;
+
+  const Directory* directory_;
+  std::string path_;
+  int descriptor_;
+  bool is_direct_ = false;
+  std::uint64_t appended_bytes_ = 0;
+  std::uint64_t writeback_offset_ = 0;  // Write-back has been started for the bytes before it.
+};
+
+// Every failure is a std::system_error that names the file. The directory need not exist.
+class Directory {
+ public:
+  Directory(FileSystem& file_system, const std::filesystem::path& path, std::shared_ptr<IoWatchdog> watchdog = {});
+
+  [[nodiscard]] std::string get_path() const { return path_; }
+  [[nodiscard]] std::string get_path(std::string_view name) const { return path_ / name; }
+
+  // A missing directory is empty, and a missing file gives nullopt.
+  [[nodiscard]] std::vector<std::string> list_files() const;
+  [[nodiscard]] std::optional<FileStatus> read_status(std::string_view name) const;
+  [[nodiscard]] std::optional<File> open_file(std::string_view name) const;
+  [[nodiscard]] std::optional<std::vector<std::byte>> read_file(std::string_view name) const;
+
+  // Creates the directory and its ancestors, durably.
+  void create() const;
+  // Returns nullopt if the file exists.
+  [[nodiscard]] std::optional<File> create_file(std::string_view name) const;
+  // Atomically and durably creates a file with this content, unless the file exists.
+  void publish_file(std::string_view name, std::span<const std::byte> content) const;
+  void remove_file(std::string_view name) const;
+  // Makes the directory's entries durable.
+  void sync() const;
+  // Makes the entries of the directory and of all its ancestors durable.
+  void sync_with_ancestors() const;
+  // Makes a file durable, whoever wrote it, and lets the next read come from the device. Ignores a file that is missing
+  // or cannot be opened because it is damaged. Returns false if a write-back has failed, so that data may be lost.
+  bool flush_file(std::string_view name) const;
+
+ private:
+  friend class File;
+
+  void sync_existing_file(const File& file) const;
+
+  // Returns the result of call(file_system_), which is negative only if it is -allowed_error.
+  template <typename Call>
+  FileSystem::Result run_operation(const char* verb, const std::string& path, int allowed_error, Call&& call) const;
+
+  FileSystem* file_system_;
+  std::filesystem::path path_;
+  std::shared_ptr<IoWatchdog> watchdog_;
+};
+
+// True if the device or the file system cannot return what one file holds. Readers treat such a file as corrupt.
+[[nodiscard]] bool is_file_damaged(const std::system_error& error) noexcept;
+
+// On the kernel's file system, without a watchdog.
+[[nodiscard]] std::vector<Directory> make_directories(std::span<const std::filesystem::path> paths);
+
+// For names that no other process chooses.
+[[nodiscard]] std::uint64_t generate_unique_id();
+
+}  // namespace rankscan::storage

@@ -1,0 +1,57 @@
+#include "storage/io/io_watchdog.hpp"
+
+#include <fmt/core.h>
+#include <sys/utsname.h>
+
+#include <algorithm>
+#include <cstdio>
+
+#include "system/diagnostic.hpp"
+
+namespace rankscan::storage {
+namespace {
+
+constexpr int kWarningTimeDivisor = 6;
+
+}  // namespace
+
+void IoWatchdog::begin_operation(const char* verb, const std::string& path) {
+  const std::scoped_lock lock(mutex_);
+  verb_ = verb;
+  path_ = &path;
+  check_time_ = Clock::now();
+  blocked_time_ = {};
+  is_reported_ = false;
+}
+
+void IoWatchdog::end_operation() {
+  const std::scoped_lock lock(mutex_);
+  verb_ = nullptr;
+}
+
+bool IoWatchdog::check_operation() {
+  const std::scoped_lock lock(mutex_);
+  if (!timeout_message_.empty()) return false;
+  if (verb_ == nullptr) return true;
+  // One check counts for at most the warning time, so that a process that was stopped does not blame its disk.
+  const std::chrono::nanoseconds warning_time = timeout_ / kWarningTimeDivisor;
+  const Clock::time_point now = Clock::now();
+  const bool was_slow = blocked_time_ >= warning_time;
+  blocked_time_ += std::min<std::chrono::nanoseconds>(now - check_time_, warning_time);
+  check_time_ = now;
+  if (!was_slow || (is_reported_ && blocked_time_ < timeout_)) return true;
+
+  utsname system{};
+  ::uname(&system);
+  const std::string message = fmt::format("host {} has waited {:.1f} s to {} {}", system.nodename,
+                                          std::chrono::duration<double>(blocked_time_).count(), verb_, *path_);
+  if (blocked_time_ >= timeout_) {
+    timeout_message_ = message + ", which exceeds the I/O timeout";
+    return false;
+  }
+  is_reported_ = true;
+  print_diagnostic(message);
+  return true;
+}
+
+}  // namespace rankscan::storage

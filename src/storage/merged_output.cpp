@@ -1,0 +1,240 @@
+#include "storage/merged_output.hpp"
+
+#include <fmt/core.h>
+#include <sys/resource.h>
+
+#include <algorithm>
+#include <stdexcept>
+#include <utility>
+
+namespace rankscan::storage {
+namespace {
+
+// The limit for the buffers of all files together, unless there are so many that each gets the minimum.
+constexpr std::size_t kTotalBufferBytes = std::size_t{64} << 20U;
+
+// Leaves half of the descriptors to the program.
+std::size_t get_max_open_file_count() {
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  return limit.rlim_cur / 2;
+}
+
+std::string describe_directories(std::span<const Directory> directories) {
+  return directories.size() == 1 ? directories.front().get_path()
+                                 : fmt::format("the {} directories", directories.size());
+}
+
+}  // namespace
+
+std::optional<SavedRun> read_saved_run(std::span<const Directory> directories) {
+  std::optional<SavedRun> run;
+  for (const Directory& directory : directories) {
+    const std::optional<Manifest> manifest = read_manifest(directory);
+    if (!manifest) continue;
+    if (!run) run = SavedRun{*manifest};
+    check_same_run(*manifest, run->manifest, directory.get_path());
+    check_same_start(manifest->get_start(), run->manifest.get_start(), *manifest, directory.get_path());
+    // A manifest does not tell which parameters identity_id omits, so the later directories are compared with all of
+    // them.
+    RunIdentity& compared = run->manifest.added_identity;
+    if (compared.size() < manifest->identity.size()) compared = manifest->identity;
+    if (manifest->version_1_parts) run->manifest.version_1_parts = manifest->version_1_parts;
+  }
+  if (!run) return std::nullopt;
+  std::map<std::uint64_t, std::string> corrupt_paths;  // By step.
+  for (const Directory& directory : directories) {
+    CheckpointSearch search = find_checkpoint(directory, run->manifest.run_id, run->manifest.step_count);
+    if (!search.corrupt_name.empty()) corrupt_paths[search.corrupt_step] = directory.get_path(search.corrupt_name);
+    if (search.checkpoint && (!run->checkpoint || search.checkpoint->step > run->checkpoint->step)) {
+      run->checkpoint = std::move(search.checkpoint);
+    }
+  }
+  if (!corrupt_paths.empty() && (!run->checkpoint || corrupt_paths.rbegin()->first > run->checkpoint->step)) {
+    throw std::runtime_error(
+        fmt::format("{} is not a valid checkpoint; resume the run to recompute it", corrupt_paths.rbegin()->second));
+  }
+  return run;
+}
+
+MergedOutput::MergedOutput(std::vector<Directory> directories, std::optional<SavedRun> run)
+    : directories_(std::move(directories)) {
+  if (!run || !run->checkpoint) {
+    throw std::runtime_error(fmt::format("there is no {} in {}, so no output is saved",
+                                         run ? "checkpoint" : kManifestName, describe_directories(directories_)));
+  }
+  checkpoint_ = std::move(*run->checkpoint);
+  manifest_ = std::move(run->manifest);
+  // After the checkpoint was read, so that the files of a running job are at least as recent.
+  open_parts();
+}
+
+void MergedOutput::open_parts() {
+  for (const Directory& directory : directories_) {
+    for (std::string& name : directory.list_files()) {
+      const std::optional<PartName> part = parse_part_name(name);
+      if (part && part->kind != PartKind::kStateLog) files_.emplace_back(std::move(name), &directory);
+    }
+  }
+  std::ranges::sort(files_);
+  buffer_bytes_ =
+      std::max(std::bit_floor(kTotalBufferBytes / std::max<std::size_t>(files_.size(), 1)), kBlockAlignment);
+  const std::size_t max_open_file_count = get_max_open_file_count();
+  for (std::size_t index = 0; index < files_.size(); ++index) {
+    if (parse_part_name(files_[index].first).value_or(PartName()).kind == PartKind::kRecomputed) {
+      add_segments(index);
+      continue;
+    }
+    PartCursor cursor(make_reader(index, index < max_open_file_count));
+    if (const std::optional<StoredBlock> block = cursor.block; block && block->belongs_to(manifest_)) {
+      RankParts& parts = layouts_[block->header.rank_count][block->header.rank];
+      parts.cursors.push_back(std::move(cursor));
+      ++parts.part_file_count;
+    }
+  }
+  for (auto& [rank_count, layout] : layouts_) {
+    for (auto& [rank, parts] : layout) {
+      std::ranges::sort(parts.later_segments, std::greater(),
+                        [](const Segment& segment) { return segment.steps.begin; });
+    }
+  }
+}
+
+PartReader MergedOutput::make_reader(std::size_t file_index, bool keeps_file_open) const {
+  return {*files_[file_index].second, files_[file_index].first, buffer_bytes_, keeps_file_open};
+}
+
+void MergedOutput::add_segments(std::size_t file_index) {
+  PartReader reader = make_reader(file_index, true);
+  while (const std::optional<StoredBlock> block = reader.read_next_block()) {
+    const BlockHeader& header = block->header;
+    if (header.step_count == 0 || !block->belongs_to(manifest_)) continue;
+    std::vector<Segment>& segments = layouts_[header.rank_count][header.rank].later_segments;
+    if (segments.empty() || segments.back().file_index != file_index ||
+        segments.back().end_offset != block->file_offset || segments.back().steps.end > header.first_step) {
+      segments.push_back({.file_index = file_index, .begin_offset = block->file_offset, .steps = block->get_steps()});
+    }
+    segments.back().end_offset = block->file_offset + get_block_bytes(header.payload_bytes, header.step_count);
+    segments.back().steps.end = block->get_steps().end;
+  }
+}
+
+FoundExtent MergedOutput::find_current_extent(RankParts& parts, bool must_be_intact) {
+  std::vector<PartCursor>& cursors = parts.cursors;
+  for (auto& segments = parts.later_segments; !segments.empty() && segments.back().steps.begin <= step_;
+       segments.pop_back()) {
+    if (segments.back().steps.end <= step_) continue;
+    const auto first_segment = cursors.begin() + static_cast<std::ptrdiff_t>(parts.part_file_count);
+    std::for_each(first_segment, cursors.end(), [&](PartCursor& cursor) { cursor.advance_to_step(manifest_, step_); });
+    cursors.erase(std::remove_if(first_segment, cursors.end(), [](const PartCursor& cursor) { return !cursor.block; }),
+                  cursors.end());
+    PartReader reader = make_reader(segments.back().file_index, false);
+    reader.select_blocks(segments.back().begin_offset, segments.back().end_offset);
+    cursors.emplace_back(std::move(reader));
+  }
+  return find_extent(cursors, manifest_, step_, must_be_intact);
+}
+
+std::uint32_t MergedOutput::count_present_ranks(Layout& layout, bool verifies_extents) {
+  std::uint32_t count = 0;
+  for (auto& [rank, parts] : layout) {
+    if (rank != count || find_current_extent(parts, verifies_extents).reader == nullptr) break;
+    ++count;
+  }
+  return count;
+}
+
+void MergedOutput::select_layout() {
+  // All of a step comes from one layout. With only one candidate, its extents are checked as they are read.
+  std::vector<std::uint32_t> candidates;
+  for (const auto& entry : layouts_) candidates.push_back(entry.first);
+  std::pair<std::uint32_t, std::uint32_t> furthest_gap{0, 0};  // A rank and its rank count.
+  for (const bool verifies_extents : {false, true}) {
+    if (candidates.size() <= 1) break;
+    std::erase_if(candidates, [&](std::uint32_t rank_count) {
+      const std::uint32_t present_count = count_present_ranks(layouts_[rank_count], verifies_extents);
+      if (present_count < rank_count) furthest_gap = std::max(furthest_gap, {present_count, rank_count});
+      return present_count < rank_count;
+    });
+  }
+  if (candidates.empty()) throw_missing_extent(furthest_gap.second, furthest_gap.first);
+  rank_count_ = candidates.front();
+  rank_ = layouts_[rank_count_].begin();
+}
+
+bool MergedOutput::advance_to_unread_bytes() {
+  while (unread_.extent.byte_count == 0) {
+    std::uint32_t rank = 0;
+    if (rank_count_ != 0 && rank_->first + 1 < rank_count_) {
+      rank = (rank_++)->first + 1;
+    } else {
+      if (std::exchange(rank_count_, 0) != 0) ++step_;
+      if (step_ == checkpoint_.step) return false;
+      select_layout();
+    }
+    const bool has_parts = rank_ != layouts_[rank_count_].end() && rank_->first == rank;
+    unread_ = has_parts ? find_current_extent(rank_->second, false) : FoundExtent();
+    if (unread_.reader == nullptr) throw_missing_extent(rank_count_, rank);
+    is_extent_verified_ = false;
+  }
+  return true;
+}
+
+void MergedOutput::verify_extent() {
+  const std::uint64_t unread_bytes = unread_.extent.byte_count;
+  unread_ = find_current_extent(rank_->second, true);
+  if (unread_.reader == nullptr || unread_.extent.byte_count < unread_bytes)
+    throw_missing_extent(rank_count_, rank_->first);
+  unread_.extent.file_offset += unread_.extent.byte_count - unread_bytes;
+  unread_.extent.byte_count = unread_bytes;
+  is_extent_verified_ = true;
+}
+
+std::size_t MergedOutput::read(std::span<std::byte> buffer) {
+  std::size_t read_bytes = 0;
+  while (read_bytes < buffer.size() && advance_to_unread_bytes()) {
+    if (!is_extent_verified_) verify_extent();
+    Extent request{unread_.extent.file_offset,
+                   std::min<std::uint64_t>(unread_.extent.byte_count, buffer.size() - read_bytes)};
+    const std::span<const std::byte> chunk = unread_.reader->read_chunk(request);
+    if (chunk.empty()) throw_missing_extent(rank_count_, rank_->first);
+    std::ranges::copy(chunk, buffer.subspan(read_bytes).begin());
+    unread_.extent.file_offset += chunk.size();
+    unread_.extent.byte_count -= chunk.size();
+    read_bytes += chunk.size();
+  }
+  return read_bytes;
+}
+
+std::uint64_t MergedOutput::skip(std::uint64_t byte_count) {
+  std::uint64_t skipped_bytes = 0;
+  while (skipped_bytes < byte_count && advance_to_unread_bytes()) {
+    const std::uint64_t chunk_bytes = std::min(unread_.extent.byte_count, byte_count - skipped_bytes);
+    unread_.extent.file_offset += chunk_bytes;
+    unread_.extent.byte_count -= chunk_bytes;
+    skipped_bytes += chunk_bytes;
+  }
+  return skipped_bytes;
+}
+
+void MergedOutput::throw_missing_extent(std::uint32_t rank_count, std::uint32_t rank) const {
+  constexpr const char* kAdvice = "name the directories of all hosts, or resume the run to recompute it";
+  const auto layout = layouts_.find(rank_count);
+  if (layout == layouts_.end() || !layout->second.contains(rank)) {
+    throw std::runtime_error(fmt::format("{} is missing from {}; {}", format_part_name({.rank = rank}),
+                                         describe_directories(directories_), kAdvice));
+  }
+  std::string paths;
+  for (const PartCursor& part : layout->second.at(rank).cursors) {
+    if (part.block && part.block->header.first_step <= step_) {
+      throw std::runtime_error(
+          fmt::format("{} is truncated or corrupt in step {}, in the block at byte {}; resume the run to recompute it",
+                      part.reader.get_path(), step_, part.block->file_offset));
+    }
+    paths += (paths.empty() ? "" : ", ") + part.reader.get_path();
+  }
+  throw std::runtime_error(fmt::format("the output of rank {} in step {} is missing from {}; {}", rank, step_,
+                                       paths.empty() ? describe_directories(directories_) : paths, kAdvice));
+}
+
+}  // namespace rankscan::storage

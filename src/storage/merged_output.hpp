@@ -1,0 +1,84 @@
+// Merges the part files of one or more directories into a run's output, in step order and then rank order.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "storage/format/checkpoint_file.hpp"
+#include "storage/format/part_cursor.hpp"
+
+namespace rankscan::storage {
+
+struct SavedRun {
+  Manifest manifest;
+  std::optional<Checkpoint> checkpoint;  // The latest.
+};
+
+// Returns nullopt if no directory has a manifest. Throws if they hold different runs, or if every copy of the latest
+// checkpoint is corrupt.
+[[nodiscard]] std::optional<SavedRun> read_saved_run(std::span<const Directory> directories);
+
+// It returns only bytes whose checksum it has verified, and throws std::runtime_error if no file has intact ones.
+class MergedOutput {
+ public:
+  // Throws unless there is a run with a checkpoint.
+  MergedOutput(std::vector<Directory> directories, std::optional<SavedRun> run);
+  explicit MergedOutput(const std::vector<Directory>& directories)
+      : MergedOutput(directories, read_saved_run(directories)) {}
+  MergedOutput(const MergedOutput&) = delete;
+  MergedOutput& operator=(const MergedOutput&) = delete;
+
+  [[nodiscard]] const Manifest& get_manifest() const noexcept { return manifest_; }
+  [[nodiscard]] const Checkpoint& get_checkpoint() const noexcept { return checkpoint_; }
+
+  // Both return the byte count, which is less than requested only at the checkpoint's step.
+  std::size_t read(std::span<std::byte> buffer);
+  std::uint64_t skip(std::uint64_t byte_count);
+
+ private:
+  // Adjacent blocks of one rank in a file of recomputed output, with ascending steps.
+  struct Segment {
+    std::size_t file_index = 0;
+    std::uint64_t begin_offset = 0;
+    std::uint64_t end_offset = 0;
+    StepRange steps;
+  };
+  // A rank can have a segment on each core of the job, so a segment has a cursor only while its steps are read.
+  struct RankParts {
+    std::vector<PartCursor> cursors;  // Those of the part files come first.
+    std::size_t part_file_count = 0;
+    std::vector<Segment> later_segments;  // In descending order of their first steps.
+  };
+  // The files that jobs of one rank count have written, by rank.
+  using Layout = std::map<std::uint32_t, RankParts>;
+
+  void open_parts();
+  void add_segments(std::size_t file_index);
+  [[nodiscard]] PartReader make_reader(std::size_t file_index, bool keeps_file_open) const;
+  // Finds the rank's extent of the current step.
+  FoundExtent find_current_extent(RankParts& parts, bool must_be_intact);
+  // The number of leading ranks whose extents of the current step exist.
+  std::uint32_t count_present_ranks(Layout& layout, bool verifies_extents);
+  void select_layout();
+  // Moves to the next extent, unless the current one has unread bytes. Returns false at the end.
+  bool advance_to_unread_bytes();
+  // Takes the unread bytes from a copy of the extent that is intact.
+  void verify_extent();
+  [[noreturn]] void throw_missing_extent(std::uint32_t rank_count, std::uint32_t rank) const;
+
+  std::vector<Directory> directories_;
+  Manifest manifest_;
+  Checkpoint checkpoint_;
+  std::vector<std::pair<std::string, const Directory*>> files_;
+  std::size_t buffer_bytes_ = 0;             // Of each file.
+  std::map<std::uint32_t, Layout> layouts_;  // By rank count.
+
+  std::uint64_t step_ = 0;
+  std::uint32_t rank_count_ = 0;  // Of the current step's layout. 0 before that is selected.
+  Layout::iterator rank_;
+  FoundExtent unread_;  // The rest of the current extent.
+  bool is_extent_verified_ = false;
+};
+
+}  // namespace rankscan::storage

@@ -1,0 +1,90 @@
+// Collects a rank's output in blocks on the stepping thread, which fills one block while the I/O thread writes another.
+#pragma once
+
+#include <chrono>
+#include <deque>
+#include <memory>
+#include <vector>
+
+#include "storage/io/io_thread.hpp"
+#include "storage/part_set.hpp"
+
+namespace rankscan::storage {
+
+// OutputStore documents the methods that it forwards.
+class OutputQueue {
+ public:
+  // When the disk is behind, the stepping thread waits for at most max_blocking_time between two poll_congestion().
+  // After that the queue grows.
+  OutputQueue(IoThread& io_thread, std::shared_ptr<PartSet> parts, std::uint32_t rank,
+              std::chrono::nanoseconds max_blocking_time);
+
+  // The steps whose output is discarded, because it is stored already.
+  void set_stored_steps(StepSet steps) { stored_steps_ = std::move(steps); }
+  void begin_steps(std::uint64_t first_step);
+  // Later steps have the output of `rank`. All steps so far must be verified.
+  void set_rank(std::uint32_t rank);
+  [[nodiscard]] bool needs_output(std::uint64_t step) const noexcept {
+    return !stored_steps_.contains({step, step + 1});
+  }
+  [[nodiscard]] std::span<std::byte> append(std::size_t byte_count);
+  void end_step();
+  void set_verified_step_count(std::uint64_t step_count);
+  // Submits the verified steps and discards the others. All later steps are verified, until the next count is set.
+  void discard_unverified_steps();
+  // The waits of ranks that take turns on a core add up, so with unverified steps each gets a share of the blocking
+  // time.
+  void set_host_rank_count(std::uint32_t rank_count) noexcept;
+
+  [[nodiscard]] std::uint64_t get_next_step() const noexcept { return current_block_->get_steps().end; }
+  [[nodiscard]] std::uint64_t get_verified_step_count() const noexcept { return verified_step_count_; }
+  [[nodiscard]] std::uint64_t get_appended_bytes() const noexcept { return appended_bytes_; }
+
+  // Passes the verified steps that have ended to the I/O thread, without waiting.
+  void submit_steps();
+  // Submits an old block. Returns true if the disk is still behind after the blocking time was used up.
+  // It is the only method that throws the disk's failure, which inside `apply` would count as the program's.
+  [[nodiscard]] bool poll_congestion();
+  // True if the blocking time was used up, and no poll_congestion() has found the disk idle since.
+  [[nodiscard]] bool is_congested() const noexcept { return is_congested_; }
+  // Returns false if a submitted block is still unwritten after `timeout`.
+  bool wait_for_writes(std::chrono::nanoseconds timeout);
+
+ private:
+  using Clock = std::chrono::steady_clock;
+  using Block = std::shared_ptr<BlockBuffer>;
+
+  struct SubmittedBlock {
+    Block block;
+    IoThread::Ticket ticket = 0;
+  };
+
+  [[nodiscard]] bool holds_unverified_steps() const noexcept { return verified_step_count_ != UINT64_MAX; }
+  Block take_free_block();
+  void close_full_block();
+  void close_block();
+  void submit_block(Block block);
+  void submit_verified_blocks();
+
+  IoThread& io_thread_;
+  std::shared_ptr<PartSet> parts_;
+  std::uint32_t rank_;
+  std::chrono::nanoseconds max_blocking_time_;
+  std::chrono::nanoseconds remaining_blocking_time_;
+  std::chrono::nanoseconds turn_blocking_time_;
+  bool is_congested_ = false;
+  std::uint64_t verified_step_count_ = UINT64_MAX;
+  IoThread::Ticket due_ticket_ =
+      0;  // With unverified steps: the disk is behind unless this is complete at the next poll.
+  StepSet stored_steps_;
+  std::uint64_t appended_bytes_ = 0;
+
+  // A block moves through these in order. The current block ends at the step that end_step() will end.
+  std::vector<Block> free_blocks_;
+  Block current_block_;
+  Clock::time_point block_start_time_;
+  std::deque<Block> unverified_blocks_;
+  std::deque<SubmittedBlock> submitted_blocks_;
+};
+
+}  // namespace rankscan::storage

@@ -1,0 +1,228 @@
+// Which directories a job takes for those of its run, and for one and the same.
+#include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+
+#include "unit/storage/model_job.hpp"
+
+namespace rankscan::test {
+namespace {
+
+using testing::HasSubstr;
+
+ModelJobConfig make_local_config() { return {.disks = {std::make_shared<ModelDisk>(), std::make_shared<ModelDisk>()}}; }
+
+void run_until_step(const ModelJobConfig& config, std::uint64_t step) {
+  ModelJob job(config);
+  job.stop_step = step;
+  const Status status = job.run();
+  ASSERT_TRUE(status.ok()) << status.message();
+}
+
+// Host 1 is lost after its first checkpoint of this job, and its successor has `spare_disk`.
+Status run_with_spare(const ModelJobConfig& config, const std::shared_ptr<ModelDisk>& spare_disk) {
+  ModelJob job(config);
+  bool is_lost = false;
+  const auto list_checkpoints = [&] { return config.disks[1]->list_paths("/data/output/checkpoint-"); };
+  const std::vector<std::string> stored_checkpoints = list_checkpoints();
+  for (std::uint64_t index = 0; index < 1000; ++index) {
+    job.inject_fault(1, index, [&] {
+      if (list_checkpoints() != stored_checkpoints && !std::exchange(is_lost, true))
+        job.kill_host(1, [&] { job.config.disks[1] = spare_disk; });
+      return 0;
+    });
+  }
+  Status status = job.run();
+  EXPECT_TRUE(is_lost);
+  return status;
+}
+
+TEST(DirectoryIdentity, ASpareWithTheDirectoryOfAnEarlierRunIsRefused) {
+  for (const bool is_resumed : {false, true}) {
+    ModelJobConfig earlier = make_local_config();
+    earlier.has_identity = false;
+    run_until_step(earlier, kModelStepCount);
+    const auto files = earlier.disks[1]->read_files();
+    const ModelJobConfig config{
+        .disks = make_local_config().disks, .resume = is_resumed, .seed = 2, .has_identity = false};
+    EXPECT_THAT(run_with_spare(config, earlier.disks[1]).message(),
+                HasSubstr(is_resumed ? "another job started it" : "already holds a run"));
+    EXPECT_TRUE(earlier.disks[1]->read_files() == files);
+    EXPECT_THAT(
+        [&] {
+          check_saved_output({.disks = {config.disks[0], earlier.disks[1]}});
+        },
+        testing::ThrowsMessage<std::runtime_error>(HasSubstr("another job started it")));
+  }
+}
+
+// Returns a run without an identity, whose manifests have no origin_id, like those of version 2.
+ModelJobConfig store_run_without_origin(std::uint64_t seed, std::uint64_t step) {
+  ModelJobConfig config{.disks = make_local_config().disks, .resume = true, .seed = seed, .has_identity = false};
+  run_until_step(config, step);
+  for (const auto& disk : config.disks) {
+    disk->edit_file("/data/output/manifest.json", [](std::vector<std::byte>& content) {
+      storage::Manifest manifest = storage::decode_manifest(content, "manifest.json");
+      manifest.origin_id = 0;
+      content = storage::encode_manifest(manifest);
+    });
+  }
+  return config;
+}
+
+TEST(DirectoryIdentity, ARunWithoutAnOriginRefusesASpareWithTheDirectoryOfAnotherJob) {
+  const ModelJobConfig earlier = store_run_without_origin(1, kModelStepCount);
+  EXPECT_THAT(run_with_spare(store_run_without_origin(2, 4), earlier.disks[1]).message(),
+              HasSubstr("may belong to another run"));
+  EXPECT_EQ(run_with_spare(store_run_without_origin(2, 4), std::make_shared<ModelDisk>()).message(), "");
+  const ModelJobConfig config = store_run_without_origin(2, 4);
+  EXPECT_EQ(run_with_spare(config, config.disks[1]->copy_after_power_loss(nullptr)).message(), "");
+}
+
+// journal/directory-of-another-run.md has the reasons why these two remain.
+TEST(KnownIssueDirectoryIdentity, AResumeRefusesTheDirectoriesOfTwoStartsWithoutAnOrigin) {
+  ModelJobConfig config = store_run_without_origin(2, 4);
+  config.disks[1] = store_run_without_origin(2, 4).disks[1];
+  const Status status = ModelJob(config).run();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(status.ok()), "status.ok()");
+}
+
+// The loop passes both as added_identity. Version 0.2.0 had no such parameters.
+TEST(KnownIssueDirectoryIdentity, ARunThatStoredNoOperatorOrInitialCarryRefusesOtherValues) {
+  ModelJobConfig config = make_local_config();
+  config.has_identity = false;
+  ASSERT_NO_FATAL_FAILURE(run_until_step(config, 4));
+  config.resume = true;
+  config.added_identity = {{"operator's name", "sum"}, {"initial carry's checksum", "1"}};
+  ASSERT_NO_FATAL_FAILURE(run_until_step(config, 8));
+  config.added_identity = {{"operator's name", "maximum"}, {"initial carry's checksum", "2"}};
+  const Status status = ModelJob(config).run();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(status.ok()), "status.ok()");
+}
+
+TEST(DirectoryIdentity, ARunWithoutAnIdentityContinuesOnAnEmptySpareAndResumesOnAllItsDisks) {
+  ModelJobConfig config = make_local_config();
+  config.has_identity = false;
+  const auto spare_disk = std::make_shared<ModelDisk>();
+  ASSERT_TRUE(run_with_spare(config, spare_disk).ok());
+  config.disks[0] = spare_disk;
+  config.resume = true;
+  run_until_step(config, kModelStepCount);
+  EXPECT_EQ(check_saved_output(config), kModelStepCount);
+}
+
+TEST(DirectoryIdentity, AHostThatIsLostAfterItHasCreatedTheFirstManifestBelongsToTheRun) {
+  const ModelJobConfig config{.disks = make_local_config().disks, .resume = true, .has_identity = false};
+  {
+    ModelJob job(config);
+    bool is_lost = false;
+    const auto replace_host = [&] {
+      job.config.disks[0] = std::make_shared<ModelDisk>();
+      job.replace_launcher();
+    };
+    for (std::uint64_t index = 0; index < 100; ++index) {
+      job.inject_fault(0, index, [&] {
+        if (std::ranges::count(config.disks[0]->list_paths("/data/output/"), "/data/output/manifest.json") > 0 &&
+            !std::exchange(is_lost, true)) {
+          job.kill_host(0, replace_host);
+        }
+        return 0;
+      });
+    }
+    ASSERT_EQ(job.run().message(), "");
+    ASSERT_TRUE(is_lost);
+  }
+  run_until_step(config, kModelStepCount);
+}
+
+TEST(DirectoryIdentity, AResumeAcceptsASpareWhoseEarlierRunHasTheSameIdentity) {
+  const ModelJobConfig earlier = make_local_config();
+  run_until_step(earlier, kModelStepCount);
+  ModelJobConfig config{.disks = make_local_config().disks, .resume = true};
+  ASSERT_TRUE(run_with_spare(config, earlier.disks[1]).ok());
+  config.disks[1] = earlier.disks[1];
+  EXPECT_EQ(check_saved_output(config), kModelStepCount);
+}
+
+// Its files carry the id of the shorter identity, as do those of releases before manifest version 3.
+TEST(DirectoryIdentity, ARunThatLacksAnAddedParameterResumesBesideAnEmptyDiskButNotWithoutItsManifest) {
+  ModelJobConfig config = make_local_config();
+  run_until_step(config, 8);
+  config.resume = true;
+  config.added_identity = {{"rules", "2"}};
+  config.disks[0] = std::make_shared<ModelDisk>();
+  ModelJob job(config);
+  ASSERT_TRUE(job.run().ok());
+  EXPECT_EQ(job.written_step_counts[1], kModelStepCount - 8);
+  EXPECT_EQ(check_saved_output(config), kModelStepCount);
+  config.disks[1]->remove_file("/data/output/manifest.json");
+  EXPECT_THAT(ModelJob(config).run().message(), HasSubstr("may belong to another run"));
+}
+
+TEST(DirectoryIdentity, ARunThatLacksAnAddedParameterIsRecomputedIfNoManifestRemains) {
+  const auto disk = std::make_shared<ModelDisk>();
+  run_until_step({.disks = {disk, disk}}, 8);
+  disk->remove_file("/data/output/manifest.json");
+  ModelJob job({.disks = {disk, disk}, .resume = true, .added_identity = {{"rules", "2"}}});
+  ASSERT_EQ(job.run().message(), "");
+  EXPECT_THAT(job.written_step_counts, testing::Each(kModelStepCount));
+  EXPECT_EQ(check_saved_output(job.config), kModelStepCount);
+}
+
+// The other job publishes the manifest of disk 0 while this job writes its own, and never reaches disk 1.
+TEST(DirectoryIdentity, AJobWithoutAnIdentityThatLosesTheRaceForTheFirstDiskJoinsTheWinnersRun) {
+  const ModelJobConfig config{.disks = make_local_config().disks, .resume = true, .has_identity = false};
+  ModelJob job(config);
+  bool has_other_job = false;
+  for (std::uint64_t index = 0; index < 1000; ++index) {
+    job.inject_fault(0, index, [&] {
+      if (!config.disks[0]->list_paths("/data/output/manifest.json.").empty() && !std::exchange(has_other_job, true))
+        run_until_step({.disks = {config.disks[0]}, .hosts = {0}, .resume = true, .has_identity = false}, 0);
+      return 0;
+    });
+  }
+  ASSERT_EQ(job.run().message(), "");
+  EXPECT_TRUE(has_other_job);
+  EXPECT_EQ(check_saved_output(config), kModelStepCount);
+}
+
+// Rank 0 of the other job is on disk 1. It publishes that manifest after this job has published that of disk 0.
+TEST(KnownIssueDirectoryIdentity, JobsWithoutAnIdentityThatStartOnDifferentDisksShareOneRun) {
+  const ModelJobConfig config{.disks = make_local_config().disks, .resume = true, .has_identity = false};
+  ModelJob job(config);
+  bool has_other_job = false;
+  for (std::uint64_t index = 0; index < 1000; ++index) {
+    job.inject_fault(1, index, [&] {
+      if (!config.disks[1]->list_paths("/data/output/manifest.json.").empty() && !std::exchange(has_other_job, true))
+        run_until_step({.disks = {config.disks[1]}, .hosts = {0}, .resume = true, .has_identity = false}, 0);
+      return 0;
+    });
+  }
+  const Status status = job.run();
+  ASSERT_TRUE(has_other_job);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status.message(), ""), "another job started it");
+}
+
+TEST(DirectoryIdentity, EachCopyOfADiskImageGetsTheCheckpoints) {
+  const auto disk = std::make_shared<ModelDisk>();
+  run_until_step({.disks = {disk, disk}}, 4);
+  const Disks copies{disk->copy_after_power_loss(nullptr), disk->copy_after_power_loss(nullptr)};
+  run_until_step({.disks = copies, .resume = true}, kModelStepCount);
+  for (const auto& copy : copies) {
+    EXPECT_THAT(copy->list_paths("/data/output/checkpoint-00000014"), testing::SizeIs(1));
+    EXPECT_THAT(copy->list_paths("/data/output/probe"), testing::IsEmpty());
+  }
+}
+
+TEST(DirectoryIdentity, DisksThatDoNotSeeEachOtherGetNoFilesOfTheSameName) {
+  const ModelJobConfig config = make_local_config();
+  run_until_step(config, 4);
+  run_until_step({.disks = {config.disks[1]}, .hosts = {0, 0, 0}, .resume = true}, 8);
+  run_until_step({.disks = {config.disks[0]}, .hosts = {0, 0, 0}, .resume = true}, kModelStepCount);
+  std::vector<std::string> common_paths;
+  std::ranges::set_intersection(config.disks[0]->list_paths("/data/output/"),
+                                config.disks[1]->list_paths("/data/output/"), std::back_inserter(common_paths));
+  EXPECT_THAT(common_paths, testing::ElementsAre("/data/output/manifest.json"));
+}
+
+}  // namespace
+}  // namespace rankscan::test

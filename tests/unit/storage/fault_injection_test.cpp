@@ -1,0 +1,259 @@
+// Injects each kind of fault at every file operation of every rank, on a shared file system and on local disks.
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+#include <sched.h>
+
+#include "unit/storage/model_job.hpp"
+
+namespace rankscan::test {
+namespace {
+
+using testing::HasSubstr;
+
+// The output is complete as it is, and also after a power loss.
+void expect_complete_output(const ModelJobConfig& config) {
+  EXPECT_EQ(check_saved_output(config), kModelStepCount);
+  EXPECT_EQ(check_saved_output(lose_power(config)), kModelStepCount);
+}
+
+void expect_success(ModelJob& job) {
+  const Status status = job.run();
+  ASSERT_TRUE(status.ok()) << status.message();
+  expect_complete_output(job.config);
+}
+
+// What was reported as saved survives a power loss, and is neither lost nor computed again by a resume.
+void expect_resume_from_saved_step(ModelJobConfig config, std::uint64_t saved_step) {
+  EXPECT_GE(check_saved_output(config), saved_step);
+  EXPECT_GE(check_saved_output(lose_power(config)), saved_step);
+  config.resume = true;
+  ModelJob resumed(config);
+  expect_success(resumed);
+  EXPECT_GE(resumed.first_step, saved_step);
+  EXPECT_EQ(resumed.repair_count, 0);
+}
+
+class StorageFaults : public testing::TestWithParam<bool> {
+ protected:
+  // The threads mostly wake each other, which takes less than half the processor time on one core.
+  static void SetUpTestSuite() {
+    cpu_set_t cores{};
+    CPU_SET(::sched_getcpu(), &cores);
+    ::sched_setaffinity(0, sizeof(cores), &cores);
+  }
+
+  static ModelJobConfig make_config() {
+    const auto disk = std::make_shared<ModelDisk>();
+    return {.disks = {disk, GetParam() ? disk : std::make_shared<ModelDisk>()}};
+  }
+
+  // Calls check(job, rank) with a job that has not run yet, and in which fault(job, rank) precedes one file operation.
+  template <typename Fault, typename Check>
+  static void for_each_operation(Fault fault, Check check) {
+    for (std::uint32_t rank = 0; rank < make_config().hosts.size(); ++rank) {
+      std::uint64_t index = 0;
+      for (bool has_fault = true; has_fault && !HasFailure(); ++index) {
+        SCOPED_TRACE(fmt::format("operation {} of rank {}", index, rank));
+        ModelJob job(make_config());
+        job.inject_fault(rank, index, [&] {
+          if constexpr (std::is_void_v<decltype(fault(job, rank))>) {
+            fault(job, rank);
+            return 0;
+          } else {
+            return fault(job, rank);
+          }
+        });
+        EXPECT_NO_THROW(check(job, rank));
+        has_fault = job.get_fault_count() > 0;
+      }
+      EXPECT_GT(index, 20);
+    }
+  }
+
+  std::mt19937_64 random{1};
+};
+
+TEST_P(StorageFaults, AKilledRankLeavesNoGap) {
+  for_each_operation([](ModelJob& job, std::uint32_t rank) { job.kill_rank(rank); },
+                     [](ModelJob& job, std::uint32_t) {
+                       expect_success(job);
+                       EXPECT_EQ(job.repair_count, 0);
+                     });
+}
+
+TEST_P(StorageFaults, AJobResumesAfterAPowerLossWithAnyRankCount) {
+  for_each_operation([](ModelJob& job, std::uint32_t) { job.kill_job(); },
+                     [&](ModelJob& job, std::uint32_t) {
+                       std::ignore = job.run();
+                       for (const std::vector<int>& hosts : {job.config.hosts, {1, 0}, {1, 0, 1, 0}}) {
+                         ModelJobConfig config = lose_power(job.config, &random);
+                         config.hosts = hosts;
+                         expect_resume_from_saved_step(config, job.saved_step);
+                       }
+                     });
+}
+
+// The resumed job sees the page cache, which still has the pages whose write-back failed.
+TEST_P(StorageFaults, AnIoErrorStopsTheJobAndAResumeRewritesWhatWasNotSaved) {
+  for_each_operation([](ModelJob&, std::uint32_t) { return EIO; },
+                     [](ModelJob& job, std::uint32_t) {
+                       const Status status = job.run();
+                       job.kill_job();
+                       if (status.ok()) return expect_complete_output(job.config);
+                       EXPECT_THAT(status.message(), testing::ContainsRegex("cannot .* /.*: Input/output error"));
+                       expect_resume_from_saved_step(job.config, job.saved_step);
+                     });
+}
+
+TEST_P(StorageFaults, AReplacedRankThatContinuesChangesNoSavedByte) {
+  for_each_operation([](ModelJob& job, std::uint32_t rank) { job.stop_rank(rank); },
+                     [](ModelJob& job, std::uint32_t) {
+                       expect_success(job);
+                       job.continue_stopped_processes();
+                       job.wait_for_stopped_processes();
+                       expect_complete_output(job.config);
+                     });
+}
+
+TEST_P(StorageFaults, OnlyTheOutputOfALostDiskIsWrittenAgain) {
+  const auto lose_host = [](ModelJob& job, std::uint32_t rank) {
+    const int host = job.config.hosts[rank];
+    job.kill_host(host, [&job, host] {
+      std::ranges::fill(job.config.hosts, 1 - host);
+      job.config.disks[host] = job.config.disks[1 - host];
+    });
+  };
+  for_each_operation(lose_host, [](ModelJob& job, std::uint32_t rank) {
+    expect_success(job);
+    EXPECT_EQ(job.written_step_counts[rank == 0 ? 1 : 0], kModelStepCount);
+    EXPECT_LE(job.repair_count, GetParam() ? 0 : 1);
+    EXPECT_FALSE(job.has_needed_all_ranks);
+  });
+}
+
+TEST_P(StorageFaults, RemovedOrTruncatedPartsAreWrittenAgain) {
+  for (const bool is_truncated : {false, true}) {
+    bool is_output_saved = false;
+    const auto damage_part = [&](ModelJob& job, std::uint32_t rank) {
+      ModelDisk& disk = *job.config.disks[job.config.hosts[rank]];
+      const std::string path = fmt::format("{}/part-{:05}", kModelDirectory, rank);
+      is_truncated ? disk.edit_file(path, [](auto& bytes) { bytes.resize(bytes.size() / 2); }) : disk.remove_file(path);
+      is_output_saved = std::ranges::any_of(disk.read_files(), [](const auto& file) {
+        return file.first.find(fmt::format("checkpoint-{:08}", kModelStepCount)) != std::string::npos;
+      });
+    };
+    for_each_operation(damage_part, [](ModelJob& job, std::uint32_t) { expect_success(job); });
+    EXPECT_TRUE(is_output_saved) << "the last fault must follow the final checkpoint";
+  }
+}
+
+TEST_P(StorageFaults, OfTwoDifferentJobsExactlyOneSucceeds) {
+  Status other_status;
+  const auto run_other_job = [&](ModelJob& job, std::uint32_t) {
+    other_status = ModelJob({.disks = job.config.disks, .resume = true, .seed = 2}).run();
+  };
+  for_each_operation(run_other_job, [&](ModelJob& job, std::uint32_t) {
+    other_status = {StatusCode::kUnavailable, "the job did not run"};
+    job.config.resume = true;
+    const Status status = job.run();
+    // On local disks each job can claim one of the directories, and then both fail.
+    EXPECT_TRUE(status.ok() != other_status.ok() || (!GetParam() && !status.ok()));
+    EXPECT_THAT(status.message(), HasSubstr(status.ok() ? "" : "its seed is 2, not 1"));
+    if (status.ok() || other_status.ok())
+      expect_complete_output({.disks = job.config.disks, .seed = status.ok() ? 1U : 2U});
+  });
+}
+
+TEST_P(StorageFaults, TwoJobsThatResumeOneRunBothSucceed) {
+  const auto run_other_job = [](ModelJob& job, std::uint32_t) {
+    ModelJob other_job(job.config);
+    expect_success(other_job);
+  };
+  for_each_operation(run_other_job, [](ModelJob& job, std::uint32_t) {
+    job.config.resume = true;
+    expect_success(job);
+  });
+}
+
+// Later faults hit recoveries and repairs, and replaced processes continue while their successors write.
+TEST_P(StorageFaults, SequencesOfFaultsLeaveTheCompleteOutput) {
+  for (int trial = 0; trial < 200 && !HasFailure(); ++trial) {
+    SCOPED_TRACE(trial);
+    std::mt19937_64 disk_random(trial);
+    ModelJob job(make_config());
+    const auto replace_disk = [&](int host, const std::shared_ptr<ModelDisk>& disk) {
+      job.kill_host(host, [&, host, disk] {
+        if (!GetParam())
+          job.config.disks[host] = (disk ? disk : job.config.disks[host])->copy_after_power_loss(&disk_random);
+      });
+    };
+    for (int index = 0; index < 8; ++index) {
+      const auto rank = static_cast<std::uint32_t>(random() % 3);
+      const int host = job.config.hosts[rank];
+      job.inject_fault(rank, random() % 150, [&, rank, host, first_disk = job.config.disks[host], kind = random() % 6] {
+        if (kind == 0) job.kill_rank(rank);
+        if (kind == 1) job.stop_rank(rank);
+        if (kind == 2) job.continue_stopped_processes();
+        if (kind == 3) replace_disk(host, nullptr);                        // The host loses power,
+        if (kind == 4) replace_disk(host, std::make_shared<ModelDisk>());  // or returns with an empty disk,
+        if (kind == 5) replace_disk(host, first_disk);                     // or with an old one.
+        return 0;
+      });
+    }
+    expect_success(job);
+  }
+}
+
+enum class SecondFault : std::uint8_t { kKilledRank, kStoppedRank, kLostDisk, kPowerLoss };
+
+class RecomputationFaults : public testing::TestWithParam<SecondFault> {
+ protected:
+  static void cause_fault(ModelJob& job, std::uint32_t rank) {
+    const int host = job.config.hosts[rank];
+    if (GetParam() == SecondFault::kKilledRank) job.kill_rank(rank);
+    if (GetParam() == SecondFault::kStoppedRank) job.stop_rank(rank);
+    if (GetParam() == SecondFault::kLostDisk)
+      job.kill_host(host, [&job, host] { job.config.disks[host] = std::make_shared<ModelDisk>(); });
+    if (GetParam() == SecondFault::kPowerLoss) job.kill_job();
+  }
+};
+
+TEST_P(RecomputationFaults, AFaultAtAnyOperationOfAJobThatHasLostADiskLeavesTheCompleteOutput) {
+  std::mt19937_64 random(1);
+  ModelJob first_job({.disks = {std::make_shared<ModelDisk>(), std::make_shared<ModelDisk>()},
+                      .resume = true,
+                      .recomputes_on_all_ranks = true});
+  first_job.stop_step = 10;
+  ASSERT_TRUE(first_job.run().ok());
+  for (std::uint32_t rank = 0; rank < first_job.config.hosts.size(); ++rank) {
+    for (std::uint64_t index = 0; !HasFailure(); ++index) {
+      SCOPED_TRACE(fmt::format("operation {} of rank {}", index, rank));
+      ModelJob job(lose_power(first_job.config));
+      job.config.disks[1] = std::make_shared<ModelDisk>();
+      job.inject_fault(rank, index, [&] {
+        cause_fault(job, rank);
+        return 0;
+      });
+      if (GetParam() != SecondFault::kPowerLoss) {
+        expect_success(job);
+      } else if (!job.run().ok()) {
+        ModelJob resumed(lose_power(job.config, &random));
+        expect_success(resumed);
+      }
+      if (job.get_fault_count() > 0) continue;
+      EXPECT_GT(index, 20);
+      EXPECT_EQ(job.repair_count, 0) << "no output may be missing after the last step";
+      break;
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Kinds, RecomputationFaults,
+                         testing::Values(SecondFault::kKilledRank, SecondFault::kStoppedRank, SecondFault::kLostDisk,
+                                         SecondFault::kPowerLoss));
+
+INSTANTIATE_TEST_SUITE_P(Disks, StorageFaults, testing::Bool(),
+                         [](const auto& parameter) { return parameter.param ? "Shared" : "Local"; });
+
+}  // namespace
+}  // namespace rankscan::test

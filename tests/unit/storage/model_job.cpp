@@ -1,0 +1,353 @@
+#include "unit/storage/model_job.hpp"
+
+#include <gtest/gtest.h>
+
+#include <numeric>
+#include <thread>
+
+#include "storage/merged_output.hpp"
+
+namespace rankscan::test {
+namespace {
+
+constexpr std::uint64_t kBatchStepCount = 2;
+
+// Every fifth step has no output.
+std::vector<std::byte> make_step_output(const ModelJobConfig& config, std::uint64_t step) {
+  std::vector<std::byte> bytes(config.max_step_bytes * (step * 3 % 5) / 4);
+  std::uint64_t state = config.seed << 32U | step;
+  for (std::byte& value : bytes) {
+    state = state * 6364136223846793005U + 1;
+    value = static_cast<std::byte>(state >> 56U);
+  }
+  return bytes;
+}
+
+std::vector<std::byte> make_state(std::uint64_t step, std::uint32_t rank) {
+  return std::vector(40, static_cast<std::byte>(step * 16 + rank));
+}
+
+// The job repairs its output on all ranks, so this only checks that the groups could do it.
+void check_state_logs(storage::OutputStore& store, std::uint32_t rank, const std::atomic<bool>& is_stopped) {
+  for (const storage::RepairGroup& group : store.get_missing_output().groups) {
+    if (group.reader_rank != rank) continue;
+    const storage::StepRange steps = group.get_logged_steps(group.steps.get_hull());
+    std::optional<storage::LogEntries> entries;
+    storage::StateLogReader reader = store.make_log_reader();
+    while (!entries && !is_stopped) entries = reader.read_entries(group.first_rank, steps, SIZE_MAX);
+    if (!entries || is_stopped) return;
+    ASSERT_EQ(entries->size(), steps.get_length());
+    storage::StateDecoder decoder(make_state(0, 0).size());
+    for (std::uint64_t step = steps.begin; step < steps.end; ++step) {
+      decoder.decode_entry(entries->at(step - steps.begin));
+      EXPECT_TRUE(std::ranges::equal(decoder.get_state(), make_state(step, group.first_rank)));
+      const std::optional<std::uint64_t> parameter_step = decoder.get_parameter_step();
+      EXPECT_TRUE(parameter_step ? std::ranges::equal(decoder.get_parameter_carry(), make_state(*parameter_step, 0))
+                                 : step > steps.begin);
+    }
+  }
+}
+
+storage::Checkpoint make_checkpoint(const ModelJobConfig& config, std::uint64_t step) {
+  return {step, std::vector(1500, static_cast<std::byte>(config.seed * 16 + step))};
+}
+
+// The number of leading steps for which the disks of the hosts with ranks have an intact, durable extent of each rank.
+// It uses neither the audit nor any state of the job.
+std::uint64_t count_durable_steps(const ModelJobConfig& config) {
+  std::map<std::pair<std::uint64_t, std::uint32_t>, std::set<std::uint32_t>> ranks;  // By step and rank count.
+  std::set<std::uint64_t> complete_steps;
+  for (const int host : std::set(config.hosts.begin(), config.hosts.end())) {
+    ModelFileSystem file_system(config.disks[host]->copy_after_power_loss(nullptr));
+    const storage::Directory directory(file_system, kModelDirectory);
+    for (const std::string& name : directory.list_files()) {
+      const std::optional<storage::PartName> part = storage::parse_part_name(name);
+      if (!part || part->kind == storage::PartKind::kStateLog) continue;
+      // A job uses nothing of a file that another program truncates while it runs.
+      if (config.disks[host]->was_truncated(directory.get_path(name))) continue;
+      storage::PartReader reader(directory, name);
+      while (const std::optional<storage::StoredBlock> block = reader.read_next_block()) {
+        const std::vector<storage::Extent> extents = reader.read_index(*block);
+        for (std::size_t index = 0; index < extents.size(); ++index) {
+          const std::uint64_t step = block->header.first_step + index;
+          std::set<std::uint32_t>& present_ranks = ranks[{step, block->header.rank_count}];
+          if (reader.verify_extent(*block, extents[index])) present_ranks.insert(block->header.rank);
+          if (present_ranks.size() == block->header.rank_count) complete_steps.insert(step);
+        }
+      }
+    }
+  }
+  std::uint64_t step_count = 0;
+  while (complete_steps.contains(step_count)) ++step_count;
+  return step_count;
+}
+
+}  // namespace
+
+std::vector<std::byte> make_expected_output(const ModelJobConfig& config, std::uint64_t step_count) {
+  std::vector<std::byte> output;
+  for (std::uint64_t step = 0; step < step_count; ++step) {
+    const std::vector<std::byte> bytes = make_step_output(config, step);
+    output.insert(output.end(), bytes.begin(), bytes.end());
+  }
+  return output;
+}
+
+std::uint64_t check_saved_output(const ModelJobConfig& config) {
+  std::deque<ModelFileSystem> file_systems;
+  std::vector<storage::Directory> directories;
+  for (const auto& disk : std::set(config.disks.begin(), config.disks.end())) {
+    directories.emplace_back(file_systems.emplace_back(disk), kModelDirectory);
+  }
+  const std::optional<storage::SavedRun> run = storage::read_saved_run(directories);
+  if (!run || !run->checkpoint) return 0;
+  storage::MergedOutput output(directories, run);
+  const std::uint64_t step = output.get_checkpoint().step;
+  EXPECT_TRUE(output.get_checkpoint() == make_checkpoint(config, step));
+  const std::vector<std::byte> expected = make_expected_output(config, step);
+  std::vector<std::byte> actual(expected.size() + 1);
+  actual.resize(output.read(actual));
+  EXPECT_TRUE(actual == expected) << "the output of " << step << " steps differs";
+  return step;
+}
+
+ModelJobConfig lose_power(ModelJobConfig config, std::mt19937_64* random) {
+  std::map<std::shared_ptr<ModelDisk>, std::shared_ptr<ModelDisk>> copies;
+  for (auto& disk : config.disks) {
+    if (!copies.contains(disk)) copies[disk] = disk->copy_after_power_loss(random);
+    disk = copies[disk];
+  }
+  return config;
+}
+
+ModelJob::ModelJob(ModelJobConfig initial_config)
+    : config(std::move(initial_config)),
+      written_step_counts(config.hosts.size()),
+      operation_counts_(config.hosts.size()),
+      processes_(config.hosts.size()) {}
+
+ModelJob::~ModelJob() {
+  {
+    const std::scoped_lock lock(mutex_);
+    faults_.clear();
+  }
+  continue_stopped_processes();
+  // Joins every I/O thread while the processes that its fault may use still exist.
+  for (const auto* processes : {&processes_, &replaced_processes_}) {
+    for (const auto& process : *processes) {
+      if (process) process->store.reset();
+    }
+  }
+}
+
+void ModelJob::inject_fault(std::uint32_t rank, std::uint64_t operation_index, std::function<int()> fault) {
+  const std::scoped_lock lock(mutex_);
+  faults_[{rank, operation_index}] = std::move(fault);
+}
+
+void ModelJob::start_process(std::uint32_t rank) {
+  const int host = config.hosts[rank];
+  auto process = std::make_unique<Process>(config.disks[host]);
+  process->file_system.before_operation = [this, rank, &is_stopped = process->is_stopped] {
+    if (is_stopped) return 0;
+    std::unique_lock lock(mutex_);
+    const auto fault = faults_.extract({rank, operation_counts_[rank]++});
+    lock.unlock();
+    if (!fault) return 0;
+    ++fault_count_;
+    return fault.mapped()();
+  };
+  auto group = std::make_unique<ThreadGroup>(rank, config.hosts.size(), host);
+  process->group = group.get();
+  const OutputOptions options{
+      .directory = kModelDirectory,
+      .resume = config.resume,
+      .identity = config.has_identity ? RunIdentity{{"seed", std::to_string(config.seed)}} : RunIdentity(),
+      .allows_other_rank_count = true,
+      .checkpoint_interval = config.checkpoint_interval,
+      .io_timeout = config.io_timeout,
+      .added_identity = config.added_identity};
+  process->store =
+      std::make_unique<storage::OutputStore>(storage::StoreEnvironment{std::move(group),
+                                                                       &process->file_system,
+                                                                       {launch_id_, processes_[rank] != nullptr},
+                                                                       std::chrono::milliseconds(1),
+                                                                       true},
+                                             options, kModelStepCount);
+  if (processes_[rank]) replaced_processes_.push_back(std::move(processes_[rank]));
+  processes_[rank] = std::move(process);
+}
+
+Status ModelJob::run() {
+  for (const auto& disk : config.disks) {
+    disk->is_damaged = false;
+    disk->clear_truncated_paths();
+  }
+  while (true) {
+    std::unique_lock lock(mutex_);
+    for (const auto& action : std::exchange(restart_actions_, {})) action();
+    epoch_ = std::make_shared<ThreadEpoch>(processes_.size());
+    std::vector<std::jthread> threads;
+    for (std::uint32_t rank = 0; rank < processes_.size(); ++rank) {
+      if (!processes_[rank] || processes_[rank]->file_system.is_killed || processes_[rank]->is_stopped)
+        start_process(rank);
+      processes_[rank]->group->epoch = epoch_;
+      threads.emplace_back([this, &process = *processes_[rank]] {
+        try {
+          run_attempt(process);
+        } catch (const std::exception& error) {
+          epoch_->fail_epoch({StatusCode::kInvalidArgument, error.what()});
+        }
+      });
+    }
+    lock.unlock();
+    threads.clear();
+    if (Status status = epoch_->get_status(); !status.is_transient()) return status;
+  }
+}
+
+void ModelJob::run_attempt(Process& process) {
+  storage::OutputStore& store = *process.store;
+  storage::StepRange steps = store.open();
+  for (bool is_repair = false;; is_repair = true) {
+    const std::optional<storage::Checkpoint> checkpoint = store.load_checkpoint(steps.begin);
+    EXPECT_TRUE(!checkpoint ||
+                (checkpoint->step <= steps.begin && checkpoint == make_checkpoint(config, checkpoint->step)));
+    const std::uint64_t snapshot_step =
+        process.group->reduce_max(*std::prev(process.snapshot_steps.upper_bound(steps.begin)));
+    steps.begin = std::max(snapshot_step, checkpoint ? checkpoint->step : 0);
+    if (!is_repair) first_step = steps.begin;
+    if (!is_repair && config.recomputes_on_all_ranks) recompute_output(process, steps.begin);
+    if (!is_repair) process.has_gap = store.get_auditor().find_gaps(steps.begin).extent_count > 0;
+    if (const std::uint64_t end_step = run_steps(process, steps); end_step < steps.end) {
+      if (store.save(make_checkpoint(config, end_step)).extent_count > 0)
+        return expect_missing_output(process, end_step);
+      saved_step = end_step;
+      return;
+    }
+    steps = store.finish(make_checkpoint(config, steps.end));
+    if (steps.is_empty()) return;
+    if (process.group->get_rank() == 0) ++repair_count;
+    if (store.get_missing_output().groups.empty()) has_needed_all_ranks = true;
+    check_state_logs(store, process.group->get_rank(), process.is_stopped);
+  }
+}
+
+void ModelJob::recompute_output(Process& process, std::uint64_t end_step) const {
+  const storage::MissingOutput missing = process.store->get_auditor().find_gaps(end_step);
+  storage::OutputQueue queue = process.store->make_recomputed_queue();
+  for (std::uint32_t rank = 0; rank < missing.gaps.size(); ++rank) {
+    queue.set_rank(rank);
+    for (std::uint64_t step = process.group->get_rank(); step < end_step; step += processes_.size()) {
+      if (!missing.gaps[rank].contains({step, step + 1})) continue;
+      const std::vector<std::byte> output = make_step_output(config, step);
+      const auto extent = std::span(output)
+                              .first(output.size() * (rank + 1) / processes_.size())
+                              .subspan(output.size() * rank / processes_.size());
+      queue.begin_steps(step);
+      std::ranges::copy(extent, queue.append(extent.size()).begin());
+      queue.end_step();
+    }
+  }
+  queue.submit_steps();
+}
+
+// A batch is committed during the next one, and a checkpoint is saved during the batch after that.
+std::uint64_t ModelJob::run_steps(Process& process, storage::StepRange steps) {
+  storage::OutputStore& store = *process.store;
+  const std::uint32_t rank = process.group->get_rank();
+  store.begin_steps(steps.begin);
+  std::uint64_t delayed_signals = 0;
+  bool is_checkpointing = false;
+  std::uint64_t checkpoint_step = 0;
+  for (std::uint64_t step = steps.begin; step < steps.end;) {
+    const std::uint64_t committed_step = step;
+    if (step >= stop_step.value_or(UINT64_MAX)) return step;
+    for (; step < std::min(committed_step + kBatchStepCount, steps.end); ++step) {
+      const std::vector<std::byte> output = make_step_output(config, step);
+      for (const std::size_t half : {2 * rank, 2 * rank + 1}) {
+        const std::size_t begin = output.size() * half / (2 * processes_.size());
+        const std::size_t end = output.size() * (half + 1) / (2 * processes_.size());
+        std::ranges::copy(std::span(output).subspan(begin, end - begin), store.append(end - begin).begin());
+      }
+      if (store.needs_output(step)) ++written_step_counts[rank];
+      if (store.has_state_log()) store.log_state(make_state(step, rank), make_state(step, 0), step == steps.begin);
+      store.end_step();
+    }
+    storage::SignalActions actions = exchange_signals(process, delayed_signals);
+    process.snapshot_steps.insert(committed_step);
+    // A snapshot is not reported, but the next request follows it.
+    while (is_checkpointing && !actions.saved_step && !actions.must_checkpoint) {
+      std::this_thread::sleep_for(std::chrono::microseconds(20));
+      actions = exchange_signals(process, delayed_signals);
+    }
+    if (is_checkpointing && !actions.saved_step) expect_missing_output(process, checkpoint_step);
+    if (actions.saved_step) saved_step = std::max<std::uint64_t>(saved_step, *actions.saved_step);
+    is_checkpointing = actions.must_checkpoint;
+    checkpoint_step = committed_step;
+    if (is_checkpointing) store.start_checkpoint(make_checkpoint(config, committed_step));
+  }
+  return steps.end;
+}
+
+void ModelJob::expect_missing_output(const Process& process, std::uint64_t end_step) const {
+  EXPECT_TRUE(process.has_gap ||
+              std::ranges::any_of(config.disks, [](const auto& disk) { return disk->is_damaged.load(); }))
+      << "the job wrote a snapshot, although the audit found no gap and no file was damaged";
+  EXPECT_LT(count_durable_steps(config), end_step) << "the job wrote a snapshot, although its disks have all output";
+}
+
+// Each term enters a sum one exchange late, as with batches in flight.
+storage::SignalActions ModelJob::exchange_signals(Process& process, std::uint64_t& delayed_signals) {
+  const std::uint64_t signals = std::exchange(delayed_signals, process.store->get_signals());
+  const std::vector<std::uint64_t> terms = process.group->all_gather<std::uint64_t>({&signals, 1});
+  const storage::SignalActions actions = process.store->on_signals(std::reduce(terms.begin(), terms.end()));
+  if (actions.must_pause) {
+    ++pause_count;
+    process.store->wait_for_disks();
+  }
+  return actions;
+}
+
+void ModelJob::kill_rank(std::uint32_t rank) {
+  const std::scoped_lock lock(mutex_);
+  epoch_->fail_epoch({StatusCode::kRankFailed, "a rank was killed"});
+  processes_[rank]->file_system.is_killed = true;
+}
+
+void ModelJob::stop_rank(std::uint32_t rank) {
+  {
+    const std::scoped_lock lock(mutex_);
+    epoch_->fail_epoch({StatusCode::kTimeout, "a rank was stopped"});
+    processes_[rank]->is_stopped = true;
+  }
+  continuation_future_.wait();
+}
+
+void ModelJob::kill_host(int host, std::function<void()> before_restart) {
+  const std::scoped_lock lock(mutex_);
+  epoch_->fail_epoch({StatusCode::kRankFailed, "a host was lost"});
+  for (std::size_t rank = 0; rank < processes_.size(); ++rank) {
+    if (config.hosts[rank] == host) processes_[rank]->file_system.is_killed = true;
+  }
+  restart_actions_.push_back(std::move(before_restart));
+}
+
+void ModelJob::kill_job() {
+  const std::scoped_lock lock(mutex_);
+  epoch_->fail_epoch({StatusCode::kUnavailable, "the job was killed"});
+  for (const auto& process : processes_) process->file_system.is_killed = true;
+}
+
+void ModelJob::continue_stopped_processes() {
+  std::call_once(continuation_flag_, [this] { continuation_.set_value(); });
+}
+
+void ModelJob::wait_for_stopped_processes() {
+  for (const auto& process : replaced_processes_) {
+    EXPECT_TRUE(!process->is_stopped || process->file_system.is_killed ||
+                process->store->wait_until_idle(std::chrono::minutes(1)));
+  }
+}
+
+}  // namespace rankscan::test

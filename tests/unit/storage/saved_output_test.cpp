@@ -1,0 +1,215 @@
+// What a job reports as saved is whole, and is so on the devices.
+#include <gmock/gmock.h>
+
+#include "unit/storage/model_job.hpp"
+
+namespace rankscan::test {
+namespace {
+
+constexpr const char* kPartPath = "/data/output/part-00001";
+
+class SavedOutput : public testing::Test {
+ protected:
+  void run_until_step(std::uint64_t step) {
+    ModelJob job(config);
+    job.stop_step = step;
+    const Status status = job.run();
+    ASSERT_TRUE(status.ok()) << status.message();
+  }
+
+  void expect_complete_output() {
+    run_until_step(kModelStepCount);
+    EXPECT_EQ(check_saved_output(lose_power(config)), kModelStepCount);
+  }
+
+  // Calls `fault` before the first file operation of rank 1 that follows the checkpoint of step 4.
+  void inject_after_checkpoint(ModelJob& job, const std::function<void()>& fault) {
+    for (std::uint64_t index = 0; index < 1000; ++index) {
+      job.inject_fault(1, index, [this, &job, fault] {
+        if (job.saved_step >= 4 && !has_fault.exchange(true)) fault();
+        return 0;
+      });
+    }
+  }
+
+  [[nodiscard]] std::string find_latest_checkpoint() const {
+    return disk->list_paths("/data/output/checkpoint-").back();
+  }
+
+  std::shared_ptr<ModelDisk> disk = std::make_shared<ModelDisk>();
+  ModelJobConfig config{.disks = {disk, disk}, .resume = true};
+  std::atomic<bool> has_fault = false;
+};
+
+TEST_F(SavedOutput, NoStepIsSavedWhileOutputOfAMovedRankIsMissing) {
+  config.disks[0] = std::make_shared<ModelDisk>();
+  run_until_step(4);
+  ModelJob job({.disks = {config.disks[0]}, .hosts = {0, 0, 0}, .resume = true});
+  job.stop_step = 12;
+  ASSERT_TRUE(job.run().ok());
+  EXPECT_EQ(job.saved_step, 0);
+  EXPECT_EQ(check_saved_output(config), 4);
+
+  ModelJob resumed(job.config);
+  ASSERT_TRUE(resumed.run().ok());
+  EXPECT_EQ(resumed.first_step, 12);
+  EXPECT_EQ(check_saved_output(lose_power(resumed.config)), kModelStepCount);
+}
+
+TEST_F(SavedOutput, StepsAreSavedAgainOnceTheMissingOutputIsRecomputed) {
+  run_until_step(4);
+  disk->remove_file(kPartPath);
+  config.recomputes_on_all_ranks = true;
+  ModelJob job(config);
+  ASSERT_TRUE(job.run().ok());
+  EXPECT_GT(job.saved_step, 4);
+}
+
+TEST_F(SavedOutput, NoStepIsSavedAfterAPartFileIsRemoved) {
+  ModelJob job(config);
+  std::uint64_t earlier_saved_step = 0;
+  inject_after_checkpoint(job, [&] {
+    disk->remove_file(kPartPath);
+    earlier_saved_step = job.saved_step;
+  });
+  job.stop_step = 12;
+  ASSERT_TRUE(job.run().ok());
+  ASSERT_TRUE(has_fault);
+  EXPECT_EQ(job.saved_step, earlier_saved_step);
+  EXPECT_THAT(disk->list_paths("/data/output/checkpoint-00000012"), testing::IsEmpty());
+  expect_complete_output();
+}
+
+TEST_F(SavedOutput, AFileThatIsRemovedBeforeItsSynchronisationIsForgotten) {
+  ModelFileSystem file_system(disk);
+  const storage::Directory directory(file_system, kModelDirectory);
+  directory.create();
+  storage::PartSet parts(directory, storage::PartKind::kOutput, 1, 2);
+  parts.open({.step_count = 1}, {}, false);
+  storage::BlockBuffer block;
+  block.reset(0);
+  block.close_extent();
+  parts.append_block(block, 1);
+  disk->remove_file(kPartPath);
+  parts.drop_damaged_files();
+  parts.sync_files();
+  EXPECT_THAT(parts.list_stored_steps(), testing::IsEmpty());
+}
+
+TEST_F(SavedOutput, ACopyOfUnsynchronisedBlocksAdvancesAlthoughTheDiskFillsUpInEachProcess) {
+  constexpr std::uint64_t kBlockCount = 100;
+  for (int process = 0; process < 50; ++process) {
+    ModelFileSystem file_system(disk);
+    const storage::Directory directory(file_system, kModelDirectory);
+    directory.create();
+    storage::PartGenerations generations{.next = static_cast<std::uint64_t>(process)};
+    for (int generation = 0; generation < process; ++generation) generations.stored.push_back(generation);
+    int operation_count = 0;  // Since this process has created its file.
+    file_system.before_operation = [&] {
+      return process > 0 && std::ssize(disk->list_paths(kPartPath)) > process && ++operation_count > 90 ? ENOSPC : 0;
+    };
+    storage::PartSet parts(directory, storage::PartKind::kOutput, 1, 2);
+    try {
+      parts.open({.step_count = kBlockCount}, generations, false);
+    } catch (const std::system_error&) {
+      continue;
+    }
+    if (process > 0) {
+      EXPECT_TRUE(parts.get_own_steps().contains(storage::StepRange{0, kBlockCount}));
+      return;
+    }
+    storage::BlockBuffer block;
+    for (std::uint64_t step = 0; step < kBlockCount; ++step) {
+      block.reset(step);
+      block.close_extent();
+      parts.append_block(block, 1);
+    }
+  }
+  ADD_FAILURE() << "no process has completed the copy";
+}
+
+TEST_F(SavedOutput, OutputThatTheDeviceCorruptsDuringTheJobIsRecomputed) {
+  ModelJob job(config);
+  inject_after_checkpoint(job, [&] { disk->corrupt_device(kPartPath, 100); });
+  ASSERT_TRUE(job.run().ok());
+  ASSERT_TRUE(has_fault);
+  EXPECT_EQ(check_saved_output(lose_power(config)), kModelStepCount);
+}
+
+TEST_F(SavedOutput, AResumeVerifiesTheDeviceAndNotThePageCache) {
+  run_until_step(kModelStepCount);
+  disk->corrupt_device(kPartPath, 100);
+  disk->corrupt_device(find_latest_checkpoint(), 100);
+  expect_complete_output();
+}
+
+TEST_F(SavedOutput, AResumeMakesACopiedDirectoryDurable) {
+  for (const std::uint64_t copied_step : {std::uint64_t{8}, kModelStepCount}) {
+    run_until_step(copied_step);
+    // With fewer ranks, the files of rank 2 have no rank of their own.
+    for (const std::vector<int>& hosts : {config.hosts, {0, 0}}) {
+      const auto copy = disk->copy_without_sync();
+      ModelJob job({.disks = {copy, copy}, .hosts = hosts, .resume = true});
+      job.stop_step = copied_step;
+      ASSERT_TRUE(job.run().ok());
+      EXPECT_EQ(check_saved_output(lose_power(job.config)), copied_step);
+    }
+  }
+}
+
+// The header of the block is intact, and a sync marker follows it.
+TEST_F(SavedOutput, AResumeSucceedsAfterAFailedWritebackAndDoesNotCountItsOutput) {
+  config.max_step_bytes = 60000;
+  run_until_step(8);
+  const auto copy = disk->copy_without_sync();
+  copy->fail_writeback(kPartPath, 4096);
+  config.disks = {copy, copy};
+  ModelJob job(config);
+  job.stop_step = 12;
+  ASSERT_EQ(job.run().message(), "");
+  EXPECT_EQ(job.saved_step, 0);
+  expect_complete_output();
+}
+
+TEST_F(SavedOutput, AManifestThatTheDeviceCorruptsDuringTheJobFailsIt) {
+  ModelJob job(config);
+  inject_after_checkpoint(job, [&] { disk->corrupt_device("/data/output/manifest.json", 100); });
+  EXPECT_THAT(job.run().message(), testing::HasSubstr("manifest.json is truncated or corrupt"));
+  disk->remove_file("/data/output/manifest.json");
+  expect_complete_output();
+}
+
+TEST_F(SavedOutput, AFinalCheckpointThatTheDeviceCorruptsIsWrittenAgain) {
+  ModelJob job(config);
+  for (std::uint64_t index = 0; index < 1000; ++index) {
+    job.inject_fault(0, index, [&] {
+      for (const std::string& path : disk->list_paths("/data/output/checkpoint-00000014")) {
+        if (!path.ends_with(".tmp") && !has_fault.exchange(true)) disk->corrupt_device(path, 100);
+      }
+      return 0;
+    });
+  }
+  ASSERT_EQ(job.run().message(), "");
+  ASSERT_TRUE(has_fault);
+  EXPECT_EQ(check_saved_output(lose_power(config)), kModelStepCount);
+}
+
+TEST_F(SavedOutput, AResumeRecomputesWhatUnreadableFilesHeld) {
+  run_until_step(kModelStepCount);
+  disk->fail_reads(find_latest_checkpoint(), EIO);
+  disk->fail_lookups(kPartPath, EUCLEAN);
+  EXPECT_THAT([&] { check_saved_output(config); },
+              testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr("is not a valid checkpoint")));
+  expect_complete_output();
+}
+
+TEST_F(SavedOutput, ACorruptCheckpointDoesNotHideTheEarlierStepsThatAResumeSaves) {
+  config.checkpoint_interval = std::chrono::hours(1);
+  run_until_step(12);
+  disk->edit_file(find_latest_checkpoint(), [](auto& bytes) { bytes.resize(100); });
+  run_until_step(6);
+  EXPECT_EQ(check_saved_output(lose_power(config)), 6);
+}
+
+}  // namespace
+}  // namespace rankscan::test
