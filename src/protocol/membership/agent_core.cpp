@@ -12,6 +12,8 @@ namespace rankscan::protocol {
 namespace {
 
 constexpr int kSplitChecksPerTimeout = 32;
+// A minute. Without any timeout, nothing else would end the wait for a host whose agent is lost.
+constexpr int kSplitChecksWithoutTimeout = 600;
 constexpr int kQuietCheckCount = 4;                 // After a host's message, so many checks send it no ping.
 constexpr std::size_t kMaxDepartureQueryCount = 8;  // For each subgroup in each check.
 
@@ -343,6 +345,8 @@ void AgentCore::dispose_sub_communicators(Nanoseconds now) {
 void AgentCore::detect_loss_during_split(Nanoseconds now) {
   split_check_time_ = kNever;
   const JobSettings& settings = context_.settings.value();
+  const int max_silent_check_count =
+      settings.timeout_ns == kNever ? kSplitChecksWithoutTimeout : kSplitChecksPerTimeout;
   const std::map<std::uint64_t, int> earlier_counts = std::exchange(silent_check_counts_, {});
   for (const auto& [id, communicator] : communicators_) {
     if (id == 0 || !is_forming(*communicator)) continue;
@@ -352,13 +356,13 @@ void AgentCore::detect_loss_during_split(Nanoseconds now) {
         context_.platform.send_message(make_message(id, peer, std::move(query)));
       }
     }
-    if (settings.timeout_ns == kNever) continue;
+    if (settings.timeout_ns == kNever && context_.recover_timeout_ns != kNever) continue;
     for (const Peer& peer : list_neighbor_peers(communicator->get_formation())) {
       const int count = 1 + (earlier_counts.contains(peer.incarnation) ? earlier_counts.at(peer.incarnation) : 0);
       if (silent_check_counts_.emplace(peer.incarnation, count).second && count > kQuietCheckCount) {
         context_.platform.send_message(make_message(0, peer, Ping{}));
       }
-      if (count <= kQuietCheckCount + kSplitChecksPerTimeout) continue;
+      if (count <= kQuietCheckCount + max_silent_check_count) continue;
       tracker_.record_timeout();
       // The failure of the job's epoch ends the split, unless a closure has ended that epoch already.
       get_job().on_hosts_lost(now, [&peer](const Peer& host) { return host.incarnation == peer.incarnation; });
