@@ -24,7 +24,8 @@ foreach(implementation IN ITEMS openmpi mpich)
   endif()
   target_compile_options(${target} PRIVATE -fno-plt)
   target_include_directories(${target} PUBLIC include)
-  target_link_libraries(${target} PUBLIC rankscan PkgConfig::${implementation} PRIVATE Threads::Threads ${CMAKE_DL_LIBS})
+  target_link_libraries(${target} PUBLIC rankscan PkgConfig::${implementation}
+                        PRIVATE PkgConfig::xxhash Threads::Threads ${CMAKE_DL_LIBS})
   target_link_options(${target} PRIVATE LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
   set_target_properties(${target} PROPERTIES VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR}
                                              INSTALL_RPATH $ORIGIN INSTALL_RPATH_USE_LINK_PATH ON)

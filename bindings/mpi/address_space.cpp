@@ -23,23 +23,14 @@ std::vector<ProcessMapping> list_process_mappings() {
   return mappings;
 }
 
-std::size_t count_attached_bytes() {
+bool exceeds_address_space_budget() {
+  rlimit limit{};
+  if (::getrlimit(RLIMIT_AS, &limit) != 0 || limit.rlim_cur == RLIM_INFINITY) return false;
   std::size_t attached_bytes = 0;
   for (const ProcessMapping& mapping : list_process_mappings()) {
     if (mapping.is_attachment) attached_bytes += mapping.byte_count;
   }
-  return attached_bytes;
-}
-
-Status check_address_space_budget(std::size_t additional_bytes) {
-  rlimit limit{};
-  if (::getrlimit(RLIMIT_AS, &limit) != 0 || limit.rlim_cur == RLIM_INFINITY) return {};
-  const std::size_t total_bytes = count_attached_bytes() + additional_bytes;
-  if (total_bytes <= limit.rlim_cur / 2) return {};
-  return {StatusCode::kResourceExhausted,
-          "cannot map " + std::to_string(total_bytes) +
-              " bytes of shared memory for all communicators within half of the address space limit (ulimit -v) of " +
-              std::to_string(limit.rlim_cur) + " bytes"};
+  return attached_bytes > limit.rlim_cur / 2;
 }
 
 }  // namespace rankscan::mpi

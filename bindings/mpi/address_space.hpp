@@ -5,8 +5,6 @@
 #include <cstdint>
 #include <vector>
 
-#include "rankscan/status.hpp"
-
 namespace rankscan::mpi {
 
 struct ProcessMapping {
@@ -18,9 +16,7 @@ struct ProcessMapping {
 // Empty if /proc/self/maps cannot be read.
 std::vector<ProcessMapping> list_process_mappings();
 
-std::size_t count_attached_bytes();
-
-// kResourceExhausted if the attachments and `additional_bytes` take more than half of `ulimit -v`.
-Status check_address_space_budget(std::size_t additional_bytes);
+// True if the attachments take more than half of `ulimit -v`.
+bool exceeds_address_space_budget();
 
 }  // namespace rankscan::mpi

@@ -18,12 +18,11 @@ using Counts = std::array<std::uint64_t, kRouteCount>;
 constexpr std::array<const char*, kRouteCount> kRouteDescriptions = {
     "executed",
     "forwarded: short vector",
-    "forwarded: nonblocking call before the first blocking one on its communicator",
     "forwarded: communicator of one rank",
     "forwarded: unsupported communicator, or invalid argument",
     "forwarded: unsupported length, datatype or operator",
     "forwarded: unsupported function, such as a reduce-scatter or a persistent collective",
-    "forwarded: library turned off or not connected",
+    "forwarded: library turned off",
 };
 
 bool has_reported = false;

@@ -14,7 +14,6 @@ namespace rankscan::mpi {
 enum class Route : std::uint8_t {
   kExecuted,
   kShortVector,
-  kUnattachedCommunicator,
   kSingleRank,
   kUnsupportedCommunicator,
   kUnsupportedVector,

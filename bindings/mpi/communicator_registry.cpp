@@ -4,24 +4,23 @@
 
 #include <algorithm>
 #include <array>
-#include <cstdio>
+#include <new>
 #include <numeric>
-#include <string>
 #include <utility>
+#include <vector>
 
-#include "address_space.hpp"
+#include "idle_work.hpp"
 #include "job.hpp"
 #include "mpi_error.hpp"
 
 namespace rankscan::mpi {
 namespace {
 
-// Each subgroup holds shared memory and sockets, and MPI programs may keep thousands of communicators.
-constexpr std::size_t kMaxSubgroups = 64;
-constexpr std::ptrdiff_t kMaxUnusedSubgroups = 8;
-constexpr std::size_t kInitialSubgroupCount = 2;
-constexpr std::size_t kMaxDiscardedSizes = 256;
+constexpr std::size_t kSpareAttachmentCount = 2;
 constexpr std::int64_t kNoTag = 0;
+
+// The value of the library's attribute.
+using StateOwner = std::shared_ptr<CommunicatorState>;
 
 // A communicator that this thread is freeing. A delete callback may free another one.
 struct FreedCommunicator {
@@ -71,20 +70,48 @@ bool has_address_space_limit_on_any_rank() {
 
 }  // namespace
 
-CommunicatorRegistry::CommunicatorRegistry(Communicator world)
-    : world_(std::make_shared<Communicator>(std::move(world))) {
-  world_state_->has_tried_attachment = true;
-  world_state_->communicator = world_;
-  RANKSCAN_CALL_MPI(MPI_Comm_create_keyval, MPI_COMM_NULL_COPY_FN, &on_attribute_deleted, &key_, this);
-  // Most programs and libraries compute on copies of MPI_COMM_WORLD, which then find an attachment to reuse.
-  std::vector<Subgroup*> spares(world_->size() > 1 && !has_address_space_limit_on_any_rank() ? kInitialSubgroupCount
-                                                                                             : 0);
-  try {
-    for (Subgroup*& spare : spares) spare = bind_subgroup(get_private_world());
-  } catch (const Error& error) {
-    if (world_->rank() == 0) std::fprintf(stderr, "rankscan_mpi: warning: %s\n", error.what());
+CommunicatorRegistry::CommunicatorRegistry(Communicator job)
+    : has_several_hosts_(job.get_host_count() > 1),
+      world_rank_(job.rank()),
+      world_size_(job.size()),
+      timeout_(job.get_timeout()),
+      pool_(std::move(job)) {
+  RANKSCAN_CALL_MPI(MPI_Comm_create_keyval, &on_attribute_copied, &on_attribute_deleted, &key_, this);
+  world_state_ = create_state(MPI_COMM_WORLD).shared_from_this();
+  if (world_size_ == 1) return;
+  const bool has_address_space_limit = has_address_space_limit_on_any_rank();
+  const ScopedWaitLimit wait_limit(get_connect_timeout(world_size_));
+  world_state_->initialize({kWorldId, get_world_ranks(MPI_COMM_WORLD)}, nullptr);
+  world_state_->attach();
+  world_state_->get_failure().throw_if_failed();
+  if (!has_address_space_limit) create_spare_attachments();
+}
+
+// Most programs and libraries compute on copies of MPI_COMM_WORLD, which then find an attachment to reuse.
+void CommunicatorRegistry::create_spare_attachments() {
+  for (std::size_t index = 0; index < kSpareAttachmentCount; ++index) world_state_->make_duplicate()->attach();
+}
+
+// Members free communicators at different times and belong to different ones, so they can offer different attachments.
+void CommunicatorRegistry::register_communicator(MPI_Comm handle) {
+  int is_intercommunicator = 0;
+  int size = 0;
+  RANKSCAN_CALL_MPI(MPI_Comm_test_inter, handle, &is_intercommunicator);
+  RANKSCAN_CALL_MPI(MPI_Comm_size, handle, &size);
+  if (is_intercommunicator != 0 || size == 1) return;
+  CommunicatorState& state = get_state(handle);
+  std::vector<int> world_ranks = state.get_identity().world_ranks;
+  if (world_ranks.empty()) world_ranks = get_world_ranks(handle);
+  if (world_ranks.empty()) return;
+  Attachment* attachment = pool_.take_unused_attachment(world_ranks);
+  const std::int64_t tag = attachment == nullptr ? kNoTag : attachment->tag;
+  // No two offers of the job are equal, so neither are two minima over disjoint sets of offers.
+  const std::int64_t offered_id = ++registration_count_ * world_size_ + world_rank_;
+  const auto [least_tag, negated_greatest_tag, id] = reduce_to_minimum<3>(handle, {tag, -tag, offered_id});
+  if (least_tag != -negated_greatest_tag) {
+    pool_.release_attachment(std::exchange(attachment, nullptr), /*is_reusable=*/false);
   }
-  for (const Subgroup* spare : spares) release_subgroup(spare, true);
+  state.initialize({static_cast<std::uint64_t>(id), std::move(world_ranks)}, attachment);
 }
 
 CommunicatorState& CommunicatorRegistry::get_state(MPI_Comm handle) {
@@ -92,23 +119,21 @@ CommunicatorState& CommunicatorRegistry::get_state(MPI_Comm handle) {
   if (handle == MPI_COMM_SELF) return self_state_;
   if (const FreedCommunicator* freed = find_freed_communicator(handle)) return *freed->state;
   if (CommunicatorState* state = postponed_states_.find_state(handle)) return *state;
-  std::shared_ptr<CommunicatorState>* state = nullptr;
+  StateOwner* state = nullptr;
   int has_state = 0;
   RANKSCAN_CALL_MPI(MPI_Comm_get_attr, handle, key_, &state, &has_state);
-  if (has_state == 0) {
-    int size = 0;
-    RANKSCAN_CALL_MPI(MPI_Comm_size, handle, &size);
-    state = new std::shared_ptr<CommunicatorState>(std::make_shared<CommunicatorState>(size));
-    RANKSCAN_CALL_MPI(MPI_Comm_set_attr, handle, key_, state);
-  }
+  return has_state != 0 ? **state : create_state(handle);
+}
+
+CommunicatorState& CommunicatorRegistry::create_state(MPI_Comm handle) {
+  auto* const state = new StateOwner(std::make_shared<CommunicatorState>(pool_, timeout_));
+  RANKSCAN_CALL_MPI(MPI_Comm_set_attr, handle, key_, state);
   return **state;
 }
 
 int CommunicatorRegistry::free_communicator(int (*mpi_function)(MPI_Comm*), MPI_Comm* handle) {
   if (handle == nullptr || *handle == MPI_COMM_NULL || *handle == MPI_COMM_SELF) return mpi_function(handle);
   const FreedCommunicator freed{*handle, get_state(*handle).shared_from_this(), innermost_freed};
-  freed.state->is_freed = true;
-  arrival_checks_.complete_checks(freed.handle);
   postponed_states_.insert_state(freed.handle, freed.state);
   innermost_freed = &freed;
   const int code = mpi_function(handle);
@@ -117,45 +142,23 @@ int CommunicatorRegistry::free_communicator(int (*mpi_function)(MPI_Comm*), MPI_
   return code;
 }
 
-void CommunicatorRegistry::attach_communicator(MPI_Comm handle, CommunicatorState& state) {
-  state.has_tried_attachment = true;
-  // The members of several MPI_COMM_WORLDs may have different timeouts.
-  if (const auto timeout = world_->get_timeout(); timeout != kNoTimeout && !get_world_ranks(handle).empty()) {
-    // As in an executed call, a quarter of the timeout remains for the agreement.
-    const bool has_all_ranks = arrival_checks_.wait_for_ranks(handle, timeout - timeout / 4);
-    if (state.is_freed) arrival_checks_.complete_checks(handle);
-    if (!has_all_ranks) {
-      state.attachment_failure = {
-          StatusCode::kTimeout,
-          "timeout: a rank was late for the first blocking call on this communicator (RANKSCAN_TIMEOUT)"};
-      return;
-    }
-  }
-  Subgroup* subgroup = nullptr;
-  try {
-    subgroup = bind_subgroup(handle);
-  } catch (const Error& error) {
-    state.attachment_failure = error.status();
-  }
-  if (subgroup != nullptr) {
-    state.communicator.reset(&subgroup->communicator, [this, subgroup, &state](Communicator*) {
-      release_subgroup(subgroup, !state.has_failed);
-    });
-  }
+void CommunicatorRegistry::close() {
+  postponed_states_.clear();
+  pool_.close();
 }
 
-void CommunicatorRegistry::close() {
-  arrival_checks_.complete_checks(std::nullopt);
-  postponed_states_.clear();
-  const std::lock_guard lock(mutex_);
-  subgroups_.clear();
-  world_state_->communicator.reset();
-  world_.reset();
+int CommunicatorRegistry::on_attribute_copied(MPI_Comm, int, void*, void* state, void* copy, int* has_copy) {
+  try {
+    *static_cast<StateOwner**>(copy) = new StateOwner((*static_cast<StateOwner*>(state))->make_duplicate());
+  } catch (const std::bad_alloc& error) {
+    abort_job(error);
+  }
+  *has_copy = 1;
+  return MPI_SUCCESS;
 }
 
 int CommunicatorRegistry::on_attribute_deleted(MPI_Comm handle, int, void* state, void* registry) {
-  const std::unique_ptr<std::shared_ptr<CommunicatorState>> owner(
-      static_cast<std::shared_ptr<CommunicatorState>*>(state));
+  const std::unique_ptr<StateOwner> owner(static_cast<StateOwner*>(state));
   PostponedStates& postponed_states = static_cast<CommunicatorRegistry*>(registry)->postponed_states_;
   try {
     if (find_freed_communicator(handle) != nullptr) {
@@ -167,114 +170,6 @@ int CommunicatorRegistry::on_attribute_deleted(MPI_Comm handle, int, void* state
     return error.get_code();
   }
   return MPI_SUCCESS;
-}
-
-// Members free communicators at different times and belong to different ones, so they agree on every choice.
-CommunicatorRegistry::Subgroup* CommunicatorRegistry::bind_subgroup(MPI_Comm handle) {
-  std::vector<int> world_ranks = get_world_ranks(handle);
-  if (world_ranks.empty()) return nullptr;
-  const Offer offer = make_offer(world_ranks);
-  const std::int64_t offered_tag = offer.reusable == nullptr ? kNoTag : offer.reusable->tag;
-  const auto [least_tag, negated_greatest_tag, new_tag, has_capacity] =
-      reduce_to_minimum<4>(handle, {offered_tag, -offered_tag, offer.new_tag, offer.has_capacity ? 1 : 0});
-  if (least_tag != kNoTag && least_tag == -negated_greatest_tag) return offer.reusable;
-  release_subgroup(offer.reusable, false);
-  return has_capacity == 0 ? nullptr : create_subgroup(handle, std::move(world_ranks), new_tag);
-}
-
-CommunicatorRegistry::Offer CommunicatorRegistry::make_offer(const std::vector<int>& world_ranks) {
-  const std::lock_guard lock(mutex_);
-  // No two offers of the job have the same new tag, so neither do two minima over disjoint sets of offers.
-  Offer offer{.new_tag = ++tag_count_ * world_->size() + world_->rank(),
-              .has_capacity = subgroups_.size() < kMaxSubgroups};
-  for (Subgroup& subgroup : subgroups_) {
-    if (subgroup.is_in_use || subgroup.world_ranks != world_ranks) continue;
-    if (offer.reusable == nullptr || subgroup.tag < offer.reusable->tag) offer.reusable = &subgroup;
-  }
-  if (offer.reusable != nullptr) {
-    offer.reusable->is_in_use = true;
-  } else if (!may_fit_address_space(world_ranks)) {
-    offer.has_capacity = false;
-  }
-  return offer;
-}
-
-CommunicatorRegistry::Subgroup* CommunicatorRegistry::create_subgroup(MPI_Comm handle, std::vector<int> world_ranks,
-                                                                      std::int64_t tag) {
-  std::optional<Communicator> communicator;
-  std::string cause;
-  bool has_resources = true;
-  try {
-    communicator = connect_subgroup(*world_, world_ranks, tag);
-    const std::lock_guard lock(mutex_);
-    reclaim_address_space(0).throw_if_failed();
-  } catch (const std::exception& error) {
-    cause = error.what();
-    has_resources = !is_lack_of_resources(error);
-  }
-  const auto [is_attached, have_all_resources] =
-      reduce_to_minimum<2>(handle, {communicator ? 1 : 0, has_resources ? 1 : 0});
-  const bool is_forwarded = have_all_resources == 0;
-  if (!cause.empty()) {
-    std::fprintf(stderr, "rankscan_mpi: rank %d %s the calls of a communicator of %zu ranks%s: %s\n", world_->rank(),
-                 is_forwarded ? "forwards" : "fails", world_ranks.size(), is_forwarded ? " to MPI" : "", cause.c_str());
-  }
-  if (is_forwarded) {
-    if (communicator) discard_attachment(communicator, world_ranks);
-    return nullptr;
-  }
-  // Forwarded calls can have other results, which must not depend on a fault or on timing.
-  if (is_attached == 0) {
-    throw Error(StatusCode::kUnavailable,
-                "a communicator cannot be attached, because an agent is lost or does not answer, or because a call on "
-                "MPI_COMM_WORLD has failed");
-  }
-  const std::lock_guard lock(mutex_);
-  return &subgroups_.emplace_back(Subgroup{std::move(world_ranks), tag, std::move(*communicator)});
-}
-
-void CommunicatorRegistry::release_subgroup(const Subgroup* subgroup, bool is_reusable) {
-  const std::lock_guard lock(mutex_);
-  const auto released = std::ranges::find_if(subgroups_, [&](const Subgroup& other) { return &other == subgroup; });
-  if (released == subgroups_.end()) return;
-  over_budget_groups_.clear();
-  if (!is_reusable) {
-    subgroups_.erase(released);
-    return;
-  }
-  released->is_in_use = false;
-  subgroups_.splice(subgroups_.end(), subgroups_, released);
-  if (std::ranges::count(subgroups_, false, &Subgroup::is_in_use) > kMaxUnusedSubgroups) {
-    subgroups_.erase(std::ranges::find(subgroups_, false, &Subgroup::is_in_use));
-  }
-}
-
-Status CommunicatorRegistry::reclaim_address_space(std::size_t additional_bytes) {
-  while (true) {
-    Status status = check_address_space_budget(additional_bytes);
-    const auto unused = std::ranges::find(subgroups_, false, &Subgroup::is_in_use);
-    if (status.ok() || unused == subgroups_.end()) return status;
-    subgroups_.erase(unused);
-  }
-}
-
-bool CommunicatorRegistry::may_fit_address_space(const std::vector<int>& world_ranks) {
-  if (over_budget_groups_.contains(world_ranks)) return false;
-  const auto entry = discarded_byte_counts_.find(world_ranks);
-  if (entry == discarded_byte_counts_.end() || reclaim_address_space(entry->second).ok()) return true;
-  over_budget_groups_.insert(world_ranks);
-  return false;
-}
-
-void CommunicatorRegistry::discard_attachment(std::optional<Communicator>& communicator,
-                                              const std::vector<int>& world_ranks) {
-  const std::lock_guard lock(mutex_);
-  over_budget_groups_.clear();
-  if (discarded_byte_counts_.size() == kMaxDiscardedSizes) discarded_byte_counts_.clear();
-  const std::size_t previous_bytes = count_attached_bytes();
-  communicator.reset();
-  // If another thread attaches meanwhile, the size is too small, which costs one more attempt.
-  discarded_byte_counts_[world_ranks] = previous_bytes - std::min(previous_bytes, count_attached_bytes());
 }
 
 }  // namespace rankscan::mpi

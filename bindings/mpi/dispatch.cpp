@@ -36,19 +36,13 @@ bool is_short_vector(const Arguments& arguments, const Reduction& reduction, int
   return reduction.byte_count <= (can_overlap || rank_count == 2 ? kMaxInlineBytes : kMaxInlineAllReduceBytes);
 }
 
-// kExecuted means that the communicator is attached, or that its attachment has failed.
-Route decide_route(const Arguments& arguments, const Reduction& reduction, CommunicatorState& state) {
-  if (state.rank_count == 1) return Route::kSingleRank;
+Route decide_route(const Arguments& arguments, const Reduction& reduction, const CommunicatorState& state) {
+  int rank_count = 0;
+  RANKSCAN_CALL_MPI(MPI_Comm_size, arguments.communicator, &rank_count);
+  if (rank_count == 1) return Route::kSingleRank;
   if (arguments.request && !can_execute_nonblocking_calls()) return Route::kUnsupportedFunction;
-  if (settings.forwards_short_vectors && is_short_vector(arguments, reduction, state.rank_count)) {
-    return Route::kShortVector;
-  }
-  if (!state.has_tried_attachment) {
-    // Attaching waits for the other ranks, which a nonblocking call must not do.
-    if (arguments.request) return Route::kUnattachedCommunicator;
-    registry->attach_communicator(arguments.communicator, state);
-  }
-  return state.communicator || !state.attachment_failure.ok() ? Route::kExecuted : Route::kUnsupportedCommunicator;
+  if (settings.forwards_short_vectors && is_short_vector(arguments, reduction, rank_count)) return Route::kShortVector;
+  return state.get_identity().world_ranks.empty() ? Route::kUnsupportedCommunicator : Route::kExecuted;
 }
 
 int count_and_forward_call(const Arguments& arguments, Route route) {
@@ -62,19 +56,29 @@ int report_error(MPI_Comm communicator, int code) {
   return code;
 }
 
+Status execute_blocking_call(const Arguments& arguments, const Reduction& reduction, CommunicatorState& state) {
+  wait_for_nonblocking_calls(state);
+  if (state.needs_attachment()) state.attach();
+  if (!state.get_failure().ok()) return state.get_failure();
+  Status outcome;
+  try {
+    outcome = execute_reduction(arguments, reduction, state.get_communicator());
+  } catch (const MpiError&) {
+    state.record_outcome({});  // The call has succeeded, and only this rank cannot unpack its result.
+    throw;
+  }
+  state.record_outcome(outcome);
+  return outcome;
+}
+
 int execute_call(const Arguments& arguments, const Reduction& reduction, CommunicatorState& state) {
   count_call(Route::kExecuted);
-  if (!state.attachment_failure.ok())
-    return report_error(arguments.communicator, make_error_code(state.attachment_failure));
   if (arguments.request) {
     **arguments.request = start_nonblocking_call(arguments, reduction, state);
     return MPI_SUCCESS;
   }
-  wait_for_nonblocking_calls(state);
-  const Status status = execute_reduction(arguments, reduction, *state.communicator);
-  if (status.ok()) return MPI_SUCCESS;
-  state.has_failed = true;
-  return report_error(arguments.communicator, make_error_code(status));
+  const Status status = execute_blocking_call(arguments, reduction, state);
+  return status.ok() ? MPI_SUCCESS : report_error(arguments.communicator, make_error_code(status));
 }
 
 int route_call(const Arguments& arguments) {
@@ -102,6 +106,16 @@ int dispatch_call(const Arguments& arguments) {
   } catch (const std::bad_alloc&) {
     return report_error(arguments.communicator, make_error_code({StatusCode::kResourceExhausted, "out of memory"}));
   }
+}
+
+int dispatch_creation(int code, const MPI_Comm* handle) {
+  if (registry == nullptr || code != MPI_SUCCESS || *handle == MPI_COMM_NULL) return code;
+  try {
+    registry->register_communicator(*handle);
+  } catch (const std::exception& error) {
+    abort_job(error);
+  }
+  return MPI_SUCCESS;
 }
 
 int dispatch_free(int (*mpi_function)(MPI_Comm*), MPI_Comm* handle) {

@@ -16,31 +16,20 @@
 #include <vector>
 
 #include "datatype.hpp"
+#include "idle_work.hpp"
 #include "mpi_error.hpp"
 
 namespace rankscan::mpi {
 namespace {
 
-using Clock = std::chrono::steady_clock;
-
 MPI_Comm private_world = MPI_COMM_NULL;
-// Set only while this thread connects or attaches. Other waits have no timeout, because the program may reach a call
-// arbitrarily late.
-thread_local std::optional<Clock::time_point> connect_deadline;
 
 std::string_view get_variable(const char* name) {
   const char* value = std::getenv(name);
   return value == nullptr ? "" : value;
 }
 
-// For ranks that have just left an exchange together, so that only the network can delay them.
 int get_connect_timeout_seconds(int rank_count) { return 5 + rank_count / 256; }
-
-void start_connect_timeout(int rank_count, std::chrono::nanoseconds min_timeout = {}) {
-  if (!get_variable("RANKSCAN_RECOVER_TIMEOUT").empty()) return;
-  const std::chrono::nanoseconds timeout = std::chrono::seconds(get_connect_timeout_seconds(rank_count));
-  connect_deadline = Clock::now() + std::max(timeout, min_timeout);
-}
 
 // The other ranks cannot distinguish a late rank from an unreachable one.
 std::string describe_connect_timeout(int rank_count, bool has_several_hosts) {
@@ -121,14 +110,6 @@ std::chrono::nanoseconds choose_progress_interval() {
   return std::min(kIntervalPerRank * rank_count / core_count, kMaxInterval);
 }
 
-// Returning false interrupts the wait.
-bool run_idle_work(int probe_count) {
-  for (int probe = 0; probe < probe_count; ++probe) {
-    if (advance_mpi() != MPI_SUCCESS) return false;
-  }
-  return !connect_deadline || Clock::now() < *connect_deadline;
-}
-
 std::uint64_t read_max_bytes() {
   std::uint64_t max_bytes = kMaxCallBytes;
   if (const std::string_view text = get_variable("RANKSCAN_MPI_MAX_BYTES"); !text.empty()) {
@@ -167,6 +148,11 @@ Settings agree_on_settings() {
   return {.max_bytes = values[0], .forwards_short_vectors = values[1] != 0};
 }
 
+std::chrono::nanoseconds get_connect_timeout(int rank_count) {
+  if (!get_variable("RANKSCAN_RECOVER_TIMEOUT").empty()) return kNoTimeout;
+  return std::chrono::seconds(get_connect_timeout_seconds(rank_count));
+}
+
 std::optional<Communicator> connect_job() {
   // Threads inherit a binding, so it would confine the program's OpenMP regions to one core. RANKSCAN_NO_PIN=0 is for
   // single-threaded programs with more ranks than cores, whose calls it makes faster. See journal/mpi-progress.md.
@@ -174,17 +160,17 @@ std::optional<Communicator> connect_job() {
   RANKSCAN_CALL_MPI(MPI_Comm_rank, private_world, &bootstrap.rank);
   RANKSCAN_CALL_MPI(MPI_Comm_size, private_world, &bootstrap.size);
   BootstrapExchange exchange(private_world);
+  std::optional<ScopedWaitLimit> wait_limit;
   bootstrap.all_gather = [&](const std::string& contribution) {
     std::vector<std::string> contributions = exchange.gather_contributions(contribution);
-    start_connect_timeout(bootstrap.size);
+    wait_limit.emplace(get_connect_timeout(bootstrap.size));
     return contributions;
   };
   const std::chrono::nanoseconds progress_interval = choose_progress_interval();
   // One probe advances a transfer by a few fragments only.
   const int probe_count = progress_interval.count() == 0 ? 1 : 4;
   const auto print_failure = [&](const std::string& cause) {
-    std::fprintf(stderr, "rankscan_mpi: rank %d cannot connect, so all calls are forwarded to MPI: %s\n",
-                 bootstrap.rank, cause.c_str());
+    std::fprintf(stderr, "rankscan_mpi: rank %d cannot connect: %s\n", bootstrap.rank, cause.c_str());
   };
   std::optional<Communicator> communicator;
   bool has_timed_out = false;
@@ -197,47 +183,17 @@ std::optional<Communicator> connect_job() {
     communicator->barrier().throw_if_failed();
   } catch (const std::exception& error) {
     communicator.reset();
-    // The rank with the earliest connect_deadline interrupts the barrier on all ranks.
+    // The rank with the earliest deadline interrupts the barrier on all ranks.
     const auto* const call_error = dynamic_cast<const Error*>(&error);
     const bool is_interrupted = call_error != nullptr && call_error->status().code() == StatusCode::kInterrupted;
-    has_timed_out = connect_deadline && (is_interrupted || Clock::now() >= *connect_deadline);
+    has_timed_out = wait_limit && (is_interrupted || wait_limit->has_expired());
     if (!has_timed_out && !exchange.has_failure()) print_failure(error.what());
   }
-  connect_deadline.reset();
+  wait_limit.reset();
   if (exchange.agree_on_outcome(communicator.has_value())) return communicator;
   if (has_timed_out && exchange.get_first_failed_rank() == bootstrap.rank)
     print_failure(describe_connect_timeout(bootstrap.size, exchange.has_several_hosts()));
   return std::nullopt;
-}
-
-Communicator connect_subgroup(const Communicator& world, std::span<const int> world_ranks, std::uint64_t tag) {
-  struct DeadlineReset {
-    ~DeadlineReset() { connect_deadline.reset(); }
-  } const reset;
-  constexpr std::chrono::minutes kDefaultTimeout{1};
-  start_connect_timeout(static_cast<int>(world_ranks.size()),
-                        world.get_timeout() == kNoTimeout ? kDefaultTimeout : world.get_timeout());
-  return world.create_subgroup(world_ranks, tag);
-}
-
-// An agent also reports its lack of memory or of ports as kUnavailable, so only the message shows the difference.
-bool is_lack_of_resources(const std::exception& exception) {
-  const auto* const error = dynamic_cast<const Error*>(&exception);
-  if (error == nullptr) return dynamic_cast<const std::bad_alloc*>(&exception) != nullptr;
-  const auto has_text = [&](const char* text) { return error->status().message().find(text) != std::string::npos; };
-  return error->status().code() == StatusCode::kResourceExhausted ||
-         std::ranges::any_of(std::array{"shared memory", "UDP socket", "Too many open files", "Cannot allocate memory"},
-                             has_text);
-}
-
-// No point-to-point message is ever sent on the private communicator, so the probe matches nothing.
-int advance_mpi() {
-  // The rank that this one waits for may need its core, if other processes occupy the remaining ones.
-  constexpr unsigned kProbesPerYield = 64;
-  thread_local unsigned probe_count = 0;
-  if (++probe_count % kProbesPerYield == 0) ::sched_yield();
-  int has_message = 0;
-  return PMPI_Iprobe(MPI_ANY_SOURCE, MPI_ANY_TAG, private_world, &has_message, MPI_STATUS_IGNORE);
 }
 
 }  // namespace rankscan::mpi

@@ -3,11 +3,9 @@
 
 #include <mpi.h>
 
+#include <chrono>
 #include <cstddef>
-#include <cstdint>
-#include <exception>
 #include <optional>
-#include <span>
 
 #include "rankscan/communicator.hpp"
 
@@ -29,18 +27,11 @@ MPI_Comm get_private_world();
 // Collective. Throws if a variable has an invalid value.
 Settings agree_on_settings();
 
+// For ranks that have just left an exchange together, so that only the network can delay them. It is kNoTimeout if
+// RANKSCAN_RECOVER_TIMEOUT limits the wait instead.
+std::chrono::nanoseconds get_connect_timeout(int rank_count);
+
 // Collective. If any rank cannot connect, the cause is printed, and all ranks get nullopt.
 std::optional<Communicator> connect_job();
-
-// Collective over `world_ranks`, which have just left an MPI collective together. It has a timeout even if calls have
-// none, because a host whose agent is lost or unreachable cannot cancel the wait. Throws Error.
-Communicator connect_subgroup(const Communicator& world, std::span<const int> world_ranks, std::uint64_t tag);
-
-// Whether connect_subgroup has failed for lack of memory, descriptors or ports.
-bool is_lack_of_resources(const std::exception& exception);
-
-// Runs MPI's progress engine once, because another rank may need this one to advance a transfer before it can enter a
-// collective. Returns an MPI error code.
-int advance_mpi();
 
 }  // namespace rankscan::mpi

@@ -1,6 +1,9 @@
 // Connects the job in MPI_Init, and closes it in MPI_Finalize.
 #include <mpi.h>
 
+#include <cstdlib>
+#include <optional>
+
 #include "call_counts.hpp"
 #include "datatype.hpp"
 #include "dispatch.hpp"
@@ -29,6 +32,15 @@ int on_finalize(MPI_Comm, int, void* registry, void*) {
   return MPI_SUCCESS;
 }
 
+// Collective. MPI_Abort could end the rank that prints the cause before its output has arrived.
+[[noreturn]] void exit_on_all_ranks() {
+  RANKSCAN_CALL_MPI(MPI_Barrier, get_private_world());
+  finalize_datatypes();
+  free_private_world();
+  check_result(PMPI_Finalize(), "MPI_Finalize");
+  std::exit(EXIT_FAILURE);
+}
+
 void initialize_library() {
   int thread_level = MPI_THREAD_MULTIPLE;
   RANKSCAN_CALL_MPI(MPI_Query_thread, &thread_level);
@@ -37,8 +49,10 @@ void initialize_library() {
   initialize_datatypes();
   const Settings settings = agree_on_settings();
   CommunicatorRegistry* registry = nullptr;  // Never deleted: MPI_Finalize may delete attributes late.
-  if (auto world = settings.max_bytes == 0 ? std::nullopt : connect_job()) {
-    registry = new CommunicatorRegistry(std::move(*world));
+  if (settings.max_bytes != 0) {
+    std::optional<Communicator> job = connect_job();
+    if (!job) exit_on_all_ranks();
+    registry = new CommunicatorRegistry(std::move(*job));
   }
   configure_dispatch(registry, settings);
   // MPI_Finalize deletes the attributes of MPI_COMM_SELF in reverse order, so this one follows the program's own,

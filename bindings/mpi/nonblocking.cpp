@@ -2,24 +2,22 @@
 
 #include <pthread.h>
 
-#include <algorithm>
 #include <atomic>
-#include <cerrno>
 #include <cfenv>
 #include <chrono>
 #include <condition_variable>
-#include <csignal>
-#include <memory>
+#include <map>
 #include <mutex>
 #include <optional>
 #include <span>
-#include <system_error>
 #include <thread>
 #include <type_traits>
 #include <utility>
 #include <vector>
 
-#include "job.hpp"
+#include "call_queue.hpp"
+#include "idle_work.hpp"
+#include "library_thread.hpp"
 #include "mpi_error.hpp"
 #include "mpi_library.hpp"
 
@@ -35,19 +33,6 @@ namespace {
 constexpr std::chrono::microseconds kProgressInterval{500};
 // Waking the thread would cost more than a short call, so it stays periodic for a while after the last call.
 constexpr int kMaxIdleIntervalCount = 100;
-// After mlockall(MCL_FUTURE), a default stack can exceed `ulimit -l`. It is still tried first, because a stack also
-// holds the program's thread-local variables.
-constexpr std::size_t kFallbackStackBytes = std::size_t{1} << 20U;
-
-struct NonblockingCall {
-  std::shared_ptr<CommunicatorState> state;  // The program may free the communicator before the call ends.
-  Request request;
-  MPI_Request handle = MPI_REQUEST_NULL;
-  Status status;
-  int error_code = MPI_SUCCESS;
-  // One is MPI's. The other is the ProgressEngine's, until it has completed the request.
-  std::atomic<int> reference_count = 2;
-};
 
 int release_call(void* address) {
   auto* call = static_cast<NonblockingCall*>(address);
@@ -57,13 +42,11 @@ int release_call(void* address) {
 
 class ProgressEngine {
  public:
-  void start_call(NonblockingCall& call, const Arguments& arguments, const Reduction& reduction) {
+  void start_call(NonblockingCall& call, CommunicatorState& state) {
     const std::lock_guard lock(mutex_);
-    if (!thread_) start_thread();
+    if (!thread_) thread_ = start_library_thread([this] { run_thread(); });
     std::fegetenv(&floating_point_environment_);
-    call.request = start_reduction(arguments, reduction, *call.state->communicator);
-    running_calls_.push_back(&call);
-    ++call.state->running_call_count;
+    queues_.try_emplace(&state, state).first->second.add_call(call);
     ++incomplete_call_count_;
     if (std::exchange(idle_interval_count_, 0) >= kMaxIdleIntervalCount) condition_.notify_one();
   }
@@ -75,7 +58,6 @@ class ProgressEngine {
     try {
       for (; NonblockingCall* call = take_finished_call(); ++completed_count) {
         if (!call->status.ok()) call->error_code = make_error_code(call->status);
-        call->state.reset();
         RANKSCAN_CALL_MPI(MPI_Grequest_complete, call->handle);
         release_call(call);
       }
@@ -95,33 +77,6 @@ class ProgressEngine {
   }
 
  private:
-  // The program's signal handlers must not run on this thread.
-  void start_thread() {
-    sigset_t all_signals;
-    sigset_t previous_signals;
-    ::sigfillset(&all_signals);
-    ::pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
-    const auto run_engine = [](void* engine) noexcept -> void* {
-      static_cast<ProgressEngine*>(engine)->run_thread();
-      return nullptr;
-    };
-    pthread_t thread{};
-    int error_number = ::pthread_create(&thread, nullptr, run_engine, this);
-    if (error_number == EAGAIN) {
-      pthread_attr_t attributes;
-      ::pthread_attr_init(&attributes);
-      ::pthread_attr_setstacksize(&attributes, kFallbackStackBytes);
-      error_number = ::pthread_create(&thread, &attributes, run_engine, this);
-      ::pthread_attr_destroy(&attributes);
-    }
-    ::pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
-    if (error_number != 0) {
-      throw std::system_error(error_number, std::generic_category(),
-                              "cannot create the progress thread; check ulimit -l, -u and -v");
-    }
-    thread_ = thread;
-  }
-
   void run_thread() {
     while (true) {
       std::this_thread::sleep_for(kProgressInterval);
@@ -129,29 +84,21 @@ class ProgressEngine {
       if (!lock) continue;  // The program's thread is advancing the calls.
       std::fesetenv(&floating_point_environment_);
       advance_calls();
-      idle_interval_count_ = running_calls_.empty() ? idle_interval_count_ + 1 : 0;
+      idle_interval_count_ = queues_.empty() ? idle_interval_count_ + 1 : 0;
       condition_.wait(lock, [&] { return must_stop_ || idle_interval_count_ < kMaxIdleIntervalCount; });
       if (must_stop_) return;
     }
   }
 
-  // A communicator's calls finish in order, so only its first unfinished one is tested.
-  void advance_calls() {
-    blocked_states_.clear();
-    std::erase_if(running_calls_, [&](NonblockingCall* call) {
-      if (std::ranges::count(blocked_states_, call->state.get()) != 0) return false;
-      const std::optional<Status> status = call->request.test();
-      if (!status) {
-        blocked_states_.push_back(call->state.get());
-        return false;
+  void advance_calls() noexcept {
+    try {
+      for (auto entry = queues_.begin(); entry != queues_.end();) {
+        entry->second.advance_calls(finished_calls_);
+        entry = entry->second.is_empty() ? queues_.erase(entry) : std::next(entry);
       }
-      call->status = *status;
-      call->request = {};
-      if (!status->ok()) call->state->has_failed = true;
-      --call->state->running_call_count;
-      finished_calls_.push_back(call);
-      return true;
-    });
+    } catch (const std::exception& error) {
+      abort_job(error);
+    }
   }
 
   NonblockingCall* take_finished_call() {
@@ -168,9 +115,8 @@ class ProgressEngine {
   std::atomic<int> incomplete_call_count_ = 0;
   // Guards the following, and each communicator that has a running call. It is never held during an MPI call.
   std::mutex mutex_;
-  std::vector<NonblockingCall*> running_calls_;
-  std::vector<NonblockingCall*> finished_calls_;  // Their MPI requests are not complete yet.
-  std::vector<const CommunicatorState*> blocked_states_;
+  std::map<const CommunicatorState*, CallQueue> queues_;  // None is empty.
+  std::vector<NonblockingCall*> finished_calls_;          // Their MPI requests are not complete yet.
   std::fenv_t floating_point_environment_{};  // Of the latest call, since either thread may apply its operator.
   int idle_interval_count_ = 0;
   bool must_stop_ = false;
@@ -243,9 +189,9 @@ bool can_execute_nonblocking_calls() {
 MPI_Request start_nonblocking_call(const Arguments& arguments, const Reduction& reduction,
                                    CommunicatorState& state) noexcept {
   try {
-    auto* call = new NonblockingCall{.state = state.shared_from_this()};
+    auto* call = new NonblockingCall{.call = make_builtin_call(arguments, reduction)};
     create_request(call);
-    get_engine().start_call(*call, arguments, reduction);
+    get_engine().start_call(*call, state);
     return call->handle;
   } catch (const std::exception& error) {
     abort_job(error);

@@ -4,7 +4,7 @@
 
 #include <mpi.h>
 
-#include "communicator_registry.hpp"
+#include "communicator_state.hpp"
 #include "reduction.hpp"
 
 namespace rankscan::mpi {
@@ -12,7 +12,7 @@ namespace rankscan::mpi {
 // False if this MPI has no way to poll a generalized request.
 bool can_execute_nonblocking_calls();
 
-// `reduction` has a built-in operator, and `state` is attached. Aborts the job if it cannot start the call.
+// `reduction` has a built-in operator. Aborts the job if it cannot start the call.
 MPI_Request start_nonblocking_call(const Arguments& arguments, const Reduction& reduction,
                                    CommunicatorState& state) noexcept;
 

@@ -10,7 +10,7 @@
 
 namespace rankscan::mpi {
 
-struct CommunicatorState;
+class CommunicatorState;
 
 // MPICH runs the callbacks only when it has released a communicator's last request, and cannot look up an attribute
 // meanwhile. Nothing reports the end of the last callback, after which the handle may denote a new communicator. So the

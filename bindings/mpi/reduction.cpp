@@ -163,8 +163,10 @@ Status execute_reduction(const Arguments& arguments, const Reduction& reduction,
   return communicator.run(make_packed_call(arguments, reduction, operation, communicator.rank()));
 }
 
-Request start_reduction(const Arguments& arguments, const Reduction& reduction, Communicator& communicator) {
-  return communicator.start(make_packed_call(arguments, reduction, reduction.builtin.value(), communicator.rank()));
+Call make_builtin_call(const Arguments& arguments, const Reduction& reduction) {
+  int rank = 0;
+  RANKSCAN_CALL_MPI(MPI_Comm_rank, arguments.communicator, &rank);
+  return make_packed_call(arguments, reduction, reduction.builtin.value(), rank);
 }
 
 }  // namespace rankscan::mpi

@@ -45,7 +45,7 @@ std::optional<Reduction> classify_reduction(const Arguments& arguments, std::siz
 
 // `arguments` has passed check_arguments. Throws MpiError only after the call has completed.
 Status execute_reduction(const Arguments& arguments, const Reduction& reduction, Communicator& communicator);
-// The nonblocking form, for a built-in operator. It makes no MPI call.
-Request start_reduction(const Arguments& arguments, const Reduction& reduction, Communicator& communicator);
+// For a built-in operator, whose application makes no MPI call. Throws MpiError.
+Call make_builtin_call(const Arguments& arguments, const Reduction& reduction);
 
 }  // namespace rankscan::mpi

@@ -1,6 +1,7 @@
 # MPI programs that are linked to MPI alone, and run with the interposition library preloaded.
 find_program(RANKSCAN_FORTRAN_COMPILER gfortran)
 set(use_two_hosts sh -c [[exec env RANKSCAN_HOST=$((${OMPI_COMM_WORLD_RANK:-$PMI_RANK} % 2)) "$@"]] sh)
+set(expect_failure sh -c [[! "$@"]] sh)
 set(block_udp sh ${CMAKE_CURRENT_SOURCE_DIR}/block-udp.sh)
 
 # MPI's compiler wrapper knows where its Fortran modules are, and the project needs no Fortran toolchain in CMake.
@@ -29,7 +30,7 @@ function(add_fortran_tests implementation)
 endfunction()
 
 foreach(implementation IN LISTS RANKSCAN_MPI_IMPLEMENTATIONS)
-  foreach(name IN ITEMS address_space_test arguments_test defaults_test interposition_test known_issue_test
+  foreach(name IN ITEMS address_space_test arguments_test defaults_test interposition_test communicators_test
                         late_deadline_test late_rank_test lost_agent_test nonblocking_test progress_test route_test
                         address_budget_test attachment_budget_test late_init_test locked_memory_test)
     set(program ${name}_${implementation})
@@ -47,21 +48,21 @@ foreach(implementation IN LISTS RANKSCAN_MPI_IMPLEMENTATIONS)
 
   get_mpi_launcher(${implementation} 2 launcher)
   add_binding_test(${prefix}.progress COMMAND ${launcher} ${execute_all} ${progress_test})
-  foreach(form IN ITEMS paused nonblocking)
-    add_binding_test(${prefix}.known_issue_first_${form}_call EXPECT "expected failure: the call did not time out"
-                     COMMAND ${launcher} ${preload} RANKSCAN_TIMEOUT=2s ${known_issue_test} ${form})
-  endforeach()
   if(implementation STREQUAL "openmpi") # The test waits for a timeout, whose message does not depend on MPI.
-    add_binding_test(${prefix}.late_init EXPECT "MPI: a rank was paused or slow in MPI_Init[^\n]*to wait longer\n"
-                     COMMAND ${launcher} ${preload} ${late_init_test})
+    add_binding_test(${prefix}.late_init EXPECT "connect: a rank was paused or slow in MPI_Init[^\n]*to wait longer\n"
+                     COMMAND ${expect_failure} ${launcher} ${preload} ${late_init_test})
   endif()
-  add_binding_test(${prefix}.lost_agent EXPECT "fails the calls .* the agent of this host has exited"
+  add_binding_test(${prefix}.lost_agent EXPECT "cannot attach the communicator: the agent of this host has exited"
                    COMMAND ${launcher} ${use_two_hosts} ${preload} RANKSCAN_TIMEOUT=5s ${lost_agent_test})
+  if(implementation STREQUAL "openmpi") # The test waits for a minute, and its subject does not depend on MPI.
+    add_binding_test(${prefix}.lost_agent_without_timeout EXPECT "cannot attach the communicator: [^\n]*host 1 was lost"
+                     COMMAND ${launcher} ${use_two_hosts} ${preload} ${lost_agent_test})
+  endif()
   add_binding_test(${prefix}.paused_agent COMMAND ${launcher} ${use_two_hosts} ${preload} ${lost_agent_test} pause)
   add_binding_test(${prefix}.attachment_after_timeout
                    COMMAND ${launcher} ${use_two_hosts} ${preload} RANKSCAN_TIMEOUT=1s ${lost_agent_test} late)
-  add_binding_test(${prefix}.address_space_limit EXPECT "forwards the calls .* cannot map"
-                   COMMAND ${launcher} sh -c [[ulimit -v 4194304 && exec "$@"]] sh ${preload}
+  add_binding_test(${prefix}.address_space_limit EXPECT "cannot attach the communicator: .*cannot map"
+                   COMMAND ${expect_failure} ${launcher} sh -c [[ulimit -v 4194304 && exec "$@"]] sh ${preload}
                    $<TARGET_FILE:time_mpi_${implementation}> dup:sum:1:1)
   add_binding_test(${prefix}.address_space_of_program
                    COMMAND ${launcher} sh -c [[ulimit -v 67108864 && exec "$@"]] sh ${preload} ${address_space_test})
@@ -70,10 +71,8 @@ foreach(implementation IN LISTS RANKSCAN_MPI_IMPLEMENTATIONS)
                    COMMAND ${launcher} ${limit_address_space} ${preload} ${address_budget_test} 35)
   add_binding_test(${prefix}.known_issue_address_budget EXPECT "the program lacks address space"
                    COMMAND ${launcher} ${limit_address_space} ${preload} ${address_budget_test} 80)
-  foreach(scenario IN ITEMS freed repeated)
-    add_binding_test(${prefix}.address_budget_${scenario}_communicators
-                     COMMAND ${launcher} ${limit_address_space} ${preload} ${attachment_budget_test} ${scenario})
-  endforeach()
+  add_binding_test(${prefix}.address_budget_freed_communicators
+                   COMMAND ${launcher} ${limit_address_space} ${preload} ${attachment_budget_test})
   set(lock_memory ${launcher} sh -c [[ulimit -v 6291456 && exec "$@"]] sh ${preload} ${locked_memory_test})
   add_binding_test(${prefix}.locked_memory COMMAND ${lock_memory})
   add_binding_test(${prefix}.locked_memory_stack COMMAND ${lock_memory} stack)
@@ -81,28 +80,24 @@ foreach(implementation IN LISTS RANKSCAN_MPI_IMPLEMENTATIONS)
                    COMMAND ${launcher} ${limit_address_space} ${preload} ${locked_memory_test} attach)
   if(implementation STREQUAL openmpi)
     add_binding_test(${prefix}.known_issue_locked_memory EXPECT "the (resident|mapped) memory exceeds"
-                     COMMAND sh -c [[! "$@"]] sh ${lock_memory} libc)
+                     COMMAND ${expect_failure} ${lock_memory} libc)
     add_binding_test(${prefix}.known_issue_locked_memory_result EXPECT "bytes to stage a result|not applicable:"
                      COMMAND ${lock_memory} result)
   endif()
-  foreach(cause IN ITEMS capacity unsupported)
-    add_binding_test(${prefix}.known_issue_${cause} EXPECT "expected failure: a call was forwarded"
-                     COMMAND ${launcher} ${preload} ${known_issue_test} ${cause})
-  endforeach()
-  add_binding_test(${prefix}.blocked_udp EXPECT "over UDP within.*executed 0 calls.*forwarded: library turned off"
-                   COMMAND ${block_udp} ${launcher} ${use_two_hosts} ${preload} RANKSCAN_MPI_REPORT=1
+  add_binding_test(${prefix}.blocked_udp EXPECT "cannot connect.*over UDP within"
+                   COMMAND ${block_udp} ${expect_failure} ${launcher} ${use_two_hosts} ${preload} RANKSCAN_MPI_REPORT=1
                    $<TARGET_FILE:time_mpi_${implementation}> exscan:sum:1:1)
   # The two agents have the ports 7000 and 7001.
-  add_binding_test(${prefix}.blocked_data_ports EXPECT "over UDP within.*forwarded: library turned off"
-                   COMMAND env "DROPPED=udp dport ge 7002" ${block_udp} ${launcher} ${use_two_hosts}
+  add_binding_test(${prefix}.blocked_data_ports EXPECT "cannot connect.*over UDP within"
+                   COMMAND env "DROPPED=udp dport ge 7002" ${block_udp} ${expect_failure} ${launcher} ${use_two_hosts}
                    ${preload} RANKSCAN_RENDEZVOUS=127.0.0.1:7000 RANKSCAN_MPI_REPORT=1
                    $<TARGET_FILE:time_mpi_${implementation}> allreduce:sum:1:1)
   add_binding_test(${prefix}.late_deadline EXPECT "rank 0 cannot connect.*over UDP within"
-                   COMMAND env "DROPPED=udp dport ge 7002" ${block_udp} ${launcher} ${use_two_hosts}
+                   COMMAND env "DROPPED=udp dport ge 7002" ${block_udp} ${expect_failure} ${launcher} ${use_two_hosts}
                    ${preload} RANKSCAN_RENDEZVOUS=127.0.0.1:7000 ${late_deadline_test})
   # Only rank 0 has a host name that does not resolve. MPI itself does not need it.
-  add_binding_test(${prefix}.unresolved_host EXPECT "over UDP within.*forwarded: library turned off"
-                   COMMAND ${block_udp} ${launcher} ${use_two_hosts} unshare --uts
+  add_binding_test(${prefix}.unresolved_host EXPECT "cannot connect.*over UDP within"
+                   COMMAND ${block_udp} ${expect_failure} ${launcher} ${use_two_hosts} unshare --uts
                    sh -c [[test $RANKSCAN_HOST = 1 || hostname unlisted-host && exec "$@"]] sh ${preload}
                    RANKSCAN_MPI_REPORT=1 $<TARGET_FILE:time_mpi_${implementation}> allreduce:sum:1:1)
   set_tests_properties(${prefix}.blocked_udp ${prefix}.blocked_data_ports ${prefix}.late_deadline
@@ -110,7 +105,7 @@ foreach(implementation IN LISTS RANKSCAN_MPI_IMPLEMENTATIONS)
   foreach(other IN LISTS RANKSCAN_MPI_IMPLEMENTATIONS)
     if(NOT other STREQUAL implementation)
       add_binding_test(${prefix}.library_of_${other} EXPECT "librankscan_mpi_${other}.so was built for another MPI"
-                       COMMAND sh -c [[! "$@"]] sh env LD_PRELOAD=$<TARGET_FILE:rankscan_mpi_${other}> ${progress_test})
+                       COMMAND ${expect_failure} env LD_PRELOAD=$<TARGET_FILE:rankscan_mpi_${other}> ${progress_test})
     endif()
   endforeach()
 
@@ -118,6 +113,9 @@ foreach(implementation IN LISTS RANKSCAN_MPI_IMPLEMENTATIONS)
   add_binding_test(${prefix}.arguments COMMAND ${launcher} ${execute_all} ${arguments_test})
   add_binding_test(${prefix}.defaults EXPECT "all ranks: 66 forwarded: short vector.*12 forwarded: unsupported function"
                    COMMAND ${launcher} ${preload} RANKSCAN_MPI_EXECUTE=auto RANKSCAN_MPI_REPORT=1 ${defaults_test})
+  add_binding_test(${prefix}.communicators COMMAND ${launcher} ${preload} ${communicators_test})
+  add_binding_test(${prefix}.communicators_two_hosts
+                   COMMAND ${launcher} ${use_two_hosts} ${preload} ${communicators_test})
   add_binding_test(${prefix}.late_rank COMMAND ${launcher} ${preload} RANKSCAN_TIMEOUT=2s ${late_rank_test})
   add_binding_test(${prefix}.routes_auto COMMAND ${launcher} ${preload} RANKSCAN_MPI_EXECUTE=auto ${route_test} auto)
   add_binding_test(${prefix}.nonblocking COMMAND ${launcher} ${execute_all} ${nonblocking_test})

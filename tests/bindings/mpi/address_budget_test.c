@@ -14,7 +14,7 @@ int main(int argc, char** argv) {
     int sum = 1;
     MPI_Allreduce(MPI_IN_PLACE, &sum, 1, MPI_INT, MPI_SUM, duplicate);
     CHECK(sum == 2);
-    if (index == 0) check_call_counts(1, 0);
+    check_call_counts(1, 0);
   }
   struct rlimit limit;
   CHECK(getrlimit(RLIMIT_AS, &limit) == 0);

@@ -1,4 +1,4 @@
-/* One rank of a job under `ulimit -v`. MPI_Init must map only the attachment of MPI_COMM_WORLD. */
+/* One rank of a job under `ulimit -v`. MPI_Init must map no spare attachment. */
 #define _GNU_SOURCE
 #include "mpi_checks.h"
 
@@ -18,7 +18,7 @@ int main(int argc, char** argv) {
   int sum = 1;
   MPI_Allreduce(MPI_IN_PLACE, &sum, 1, MPI_INT, MPI_SUM, duplicate);
   check_call_counts(1, 0);
-  /* The second attachment is as large as the first, so it is a large part of all mappings. */
+  /* The new attachment is as large as that of MPI_COMM_WORLD, so it is a large part of all mappings. */
   CHECK(read_mapped_page_count() > initial_page_count + initial_page_count / 4);
   MPI_Comm_free(&duplicate);
   return MPI_Finalize();

@@ -1,63 +1,57 @@
 /* One of 2 ranks under `ulimit -v`. It frees and creates communicators after their attachments have reached half of the
-   limit. See journal/address-budget-counted-free-attachments.md and journal/address-budget-repeated-attachments.md. */
+   limit. */
 #define _GNU_SOURCE
 #include <string.h>
 
 #include "mpi_checks.h"
 
-enum { kMaxCommunicatorCount = 32 };
+enum { kCommunicatorCount = 16 };
 
-static int agreement_count = 0;
-
-/* The library agrees once on whether to create an attachment, and once on the outcome of the creation. */
-int PMPI_Allreduce(const void* sendbuf, void* recvbuf, int count, MPI_Datatype datatype, MPI_Op op, MPI_Comm comm) {
-  __typeof__(&PMPI_Allreduce) mpi_function = dlsym(RTLD_NEXT, "PMPI_Allreduce");
-  if (op == MPI_MIN) ++agreement_count;
-  return mpi_function(sendbuf, recvbuf, count, datatype, op, comm);
-}
-
-static uint64_t get_forwarded_count(void) {
-  void (*get_call_counts)(uint64_t*, uint64_t*) = dlsym(RTLD_DEFAULT, "rankscan_mpi_get_call_counts");
-  CHECK(get_call_counts != NULL);
-  uint64_t executed_count = 0;
-  uint64_t forwarded_count = 0;
-  get_call_counts(&executed_count, &forwarded_count);
-  return forwarded_count;
+static int count_attachments(void) {
+  char line[512];
+  unsigned long previous_inode = 0;
+  int attachment_count = 0;
+  FILE* mappings = fopen("/proc/self/maps", "r");
+  CHECK(mappings != NULL);
+  while (fgets(line, sizeof(line), mappings) != NULL) {
+    if (strstr(line, "/memfd:rankscan (deleted)") == NULL) continue;
+    const unsigned long inode = strtoul(strchr(strchr(line, ':'), ' '), NULL, 10);
+    attachment_count += inode != previous_inode;
+    previous_inode = inode;
+  }
+  fclose(mappings);
+  return attachment_count;
 }
 
 /* `key` orders the ranks. */
 static MPI_Comm split_and_reduce(int key) {
   MPI_Comm communicator;
   MPI_Comm_split(MPI_COMM_WORLD, 0, key, &communicator);
-  int sum = 1;
-  MPI_Allreduce(MPI_IN_PLACE, &sum, 1, MPI_INT, MPI_SUM, communicator);
-  CHECK(sum == 2);
+  for (int call = 1; call <= 2; ++call) {
+    int sum = call;
+    MPI_Allreduce(MPI_IN_PLACE, &sum, 1, MPI_INT, MPI_SUM, communicator);
+    CHECK(sum == 2 * call);
+  }
+  check_call_counts(2, 0);
   return communicator;
 }
 
 int main(int argc, char** argv) {
   MPI_Init(&argc, &argv);
-  MPI_Comm communicators[kMaxCommunicatorCount];
-  int communicator_count = 0;
-  while (get_forwarded_count() == 0) {
-    CHECK(communicator_count < kMaxCommunicatorCount);
-    communicators[communicator_count++] = split_and_reduce(0);
-  }
-  CHECK(communicator_count > 1);
-  if (strcmp(argv[1], "repeated") == 0) {
-    agreement_count = 0;
-    split_and_reduce(0);
-    CHECK(agreement_count == 1 && get_forwarded_count() == 2);
-    return MPI_Finalize();
-  }
-  for (int index = 0; index < communicator_count; ++index) MPI_Comm_free(&communicators[index]);
   int rank = 0;
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  const int initial_count = count_attachments();
+  int first_count = 0;
   /* A free attachment is reused only for the same order of the ranks, so each order must replace the other's. */
-  for (int direction = -1; direction <= 1; direction += 2) {
-    for (int index = 1; index < communicator_count; ++index) communicators[index] = split_and_reduce(direction * rank);
-    for (int index = 1; index < communicator_count; ++index) MPI_Comm_free(&communicators[index]);
-    CHECK(get_forwarded_count() == 1);
+  for (int round = 0; round < 3; ++round) {
+    MPI_Comm communicators[kCommunicatorCount];
+    for (int index = 0; index < kCommunicatorCount; ++index) {
+      communicators[index] = split_and_reduce(round % 2 ? -rank : rank);
+    }
+    const int count = count_attachments();
+    if (round == 0) first_count = count;
+    CHECK(count == first_count && count > initial_count && count < initial_count + kCommunicatorCount);
+    for (int index = 0; index < kCommunicatorCount; ++index) MPI_Comm_free(&communicators[index]);
   }
   return MPI_Finalize();
 }

@@ -1,6 +1,6 @@
 /* One of 2 ranks on 2 hosts. Rank 1 kills its agent, so the calls of a new communicator must fail on both. With the
    argument `pause`, it stops the agent for longer than MPI_Init would wait, and the call must be executed. With
-   `late` and RANKSCAN_TIMEOUT=1s, a call on MPI_COMM_WORLD times out first, and the calls must fail. */
+   `late` and RANKSCAN_TIMEOUT=1s, a call on MPI_COMM_WORLD times out first, and the calls must succeed. */
 #define _GNU_SOURCE
 #include <signal.h>
 #include <string.h>
@@ -55,7 +55,11 @@ int main(int argc, char** argv) {
   for (int call = 0; call < 2; ++call) {
     int sum = rank + 1;
     const int code = MPI_Allreduce(MPI_IN_PLACE, &sum, 1, MPI_INT, MPI_SUM, reversed);
-    CHECK(is_pause ? code == MPI_SUCCESS && sum == 3 : code != MPI_SUCCESS && sum == rank + 1);
+    CHECK(is_pause || is_late ? code == MPI_SUCCESS && sum == 3 : code != MPI_SUCCESS && sum == rank + 1);
+    char text[MPI_MAX_ERROR_STRING];
+    int length = 0;
+    MPI_Error_string(code, text, &length);
+    puts(text);
   }
   check_call_counts(2, 0);
   return MPI_Finalize();

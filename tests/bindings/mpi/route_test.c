@@ -85,8 +85,8 @@ static int sum_ranks(MPI_Comm communicator, int key, void* value, void* context)
   return MPI_SUCCESS;
 }
 
-/* MPI may delete the library's attribute before the program's. A state that leaked then would keep one of the 64
-   attachments, so later calls would be forwarded. */
+/* MPI may delete the library's attribute before the program's. A state that leaked then would keep an attachment, or
+   lack the communicator's identity, so that its calls would be forwarded. */
 static void test_reduction_in_the_delete_callback_of_an_attribute(void) {
   enum { kCommunicatorCount = 100 };
   int key = MPI_KEYVAL_INVALID;

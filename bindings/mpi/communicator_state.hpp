@@ -1,0 +1,67 @@
+// The executed calls of one MPI communicator, and the successive attachments on which they run.
+#pragma once
+
+#include <atomic>
+#include <chrono>
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "attachment_pool.hpp"
+
+namespace rankscan::mpi {
+
+inline constexpr std::uint64_t kWorldId = 0;
+
+// What the members of a communicator have agreed on when they created it.
+struct CommunicatorIdentity {
+  std::uint64_t id = 0;          // Unique in the job.
+  std::vector<int> world_ranks;  // Empty if the communicator's calls are forwarded.
+};
+
+// All members have the same identity and the same outcome of each call, so they replace an attachment before the same
+// call. No method calls MPI. One thread at a time uses the object, because MPI forbids concurrent collectives on one
+// communicator; make_duplicate and get_identity are the exception, and may run beside a nonblocking call.
+class CommunicatorState : public std::enable_shared_from_this<CommunicatorState> {
+ public:
+  // `timeout` limits attach().
+  CommunicatorState(AttachmentPool& pool, std::chrono::nanoseconds timeout) : pool_(pool), timeout_(timeout) {}
+  CommunicatorState(const CommunicatorState&) = delete;
+  CommunicatorState& operator=(const CommunicatorState&) = delete;
+  ~CommunicatorState() { pool_.release_attachment(attachment_, /*is_reusable=*/true); }
+
+  // Precedes the first call. `attachment` is null on all members, or has the same tag on all.
+  void initialize(CommunicatorIdentity identity, Attachment* attachment);
+  // Duplicating is collective, so all members derive the same id without a message.
+  [[nodiscard]] std::shared_ptr<CommunicatorState> make_duplicate();
+  [[nodiscard]] const CommunicatorIdentity& get_identity() const { return identity_; }
+
+  [[nodiscard]] bool needs_attachment() const { return attachment_ == nullptr && failure_.ok(); }
+  // Collective. Afterwards there is an attachment or a failure. An attachment that exceeds the pool's limits on any
+  // member serves one call only, unless it is that of MPI_COMM_WORLD.
+  void attach() noexcept;
+
+  // If it is not ok, it is the outcome of every later call.
+  [[nodiscard]] const Status& get_failure() const { return failure_; }
+  [[nodiscard]] Communicator& get_communicator() const { return attachment_->communicator; }
+  [[nodiscard]] bool is_attachment_temporary() const { return is_attachment_temporary_; }
+  // For each call that has run on the attachment, in order. After a failure no request of a later call may exist.
+  void record_outcome(const Status& outcome);
+
+  std::atomic<int> running_call_count = 0;  // Of nonblocking calls.
+
+ private:
+  void close_attachment();
+
+  AttachmentPool& pool_;
+  std::chrono::nanoseconds timeout_;
+  CommunicatorIdentity identity_;
+  std::uint64_t duplicate_count_ = 0;
+  std::uint64_t attachment_count_ = 0;
+  std::int64_t call_count_ = 0;
+  Attachment* attachment_ = nullptr;
+  bool is_attachment_temporary_ = false;
+  Status failure_;
+};
+
+}  // namespace rankscan::mpi
