@@ -30,6 +30,11 @@ struct Amendment {
   bool has_quantity = true;
   bool has_price = true;
   EventTime original_time{};
+
+  static auto get_fields(auto& self) {
+    return std::tie(self.row, self.referenced_key, self.has_book, self.has_side, self.has_quantity, self.has_price,
+                    self.original_time);
+  }
 };
 
 // What a row says that its event pays, with kMoneyDecimals.

@@ -9,6 +9,12 @@
 
 namespace rankscan::replay {
 
+// The high half of a book's last_event_hash is that of its last trade, and the low half that of its last event. A half
+// is 0 if there is none. Returns the hash after both the earlier and the later events.
+[[nodiscard]] constexpr std::uint64_t merge_event_hashes(std::uint64_t earlier, std::uint64_t later) noexcept {
+  return later == 0 ? earlier : later | (later >> 32U == 0 ? earlier >> 32U << 32U : 0);
+}
+
 struct BookRow {
   std::string name;  // See book_name.hpp.
   AffineState state{};

@@ -29,6 +29,12 @@ class TextColumn {
   }
   [[nodiscard]] std::size_t size() const noexcept { return end_offsets_.size(); }
   [[nodiscard]] bool empty() const noexcept { return end_offsets_.empty(); }
+  [[nodiscard]] std::string_view get_bytes() const noexcept { return bytes_; }
+  [[nodiscard]] const std::vector<std::uint32_t>& get_end_offsets() const noexcept { return end_offsets_; }
+  void reserve(std::size_t value_count, std::size_t byte_count) {
+    end_offsets_.reserve(value_count);
+    bytes_.reserve(byte_count);
+  }
   // Keeps the capacity.
   void clear() noexcept {
     bytes_.clear();
