@@ -108,8 +108,9 @@ Agent::Agent(AgentOptions options)
 }
 
 void Agent::run_once(Nanoseconds deadline, int wake_descriptor) {
-  deadline = std::min({deadline, socket_.get_next_deadline(), core_.get_next_deadline(), resolver_.get_next_deadline(),
-                       resources_.overlays.get_next_deadline(), status_.get_next_deadline(), declaration_deadline_});
+  deadline =
+      std::min({deadline, socket_.get_next_deadline(), core_.get_next_deadline(), resolver_.get_next_deadline(),
+                resources_.overlays.get_next_deadline(), status_.get_next_deadline(), requests_.get_next_deadline()});
   for (const auto& [job_rank, rank] : disconnected_ranks_) deadline = std::min(deadline, rank.report_time);
   const timespec timeout = to_timespec(deadline - get_monotonic_time());
   std::array<pollfd, 3> sources = {
@@ -141,7 +142,8 @@ void Agent::on_tick() {
   options_.host_id = get_host_id();
   resources_.overlays.on_tick(now);
   status_.on_tick(now);
-  acknowledge_declarations(now);
+  for (const auto& [request, code] : requests_.take_replies(now))
+    server_.send_reply(request.job_rank, {request.request_id, code});
   report_long_wait(now);
   if (const auto line = timeline_ ? timeline_->observe_job(now, core_.get_job()) : std::nullopt)
     print_diagnostic(*line);
@@ -150,17 +152,6 @@ void Agent::on_tick() {
   if (mismatch && !core_.get_job().get_epoch() && !std::exchange(has_reported_mismatch_, true)) {
     print_diagnostic("warning: " + *mismatch);
   }
-}
-
-void Agent::acknowledge_declarations(Nanoseconds now) {
-  const protocol::Formation& formation = core_.get_job().get_formation();
-  const bool is_final =
-      is_foreign() || formation.is_declaration_replicated() || formation.has_job_ended() || formation.is_excluded();
-  if (!is_final && now < declaration_deadline_) return;
-  for (const auto& [job_rank, request_id] : std::exchange(pending_declarations_, {})) {
-    server_.send_reply(job_rank, {request_id});
-  }
-  declaration_deadline_ = kNever;
 }
 
 void Agent::report_long_wait(Nanoseconds now) {
@@ -238,11 +229,17 @@ void Agent::on_message(int job_rank, const job::CloseNotice& notice) {
   core_.on_close(get_monotonic_time(), job_rank, notice.communicator_id);
 }
 
+// Under a foreign launcher the hosts agree on no outcome.
 void Agent::on_message(int job_rank, const job::CompletionNotice& notice) {
-  pending_declarations_.emplace_back(job_rank, notice.request_id);
-  const Nanoseconds timeout_ns = job::get_recover_timeout(options_.job, options_.network.spans_machines);
-  declaration_deadline_ = std::min(declaration_deadline_, add_duration(get_monotonic_time(), timeout_ns));
-  if (!is_foreign()) declare_job_complete();
+  if (is_foreign()) return server_.send_reply(job_rank, {notice.request_id});
+  declare_job_complete();
+  requests_.add_declaration(get_monotonic_time(), {job_rank, notice.request_id});
+}
+
+// Without --nodes no disk can leave a job that continues: it has one launcher, or its ranks cannot move.
+void Agent::on_message(int job_rank, const job::OutputNotice& notice) {
+  if (is_foreign() || options_.job.node_count == 0) return server_.send_reply(job_rank, {notice.request_id});
+  requests_.add_output_report(get_monotonic_time(), {job_rank, notice.request_id}, notice.report, notice.timeout_ns);
 }
 
 void Agent::on_disconnect(int job_rank, pid_t process) {
@@ -271,11 +268,13 @@ std::optional<std::vector<int>> Agent::take_rank_change() {
 
 void Agent::forget_rank(int job_rank) {
   server_.disconnect(job_rank);
+  requests_.forget_rank(job_rank);
   disconnected_ranks_.erase(job_rank);
 }
 
 Agent::RankState Agent::on_rank_exit(int job_rank, const std::string& description, bool is_failure) {
   server_.disconnect(job_rank);
+  requests_.forget_rank(job_rank);
   const auto node = disconnected_ranks_.extract(job_rank);
   protocol::HostedCommunicator& job = core_.get_job();
   const RankState state{node ? node.mapped().was_open : job.is_open(job_rank), job.has_closed(job_rank)};

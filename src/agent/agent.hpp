@@ -9,6 +9,7 @@
 #include "agent/rendezvous_resolver.hpp"
 #include "agent/status_service.hpp"
 #include "protocol/membership/agent_core.hpp"
+#include "protocol/termination/completion_requests.hpp"
 
 namespace rankscan::agent {
 
@@ -99,10 +100,10 @@ class Agent final : private protocol::AgentPlatform {
   void on_message(int job_rank, const job::FailureNotice& notice);
   void on_message(int job_rank, const job::CloseNotice& notice);
   void on_message(int job_rank, const job::CompletionNotice& notice);
+  void on_message(int job_rank, const job::OutputNotice& notice);
   void on_control_message(const protocol::Address& source, const ControlMessage& message);
   void on_disconnect(int job_rank, pid_t process);
   void on_tick();
-  void acknowledge_declarations(Nanoseconds now);
   void report_long_wait(Nanoseconds now);
   HostCores assign_host_cores(std::vector<int> allowed_cores, int local_rank_count, bool may_pin = true);
   void add_foreign_rank(int job_rank);
@@ -127,10 +128,10 @@ class Agent final : private protocol::AgentPlatform {
   RendezvousResolver resolver_{options_.job.rendezvous, options_.network.rendezvous_addresses};
   protocol::AgentCore core_;
   StatusService status_{options_, socket_, core_};
+  protocol::CompletionRequests requests_{core_.get_job(),
+                                         job::get_recover_timeout(options_.job, options_.network.spans_machines)};
   // Ranks whose connection has ended, with the time until which their exit status may still arrive.
   std::map<int, DisconnectedRank> disconnected_ranks_;
-  std::vector<std::pair<int, std::uint64_t>> pending_declarations_;  // The job rank and the request identifier.
-  Nanoseconds declaration_deadline_ = kNever;
   std::map<int, std::vector<int>> foreign_rank_cores_;
   std::vector<pid_t> foreign_processes_;
   std::optional<Nanoseconds> wait_warning_time_;  // While ranks wait for an epoch.

@@ -2,10 +2,13 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 
+#include "base/committed_output.hpp"
 #include "base/loop_reporter.hpp"
+#include "base/time.hpp"
 #include "rankscan/status.hpp"
 
 namespace rankscan {
@@ -38,7 +41,10 @@ struct LoopState {
   std::shared_ptr<void> result_log{};  // A loop::ResultLog, or null before the first loop.
   std::optional<UnconfirmedLoopEnd> unconfirmed_end{};
   std::shared_ptr<LoopReporter> reporter = std::make_shared<LoopReporter>();
-  std::uint64_t member_hash = 0;   // Of a subgroup's job ranks.
+  std::uint64_t member_hash = 0;  // Of a subgroup's job ranks.
+  StorageHost storage_host{};     // This rank's. It has no launcher under a foreign one.
+  std::function<StatusCode(const OutputReport&, Nanoseconds timeout_ns)>
+      send_output_report{};        // See job::OutputNotice.
   bool has_canonical_tree = true;  // The bits of a rounding operator do not depend on the layout.
 };
 

@@ -7,6 +7,7 @@
 #include <variant>
 #include <vector>
 
+#include "base/committed_output.hpp"
 #include "protocol/decision.hpp"
 #include "rankscan/options.hpp"
 
@@ -67,7 +68,17 @@ struct CompletionNotice {
   std::uint64_t request_id = 0;
 };
 
-using RankMessage = std::variant<Hello, AttachRequest, CancelRequest, FailureNotice, CloseNotice, CompletionNotice>;
+// The AttachReply has kOk once the job's membership has the report, and kTimeout if the rank should repeat the request.
+struct OutputNotice {
+  std::uint64_t request_id = 0;
+  OutputReport report;
+  Nanoseconds timeout_ns = 0;
+
+  static auto get_fields(auto& self) { return std::tie(self.request_id, self.report, self.timeout_ns); }
+};
+
+using RankMessage =
+    std::variant<Hello, AttachRequest, CancelRequest, FailureNotice, CloseNotice, CompletionNotice, OutputNotice>;
 
 inline constexpr std::uint64_t kAnyRequest = 0;  // In the reply by which the agent refuses a connection.
 // In a reply to the Hello, whose packet carries a descriptor for kill_on_hangup.
@@ -82,9 +93,11 @@ struct AttachReply {
   int rank = 0;
   int core = kNoCore;
   int descriptor_count = 0;
+  StorageHost storage_host;
 
   static auto get_fields(auto& self) {
-    return std::tie(self.request_id, self.code, self.message, self.rank, self.core, self.descriptor_count);
+    return std::tie(self.request_id, self.code, self.message, self.rank, self.core, self.descriptor_count,
+                    self.storage_host);
   }
 };
 

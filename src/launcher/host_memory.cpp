@@ -33,7 +33,8 @@ std::vector<HostMemory> HostMemory::create(const job::LaunchOptions& options, st
   static_assert(std::atomic<ProgramRecord>::is_always_lock_free);
   // Over twice the size of a membership and a proposal without compression. The memory is sparse.
   const std::size_t rank_count = options.rank_count;
-  const std::size_t slot_bytes = 65536 + std::size_t{512} * options.get_host_count() + 96 * rank_count;
+  const std::size_t slot_bytes = 65536 + std::size_t{512} * options.get_host_count() + 96 * rank_count +
+                                 2 * protocol::OutputRegistry::get_max_bytes(options.get_host_count());
   const std::size_t host_bytes = protocol::round_up(
       sizeof(Header) + rank_count * (sizeof(ProgramRecord) + sizeof(pid_t)) + 2 * slot_bytes, protocol::kPageBytes);
   const std::shared_ptr<std::byte> memory = map_inherited_memory(local_host_count * host_bytes);

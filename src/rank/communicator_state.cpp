@@ -21,6 +21,7 @@ CommunicatorState::CommunicatorState(std::shared_ptr<Session> session, Communica
   rank_ = epoch_->get_rank();
   rank_count_ = epoch_->get_region().get_topology().get_rank_count();
   loop_state_.is_subgroup = spec_.id != 0;
+  loop_state_.send_output_report = std::bind_front(&Session::send_output_report, session_.get());
   loop_state_.member_hash = XXH3_64bits(spec_.job_ranks.data(), std::span(spec_.job_ranks).size_bytes());
   loop_state_.has_canonical_tree =
       epoch_->get_region().get_settings().plan.parenthesisation != Parenthesisation::kLayout;
@@ -44,6 +45,7 @@ void CommunicatorState::attach() {
     spec.has_output_records |= history.order.has_own_records();
   }
   Attachment attachment = session_->attach(spec);
+  loop_state_.storage_host = attachment.storage_host;
   try {
     auto epoch =
         std::make_unique<RankEpoch>(std::move(attachment), *session_, spec_.id, options_, statistics_, trace_.get());

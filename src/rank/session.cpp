@@ -45,6 +45,7 @@ class AgentSession final : public Session {
     send_message(job::FailureNotice{communicator_id, epoch_id});
   }
   void declare_job_complete() noexcept override;
+  StatusCode send_output_report(const OutputReport& report, Nanoseconds timeout_ns) override;
   void close(std::uint64_t communicator_id) noexcept override { send_message(job::CloseNotice{communicator_id}); }
 
  private:
@@ -134,7 +135,8 @@ Attachment AgentSession::attach(const CommunicatorSpec& spec) {
   const int core = reply.message.core;
   if (spec.id == 0 && core != job::kNoCore && bound_core_.exchange(core) != core) set_allowed_cores({core});
   reply.descriptors.resize(2);
-  return {reply.message.rank, std::move(reply.descriptors[0]), std::move(reply.descriptors[1])};
+  return {reply.message.rank, std::move(reply.descriptors[0]), std::move(reply.descriptors[1]),
+          reply.message.storage_host};
 }
 
 void AgentSession::declare_job_complete() noexcept {
@@ -144,6 +146,16 @@ void AgentSession::declare_job_complete() noexcept {
   } catch (...) {
     return;  // An interrupt or a stopped agent ends only the wait.
   }
+}
+
+StatusCode AgentSession::send_output_report(const OutputReport& report, Nanoseconds timeout_ns) try {
+  const std::uint64_t request_id = ++request_count_;
+  if (!send_message(job::OutputNotice{request_id, report, timeout_ns}) && errno == EMSGSIZE) {
+    return StatusCode::kResourceExhausted;
+  }
+  return wait_for_reply(request_id).message.code;
+} catch (const Error& error) {
+  return error.status().code();
 }
 
 AgentSession::Reply AgentSession::wait_for_reply(std::uint64_t request_id) {

@@ -6,6 +6,8 @@
 #include <string>
 #include <vector>
 
+#include "base/committed_output.hpp"
+#include "base/time.hpp"
 #include "rankscan/options.hpp"
 #include "rankscan/status.hpp"
 #include "system/file_descriptor.hpp"
@@ -23,6 +25,7 @@ struct Attachment {
   int rank = 0;           // In the communicator.
   FileDescriptor memory;  // The host's shared memory, initialized by protocol::HostControl.
   FileDescriptor socket;  // The UDP socket of the rank's endpoint. Closed if there is only one endpoint.
+  StorageHost storage_host;
 };
 
 // Thread-safe: communicators on different threads share one session.
@@ -46,6 +49,9 @@ class Session {
 
   // See job::CompletionNotice.
   virtual void declare_job_complete() noexcept = 0;
+
+  // See job::OutputNotice. Returns the code of the reply, or that of the failed wait for it.
+  virtual StatusCode send_output_report(const OutputReport& report, Nanoseconds timeout_ns) = 0;
 
   // After this, the exit of the process does not fail the communicator.
   virtual void close(std::uint64_t communicator_id) noexcept = 0;

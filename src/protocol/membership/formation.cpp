@@ -17,7 +17,7 @@ constexpr std::uint64_t kSpareHostIdCount = 1'000'000'000;
 // The list of missing ranks is left out: it changes with each attachment, and travels with the next response.
 auto get_reported_fields(const HostState& state) {
   return std::tuple(state.settings, state.is_waiting, state.offer.has_value(), state.termination, state.is_finished,
-                    state.result, state.declared_outcome, state.condition);
+                    state.result, state.declared_outcome, state.condition, state.output_reports);
 }
 
 }  // namespace
@@ -160,6 +160,8 @@ bool Formation::resolve_displacement(const Membership& membership) {
 void Formation::set_membership(Nanoseconds now, Membership membership) {
   RANKSCAN_ASSERT(!has_job_ended() && membership.version > get_version());
   seal_messages();
+  const bool is_amendment = membership.version.id == get_version().id && reconfiguration_;
+  HostBitmap completed_hosts = is_amendment ? reconfiguration_->get_completed_hosts() : HostBitmap();
   rendezvous_.reset();
   tree_.reset();
   reconfiguration_.reset();
@@ -173,16 +175,24 @@ void Formation::set_membership(Nanoseconds now, Membership membership) {
   }
   request_time_ = kNever;
   replaced_hosts_.clear();
-  summary_ = {.is_waiting = summary_.is_waiting && !membership_->has_epoch(),
+  const bool begins_epoch = membership_->has_epoch() && !is_amendment;
+  summary_ = {.is_waiting = summary_.is_waiting && !begins_epoch,
               .termination = summary_.termination,
               .declared_outcome = summary_.declared_outcome};
-  if (is_member() && membership_->has_epoch()) {
+  if (is_member() && begins_epoch) {
     state_.offer.reset();
     state_.is_waiting = false;
   }
+  std::erase_if(state_.output_reports, [this](const OutputReport& report) { return !is_output_pending(report); });
   reconfiguration_.emplace(now, options_, *membership_, record_, outbox_, [this] { return make_response(); });
+  reconfiguration_->inherit_completed_hosts(std::move(completed_hosts));
   reconfiguration_->on_state_changed(now, state_);
   check_settings();
+}
+
+bool Formation::is_output_pending(const OutputReport& report) const {
+  return is_member() && !membership_->outputs.contains(report) &&
+         membership_->outputs.has_room_for(report, options_.host_count);
 }
 
 void Formation::prepare_paths(const std::vector<Peer>& peers) {

@@ -86,6 +86,8 @@ class Formation {
     return record_.get_state().promise != Ballot{} && record_.is_promise_stored();
   }
   [[nodiscard]] bool has_proposal() const { return record_.get_state().accepted.has_value(); }
+  // The membership lacks `report`, and a later one can get it from this host.
+  [[nodiscard]] bool is_output_pending(const OutputReport& report) const;
   [[nodiscard]] std::string describe_missing_hosts() const;
   // When the latest message for this agent arrived.
   [[nodiscard]] const std::optional<Nanoseconds>& get_contact_time() const { return contact_time_; }

@@ -31,6 +31,7 @@ FormationCoordinator::FormationCoordinator(Nanoseconds now, Nanoseconds start_ti
 }
 
 void FormationCoordinator::on_response(Nanoseconds now, const HostResponse& response) {
+  if (audit_) audit_->on_response(response);
   Entry* entry = nullptr;
   if (const std::optional<int> host = membership_.find_host(response.peer.host_id)) {
     std::optional<Entry>& slot =
@@ -194,11 +195,73 @@ std::optional<MembershipUpdate> FormationCoordinator::build_proposal(Nanoseconds
   if (std::optional<EndedJob> job = build_end(now, responses, context.outcome_time)) {
     return MembershipUpdate{.base_version = membership_.version, .ended_job = std::move(job)};
   }
+  OutputRegistry outputs = membership_.outputs;
+  for (const HostResponse* response : responses.hosts) {
+    for (const OutputReport& report : response->state.output_reports) {
+      if (outputs.has_room_for(report, options_.host_count)) outputs.add_report(report);
+    }
+  }
+  std::optional<Membership> next = build_successor(now, responses, context, std::move(decision));
+  // An amendment restarts the timers of a drain, so short loops must not keep preceding its decision.
+  const bool is_drain_undecided =
+      !summary_.directive.draining_host_ids.empty() && summary_.directive.action == JobAction::kNone;
+  if (!next && outputs != membership_.outputs && !is_drain_undecided) next = build_amendment(now);
+  if (!next) return std::nullopt;
+  next->outputs = std::move(outputs);
+  for (const Eviction& eviction : next->policy.evictions) {
+    if (eviction.reason == EvictionReason::kFailedDisk) next->outputs.revoke_host(eviction.host_id);
+  }
+  RANKSCAN_ASSERT(next->job_id == membership_.job_id && next->version.generation == membership_.version.generation + 1);
+  return make_membership_update(membership_, *next);
+}
+
+// A host that has skipped the amended membership begins its epoch and its overlay from the amendment, so silent hosts
+// do not delay one.
+Membership FormationCoordinator::build_amendment(Nanoseconds now) const {
+  Membership next = membership_;
+  next.placement_version = membership_.get_placement_version();
+  ++next.version.generation;
+  next.proposer = membership_.find_host(options_.self.host_id).value_or(0);
+  next.witness_ids.clear();
+  next.policy.records = membership_.policy.make_successor(now - adoption_time_).records;
+  next.policy.silent_hosts = policy_.get_state().silent_hosts;
+  return next;
+}
+
+// Learners get their votes without waiting for an epoch, which needs every host. Otherwise hosts that are replaced one
+// at a time while another is down would exhaust the majority. The short delay lets an imminent epoch list them instead.
+std::optional<Membership> FormationCoordinator::build_admission(Nanoseconds now, const RecentResponses& responses) {
+  const auto needs_vote = [&](const HostResponse& response) {
+    const Peer* const listed = membership_.find_listed_peer(response.peer.host_id);
+    const bool is_learner = response.role == HostRole::kLearner || response.role == HostRole::kReturned;
+    return is_learner && !response.state.is_leaving() &&
+           (listed == nullptr || listed->incarnation != response.peer.incarnation);
+  };
+  const bool has_learner =
+      std::ranges::any_of(responses.hosts, [&](const HostResponse* response) { return needs_vote(*response); }) ||
+      std::ranges::any_of(spares_, [&](const auto& entry) {
+        return is_recent(now, entry.second) && needs_vote(entry.second.response);
+      });
+  learner_time_ = has_learner && has_epoch_ended_ ? std::min(learner_time_, now) : kNever;
+  if (options_.host_count == 0 || membership_.has_missing_hosts() || summary_.directive.action != JobAction::kNone ||
+      now < add_duration(learner_time_, options_.get_max_poll_interval())) {
+    return std::nullopt;
+  }
+  Membership next = membership_;
+  next.ports.clear();
+  next.policy = policy_.get_state();
+  return next;
+}
+
+std::optional<Membership> FormationCoordinator::build_successor(Nanoseconds now, const RecentResponses& responses,
+                                                                const CoordinatorContext& context,
+                                                                PolicyDecision decision) {
   if (summary_.termination) return std::nullopt;
   std::optional<Membership> next = decision.epoch_state ? build_epoch(responses) : std::move(decision.placement);
+  if (next && decision.epoch_state) next->policy = std::move(*decision.epoch_state);
+  if (!next) next = build_admission(now, responses);
   if (next) {
     if (!has_epoch_ended_ || !next->has_required_node_ranks() || !has_required_node_states(now)) return std::nullopt;
-    if (decision.epoch_state) next->policy = std::move(*decision.epoch_state);
     next->placement_version.reset();
     // Learners become voters at once, because a placement may remove voters on which the quorum depends.
     for (const HostResponse* response : responses.hosts) {
@@ -214,13 +277,21 @@ std::optional<MembershipUpdate> FormationCoordinator::build_proposal(Nanoseconds
   if (!next) return std::nullopt;
   next->idle_hosts = select_idle_hosts(now, *next);
   advance_version(options_, *next);
-  RANKSCAN_ASSERT(next->job_id == membership_.job_id && next->version.generation == membership_.version.generation + 1);
-  return make_membership_update(membership_, *next);
+  return next;
 }
 
 // Hosts exit once they have the outcome, so it waits for the hosts that may still need their votes in a view change.
 std::optional<EndedJob> FormationCoordinator::build_end(Nanoseconds now, const RecentResponses& responses,
-                                                        Nanoseconds outcome_time) const {
+                                                        Nanoseconds outcome_time) {
+  std::optional<JobOutcome> outcome = derive_outcome(summary_, responses.hosts);
+  if (!outcome) return std::nullopt;
+  if (outcome->kind != OutcomeKind::kFailed && !membership_.outputs.is_empty()) {
+    if (std::exchange(audited_kind_, outcome->kind) != outcome->kind) {
+      audit_.emplace(now, options_, membership_, poll_count_ + 1);
+      poll_timer_.restart(now);
+    }
+    outcome = audit_.value().check_outcome(now, *outcome, outcome_time);
+  }
   // An outcome lets a new job start, so the ranks of this one must not be able to continue.
   if (!is_outcome_awaited_ || !(has_epoch_ended_ || summary_.declared_outcome)) return std::nullopt;
   // When a partition heals, a host with a declaration may answer a moment after the first quorum.
@@ -228,7 +299,7 @@ std::optional<EndedJob> FormationCoordinator::build_end(Nanoseconds now, const R
     outcome_time = std::max(outcome_time, add_duration(quorum_time_, options_.get_silence_timeout()));
   }
   if (now < outcome_time && !(summary_.have_all_responded && have_all_results(responses.hosts))) return std::nullopt;
-  EndedJob job{membership_.job_id, derive_outcome(summary_, responses.hosts)};
+  EndedJob job{membership_.job_id, std::move(outcome)};
   if (!job.outcome) return std::nullopt;
   for (const HostEntries& host : hosts_) {
     if (host.replacement) job.unlisted_incarnations.push_back(host.replacement->response.peer.incarnation);

@@ -1,11 +1,12 @@
 // The proposer of one Paxos ballot for the successor of a membership. It polls all hosts until it can propose an epoch,
-// a placement, other idle hosts, or the outcome of the job. spec/membership.pml is its model.
+// a placement, other voters, an amendment, or the outcome of the job. spec/membership.pml is its model.
 //
 // A quorum is a majority of the current membership's voters. The response of a learner never counts.
 #pragma once
 
 #include "protocol/membership/formation_options.hpp"
 #include "protocol/policy/placement_policy.hpp"
+#include "protocol/termination/output_audit.hpp"
 
 namespace rankscan::protocol {
 
@@ -69,8 +70,11 @@ class FormationCoordinator {
   [[nodiscard]] Nanoseconds find_silence_start(Nanoseconds now, int host) const;
   [[nodiscard]] HostSurvey make_survey(Nanoseconds now, const RecentResponses& responses) const;
   [[nodiscard]] std::vector<IdleHost> select_idle_hosts(Nanoseconds now, const Membership& next) const;
-  [[nodiscard]] std::optional<EndedJob> build_end(Nanoseconds now, const RecentResponses& responses,
-                                                  Nanoseconds outcome_time) const;
+  std::optional<EndedJob> build_end(Nanoseconds now, const RecentResponses& responses, Nanoseconds outcome_time);
+  std::optional<Membership> build_successor(Nanoseconds now, const RecentResponses& responses,
+                                            const CoordinatorContext& context, PolicyDecision decision);
+  std::optional<Membership> build_admission(Nanoseconds now, const RecentResponses& responses);
+  [[nodiscard]] Membership build_amendment(Nanoseconds now) const;
   std::optional<Membership> build_idle_host_change(Nanoseconds now, const RecentResponses& responses);
   std::optional<MembershipUpdate> build_proposal(Nanoseconds now, const RecentResponses& responses,
                                                  const CoordinatorContext& context, PolicyDecision decision);
@@ -91,9 +95,12 @@ class FormationCoordinator {
   ResponseSummary summary_;
   BackoffTimer poll_timer_;
   std::uint32_t poll_count_ = 0;
-  Nanoseconds quorum_time_ = kNever;  // Since when a quorum has answered, and this host has run, without interruption.
-  Nanoseconds idle_time_ = kNever;    // Since when all hosts with ranks respond, and none needs a coordinator.
+  Nanoseconds quorum_time_ = kNever;   // Since when a quorum has answered, and this host has run, without interruption.
+  Nanoseconds idle_time_ = kNever;     // Since when all hosts with ranks respond, and none needs a coordinator.
+  Nanoseconds learner_time_ = kNever;  // Since when a learner responds.
   PlacementPolicy policy_;
+  std::optional<OutputAudit> audit_;
+  OutcomeKind audited_kind_ = OutcomeKind::kFailed;
   std::optional<MembershipUpdate> proposal_;
   bool is_chosen_ = false;
 };

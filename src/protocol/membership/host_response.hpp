@@ -41,15 +41,17 @@ struct HostState {
   std::optional<JobOutcome> result;  // Of all ranks of a finished host, under a launcher.
   std::optional<JobOutcome> declared_outcome;
   HostCondition condition;
+  std::vector<OutputReport> output_reports;  // Of this host's ranks, until a membership has them.
 
   [[nodiscard]] bool is_leaving() const { return termination || condition.is_draining; }
   [[nodiscard]] bool needs_coordinator() const {
-    return is_waiting || termination || is_finished || declared_outcome || condition.needs_coordinator();
+    return is_waiting || termination || is_finished || declared_outcome || condition.needs_coordinator() ||
+           !output_reports.empty();
   }
   static auto get_fields(auto& self) {
     return std::tuple_cat(std::tie(self.settings, self.is_waiting, self.missing_ranks, self.offer, self.termination,
                                    self.is_finished, self.result, self.declared_outcome),
-                          std::tuple(OmittedIfDefault(self.condition)));
+                          std::tuple(OmittedIfDefault(self.condition), OmittedIfDefault(self.output_reports)));
   }
 };
 
@@ -76,6 +78,15 @@ enum class HostRole : std::uint8_t {
   kVoter,     // Its response is a promise, and with has_accepted an acceptance.
 };
 
+// Empty unless the membership has committed output.
+struct StorageResponse {
+  std::uint64_t launcher_id = StorageHost::kNoLauncher;
+  std::uint32_t poll_number = 0;  // The latest poll of the message's ballot that the host has received.
+
+  bool operator==(const StorageResponse&) const = default;
+  static auto get_fields(auto& self) { return std::tie(self.launcher_id, self.poll_number); }
+};
+
 struct HostResponse {
   Peer peer;
   std::uint32_t sequence = 0;     // Orders the responses of one incarnation.
@@ -85,11 +96,12 @@ struct HostResponse {
   HostCapacity capacity;
   HostState state;
   std::vector<SilentHost> silent_neighbors;  // With the time from the latest heartbeat of each to this response.
+  StorageResponse storage;
 
   static auto get_fields(auto& self) {
     return std::tuple_cat(std::tie(self.peer, self.sequence, self.epoch_count, self.has_accepted, self.role),
                           std::tuple(OmittedIfDefault(self.capacity)), std::tie(self.state),
-                          std::tuple(OmittedIfDefault(self.silent_neighbors)));
+                          std::tuple(OmittedIfDefault(self.silent_neighbors), OmittedIfDefault(self.storage)));
   }
 };
 

@@ -165,6 +165,16 @@ void HostedCommunicator::declare_outcome(const JobOutcome& outcome) {
   has_changed_ |= merge_declaration(declared_outcome_, normalize_outcome(outcome));
 }
 
+void HostedCommunicator::report_output(const OutputReport& report) {
+  RANKSCAN_ASSERT(is_job_communicator());
+  if (std::ranges::count(output_reports_, report) > 0) return;
+  has_changed_ |= std::erase_if(output_reports_,
+                                [&](const OutputReport& other) { return other.output_id == report.output_id; }) > 0;
+  if (!formation_.is_output_pending(report)) return;
+  output_reports_.push_back(report);
+  has_changed_ = true;
+}
+
 void HostedCommunicator::on_tick(Nanoseconds now) {
   formation_.resume_job(now);
   adopt_membership(now);
@@ -245,7 +255,8 @@ void HostedCommunicator::update_host_state(Nanoseconds now) {
                   .is_finished = is_finished_,
                   .result = local_result_,
                   .declared_outcome = declared_outcome_,
-                  .condition = condition_};
+                  .condition = condition_,
+                  .output_reports = output_reports_};
   if (unknown_count > 0) {
     state.missing_ranks = fmt::format("{} of {} ranks", unknown_count + std::ssize(missing_ranks), member_count_);
   } else if (!missing_ranks.empty()) {
@@ -285,6 +296,10 @@ void HostedCommunicator::adopt_membership(Nanoseconds now) {
   }
   const MembershipVersion previous_version = std::exchange(adopted_version_, formation_.get_version());
   if (previous_version == adopted_version_) return;
+  has_changed_ |=
+      std::erase_if(output_reports_, [this](const auto& report) { return !formation_.is_output_pending(report); }) > 0;
+  if (is_job_communicator() && previous_version.generation != 0 && previous_version.id == adopted_version_.id)
+    return;  // An amendment.
   // The time that a host needed to find the job must not shorten the recovery that it joins.
   if (previous_version == MembershipVersion{} && wait_start_time_ != kNever) wait_start_time_ = now;
   const Membership& membership = *formation_.get_membership();

@@ -45,6 +45,8 @@ class HostedCommunicator {
   }
   // Before on_attach. It lasts as long as the agent.
   void report_output_records() { has_changed_ |= !std::exchange(condition_.has_output_records, true); }
+  // The job's next membership gets it, unless this host loses its ranks first.
+  void report_output(const OutputReport& report);
   // No member will use the communicator again.
   void finish(Nanoseconds now);
   // The same for the job's communicator under a launcher, whose hosts then agree on the outcome. `local_result` is
@@ -143,6 +145,7 @@ class HostedCommunicator {
   std::optional<JobOutcome> local_result_;
   std::optional<JobOutcome> declared_outcome_;
   HostCondition condition_;
+  std::vector<OutputReport> output_reports_;  // See Formation::is_output_pending.
   std::string wait_error_;  // Why the latest wait for an epoch timed out. Other hosts get it with the termination.
   Nanoseconds wait_start_time_ = kNever;
   Nanoseconds linger_start_time_ = kNever;

@@ -125,6 +125,7 @@ MembershipUpdate make_membership_update(const Membership& base, const Membership
   update.changes.initial_rank_counts = std::vector<int>();
   update.changes.hosts = std::vector<Peer>();
   if (encode_fields(base.endpoints) == encode_fields(membership.endpoints)) update.changes.endpoints.clear();
+  if (base.outputs == membership.outputs) update.changes.outputs = {};
   for (const Peer& peer : membership.hosts) {
     const std::optional<int> host = base.find_host(peer.host_id);
     if (!host || base.hosts[*host] != peer) update.changes.hosts.push_back(peer);
@@ -141,6 +142,7 @@ std::optional<Membership> apply_membership_update(const Membership& base, const 
   membership.identity = base.identity;
   membership.initial_rank_counts = base.initial_rank_counts;
   if (membership.endpoints.empty()) membership.endpoints = base.endpoints;
+  if (membership.outputs == OutputRegistry()) membership.outputs = base.outputs;
   membership.hosts.clear();
   // Of two entries with one identifier, the union takes that of its first range.
   std::set_union(update.changes.hosts.begin(), update.changes.hosts.end(), base.hosts.begin(), base.hosts.end(),

@@ -15,6 +15,7 @@
 #include "protocol/membership/job_outcome.hpp"
 #include "protocol/membership/job_settings.hpp"
 #include "protocol/policy/policy_state.hpp"
+#include "protocol/termination/output_registry.hpp"
 
 namespace rankscan::protocol {
 
@@ -55,13 +56,14 @@ struct IdleHost {
 
 using KeySalt = std::array<std::uint64_t, 2>;
 
-// A membership either begins an epoch, or only moves ranks. In that case the hosts start those ranks, and the next
-// membership begins the epoch. A third kind changes only the idle hosts, and the current epoch continues under it.
+// A membership either begins an epoch, or moves ranks or admits replacements. In that case the hosts start those ranks,
+// and the next membership begins the epoch. A third kind changes only the idle hosts, and the current epoch continues
+// under it. An amendment repeats its predecessor, including version.id and any epoch, with further `outputs`.
 struct Membership {
   std::uint64_t job_id = 0;  // Random, and equal in all memberships of a job.
   JobIdentity identity;      // Equal in all memberships of a job. Empty in those of a sub-communicator.
   MembershipVersion version;
-  // Present in the third kind: the version of the newest membership of the other two kinds.
+  // Present in the third kind and in an amendment: the version of the newest membership of the first two kinds.
   std::optional<MembershipVersion> placement_version;
   std::optional<std::uint64_t> job_epoch_id;  // Absent if this membership begins an epoch of the job.
   std::uint32_t epoch_count = 0;              // Including this membership's.
@@ -88,6 +90,7 @@ struct Membership {
   // needs the votes of a majority of these entries. See Rendezvous.
   std::vector<int> witness_ids;
   PolicyState policy;
+  OutputRegistry outputs;
 
   [[nodiscard]] bool has_epoch() const { return !ports.empty(); }
   // In a job: its voters begin an overlay, to which the view changes of all communicators move.
@@ -130,14 +133,16 @@ struct Membership {
                    Packed(self.endpoints), Packed(self.ports), Packed(self.initial_rank_counts),
                    Packed(self.former_hosts), Packed(self.idle_hosts), OmittedIfDefault(self.superseded_job_ids),
                    mark_added_in<3>(OmittedIfDefault(self.witness_ids)),
-                   mark_added_in<3>(OmittedIfDefault(self.overlay_count)), OmittedIfDefault(self.policy)));
+                   mark_added_in<3>(OmittedIfDefault(self.overlay_count)), OmittedIfDefault(self.policy),
+                   mark_added_in<4>(OmittedIfDefault(self.outputs))));
   }
 };
 
 // A membership for a host that has the previous one.
 struct MembershipUpdate {
   MembershipVersion base_version;
-  // Without the identity and the hosts whose entries equal those of the base, and without endpoints if all do.
+  // Without the identity and the hosts whose entries equal those of the base, and without endpoints or outputs
+  // if those are unchanged.
   Membership changes;
   std::vector<int> removed_host_ids;
   std::optional<EndedJob> ended_job;  // In a proposal only: the job ends instead, and `changes` is empty.

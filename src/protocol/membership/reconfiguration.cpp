@@ -160,8 +160,12 @@ void Reconfiguration::report_response(Nanoseconds now) {
   HostResponse response = make_response_();
   response.peer.address = *own_address_;
   response.has_accepted = has_reported_acceptance_ = has_accepted;
+  if (!membership_.outputs.is_empty()) response.storage = {options_.launcher_id, poll_ ? poll_->number : 0};
   // The coordinator has no further use for these.
-  if (has_proposal) response.state.offer.reset();
+  if (has_proposal) {
+    response.state.offer.reset();
+    response.state.output_reports.clear();
+  }
   if (membership_.epoch_count > 0) response.state.settings.reset();
   for (const auto& [host_id, heartbeat_time] : heartbeat_times_) {
     if (!has_proposal) response.silent_neighbors.push_back({host_id, now - heartbeat_time});

@@ -20,6 +20,8 @@ class Reconfiguration {
                   Outbox& outbox, std::function<HostResponse()> make_response);
 
   void on_state_changed(Nanoseconds now, const HostState& state);
+  // For an amendment, under which the results of its predecessor still hold.
+  void inherit_completed_hosts(HostBitmap hosts) { completed_hosts_ = std::move(hosts); }
   // By host identifier: when the latest heartbeat of each silent overlay neighbor arrived.
   void set_heartbeat_times(std::map<int, Nanoseconds> times) { heartbeat_times_ = std::move(times); }
   // `sender` has the same membership. The caller puts the record's promise on the outbox's messages before the next
@@ -41,6 +43,7 @@ class Reconfiguration {
   [[nodiscard]] bool has_complete_predecessor() const {
     return !is_member_ && host_index_ && has_host_bit(completed_hosts_, *host_index_);
   }
+  [[nodiscard]] const HostBitmap& get_completed_hosts() const { return completed_hosts_; }
   [[nodiscard]] const NeighborTable& get_neighbors() const { return neighbors_; }
 
  private:

@@ -29,7 +29,7 @@ StartTree::StartTree(Nanoseconds now, const FormationOptions& options, const Mem
   }
   if (paths.responded_incarnations.contains(get_parent().incarnation)) contact_times_[parent_] = now;
   timer_.restart(now);
-  if (!membership.has_epoch()) start(now);
+  if (!membership.has_epoch() || membership.placement_version) start(now);
 }
 
 void StartTree::find_parent_and_children() {
@@ -119,7 +119,7 @@ void StartTree::retransmit(Nanoseconds now) {
   for (const auto& [child, phase] : child_phases_) {
     if (phase == TreePhase::kStarted) continue;
     is_complete = false;
-    if (is_first_transmission_ && !membership_.has_epoch()) continue;
+    if (is_first_transmission_ && (!membership_.has_epoch() || membership_.placement_version)) continue;
     if (phase == TreePhase::kUnknown && !is_first_transmission_) pinged_hosts.insert(child);
     if (is_started()) outbox_.emplace_back(membership_.hosts[child], Start{});
   }

@@ -88,15 +88,35 @@ bool keeps_quorum(Membership next, const HostSurvey& survey) {
 
 }  // namespace
 
-std::set<int> list_required_spares(const Membership& current, const HostSurvey& survey) {
-  std::set<int> host_ids;
-  for (const HostResponse* spare : survey.spares) {
-    if (spare->state.condition.is_draining && spare->capacity.input_share_host_id.value_or(kNoShare) != kNoShare) {
-      host_ids.insert(spare->peer.host_id);
+bool keeps_all_output(const Membership& current, const HostSurvey& survey) {
+  std::set<std::uint64_t> draining_ids;
+  std::set<std::uint64_t> remaining_ids;
+  for (const ResponseList* responses : {&survey.hosts, &survey.spares}) {
+    for (const HostResponse* response : *responses) {
+      if (response->storage.launcher_id == StorageHost::kNoLauncher) continue;
+      (response->state.condition.is_draining ? draining_ids : remaining_ids).insert(response->storage.launcher_id);
     }
   }
-  return host_ids.empty() || survey.is_terminated || keeps_all_input(current, survey, host_ids) ? std::set<int>()
-                                                                                                : host_ids;
+  return draining_ids.empty() || !current.outputs.find_lost_output([&](const CopySet& copy_set) {
+    return std::ranges::any_of(copy_set, [&](const auto& host) { return draining_ids.contains(host.launcher_id); }) &&
+           std::ranges::none_of(copy_set, [&](const auto& host) { return remaining_ids.contains(host.launcher_id); });
+  });
+}
+
+std::set<int> list_required_spares(const Membership& current, const HostSurvey& survey) {
+  std::set<int> input_host_ids;
+  std::set<int> output_host_ids;
+  for (const HostResponse* spare : survey.spares) {
+    if (!spare->state.condition.is_draining) continue;
+    if (spare->capacity.input_share_host_id.value_or(kNoShare) != kNoShare) input_host_ids.insert(spare->peer.host_id);
+    if (current.outputs.has_launcher(spare->storage.launcher_id)) output_host_ids.insert(spare->peer.host_id);
+  }
+  std::set<int> host_ids;
+  if (!input_host_ids.empty() && !survey.is_terminated && !keeps_all_input(current, survey, input_host_ids)) {
+    host_ids = std::move(input_host_ids);
+  }
+  if (!output_host_ids.empty() && !keeps_all_output(current, survey)) host_ids.merge(output_host_ids);
+  return host_ids;
 }
 
 ResponseList list_usable_spares(const PolicyState& state, const HostSurvey& survey) {

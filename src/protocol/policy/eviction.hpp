@@ -15,7 +15,10 @@ struct HostSurvey {
   bool is_terminated = false;        // No further epoch can form.
 };
 
-// The draining idle hosts with shards, unless the job is ending or the remaining hosts store the input of all ranks.
+// Returns false if the draining hosts have the last responding copy of a finished loop's output.
+bool keeps_all_output(const Membership& current, const HostSurvey& survey);
+
+// The draining idle hosts without which the job would lose input that it still needs, or output.
 std::set<int> list_required_spares(const Membership& current, const HostSurvey& survey);
 
 // The idle hosts that are neither leaving nor quarantined.

@@ -140,11 +140,12 @@ bool PlacementPolicy::decide_drain(const HostSurvey& survey, PolicyDecision& dec
   if (!is_stop_certain && !has_reached(decision_time)) return true;
 
   std::optional<Membership> placement;
-  if (!is_stop_certain && !would_drain_prevent_eviction(membership_, state_, survey, draining_ids_)) {
+  const bool is_output_kept = keeps_all_output(membership_, survey);
+  if (!is_stop_certain && is_output_kept && !would_drain_prevent_eviction(membership_, state_, survey, draining_ids_)) {
     placement = evict_hosts(membership_, state_, survey, draining_ids_, EvictionReason::kDrain);
   }
   if (!placement) {
-    if (!is_stop_certain && may_late_hosts_allow_drain(survey) &&
+    if (!is_stop_certain && (!is_output_kept || may_late_hosts_allow_drain(survey)) &&
         !has_reached(first_request_time_ + kMaxCoalescingNs)) {
       return true;
     }

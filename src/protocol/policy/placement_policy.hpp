@@ -21,6 +21,8 @@ class PlacementPolicy {
 
   // Call it after each new response, and at get_next_deadline().
   PolicyDecision make_decision(Nanoseconds now, const HostSurvey& survey);
+  // For a membership that is proposed at the time of the latest decision.
+  [[nodiscard]] const PolicyState& get_state() const { return state_; }
   [[nodiscard]] Nanoseconds get_next_deadline() const { return deadline_; }
 
  private:

@@ -28,6 +28,9 @@ class SimulatedSession final : public runtime::Session {
   // The engine notifies the agent through its process.
   void notify_failure(std::uint64_t /*communicator_id*/, std::uint64_t /*epoch_id*/) noexcept override {}
   void declare_job_complete() noexcept override {}
+  StatusCode send_output_report(const OutputReport& /*report*/, Nanoseconds /*timeout_ns*/) override {
+    return StatusCode::kOk;
+  }
   void close(std::uint64_t /*communicator_id*/) noexcept override {}
 
  private:

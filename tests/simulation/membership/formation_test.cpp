@@ -98,13 +98,16 @@ void check_replacement(int victim, std::uint64_t seed) {
   network.kill_agent(FormationNetwork::get_port(victim));
   Formation& spare = network.start_agent(victim, kSparePort, kHostCount);
   network.set_state(kSparePort, network.make_ready_state(victim, 1));
-  network.run_for(10 * kSecondNs);
-  EXPECT_THAT(network.get_agent(kHostCount).take_replaced_hosts(), Contains(victim));
+  Formation& last_host = network.get_agent(kHostCount);
+  ASSERT_TRUE(network.run_until([&] { return std::ranges::count(last_host.take_replaced_hosts(), victim) > 0; }));
   EXPECT_FALSE(spare.is_member());
+  network.run_for(10 * kSecondNs);
+  EXPECT_TRUE(spare.is_voter());
+  EXPECT_FALSE(spare.get_membership()->has_epoch());
 
   network.attach_hosts(0, victim);
   network.attach_hosts(victim + 1, kHostCount);
-  ASSERT_TRUE(network.run_until_started(2));
+  ASSERT_TRUE(network.run_until_started(3));
   const Membership& second = get_membership(network, kSparePort);
   EXPECT_NE(second.version.id, first.version.id);
   EXPECT_EQ(second.hosts[victim].address.port, kSparePort);
@@ -138,9 +141,11 @@ TEST(Formation, ReplacesTheRootAndAnotherHostTogether) {
   network.set_state(kSparePort + 1, network.make_ready_state(1));
   network.attach_hosts(2, 5);
   network.run_for(5 * kSecondNs);
+  EXPECT_TRUE(network.get_agent(kSparePort + 1).is_voter());
   network.start_agent(0, kSparePort, 5);
   network.set_state(kSparePort, network.make_ready_state(0));
-  EXPECT_TRUE(network.run_until_started(2));
+  EXPECT_TRUE(network.run_until_started(3));
+  EXPECT_TRUE(network.get_agent(kSparePort).get_membership()->has_epoch());
 }
 
 TEST(Formation, HostThatDiesAfterAnnouncingDoesNotBlockItsSubtree) {

@@ -71,11 +71,17 @@ protocol::DurableState make_version_2_state() {
   return state;
 }
 
-protocol::DurableState make_complete_state() {
+protocol::DurableState make_version_3_state() {
   protocol::DurableState state = make_version_2_state();
   state.membership.value().identity = {{{"name", "value"}}, {"/path"}, {"first:7000"}};
   state.membership.value().witness_ids = {0, -1, 1};
   state.declared_outcome = {protocol::OutcomeKind::kComplete, "complete", 0};
+  return state;
+}
+
+protocol::DurableState make_complete_state() {
+  protocol::DurableState state = make_version_3_state();
+  state.membership.value().outputs.add_report({34, "/output", CopyTable({{{0, 35}, {1, 30}}})});
   return state;
 }
 
@@ -98,15 +104,25 @@ TEST_F(StateFileTest, TheNextLauncherLoadsTheLatestState) {
 }
 
 // If this fails, increase kFormatVersion and store a file of the new version.
-TEST_F(StateFileTest, AStoredFileOfFormatVersion3KeepsItsMeaning) {
+TEST_F(StateFileTest, AStoredFileOfFormatVersion4KeepsItsMeaning) {
   const StateFile file = open_file();
-  fs::copy_file(RANKSCAN_SOURCE_DIRECTORY "/tests/unit/launcher/stored/version-3.state", file.get_path());
+  fs::copy_file(RANKSCAN_SOURCE_DIRECTORY "/tests/unit/launcher/stored/version-4.state", file.get_path());
   protocol::DurableState expected = make_complete_state();
   const std::vector<std::byte> encoded = encode_fields(expected);
   EXPECT_THAT(test::read_file(file.get_path()),
               testing::EndsWith(std::string(reinterpret_cast<const char*>(encoded.data()), encoded.size())));
   expected.revoke_votes();  // The file is a copy.
   EXPECT_EQ(encode_fields(file.load_state()), encode_fields(expected));
+}
+
+// The releases of that version kept a second file beside it, which applied only to their own running job.
+TEST_F(StateFileTest, AStoredFileOfFormatVersion3KeepsItsMeaningBesideAnOutputsFile) {
+  const fs::path path = open_file().get_path();
+  fs::copy_file(RANKSCAN_SOURCE_DIRECTORY "/tests/unit/launcher/stored/version-3.state", path);
+  std::ofstream(fs::path(path).replace_extension("outputs")) << "any contents";
+  protocol::DurableState expected = make_version_3_state();
+  expected.revoke_votes();
+  EXPECT_EQ(encode_fields(open_file().load_state()), encode_fields(expected));
 }
 
 TEST_F(StateFileTest, AStoredFileOfFormatVersion2KeepsItsMeaning) {
