@@ -42,12 +42,12 @@ replay::EventSummary convert_generated_events(const ConvertOptions& options, con
   if (options.shards.rank_count != 0) {
     return replay::write_shards(open_reader, options.shards, output_path);
   }
-  const auto produce_events = [&](const replay::EventSink& sink) {
+  const auto produce_batches = [&](const replay::BatchSink& sink) {
     const auto reader = open_reader();
-    reader->copy_events({0, options.generated.event_count}, sink);
-    return replay::BookTable{reader->get_summary().book_names};
+    reader->copy_batches({0, options.generated.event_count}, sink);
+    return reader->read_metadata();
   };
-  return replay::write_trade_file(produce_events, output_path);
+  return replay::write_trade_file(produce_batches, output_path);
 }
 
 replay::EventSummary convert_events(ConvertOptions options) {
@@ -58,7 +58,7 @@ replay::EventSummary convert_events(ConvertOptions options) {
   }
   return options.shards.rank_count != 0
              ? replay::convert_to_shards(options.files, options.shards, output_path)
-             : replay::write_trade_file(std::bind_front(replay::read_trade_input, options.files), output_path);
+             : replay::write_trade_file(std::bind_front(replay::read_trade_batches, options.files), output_path);
 }
 
 void add_shard_options(CLI::App& command, replay::ShardOptions& shards) {

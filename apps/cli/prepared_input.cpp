@@ -13,6 +13,7 @@
 #include "replay/input/input_error.hpp"
 #include "replay/input/shards/shard_reader.hpp"
 #include "replay/job_size.hpp"
+#include "replay/migration/legacy_amounts.hpp"
 #include "replay/output/output_options.hpp"
 #include "system/diagnostic.hpp"
 
@@ -83,9 +84,9 @@ void fit_launch_to_books(std::uint64_t book_count, LaunchOptions& launch) {
 }
 
 void check_same_naming(const std::vector<std::string>& opening_names, const replay::BookDetails& opening,
-                       const replay::EventSummary& trades, std::vector<replay::OwnerColumn> trade_owners,
+                       const replay::EventReader& trades, std::vector<replay::OwnerColumn> trade_owners,
                        replay::SymbolCase symbol_case) {
-  const std::vector<std::string>& traded_names = trades.book_names;
+  const std::vector<std::string>& traded_names = trades.get_summary().book_names;
   if (opening_names.empty() || traded_names.empty()) {
     return;
   }
@@ -103,7 +104,8 @@ void check_same_naming(const std::vector<std::string>& opening_names, const repl
     std::ranges::replace_if(column.values, replay::is_absent_name, std::string());
   }
   symbols.merge_owner_columns(opening.owners, symbols.add_stored_books(opening_names, opening.properties));
-  symbols.merge_owner_columns(trade_owners, symbols.add_stored_books(traded_names, trades.properties));
+  symbols.merge_owner_columns(trade_owners,
+                              symbols.add_stored_books(traded_names, replay::load_book_table(trades).properties));
 }
 
 // A host without a usable shard checks them too, since its ranks read any shard that arrives later.
@@ -168,6 +170,8 @@ PreparedInput::PreparedInput(const ReplayInputOptions& options, LaunchOptions& l
   }
   replay::EventSource source(input);
   check_stated_amounts(options.files, row_table.amounts, open_later_amounts(input, row_table), source);
+  replay::check_legacy_amounts(replay::open_event_reader(input)->read_metadata(),
+                               [&](std::uint32_t book) { return source.get_opening_position(book); });
   fit_launch_to_books(source.get_book_count(), launch);
   launch.identity = make_replay_identity(config, source);
   if (config.step_count == 0) {
@@ -211,8 +215,7 @@ void PreparedInput::prepare_opening_books(const ReplayInputOptions& options, con
   std::vector<std::string> names;
   std::ranges::transform(books, std::back_inserter(names), &replay::NamedBook::name);
   try {
-    check_same_naming(names, opening, replay::open_event_reader(config)->get_summary(), row_table.owners.columns,
-                      csv.symbol_case);
+    check_same_naming(names, opening, *replay::open_event_reader(config), row_table.owners.columns, csv.symbol_case);
   } catch (const replay::InputError& error) {
     throw replay::InputError(fmt::format("--opening {}: {}", options.opening_path, error.what()));
   }

@@ -7,7 +7,7 @@
 #include "base/copy_placement.hpp"
 #include "cli/worker_job.hpp"
 #include "common/worker_memory.hpp"
-#include "replay/input/binary/event_buffer.hpp"
+#include "replay/input/binary/checked_read.hpp"
 #include "replay/input/shards/shard_transfer.hpp"
 #include "replay/worker/replay_monitor.hpp"
 

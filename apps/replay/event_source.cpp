@@ -48,10 +48,10 @@ std::unique_ptr<EventReader> open_event_reader(const InputConfig& config) {
     return std::make_unique<GeneratedEvents>(config);
   }
   std::unique_ptr<EventReader> reader =
-      config.host_table.empty()
-          ? open_stored_events(config.trade_file)
-          : std::make_unique<ClusterShardReader>(config.trade_file, read_manifest_file(config.manifest_file),
-                                                 job::HostTable(config.host_table), config.shard_timeout_ns);
+      config.host_table.empty() ? open_stored_events(config.trade_file)
+                                : std::make_unique<ClusterShardReader>(
+                                      config.trade_file, read_manifest_file(config.manifest_file, config.trade_file),
+                                      job::HostTable(config.host_table), config.shard_timeout_ns);
   if (config.input_id != 0) {
     check_same_input(config.trade_file, reader->get_summary(), config.input_id);
   }

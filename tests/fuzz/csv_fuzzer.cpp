@@ -100,8 +100,12 @@ std::string convert_text(std::string_view text, const CsvOptions& options, std::
   File output = make_temporary_file("");
   try {
     const CsvHeader header = find_csv_header(text, options);
-    TradeFileWriter writer(&output);
-    InputContext context(options, [&](std::span<const Event> events) { writer.append_events(events); });
+    TradeFileWriter writer(output);
+    std::uint64_t event_count = 0;
+    InputContext context(options, [&](std::span<const Event> events) {
+      writer.append_batch({event_count, {events.begin(), events.end()}});
+      event_count += events.size();
+    });
     CsvReader reader("file", header, options, context, thread_count);
     for (text.remove_prefix(header.start.offset); !text.empty();) {
       const std::size_t last = thread_count == 1 ? text.size() : text.find_first_of("\r\n", 4);
@@ -111,8 +115,7 @@ std::string convert_text(std::string_view text, const CsvOptions& options, std::
     }
     reader.finish();
     context.recent_events.finish();
-    writer.finish(context.symbols.get_book_names(), context.time_order.get_time_ranges(),
-                  context.symbols.get_properties());
+    writer.finish({context.symbols.get_book_names()});
   } catch (const InputError& error) {
     return error.what();
   }

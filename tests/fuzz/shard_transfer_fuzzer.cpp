@@ -4,7 +4,7 @@
 #include <cstring>
 
 #include "fuzz/fuzz_input.hpp"
-#include "replay/input/shards/event_codec.hpp"
+#include "replay/input/binary/event_codec.hpp"
 #include "replay/input/shards/shard_reader.hpp"
 #include "replay/input/shards/shard_transfer.hpp"
 
@@ -16,7 +16,7 @@ using fuzz::check_property;
 
 // The layout of a request on the network.
 struct Request {
-  std::uint32_t version = 1;
+  std::uint32_t version = 2;
   std::uint32_t shard = 0;
   std::uint64_t input_id = 0;
   ShardLayout layout;
@@ -83,18 +83,19 @@ class TransferHarness {
     std::uint64_t value = input.take_index(65'536) - 32'768;
     value <<= input.take_index(64);
     for (std::size_t zero_count = input.take_index(10); zero_count > 0; --zero_count) value *= 10;
-    return static_cast<std::int64_t>(value - input.take_index(2));
+    return std::max(-INT64_MAX, static_cast<std::int64_t>(value - input.take_index(2)));
   }
 
   static void check_arbitrary_events(fuzz::FuzzInput& input) {
     constexpr std::array<std::size_t, 4> kBookCounts{1, 256, 257, kMaxBookCount};
     const std::size_t book_count = kBookCounts[input.take_index(kBookCounts.size())];
-    std::vector<Event> events(input.take_index(5));
+    std::vector<Event> events(1 + input.take_index(4));
     for (Event& event : events) {
-      event = {take_integer(input), take_integer(input), static_cast<std::uint32_t>(input.take_index(book_count)),
-               static_cast<EventKind>(input.take_index(static_cast<std::size_t>(kLastEventKind) + 1))};
+      event = {take_integer(input), take_integer(input), static_cast<std::uint32_t>(input.take_index(book_count))};
+      event.fee_kind = static_cast<FeeKind>(input.take_index(static_cast<std::size_t>(kLastFeeKind) + 1));
+      if (event.fee_kind == FeeKind::kDeclared) event.declared_fee = take_integer(input);
     }
-    check_modified_reply(input, pack_events(events, book_count), book_count, events);
+    check_modified_reply(input, pack_events(events), book_count, events);
   }
 
   std::filesystem::path directory_ = RANKSCAN_SHARD_DIRECTORY;

@@ -5,18 +5,17 @@
 namespace rankscan::replay {
 namespace {
 
-EventSummary write_events(const EventProducer& produce_events, File& output) {
-  TradeFileWriter writer(&output);
-  BookTable books = produce_events([&](std::span<const Event> events) { writer.append_events(events); });
-  return writer.finish(std::move(books.names), std::move(books.time_ranges), std::move(books.properties), books.rows);
+EventSummary write_events(const BatchProducer& produce_batches, File& output) {
+  TradeFileWriter writer(output);
+  return writer.finish(produce_batches([&](const EventBatch& batch) { writer.append_batch(batch); }));
 }
 
 }  // namespace
 
-EventSummary write_trade_file(const EventProducer& produce_events, const std::filesystem::path& output_path) {
+EventSummary write_trade_file(const BatchProducer& produce_batches, const std::filesystem::path& output_path) {
   File output = File::create_new(output_path);
   try {
-    EventSummary summary = write_events(produce_events, output);
+    EventSummary summary = write_events(produce_batches, output);
     output.sync();
     sync_parent_directory(output_path);
     return summary;
@@ -30,7 +29,7 @@ EventSummary write_trade_file(const EventProducer& produce_events, const std::fi
 EventSummary convert_to_shards(const TradeInput& input, const ShardOptions& options,
                                const std::filesystem::path& directory) {
   if (input.expected_event_count && !is_stored_input(input)) {
-    return write_shards_in_order(std::bind_front(read_trade_input, input), *input.expected_event_count, options,
+    return write_shards_in_order(std::bind_front(read_trade_batches, input), *input.expected_event_count, options,
                                  directory);
   }
   const PreparedTradeFile prepared(input);
@@ -49,7 +48,7 @@ PreparedTradeFile::PreparedTradeFile(const TradeInput& input) {
     return;
   }
   File& file = converted_file_.emplace(File::create_unnamed(std::filesystem::temp_directory_path()));
-  input_id_ = replay::get_input_id(write_events(std::bind_front(read_trade_input, input), file));
+  input_id_ = replay::get_input_id(write_events(std::bind_front(read_trade_batches, input), file));
   path_ = file.get_descriptor_path();
 }
 

@@ -12,7 +12,7 @@ namespace rankscan::replay {
 
 // `output_path` must not exist. It is synchronised to disk on success and removed on failure. The header is completed
 // last, so what a killed conversion leaves is not accepted as a trade file.
-EventSummary write_trade_file(const EventProducer& produce_events, const std::filesystem::path& output_path);
+EventSummary write_trade_file(const BatchProducer& produce_batches, const std::filesystem::path& output_path);
 
 // Files that are not stored input need a temporary copy, unless their event count is given: the shard of an event
 // depends on that count.

@@ -13,6 +13,7 @@
 #include "replay/input/binary/block_list.hpp"
 #include "replay/input/event.hpp"
 #include "replay/input/event_time.hpp"
+#include "replay/input/partition.hpp"
 
 namespace rankscan::replay {
 
@@ -20,6 +21,7 @@ namespace rankscan::replay {
 class TextColumn {
  public:
   void push_back(std::string_view value) {
+    if (value.size() > UINT32_MAX - bytes_.size()) throw_too_long();
     bytes_.append(value);
     end_offsets_.push_back(static_cast<std::uint32_t>(bytes_.size()));
   }
@@ -44,6 +46,8 @@ class TextColumn {
   friend bool operator==(const TextColumn&, const TextColumn&) = default;
 
  private:
+  [[noreturn]] static void throw_too_long();
+
   std::string bytes_;
   std::vector<std::uint32_t> end_offsets_;
 };
@@ -71,6 +75,11 @@ struct EventBatch {
   std::vector<Event> events;
   EventAnnotations annotations{};
 };
+
+// Appends the `rows` of `source` to `target`, which has `target_row_count` rows.
+void append_annotations(EventAnnotations& target, std::size_t target_row_count, const EventAnnotations& source,
+                        EventRange rows);
+void append_rows(EventBatch& target, const EventBatch& source, EventRange rows);
 
 // Takes batches of any size in ascending order, one call at a time, from any thread. It encodes them on its own
 // threads, so a later call may throw the error of an earlier batch.

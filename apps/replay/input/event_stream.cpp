@@ -2,7 +2,9 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <stdexcept>
+#include <utility>
 
 #include "base/assert.hpp"
 #include "replay/input/input_error.hpp"
@@ -32,6 +34,33 @@ void EventReader::copy_events(EventRange range, const EventSink& sink) {
     range.begin += events.size();
     sink(events);
   }
+}
+
+void EventReader::copy_batches(EventRange range, const BatchSink& sink) {
+  constexpr std::uint64_t kMaxBatchEventCount = 16'384;
+  while (range.begin < range.end) {
+    const EventRange part{range.begin, std::min(range.end, range.begin + kMaxBatchEventCount)};
+    EventBatch batch{.first_index = part.begin};
+    batch.events.reserve(part.end - part.begin);
+    copy_events(part, [&](std::span<const Event> events) {
+      batch.events.insert(batch.events.end(), events.begin(), events.end());
+    });
+    batch.annotations = read_annotations(part);
+    sink(std::move(batch));
+    range.begin = part.end;
+  }
+}
+
+InputMetadata EventReader::read_metadata() const {
+  const StoredMetadata* const stored = get_stored_metadata();
+  InputMetadata metadata = stored != nullptr ? stored->read_metadata() : InputMetadata();
+  metadata.book_names = get_summary().book_names;
+  return metadata;
+}
+
+std::vector<BookMetadata> EventReader::read_book_metadata() const {
+  const StoredMetadata* const stored = get_stored_metadata();
+  return stored != nullptr ? stored->read_books() : std::vector<BookMetadata>();
 }
 
 }  // namespace rankscan::replay

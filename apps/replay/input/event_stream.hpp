@@ -10,23 +10,20 @@
 #include <string_view>
 #include <vector>
 
-#include "replay/input/book_table.hpp"
+#include "replay/input/binary/event_file.hpp"
 #include "replay/input/event.hpp"
+#include "replay/input/event_batch.hpp"
 #include "replay/input/partition.hpp"
 
 namespace rankscan::replay {
 
 using EventSink = std::function<void(std::span<const Event>)>;
-// Passes all events to the sink, and returns their books.
-using EventProducer = std::function<BookTable(const EventSink&)>;
 
 struct EventSummary {
   std::uint64_t event_count = 0;
   // A hash of the events and book names. CSV files that differ only in formatting have the same fingerprint.
   std::uint64_t fingerprint = 0;
-  std::vector<std::string> book_names;     // In order of first appearance.
-  std::vector<TimeRange> time_ranges;      // As in BookTable. The fingerprint does not cover them.
-  std::vector<BookProperties> properties;  // Likewise.
+  std::vector<std::string> book_names;  // In order of first appearance.
 };
 
 // The fingerprint of generated events does not cover their book count, so an input is identified by both.
@@ -65,11 +62,11 @@ class EventReader {
   // Reads all events, if only the fingerprint can show that some are from another file.
   virtual void check_fingerprint() {}
 
-  // The parts of StoredRows, which no rank needs. `digest` is from the row table, and is not that of an empty list.
-  [[nodiscard]] virtual std::vector<std::byte> read_row_table() const { return {}; }
-  [[nodiscard]] virtual BlockList open_row_list(RowListKind /*kind*/, const BlockDigest& /*digest*/) const {
-    return {};
-  }
+  // `range` must be within the events. Generated events and format versions 1 to 7 have no annotations.
+  [[nodiscard]] virtual EventAnnotations read_annotations(EventRange /*range*/) { return {}; }
+  [[nodiscard]] InputMetadata read_metadata() const;
+  // InputMetadata::books.
+  [[nodiscard]] std::vector<BookMetadata> read_book_metadata() const;
 
   // Checks that the events of `plan` are available, and reads ahead of them from now on.
   virtual void prepare_reads(const ReadPlan& /*plan*/) {}
@@ -81,9 +78,12 @@ class EventReader {
   }
 
   void copy_events(EventRange range, const EventSink& sink);
+  // Also passes their annotations.
+  void copy_batches(EventRange range, const BatchSink& sink);
 
  private:
   [[nodiscard]] virtual std::span<const Event> read_valid_range(EventRange range) = 0;
+  [[nodiscard]] virtual const StoredMetadata* get_stored_metadata() const noexcept { return nullptr; }
 };
 
 }  // namespace rankscan::replay

@@ -152,7 +152,7 @@ void File::try_direct_reads() noexcept {
   }
 }
 
-void File::probe_device() && {
+void File::probe_device() {
   ::fcntl(descriptor_.get(), F_SETFL, ::fcntl(descriptor_.get(), F_GETFL) | O_DIRECT);
   read_alignment_ = kDirectIoAlignment;
   alignas(kDirectIoAlignment) std::array<std::byte, kDirectIoAlignment> block;

@@ -45,7 +45,7 @@ class File {
   // Makes later reads bypass the page cache, if the file system can. They must then be aligned.
   void try_direct_reads() noexcept;
   // Reads the first block past the page cache, if the file system can. The file serves no other reads afterwards.
-  void probe_device() &&;
+  void probe_device();
   // The multiple to which the size of a read must be rounded up.
   [[nodiscard]] std::size_t get_read_alignment() const noexcept { return read_alignment_; }
   void write_at(std::uint64_t offset, std::span<const std::byte> bytes);

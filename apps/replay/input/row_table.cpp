@@ -28,6 +28,31 @@ std::optional<RowTable> decode_row_table(Bytes bytes) {
 
 }  // namespace
 
+InputMetadata store_book_table(BookTable books) {
+  std::vector<RowTime> times;
+  for (const auto& [first, last] : books.time_ranges) times.insert(times.end(), {first, last});
+  BlockList tables;
+  tables.append_block(encode_fields(times));
+  tables.append_block(encode_fields(books.properties));
+  tables.append_block(books.rows.table);
+  return {.book_names = std::move(books.names),
+          .attachments = {{"tables", tables}, {"amounts", books.rows.lists[0]}, {"identifiers", books.rows.lists[1]}}};
+}
+
+BookTable load_book_table(const EventReader& reader) {
+  InputMetadata metadata = reader.read_metadata();
+  BookTable books;
+  if (BlockList& tables = metadata.attachments["tables"]; tables.has_next_block()) {
+    const auto times = decode_fields<std::vector<RowTime>>(tables.read_next_block()).value();
+    for (std::size_t index = 0; index < times.size(); index += 2) {
+      books.time_ranges.push_back({times[index], times[index + 1]});
+    }
+    books.properties = decode_fields<std::vector<BookProperties>>(tables.read_next_block()).value();
+    books.rows = {tables.read_next_block(), {metadata.attachments["amounts"], metadata.attachments["identifiers"]}};
+  }
+  return books;
+}
+
 std::vector<std::byte> encode_row_table(const RowTable& table) {
   std::vector<std::byte> bytes = encode_fields(table);
   bytes.insert(bytes.end(), kVersion7Suffix.begin(), kVersion7Suffix.end());
@@ -35,7 +60,7 @@ std::vector<std::byte> encode_row_table(const RowTable& table) {
 }
 
 RowTable load_row_table(const EventReader& reader) {
-  const std::vector<std::byte> bytes = reader.read_row_table();
+  const std::vector<std::byte> bytes = load_book_table(reader).rows.table;
   if (bytes.empty()) {
     return {};
   }
@@ -61,7 +86,7 @@ RowTable load_row_table(const EventReader& reader) {
 }
 
 BlockList open_row_list(const EventReader& reader, const RowTable& table, RowListKind kind) {
-  return table.list_digests[kind].byte_count == 0 ? BlockList() : reader.open_row_list(kind, table.list_digests[kind]);
+  return table.list_digests[kind].byte_count == 0 ? BlockList() : load_book_table(reader).rows.lists[kind];
 }
 
 }  // namespace rankscan::replay

@@ -36,6 +36,8 @@ struct RowTable {
   }
 };
 
+[[nodiscard]] InputMetadata store_book_table(BookTable books);
+[[nodiscard]] BookTable load_book_table(const EventReader& reader);
 [[nodiscard]] std::vector<std::byte> encode_row_table(const RowTable& table);
 // Throws InputError if the table of `reader` is corrupt.
 [[nodiscard]] RowTable load_row_table(const EventReader& reader);

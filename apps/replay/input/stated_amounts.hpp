@@ -16,6 +16,7 @@
 #include <vector>
 
 #include "rankscan/affine.hpp"
+#include "replay/input/book_table.hpp"
 #include "replay/input/event_stream.hpp"
 #include "replay/input/file.hpp"
 

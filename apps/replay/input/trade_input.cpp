@@ -237,13 +237,13 @@ class FileSequenceReader {
       const std::unique_ptr<EventReader> reader = open_stored_events(path);
       reader->check_fingerprint();
       const EventSummary& summary = reader->get_summary();
-      const std::vector<std::uint32_t> books =
-          context_.symbols.add_stored_books(summary.book_names, summary.properties);
+      const BookTable stored = load_book_table(*reader);
+      const std::vector<std::uint32_t> books = context_.symbols.add_stored_books(summary.book_names, stored.properties);
       RowTable table = load_row_table(*reader);
       if (input_.csv.row_order != RowOrder::kFile) {
         context_.time_order.begin_file(name, "");
-        for (std::size_t book = 0; book < summary.time_ranges.size(); ++book) {
-          TimeRange range = summary.time_ranges[book];
+        for (std::size_t book = 0; book < stored.time_ranges.size(); ++book) {
+          TimeRange range = stored.time_ranges[book];
           if (book < table.range_nanoseconds.size()) {
             range.first.nanosecond = table.range_nanoseconds[book][0];
             range.last.nanosecond = table.range_nanoseconds[book][1];
@@ -252,7 +252,7 @@ class FileSequenceReader {
         }
         context_.time_order.finish_file();
       }
-      for (const TimeRange& range : summary.time_ranges) {
+      for (const TimeRange& range : stored.time_ranges) {
         context_.repeated_files.add_details(range.first);
       }
       add_row_table(name, *reader, std::move(table), books);
@@ -306,11 +306,15 @@ void renumber_values(std::vector<Value>& values, std::span<const std::uint32_t> 
 BookTable read_reversed_files(const TradeInput& input, StatedAmounts& amounts, RowTable& row_table,
                               const EventSink& sink) {
   File file = File::create_unnamed(std::filesystem::temp_directory_path());
-  TradeFileWriter writer(&file);
+  TradeFileWriter writer(file);
+  std::uint64_t event_count = 0;
   BookTable reversed = read_files(input, {input.paths.rbegin(), input.paths.rend()}, amounts, row_table,
-                                  [&](std::span<const Event> events) { writer.append_events(events); });
+                                  [&](std::span<const Event> events) {
+                                    writer.append_batch({event_count, {events.begin(), events.end()}});
+                                    event_count += events.size();
+                                  });
   reversed.time_ranges.resize(reversed.names.size());
-  const EventSummary summary = writer.finish(std::move(reversed.names));
+  const EventSummary summary = writer.finish({std::move(reversed.names)});
   TradeFile reader(file.get_descriptor_path());
   std::vector<std::uint32_t> books(summary.book_names.size(), kUnnumbered);
   BookTable table;
@@ -362,6 +366,14 @@ BookTable read_trade_input(const TradeInput& input, const EventSink& sink) {
   }
   books.rows.table = encode_row_table(row_table);
   return books;
+}
+
+InputMetadata read_trade_batches(const TradeInput& input, const BatchSink& sink) {
+  std::uint64_t event_count = 0;
+  return store_book_table(read_trade_input(input, [&](std::span<const Event> events) {
+    sink({event_count, {events.begin(), events.end()}});
+    event_count += events.size();
+  }));
 }
 
 bool is_stored_input(const TradeInput& input) {

@@ -10,6 +10,7 @@
 #include <string_view>
 #include <vector>
 
+#include "replay/input/book_table.hpp"
 #include "replay/input/csv/csv_options.hpp"
 #include "replay/input/event_stream.hpp"
 
@@ -26,6 +27,7 @@ struct TradeInput {
 // Passes all events to `sink`, and returns their books. It reads each file once, so a file may be a pipe.
 // The calls of `sink` do not overlap, but may come from other threads.
 [[nodiscard]] BookTable read_trade_input(const TradeInput& input, const EventSink& sink);
+[[nodiscard]] InputMetadata read_trade_batches(const TradeInput& input, const BatchSink& sink);
 
 // Whether the input is one uncompressed binary trade file or one directory, which can be read without a conversion.
 [[nodiscard]] bool is_stored_input(const TradeInput& input);

@@ -354,7 +354,7 @@ TEST_F(RemoteShards, CopiesThatAreDamagedAtDifferentEventsGiveTheResultWithoutAR
     // The shares are hard links.
     std::filesystem::remove(get_shard(host, 1));
     std::filesystem::copy(replay::get_shard_path(get_path("shards"), 1), get_shard(host, 1));
-    corrupt_file(get_shard(host, 1), host == 1 ? 1'000'000 : 5'000'000);
+    corrupt_file(get_shard(host, 1), host == 1 ? 300'000 : 1'500'000);
   }
   std::filesystem::remove(get_shard(0, 0));
   start_hosts("--timeout 30s");

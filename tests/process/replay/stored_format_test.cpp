@@ -59,9 +59,9 @@ TEST(StoredFormats, ARunResumesFromTheBinaryTradeFileAndFromItsCsvFile) {
 }
 
 TEST(StoredFormats, ARunResumesFromEveryLaterFormatOfItsInput) {
-  for (const char* name :
-       {"0.2.0/trades.bin", "0.3.0/trades.bin", "0.3.0/shards", "0.3.0/trades-4.bin", "0.3.0/shards-4",
-        "0.3.0/trades-5.bin", "0.3.0/shards-5", "0.3.0/trades-6.bin", "0.3.0/shards-6"}) {
+  for (const char* name : {"0.2.0/trades.bin", "0.3.0/trades.bin", "0.3.0/shards", "0.3.0/trades-4.bin",
+                           "0.3.0/shards-4", "0.3.0/trades-5.bin", "0.3.0/shards-5", "0.3.0/trades-6.bin",
+                           "0.3.0/shards-6", "0.3.0/trades-7.bin", "0.3.0/shards-7"}) {
     EXPECT_EQ(
         resume_stored_run("0.2.0/file-run", "-n 2 --fee-bps 1.5", {"--trades", get_stored_path(name)}, 16)["digest"],
         "7db38848d3dbd5a1")

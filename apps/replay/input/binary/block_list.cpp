@@ -1,32 +1,25 @@
 #include "replay/input/binary/block_list.hpp"
 
 #include <fmt/format.h>
-#include <zstd.h>
 
-#include <new>
 #include <utility>
 
 #include "replay/hash.hpp"
-#include "replay/input/binary/event_buffer.hpp"
+#include "replay/input/binary/checked_read.hpp"
+#include "replay/input/binary/compression.hpp"
 #include "replay/input/binary/file_section.hpp"
 
 namespace rankscan::replay {
 
-BlockList::BlockList(File file, std::uint64_t offset, const BlockDigest& digest)
-    : file_(std::make_shared<File>(std::move(file))),
+BlockList::BlockList(std::shared_ptr<File> file, std::uint64_t offset, const BlockDigest& digest)
+    : file_(std::move(file)),
       offset_(offset),
       end_offset_(offset + digest.byte_count),
       checksum_key_(digest.checksum),
       digest_(digest) {}
 
 void BlockList::append_block(std::span<const std::byte> bytes) {
-  constexpr int kCompressionLevel = 1;
-  std::vector<std::byte> frame(ZSTD_compressBound(bytes.size()));
-  const std::size_t size = ZSTD_compress(frame.data(), frame.size(), bytes.data(), bytes.size(), kCompressionLevel);
-  if (ZSTD_isError(size) != 0) {  // With that capacity, only an allocation can fail.
-    throw std::bad_alloc();
-  }
-  frame.resize(size);
+  const std::vector<std::byte> frame = compress_bytes(bytes);
   if (!file_) {
     file_ = std::make_shared<File>(File::create_unnamed(std::filesystem::temp_directory_path()));
   }
@@ -44,13 +37,9 @@ std::vector<std::byte> BlockList::read_compressed_block(std::uint64_t& offset) c
 }
 
 std::vector<std::byte> BlockList::read_next_block() {
-  const std::vector<std::byte> frame = read_compressed_block(offset_);
-  const std::uint64_t size = ZSTD_getFrameContentSize(frame.data(), frame.size());
-  std::vector<std::byte> bytes(size <= UINT32_MAX ? size : 0);
-  if (ZSTD_decompress(bytes.data(), bytes.size(), frame.data(), frame.size()) != bytes.size()) {
-    throw_corrupt(*file_, fmt::format("the block before offset {} cannot be decompressed", offset_));
-  }
-  return bytes;
+  std::optional<std::vector<std::byte>> bytes = decompress_bytes(read_compressed_block(offset_));
+  if (!bytes) throw_corrupt(*file_, fmt::format("the block before offset {} cannot be decompressed", offset_));
+  return std::move(*bytes);
 }
 
 std::uint64_t BlockList::copy_blocks(File& file, std::uint64_t offset) const {

@@ -24,7 +24,7 @@ class BlockList {
   // An empty list, whose blocks are appended to a temporary file.
   BlockList() = default;
   // The list that copy_blocks() has written at `offset`.
-  BlockList(File file, std::uint64_t offset, const BlockDigest& digest);
+  BlockList(std::shared_ptr<File> file, std::uint64_t offset, const BlockDigest& digest);
 
   void append_block(std::span<const std::byte> bytes);
   [[nodiscard]] const BlockDigest& get_digest() const noexcept { return digest_; }

@@ -1,11 +1,12 @@
-// Writes a binary trade file with bounded memory.
+// Writes a binary trade file with bounded memory, and encodes its segments on several threads.
 #pragma once
 
-#include <span>
-#include <string>
+#include <deque>
+#include <future>
 #include <vector>
 
-#include "replay/input/binary/trade_format.hpp"
+#include "replay/input/binary/fingerprint.hpp"
+#include "replay/input/binary/segment_file.hpp"
 #include "replay/input/event_stream.hpp"
 #include "replay/input/file.hpp"
 
@@ -14,25 +15,31 @@ namespace rankscan::replay {
 class TradeFileWriter {
  public:
   // `file` is empty and outlives the writer. Until finish(), its header has no checksum, which marks it as incomplete.
-  // If `file` is null, the writer only computes the summary.
-  explicit TradeFileWriter(File* file);
+  explicit TradeFileWriter(File& file);
 
-  void append_events(std::span<const Event> events);
-  // Writes the valid `book_names`, the other tables and then the header, which makes the file valid.
-  EventSummary finish(std::vector<std::string> book_names, std::vector<TimeRange> time_ranges = {},
-                      std::vector<BookProperties> properties = {}, const StoredRows& rows = {});
+  // As a BatchSink.
+  void append_batch(const EventBatch& batch);
+  // Writes the tables and then the header, which makes the file valid. The book names must be valid.
+  EventSummary finish(const InputMetadata& metadata);
 
  private:
-  void write_bytes(std::uint64_t offset, std::span<const std::byte> bytes);
-  void append_bytes(std::span<const std::byte> bytes);
-  void extend_fingerprint(std::span<const std::byte> bytes);
-  void append_block(std::span<StoredEvent> block);
+  // The events over which the fingerprint takes one step.
+  struct EncodedGroup {
+    std::vector<CanonicalEvent> canonical_events;
+    std::vector<EncodedSegment> segments{};
+  };
 
-  File* file_;
-  TradeFileHeader header_;
-  std::uint64_t offset_ = sizeof(TradeFileHeader);
-  std::vector<StoredEvent> block_;  // Event i is element i modulo its size, until that block is written.
-  std::vector<BlockKey> keys_;
+  void start_encoding();
+  void write_oldest_group();
+
+  File& file_;
+  SegmentWriter segments_;
+  Fingerprinter fingerprinter_;
+  EventBatch group_;  // It is incomplete.
+  std::deque<std::future<EncodedGroup>> encodings_;
 };
+
+// The threads with which a conversion encodes events.
+[[nodiscard]] std::size_t get_encoder_thread_count();
 
 }  // namespace rankscan::replay

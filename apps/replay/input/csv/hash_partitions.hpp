@@ -9,7 +9,7 @@
 #include <span>
 #include <vector>
 
-#include "replay/input/binary/event_buffer.hpp"
+#include "replay/input/binary/checked_read.hpp"
 #include "replay/input/file.hpp"
 
 namespace rankscan::replay {

@@ -25,6 +25,8 @@ class ClusterShardReader final : public EventReader {
   [[nodiscard]] std::optional<std::uint64_t> get_stored_step_count() const noexcept override {
     return local_.get_stored_step_count();
   }
+  // Only of the shards that this host has.
+  [[nodiscard]] EventAnnotations read_annotations(EventRange range) override { return local_.read_annotations(range); }
   void prepare_reads(const ReadPlan& plan) override;
   [[nodiscard]] std::optional<std::string> wait_for_step(std::uint64_t step, std::chrono::nanoseconds timeout) override;
 
@@ -40,6 +42,9 @@ class ClusterShardReader final : public EventReader {
   };
 
   [[nodiscard]] std::span<const Event> read_valid_range(EventRange range) override;
+  [[nodiscard]] const StoredMetadata* get_stored_metadata() const noexcept override {
+    return local_.get_manifest().metadata.get();
+  }
   [[nodiscard]] std::span<const Event> read_remote_events(const ShardLocation& location);
 
   ShardReader local_;

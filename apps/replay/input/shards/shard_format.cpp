@@ -6,61 +6,51 @@
 #include <system_error>
 
 #include "base/copy_placement.hpp"
+#include "base/field_codec.hpp"
 #include "replay/hash.hpp"
-#include "replay/input/binary/event_buffer.hpp"
-#include "replay/input/binary/time_table.hpp"
-#include "replay/input/binary/trade_format.hpp"
-#include "replay/input/book_name.hpp"
+#include "replay/input/binary/input_tables.hpp"
 #include "replay/input/input_error.hpp"
+#include "replay/migration/legacy_shards.hpp"
 
 namespace rankscan::replay {
 namespace {
 
-// The symbol table, the time table, the trailer and the row table follow it.
+// The tables of input_tables.hpp follow it.
 struct ManifestHeader {
-  std::array<char, 8> magic = kManifestMagic;
-  std::uint32_t version = kManifestFormatVersion;
-  std::uint32_t symbol_table_bytes = 0;
+  FormatPrefix format{kManifestMagic, kShardFormatVersion};
+  ShardSelection selection;
   ShardLayout layout;
   std::uint64_t fingerprint = 0;
-  std::uint32_t host_count = 1;
-  std::uint32_t host = 0;
-  std::uint64_t symbol_table_checksum = 0;
-  std::uint64_t header_checksum = 0;  // Of the preceding fields.
+  std::uint64_t file_bytes = 0;
+  std::uint64_t header_checksum = 0;
 };
 static_assert(sizeof(ManifestHeader) == 72);
 
-struct ManifestTrailer {
-  std::uint64_t copy_count = 0;
-  std::uint64_t checksum = 0;  // Of copy_count.
-};
-
-// Manifests without a trailer were written with this many copies.
-constexpr std::uint32_t kVersion2CopyCount = 2;
-
-template <typename Header>
-std::uint64_t hash_header(const Header& header) {
-  return hash_bytes(std::as_bytes(std::span(&header, 1)).first(offsetof(Header, header_checksum)));
+ShardManifest read_current_manifest(const std::shared_ptr<File>& file) {
+  const auto header = read_header<ManifestHeader>(*file);
+  check_file_size(*file, header.file_bytes);
+  InputTables tables = open_input_tables(file, sizeof(header), header.fingerprint);
+  return {header.layout,
+          header.selection,
+          {header.layout.event_count, header.fingerprint, std::move(tables.book_names)},
+          std::move(tables.metadata)};
 }
 
-template <typename Header>
-void write_header(File& file, Header header) {
-  header.header_checksum = hash_header(header);
-  file.write_at(0, std::as_bytes(std::span(&header, 1)));
+bool has_current_version(const File& shard_file) {
+  return read_format_version(shard_file, ShardHeader().format) == kShardFormatVersion;
 }
 
-template <typename Header>
-Header read_header(const File& file) {
-  Header header;
-  read_exactly(file, 0, std::as_writable_bytes(std::span(&header, 1)));
-  if (header.magic == Header().magic && (header.version == 0 || header.version > Header().version)) {
-    throw InputError(fmt::format("{} has format version {}, expected 1 to {}; convert it again", file.get_name(),
-                                 header.version, Header().version));
+std::unique_ptr<EventFile> open_shard_file(std::shared_ptr<File> file, const ShardManifest& manifest,
+                                           std::uint32_t shard) {
+  if (!has_current_version(*file)) return open_legacy_shard(std::move(file), manifest, shard);
+  const auto header = read_header<ShardHeader>(*file);
+  check_shard_identity(*file, {header.shard, header.layout, header.input_id}, manifest, shard);
+  check_segment_layout(*file, header.segments);
+  if (header.segments.event_count != manifest.layout.count_events(shard)) {
+    throw_corrupt(*file, "its event count contradicts its steps");
   }
-  if (header.magic != Header().magic || header.header_checksum != hash_header(header)) {
-    throw_corrupt(file, "the header is invalid");
-  }
-  return header;
+  check_file_size(*file, header.segments.get_end_offset());
+  return std::make_unique<SegmentFile>(std::move(file), header.segments, manifest.summary.book_names.size());
 }
 
 // Ranks divide a step as steps divide the events, so this partition's "steps" are the parts of one step.
@@ -144,33 +134,39 @@ std::filesystem::path get_shard_path(const std::filesystem::path& directory, std
 
 std::filesystem::path get_manifest_path(const std::filesystem::path& directory) { return directory / "manifest"; }
 
-std::filesystem::path get_row_list_path(const std::filesystem::path& directory, RowListKind kind) {
-  return directory / (kind == kAmountList ? "amounts" : "identifiers");
+std::uint64_t get_annotation_id(const InputMetadata& metadata) {
+  // Each host may have the source files under another path.
+  const std::uint64_t hash = hash_bytes(encode_fields(metadata.key_column_names), metadata.source_files.size());
+  return hash_bytes(encode_fields(metadata.kept_column_names), hash);
 }
 
-void write_shard_header(File& file, ShardHeader header) { write_header(file, header); }
-
-ShardHeader read_shard_header(const File& file, const ShardManifest& manifest, std::uint32_t shard) {
-  const auto header = read_header<ShardHeader>(file);
-  const auto describe_shard = [](std::uint32_t index, const ShardLayout& layout, std::uint64_t input_id) {
-    return fmt::format("shard {} of {} for {} events in {} steps, of input {:016x}", index, layout.shard_count,
-                       layout.event_count, layout.step_count, input_id);
-  };
-  if (header.shard != shard || header.layout != manifest.layout || header.input_id != get_input_id(manifest.summary)) {
-    throw InputError(fmt::format("{} is a foreign shard: it is {}, but the manifest needs {}", file.get_name(),
-                                 describe_shard(header.shard, header.layout, header.input_id),
-                                 describe_shard(shard, manifest.layout, get_input_id(manifest.summary))));
+void check_annotation_id(const File& file, std::uint64_t annotation_id) {
+  if (has_current_version(file) && read_header<ShardHeader>(file).annotation_id != annotation_id) {
+    throw InputError(
+        fmt::format("{} was converted from other files or with other key or kept columns than its "
+                    "manifest; copy or convert it again",
+                    file.get_name()));
   }
-  check_file_size(file, kShardHeaderBytes + manifest.layout.count_events(shard) * sizeof(StoredEvent));
-  return header;
 }
 
-OpenShard open_shard(const std::filesystem::path& directory, const ShardManifest& manifest, std::uint32_t shard) {
+void check_shard_identity(const File& file, const ShardIdentity& identity, const ShardManifest& manifest,
+                          std::uint32_t shard) {
+  const ShardIdentity expected{shard, manifest.layout, get_input_id(manifest.summary)};
+  const auto describe_shard = [](const ShardIdentity& value) {
+    return fmt::format("shard {} of {} for {} events in {} steps, of input {:016x}", value.shard,
+                       value.layout.shard_count, value.layout.event_count, value.layout.step_count, value.input_id);
+  };
+  if (identity != expected) {
+    throw InputError(fmt::format("{} is a foreign shard: it is {}, but the manifest needs {}", file.get_name(),
+                                 describe_shard(identity), describe_shard(expected)));
+  }
+}
+
+std::unique_ptr<EventFile> open_shard(const std::filesystem::path& directory, const ShardManifest& manifest,
+                                      std::uint32_t shard) {
   const std::filesystem::path path = get_shard_path(directory, shard);
   try {
-    File file = File::open_for_reading(path);
-    const std::uint64_t checksum_seed = read_shard_header(file, manifest, shard).checksum_seed;
-    return {std::move(file), checksum_seed};
+    return open_shard_file(std::make_shared<File>(File::open_for_reading(path)), manifest, shard);
   } catch (const std::system_error& error) {
     if (error.code() != std::errc::no_such_file_or_directory) {
       throw;
@@ -185,21 +181,12 @@ OpenShard open_shard(const std::filesystem::path& directory, const ShardManifest
 }
 
 void write_manifest(const std::filesystem::path& directory, const ShardManifest& manifest,
-                    std::span<const std::byte> row_table) {
-  const std::string table = encode_book_names(manifest.summary.book_names);
+                    const InputMetadata& metadata) {
   File file = File::create_new(get_manifest_path(directory));
-  file.write_at(sizeof(ManifestHeader), std::as_bytes(std::span(table)));
-  file.write_at(sizeof(ManifestHeader) + table.size(), encode_time_table(manifest.summary));
-  const std::uint64_t copy_count = manifest.selection.copy_count;
-  const ManifestTrailer trailer{copy_count, hash_object(copy_count)};
-  file.write_at(file.get_size(), std::as_bytes(std::span(&trailer, 1)));
-  write_section(file, file.get_size(), manifest.summary.fingerprint, row_table);
-  write_header(file, ManifestHeader{.symbol_table_bytes = static_cast<std::uint32_t>(table.size()),
-                                    .layout = manifest.layout,
-                                    .fingerprint = manifest.summary.fingerprint,
-                                    .host_count = manifest.selection.host_count,
-                                    .host = manifest.selection.host,
-                                    .symbol_table_checksum = compute_symbol_table_checksum(table)});
+  ManifestHeader header{
+      .selection = manifest.selection, .layout = manifest.layout, .fingerprint = manifest.summary.fingerprint};
+  header.file_bytes = write_input_tables(file, sizeof(header), header.fingerprint, metadata);
+  write_header(file, header);
   file.sync();
   sync_parent_directory(get_manifest_path(directory));
 }
@@ -211,44 +198,23 @@ ShardManifest read_manifest(const std::filesystem::path& directory) {
                     "--ranks`, or list the trade files themselves",
                     directory.string()));
   }
-  return read_manifest_file(get_manifest_path(directory));
+  return read_manifest_file(get_manifest_path(directory), directory);
 }
 
-ShardManifest read_manifest_file(const std::filesystem::path& path) {
-  const File file = File::open_for_reading(path);
-  const auto header = read_header<ManifestHeader>(file);
-  const ShardLayout& layout = header.layout;
+ShardManifest read_manifest_file(const std::filesystem::path& path, const std::filesystem::path& directory) {
+  const auto file = std::make_shared<File>(File::open_for_reading(path));
+  ShardManifest manifest = read_format_version(*file, ManifestHeader().format) == kShardFormatVersion
+                               ? read_current_manifest(file)
+                               : read_legacy_manifest(file, directory);
+  const ShardLayout& layout = manifest.layout;
+  const ShardSelection& selection = manifest.selection;
   if (layout.event_count > kMaxEventCount || layout.step_count - 1 >= kMaxStepCount ||
-      layout.shard_count - 1 >= kMaxShardCount || header.host_count > layout.shard_count ||
-      header.host >= header.host_count || header.symbol_table_bytes > kMaxSymbolTableBytes) {
-    throw_corrupt(file, "a count in the header is out of range");
+      layout.shard_count - 1 >= kMaxShardCount || selection.host_count > layout.shard_count ||
+      selection.host >= selection.host_count ||
+      selection.copy_count - 1 >= std::min(selection.host_count, kMaxCopyCount)) {
+    throw_corrupt(*file, "a count in the header is out of range");
   }
-  EventSummary summary{
-      layout.event_count, header.fingerprint,
-      read_symbol_table(file, sizeof(header), header.symbol_table_bytes, header.symbol_table_checksum)};
-  std::uint64_t offset = sizeof(header) + header.symbol_table_bytes;
-  if (header.version >= 2) {
-    offset += read_time_table(file, offset, header.version, summary);
-  }
-  ManifestTrailer trailer{std::min(kVersion2CopyCount, header.host_count)};
-  if (header.version >= 3) {
-    read_exactly(file, offset, std::as_writable_bytes(std::span(&trailer, 1)));
-    if (trailer.checksum != hash_object(trailer.copy_count) ||
-        trailer.copy_count - 1 >= std::min(header.host_count, kMaxCopyCount)) {
-      throw_corrupt(file, "the copy count is invalid");
-    }
-    offset += sizeof(trailer);
-  }
-  FileSection row_table;
-  if (header.version >= 5) {
-    row_table = locate_section(file, offset, header.fingerprint);
-    offset = row_table.offset + row_table.byte_count;
-  }
-  check_file_size(file, offset);
-  return {layout,
-          {header.host_count, header.host, static_cast<std::uint32_t>(trailer.copy_count)},
-          std::move(summary),
-          row_table};
+  return manifest;
 }
 
 }  // namespace rankscan::replay

@@ -1,15 +1,16 @@
 // A directory of shards: a manifest, and for each rank one file with that rank's events of all steps, in order.
-// docs/shards.md specifies the format. The functions throw InputError or std::system_error.
+// docs/binary-format.md specifies the format. The functions throw InputError or std::system_error.
 #pragma once
 
 #include <array>
 #include <cstdint>
 #include <filesystem>
+#include <memory>
 #include <string_view>
 #include <vector>
 
-#include "replay/input/binary/event_buffer.hpp"
-#include "replay/input/binary/file_section.hpp"
+#include "replay/input/binary/checked_read.hpp"
+#include "replay/input/binary/segment_file.hpp"
 #include "replay/input/event_stream.hpp"
 #include "replay/input/file.hpp"
 #include "replay/input/partition.hpp"
@@ -18,10 +19,7 @@ namespace rankscan::replay {
 
 inline constexpr std::array<char, 8> kManifestMagic{'\x89', 'R', 'S', 'M', 'A', 'N', '\r', '\n'};
 inline constexpr std::array<char, 8> kShardMagic{'\x89', 'R', 'S', 'S', 'H', 'D', '\r', '\n'};
-inline constexpr std::uint32_t kShardFormatVersion = 1;
-// Version 2 added the time table, version 3 the copy count, version 4 the properties of the books, version 5 the
-// row table, version 6 the row lists, and version 7 the identifier columns.
-inline constexpr std::uint32_t kManifestFormatVersion = 7;
+inline constexpr std::uint32_t kShardFormatVersion = 8;  // Also of the manifest.
 inline constexpr std::uint32_t kMaxShardCount = 1 << 20;
 inline constexpr std::uint32_t kMaxCopyCount = 16;
 
@@ -68,60 +66,52 @@ struct ShardManifest {
   ShardLayout layout;
   ShardSelection selection;
   EventSummary summary;
-  FileSection row_table;  // Its location in the manifest that was read.
+  std::shared_ptr<const StoredMetadata> metadata{};  // Of a manifest that was read.
 };
 
-// Zeros follow the header up to this offset, and then the events of the shard, as StoredEvent.
-inline constexpr std::uint64_t kShardHeaderBytes = 4096;
-static_assert(kShardHeaderBytes % kDirectIoAlignment == 0);
-
-// Rounds the index of a shard's event down to one at which a direct read can begin.
-constexpr std::uint64_t align_event_index(std::uint64_t index) noexcept {
-  constexpr std::uint64_t kAlignedEventCount = 512;
-  static_assert(kAlignedEventCount * sizeof(StoredEvent) % kDirectIoAlignment == 0);
-  return index / kAlignedEventCount * kAlignedEventCount;
-}
-
-struct ShardHeader {
-  std::array<char, 8> magic = kShardMagic;
-  std::uint32_t version = kShardFormatVersion;
+struct ShardIdentity {
   std::uint32_t shard = 0;
   ShardLayout layout;
   std::uint64_t input_id = 0;  // See get_input_id.
-  // Of the first event's checksum. It is random, so events that an interrupted copy left of another file are invalid.
-  std::uint64_t checksum_seed = 0;
-  std::uint64_t header_checksum = 0;  // Of the preceding fields.
+
+  friend bool operator==(const ShardIdentity&, const ShardIdentity&) = default;
 };
-static_assert(sizeof(ShardHeader) == 64);
+
+// A body as in segment_file.hpp follows it.
+struct ShardHeader {
+  FormatPrefix format{kShardMagic, kShardFormatVersion};
+  std::uint32_t shard = 0;
+  ShardLayout layout;
+  std::uint64_t input_id = 0;
+  std::uint64_t annotation_id = 0;  // See get_annotation_id.
+  SegmentLayout segments{};
+  std::uint64_t header_checksum = 0;
+};
+static_assert(sizeof(ShardHeader) == 96);
+
+// Conversions of equal events have interchangeable shards, but their annotations are comparable only if this is equal.
+[[nodiscard]] std::uint64_t get_annotation_id(const InputMetadata& metadata);
 
 // Whether a file that begins with `start` is a shard or a manifest.
 [[nodiscard]] bool is_shard_file(std::string_view start) noexcept;
 [[nodiscard]] std::filesystem::path get_shard_path(const std::filesystem::path& directory, std::uint32_t shard);
 [[nodiscard]] std::filesystem::path get_manifest_path(const std::filesystem::path& directory);
-[[nodiscard]] std::filesystem::path get_row_list_path(const std::filesystem::path& directory, RowListKind kind);
 
-// Sets the checksum of `header`, and writes it.
-void write_shard_header(File& file, ShardHeader header);
-// Returns the header, after checking that `file` is `shard` of the input of `manifest`, and has the right size.
-[[nodiscard]] ShardHeader read_shard_header(const File& file, const ShardManifest& manifest, std::uint32_t shard);
-
-struct OpenShard {
-  File file;
-  std::uint64_t checksum_seed = 0;
-
-  [[nodiscard]] EventArray get_events(const ShardManifest& manifest) const noexcept {
-    return {file, kShardHeaderBytes, checksum_seed, manifest.summary.book_names.size()};
-  }
-};
-
-// Makes the checks of read_shard_header.
-[[nodiscard]] OpenShard open_shard(const std::filesystem::path& directory, const ShardManifest& manifest,
-                                   std::uint32_t shard);
+// Fails unless `identity`, which is that of `file`, is `shard` of the input of `manifest`.
+void check_shard_identity(const File& file, const ShardIdentity& identity, const ShardManifest& manifest,
+                          std::uint32_t shard);
+// Opens a shard of any version, after checking its identity and its size.
+[[nodiscard]] std::unique_ptr<EventFile> open_shard(const std::filesystem::path& directory,
+                                                    const ShardManifest& manifest, std::uint32_t shard);
+// Fails if `file` is a shard with the annotations of a conversion with another `annotation_id`.
+void check_annotation_id(const File& file, std::uint64_t annotation_id);
 
 // Creates the manifest and synchronises it, which completes the directory.
 void write_manifest(const std::filesystem::path& directory, const ShardManifest& manifest,
-                    std::span<const std::byte> row_table);
+                    const InputMetadata& metadata);
 [[nodiscard]] ShardManifest read_manifest(const std::filesystem::path& directory);
-[[nodiscard]] ShardManifest read_manifest_file(const std::filesystem::path& path);
+// `path` is a copy of the manifest of `directory`.
+[[nodiscard]] ShardManifest read_manifest_file(const std::filesystem::path& path,
+                                               const std::filesystem::path& directory);
 
 }  // namespace rankscan::replay

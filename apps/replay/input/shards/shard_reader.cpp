@@ -3,23 +3,23 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <bit>
 #include <random>
 
 #include "base/assert.hpp"
-#include "replay/input/binary/trade_format.hpp"
+#include "replay/input/binary/event_codec.hpp"
 #include "replay/input/input_error.hpp"
 
 namespace rankscan::replay {
 namespace {
 
-// journal/shards.md has the measurements behind these sizes.
+// Chunks are powers of two, like segments, so that no block is decoded twice.
 constexpr std::uint64_t kCachedChunkEventCount = 4096;
-constexpr std::uint64_t kDirectChunkEventCount = 12'288;
-static_assert(kDirectChunkEventCount * sizeof(StoredEvent) % kDirectIoAlignment == 0);
+constexpr std::uint64_t kDirectChunkEventCount = 16'384;
 constexpr std::size_t kAheadChunkCount = 2;
 constexpr std::uint64_t kScatteredChunkEventCount = 256;
 constexpr std::uint64_t kMaxReaderEventCount = 2 << 20;  // In the buffers of a reader of all events.
-constexpr std::uint64_t kMaxHostEventCount = 16 << 20;   // In the buffers of all ranks of a host,
+constexpr std::uint64_t kMaxHostEventCount = 12 << 20;   // In the buffers of all ranks of a host,
 constexpr std::uint64_t kMinRankEventCount = 128 << 10;  // but each may have this many.
 constexpr std::uint64_t kMaxWindowStepCount = 1024;      // Of the step loop.
 constexpr std::size_t kMaxOpenShardCount = 32;
@@ -27,12 +27,13 @@ constexpr std::size_t kMaxOpenShardCount = 32;
 constexpr std::uint64_t kMaxRankShardPairCount = 1 << 16;
 
 // Samples a few pages. They are random, because a failed attempt may bring its page into the cache.
-bool is_mostly_cached(const File& file) {
+bool is_mostly_cached(const EventFile& shard, EventRange range) {
   constexpr int kSampleCount = 3;
   std::minstd_rand random(std::random_device{}());
-  std::uniform_int_distribution<std::uint64_t> offsets(0, file.get_size() - 1);
+  std::uniform_int_distribution<std::uint64_t> indices(range.begin, range.end - 1);
   for (int sample = 0; sample < kSampleCount; ++sample) {
-    if (!file.is_cached(offsets(random))) {
+    const std::uint64_t index = indices(random);
+    if (!shard.get_file().is_cached(shard.locate_bytes({index, index + 1}).begin)) {
       return false;
     }
   }
@@ -46,19 +47,26 @@ ShardReader::ShardReader(std::filesystem::path directory, ShardManifest manifest
       manifest_(std::move(manifest)),
       pattern_{manifest_.layout.shard_count, kMaxReaderEventCount / manifest_.layout.shard_count} {}
 
-std::vector<std::byte> ShardReader::read_row_table() const {
-  return read_section(File::open_for_reading(get_manifest_path(directory_)), manifest_.row_table);
+EventAnnotations ShardReader::read_annotations(EventRange range) {
+  const ShardLayout& layout = manifest_.layout;
+  const std::uint64_t chunk_event_count = std::bit_floor(
+      std::clamp<std::uint64_t>(kMaxReaderEventCount / layout.shard_count, kBlockEventCount, kMaxSegmentEventCount));
+  EventAnnotations result;
+  for (std::uint64_t index = range.begin; index < range.end;) {
+    const ShardLocation location = layout.locate_events({index, range.end});
+    annotation_buffers_[location.shard].copy_annotations(
+        location.range, layout.count_events(location.shard), chunk_event_count,
+        std::bind_front(&ShardReader::load_annotations, this, location.shard), result, index - range.begin);
+    index += location.range.end - location.range.begin;
+  }
+  return result;
 }
 
-BlockList ShardReader::open_row_list(RowListKind kind, const BlockDigest& digest) const {
-  const std::filesystem::path path = get_row_list_path(directory_, kind);
-  if (!std::filesystem::exists(path)) {
-    throw InputError(
-        fmt::format("{} is missing; copy it together with the shards, or convert the input again", path.string()));
-  }
-  File file = File::open_for_reading(path);
-  check_file_size(file, digest.byte_count);
-  return {std::move(file), 0, digest};
+EventAnnotations ShardReader::load_annotations(std::uint32_t index, EventRange range) {
+  const std::unique_ptr<EventFile> shard = open_shard(directory_, manifest_, index);
+  if (!annotation_id_) annotation_id_ = get_annotation_id(read_metadata());
+  check_annotation_id(shard->get_file(), *annotation_id_);
+  return shard->read_annotations(range);
 }
 
 std::optional<std::string> ShardReader::find_shard_error(std::uint32_t index) const {
@@ -113,8 +121,8 @@ std::vector<std::uint32_t> ShardReader::set_plan(const ReadPlan& plan) {
 
 ShardBufferSizes ShardReader::choose_read_ahead_sizes(std::uint32_t index, std::uint64_t max_chunk_event_count) const {
   constexpr std::uint64_t kMinChunkCount = 8;
-  const std::uint64_t chunk_event_count =
-      std::clamp(pattern_.max_buffered_event_count / kMinChunkCount, kScatteredChunkEventCount, max_chunk_event_count);
+  const std::uint64_t chunk_event_count = std::bit_floor(
+      std::clamp(pattern_.max_buffered_event_count / kMinChunkCount, kScatteredChunkEventCount, max_chunk_event_count));
   const std::size_t ahead_chunk_count = pattern_.shard_count <= kMaxOpenShardCount ? kAheadChunkCount : 0;
   return {chunk_event_count, std::max(ahead_chunk_count + 2, pattern_.max_buffered_event_count / chunk_event_count),
           ahead_chunk_count, manifest_.layout.find_shard_range(planned_events_, index)};
@@ -134,34 +142,33 @@ std::span<const Event> ShardReader::read_located_events(const ShardLocation& loc
 
 std::unique_ptr<ShardBuffer> ShardReader::make_buffer(std::uint32_t index) const {
   const std::uint64_t event_count = manifest_.layout.count_events(index);
-  ShardBufferSizes sizes{std::min(pattern_.max_buffered_event_count,
-                                  pattern_.is_sequential ? kCachedChunkEventCount : kScatteredChunkEventCount)};
-  EventRange& planned_range = sizes.planned_range = manifest_.layout.find_shard_range(planned_events_, index);
-  planned_range.begin = align_event_index(planned_range.begin);
+  ShardBufferSizes sizes{std::bit_floor(
+      std::clamp<std::uint64_t>(pattern_.max_buffered_event_count, 1,
+                                pattern_.is_sequential ? kCachedChunkEventCount : kScatteredChunkEventCount))};
+  const EventRange planned_range = sizes.planned_range = manifest_.layout.find_shard_range(planned_events_, index);
   if (pattern_.shard_count > kMaxOpenShardCount) {
     // The kernel's read-ahead does not outlive a descriptor.
-    return std::make_unique<ShardBuffer>(event_count, sizes, [this, index](EventRange range, EventBuffer& buffer) {
-      const OpenShard shard = open_shard(directory_, manifest_, index);
+    const auto load_events = [this, index, event_count](EventRange range, EventBuffer& buffer) {
+      const std::unique_ptr<EventFile> shard = open_shard(directory_, manifest_, index);
       constexpr std::uint64_t kHintChunkCount = 16;
       const std::uint64_t hint_event_count = kHintChunkCount * (range.end - range.begin);
       if (range.begin % hint_event_count == 0) {
-        shard.file.prefetch_range(kShardHeaderBytes + range.begin * sizeof(StoredEvent),
-                                  2 * hint_event_count * sizeof(StoredEvent));
+        shard->prefetch_events({range.begin, std::min(event_count, range.begin + 2 * hint_event_count)});
       }
-      buffer.load_events(shard.get_events(manifest_), range);
-    });
+      buffer.load_events(*shard, range);
+    };
+    return std::make_unique<ShardBuffer>(event_count, sizes, load_events);
   }
-  const auto shard = std::make_shared<OpenShard>(open_shard(directory_, manifest_, index));
+  const std::shared_ptr<EventFile> shard = open_shard(directory_, manifest_, index);
   // Filling the page cache with data that is read once can take longer than the disk does.
   if (pattern_.is_read_once && planned_range.end - planned_range.begin > kDirectChunkEventCount &&
-      !is_mostly_cached(shard->file)) {
-    shard->file.try_direct_reads();
+      !is_mostly_cached(*shard, planned_range)) {
+    shard->get_file().try_direct_reads();
     sizes = {.chunk_event_count = kDirectChunkEventCount, .ahead_chunk_count = kAheadChunkCount};
   }
   sizes.max_chunk_count = pattern_.is_read_once ? pattern_.max_buffered_event_count / sizes.chunk_event_count : 2;
-  return std::make_unique<ShardBuffer>(event_count, sizes, [this, shard](EventRange range, EventBuffer& buffer) {
-    buffer.load_events(shard->get_events(manifest_), range);
-  });
+  return std::make_unique<ShardBuffer>(
+      event_count, sizes, [shard](EventRange range, EventBuffer& buffer) { buffer.load_events(*shard, range); });
 }
 
 }  // namespace rankscan::replay

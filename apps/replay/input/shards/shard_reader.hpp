@@ -26,8 +26,7 @@ class ShardReader final : public EventReader {
   [[nodiscard]] std::optional<std::uint64_t> get_stored_step_count() const noexcept override {
     return manifest_.layout.step_count;
   }
-  [[nodiscard]] std::vector<std::byte> read_row_table() const override;
-  [[nodiscard]] BlockList open_row_list(RowListKind kind, const BlockDigest& digest) const override;
+  [[nodiscard]] EventAnnotations read_annotations(EventRange range) override;
   void prepare_reads(const ReadPlan& plan) override;
 
   [[nodiscard]] const ShardManifest& get_manifest() const noexcept { return manifest_; }
@@ -53,6 +52,8 @@ class ShardReader final : public EventReader {
   };
 
   [[nodiscard]] std::span<const Event> read_valid_range(EventRange range) override;
+  [[nodiscard]] const StoredMetadata* get_stored_metadata() const noexcept override { return manifest_.metadata.get(); }
+  [[nodiscard]] EventAnnotations load_annotations(std::uint32_t index, EventRange range);
   [[nodiscard]] std::unique_ptr<ShardBuffer> make_buffer(std::uint32_t index) const;
 
   std::filesystem::path directory_;
@@ -60,6 +61,8 @@ class ShardReader final : public EventReader {
   ReadPattern pattern_;
   EventRange planned_events_{0, manifest_.layout.event_count};  // Of all ranks, in the planned steps.
   std::unordered_map<std::uint32_t, std::unique_ptr<ShardBuffer>> buffers_;
+  std::unordered_map<std::uint32_t, AnnotationBuffer> annotation_buffers_;
+  std::optional<std::uint64_t> annotation_id_;  // Of the manifest, once annotations have been read.
 };
 
 }  // namespace rankscan::replay

@@ -6,13 +6,13 @@
 
 #include "base/assert.hpp"
 #include "base/field_codec.hpp"
+#include "replay/input/binary/event_codec.hpp"
 #include "replay/input/input_error.hpp"
-#include "replay/input/shards/event_codec.hpp"
 
 namespace rankscan::replay {
 namespace {
 
-constexpr std::uint32_t kTransferVersion = 1;  // Of the request and of the event codec.
+constexpr std::uint32_t kTransferVersion = 2;  // Of the request and of the event codec.
 
 // It has no path, so it cannot name any other file.
 struct ShardRequest {
@@ -42,14 +42,12 @@ ShardRequest decode_request(Bytes message, const ShardManifest& manifest) {
 
 std::vector<std::byte> read_packed_events(const std::filesystem::path& directory, const ShardManifest& manifest,
                                           const ShardRequest& request) {
-  OpenShard shard = open_shard(directory, manifest, request.shard);
+  const std::unique_ptr<EventFile> shard = open_shard(directory, manifest, request.shard);
   // As for a local read, filling the page cache with data that is read once can take longer than the disk does.
-  if (!shard.file.is_cached(kShardHeaderBytes + (request.range.end - 1) * sizeof(StoredEvent))) {
-    shard.file.try_direct_reads();
-  }
-  EventBuffer buffer;
-  buffer.load_events(shard.get_events(manifest), {align_event_index(request.range.begin), request.range.end});
-  return pack_events(buffer.get_events(request.range), manifest.summary.book_names.size());
+  if (!shard->get_file().is_cached(shard->locate_bytes(request.range).end - 1)) shard->get_file().try_direct_reads();
+  std::vector<Event> events(request.range.end - request.range.begin);
+  shard->read_events(request.range.begin, events);
+  return pack_events(events);
 }
 
 }  // namespace
@@ -76,7 +74,7 @@ std::function<void()> make_shard_probe(const std::filesystem::path& directory) {
   const std::vector<std::uint32_t> shards = manifest.selection.list_shards(manifest.layout.shard_count);
   if (shards.empty()) return nullptr;
   return [directory, manifest, shards, index = std::size_t{0}]() mutable {
-    open_shard(directory, manifest, shards[index]).file.probe_device();
+    open_shard(directory, manifest, shards[index])->get_file().probe_device();
     index = (index + 1) % shards.size();
   };
 }

@@ -13,7 +13,7 @@
 namespace rankscan::replay {
 
 // It bounds the server's buffers.
-inline constexpr std::uint64_t kMaxTransferEventCount = 12'288;
+inline constexpr std::uint64_t kMaxTransferEventCount = 16'384;
 
 // Reads the manifest of `directory` now, and then serves only shards that match it, after checking each event.
 [[nodiscard]] transport::RequestHandler make_shard_handler(const std::filesystem::path& directory);

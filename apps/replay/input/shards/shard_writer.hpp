@@ -31,8 +31,8 @@ struct ShardOptions {
 EventSummary write_shards(const std::function<std::unique_ptr<EventReader>()>& open_reader, const ShardOptions& options,
                           const std::filesystem::path& directory);
 
-// `produce_events` must throw unless it has produced `event_count` events.
-EventSummary write_shards_in_order(const EventProducer& produce_events, std::uint64_t event_count,
+// `produce_batches` must throw unless it has produced `event_count` events.
+EventSummary write_shards_in_order(const BatchProducer& produce_batches, std::uint64_t event_count,
                                    const ShardOptions& options, const std::filesystem::path& directory);
 
 }  // namespace rankscan::replay

@@ -114,17 +114,6 @@ TEST(ConversionTest, RejectsEventsAboveTheHeader) {
   EXPECT_EQ(convert_text("Report,buy\nDesk,7,Date,2024-01-02\n" + kHeader + "A,buy,1,2\n").size(), 1U);
 }
 
-TEST(ConversionTest, NamesAnInterruptedConversion) {
-  File file = make_temporary_file("");
-  TradeFileWriter writer(&file);
-  writer.append_events(std::vector<Event>(20'000));
-  EXPECT_THAT(
-      [&] {
-        return PreparedTradeFile({{file.get_descriptor_path()}, {}});
-      },
-      ThrowsMessage<InputError>(HasSubstr("is incomplete")));
-}
-
 TEST(ConversionTest, EnforcesTheLimits) {
   expect_error(kHeader + '"' + std::string(2 * kMaxRowBytes, 'x'), "line 2: the row exceeds the limit");
   expect_error(kHeader + std::string(2 * kMaxRowBytes, ','), "line 2: the row exceeds the limit");
@@ -189,7 +178,7 @@ TEST(ConversionTest, NeverOverwritesOrLeavesAPartialOutput) {
       std::filesystem::temp_directory_path() / fmt::format("rankscan-{}.trades", getpid());
   const auto convert_to_output = [&](const std::string& text) {
     const File csv = make_temporary_file(text);
-    return write_trade_file(std::bind_front(read_trade_input, TradeInput{{csv.get_descriptor_path()}}), output);
+    return write_trade_file(std::bind_front(read_trade_batches, TradeInput{{csv.get_descriptor_path()}}), output);
   };
   EXPECT_THROW(convert_to_output(kHeader + "x\n"), InputError);
   EXPECT_FALSE(std::filesystem::exists(output));

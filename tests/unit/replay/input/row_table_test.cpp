@@ -90,19 +90,6 @@ TEST(RowTableTest, AnAmountIsComparedWithThePositionAfterEarlierFiles) {
   EXPECT_THAT([&] { check_amounts(merged, 50); }, throws_input_error("line 2: the position -450 "));
 }
 
-TEST(RowTableTest, DetectsEveryChangedByteOfTheTable) {
-  const std::string binary_file = convert_to_binary("date," + kAmountHeader + "2031-03-14,A,dividend,,4.8,24\n");
-  const std::size_t byte_count = encode_row_table(load_table(binary_file)).size();
-  ASSERT_GT(byte_count, 0U);
-  const std::size_t end_offset = binary_file.size() - sizeof(BlockKey);
-  for (std::size_t offset = end_offset - byte_count; offset < end_offset; ++offset) {
-    std::string changed = binary_file;
-    changed[offset] ^= 1;
-    EXPECT_THAT([&] { load_table(changed); }, throws_input_error("is corrupt"));
-    EXPECT_THAT([&] { load_table(binary_file.substr(0, offset)); }, throws_input_error("is truncated"));
-  }
-}
-
 TEST(RowTableTest, EveryAccountColumnIsComparedAcrossConvertedFiles) {
   const std::string header = "Account,Subaccount,symbol,side,quantity,price\n";
   const std::string first = convert_to_binary(header + "U1,1,A,buy,1,1\nU1,2,B,buy,1,1\n", kReverse);

@@ -2,7 +2,6 @@
 #include <fmt/format.h>
 
 #include "replay/hash.hpp"
-#include "replay/input/binary/time_table.hpp"
 #include "replay/input/csv/time_order.hpp"
 #include "unit/replay/input/csv_conversion.hpp"
 
@@ -123,34 +122,6 @@ TEST(TimeOrderTest, AZoneAppliesOnlyWhereBothTimesHaveOne) {
   expect_sequence_error({"time,symbol,quantity,price\n2031-03-03 09:30,A,-1,2\n",
                          "time,symbol,quantity,price\n2031-03-03 09:30 EST,A,-1,2\n"},
                         "has the same events");
-}
-
-// Checks `later_text` after a version 3 file whose only book has the time 2031-03-03 11:00, without its zone name.
-void check_after_version_3(const char* later_text) {
-  EventSummary summary;
-  summary.book_names = {"A"};
-  const RowTime stored_time = parse_row_time({}, "2031-03-03 11:00").value_or(RowTime());
-  summary.time_ranges = {{stored_time, stored_time}};
-  const std::vector<std::byte> table = encode_time_table(summary);
-  const std::span<const std::byte> times = std::span(table).first(48);
-  const std::uint64_t checksum = hash_bytes(times);
-  File file = make_temporary_file("");
-  file.write_at(0, times);
-  file.write_at(times.size(), std::as_bytes(std::span(&checksum, 1)));
-  ASSERT_EQ(read_time_table(file, 0, 3, summary), 56U);
-  TimeOrderChecker checker(RowOrder::kAscending);
-  checker.begin_file("old.bin", "");
-  checker.check_range(0, summary.time_ranges[0]);
-  checker.finish_file();
-  checker.begin_file("new.csv", "time");
-  checker.check_row(0, parse_row_time({}, later_text).value_or(RowTime()), 2);
-  checker.finish_file();
-}
-
-TEST(TimeOrderTest, AVersion3FileHasTheLocalTimeOfANamedZone) {
-  EXPECT_THAT([] { check_after_version_3("2031-03-03 09:30 EST"); }, throws_input_error("oldest to the newest"));
-  EXPECT_NO_THROW(check_after_version_3("2031-03-03 11:30 CET"));
-  EXPECT_NO_THROW(check_after_version_3("2031-03-03 09:30-05:00"));
 }
 
 TEST(TimeOrderTest, NanosecondsOrderAndDistinguishTwoRows) {

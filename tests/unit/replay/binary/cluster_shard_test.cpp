@@ -200,12 +200,12 @@ TEST_F(ClusterShardTest, AServerRefusesInvalidRequests) {
     return handle_request(std::as_bytes(std::span(words)));
   };
   const std::uint64_t event_count = manifest.layout.count_events(1);
-  EXPECT_FALSE(request_events(1, 1, event_count - kMaxTransferEventCount, event_count).empty());
-  EXPECT_THROW(request_events(2, 1, 0, 1), transport::RequestRefusal);
-  EXPECT_THROW(request_events(1, 2, 0, 1), transport::RequestRefusal);
-  EXPECT_THROW(request_events(1, 1, 5, 5), transport::RequestRefusal);
-  EXPECT_THROW(request_events(1, 1, 0, kMaxTransferEventCount + 1), transport::RequestRefusal);
-  EXPECT_THROW(request_events(1, 1, event_count, event_count + 1), transport::RequestRefusal);
+  EXPECT_FALSE(request_events(2, 1, event_count - kMaxTransferEventCount, event_count).empty());
+  EXPECT_THROW(request_events(1, 1, 0, 1), transport::RequestRefusal);
+  EXPECT_THROW(request_events(2, 2, 0, 1), transport::RequestRefusal);
+  EXPECT_THROW(request_events(2, 1, 5, 5), transport::RequestRefusal);
+  EXPECT_THROW(request_events(2, 1, 0, kMaxTransferEventCount + 1), transport::RequestRefusal);
+  EXPECT_THROW(request_events(2, 1, event_count, event_count + 1), transport::RequestRefusal);
   EXPECT_THROW(handle_request({}), transport::RequestRefusal);
 }
 

@@ -1,30 +1,21 @@
 // A reader returns the events of the input that it opened, or fails, whatever happens to the files meanwhile.
-#include <fmt/format.h>
-
 #include <chrono>
 
 #include "harness/subprocess.hpp"
 #include "replay/event_source.hpp"
 #include "replay/input/binary/trade_file.hpp"
-#include "replay/input/binary/trade_file_writer.hpp"
 #include "replay/input/conversion.hpp"
 #include "replay/input/shards/shard_reader.hpp"
-#include "unit/replay/input/csv_conversion.hpp"
+#include "replay/migration/legacy_trade_file.hpp"
+#include "unit/replay/binary/stored_input.hpp"
 
-namespace rankscan::replay {
+namespace rankscan::replay::stored_input {
 namespace {
 
-constexpr std::uint64_t kEventCount = 2 * kBlockEventCount + 5;
+constexpr std::uint64_t kEventCount = 8 * kMaxSegmentEventCount + 5;
 
-void read_all_events(EventReader& reader) {
-  reader.copy_events({0, reader.get_summary().event_count}, [](std::span<const Event> /*events*/) {});
-}
-
-// Copies the bytes from `offset` on, without truncating the target.
-void overwrite_file(const std::filesystem::path& target, const std::filesystem::path& source, std::size_t offset) {
-  const std::string bytes = test::read_file(source);
-  File::open_for_writing(target).write_at(offset, std::as_bytes(std::span(bytes)).subspan(offset));
-}
+// All quantities below 100 have encodings of the same size.
+Event make_trade(std::int64_t quantity) { return {quantity, 1}; }
 
 class ChangedInputTest : public testing::Test {
  protected:
@@ -32,9 +23,9 @@ class ChangedInputTest : public testing::Test {
 
   std::filesystem::path write_file(std::int64_t quantity) {
     std::filesystem::path path = make_path();
-    const auto produce_events = [&](const EventSink& sink) {
-      sink(std::vector(kEventCount, make_trade(quantity, 1)));
-      return BookTable{{"A"}};
+    const auto produce_events = [&](const BatchSink& sink) {
+      sink({0, std::vector(kEventCount, make_trade(quantity))});
+      return InputMetadata{{"A"}};
     };
     write_trade_file(produce_events, path);
     return path;
@@ -50,20 +41,18 @@ class ChangedInputTest : public testing::Test {
   std::filesystem::path write_version_2_file(std::int64_t quantity) {
     std::filesystem::path path = make_path();
     const std::string symbols = "\1A";
-    TradeFileWriter fingerprinter(nullptr);
-    fingerprinter.append_events(std::array{make_trade(quantity, 1)});
-    TradeFileHeader header{.version = 2,
-                           .symbol_table_bytes = 2,
-                           .event_count = 1,
-                           .fingerprint = fingerprinter.finish({"A"}).fingerprint,
-                           .symbol_table_checksum = compute_symbol_table_checksum(symbols)};
-    header.header_checksum = compute_header_checksum(header);
-    std::array<StoredEvent, 1> events;
-    encode_events(std::array{make_trade(quantity, 1)}, 0, events);
+    const std::array events{make_trade(quantity)};
+    Fingerprinter fingerprinter;
+    fingerprinter.append_events(events);
     File file = File::create_new(path);
-    file.write_next(std::as_bytes(std::span(&header, 1)));
-    file.write_next(std::as_bytes(std::span(events)));
-    file.write_next(std::as_bytes(std::span(symbols)));
+    write_header(file, LegacyTradeFileHeader{.format = {kTradeFileMagic, 2},
+                                             .symbol_table_bytes = 2,
+                                             .event_count = 1,
+                                             .fingerprint = fingerprinter.finish_events(std::array{std::string("A")}),
+                                             .symbol_table_checksum = hash_bytes(std::as_bytes(std::span(symbols)))});
+    const std::vector<CanonicalEvent> stored = canonicalize_group(events, 0);
+    file.write_at(file.get_size(), std::as_bytes(std::span(stored)));
+    file.write_at(file.get_size(), std::as_bytes(std::span(symbols)));
     std::filesystem::last_write_time(path, old_time_);
     return path;
   }
@@ -75,56 +64,44 @@ class ChangedInputTest : public testing::Test {
 };
 
 TEST_F(ChangedInputTest, EventsOfAnotherFileAreInvalidWhereverTheOverwriteBegins) {
-  for (const std::size_t offset :
-       {std::size_t{0}, sizeof(TradeFileHeader), sizeof(TradeFileHeader) + (kEventCount - 1) * sizeof(StoredEvent)}) {
+  const std::uint64_t index_offset =
+      read_header<TradeFileHeader>(File::open_for_reading(write_file(1))).segments.index_offset;
+  for (const std::size_t offset : {std::size_t{0}, sizeof(TradeFileHeader), index_offset - 2}) {
     const std::filesystem::path path = write_file(1);
     TradeFile unused_reader(path);
     TradeFile used_reader(path);
-    EXPECT_EQ(used_reader.read_events({0, 1}).front(), make_trade(1, 1));
+    EXPECT_EQ(used_reader.read_events({0, 1}).front(), make_trade(1));
     overwrite_file(path, write_file(2), offset);
-    EXPECT_THAT([&] { read_all_events(unused_reader); }, throws_input_error("overwritten")) << offset;
-    EXPECT_THAT([&] { read_all_events(used_reader); }, throws_input_error("overwritten")) << offset;
+    EXPECT_THAT([&] { list_all_events(unused_reader); }, throws_input_error("overwritten")) << offset;
+    EXPECT_THAT([&] { list_all_events(used_reader); }, throws_input_error("overwritten")) << offset;
   }
 }
 
 TEST_F(ChangedInputTest, AnInterruptedOverwriteLeavesAnInvalidFile) {
   const std::filesystem::path path = write_file(2);
-  overwrite_file(path, write_file(1), sizeof(TradeFileHeader) + kBlockEventCount * sizeof(StoredEvent));
-  TradeFile reader(path);
-  EXPECT_THAT(
-      [&] {
-        std::ignore = reader.read_events({kBlockEventCount, kEventCount});
-      },
-      throws_input_error("is corrupt"));
+  const TradeFileHeader header = read_header<TradeFileHeader>(File::open_for_reading(path));
+  overwrite_file(path, write_file(1), header.segments.index_offset / 2);
+  EXPECT_THAT([&] { return TradeFile(path); }, throws_input_error("is corrupt"));
 }
 
 TEST_F(ChangedInputTest, AnOverwriteOfAVersion2FileIsDetected) {
   const std::filesystem::path path = write_version_2_file(1);
   TradeFile reader(path);
-  overwrite_file(path, write_version_2_file(2), sizeof(TradeFileHeader));
+  overwrite_file(path, write_version_2_file(2), sizeof(LegacyTradeFileHeader));
   for (int attempt = 0; attempt < 2; ++attempt) {
-    EXPECT_THAT([&] { read_all_events(reader); }, throws_input_error("was modified while it was being read"));
+    EXPECT_THAT([&] { list_all_events(reader); }, throws_input_error("was modified while it was being read"));
   }
 }
 
 TEST_F(ChangedInputTest, AnEarlierOverwriteOfAVersion2FileIsDetected) {
   const std::filesystem::path path = write_version_2_file(1);
-  overwrite_file(path, write_version_2_file(2), sizeof(TradeFileHeader));
+  overwrite_file(path, write_version_2_file(2), sizeof(LegacyTradeFileHeader));
   EXPECT_THAT([&] { return PreparedTradeFile({{path}}); }, throws_input_error("do not match its fingerprint"));
-  expect_error(test::read_file(path), "do not match its fingerprint");
-}
-
-TEST_F(ChangedInputTest, AnExpectedEventCountAlsoRequiresTheLastValueToBeComplete) {
-  const auto convert_file = [](const std::string& rest) {
-    return [rest] {
-      return PreparedTradeFile(
-          {{make_temporary_file("symbol,side,quantity,price" + rest).get_descriptor_path()}, {}, 1});
-    };
-  };
-  EXPECT_THAT(convert_file("\nA,buy,10,18"), throws_input_error("the last line has no line end"));
-  for (const char* rest : {"\nA,buy,10,187.25\n", "\nA,buy,10,\"187.25\"", ",note\nA,buy,10,187.25,x"}) {
-    EXPECT_NO_THROW(convert_file(rest)()) << rest;
-  }
+  EXPECT_THAT(
+      [&] {
+        return PreparedTradeFile({{path, write_file(3)}});
+      },
+      throws_input_error("do not match its fingerprint"));
 }
 
 TEST_F(ChangedInputTest, AnOverwriteThatRestoresTheModificationTimeIsDetected) {
@@ -138,7 +115,7 @@ TEST_F(ChangedInputTest, AnOverwriteThatRestoresTheModificationTimeIsDetected) {
     std::filesystem::last_write_time(path, modification_time);
     return file.get_times().change_ns != change_ns;
   }));
-  EXPECT_THAT([&] { read_all_events(reader); }, throws_input_error("was modified while it was being read"));
+  EXPECT_THAT([&] { list_all_events(reader); }, throws_input_error("was modified while it was being read"));
 }
 
 TEST_F(ChangedInputTest, AnOpenFileSurvivesItsReplacementButIsNotOpenedAgain) {
@@ -146,7 +123,7 @@ TEST_F(ChangedInputTest, AnOpenFileSurvivesItsReplacementButIsNotOpenedAgain) {
     const InputConfig config{.trade_file = path, .input_id = PreparedTradeFile({{path}}).get_input_id()};
     const std::unique_ptr<EventReader> reader = open_event_reader(config);
     std::filesystem::rename(write_file(2), path);
-    EXPECT_EQ(reader->read_events({0, 1}).front(), make_trade(1, 1));
+    EXPECT_EQ(reader->read_events({0, 1}).front(), make_trade(1));
     EXPECT_THAT([&] { return open_event_reader(config); },
                 throws_input_error("was replaced after this command started"));
   }
@@ -159,17 +136,17 @@ TEST_F(ChangedInputTest, AShardThatIsOverwrittenOrTruncatedAfterTheFirstReadIsAn
       const std::filesystem::path directory = write_directory(1, shard_count);
       ShardReader reader(directory);
       reader.prepare_reads({{kEventCount, 4, 1}, 0});
-      EXPECT_EQ(reader.read_events({0, 1}).front(), make_trade(1, 1));
+      EXPECT_EQ(reader.read_events({0, 1}).front(), make_trade(1));
       const std::filesystem::path path = get_shard_path(directory, shard_count - 1);
       if (is_truncated) {
-        std::filesystem::resize_file(path, std::filesystem::file_size(path) - 1);
+        std::filesystem::resize_file(path, std::filesystem::file_size(path) / 2);
       } else {
         overwrite_file(path, get_shard_path(write_directory(2, shard_count), shard_count - 1), 0);
       }
-      EXPECT_THAT([&] { read_all_events(reader); }, throws_input_error(path));
+      EXPECT_THAT([&] { list_all_events(reader); }, throws_input_error(path));
     }
   }
 }
 
 }  // namespace
-}  // namespace rankscan::replay
+}  // namespace rankscan::replay::stored_input
