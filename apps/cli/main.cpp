@@ -19,6 +19,7 @@
 #include "cli/replay_command.hpp"
 #include "cli/replay_worker_command.hpp"
 #include "cli/run_command.hpp"
+#include "cli/schema_command.hpp"
 #include "cli/status_command.hpp"
 #include "cli/stop_command.hpp"
 #include "job/rank_messages.hpp"
@@ -79,6 +80,7 @@ int run_command(int argc, char** argv) {
     add_replay_command(app, exit_status);
     add_status_command(app);
     add_stop_command(app);
+    add_schema_command(app);
     add_convert_command(app);
     add_records_command(app);
     add_plan_command(app);

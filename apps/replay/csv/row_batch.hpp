@@ -12,11 +12,11 @@
 #include "replay/input/event_batch.hpp"
 #include "replay/input/event_time.hpp"
 #include "replay/schema/currency.hpp"
+#include "replay/schema/key_reader.hpp"
 #include "replay/schema/schema.hpp"
 
 namespace rankscan::replay {
 
-inline constexpr char kKeySeparator = '\x1F';  // Between the parts of a key. No part contains it.
 inline constexpr std::int64_t kNoSequenceNumber = -1;
 
 // A row that cancels or corrects a trade. A correction or a reversal states a whole trade. A cancellation may omit

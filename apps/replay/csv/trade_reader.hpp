@@ -49,7 +49,8 @@ struct RowHandlers {
   std::function<void(std::uint32_t file_index, InputStream* stream)> read_other_file;
   // Before the first batch of a CSV file. Neither it nor on_file_end is called for a file that is empty, and may be.
   std::function<void(std::uint32_t file_index, const FileDescription&)> on_file_begin;
-  // Runs in parallel, before RowBatch::first_line is known.
+  // Runs in parallel, before RowBatch::first_line is known. If the rows depend on earlier ones, as a footer does, they
+  // are parsed and prepared again before they are consumed, and RowBatch::new_book_names may then have grown.
   std::function<void(RowBatch&)> prepare_batch;
   // Runs on the thread that has prepared the batch. A parser has one batch at a time, so state can be kept by
   // RowBatch::parser_index. Both handlers may modify the batch, or move its columns away.

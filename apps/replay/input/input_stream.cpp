@@ -9,6 +9,7 @@
 #include <cstdint>
 #include <cstring>
 #include <new>
+#include <utility>
 
 #include "replay/input/input_error.hpp"
 
@@ -119,6 +120,23 @@ InputStream::~InputStream() = default;
 void InputStream::fill_input() { input_ = std::span(input_buffer_).first(file_.read_next(input_buffer_)); }
 
 std::size_t InputStream::read_next(std::span<std::byte> buffer) {
+  const std::size_t byte_count =
+      peeked_text_.copy(reinterpret_cast<char*>(buffer.data()), buffer.size(), peeked_offset_);
+  peeked_offset_ += byte_count;
+  return byte_count + read_unpeeked(buffer.subspan(byte_count));
+}
+
+std::string_view InputStream::peek_text(std::size_t byte_count) {
+  if (const std::size_t available_bytes = peeked_text_.size() - peeked_offset_; available_bytes < byte_count) {
+    peeked_text_.erase(0, std::exchange(peeked_offset_, 0));
+    peeked_text_.resize(byte_count);
+    const std::span<std::byte> rest = std::as_writable_bytes(std::span(peeked_text_)).subspan(available_bytes);
+    peeked_text_.resize(available_bytes + read_unpeeked(rest));
+  }
+  return std::string_view(peeked_text_).substr(peeked_offset_, byte_count);
+}
+
+std::size_t InputStream::read_unpeeked(std::span<std::byte> buffer) {
   if (!decompressor_) {
     const std::size_t buffered_bytes = std::min(input_.size(), buffer.size());
     std::copy_n(input_.begin(), buffered_bytes, buffer.begin());

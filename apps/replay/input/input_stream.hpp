@@ -6,6 +6,7 @@
 #include <memory>
 #include <span>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "replay/input/file.hpp"
@@ -21,19 +22,26 @@ class InputStream {
 
   [[nodiscard]] const std::string& get_name() const noexcept { return file_.get_name(); }
   [[nodiscard]] bool is_compressed() const noexcept { return decompressor_ != nullptr; }
+  [[nodiscard]] const File& get_file() const noexcept { return file_; }
 
   // Returns the byte count, which is less than buffer.size() only at the end of the data. Throws InputError, without
   // the file's name, if compressed data is truncated or corrupt.
   [[nodiscard]] std::size_t read_next(std::span<std::byte> buffer);
+  // The next `byte_count` bytes, or all if there are fewer, without consuming them. Valid until the next call.
+  [[nodiscard]] std::string_view peek_text(std::size_t byte_count);
+  void skip_peeked_bytes(std::size_t byte_count) noexcept { peeked_offset_ += byte_count; }
 
  private:
   void fill_input();
+  [[nodiscard]] std::size_t read_unpeeked(std::span<std::byte> buffer);
 
   File file_;
   std::vector<std::byte> input_buffer_;
   std::span<const std::byte> input_;  // The part of input_buffer_ that is not consumed.
   std::unique_ptr<Decompressor> decompressor_;
   bool is_between_frames_ = false;
+  std::string peeked_text_;
+  std::size_t peeked_offset_ = 0;  // Of the part of peeked_text_ that is not consumed.
 };
 
 }  // namespace rankscan::replay

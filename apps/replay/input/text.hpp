@@ -27,6 +27,13 @@ inline bool has_nonzero_digit(std::string_view text) noexcept {
   return std::ranges::any_of(text, [](char character) { return character >= '1' && character <= '9'; });
 }
 
+// A spreadsheet writes a long number as in "1.23457E+11", and loses digits.
+inline bool is_rounded_number(std::string_view text) noexcept {
+  const std::size_t plus = text.find('+');
+  return plus != std::string_view::npos && plus >= 2 && to_upper(text[plus - 1]) == 'E' && is_digit(text.front()) &&
+         is_digit(text.back()) && text.find_first_not_of("0123456789.,Ee+") == std::string_view::npos;
+}
+
 // Statements print a dash for a value that does not apply.
 constexpr bool is_empty_field(std::string_view text) noexcept {
   return text.empty() || text == "-" || text == "--" || text == "\u2013" || text == "\u2014";

@@ -98,6 +98,7 @@ struct ColumnDeclaration {
   std::vector<Code> codes;   // If there are any, they replace the documented codes.
   // If set, the column has no other values.
   std::optional<std::vector<std::string>> allowed_values;
+  char code_separator = '\0';  // If set, a value is a list of codes.
   std::string time_format;
   SignConvention sign = SignConvention::kUnsigned;
   Int128 tolerance = kHalfCent;  // Of an amount, with kMoneyDecimals.
@@ -174,5 +175,8 @@ struct Schema {
   // Adds `role` to the column `name`, which is declared first if necessary.
   ColumnDeclaration& declare_column(std::string_view name, Role role);
 };
+
+// Throws InputError if the declarations contradict each other, whatever the files are.
+void check_schema(const Schema& schema);
 
 }  // namespace rankscan::replay

@@ -1,11 +1,14 @@
 // Conversion between times and their text.
 #pragma once
 
+#include <cstdint>
 #include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include "replay/input/event_time.hpp"
+#include "replay/schema/calendar.hpp"
 
 namespace rankscan::replay {
 
@@ -15,5 +18,48 @@ namespace rankscan::replay {
 // ISO 8601 with the time's own precision and offset; an ambiguous date has its numbers in their written order. It is
 // empty for a time without a value. parse_time() reads the text again, except for the name of an unknown zone.
 [[nodiscard]] std::string format_time(const EventTime& time);
+
+// Whether `format` is a pattern such as "%Y%m%d", or a unit from "seconds" to "nanoseconds".
+[[nodiscard]] bool is_time_format(std::string_view format);
+
+struct TimeSyntax {
+  // Each is empty, or passes is_time_format(). A unit counts from 1970, or from midnight if it is under two days.
+  std::string date_format;
+  std::string time_format;
+  std::uint8_t date_layouts = kAllDateLayouts;
+};
+
+// The fields of one row. Any may be empty, and each of the first two may hold both a date and a time of day.
+struct TimeFields {
+  std::string_view date;
+  std::string_view time;
+  std::string_view zone;  // Of a time that states none.
+};
+
+// Reads the times of consecutive rows. A time in the same hour and notation as the previous one costs a comparison.
+class TimeParser {
+ public:
+  explicit TimeParser(TimeSyntax syntax) : syntax_(std::move(syntax)) {}
+
+  [[nodiscard]] std::optional<EventTime> parse_fields(const TimeFields& fields);
+
+ private:
+  // The previous fields. The one with the time of day is split around its minutes, if it has them.
+  struct Cache {
+    bool is_valid = false;
+    bool has_minutes = false;
+    std::string other_text;
+    std::string zone;
+    std::string prefix;
+    std::string suffix;
+    EventTime time;  // Without those minutes.
+  };
+
+  [[nodiscard]] std::optional<EventTime> parse_cached_fields(const TimeFields& fields) const;
+
+  TimeSyntax syntax_;
+  Cache cache_;
+  bool is_time_empty_ = false;  // In the cached fields.
+};
 
 }  // namespace rankscan::replay

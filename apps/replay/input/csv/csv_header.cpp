@@ -6,9 +6,9 @@
 #include <string>
 #include <vector>
 
+#include "replay/csv/foreign_format.hpp"
 #include "replay/input/csv/column_names.hpp"
 #include "replay/input/csv/csv_tokenizer.hpp"
-#include "replay/input/csv/foreign_format.hpp"
 #include "replay/input/csv/number_reader.hpp"
 #include "replay/input/csv/side.hpp"
 #include "replay/input/csv/table_shape.hpp"

@@ -1,4 +1,4 @@
-#include "replay/input/csv/foreign_format.hpp"
+#include "replay/csv/foreign_format.hpp"
 
 #include <fmt/format.h>
 

@@ -1,0 +1,101 @@
+#include "replay/csv/chunker.hpp"
+
+#include <span>
+
+#include "replay/csv/tokenizer.hpp"
+#include "replay/input/input_error.hpp"
+
+namespace rankscan::replay::csv {
+namespace {
+
+constexpr std::size_t kFirstLookaheadBytes = 512;
+
+QuoteState scan_quotes(std::string_view text, Escape escape, QuoteState state) {
+  if (state == QuoteState::kOutside && text.find('"') == std::string_view::npos) {
+    return state;
+  }
+  for (std::size_t offset = 0; offset < text.size(); offset += kBlockBytes) {
+    const Block block(text.substr(offset));
+    static_cast<void>(block.find_quoted_bytes(block.find_bytes('"'), escape, state));
+  }
+  return state;
+}
+
+QuoteTransition get_quote_transition(std::string_view text, Escape escape) {
+  const QuoteState outside = scan_quotes(text, escape, QuoteState::kOutside);
+  if (escape == Escape::kBackslash) {
+    return {{outside, scan_quotes(text, escape, QuoteState::kInside), scan_quotes(text, escape, QuoteState::kEscaped)}};
+  }
+  return {{outside, outside == QuoteState::kOutside ? QuoteState::kInside : QuoteState::kOutside}};
+}
+
+// The index of the first byte of `text` that begins a row, or npos. `state` holds between `previous` and `text`.
+std::size_t find_row_start(char previous, std::string_view text, QuoteState state, Escape escape) {
+  for (std::size_t index = 0; index < text.size(); previous = text[index++]) {
+    if (state == QuoteState::kOutside && (previous == '\n' || (previous == '\r' && text[index] != '\n'))) {
+      return index;
+    }
+    state = advance_quote_state(state, text[index], escape);
+  }
+  return std::string_view::npos;
+}
+
+// The size of the rest of the row that continues after `previous`. peek_text(n) returns the next n bytes or fewer.
+template <typename Peek>
+std::size_t measure_row_rest(char previous, QuoteState state, Escape escape, const Peek& peek_text) {
+  for (std::size_t byte_count = kFirstLookaheadBytes;; byte_count *= 4) {
+    const std::string_view text = peek_text(byte_count);
+    if (const std::size_t start = find_row_start(previous, text, state, escape); start != std::string_view::npos) {
+      return start;
+    }
+    if (text.size() < byte_count || text.size() > kMaxRowBytes + 1) {
+      return text.size();
+    }
+  }
+}
+
+std::span<std::byte> get_bytes(std::string& text, std::size_t offset) {
+  return std::as_writable_bytes(std::span(text)).subspan(offset);
+}
+
+}  // namespace
+
+QuoteTransition RangeReader::load_range(const File& file, ByteRange range, Escape escape) {
+  range_ = range;
+  escape_ = escape;
+  buffer_.resize(1 + range.end - range.begin);
+  const std::span<std::byte> bytes = get_bytes(buffer_, range.begin == 0 ? 1 : 0);
+  if (file.read_at(range.end - bytes.size(), bytes) != bytes.size()) {
+    throw InputError("the file was truncated while it was read");
+  }
+  return transition_ = get_quote_transition(std::string_view(buffer_).substr(1), escape);
+}
+
+std::string_view RangeReader::read_rows(const File& file, QuoteState start_state, bool is_row_start) {
+  const std::size_t range_end = buffer_.size();
+  const std::size_t start =
+      is_row_start ? 0 : find_row_start(buffer_.front(), std::string_view(buffer_).substr(1), start_state, escape_);
+  if (start == std::string_view::npos || range_.begin == range_.end) {
+    return {};
+  }
+  const auto peek_text = [&](std::size_t byte_count) {
+    buffer_.resize(range_end + byte_count);
+    return std::string_view(buffer_).substr(range_end, file.read_at(range_.end, get_bytes(buffer_, range_end)));
+  };
+  buffer_.resize(range_end + measure_row_rest(buffer_.back(), transition_.apply(start_state), escape_, peek_text));
+  return std::string_view(buffer_).substr(1 + start);
+}
+
+void read_stream_rows(InputStream& stream, std::size_t min_bytes, Escape escape, std::string& rows) {
+  const auto read_into = [&](std::size_t offset, std::size_t byte_count) {
+    rows.resize(offset + byte_count);
+    rows.resize(offset + stream.read_next(get_bytes(rows, offset)));
+  };
+  read_into(0, min_bytes);
+  if (!rows.empty()) {
+    read_into(rows.size(), measure_row_rest(rows.back(), scan_quotes(rows, escape, QuoteState::kOutside), escape,
+                                            [&](std::size_t byte_count) { return stream.peek_text(byte_count); }));
+  }
+}
+
+}  // namespace rankscan::replay::csv

@@ -1,0 +1,215 @@
+#include "replay/csv/file_layout.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <limits>
+
+#include "replay/csv/file_list.hpp"
+#include "replay/input/input_error.hpp"
+#include "replay/input/text.hpp"
+#include "replay/schema/vocabulary.hpp"
+
+namespace rankscan::replay::csv {
+namespace {
+
+constexpr std::size_t kSampleRowCount = 200;
+constexpr std::size_t kSampleValueCount = 3;
+constexpr std::array kEventRoles{Role::kSymbol, Role::kSide, Role::kQuantity, Role::kPrice};
+
+using Row = std::vector<std::string>;
+
+bool is_word(std::string_view text) {
+  return !is_number(text) && !is_null_value(text, {}) && std::ranges::none_of(text, is_digit);
+}
+
+// How many of the symbol, the side, the quantity and the price `row` has a column for, if it is the header.
+std::size_t count_event_roles(const Row& row, const Schema& schema) {
+  RoleSet roles;
+  const bool is_numbered = has_numbered_columns(row, schema);
+  const bool has_several_values = std::ssize(row) - std::ranges::count(row, "") >= 2;
+  for (const Role role : kEventRoles) {
+    for (const ColumnDeclaration& column : schema.columns) {
+      if (column.roles.contains(role) && has_several_values && !find_columns(row, column.name, is_numbered).empty()) {
+        roles.insert(role);
+      }
+    }
+  }
+  for (const std::string& field : row) {
+    if (const std::optional<DocumentedName> name = find_documented_name(field);
+        name && !schema.declares_role(name->role)) {
+      roles.insert(name->role);
+    }
+  }
+  return std::ranges::count_if(kEventRoles, [&](Role role) { return roles.contains(role); });
+}
+
+TableStart find_trade_table(std::string_view head, const Schema& schema) {
+  const auto count_roles = [&](const Fields& row) { return count_event_roles({row.begin(), row.end()}, schema); };
+  std::optional<TableStart> start = find_table_start(head, schema, count_roles, kEventRoles.size());
+  if (!start || count_event_roles(start->first_row, schema) < 2) {
+    // The widest row is then the best start for a message or a draft.
+    const auto count_fields = [](const Fields& row) -> std::size_t {
+      return std::ranges::count(row, "") == std::ssize(row) || row.size() < 2
+                 ? 0
+                 : row.size() * 2 + (std::ranges::count(row, "") * 2 < std::ssize(row) ? 1 : 0);
+    };
+    start = find_table_start(head, schema, count_fields, std::numeric_limits<std::size_t>::max());
+  }
+  if (!start) {
+    throw InputError(
+        fmt::format("no header in the first {} lines; expected UTF-8 text with the columns symbol, side, quantity and "
+                    "price between commas, semicolons, tabs or |. Declare any other \"delimiter\" in a --schema",
+                    kMaxHeaderLine));
+  }
+  return std::move(*start);
+}
+
+// A file has no header if the columns of the quantity and the price are selected by number, and its first row has
+// something other than a word in one of them. Without any selection, a header has no number.
+bool is_header(const Row& row, const Schema& schema) {
+  if (schema.header_line) {
+    return *schema.header_line != 0;
+  }
+  std::size_t selected_count = 0;
+  bool has_only_words = true;
+  for (const ColumnDeclaration& column : schema.columns) {
+    if (column.roles.intersects({Role::kQuantity, Role::kPrice}) && std::ranges::all_of(column.name, is_digit) &&
+        has_numbered_columns(row, schema)) {
+      for (const std::size_t index : find_columns(row, column.name, true)) {
+        ++selected_count;
+        has_only_words = has_only_words && !is_number(row[index]) && !is_null_value(row[index], schema.null_markers);
+      }
+    }
+  }
+  return selected_count >= 2 ? has_only_words
+                             : count_event_roles(row, schema) >= 2 || std::ranges::all_of(row, is_number) ||
+                                   std::ranges::none_of(row, is_number);
+}
+
+// The first data rows that are well formed, with the values of the path. Errors are left to the parser.
+std::vector<Row> read_sample_rows(std::string_view head, const FileLayout& layout) {
+  std::vector<Row> rows;
+  std::string_view text = head.substr(layout.data_start.offset, kHeadBytes - layout.data_start.offset);
+  text = head.size() < kHeadBytes ? text : text.substr(0, text.find_last_of("\r\n") + 1);
+  Tokenizer tokenizer(text, layout.dialect);
+  try {
+    for (Fields fields; rows.size() < kSampleRowCount && tokenizer.read_row(fields);) {
+      if (ParseState state; layout.shape.is_data_row(fields, tokenizer.get_row_text(), state) &&
+                            fields.size() >= layout.shape.names.size()) {
+        Row& row = rows.emplace_back(fields.begin(), fields.begin() + std::ssize(layout.shape.names));
+        row.insert(row.end(), layout.path_values.begin(), layout.path_values.end());
+      }
+    }
+  } catch (const InputError&) {
+    return rows;
+  }
+  return rows;
+}
+
+// A title is skipped, so it must be neither a row of this table nor a part of another one.
+void check_titles(const TableStart& start, const FileLayout& layout, const Schema& schema) {
+  bool follows_numbers = false;
+  for (std::size_t index = 0; index < start.title_lines.size(); ++index) {
+    const std::string& line = start.title_lines[index];
+    if (!schema.comment_prefix.value_or("").empty() && line.starts_with(*schema.comment_prefix)) {
+      continue;
+    }
+    const Row row = split_line(line, start.dialect.delimiter);
+    const auto has_number = [&](Role role) {
+      return layout.binding.get_column(role) < row.size() && is_number(row[layout.binding.get_column(role)]);
+    };
+    const bool has_numbers = row.size() >= 3 && std::ranges::count_if(row, is_number) >= 2;
+    const std::size_t side_column = layout.binding.get_column(Role::kSide);
+    const bool is_event = resembles_event(line) || (has_number(Role::kQuantity) && has_number(Role::kPrice)) ||
+                          (has_numbers && follows_numbers) ||
+                          (row.size() >= start.first_row.size() && side_column < row.size() && !row[0].empty() &&
+                           side_column > 0 && find_documented_side(row[side_column]));
+    const bool is_other_header = layout.shape.has_header && row != start.first_row && row.size() >= 3 &&
+                                 std::ranges::all_of(row, is_word) && count_event_roles(row, {}) >= 2;
+    if (is_event || is_other_header) {
+      throw_line_error(index + 1, fmt::format("{} may be {}, but the table begins in line {}; put each table in a file "
+                                              "of its own, below its header. If the line is a title, remove it, or "
+                                              "declare \"header_line\" in a --schema",
+                                              quote_value(line), is_event ? "an event" : "the header of another table",
+                                              layout.header_line));
+    }
+    follows_numbers = has_numbers;
+  }
+}
+
+void add_sample_values(const std::vector<Row>& rows, ColumnBinding& binding) {
+  for (const Row& row : rows) {
+    for (std::size_t index = 0; index < row.size(); ++index) {
+      std::vector<std::string>& values = binding.columns[index].sample_values;
+      if (values.size() < kSampleValueCount && !row[index].empty() && std::ranges::count(values, row[index]) == 0) {
+        values.push_back(row[index]);
+      }
+    }
+  }
+}
+
+NumberSyntax detect_number_syntax(const std::vector<Row>& rows, const FileLayout& layout, const Schema& schema) {
+  std::vector<std::string> samples;
+  for (const Row& row : rows) {
+    for (const Role role : {Role::kQuantity, Role::kPrice, Role::kAmount, Role::kFee, Role::kCharge}) {
+      for (const std::size_t column : layout.binding.get_columns(role)) {
+        samples.push_back(row[column]);
+      }
+    }
+  }
+  return {layout.dialect.delimiter, schema.decimal_separator, samples};
+}
+
+// Unless it is declared, a date layout is one that all sampled dates allow.
+TimeSyntax detect_time_syntax(const std::vector<Row>& rows, const ColumnBinding& binding, const Schema& schema) {
+  const std::size_t date = binding.get_column(Role::kDate);
+  const std::size_t time = binding.get_column(Role::kTime);
+  TimeSyntax syntax{date == kNoColumn ? "" : binding.columns[date].declaration.time_format,
+                    time == kNoColumn ? "" : binding.columns[time].declaration.time_format,
+                    schema.date_layout ? get_layout_bit(*schema.date_layout) : kAllDateLayouts};
+  TimeParser parser(syntax);
+  for (const Row& row : rows) {
+    const auto get_text = [&](std::size_t column) { return column == kNoColumn ? "" : std::string_view(row[column]); };
+    const unsigned layouts = parser.parse_fields({get_text(date), get_text(time)}).value_or(EventTime{}).date_layouts;
+    if ((layouts & syntax.date_layouts) != 0) {
+      syntax.date_layouts = static_cast<std::uint8_t>(layouts & syntax.date_layouts);
+    }
+  }
+  return syntax;
+}
+
+}  // namespace
+
+FileLayout detect_layout(std::string_view head, const std::string& path, const Schema& schema) {
+  const TableStart start = find_trade_table(head, schema);
+  const bool has_header = is_header(start.first_row, schema);
+  FileLayout layout{start.dialect,
+                    {start.dialect.delimiter, has_header ? start.first_row : Row(start.first_row.size()), has_header,
+                     schema.comment_prefix, schema.trailer},
+                    start.first_row_position.line,
+                    has_header ? start.second_row_position : start.first_row_position};
+  Row names = layout.shape.names;
+  for (PathSegment& segment : parse_path_segments(path)) {
+    // Some writers repeat the partition columns in their files.
+    if (find_columns(layout.shape.names, segment.name, false).empty()) {
+      names.push_back(std::move(segment.name));
+      layout.path_values.push_back(std::move(segment.value));
+    }
+  }
+  try {
+    layout.binding = bind_columns(names, schema);
+  } catch (const InputError& error) {
+    throw_line_error(layout.header_line, error.what());
+  }
+  if (schema.header_line.value_or(0) == 0) {
+    check_titles(start, layout, schema);
+  }
+  const std::vector<Row> rows = read_sample_rows(head, layout);
+  add_sample_values(rows, layout.binding);
+  layout.numbers = detect_number_syntax(rows, layout, schema);
+  layout.times = detect_time_syntax(rows, layout.binding, schema);
+  return layout;
+}
+
+}  // namespace rankscan::replay::csv

@@ -1,0 +1,131 @@
+#include "replay/csv/file_list.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <charconv>
+
+#include "replay/input/input_error.hpp"
+#include "replay/input/text.hpp"
+
+namespace rankscan::replay {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kSuccessMarker = "_SUCCESS";
+constexpr std::string_view kNullPartition = "__HIVE_DEFAULT_PARTITION__";
+
+// What a writer or a file system puts beside the data. Any other name that begins with "_" may be data.
+bool is_marker(const fs::path& path) {
+  const std::string name = path.filename().string();
+  return name == kSuccessMarker || name == "lost+found" || name.starts_with("_committed_") ||
+         name.starts_with("_started_") || (name.starts_with('.') && name.ends_with(".crc"));
+}
+
+// Looks beside the file, and above its partition directories.
+bool has_success_marker(const fs::path& file) {
+  for (fs::path directory = file.parent_path();; directory = directory.parent_path()) {
+    if (std::error_code error; fs::exists(directory / kSuccessMarker, error)) {
+      return true;
+    }
+    if (directory.filename().string().find('=') == std::string::npos) {
+      return false;
+    }
+  }
+}
+
+void append_files(const fs::path& path, const std::function<bool(const fs::path&)>& is_stored_directory,
+                  std::vector<InputFile>& files) {
+  if (std::error_code error; !fs::is_directory(path, error) || is_stored_directory(path)) {
+    files.push_back({path.string(), has_success_marker(path)});
+    return;
+  }
+  std::vector<std::string> names;
+  for (const fs::directory_entry& entry : fs::directory_iterator(path)) {
+    const std::string name = entry.path().filename().string();
+    if (name == "_temporary") {
+      throw InputError(fmt::format("{} exists, so the directory's writer has not finished", entry.path().string()));
+    }
+    if (!is_marker(entry.path()) && !name.starts_with('.')) {
+      names.push_back(name);
+    }
+  }
+  std::ranges::sort(names, is_natural_less);
+  for (const std::string& name : names) {
+    append_files(path / name, is_stored_directory, files);
+  }
+}
+
+// Removes a run of digits without its leading zeros, or one other character.
+std::string_view consume_token(std::string_view& text) {
+  while (text.size() > 1 && text[0] == '0' && is_digit(text[1])) {
+    text.remove_prefix(1);
+  }
+  const std::string_view token(text.begin(), std::max(text.begin() + 1, std::ranges::find_if_not(text, is_digit)));
+  text.remove_prefix(token.size());
+  return token;
+}
+
+std::string decode_percent_escapes(std::string_view text) {
+  std::string decoded;
+  for (; !text.empty(); text.remove_prefix(1)) {
+    unsigned char byte = 0;
+    const bool is_escape = text.size() >= 3 && text.front() == '%' &&
+                           std::from_chars(text.begin() + 1, text.begin() + 3, byte, 16).ptr == text.begin() + 3;
+    decoded += is_escape ? static_cast<char>(byte) : text.front();
+    text.remove_prefix(is_escape ? 2 : 0);
+  }
+  return decoded;
+}
+
+}  // namespace
+
+std::vector<InputFile> list_input_files(std::span<const std::string> paths,
+                                        const std::function<bool(const fs::path&)>& is_stored_directory) {
+  std::vector<InputFile> files;
+  for (const std::string& path : paths) {
+    const std::size_t earlier_count = files.size();
+    if (is_marker(path) && paths.size() > 1) {
+      continue;
+    }
+    append_files(path, is_stored_directory, files);
+    if (files.size() == earlier_count) {
+      throw InputError(fmt::format("{}: the directory has no trade file", path));
+    }
+  }
+  if (files.empty() && !paths.empty()) {
+    throw InputError(fmt::format("{}: the paths name only markers, and no trade file", paths.front()));
+  }
+  return files;
+}
+
+bool is_natural_less(std::string_view left, std::string_view right) noexcept {
+  std::string_view left_rest = left;
+  std::string_view right_rest = right;
+  while (!left_rest.empty() && !right_rest.empty()) {
+    const std::string_view left_token = consume_token(left_rest);
+    const std::string_view right_token = consume_token(right_rest);
+    if (left_token != right_token) {
+      const bool compares_sizes =
+          is_digit(left_token.front()) && is_digit(right_token.front()) && left_token.size() != right_token.size();
+      return compares_sizes ? left_token.size() < right_token.size() : left_token < right_token;
+    }
+  }
+  return left_rest.empty() && right_rest.empty() ? left < right : left_rest.empty();
+}
+
+std::vector<PathSegment> parse_path_segments(const fs::path& path) {
+  std::vector<PathSegment> segments;
+  for (const fs::path& directory : path.parent_path().lexically_normal()) {
+    const std::string_view text = directory.native();
+    if (const std::size_t separator = text.find('='); separator != std::string_view::npos && separator > 0) {
+      const std::string_view value = text.substr(separator + 1);
+      segments.push_back({decode_percent_escapes(text.substr(0, separator)),
+                          value == kNullPartition ? "" : std::string(trim_field(decode_percent_escapes(value)))});
+    }
+  }
+  return segments;
+}
+
+}  // namespace rankscan::replay

@@ -1,0 +1,61 @@
+#include "replay/csv/parse_state.hpp"
+
+#include <fmt/format.h>
+
+#include "replay/input/input_error.hpp"
+
+namespace rankscan::replay::csv {
+namespace {
+
+// For each pair of conventions. The argument is the earlier line.
+constexpr auto kConflictMessages = std::to_array<std::string_view>({
+    "this row and line {} have different decimal separators; use either points or commas throughout",
+    "this row and line {} leave the decimal separator open; pass --decimal-separator point or --decimal-separator "
+    "comma",
+    "the quantities of this sale and of the one in line {} have different signs, so one may reverse a sale; give all "
+    "sales one sign, and write a reversal as a buy",
+    "only one of this row and line {} has a further delimiter at its end; quote values that contain the delimiter",
+    "only one of this row and line {} begins with # or //, so it may be commented out; remove it, or declare "
+    "\"comment_prefix\" in a --schema",
+});
+
+}  // namespace
+
+void ParseState::record_first_use(Convention convention) {
+  const auto index = static_cast<std::size_t>(convention);
+  if (const std::uint64_t opposite_line = convention_lines[index ^ 1]; opposite_line != 0) {
+    throw InputError(fmt::format(fmt::runtime(kConflictMessages[index / 2]), opposite_line));
+  }
+  convention_lines[index] = line;
+}
+
+bool ParseState::try_append(const ParseState& next) {
+  if (summary.footer_line != 0 || trailer_line != 0 || next.summary.footer_line != 0 || next.trailer_line != 0) {
+    return false;
+  }
+  for (std::size_t index = 0; index < convention_lines.size(); ++index) {
+    if (next.convention_lines[index] != 0 && convention_lines[index ^ 1] != 0) {
+      return false;
+    }
+  }
+  for (std::size_t index = 0; index < convention_lines.size(); ++index) {
+    if (convention_lines[index] == 0 && next.convention_lines[index] != 0) {
+      convention_lines[index] = line - 1 + next.convention_lines[index];
+    }
+  }
+  line += next.line - 1;
+  ambiguity_message = ambiguity_message.empty() ? next.ambiguity_message : ambiguity_message;
+  has_negative_quantity = has_negative_quantity || next.has_negative_quantity;
+  follows_empty_row = next.follows_empty_row;
+  summary.row_count += next.summary.row_count;
+  summary.skipped_row_count += next.summary.skipped_row_count;
+  summary.unterminated_column = next.summary.unterminated_column;
+  summary.is_unterminated_number = next.summary.is_unterminated_number;
+  return true;
+}
+
+void throw_line_error(std::uint64_t line, std::string_view message) {
+  throw InputError(fmt::format("line {}: {}", line, message));
+}
+
+}  // namespace rankscan::replay::csv

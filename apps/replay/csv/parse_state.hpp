@@ -1,0 +1,60 @@
+// What the rows of a file so far have shown. A chunk is parsed from an empty state, which is then appended to that of
+// the chunks before it. If the two conflict, the chunk is parsed again from the true state, which gives the error.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "replay/csv/trade_reader.hpp"
+
+namespace rankscan::replay::csv {
+
+// Conventions that hold for a whole file. Each excludes its neighbour in a pair.
+enum class Convention : std::uint8_t {
+  kDecimalPoint,
+  kDecimalComma,
+  kAssumedSeparator,  // An ambiguous number was read with the separator that the file's first rows suggest.
+  kOtherSeparator,
+  kPositiveSales,
+  kNegativeSales,
+  kTrailingDelimiter,
+  kNoTrailingDelimiter,
+  kCommentMark,
+  kNoCommentMark,
+};
+
+struct ParseState {
+  std::uint64_t line = 1;  // Of the current row, or between chunks of the next one.
+  // The first line with each convention, or 0.
+  std::array<std::uint64_t, static_cast<std::size_t>(Convention::kNoCommentMark) + 1> convention_lines{};
+  std::string ambiguity_message;  // For the first line with kAssumedSeparator.
+  bool has_negative_quantity = false;
+  bool follows_empty_row = false;
+  std::uint64_t trailer_line = 0;
+  std::optional<std::uint64_t> trailer_row_count;
+  FileSummary summary;
+
+  [[nodiscard]] std::uint64_t get_line(Convention convention) const noexcept {
+    return convention_lines[static_cast<std::size_t>(convention)];
+  }
+  // Throws InputError, without the line, if an earlier row has the opposite convention.
+  void record_convention(Convention convention) {
+    if (get_line(convention) == 0) [[unlikely]] {
+      record_first_use(convention);
+    }
+  }
+  // `next` has begun as an empty state. Returns false, without a change, if its rows must be parsed from this state.
+  [[nodiscard]] bool try_append(const ParseState& next);
+
+ private:
+  void record_first_use(Convention convention);
+};
+
+// Prefixes `message` with the line.
+[[noreturn]] void throw_line_error(std::uint64_t line, std::string_view message);
+
+}  // namespace rankscan::replay::csv

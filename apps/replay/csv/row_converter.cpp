@@ -1,0 +1,238 @@
+#include "replay/csv/row_converter.hpp"
+
+#include <fmt/format.h>
+
+#include <charconv>
+
+#include "replay/input/input_error.hpp"
+#include "replay/input/text.hpp"
+#include "replay/schema/vocabulary.hpp"
+
+namespace rankscan::replay::csv {
+namespace {
+
+// As that of a column named "Time (UTC)".
+std::string_view get_named_zone(const ColumnBinding& binding) {
+  for (const Role role : {Role::kTime, Role::kDate}) {
+    if (const std::size_t column = binding.get_column(role); column != kNoColumn) {
+      const std::string name = normalize_name(binding.columns[column].name);
+      return name.starts_with("UTC") || name.ends_with("UTC") ? "UTC" : "";
+    }
+  }
+  return "";
+}
+
+}  // namespace
+
+RowConverter::RowConverter(const FileLayout& layout, const Schema& schema, BookDictionary& books)
+    : layout_(layout),
+      binding_(layout.binding),
+      schema_(schema),
+      books_(books),
+      codes_(binding_, schema),
+      keys_(binding_, schema),
+      references_(binding_, schema),
+      times_(layout.times),
+      default_zone_(get_named_zone(binding_)) {}
+
+void RowConverter::convert_chunk(std::string_view text, ParseState& state, RowBatch& batch) {
+  batch.clear_rows();
+  batch.kept_columns.resize(binding_.kept_columns.size());
+  batch.first_line = state.line;
+  Tokenizer tokenizer(text, layout_.dialect, state.line);
+  bool is_data_row = false;
+  try {
+    while (tokenizer.read_row(fields_)) {
+      state.line = tokenizer.get_line();
+      is_data_row = layout_.shape.is_data_row(fields_, tokenizer.get_row_text(), state);
+      if (is_data_row) {
+        convert_row(tokenizer.get_row_text(), state, batch);
+      }
+    }
+  } catch (const InputError& error) {
+    throw_line_error(tokenizer.get_line(), error.what());
+  }
+  if (is_data_row && text.back() != '\n' && text.back() != '\r') {
+    note_unterminated_row(tokenizer.get_row_text(), state.summary);
+  }
+  state.line = tokenizer.get_next_line();
+  state.summary.row_count += batch.get_row_count();
+}
+
+// Nothing is appended before the last check, so the columns of `batch` always have one size.
+void RowConverter::convert_row(std::string_view row_text, ParseState& state, RowBatch& batch) {
+  if (!schema_.filters.empty() && fields_.size() <= layout_.shape.names.size() && codes_.is_excluded(fields_)) {
+    ++state.summary.skipped_row_count;
+    return;
+  }
+  layout_.shape.check_data_row(fields_, row_text, state);
+  for (const std::string& value : layout_.path_values) {
+    fields_.emplace_back(value);
+  }
+  const RowMeaning meaning = codes_.read_meaning(fields_);
+  if (meaning.action == RowAction::kSkip) {
+    ++state.summary.skipped_row_count;
+    return;
+  }
+  RowValues values;
+  ValueReader(fields_, layout_, schema_, state, values).read_values(meaning);
+  const bool has_book = meaning.action != RowAction::kCancel || books_.has_book(fields_, binding_);
+  values.event.book = has_book ? books_.read_book(fields_, binding_, batch.new_book_names) : 0;
+  const bool has_time = !binding_.get_columns(Role::kTime).empty() || !binding_.get_columns(Role::kDate).empty();
+  const EventTime time = has_time ? read_time() : EventTime{};
+  const bool has_sequence_number = !binding_.get_columns(Role::kSequence).empty();
+  const std::int64_t sequence_number = has_sequence_number ? read_sequence_number() : kNoSequenceNumber;
+  const std::string_view key = keys_.read_key(fields_, Role::kKey);
+  const auto row = static_cast<std::uint32_t>(batch.get_row_count());
+  if (meaning.action == RowAction::kBook) {
+    check_new_event(key);
+  } else {
+    batch.amendments.push_back(read_amendment(meaning.action, values, has_book));
+    batch.amendments.back().row = row;
+  }
+
+  batch.events.push_back(values.event);
+  batch.actions.push_back(meaning.action);
+  batch.line_offsets.push_back(static_cast<std::uint32_t>(state.line - batch.first_line));
+  if (!binding_.get_columns(Role::kKey).empty()) {
+    batch.keys.push_back(key);
+  }
+  if (has_time) {
+    batch.times.push_back(time);
+  }
+  if (has_sequence_number) {
+    batch.sequence_numbers.push_back(sequence_number);
+  }
+  if (!values.currency.empty() || !batch.currencies.empty()) {
+    batch.currencies.resize(row);
+    batch.currencies.push_back(values.currency);
+  }
+  if (values.position_payment) {
+    batch.position_payments.push_back({row, *values.position_payment});
+  }
+  for (std::size_t index = 0; index < binding_.kept_columns.size(); ++index) {
+    const std::size_t column = binding_.kept_columns[index];
+    batch.kept_columns[index].push_back(column == kNoColumn ? "" : fields_[column]);
+  }
+}
+
+// Empty if the file has no such column, or the value is null.
+inline std::string_view RowConverter::get_value(Role role) const {
+  const std::size_t column = binding_.get_column(role);
+  return column == kNoColumn || is_null_value(fields_[column], schema_.null_markers) ? "" : fields_[column];
+}
+
+EventTime RowConverter::read_time() {
+  const TimeFields fields{get_value(Role::kDate), get_value(Role::kTime),
+                          default_zone_.empty() ? get_value(Role::kZone) : default_zone_};
+  if (const std::optional<EventTime> time = times_.parse_fields(fields)) [[likely]] {
+    return *time;
+  }
+  std::vector<std::string> parts;
+  for (const Role role : {Role::kDate, Role::kTime, Role::kZone}) {
+    if (!get_value(role).empty()) {
+      parts.push_back(fmt::format("{} in column {}", quote_value(get_value(role)),
+                                  quote_value(binding_.columns[binding_.get_column(role)].name)));
+    }
+  }
+  throw InputError(
+      fmt::format("{} is not a valid time in a known form and in this file's date order; write it as in 2031-03-14 "
+                  "16:00:00, declare the column's \"format\" in a --schema, or pass --ignore-column",
+                  fmt::join(parts, " with ")));
+}
+
+std::int64_t RowConverter::read_sequence_number() const {
+  const std::string_view text = get_value(Role::kSequence);
+  std::int64_t number = kNoSequenceNumber;
+  if (text.empty() || (std::from_chars(text.begin(), text.end(), number).ptr == text.end() && number >= 0)) {
+    return number;
+  }
+  const ParsedNumber parsed = parse_number(text, 0, '.');
+  if (parsed.error != DecimalError::kNone || parsed.value < 0 ||
+      parsed.value != static_cast<std::int64_t>(parsed.value)) {
+    throw InputError(fmt::format("the sequence number {} in column {} is not a non-negative 63-bit integer",
+                                 quote_value(text),
+                                 quote_value(binding_.columns[binding_.get_column(Role::kSequence)].name)));
+  }
+  return static_cast<std::int64_t>(parsed.value);
+}
+
+Amendment RowConverter::read_amendment(RowAction action, const RowValues& values, bool has_book) {
+  Amendment amendment{0,
+                      std::string(references_.read_key(fields_, Role::kReference)),
+                      has_book,
+                      values.has_side,
+                      values.has_quantity,
+                      values.has_price};
+  if (amendment.referenced_key.empty()) {
+    amendment.referenced_key = references_.read_key(fields_, Role::kKey);
+  }
+  if (amendment.referenced_key.empty() && action != RowAction::kReverse) {
+    throw InputError(
+        fmt::format("the row would {} a trade, but has no key that names it; declare the key columns with `rankscan "
+                    "schema FILE` and --schema, or remove both rows",
+                    get_action_name(action)));
+  }
+  if (!schema_.has_global_keys() && !(has_book && values.has_side)) {
+    throw InputError(
+        "the cancellation lacks the book, the side or the quantity of its trade; if its key alone names one trade, "
+        "give that column the role key in a --schema");
+  }
+  if (const std::string_view text = get_value(Role::kOriginalTime); !text.empty()) {
+    const BoundColumn& column = binding_.columns[binding_.get_column(Role::kOriginalTime)];
+    const std::optional<EventTime> time =
+        TimeParser({column.declaration.time_format, "", layout_.times.date_layouts})
+            .parse_fields({text, "", default_zone_.empty() ? get_value(Role::kZone) : default_zone_});
+    if (!time) {
+      throw InputError(fmt::format("{} in column {} is not a valid time", quote_value(text), quote_value(column.name)));
+    }
+    amendment.original_time = *time;
+  }
+  return amendment;
+}
+
+// Refuses a row that is marked as something other than a new event.
+void RowConverter::check_new_event(std::string_view key) {
+  if (const std::size_t column = binding_.get_column(Role::kReference); column != kNoColumn) {
+    const std::string_view reference = references_.read_key(fields_, Role::kReference);
+    if (!reference.empty() && reference != key && fields_[column] != "0") {
+      throw InputError(
+          fmt::format("the row refers to the trade {} in column {}, but no code says that it cancels or corrects it; "
+                      "declare the action column with `rankscan schema FILE` and --schema",
+                      quote_value(fields_[column]), quote_value(binding_.columns[column].name)));
+    }
+  }
+  // Without a side, nothing else tells a row of totals from a trade.
+  if (const std::size_t column = binding_.get_column(Role::kSymbol);
+      binding_.get_columns(Role::kSide).empty() && column != kNoColumn &&
+      (is_total_label(fields_[column]) || is_subtotal_label(fields_[column]))) {
+    throw InputError(fmt::format("the symbol {} looks like a row of totals; pass --where-not {}, or add a side column",
+                                 quote_value(fields_[column]),
+                                 quote_value(fmt::format("{}={}", binding_.columns[column].name, fields_[column]))));
+  }
+}
+
+void RowConverter::note_unterminated_row(std::string_view row_text, FileSummary& summary) const {
+  constexpr RoleSet kNumberRoles{Role::kQuantity, Role::kPrice, Role::kMultiplier, Role::kFee};
+  constexpr RoleSet kTextRoles{Role::kSymbol, Role::kAccount, Role::kKey, Role::kReference};
+  const BoundColumn& column = binding_.columns[layout_.shape.names.size() - 1];
+  const bool is_closed = row_text.ends_with('"') || row_text.ends_with(layout_.dialect.delimiter);
+  if (!is_closed &&
+      (column.declaration.roles.intersects(kNumberRoles) || column.declaration.roles.intersects(kTextRoles))) {
+    summary.unterminated_column = column.name;
+    summary.is_unterminated_number = column.declaration.roles.intersects(kNumberRoles);
+  }
+}
+
+void check_file_end(const FileLayout& layout, const Schema& schema, const ParseState& state) {
+  check_separator_is_confirmed(state);
+  layout.shape.check_trailer(state);
+  if (layout.binding.get_columns(Role::kSide).empty() && !schema.has_signed_quantities &&
+      !state.has_negative_quantity && state.summary.row_count > 0) {
+    throw InputError(
+        "the file has no side column and no negative quantity; pass --side-column, or --signed-quantities if all rows "
+        "are purchases");
+  }
+}
+
+}  // namespace rankscan::replay::csv

@@ -1,0 +1,48 @@
+// Converts chunks of one file into row batches. It has caches, so each thread has its own.
+#pragma once
+
+#include <string_view>
+
+#include "replay/csv/file_layout.hpp"
+#include "replay/csv/row_batch.hpp"
+#include "replay/csv/value_reader.hpp"
+#include "replay/schema/book_dictionary.hpp"
+#include "replay/schema/code_reader.hpp"
+#include "replay/schema/key_reader.hpp"
+
+namespace rankscan::replay::csv {
+
+class RowConverter {
+ public:
+  // All outlive the converter. `layout` has passed check_binding().
+  RowConverter(const FileLayout& layout, const Schema& schema, BookDictionary& books);
+
+  // Replaces the rows of `batch` by those of `text`, which has whole rows, and advances `state`. Throws InputError for
+  // the first invalid row, and leaves the rows before it in `batch`.
+  void convert_chunk(std::string_view text, ParseState& state, RowBatch& batch);
+
+ private:
+  void convert_row(std::string_view row_text, ParseState& state, RowBatch& batch);
+  [[nodiscard]] std::string_view get_value(Role role) const;
+  [[nodiscard]] EventTime read_time();
+  [[nodiscard]] std::int64_t read_sequence_number() const;
+  [[nodiscard]] Amendment read_amendment(RowAction action, const RowValues& values, bool has_book);
+  void check_new_event(std::string_view key);
+  void note_unterminated_row(std::string_view row_text, FileSummary& summary) const;
+
+  const FileLayout& layout_;
+  const ColumnBinding& binding_;
+  const Schema& schema_;
+  BookDictionary& books_;
+  CodeReader codes_;
+  KeyReader keys_;
+  KeyReader references_;
+  TimeParser times_;
+  std::string_view default_zone_;
+  Fields fields_;  // Of the current row, and then the values of the path.
+};
+
+// After the last chunk. Throws InputError.
+void check_file_end(const FileLayout& layout, const Schema& schema, const ParseState& state);
+
+}  // namespace rankscan::replay::csv

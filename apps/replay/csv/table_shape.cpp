@@ -1,0 +1,136 @@
+#include "replay/csv/table_shape.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <charconv>
+#include <functional>
+#include <utility>
+
+#include "replay/input/input_error.hpp"
+#include "replay/input/text.hpp"
+#include "replay/schema/number_text.hpp"
+#include "replay/schema/vocabulary.hpp"
+
+namespace rankscan::replay::csv {
+namespace {
+
+bool is_side(std::string_view text) { return find_documented_side(text).has_value(); }
+
+// A row may have one more empty field than the header.
+bool is_repeated_header(const Fields& fields, const std::vector<std::string>& names) {
+  return fields.size() >= names.size() &&
+         std::equal(names.begin(), names.end(), fields.begin(), equals_ignoring_case) &&
+         std::all_of(fields.begin() + std::ssize(names), fields.end(), std::mem_fn(&std::string_view::empty));
+}
+
+}  // namespace
+
+bool resembles_event(std::string_view line) {
+  constexpr int kMaxWordCount = 12;  // A disclaimer has more.
+  int word_count = 0;
+  int number_count = 0;
+  bool has_side = false;
+  bool has_side_after_symbol = false;
+  while (!line.empty()) {
+    const std::string_view word = line.substr(0, line.find_first_of(",;\t| \""));
+    line.remove_prefix(std::min(word.size() + 1, line.size()));
+    word_count += std::ranges::any_of(word, is_letter) ? 1 : 0;
+    number_count += is_number(word) ? 1 : 0;
+    has_side = has_side || is_side(word);
+    has_side_after_symbol = has_side_after_symbol || (word_count == 2 && is_side(word));
+  }
+  // "ACME split 2" has one number, and so has the title "Dividend report 2031".
+  return number_count >= 2 ? has_side && word_count <= kMaxWordCount : has_side_after_symbol && word_count == 2;
+}
+
+bool TableShape::is_data_row(const Fields& fields, std::string_view row_text, ParseState& state) const {
+  const auto first_value = std::ranges::find_if_not(fields, &std::string_view::empty);
+  if (first_value == fields.end()) {
+    state.follows_empty_row = true;
+    return false;
+  }
+  const bool follows_empty_row = std::exchange(state.follows_empty_row, false);
+  if (comment_prefix && !comment_prefix->empty() && fields.front().starts_with(*comment_prefix)) {
+    return false;
+  }
+  if (state.trailer_line != 0) {
+    throw InputError(fmt::format("the file continues after its trailer in line {}", state.trailer_line));
+  }
+  if (trailer && fields.front() == trailer->first_field) {
+    read_trailer(fields, state);
+    return false;
+  }
+  if (state.summary.footer_line != 0) {
+    if (!is_text_row(fields, row_text)) {
+      throw InputError(
+          fmt::format("the table continues after the text in line {}, which may begin a section with another meaning; "
+                      "remove that text or that section",
+                      state.summary.footer_line));
+    }
+    return false;
+  }
+  // A footer begins with several words after an empty row, which distinguishes it from a truncated last row.
+  if (follows_empty_row && first_value->find(' ') != std::string_view::npos && is_text_row(fields, row_text)) {
+    state.summary.footer_line = state.line;
+    return false;
+  }
+  return !has_header || fields.front().size() != names.front().size() || !is_repeated_header(fields, names);
+}
+
+bool TableShape::is_text_row(const Fields& fields, std::string_view row_text) const {
+  const bool has_one_value = std::ranges::count(fields, "") + 1 == std::ssize(fields);
+  return (has_one_value || fields.size() < names.size()) && std::ranges::any_of(row_text, is_letter) &&
+         std::ranges::count_if(fields, is_number) <= 1 && std::ranges::none_of(fields, is_side) &&
+         !resembles_event(row_text);
+}
+
+void TableShape::read_trailer(const Fields& fields, ParseState& state) const {
+  state.trailer_line = state.line;
+  state.summary.has_trailer = true;
+  if (const std::size_t number = trailer->row_count_field; number != 0) {
+    const std::string_view text = number <= fields.size() ? fields[number - 1] : "";
+    const auto [end, error] = std::from_chars(text.begin(), text.end(), state.trailer_row_count.emplace());
+    if (error != std::errc{} || end != text.end()) {
+      throw InputError(fmt::format("field {} of the trailer is {}, and not a row count", number, quote_value(text)));
+    }
+  }
+}
+
+// An unquoted delimiter or a missing field shifts the columns. A row may therefore lack only unnamed fields at its end,
+// and may have one more empty field than the header only if all rows do.
+void TableShape::check_data_row(Fields& fields, std::string_view row_text, ParseState& state) const {
+  const bool has_trailing_delimiter = fields.size() == names.size() + 1 && fields.back().empty();
+  if (fields.size() != names.size()) {
+    const bool lacks_only_unnamed =
+        has_header && fields.size() < names.size() &&
+        std::all_of(names.begin() + std::ssize(fields), names.end(), std::mem_fn(&std::string::empty));
+    if (!has_trailing_delimiter && !lacks_only_unnamed) {
+      throw InputError(
+          fmt::format("the row has {} fields, but the {} has {}; quote values that contain {}, or correct "
+                      "the row {}",
+                      fields.size(), has_header ? "header" : "first row", names.size(), quote_value({&delimiter, 1}),
+                      quote_value(row_text)));
+    }
+    fields.resize(names.size());
+  }
+  state.record_convention(has_trailing_delimiter ? Convention::kTrailingDelimiter : Convention::kNoTrailingDelimiter);
+  if (const std::string_view first = fields.front(); !comment_prefix && !first.empty()) {
+    state.record_convention(first.starts_with('#') || first.starts_with("//") ? Convention::kCommentMark
+                                                                              : Convention::kNoCommentMark);
+  }
+}
+
+void TableShape::check_trailer(const ParseState& state) const {
+  if (trailer && state.trailer_line == 0) {
+    throw InputError(fmt::format("the file ends without its trailer {}, so it may be truncated; copy it again",
+                                 quote_value(trailer->first_field)));
+  }
+  const std::uint64_t row_count = state.summary.row_count + state.summary.skipped_row_count;
+  if (state.trailer_row_count.value_or(row_count) != row_count) {
+    throw_line_error(state.trailer_line, fmt::format("the trailer counts {} rows, but the file has {}",
+                                                     *state.trailer_row_count, row_count));
+  }
+}
+
+}  // namespace rankscan::replay::csv

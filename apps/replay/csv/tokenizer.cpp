@@ -1,0 +1,140 @@
+#include "replay/csv/tokenizer.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <bit>
+
+#include "replay/input/input_error.hpp"
+#include "replay/input/text.hpp"
+
+namespace rankscan::replay::csv {
+namespace {
+
+constexpr bool is_visible_ascii(char character) { return static_cast<signed char>(character) > ' '; }
+
+std::string_view trim_padding(std::string_view field) {
+  return field.empty() || (is_visible_ascii(field.front()) && is_visible_ascii(field.back())) ? field
+                                                                                              : trim_field(field);
+}
+
+bool is_quoted(std::string_view field) { return field.size() >= 2 && field.front() == '"' && field.back() == '"'; }
+
+std::size_t count_line_ends(std::string_view text) {
+  std::size_t count = 0;
+  for (std::size_t index = 0; index < text.size(); ++index) {
+    count += text[index] == '\n' || (text[index] == '\r' && !text.substr(index + 1).starts_with('\n')) ? 1 : 0;
+  }
+  return count;
+}
+
+[[noreturn]] void throw_misplaced_quote(std::string_view field) {
+  throw InputError(
+      fmt::format("the field {} has a misplaced or unclosed quote; quote the field and double the quotes in it, or "
+                  "pass --escape backslash or --escape none if the file is written so",
+                  quote_value(field.substr(0, field.find_first_of("\r\n")))));
+}
+
+}  // namespace
+
+void Tokenizer::scan_next_block() noexcept {
+  block_offset_ += kBlockBytes;
+  const Block block(text_.substr(block_offset_));
+  earlier_quote_count_ += quotes_ == 0 ? 0 : std::popcount(quotes_);
+  quotes_ = block.find_bytes('"');
+  const std::uint64_t quoted = block.find_quoted_bytes(quotes_, dialect_.escape, quote_state_);
+  const std::uint64_t line_ends = block.find_bytes('\n') | block.find_bytes('\r');
+  has_quoted_line_end_ = has_quoted_line_end_ || (line_ends & quoted) != 0;
+  separators_ = (line_ends | block.find_bytes(dialect_.delimiter)) & ~quoted;
+}
+
+// `offset` is in the current block, or at its end.
+std::size_t Tokenizer::count_quotes_before(std::size_t offset) const noexcept {
+  const std::size_t index = offset - block_offset_;
+  const std::uint64_t quotes = index < kBlockBytes ? quotes_ & ((std::uint64_t{1} << index) - 1) : quotes_;
+  return earlier_quote_count_ + (quotes == 0 ? 0 : std::popcount(quotes));
+}
+
+bool Tokenizer::read_row(Fields& fields) {
+  if (offset_ >= text_.size()) {
+    return false;
+  }
+  fields.clear();
+  line_ = next_line_;
+  const char* const text = text_.data();
+  const char delimiter = dialect_.delimiter;
+  std::size_t begin = offset_;
+  std::size_t end = 0;
+  for (std::uint64_t separators = separators_;;) {
+    while (separators == 0 && block_offset_ + kBlockBytes < text_.size()) {
+      scan_next_block();
+      separators = separators_;
+    }
+    end = separators == 0 ? text_.size() : block_offset_ + std::countr_zero(separators);
+    separators &= separators - 1;
+    if (end < begin) {
+      continue;  // The line feed after the carriage return that has ended the previous row.
+    }
+    fields.push_back(trim_padding({text + begin, end - begin}));
+    if (end == text_.size() || text[end] != delimiter) {
+      separators_ = separators;
+      break;
+    }
+    begin = end + 1;
+  }
+  row_text_ = {text + offset_, end - offset_};
+  if (const std::size_t quote_count = count_quotes_before(end); quote_count != consumed_quote_count_) {
+    unquote_fields(fields, quote_count - consumed_quote_count_);
+    consumed_quote_count_ = quote_count;
+    next_line_ += has_quoted_line_end_ ? count_line_ends(row_text_) : 0;
+  }
+  if (row_text_.size() > kMaxRowBytes) {
+    throw InputError(fmt::format("the row is longer than {} bytes", kMaxRowBytes));
+  }
+  offset_ = end + (end + 1 < text_.size() && text[end] == '\r' && text[end + 1] == '\n' ? 2 : 1);
+  ++next_line_;
+  return true;
+}
+
+void Tokenizer::unquote_fields(Fields& fields, std::size_t quote_count) {
+  if (dialect_.escape == Escape::kNone) {
+    for (const std::string_view field : fields) {
+      if (field.starts_with('"') && !dialect_.allows_leading_quote) {
+        throw_misplaced_quote(field);
+      }
+    }
+    return;
+  }
+  const bool has_escapes = 2 * static_cast<std::size_t>(std::ranges::count_if(fields, is_quoted)) != quote_count ||
+                           (dialect_.escape == Escape::kBackslash && row_text_.find('\\') != std::string_view::npos);
+  if (has_escapes) {
+    unescaped_text_.clear();
+    unescaped_text_.reserve(row_text_.size());
+  }
+  for (std::string_view& field : fields) {
+    if (has_escapes && field.find('"') != std::string_view::npos) {
+      field = trim_padding(unescape_field(field));
+    } else if (is_quoted(field)) {
+      field = trim_padding({field.data() + 1, field.size() - 2});
+    }
+  }
+}
+
+std::string_view Tokenizer::unescape_field(std::string_view field) {
+  if (!is_quoted(field)) {
+    throw_misplaced_quote(field);
+  }
+  const char escape = dialect_.escape == Escape::kBackslash ? '\\' : '"';
+  const std::size_t begin = unescaped_text_.size();
+  for (std::size_t index = 1; index + 1 < field.size(); ++index) {
+    const bool escapes_next = field[index] == escape && (field[index + 1] == '"' || field[index + 1] == escape);
+    if (escapes_next ? index + 2 == field.size() : field[index] == '"') {
+      throw_misplaced_quote(field);
+    }
+    index += escapes_next ? 1 : 0;
+    unescaped_text_ += field[index];
+  }
+  return std::string_view(unescaped_text_).substr(begin);
+}
+
+}  // namespace rankscan::replay::csv

@@ -1,0 +1,272 @@
+#include "replay/csv/value_reader.hpp"
+
+#include <fmt/format.h>
+
+#include <cstdlib>
+#include <limits>
+
+#include "replay/input/input_error.hpp"
+#include "replay/input/text.hpp"
+#include "replay/schema/vocabulary.hpp"
+
+namespace rankscan::replay::csv {
+namespace {
+
+constexpr std::int64_t kMaxValue = std::numeric_limits<std::int64_t>::max();
+constexpr Int128 kMaxMoney = Int128{1} << 110;  // No sum of a row's amount and charges overflows.
+
+// A fee or charge as the book pays it.
+template <typename Integer>
+Integer get_paid_value(Integer value, const BoundColumn& column) {
+  return column.declaration.sign == SignConvention::kCash ? -value : value;
+}
+
+}  // namespace
+
+std::string ValueReader::describe_field(std::size_t column) const {
+  return fmt::format("{} in column {}", quote_value(fields_[column]), quote_value(binding_.columns[column].name));
+}
+
+void ValueReader::throw_field_error(Role role, std::string_view predicate) const {
+  throw InputError(
+      fmt::format("the {} {} {}", get_role_name(role), describe_field(binding_.get_column(role)), predicate));
+}
+
+inline std::optional<std::int64_t> ValueReader::read_number(std::size_t column) {
+  const std::optional<std::int64_t> plain =
+      parse_plain_number(fields_[column], layout_.numbers.get_confirmed_separator(state_));
+  if (plain && schema_.null_markers.empty()) [[likely]] {
+    return plain;
+  }
+  if (is_null_value(fields_[column], schema_.null_markers)) {
+    return std::nullopt;
+  }
+  return plain ? *plain : static_cast<std::int64_t>(read_spelled_number(column, kPriceDecimals, kMaxValue));
+}
+
+Int128 ValueReader::read_spelled_number(std::size_t column, int decimals, Int128 max_value) {
+  const ParsedNumber number =
+      layout_.numbers.read_number(fields_[column], decimals, max_value, binding_.columns[column].name, state_);
+  if (!number.currency.empty()) {
+    if (binding_.columns[column].declaration.roles.intersects({Role::kQuantity, Role::kMultiplier})) {
+      throw InputError(fmt::format("{} has a currency, but must be a number of units", describe_field(column)));
+    }
+    add_currency(number.currency, column);
+  }
+  return number.value;
+}
+
+std::optional<Int128> ValueReader::read_money(std::size_t column) {
+  if (is_null_value(fields_[column], schema_.null_markers)) {
+    return std::nullopt;
+  }
+  const std::optional<std::int64_t> plain =
+      parse_plain_number(fields_[column], layout_.numbers.get_confirmed_separator(state_));
+  return plain ? Int128{*plain} * kQuantityScale : read_spelled_number(column, kMoneyDecimals, kMaxMoney);
+}
+
+void ValueReader::add_currency(const Currency& currency, std::size_t column) {
+  const std::optional<Currency> merged = merge_currencies(values_.currency, currency);
+  if (!merged) {
+    throw InputError(fmt::format("{} is not in {}, the currency of the row's other values; a book has one currency",
+                                 describe_field(column), values_.currency.get_text()));
+  }
+  values_.currency = *merged;
+}
+
+void ValueReader::read_currency_columns() {
+  for (const std::size_t column : binding_.get_columns(Role::kCurrency)) {
+    if (!is_null_value(fields_[column], schema_.null_markers)) {
+      const std::optional<Currency> currency = parse_currency(fields_[column]);
+      if (!currency) {
+        throw InputError(fmt::format("{} is not a currency code such as USD", describe_field(column)));
+      }
+      add_currency(*currency, column);
+    }
+  }
+}
+
+std::int64_t ValueReader::apply_multiplier(std::int64_t price) {
+  const std::size_t column = binding_.get_column(Role::kMultiplier);
+  const std::int64_t row_multiplier = column == kNoColumn ? kPriceScale : read_number(column).value_or(kPriceScale);
+  if (row_multiplier <= 0 && price != 0) {
+    throw_field_error(Role::kMultiplier, "is not positive");
+  }
+  for (const std::int64_t multiplier : {row_multiplier, schema_.multiplier}) {
+    if (multiplier == kPriceScale) {
+      continue;
+    }
+    const Int128 product = Int128{price} * multiplier;
+    if (product % kPriceScale != 0 || product / kPriceScale > kMaxValue || product / kPriceScale < -kMaxValue) {
+      throw_field_error(Role::kPrice,
+                        fmt::format("times the multiplier {} has more than {} decimals, or is out of range",
+                                    format_decimal(multiplier, kPriceDecimals), kPriceDecimals));
+    }
+    price = static_cast<std::int64_t>(product / kPriceScale);
+  }
+  return price;
+}
+
+void ValueReader::read_values(const RowMeaning& meaning) {
+  read_currency_columns();
+  const EventKind kind = meaning.side ? meaning.side->kind : EventKind::kTrade;
+  if (kind == EventKind::kSplit &&
+      fields_[binding_.get_column(Role::kQuantity)].find_first_of(":/") != std::string::npos) {
+    throw_field_error(Role::kQuantity, "of a split must be one integer, such as 2 for a split of 2 for 1");
+  }
+  const std::optional<std::int64_t> quantity = read_number(binding_.get_column(Role::kQuantity));
+  const std::optional<std::int64_t> price = read_number(binding_.get_column(Role::kPrice));
+  values_.has_price = price.has_value();
+  values_.event.price = apply_multiplier(price.value_or(0));
+  if (kind != EventKind::kTrade) {
+    if (meaning.action != RowAction::kBook) {
+      throw InputError(fmt::format("the row would {} a {}, but only a trade can be amended; remove both rows",
+                                   get_action_name(meaning.action), get_side_name(*meaning.side)));
+    }
+    read_book_event(kind, quantity);
+  } else if (meaning.action == RowAction::kCancel) {
+    read_cancellation(meaning, quantity.value_or(0));
+    return;
+  } else {
+    read_trade(meaning, quantity);
+  }
+  if (!binding_.get_columns(Role::kFee).empty()) {
+    read_fee(meaning.action);
+  }
+  if (!binding_.get_columns(Role::kAmount).empty()) {
+    check_amount(meaning.action);
+  }
+}
+
+inline void ValueReader::read_trade(const RowMeaning& meaning, std::optional<std::int64_t> quantity) {
+  if (!quantity || !values_.has_price) {
+    throw_field_error(quantity ? Role::kPrice : Role::kQuantity, "is missing; a trade needs one");
+  }
+  if (!meaning.side && !schema_.has_signed_quantities && !binding_.get_columns(Role::kSide).empty()) {
+    throw_field_error(Role::kSide, "is missing; a trade needs one");
+  }
+  if (meaning.action == RowAction::kReverse) {
+    read_cancellation(meaning, *quantity);
+    return;
+  }
+  values_.event.quantity = *quantity;
+  if (!meaning.side) {
+    state_.has_negative_quantity = state_.has_negative_quantity || *quantity < 0;
+    return;
+  }
+  // The usual row takes no branch that depends on its side.
+  if (*quantity < 0 && !meaning.side->is_sale) {
+    throw_field_error(Role::kQuantity,
+                      "is negative, so the row may be a purchase or its reversal; write a purchase without a sign, and "
+                      "a reversal as a sell");
+  }
+  const Convention convention = *quantity < 0 ? Convention::kNegativeSales : Convention::kPositiveSales;
+  if (state_.get_line(convention) == 0 && meaning.side->is_sale && *quantity != 0) {
+    state_.record_convention(convention);
+  }
+  values_.event.quantity = std::abs(*quantity) * (1 - 2 * std::int64_t{meaning.side->is_sale});
+}
+
+// Beside a side, the sign of a cancelled quantity says nothing: feeds repeat it or negate it.
+void ValueReader::read_cancellation(const RowMeaning& meaning, std::int64_t quantity) {
+  const bool has_side_column = !binding_.get_columns(Role::kSide).empty() && !schema_.has_signed_quantities;
+  values_.has_quantity = quantity != 0 || meaning.action == RowAction::kReverse;
+  values_.has_price = values_.has_price && (values_.event.price != 0 || values_.has_quantity);
+  values_.has_side = values_.has_quantity && (meaning.side || !has_side_column);
+  if (meaning.side || !values_.has_side) {
+    quantity = meaning.side && meaning.side->is_sale ? -std::abs(quantity) : std::abs(quantity);
+  }
+  values_.event.quantity = values_.has_side && schema_.has_opposite_cancellations ? -quantity : quantity;
+}
+
+void ValueReader::read_book_event(EventKind kind, std::optional<std::int64_t> quantity) {
+  Event& event = values_.event;
+  const std::string_view name = get_side_name({kind});
+  event.kind = kind;
+  event.quantity = quantity.value_or(0);
+  if (event.quantity != 0 && kind != EventKind::kDividend && kind != EventKind::kSplit) {
+    throw_field_error(Role::kQuantity,
+                      fmt::format("is not used by {}, which applies to the whole book; remove it", name));
+  }
+  if (kind == EventKind::kSplit || kind == EventKind::kFeeSettlement) {
+    if (event.price != 0) {
+      throw_field_error(Role::kPrice, fmt::format("is not used by a {}; remove it", name));
+    }
+  } else if (!values_.has_price || (kind == EventKind::kDividend && event.price == 0 && event.quantity != 0)) {
+    throw_field_error(
+        Role::kPrice,
+        kind == EventKind::kDividend
+            ? "is no payment per unit; write a total payment as the price with quantity 1, and a dividend "
+              "in shares as a buy at price 0"
+            : fmt::format("is missing; {} needs one", name));
+  }
+  if (kind == EventKind::kSplit) {
+    if (event.quantity < kQuantityScale || event.quantity % kQuantityScale != 0) {
+      throw_field_error(
+          Role::kQuantity,
+          "is a split's ratio, and must be a positive integer; write the units that another split adds or "
+          "removes as a buy or sell at price 0");
+    }
+    event.quantity /= kQuantityScale;
+  }
+}
+
+void ValueReader::read_fee(RowAction action) {
+  Int128 fee = 0;
+  for (const std::size_t column : binding_.get_columns(Role::kFee)) {
+    const std::int64_t value = read_number(column).value_or(0);
+    if (value != 0 && values_.event.kind != EventKind::kTrade) {
+      throw InputError(
+          fmt::format("the fee {} cannot be booked, because only a trade has a fee", describe_field(column)));
+    }
+    fee += get_paid_value(value, binding_.columns[column]);
+  }
+  fee = action == RowAction::kReverse && schema_.has_opposite_cancellations ? -fee : fee;
+  if (fee > kMaxValue || fee < -kMaxValue) {
+    throw_field_error(Role::kFee, "and the row's other fees are out of range together");
+  }
+  if (action == RowAction::kReverse && fee < 0) {
+    throw_field_error(Role::kFee,
+                      "of a reversal may be a refund or the trade's rebate; state the fee as the trade did");
+  }
+  if (values_.event.kind == EventKind::kTrade) {
+    values_.event.fee_kind = FeeKind::kDeclared;
+    values_.event.declared_fee = static_cast<std::int64_t>(fee);
+  }
+}
+
+void ValueReader::check_amount(RowAction action) {
+  const Event& event = values_.event;
+  const ColumnDeclaration& declaration = binding_.columns[binding_.get_column(Role::kAmount)].declaration;
+  const std::optional<Int128> amount = read_money(binding_.get_column(Role::kAmount));
+  if (!amount || event.kind == EventKind::kFeeSettlement) {
+    return;
+  }
+  StatedPayment payment{declaration.sign == SignConvention::kCost ? -*amount : *amount, 0, declaration.tolerance,
+                        declaration.sign != SignConvention::kUnsigned && action != RowAction::kReverse};
+  if (*amount < 0 && declaration.sign == SignConvention::kUnsigned) {
+    throw_field_error(
+        Role::kAmount,
+        R"(is negative, so the row may be a reversal; if amounts have signs, declare "sign": "cash" or "cost")");
+  }
+  for (const std::size_t column : binding_.get_columns(Role::kCharge)) {
+    payment.charges += get_paid_value(read_money(column).value_or(0), binding_.columns[column]);
+  }
+  payment.charges *= action == RowAction::kReverse && schema_.has_opposite_cancellations ? -1 : 1;
+  if (event.kind != EventKind::kTrade && event.quantity == 0) {
+    values_.position_payment = payment;
+    return;
+  }
+  const Int128 gross_payment = Int128{event.quantity} * event.price * (event.kind == EventKind::kTrade ? -1 : 1);
+  if (!payment.matches_payment(gross_payment)) {
+    throw_field_error(
+        Role::kAmount,
+        fmt::format("differs by more than {} from the book's cash flow of {}, which follows from the quantity, the "
+                    "price, the multiplier and charges of {}; correct the row, or declare what is missing",
+                    format_decimal(payment.tolerance, kMoneyDecimals),
+                    format_decimal(gross_payment - payment.charges, kMoneyDecimals),
+                    format_decimal(payment.charges, kMoneyDecimals)));
+  }
+}
+
+}  // namespace rankscan::replay::csv

@@ -1,0 +1,102 @@
+#include "replay/schema/book_dictionary.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+
+#include "replay/input/book_name.hpp"
+#include "replay/input/input_error.hpp"
+#include "replay/input/text.hpp"
+#include "replay/schema/vocabulary.hpp"
+
+namespace rankscan::replay {
+namespace {
+
+constexpr auto kSpreadsheetErrors =
+    std::to_array<std::string_view>({"#N/A", "#REF!", "#VALUE!", "#NAME?", "#NULL!", "#NUM!", "#DIV/0!", "#ERROR!"});
+
+void check_name_part(std::string_view value, const BoundColumn& column) {
+  const char* problem = nullptr;
+  if (!is_printable_utf8(value)) {
+    problem = "is not printable UTF-8; save the file as CSV in UTF-8";
+  } else if (is_rounded_number(value) || std::ranges::count(kSpreadsheetErrors, value) > 0) {
+    problem = "is a spreadsheet's error or rounded number, which may stand for several books; write it in full";
+  } else if (std::ranges::count(value, '"') % 2 != 0) {
+    problem = "has an unmatched quote; remove it";
+  }
+  if (problem != nullptr) {
+    throw InputError(fmt::format("{} in column {} {}", quote_value(value), quote_value(column.name), problem));
+  }
+}
+
+}  // namespace
+
+// A share has zeros or nulls in the columns of an option's terms.
+std::string BookDictionary::join_parts(std::span<const std::string_view> fields, const ColumnBinding& binding,
+                                       Role role) const {
+  std::string name;
+  for (const std::size_t index : binding.get_columns(role)) {
+    const std::string_view value = fields[index];
+    check_name_part(value, binding.columns[index]);
+    const bool is_null = is_null_name(value, schema_.null_markers);
+    if (name.empty() && is_null) {
+      throw InputError(fmt::format("the {} in column {} is {}; every row needs one", get_role_name(role),
+                                   quote_value(binding.columns[index].name),
+                                   value.empty() ? "empty" : quote_value(value)));
+    }
+    const bool is_zero = role == Role::kSymbol && value.find_first_not_of("0.,") == std::string_view::npos;
+    if (name.empty() || !(is_null || is_zero)) {
+      name.append(name.empty() ? "" : " ").append(value);
+    }
+  }
+  return name;
+}
+
+std::uint32_t BookDictionary::read_book(std::span<const std::string_view> fields, const ColumnBinding& binding,
+                                        std::vector<std::string>& new_names) {
+  std::size_t size = 0;
+  for (const Role role : {Role::kAccount, Role::kSymbol}) {
+    for (const std::size_t index : binding.get_columns(role)) {
+      const std::string_view value = fields[index];
+      if (spelling_.size() <= size + value.size()) {
+        spelling_.resize(2 * (size + value.size() + 1));
+      }
+      size += value.copy(spelling_.data() + size, value.size());
+      spelling_[size++] = static_cast<char>(role);  // No valid name contains it.
+    }
+  }
+  const std::string_view spelling(spelling_.data(), size);
+  if (const std::uint32_t* const book = books_.find(spelling)) [[likely]] {
+    return *book;
+  }
+  const std::string account = join_parts(fields, binding, Role::kAccount);
+  const std::string symbol =
+      binding.get_columns(Role::kSymbol).empty() ? schema_.symbol : join_parts(fields, binding, Role::kSymbol);
+  std::string name;
+  join_book_name({account, symbol}, name);
+  if (!is_ascii(name) && is_printable_utf8(symbol)) {
+    name = compose_unicode(name);
+  }
+  if (schema_.symbol_case == SymbolCase::kUpper) {
+    std::ranges::transform(name, name.begin(), to_upper);
+  }
+  if (!is_valid_book_name(split_book_name(name))) {
+    throw InputError(fmt::format("{} is longer than {} bytes, or is not printable UTF-8",
+                                 describe_book({account, symbol}), kMaxSymbolBytes));
+  }
+  new_names.push_back(std::move(name));
+  const auto book = static_cast<std::uint32_t>(books_.size());
+  books_.insert(spelling, book);
+  return book;
+}
+
+bool BookDictionary::has_book(std::span<const std::string_view> fields, const ColumnBinding& binding) const {
+  const auto has_name = [&](Role role) {
+    return binding.get_column(role) == kNoColumn ||
+           !is_null_name(fields[binding.get_column(role)], schema_.null_markers);
+  };
+  return has_name(Role::kSymbol) && has_name(Role::kAccount);
+}
+
+}  // namespace rankscan::replay

@@ -1,0 +1,35 @@
+// One parser's numbers for the books that it has met. Each spelling of a book is checked once.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "replay/schema/column_binding.hpp"
+#include "replay/schema/text_index.hpp"
+
+namespace rankscan::replay {
+
+class BookDictionary {
+ public:
+  // `schema` outlives the dictionary.
+  explicit BookDictionary(const Schema& schema) : schema_(schema) {}
+
+  // Returns the number of the row's book, and appends its name to `new_names` if the number is new. Throws InputError.
+  [[nodiscard]] std::uint32_t read_book(std::span<const std::string_view> fields, const ColumnBinding& binding,
+                                        std::vector<std::string>& new_names);
+  // Whether the row has the symbol, and the account if its file has accounts.
+  [[nodiscard]] bool has_book(std::span<const std::string_view> fields, const ColumnBinding& binding) const;
+
+ private:
+  [[nodiscard]] std::string join_parts(std::span<const std::string_view> fields, const ColumnBinding& binding,
+                                       Role role) const;
+
+  const Schema& schema_;
+  TextIndex<std::uint32_t> books_;  // By spelling.
+  std::vector<char> spelling_;      // Of the current row: its account and symbol fields, each with a terminator.
+};
+
+}  // namespace rankscan::replay

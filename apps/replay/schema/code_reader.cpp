@@ -1,0 +1,253 @@
+#include "replay/schema/code_reader.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "replay/input/input_error.hpp"
+#include "replay/input/text.hpp"
+#include "replay/schema/number_text.hpp"
+#include "replay/schema/vocabulary.hpp"
+
+namespace rankscan::replay {
+namespace {
+
+constexpr std::size_t kMaxCachedValueCount = 4096;  // A filtered column may have any number of values.
+constexpr RoleSet kCodedRoles{Role::kSide, Role::kAction};
+// A filter on one of these omits a trade together with its cancellation.
+constexpr RoleSet kBookRoles{Role::kSymbol, Role::kAccount, Role::kCurrency, Role::kKeyScope};
+
+// kBook and an absent side are neutral. Returns false if the two contradict each other.
+bool merge_meaning(RowMeaning& total, const RowMeaning& part) {
+  const bool is_consistent =
+      (!total.side || !part.side || total.side == part.side) &&
+      (total.action == RowAction::kBook || part.action == RowAction::kBook || total.action == part.action);
+  total.side = part.side ? part.side : total.side;
+  total.action = part.action == RowAction::kBook ? total.action : part.action;
+  return is_consistent;
+}
+
+// Letter case distinguishes single letters, as it does in FIX, and codes that are declared in two cases.
+bool is_same_code(std::string_view value, std::string_view code) {
+  return value == code || (value.size() > 1 && equals_ignoring_case(value, code));
+}
+
+const Code* find_declared_code(std::string_view value, const std::vector<Code>& codes) {
+  const auto matches = [&](const Code& code) { return is_same_code(value, code.value); };
+  if (const auto code = std::ranges::find(codes, value, &Code::value); code != codes.end()) {
+    return &*code;
+  }
+  return std::ranges::count_if(codes, matches) == 1 ? &*std::ranges::find_if(codes, matches) : nullptr;
+}
+
+bool matches_filter(std::string_view value, const BoundColumn& column, bool is_excluding) {
+  return std::ranges::any_of(column.filters, [&](const RowFilter& filter) {
+    return filter.is_excluding == is_excluding && equals_ignoring_case(value, filter.value);
+  });
+}
+
+std::optional<RowMeaning> find_single_meaning(std::string_view value, const BoundColumn& column, const Schema& schema) {
+  const bool is_side = column.has_role(Role::kSide);
+  for (const Code& code : schema.side_codes) {
+    if (is_side && equals_ignoring_case(value, code.value)) {
+      return RowMeaning{code.side};
+    }
+  }
+  const bool is_null = is_null_value(value, schema.null_markers);
+  if (const std::vector<Code>& codes = column.declaration.codes; !codes.empty()) {
+    const Code* code = find_declared_code(value, codes);
+    code = code == nullptr && is_null ? find_declared_code("", codes) : code;
+    if (code != nullptr) {
+      return RowMeaning{code->side, code->action.value_or(RowAction::kBook)};
+    }
+    return is_null && !column.has_role(Role::kAction) ? std::optional(RowMeaning{}) : std::nullopt;
+  }
+  if (const std::optional<SideMeaning> side = is_side ? find_documented_side(value) : std::nullopt; side || is_null) {
+    return RowMeaning{side};
+  }
+  if (!column.has_role(Role::kAction)) {
+    return std::nullopt;
+  }
+  if (const std::optional<RowAction> action = find_documented_action(value, column.name)) {
+    return RowMeaning{.action = *action};
+  }
+  return matches_filter(value, column, false) ? std::optional(RowMeaning{}) : std::nullopt;
+}
+
+// A spreadsheet writes "001001" as "1001", which the filter would then miss.
+void check_filter_spelling(std::string_view value, const BoundColumn& column) {
+  const auto get_number = [](std::string_view text) { return parse_plain_number(text, '.'); };
+  for (const RowFilter& filter : column.filters) {
+    if (get_number(value) && get_number(value) == get_number(filter.value)) {
+      throw InputError(fmt::format(
+          "column {0} is {1}, which is another spelling of the filter's {2}; pass --where or --where-not for {1} too",
+          quote_value(column.name), quote_value(value), quote_value(filter.value)));
+    }
+  }
+}
+
+std::string quote_assignment(std::string_view name, std::string_view value) {
+  return quote_value(fmt::format("{}={}", name, value));
+}
+
+[[noreturn]] void throw_unknown_value(std::string_view value, const BoundColumn& column) {
+  const std::string subject = fmt::format("{} in column {}", quote_value(value), quote_value(column.name));
+  if (!column.has_name && column.declaration.roles.empty()) {
+    throw InputError(
+        fmt::format("column {0} has no name, but the value {1}; quote values that contain the delimiter, "
+                    "or pass --ignore-column {0}",
+                    column.name, quote_value(value)));
+  }
+  if (!column.declaration.codes.empty() || column.declaration.allowed_values) {
+    throw InputError(fmt::format("{} is not among the {} that the schema lists; find out what it means, and declare it",
+                                 subject, column.declaration.codes.empty() ? "values" : "codes"));
+  }
+  const std::string advice = fmt::format(
+      "Pass --where-not {} if such rows change no book, or declare the codes with `rankscan schema FILE` and --schema",
+      quote_assignment(column.name, value));
+  if (column.has_role(Role::kSide)) {
+    throw InputError(fmt::format(
+        "the side {} is not one of buy, sell, financing, dividend, split, fee-settlement and close-out; if it is a "
+        "trade, pass --side-value {} or --side-value {}. {}",
+        subject, quote_assignment(value, "buy"), quote_assignment(value, "sell"), advice));
+  }
+  throw InputError(
+      fmt::format("{} does not say whether the row books, cancels or corrects a trade. {}", subject, advice));
+}
+
+}  // namespace
+
+std::optional<RowMeaning> find_code_meaning(std::string_view value, const BoundColumn& column, const Schema& schema) {
+  const char separator = column.declaration.code_separator;
+  RowMeaning total;
+  for (bool has_next = true; has_next;) {
+    const std::string_view code = separator == '\0' ? value : value.substr(0, value.find(separator));
+    has_next = code.size() < value.size();
+    value.remove_prefix(std::min(code.size() + 1, value.size()));
+    const std::optional<RowMeaning> part = find_single_meaning(trim_field(code), column, schema);
+    if (!part || !merge_meaning(total, *part)) {
+      return std::nullopt;
+    }
+  }
+  return total;
+}
+
+CodeReader::CodeReader(const ColumnBinding& binding, const Schema& schema) : binding_(binding), schema_(schema) {
+  for (std::size_t index = 0; index < binding.columns.size(); ++index) {
+    const BoundColumn& column = binding.columns[index];
+    if (column.declaration.roles.intersects(kCodedRoles) || column.declaration.allowed_values ||
+        !column.filters.empty() || column.declaration.roles.empty()) {
+      columns_.push_back({index});
+    }
+  }
+  row_meanings_.resize(columns_.size());
+}
+
+bool CodeReader::is_excluded(std::span<const std::string_view> fields) const {
+  return std::ranges::any_of(columns_, [&](const CodedColumn& column) {
+    return column.index < fields.size() && matches_filter(fields[column.index], binding_.columns[column.index], true);
+  });
+}
+
+CodeReader::ValueMeaning CodeReader::find_value_meaning(std::string_view value, const BoundColumn& column) const {
+  ValueMeaning result;
+  if (matches_filter(value, column, true)) {
+    result.selection = Selection::kExcluded;
+  } else if (!matches_filter(value, column, false)) {
+    check_filter_spelling(value, column);
+    const bool has_including_filter = !std::ranges::all_of(column.filters, &RowFilter::is_excluding);
+    result.selection = has_including_filter ? Selection::kNotSelected : Selection::kSelected;
+  }
+  if (column.declaration.roles.intersects(kCodedRoles)) {
+    const std::optional<RowMeaning> meaning = find_code_meaning(value, column, schema_);
+    result.is_known = meaning.has_value();
+    result.meaning = meaning.value_or(RowMeaning{});
+  } else if (column.declaration.roles.empty()) {
+    result.is_known = value.empty() || !column.filters.empty();
+    // The filter alone says what the column means, so a documented cancellation in it is one.
+    result.meaning.action = find_documented_action(value, column.name).value_or(RowAction::kBook);
+  }
+  if (const std::optional<std::vector<std::string>>& allowed = column.declaration.allowed_values) {
+    const bool is_null = is_null_value(value, schema_.null_markers);
+    result.is_known = result.is_known && std::ranges::any_of(*allowed, [&](std::string_view code) {
+                        return is_same_code(value, code) || (is_null && code.empty());
+                      });
+  }
+  return result;
+}
+
+RowMeaning CodeReader::read_meaning(std::span<const std::string_view> fields) {
+  RowMeaning total;
+  bool is_usual = true;
+  for (std::size_t index = 0; index < columns_.size(); ++index) {
+    CodedColumn& column = columns_[index];
+    const std::string_view value = fields[column.index];
+    ValueMeaning& part = row_meanings_[index];
+    if (const ValueMeaning* const cached = column.meanings.find(value)) [[likely]] {
+      part = *cached;
+    } else {
+      part = find_value_meaning(value, binding_.columns[column.index]);
+      if (column.meanings.size() < kMaxCachedValueCount) {
+        column.meanings.insert(value, part);
+      }
+    }
+    is_usual =
+        merge_meaning(total, part.meaning) && is_usual && part.is_known && part.selection == Selection::kSelected;
+  }
+  return is_usual ? total : resolve_unusual_row(fields);
+}
+
+// An excluded row may have any values. Any other row needs known actions, because an unknown one may cancel a trade.
+RowMeaning CodeReader::resolve_unusual_row(std::span<const std::string_view> fields) const {
+  constexpr RowMeaning kSkipped{.action = RowAction::kSkip};
+  RowMeaning total;
+  std::size_t conflict_index = kNoColumn;
+  std::size_t filter_index = kNoColumn;
+  std::size_t unknown_index = kNoColumn;
+  for (std::size_t index = 0; index < columns_.size(); ++index) {
+    const std::size_t field = columns_[index].index;
+    const BoundColumn& column = binding_.columns[field];
+    const ValueMeaning& part = row_meanings_[index];
+    const bool omits_book = part.selection == Selection::kNotSelected &&
+                            column.declaration.roles.intersects(kBookRoles) &&
+                            !is_null_value(fields[field], schema_.null_markers);
+    if (part.selection == Selection::kExcluded || omits_book) {
+      return kSkipped;
+    }
+    conflict_index = merge_meaning(total, part.meaning) ? conflict_index : field;
+    filter_index = part.selection == Selection::kNotSelected ? field : filter_index;
+    unknown_index =
+        !part.is_known && (unknown_index == kNoColumn || column.has_role(Role::kAction)) ? field : unknown_index;
+  }
+  const bool is_skipped = filter_index != kNoColumn || total.action == RowAction::kSkip;
+  if (unknown_index != kNoColumn && (!is_skipped || binding_.columns[unknown_index].has_role(Role::kAction))) {
+    throw_unknown_value(fields[unknown_index], binding_.columns[unknown_index]);
+  }
+  if (conflict_index != kNoColumn) {
+    throw InputError(fmt::format("{} in column {} contradicts the side or the action in another column",
+                                 quote_value(fields[conflict_index]),
+                                 quote_value(binding_.columns[conflict_index].name)));
+  }
+  if (filter_index != kNoColumn) {
+    check_omission(fields, filter_index, total);
+  }
+  return kSkipped;
+}
+
+// Only an excluding filter can omit a row that changes the rows that remain.
+void CodeReader::check_omission(std::span<const std::string_view> fields, std::size_t filter_index,
+                                const RowMeaning& meaning) const {
+  const bool is_amendment = meaning.action != RowAction::kBook && meaning.action != RowAction::kSkip;
+  const bool is_book_event = meaning.action == RowAction::kBook && meaning.side &&
+                             meaning.side->kind != EventKind::kTrade &&
+                             is_null_value(fields[filter_index], schema_.null_markers);
+  if (is_amendment || is_book_event) {
+    throw InputError(
+        fmt::format("--where would omit {}; pass --where {} to read such rows, or --where-not to skip them",
+                    is_amendment ? "a cancellation or correction"
+                                 : fmt::format("a {} for its empty field", get_side_name(*meaning.side)),
+                    quote_assignment(binding_.columns[filter_index].name, fields[filter_index])));
+  }
+}
+
+}  // namespace rankscan::replay

@@ -1,0 +1,59 @@
+// Reads the columns of a row that have a few known values: sides, actions, filters and listed values.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "replay/schema/column_binding.hpp"
+#include "replay/schema/text_index.hpp"
+
+namespace rankscan::replay {
+
+struct RowMeaning {
+  std::optional<SideMeaning> side;
+  RowAction action = RowAction::kBook;
+};
+
+// The meaning of `value` in a column with the role kSide or kAction, or nullopt if it has none.
+[[nodiscard]] std::optional<RowMeaning> find_code_meaning(std::string_view value, const BoundColumn& column,
+                                                          const Schema& schema);
+
+// Each distinct value is looked up once.
+class CodeReader {
+ public:
+  // Both outlive the reader.
+  CodeReader(const ColumnBinding& binding, const Schema& schema);
+
+  // Whether an excluding filter matches one of `fields`, which may be fewer than the columns.
+  [[nodiscard]] bool is_excluded(std::span<const std::string_view> fields) const;
+  // A row that a filter omits has the action kSkip. Throws InputError for an unknown or contradictory code.
+  [[nodiscard]] RowMeaning read_meaning(std::span<const std::string_view> fields);
+
+ private:
+  enum class Selection : std::uint8_t { kSelected, kNotSelected, kExcluded };
+  struct ValueMeaning {
+    RowMeaning meaning;
+    Selection selection = Selection::kSelected;
+    bool is_known = true;
+  };
+  struct CodedColumn {
+    std::size_t index = 0;
+    TextIndex<ValueMeaning> meanings;
+  };
+
+  [[nodiscard]] ValueMeaning find_value_meaning(std::string_view value, const BoundColumn& column) const;
+  [[nodiscard]] RowMeaning resolve_unusual_row(std::span<const std::string_view> fields) const;
+  void check_omission(std::span<const std::string_view> fields, std::size_t filter_index,
+                      const RowMeaning& meaning) const;
+
+  const ColumnBinding& binding_;
+  const Schema& schema_;
+  std::vector<CodedColumn> columns_;
+  std::vector<ValueMeaning> row_meanings_;  // Of the current row, as in columns_.
+};
+
+}  // namespace rankscan::replay

@@ -1,0 +1,95 @@
+#include "replay/schema/currency.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "replay/input/text.hpp"
+
+namespace rankscan::replay {
+namespace {
+
+// A sign precedes those with which it ends. "GBp" is pence.
+constexpr auto kSigns = std::to_array<std::pair<std::string_view, std::string_view>>({{"GBp", "GBX"},
+                                                                                      {"US$", "USD"},
+                                                                                      {"HK$", "HKD"},
+                                                                                      {"A$", "AUD"},
+                                                                                      {"C$", "CAD"},
+                                                                                      {"R$", "BRL"},
+                                                                                      {"€", "EUR"},
+                                                                                      {"£", "GBP"},
+                                                                                      {"₹", "INR"},
+                                                                                      {"₩", "KRW"},
+                                                                                      {"$", "$"},
+                                                                                      {"¥", "¥"}});
+
+// Beside a number, not any three letters are a code: a spreadsheet may have turned a price into "12-DEC".
+constexpr auto kCommonCodes = std::to_array<std::string_view>(
+    {"USDT", "USDC", "USD", "EUR", "GBP", "GBX", "JPY", "CHF", "CAD", "AUD", "NZD", "CNY", "CNH", "HKD", "SGD",
+     "TWD",  "KRW",  "INR", "IDR", "MYR", "THB", "PHP", "VND", "SEK", "NOK", "DKK", "ISK", "PLN", "CZK", "HUF",
+     "RON",  "TRY",  "RUB", "UAH", "ILS", "AED", "SAR", "ZAR", "NGN", "EGP", "BRL", "MXN", "ARS", "CLP", "COP"});
+constexpr auto kDollarCodes = std::to_array<std::string_view>(
+    {"USD", "USDT", "USDC", "CAD", "AUD", "NZD", "HKD", "SGD", "TWD", "MXN", "ARS", "CLP", "COP", "BRL"});
+constexpr auto kYenCodes = std::to_array<std::string_view>({"JPY", "CNY", "CNH"});
+
+Currency make_currency(std::string_view code) {
+  Currency currency;
+  std::ranges::transform(code, currency.bytes.begin(), to_upper);
+  return currency;
+}
+
+bool is_sign_of(std::string_view sign, std::string_view code) {
+  return (sign == "$" && std::ranges::count(kDollarCodes, code) > 0) ||
+         (sign == "¥" && std::ranges::count(kYenCodes, code) > 0);
+}
+
+bool remove_affix(std::string_view& text, std::string_view affix) {
+  const bool is_prefix = text.starts_with(affix);
+  if (!is_prefix && !text.ends_with(affix)) {
+    return false;
+  }
+  text = trim_field(text.substr(is_prefix ? affix.size() : 0, text.size() - affix.size()));
+  return true;
+}
+
+}  // namespace
+
+std::string_view Currency::get_text() const noexcept { return {bytes.begin(), std::ranges::find(bytes, '\0')}; }
+
+std::optional<Currency> parse_currency(std::string_view text) {
+  for (const auto& [sign, code] : kSigns) {
+    if (text == sign) {
+      return make_currency(code);
+    }
+  }
+  const auto is_code_character = [](char character) { return is_letter(character) || is_digit(character); };
+  if (text.empty() || text.size() > Currency{}.bytes.size() || !std::ranges::all_of(text, is_code_character)) {
+    return std::nullopt;
+  }
+  return make_currency(text);
+}
+
+std::optional<Currency> merge_currencies(const Currency& left, const Currency& right) noexcept {
+  if (left == right || right.empty() || is_sign_of(right.get_text(), left.get_text())) {
+    return left;
+  }
+  return left.empty() || is_sign_of(left.get_text(), right.get_text()) ? std::optional(right) : std::nullopt;
+}
+
+Currency remove_currency_sign(std::string_view& text) {
+  if (text.empty() || (is_digit(text.front()) && is_digit(text.back()))) {
+    return {};
+  }
+  for (const auto& [sign, code] : kSigns) {
+    if (remove_affix(text, sign)) {
+      return make_currency(code);
+    }
+  }
+  for (const std::string_view code : kCommonCodes) {
+    if (remove_affix(text, code)) {
+      return make_currency(code);
+    }
+  }
+  return {};
+}
+
+}  // namespace rankscan::replay

@@ -1,0 +1,162 @@
+#include "replay/schema/vocabulary.hpp"
+
+#include <algorithm>
+#include <array>
+
+#include "replay/input/text.hpp"
+
+namespace rankscan::replay {
+namespace {
+
+// Each list has normalised words between single spaces.
+bool contains_word(std::string_view list, std::string_view word) {
+  for (std::size_t begin = 0; begin < list.size();) {
+    const std::size_t end = std::min(list.find(' ', begin), list.size());
+    if (list.substr(begin, end - begin) == word) {
+      return true;
+    }
+    begin = end + 1;
+  }
+  return false;
+}
+
+struct RoleNames {
+  Role role;
+  std::string_view name;
+  std::string_view column_names{};
+  std::string_view fallback_names{};
+};
+
+constexpr std::array<RoleNames, kRoleCount> kRoles{{
+    {Role::kSymbol, "symbol", "SYMBOL SYM TICKER TICKERSYMBOL TRADINGSYMBOL",
+     "INSTRUMENT SECURITY PRODUCT PRODUCTID PAIR MARKET ISIN BOOK"},
+    {Role::kAccount, "account", "ACCOUNT ACCOUNTID ACCOUNTNO ACCOUNTNUMBER"},
+    {Role::kSide, "side", "SIDE BUYSELL BS TRADESIDE", "DIRECTION ACTION TYPE TRADETYPE EVENT"},
+    {Role::kQuantity, "quantity", "QUANTITY QTY SHARES UNITS TRADEQUANTITY TRADEQTY LASTQTY FILLQTY",
+     "SIZE AMOUNT VOLUME VOL FILLED FILLEDQTY EXECUTEDQTY"},
+    {Role::kPrice, "price", "PRICE PX UNITPRICE TRADEPRICE EXECUTIONPRICE LASTPX FILLPRICE", "RATE"},
+    {Role::kMultiplier, "multiplier", "MULTIPLIER CONTRACTMULTIPLIER"},
+    {Role::kFee, "fee"},
+    {Role::kAmount, "amount"},
+    {Role::kCharge, "charge"},
+    {Role::kCurrency, "currency", "CURRENCY CCY"},
+    {Role::kDate, "date", "DATE TRADEDATE"},
+    {Role::kTime, "time", "TIME TIMESTAMP DATETIME TRADETIME EXECUTIONTIME TRANSACTTIME TIMEUTC"},
+    {Role::kZone, "zone", "TIMEZONE TZ"},
+    {Role::kOriginalTime, "original-time"},
+    {Role::kSequence, "sequence", "SEQUENCE SEQUENCENUMBER SEQ"},
+    {Role::kAction, "action", "STATUS EXECTYPE"},
+    {Role::kKey, "key", "TRADEID EXECID EXECUTIONID", "ID TRANSACTIONID"},
+    {Role::kReference, "reference", "EXECREFID ORIGINALTRADEID"},
+    {Role::kKeyScope, "key-scope", "VENUE EXCHANGE"},
+    {Role::kKeep, "keep"},
+    {Role::kIgnore, "ignore"},
+}};
+
+struct SideNames {
+  SideMeaning side;
+  std::string_view name;
+  std::string_view codes;
+};
+
+// "Buy limit" is absent, because it names a pending order.
+constexpr auto kSides = std::to_array<SideNames>({
+    {{EventKind::kTrade, false},
+     "buy",
+     "BUY B BOT BOUGHT BUYTOCOVER BUYTOOPEN BUYTOCLOSE BUYMARKET MARKETBUY LIMITBUY STOPBUY STOPLIMITBUY"},
+    {{EventKind::kTrade, true},
+     "sell",
+     "SELL S SLD SOLD SELLSHORT SHORTSELL SELLTOOPEN SELLTOCLOSE SELLMARKET MARKETSELL LIMITSELL STOPSELL "
+     "STOPLIMITSELL"},
+    {{EventKind::kFinancing}, "financing", "FINANCING"},
+    {{EventKind::kDividend}, "dividend", "DIVIDEND CASHDIVIDEND DIVIDENDORDINARY DIVIDENDDIVIDEND"},
+    {{EventKind::kSplit}, "split", "SPLIT"},
+    {{EventKind::kFeeSettlement}, "fee-settlement", "FEESETTLEMENT SETTLEFEES"},
+    {{EventKind::kCloseOut}, "close-out", "CLOSEOUT"},
+});
+
+struct ActionNames {
+  RowAction action;
+  std::string_view name;
+  std::string_view codes{};
+  std::string_view fix_code{};
+};
+
+// "Cancelled" is absent, because it may describe an order, a cancellation or the cancelled trade.
+constexpr auto kActions = std::to_array<ActionNames>({
+    {RowAction::kBook, "book", "TRADE FILL FILLED EXECUTED SETTLED", "F"},
+    {RowAction::kCancel, "cancel", "TRADECANCEL TRADEBUST TRADEBREAK", "H"},
+    {RowAction::kReverse, "reverse"},
+    {RowAction::kCorrect, "correct", "TRADECORRECT", "G"},
+    {RowAction::kSkip, "skip"},
+});
+
+}  // namespace
+
+std::optional<DocumentedName> find_documented_name(std::string_view column_name) {
+  const std::string name = normalize_name(column_name);
+  for (const RoleNames& names : kRoles) {
+    if (const bool is_fallback = contains_word(names.fallback_names, name);
+        is_fallback || contains_word(names.column_names, name)) {
+      return DocumentedName{names.role, is_fallback};
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<SideMeaning> find_documented_side(std::string_view value) {
+  const std::string code = normalize_name(value);
+  const auto* const names =
+      std::ranges::find_if(kSides, [&](const SideNames& side) { return contains_word(side.codes, code); });
+  return names == kSides.end() ? std::nullopt : std::optional(names->side);
+}
+
+std::optional<RowAction> find_documented_action(std::string_view value, std::string_view column_name) {
+  const std::string code = normalize_name(value);
+  for (const ActionNames& names : kActions) {
+    if (contains_word(names.codes, code) ||
+        (contains_word(names.fix_code, code) && normalize_name(column_name) == "EXECTYPE")) {
+      return names.action;
+    }
+  }
+  return std::nullopt;
+}
+
+std::string_view get_role_name(Role role) { return std::ranges::find(kRoles, role, &RoleNames::role)->name; }
+
+std::string_view get_action_name(RowAction action) {
+  return std::ranges::find(kActions, action, &ActionNames::action)->name;
+}
+
+std::string_view get_side_name(const SideMeaning& side) {
+  return std::ranges::find(kSides, side, &SideNames::side)->name;
+}
+
+std::map<std::string_view, char> get_separator_names() { return {{"point", '.'}, {"comma", ','}}; }
+
+std::map<std::string_view, Escape> get_escape_names() {
+  return {{"double", Escape::kDouble}, {"backslash", Escape::kBackslash}, {"none", Escape::kNone}};
+}
+
+std::map<std::string_view, DateLayout> get_date_layout_names() {
+  return {{"day-first", DateLayout::kDayFirst},
+          {"month-first", DateLayout::kMonthFirst},
+          {"year-first", DateLayout::kYearFirst}};
+}
+
+bool is_null_value(std::string_view value, std::span<const std::string> declared_markers) {
+  static constexpr auto kWords = std::to_array<std::string_view>({"NA", "NAN", "NONE", "NIL", "NULL"});
+  return is_null_name(value, declared_markers) ||
+         std::ranges::any_of(kWords, [&](std::string_view word) { return equals_ignoring_case(value, word); });
+}
+
+bool is_null_name(std::string_view value, std::span<const std::string> declared_markers) {
+  static constexpr auto kMarkers = std::to_array<std::string_view>(
+      {"\\N", "NULL", "null", "(null)", "N/A", "n/a", "<NA>", "NaN", "nan", "NaT", "None"});
+  constexpr std::size_t kMaxMarkerBytes = 6;
+  const bool may_be_documented = value.empty() || (value.size() <= kMaxMarkerBytes && !is_digit(value.back()));
+  return (may_be_documented && (is_empty_field(value) || std::ranges::count(kMarkers, value) > 0)) ||
+         std::ranges::count(declared_markers, value) > 0;
+}
+
+}  // namespace rankscan::replay
