@@ -99,7 +99,8 @@ CLI::Option* add_real_node_options(CLI::App& command, LaunchOptions& options) {
       ->type_name("DURATION");
   command
       .add_flag("--force-new-job", options.is_new_job_forced,
-                "Start although an earlier job might still run on machines that cannot be reached")
+                "Start although an earlier job might still run on machines that cannot be reached, or has completed "
+                "with the same identity")
       ->needs(nodes);
   return nodes;
 }

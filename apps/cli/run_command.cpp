@@ -38,6 +38,7 @@ void add_run_command(CLI::App& app, int& exit_status) {
     if (has_separator) arguments.erase(separator);
     arguments.insert(arguments.begin(), options->program);
     options->launch.identity = job::make_command_identity(options->job_name, arguments);
+    options->launch.may_reuse_identity = false;
     exit_status = launcher::run_launcher(options->launch, arguments);
   });
 }

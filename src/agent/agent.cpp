@@ -5,8 +5,8 @@
 
 #include <set>
 
+#include "job/command_identity.hpp"
 #include "job/environment.hpp"
-#include "job/program_identity.hpp"
 #include "system/clock.hpp"
 #include "system/cpu_quota.hpp"
 #include "system/diagnostic.hpp"

@@ -1,48 +1,78 @@
 #include "job/command_identity.hpp"
 
 #include <fmt/format.h>
+#include <xxhash.h>
 
+#include <algorithm>
 #include <filesystem>
+#include <fstream>
+#include <iomanip>
+#include <span>
 #include <sstream>
 
 namespace rankscan::job {
 namespace {
 
-constexpr std::size_t kMaxPathCount = 16;  // The last entry also has all further paths.
+constexpr std::size_t kMaxCommandLineBytes = 16384;
+
+// A wrapper or the kernel may replace the name of an executable by its path.
+std::string get_file_name(const std::string& path) { return std::filesystem::path(path).filename(); }
+
+std::vector<std::string> omit_resume_option(std::vector<std::string> command) {
+  std::erase(command, "--resume");
+  return command;
+}
+
+bool ends_with_command(std::span<const std::string> arguments, std::span<const std::string> command) {
+  if (command.empty() || command.size() > arguments.size()) return false;
+  const auto suffix = arguments.last(command.size());
+  return get_file_name(suffix.front()) == get_file_name(command.front()) &&
+         std::ranges::equal(suffix.subspan(1), command.subspan(1));
+}
+
+std::string format_command(const std::vector<std::string>& command) {
+  std::ostringstream text;
+  text << get_file_name(command.at(0));
+  for (const std::string& argument : omit_resume_option({command.begin() + 1, command.end()})) {
+    if (argument.empty() || argument.find_first_of(" \"") != std::string::npos) {
+      text << ' ' << std::quoted(argument);
+    } else {
+      text << ' ' << argument;
+    }
+  }
+  return protocol::abbreviate_value(text.str());
+}
 
 }  // namespace
 
-protocol::JobIdentity make_command_identity(const std::string& job_name, const std::vector<std::string>& arguments) {
+protocol::JobIdentity make_command_identity(const std::string& job_name, const std::vector<std::string>& command) {
   if (!job_name.empty()) return {.parameters = {{"--job-name", protocol::abbreviate_value(job_name)}}};
-  protocol::JobIdentity identity;
-  std::vector<std::string> words;
-  std::vector<std::size_t> path_positions;  // From 1, and without --resume.
-  std::size_t word_count = 0;
-  for (std::size_t index = 1; index < arguments.size(); ++index) {
-    std::istringstream argument(arguments[index]);
-    for (std::string word; argument >> word;) {
-      if (word == "--resume") continue;
-      ++word_count;
-      if (const std::size_t slash = word.find('/'); slash != std::string::npos) {
-        const std::size_t start = word.find('=') < slash ? word.find('=') + 1 : 0;
-        if (identity.paths.size() < kMaxPathCount) {
-          identity.paths.push_back(word.substr(start));
-        } else {
-          identity.paths.back().append(" ").append(word, start);
-        }
-        path_positions.push_back(word_count);
-        word.resize(start);
-      }
-      if (!word.empty()) words.push_back(std::move(word));
+  return {.parameters = {{"the command (pass --job-name if it may differ)", format_command(command)}}};
+}
+
+std::vector<std::string> read_own_command_line() {
+  std::ifstream file("/proc/self/cmdline");
+  std::vector<std::string> arguments;
+  std::size_t byte_count = 0;
+  std::uint64_t excess_hash = 0;
+  for (std::string argument; std::getline(file, argument, '\0');) {
+    byte_count += argument.size() + 1;
+    if (byte_count <= kMaxCommandLineBytes) {
+      arguments.push_back(std::move(argument));
+    } else if (argument != "--resume") {
+      excess_hash = XXH3_64bits_withSeed(argument.data(), argument.size(), excess_hash);
     }
   }
-  for (std::string& path : identity.paths) path = protocol::abbreviate_value(path);
-  identity.parameters = {{"the program", std::filesystem::path(arguments.at(0)).filename()},
-                         {"the argument list (without paths; see --job-name)",
-                          protocol::abbreviate_value(fmt::format("{}", fmt::join(words, " ")))},
-                         {"the list of the arguments that are paths (see --job-name)",
-                          protocol::abbreviate_value(fmt::format("{}", fmt::join(path_positions, ", ")))}};
-  return identity;
+  if (excess_hash != 0) arguments.push_back(fmt::format("{:016x}", excess_hash));
+  return arguments;
+}
+
+std::string name_program(const Hello& hello, const std::vector<std::string>& launch_command) {
+  if (!hello.program_name.empty()) return protocol::abbreviate_value(hello.program_name);
+  std::vector<std::string> arguments = omit_resume_option(hello.command_line);
+  const std::vector<std::string> launched = omit_resume_option(launch_command);
+  if (arguments.empty() || ends_with_command(arguments, launched) || ends_with_command(launched, arguments)) return {};
+  return format_command(arguments);
 }
 
 }  // namespace rankscan::job

@@ -225,7 +225,6 @@ void read_placement(const Environment& environment, const LauncherVariables& lau
 // A wrapper may have copied another launcher's placement into the variables of `selected`. That launcher names the job.
 void read_identities(const Environment& environment, const LauncherVariables& selected, ForeignJob& job) {
   const bool may_share_host = job.options.rank_count > 1 && !is_one_rank_per_host(environment, selected);
-  if (may_share_host) job.identity.clear();
   const LauncherVariables* inner = nullptr;
   for (const LauncherVariables& launcher : std::span(&selected, kLaunchers.data() + kLaunchers.size())) {
     if (inner != nullptr && (!is_present(environment, launcher) || is_nested(environment, *inner, launcher) ||
@@ -233,6 +232,7 @@ void read_identities(const Environment& environment, const LauncherVariables& se
       continue;
     }
     inner = &launcher;
+    job.placement_variables = {launcher.rank, launcher.size, launcher.local_rank};
     // If the proxy is hidden, the wrapper's MASTER_PORT names the job.
     if (&launcher == kHydra && &selected != kHydra && (&selected != kTorchrun || environment("MASTER_PORT")) &&
         find_hydra_proxy(environment).value_or(0) == 0)
@@ -245,11 +245,18 @@ void read_identities(const Environment& environment, const LauncherVariables& se
     }
     if (const auto port = &launcher == kHydra ? read_hydra_control_port(environment) : std::nullopt)
       parameters.push_back({"the control port of mpiexec", *port});
-    if (may_share_host) job.identity += get_job_identity(environment, launcher);
+    if (may_share_host) job.launcher_job_id += get_job_identity(environment, launcher);
   }
+  if (may_share_host) job.identity = job.launcher_job_id;
 }
 
 }  // namespace
+
+bool describes_several_ranks(const Environment& environment) {
+  return std::ranges::any_of(kLaunchers, [&](const LauncherVariables& launcher) {
+    return environment(launcher.rank) && environment(launcher.size).value_or("1") != "1";
+  });
+}
 
 std::string shift_rendezvous(const std::string& rendezvous, std::uint64_t index) {
   if (index == 0) return rendezvous;

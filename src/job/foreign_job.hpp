@@ -3,6 +3,7 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "job/environment.hpp"
 #include "system/file_descriptor.hpp"
@@ -23,12 +24,18 @@ struct ForeignJob {
   std::optional<protocol::Key> key;        // From a Bootstrap. Otherwise several hosts need options.key_file.
   FileDescriptor agent_socket;             // Bound by a Bootstrap's rank 0. Otherwise the agent binds it.
   std::optional<bool> is_rendezvous_host;  // By default, the host of rank 0 is.
+  // The names of the variables by which the launcher has given this rank its placement. Empty without a launcher.
+  std::vector<std::string> placement_variables;
+  std::string launcher_job_id;  // Like `identity`, but empty instead of random if the launcher names no job.
 
   [[nodiscard]] bool spans_machines() const { return local_rank_count < options.rank_count; }
 };
 
 // Without a known launcher, the job has one rank. Throws Error(kInvalidArgument).
 ForeignJob detect_foreign_job(const Environment& environment);
+
+// Whether these variables make a process one of several ranks of a known launcher.
+bool describes_several_ranks(const Environment& environment);
 
 // The rendezvous of a later connect(), since the agents of earlier ones may still have their ports. Index 0 is
 // `rendezvous` itself, and the others repeat after kShiftedRendezvousCount. Returns an address unchanged if it is

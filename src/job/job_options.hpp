@@ -51,6 +51,7 @@ struct LaunchOptions {
   std::string state_directory;  // Empty for the default.
   bool is_new_job_forced = false;
   protocol::JobIdentity identity;  // Without the rendezvous; see get_job_identity.
+  bool may_reuse_identity = true;  // False if `identity` does not cover the job's input. See CompletedJobs.
 
   std::string trace_file;
   std::string metrics_address;  // HOST:PORT, or empty.

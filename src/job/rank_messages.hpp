@@ -23,14 +23,16 @@ struct Hello {
   std::optional<Nanoseconds> timeout_ns;  // From ConnectOptions.
   std::optional<Agreement> agreement;
   Parenthesisation parenthesisation = Parenthesisation::kAuto;
-  bool has_mapping_limit = false;         // The rank can have one that its agent lacks.
-  std::uint64_t image_id = 0;             // Random. It differs after an exec, which keeps the process identifier.
+  bool has_mapping_limit = false;  // The rank can have one that its agent lacks.
+  std::uint64_t image_id = 0;      // Random. It differs after an exec, which keeps the process identifier.
+  bool is_killed_with_parent = false;
   std::string program_name;               // RANKSCAN_PROGRAM, or empty.
   std::vector<std::string> command_line;  // From read_own_command_line, unless there is a program_name.
 
   static auto get_fields(auto& self) {
     return std::tie(self.version, self.job_rank, self.timeout_ns, self.agreement, self.parenthesisation,
-                    self.has_mapping_limit, self.image_id, self.program_name, self.command_line);
+                    self.has_mapping_limit, self.image_id, self.is_killed_with_parent, self.program_name,
+                    self.command_line);
   }
 };
 

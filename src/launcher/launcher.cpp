@@ -12,6 +12,7 @@
 #include "agent/epoch_setup.hpp"
 #include "base/rank_placement.hpp"
 #include "job/trace_writer.hpp"
+#include "launcher/completed_jobs.hpp"
 #include "launcher/state_writer.hpp"
 #include "launcher/supervisor.hpp"
 #include "system/clock.hpp"
@@ -170,6 +171,7 @@ Launcher::Launcher(job::LaunchOptions options, RankCommand command, JobExtension
   // The lock comes first: once a killed predecessor has released it, its agent no longer uses the port.
   if (options_.node_count > 0) {
     state_file_.emplace(find_state_directory(options_, job::get_process_variable), options_, key_);
+    CompletedJobs(state_file_->get_path(), options_).check_job_is_new();
     memories_.front().store_state(encode_fields(state_file_->load_state()));
   }
   bind_networks();
@@ -221,6 +223,7 @@ int Launcher::run() {
   }
   delay_termination_signals();
   const int exit_status = job_status_->get_exit_status();
+  if (exit_status == EXIT_SUCCESS && state_file_) CompletedJobs(state_file_->get_path(), options_).record_completion();
   if (exit_status == EXIT_SUCCESS && job_status_->has_failure()) {
     print_diagnostic("the hosts have agreed that the job is complete despite that failure");
   }
@@ -493,6 +496,7 @@ int run_launcher(const job::LaunchOptions& options, const std::vector<std::strin
                   {.executable = *executable,
                    .arguments = arguments,
                    .environment = copy_environment(),
+                   .input = {.is_first_node = !options.is_spare && options.node_rank == 0},
                    .is_output_labelled = options.is_output_labelled},
                   extensions)
       .run();

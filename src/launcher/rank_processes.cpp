@@ -105,7 +105,7 @@ FileDescriptor RankProcesses::admit_process(const job::Hello& hello, pid_t proce
         hello.job_rank);
     throw Error(StatusCode::kInvalidArgument, *violation_);
   }
-  Pipe pipe = process == rank.process ? Pipe{} : create_pipe();
+  Pipe pipe = process == rank.process && hello.is_killed_with_parent ? Pipe{} : create_pipe();
   rank.program = {process, hello.image_id, std::move(pipe.write_end)};
   memory_.record_program(hello.job_rank, process);
   return std::move(pipe.read_end);
@@ -168,6 +168,15 @@ void RankProcesses::kill_hung_ranks() {
   const bool is_job_running = agent_.is_job_running() || !pending_ranks_.empty();
   const bool is_job_stalled = !std::exchange(was_job_running_, is_job_running) && !is_job_running;
   for (const auto& [process, rank] : ranks_by_process_) {
+    if (spawner_.get_input().is_reading_lost_input(rank, process)) {
+      // The kill waits for the next sample, when the violation prevents a restart.
+      if (std::exchange(ranks_.at(rank).needs_lost_input, true)) kill_rank(rank, process);
+      violation_ = fmt::format(
+          "rank {} was restarted or moved, and reads input of the launcher that cannot be repeated, such as a pipe; "
+          "pass that input as a file",
+          rank);
+      continue;
+    }
     int& sample_count = ranks_.at(rank).hung_sample_count;
     if (hang_policy_.should_kill(sample_count)) continue;
     const pid_t connected_process = agent_.get_process(rank).value_or(process);

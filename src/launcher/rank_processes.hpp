@@ -42,7 +42,7 @@ class RankProcesses {
   std::optional<std::string> take_violation() { return std::exchange(violation_, std::nullopt); }
   // Does not block.
   std::optional<RankExit> reap_rank();
-  // Call these two once in each sample interval of the HangPolicy.
+  // Call these two once in each sample interval of the HangPolicy. A rank that waits for lost input is a violation.
   void kill_hung_ranks();
   // Forgets the ranks that cannot be reaped in time, and returns a failure for each.
   std::vector<RankExit> abandon_blocked_ranks(bool is_job_ending);
@@ -70,7 +70,7 @@ class RankProcesses {
   struct Program {
     pid_t process = 0;
     std::uint64_t image_id = 0;  // See job::Hello.
-    FileDescriptor hangup_pipe;  // The write end. Closed for the agent's own child, which has PR_SET_PDEATHSIG.
+    FileDescriptor hangup_pipe;  // The write end. Closed if PR_SET_PDEATHSIG has the same effect.
   };
   struct Rank {
     pid_t process = 0;
@@ -78,6 +78,7 @@ class RankProcesses {
     int restart_count = 0;            // Against --max-restarts.
     int uncounted_restart_count = 0;  // After a takeover or during a drain.
     int hung_sample_count = 0;
+    bool needs_lost_input = false;
     int exiting_sample_count = 0;
     int idle_sample_count = 0;  // The latest of those in which it has neither used nor waited for a core.
     Nanoseconds cpu_time_ns = 0;

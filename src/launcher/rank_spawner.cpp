@@ -13,7 +13,6 @@
 #include <filesystem>
 #include <sstream>
 
-#include "system/diagnostic.hpp"
 #include "system/process_info.hpp"
 #include "system/shared_memory.hpp"
 #include "system/system_error.hpp"
@@ -47,7 +46,7 @@ bool is_executable_file(const std::filesystem::path& path) {
 
 // The parent has another thread, so a child makes only async-signal-safe calls, on data that is prepared here.
 struct RankSpawner::ChildSetup {
-  std::array<int, 3> standard_descriptors = {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO};
+  std::vector<Redirection> redirections;
   std::vector<FileDescriptor> pipes;
   std::vector<std::string> rank_variables;
   std::vector<char*> environment;
@@ -57,7 +56,7 @@ RankSpawner::RankSpawner(RankCommand command, std::atomic<int>& open_pipe_count)
     : command_(std::move(command)),
       failure_message_(fmt::format("rankscan: cannot execute {}\n", command_.executable)),
       inherited_descriptors_(list_inheritable_descriptors()),
-      null_input_(check_system_call(::open("/dev/null", O_RDONLY | O_CLOEXEC), "open /dev/null")) {
+      input_(command_.input, inherited_descriptors_) {
   append_pointers(command_.arguments, arguments_);
   arguments_.push_back(nullptr);
   if (command_.is_output_labelled) relay_.emplace(command_.on_output_error, open_pipe_count);
@@ -83,25 +82,17 @@ void RankSpawner::prepare_child(const RankLaunch& launch, ChildSetup& setup) {
   append_pointers(setup.rank_variables, setup.environment);
   append_pointers(command_.environment, setup.environment);
   setup.environment.push_back(nullptr);
-  // Reading a terminal would stop a background process group.
-  if (launch.rank != 0 || ::isatty(STDIN_FILENO) != 0) {
-    setup.standard_descriptors[STDIN_FILENO] = null_input_.get();
-  } else if (launch.restart_count > 0 && ::lseek(STDIN_FILENO, command_.input_offset, SEEK_SET) < 0) {
-    print_diagnostic(
-        "warning: standard input is a pipe, so the restarted rank 0 does not get what its predecessor has read");
-  }
+  setup.redirections = input_.prepare_start(launch.rank, launch.restart_count > 0);
   if (!relay_) return;
   for (const int output : {STDOUT_FILENO, STDERR_FILENO}) {
-    setup.standard_descriptors[output] = setup.pipes.emplace_back(relay_->create_pipe(launch.rank, output)).get();
+    setup.redirections.push_back({setup.pipes.emplace_back(relay_->create_pipe(launch.rank, output)).get(), output});
   }
 }
 
 void RankSpawner::execute_rank(const ChildSetup& setup) const {
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (::getppid() != parent_) ::_exit(EXIT_FAILURE);
-  for (int target = 0; target < std::ssize(setup.standard_descriptors); ++target) {
-    ::dup2(setup.standard_descriptors[target], target);
-  }
+  for (const Redirection& redirection : setup.redirections) ::dup2(redirection.source, redirection.target);
   ::setrlimit(RLIMIT_NOFILE, &command_.descriptor_limit);
   sigset_t no_signals;
   ::sigemptyset(&no_signals);
@@ -133,7 +124,7 @@ void RankSpawner::fork_ranks_in_parallel(std::span<const ChildSetup> setups, std
     std::set<int> kept_descriptors = inherited_descriptors_;
     kept_descriptors.insert(memory.get());
     for (const ChildSetup& setup : share) {
-      kept_descriptors.insert(setup.standard_descriptors.begin(), setup.standard_descriptors.end());
+      for (const Redirection& redirection : setup.redirections) kept_descriptors.insert(redirection.source);
     }
     const pid_t helper = ::fork();
     if (helper == 0) {

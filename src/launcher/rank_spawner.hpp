@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "launcher/output_relay.hpp"
+#include "launcher/rank_input.hpp"
 
 namespace rankscan::launcher {
 
@@ -19,7 +20,7 @@ struct RankCommand {
   std::vector<std::string> arguments;
   std::vector<std::string> environment;  // NAME=VALUE. The spawner adds the variables that differ between ranks.
   rlimit descriptor_limit{};             // The user's, before the launcher raised its own.
-  off_t input_offset = ::lseek(STDIN_FILENO, 0, SEEK_CUR);  // At the launcher's start. -1 if it cannot seek.
+  InputOrigin input;
   bool is_output_labelled = true;
   OutputRelay::ErrorHandler on_output_error;
 };
@@ -43,6 +44,8 @@ class RankSpawner {
   // when it exits. Throws Error(kResourceExhausted), before any process has started.
   std::vector<pid_t> spawn(std::span<const RankLaunch> launches);
 
+  [[nodiscard]] const RankInput& get_input() const { return input_; }
+
  private:
   struct ChildSetup;
 
@@ -56,7 +59,7 @@ class RankSpawner {
   std::string failure_message_;
   pid_t parent_ = ::getpid();
   std::set<int> inherited_descriptors_;
-  FileDescriptor null_input_;
+  RankInput input_;
   std::optional<OutputRelay> relay_;
 };
 

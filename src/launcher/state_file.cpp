@@ -197,7 +197,8 @@ void remove_file_if_expired(const fs::path& lock_path) {
     const std::optional<StoredState> stored = read_state_file(path).stored;
     if (!stored || stored->state.membership) return;
   }
-  for (const char* extension : {"tmp", "outputs", "state", "lock"}) fs::remove(replace_extension(lock_path, extension));
+  for (const char* extension : {"tmp", "completed", "outputs", "state", "lock"})
+    fs::remove(replace_extension(lock_path, extension));
 }
 
 // Each key and each rendezvous has files of its own, so a scheduler's jobs would otherwise use up the inode quota.

@@ -11,6 +11,7 @@
 
 #include "base/backoff_timer.hpp"
 #include "job/foreign_job.hpp"
+#include "job/rank_start.hpp"
 #include "rank/agent_spawner.hpp"
 #include "system/clock.hpp"
 #include "system/unix_socket.hpp"
@@ -83,11 +84,13 @@ AgentConnection join_foreign_job(const ConnectOptions& options) {
   static std::atomic<std::uint64_t> connect_count = 0;
   job::ForeignJob job = options.bootstrap ? job::exchange_job_description(*options.bootstrap, job::get_process_variable)
                                           : job::detect_foreign_job(job::get_process_variable);
+  if (!options.bootstrap) job::claim_rank_start(job);
   // Every rank reads the file, so that every rank reports a bad one.
   if (job.spans_machines() && !job.key) job.key = transport::read_key_file(job.options.key_file);
   const std::uint64_t seed = options.bootstrap ? 0 : connect_count++;
+  const std::string host_identity = job.identity + job.options.rendezvous;
   const std::string socket_name = fmt::format("rankscan-{}-{:016x}", ::geteuid(),
-                                              XXH3_64bits_withSeed(job.identity.data(), job.identity.size(), seed));
+                                              XXH3_64bits_withSeed(host_identity.data(), host_identity.size(), seed));
   // A program that has no call timeout may also be arbitrarily late in split().
   if (job.options.recover_timeout_ns == 0 && job.options.timeout_ns == 0 && options.timeout == kNoTimeout) {
     job.options.recover_timeout_ns = kNever;
@@ -99,10 +102,9 @@ AgentConnection join_foreign_job(const ConnectOptions& options) {
     connection.on_success = options.bootstrap ? reserve_bootstrap_rendezvous(job) : reserve_rendezvous(job);
   }
   if (job.is_first_local_rank) {
-    const FileDescriptor listener =
-        wait_for_socket([&] { return try_listen_on_unix_socket(socket_name); },
-                        "the agent of an earlier program with the same launcher variables to exit",
-                        connection.recover_timeout_ns, options);
+    const FileDescriptor listener = wait_for_socket(
+        [&] { return try_listen_on_unix_socket(socket_name); },
+        "the agent of an earlier job with the same launcher variables to exit", connection.recover_timeout_ns, options);
     // Connecting first guarantees that the agent sees a connection end, even if this process dies now.
     connection.socket = connect_to_unix_socket(socket_name);
     spawn_agent(job, listener.get(), options);

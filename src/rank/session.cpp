@@ -10,8 +10,8 @@
 
 #include "base/backoff_timer.hpp"
 #include "base/field_codec.hpp"
+#include "job/command_identity.hpp"
 #include "job/environment.hpp"
-#include "job/program_identity.hpp"
 #include "job/rank_messages.hpp"
 #include "rank/agent_connection.hpp"
 #include "system/clock.hpp"
@@ -87,7 +87,8 @@ AgentSession::AgentSession(const ConnectOptions& options)
                    .agreement = options.agreement,
                    .parenthesisation = options.parenthesisation,
                    .has_mapping_limit = has_mapping_limit(),
-                   .image_id = image_id};
+                   .image_id = image_id,
+                   .is_killed_with_parent = is_killed_with_parent()};
   // A bootstrap has chosen its processes itself.
   if (!options.bootstrap) {
     hello.program_name = job::get_process_variable("RANKSCAN_PROGRAM").value_or("");

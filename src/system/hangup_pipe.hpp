@@ -18,4 +18,7 @@ Pipe create_pipe();
 // pipe, and no other process may be tied to it. `read_end` stays open until the process exits. Throws Error.
 void kill_on_hangup(const FileDescriptor& read_end);
 
+// The calling thread has SIGKILL as its PR_SET_PDEATHSIG. A fork or a change of credentials clears that.
+bool is_killed_with_parent();
+
 }  // namespace rankscan

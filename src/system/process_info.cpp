@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <sched.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -13,6 +14,7 @@
 #include <cstring>
 #include <filesystem>
 #include <fstream>
+#include <iterator>
 #include <sstream>
 
 #include "rankscan/status.hpp"
@@ -151,6 +153,29 @@ FileDescriptor open_process_descriptor(pid_t process) {
 std::string read_command_line(pid_t process) { return read_process_file(process, "cmdline"); }
 
 std::string read_environment(pid_t process) { return read_process_file(process, "environ"); }
+
+std::string read_process_name(pid_t process) {
+  const std::string line = read_process_file(process, "comm");
+  return line.substr(0, line.find('\n'));
+}
+
+std::vector<pid_t> list_child_processes(pid_t process) {
+  std::istringstream children(read_process_file(process, fmt::format("task/{}/children", process)));
+  children.imbue(std::locale::classic());
+  return {std::istream_iterator<pid_t>(children), {}};
+}
+
+bool is_blocked_on_pipe(pid_t process, const FileDescriptor& pipe) {
+  std::istringstream call(read_process_file(process, "syscall"));
+  call.imbue(std::locale::classic());
+  long number = -1;
+  unsigned long descriptor = 0;
+  if (!(call >> number >> std::hex >> descriptor) || (number != SYS_read && number != SYS_readv)) return false;
+  struct stat source {};
+  struct stat expected {};
+  return ::stat(fmt::format("/proc/{}/fd/{}", process, descriptor).c_str(), &source) == 0 &&
+         ::fstat(pipe.get(), &expected) == 0 && source.st_dev == expected.st_dev && source.st_ino == expected.st_ino;
+}
 
 pid_t read_parent_process(pid_t process) { return read_process_status(process).parent; }
 

@@ -32,7 +32,7 @@ def run_job(scenario: Scenario, injector: FaultInjector, fault_count: int, progr
     faults = scenario.cluster_faults
     shutil.rmtree(directory, ignore_errors=True)
     (directory / "logs").mkdir(parents=True)
-    command = [str(program), "run", *scenario.get_launch_options()]
+    command = [str(program), "run", "--job-name", "history", *scenario.get_launch_options()]
     with create_network(scenario.host_count + scenario.spare_count) as network, \
             Cluster(network, command, make_arguments, scenario, directory) as cluster:
         driver = ClusterDriver(cluster, scenario, injector.random)

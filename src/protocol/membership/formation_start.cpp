@@ -40,7 +40,6 @@ bool Formation::refuse_other_job(const Peer& sender, const Join& join) {
   if (has_job_ended()) return false;
   JobIdentity identity = membership_ ? membership_->identity : options_.identity;
   if (!membership_) {
-    identity.paths.clear();  // The rendezvous compares them, once it knows which ones the hosts share.
     // The first address of one of the two hosts has reached the other, which is node 0. So both spell its address.
     const std::vector<std::uint64_t> witnesses = join_client_.list_witnesses();
     if ((options_.is_rendezvous_host && join.is_first_contact) ||
@@ -105,7 +104,6 @@ void Formation::run_rendezvous(Nanoseconds now) {
   if (!rendezvous_) return;
   std::optional<Membership> membership = rendezvous_->on_tick(now, join_client_.list_witnesses());
   on_progress(now, rendezvous_->get_summary(), rendezvous_->get_inquiries());
-  if (const std::optional<std::string>& conflict = rendezvous_->get_own_conflict()) exclude_host(*conflict);
   if (!membership) return;
   first_membership_ = options_.store_membership(std::move(*membership));
   record_.set_membership(*first_membership_);

@@ -4,8 +4,6 @@
 #include <xxhash.h>
 
 #include <algorithm>
-#include <map>
-#include <set>
 
 namespace rankscan::protocol {
 namespace {
@@ -26,23 +24,6 @@ std::string abbreviate_value(const std::string& text) {
   return fmt::format("{}... (hash {:016x})", text.substr(0, kMaxValueLength), XXH3_64bits(text.data(), text.size()));
 }
 
-JobIdentity merge_identities(const std::vector<const JobIdentity*>& hosts, int host_count) {
-  JobIdentity job;
-  std::set<std::string_view> rendezvous_names;
-  std::map<std::pair<std::size_t, std::string_view>, int> path_counts;
-  for (const JobIdentity* host : hosts) {
-    rendezvous_names.insert(host->rendezvous_names.begin(), host->rendezvous_names.end());
-    for (std::size_t index = 0; index < host->paths.size(); ++index) {
-      if (!is_shared_path_count(++path_counts[{index, host->paths[index]}], host_count)) continue;
-      job.paths.resize(std::max(job.paths.size(), index + 1));
-      job.paths[index] = host->paths[index];
-    }
-  }
-  if (!hosts.empty()) job.parameters = hosts.front()->parameters;
-  job.rendezvous_names = {rendezvous_names.begin(), rendezvous_names.end()};
-  return job;
-}
-
 std::optional<std::string> describe_conflict(const JobIdentity& job, const std::string& job_owner,
                                              const JobIdentity& host, int host_id) {
   const auto describe_values = [&](std::string_view name, std::string_view job_value, std::string_view host_value) {
@@ -55,13 +36,6 @@ std::optional<std::string> describe_conflict(const JobIdentity& job, const std::
       const std::string host_value = format_parameter(host, parameter.name);
       if (job_value != host_value) return describe_values(parameter.name, job_value, host_value);
     }
-  }
-  for (std::size_t index = 0; index < job.paths.size(); ++index) {
-    const bool has_path = index < host.paths.size();
-    if (job.paths[index].empty() || (has_path && job.paths[index] == host.paths[index])) continue;
-    return describe_values(fmt::format("path {} of the program's arguments", index + 1), quote_value(job.paths[index]),
-                           has_path ? quote_value(host.paths[index]) : "not set") +
-           "; if the hosts do belong to one job, give them the same --job-name";
   }
   for (const std::string& name : host.rendezvous_names) {
     if (std::ranges::count(job.rendezvous_names, name) > 0) continue;

@@ -6,6 +6,8 @@
 #include <tuple>
 #include <vector>
 
+#include "base/field_codec.hpp"
+
 namespace rankscan::protocol {
 
 struct JobParameter {
@@ -18,23 +20,18 @@ struct JobParameter {
 
 struct JobIdentity {
   std::vector<JobParameter> parameters;  // Equal on all hosts.
-  // The paths among the program's arguments. In a job's identity, an entry is empty if each host may have its own.
-  std::vector<std::string> paths;
   // The first address of --rendezvous. A job's identity has each spelling with which a host has started the job.
   std::vector<std::string> rendezvous_names;
 
   bool operator==(const JobIdentity&) const = default;
-  static auto get_fields(auto& self) { return std::tie(self.parameters, self.paths, self.rendezvous_names); }
+  static auto get_fields(auto& self) {
+    return std::tuple_cat(std::tie(self.parameters), std::tuple(RemovedField<4, std::vector<std::string>>()),
+                          std::tie(self.rendezvous_names));
+  }
 };
 
 // Returns `text`, or if that is long, its beginning and a hash. An identity travels in each Join.
 std::string abbreviate_value(const std::string& text);
-
-// A path belongs to the job if more than half of its `host_count` node ranks, and at least two, have it.
-inline bool is_shared_path_count(int count, int host_count) { return count >= 2 && count > host_count / 2; }
-
-// The identity of a job of `host_count` node ranks, of which `hosts` have arrived. Their parameters are equal.
-JobIdentity merge_identities(const std::vector<const JobIdentity*>& hosts, int host_count);
 
 // Returns nullopt if the host `host_id` may join `job`. Otherwise names the first difference and both values.
 std::optional<std::string> describe_conflict(const JobIdentity& job, const std::string& job_owner,

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <set>
+
 #include "base/index_ranges.hpp"
 #include "protocol/membership/membership_builder.hpp"
 #include "protocol/membership/rank_assignment.hpp"
@@ -33,16 +35,10 @@ void Rendezvous::on_join(Nanoseconds now, const Join& join) {
     send_progress(join);
     return;
   }
-  // A host of another job must neither displace one of this job nor count as its duplicate.
-  if (sender.incarnation != options_.self.incarnation && refuse_other_path(join)) return;
-  if (sender.host_id == options_.self.host_id && may_belong_to_other_job(join)) return;
   JoinedHost& host = hosts_[sender.host_id];
   const HostResponse& known = host.join.response;
   if (known.peer.incarnation == sender.incarnation && join.response.sequence < known.sequence) return;
-  if (known.peer.incarnation != sender.incarnation && known.peer.incarnation != 0 && !may_belong_to_other_job(join) &&
-      !may_belong_to_other_job(host.join)) {
-    detect_duplicate(now, host, sender);
-  }
+  if (known.peer.incarnation != sender.incarnation && known.peer.incarnation != 0) detect_duplicate(now, host, sender);
   has_new_response_ = true;
   const bool is_self = sender.incarnation == options_.self.incarnation;
   if (known.peer.incarnation == options_.self.incarnation && !is_self) return;
@@ -82,7 +78,6 @@ std::optional<Membership> Rendezvous::on_tick(Nanoseconds now, const std::vector
     std::erase_if(hosts_,
                   [&](const auto& entry) { return now - entry.second.arrival_time > options_.get_join_timeout(); });
   }
-  refuse_other_paths();
   std::erase_if(unanswered_host_ids_, [this](int host_id) { return !hosts_.contains(host_id); });
   ResponseList responses;
   for (const auto& [host_id, host] : hosts_) responses.push_back(&host.join.response);
@@ -111,57 +106,15 @@ std::optional<Membership> Rendezvous::on_tick(Nanoseconds now, const std::vector
   return std::nullopt;
 }
 
-// The Formation has compared the rest of each identity.
-void Rendezvous::refuse_other_paths() {
-  std::vector<const JobIdentity*> identities;
-  identities.reserve(hosts_.size());
-  for (const auto& [host_id, host] : hosts_) identities.push_back(&host.join.identity);
-  // The hosts that start a job by vote may be only half of the node ranks, and the others arrive after it is fixed.
-  const auto has_node_rank = [this](const auto& entry) { return entry.first < options_.host_count; };
-  const int host_count =
-      has_start_votes() ? static_cast<int>(std::ranges::count_if(hosts_, has_node_rank)) : options_.host_count;
-  identity_ = merge_identities(identities, host_count);
-  for (const auto& [host_id, spare] : spares_) {
-    for (const std::string& name : spare.identity.rendezvous_names) {
-      if (std::ranges::count(identity_.rendezvous_names, name) == 0) identity_.rendezvous_names.push_back(name);
-    }
-  }
-  std::erase_if(hosts_, [this](const auto& entry) { return refuse_other_path(entry.second.join); });
-  const std::vector<std::string>& own_paths = options_.identity.paths;
-  for (std::size_t index = 0; index < own_paths.size(); ++index) {
-    const auto has_other_path = [&](const auto& entry) {
-      const std::vector<std::string>& paths = entry.second.join.identity.paths;
-      return entry.first < options_.host_count && (index >= paths.size() || paths[index] != own_paths[index]);
-    };
-    max_sharing_counts_[index] = options_.host_count - static_cast<int>(std::ranges::count_if(hosts_, has_other_path));
-  }
-}
-
-// Returns true if the sender lacks a path that most hosts share.
-bool Rendezvous::refuse_other_path(const Join& join) {
-  if (join.identity.paths == identity_.paths || identity_.paths.empty()) return false;
-  const Peer& sender = join.response.peer;
-  JobIdentity identity = join.identity;
-  identity.paths = identity_.paths;
-  const std::optional<std::string> conflict = describe_conflict(identity, "most hosts", join.identity, sender.host_id);
-  if (!conflict) return false;
-  if (sender.incarnation == options_.self.incarnation) {
-    own_conflict_ = conflict;
-  } else {
-    outbox_.emplace_back(sender, Refusal{*conflict, true});
-  }
-  return true;
-}
-
-// Whether the sender lacks a path of this host that most hosts may share once the missing ones have arrived.
-bool Rendezvous::may_belong_to_other_job(const Join& join) const {
-  for (std::size_t index = 0; index < std::min(join.identity.paths.size(), max_sharing_counts_.size()); ++index) {
-    if (join.identity.paths[index] != options_.identity.paths[index] &&
-        is_shared_path_count(max_sharing_counts_[index], options_.host_count)) {
-      return true;
-    }
-  }
-  return false;
+// The Formation has compared the parameters of each host that has joined.
+JobIdentity Rendezvous::make_job_identity() const {
+  std::set<std::string> names;
+  const auto add_names = [&names](const Join& join) {
+    names.insert(join.identity.rendezvous_names.begin(), join.identity.rendezvous_names.end());
+  };
+  for (const auto& [host_id, host] : hosts_) add_names(host.join);
+  for (const auto& [host_id, spare] : spares_) add_names(spare);
+  return {.parameters = options_.identity.parameters, .rendezvous_names = {names.begin(), names.end()}};
 }
 
 void Rendezvous::send_progress(const Join& join) {
@@ -177,12 +130,7 @@ void Rendezvous::update_progress(Nanoseconds now, const ResponseList& responses)
     if (host == hosts_.end() || now - host->second.arrival_time > timeout_ns) silent_host_ids.push_back(host_id);
   }
   const ResponseSummary previous = summary_;
-  // A termination is never undone, so a host that may yet be refused must not cause one.
-  ResponseList admitted = responses;
-  std::erase_if(admitted, [this](const HostResponse* response) {
-    return may_belong_to_other_job(hosts_.at(response->peer.host_id).join);
-  });
-  update_summary(summary_, admitted, silent_host_ids);
+  update_summary(summary_, responses, silent_host_ids);
   // A job that fails before its first membership has no voters.
   summary_.is_released |= summary_.has_failed() && summary_.have_all_responded && have_all_results(responses);
   // Under a foreign launcher on several machines, further hosts may still arrive and need the reason.
@@ -265,9 +213,6 @@ bool Rendezvous::is_placement_first(const ResponseList& responses) const {
 bool Rendezvous::is_complete(const ResponseList& responses) const {
   if (!hosts_.contains(options_.self.host_id) || summary_.has_failed()) return false;
   if (is_started_by_vote_ || !options_.is_rendezvous_host) return is_started_by_vote_;
-  if (std::ranges::any_of(hosts_, [this](const auto& entry) { return may_belong_to_other_job(entry.second.join); })) {
-    return false;
-  }
   if (is_placement_first(responses)) return std::ssize(responses) >= options_.host_count;
   if (summary_.termination) return false;
   std::int64_t rank_count = 0;
@@ -305,7 +250,7 @@ std::vector<Peer> Rendezvous::list_peers() const {
 std::optional<Membership> Rendezvous::build_membership(const ResponseList& responses) {
   Membership membership{
       .job_id = options_.generate_random_id() | 1U,
-      .identity = identity_,
+      .identity = make_job_identity(),
       .settings = {.rank_count = options_.rank_count, .host_count = options_.host_count},
       .costs = calibrator_ ? calibrator_->get_costs() : options_.costs.value_or(plan::CostParameters{}),
       .max_payload_bytes = kProvisionalPayloadBytes,

@@ -32,8 +32,6 @@ class Rendezvous {
   }
   [[nodiscard]] const ResponseSummary& get_summary() const { return summary_; }
   [[nodiscard]] const std::vector<JobInquiry>& get_inquiries() const { return verdict_.inquiries; }
-  // Present if this host lacks a path that most hosts share. It then builds no membership.
-  [[nodiscard]] const std::optional<std::string>& get_own_conflict() const { return own_conflict_; }
 
  private:
   struct JoinedHost {
@@ -44,9 +42,7 @@ class Rendezvous {
   };
 
   void detect_duplicate(Nanoseconds now, JoinedHost& host, const Peer& sender);
-  void refuse_other_paths();
-  bool refuse_other_path(const Join& join);
-  [[nodiscard]] bool may_belong_to_other_job(const Join& join) const;
+  [[nodiscard]] JobIdentity make_job_identity() const;
   void update_progress(Nanoseconds now, const ResponseList& responses);
   [[nodiscard]] bool select_witnesses(const std::vector<std::uint64_t>& witnesses);
   void check_earlier_jobs();
@@ -64,10 +60,6 @@ class Rendezvous {
   Outbox& outbox_;
   std::map<int, JoinedHost> hosts_;
   std::map<int, Join> spares_;
-  JobIdentity identity_;
-  // For each path of this host: the number of node ranks that have it too, or have not arrived.
-  std::vector<int> max_sharing_counts_ = std::vector<int>(options_.identity.paths.size(), options_.host_count);
-  std::optional<std::string> own_conflict_;
   std::vector<int> witness_ids_;  // For the first membership.
   EarlierJobs earlier_jobs_;
   EarlierJobs::Verdict verdict_;

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include <csignal>
 #include <memory>
 
@@ -137,93 +135,6 @@ TEST(ForeignLauncher, DetachedRanksOfMpichNeedARendezvous) {
     expect_finished(Subprocess(command, {"RANKSCAN_TIMEOUT=30s", "RANKSCAN_RENDEZVOUS=" + make_rendezvous()}).wait(),
                     2);
   }
-}
-
-// Each of two pods runs scripts, which call the program as "$0".
-class PodScript : public testing::Test {
- protected:
-  [[nodiscard]] Subprocess start_pod(const std::string& rank, const std::string& script,
-                                     const std::string& fault = "true") const {
-    return Subprocess(
-        {"sh", "-c", script, get_program_path("recovering_rank")},
-        {"RANK=" + rank, "GROUP_RANK=" + rank, "WORLD_SIZE=2", "LOCAL_RANK=0", "LOCAL_WORLD_SIZE=1",
-         "MASTER_ADDR=" + make_rendezvous(), "RANKSCAN_RENDEZVOUS=" + make_rendezvous(), "RANKSCAN_TIMEOUT=30s",
-         "RANKSCAN_KEY_FILE=" + key_file_, "FAULT=" + fault, "TMPDIR=" + directory_.get_path().string()});
-  }
-
-  // The script of pod 1 ends after the command `first`, and starts again. Returns the result of pod 0.
-  [[nodiscard]] ProcessResult restart_between(const std::string& first, const std::string& second) const {
-    const std::string script = first + " && $FAULT && " + second;
-    Subprocess pod = start_pod("0", script);
-    EXPECT_EQ(start_pod("1", script, "exit").wait().exit_status, 0);
-    start_pod("1", script, "exit").wait();
-    return pod.wait();
-  }
-
-  void expect_success(const std::string& script_0, const std::string& script_1) const {
-    Subprocess pod = start_pod("0", script_0);
-    for (const ProcessResult& result : {start_pod("1", script_1).wait(), pod.wait()})
-      EXPECT_EQ(result.exit_status, 0) << result;
-  }
-
- private:
-  TemporaryDirectory directory_;
-  std::string key_file_ = create_key_file(directory_);
-};
-
-TEST_F(PodScript, APodThatRestartsBetweenTwoProgramsDoesNotJoinTheSecond) {
-  EXPECT_THAT(restart_between(R"("$0" unused=first)", R"("$0" unused=second && exit)").standard_output,
-              HasSubstr("the ranks run different programs"));
-}
-
-TEST_F(PodScript, ARestartedPodDoesNotJoinAProgramThatHasReplacedItsScript) {
-  EXPECT_THAT(restart_between(R"("$0" unused=first)", R"(exec "$0" unused=second)").standard_output,
-              HasSubstr("the ranks run different programs"));
-}
-
-TEST_F(PodScript, ARestartedPodDoesNotJoinARunThatAddsTheResumeOption) {
-  EXPECT_THAT(restart_between(R"("$0" unused=first)", R"("$0" unused=first --resume)").standard_output,
-              HasSubstr("the ranks run different programs"));
-}
-
-TEST_F(PodScript, PodsMaySwapTheirArguments) {
-  expect_success(R"("$0" unused=a && "$0" unused=b && exit)", R"("$0" unused=b && exec "$0" unused=a)");
-}
-
-TEST_F(PodScript, ANewJobMayKeepTheArgumentsOfOnePod) {
-  expect_success(R"("$0" unused=a && exit)", R"("$0" unused=a && exit)");
-  expect_success(R"("$0" unused=b && exit)", R"("$0" unused=a && exit)");
-}
-
-TEST_F(PodScript, ALongLivedScriptMayChangeItsArgumentsBetweenTwoJobs) {
-  expect_success(R"("$0" unused=a && "$0" unused=b && exit)",
-                 R"(for job in 1 2; do sh -c '"$0" unused=a && exit' "$0" || exit; done)");
-}
-
-TEST_F(PodScript, ARestartedPodMaySkipAFinishedProgram) {
-  const std::string script = R"([ $FAULT = skip ] || { "$0" unused=first && $FAULT; } && "$0" unused=second && exit)";
-  Subprocess pod = start_pod("0", script);
-  for (const ProcessResult& result :
-       {start_pod("1", script, "exit").wait(), start_pod("1", script, "skip").wait(), pod.wait()})
-    EXPECT_EQ(result.exit_status, 0) << result;
-}
-
-using KnownIssuePodScript = PodScript;
-
-// See journal/restarted-pod-joins-the-next-program.md.
-TEST_F(KnownIssuePodScript, ARestartedPodWithItsOwnArgumentsDoesNotJoinTheSecondProgram) {
-  const ProcessResult result = restart_between(R"("$0" unused=first$RANK)", R"("$0" unused=second$RANK)");
-  const std::size_t success_count = find_matches(result.standard_output, "finished recoveries").size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(success_count, 1U), "success_count");
-}
-
-// See journal/resume-hid-a-second-run.md.
-TEST_F(KnownIssuePodScript, ARestartedPodJoinsARetryThatAddsTheResumeOption) {
-  const ProcessResult result = restart_between(R"("$0" unused=first)", R"({ false || "$0" unused=first --resume; })");
-  if (result.exit_status != 0) {
-    EXPECT_THAT(result.standard_output, HasSubstr("the ranks run different programs"));
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.exit_status, 0), "exit_status");
 }
 
 TEST(ForeignLauncher, ExportedRankAndWorldSizeDoNotSplitAnMpiJob) {

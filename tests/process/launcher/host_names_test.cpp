@@ -53,7 +53,8 @@ class HostNames : public testing::Test {
 
 TEST_F(HostNames, OwnNameMayResolveToLoopbackOrNotAtAll) {
   for (const std::string host_name : {"alpha", "unlisted"}) {
-    expect_finished(run_nodes("hostname " + host_name, "0 1", "--timeout 30s --rendezvous alpha:9000"), 4);
+    const std::string options = "--timeout 30s --rendezvous alpha:9000 --job-name " + host_name;
+    expect_finished(run_nodes("hostname " + host_name, "0 1", options), 4);
   }
 }
 

@@ -27,7 +27,7 @@ TEST(Launcher, RelaysALineThatEndsInACarriageReturnAtOnce) {
   EXPECT_TRUE(wait_until([&] { return job.read_standard_output() == "[0] a\r\n[0] 10%\r"; }));
 }
 
-TEST(Launcher, RestartedRankZeroRereadsAFileAndIsWarnedOfAPipe) {
+TEST(Launcher, RestartedRankZeroRereadsAFileAndFailsOnAPipe) {
   const TemporaryDirectory directory;
   const auto run_with_input = [&](const std::string& script) {
     std::vector<std::string> command = make_rankscan_command(
@@ -36,7 +36,9 @@ TEST(Launcher, RestartedRankZeroRereadsAFileAndIsWarnedOfAPipe) {
     return Subprocess(command).wait();
   };
   EXPECT_EQ(run_with_input(R"(echo a > "$0"; "$@" < "$0")").standard_output, "[0] a\n[0] a\n");
-  EXPECT_THAT(run_with_input(R"(echo a | "$@")").standard_error, HasSubstr("standard input is a pipe"));
+  const ProcessResult result = run_with_input(R"(echo a | "$@")");
+  EXPECT_EQ(result.exit_status, 1) << result;
+  EXPECT_THAT(result.standard_error, HasSubstr("input of the launcher that cannot be repeated"));
 }
 
 TEST(Launcher, ReturnsTheStatusOfTheFailedRank) {

@@ -36,6 +36,14 @@ class RankSession : public testing::Test {
                                    std::chrono::milliseconds timeout = std::chrono::seconds(20)) {
     return wait_until([process = find_process(name)] { return has_process_exited(process); }, timeout);
   }
+  // The stopped launcher cannot react to its agent's death.
+  void kill_agent_and_launcher() {
+    ::kill(get_job().get_pid(), SIGSTOP);
+    ASSERT_TRUE(wait_until([&] { return is_process_stopped(get_job().get_pid()); }));
+    ::kill(find_process("parent"), SIGKILL);
+    ASSERT_TRUE(wait_for_exit("parent"));
+    ::kill(get_job().get_pid(), SIGKILL);
+  }
   Subprocess& get_job() { return job_.value(); }
 
   static constexpr const char* kScript = R"(setsid "$@"; exit)";
@@ -70,6 +78,27 @@ TEST_F(RankSession, EndsWithTheLauncher) {
   start_job("", kScript);
   ::kill(get_job().get_pid(), SIGKILL);
   EXPECT_TRUE(wait_for_exit("pid"));
+}
+
+TEST_F(RankSession, EndsIfItsAgentAndItsLauncherAreKilledTogether) {
+  for (const char* script : {kScript, R"(exec setpriv --pdeathsig clear setsid "$@")"}) {
+    start_job("", script);
+    // A stopped program cannot notice anything by itself.
+    ::kill(find_process("pid"), SIGSTOP);
+    ASSERT_NO_FATAL_FAILURE(kill_agent_and_launcher());
+    EXPECT_TRUE(wait_for_exit("pid")) << script;
+  }
+}
+
+TEST_F(RankSession, EndsWithBothAsTheFirstProcessOfAPidNamespace) {
+  if (!can_isolate("true")) GTEST_SKIP() << "the kernel refuses user namespaces";
+  start_job("", R"(exec unshare --map-current-user --pid --fork setsid "$@")", "fault=hang");
+  ASSERT_TRUE(wait_for_matches(get_job(), "fault", 1));
+  const pid_t program = list_child_processes(find_process("script")).at(0);
+  ASSERT_NO_FATAL_FAILURE(kill_agent_and_launcher());
+  if (wait_until([&] { return has_process_exited(program); }, std::chrono::seconds(20))) return;
+  ::kill(program, SIGKILL);
+  FAIL() << "the program is still running";
 }
 
 TEST_F(RankSession, EndsWhenItsScriptIsRestarted) {
@@ -137,18 +166,6 @@ TEST_F(KnownIssueRankSession, GetsOneSigtermIfItsWrapperForwardsIt) {
   ASSERT_TRUE(wait_for_matches(get_job(), "signalled", 1));
   const bool has_second_signal = wait_for_matches(get_job(), "signalled", 2);
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_second_signal), "has_second_signal");
-}
-
-// See journal/rank-in-another-process-group.md. The stopped launcher cannot react to its agent's death.
-TEST_F(KnownIssueRankSession, EndsIfItsAgentAndItsLauncherAreKilledTogether) {
-  start_job("", kScript);
-  ::kill(get_job().get_pid(), SIGSTOP);
-  ASSERT_TRUE(wait_until([&] { return is_process_stopped(get_job().get_pid()); }));
-  ::kill(find_process("parent"), SIGKILL);
-  ASSERT_TRUE(wait_for_exit("parent"));
-  ::kill(get_job().get_pid(), SIGKILL);
-  const bool has_exited = wait_for_exit("pid", std::chrono::seconds(1));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_exited), "has_exited");
 }
 
 }  // namespace

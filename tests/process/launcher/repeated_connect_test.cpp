@@ -29,12 +29,12 @@ std::vector<std::unique_ptr<Subprocess>> start_ranks(const TemporaryDirectory& d
   return ranks;
 }
 
-void expect_success(int host_count, const std::string& script, std::size_t program_count = 1) {
+void expect_success(int host_count, const std::string& script) {
   const TemporaryDirectory directory;
   for (const auto& rank : start_ranks(directory, host_count, script)) {
     const ProcessResult result = rank->wait();
     EXPECT_EQ(result.exit_status, 0) << result;
-    EXPECT_EQ(find_matches(result.standard_output, "finished").size(), program_count) << result;
+    EXPECT_EQ(find_matches(result.standard_output, "finished").size(), 1U) << result;
   }
 }
 
@@ -50,10 +50,6 @@ TEST(RepeatedConnect, TheNextOneBeginsWhileARankStillHasThePreviousOne) { expect
 
 TEST(RepeatedConnect, MoreCommunicatorsFollowEachOtherThanThereAreRendezvousPorts) {
   expect_success(4, R"("$0" 40 close)");
-}
-
-TEST(RepeatedConnect, TheNextProgramBeginsWhileARankIsStillInThePreviousOne) {
-  for (const int host_count : {1, 2}) expect_success(host_count, R"("$0" 1 late && "$0" 1 close)", 2);
 }
 
 TEST(RepeatedConnect, TheSecondCommunicatorStaysOpenDuringMoreCallsThanThereAreRendezvousPorts) {

@@ -1,10 +1,8 @@
 // A host joins only the job that its own command describes, although the jobs share a key.
 #include <fmt/core.h>
-#include <gtest/gtest-spi.h>
 
 #include <algorithm>
 #include <filesystem>
-#include <thread>
 
 #include "membership/cluster_fixture.hpp"
 
@@ -64,7 +62,7 @@ TEST_F(JobIdentity, AHostWithOtherArgumentsIsRefusedAtTheStartAndTheOthersWaitFo
   for (const int machine : {0, 1}) start_machine(machine);
   define_loop(3, "", "declare");
   start_machine(2);
-  expect_refusal(2, "is '' on host 0 and 'declare' on host 2");
+  expect_refusal(2, "pass --job-name if it may differ");
   define_loop(3);
   start_machine(2);
   open_gate();
@@ -102,22 +100,6 @@ TEST_F(JobIdentity, NodeZeroMaySpellItsAddressDifferentlyWithAStartTimeout) {
   expect_exit_status({0, 1, 2}, 0);
 }
 
-// Two of four node ranks suffice for the start, although they are not more than half.
-TEST_F(JobIdentity, APathOfAllHostsThatStartByVoteBelongsToTheJob) {
-  const auto define_night = [this](const std::string& night) {
-    define_loop(4, "--start-timeout 1s --takeover-after 1s", night);
-  };
-  define_night("data/monday");
-  for (const int machine : {0, 1}) start_machine(machine);
-  ASSERT_TRUE(wait_for_log(0, "started step"));
-  define_night("data/tuesday");
-  start_machine(2);
-  expect_refusal(2, "'data/monday' on the running job and 'data/tuesday' on host 2");
-  define_night("data/monday");
-  start_machine(2);
-  EXPECT_TRUE(wait_for_log(2, "waits as a spare"));
-}
-
 // The hosts are launchers on this machine.
 class CommandIdentity : public testing::Test {
  protected:
@@ -140,17 +122,16 @@ class CommandIdentity : public testing::Test {
   std::string key_file_ = create_key_file(directory_);
 };
 
-TEST_F(CommandIdentity, APathThatMostHostsShareBelongsToTheJob) {
+TEST_F(CommandIdentity, AHostWithAnotherPathIsRefused) {
   std::filesystem::create_directory(get_path("gate"));
   const std::array hosts = {start_loop(0, "night-2"), start_loop(1, "night-2")};
   const ProcessResult refused = start_loop(2, "night-1")->wait();
   EXPECT_EQ(refused.exit_status, 1) << refused;
-  EXPECT_THAT(refused.standard_output, HasSubstr("path 2 of the program's arguments is"));
+  EXPECT_THAT(refused.standard_output, HasSubstr(kOtherJob));
   EXPECT_EQ(start_loop(2, "night-2")->wait().exit_status, 0);
   for (const auto& host : hosts) EXPECT_EQ(host->wait().exit_status, 0);
 }
 
-// Only node 0 has arrived, so it cannot know yet that the path belongs to the job.
 TEST_F(CommandIdentity, AHostWithAnotherPathDoesNotFailAJobThatIsStarting) {
   const auto start_reader = [&](int node_rank, const std::string& name) {
     return start_host(fmt::format("run --node-rank {}", node_rank),
@@ -159,10 +140,7 @@ TEST_F(CommandIdentity, AHostWithAnotherPathDoesNotFailAJobThatIsStarting) {
   std::filesystem::create_directory(get_path("night-2"));
   std::vector<std::unique_ptr<Subprocess>> hosts;
   hosts.push_back(start_reader(0, "night-2"));
-  const std::unique_ptr<Subprocess> other_host = start_reader(2, "night-1");
-  ASSERT_TRUE(wait_for_matches(*other_host, "night-1", 1));
-  std::this_thread::sleep_for(std::chrono::seconds(1));  // Its failure reaches node 0, which shows no sign of that.
-  signal_process_tree(*other_host, SIGKILL);
+  EXPECT_NE(start_reader(2, "night-1")->wait().exit_status, 0);
   for (const int node_rank : {1, 2}) hosts.push_back(start_reader(node_rank, "night-2"));
   for (const auto& host : hosts) {
     const ProcessResult result = host->wait();
@@ -191,20 +169,39 @@ TEST_F(CommandIdentity, AReplacementMayDifferInItsPathsAndInResume) {
   }));
 }
 
-using KnownIssueCommandIdentity = CommandIdentity;
+// Each night is a job whose hosts all exit with the returned status.
+class CompletedJob : public CommandIdentity {
+ protected:
+  int run_night(const std::string& options, const std::string& exit_status = "0") {
+    std::vector<std::unique_ptr<Subprocess>> hosts;
+    for (const int node_rank : {0, 1, 2}) {
+      hosts.push_back(
+          start_host(fmt::format("run --node-rank {} --state-directory {} {}", node_rank, get_path("state"), options),
+                     {"--", "sh", "-c", R"("$0" 1 close && exit $STATUS)", get_program_path("reconnecting_rank")},
+                     {"STATUS=" + exit_status}));
+    }
+    last_result = hosts[0]->wait();
+    for (const int node_rank : {1, 2}) EXPECT_EQ(hosts[node_rank]->wait().exit_status, last_result.exit_status);
+    return last_result.exit_status;
+  }
 
-// See journal/job-identity.md. The program succeeds only if an all-reduce has combined the ranks of all three hosts.
-TEST_F(KnownIssueCommandIdentity, AHostWithAnotherEnvironmentIsRefused) {
-  const auto start_night = [&](int node_rank, const std::string& night) {
-    return start_host(
-        fmt::format("run --node-rank {}", node_rank),
-        {"--", "sh", "-c", R"("$0" 1 close && echo "night $NIGHT")", get_program_path("reconnecting_rank")},
-        {"NIGHT=" + night});
-  };
-  const std::array hosts = {start_night(0, "2"), start_night(1, "2")};
-  const ProcessResult other_host = start_night(2, "1")->wait();
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(other_host.standard_output, HasSubstr(kOtherJob)), "night 1");
-  for (const auto& host : hosts) EXPECT_THAT(host->wait().standard_output, HasSubstr("night 2"));
+  ProcessResult last_result;
+};
+
+TEST_F(CompletedJob, ItsCommandIsRefusedUnlessItIsForced) {
+  EXPECT_EQ(run_night("", "3"), 3);
+  EXPECT_EQ(run_night(""), 0) << last_result;
+  EXPECT_NE(run_night(""), 0);
+  EXPECT_THAT(last_result.standard_error, HasSubstr("give all hosts a new --job-name"));
+  EXPECT_EQ(last_result.standard_output, "");
+  EXPECT_EQ(run_night("--force-new-job"), 0) << last_result;
+}
+
+TEST_F(CompletedJob, ItsNameIsRefusedAfterOtherJobs) {
+  EXPECT_EQ(run_night("--job-name monday"), 0) << last_result;
+  EXPECT_EQ(run_night("--job-name tuesday"), 0) << last_result;
+  EXPECT_NE(run_night("--job-name monday"), 0);
+  EXPECT_THAT(last_result.standard_error, HasSubstr("give all hosts a new --job-name"));
 }
 
 }  // namespace

@@ -71,12 +71,13 @@ TEST_F(ClusterRestart, RestartedLaunchersOfAllNodeRanksDoNotDuplicateAJobThatRun
   expect_exit_status({0, 1, 2}, 0);
 }
 
-TEST_F(ClusterRestart, TheSameCommandsResumeAfterAllHostsCrashedAndRunAgainAfterCompletion) {
+TEST_F(ClusterRestart, TheSameCommandsResumeAfterAllHostsCrashedAndRunAgainUnderANewName) {
   define_loop(3, kOptions);
   start_job(3);
   for (const int machine : {0, 1, 2}) crash_machine(machine);
   open_gate();
-  for (int run = 0; run < 2; ++run) {
+  for (const std::string name_option : {"", " --job-name again"}) {
+    define_loop(3, kOptions + name_option);
     for (const int machine : {0, 1, 2}) start_machine(machine);
     for (const int machine : {0, 1, 2}) ASSERT_TRUE(wait_for_log(machine, "finished"));
     expect_exit_status({0, 1, 2}, 0);

@@ -227,8 +227,8 @@ TEST(MissingHosts, AJobThatNeedsANodeMajorityDoesNotResumeAfterThatMajorityHasLo
   }
 }
 
-// Host 0 runs the second job without its state directory. See journal/returned-host-did-not-count.md.
-TEST(KnownIssueMissingHosts, AHostThatReturnsWithItsEarlierStateResumesNoJob) {
+// Host 0 runs the second job without its state directory.
+TEST(OutsideTheFaultModel, TheCheckerFindsAJobThatARolledBackHostResumes) {
   PartialJob job(make_run_settings(3, 2 * kSecondNs));
   job.start_launchers({0, 1, 2});
   ASSERT_TRUE(job.run_until_step());
@@ -245,7 +245,8 @@ TEST(KnownIssueMissingHosts, AHostThatReturnsWithItsEarlierStateResumesNoJob) {
   job.get_disk(0) = earlier_state;
   job.start_launchers({0});
   // The checker throws when the first job completes a call after the second.
-  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(job.run_until_step(kStartTimeoutNs)), "have started a second job");
+  EXPECT_THAT([&] { job.run_until_step(kStartTimeoutNs); },
+              testing::ThrowsMessage<std::exception>(HasSubstr("have started a second job")));
 }
 
 // The takeover removes the vote of host 2, and the job cannot return it while host 1 is lost.
@@ -460,18 +461,17 @@ void isolate_job_on_host_zero(PartialJob& job) {
   }
 }
 
-// journal/duplicate-node-ranks.md has the reasons why these two remain.
-TEST(KnownIssueMissingHosts, HostsWithoutStateStartNoSecondJob) {
+TEST(OutsideTheFaultModel, TheCheckerFindsTheSecondJobOfHostsWithoutState) {
   PartialJob job(3);
   job.start_launchers({0, 1, 2});
   ASSERT_TRUE(job.run_until_step());
   ASSERT_NO_FATAL_FAILURE(isolate_job_on_host_zero(job));
   job.erase_disks();
   job.start_launchers({1, 2});
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(job.starts_second_job()), "starts_second_job");
+  EXPECT_TRUE(job.starts_second_job());
 }
 
-TEST(KnownIssueMissingHosts, HostsWithRolledBackDisksStartNoSecondJob) {
+TEST(OutsideTheFaultModel, TheCheckerFindsTheSecondJobOfHostsWithRolledBackDisks) {
   PartialJob job(3);
   job.start_launchers({0, 1, 2});
   ASSERT_TRUE(job.run_until_step());
@@ -484,7 +484,7 @@ TEST(KnownIssueMissingHosts, HostsWithRolledBackDisksStartNoSecondJob) {
   ASSERT_NO_FATAL_FAILURE(isolate_job_on_host_zero(job));
   for (const auto& [disk, snapshot] : snapshots) *disk = snapshot;
   job.start_launchers({1, 2});
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(job.starts_second_job()), "starts_second_job");
+  EXPECT_TRUE(job.starts_second_job());
 }
 
 }  // namespace

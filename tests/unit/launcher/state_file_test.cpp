@@ -73,7 +73,7 @@ protocol::DurableState make_version_2_state() {
 
 protocol::DurableState make_version_3_state() {
   protocol::DurableState state = make_version_2_state();
-  state.membership.value().identity = {{{"name", "value"}}, {"/path"}, {"first:7000"}};
+  state.membership.value().identity = {{{"name", "value"}}, {"first:7000"}};
   state.membership.value().witness_ids = {0, -1, 1};
   state.declared_outcome = {protocol::OutcomeKind::kComplete, "complete", 0};
   return state;

@@ -4,34 +4,26 @@
 //   steps=N        Scans in each epoch. Default 10.
 //   recoveries=N   Keeps scanning until the communicator has recovered N times. Default 0.
 //   fault=KIND     kill, bus-error, exit (status 3, without closing), throw, stop, hang, kill-agent or stop-agent; on
-//                  `victim` at step 3, in each of the first `faults` epochs (default 1). The default KIND is the
-//                  environment variable RECOVERING_RANK_FAULT.
+//                  `victim` at step 3, in each of the first `faults` epochs (default 1).
 //   victim_stride=N  The victim of each further epoch is N ranks higher. Default 0.
 //   recover=0      Exits with status 1 after a failure, instead of recovering.
-//   connections=N  Connects and runs N times. Default 1. With RECOVERING_RANK_KILL_AFTER_CLOSE, dies after the first.
+//   connections=N  Connects and runs N times. Default 1.
+//   then=KIND      After the last connection: exec starts the program again, and fork connects in a child.
+//   declare=1      Declares the job complete.
+//   read=N         Rank 0 reads descriptor N to its end after connect(), and prints the number of bytes.
 //   worker=1       Forks a child after connect(), which sleeps until its process group is killed.
 //   locale=1       Selects a global locale that separates thousands by spaces.
-//   stdin=PATH     Reopens standard input as PATH before connect().
 //   split=N        Scans in N sub-communicators, in reverse rank order, too.
 //   subgroup=1     Each epoch begins by forming a subgroup of all ranks; the fault comes before that instead.
-//
-// The environment variable RECOVERING_RANK_FAILED_CALL makes a call fail after connect():
-//   job            With kResourceExhausted. The program exits with status 1.
-//   subgroup       With kRankFailed, on a subgroup that rank 0 has closed. The program continues.
-//   request        The same, but the program waits for an earlier request of the job, and exits with status 1.
-//   agreed         The same, but the program makes a new call of the job, and exits with status 1.
-//
-// RECOVERING_RANK_FINAL_FAULT is a KIND of fault that follows the close of the last communicator.
-// RECOVERING_RANK_VARIABLE_FILE names a file with further NAME=VALUE variables, which the agent does not see.
 #include <fmt/format.h>
 #include <sched.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <array>
 #include <chrono>
 #include <csignal>
 #include <cstdio>
-#include <fstream>
 #include <locale>
 #include <map>
 #include <numeric>
@@ -54,7 +46,6 @@ void print_line(const std::string& line) {
 class Arguments {
  public:
   Arguments(int argc, char** argv) {
-    if (const char* const fault = std::getenv("RECOVERING_RANK_FAULT")) values_["fault"] = fault;
     for (const std::string argument : std::span(argv + 1, argv + argc)) {
       values_[argument.substr(0, argument.find('='))] = argument.substr(argument.find('=') + 1);
     }
@@ -123,20 +114,11 @@ rankscan::Status run_epoch(rankscan::Communicator& communicator, const Arguments
   return {};
 }
 
-void inject_failed_call(rankscan::Communicator& job, std::string_view scope) {
-  if (scope == "job") job.fail_call({rankscan::StatusCode::kResourceExhausted, "injected"}).throw_if_failed();
-  std::optional<rankscan::Communicator> group = job.split(0);
-  const auto operation = rankscan::make_sum_operator<int>();
-  std::array<int, 1> total{1};
-  std::optional<rankscan::Request> request;
-  if (scope == "request") request.emplace(job.start_all_reduce(total, total, operation));
-  job.barrier().throw_if_failed();
-  if (group && job.rank() != 0 && group->barrier().ok())
-    throw std::logic_error("the subgroup's barrier succeeded without rank 0");
-  if (scope == "subgroup") return;
-  group.reset();
-  (request ? request->wait() : job.barrier()).throw_if_failed();
-  throw std::runtime_error("the subgroup's barrier failed");
+std::size_t count_input_bytes(int descriptor) {
+  std::array<char, 4096> buffer{};
+  std::size_t byte_count = 0;
+  for (ssize_t count = 0; (count = ::read(descriptor, buffer.data(), buffer.size())) > 0;) byte_count += count;
+  return byte_count;
 }
 
 int count_allowed_cores() {
@@ -152,10 +134,6 @@ struct SpaceSeparatedThousands : std::numpunct<char> {
 
 int run_rank(const Arguments& arguments) {
   if (arguments.get_number("locale") != 0) std::locale::global(std::locale(std::locale(), new SpaceSeparatedThousands));
-  if (const std::string path = arguments.get_text("stdin");
-      !path.empty() && std::freopen(path.c_str(), "r", stdin) == nullptr) {
-    throw std::runtime_error("cannot open " + path);
-  }
   rankscan::Communicator communicator = rankscan::Communicator::connect();
   print_line(fmt::format("connected rank={} size={} hosts={} cores={} pid={} agent={}", communicator.rank(),
                          communicator.size(), communicator.get_host_count(), count_allowed_cores(), ::getpid(),
@@ -163,38 +141,32 @@ int run_rank(const Arguments& arguments) {
   if (arguments.get_number("worker") != 0 && ::fork() == 0) {
     while (true) ::pause();
   }
-  if (const char* const scope = std::getenv("RECOVERING_RANK_FAILED_CALL")) inject_failed_call(communicator, scope);
+  if (communicator.rank() == 0 && !arguments.get_text("read").empty())
+    print_line(fmt::format("read bytes={}", count_input_bytes(static_cast<int>(arguments.get_number("read")))));
   for (rankscan::Status status; !(status = run_epoch(communicator, arguments)).ok();) {
     print_line(fmt::format("failed {}: {} time_ns={}", rankscan::get_code_name(status.code()), status.message(),
                            std::chrono::steady_clock::now().time_since_epoch().count()));
     if (arguments.get_number("recover", 1) == 0) return EXIT_FAILURE;
     communicator.recover().throw_if_failed();
   }
+  if (arguments.get_number("declare") != 0) communicator.declare_job_complete();
   print_line(fmt::format("finished recoveries={} time_ns={}", communicator.get_recovery_count(),
                          std::chrono::steady_clock::now().time_since_epoch().count()));
   return EXIT_SUCCESS;
-}
-
-void load_variable_file() {
-  const char* const path = std::getenv("RECOVERING_RANK_VARIABLE_FILE");
-  std::ifstream file(path != nullptr ? path : "");
-  for (std::string name, value; std::getline(file, name, '=') && std::getline(file, value);)
-    ::setenv(name.c_str(), value.c_str(), 1);
 }
 
 }  // namespace
 
 int main(int argc, char** argv) {
   try {
-    load_variable_file();
     const Arguments arguments(argc, argv);
-    for (std::uint64_t index = 1; index < arguments.get_number("connections"); ++index) {
+    for (std::uint64_t index = 0; index < arguments.get_number("connections", 1); ++index) {
       if (run_rank(arguments) != EXIT_SUCCESS) return EXIT_FAILURE;
-      if (std::getenv("RECOVERING_RANK_KILL_AFTER_CLOSE") != nullptr) inject_fault("kill");
     }
-    const int exit_status = run_rank(arguments);
-    if (const char* const kind = std::getenv("RECOVERING_RANK_FINAL_FAULT")) inject_fault(kind);
-    return exit_status;
+    if (arguments.get_text("then") == "exec") ::execl(argv[0], argv[0], nullptr);
+    if (arguments.get_text("then") == "fork" && ::fork() == 0) return run_rank(arguments);
+    if (arguments.get_text("then") == "fork") ::wait(nullptr);
+    return EXIT_SUCCESS;
   } catch (const std::exception& error) {
     print_line(fmt::format("error: {}", error.what()));
     return EXIT_FAILURE;
