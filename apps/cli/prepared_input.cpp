@@ -7,7 +7,8 @@
 #include "cli/input_options.hpp"
 #include "cli/replay_identity.hpp"
 #include "replay/event_source.hpp"
-#include "replay/input/csv/books_file.hpp"
+#include "replay/input/books_file.hpp"
+#include "replay/input/closing_destination.hpp"
 #include "replay/input/csv/column_names.hpp"
 #include "replay/input/csv/symbol_table.hpp"
 #include "replay/input/input_error.hpp"
@@ -45,7 +46,7 @@ void check_output_paths(const ReplayInputOptions& options, const LaunchOptions& 
 }
 
 // As in "--opening <(cat books.csv) --closing books.csv", where no path shows that the two are one file.
-void check_is_not_piped_closing_file(const ReplayInputOptions& options, const std::vector<replay::NamedBook>& books) {
+void check_is_not_piped_closing_file(const ReplayInputOptions& options, const std::vector<replay::BookRow>& books) {
   const std::string& path = options.closing_path;
   if (!std::filesystem::is_regular_file(options.opening_path) && std::filesystem::is_regular_file(path) &&
       !std::filesystem::is_empty(path) && replay::read_books_file(path) == books) {
@@ -83,9 +84,8 @@ void fit_launch_to_books(std::uint64_t book_count, LaunchOptions& launch) {
   replay::check_job_memory(size, replay::read_available_memory());
 }
 
-void check_same_naming(const std::vector<std::string>& opening_names, const replay::BookDetails& opening,
-                       const replay::EventReader& trades, std::vector<replay::OwnerColumn> trade_owners,
-                       replay::SymbolCase symbol_case) {
+void check_same_naming(const std::vector<std::string>& opening_names, const replay::EventReader& trades,
+                       std::vector<replay::OwnerColumn> trade_owners, replay::SymbolCase symbol_case) {
   const std::vector<std::string>& traded_names = trades.get_summary().book_names;
   if (opening_names.empty() || traded_names.empty()) {
     return;
@@ -103,7 +103,7 @@ void check_same_naming(const std::vector<std::string>& opening_names, const repl
   for (replay::OwnerColumn& column : trade_owners) {
     std::ranges::replace_if(column.values, replay::is_absent_name, std::string());
   }
-  symbols.merge_owner_columns(opening.owners, symbols.add_stored_books(opening_names, opening.properties));
+  std::ignore = symbols.add_stored_books(opening_names);
   symbols.merge_owner_columns(trade_owners,
                               symbols.add_stored_books(traded_names, replay::load_book_table(trades).properties));
 }
@@ -142,6 +142,12 @@ void add_replay_input_options(CLI::App& command, ReplayInputOptions& options, re
       "--fee-bps", options.fee_bps,
       fmt::format("The fee in basis points; 0 for a file and {} for generated events", kGeneratedFeeBps));
   command.add_option("--opening", options.opening_path, "The books before the first event, as CSV")->type_name("FILE");
+  command
+      .add_option("--ignore-opening-column", options.ignored_opening_columns,
+                  "A column of the opening file that changes nothing about a book; repeat it for each")
+      ->type_name("NAME")
+      ->allow_extra_args(false)
+      ->needs("--opening");
   command.add_option("--closing", options.closing_path, "Write the books after the last event here, as CSV")
       ->type_name("FILE");
 }
@@ -207,15 +213,15 @@ void PreparedInput::prepare_opening_books(const ReplayInputOptions& options, con
                                           replay::InputConfig& config) {
   const replay::CsvOptions& csv = options.files.csv;
   const bool is_upper_case = csv.symbol_case == replay::SymbolCase::kUpper;
-  replay::BookDetails opening;
-  const std::vector<replay::NamedBook> books =
+  std::vector<replay::BookRow> books =
       replay::read_books_file(options.opening_path, is_upper_case ? csv.symbol_case : replay::SymbolCase::kDistinct,
-                              csv.decimal_separator, &opening, row_table.owners);
+                              csv.decimal_separator, options.ignored_opening_columns);
   check_is_not_piped_closing_file(options, books);
+  replay::adopt_composed_names(books, replay::open_event_reader(config)->get_summary().book_names);
   std::vector<std::string> names;
-  std::ranges::transform(books, std::back_inserter(names), &replay::NamedBook::name);
+  std::ranges::transform(books, std::back_inserter(names), &replay::BookRow::name);
   try {
-    check_same_naming(names, opening, *replay::open_event_reader(config), row_table.owners.columns, csv.symbol_case);
+    check_same_naming(names, *replay::open_event_reader(config), row_table.owners.columns, csv.symbol_case);
   } catch (const replay::InputError& error) {
     throw replay::InputError(fmt::format("--opening {}: {}", options.opening_path, error.what()));
   }

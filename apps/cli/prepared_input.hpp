@@ -18,6 +18,7 @@ struct ReplayInputOptions {
   std::string position_limit;
   std::string surcharge_bps;
   std::string opening_path;
+  std::vector<std::string> ignored_opening_columns;
   std::string closing_path;
 };
 

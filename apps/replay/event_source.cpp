@@ -3,10 +3,12 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <unordered_map>
 
 #include "replay/hash.hpp"
-#include "replay/input/csv/books_file.hpp"
-#include "replay/input/csv/symbol_table.hpp"
+#include "replay/input/book_name.hpp"
+#include "replay/input/books_file.hpp"
+#include "replay/input/input_error.hpp"
 #include "replay/input/shards/cluster_shard_reader.hpp"
 #include "replay/input/trade_input.hpp"
 
@@ -63,24 +65,50 @@ EventSource::EventSource(const InputConfig& config)
       event_count_(reader_->get_summary().event_count),
       fingerprint_(reader_->get_summary().fingerprint),
       host_count_(config.host_count),
+      opening_path_(config.opening_file),
       book_names_(reader_->get_summary().book_names) {
   if (config.trade_file.empty()) {
     generator_.emplace(config.seed, config.book_count);
   }
   if (!config.opening_file.empty()) {
-    load_opening_books(config.opening_file);
+    load_opening_books();
   }
 }
 
-void EventSource::load_opening_books(const std::string& path) {
-  SymbolTable symbols(SymbolCase::kDistinct);
-  for (const NamedBook& book : read_books_file(path)) {
-    std::ignore = symbols.find_or_add_book(split_book_name(book.name));
-    opening_books_.push_back(book.state);
-    fingerprint_ = hash_object(book.state, hash_bytes(std::as_bytes(std::span(book.name)), fingerprint_));
+void EventSource::load_opening_books() {
+  const std::vector<BookRow> rows = read_books_file(opening_path_);
+  std::unordered_map<std::string_view, std::uint32_t> opening_indices;
+  book_names_.clear();
+  for (const BookRow& row : rows) {
+    opening_indices.emplace(row.name, book_names_.size());
+    book_names_.push_back(row.name);
+    opening_books_.push_back(row.state);
+    fingerprint_ = hash_object(row.state, hash_bytes(std::as_bytes(std::span(row.name)), fingerprint_));
   }
-  renumbering_ = BookRenumbering(symbols.add_stored_books(book_names_));
-  book_names_ = symbols.get_book_names();
+  std::vector<std::uint32_t> books;
+  for (const std::string& name : get_input_book_names()) {
+    const auto entry = opening_indices.find(name);
+    books.push_back(entry != opening_indices.end() ? entry->second : static_cast<std::uint32_t>(book_names_.size()));
+    if (entry == opening_indices.end()) book_names_.push_back(name);
+  }
+  if (book_names_.size() > kMaxBookCount) {
+    throw InputError(fmt::format("the opening books and the events together have more than {} books", kMaxBookCount));
+  }
+  renumbering_ = BookRenumbering(std::move(books));
+}
+
+std::vector<BookRow> EventSource::list_closing_books(std::span<const AffineState> states) const {
+  std::vector<BookRow> rows = opening_path_.empty() ? std::vector<BookRow>() : read_books_file(opening_path_);
+  rows.resize(book_names_.size());
+  for (std::size_t book = 0; book < rows.size(); ++book) {
+    rows[book].name = book_names_[book];
+    rows[book].state = states[book];
+  }
+  const std::vector<BookMetadata> input_books = reader_->read_book_metadata();
+  for (std::uint32_t book = 0; book < input_books.size(); ++book) {
+    merge_book_metadata(rows[renumbering_.renumber_book(book)], input_books[book]);
+  }
+  return rows;
 }
 
 std::string EventSource::get_symbol(std::size_t book) const {
@@ -98,8 +126,7 @@ std::vector<AffineState> EventSource::get_opening_books() const {
 }
 
 Int128 EventSource::get_opening_position(std::uint32_t input_book) {
-  const Event event{.book = input_book};
-  const std::uint32_t book = renumbering_.renumber_events({&event, 1}).front().book;
+  const std::uint32_t book = renumbering_.renumber_book(input_book);
   return book < opening_books_.size() ? opening_books_[book][kPosition] : 0;
 }
 

@@ -12,6 +12,7 @@
 #include "replay/config.hpp"
 #include "replay/generator.hpp"
 #include "replay/input/book_renumbering.hpp"
+#include "replay/input/book_row.hpp"
 #include "replay/input/event_stream.hpp"
 #include "replay/input/partition.hpp"
 
@@ -42,6 +43,8 @@ class EventSource {
   [[nodiscard]] std::vector<AffineState> get_opening_books() const;
   // `input_book` is an index into get_input_book_names().
   [[nodiscard]] Int128 get_opening_position(std::uint32_t input_book);
+  // The rows of the closing file. It reads the opening file and the input's metadata again.
+  [[nodiscard]] std::vector<BookRow> list_closing_books(std::span<const AffineState> states) const;
   // The default of --steps: that of the shards, or else one that suits `rank_count`, or else the standard one.
   [[nodiscard]] std::uint64_t choose_step_count(std::optional<std::uint64_t> rank_count) const;
 
@@ -85,7 +88,7 @@ class EventSource {
   }
 
  private:
-  void load_opening_books(const std::string& path);
+  void load_opening_books();
 
   std::optional<EventGenerator> generator_;
   BookRenumbering renumbering_;  // From the books of reader_.
@@ -93,6 +96,7 @@ class EventSource {
   std::uint64_t event_count_;
   std::uint64_t fingerprint_;
   std::uint32_t host_count_;
+  std::string opening_path_;
   std::vector<std::string> book_names_;
   std::vector<AffineState> opening_books_;  // Of the first books.
 };

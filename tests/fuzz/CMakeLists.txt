@@ -19,6 +19,7 @@ foreach(harness IN LISTS harnesses)
   endif()
 endforeach()
 target_link_libraries(csv_fuzzer PRIVATE rankscan_replay_input)
+target_link_libraries(books_file_fuzzer PRIVATE rankscan_replay_input)
 target_link_libraries(trade_file_fuzzer PRIVATE rankscan_replay_input)
 target_link_libraries(shard_transfer_fuzzer PRIVATE rankscan_replay_input)
 target_compile_definitions(shard_transfer_fuzzer PRIVATE

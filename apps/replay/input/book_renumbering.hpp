@@ -20,6 +20,7 @@ class BookRenumbering {
   }
 
   [[nodiscard]] bool is_identity() const noexcept { return is_identity_; }
+  [[nodiscard]] std::uint32_t renumber_book(std::uint32_t book) const { return is_identity_ ? book : books_[book]; }
 
   // The result is valid until the next call, and as long as `events`.
   [[nodiscard]] std::span<const Event> renumber_events(std::span<const Event> events) {

@@ -10,6 +10,8 @@
 #include <algorithm>
 #include <charconv>
 #include <chrono>
+#include <functional>
+#include <set>
 #include <vector>
 
 #include "replay/input/file.hpp"
@@ -56,8 +58,10 @@ fs::path get_staging_directory(const fs::path& target_path) {
 // Whoever may write to the parent may also list and change the new directory, as far as the file system permits.
 void create_staging_directory(const fs::path& directory) {
   if (::mkdir(directory.c_str(), S_IRWXU) != 0) {
-    if (errno == EEXIST) return;
-    throw std::system_error(errno, std::generic_category(), "cannot create " + directory.string());
+    const int error = errno;
+    // sshfs reports EPERM if another host has just created the directory.
+    if (error == EEXIST || (error == EPERM && fs::is_directory(directory))) return;
+    throw std::system_error(error, std::generic_category(), "cannot create " + directory.string());
   }
   const struct stat parent = read_attributes(directory.parent_path());
   if ((parent.st_mode & S_ISVTX) != 0) return;
@@ -87,6 +91,18 @@ std::vector<std::string> list_entries(const fs::path& directory) {
   }
   if (error && !is_missing_file_error(error)) throw fs::filesystem_error("cannot list", directory, error);
   return names;
+}
+
+// `try_change` returns false for an entry that is missing. Another host has then renamed it, so the directory is listed
+// again; that listing also omits the work that this host need not repeat. A file system such as sshfs may answer from
+// a cache, so a missing entry is skipped from then on.
+void change_all_entries(const fs::path& directory, const std::function<bool(const std::string&)>& try_change) {
+  std::set<std::string> missing_names;
+  const auto is_done = [&](const std::string& name) {
+    return missing_names.contains(name) || try_change(name) || !missing_names.insert(name).second;
+  };
+  while (!std::ranges::all_of(list_entries(directory), is_done)) {
+  }
 }
 
 std::string format_hash_field(std::uint64_t text_hash) { return fmt::format(".{:016x}-", text_hash); }
@@ -160,9 +176,7 @@ void StagedFile::revoke_all_files(std::uint64_t text_hash, std::uint64_t job_id)
     }
     return try_rename(directory / name, directory / (name.substr(0, kNameLength) + suffix));
   };
-  // A missing entry shows that other hosts revoke too. A new listing omits their work, which this host need not repeat.
-  while (!std::ranges::all_of(list_entries(directory), try_revoke)) {
-  }
+  change_all_entries(directory, try_revoke);
 }
 
 bool StagedFile::is_staged() const {
@@ -192,9 +206,7 @@ void remove_staged_files(const fs::path& target_path, std::uint64_t owner_id) {
   const auto try_remove = [&](const std::string& name) {
     return !name.starts_with(prefix) || fs::remove(directory / name);
   };
-  // A revocation may rename an entry meanwhile.
-  while (!std::ranges::all_of(list_entries(directory), try_remove)) {
-  }
+  change_all_entries(directory, try_remove);
   ::rmdir(directory.c_str());
 }
 

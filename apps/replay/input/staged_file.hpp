@@ -3,7 +3,7 @@
 // A rename cannot be conditional on its target, but it fails without its source. So each writer stages its source while
 // its job still runs, in a hidden directory beside the target. A job that has replaced the target revokes all staged
 // files before it ends, by renaming each to a receipt, which tells a late writer that job and the hash of the contents.
-// The directory disappears with its last file. See journal/closing-file-protocol.md. Failures are std::system_error.
+// The directory disappears with its last file. Failures are std::system_error.
 #pragma once
 
 #include <cstdint>

@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <stdexcept>
 
-#include "replay/input/csv/books_file.hpp"
+#include "replay/input/closing_destination.hpp"
 #include "replay/input/file.hpp"
 
 namespace rankscan::replay {

@@ -11,8 +11,8 @@
 #include "base/loop_state.hpp"
 #include "rankscan/builtin_operators.hpp"
 #include "rankscan/recovery.hpp"
-#include "replay/input/book_name.hpp"
-#include "replay/input/csv/books_file.hpp"
+#include "replay/input/books_file.hpp"
+#include "replay/input/closing_destination.hpp"
 #include "replay/input/file.hpp"
 #include "replay/input/input_error.hpp"
 #include "replay/output/output_options.hpp"
@@ -53,15 +53,6 @@ bool is_task_complete(const std::shared_future<void>& task) {
 ReplayConfig make_task_config(ReplayConfig config) {
   config.input.shard_timeout_ns = config.input_timeout_ns;
   return config;
-}
-
-std::vector<NamedBook> list_named_books(const Snapshot& result, const EventSource& source) {
-  std::vector<NamedBook> books(source.get_book_count());
-  for (std::size_t book = 0; book < books.size(); ++book) {
-    join_book_name({source.get_account(book), source.get_symbol(book)}, books[book].name);
-    books[book].state = result.books[book];
-  }
-  return books;
 }
 
 // Returns true if they are equal, and otherwise prints the differences.
@@ -179,7 +170,7 @@ bool FinalTasks::run_closing_phase(bool is_writer, std::function<void()> phase) 
 // After a recovery all hosts write again, because a new reporting rank has staged a file that they must revoke.
 bool FinalTasks::write_closing_file(const Snapshot* result, const EventSource& source) {
   const bool is_writer = result != nullptr && !config_.closing_path.empty();
-  const std::string text = is_writer ? format_books_file(list_named_books(*result, source)) : "";
+  const std::string text = is_writer ? format_books_file(source.list_closing_books(result->books)) : "";
   const auto write = std::make_shared<std::optional<ClosingWrite>>();
   const auto is_confirmed = std::make_shared<bool>(!is_writer);
   const auto stage_file = [write, config = config_] { write->emplace(config); };
@@ -230,7 +221,7 @@ bool FinalTasks::wait_for_all_hosts(const std::function<bool()>& is_local_task_c
 
 ResultSummary summarize_result(const Snapshot& result, const EventSource& source, bool is_verified,
                                std::uint64_t job_id) {
-  return {result.digest, hash_closing_text(format_books_file(list_named_books(result, source))), is_verified,
+  return {result.digest, hash_closing_text(format_books_file(source.list_closing_books(result.books))), is_verified,
           result.step, job_id};
 }
 
@@ -301,8 +292,9 @@ void run_final_tasks_locally(const ReplayConfig& config, const ResultSummary& ag
         option, result.digest, agreed.digest));
   }
   if (!needs_closing_file) return;
-  access_closing_file(config, std::bind_front(&LateClosingWrite::write_books, closing.get_write(),
-                                              format_books_file(list_named_books(result, source)), agreed.job_id));
+  access_closing_file(config,
+                      std::bind_front(&LateClosingWrite::write_books, closing.get_write(),
+                                      format_books_file(source.list_closing_books(result.books)), agreed.job_id));
 }
 
 }  // namespace rankscan::replay

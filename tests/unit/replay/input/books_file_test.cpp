@@ -1,26 +1,29 @@
-#include "replay/input/csv/books_file.hpp"
+#include "replay/input/books_file.hpp"
 
 #include <limits>
 
-#include "unit/replay/input/csv_conversion.hpp"
+#include "replay/schema/time_text.hpp"
+#include "unit/replay/binary/stored_input.hpp"
 
 namespace rankscan::replay {
 namespace {
 
+using stored_input::throws_input_error;
 using testing::ElementsAre;
 
 constexpr Int128 kMoneyScale = Int128{kQuantityScale} * kPriceScale;
+const std::string kHeader = "symbol,position,cash,fees,currency,last_time,last_position_time,last_event,book_count\n";
 
-std::vector<NamedBook> parse_books(const std::string& text) {
+std::vector<BookRow> parse_books(const std::string& text) {
   return read_books_file(make_temporary_file(text).get_descriptor_path());
 }
 
 TEST(BooksFileTest, ReadsBackEveryNameAndValue) {
   constexpr Int128 kMaxValue = std::numeric_limits<Int128>::max();
   for (const std::string account : {"", "=7\x1F"}) {
-    std::vector<NamedBook> books;
+    std::vector<BookRow> books;
     for (const char* symbol : {"A", "a", "=1+1", "'=1+1", "'", "-", "@x", "\"B\", Inc", "C;D", "C;=D;'E;\"=F;",
-                               "Bäcker AG", "symbol", "TOTAL"}) {
+                               "Bäcker AG", "symbol", "TOTAL", "#B"}) {
       books.push_back({account + symbol, {123'400'000, kMaxValue - Int128(books.size()), -kMaxValue}});
     }
     EXPECT_TRUE(parse_books(format_books_file(books)) == books);
@@ -29,79 +32,81 @@ TEST(BooksFileTest, ReadsBackEveryNameAndValue) {
 }
 
 TEST(BooksFileTest, TextStaysTextInASpreadsheet) {
-  EXPECT_EQ(format_books_file(std::vector<NamedBook>{{"=A1", {-kQuantityScale, 1, 0}}}),
-            "symbol,position,cash,fees\n'=A1,-1,0.0000000000000001,0\n");
+  EXPECT_EQ(format_books_file(std::vector<BookRow>{{"=A1", {-kQuantityScale, 1, 0}}}),
+            kHeader + "'=A1,-1,0.0000000000000001,0,,,,,1\n");
 }
 
 TEST(BooksFileTest, TextStaysTextInASpreadsheetThatSplitsAtSemicolons) {
-  EXPECT_EQ(format_books_file(std::vector<NamedBook>{{"7\x1FX;=1+1;Y;-2"}}),
-            "account,symbol,position,cash,fees\n7,\"X;'=1+1;Y;'-2\",0,0,0\n");
+  EXPECT_EQ(format_books_file(std::vector<BookRow>{{"7\x1FX;=1+1;Y;-2"}}),
+            "account," + kHeader + "7,\"X;'=1+1;Y;'-2\",0,0,0,,,,,1\n");
 }
 
 TEST(BooksFileTest, ReadsAFooterAndATrailingDelimiter) {
   for (const char* text : {"symbol,position\nA,7,\n", "symbol,position\nA,7\n\nEnd of report\n",
                            "Date,2031-03-04\nsymbol,position,\nA,7\n"}) {
-    EXPECT_THAT(parse_books(text), ElementsAre(NamedBook{"A", {7 * kQuantityScale, 0, 0}})) << text;
+    EXPECT_THAT(parse_books(text), ElementsAre(BookRow{"A", {7 * kQuantityScale, 0, 0}})) << text;
   }
   EXPECT_THAT([] { parse_books("symbol,position\nA,7\n\nClosed books\nB,1\n"); },
               throws_input_error("line 5: the table continues"));
 }
 
 TEST(BooksFileTest, NoBookIsSkippedAsATitle) {
-  for (const char* text :
-       {"A,400,0,0,\nsymbol,position,cash,fees,note\n", "A,400\nsymbol,position,cash,fees\n",
-        "A,0,-5,0,\nsymbol,position,cash,fees,note\n", "symbol,position\nA,400\nsymbol,position,cash,fees\nB,5,0,0\n",
-        "position;symbol\n400;A\nsymbol,position,cash,fees\nB,5,0,0\n"}) {
-    EXPECT_THAT([&] { parse_books(text); }, throws_input_error(": the book ")) << text;
+  for (const char* text : {"A,400,0,0,\nsymbol,position,cash,fees,currency\n", "A,400\nsymbol,position,cash,fees\n",
+                           "A,0,-5,0,\nsymbol,position,cash,fees,currency\n",
+                           "symbol,position\nA,400\nsymbol,position,cash,fees\nB,5,0,0\n",
+                           "position;symbol\n400;A\nsymbol,position,cash,fees\nB,5,0,0\n"}) {
+    EXPECT_THAT([&] { parse_books(text); }, throws_input_error("precedes the header")) << text;
   }
 }
 
-TEST(BooksFileTest, AColumnThatMarksAPositionAsShortIsRefused) {
-  for (const char* column : {"Long/Short\nA,7,0,0,Short", "L/S\nA,7,0,0,S", "Kind\nA,7,0,0,short"}) {
-    EXPECT_THAT([&] { parse_books(std::string("symbol,position,cash,fees,") + column); },
-                throws_input_error("so the position may be short"));
-  }
-  EXPECT_EQ(parse_books("symbol,position,cash,fees,Side\nA,7,0,0,Long\nB,-7,0,0,Short\n").size(), 2U);
-  for (const char* column : {"Short name\nA,7,0,0,Acme", "Sellable quantity\nA,7,0,0,7", "Long quantity\nA,7,0,0,7"}) {
-    EXPECT_EQ(parse_books(std::string("symbol,position,cash,fees,") + column).size(), 1U);
-  }
-}
-
-TEST(BooksFileTest, AnExchangeAUnitOrTheTradingOfADayMarksNoShortPosition) {
-  const std::string header = "symbol,position,cash,fees,";
-  for (const char* column : {"Exchange\nA,7,0,0,SH", "SH/PRN\nA,7,0,0,SH", "Day buy qty\nA,7,0,0,0",
-                             "Buy commission\nA,7,0,0,0.00", "Long margin\nA,7,0,0,0", "Day sell qty\nA,7,0,0,3"}) {
-    EXPECT_EQ(parse_books(header + column).size(), 1U) << column;
-  }
-  for (const char* column : {"Market position\nA,7,0,0,SH", "Short margin\nA,7,0,0,35", "Long qty\nA,7,0,0,0",
-                             "Start of day short qty\nA,7,0,0,7"}) {
-    EXPECT_THAT([&] { parse_books(header + column); }, throws_input_error("so the position may be short")) << column;
-  }
-}
-
-TEST(BooksFileTest, TheWordsOfANameAndAValueShowWhetherAPositionMayBeShort) {
-  const auto parse_column = [](const std::pair<const char*, const char*>& column) {
-    return parse_books(std::string("symbol,position,cash,fees,") + column.first + "\nA,7,0,0," + column.second);
+TEST(BooksFileTest, EveryColumnIsKnownOrIgnored) {
+  const File file = make_temporary_file("symbol,position,Long/Short,Note\nA,7,Short,x\n");
+  const auto read_ignoring = [&](const std::vector<std::string>& columns) {
+    return read_books_file(file.get_descriptor_path(), SymbolCase::kDistinct, std::nullopt, columns);
   };
-  for (const auto& column : std::vector<std::pair<const char*, const char*>>{{"Side description", "Short position"},
-                                                                             {"Long/Short text", "S"},
-                                                                             {"Position type", "S"},
-                                                                             {"longshort", "2"},
-                                                                             {"shortqty", "7"},
-                                                                             {"Is long", "false"},
-                                                                             {"Note", "Sold short"}}) {
-    EXPECT_THAT([&] { parse_column(column); }, throws_input_error("so the position may be short")) << column.first;
+  EXPECT_THAT([&] { read_ignoring({}); }, throws_input_error(R"(unknown columns "Long/Short", "Note". Rename)"));
+  EXPECT_THAT([&] { read_ignoring({"note"}); }, throws_input_error("--ignore-opening-column"));
+  EXPECT_THAT(read_ignoring({"note", "Long/Short"}), ElementsAre(BookRow{"A", {7 * kQuantityScale, 0, 0}}));
+  EXPECT_THAT([] { parse_books("symbol,position,\nA,7,short\n"); }, throws_input_error("line "));
+}
+
+TEST(BooksFileTest, ReadsBackCurrenciesTimesAndHashes) {
+  std::vector<BookRow> books;
+  for (const char* text :
+       {"2031-03-14", "2031-03-14 09:30", "2031-03-14T09:30:01.250-05:00", "09:30:01", "03/04/2031", "0"}) {
+    const EventTime time = parse_time(text).value();
+    books.push_back(
+        {text, {1, 2, 3}, books.size() % 2 == 0 ? "USD" : "$", time, time, 0x1234e5 << books.size() | 1ULL});
   }
-  for (const auto& column : std::vector<std::pair<const char*, const char*>>{{"Short quantity", "0.00"},
-                                                                             {"Shortable", "Y"},
-                                                                             {"Long position", "7"},
-                                                                             {"Short code", "AC"},
-                                                                             {"Consideration", "70"},
-                                                                             {"Side description", "Long position"},
-                                                                             {"Security type", "S"},
-                                                                             {"Holding period", "Short term"}}) {
-    EXPECT_EQ(parse_column(column).size(), 1U) << column.first;
+  EXPECT_TRUE(parse_books(format_books_file(books)) == books);
+}
+
+TEST(BooksFileTest, AClosingFileThatHasLostOrGainedAnyPartOfARowIsRefused) {
+  std::vector<BookRow> books;
+  for (int book = 0; book < 11; ++book) books.push_back({fmt::format("S{}", book), {1, 20, 30}});
+  const std::string text = format_books_file(books);
+  for (std::size_t size = kHeader.size() - 1; size < text.size() - 1; ++size) {
+    EXPECT_THROW(parse_books(text.substr(0, size)), InputError) << text.substr(0, size);
   }
+  EXPECT_THAT([&] { parse_books(kHeader + text.substr(text.find("S1,"))); },
+              throws_input_error(R"(book_count is "11", but the file has 10 rows)"));
+  EXPECT_THAT([&] { parse_books(text + "Total,1,2,3,,,,,\n"); }, throws_input_error("the file has 12 rows"));
+}
+
+TEST(BooksFileTest, ALaterInputReplacesOnlyWhatItStates) {
+  const EventTime monday = parse_time("2031-03-17").value();
+  const EventTime tuesday = parse_time("2031-03-18").value();
+  BookRow book{"A", {}, "USD", monday, monday, 7};
+  merge_book_metadata(book, {});
+  EXPECT_EQ(book, (BookRow{"A", {}, "USD", monday, monday, 7}));
+  merge_book_metadata(book, {.currency = "$", .last_time = tuesday, .last_event_hash = 8});
+  EXPECT_EQ(book, (BookRow{"A", {}, "USD", tuesday, monday, 8}));
+}
+
+TEST(BooksFileTest, ADecomposedNameOpensTheComposedBookOfTheInput) {
+  std::vector<BookRow> books{{"Ba\u0308r"}, {"Ko\u0308ln"}, {"Mu\u0308ller"}};
+  adopt_composed_names(books, std::vector<std::string>{"B\u00e4r", "Ko\u0308ln"});
+  EXPECT_THAT(books, ElementsAre(BookRow{"B\u00e4r"}, BookRow{"Ko\u0308ln"}, BookRow{"Mu\u0308ller"}));
 }
 
 TEST(BooksFileTest, OnlyAClosingFileIsExemptFromTheDecimalComma) {
@@ -111,15 +116,15 @@ TEST(BooksFileTest, OnlyAClosingFileIsExemptFromTheDecimalComma) {
                                                          {"symbol,position,cash,fees\nA,1.500,0,0", 1'500'000},
                                                          {"symbol,position,cash,fees\nA,1.501,0,0\n", 1'501}}) {
     EXPECT_THAT(read_books_file(make_temporary_file(text).get_descriptor_path(), SymbolCase::kDistinct, ','),
-                ElementsAre(NamedBook{"A", {thousandths * kQuantityScale / 1000, 0, 0}}))
+                ElementsAre(BookRow{"A", {thousandths * kQuantityScale / 1000, 0, 0}}))
         << text;
   }
 }
 
 TEST(BooksFileTest, ReadsFilesThatUsersWrite) {
-  for (const char* text : {"\uFEFFBooks\r\n\r\nCash;Symbol;Note;Position;Fees\r\n-1.200,50;A;x;7;0\r\n",
+  for (const char* text : {"\uFEFFBooks\r\n\r\nCash;Symbol;Currency;Position;Fees\r\n-1.200,50;A;$;7;0\r\n",
                            "symbol,position,cash\nA,7,\"($1,200.5)\""}) {
-    EXPECT_THAT(parse_books(text), ElementsAre(NamedBook{"A", {7 * kQuantityScale, -2401 * kMoneyScale / 2, 0}}));
+    EXPECT_THAT(parse_books(text), ElementsAre(BookRow{"A", {7 * kQuantityScale, -2401 * kMoneyScale / 2, 0}, "$"}));
   }
 }
 
@@ -128,11 +133,15 @@ TEST(BooksFileTest, NamesTheCauseOfAnInvalidFile) {
   for (const auto& test_case : std::vector<std::pair<std::string, std::string>>{
            {"", "the file is empty"},
            {"A,1,2,3\n", "no header"},
-           {"symbol,side,quantity,price\n", R"(0 columns named "position")"},
-           {"symbol,position,cash,fee\n", R"(0 columns named "fees")"},
+           {"symbol,side,quantity,price\n", R"(no column named "position")"},
+           {"symbol,position,cash,fee\n", R"(unknown columns "fee")"},
+           {"symbol,position,Position\n", "two columns named"},
+           {"symbol,position,cash,currency\nA,1,$2,EUR\n", "is not in the currency of the row"},
+           {"symbol,position,last_time\nA,1,soon\n", R"(last_time "soon" is not a date)"},
+           {"symbol,position,last_event\nA,1,0x12\n", "16 hexadecimal digits"},
            {"A,1,2,3\n" + header, "precedes the header"},
            {header + "A,1,2,3\nA,1,2,3\n", R"(line 3: symbol "A" is in an earlier row too)"},
-           {header + "A,1,2,3\nB,1,5,0\nTotal,2,7,3\n", "the last row holds the totals"},
+           {header + "A,1,2,3\nB,1,5,0\nTotal,2,7,3\n", R"(line 4: symbol "Total" may be a total)"},
            {header + "A,1,200,2,3\n", "line 2: the row has 5 fields"},
            {header + "A,1,,3\n", R"(line 2: cash "" is not a decimal number)"},
            {header + "A,0.123456789,2,3\n", "has more than 8 decimals"},
@@ -142,20 +151,27 @@ TEST(BooksFileTest, NamesTheCauseOfAnInvalidFile) {
   }
 }
 
-TEST(BooksFileTest, ASubtotalOrARoundedAccountIsNoBook) {
-  const std::string text = "account,symbol,position\nW,A,7\nX,A,1\nX,B,2\n";
-  for (const char* rows : {"X,Total,3\nY,A,5\n", "X,Subtotal,3\nY,A,5\n", "X,X Total,10\nY,A,5\n"}) {
-    EXPECT_THAT([&] { parse_books(text + rows); }, throws_input_error("line 5: the row holds the totals"));
+TEST(BooksFileTest, OnlyABookCountMakesATotalACommentOrARoundedAccountABook) {
+  for (const std::string row :
+       {"X,Total,3", "X,Subtotal,3", "X,X Total,10", "Total,B,4", "#X,B,2", "1.23457E+11,A,4"}) {
+    EXPECT_THAT([&] { parse_books("account,symbol,position\nX,A,1\n" + row + "\nY,A,5\n"); },
+                testing::AllOf(throws_input_error("line 3: "), throws_input_error("book_count with the value 3")));
+    EXPECT_EQ(parse_books("account,symbol,position,book_count\nX,A,1,2\n" + row + ",2\n").size(), 2U);
   }
-  EXPECT_EQ(parse_books(text + "X,Total,4\n").size(), 4U);
-  EXPECT_THAT([&] { parse_books(text + "1.23457E+11,A,4\n"); }, throws_input_error("rounded number"));
-  EXPECT_EQ(parse_books("symbol,position,cash,fees\nA,1,2,3\nTOTAL,1,2,3\n#N/A,1,2,3\n").size(), 3U);
+}
+
+TEST(BooksFileTest, AClosingFileOfAnEarlierReleaseOpensUnlessItHasATotalOrACommentedRow) {
+  const std::string text = "symbol,position,cash,fees\nZ,9,9,9\nA,1,2.5,3\nB,2,-1,0\n";
+  EXPECT_EQ(parse_books(text + "TOTAL,3,7,3\nC,1,1,1\n").size(), 5U);
+  EXPECT_EQ(parse_books("account,symbol,position,cash,fees\n#1,A,1,2,3\n#2,A,1,2,3\n").size(), 2U);
+  for (const char* row : {"Total,3,1.5,3", "Total,12,10.5,12", "#D,1,1,1"}) {
+    EXPECT_THAT([&] { parse_books(text + row + "\nC,1,1,1\n"); }, throws_input_error("line 5: symbol")) << row;
+  }
 }
 
 TEST(BooksFileTest, TheZeroOfTheAccountingFormatIsRead) {
-  EXPECT_THAT(parse_books("symbol,position,cash,fees\nA,7, $-   , -   $ \n"),
-              ElementsAre(NamedBook{"A", {7 * kQuantityScale, 0, 0}}));
-  EXPECT_EQ(convert_text("symbol,side,quantity,price\nA,buy,1, $1.50 \nA,split,2, $-   \n").size(), 2U);
+  EXPECT_EQ(parse_books("symbol,position,cash,fees\nA,7, $-   , -   $ \n").at(0).state,
+            (AffineState{7 * kQuantityScale, 0, 0}));
 }
 
 }  // namespace

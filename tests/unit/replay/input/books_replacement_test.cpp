@@ -8,7 +8,8 @@
 #include <fstream>
 #include <sstream>
 
-#include "replay/input/csv/books_file.hpp"
+#include "replay/input/books_file.hpp"
+#include "replay/input/closing_destination.hpp"
 #include "replay/worker/closing_file.hpp"
 
 namespace rankscan::replay {
