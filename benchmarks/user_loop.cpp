@@ -114,7 +114,7 @@ void run_benchmark(StepLoopOptions options, const Workload& workload) {
 }  // namespace rankscan::benchmarks
 
 int main(int argc, char** argv) try {
-  rankscan::StepLoopOptions options{.step_count = 1000, .in_place_check_interval = 128, .has_uniform_parameters = true};
+  rankscan::StepLoopOptions options{.step_count = 1000, .has_uniform_parameters = true};
   rankscan::benchmarks::Workload workload;
   CLI::App app("Times a step loop with a costly operator; start it with rankscan run");
   app.option_defaults()->always_capture_default();
@@ -125,7 +125,6 @@ int main(int argc, char** argv) try {
                  "Zipf-distributed events for each rank and step; 0 touches every element");
   app.add_option("--operator-cost", workload.operator_cost, "Dependent multiplications; 1000 take about 1.6 us");
   app.add_flag("--in-place", options.is_in_place, "Sets StepLoopOptions::is_in_place");
-  app.add_option("--in-place-check-interval", options.in_place_check_interval, "Sets that option of the loop");
   app.add_option("--uniform-parameters", options.has_uniform_parameters,
                  "Sets StepLoopOptions::has_uniform_parameters");
   app.add_flag("--exact-identity", workload.has_exact_identity,

@@ -33,13 +33,10 @@ StepLoopSummary ReplayRules::run_loop_on(Communicator& communicator, StepLoopOpt
   load_initial_value({.books = get_source().get_opening_books()}, initial);
   // A map's coefficients have 64 bits, so a rank's map can overflow although its books do not.
   options.is_in_place = true;
-  // Both hold by construction: `fold` and `apply` add the same events, and the parameters are a list of books that
-  // follows from the carry and the run's identity.
-  options.in_place_check_interval = 128;
   options.has_uniform_parameters = true;
-  auto get_parameters = [this](std::uint64_t /*step*/, std::span<const AffineMap> carry) {
-    return find_surcharged_books(carry);
-  };
+  const auto get_parameters = bind_constants([](const SurchargeRule& rule, std::uint64_t /*step*/,
+                                                std::span<const AffineMap> carry) { return rule.find_books(carry); },
+                                             make_surcharge_rule());
   auto fold = [&](std::uint64_t step, const SurchargedBooks& books, Maps maps) {
     input_handler.run_guarded(
         step, [&] { kernel_.fold_events(partition_.get_range(step, rank_), get_fee_rates(books), maps); });
@@ -52,15 +49,12 @@ StepLoopSummary ReplayRules::run_loop_on(Communicator& communicator, StepLoopOpt
       .run(std::move(initial), get_parameters, fold, apply);
 }
 
-[[gnu::hot]] ReplayRules::SurchargedBooks ReplayRules::find_surcharged_books(std::span<const AffineMap> carry) const {
+[[gnu::hot]] ReplayRules::SurchargedBooks ReplayRules::SurchargeRule::find_books(
+    std::span<const AffineMap> carry) const {
   SurchargedBooks books;
-  if (!surcharge_.is_enabled()) {
-    return books;
-  }
-  for (std::uint32_t book = 0, count = static_cast<std::uint32_t>(get_source().get_book_count()); book < count;
-       ++book) {
+  for (std::uint32_t book = 0; book < book_count; ++book) {
     const Int128 position = carry[book].translation[kPosition];
-    if (position > surcharge_.position_limit || position < -surcharge_.position_limit) {
+    if (position > position_limit || position < -position_limit) {
       books.push_back(book);
     }
   }
@@ -89,15 +83,10 @@ template <typename Maps>
   if (is_stored) output.append_bytes(std::as_bytes(std::span(records_)));
 }
 
-void ReplayRules::apply_step(std::uint64_t step, std::uint64_t rank, const SurchargedBooks& books,
-                             std::span<AffineMap> state, StepOutput& output) {
-  apply_events(partition_.get_range(step, rank), books, state, output);
-}
-
 std::uint64_t ReplayRules::visit_step_records(std::uint64_t step, std::span<AffineMap> carry,
                                               const std::function<void(std::span<const Record>)>& on_records) {
   constexpr std::uint64_t kChunkEventCount = 4096;
-  const std::span<const FeeRate> fee_rates = get_fee_rates(find_surcharged_books(carry));
+  const std::span<const FeeRate> fee_rates = get_fee_rates(make_surcharge_rule().find_books(carry));
   std::uint64_t digest = 0;
   for (auto [begin, end] = partition_.get_range(step, rank_); begin < end; begin += kChunkEventCount) {
     records_.clear();

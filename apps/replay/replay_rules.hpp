@@ -29,14 +29,23 @@ class ReplayRules {
   // A step's parameters: the books whose absolute position exceeds the limit at its start, in ascending order.
   using SurchargedBooks = std::vector<std::uint32_t>;
 
-  [[nodiscard]] SurchargedBooks find_surcharged_books(std::span<const AffineMap> carry) const;
-  void apply_step(std::uint64_t step, std::uint64_t rank, const SurchargedBooks& books, std::span<AffineMap> state,
-                  StepOutput& output);
-  // The same in a job of one rank, with bounded memory. Passes the records to `on_records`, and returns their digest.
+  // Applies a step in a job of one rank, with bounded memory. Passes the records to `on_records`, and returns their
+  // digest.
   std::uint64_t visit_step_records(std::uint64_t step, std::span<AffineMap> carry,
                                    const std::function<void(std::span<const Record>)>& on_records);
 
  private:
+  // All that the parameters depend on, beside the carry.
+  struct SurchargeRule {
+    std::int64_t position_limit = 0;
+    std::uint64_t book_count = 0;  // 0 without a surcharge.
+
+    [[nodiscard]] SurchargedBooks find_books(std::span<const AffineMap> carry) const;
+  };
+
+  [[nodiscard]] SurchargeRule make_surcharge_rule() const noexcept {
+    return {surcharge_.position_limit, surcharge_.is_enabled() ? get_source().get_book_count() : 0};
+  }
   // `Maps` is a span or a SparseView.
   template <typename Maps>
   StepLoopSummary run_loop_on(Communicator& communicator, StepLoopOptions options, InputFailureHandler& input_handler);

@@ -286,18 +286,16 @@ typedef struct rankscan_step_loop {
   const char* (*on_start)(void* context, uint64_t first_step);
   const char* (*on_finish)(void* context, const rankscan_step_loop_summary* summary, const void* carry);
 
-  /* Nonzero promises that `fold` and `apply` both replace any vector v with v·input. With an exact operator, the ranks
-   * that share a core then work in turn on one vector. If `apply` is NULL, the loop calls `fold` on the state. */
+  /* Nonzero, with an exact operator: each rank gets the state that the previous rank's `apply` has left. `fold` and
+   * `apply` must both replace any vector v with v·input, which the loop verifies. The ranks that share a core then work
+   * in turn on one vector. If `apply` is NULL, the loop calls `fold` on the state. */
   int32_t is_in_place;
-  /* Each rank's promise is checked in the steps that are multiples of this. 0 selects the default of 1.
-   * A greater value is faster, but a false promise can then give a wrong result. */
-  uint64_t in_place_check_interval;
   /* Instead of `fold` and `apply`, for steps that touch few elements. They imply is_in_place. */
   const char* (*fold_sparse)(void* context, uint64_t step, const void* parameters, rankscan_sparse_vector* input);
   const char* (*apply_sparse)(void* context, uint64_t step, const void* parameters, rankscan_sparse_vector* state,
                               rankscan_step_output* output);
-  /* Nonzero promises that get_parameters gives the same value on all ranks, and that equal values also give the same
-   * `apply`. Ranks then reuse parameters. The loop cannot check this promise completely. */
+  /* Nonzero gives all ranks the parameters of rank 0. Ranks then reuse parameters, and compare their bytes, so those
+   * must hold no address. It has no effect with `are_equal`. */
   int32_t has_uniform_parameters;
 } rankscan_step_loop;
 

@@ -18,6 +18,7 @@
 #include <utility>
 #include <vector>
 
+#include "rankscan/loop_parameters.hpp"
 #include "rankscan/padding.hpp"
 #include "rankscan/sparse_view.hpp"
 #include "rankscan/step_program.hpp"
@@ -38,6 +39,21 @@ std::span<Target> cast_elements(std::span<Byte> bytes) noexcept {
 
 template <typename T, typename GetParameters>
 using ParameterType = std::remove_cvref_t<std::invoke_result_t<GetParameters&, std::uint64_t, std::span<const T>>>;
+
+template <typename Operation>
+inline constexpr bool kHasElementFunction = false;
+template <typename T, typename Function>
+inline constexpr bool kHasElementFunction<Operator<T, Function>> = ElementFunction<Function, T>;
+
+// Comparable types whose equal values can have different bytes. The operator== of an array is not constrained.
+template <typename T>
+constexpr bool has_value_comparison() noexcept {
+  if constexpr (std::is_aggregate_v<T> || !std::is_class_v<T>) {
+    return kHasExactnessCheck<T>;
+  } else {
+    return std::equality_comparable<T> && !std::has_unique_object_representations_v<T>;
+  }
+}
 
 // The methods of `Base`, which is StepProgram or SparseStepProgram, that are the same for both.
 template <typename Base, typename T, typename GetParameters>
@@ -65,6 +81,25 @@ class TypedParameters : public Base {
   }
 
   [[nodiscard]] bool may_contain_union() const noexcept final { return detail::may_contain_union<T>(); }
+  [[nodiscard]] ProgramTraits get_traits() final {
+    using Function = std::remove_cvref_t<GetParameters>;
+    ProgramTraits traits{.has_element_function = has_element_function_,
+                         .may_have_unused_bytes = detail::may_contain_union<T>() || !can_clear_padding<T>(),
+                         .has_parameter_bytes = HasValueBytes<Value>};
+    if constexpr (has_value_comparison<T>()) traits.are_elements_equal = &is_equal<T>;
+    if constexpr (kHasBoundConstants<Function>) {
+      traits.parameter_constants = get_value_bytes(get_parameters_.constants, byte_buffer_);
+    } else if constexpr (std::is_empty_v<Function>) {
+      traits.parameter_constants.emplace();
+    }
+    return traits;
+  }
+  std::span<const std::byte> get_parameter_bytes([[maybe_unused]] const void* parameters) final {
+    if constexpr (HasValueBytes<Value>) return get_value_bytes(get_value(parameters), byte_buffer_);
+    return {};
+  }
+
+  void set_has_element_function(bool has_element_function) noexcept { has_element_function_ = has_element_function; }
 
  protected:
   explicit TypedParameters(GetParameters& parameter_function, auto... base_arguments)
@@ -75,6 +110,8 @@ class TypedParameters : public Base {
 
  private:
   GetParameters& get_parameters_;
+  bool has_element_function_ = false;
+  std::vector<std::byte> byte_buffer_;
 };
 
 template <typename T, typename GetParameters, typename Fold, typename Apply>
@@ -146,7 +183,9 @@ class StepLoop {
   //   void apply(std::uint64_t step, const P& parameters, std::span<T> state, StepOutput& output);
   //
   // get_parameters and fold are also called with predicted arguments, in any order. apply sees true arguments only, in
-  // step order; a recovery repeats some steps. Recovers from transient failures, and throws Error for any other.
+  // step order; a recovery repeats some steps. If an option is false, the functions can see wrong states before the
+  // loop fails, but nothing from those is stored or returned. Recovers from transient failures, and throws Error for
+  // any other.
   //
   // fold and apply may both take a SparseView<T> instead of the span. That implies StepLoopOptions::is_in_place.
   template <typename GetParameters, typename Fold, typename Apply>
@@ -164,8 +203,9 @@ class StepLoop {
   }
 
  private:
-  StepLoopResult<ElementType> run_program(std::vector<ElementType> carry, StepProgram& program,
+  StepLoopResult<ElementType> run_program(std::vector<ElementType> carry, auto& program,
                                           const StepLoopOptions& options) {
+    program.set_has_element_function(detail::kHasElementFunction<Operation>);
     const StepLoopSummary summary =
         run_step_loop(communicator_, operation_.get_view(), program, std::as_writable_bytes(std::span(carry)), options);
     return {summary, std::move(carry)};

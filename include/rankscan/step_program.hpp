@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <ranges>
 #include <span>
 #include <string_view>
@@ -58,9 +59,10 @@ struct StepLoopOptions {
   OutputOptions output{};
   // With kBlocking each batch runs its own agreement, and batches do not overlap.
   Commit commit = Commit::kDeferred;
-  // Promises that `fold` replaces any vector v with v·input, and that `apply` does the same to its state. With an
-  // exact operator, ranks that share a core then work on one vector in rank order. A step also succeeds if `fold`
-  // throws on the identity, unless it throws on the rank's state too. A false promise gives kInvalidArgument.
+  // With an exact operator, `apply` defines the result: each rank gets the state that the previous one has left. The
+  // loop predicts those states, for which `fold` and `apply` must both replace any vector v with v·input, and ranks
+  // that share a core work on one vector. A wrong prediction gives kInvalidArgument. A step also succeeds if `fold`
+  // throws on the identity, unless it throws on the rank's state too.
   bool is_in_place = false;
 
   // Polled once for each batch. Once it returns true on any rank, all ranks save a checkpoint and return.
@@ -72,11 +74,8 @@ struct StepLoopOptions {
   // Called with the result; again if a rank fails before all ranks have returned from it. It may make collective calls.
   std::function<void(const StepLoopSummary&, std::span<const std::byte> carry)> on_finish{};
 
-  // With is_in_place, the loop checks each rank in the steps that are multiples of this. It must be positive. Above 1,
-  // ranks that share a core need no operator among them, but a false promise can give a wrong result.
-  std::uint64_t in_place_check_interval = 1;
-  // Promises that get_parameters returns the same value on all ranks, and that equal values also give the same `apply`.
-  // Ranks then reuse parameters, and hosts can omit carries. The loop cannot check this promise completely.
+  // The parameters of all ranks are those that get_parameters returns on rank 0. Ranks then reuse parameters, and hosts
+  // can omit carries. A rank that computes other bytes gives kMismatch. It needs ProgramTraits::has_parameter_bytes.
   bool has_uniform_parameters = false;
 };
 
@@ -102,6 +101,20 @@ class StepOutput {
   ~StepOutput() = default;
 };
 
+// What the loop needs to know about a program to verify it. It is equal on all ranks.
+struct ProgramTraits {
+  // The operator's function sees one element at a time, so that is_element_wise is no promise.
+  bool has_element_function = false;
+  // Optional. Two elements that it finds equal count as the same state, as 0.0 and -0.0 do.
+  bool (*are_elements_equal)(const void* first, const void* second) = nullptr;
+  // Equal elements can differ in bytes that OperatorView::value_mask keeps, such as those of a union.
+  bool may_have_unused_bytes = false;
+  // The program implements get_parameter_bytes.
+  bool has_parameter_bytes = false;
+  // If set, get_parameters reads only its arguments and these bytes.
+  std::optional<std::span<const std::byte>> parameter_constants{};
+};
+
 class SparseStepProgram;
 
 // The three pure functions of a loop. Vectors have the size of the carry, and are aligned as an operator's operands.
@@ -123,6 +136,10 @@ class StepProgram {
   virtual bool clear_padding(std::span<std::byte> /*vector*/) noexcept { return false; }
   // True if equal elements can differ in the unused bytes of a union, which clear_padding keeps.
   [[nodiscard]] virtual bool may_contain_union() const noexcept { return false; }
+  // The spans of the result are valid until the next call of any method.
+  [[nodiscard]] virtual ProgramTraits get_traits() { return {}; }
+  // Bytes that determine the parameters, and are equal for equal ones in any process. They are valid as long.
+  virtual std::span<const std::byte> get_parameter_bytes(const void* /*parameters*/) { return {}; }
   // Null unless this is a SparseStepProgram. The library does not rely on run-time type information.
   virtual SparseStepProgram* get_sparse_program() noexcept { return nullptr; }
 

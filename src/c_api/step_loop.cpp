@@ -58,6 +58,17 @@ class CallbackProgram : public Base {
     return loop_.are_equal(loop_.context, first_parameters, second_parameters) != 0;
   }
 
+  // `are_equal` may exist to ignore padding.
+  [[nodiscard]] ProgramTraits get_traits() override {
+    ProgramTraits traits{.has_parameter_bytes = loop_.are_equal == nullptr || loop_.get_parameters == nullptr};
+    if (loop_.get_parameters == nullptr) traits.parameter_constants.emplace();
+    return traits;
+  }
+
+  std::span<const std::byte> get_parameter_bytes(const void* parameters) override {
+    return {static_cast<const std::byte*>(parameters), loop_.parameter_bytes};
+  }
+
   bool clear_padding(std::span<std::byte> vector) noexcept override {
     const std::vector<std::byte>& mask = loop_.operation->value_mask;
     for (std::size_t index = 0; !mask.empty() && index < vector.size(); ++index)
@@ -178,7 +189,6 @@ StepLoopOptions convert_loop_options(const rankscan_step_loop& loop) {
                           .window = loop.window,
                           .commit = loop.has_blocking_commit != 0 ? Commit::kBlocking : Commit::kDeferred,
                           .is_in_place = loop.is_in_place != 0 || loop.fold_sparse != nullptr};
-  if (loop.in_place_check_interval != 0) options.in_place_check_interval = loop.in_place_check_interval;
   options.has_uniform_parameters = loop.has_uniform_parameters != 0 || loop.get_parameters == nullptr;
   if (loop.output != nullptr) options.output = convert_output_options(*loop.output);
   if (loop.is_stop_requested != nullptr) {

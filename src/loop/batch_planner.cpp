@@ -11,8 +11,10 @@ detail::BatchPlanning BatchPlanner::plan_batch(std::span<const std::uint64_t> st
                                                int concurrency) {
   const std::uint64_t index = started_count_++;
   const bool is_consecutive = steps.back() + 1 == steps.front() + steps.size();
-  // Only one host has the carry of a chained step, so the other ranks could not check their parameters.
-  if (!state_.has_uniform_parameters || !is_consecutive || !policy_.may_chain(carry_.get_next_step(), window))
+  // The ranks whose get_parameters counts need each step's carry. Only its owner has that and, if it is dense, rank 0.
+  const bool can_check_parameters =
+      state_.operation.is_sparse() ? state_.parameters.is_closed() : state_.parameters.is_uniform();
+  if (!can_check_parameters || !is_consecutive || !policy_.may_chain(carry_.get_next_step(), window))
     return {.costs = costs_};
   const detail::BatchPlanning planning{
       state_.operation.is_sparse() ? Chaining::kRestrictedPrefixes : Chaining::kWholePrefixes, costs_};

@@ -106,8 +106,7 @@ void BatchScanner::scan_long_block(const InputWriter& write_input) {
     view.apply = &combine_segments;
     view.context = this;
   }
-  // After an exception, the results do depend on the parenthesisation.
-  if (operation_.get_rounding_guard().get_unguarded_view().can_fail) view.is_equal = nullptr;
+  view.is_equal = nullptr;  // The loop verifies all results, and after an exception a sample would fail the call.
   communicator_
       .run({.collective = Collective::kExclusiveScanWithTotal,
             .count = operation_.get_element_count(),
@@ -129,8 +128,6 @@ void BatchScanner::combine_segments(const void* context, const void* lower, cons
   BlockHeader& header = get_header(self.long_blocks_.get() + self.operation_.get_block_bytes());
   try {
     view.apply(view.context, lower, upper, result, element_count);
-  } catch (const RoundingError&) {
-    header.has_operator_failed = true;
   } catch (...) {
     header.has_operator_failed = true;
     self.operation_.record_current_exception(header.step);

@@ -16,7 +16,7 @@ constexpr std::array<std::byte, 1> kZeroElement{};
 // The first blocks of a message decide whether it is encoded: they must shrink by this part of their size.
 constexpr std::size_t kSampleBlockCount = 2;
 constexpr std::size_t kMinSavingDivisor = 16;
-// A gap between indices has 7 bits in each byte, and this flag in all bytes but the last.
+// A gap between indices, or a writer, has 7 bits in each byte, and this flag in all bytes but the last.
 constexpr std::uint32_t kContinuationFlag = 0x80;
 
 std::vector<std::byte> copy_identity(const OperatorView& operation) {
@@ -31,39 +31,51 @@ bool remove_prefix(std::span<Byte>& buffer, std::optional<std::size_t> length) {
   return length.has_value();
 }
 
-bool encode_indices(std::span<const std::uint32_t> indices, std::span<std::byte>& output) {
-  std::size_t length = 0;
+bool encode_number(std::uint32_t number, std::span<std::byte>& output) {
+  do {
+    if (output.empty()) return false;
+    output.front() = static_cast<std::byte>(number < kContinuationFlag ? number : number | kContinuationFlag);
+    output = output.subspan(1);
+    number /= kContinuationFlag;
+  } while (number != 0);
+  return true;
+}
+
+bool decode_number(Bytes& input, std::uint64_t& number) {
+  number = 0;
+  for (std::uint64_t weight = 1, digit = kContinuationFlag; digit >= kContinuationFlag; weight *= kContinuationFlag) {
+    if (input.empty() || weight > UINT32_MAX) return false;
+    digit = std::to_integer<std::uint64_t>(input.front());
+    input = input.subspan(1);
+    number += digit % kContinuationFlag * weight;
+  }
+  return number <= UINT32_MAX;
+}
+
+bool encode_indices(const BlockOperator& operation, const std::byte* block, std::span<std::byte>& output) {
+  const std::uint32_t* writer = operation.get_writers(block).data();
   std::uint32_t next_index = 0;
-  for (const std::uint32_t index : indices) {
-    std::uint32_t gap = index - std::exchange(next_index, index + 1);
-    do {
-      if (length == output.size()) return false;
-      output[length++] = static_cast<std::byte>(gap < kContinuationFlag ? gap : gap | kContinuationFlag);
-      gap /= kContinuationFlag;
-    } while (gap != 0);
-  }
-  return remove_prefix(output, length);
-}
-
-bool decode_indices(Bytes& input, std::size_t element_count, std::span<std::uint32_t> indices) {
-  std::size_t length = 0;
-  std::uint64_t next_index = 0;
-  for (std::uint32_t& index : indices) {
-    for (std::uint64_t weight = 1, digit = kContinuationFlag; digit >= kContinuationFlag; weight *= kContinuationFlag) {
-      if (length == input.size() || weight > UINT32_MAX) return false;
-      digit = std::to_integer<std::uint64_t>(input[length++]);
-      next_index += digit % kContinuationFlag * weight;
+  for (const std::uint32_t index : operation.get_indices(block)) {
+    if (!encode_number(index - std::exchange(next_index, index + 1), output) || !encode_number(*writer++, output)) {
+      return false;
     }
-    if (next_index >= element_count) return false;
-    index = static_cast<std::uint32_t>(next_index++);
   }
-  return remove_prefix(input, length);
+  return true;
 }
 
-// The flags are read as bytes, because a bool with another value than 0 or 1 is undefined behaviour.
-bool is_header_valid(const std::byte* block) {
-  const Bytes flags(block + offsetof(BlockHeader, is_fold_skipped), block + offsetof(BlockHeader, form));
-  return std::ranges::max(flags) <= std::byte{1} && get_header(block).form <= BlockForm::kHeaderOnly;
+bool decode_indices(const BlockOperator& operation, Bytes& input, std::byte* block) {
+  std::uint32_t* writer = operation.get_writers(block).data();
+  std::uint64_t next_index = 0;
+  for (std::uint32_t& index : operation.get_indices(block)) {
+    std::uint64_t gap = 0;
+    std::uint64_t number = 0;
+    if (!decode_number(input, gap) || !decode_number(input, number)) return false;
+    next_index += gap;
+    if (next_index >= operation.get_element_count()) return false;
+    index = static_cast<std::uint32_t>(next_index++);
+    *writer++ = static_cast<std::uint32_t>(number);
+  }
+  return true;
 }
 
 }  // namespace
@@ -99,7 +111,7 @@ std::size_t BlockCodec::encode_elements(const std::byte* blocks, std::size_t cou
 
 bool BlockCodec::encode_block(const std::byte* block, std::span<std::byte>& output) const noexcept {
   return remove_prefix(output, zero_codec_.encode_vector({block, sizeof(BlockHeader)}, output)) &&
-         (get_header(block).form != BlockForm::kSparse || encode_indices(operation_.get_indices(block), output)) &&
+         (get_header(block).form != BlockForm::kSparse || encode_indices(operation_, block, output)) &&
          remove_prefix(output, encoder_.encode_vector(get_stored_bytes(block), output));
 }
 
@@ -123,10 +135,10 @@ std::size_t BlockCodec::decode_elements(Bytes input, std::size_t count, std::byt
 
 bool BlockCodec::decode_block(Bytes& input, std::byte* block) const noexcept {
   return remove_prefix(input, zero_codec_.decode_vector(input, {block, sizeof(BlockHeader)})) &&
-         is_header_valid(block) && operation_.get_stored_count(block) <= operation_.get_element_count() &&
+         get_header(block).form <= BlockForm::kHeaderOnly &&
+         operation_.get_stored_count(block) <= operation_.get_element_count() &&
          (get_header(block).form != BlockForm::kSparse ||
-          (operation_.is_sparse() &&
-           decode_indices(input, operation_.get_element_count(), operation_.get_indices(block)))) &&
+          (operation_.is_sparse() && decode_indices(operation_, input, block))) &&
          remove_prefix(input, decoder_.decode_vector(input, get_stored_bytes(block)));
 }
 

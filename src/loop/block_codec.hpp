@@ -1,5 +1,5 @@
-// The encoding of blocks in messages: the header, the gaps between a sparse block's indices, and the stored elements
-// as differences from the identity.
+// The encoding of blocks in messages: the header, the gaps between a sparse block's indices, its writers, and the
+// stored elements as differences from the identity.
 //
 // A message begins with its sender's identity, because the receiver's can differ in padding and in unused members.
 #pragma once

@@ -6,19 +6,25 @@
 #include <cstdint>
 
 #include "base/batch_chain.hpp"
+#include "loop/verification/hash128.hpp"
 
 namespace rankscan::loop {
 
 // What the ranks tell each other with each batch. The comments say how two ranks' values are combined.
 struct BatchSignals {
+  Hash128 verification_sum{};               // The sum, which is zero if the steps that it covers are right.
   std::int64_t time_ns = 0;                 // The lower rank's, so the total has rank 0's clock.
   std::uint64_t digest = 0;                 // The sum.
   std::uint64_t storage_signals = 0;        // The sum.
-  std::uint64_t output_bytes = 0;           // The maximum.
-  std::uint32_t window_limit = UINT32_MAX;  // The minimum.
+  std::uint16_t output_kib = 0;             // The maximum. Of a rank's output since its previous batch; it saturates.
+  std::uint16_t window_limit = UINT16_MAX;  // The minimum.
   bool must_halt : 1 = false;               // The disjunction. Set for a stop request.
   bool needs_verdict : 1 = false;           // The disjunction. Set by a rank that has a backlog, or is blocked.
   detail::ElementCosts costs{};             // The maxima.
+
+  void limit_window(std::uint32_t step_count) noexcept {
+    window_limit = static_cast<std::uint16_t>(std::min<std::uint32_t>(window_limit, step_count));
+  }
 };
 
 enum class BlockForm : std::uint8_t {
@@ -31,20 +37,22 @@ struct BlockHeader {
   std::uint64_t step = 0;
   // The vector is undefined if any of these four is set. has_operator_failed depends on the parenthesisation, so it can
   // differ between the totals of two ranks, unless the batch has a uniform total. The others cannot.
-  bool is_fold_skipped = false;  // A rank had no time for the step, or was blocked.
-  bool has_fold_failed = false;
-  bool has_operator_failed = false;
-  bool has_step_mismatch = false;
-  bool is_state = false;      // The vector includes the carry and the inputs of all lower ranks.
-  bool is_validated = false;  // The true carry gives the parameters that the step was folded with.
-  // BlockOperator sets these three, and sparse_count.
-  bool absorbs_identity = false;        // x·identity is x for each element x.
-  bool has_neutral_identities = false;  // Only in a rank's input. See BlockOperator::mark_neutral_identities.
-  BlockForm form = BlockForm::kDense;
+  bool is_fold_skipped : 1 = false;  // A rank had no time for the step, or was blocked.
+  bool has_fold_failed : 1 = false;
+  bool has_operator_failed : 1 = false;
+  bool has_step_mismatch : 1 = false;
+  bool is_state : 1 = false;      // The vector includes the carry and the inputs of all lower ranks.
+  bool is_validated : 1 = false;  // The true carry gives the parameters that the step was folded with.
   // In a report that holds the next carry: that carry also gives the parameters of this step.
   bool next_carry_keeps_parameters : 1 = false;
+  // BlockOperator sets these three, and sparse_count.
+  bool absorbs_identity : 1 = false;        // x·identity is x for each element x.
+  bool has_neutral_identities : 1 = false;  // Only in a rank's input. See BlockOperator::mark_neutral_identities.
+  BlockForm form = BlockForm::kDense;
   std::uint32_t sparse_count = 0;  // The elements of a sparse block.
-  BatchSignals signals{};          // Used in the first block of a batch.
+  // Used in the first block of a batch. In an in-place rank's state with StepLayout::kSeparate, verification_sum is the
+  // hash of the state that `apply` must leave.
+  BatchSignals signals{};
 
   [[nodiscard]] bool has_vector() const noexcept {
     return !is_fold_skipped && !has_fold_failed && !has_operator_failed && !has_step_mismatch;
@@ -61,10 +69,11 @@ static_assert(sizeof(BlockHeader) <= 64, "it takes one cache line of each block"
 }
 
 [[nodiscard]] inline BatchSignals combine_signals(const BatchSignals& lower, const BatchSignals& upper) noexcept {
-  return {.time_ns = lower.time_ns,
+  return {.verification_sum = lower.verification_sum + upper.verification_sum,
+          .time_ns = lower.time_ns,
           .digest = lower.digest + upper.digest,
           .storage_signals = lower.storage_signals + upper.storage_signals,
-          .output_bytes = std::max(lower.output_bytes, upper.output_bytes),
+          .output_kib = std::max(lower.output_kib, upper.output_kib),
           .window_limit = std::min(lower.window_limit, upper.window_limit),
           .must_halt = lower.must_halt || upper.must_halt,
           .needs_verdict = lower.needs_verdict || upper.needs_verdict,

@@ -4,7 +4,6 @@
 #include <cstring>
 
 #include "base/assert.hpp"
-#include "loop/element_cursor.hpp"
 #include "loop/exception_status.hpp"
 
 namespace rankscan::loop {
@@ -20,18 +19,34 @@ bool has_elements(const std::byte* block) {
   return get_header(block).has_vector() && get_header(block).form != BlockForm::kHeaderOnly;
 }
 
+OperatorView remove_promises(OperatorView operation, const ProgramTraits& traits) {
+  operation.has_exact_identity = false;
+  operation.is_element_wise = operation.is_element_wise && traits.has_element_function;
+  return operation;
+}
+
+OperatorView select_scan_operator(const OperatorView& operation, std::size_t vector_bytes,
+                                  const ProgramTraits& traits) {
+  OperatorView result = operation.is_exact ? operation : remove_promises(operation, traits);
+  // No call can apply the operator to a longer vector as a whole.
+  if (vector_bytes > kMaxSegmentBytes) result.is_element_wise = operation.is_element_wise;
+  return result;
+}
+
 }  // namespace
 
-BlockOperator::BlockOperator(const OperatorView& operation, std::size_t vector_bytes, bool is_sparse)
-    : rounding_guard_(operation),
-      operation_(rounding_guard_.get_view()),
+BlockOperator::BlockOperator(const OperatorView& operation, std::size_t vector_bytes, bool is_sparse,
+                             const ProgramTraits& traits)
+    : operation_(select_scan_operator(operation, vector_bytes, traits)),
+      sequential_operation_(remove_promises(operation, traits)),
       element_count_(vector_bytes / operation.element_bytes),
       vector_bytes_(vector_bytes),
       alignment_(std::max(operators::kOperandAlignment, operation.element_alignment)),
       vector_offset_(align_size(sizeof(BlockHeader), alignment_)),
       index_offset_(vector_offset_ + align_size(vector_bytes, alignment_)),
       index_bytes_(is_sparse ? align_size(element_count_ * sizeof(std::uint32_t), alignment_) : 0),
-      block_bytes_(index_offset_ + 2 * index_bytes_) {
+      block_bytes_(index_offset_ + 3 * index_bytes_) {
+  sequential_operation_.identity = nullptr;
   const auto* const identity = static_cast<const std::byte*>(operation.identity);
   while (identity != nullptr && identities_.size() < std::min(vector_bytes, kIdentityPatternBytes)) {
     identities_.insert(identities_.end(), identity, identity + operation.element_bytes);
@@ -80,6 +95,7 @@ OperatorView BlockOperator::get_view() const noexcept {
   std::memcpy(destination, source, vector_offset_ + get_stored_count(source) * operation_.element_bytes);
   if (get_header(source).form == BlockForm::kSparse) {
     std::ranges::copy(get_indices(source), get_indices(destination).begin());
+    std::ranges::copy(get_writers(source), get_writers(destination).begin());
   }
 }
 
@@ -167,28 +183,6 @@ OperatorView BlockOperator::get_view() const noexcept {
     combine_vectors(carry, get_vector(total), next_carry);
     std::copy_n(next_carry, vector_bytes_, carry);
   }
-}
-
-[[gnu::hot]] std::optional<std::size_t> BlockOperator::find_difference(const std::byte* first,
-                                                                       const std::byte* second) const {
-  RANKSCAN_ASSERT(has_elements(first) && has_elements(second));
-  if (have_equal_indices(first, second) &&
-      std::memcmp(get_vector(first), get_vector(second), get_stored_count(first) * operation_.element_bytes) == 0) {
-    return std::nullopt;
-  }
-  ElementReader first_reader(*this, first);
-  ElementReader second_reader(*this, second);
-  while (first_reader.get_index() == second_reader.get_index()) {
-    const std::size_t index = first_reader.get_index();
-    if (index == ElementReader::kEnd) return std::nullopt;
-    if (!are_elements_equal(first_reader.read_element(), second_reader.read_element())) return index;
-  }
-  return std::min(first_reader.get_index(), second_reader.get_index());
-}
-
-[[gnu::hot]] bool BlockOperator::are_elements_equal(const std::byte* first, const std::byte* second) const {
-  return operators::have_equal_bits(operation_, first, second) ||
-         (operation_.is_equal != nullptr && operation_.is_equal(first, second));
 }
 
 std::byte* BlockOperator::get_scratch_vector() const {

@@ -1,21 +1,19 @@
 // A block is one step of a batch: a header, then the step's vector. A batch is a single scan whose elements are blocks.
 //
 // All blocks of a loop have one size. A sparse block has its elements at the start of the vector's memory, and their
-// indices after that memory, so it never accesses most of its pages.
+// indices and writers after that memory, so it never accesses most of its pages.
 #pragma once
 
 #include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <map>
-#include <optional>
 #include <span>
 #include <vector>
 
 #include "base/aligned_buffer.hpp"
 #include "base/prefetch.hpp"
 #include "loop/block_header.hpp"
-#include "loop/rounding_guard.hpp"
 #include "operators/pair_combiner.hpp"
 #include "operators/selective_combiner.hpp"
 #include "rankscan/operator.hpp"
@@ -24,23 +22,29 @@
 
 namespace rankscan::loop {
 
+// The writer of a sparse block's element is the last lane whose input the element includes. The carry has none.
+inline constexpr std::uint32_t kNoWriter = 0;
+
 [[nodiscard]] bool can_use_sparse_blocks(const OperatorView& operation, std::size_t vector_bytes, StepProgram& program,
                                          const StepLoopOptions& options) noexcept;
 
 // Lifts the user's operator to blocks. An exception in a speculated step must not fail the call, so it becomes a flag
 // of that step's header. Only a lack of resources fails the call.
 //
+// The operator's promises make only predictions faster. advance_state, which defines an exact operator's states, and
+// all applications of a rounding operator, which nothing verifies, do not rely on them.
+//
 // Unless a method says otherwise, its result overlaps none of its arguments.
 class BlockOperator {
  public:
   // With `is_sparse`, the programs that the methods receive must be SparseStepPrograms.
-  BlockOperator(const OperatorView& operation, std::size_t vector_bytes, bool is_sparse = false);
+  BlockOperator(const OperatorView& operation, std::size_t vector_bytes, bool is_sparse = false,
+                const ProgramTraits& traits = {});
   BlockOperator(const BlockOperator&) = delete;
   BlockOperator& operator=(const BlockOperator&) = delete;
 
   [[nodiscard]] OperatorView get_view() const noexcept;
   [[nodiscard]] const OperatorView& get_vector_operator() const noexcept { return operation_; }
-  [[nodiscard]] RoundingGuard& get_rounding_guard() const noexcept { return rounding_guard_; }
   [[nodiscard]] bool is_sparse() const noexcept { return index_bytes_ != 0; }
   [[nodiscard]] std::size_t get_element_count() const noexcept { return element_count_; }
   [[nodiscard]] std::size_t get_vector_bytes() const noexcept { return vector_bytes_; }
@@ -50,6 +54,9 @@ class BlockOperator {
   template <typename Byte>
   [[nodiscard]] Byte* get_vector(Byte* block) const noexcept {
     return block + vector_offset_;
+  }
+  [[nodiscard]] const std::byte* get_element(const std::byte* vector, std::size_t index) const noexcept {
+    return vector + index * operation_.element_bytes;
   }
   [[nodiscard]] std::size_t get_stored_count(const std::byte* block) const noexcept {
     const BlockHeader& header = get_header(block);
@@ -63,9 +70,16 @@ class BlockOperator {
   [[nodiscard]] std::span<const std::uint32_t> get_indices(const std::byte* block) const noexcept {
     return {reinterpret_cast<const std::uint32_t*>(block + index_offset_), get_stored_count(block)};
   }
+  // Their writers, in the same order. Those of a `fold`'s result are undefined.
+  [[nodiscard]] std::span<std::uint32_t> get_writers(std::byte* block) const noexcept {
+    return get_writers_as<std::uint32_t>(block);
+  }
+  [[nodiscard]] std::span<const std::uint32_t> get_writers(const std::byte* block) const noexcept {
+    return get_writers_as<const std::uint32_t>(block);
+  }
   // The bytes that copy_block copies.
   [[nodiscard]] std::size_t get_used_bytes(const std::byte* block) const noexcept {
-    const std::size_t index_bytes = get_header(block).form == BlockForm::kSparse ? sizeof(std::uint32_t) : 0;
+    const std::size_t index_bytes = get_header(block).form == BlockForm::kSparse ? 2 * sizeof(std::uint32_t) : 0;
     return vector_offset_ + get_stored_count(block) * (operation_.element_bytes + index_bytes);
   }
 
@@ -139,6 +153,18 @@ class BlockOperator {
   void combine_vectors(const std::byte* lower, const std::byte* upper, std::byte* result) const {
     combiner_.combine_vectors(operation_, {lower, upper, result, element_count_});
   }
+  // Writes the dense vector state·input as the sequential program computes it. If `previous_state` is not null, `state`
+  // is previous_state·previous_input, and an element whose operands are those of that product is not computed again.
+  void advance_state(const std::byte* state, const std::byte* input, std::byte* result,
+                     const std::byte* previous_state = nullptr, const std::byte* previous_input = nullptr) const {
+    sequential_combiner_.combine_vectors(sequential_operation_, {.lower = state,
+                                                                 .upper = input,
+                                                                 .result = result,
+                                                                 .count = element_count_,
+                                                                 .previous_upper = previous_input,
+                                                                 .previous_result = state,
+                                                                 .previous_lower = previous_state});
+  }
   // Writes lower·upper with the header of `lower`, so the operands may belong to different steps.
   void combine_elements(const std::byte* lower, const std::byte* upper, std::byte* result) const;
   // Writes the block carry·prefix for the ranks whose combined input is `input`; if that is sparse, only its elements.
@@ -150,12 +176,6 @@ class BlockOperator {
                        const std::byte* prefix, std::byte* state) const;
   // Replaces `carry` with carry·total or, if `total` is a state, with its elements. An exception leaves it unchanged.
   void advance_carry(std::byte* carry, const std::byte* total) const;
-  // The index of the first element that only one block has, or whose values differ. Padding does not count, nor do
-  // bits that the element's operator== ignores, if the operator has is_equal.
-  [[nodiscard]] std::optional<std::size_t> find_difference(const std::byte* first, const std::byte* second) const;
-  // For a sparse loop, which omits x·identity for untouched elements. Returns the position of the first of `count`
-  // elements that this product changes.
-  [[nodiscard]] std::optional<std::size_t> find_identity_change(const std::byte* elements, std::size_t count) const;
 
   // Call it in a catch block, for the operator's exception in the scan of `step`. Throws Error for a lack of resources.
   void record_current_exception(std::uint64_t step) const;
@@ -166,7 +186,10 @@ class BlockOperator {
   }
 
  private:
-  [[nodiscard]] bool are_elements_equal(const std::byte* first, const std::byte* second) const;
+  template <typename Word, typename Byte>
+  [[nodiscard]] std::span<Word> get_writers_as(Byte* block) const noexcept {
+    return {reinterpret_cast<Word*>(block + index_offset_ + 2 * index_bytes_), get_stored_count(block)};
+  }
 
   // sparse_blocks.cpp defines these.
   [[nodiscard]] SparseVector::Storage get_storage(std::byte* block) const noexcept;
@@ -183,17 +206,18 @@ class BlockOperator {
 
   [[nodiscard]] std::byte* get_scratch_vector() const;
 
-  mutable RoundingGuard rounding_guard_;
   OperatorView operation_;
+  OperatorView sequential_operation_;  // Without promises.
   std::size_t element_count_;
   std::size_t vector_bytes_;
   std::size_t alignment_;
   std::size_t vector_offset_;
   std::size_t index_offset_;
-  std::size_t index_bytes_;  // Of the indices, and of the table of positions after them. 0 if all blocks are dense.
+  std::size_t index_bytes_;  // Of each of the indices, a table of positions and the writers. 0 in a dense loop.
   std::size_t block_bytes_;
   std::vector<std::byte> identities_;  // The start of a vector of identity elements.
   mutable operators::SelectiveCombiner combiner_;
+  mutable operators::SelectiveCombiner sequential_combiner_;
   mutable operators::PairCombiner pairs_;
   mutable AlignedBuffer scratch_vector_;
   mutable std::vector<std::uint64_t> index_bitmap_;  // All zero between calls.

@@ -12,6 +12,7 @@ ChainedBatch::ChainedBatch(RankState& state, StepApplier& applier, Speculator& s
                            std::span<const std::uint64_t> steps)
     : operation_(state.operation),
       budget_(state.budget),
+      verifier_(state.verifier),
       applier_(applier),
       speculator_(speculator),
       carry_(carry),
@@ -92,6 +93,7 @@ bool ChainedBatch::chain_carries(const Slice& slice, const std::byte* preceding)
         !try_speculatively([&] { operation_.combine_elements(carry, total, next_carry); })) {
       return false;
     }
+    carry_records_.push_back(verifier_.describe_next_carry(total, operation_.get_vector(next_carry)));
     carry = next_carry;
     get_header(carry).step = ++step;
   }
@@ -121,9 +123,24 @@ ChainedBatch::Outcome ChainedBatch::read_reports(const std::byte* reports) {
   }
   if (slice_carries_.step_count > 0 && slice_carries_.first_step < end_step) {
     slice_carries_.step_count = std::min(slice_carries_.step_count, end_step - slice_carries_.first_step);
+    record_slice(end_step);
     carry_.retain_slice(std::move(slice_carries_));
   }
   return {accepted_count, index < step_count_ && !get_header(get_block(reports, index)).is_fold_skipped};
+}
+
+// The batch's first carry is this leader's own, and all leaders receive its last. Each carry between two slices has
+// been computed twice.
+void ChainedBatch::record_slice(std::uint64_t end_step) {
+  const auto& [first_step, step_count, blocks] = slice_carries_;
+  for (std::uint64_t index = 0; index < step_count; ++index) {
+    verifier_.record_chained_carry(first_step + index, std::move(carry_records_[index]));
+  }
+  for (const std::uint64_t index : {std::uint64_t{0}, step_count}) {
+    if (first_step + index == first_step_ || first_step + index == end_step) continue;
+    const Hash128 hash = verifier_.hash_carry(operation_.get_vector(get_block(blocks.get(), index)));
+    verifier_.record_slice_boundary(first_step + index, hash, /*is_slice_start=*/index == 0);
+  }
 }
 
 }  // namespace rankscan::loop

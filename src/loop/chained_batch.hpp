@@ -9,6 +9,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <span>
+#include <vector>
 
 #include "base/batch_chain.hpp"
 #include "loop/rank_state.hpp"
@@ -30,7 +31,7 @@ class ChainedBatch final : public detail::BatchChain {
     std::size_t accepted_count = 0;  // Leading steps, the last of which has the next carry in its report.
     bool is_interrupted = false;     // One of this batch's own steps has met a misprediction or an exception.
   };
-  // Passes the carries of the accepted steps, as far as this rank has computed them, to the TrueCarry.
+  // Passes the carries of the accepted steps, as far as this rank has computed them, to the TrueCarry and the verifier.
   // Records a failure if this rank's get_parameters disagrees with that of the last step's owner.
   [[nodiscard]] Outcome read_reports(const std::byte* reports);
 
@@ -45,6 +46,7 @@ class ChainedBatch final : public detail::BatchChain {
   [[nodiscard]] bool follows_accepted_steps() const noexcept {
     return is_oldest_ && carry_.get_next_step() == first_step_ && !speculator_.is_blocked();
   }
+  void record_slice(std::uint64_t end_step);
   bool chain_carries(const Slice& slice, const std::byte* preceding);
   [[nodiscard]] bool does_carry_keep_parameters(const std::byte* report);
   template <typename Byte>
@@ -54,6 +56,7 @@ class ChainedBatch final : public detail::BatchChain {
 
   const BlockOperator& operation_;
   WorkBudget& budget_;
+  StepVerifier& verifier_;
   StepApplier& applier_;
   Speculator& speculator_;
   TrueCarry& carry_;
@@ -61,6 +64,7 @@ class ChainedBatch final : public detail::BatchChain {
   std::size_t step_count_;
   bool is_oldest_ = false;
   SliceCarries slice_carries_;
+  std::vector<CarryRecord> carry_records_;  // After each step of slice_carries_.
 };
 
 }  // namespace rankscan::loop

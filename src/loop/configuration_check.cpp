@@ -47,7 +47,6 @@ void check_loop_arguments(const OperatorView& operation, std::size_t carry_bytes
 
 LoopConfiguration describe_configuration(const OperatorView& operation, std::size_t carry_bytes,
                                          const StepLoopOptions& options) {
-  if (options.in_place_check_interval == 0) throw std::invalid_argument("in_place_check_interval must be at least 1");
   LoopConfiguration configuration;
   const OutputOptions& output = options.output;
   std::vector<Setting>& settings = configuration.settings;

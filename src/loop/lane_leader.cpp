@@ -42,6 +42,8 @@ LaneLeader::LaneLeader(LoopContext& context, RankWorker& worker, const Snapshot&
       turn_(state_.memory.get_turn()),
       lane_(worker.get_scanner().get_lane()),
       has_followers_(state_.get_lane_rank_count() > 1),
+      defers_last_step_(worker.get_scanner().get_scope() == detail::BatchScope::kRanks ||
+                        lane_.get_geometry().max_rank_count == 1),
       start_digest_(start.digest),
       statistics_(start.statistics),
       layout_policy_(state_.memory.get_shape(), state_.is_in_place),
@@ -97,15 +99,16 @@ Snapshot LaneLeader::run_steps() {
                   .discarded_step_count = statistics_.discarded_step_count,
                   .parameter_change_count = statistics_.parameter_change_count};
   turn_.concurrency = concurrency;
-  turn_.combines_inputs = context_.options.in_place_check_interval == 1;
   turn_.is_lockstep = batch.is_lockstep;
   turn_.planning = batch.is_lockstep ? detail::BatchPlanning() : planner_.plan_batch(batch.steps, window, concurrency);
   if (carry_.get_next_step() < context_.timeouts.get_lockstep_end()) layout_policy_.record_slow_turn();
   scan_.order_folds(batch.steps, speculator_.get_selected_parameters(),
                     layout_policy_.select_layout(batch.steps.size() <= scan_.get_free_frame_count()));
-  begin_turn(TurnKind::kStartBatch, prepare_snapshot());
+  turn_.checked_step_count = prepare_snapshot();
+  begin_turn(TurnKind::kStartBatch, turn_.checked_step_count);
   if (turn_.layout == StepLayout::kDirect) {
-    worker_.start_direct_batch(snapshot_, speculator_.get_selected_parameters());
+    if (!has_followers_) scan_.retire_steps();
+    worker_.start_direct_batch(snapshot_, speculator_.get_selected_parameters(), &scan_);
     end_turn();
   } else {
     end_turn();
@@ -114,27 +117,26 @@ Snapshot LaneLeader::run_steps() {
   return true;
 }
 
-// Returns the end of the steps to apply before the batch starts, which is also the step of its snapshot.
+// Returns the end of the steps that all ranks apply before the batch starts, which is also the step of its snapshot.
 [[gnu::hot]] std::uint64_t LaneLeader::prepare_snapshot() {
   turn_.has_snapshot = std::exchange(must_snapshot_, false);
   if (turn_.has_snapshot && !(snapshot_ && snapshot_->step + 1 == carry_.get_next_step())) {
     snapshot_ = take_snapshot();
     return carry_.get_next_step();
   }
-  return carry_.get_next_step() - (has_followers_ || carry_.get_next_step() == 0 ? 0 : 1);
+  return carry_.get_next_step() - (defers_last_step_ && carry_.get_next_step() > 0 ? 1 : 0);
 }
 
 [[gnu::hot]] void LaneLeader::start_lane_batch() {
   const std::span<const TurnReport> reports = state_.memory.get_reports();
   BatchSignals signals = reports.front().signals;
   for (const TurnReport& report : reports.subspan(1)) signals = combine_signals(signals, report.signals);
-  signals.needs_verdict = signals.needs_verdict || worker_.get_applier().needs_verdict();  // The lane's checks.
+  signals.verification_sum = state_.verifier.sum_steps(turn_.checked_step_count);
   if (signals.window_limit == 1 && turn_.deadline != kNever) layout_policy_.record_slow_turn();
   scan_.combine_inputs();
   worker_.start_batch(snapshot_, [this, &signals](std::span<std::byte> blocks) {
     scan_.copy_inputs(blocks.data());
-    signals.window_limit =
-        std::min({signals.window_limit, totals_window_limit_, find_memory_limit(blocks.data(), turn_.fold_count)});
+    signals.limit_window(std::min(totals_window_limit_, find_memory_limit(blocks.data(), turn_.fold_count)));
     get_header(blocks.data()).signals = signals;
   });
 }
@@ -153,8 +155,9 @@ Snapshot LaneLeader::run_steps() {
   ++turn_.result_count;
   BatchSignals& signals = turn_.signals[worker_.get_finished_count() % turn_.signals.size()] =
       get_header(result.totals).signals;
+  signals.needs_verdict = signals.needs_verdict || !signals.verification_sum.is_zero();
   batch.sample.time = std::chrono::nanoseconds(signals.time_ns);
-  batch.sample.output_bytes = signals.output_bytes;
+  batch.sample.output_bytes = output_bytes_ += std::uint64_t{signals.output_kib} << 10U;
   batch.sample.window_limit = signals.window_limit;
   totals_window_limit_ = find_memory_limit(result.totals, batch.steps.size());
   if (batch.sample.time - snapshot_time_ >= kSnapshotInterval) {
@@ -229,8 +232,7 @@ Snapshot LaneLeader::run_steps() {
 }
 
 [[gnu::hot]] void LaneLeader::end_turn() {
-  if (!has_followers_) return;
-  lane_.wait_for_followers().throw_if_failed();
+  if (has_followers_) lane_.wait_for_followers().throw_if_failed();
   scan_.retire_steps();
 }
 

@@ -57,6 +57,7 @@ class LaneLeader {
   Turn& turn_;
   detail::Lane& lane_;
   bool has_followers_;
+  bool defers_last_step_;  // Every rank leads itself, and applies its latest step only after it has started a batch.
   detail::TurnOrder turn_order_ = kFirstTurnOrder;
   // These three are equal on all leaders.
   bool must_halt_ = false;
@@ -64,6 +65,7 @@ class LaneLeader {
   bool must_snapshot_ = false;
   std::chrono::nanoseconds snapshot_time_{};
   std::uint32_t totals_window_limit_ = UINT32_MAX;  // From the memory of the latest totals.
+  std::uint64_t output_bytes_ = 0;                  // The sum over the batches of the most that a rank has produced.
   std::uint64_t start_digest_;
   SpeculationStatistics statistics_;
   LayoutPolicy layout_policy_;

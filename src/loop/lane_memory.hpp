@@ -39,8 +39,6 @@ struct Turn {
   bool is_lockstep = false;                 // The batch's one step is the only step in flight.
   bool is_blocked = false;                  // The leader has no carry, so the ranks skip all folds.
   bool has_snapshot = false;
-  bool combines_inputs =
-      false;                   // With StepLayout::kInPlace, each rank folds on the identity, and applies the operator.
   bool needs_verdict = false;  // kVerdict: a rank has asked for it.
   bool is_last = false;        // kVerdict: no batch follows it.
   // With a deadline, the ranks share one work budget. The first that calls `fold` or `apply` sets has_progress.
@@ -51,11 +49,13 @@ struct Turn {
   int concurrency = 1;
   std::uint32_t fold_count = 0;
   std::uint64_t accepted_step_count = 0;
-  std::uint64_t next_new_step = 0;  // The end of the steps in flight.
-  std::uint64_t result_count = 0;   // The finished batches, and the one that the leader is validating.
+  std::uint64_t checked_step_count = 0;  // kStartBatch: the end of the steps that the batch verifies.
+  std::uint64_t next_new_step = 0;       // The end of the steps in flight.
+  std::uint64_t result_count = 0;        // The finished batches, and the one that the leader is validating.
   std::uint64_t finished_batch_count = 0;
   std::array<BatchSignals, kMaxBatchesInFlight> signals{};  // Of the latest finished batches, by index modulo the size.
   SpeculationStatistics snapshot_statistics{};
+  Hash128 sequential_end_hash{};  // Of a step that runs rank after rank. The lane's last rank writes it.
 };
 
 // A step of the next batch.
@@ -65,17 +65,17 @@ struct FoldOrder {
   // Parameters are objects of one process, so a follower computes them again from the carry that the leader used.
   Slot carry_slot = kNoSlot;
   bool has_parameters = false;      // False if get_parameters has thrown.
-  bool repeats_parameters = false;  // They are those of the previous order, which can be in the previous batch.
+  bool repeats_parameters = false;  // They are those of the previous order, which is in the same batch.
+  Hash128 parameter_hash{};         // If they are uniform.
 };
 
 // A step whose parameters are the true ones.
 struct AcceptedStep {
   Slot slot = kNoSlot;
-  Slot carry_slot = kNoSlot;  // With has_uniform_parameters as in its FoldOrder, and otherwise the true carry.
+  Slot carry_slot = kNoSlot;  // With uniform parameters as in its FoldOrder, and otherwise the true carry.
   int state_count = 0;        // The lane's later ranks lack their states, because of an exception in failed_phase.
   StepLayout layout = StepLayout::kDirect;
   StepPhase failed_phase = StepPhase::kScan;
-  bool has_new_parameters = false;
   bool has_predicted_fold = false;  // The carry of its FoldOrder differs from the one in carry_slot.
 };
 

@@ -18,6 +18,7 @@ constexpr std::uint32_t kMaxOperationsPerClockRead = 16;
 // Below either, the unused part of a huge page would be much of the ranks' memory.
 constexpr int kMinHugePageRankCount = 8;
 constexpr std::ptrdiff_t kMinHugePageBlockBytes = 512 << 10U;
+constexpr int kScratchBlockCount = 3;
 
 }  // namespace
 
@@ -30,7 +31,6 @@ LaneScan::LaneScan(RankState& state, StepApplier& applier, std::uint64_t first_s
       rank_count_(state.get_lane_rank_count()),
       retired_step_count_(first_step),
       steps_(std::bit_ceil(memory_.get_shape().max_window)),
-      expected_slots_(memory_.get_shape().has_blocks ? memory_.get_ring_size() : 0, kNoSlot),
       blocks_(memory_.get_shape().get_block_count()),
       frames_(memory_.get_shape().frame_count),
       carries_(memory_.get_shape().get_carry_count()),
@@ -63,15 +63,15 @@ LaneScan::LaneScan(RankState& state, StepApplier& applier, std::uint64_t first_s
       step.input_slot = blocks_.allocate_slot();
       if (layout == StepLayout::kSeparate) step.frame_slot = frames_.allocate_slot();
     }
-    orders[index] = {
-        .step = steps[index],
-        .slot = layout == StepLayout::kSeparate ? step.frame_slot : step.input_slot,
-        .carry_slot = step.carry_slot,
-        .has_parameters = *parameters[index] != nullptr,
-        .repeats_parameters = state_.has_uniform_parameters &&
-                              *parameters[index] == (index > 0 ? *parameters[index - 1] : ordered_parameters_)};
+    const StepProgram::Parameters& step_parameters = *parameters[index];
+    const bool is_uniform = state_.parameters.is_uniform() && rank_count_ > 1 && step_parameters != nullptr;
+    orders[index] = {.step = steps[index],
+                     .slot = layout == StepLayout::kSeparate ? step.frame_slot : step.input_slot,
+                     .carry_slot = step.carry_slot,
+                     .has_parameters = step_parameters != nullptr,
+                     .repeats_parameters = is_uniform && index > 0 && step_parameters == *parameters[index - 1],
+                     .parameter_hash = is_uniform ? state_.parameters.hash_parameters(step_parameters) : Hash128()};
   }
-  if (!steps.empty()) ordered_parameters_ = *parameters.back();
 }
 
 [[gnu::hot]] void LaneScan::combine_inputs() {
@@ -89,6 +89,7 @@ LaneScan::LaneScan(RankState& state, StepApplier& applier, std::uint64_t first_s
     } else {
       operation_.seal_block(input);
     }
+    if (operation_.is_sparse()) std::ranges::fill(operation_.get_writers(input), state_.verifier.get_writer());
   }
   if (memory_.get_turn().layout == StepLayout::kInPlace) extend_huge_pages(memory_.get_block(orders.front().slot));
 }
@@ -120,6 +121,16 @@ LaneScan::LaneScan(RankState& state, StepApplier& applier, std::uint64_t first_s
 [[gnu::hot]] void LaneScan::copy_inputs(std::byte* inputs) {
   for (const FoldOrder& order : memory_.get_fold_orders()) {
     operation_.copy_block(memory_.get_block(get_step(order.step).input_slot), inputs);
+    inputs += operation_.get_block_bytes();
+  }
+}
+
+[[gnu::hot]] void LaneScan::retain_direct_inputs(const std::byte* inputs) {
+  if (!state_.verifier.verifies_states() || state_.is_in_place) return;
+  for (const FoldOrder& order : memory_.get_fold_orders()) {
+    AlignedBuffer& input = get_step(order.step).direct_input;
+    if (input == nullptr) input = operation_.allocate_blocks(1);
+    operation_.copy_block(inputs, input.get());
     inputs += operation_.get_block_bytes();
   }
 }
@@ -162,10 +173,10 @@ void LaneScan::retain_result(std::uint64_t step) {
              : result_.prefixes[rank_index] + (scanned.total - result_.totals);
 }
 
-// Consecutive indices give different blocks.
+// Any kScratchBlockCount consecutive indices give different blocks.
 [[gnu::hot]] std::byte* LaneScan::get_scratch_block(int index) {
-  if (scratch_blocks_ == nullptr) scratch_blocks_ = operation_.allocate_blocks(2);
-  return scratch_blocks_.get() + index % 2 * operation_.get_block_bytes();
+  if (scratch_blocks_ == nullptr) scratch_blocks_ = operation_.allocate_blocks(kScratchBlockCount);
+  return scratch_blocks_.get() + index % kScratchBlockCount * operation_.get_block_bytes();
 }
 
 [[gnu::hot, gnu::noinline]] void LaneScan::count_operation() {
@@ -191,8 +202,7 @@ void LaneScan::retain_result(std::uint64_t step) {
   }
 }
 
-[[gnu::hot, gnu::flatten]] bool LaneScan::accept_step(std::uint64_t step, const std::byte* carry,
-                                                      bool has_new_parameters) {
+[[gnu::hot, gnu::flatten]] bool LaneScan::accept_step(std::uint64_t step, const std::byte* carry) {
   // A single rank needs no turn, so it applies each state while that is in the cache. The latest step stays pending,
   // so that the next batch can start before its `apply`.
   if (rank_count_ == 1) {
@@ -205,18 +215,18 @@ void LaneScan::retain_result(std::uint64_t step) {
   StepInFlight& scanned = get_step(step);
   const std::span true_carry(carry, operation_.get_vector_bytes());
   const bool has_predicted_fold =
-      !state_.has_uniform_parameters &&
+      !state_.parameters.is_uniform() &&
       std::memcmp(memory_.get_carry(scanned.carry_slot).data(), carry, true_carry.size()) != 0;
   if (has_predicted_fold) set_parameter_carry(step, true_carry);
   AcceptedStep& accepted = memory_.get_accepted_step(step);
   accepted = {.carry_slot = std::exchange(scanned.carry_slot, kNoSlot),
               .layout = scanned.layout,
-              .has_new_parameters = has_new_parameters || !state_.has_uniform_parameters,
               .has_predicted_fold = has_predicted_fold};
   if (!get_header(scanned.total).has_vector()) [[unlikely]] {
     accepted.failed_phase = StepPhase::kScan;
   } else if (scanned.layout == StepLayout::kDirect) {
     seed_direct_states(scanned, carry, accepted);
+    if (state_.verifier.verifies_states() && accepted.state_count > 0) record_direct_step(scanned, accepted);
   } else if (scanned.layout == StepLayout::kSeparate) {
     seed_separate_states(scanned, carry, accepted);
   } else {
@@ -273,21 +283,69 @@ void LaneScan::retain_result(std::uint64_t step) {
   }
 }
 
+// An exact operator has StepLayout::kDirect only in a lane of one rank.
+[[gnu::hot]] void LaneScan::record_direct_step(const StepInFlight& scanned, AcceptedStep& accepted) {
+  RANKSCAN_ASSERT(rank_count_ == 1);
+  const std::uint64_t step = get_header(scanned.total).step;
+  const std::byte* const state = memory_.get_frame_block(accepted.slot, 0);
+  if (!state_.is_in_place) {
+    if (!try_advance_state(state, scanned.direct_input.get(), get_scratch_block(0))) {
+      accepted.state_count = 0;
+      accepted.failed_phase = StepPhase::kPrefix;
+      return;
+    }
+    state_.verifier.record_end_state(step, get_scratch_block(0));
+  }
+  state_.verifier.record_start_state(step, state);
+}
+
+// Writes the block state·input. In place it is only a prediction, and may rely on the operator's promises. Returns
+// false if the operator throws. See BlockOperator::advance_state for the last two blocks.
+[[gnu::hot]] bool LaneScan::try_advance_state(const std::byte* state, const std::byte* input, std::byte* result,
+                                              const std::byte* previous_state, const std::byte* previous_input) {
+  if (state_.is_in_place) {
+    combine_blocks(state, input, result);
+    return get_header(result).has_vector();
+  }
+  count_operation();
+  new (result) BlockHeader(get_header(state));
+  const auto get_vector = [this](const std::byte* block) {
+    return block == nullptr ? nullptr : operation_.get_vector(block);
+  };
+  return try_speculatively([&] {
+    operation_.advance_state(get_vector(state), get_vector(input), operation_.get_vector(result),
+                             get_vector(previous_state), get_vector(previous_input));
+  });
+}
+
+// Either all ranks get their states or none, because the verifier knows only the lane's first and last.
 [[gnu::hot, gnu::noinline]] void LaneScan::seed_separate_states(const StepInFlight& scanned, const std::byte* carry,
                                                                 AcceptedStep& accepted) {
   accepted.slot = scanned.frame_slot;
   if (!seed_state(scanned, carry, get_scratch_block(0), accepted)) return;
   accepted.failed_phase = StepPhase::kPrefix;
-  for (int& index = accepted.state_count; index < rank_count_; ++index) {
-    const std::byte* const state = get_scratch_block(index);
-    if (!get_header(state).has_vector()) return;
-    std::byte* const block = memory_.get_frame_block(accepted.slot, index);
-    if (index + 1 < rank_count_) {
-      operation_.prefetch_block(memory_.get_frame_block(accepted.slot, index + 1));
-      combine_blocks(state, block, get_scratch_block(index + 1));
+  const auto get_rank_block = [&](int index) { return memory_.get_frame_block(accepted.slot, index); };
+  // A rank's input stays in its block until the next rank's successor has been computed.
+  const auto publish_state = [&](int index) {
+    operation_.copy_block(get_scratch_block(index), get_rank_block(index));
+    if (!state_.is_in_place) return;
+    get_header(get_rank_block(index)).signals.verification_sum =
+        state_.verifier.hash_state(get_scratch_block(index + 1));
+  };
+  for (int index = 0; index < rank_count_; ++index) {
+    if (index + 1 < rank_count_) operation_.prefetch_block(get_rank_block(index + 1));
+    if (!try_advance_state(get_scratch_block(index), get_rank_block(index), get_scratch_block(index + 1),
+                           index > 0 ? get_scratch_block(index - 1) : nullptr,
+                           index > 0 ? get_rank_block(index - 1) : nullptr)) {
+      return;
     }
-    operation_.copy_block(state, block);
+    if (index > 0) publish_state(index - 1);
   }
+  publish_state(rank_count_ - 1);
+  const std::uint64_t step = get_header(scanned.total).step;
+  state_.verifier.record_start_state(step, get_rank_block(0));
+  state_.verifier.record_end_state(step, get_scratch_block(rank_count_));
+  accepted.state_count = rank_count_;
 }
 
 [[gnu::hot, gnu::noinline]] void LaneScan::seed_in_place_state(const StepInFlight& scanned, const std::byte* carry,
@@ -295,18 +353,9 @@ void LaneScan::retain_result(std::uint64_t step) {
   accepted.slot = blocks_.allocate_slot();
   std::byte* const state = memory_.get_block(accepted.slot);
   if (!seed_state(scanned, carry, state, accepted)) return;
-  if (rank_count_ > 1) {  // A single rank relies on no promise.
-    const std::uint64_t step = get_header(scanned.total).step;
-    Slot& expected_slot = get_expected_slot(step) = blocks_.allocate_slot();
-    combine_blocks(state, memory_.get_block(scanned.input_slot), memory_.get_block(expected_slot));
-    if (!get_header(memory_.get_block(expected_slot)).has_vector()) {
-      // A step that cannot be checked runs rank after rank.
-      blocks_.release_slot(expected_slot);
-      accepted.failed_phase = StepPhase::kPrefix;
-      return;
-    }
-    in_place_end_step_ = step + 1;
-  }
+  const std::uint64_t step = get_header(scanned.total).step;
+  state_.verifier.record_start_state(step, state);
+  if (rank_count_ > 1) in_place_end_step_ = step + 1;
   accepted.state_count = rank_count_;
 }
 
@@ -319,22 +368,15 @@ void LaneScan::retain_result(std::uint64_t step) {
   for (; retired_step_count_ < end_step; ++retired_step_count_) {
     AcceptedStep& accepted = memory_.get_accepted_step(retired_step_count_);
     carries_.release_slot(accepted.carry_slot);
+    if (state_.is_in_place && accepted.layout != StepLayout::kSeparate && accepted.state_count == rank_count_) {
+      state_.verifier.record_end_state(retired_step_count_, memory_.get_rank_block(accepted.layout, accepted.slot, 0));
+    }
     if (accepted.layout == StepLayout::kDirect) {
       frames_.release_slot(accepted.slot);
     } else if (accepted.layout == StepLayout::kInPlace) {
-      check_final_state(retired_step_count_, accepted.slot);
       blocks_.release_slot(accepted.slot);
     }
   }
-}
-
-[[gnu::hot, gnu::noinline]] void LaneScan::check_final_state(std::uint64_t step, Slot state_slot) {
-  Slot& expected_slot = get_expected_slot(step);
-  if (expected_slot == kNoSlot) return;
-  if (const auto index = operation_.find_difference(memory_.get_block(state_slot), memory_.get_block(expected_slot))) {
-    applier_.record_failure(make_promise_failure(step, state_.rank, state_.rank + rank_count_ - 1, *index));
-  }
-  blocks_.release_slot(expected_slot);
 }
 
 }  // namespace rankscan::loop

@@ -1,5 +1,5 @@
 // The part of each step's scan that lies inside a lane, on its leader. It combines the ranks' inputs into the lane's,
-// turns the carry and the lane's prefix into the ranks' states, and checks what in-place ranks leave of a state.
+// turns the carry and the lane's prefix into the ranks' states, and passes the lane's first and last to the verifier.
 #pragma once
 
 #include <chrono>
@@ -44,11 +44,17 @@ class LaneScan {
   // After that turn, and unless its layout is kDirect, these two produce the lane's input of the batch.
   void combine_inputs();
   void copy_inputs(std::byte* inputs);
+  // With kDirect, it takes this rank's inputs of the batch before the scan overwrites them.
+  void retain_direct_inputs(const std::byte* inputs);
 
   // `result` must stay valid until each of `steps` has been accepted, retained or forgotten.
   void set_result(std::span<const std::uint64_t> steps, const BatchResult& result);
   // That of the step's latest scan, or null. It remains as an estimate while the step is scanned again.
   [[nodiscard]] const std::byte* get_total(std::uint64_t step) noexcept { return get_step(step).total; }
+  // The carry before a chained step, on rank 0 of a dense loop.
+  [[nodiscard]] const std::byte* get_chained_carry(std::uint64_t step) noexcept {
+    return operation_.get_vector(get_prefix(get_step(step), 0));
+  }
   void retain_result(std::uint64_t step);
   void forget_result(std::uint64_t step) noexcept { get_step(step).total = nullptr; }
   // Call it before the step is folded again.
@@ -56,8 +62,8 @@ class LaneScan {
 
   // Publishes the states of the next step, whose parameters are the true ones. Returns false if a rank lacks its state.
   // The memory of the step's total stays valid until the next retain_result().
-  bool accept_step(std::uint64_t step, const std::byte* carry, bool has_new_parameters);
-  // Checks and frees the steps that all ranks of the lane have applied. Call it after each turn.
+  bool accept_step(std::uint64_t step, const std::byte* carry);
+  // Records and frees the steps that all ranks of the lane have applied. Call it after each turn.
   void retire_steps();
   // True if an accepted step needs the ranks in order.
   [[nodiscard]] bool has_in_place_states() const noexcept { return retired_step_count_ < in_place_end_step_; }
@@ -70,10 +76,10 @@ class LaneScan {
     Slot carry_slot = kNoSlot;
     const std::byte* total = nullptr;
     AlignedBuffer retained_blocks;  // The total and then the prefixes, if the step was not accepted as they arrived.
+    AlignedBuffer direct_input;     // See retain_direct_inputs.
   };
 
   StepInFlight& get_step(std::uint64_t step) noexcept { return steps_[step & (steps_.size() - 1)]; }
-  Slot& get_expected_slot(std::uint64_t step) noexcept { return expected_slots_[step & (expected_slots_.size() - 1)]; }
   [[nodiscard]] const std::byte* get_prefix(const StepInFlight& scanned, int rank_index) const noexcept;
   [[nodiscard]] std::byte* get_scratch_block(int index);
   void extend_huge_pages(const std::byte* input);
@@ -82,10 +88,12 @@ class LaneScan {
   void combine_frame(Slot frame_slot, std::byte* result);
   bool seed_state(const StepInFlight& scanned, const std::byte* carry, std::byte* state, AcceptedStep& accepted);
   void seed_direct_states(const StepInFlight& scanned, const std::byte* carry, AcceptedStep& accepted);
+  void record_direct_step(const StepInFlight& scanned, AcceptedStep& accepted);
+  bool try_advance_state(const std::byte* state, const std::byte* input, std::byte* result,
+                         const std::byte* previous_state = nullptr, const std::byte* previous_input = nullptr);
   void seed_separate_states(const StepInFlight& scanned, const std::byte* carry, AcceptedStep& accepted);
   void seed_in_place_state(const StepInFlight& scanned, const std::byte* carry, AcceptedStep& accepted);
   void retire_steps_before(std::uint64_t end_step);
-  void check_final_state(std::uint64_t step, Slot state_slot);
 
   RankState& state_;
   const BlockOperator& operation_;
@@ -97,10 +105,8 @@ class LaneScan {
   std::uint64_t retired_step_count_;
   std::uint64_t in_place_end_step_ = 0;
   std::byte* huge_page_end_ = memory_.get_block(0);
-  std::vector<StepInFlight> steps_;   // A ring whose size is a power of two.
-  std::vector<Slot> expected_slots_;  // Another, of the blocks that the lane's last `apply` must leave.
+  std::vector<StepInFlight> steps_;  // A ring whose size is a power of two.
   BatchResult result_;
-  StepProgram::Parameters ordered_parameters_;  // Of the previous batch's last step.
   SlotPool blocks_;
   SlotPool frames_;
   SlotPool carries_;

@@ -3,6 +3,8 @@
 
 #include "loop/block_operator.hpp"
 #include "loop/lane_memory.hpp"
+#include "loop/parameter_function.hpp"
+#include "loop/verification/step_verifier.hpp"
 #include "loop/work_budget.hpp"
 #include "rankscan/step_program.hpp"
 
@@ -13,10 +15,11 @@ struct RankState {
   BlockOperator& operation;
   WorkBudget& budget;
   int rank = 0;
-  int rank_index = 0;                   // In the lane, whose leader has 0.
-  bool is_in_place = false;             // The program has made that promise, and the operator is exact.
-  bool has_uniform_parameters = false;  // Otherwise each rank computes each step's parameters from its true carry.
+  int rank_index = 0;        // In the lane, whose leader has 0.
+  bool is_in_place = false;  // The program has set that option, and the operator is exact.
+  ParameterFunction parameters;
   LaneMemory memory;
+  StepVerifier verifier;
 
   [[nodiscard]] int get_lane_rank_count() const noexcept { return memory.get_shape().rank_count; }
 };

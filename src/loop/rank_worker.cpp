@@ -17,14 +17,31 @@ WorkBudget make_budget(const LoopContext& context) {
   return WorkBudget(context.communicator.size() == 1 ? kNoTimeout : context.communicator.get_timeout());
 }
 
-LaneMemory make_lane_memory(const LoopContext& context, BatchScanner& scanner) {
-  const LaneShape shape = choose_lane_shape(context.operation, scanner.get_lane().get_geometry(),
+RankState make_rank_state(LoopContext& context, WorkBudget& budget, BatchScanner& scanner, std::uint64_t first_step) {
+  const detail::LaneGeometry& geometry = scanner.get_lane().get_geometry();
+  const ParameterFunction parameters(context.program, context.options.has_uniform_parameters);
+  const LaneShape shape = choose_lane_shape(context.operation, geometry,
                                             {.window = context.options.window,
                                              .max_steps_in_flight = scanner.get_max_steps_in_flight(),
                                              .scope = scanner.get_scope(),
                                              .is_in_place = context.is_in_place(),
-                                             .has_uniform_parameters = context.options.has_uniform_parameters});
-  return {context.operation, shape, scanner.get_lane().get_memory()};
+                                             .has_uniform_parameters = parameters.is_uniform()});
+  const int rank = context.communicator.rank();
+  const int first_rank = rank - scanner.get_rank_index();
+  const LanePosition lane{.first_rank = first_rank,
+                          .end_rank = first_rank + shape.rank_count,
+                          .job_rank_count = context.communicator.size(),
+                          .writer = static_cast<std::uint32_t>(geometry.lane_index) + 1};
+  return {.program = context.program,
+          .operation = context.operation,
+          .budget = budget,
+          .rank = rank,
+          .rank_index = scanner.get_rank_index(),
+          .is_in_place = context.is_in_place(),
+          .parameters = parameters,
+          .memory = {context.operation, shape, scanner.get_lane().get_memory()},
+          .verifier = {context.operation, context.program.get_traits(), lane,
+                       context.operation.is_sparse() && shape.has_blocks, first_step}};
 }
 
 }  // namespace
@@ -33,23 +50,10 @@ RankWorker::RankWorker(LoopContext& context, const Snapshot& start)
     : context_(context),
       budget_(make_budget(context)),
       scanner_(context.communicator, context.operation, budget_),
-      state_{.program = context.program,
-             .operation = context.operation,
-             .budget = budget_,
-             .rank = context.communicator.rank(),
-             .rank_index = scanner_.get_rank_index(),
-             .is_in_place = context.is_in_place(),
-             .has_uniform_parameters = context.options.has_uniform_parameters,
-             .memory = make_lane_memory(context, scanner_)},
+      state_(make_rank_state(context, budget_, scanner_, start.step)),
       folder_(state_),
       applier_(state_, folder_, context.store.get(), start.step) {
   set_verified_step_count(start.step);
-  // A rank's check takes two vectors and another `fold`. A sample therefore omits long vectors, which are never folded
-  // in place, and steps that have exceeded the timeout even in lockstep.
-  const std::uint64_t interval = context.options.in_place_check_interval;
-  if (state_.is_in_place && (interval == 1 || scanner_.is_fused())) {
-    applier_.enable_checks(std::max(start.step, interval == 1 ? 0 : context.timeouts.get_lockstep_end()), interval);
-  }
 }
 
 [[gnu::hot]] void RankWorker::work_in_turn(std::uint64_t end_step, BatchParameters parameters) {
@@ -68,7 +72,7 @@ RankWorker::RankWorker(LoopContext& context, const Snapshot& start)
   if (has_folds) {
     BatchSignals& signals = state_.memory.get_reports()[state_.rank_index].signals = collect_signals();
     folder_.fold_steps(parameters, applier_.has_backlog());
-    signals.window_limit = take_window_limit();
+    signals.limit_window(take_window_limit());
   }
   if (turn.deadline != kNever && (has_folds || applier_.get_applied_step_count() > first_step)) {
     turn.has_progress = true;
@@ -87,27 +91,36 @@ RankWorker::RankWorker(LoopContext& context, const Snapshot& start)
   const Turn& turn = state_.memory.get_turn();
   PendingBatch& batch = get_batch(started_count_++);
   batch.concurrency = turn.concurrency;
-  batch.applied_step_count = applier_.get_applied_step_count();
+  batch.checked_step_count = turn.checked_step_count;
   if (snapshot) batch.snapshot = std::exchange(snapshot, std::nullopt);
   batch.request = scanner_.start_batch(turn, write_input);
 }
 
-[[gnu::hot]] void RankWorker::start_direct_batch(std::optional<Snapshot>& snapshot, BatchParameters parameters) {
+[[gnu::hot]] void RankWorker::start_direct_batch(std::optional<Snapshot>& snapshot, BatchParameters parameters,
+                                                 LaneScan* scan) {
   // An exception inside start_batch would lose its status code.
-  const std::pair input(parameters, collect_signals());
+  struct {
+    BatchParameters parameters;
+    LaneScan* scan;
+    BatchSignals signals;
+  } input{parameters, scan, collect_signals()};
+  input.signals.verification_sum = state_.verifier.sum_steps(state_.memory.get_turn().checked_step_count);
   start_batch(snapshot, [this, &input](std::span<std::byte> blocks) {
-    folder_.fold_steps(input.first, applier_.has_backlog(), blocks.data());
-    get_header(blocks.data()).signals = input.second;
-    get_header(blocks.data()).signals.window_limit = take_window_limit();
+    folder_.fold_steps(input.parameters, applier_.has_backlog(), blocks.data());
+    if (input.scan != nullptr) input.scan->retain_direct_inputs(blocks.data());
+    input.signals.limit_window(take_window_limit());
+    get_header(blocks.data()).signals = input.signals;
   });
 }
 
-[[gnu::hot]] BatchSignals RankWorker::collect_signals() const {
+[[gnu::hot]] BatchSignals RankWorker::collect_signals() {
+  const std::uint64_t output_kib = applier_.get_output_bytes() >> 10U;
+  const std::uint64_t new_output_kib = output_kib - std::exchange(reported_output_kib_, output_kib);
   const bool has_clock = state_.rank == 0;
   return {.time_ns = has_clock ? std::chrono::nanoseconds(std::chrono::steady_clock::now() - start_time_).count() : 0,
           .digest = applier_.get_digest(),
           .storage_signals = context_.store ? context_.store->get_signals() : 0,
-          .output_bytes = applier_.get_output_bytes(),
+          .output_kib = static_cast<std::uint16_t>(std::min<std::uint64_t>(new_output_kib, UINT16_MAX)),
           .must_halt = context_.poll_halt_request(),
           .needs_verdict = applier_.needs_verdict() || state_.memory.get_turn().is_blocked,
           .costs = scanner_.get_sampler().get_costs()};
@@ -124,9 +137,9 @@ RankWorker::RankWorker(LoopContext& context, const Snapshot& start)
   // A follower needs no result, but the engine copies an unread one before a later batch reuses its memory.
   if (state_.rank_index > 0) batch.request.wait_provisional().status.throw_if_failed();
   if (signals.needs_verdict) {
-    batch.snapshot.reset();  // A rank with a backlog lacks the digest and the output of earlier steps.
+    batch.snapshot.reset();  // Its steps are not verified, or a rank with a backlog lacks their digest and output.
   } else {
-    set_verified_step_count(batch.applied_step_count);
+    set_verified_step_count(batch.checked_step_count);
   }
   if (batch.snapshot && !batch.snapshot->carry.empty()) {
     batch.snapshot->digest += signals.digest;
@@ -178,8 +191,7 @@ void RankWorker::commit_all_batches(TurnKind kind) {
 
 Snapshot RankWorker::settle_steps(TrueCarry* carry, bool waits_for_disks, const std::function<Snapshot()>& run_turn) {
   RANKSCAN_ASSERT(finished_count_ == started_count_);
-  const StepEnvironment environment{context_.communicator, context_.program, context_.operation, state_.is_in_place,
-                                    scanner_.can_scan_blocks()};
+  const StepEnvironment environment{context_.communicator, state_, scanner_.can_scan_blocks()};
   std::optional<Snapshot> snapshot;
   const StepVerdict verdict = agree_on_verdict(environment, applier_, carry, [&](std::uint64_t verified_step_count) {
     // The first round may follow the last batch without a wait, so it belongs to that period.
@@ -200,9 +212,8 @@ Snapshot RankWorker::settle_steps(TrueCarry* carry, bool waits_for_disks, const 
 }
 
 [[gnu::hot]] void RankWorker::set_verified_step_count(std::uint64_t step_count) {
-  const bool has_checks =
-      state_.is_in_place || !state_.has_uniform_parameters || state_.operation.get_rounding_guard().is_enabled();
-  if (!context_.store || !has_checks) return;
+  state_.verifier.release_steps(step_count);
+  if (!context_.store) return;
   verified_step_count_ = std::max(verified_step_count_, step_count);
   context_.store->set_verified_step_count(verified_step_count_);
 }

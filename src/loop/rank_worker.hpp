@@ -41,8 +41,8 @@ class RankWorker {
   // Both start the turn's batch. `snapshot` lacks the digest of this pipeline's steps, which the batch's signals
   // supply.
   void start_batch(std::optional<Snapshot>& snapshot, const InputWriter& write_input);
-  // For StepLayout::kDirect, with which this rank folds here.
-  void start_direct_batch(std::optional<Snapshot>& snapshot, BatchParameters parameters = {});
+  // For StepLayout::kDirect, with which this rank folds here. A leader passes the last two arguments.
+  void start_direct_batch(std::optional<Snapshot>& snapshot, BatchParameters parameters = {}, LaneScan* scan = nullptr);
 
   // On a leader, for the oldest batch in flight.
   [[nodiscard]] BatchResult wait_for_result() { return scanner_.wait_for_result(get_batch(finished_count_).request); }
@@ -53,8 +53,8 @@ class RankWorker {
   // Collective, with no batch in flight. `run_turn` runs a turn of the kind kVerdict, and returns its snapshot. Returns
   // the state after all accepted steps, or throws the agreed failure of one. `carry` is null on a follower.
   Snapshot settle_steps(TrueCarry* carry, bool waits_for_disks, const std::function<Snapshot()>& run_turn);
-  // Releases the output of the steps before step_count. Until all ranks have checked a step's parameters and the
-  // promise of is_in_place, its output may come from a wrong state.
+  // Releases the output of the steps before step_count. Until a step is verified, its output may come from a
+  // wrong state.
   void set_verified_step_count(std::uint64_t step_count);
   // Waits for all batches, and ignores their outcomes.
   void complete_requests() noexcept {
@@ -65,12 +65,12 @@ class RankWorker {
   struct PendingBatch {
     Request request;
     int concurrency = 1;
-    std::uint64_t applied_step_count = 0;  // At its start.
+    std::uint64_t checked_step_count = 0;  // See Turn.
     std::optional<Snapshot> snapshot;
   };
 
   PendingBatch& get_batch(std::uint64_t index) noexcept { return batches_[index % batches_.size()]; }
-  [[nodiscard]] BatchSignals collect_signals() const;
+  [[nodiscard]] BatchSignals collect_signals();
   [[nodiscard]] std::uint32_t take_window_limit();
   void commit_batches(std::uint64_t end_index);
 
@@ -79,6 +79,7 @@ class RankWorker {
   std::uint64_t finished_count_ = 0;
   std::uint64_t committed_count_ = 0;
   std::uint64_t verified_step_count_ = 0;
+  std::uint64_t reported_output_kib_ = 0;
   // Both are equal on all ranks.
   bool must_pause_ = false;
   bool must_checkpoint_ = false;

@@ -1,6 +1,7 @@
 // A call for each rank would take minutes on thousands of ranks, so scans skip ahead. In each round one rank, the base,
 // computes the successor of its state. A scan that starts from this successor gives the later ranks their states,
 // unless the operator throws. The rank before the first one that still lacks its state is the next base.
+// Those scans only predict, so at the end each rank computes its successor, and a telescoping sum compares them all.
 #include "loop/sequential_step.hpp"
 
 #include <algorithm>
@@ -15,10 +16,13 @@ namespace {
 struct RoundResult {
   StepFailure failure;
   std::int64_t next_base = INT64_MAX;
+  StepSums sums{};
 };
 
 RoundResult combine_round_results(const RoundResult& lower, const RoundResult& upper) noexcept {
-  return {select_earlier_failure(lower.failure, upper.failure), std::min(lower.next_base, upper.next_base)};
+  return {select_earlier_failure(lower.failure, upper.failure),
+          std::min(lower.next_base, upper.next_base),
+          {lower.sums.states + upper.sums.states, lower.sums.parameters + upper.sums.parameters}};
 }
 
 // The operator of a segmented scan of one block: an upper operand that is a state already includes the lower one.
@@ -40,15 +44,15 @@ class SequentialStep {
   SequentialStep(const StepEnvironment& environment, const StepFailure& cause, std::span<const std::byte> carry)
       : environment_(environment),
         communicator_(environment.communicator),
-        operation_(environment.operation),
+        rank_state_(environment.state),
+        operation_(rank_state_.operation),
         cause_(cause),
         rank_(communicator_.rank()),
         last_rank_(communicator_.size() - 1),
         block_(operation_.allocate_blocks(1)) {
-    const AlignedBuffer aligned_carry = operation_.copy_vector(carry.data());
-    parameters_ = environment.program.get_parameters(cause.step, get_span(aligned_carry.get()), nullptr);
+    parameters_ = rank_state_.parameters.get_parameters(cause.step, carry, nullptr);
     if (rank_ == 0) {
-      state_ = make_state(aligned_carry.get());
+      state_ = make_state(carry.data());
     }
     operation_.initialize_block(cause.step, block_.get());
     fold_error_ = fold_onto(operation_.get_vector(block_.get()));
@@ -70,13 +74,7 @@ class SequentialStep {
       if (round.failure.has_failed()) {
         return {.state = rank_ <= base ? std::move(state_) : nullptr, .failure = round.failure};
       }
-      if (base == last_rank_) {
-        if (const StepFailure failure = check_exactness(); failure.has_failed()) return {.failure = failure};
-        SequentialResult result{.next_carry = broadcast_successor(base)};
-        if (environment_.is_in_place) check_promise(result);
-        result.state = std::move(state_);
-        return result;
-      }
+      if (base == last_rank_) return verify_states();
       RANKSCAN_ASSERT(round.next_base > base);
       base = static_cast<int>(round.next_base);
     }
@@ -99,34 +97,41 @@ class SequentialStep {
     return round;
   }
 
-  // Compares each rank's state with the successor of the previous rank's. Without scans, they are equal by
-  // construction.
-  StepFailure check_exactness() {
-    if (!operation_.get_rounding_guard().is_enabled() || !environment_.can_scan_blocks) return {};
-    if (!get_header(block_.get()).is_state) compute_successor();
-    RoundResult round;
-    if (const AlignedBuffer expected = scan_states()) {
-      if (const auto index = operation_.find_difference(state_.get(), expected.get())) {
-        round.failure = make_exactness_failure(cause_.step, operation_.get_vector_operator().name, *index);
-      }
+  // Every rank has its state.
+  SequentialResult verify_states() {
+    RoundResult round{.failure = get_header(block_.get()).is_state ? StepFailure() : compute_successor()};
+    Hash128 successor_hash;
+    if (!round.failure.has_failed()) {
+      successor_hash = rank_state_.verifier.hash_state(block_.get());
+      round.sums.states = make_terms(rank_state_.verifier.hash_state(state_.get()), successor_hash);
     }
-    return reduce_round_results(round).failure;
+    if (rank_state_.parameters.is_uniform()) {
+      const Hash128 hash = rank_state_.parameters.hash_parameters(parameters_);
+      round.sums.parameters = make_terms(hash, hash);
+    }
+    if (rank_state_.rank_index + 1 == rank_state_.get_lane_rank_count()) {
+      rank_state_.memory.get_turn().sequential_end_hash = successor_hash;
+    }
+    round = reduce_round_results(round);
+    if (round.failure.has_failed()) return {.state = std::move(state_), .failure = round.failure};
+    if (const StepFailure failure = describe_sums(rank_state_, cause_.step, round.sums); failure.has_failed()) {
+      return {.failure = failure};
+    }
+    return {.state = std::move(state_),
+            .successor_hash = rank_state_.is_in_place ? std::optional(successor_hash) : std::nullopt,
+            .next_carry = broadcast_successor(last_rank_)};
   }
 
-  // Other lanes may have used this lane's in-place input, which no check has covered. The caller checks `apply`.
-  void check_promise(SequentialResult& result) {
-    if (!get_header(block_.get()).is_state) compute_successor();
-    if (!get_header(block_.get()).has_vector()) return;
-    result.successor = make_state(operation_.get_vector(block_.get()));
-    const AlignedBuffer folded = make_state(operation_.get_vector(state_.get()));
-    if (!fold_onto(operation_.get_vector(folded.get())).ok()) return;
-    if (const auto index = operation_.find_difference(folded.get(), result.successor.get())) {
-      result.failure = make_promise_failure(cause_.step, rank_, rank_, *index);
-    }
+  // The terms of all ranks cancel if each rank's `received` is the previous rank's `passed`.
+  [[nodiscard]] Hash128 make_terms(Hash128 received, Hash128 passed) const {
+    Hash128 terms;
+    if (rank_ > 0) terms -= hash_with_position(received, cause_.step, rank_);
+    if (rank_ < last_rank_) terms += hash_with_position(passed, cause_.step, rank_ + 1);
+    return terms;
   }
 
   Status fold_onto(std::byte* vector) {
-    return catch_exception([&] { environment_.program.fold(cause_.step, parameters_.get(), get_span(vector)); });
+    return catch_exception([&] { rank_state_.program.fold(cause_.step, parameters_.get(), get_span(vector)); });
   }
 
   // Replaces this rank's input with the state of the next rank.
@@ -137,10 +142,10 @@ class SequentialStep {
     Status error = fold_error_;
     if (error.ok()) {
       const AlignedBuffer input = operation_.copy_vector(vector);
-      error = catch_exception([&] { operation_.combine_vectors(state, input.get(), vector); });
+      error = catch_exception([&] { operation_.advance_state(state, input.get(), vector); });
     }
     // Only `apply` can confirm such a result, so the step relies on the promise only where it would otherwise fail.
-    if (!error.ok() && environment_.is_in_place) {
+    if (!error.ok() && rank_state_.is_in_place) {
       std::copy_n(state, operation_.get_vector_bytes(), vector);
       error = fold_onto(vector);
     }
@@ -150,7 +155,7 @@ class SequentialStep {
 
   // Names the phase of the documented loop that lacks a value because of `error`.
   [[nodiscard]] StepFailure describe_failure(const Status& error) const {
-    if (environment_.is_in_place) return make_step_failure(cause_.step, StepPhase::kInPlaceFold, rank_, error);
+    if (rank_state_.is_in_place) return make_step_failure(cause_.step, StepPhase::kInPlaceFold, rank_, error);
     if (!fold_error_.ok()) return make_step_failure(cause_.step, StepPhase::kFold, rank_, error);
     if (cause_.phase == StepPhase::kScan) return make_step_failure(cause_.step, StepPhase::kScan, rank_, error);
     if (rank_ == last_rank_) return make_step_failure(cause_.step, StepPhase::kCarry, rank_, error);
@@ -183,6 +188,7 @@ class SequentialStep {
 
   const StepEnvironment& environment_;
   Communicator& communicator_;
+  RankState& rank_state_;
   const BlockOperator& operation_;
   const StepFailure& cause_;
   int rank_;
@@ -195,10 +201,15 @@ class SequentialStep {
 
 }  // namespace
 
+StepFailure describe_sums(const RankState& state, std::uint64_t step, const StepSums& sums) {
+  if (!sums.parameters.is_zero()) return make_divergence_failure(step, step);
+  if (sums.states.is_zero()) return {};
+  return make_verification_failure(step, state.operation.get_vector_operator().name, state.is_in_place);
+}
+
 SequentialResult run_sequential_step(const StepEnvironment& environment, const StepFailure& cause,
                                      std::span<const std::byte> carry) {
-  RANKSCAN_ASSERT(cause.is_provisional && environment.operation.get_vector_operator().is_exact);
-  const RoundingGuard::Suspension suspension(environment.operation.get_rounding_guard());
+  RANKSCAN_ASSERT(cause.is_provisional && environment.state.verifier.verifies_states());
   return SequentialStep(environment, cause, carry).run_rounds();
 }
 

@@ -4,33 +4,35 @@
 #pragma once
 
 #include <cstddef>
+#include <optional>
 #include <span>
 
-#include "loop/block_operator.hpp"
+#include "loop/rank_state.hpp"
 #include "loop/step_failure.hpp"
 #include "rankscan/step_program.hpp"
 
 namespace rankscan::loop {
 
-// The flags are equal on all ranks.
 struct StepEnvironment {
   Communicator& communicator;
-  StepProgram& program;
-  BlockOperator& operation;
-  bool is_in_place = false;      // StepLoopOptions::is_in_place.
-  bool can_scan_blocks = false;  // A block is short enough to be an element of a call.
+  RankState& state;
+  bool can_scan_blocks = false;  // A block is short enough to be an element of a call. Equal on all ranks.
 };
 
-// The buffers are dense blocks.
+// The buffers are dense blocks. After a failure, any field but the last can be empty.
 struct SequentialResult {
-  AlignedBuffer state{};       // Of this rank. After a failure it can be null.
-  AlignedBuffer successor{};   // With is_in_place, what `apply` must leave of the state. Null if it is unknown.
-  AlignedBuffer next_carry{};  // Null after a failure.
-  StepFailure failure{};       // Equal on all ranks, unless it is a broken promise of this rank's `fold`.
+  AlignedBuffer state{};                    // Of this rank.
+  std::optional<Hash128> successor_hash{};  // With is_in_place, that of what `apply` must leave of the state.
+  AlignedBuffer next_carry{};
+  StepFailure failure{};  // Equal on all ranks.
 };
 
-// Collective. `cause` is the agreed provisional failure, and `carry` the true carry before its step. It does not call
-// `apply`. Throws Error if a call fails.
+// The failure that a step's sums over all ranks show, if any.
+[[nodiscard]] StepFailure describe_sums(const RankState& state, std::uint64_t step, const StepSums& sums);
+
+// Collective. `cause` is the agreed provisional failure, and `carry` the aligned true carry before its step. It does
+// not call `apply`. Without a failure, all states are verified, and the lane's Turn::sequential_end_hash is set. Throws
+// Error if a call fails.
 [[nodiscard]] SequentialResult run_sequential_step(const StepEnvironment& environment, const StepFailure& cause,
                                                    std::span<const std::byte> carry);
 

@@ -90,10 +90,11 @@ void BlockOperator::merge_elements(const std::byte* lower, const std::byte* uppe
     advance_sparse_carry(get_vector(result), upper);
     return;
   }
-  if (header.sparse_count > 0 && have_equal_indices(lower, upper)) {
+  if (header.sparse_count > 0 && get_header(upper).form == BlockForm::kSparse && have_equal_indices(lower, upper)) {
     get_header(result).form = BlockForm::kSparse;
     get_header(result).sparse_count = header.sparse_count;
     std::ranges::copy(get_indices(lower), get_indices(result).begin());
+    std::ranges::copy(get_writers(upper), get_writers(result).begin());
     combiner_.combine_vectors(operation_,
                               {get_vector(lower), get_vector(upper), get_vector(result), header.sparse_count});
     return;
@@ -108,12 +109,14 @@ void BlockOperator::merge_elements(const std::byte* lower, const std::byte* uppe
     const std::size_t lower_index = lower_reader.get_index();
     const std::size_t upper_index = upper_reader.get_index();
     if (lower_index < upper_index) {
-      writer.append_element(lower_index, lower_reader.read_element());
+      writer.append_element(lower_reader);
+    } else if (upper_index < lower_index && is_state) {
+      upper_reader.read_element();
     } else if (upper_index < lower_index) {
-      const std::byte* const element = upper_reader.read_element();
-      if (!is_state) writer.append_element(upper_index, element);
+      writer.append_element(upper_reader);
     } else if (lower_index != ElementReader::kEnd) {
-      pairs_.add_pair(lower_reader.read_element(), upper_reader.read_element(), writer.append_index(lower_index));
+      std::byte* const element = writer.append_index(lower_index, upper_reader.get_writer());
+      pairs_.add_pair(lower_reader.read_element(), upper_reader.read_element(), element);
       pairs_.combine_pairs_if_full(operation_);
     } else {
       break;
@@ -123,7 +126,9 @@ void BlockOperator::merge_elements(const std::byte* lower, const std::byte* uppe
 }
 
 void BlockOperator::restrict_block(const std::byte* source, const std::byte* input, std::byte* result) const noexcept {
-  if (!is_sparse() || get_stored_count(input) == element_count_ || get_stored_count(source) == 0) {
+  // Only a sparse block has writers, so a dense source becomes sparse even if it keeps all elements.
+  const bool keeps_form = get_header(source).form == BlockForm::kSparse || get_header(input).form == BlockForm::kDense;
+  if (!is_sparse() || (get_stored_count(input) == element_count_ && keeps_form) || get_stored_count(source) == 0) {
     if (result != source) copy_block(source, result);
     return;
   }
@@ -131,7 +136,7 @@ void BlockOperator::restrict_block(const std::byte* source, const std::byte* inp
   if (result != source) new (result) BlockHeader(get_header(source));
   ElementWriter writer(*this, result);
   for (const std::uint32_t index : get_indices(input)) {
-    if (const std::byte* const element = reader.find_element(index)) writer.append_element(index, element);
+    if (reader.skip_to(index)) writer.append_element(reader);
   }
 }
 
@@ -142,14 +147,16 @@ void BlockOperator::seed_sparse_state(const std::byte* carry, const std::byte* p
   ElementWriter writer(*this, state);
   pairs_.clear_pairs();
   for (const std::uint32_t index : get_indices(input)) {
-    const std::byte* const element = reader.find_element(index);
+    const bool has_element = reader.skip_to(index);
     if (has_carry) {
-      RANKSCAN_ASSERT(element != nullptr);
-      writer.append_element(index, element);
-    } else if (element == nullptr) {
-      writer.append_element(index, carry + index * operation_.element_bytes);
+      RANKSCAN_ASSERT(has_element);
+      writer.append_element(reader);
+    } else if (!has_element) {
+      operators::copy_element(get_element(carry, index), writer.append_index(index, kNoWriter),
+                              operation_.element_bytes);
     } else {
-      pairs_.add_pair(carry + index * operation_.element_bytes, element, writer.append_index(index));
+      std::byte* const element = writer.append_index(index, reader.get_writer());
+      pairs_.add_pair(get_element(carry, index), reader.read_element(), element);
       pairs_.combine_pairs_if_full(operation_);
     }
   }
@@ -168,29 +175,6 @@ void BlockOperator::advance_sparse_carry(std::byte* carry, const std::byte* tota
     }
   }
   pairs_.combine_pairs(operation_);
-}
-
-std::optional<std::size_t> BlockOperator::find_identity_change(const std::byte* elements, std::size_t count) const {
-  if (!is_sparse() || operation_.has_exact_identity) return std::nullopt;
-  const OperatorView& operation = rounding_guard_.get_unguarded_view();
-  const std::size_t element_bytes = operation.element_bytes;
-  // Most initial carries repeat one value.
-  const auto is_repeated = [&](std::size_t offset) {
-    return offset > 0 && operators::have_equal_bits(operation, elements + offset, elements + offset - element_bytes);
-  };
-  std::byte* const products = get_scratch_vector();
-  pairs_.clear_pairs();
-  for (std::size_t offset = 0; offset < count * element_bytes; offset += element_bytes) {
-    if (is_repeated(offset)) continue;
-    pairs_.add_pair(elements + offset, static_cast<const std::byte*>(operation.identity), products + offset);
-    pairs_.combine_pairs_if_full(operation);
-  }
-  pairs_.combine_pairs(operation);
-  for (std::size_t offset = 0; offset < count * element_bytes; offset += element_bytes) {
-    if (!is_repeated(offset) && !are_elements_equal(elements + offset, products + offset))
-      return offset / element_bytes;
-  }
-  return std::nullopt;
 }
 
 }  // namespace rankscan::loop

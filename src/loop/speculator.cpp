@@ -14,13 +14,15 @@ namespace rankscan::loop {
 
 Speculator::Speculator(RankState& state, StepApplier& applier, TrueCarry& carry, LaneScan& lane,
                        SpeculationStatistics& statistics, std::uint64_t end_step)
-    : program_(state.program),
+    : parameters_(state.parameters),
+      verifier_(state.verifier),
       operation_(state.operation),
       applier_(applier),
       carry_(carry),
       lane_(lane),
       budget_(state.budget),
       statistics_(statistics),
+      checks_chained_parameters_(state.rank == 0 && !state.parameters.is_closed()),
       end_step_(end_step),
       next_new_step_(carry.get_next_step()),
       entries_(std::bit_ceil(state.memory.get_shape().max_window)) {}
@@ -101,7 +103,8 @@ Speculator::Speculator(RankState& state, StepApplier& applier, TrueCarry& carry,
 bool Speculator::is_prediction_true(std::uint64_t step, const std::byte* carry) {
   const Entry& entry = get_entry(step);
   RANKSCAN_ASSERT(entry.state == StepState::kScanning);
-  return entry.parameters != nullptr && are_equal(entry.parameters, predict_parameters(step, carry, entry.parameters));
+  return entry.parameters != nullptr &&
+         parameters_.are_equal(entry.parameters, predict_parameters(step, carry, entry.parameters));
 }
 
 [[gnu::hot]] void Speculator::accept_scanned_steps(std::uint64_t previous_discard_count) {
@@ -132,21 +135,17 @@ bool Speculator::is_prediction_true(std::uint64_t step, const std::byte* carry) 
                                                                     const StepProgram::Parameters& candidate) {
   budget_.count_operations();
   try {
-    return program_.get_parameters(step, {carry, operation_.get_vector_bytes()}, candidate);
+    return parameters_.get_parameters(step, {carry, operation_.get_vector_bytes()}, candidate);
   } catch (...) {
     std::ignore = convert_repeatable_exception();
     return nullptr;
   }
 }
 
-[[gnu::hot]] bool Speculator::are_equal(const StepProgram::Parameters& first, const StepProgram::Parameters& second) {
-  return first == second || (first != nullptr && second != nullptr && program_.are_equal(first.get(), second.get()));
-}
-
 // `parameters` follow from `carry`.
 void Speculator::set_parameters(std::uint64_t step, const std::byte* carry, StepProgram::Parameters parameters) {
   Entry& entry = get_entry(step);
-  if (!are_equal(entry.parameters, parameters)) {
+  if (!parameters_.are_equal(entry.parameters, parameters)) {
     lane_.set_parameter_carry(step, {carry, operation_.get_vector_bytes()});
     if (entry.state == StepState::kScanned) {
       discard_scan(step);
@@ -169,7 +168,7 @@ void Speculator::discard_scan(std::uint64_t step) {
     budget_.count_operations();
     StepProgram::Parameters parameters;
     try {
-      parameters = program_.get_parameters(step, carry_.get_vector(), entry.parameters);
+      parameters = parameters_.get_parameters(step, carry_.get_vector(), entry.parameters);
     } catch (...) {
       applier_.record_failure(step, StepPhase::kGetParameters, convert_repeatable_exception());
       has_failed_ = true;
@@ -183,18 +182,31 @@ void Speculator::discard_scan(std::uint64_t step) {
   if (entry.state != StepState::kScanned) {
     return false;
   }
+  accept_next_step(entry.parameters);
+  return true;
+}
+
+[[gnu::always_inline]] inline void Speculator::accept_next_step(const StepProgram::Parameters& parameters) {
+  const std::uint64_t step = carry_.get_next_step();
   predictor_.score_predictions(
-      step, [&](const StepProgram::Parameters& predicted) { return are_equal(predicted, entry.parameters); });
-  const bool has_new_parameters = latest_parameters_ != entry.parameters;
-  if (has_new_parameters) {
-    if (latest_parameters_ != nullptr && !are_equal(latest_parameters_, entry.parameters)) {
+      step, [&](const StepProgram::Parameters& predicted) { return parameters_.are_equal(predicted, parameters); });
+  if (latest_parameters_ != parameters) {
+    if (latest_parameters_ != nullptr && !parameters_.are_equal(latest_parameters_, parameters)) {
       ++statistics_.parameter_change_count;
     }
-    latest_parameters_ = entry.parameters;
+    latest_parameters_ = parameters;
   }
+  if (parameters_.is_uniform()) verifier_.record_parameters(step, parameters_.hash_parameters(parameters));
   const std::byte* const total = lane_.get_total(step);
-  carry_.add_total(total, lane_.accept_step(step, carry_.get_vector().data(), has_new_parameters));
-  return true;
+  const bool is_chained = get_header(total).is_validated;
+  if (is_chained && checks_chained_parameters_ &&
+      !parameters_.are_equal(parameters, predict_parameters(step, lane_.get_chained_carry(step), parameters))) {
+    applier_.record_failure(make_divergence_failure(step, step));
+  }
+  carry_.add_total(total, lane_.accept_step(step, carry_.get_vector().data()));
+  if (verifier_.verifies_states() && !is_chained && carry_.is_known()) {
+    verifier_.record_own_carry(step, verifier_.describe_next_carry(total, carry_.get_vector().data()));
+  }
 }
 
 // Chains the latest totals from the true carry. An exception only ends the estimate.
@@ -252,7 +264,7 @@ void Speculator::compare_predictors() {
     carry = comparison_buffer_.get();
     StepProgram::Parameters with_totals = predict_parameters(step, carry, get_entry(step).parameters);
     StepProgram::Parameters without_totals = predict_parameters(step, true_carry, with_totals);
-    if (!are_equal(with_totals, without_totals)) {
+    if (!parameters_.are_equal(with_totals, without_totals)) {
       predictor_.set_disagreement({step, std::move(with_totals), std::move(without_totals)});
       return;
     }

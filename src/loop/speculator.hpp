@@ -67,22 +67,24 @@ class Speculator {
   void predict_step(std::uint64_t step, Entry& entry);
   StepProgram::Parameters predict_parameters(std::uint64_t step, const std::byte* carry,
                                              const StepProgram::Parameters& candidate);
-  bool are_equal(const StepProgram::Parameters& first, const StepProgram::Parameters& second);
   void set_parameters(std::uint64_t step, const std::byte* carry, StepProgram::Parameters parameters);
   void discard_scan(std::uint64_t step);
   void accept_scanned_steps(std::uint64_t previous_discard_count);
   bool validate_next_step();
+  void accept_next_step(const StepProgram::Parameters& parameters);
   void compare_predictors();
   void update_predictions();
   bool try_advance_estimate(std::uint64_t step, const std::byte* carry, AlignedBuffer& estimate);
 
-  StepProgram& program_;
+  ParameterFunction& parameters_;
+  StepVerifier& verifier_;
   BlockOperator& operation_;
   StepApplier& applier_;
   TrueCarry& carry_;
   LaneScan& lane_;
   WorkBudget& budget_;
   SpeculationStatistics& statistics_;
+  bool checks_chained_parameters_;  // The parameters are this rank's, so an owner's validation does not suffice.
   std::uint64_t end_step_;
   std::uint64_t next_new_step_;
   std::uint64_t discarded_count_ = 0;

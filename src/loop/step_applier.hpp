@@ -7,6 +7,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 
 #include "loop/rank_state.hpp"
@@ -21,9 +22,6 @@ class StepApplier final : private StepOutput {
   // `store` is null without an output directory.
   StepApplier(RankState& state, const StepFolder& folder, storage::OutputStore* store, std::uint64_t first_step)
       : state_(state), folder_(folder), store_(store), next_step_(first_step) {}
-
-  // Checks this rank's part of the promise of is_in_place in each multiple of `interval`, from first_step on.
-  void enable_checks(std::uint64_t first_step, std::uint64_t interval) noexcept;
 
   // Applies the steps before end_step, which are accepted, as far as it can. The remaining steps are the backlog.
   void apply_steps(std::uint64_t end_step);
@@ -43,9 +41,9 @@ class StepApplier final : private StepOutput {
   void record_failure(std::uint64_t step, StepPhase phase, const Status& cause);
   // The recorded failure, or a provisional one if this rank lacks its state of an earlier step.
   [[nodiscard]] StepFailure find_first_failure() const;
-  // Supplies the state of `step`, if that is the next one. `apply` must turn it into `successor`. Both are dense
-  // blocks, or null if they are unknown.
-  void complete_step(std::uint64_t step, AlignedBuffer state, AlignedBuffer successor);
+  // Supplies the dense state of `step`, if that is the next one. It is null if it is unknown. An in-place `apply` must
+  // leave a state with `successor_hash`, if that is known.
+  void complete_step(std::uint64_t step, AlignedBuffer state, std::optional<Hash128> successor_hash);
 
  private:
   enum class BacklogCause : std::uint8_t { kNone, kBudget, kNoState, kLowerRank, kFailure };
@@ -57,9 +55,6 @@ class StepApplier final : private StepOutput {
   BacklogCause apply_next_step();
   bool restore_true_parameters(const AcceptedStep& accepted);
   [[nodiscard]] const void* get_parameters() const noexcept;
-  bool check_input(const std::byte* state);
-  bool check_fold(const std::byte* state);
-  bool check_successor(const std::byte* state);
 
   RankState& state_;
   const StepFolder& folder_;
@@ -68,15 +63,12 @@ class StepApplier final : private StepOutput {
   StepPhase failed_phase_ = StepPhase::kScan;  // With kNoState.
   bool is_stored_ = false;
   std::uint64_t next_step_;
-  std::uint64_t next_checked_step_ = UINT64_MAX;
-  std::uint64_t fold_checked_step_ = UINT64_MAX;  // The latest for which check_fold has run.
-  std::uint64_t check_interval_ = 0;
   std::uint64_t digest_ = 0;
   std::uint64_t output_bytes_ = 0;
-  // These three belong to the next step, or are null.
+  // These three belong to the next step, or are empty.
   StepProgram::Parameters true_parameters_;
   AlignedBuffer sequential_state_;
-  AlignedBuffer successor_;
+  std::optional<Hash128> successor_hash_;
   std::unique_ptr<StepFailure> failure_;  // Null, or final. Its message stays out of the working set.
 };
 

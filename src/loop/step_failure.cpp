@@ -10,7 +10,11 @@
 namespace rankscan::loop {
 namespace {
 
-bool is_ordered_by_rank(StepPhase phase) { return phase >= StepPhase::kPrefix && phase <= StepPhase::kPromise; }
+constexpr std::string_view kInPlaceRule =
+    "With is_in_place or a SparseView, fold and apply must both replace each vector v with v combined with the rank's "
+    "input, also where that is the identity";
+
+bool is_ordered_by_rank(StepPhase phase) { return phase >= StepPhase::kPrefix && phase <= StepPhase::kInPlaceCheck; }
 
 auto make_sort_key(std::uint64_t step, StepPhase phase, int rank) {
   return std::tuple(step, is_ordered_by_rank(phase) ? StepPhase::kApply : phase, rank, phase);
@@ -45,34 +49,22 @@ StepFailure make_divergence_failure(std::uint64_t first_step, std::uint64_t dete
                    detected_step)});
 }
 
-StepFailure make_promise_failure(std::uint64_t step, int first_rank, int last_rank, std::size_t element_index) {
-  std::string message = fmt::format(
-      "element {} differs from the state combined with the input. With is_in_place, fold and apply must both replace "
-      "their vector v with v combined with the rank's input",
-      element_index);
-  if (first_rank != last_rank) {
-    message +=
-        fmt::format(". This check covers ranks {} to {}; with in_place_check_interval = 1, the loop checks each rank",
-                    first_rank, last_rank);
-  }
-  message += kPaddingHint;
-  return make_step_failure(step, StepPhase::kPromise, last_rank, {StatusCode::kInvalidArgument, std::move(message)});
-}
-
-StepFailure make_exactness_failure(std::uint64_t step, std::string_view operator_name, std::size_t element_index) {
+StepFailure make_in_place_failure(std::uint64_t step, int rank) {
   return make_step_failure(
-      step, StepPhase::kScan, 0,
+      step, StepPhase::kInPlaceCheck, rank,
       {StatusCode::kInvalidArgument,
-       fmt::format("operator \"{}\" has is_exact = true, but element {} of its result depends on the parenthesisation "
-                   "of its operands; an operator that rounds needs is_exact = false",
-                   operator_name, element_index)});
+       fmt::format("the state that apply has left differs from its state combined with the input. {}{}", kInPlaceRule,
+                   kPaddingHint)});
 }
 
-Status make_identity_error(std::size_t element_index, std::string_view vector_name) {
-  return {StatusCode::kInvalidArgument,
-          fmt::format("element {} of {} changes when it is combined with the identity of the operator; a SparseView "
-                      "requires a neutral identity",
-                      element_index, vector_name)};
+StepFailure make_verification_failure(std::uint64_t step, std::string_view operator_name, bool is_in_place) {
+  return make_step_failure(
+      step, StepPhase::kVerification, 0,
+      {StatusCode::kInvalidArgument,
+       fmt::format("a state from the scan differs from the one that the previous rank has left. {}Operator \"{}\" has "
+                   "is_exact = true, so it must be associative, and has_exact_identity and is_element_wise must hold "
+                   "if they are set{}",
+                   is_in_place ? fmt::format("{}. ", kInPlaceRule) : "", operator_name, kPaddingHint)});
 }
 
 const StepFailure& select_earlier_failure(const StepFailure& first, const StepFailure& second) noexcept {
@@ -85,9 +77,15 @@ bool follows_apply(const StepFailure& failure, std::uint64_t step, int rank) noe
 
 Status convert_to_status(const StepFailure& failure) {
   RANKSCAN_ASSERT(failure.has_failed() && !failure.is_provisional);
-  constexpr std::array kPhaseNames{
-      "get_parameters", "fold", "the operator of the scan", "the operator on carry and prefix",
-      "apply",          "fold", "the check of is_in_place", "the operator on carry and total"};
+  constexpr std::array kPhaseNames{"get_parameters",
+                                   "fold",
+                                   "the operator of the scan",
+                                   "the operator on carry and prefix",
+                                   "apply",
+                                   "fold",
+                                   "verification",
+                                   "the operator on carry and total",
+                                   "verification"};
   // The other phases fail on all ranks, or on a rank that depends on the plan.
   const bool has_rank = failure.phase == StepPhase::kFold || is_ordered_by_rank(failure.phase);
   return {failure.code,

@@ -13,8 +13,18 @@
 namespace rankscan::loop {
 
 // In the order of the sequential loop. kInPlaceFold is a `fold` onto a rank's state, which yields the next rank's.
-// kPromise is a check of is_in_place, after the `apply` of the last rank that it covers.
-enum class StepPhase : std::uint8_t { kGetParameters, kFold, kScan, kPrefix, kApply, kInPlaceFold, kPromise, kCarry };
+// kInPlaceCheck compares the state that one rank's `apply` has left, and kVerification the states of all ranks.
+enum class StepPhase : std::uint8_t {
+  kGetParameters,
+  kFold,
+  kScan,
+  kPrefix,
+  kApply,
+  kInPlaceFold,
+  kInPlaceCheck,
+  kCarry,
+  kVerification
+};
 
 // The default value means no failure.
 struct StepFailure {
@@ -35,14 +45,12 @@ static_assert(std::has_unique_object_representations_v<StepFailure>, "it is sent
 [[nodiscard]] StepFailure make_provisional_failure(std::uint64_t step, StepPhase phase, int rank);
 // get_parameters is not the same function on all ranks. No `apply` of first_step or a later step follows.
 [[nodiscard]] StepFailure make_divergence_failure(std::uint64_t first_step, std::uint64_t detected_step);
-// The ranks from first_rank to last_rank have broken the promise of is_in_place.
-[[nodiscard]] StepFailure make_promise_failure(std::uint64_t step, int first_rank, int last_rank,
-                                               std::size_t element_index);
-[[nodiscard]] StepFailure make_exactness_failure(std::uint64_t step, std::string_view operator_name,
-                                                 std::size_t element_index);
-// The identity of a sparse loop's operator is not neutral for an element of the vector `vector_name`.
-[[nodiscard]] Status make_identity_error(std::size_t element_index, std::string_view vector_name);
-// Orders by step, then by phase, then by rank. The phases kPrefix to kPromise are ordered by rank first, so a rank
+// The in-place `apply` of `rank` has not left state·input.
+[[nodiscard]] StepFailure make_in_place_failure(std::uint64_t step, int rank);
+// A state or a carry of `step` is not that of the sequential program.
+[[nodiscard]] StepFailure make_verification_failure(std::uint64_t step, std::string_view operator_name,
+                                                    bool is_in_place);
+// Orders by step, then by phase, then by rank. The phases kPrefix to kInPlaceCheck are ordered by rank first, so a rank
 // whose `apply` overflows precedes the higher ranks, which inherit that overflow.
 [[nodiscard]] const StepFailure& select_earlier_failure(const StepFailure& first, const StepFailure& second) noexcept;
 // True if, in that order, the `apply` of `step` on `rank` returns before `failure` occurs.

@@ -43,9 +43,6 @@ namespace rankscan::loop {
     if (layout == StepLayout::kDirect && !memory.get_turn().is_lockstep) state_.operation.mark_absorbed_identity(block);
   }
   memory.get_reports()[state_.rank_index].fold_count = index;
-  if (leader_parameters.empty()) {
-    previous_parameters_ = index > 0 && index == orders.size() ? get_entry(orders.back().step) : nullptr;
-  }
   for (; layout == StepLayout::kDirect && index < orders.size(); ++index) {
     state_.operation.initialize_input(orders[index].step, inputs + index * block_bytes);
     get_header(inputs + index * block_bytes).is_fold_skipped = true;
@@ -55,23 +52,21 @@ namespace rankscan::loop {
 [[gnu::hot]] void StepFolder::restore_parameters(std::span<const FoldOrder> orders, std::size_t index) {
   const FoldOrder& order = orders[index];
   StepProgram::Parameters& parameters = get_entry(order.step);
-  if (order.repeats_parameters && index > 0) {
+  if (order.repeats_parameters) {
     parameters = get_entry(orders[index - 1].step);
   } else if (!order.has_parameters) {
     parameters = nullptr;
   } else {
     try {
-      parameters = state_.program.get_parameters(order.step, state_.memory.get_carry(order.carry_slot),
-                                                 get_entry(order.step - 1));
+      parameters = state_.parameters.get_parameters(order.step, state_.memory.get_carry(order.carry_slot),
+                                                    get_entry(order.step - 1));
     } catch (...) {
       throw std::invalid_argument(fmt::format(
           "get_parameters must be a pure function, but in step {} it returned on rank {} and threw on rank "
           "{}: {}",
           order.step, state_.rank - state_.rank_index, state_.rank, convert_repeatable_exception().message()));
     }
-    // Only the leader validates parameters, so a change on this rank alone would otherwise go unnoticed.
-    if (order.repeats_parameters && previous_parameters_ != nullptr && previous_parameters_ != parameters &&
-        !state_.program.are_equal(previous_parameters_.get(), parameters.get())) {
+    if (state_.parameters.is_uniform() && state_.parameters.hash_parameters(parameters) != order.parameter_hash) {
       divergent_step_ = divergent_step_.value_or(order.step);
     }
   }
@@ -86,32 +81,13 @@ namespace rankscan::loop {
     return;
   }
   try {
-    const Turn& turn = state_.memory.get_turn();
-    if (turn.combines_inputs && turn.layout == StepLayout::kInPlace && state_.rank_index > 0) {
-      combine_own_input(step, block);
-    } else {
-      state_.operation.fold_block(state_.program, step, parameters, block);
-    }
+    state_.operation.fold_block(state_.program, step, parameters, block);
   } catch (...) {
     Status error = convert_current_exception(StatusCode::kOperatorFailed);
     // An in-place `fold` may yet succeed on the rank's state.
     if (!state_.is_in_place) errors_.emplace(step, std::move(error));
     get_header(block).has_fold_failed = true;
   }
-}
-
-// Replaces `block` with block·input, without relying on the promise of is_in_place.
-void StepFolder::combine_own_input(std::uint64_t step, std::byte* block) {
-  const BlockOperator& operation = state_.operation;
-  if (scratch_blocks_ == nullptr) scratch_blocks_ = operation.allocate_blocks(2);
-  std::byte* const input = scratch_blocks_.get();
-  std::byte* const result = input + operation.get_block_bytes();
-  operation.initialize_input(step, input);
-  operation.fold_block(state_.program, step, get_parameters(step), input);
-  operation.seal_block(input);
-  operation.seal_block(block);
-  operation.combine_elements(block, input, result);
-  operation.copy_block(result, block);
 }
 
 StepFailure StepFolder::find_failure(std::uint64_t accepted_step_count) const {

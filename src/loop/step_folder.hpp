@@ -30,7 +30,7 @@ class StepFolder {
   }
   // The first exception of `fold` in the steps before accepted_step_count, or no failure.
   [[nodiscard]] StepFailure find_failure(std::uint64_t accepted_step_count) const;
-  // The first step in which this follower's parameters have changed although its leader's have not.
+  // The first step in which this follower's parameters differ from its leader's, although they are uniform.
   [[nodiscard]] std::optional<std::uint64_t> get_divergent_step() const noexcept { return divergent_step_; }
 
  private:
@@ -39,13 +39,10 @@ class StepFolder {
   }
   void restore_parameters(std::span<const FoldOrder> orders, std::size_t index);
   void fold_step(std::uint64_t step, std::byte* block);
-  void combine_own_input(std::uint64_t step, std::byte* block);
 
   RankState& state_;
   std::vector<StepProgram::Parameters> parameters_;  // A ring, by step.
-  StepProgram::Parameters previous_parameters_;      // Of the previous batch's last step. Null if this rank skipped it.
   std::optional<std::uint64_t> divergent_step_;
-  AlignedBuffer scratch_blocks_;            // Two, for combine_own_input.
   std::map<std::uint64_t, Status> errors_;  // Of each step's latest `fold`.
 };
 

@@ -44,7 +44,8 @@ class LoopRunner {
       : context_{communicator,
                  program,
                  options,
-                 {operation, initial.size(), can_use_sparse_blocks(operation, initial.size(), program, options)}},
+                 {operation, initial.size(), can_use_sparse_blocks(operation, initial.size(), program, options),
+                  program.get_traits()}},
         configuration_(describe_configuration(operation, initial.size(), options)),
         call_(program, context_.operation, options, initial, configuration_.result_hash, communicator.rank()),
         key_{.configuration = configuration_.result_hash},
@@ -135,10 +136,6 @@ bool LoopRunner::run_recoverable(bool (LoopRunner::*phase)()) {
 // Runs steps until the loop is complete or halts, and saves the state after them. Returns true if it is complete.
 bool LoopRunner::run_and_save_steps() {
   const StepLoopOptions& options = context_.options;
-  if (const auto index =
-          context_.operation.find_identity_change(key_.initial.data(), context_.operation.get_element_count())) {
-    throw Error(make_identity_error(*index, "the initial carry"));
-  }
   Snapshot start = restore_state(output_.open(options.output.directory.empty() ? 0 : call_.hash_vector(key_.initial)));
   context_.progress.step_count = start.step;
   recovery_policy_.record_start(start.step);

@@ -17,11 +17,11 @@ struct StepVerdict {
 };
 
 // Collective, with no batch in flight; its first call commits all batches. Returns once every leader has the carry and
-// every rank has applied every accepted step. Otherwise it throws Error on all ranks: the first failure in the order of
-// the sequential loop, or that of a call. `carry` is null on a follower.
+// every accepted step is applied and verified. Otherwise it throws Error on all ranks: the first failure in the order
+// of the sequential loop, or that of a call. `carry` is null on a follower.
 //
 // `run_turn` lets the lane apply its steps. All ranks call it equally often, so it may be collective. The steps before
-// its argument have been applied and checked on all ranks.
+// its argument have been applied and verified on all ranks.
 StepVerdict agree_on_verdict(const StepEnvironment& environment, StepApplier& applier, TrueCarry* carry,
                              const std::function<void(std::uint64_t verified_step_count)>& run_turn);
 

@@ -20,13 +20,8 @@ TrueCarry::TrueCarry(const BlockOperator& operation, StepApplier& applier, const
   } else if (is_complete) [[likely]] {
     is_known_ = try_advance(total);
   } else {
-    IncompleteStep& incomplete = incomplete_steps_[next_step_];
-    incomplete.carry = operation_.copy_vector(vector_.get());
+    incomplete_steps_[next_step_] = operation_.copy_vector(vector_.get());
     is_known_ = get_header(total).has_vector() && try_advance(total);
-    if (is_known_) {
-      incomplete.next_carry = operation_.allocate_blocks(1);
-      operation_.seed_state(next_step_, vector_.get(), nullptr, nullptr, incomplete.next_carry.get());
-    }
   }
   ++next_step_;
 }
@@ -66,22 +61,14 @@ const std::byte* TrueCarry::find_carry(std::uint64_t step) const {
   if (const std::byte* const block = find_slice_block(step)) return operation_.get_vector(block);
   if (!is_known_ && step + 1 == next_step_) return vector_.get();
   const auto position = incomplete_steps_.find(step);
-  return position == incomplete_steps_.end() ? nullptr : position->second.carry.get();
+  return position == incomplete_steps_.end() ? nullptr : position->second.get();
 }
 
-void TrueCarry::complete_step(std::uint64_t step, const std::byte* next_carry, bool is_in_place, int rank_count) {
-  const auto node = incomplete_steps_.extract(step);
-  const std::byte* expected = node.empty() ? nullptr : node.mapped().next_carry.get();
-  if (const std::byte* const block = find_slice_block(step)) expected = block + operation_.get_block_bytes();
+void TrueCarry::complete_step(std::uint64_t step, const std::byte* next_carry) {
+  incomplete_steps_.erase(step);
   if (!is_known_ && step + 1 == next_step_) {
-    std::copy_n(operation_.get_vector(next_carry), operation_.get_vector_bytes(), vector_.get());
+    std::copy_n(next_carry, operation_.get_vector_bytes(), vector_.get());
     is_known_ = true;
-  } else if (expected != nullptr && (is_in_place || operation_.get_rounding_guard().is_enabled())) {
-    if (const auto index = operation_.find_difference(next_carry, expected)) {
-      applier_.record_failure(is_in_place
-                                  ? make_promise_failure(step, 0, rank_count - 1, *index)
-                                  : make_exactness_failure(step, operation_.get_vector_operator().name, *index));
-    }
   }
 }
 

@@ -44,17 +44,10 @@ class TrueCarry {
 
   // The carry before `step`, if that is incomplete or in a retained slice, or its successor is unknown. Otherwise null.
   [[nodiscard]] const std::byte* find_carry(std::uint64_t step) const;
-  // Takes the dense block that `step` gave rank after rank, on rank_count ranks. It must equal the carry from the
-  // step's total, if there is one, because an incomplete step escapes its lane's check of is_in_place, and a total that
-  // has not rounded escapes that of is_exact.
-  void complete_step(std::uint64_t step, const std::byte* next_carry, bool is_in_place, int rank_count);
+  // Takes the vector that `step` gave rank after rank.
+  void complete_step(std::uint64_t step, const std::byte* next_carry);
 
  private:
-  struct IncompleteStep {
-    AlignedBuffer carry;
-    AlignedBuffer next_carry;  // A block, or null.
-  };
-
   bool try_advance(const std::byte* total);
   [[nodiscard]] const std::byte* find_slice_block(std::uint64_t step) const;
 
@@ -64,7 +57,7 @@ class TrueCarry {
   std::uint64_t next_step_;
   AlignedBuffer vector_;
   AlignedBuffer spare_vector_;
-  std::map<std::uint64_t, IncompleteStep> incomplete_steps_;
+  std::map<std::uint64_t, AlignedBuffer> incomplete_steps_;  // The carry before each.
   std::vector<SliceCarries> slices_;
 };
 

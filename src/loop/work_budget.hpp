@@ -58,16 +58,9 @@ class WorkBudget {
 
   [[nodiscard]] bool try_reserve_fold() { return try_reserve(fold_count_, true); }
   // `output_bytes` is all of this rank's output so far. A refusal lasts until start_backlog_period().
-  // A step that `is_checked` also calls `fold`, and so takes too long to start without reading the clock.
-  [[nodiscard]] bool try_reserve_apply(std::uint64_t output_bytes, bool is_checked = false) {
+  [[nodiscard]] bool try_reserve_apply(std::uint64_t output_bytes) {
     if (apply_count_ == 0) end_output_bytes_ = output_bytes + kMaxWindowOutputBytes;
-    may_apply_ = may_apply_ && try_reserve(apply_count_, output_bytes <= end_output_bytes_, is_checked);
-    return may_apply_;
-  }
-  // For the next part of a checked step that has been reserved. A refusal lasts as long.
-  [[nodiscard]] bool try_continue_apply() {
-    may_apply_ = deadline_ == kNever || get_coarse_time() < deadline_;
-    if (!may_apply_) window_limit_ = std::min(window_limit_, is_shared_ ? 1 : apply_count_);
+    may_apply_ = may_apply_ && try_reserve(apply_count_, output_bytes <= end_output_bytes_);
     return may_apply_;
   }
   // Counts calls of the operator or of get_parameters. The other ranks rely on their results, so they cannot be
@@ -87,8 +80,8 @@ class WorkBudget {
   // Reading the clock for each step would add a third to the loop's own cost of a step.
   static constexpr std::uint32_t kStepsPerCheck = 4;
 
-  bool try_reserve(std::uint32_t& count, bool has_space, bool must_read_clock = false) {
-    const bool needs_check = must_read_clock || count < kStepsPerCheck || count % kStepsPerCheck == 0;
+  bool try_reserve(std::uint32_t& count, bool has_space) {
+    const bool needs_check = count < kStepsPerCheck || count % kStepsPerCheck == 0;
     if ((count == 0 && has_grants_) || (has_space && (!needs_check || get_coarse_time() < deadline_))) [[likely]] {
       ++count;
       return true;

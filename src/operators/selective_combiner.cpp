@@ -169,7 +169,8 @@ const std::byte* SelectiveCombiner::find_known_result(const OperatorView& operat
                                                       std::size_t offset) {
   const std::byte* const lower = vectors.lower + offset;
   const std::byte* const upper = vectors.upper + offset;
-  if (vectors.previous_upper != nullptr && have_equal_bits(operation, upper, vectors.previous_upper + offset)) {
+  if (vectors.previous_upper != nullptr && have_equal_bits(operation, upper, vectors.previous_upper + offset) &&
+      (vectors.previous_lower == nullptr || have_equal_bits(operation, lower, vectors.previous_lower + offset))) {
     return vectors.previous_result + offset;
   }
   if (operation.identity == nullptr || !identity_.is_neutral) return nullptr;

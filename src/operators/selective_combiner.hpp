@@ -33,6 +33,8 @@ struct Combination {
   const std::byte* previous_result = nullptr;
   // `lower` is a product whose last factor has passed prove_neutral_identities with `upper`.
   bool has_neutral_identities = false;
+  // Optional: it takes the role of `lower` in previous_result.
+  const std::byte* previous_lower = nullptr;
 };
 
 // It learns the properties of one operator, and starts again when it gets another.

@@ -41,6 +41,7 @@ class BlockHarness {
     get_header(sparse_block).form = BlockForm::kSparse;
     get_header(sparse_block).sparse_count = kIndices.size();
     std::ranges::copy(kIndices, operation_.get_indices(sparse_block).begin());
+    std::ranges::copy(kIndices, operation_.get_writers(sparse_block).begin());
     messages_.push_back(encode_blocks(blocks));
   }
 
@@ -80,10 +81,12 @@ class BlockHarness {
     return {output.data(), output.data() + codec_.encode_elements(blocks.get(), kBlockCount, output.data())};
   }
 
-  [[nodiscard]] std::array<Bytes, 3> list_parts(const std::byte* block) const {
+  [[nodiscard]] std::array<Bytes, 4> list_parts(const std::byte* block) const {
+    const bool is_sparse = get_header(block).form == BlockForm::kSparse;
     return {Bytes(block, sizeof(BlockHeader)),
             Bytes(operation_.get_vector(block), operation_.get_stored_count(block) * sizeof kIdentity),
-            get_header(block).form == BlockForm::kSparse ? std::as_bytes(operation_.get_indices(block)) : Bytes()};
+            is_sparse ? std::as_bytes(operation_.get_indices(block)) : Bytes(),
+            is_sparse ? std::as_bytes(operation_.get_writers(block)) : Bytes()};
   }
 
   void check_form(const std::byte* block) const {

@@ -34,6 +34,22 @@ RangeValue combine_unchecked(const RangeValue& lower, const RangeValue& upper, b
           .tree_hash = is_exact ? 0 : hash_words(lower.tree_hash, upper.tree_hash)};
 }
 
+// The operator without its exceptions.
+RangeValue combine_with_defects(const LoopSpec& spec, const RangeValue& lower, const RangeValue& upper, bool is_exact) {
+  RangeValue result = combine_unchecked(lower, upper, is_exact);
+  if (!spec.false_promise) return result;
+  const FalsePromise& promise = *spec.false_promise;
+  const std::uint64_t position = 1 + promise.step * spec.rank_count + promise.rank;
+  if (promise.kind == PromiseKind::kNotAssociative && upper.end - upper.begin > 1 && upper.begin <= position &&
+      position < upper.end) {
+    result.offset += hash_words(upper.begin, upper.end);
+  }
+  if (promise.kind == PromiseKind::kIdentityChanges && upper.begin == upper.end && lower.end == position + 1) {
+    ++result.offset;
+  }
+  return result;
+}
+
 StepInterval draw_interval(Random& random, std::uint64_t step_count, std::uint64_t length) {
   const std::uint64_t begin = random.draw_between(step_count / 3, step_count);
   return {begin, begin + length};
@@ -61,12 +77,27 @@ void draw_failures(Random& random, LoopSpec& spec) {
 void draw_promise(LoopSpec& spec) {
   Random random(spec.seed);
   spec.is_in_place = random.draw_percent(50);
-  spec.in_place_check_interval = random.draw_one_of<std::uint64_t>({1, 5, 1000, 1000});
+  const bool do_errors_cancel = random.draw_one_of({true, false, false, false});
   if (spec.is_in_place && spec.step_count > 0 && random.draw_percent(20)) {
-    spec.broken_promise = {random.draw_between<std::uint64_t>(0, spec.step_count - 1),
-                           random.draw_one_of({Function::kFold, Function::kApply}), random.draw_index(spec.rank_count)};
+    spec.false_promise = {.step = random.draw_between<std::uint64_t>(0, spec.step_count - 1)};
+    spec.false_promise->kind = random.draw_one_of({PromiseKind::kFoldOverwrites, PromiseKind::kApplyOmitsInput});
+    spec.false_promise->rank = random.draw_index(spec.rank_count);
+    if (do_errors_cancel) spec.false_promise->kind = PromiseKind::kErrorsCancel;
+    if (!spec.is_exact) spec.false_promise.reset();  // is_in_place then has no effect.
   }
   spec.is_sparse = spec.is_in_place && random.draw_percent(40);
+}
+
+void add_false_promise(LoopSpec& spec) {
+  Random random(~spec.seed);
+  spec.step_count = std::max<std::uint64_t>(spec.step_count, 1);
+  const FalsePromise promise{
+      .kind = static_cast<PromiseKind>(random.draw_index(static_cast<int>(PromiseKind::kCarryParameters) + 1)),
+      .step = random.draw_between<std::uint64_t>(0, spec.step_count - 1),
+      .rank = random.draw_index(spec.rank_count)};
+  spec.false_promise = promise;
+  spec.is_exact = spec.is_exact || !promise.is_about_parameters();
+  spec.is_in_place = spec.is_in_place || promise.is_about_in_place();
 }
 
 LoopSpec draw_loop(Random& random, int rank_count, ProgramOptions options) {
@@ -94,26 +125,27 @@ LoopSpec draw_loop(Random& random, int rank_count, ProgramOptions options) {
   }
   if (random.draw_percent(20)) spec.long_output_steps = draw_interval(random, spec.step_count, 20);
   if (options.allows_in_place) draw_promise(spec);
+  spec.has_uniform_parameters = options.has_uniform_parameters;
   return spec;
 }
 
-ExpectedLoop run_sequentially(const LoopSpec& spec, std::uint64_t previous_digest) {
-  ExpectedLoop loop{.spec = spec};
+ExpectedLoop run_sequentially(const LoopSpec& drawn_spec, std::uint64_t previous_digest) {
+  ExpectedLoop loop{.spec = drawn_spec};
+  LoopSpec& spec = loop.spec;
   std::vector<RangeValue> state = spec.make_initial(previous_digest);
   for (std::uint64_t step = 0; step < spec.step_count; ++step) {
-    const std::uint64_t parameters = loop.parameters.emplace_back(spec.get_parameters(state));
-    loop.carry_hashes.push_back(hash_state(state));
+    const std::vector<RangeValue> carry = state;
+    loop.carry_hashes.push_back(hash_state(carry));
+    if (spec.false_promise && spec.false_promise->step == step) spec.false_promise->carry_hash = hash_state(carry);
     bool has_failed = spec.failure && spec.failure->step == step;
     for (int rank = 0; rank < spec.rank_count; ++rank) {
+      const std::uint64_t parameters =
+          loop.parameters.emplace_back(spec.get_parameters(step, spec.has_uniform_parameters ? 0 : rank, carry));
       const auto visible_state =
           spec.is_sparse ? copy_elements(state, spec.list_touched_indices(step, rank, parameters)) : state;
       loop.digest += loop.state_hashes.emplace_back(hash_state(visible_state, parameters));
-      std::vector<RangeValue> input(state.size());
-      spec.fold_input(step, rank, parameters, input);
-      for (std::size_t index = 0; index < state.size(); ++index) {
-        state[index] = combine_unchecked(state[index], input[index], true);
-        has_failed = has_failed || std::abs(state[index].sum) > spec.max_sum;
-      }
+      spec.advance_state(step, rank, parameters, state, /*can_throw=*/false);
+      for (const RangeValue& value : state) has_failed = has_failed || std::abs(value.sum) > spec.max_sum;
     }
     if (has_failed && !loop.failed_step) loop.failed_step = step;
   }
@@ -128,13 +160,12 @@ bool LoopSpec::has_failure(std::uint64_t step, Function function, int rank) cons
          (failure->rank == rank || function == Function::kGetParameters);
 }
 
-bool LoopSpec::breaks_promise(std::uint64_t step, Function function, int rank) const {
-  return broken_promise && broken_promise->step == step && broken_promise->function == function &&
-         broken_promise->rank == rank;
+bool LoopSpec::breaks_promise(PromiseKind kind, std::uint64_t step, int rank) const {
+  return false_promise && false_promise->kind == kind && false_promise->step == step && false_promise->rank == rank;
 }
 
 RangeValue LoopSpec::combine_values(const RangeValue& lower, const RangeValue& upper) const {
-  const RangeValue result = combine_unchecked(lower, upper, is_exact);
+  const RangeValue result = combine_with_defects(*this, lower, upper, is_exact);
   if (std::abs(result.sum) > max_sum) throw std::overflow_error("the sum exceeds max_sum");
   const bool has_identity = lower.begin == lower.end || upper.begin == upper.end;
   const bool is_sequential = lower.begin == 0 && upper.end - upper.begin == 1;
@@ -149,9 +180,12 @@ std::vector<RangeValue> LoopSpec::make_initial(std::uint64_t previous_digest) co
   return std::vector<RangeValue>(element_count, {.begin = 0, .end = 1, .scale = 3, .offset = previous_digest});
 }
 
-std::uint64_t LoopSpec::get_parameters(std::span<const RangeValue> carry) const {
+std::uint64_t LoopSpec::get_parameters(std::uint64_t step, int rank, std::span<const RangeValue> carry) const {
   const std::uint64_t hash = hash_words(carry[0].offset);
-  return hash % 100 < change_percent ? hash : 0;
+  const bool deviates =
+      breaks_promise(PromiseKind::kRankParameters, step, rank) ||
+      (breaks_promise(PromiseKind::kCarryParameters, step, rank) && hash_state(carry) == false_promise->carry_hash);
+  return (hash % 100 < change_percent ? hash : 0) + (deviates ? 1 : 0);
 }
 
 void LoopSpec::fold_input(std::uint64_t step, int rank, std::uint64_t parameters, std::span<RangeValue> input) const {
@@ -165,12 +199,28 @@ void LoopSpec::fold_input(std::uint64_t step, int rank, std::uint64_t parameters
   }
 }
 
+void LoopSpec::advance_state(std::uint64_t step, int rank, std::uint64_t parameters, std::span<RangeValue> state,
+                             bool can_throw) const {
+  if (breaks_promise(PromiseKind::kApplyOmitsInput, step, rank)) return;
+  if (breaks_promise(PromiseKind::kErrorsCancel, step, rank - 1)) --state[0].offset;
+  std::vector<RangeValue> input(state.size());
+  fold_input(step, rank, parameters, input);
+  for (std::size_t index = 0; index < state.size(); ++index) {
+    if (is_sparse && input[index] == RangeValue{}) continue;
+    state[index] = can_throw ? combine_values(state[index], input[index])
+                             : combine_with_defects(*this, state[index], input[index], true);
+  }
+  if (breaks_promise(PromiseKind::kErrorsCancel, step, rank)) ++state[0].offset;
+}
+
 std::vector<std::size_t> LoopSpec::list_touched_indices(std::uint64_t step, int rank, std::uint64_t parameters) const {
   std::vector<RangeValue> input(element_count);
   fold_input(step, rank, parameters, input);
+  const bool has_error = breaks_promise(PromiseKind::kErrorsCancel, step, rank) ||
+                         breaks_promise(PromiseKind::kErrorsCancel, step, rank - 1);
   std::vector<std::size_t> indices;
   for (std::size_t index = 0; index < element_count; ++index) {
-    if (input[index] != RangeValue{}) indices.push_back(index);
+    if (input[index] != RangeValue{} || (index == 0 && has_error)) indices.push_back(index);
   }
   std::ranges::sort(indices, {}, [&](std::size_t index) { return input[index].offset; });
   return indices;
@@ -205,7 +255,9 @@ std::vector<std::uint64_t> ExpectedLoop::list_records(std::uint64_t step_count) 
 
 std::vector<ExpectedLoop> generate_program(std::uint64_t seed, int rank_count, ProgramOptions options) {
   Random random(seed);
-  std::vector<ExpectedLoop> program{run_sequentially(draw_loop(random, rank_count, options), 0)};
+  LoopSpec first_spec = draw_loop(random, rank_count, options);
+  if (options.has_false_promise) add_false_promise(first_spec);
+  std::vector<ExpectedLoop> program{run_sequentially(first_spec, 0)};
   for (int count = random.draw_one_of({0, 0, 1, 2}); count > 0; --count) {
     // Loops with equal options are the hardest to tell apart after a restart.
     LoopSpec spec = random.draw_percent(50) ? program.back().spec : draw_loop(random, rank_count, options);
@@ -231,13 +283,12 @@ std::string describe_program(std::span<const ExpectedLoop> program) {
       text += fmt::format(", function {} throws in step {} on rank {}", static_cast<int>(spec.failure->function),
                           spec.failure->step, spec.failure->rank);
     }
-    if (spec.is_in_place) text += fmt::format(", in place with check interval {}", spec.in_place_check_interval);
+    if (spec.is_in_place) text += ", in place";
     if (spec.has_uniform_parameters) text += ", uniform parameters";
     if (spec.is_sparse) text += ", sparse";
-    if (spec.broken_promise) {
-      text += fmt::format(", function {} breaks the promise in step {} on rank {}",
-                          static_cast<int>(spec.broken_promise->function), spec.broken_promise->step,
-                          spec.broken_promise->rank);
+    if (const std::optional<FalsePromise>& promise = spec.false_promise) {
+      text += fmt::format(", false promise {} in step {} on rank {}", static_cast<int>(promise->kind), promise->step,
+                          promise->rank);
     }
     if (loop.failed_step) text += fmt::format(", the sequential program fails in step {}", *loop.failed_step);
     text += '\n';

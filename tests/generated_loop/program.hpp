@@ -30,6 +30,27 @@ struct InjectedFailure {
   int rank = 0;
 };
 
+enum class PromiseKind : std::uint8_t {
+  kFoldOverwrites,   // is_in_place: `fold` discards the vector that it gets.
+  kApplyOmitsInput,  // is_in_place: `apply` leaves its state unchanged.
+  kErrorsCancel,     // is_in_place: `apply` adds an error, which the next rank's `apply` removes.
+  kNotAssociative,   // is_exact: the result is wrong if the upper operand has that input and another.
+  kIdentityChanges,  // has_exact_identity: the identity changes a lower operand that ends with that input.
+  kRankParameters,   // get_parameters has another value on that rank in that step.
+  kCarryParameters,  // The same, but only for the true carry, so that no prediction shows it.
+};
+
+// The program's options are false for the input of `rank` in `step`.
+struct FalsePromise {
+  PromiseKind kind = PromiseKind::kFoldOverwrites;
+  std::uint64_t step = 0;
+  int rank = 0;
+  std::uint64_t carry_hash = 0;  // Of the true carry before the step.
+
+  [[nodiscard]] bool is_about_in_place() const { return kind <= PromiseKind::kErrorsCancel; }
+  [[nodiscard]] bool is_about_parameters() const { return kind >= PromiseKind::kRankParameters; }
+};
+
 struct StepInterval {
   std::uint64_t begin = 0;
   std::uint64_t end = 0;
@@ -59,28 +80,25 @@ struct LoopSpec {
   StepInterval long_output_steps;
   bool is_in_place = false;
   bool is_sparse = false;  // `fold` and `apply` take views. It implies is_in_place.
-  std::uint64_t in_place_check_interval = 1;
   bool has_uniform_parameters = true;
-  // There, `fold` overwrites its vector, or `apply` leaves its state unchanged.
-  std::optional<InjectedFailure> broken_promise;
-
-  // Selects the library's defaults, with which the loop relies on no promise of the program.
-  void enable_all_checks() {
-    in_place_check_interval = 1;
-    has_uniform_parameters = false;
-  }
+  std::optional<FalsePromise> false_promise;
 
   [[nodiscard]] bool can_operator_fail() const { return operand_failure_period != 0 || max_sum != INT64_MAX; }
   [[nodiscard]] bool has_failure(std::uint64_t step, Function function, int rank) const;
-  [[nodiscard]] bool breaks_promise(std::uint64_t step, Function function, int rank) const;
+  [[nodiscard]] bool breaks_promise(PromiseKind kind, std::uint64_t step, int rank) const;
+  [[nodiscard]] bool has_in_place_states() const { return is_in_place && is_exact; }
 
   // The operator.
   [[nodiscard]] RangeValue combine_values(const RangeValue& lower, const RangeValue& upper) const;
   // The remaining functions never throw. A loop's initial carry depends on the digest of the previous loop.
   [[nodiscard]] std::vector<RangeValue> make_initial(std::uint64_t previous_digest) const;
-  [[nodiscard]] std::uint64_t get_parameters(std::span<const RangeValue> carry) const;
+  [[nodiscard]] std::uint64_t get_parameters(std::uint64_t step, int rank, std::span<const RangeValue> carry) const;
   void fold_input(std::uint64_t step, int rank, std::uint64_t parameters, std::span<RangeValue> input) const;
-  // The elements that fold_input changes, in no particular order.
+  // Replaces `state` with the next rank's, as `apply` does in place and the operator otherwise. Only if `can_throw`,
+  // it has the operator's exceptions.
+  void advance_state(std::uint64_t step, int rank, std::uint64_t parameters, std::span<RangeValue> state,
+                     bool can_throw) const;
+  // The elements that fold_input or advance_state changes, in no particular order.
   [[nodiscard]] std::vector<std::size_t> list_touched_indices(std::uint64_t step, int rank,
                                                               std::uint64_t parameters) const;
   // The output of `apply` is this many copies of `state_hash`.
@@ -102,7 +120,7 @@ std::uint64_t hash_trees(std::span<const RangeValue> state);
 // The values continue beyond a failure, as if nothing had thrown.
 struct ExpectedLoop {
   LoopSpec spec;
-  std::vector<std::uint64_t> parameters;    // By step.
+  std::vector<std::uint64_t> parameters;    // By step and then by rank.
   std::vector<std::uint64_t> carry_hashes;  // Of the carry before each step.
   std::vector<std::uint64_t> state_hashes;  // Of the arguments of `apply`, by step and then by rank.
   std::uint64_t carry_hash = 0;
@@ -115,7 +133,10 @@ struct ExpectedLoop {
 
 struct ProgramOptions {
   bool suits_chaining = false;  // The loops are exact, longer, never in lockstep, and their parameters change rarely.
-  bool allows_in_place = true;  // It changes no other property of a seed's program.
+  // These change no other property of a seed's program.
+  bool allows_in_place = true;
+  bool has_uniform_parameters = true;
+  bool has_false_promise = false;  // The first loop has one of any kind, and the options that it needs.
 };
 
 // Draws one to three loops, and runs them rank after rank, without the library.

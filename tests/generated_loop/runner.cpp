@@ -25,13 +25,13 @@ class CheckedLoop {
   StepLoopResult<RangeValue> run_steps(std::uint64_t previous_digest) {
     StepLoop loop(communicator_,
                   make_operator("range-value", RangeValue{}, std::bind_front(&LoopSpec::combine_values, &spec_),
-                                {.is_exact = spec_.is_exact}),
+                                {.is_exact = spec_.is_exact,
+                                 .has_exact_identity = has_promise_kind(PromiseKind::kIdentityChanges)}),
                   {.step_count = spec_.step_count,
                    .window = spec_.window,
                    .output = environment_.get_output_options(loop_index_),
                    .commit = spec_.is_blocking ? Commit::kBlocking : Commit::kDeferred,
                    .is_in_place = spec_.is_in_place,
-                   .in_place_check_interval = spec_.in_place_check_interval,
                    .has_uniform_parameters = spec_.has_uniform_parameters});
     const auto run_with = [&](auto fold, auto apply) {
       return loop.run(spec_.make_initial(previous_digest), std::bind_front(&CheckedLoop::get_parameters, this),
@@ -40,7 +40,7 @@ class CheckedLoop {
     auto result = spec_.is_sparse ? run_with(&CheckedLoop::fold_sparse_input, &CheckedLoop::apply_sparse_state)
                                   : run_with(&CheckedLoop::fold_input, &CheckedLoop::apply_state);
     if (expected_.failed_step) report_violation("it succeeded, although the sequential program fails");
-    if (!wrong_steps_.empty()) report_violation("it succeeded, although a broken promise gave apply a wrong state");
+    if (!wrong_steps_.empty()) report_violation("it succeeded, although a false promise gave apply a wrong state");
     if (result.is_stopped || result.step_count != spec_.step_count) report_violation("it returned before its end");
     if (hash_state(result.carry) != expected_.carry_hash) report_violation("wrong carry");
     if (result.digest != expected_.digest) report_violation("wrong digest");
@@ -53,11 +53,7 @@ class CheckedLoop {
     constexpr std::string_view kPrefix = "step ";
     std::uint64_t step = UINT64_MAX;
     if (message.starts_with(kPrefix)) std::from_chars(&message[kPrefix.size()], &message[message.size()], step);
-    // The wrong state that a broken promise leaves can also make the next rank's `apply` overflow.
-    if (has_false_promise() && step == spec_.broken_promise->step && step <= expected_.failed_step.value_or(step) &&
-        (is_promise_failure(status) || spec_.can_operator_fail())) {
-      return;
-    }
+    if (is_explained_by_promise(status, step)) return;
     if (is_promise_failure(status)) report_violation("the program keeps its promise there: " + message);
     // A rounding operator must keep its parenthesisation, so a failure in a partial result counts.
     const bool may_fail_earlier = !spec_.is_exact && spec_.can_operator_fail();
@@ -68,18 +64,32 @@ class CheckedLoop {
   }
 
  private:
-  [[nodiscard]] bool has_false_promise() const { return spec_.is_exact && spec_.broken_promise; }
+  [[nodiscard]] bool has_promise_kind(PromiseKind kind) const {
+    return spec_.false_promise && spec_.false_promise->kind == kind;
+  }
 
-  // Only if the program has asked for a sample of the checks. A false `fold` then reaches the carry, but a false
-  // `apply` only the later ranks of its step.
-  [[nodiscard]] bool may_have_wrong_state(std::uint64_t step) const {
-    if (!has_false_promise() || spec_.in_place_check_interval == 1) return false;
-    const InjectedFailure& cause = *spec_.broken_promise;
-    return step == cause.step ? rank_ > cause.rank : step > cause.step && cause.function == Function::kFold;
+  [[nodiscard]] bool is_explained_by_promise(const Status& status, std::uint64_t step) const {
+    if (!spec_.false_promise) return false;
+    const FalsePromise& promise = *spec_.false_promise;
+    // Leaders disagree about predictions if their parameters do, or their carries, which a false is_exact can cause.
+    if (status.code() == StatusCode::kMismatch) return !promise.is_about_in_place();
+    if (step < promise.step || step > expected_.failed_step.value_or(step)) return false;
+    // Other parameters count as a misprediction, for which `fold` can throw.
+    if (promise.is_about_parameters()) return spec_.fails_when_mispredicted && step == promise.step;
+    // The operator's defect can also appear in a later step. A wrong state can make the next rank's `apply` overflow.
+    return (step == promise.step || !promise.is_about_in_place()) &&
+           (is_promise_failure(status) || spec_.can_operator_fail());
+  }
+
+  // The loop must then fail.
+  [[nodiscard]] bool may_have_wrong_arguments(std::uint64_t step) const {
+    if (!spec_.false_promise || step < spec_.false_promise->step) return false;
+    return step > spec_.false_promise->step || rank_ > spec_.false_promise->rank ||
+           spec_.false_promise->is_about_parameters();
   }
 
   std::uint64_t get_parameters(std::uint64_t step, std::span<const RangeValue> carry) {
-    const std::uint64_t parameters = spec_.get_parameters(carry);
+    const std::uint64_t parameters = spec_.get_parameters(step, rank_, carry);
     begin_call(step, Function::kGetParameters);
     const bool is_true = hash_state(carry) == expected_.carry_hashes.at(step);
     if (spec_.fails_when_mispredicted && !is_true && step % 7 == 0) throw std::runtime_error("a predicted carry");
@@ -88,14 +98,15 @@ class CheckedLoop {
 
   void fold_input(std::uint64_t step, std::uint64_t parameters, std::span<RangeValue> input) {
     begin_call(step, Function::kFold);
-    if (spec_.breaks_promise(step, Function::kFold, rank_)) std::ranges::fill(input, RangeValue{});
-    if (spec_.is_in_place && spec_.is_exact) {
+    if (spec_.breaks_promise(PromiseKind::kFoldOverwrites, step, rank_)) std::ranges::fill(input, RangeValue{});
+    if (spec_.has_in_place_states()) {
       combine_with_input(step, parameters, input);
     } else {
       if (std::ranges::count(input, RangeValue{}) != std::ssize(input)) report_violation("input is not the identity");
       spec_.fold_input(step, rank_, parameters, input);
     }
-    if (!spec_.fails_when_mispredicted || parameters == expected_.parameters.at(step)) return;
+    if (!spec_.fails_when_mispredicted || parameters == expected_.parameters.at(step * spec_.rank_count + rank_))
+      return;
     if ((step + rank_) % 5 == 0) throw std::runtime_error("predicted parameters");
     if (spec_.max_sum != INT64_MAX) input.back().sum = spec_.max_sum;
   }
@@ -109,18 +120,19 @@ class CheckedLoop {
     wrong_steps_.erase(step);
     if (hash != expected_.state_hashes.at(step * spec_.rank_count + rank_)) {
       wrong_steps_.insert(step);
-      if (!may_have_wrong_state(step)) report_violation(fmt::format("apply got wrong arguments in step {}", step));
+      if (!may_have_wrong_arguments(step)) report_violation(fmt::format("apply got wrong arguments in step {}", step));
+    } else {
+      environment_.on_trees(loop_index_, step, hash_trees(state));
     }
-    environment_.on_trees(loop_index_, step, hash_trees(state));
     output.add_to_digest(hash);
     if (output.is_stored()) {
       const std::vector records(spec_.count_records(step, hash), hash);
       output.append_bytes(std::as_bytes(std::span(records)));
     }
-    if (!spec_.is_in_place || !spec_.is_exact) {
+    if (!spec_.has_in_place_states()) {
       std::ranges::fill(state, RangeValue{.end = 1, .offset = hash});  // The contract lets `apply` overwrite it.
-    } else if (!spec_.breaks_promise(step, Function::kApply, rank_)) {
-      combine_with_input(step, parameters, state);
+    } else {
+      spec_.advance_state(step, rank_, parameters, state, /*can_throw=*/true);
     }
   }
 
@@ -170,8 +182,9 @@ class CheckedLoop {
 }  // namespace
 
 bool is_promise_failure(const Status& status) {
-  return status.code() == StatusCode::kInvalidArgument &&
-         status.message().find(": the check of is_in_place failed") != std::string::npos;
+  return status.code() == StatusCode::kMismatch ||
+         (status.code() == StatusCode::kInvalidArgument &&
+          status.message().find(": verification failed") != std::string::npos);
 }
 
 bool is_step_failure(const Status& status) {

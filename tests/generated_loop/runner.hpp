@@ -33,7 +33,7 @@ struct ProgramOutcome {
 };
 
 [[nodiscard]] bool is_promise_failure(const Status& status);
-// True for an exception in a step, and for a broken promise of is_in_place.
+// True for an exception in a step, and for the failures that a false promise causes.
 [[nodiscard]] bool is_step_failure(const Status& status);
 
 // Collective. A failure other than a step's is no violation here; the caller knows whether a fault explains it.

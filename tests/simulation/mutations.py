@@ -102,15 +102,14 @@ MEMBERSHIP_MUTATIONS = [
 
 # For loop_simulator.
 LOOP_MUTATIONS = [
-    Mutation("misprediction-is-kept", "../loop/speculator.cpp", "!are_equal(entry.parameters, parameters)", "false"),
+    Mutation("misprediction-is-kept", "../loop/speculator.cpp",
+             "!parameters_.are_equal(entry.parameters, parameters)", "false"),
     Mutation("predicted-fold-fails-the-loop", "../loop/step_folder.cpp", "if (!errors_.empty()) errors_.erase(step);",
              ""),
     Mutation("failed-prefix-is-applied", "../loop/lane_scan.cpp", "!get_header(prefix).has_vector()", "false"),
     Mutation("failed-apply-is-ignored", "../loop/step_applier.cpp", "record_failure(next_step_, StepPhase::kApply,",
              "++next_step_; return BacklogCause::kNone; record_failure(next_step_, StepPhase::kApply,"),
     Mutation("folds-have-no-budget", "../loop/step_folder.cpp", "state_.budget.try_reserve_fold()", "true"),
-    Mutation("lane-promise-is-unchecked", "../loop/lane_scan.cpp",
-             "applier_.record_failure(make_promise_failure(", "static_cast<void>(make_promise_failure("),
     Mutation("backlog-is-overwritten", "../loop/step_folder.cpp",
              "if (has_backlog || ", "if ((has_backlog && false) || "),
     Mutation("in-place-rank-overtakes", "../loop/step_applier.cpp", "return BacklogCause::kLowerRank;", ""),
@@ -120,13 +119,32 @@ LOOP_MUTATIONS = [
 
 # For loop_simulator --chained.
 CHAIN_MUTATIONS = [
-    Mutation("chained-misprediction-is-kept", "../loop/speculator.cpp", "!= nullptr && are_equal(entry.parameters,",
-             "!= nullptr || are_equal(entry.parameters,"),
+    Mutation("chained-misprediction-is-kept", "../loop/speculator.cpp", "return entry.parameters != nullptr &&",
+             "return entry.parameters != nullptr ||"),
     Mutation("chain-continues-after-a-gap", "../loop/chained_batch.cpp",
              " && get_header(get_block(reports, index)).is_validated", ""),
     Mutation("chain-ignores-the-previous-batch", "../loop/chained_batch.cpp", "follows_accepted_steps()", "true"),
     Mutation("chained-carries-are-released-early", "../loop/lane_leader.cpp",
              "if (!signals.needs_verdict) carry_.release", "carry_.release"),
+]
+
+# For loop_simulator --false-promises.
+VERIFICATION_MUTATIONS = [
+    Mutation("batch-sum-is-ignored", "../loop/lane_leader.cpp", "!signals.verification_sum.is_zero()", "false"),
+    Mutation("verdict-sum-is-ignored", "../loop/step_verdict.cpp", "total.verification_sum.is_zero()", "true"),
+    Mutation("sequential-sum-is-ignored", "../loop/sequential_step.cpp", "cause_.step, round.sums)",
+             "cause_.step, {})"),
+    Mutation("applied-lane-escapes-a-sequential-step", "../loop/step_verdict.cpp",
+             "if (!state.verifier.accept_sequential_step(", "if (2 == state.verifier.accept_sequential_step("),
+    Mutation("separate-apply-is-unchecked", "../loop/step_applier.cpp", "if (successor_hash_ &&", "if (false &&"),
+    Mutation("carries-are-not-compared", "../loop/verification/step_verifier.cpp",
+             "compare_with_neighbors(carry.term, step, kCarryDomain)", "Hash128()"),
+    Mutation("slices-are-not-compared", "../loop/chained_batch.cpp", "verifier_.record_slice_boundary(",
+             "if (false) verifier_.record_slice_boundary("),
+    Mutation("leaders-keep-their-parameters", "../loop/speculator.cpp", "if (parameters_.is_uniform())", "if (false)"),
+    Mutation("followers-keep-their-parameters", "../loop/step_folder.cpp", "state_.parameters.is_uniform() &&",
+             "false &&"),
+    Mutation("rank-0-trusts-the-owner", "../loop/speculator.cpp", "is_chained && checks_chained_parameters_", "false"),
 ]
 
 # For loop_simulator --endings.

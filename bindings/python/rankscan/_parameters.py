@@ -4,7 +4,9 @@ import collections
 import dataclasses
 import decimal
 import functools
+import io
 import math
+import pickle
 import types
 from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
@@ -174,6 +176,24 @@ def are_equal(first: Any, second: Any, ignores_derived_attributes: bool = False)
     that it compares by content, all attributes must be equal too, and a hand-written __eq__ must agree.
     """
     return _Comparison(ignores_derived_attributes=ignores_derived_attributes).are_equal(first, second)
+
+
+class _Encoder(pickle.Pickler):
+    def reducer_override(self, value: Any) -> Any:
+        if isinstance(value, (np.ndarray, np.generic)) and value.dtype.names is not None:
+            return tuple, ([(name, np.asarray(value)[name]) for name in value.dtype.names],)  # Without padding.
+        if isinstance(value, type) and "<locals>" in value.__qualname__:
+            return str, (value.__qualname__,)
+        return NotImplemented
+
+
+def encode_parameters(value: Any) -> bytes:
+    """Returns bytes that determine `value`, so that processes can compare it. They are never unpickled."""
+    stream = io.BytesIO()
+    encoder = _Encoder(stream, protocol=4)
+    encoder.fast = True  # Otherwise the bytes would depend on which equal objects are identical.
+    encoder.dump(value)
+    return stream.getvalue()
 
 
 def is_compared_by_identity(value: Any) -> bool:

@@ -30,12 +30,11 @@ class StepLoop:
     on_start(first_step) and on_finish(result) may make collective calls, and a recovery calls them again.
     is_stop_requested() and on_progress(step_count, saved_step_count) are called once for each batch.
 
-    is_in_place promises that fold and apply both combine this rank's input onto any vector that they get. The loop
-    checks each rank's promise in the steps that are multiples of in_place_check_interval, by default in all. With a
-    greater interval, a false promise can give a wrong result.
+    With is_in_place and an exact operator, each rank gets the state that the previous rank's apply has left. fold and
+    apply must both combine this rank's input onto any vector that they get, which the loop verifies in every step.
 
-    has_uniform_parameters promises that get_parameters returns the same value on all ranks, and that equal values also
-    give the same apply. Ranks then reuse parameters. The loop cannot check that promise completely.
+    With has_uniform_parameters, all ranks use the parameters that get_parameters returns on rank 0. They reuse them,
+    and compare their pickled forms.
     """
 
     communicator: Communicator
@@ -46,7 +45,6 @@ class StepLoop:
     output: OutputOptions | None = None
     deferred: bool = True
     is_in_place: bool = False
-    in_place_check_interval: int | None = None
     has_uniform_parameters: bool = False
     is_stop_requested: Callable[[], bool] | None = None
     on_start: Callable[[int], object] | None = None

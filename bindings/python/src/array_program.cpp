@@ -111,6 +111,21 @@ bool ArrayProgram::are_equal(const void* first_parameters, const void* second_pa
   });
 }
 
+ProgramTraits ArrayProgram::get_traits() {
+  ProgramTraits traits{.has_parameter_bytes = true};
+  if (get_parameters_.is_none()) traits.parameter_constants.emplace();
+  return traits;
+}
+
+std::span<const std::byte> ArrayProgram::get_parameter_bytes(const void* parameters) {
+  if (get_parameters_.is_none()) return {};
+  parameter_bytes_ = defer_interrupt([&] {
+    return run_with_gil(
+        kNoStep, [&] { return call_python(encode_parameters_, restore_parameters(parameters)).cast<std::string>(); });
+  });
+  return std::as_bytes(std::span(parameter_bytes_));
+}
+
 void ArrayProgram::fold(std::uint64_t step, const void* parameters, std::span<std::byte> input) {
   run_fold(step, parameters, [&](const auto& call_function) {
     const py::object argument = make_argument(input);

@@ -52,6 +52,8 @@ class ArrayProgram final : public StepProgram {
   void fold(std::uint64_t step, const void* parameters, std::span<std::byte> input) override;
   void apply(std::uint64_t step, const void* parameters, std::span<std::byte> state, StepOutput& output) override;
   bool clear_padding(std::span<std::byte> vector) noexcept override;
+  [[nodiscard]] ProgramTraits get_traits() override;
+  std::span<const std::byte> get_parameter_bytes(const void* parameters) override;
 
   [[nodiscard]] py::array copy_vector(std::span<const std::byte> bytes) const;
 
@@ -116,6 +118,8 @@ class ArrayProgram final : public StepProgram {
   py::object apply_;
   bool is_in_place_;
   py::object are_equal_ = py::module_::import("rankscan._parameter_copy").attr("are_parameters_equal");
+  py::object encode_parameters_ = py::module_::import("rankscan._parameters").attr("encode_parameters");
+  std::string parameter_bytes_;  // The latest result of get_parameter_bytes.
   py::object copy_parameters_ = py::module_::import("rankscan._parameter_copy").attr("copy_parameters");
   py::object identity_copy_type_ = py::module_::import("rankscan._parameter_copy").attr("IdentityCopy");
   py::object output_object_ = py::cast(BufferedStepOutput());

@@ -58,6 +58,10 @@ class SparseArrayProgram final : public SparseStepProgram {
     return functions_.are_equal(first_parameters, second_parameters);
   }
   bool clear_padding(std::span<std::byte> vector) noexcept override { return functions_.clear_padding(vector); }
+  [[nodiscard]] ProgramTraits get_traits() override { return functions_.get_traits(); }
+  std::span<const std::byte> get_parameter_bytes(const void* parameters) override {
+    return functions_.get_parameter_bytes(parameters);
+  }
   void fold_sparse(std::uint64_t step, const void* parameters, SparseVector& input) override;
   void apply_sparse(std::uint64_t step, const void* parameters, SparseVector& state, StepOutput& output) override;
 

@@ -83,9 +83,6 @@ class LoopRun {
     options_.output.identity.emplace_back(detail::kCarryTypeName, describe_array(initial));
     options_.commit = py::bool_(loop.attr("deferred")) ? Commit::kDeferred : Commit::kBlocking;
     options_.is_in_place = is_sparse || py::bool_(loop.attr("is_in_place"));
-    if (const py::object interval = loop.attr("in_place_check_interval"); !interval.is_none()) {
-      options_.in_place_check_interval = convert_count(interval, 1, "in_place_check_interval");
-    }
     options_.has_uniform_parameters = get_parameters.is_none() || py::bool_(loop.attr("has_uniform_parameters"));
     if (is_sparse) {
       sparse_program_.emplace(program_, initial.dtype(), require_operator(operation_).get_element_shape(),

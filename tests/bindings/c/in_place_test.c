@@ -109,7 +109,6 @@ static rankscan_step_loop make_loop(int is_sparse) {
                               .fold = is_sparse ? NULL : fold_dense,
                               .apply = is_sparse ? NULL : apply_dense,
                               .is_in_place = !is_sparse,
-                              .in_place_check_interval = 1,
                               .fold_sparse = is_sparse ? fold_sparse : NULL,
                               .apply_sparse = is_sparse ? apply_sparse : NULL};
 }
@@ -146,9 +145,7 @@ static void test_results_equal_the_sequential_program_with_and_without_apply(voi
   for (int is_sparse = 0; is_sparse < 2; ++is_sparse) {
     rankscan_step_loop loop = make_loop(is_sparse);
     CHECK(run_checked_loop(&loop) == RANKSCAN_OK);
-    loop.in_place_check_interval = 0;
-    CHECK(run_checked_loop(&loop) == RANKSCAN_OK);
-    loop.in_place_check_interval = 128;
+    loop.has_uniform_parameters = 1;
     CHECK(run_checked_loop(&loop) == RANKSCAN_OK);
     loop.apply = NULL;
     loop.apply_sparse = NULL;
@@ -167,6 +164,43 @@ static void test_a_broken_promise_and_an_invalid_index_fail_on_all_ranks(void) {
   extra_index = kElementCount;
   check_failure(&loop, "index 50 is out of range");
   extra_index = SIZE_MAX;
+}
+
+static const char* subtract_numbers(void* context, const void* lower, const void* upper, void* result, size_t count) {
+  (void)context;
+  for (size_t index = 0; index < count; ++index) {
+    ((int64_t*)result)[index] = ((const int64_t*)lower)[index] - ((const int64_t*)upper)[index];
+  }
+  return NULL;
+}
+
+static const char* fold_one(void* context, uint64_t step, const void* parameters, void* input) {
+  (void)context, (void)step, (void)parameters;
+  *(int64_t*)input = 1;
+  return NULL;
+}
+
+static const char* get_rank_surcharge(void* context, uint64_t step, const void* carry, void* surcharge) {
+  (void)context, (void)step, (void)carry;
+  *(uint64_t*)surcharge = rank == 1;
+  return NULL;
+}
+
+static void test_a_false_exactness_or_uniformity_fails_on_all_ranks(void) {
+  int64_t carry = 0;
+  rankscan_operator* subtract = NULL;
+  CHECK(rankscan_create_operator("subtract", subtract_numbers, NULL, &carry, sizeof(carry), RANKSCAN_OPERATOR_EXACT,
+                                 &subtract) == RANKSCAN_OK);
+  rankscan_step_loop loop = {.struct_size = sizeof(loop), .step_count = 3, .operation = subtract, .fold = fold_one};
+  CHECK(rankscan_run_step_loop(world, &loop, &carry, 1, NULL) == RANKSCAN_INVALID_ARGUMENT);
+  CHECK(strstr(rankscan_get_error_message(), "step 0: verification failed") != NULL);
+  CHECK(rankscan_recover(world) == RANKSCAN_OK);
+  rankscan_destroy_operator(subtract);
+
+  loop = make_loop(0);
+  loop.get_parameters = get_rank_surcharge;
+  loop.has_uniform_parameters = 1;
+  check_failure(&loop, "different values on different ranks");
 }
 
 static void test_the_shorter_structure_of_an_earlier_header_is_accepted(void) {
@@ -212,7 +246,8 @@ static uint64_t count_applications(uint32_t flags) {
 static void test_an_exact_identity_saves_applications(void) {
   delay_count = 5000;
   const uint64_t full_count = count_applications(0);
-  CHECK(2 * count_applications(RANKSCAN_OPERATOR_EXACT_IDENTITY) < full_count);
+  /* It saves those of the prediction, but the verification applies a C operator to whole vectors. */
+  CHECK(count_applications(RANKSCAN_OPERATOR_EXACT_IDENTITY) < full_count);
   delay_count = 0;
 }
 
@@ -224,6 +259,7 @@ int main(void) {
   test_results_equal_the_sequential_program_with_and_without_apply();
   test_the_shorter_structure_of_an_earlier_header_is_accepted();
   test_an_exact_identity_saves_applications();
+  test_a_false_exactness_or_uniformity_fails_on_all_ranks();
   test_a_broken_promise_and_an_invalid_index_fail_on_all_ranks();
 
   rankscan_destroy_operator(compose);

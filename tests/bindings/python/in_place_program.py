@@ -1,5 +1,6 @@
 """One rank of the Python tests of in-place steps and touched elements: `in_place_program.py NAME` runs check_NAME."""
 
+import dataclasses
 import sys
 import time
 import weakref
@@ -76,7 +77,7 @@ def check_results():
         apply_dense(step, surcharge, successor, output)
         return successor
 
-    for options in [{}, {"in_place_check_interval": 128}, {"window": 1}, {"window": 1, "in_place_check_interval": 128}]:
+    for options in [{}, {"has_uniform_parameters": True}, {"window": 1}, {"window": 1, "has_uniform_parameters": True}]:
         for apply in (apply_dense, return_successor):
             check_result(make_loop(is_in_place=True, **options).run(INITIAL, get_surcharge, fold_dense, apply))
         check_result(make_loop(**options).run_sparse(INITIAL, get_surcharge, apply_sparse, apply_sparse))
@@ -94,16 +95,40 @@ def check_broken_promise():
     def add_one(step, parameters, vector):
         vector += 1
 
-    # The errors of ranks 0 and 1, which share a core, cancel, so only the check of each rank finds them.
+    # Rank 1 sees the error of rank 0, which shares its core, and removes it.
     def apply_with_cancelling_errors(step, parameters, state, output):
+        output.add_to_digest(state[0])
         state += {0: 2, 1: 0}.get(world.rank, 1) if step == 41 else 1
 
-    with pytest.raises(rankscan.Error, match="step 41"):
-        make_loop(rankscan.SUM, is_in_place=True, in_place_check_interval=1).run(
-            [0], lambda step, carry: None, add_one, apply_with_cancelling_errors)
+    def apply_with_one_error(step, parameters, state, output):
+        state += 2 if (step, world.rank) == (41, 0) else 1
+
+    loop = make_loop(rankscan.SUM, is_in_place=True)
+    assert loop.run([0], None, add_one, apply_with_cancelling_errors).digest == sum(range(STEP_COUNT * world.size)) + 1
+    with pytest.raises(rankscan.InvalidArgumentError, match="step 41: verification failed"):
+        loop.run([0], None, add_one, apply_with_one_error)
     world.recover()
-    with pytest.raises(rankscan.InvalidArgumentError, match="in_place_check_interval is 0"):
-        make_loop(in_place_check_interval=0).run(INITIAL, get_surcharge, fold_dense, apply_dense)
+    subtract = rankscan.Operator("subtract", lambda lower, upper: lower - upper, np.int64(0), exact=True)
+    with pytest.raises(rankscan.InvalidArgumentError, match="step 0: verification failed"):
+        make_loop(subtract).run([0], None, add_one, lambda *arguments: None)
+    world.recover()
+
+    @dataclasses.dataclass
+    class Rates:
+        table: np.ndarray
+        name: str
+
+    def get_rates(step, carry):
+        table = np.frombuffer(np.random.bytes(16), np.dtype([("tier", "i1"), ("rate", "i8")], align=True)).copy()
+        table["tier"], table["rate"] = 1, step // 20
+        return Rates(table, "deviating" if world.rank == deviating_rank else "standard")
+
+    loop = make_loop(rankscan.SUM, has_uniform_parameters=True)
+    deviating_rank = None
+    assert loop.run([0], get_rates, add_one, lambda *arguments: None).carry[0] == STEP_COUNT * world.size
+    deviating_rank = 1
+    with pytest.raises(rankscan.Error, match="different values on different ranks"):
+        loop.run([0], get_rates, add_one, lambda *arguments: None)
 
 
 def check_byte_order():
@@ -115,7 +140,7 @@ def check_byte_order():
     def raise_element(step, parameters, vector, output=None):
         vector[step] = max(vector[step], 1 + (world.rank + 1) * 2.0**-40)
 
-    loop = make_loop(operator, is_in_place=True, in_place_check_interval=1)
+    loop = make_loop(operator, is_in_place=True)
     result = loop.run(np.ones(STEP_COUNT, dtype), None, raise_element, raise_element)
     assert np.all(result.carry == 1 + world.size * 2.0**-40)
 
@@ -134,7 +159,7 @@ def check_padding():
         return add_fields(vector, np.ones(3, dtype))
 
     operator = rankscan.Operator("add-fields", add_fields, np.zeros((), dtype), exact=True, element_wise=True)
-    loop = make_loop(operator, is_in_place=True, in_place_check_interval=1)
+    loop = make_loop(operator, is_in_place=True)
     result = loop.run(np.zeros(3, dtype), lambda step, carry: None, add_one, add_one)
     assert result.carry.tolist() == [(STEP_COUNT * world.size,) * 2] * 3
 
@@ -183,11 +208,12 @@ def check_exact_identity():
             time.sleep(1e-5 * len(lower))  # The library skips applications only if they are costly.
             return compose(lower, upper)
 
-        operator = rankscan.Operator("counted", compose_and_count, IDENTITY, element_wise=True, **options)
+        operator = rankscan.Operator("counted", compose_and_count, IDENTITY, exact=True, element_wise=True, **options)
         check_result(make_loop(operator, window=4).run(INITIAL, get_surcharge, fold_dense, apply_dense))
         return world.all_reduce(sum(counts), rankscan.SUM)
 
-    assert 2 * count_applications(exact_identity=True) < count_applications()
+    # It saves those of the prediction, but the verification applies a Python operator to whole vectors.
+    assert count_applications(exact_identity=True) < count_applications()
 
 
 def check_kept_and_changed_arrays():

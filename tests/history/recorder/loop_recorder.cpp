@@ -31,7 +31,6 @@ class LoopRecorder {
     options.is_in_place = program_.is_in_place;
     // The in-place modes have the replay's options, and the other mode has the defaults.
     options.has_uniform_parameters = program_.is_in_place;
-    options.in_place_check_interval = 128;
     options.output.directory = output_directory;
     options.output.resume = true;
     options.output.checkpoint_interval = std::chrono::milliseconds(settings_.at("checkpoint_interval_ms").get<int>());

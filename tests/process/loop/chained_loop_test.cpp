@@ -26,11 +26,7 @@ CountedMap combine_maps(const CountedMap& lower, const CountedMap& upper) {
 
 // Only a loop with uniform parameters chains its carry.
 StepLoopOptions make_chained_options(std::uint64_t step_count, std::uint64_t window, bool is_in_place = true) {
-  return {.step_count = step_count,
-          .window = window,
-          .is_in_place = is_in_place,
-          .in_place_check_interval = 128,
-          .has_uniform_parameters = true};
+  return {.step_count = step_count, .window = window, .is_in_place = is_in_place, .has_uniform_parameters = true};
 }
 
 // In each step, the first event of a rank is on element 0.
@@ -43,8 +39,11 @@ struct ChainedProgram {
   std::uint64_t failure_period = 0;                 // If nonzero, the operator throws for one in this many results.
   std::uint64_t application_count = 0;
 
-  [[nodiscard]] std::uint64_t get_parameter(std::span<const CountedMap> carry) const {
-    return carry[0].event_count / events_per_parameter;
+  // Bound constants let a sparse loop chain its carry.
+  [[nodiscard]] auto make_parameter_function() const {
+    return bind_constants([](std::uint64_t divisor, std::uint64_t /*step*/,
+                             std::span<const CountedMap> carry) { return carry[0].event_count / divisor; },
+                          events_per_parameter);
   }
 
   template <typename Vector>
@@ -72,8 +71,7 @@ struct ChainedProgram {
     const auto result =
         StepLoop(communicator, make_operator("counted", CountedMap{}, combine, {.is_exact = true}), options)
             .run(
-                carry,
-                [this](std::uint64_t /*step*/, std::span<const CountedMap> vector) { return get_parameter(vector); },
+                carry, make_parameter_function(),
                 [&](std::uint64_t step, std::uint64_t parameter, Vector input) {
                   add_events(step, rank, parameter, input);
                 },
@@ -82,7 +80,7 @@ struct ChainedProgram {
                 });
     std::uint64_t digest = 0;
     for (std::uint64_t step = 0; step < options.step_count; ++step) {
-      const std::uint64_t parameter = get_parameter(carry);
+      const std::uint64_t parameter = make_parameter_function()(step, std::span(carry));
       for (int other = 0; other < communicator.size(); ++other)
         digest += add_events(step, other, parameter, std::span(carry));
     }

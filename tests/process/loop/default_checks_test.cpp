@@ -149,7 +149,6 @@ void check_false_promise(Communicator& communicator, const std::filesystem::path
       if (step == 5 && is_in_fold && !keeps_promise) break_promise(input[0]);
     };
     const auto apply = [&](Step step, int /*parameters*/, View state, StepOutput& output) {
-      EXPECT_EQ(state[0], step * kRankCount + communicator.rank());
       output.append_record(state[0]++);
       if (step == 5 && !is_in_fold && !keeps_promise) break_promise(state[0]);
     };
@@ -159,24 +158,24 @@ void check_false_promise(Communicator& communicator, const std::filesystem::path
   };
   const Status status = catch_error([&] { run_loop(false); });
   EXPECT_EQ(status.code(), StatusCode::kInvalidArgument);
-  EXPECT_THAT(status.message(), StartsWith("step 5: the check of is_in_place failed on rank 1"));
+  EXPECT_THAT(status.message(), StartsWith("step 5: verification failed"));
   communicator.recover().throw_if_failed();
   run_loop(true);
   expect_counting_output(directory);
 }
 
-TEST_F(DefaultChecks, ErrorsOfApplyThatCancelInALaneFailTheLoop) {
+TEST_F(DefaultChecks, ErrorsOfApplyThatCancelAcrossLanesFailTheLoopAndStoreNothingWrong) {
   run_on_ranks(kTwoLanes, [&](Communicator& communicator) {
     const auto add_error = [&](std::uint64_t& value) {
       if (communicator.rank() == 1) ++value;
-      if (communicator.rank() == 2) --value;
+      if (communicator.rank() == 3) --value;
     };
     check_false_promise<Vector>(communicator, directory / "dense", false, add_error);
     check_false_promise<SparseView<std::uint64_t>>(communicator, directory / "sparse", false, add_error);
   });
 }
 
-TEST_F(DefaultChecks, AFoldThatOverwritesItsVectorGivesNoRankAWrongState) {
+TEST_F(DefaultChecks, AFoldThatOverwritesItsVectorFailsTheLoopAndStoresNothingWrong) {
   run_on_ranks(kTwoLanes, [&](Communicator& communicator) {
     const auto overwrite = [&](std::uint64_t& value) {
       if (communicator.rank() == 1) value = 1;
@@ -186,20 +185,20 @@ TEST_F(DefaultChecks, AFoldThatOverwritesItsVectorGivesNoRankAWrongState) {
   });
 }
 
-// The carry and the first rank's input are the identity, so the lane's final state equals its state·input.
+// The carry and the first rank's input are the identity, so one lane's prediction is right, but not that of two.
 TEST_F(DefaultChecks, FunctionsThatBothOverwriteAnElementFailTheLoop) {
-  run_on_ranks("-n 3 --cores 1 --timeout 30s", [](Communicator& communicator) {
+  run_on_ranks(kTwoLanes, [](Communicator& communicator) {
     const auto overwrite = [](Step step, int /*parameters*/, Vector vector, auto&... /*output*/) {
       if (step == 5) vector[0] = 1;
     };
     StepLoop loop(communicator, kSum, {.step_count = 10, .is_in_place = true});
     EXPECT_THAT(catch_error([&] { loop.run({0}, get_no_parameters, overwrite, overwrite); }).message(),
-                HasSubstr("step 5: the check of is_in_place failed on rank 1"));
+                HasSubstr("step 5: verification failed"));
   });
 }
 
-// The checks call `fold` twice more. All three calls together exceed the timeout.
-TEST_F(DefaultChecks, TheChecksOfASlowFoldDoNotAddUpToATimeout) {
+// Two calls of `fold` would exceed the timeout.
+TEST_F(DefaultChecks, TheVerificationOfASlowFoldCausesNoTimeout) {
   run_on_ranks("-n 4 --cores 2 --timeout 3s", [](Communicator& communicator) {
     const auto fold = [&](Step step, int /*parameters*/, Vector input) {
       if (step == 5 && communicator.rank() == 1) std::this_thread::sleep_for(std::chrono::milliseconds(1600));

@@ -27,16 +27,10 @@ struct GeneratedJob {
   bool has_output = false;
   std::uint64_t kill_count = 0;
   std::string layout;
-  bool allows_in_place = true;
-  bool has_all_checks = false;
+  generated::ProgramOptions options{};
 
   [[nodiscard]] std::vector<ExpectedLoop> generate_program(int group) const {
-    std::vector<ExpectedLoop> program =
-        generated::generate_program(seed * 2 + group, group_size, {.allows_in_place = allows_in_place});
-    for (ExpectedLoop& loop : program) {
-      if (has_all_checks) loop.spec.enable_all_checks();
-    }
-    return program;
+    return generated::generate_program(seed * 2 + group, group_size, options);
   }
 };
 
@@ -123,9 +117,8 @@ void run_and_check_job(const GeneratedJob& job) {
     std::erase_if(group_records, [&](const auto& entry) { return entry.first % job.group_count != group; });
     ASSERT_NO_FATAL_FAILURE(expect_equal_records(group_records, job.group_size));
     const std::string& outcome = group_records.begin()->second.at(0);
-    EXPECT_THAT(outcome,
-                testing::ContainsRegex(
-                    "then (ok: |operator-failed: |invalid-argument: step [0-9]+: the check of is_in_place failed)"));
+    // The ranks have checked that the program explains the failure.
+    EXPECT_THAT(outcome, testing::ContainsRegex("then (ok|operator-failed|mismatch|invalid-argument: step [0-9]+): "));
     const std::size_t completed_count = std::stoul(outcome);
     for (std::size_t index = 0; job.has_output && index < std::min(completed_count + 1, program.size()); ++index) {
       check_output(program[index], get_output_directory(group, index), index < completed_count);
@@ -137,15 +130,21 @@ using GeneratedProgram = testing::TestWithParam<std::uint64_t>;
 
 TEST_P(GeneratedProgram, HasTheSequentialResultAndOutputOrFailsAlikeOnAllRanks) {
   GeneratedJob job = draw_job(GetParam());
-  job.allows_in_place = false;
+  job.options.allows_in_place = false;
   run_and_check_job(job);
 }
 
 TEST_P(GeneratedProgram, HasThemAlsoIfLoopsMayBeInPlace) { run_and_check_job(draw_job(GetParam())); }
 
-TEST_P(GeneratedProgram, HasThemAlsoWithTheDefaultChecks) {
+TEST_P(GeneratedProgram, HasThemAlsoWithoutUniformParameters) {
   GeneratedJob job = draw_job(GetParam());
-  job.has_all_checks = true;
+  job.options.has_uniform_parameters = false;
+  run_and_check_job(job);
+}
+
+TEST_P(GeneratedProgram, HasThemAlsoWithAFalsePromise) {
+  GeneratedJob job = draw_job(GetParam());
+  job.options = {.has_uniform_parameters = job.seed % 3 != 0, .has_false_promise = true};
   run_and_check_job(job);
 }
 

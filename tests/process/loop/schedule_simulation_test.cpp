@@ -32,8 +32,9 @@ struct SimulatedRank {
               .operation = operation,
               .budget = budget,
               .rank = rules.rank,
-              .has_uniform_parameters = true,
-              .memory = {operation, {.max_window = kMaxWindow, .frame_count = kMaxWindow + 1}, {}}},
+              .parameters = {program, /*has_uniform_parameters=*/true},
+              .memory = {operation, {.max_window = kMaxWindow, .frame_count = kMaxWindow + 1}, {}},
+              .verifier = {operation, {}, {}, /*has_sparse_blocks=*/false, start.step}},
         applier(state, folder, nullptr, start.step),
         carry(operation, applier, start),
         lane(state, applier, start.step, [] {}),
@@ -69,6 +70,7 @@ SimulatedBatch scan_batch(std::deque<SimulatedRank>& ranks, std::uint64_t window
     AlignedBuffer blocks = rank.operation.allocate_blocks(kMaxWindow);
     rank.lane.order_folds(steps, rank.speculator.get_selected_parameters(), loop::StepLayout::kDirect);
     rank.folder.fold_steps(rank.speculator.get_selected_parameters(), rank.applier.has_backlog(), blocks.get());
+    rank.lane.retain_direct_inputs(blocks.get());
     if (batch.inclusive_prefixes.empty()) {
       batch.steps = steps;
     } else {

@@ -39,8 +39,7 @@ using VectorHook = std::function<void(std::uint64_t step, std::span<PaddedMap> v
 struct LaneProgram {
   static constexpr std::uint64_t kElementCount = 4;
 
-  StepLoopOptions options{
-      .step_count = 300, .is_in_place = true, .in_place_check_interval = 128, .has_uniform_parameters = true};
+  StepLoopOptions options{.step_count = 300, .is_in_place = true, .has_uniform_parameters = true};
   OperatorOptions operator_options{.is_exact = true};
   VectorHook before_fold = [](std::uint64_t /*step*/, std::span<PaddedMap> /*vector*/) {};
   VectorHook after_apply = [](std::uint64_t /*step*/, std::span<PaddedMap> /*vector*/) {};
@@ -108,11 +107,11 @@ double measure_applications(Communicator& communicator, LaneProgram program) {
 TEST(SharedLane, TheOperatorRunsOnlyForTouchedElementsOrOnlyForLanes) {
   run_on_ranks("-n 32 --cores 1 --timeout 30s", [](Communicator& communicator) {
     const StepLoopOptions without_promise{.step_count = 300};
-    EXPECT_LE(measure_applications(communicator, {.options = without_promise}), 3.0 / 4 + 2.0 / 32);
+    EXPECT_LE(measure_applications(communicator, {.options = without_promise}), 4.0 / 4 + 3.0 / 32);
     EXPECT_LE(measure_applications(communicator, {without_promise, {.is_exact = true, .has_exact_identity = true}}),
-              2.0 / 4 + 1.0 / 32);
-    EXPECT_LE(measure_applications(communicator, {without_promise, {.has_exact_identity = true}}), 4 / 2.5);
-    EXPECT_LE(measure_applications(communicator, {}), 3.0 / 32);
+              3.0 / 4 + 2.0 / 32);
+    EXPECT_LE(measure_applications(communicator, {without_promise, {.has_exact_identity = true}}), 3.0);
+    EXPECT_LE(measure_applications(communicator, {}), 2.0 / 32);
   });
 }
 
@@ -164,8 +163,8 @@ TEST(SharedLane, ABrokenPromiseInAnyStepFailsAllRanksBeforeOnFinish) {
           program.options.on_finish = [](auto&&... /*arguments*/) { ADD_FAILURE() << "on_finish was called"; };
           const Status status = program.run_and_check(communicator);
           EXPECT_EQ(status.code(), StatusCode::kInvalidArgument);
-          EXPECT_THAT(status.message(), StartsWith(fmt::format("step {}: the check of is_in_place failed", step)));
-          EXPECT_THAT(status.message(), HasSubstr("ranks 4 to 7"));
+          EXPECT_THAT(status.message(), StartsWith(fmt::format("step {}: verification failed", step)));
+          EXPECT_THAT(status.message(), HasSubstr("is_in_place"));
           print_record(describe_status(status));
         }
       }
@@ -174,34 +173,14 @@ TEST(SharedLane, ABrokenPromiseInAnyStepFailsAllRanksBeforeOnFinish) {
   expect_equal_records(records, 8);
 }
 
-// The errors of two ranks cancel, so the lane's final state is right.
-TEST(SharedLane, EachRankIsCheckedInASampleOfTheStepsOrInAll) {
-  run_on_ranks(kTwoLanes, [](Communicator& communicator) {
-    for (const std::uint64_t corrupt_step : {128, 77}) {
-      LaneProgram program;
-      if (corrupt_step == 77) program.options.in_place_check_interval = 1;
-      program.after_apply = [&](std::uint64_t step, std::span<PaddedMap> state) {
-        if (step == corrupt_step && (communicator.rank() == 1 || communicator.rank() == 2)) state[3].event_count += 128;
-      };
-      EXPECT_THAT(
-          program.run_and_check(communicator).message(),
-          StartsWith(fmt::format("step {}: the check of is_in_place failed on rank 1: element 3", corrupt_step)));
-    }
-    LaneProgram program;
-    program.options.in_place_check_interval = 0;
-    EXPECT_THAT(program.run_and_check(communicator).message(), HasSubstr("in_place_check_interval must be at least 1"));
-  });
-}
-
-TEST(SharedLane, ARankWhoseCheckHasFailedDoesNotApplyThatStepAgain) {
+TEST(SharedLane, NoRankAppliesAStepAgainAfterItsVerificationHasFailed) {
   run_on_ranks(kTwoLanes, [](Communicator& communicator) {
     LaneProgram program;
     program.after_apply = [&, next_step = std::uint64_t{0}](std::uint64_t step, std::span<PaddedMap> state) mutable {
       EXPECT_EQ(step, next_step++);
       make_corruption(communicator, 2, 128)(step, state);
     };
-    EXPECT_THAT(program.run_and_check(communicator).message(),
-                StartsWith("step 128: the check of is_in_place failed on rank 2"));
+    EXPECT_THAT(program.run_and_check(communicator).message(), StartsWith("step 128: verification failed"));
   });
 }
 
@@ -217,7 +196,7 @@ TEST(SharedLane, AResumeKeepsNoOutputThatABrokenPromiseHasProduced) {
   run_on_ranks(kTwoLanes, [&](Communicator& communicator) {
     LaneProgram broken = program;
     broken.before_fold = make_corruption(communicator, 2, 200);
-    EXPECT_THAT(broken.run_and_check(communicator).message(), StartsWith("step 200: the check of is_in_place"));
+    EXPECT_THAT(broken.run_and_check(communicator).message(), StartsWith("step 200: verification failed"));
     EXPECT_EQ(program.run_and_check(communicator).message(), "");
   });
   std::vector<PaddedMap> carry(LaneProgram::kElementCount);

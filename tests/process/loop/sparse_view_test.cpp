@@ -126,52 +126,25 @@ TEST_P(SparseViews, IndexOutOfRangeFailsOnAllRanks) {
       "index 1000 is out of range");
 }
 
-// The operator returns its upper operand, so only 0 is unchanged by the identity 0.
-TEST_P(SparseViews, AnIdentityThatIsNotNeutralFailsOnAllRanks) {
-  const auto select_upper = [](std::int64_t /*lower*/, std::int64_t upper) { return upper; };
-  const Records records = run_job([&](Communicator& communicator) {
-    const auto run_loop = [&](std::int64_t initial_element) {
-      StepLoop loop(communicator, make_operator("upper", std::int64_t{0}, select_upper, {.is_exact = true}),
-                    {.step_count = 50});
-      const auto set_element = [&](std::uint64_t step, int /*parameters*/, SparseView<std::int64_t> view) {
+// The operator returns its upper operand, so the identity 0 would erase every element that a rank does not touch.
+TEST_P(SparseViews, AnUntouchedElementKeepsItsValueAlthoughTheIdentityIsNotNeutral) {
+  run_job([](Communicator& communicator) {
+    const auto select_upper = [](std::int64_t /*lower*/, std::int64_t upper) { return upper; };
+    const auto run_loop = [&](bool reads_element) {
+      const auto fold = [&](std::uint64_t step, int /*parameters*/, SparseView<std::int64_t> view) {
         if (step == 20 && communicator.rank() == 3) view[2] = 7;
+        if (step == 30 && reads_element) std::ignore = view[1];
       };
-      const Status status = catch_error([&] {
-        std::ignore = loop.run(
-            {0, initial_element, 0}, [](auto&&...) { return 0; },
-            [&](std::uint64_t step, int parameters, SparseView<std::int64_t> input) {
-              set_element(step, parameters, input);
-            },
-            [&](std::uint64_t step, int parameters, SparseView<std::int64_t> state, StepOutput& /*output*/) {
-              set_element(step, parameters, state);
-            });
-      });
-      EXPECT_EQ(status.code(), StatusCode::kInvalidArgument);
-      print_record(describe_status(status));
-      communicator.recover().throw_if_failed();
-      return status.message();
+      const auto apply = [&](std::uint64_t step, int parameters, SparseView<std::int64_t> state,
+                             StepOutput& /*output*/) { fold(step, parameters, state); };
+      return StepLoop(communicator, make_operator("upper", std::int64_t{0}, select_upper, {.is_exact = true}),
+                      {.step_count = 50})
+          .run(
+              {0, 5, 0}, [](auto&&...) { return 0; }, fold, apply);
     };
-    EXPECT_THAT(run_loop(5), HasSubstr("element 1 of the initial carry changes when it is combined with the identity"));
-    EXPECT_THAT(run_loop(0), HasSubstr("step 20: the check of is_in_place failed on rank 3: element 2 of the input"));
+    EXPECT_THAT(run_loop(false).carry, testing::ElementsAre(0, 5, 7));
+    EXPECT_THAT(catch_error([&] { run_loop(true); }).message(), HasSubstr("step 30: verification failed"));
   });
-  expect_equal_records(records, kRankCount);
-}
-
-// The sequential program turns 5 into 1, also if no rank touches it.
-TEST_P(SparseViews, AValueThatALogicalOperatorNormalisesFailsOnAllRanks) {
-  const Records records = run_job([&](Communicator& communicator) {
-    StepLoop loop(communicator, make_logical_or_operator<std::int32_t>(), {.step_count = 5});
-    const Status status = catch_error([&] {
-      std::ignore = loop.run(
-          {1, 5, 0}, [](auto&&...) { return 0; },
-          [](std::uint64_t /*step*/, int /*parameters*/, SparseView<std::int32_t> /*input*/) {},
-          [](std::uint64_t /*step*/, int /*parameters*/, SparseView<std::int32_t> /*state*/, StepOutput& /*output*/) {
-          });
-    });
-    EXPECT_THAT(status.message(), HasSubstr("element 1 of the initial carry changes"));
-    print_record(describe_status(status));
-  });
-  expect_equal_records(records, kRankCount);
 }
 
 INSTANTIATE_TEST_SUITE_P(Layouts, SparseViews, testing::ValuesIn(list_layouts()), make_layout_name);

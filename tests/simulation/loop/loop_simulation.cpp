@@ -170,6 +170,10 @@ class ProgramRun final : private generated::RankEnvironment {
     for (const ExpectedLoop& loop : program_.first(first.completed_loop_count)) {
       if (loop.spec.is_in_place && loop.spec.is_exact) ++coverage_["completed in-place loops"];
     }
+    if (const auto& promise = program_.front().spec.false_promise; promise && !is_ambiguous_) {
+      ++coverage_[fmt::format("false promise {} {}", static_cast<int>(promise->kind),
+                              first.completed_loop_count > 0 ? "has the sequential result" : "fails")];
+    }
     if (first.status.ok() || is_ambiguous_) return;
     if (generated::is_promise_failure(first.status)) {
       ++coverage_["broken promises"];
@@ -241,8 +245,8 @@ void run_with_faults(const Job& job, std::span<const ExpectedLoop> program, Tree
   ProgramRun(job, program, tree_hashes, coverage, /*has_identities=*/true).run_to_exit(repeated_random, budget);
 }
 
-void simulate_program(const Job& job, const std::vector<ExpectedLoop>& program, std::uint64_t seed,
-                      Coverage& coverage) {
+void simulate_program(const Job& job, std::uint64_t seed, generated::ProgramOptions options, Coverage& coverage) {
+  const std::vector<ExpectedLoop> program = generated::generate_program(seed, job.get_rank_count(), options);
   std::vector<ExpectedLoop> lockstep_program = program;
   for (ExpectedLoop& loop : lockstep_program) loop.spec.window = 1;
   TreeHashes tree_hashes;
@@ -251,9 +255,10 @@ void simulate_program(const Job& job, const std::vector<ExpectedLoop>& program, 
   const std::int64_t boundary_count = ProgramRun(job, program, tree_hashes, coverage).run_to_exit(random, {});
   run_with_faults(job, program, tree_hashes, coverage, random,
                   {random.draw_between<std::size_t>(1, 4), boundary_count});
-  std::vector<ExpectedLoop> checked_program = program;
-  for (ExpectedLoop& loop : checked_program) loop.spec.enable_all_checks();
-  run_with_faults(job, checked_program, tree_hashes, coverage, random,
+  options.has_uniform_parameters = false;
+  // A rank's own parameters can define another result than those of rank 0.
+  if (options.has_false_promise) tree_hashes.clear();
+  run_with_faults(job, generated::generate_program(seed, job.get_rank_count(), options), tree_hashes, coverage, random,
                   {random.draw_between<std::size_t>(0, 4), boundary_count});
 }
 
@@ -261,16 +266,23 @@ void simulate_program_variants(const Job& job, std::uint64_t seed, Coverage& cov
   generated::ProgramOptions options{.suits_chaining =
                                         job.config.settings.plan.algorithm == plan::Algorithm::kChainedTree};
   const std::vector<ExpectedLoop> program = generated::generate_program(seed, job.get_rank_count(), options);
-  simulate_program(job, program, seed, coverage);
+  simulate_program(job, seed, options, coverage);
   if (std::ranges::none_of(program, [](const ExpectedLoop& loop) { return loop.spec.is_in_place; })) return;
   options.allows_in_place = false;
-  simulate_program(job, generated::generate_program(seed, job.get_rank_count(), options), seed, coverage);
+  simulate_program(job, seed, options, coverage);
 }
 
 }  // namespace
 
 void simulate_loop_seed(std::uint64_t seed, Coverage& coverage) {
   simulate_program_variants(draw_loop_job(seed), seed, coverage);
+}
+
+void simulate_false_promise_seed(std::uint64_t seed, Coverage& coverage) {
+  Job job = draw_loop_job(seed % 2 == 0 ? seed : kFirstSharedLaneSeed + seed);
+  const bool is_chained = seed % 4 >= 2 && job.config.endpoints.size() > 1;
+  if (is_chained) force_chaining(job);
+  simulate_program(job, seed, {.suits_chaining = is_chained, .has_false_promise = true}, coverage);
 }
 
 void simulate_loop_ending(std::uint64_t seed, Coverage& coverage) {

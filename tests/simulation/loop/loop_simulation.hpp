@@ -13,6 +13,8 @@ inline constexpr std::uint64_t kFirstSharedLaneSeed = 100'000'000;
 void simulate_loop_seed(std::uint64_t seed, Coverage& coverage);
 // The same, with settings under which the loop chains the carry wherever a plan exists.
 void simulate_chained_loop_seed(std::uint64_t seed, Coverage& coverage);
+// The same, for a program whose first loop has a false option of any kind.
+void simulate_false_promise_seed(std::uint64_t seed, Coverage& coverage);
 // Runs the seed's program with one kill, pause or partition in its last calls, for each kind. Throws Violation.
 void simulate_loop_ending(std::uint64_t seed, Coverage& coverage);
 

@@ -3,6 +3,8 @@
 
 #include <gtest/gtest.h>
 
+#include "generated_loop/program.hpp"
+
 namespace rankscan::simulation {
 namespace {
 
@@ -34,6 +36,14 @@ TEST(LoopSimulationSeeds, LanesOfSeveralRanksEqualTheSequentialProgramOrFailAlik
   EXPECT_GT(coverage["broken promises"], 0);
 }
 
+TEST(LoopSimulationSeeds, AFalsePromiseGivesTheSequentialResultOrOneFailure) {
+  Coverage coverage;
+  for (std::uint64_t seed = 0; seed < 2 * kSeedsPerTest; ++seed) simulate_false_promise_seed(seed, coverage);
+  for (int kind = 0; kind <= static_cast<int>(generated::PromiseKind::kCarryParameters); ++kind) {
+    EXPECT_GT(coverage["false promise " + std::to_string(kind) + " fails"], 0) << kind;
+  }
+}
+
 TEST(LoopSimulationSeeds, AFaultInTheLastCallsLeavesNoLiveRankWithoutTheOutcome) {
   Coverage coverage;
   for (std::uint64_t seed = 0; seed < kSeedsPerTest; ++seed) simulate_loop_ending(seed, coverage);
@@ -45,7 +55,7 @@ TEST(LoopSimulationSeeds, ACostlyApplyInTheLastBatchesCausesNoTimeout) {
   for (const std::uint64_t seed : {1001928, 1012188, 1022034}) EXPECT_NO_THROW(simulate_loop_seed(seed, coverage));
 }
 
-TEST(LoopSimulationSeeds, ACostlyFoldInTheChecksOfEveryStepCausesNoTimeout) {
+TEST(LoopSimulationSeeds, ACostlyFoldInAChainedLoopCausesNoTimeout) {
   Coverage coverage;
   for (const std::uint64_t seed : {1072, 1835, 1924}) EXPECT_NO_THROW(simulate_chained_loop_seed(seed, coverage));
 }

@@ -9,7 +9,11 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
   app.add_flag("--chained", forces_chaining, "Chain the carry wherever a plan exists");
   bool is_ending_only = false;
   app.add_flag("--endings", is_ending_only, "Inject one fault into the last calls of each run")->excludes("--chained");
+  bool has_false_promises = false;
+  app.add_flag("--false-promises", has_false_promises, "Make one option of each program false")
+      ->excludes("--chained", "--endings");
   CLI11_PARSE(app, argument_count, arguments);
+  if (has_false_promises) return sweep.run_seeds(rankscan::simulation::simulate_false_promise_seed);
   if (is_ending_only) return sweep.run_seeds(rankscan::simulation::simulate_loop_ending);
   return sweep.run_seeds(forces_chaining ? rankscan::simulation::simulate_chained_loop_seed
                                          : rankscan::simulation::simulate_loop_seed);

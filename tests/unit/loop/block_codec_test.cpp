@@ -35,6 +35,7 @@ class Endpoint {
 
   std::byte* get_block(std::size_t index) { return blocks_.get() + index * operation_.get_block_bytes(); }
   std::span<std::uint32_t> get_indices(std::size_t index) { return operation_.get_indices(get_block(index)); }
+  std::span<std::uint32_t> get_writers(std::size_t index) { return operation_.get_writers(get_block(index)); }
   std::span<Assignment> get_elements(std::size_t index) {
     return {reinterpret_cast<Assignment*>(operation_.get_vector(get_block(index))),
             operation_.get_stored_count(get_block(index))};
@@ -62,6 +63,8 @@ TEST(BlockCodec, RestoresEveryFormOnAReceiverWhoseIdentityHasOtherBytes) {
   get_header(sender.get_block(1)).form = BlockForm::kSparse;
   get_header(sender.get_block(1)).sparse_count = 5;
   std::ranges::copy(indices, sender.get_indices(1).begin());
+  const std::vector<std::uint32_t> writers{kNoWriter, 127, 128, 1, UINT32_MAX};
+  std::ranges::copy(writers, sender.get_writers(1).begin());
   std::ranges::transform(indices, sender.get_elements(1).begin(), [](std::uint32_t index) {
     return Assignment{index, 1};
   });
@@ -78,6 +81,7 @@ TEST(BlockCodec, RestoresEveryFormOnAReceiverWhoseIdentityHasOtherBytes) {
     EXPECT_TRUE(std::ranges::equal(receiver.get_elements(index), sender.get_elements(index))) << index;
   }
   EXPECT_TRUE(std::ranges::equal(receiver.get_indices(1), indices));
+  EXPECT_TRUE(std::ranges::equal(receiver.get_writers(1), writers));
   EXPECT_THROW(receiver.decode_blocks(Bytes(message).first(message.size() - 1)), Error);
 }
 
@@ -89,12 +93,10 @@ TEST(BlockCodec, RejectsAnIndexBeyondTheVector) {
   EXPECT_THROW(Endpoint(0, true).decode_blocks(sender.encode_blocks()), Error);
 }
 
-TEST(BlockCodec, RejectsAnInvalidFlagOrForm) {
-  for (const std::size_t offset : {offsetof(BlockHeader, is_validated), offsetof(BlockHeader, form)}) {
-    Endpoint sender(0, true);
-    sender.get_block(0)[offset] = std::byte{3};
-    EXPECT_THROW(Endpoint(0, true).decode_blocks(sender.encode_blocks()), Error) << offset;
-  }
+TEST(BlockCodec, RejectsAnInvalidForm) {
+  Endpoint sender(0, true);
+  sender.get_block(0)[offsetof(BlockHeader, form)] = std::byte{3};
+  EXPECT_THROW(Endpoint(0, true).decode_blocks(sender.encode_blocks()), Error);
 }
 
 TEST(BlockCodec, LeavesIncompressibleBlocksUnencoded) {

@@ -157,11 +157,11 @@ void check_step(Blocks& blocks, const AlignedBuffer& carry, std::size_t max_even
     EXPECT_EQ(blocks.list_elements(state), blocks.select_elements(expected, events));
     AlignedBuffer result = blocks.allocate_block();
     operation.combine_elements(state.get(), input.get(), result.get());
-    EXPECT_EQ(operation.find_difference(state.get(), result.get()).has_value(), !events.empty());
+    EXPECT_EQ(blocks.list_elements(state) != blocks.list_elements(result), !events.empty());
     blocks.apply_events(events, state);
     compose_events(expected, events);
     EXPECT_EQ(blocks.list_elements(state), blocks.select_elements(expected, events));
-    EXPECT_EQ(operation.find_difference(state.get(), result.get()), std::nullopt);
+    EXPECT_EQ(blocks.list_elements(state), blocks.list_elements(result));
     if (prefix != nullptr) operation.combine_block(prefix.get(), input.get(), result.get());
     prefix = std::move(prefix == nullptr ? input : result);
   }
@@ -197,17 +197,6 @@ TEST_P(BlockOperatorTest, ExceptionSetsAFlagAndLeavesTheCarryUnchanged) {
   blocks.operation.combine_block(total.get(), total.get(), result.get());
   EXPECT_TRUE(get_header(result.get()).has_operator_failed);
   check_step(blocks, carry, 10, false);
-}
-
-TEST_P(BlockOperatorTest, ComparisonIgnoresPaddingAndNamesTheElement) {
-  Blocks blocks(8, GetParam());
-  const AlignedBuffer first = blocks.fold_events({{6, {3, 4, 1}}, {0, {5, 6, 1}}});
-  const AlignedBuffer second = blocks.fold_events({{0, {5, 6, 1}}, {6, {3, 4, 1}}});
-  blocks.operation.get_vector(first.get())[sizeof(Line) - 1] = std::byte{1};
-  blocks.operation.get_vector(second.get())[sizeof(Line) - 1] = std::byte{2};
-  EXPECT_EQ(blocks.operation.find_difference(first.get(), second.get()), std::nullopt);
-  const AlignedBuffer third = blocks.fold_events({{0, {5, 6, 1}}, {6, {3, 4, 2}}});
-  EXPECT_EQ(blocks.operation.find_difference(first.get(), third.get()), 6U);
 }
 
 TEST_P(BlockOperatorTest, IndexOutOfRangeFailsAlthoughTheProgramIgnoresIt) {
