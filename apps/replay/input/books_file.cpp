@@ -281,6 +281,10 @@ std::vector<BookRow> parse_books_text(std::string_view text, SymbolCase symbol_c
   const BookTableParser parser(*table, ignored_columns);
   const bool is_closing_file = is_closing_text(text);
   std::vector<BookRow> books = parser.parse_books(symbol_case, is_closing_file ? '.' : decimal_separator);
+  // The first digit of a count can fit the rows before it.
+  if (parse_closing_header(text) == kBookCountColumn && !text.ends_with('\n')) {
+    throw InputError("its last line has no line end, so it may be truncated; copy it again, or add the line end");
+  }
   if (parser.has_book_count()) return books;
   if (const auto row = is_closing_file ? find_edited_legacy_row(books) : find_ambiguous_row(books)) {
     throw InputError(fmt::format(
