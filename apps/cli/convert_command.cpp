@@ -58,7 +58,7 @@ replay::EventSummary convert_events(ConvertOptions options) {
   }
   return options.shards.rank_count != 0
              ? replay::convert_to_shards(options.files, options.shards, output_path)
-             : replay::write_trade_file(std::bind_front(replay::read_trade_batches, options.files), output_path);
+             : replay::write_trade_file(std::bind_front(replay::read_trade_input, options.files), output_path);
 }
 
 void add_shard_options(CLI::App& command, replay::ShardOptions& shards) {

@@ -9,13 +9,12 @@
 #include "replay/event_source.hpp"
 #include "replay/input/books_file.hpp"
 #include "replay/input/closing_destination.hpp"
-#include "replay/input/csv/column_names.hpp"
-#include "replay/input/csv/symbol_table.hpp"
 #include "replay/input/input_error.hpp"
 #include "replay/input/shards/shard_reader.hpp"
 #include "replay/job_size.hpp"
 #include "replay/migration/legacy_amounts.hpp"
 #include "replay/output/output_options.hpp"
+#include "replay/reconciliation/opening_check.hpp"
 #include "system/diagnostic.hpp"
 
 namespace rankscan::cli {
@@ -84,47 +83,13 @@ void fit_launch_to_books(std::uint64_t book_count, LaunchOptions& launch) {
   replay::check_job_memory(size, replay::read_available_memory());
 }
 
-void check_same_naming(const std::vector<std::string>& opening_names, const replay::EventReader& trades,
-                       std::vector<replay::OwnerColumn> trade_owners, replay::SymbolCase symbol_case) {
-  const std::vector<std::string>& traded_names = trades.get_summary().book_names;
-  if (opening_names.empty() || traded_names.empty()) {
-    return;
-  }
-  const bool has_opening_accounts = !replay::split_book_name(opening_names.front()).account.empty();
-  if (has_opening_accounts == replay::split_book_name(traded_names.front()).account.empty()) {
-    throw replay::InputError(has_opening_accounts
-                                 ? "its books have accounts, but the trades have none; pass --account-column"
-                                 : "the trades have accounts, but its books have none; add a column named account");
-  }
-  // Upper case cannot be applied to the symbols of a converted file, so they must match as they are.
-  replay::SymbolTable symbols(symbol_case == replay::SymbolCase::kUpper ? replay::SymbolCase::kConsistent
-                                                                        : symbol_case);
-  // As in the opening file, "N/A" names no account.
-  for (replay::OwnerColumn& column : trade_owners) {
-    std::ranges::replace_if(column.values, replay::is_absent_name, std::string());
-  }
-  std::ignore = symbols.add_stored_books(opening_names);
-  symbols.merge_owner_columns(trade_owners,
-                              symbols.add_stored_books(traded_names, replay::load_book_table(trades).properties));
-}
-
-// A host without a usable shard checks them too, since its ranks read any shard that arrives later.
-replay::BlockList open_later_amounts(const replay::InputConfig& input, const replay::RowTable& row_table) {
-  if (row_table.list_digests[replay::kAmountList].byte_count == 0) return {};
-  return replay::open_row_list(*replay::open_event_reader(input), row_table, replay::kAmountList);
-}
-
-void check_stated_amounts(const replay::TradeInput& files, const replay::StatedAmounts::Table& amounts,
-                          replay::BlockList later_amounts, replay::EventSource& source) {
+void check_opening_option(const ReplayInputOptions& options, const std::vector<replay::BookRow>& opening,
+                          const replay::InputMetadata& metadata) {
   try {
-    amounts.check_positions(std::move(later_amounts), source.get_book_count(),
-                            [&](std::uint32_t book) { return source.get_opening_position(book); });
+    replay::check_opening_books(opening, metadata, options.files.schema);
   } catch (const replay::InputError& error) {
-    if (std::ranges::equal(amounts.files, files.paths, {}, &replay::StatedAmounts::InputFile::name)) {
-      throw;
-    }
-    throw replay::InputError(fmt::format(
-        "{}. If that file was converted, convert it again to apply a correction or --ignore-column", error.what()));
+    if (options.opening_path.empty()) throw;
+    throw replay::InputError(fmt::format("--opening {}: {}", options.opening_path, error.what()));
   }
 }
 
@@ -163,21 +128,16 @@ PreparedInput::PreparedInput(const ReplayInputOptions& options, LaunchOptions& l
     config.surcharge = replay::parse_surcharge(options.position_limit, options.surcharge_bps, input.fee_rate);
   }
   input.host_count = launch.get_host_count();
-  replay::RowTable row_table;
   if (is_generated) {
     replay::check_event_count(input.event_count, options.files.expected_event_count);
   } else {
     input.trade_file = trade_file_.emplace(options.files).get_path().string();
     input.input_id = trade_file_->get_input_id();
-    row_table = replay::load_row_table(*replay::open_event_reader(input));
   }
-  if (!options.opening_path.empty()) {
-    prepare_opening_books(options, row_table, input);
-  }
+  const replay::InputMetadata metadata = replay::open_event_reader(input)->read_metadata();
+  check_opening_option(options, prepare_opening_books(options, metadata.book_names, input), metadata);
   replay::EventSource source(input);
-  check_stated_amounts(options.files, row_table.amounts, open_later_amounts(input, row_table), source);
-  replay::check_legacy_amounts(replay::open_event_reader(input)->read_metadata(),
-                               [&](std::uint32_t book) { return source.get_opening_position(book); });
+  replay::check_legacy_amounts(metadata, [&](std::uint32_t book) { return source.get_opening_position(book); });
   fit_launch_to_books(source.get_book_count(), launch);
   launch.identity = make_replay_identity(config, source);
   if (config.step_count == 0) {
@@ -209,26 +169,20 @@ PreparedInput::PreparedInput(const ReplayInputOptions& options, LaunchOptions& l
 }
 
 // The ranks read a private copy, so the file may be a pipe, and a rank that restarts cannot find it changed.
-void PreparedInput::prepare_opening_books(const ReplayInputOptions& options, const replay::RowTable& row_table,
-                                          replay::InputConfig& config) {
-  const replay::CsvOptions& csv = options.files.csv;
-  const bool is_upper_case = csv.symbol_case == replay::SymbolCase::kUpper;
-  std::vector<replay::BookRow> books =
-      replay::read_books_file(options.opening_path, is_upper_case ? csv.symbol_case : replay::SymbolCase::kDistinct,
-                              csv.decimal_separator, options.ignored_opening_columns);
+std::vector<replay::BookRow> PreparedInput::prepare_opening_books(const ReplayInputOptions& options,
+                                                                  const std::vector<std::string>& input_names,
+                                                                  replay::InputConfig& config) {
+  if (options.opening_path.empty()) return {};
+  const replay::Schema& schema = options.files.schema;
+  std::vector<replay::BookRow> books = replay::read_books_file(
+      options.opening_path, schema.symbol_case, schema.decimal_separator, options.ignored_opening_columns);
   check_is_not_piped_closing_file(options, books);
-  replay::adopt_composed_names(books, replay::open_event_reader(config)->get_summary().book_names);
-  std::vector<std::string> names;
-  std::ranges::transform(books, std::back_inserter(names), &replay::BookRow::name);
-  try {
-    check_same_naming(names, *replay::open_event_reader(config), row_table.owners.columns, csv.symbol_case);
-  } catch (const replay::InputError& error) {
-    throw replay::InputError(fmt::format("--opening {}: {}", options.opening_path, error.what()));
-  }
+  replay::adopt_composed_names(books, input_names);
   const std::string text = replay::format_books_file(books);
   replay::File& copy = opening_file_.emplace(replay::File::create_unnamed(std::filesystem::temp_directory_path()));
   copy.write_at(0, std::as_bytes(std::span(text)));
   config.opening_file = copy.get_descriptor_path();
+  return books;
 }
 
 }  // namespace rankscan::cli

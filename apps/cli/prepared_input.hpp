@@ -4,11 +4,12 @@
 #include <CLI/CLI.hpp>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "cli/launch_options.hpp"
 #include "replay/config.hpp"
+#include "replay/input/book_row.hpp"
 #include "replay/input/conversion.hpp"
-#include "replay/input/row_table.hpp"
 
 namespace rankscan::cli {
 
@@ -34,8 +35,9 @@ class PreparedInput {
                 replay::ReplayConfig& config);
 
  private:
-  void prepare_opening_books(const ReplayInputOptions& options, const replay::RowTable& row_table,
-                             replay::InputConfig& config);
+  std::vector<replay::BookRow> prepare_opening_books(const ReplayInputOptions& options,
+                                                     const std::vector<std::string>& input_names,
+                                                     replay::InputConfig& config);
 
   std::optional<replay::PreparedTradeFile> trade_file_;
   std::optional<replay::File> opening_file_;

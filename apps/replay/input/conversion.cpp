@@ -29,7 +29,7 @@ EventSummary write_trade_file(const BatchProducer& produce_batches, const std::f
 EventSummary convert_to_shards(const TradeInput& input, const ShardOptions& options,
                                const std::filesystem::path& directory) {
   if (input.expected_event_count && !is_stored_input(input)) {
-    return write_shards_in_order(std::bind_front(read_trade_batches, input), *input.expected_event_count, options,
+    return write_shards_in_order(std::bind_front(read_trade_input, input), *input.expected_event_count, options,
                                  directory);
   }
   const PreparedTradeFile prepared(input);
@@ -48,7 +48,7 @@ PreparedTradeFile::PreparedTradeFile(const TradeInput& input) {
     return;
   }
   File& file = converted_file_.emplace(File::create_unnamed(std::filesystem::temp_directory_path()));
-  input_id_ = replay::get_input_id(write_events(std::bind_front(read_trade_batches, input), file));
+  input_id_ = replay::get_input_id(write_events(std::bind_front(read_trade_input, input), file));
   path_ = file.get_descriptor_path();
 }
 

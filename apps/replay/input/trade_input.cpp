@@ -3,401 +3,296 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <thread>
+#include <exception>
 
+#include "replay/csv/trade_reader.hpp"
 #include "replay/input/binary/trade_file.hpp"
-#include "replay/input/binary/trade_file_writer.hpp"
-#include "replay/input/book_renumbering.hpp"
-#include "replay/input/csv/chunk_reader.hpp"
-#include "replay/input/csv/csv_reader.hpp"
+#include "replay/input/book_name.hpp"
 #include "replay/input/input_error.hpp"
-#include "replay/input/row_table.hpp"
 #include "replay/input/shards/shard_reader.hpp"
 #include "replay/input/text.hpp"
+#include "replay/migration/legacy_amounts.hpp"
+#include "replay/reconciliation/file_checks.hpp"
+#include "replay/reconciliation/reconciliation.hpp"
 
 namespace rankscan::replay {
 namespace {
-
-constexpr unsigned kMaxThreadCount = 16;  // Beyond this, the thread that reads and writes is the limit.
-constexpr std::uint64_t kReversalBlockEventCount = 1 << 16;
 
 // Matches half of the magic number, so that TradeFile diagnoses a file whose line ends were translated.
 bool is_binary_trade_file(std::string_view start) {
   return start.starts_with(std::string_view(kTradeFileMagic.data(), kTradeFileMagic.size() / 2));
 }
 
+std::string read_file_start(const std::filesystem::path& path) {
+  std::string start(kTradeFileMagic.size(), '\0');
+  const bool is_regular = std::filesystem::is_regular_file(path);
+  start.resize(is_regular ? File::open_for_reading(path).read_at(0, std::as_writable_bytes(std::span(start))) : 0);
+  return start;
+}
+
+// Also an incomplete one, or one with a subdirectory for each host, so that ShardReader diagnoses it.
+bool is_shard_directory(const std::filesystem::path& path) {
+  const auto belongs_to_shards = [](const std::filesystem::directory_entry& entry) {
+    std::error_code ignored;  // `lost+found` may be unreadable.
+    return std::filesystem::exists(get_manifest_path(entry.path()), ignored) ||
+           is_shard_file(read_file_start(entry.path()));
+  };
+  return std::filesystem::is_directory(path) &&
+         (std::filesystem::exists(get_manifest_path(path)) || std::filesystem::is_empty(path) ||
+          std::ranges::any_of(std::filesystem::directory_iterator(path), belongs_to_shards));
+}
+
 // Ignoring one of these would give other books than the user asked for.
-void check_no_csv_option(const std::string& path, const TradeInput& input) {
-  const CsvOptions& options = input.csv;
+void check_no_csv_option(const TradeInput& input, bool is_sole_file) {
+  const Schema& schema = input.schema;
   const auto check_option = [&](bool is_set, const char* name) {
     if (is_set) {
-      throw InputError(fmt::format("{} is already converted, so {} cannot apply; pass it when you convert the CSV file",
-                                   path, name));
+      throw InputError(fmt::format(
+          "the input is already converted, so {} cannot apply; pass it when you convert the CSV file", name));
     }
   };
-  check_option(!options.filters.empty(), "--where or --where-not");
-  check_option(options.row_order == RowOrder::kReverse, "--row-order reverse");
-  // Another file of the input may need the option.
-  check_option(!options.side_values.empty() && input.paths.size() == 1, "--side-value");
+  check_option(!schema.filters.empty(), "--where or --where-not");
+  check_option(schema.row_order == RowOrder::kReverse, "--row-order reverse");
+  // Another file of the input may need these.
+  check_option(is_sole_file && !schema.side_codes.empty(), "--side-value");
+  check_option(is_sole_file && schema.multiplier != kPriceScale, "a multiplier");
 }
 
 // A user may mistake --symbol for a filter.
-void check_symbol_option(const CsvOptions& options, bool is_used) {
-  if (!options.symbol.empty() && !is_used) {
+void check_symbol_option(const Schema& schema, bool is_used) {
+  if (!schema.symbol.empty() && !is_used) {
     throw InputError(
         "--symbol applies to a file without a symbol column, but every file has its own symbols; omit the option");
   }
 }
 
-void check_accounts(const std::string& path, const std::vector<std::string>& book_names, bool needs_accounts) {
-  const auto has_account = [](const std::string& name) { return !split_book_name(name).account.empty(); };
-  if ((needs_accounts || std::ranges::any_of(book_names, has_account)) &&
-      !std::ranges::all_of(book_names, has_account)) {
-    throw InputError(fmt::format(
-        "{}: some books would have no account; convert and replay all files with --account-column, or none", path));
+void check_accounts(const std::vector<std::string>& book_names, const Schema& schema) {
+  if (schema.declares_role(Role::kAccount) && !book_names.empty() && split_book_name(book_names[0]).account.empty()) {
+    throw InputError("some books would have no account; convert and replay all files with --account-column, or none");
   }
 }
 
-// The ranks read such an input as it is.
-void check_symbol_case(const std::string& path, const std::vector<std::string>& book_names, SymbolCase symbol_case) {
-  for (const std::string& name : book_names) {
-    if (symbol_case == SymbolCase::kUpper && !std::ranges::equal(name, name, {}, to_upper)) {
-      throw InputError(
-          fmt::format("{} is already converted, and has {}; apply the option with `rankscan convert --symbol-case "
-                      "upper INPUT OUTPUT`",
-                      path, describe_book(split_book_name(name))));
-    }
-  }
+// A binary file is read by offset, so a pipe or a compressed file needs a copy.
+File copy_stream(InputStream& stream) {
+  File copy = File::create_unnamed(std::filesystem::temp_directory_path());
+  std::vector<std::byte> buffer(1 << 20);
+  while (const std::size_t byte_count = stream.read_next(buffer)) copy.write_next(std::span(buffer).first(byte_count));
+  return copy;
 }
 
-// The count of events cannot show that a file was truncated within its last value.
-void check_final_line_end(const CsvColumns& columns, char last_character) {
-  const std::size_t last_field = columns.names.size() - 1;
-  const bool is_used = std::ranges::count(columns.fields, last_field) > 0 || columns.account_field == last_field ||
-                       std::ranges::count(columns.extra_symbol_fields, last_field) > 0;
-  if (is_used && last_character != '\n' && last_character != '\r' && last_character != '"') {
-    throw InputError(
-        fmt::format("the last line has no line end, so --expect-events cannot show that its {} is complete; copy the "
-                    "file again, or "
-                    "add the line end if it is",
-                    quote_value(columns.names.back())));
-  }
-}
-
-class FileSequenceReader {
+class InputReader {
  public:
-  // It fills `row_table`, except for the amounts.
-  FileSequenceReader(const TradeInput& input, StatedAmounts& amounts, RowTable& row_table, const EventSink& sink)
+  explicit InputReader(const TradeInput& input)
       : input_(input),
-        row_table_(row_table),
-        sink_(sink),
-        context_(
-            input.csv, [this](std::span<const Event> events) { emit_events(events); }, input.paths.size()) {
-    context_.stated_amounts = &amounts;
+        files_(list_input_files(input.paths, is_shard_directory)),
+        schema_(input.schema),
+        limits_(resolve_thread_count(input.limits)),
+        spool_(schema_, limits_, limits_.thread_count + files_.size()) {
+    metadata_.kept_column_names = schema_.get_kept_names();
   }
 
-  void read_file(const std::string& path) {
-    if (std::filesystem::is_directory(path)) {
-      read_stored_events(path, path);
-    } else if (const std::optional<File> binary_file = read_csv_or_spool(path)) {
-      read_stored_events(path, binary_file->get_descriptor_path());
+  InputMetadata read_input(const BatchSink& sink) {
+    if (schema_.duplicate_policy != DuplicatePolicy::kKeep) check_distinct_paths(files_);
+    const std::exception_ptr read_error = spool_files();
+    // The rows before that error may have an earlier one.
+    const ReconciledInput result = reconcile_rows(spool_, metadata_.kept_column_names.size(),
+                                                  read_error ? BatchSink([](const EventBatch&) {}) : sink);
+    if (read_error) std::rethrow_exception(read_error);
+    report_counts(result.counts);
+    check_symbol_option(schema_, has_used_symbol_option_);
+    if (result.event_count == 0 && skipped_row_count_ > 0 && !schema_.filters.empty()) {
+      throw InputError(fmt::format("--where and --where-not leave none of the {} rows", skipped_row_count_));
     }
-    context_.repeated_files.finish_file(path, context_.recent_events.get_ineffective_row_count());
-    check_accounts(path, context_.symbols.get_book_names(), !input_.csv.account_column.empty());
-  }
-
-  BookTable finish() {
-    RecentEvents& recent_events = context_.recent_events;
-    recent_events.finish();
-    row_table_.identifiers = recent_events.take_identifier_sample();
-    if (recent_events.get_cancellation_count() > 0) {
-      input_.on_notice(fmt::format("trades removed by a cancellation: {}", recent_events.get_cancellation_count()));
-    }
-    if (input_.csv.duplicate_policy == DuplicatePolicy::kSkip) {
-      input_.on_notice(fmt::format("rows skipped as duplicates: {}", recent_events.get_duplicate_count()));
-    }
-    check_symbol_option(input_.csv, has_used_symbol_option_);
-    if (event_count_ == 0 && filtered_row_count_ > 0) {
-      throw InputError(fmt::format("--where and --where-not leave none of the {} rows", filtered_row_count_));
-    }
-    check_event_count(event_count_, input_.expected_event_count);
-    row_table_.owners.columns = context_.symbols.get_owner_columns();
-    row_table_.file_signatures = context_.repeated_files.list_signatures();
-    row_table_.instruments = context_.symbols.get_instruments();
-    for (const auto& [source, conventions] : context_.amount_conventions) {
-      row_table_.amount_conventions.push_back({source.first, source.second, conventions});
-    }
-    row_table_.book_events = context_.book_events.take_table(input_.csv.row_order == RowOrder::kReverse);
-    row_table_.identifier_index = recent_events.get_identifier_index();
-    BookTable books{context_.symbols.get_book_names(), context_.time_order.get_time_ranges(),
-                    context_.symbols.get_properties()};
-    books.rows.lists[kIdentifierList] = recent_events.get_identifier_table().get_blocks();
-    return books;
+    check_event_count(result.event_count, input_.expected_event_count);
+    metadata_.book_names = spool_.get_book_names();
+    metadata_.source_files = spool_.get_source_files();
+    store_input_history(result.history, metadata_);
+    return std::move(metadata_);
   }
 
  private:
-  void emit_events(std::span<const Event> events) {
-    event_count_ += events.size();
-    sink_(events);
+  // Returns the InputError that has ended the reading, if any.
+  std::exception_ptr spool_files() {
+    const RowHandlers handlers{
+        .is_other_format = [](std::string_view start) { return is_binary_trade_file(start) || is_shard_file(start); },
+        .read_other_file = std::bind_front(&InputReader::read_stored_file, this),
+        .on_file_begin = std::bind_front(&InputReader::begin_csv_file, this),
+        .prepare_batch = [this](const RowBatch& batch) { spool_.prepare_batch(batch); },
+        .consume_batch = [this](const RowBatch& batch) { spool_.append_batch(batch); },
+        .on_file_end = std::bind_front(&InputReader::finish_csv_file, this)};
+    std::exception_ptr error;
+    try {
+      read_trade_files(files_, input_.schema, {limits_.thread_count, limits_.chunk_bytes}, handlers);
+    } catch (const InputError&) {
+      error = std::current_exception();
+    }
+    try {
+      spool_.finish_input();
+    } catch (const InputError&) {
+      error = std::current_exception();
+    }
+    return error;
   }
 
-  // Reads a CSV file, or returns a binary file in a form that can be read by offset, since its symbols come last.
-  std::optional<File> read_csv_or_spool(const std::string& path) {
+  void begin_csv_file(std::uint32_t file_index, const FileDescription& description) {
+    const std::string& path = files_[file_index].path;
+    // Files with the same columns get one notice.
+    if (description.column_summary != description_.column_summary) {
+      input_.on_notice(fmt::format("{}: {}", path, description.column_summary));
+    }
+    description_ = description;
+    has_used_symbol_option_ |= !description.has_symbol_column;
+    if (metadata_.key_column_names.empty()) metadata_.key_column_names = description.key_names;
+    spool_.begin_file(path, description.key_names);
+    if (!description.is_regular_file && !input_.expected_event_count && !schema_.trailer) {
+      throw InputError(
+          fmt::format("{} is a pipe, and a failure of its writer would look like the end of the input; pass "
+                      "--expect-events with the event count, or save the data in a file",
+                      path));
+    }
+  }
+
+  void finish_csv_file(std::uint32_t file_index, const FileSummary& summary) {
+    const std::string& path = files_[file_index].path;
+    if (summary.is_unterminated_number && !description_.is_compressed) {
+      const std::string message = fmt::format("{}: the last row has no line end, so its {} may be truncated", path,
+                                              quote_value(summary.unterminated_column));
+      if (!input_.expected_event_count) {
+        throw InputError(message +
+                         "; add the line end if the row is complete, or pass --expect-events with the event count");
+      }
+      input_.on_notice("warning: " + message);
+    }
+    spool_.finish_file();
+    skipped_row_count_ += summary.skipped_row_count;
+    if (summary.footer_line != 0) {
+      input_.on_notice(fmt::format("{}: the text from line {} on is skipped as a footer", path, summary.footer_line));
+    }
+    if (!schema_.filters.empty() || summary.skipped_row_count > 0) {
+      input_.on_notice(fmt::format("{}: rows skipped by the filters: {}", path, summary.skipped_row_count));
+    }
+  }
+
+  void read_stored_file(std::uint32_t file_index, InputStream* stream) {
+    const std::string& path = files_[file_index].path;
     try {
-      ChunkReader chunks(path);
-      if (is_shard_file(chunks.peek_text())) {
+      check_no_csv_option(input_, files_.size() == 1);
+      std::optional<File> copy;
+      if (stream != nullptr && (stream->is_compressed() || !std::filesystem::is_regular_file(path)))
+        copy = copy_stream(*stream);
+      const std::filesystem::path readable_path = copy ? copy->get_descriptor_path() : std::filesystem::path(path);
+      if (is_shard_file(read_file_start(readable_path))) {
         throw InputError("the file is a part of a directory of shards; pass that directory");
       }
-      if (!is_binary_trade_file(chunks.peek_text())) {
-        context_.stated_amounts->begin_file(path);
-        read_csv_rows(chunks);
-        return std::nullopt;
-      }
-      if (!chunks.is_compressed() && std::filesystem::is_regular_file(path)) {
-        return File::open_for_reading(path);
-      }
-      File copy = File::create_unnamed(std::filesystem::temp_directory_path());
-      while (!chunks.peek_text().empty()) {
-        const std::string chunk = chunks.take_chunk();
-        copy.write_at(copy.get_size(), std::as_bytes(std::span(chunk)));
-      }
-      return copy;
+      spool_stored_events(path, *open_stored_events(readable_path),
+                          static_cast<std::uint32_t>(limits_.thread_count + file_index));
     } catch (const InputError& error) {
       throw InputError(fmt::format("{}: {}", path, error.what()));
     }
   }
 
-  void read_csv_rows(ChunkReader& chunks) {
-    const CsvHeader header = find_csv_header(chunks.peek_text(), input_.csv);
-    // Files with the same columns get one notice.
-    if (std::string description = describe_columns(header.columns); description != column_description_) {
-      input_.on_notice(fmt::format("{}: {}", chunks.get_name(), description));
-      column_description_ = std::move(description);
+  void spool_stored_events(const std::string& path, EventReader& reader, std::uint32_t parser_index) {
+    reader.check_fingerprint();
+    InputMetadata stored = reader.read_metadata();
+    check_accounts(stored.book_names, schema_);
+    for (std::size_t book = 0; book < stored.book_names.size() && schema_.symbol_case == SymbolCase::kUpper; ++book) {
+      std::ranges::transform(stored.book_names[book], stored.book_names[book].begin(), to_upper);
     }
-    if (header.columns.owner_field != kNoField) {
-      add_owner_column(header.columns.names[header.columns.owner_field]);
+    if (files_.size() == 1) {  // Its conversion has made the checks, or has been told not to.
+      schema_.duplicate_policy = DuplicatePolicy::kKeep;
+      schema_.row_order = RowOrder::kFile;
     }
-    chunks.skip_bytes(header.start.offset);
-    has_used_symbol_option_ = has_used_symbol_option_ || !header.columns.symbol.empty();
-    CsvReader reader(chunks.get_name(), header, input_.csv, context_,
-                     std::min(std::thread::hardware_concurrency(), kMaxThreadCount));
-    char last_character = '\n';
-    while (!chunks.peek_text().empty()) {
-      std::string chunk = chunks.take_chunk();
-      last_character = chunk.back();
-      reader.add_chunk(std::move(chunk));
-    }
-    const std::uint64_t filtered_row_count = reader.finish();
-    std::vector<std::string> owner_names(header.columns.owner_fields.size());
-    std::ranges::transform(header.columns.owner_fields, owner_names.begin(),
-                           [&](std::size_t field) { return header.columns.names[field]; });
-    context_.symbols.check_owner_roles(owner_names);
-    if (input_.expected_event_count && !chunks.is_compressed() && reader.get_footer_line() == 0) {
-      check_final_line_end(header.columns, last_character);
-    }
-    filtered_row_count_ += filtered_row_count;
-    if (reader.get_footer_line() != 0) {
-      input_.on_notice(fmt::format("{}: the text from line {} on is skipped as a footer", chunks.get_name(),
-                                   reader.get_footer_line()));
-    }
-    if (!input_.csv.filters.empty()) {
-      input_.on_notice(fmt::format("{}: rows skipped by the filters: {}", chunks.get_name(), filtered_row_count));
-    }
-  }
-
-  void add_row_table(const std::string& file_name, const EventReader& reader, RowTable table,
-                     std::span<const std::uint32_t> books) {
-    context_.symbols.merge_owner_columns(table.owners.columns, books);
-    context_.repeated_files.add_parts(std::move(table.file_signatures));
-    context_.symbols.merge_instruments(table.instruments, books);
-    for (const auto& [names, fields, conventions] : table.amount_conventions) {
-      merge_conventions(context_.amount_conventions.try_emplace({names, fields}, conventions).first->second,
-                        conventions);
-    }
-    context_.recent_events.begin_converted_file(file_name, reader.get_summary().event_count, table.identifier_index,
-                                                open_row_list(reader, table, kIdentifierList), table.identifiers,
-                                                books);
-    BlockList later_amounts = open_row_list(reader, table, kAmountList);
-    context_.stated_amounts->add_table(std::move(table.amounts), std::move(later_amounts));
-    context_.book_events.begin_converted_file(std::move(table.book_events));
-    for (const std::string& name : table.owners.hashed_column_names) {
-      add_owner_column(name);
-    }
-  }
-
-  void add_owner_column(const std::string& name) {
-    if (std::ranges::count(row_table_.owners.hashed_column_names, name) == 0) {
-      row_table_.owners.hashed_column_names.push_back(name);
-    }
-  }
-
-  void read_stored_events(const std::string& name, const std::filesystem::path& path) {
-    check_no_csv_option(name, input_);
-    try {
-      const std::unique_ptr<EventReader> reader = open_stored_events(path);
-      reader->check_fingerprint();
-      const EventSummary& summary = reader->get_summary();
-      const BookTable stored = load_book_table(*reader);
-      const std::vector<std::uint32_t> books = context_.symbols.add_stored_books(summary.book_names, stored.properties);
-      RowTable table = load_row_table(*reader);
-      if (input_.csv.row_order != RowOrder::kFile) {
-        context_.time_order.begin_file(name, "");
-        for (std::size_t book = 0; book < stored.time_ranges.size(); ++book) {
-          TimeRange range = stored.time_ranges[book];
-          if (book < table.range_nanoseconds.size()) {
-            range.first.nanosecond = table.range_nanoseconds[book][0];
-            range.last.nanosecond = table.range_nanoseconds[book][1];
-          }
-          context_.time_order.check_range(books[book], range);
-        }
-        context_.time_order.finish_file();
+    spool_.begin_stored_file(path, stored, load_input_history(stored), parser_index);
+    if (const auto amounts = stored.attachments.find(kLegacyAmountsAttachment); amounts != stored.attachments.end()) {
+      if (spool_.get_files().size() > 1 || spool_.get_book_names() != stored.book_names) {
+        throw InputError(
+            "an earlier version has stored amounts that can be checked only if this is the first file, with "
+            "its own books; convert its CSV files again");
       }
-      for (const TimeRange& range : stored.time_ranges) {
-        context_.repeated_files.add_details(range.first);
+      metadata_.attachments.insert(*amounts);
+    }
+    if (metadata_.key_column_names.empty()) metadata_.key_column_names = stored.key_column_names;
+    std::vector<std::string>& kept_names = metadata_.kept_column_names;
+    std::vector<std::size_t> kept_indices;
+    for (const std::string& name : stored.kept_column_names) {
+      kept_indices.push_back(std::ranges::find(kept_names, name) - kept_names.begin());
+      if (kept_indices.back() == kept_names.size()) kept_names.push_back(name);
+    }
+    reader.copy_batches({0, reader.get_summary().event_count}, [&](EventBatch batch) {
+      EventAnnotations& annotations = batch.annotations;
+      RowBatch rows;
+      rows.parser_index = parser_index;
+      rows.actions.assign(batch.events.size(), RowAction::kBook);
+      rows.events = std::move(batch.events);
+      rows.keys = std::move(annotations.keys);
+      rows.times = std::move(annotations.times);
+      rows.kept_columns.resize(kept_names.size());
+      for (std::size_t column = 0; column < std::min(annotations.kept_columns.size(), kept_indices.size()); ++column) {
+        rows.kept_columns[kept_indices[column]] = std::move(annotations.kept_columns[column]);
       }
-      add_row_table(name, *reader, std::move(table), books);
-      BookRenumbering renumbering(books);
-      reader->copy_events({0, summary.event_count}, [&](std::span<const Event> stored_events) {
-        context_.add_events(renumbering.renumber_events(stored_events));
-      });
-    } catch (const InputError& error) {
-      throw InputError(fmt::format("{}: {}", name, error.what()));
+      spool_.prepare_batch(rows, annotations.source_rows);
+      spool_.append_batch(rows);
+    });
+    spool_.finish_file();
+  }
+
+  void report_counts(const JoinCounts& counts) const {
+    const auto report_count = [&](const char* label, std::uint64_t count) {
+      if (count > 0) input_.on_notice(fmt::format("{}: {}", label, count));
+    };
+    report_count("trades removed by a cancellation", counts.cancellation_count);
+    report_count("corrections applied", counts.correction_count);
+    report_count("trades of earlier nights reversed", counts.reversal_count);
+    if (schema_.duplicate_policy == DuplicatePolicy::kSkip) {
+      input_.on_notice(fmt::format("rows skipped as duplicates: {}", counts.duplicate_count));
     }
   }
 
   const TradeInput& input_;
-  RowTable& row_table_;
-  const EventSink& sink_;
-  std::string column_description_;
-  std::uint64_t event_count_ = 0;
-  std::uint64_t filtered_row_count_ = 0;
+  std::vector<InputFile> files_;
+  Schema schema_;
+  ReconciliationLimits limits_;
+  RowSpool spool_;  // Each stored file has a parser index after those of the threads.
+  InputMetadata metadata_;
+  FileDescription description_;  // Of the latest CSV file.
+  std::uint64_t skipped_row_count_ = 0;
   bool has_used_symbol_option_ = false;
-  InputContext context_;  // Destroyed first, which joins the thread that calls emit_events.
 };
-
-BookTable read_files(const TradeInput& input, const std::vector<std::string>& paths, StatedAmounts& amounts,
-                     RowTable& row_table, const EventSink& sink) {
-  if (input.csv.duplicate_policy != DuplicatePolicy::kKeep) {
-    check_distinct_paths(paths);
-  }
-  FileSequenceReader reader(input, amounts, row_table, sink);
-  for (const std::string& path : paths) {
-    reader.read_file(path);
-  }
-  return reader.finish();
-}
-
-constexpr std::uint32_t kUnnumbered = IdentifierTable::kRemovedBook;
-
-// `values` are by book, and `books` has the new index of each.
-template <typename Value>
-void renumber_values(std::vector<Value>& values, std::span<const std::uint32_t> books, std::size_t book_count) {
-  std::vector<Value> new_values(book_count);
-  for (std::size_t book = 0; book < values.size(); ++book) {
-    if (books[book] != kUnnumbered) {
-      new_values[books[book]] = std::move(values[book]);
-    }
-  }
-  values = std::move(new_values);
-}
-
-// Stores all rows from the newest to the oldest, and reads them backwards. Books are numbered again, so that the result
-// equals that of files in ascending order.
-BookTable read_reversed_files(const TradeInput& input, StatedAmounts& amounts, RowTable& row_table,
-                              const EventSink& sink) {
-  File file = File::create_unnamed(std::filesystem::temp_directory_path());
-  TradeFileWriter writer(file);
-  std::uint64_t event_count = 0;
-  BookTable reversed = read_files(input, {input.paths.rbegin(), input.paths.rend()}, amounts, row_table,
-                                  [&](std::span<const Event> events) {
-                                    writer.append_batch({event_count, {events.begin(), events.end()}});
-                                    event_count += events.size();
-                                  });
-  reversed.time_ranges.resize(reversed.names.size());
-  const EventSummary summary = writer.finish({std::move(reversed.names)});
-  TradeFile reader(file.get_descriptor_path());
-  std::vector<std::uint32_t> books(summary.book_names.size(), kUnnumbered);
-  BookTable table;
-  std::vector<Event> block;
-  for (std::uint64_t end = summary.event_count; end > 0; end -= block.size()) {
-    block.clear();
-    reader.copy_events({end - std::min(end, kReversalBlockEventCount), end},
-                       [&](std::span<const Event> events) { block.insert(block.end(), events.begin(), events.end()); });
-    std::reverse(block.begin(), block.end());
-    for (Event& event : block) {
-      if (books[event.book] == kUnnumbered) {
-        books[event.book] = static_cast<std::uint32_t>(table.names.size());
-        table.names.push_back(summary.book_names[event.book]);
-        table.time_ranges.push_back(reversed.time_ranges[event.book]);
-        table.properties.push_back(reversed.properties[event.book]);
-      }
-      event.book = books[event.book];
-    }
-    sink(block);
-  }
-  table.rows = std::move(reversed.rows);
-  row_table.identifier_index.books = books;
-  for (OwnerColumn& column : row_table.owners.columns) {
-    renumber_values(column.values, books, table.names.size());
-  }
-  for (PropertyColumn& column : row_table.instruments.columns) {
-    renumber_values(column.values, books, table.names.size());
-  }
-  renumber_values(row_table.instruments.contracts, books, table.names.size());
-  return table;
-}
 
 }  // namespace
 
-BookTable read_trade_input(const TradeInput& input, const EventSink& sink) {
-  StatedAmounts amounts(input.csv.row_order == RowOrder::kReverse);
-  RowTable row_table;
-  const EventSink apply_events = [&](std::span<const Event> events) {
-    amounts.apply_events(events);
-    sink(events);
-  };
-  BookTable books = input.csv.row_order == RowOrder::kReverse
-                        ? read_reversed_files(input, amounts, row_table, apply_events)
-                        : read_files(input, input.paths, amounts, row_table, apply_events);
-  std::tie(row_table.amounts, books.rows.lists[kAmountList]) = amounts.take_rows();
-  std::ranges::transform(books.rows.lists, row_table.list_digests.begin(), &BlockList::get_digest);
-  for (const auto& [first, last] : books.time_ranges) {
-    row_table.range_nanoseconds.push_back({first.nanosecond, last.nanosecond});
-  }
-  books.rows.table = encode_row_table(row_table);
-  return books;
-}
-
-InputMetadata read_trade_batches(const TradeInput& input, const BatchSink& sink) {
-  std::uint64_t event_count = 0;
-  return store_book_table(read_trade_input(input, [&](std::span<const Event> events) {
-    sink({event_count, {events.begin(), events.end()}});
-    event_count += events.size();
-  }));
+InputMetadata read_trade_input(const TradeInput& input, const BatchSink& sink) {
+  return InputReader(input).read_input(sink);
 }
 
 bool is_stored_input(const TradeInput& input) {
-  if (input.paths.size() != 1) {
-    return false;
-  }
-  const std::string& path = input.paths.front();
-  std::string start(kTradeFileMagic.size(), '\0');
-  if (std::filesystem::is_regular_file(path)) {
-    start.resize(File::open_for_reading(path).read_at(0, std::as_writable_bytes(std::span(start))));
-  }
-  return is_binary_trade_file(start) || std::filesystem::is_directory(path);
+  return input.paths.size() == 1 &&
+         (is_shard_directory(input.paths.front()) || is_binary_trade_file(read_file_start(input.paths.front())));
 }
 
 EventSummary check_stored_input(const TradeInput& input) {
   const std::string& path = input.paths.front();
-  check_no_csv_option(path, input);
-  check_symbol_option(input.csv, false);
+  check_symbol_option(input.schema, false);
   const std::unique_ptr<EventReader> reader = open_stored_events(path);
-  check_accounts(path, reader->get_summary().book_names, !input.csv.account_column.empty());
-  check_symbol_case(path, reader->get_summary().book_names, input.csv.symbol_case);
-  check_event_count(reader->get_summary().event_count, input.expected_event_count);
+  const EventSummary& summary = reader->get_summary();
+  try {
+    check_no_csv_option(input, true);
+    check_accounts(summary.book_names, input.schema);
+    // The ranks read such an input as it is.
+    for (const std::string& name : summary.book_names) {
+      if (input.schema.symbol_case == SymbolCase::kUpper && !std::ranges::equal(name, name, {}, to_upper)) {
+        throw InputError(
+            fmt::format("the input is already converted, and has {}; apply the option with `rankscan convert "
+                        "--symbol-case upper INPUT OUTPUT`",
+                        describe_book(split_book_name(name))));
+      }
+    }
+  } catch (const InputError& error) {
+    throw InputError(fmt::format("{}: {}", path, error.what()));
+  }
+  check_event_count(summary.event_count, input.expected_event_count);
   reader->check_fingerprint();
-  return reader->get_summary();
+  return summary;
 }
 
 std::unique_ptr<EventReader> open_stored_events(const std::filesystem::path& path) {

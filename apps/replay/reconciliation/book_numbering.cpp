@@ -1,0 +1,162 @@
+#include "replay/reconciliation/book_numbering.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+
+#include "replay/input/book_name.hpp"
+#include "replay/input/event.hpp"
+#include "replay/input/input_error.hpp"
+#include "replay/input/text.hpp"
+
+namespace rankscan::replay {
+namespace {
+
+// "55.50" becomes "55.5", and "55.00" becomes "55".
+std::string remove_fraction_zeros(std::string text) {
+  for (std::size_t point = text.find_first_of(".,", 1); point != std::string::npos;
+       point = text.find_first_of(".,", point + 1)) {
+    const std::size_t end = std::min(text.find_first_not_of("0123456789", point + 1), text.size());
+    if (is_digit(text[point - 1]) && end > point + 1) {
+      const std::size_t last = text.find_last_not_of('0', end - 1);
+      const std::size_t begin = last == point ? point : last + 1;
+      text.erase(begin, end - begin);
+    }
+  }
+  return text;
+}
+
+// "1,001" and the formula ="1001", with which an export keeps a number as text, both become "1001".
+std::string remove_number_format(std::string_view text) {
+  if (text.size() > 3 && text.starts_with("=\"") && text.ends_with('"')) {
+    text = text.substr(2, text.size() - 3);
+  }
+  std::string result(text);
+  if (text.size() > 4 && text[text.size() - 4] == ',' &&
+      text.find_first_not_of("0123456789,") == std::string_view::npos) {
+    std::erase(result, ',');
+  }
+  return result;
+}
+
+// Removes those that follow a semicolon.
+std::string remove_inner_apostrophes(std::string text) {
+  for (std::size_t index = text.find(";'"); index != std::string::npos; index = text.find(";'", index)) {
+    text.erase(index + 1, 1);
+  }
+  return text;
+}
+
+// Removes what varies when a name is typed again or passes through a spreadsheet: letter case, the Unicode form,
+// leading zeros, apostrophes and number signs, zeros at the end of a fraction and a final period. Apostrophes after a
+// semicolon count as leading, because a spreadsheet may begin a cell there.
+std::string fold_spelling(std::string_view text) {
+  std::string spelling = remove_inner_apostrophes(remove_fraction_zeros(fold_unicode(remove_number_format(text))));
+  spelling.erase(spelling.find_last_not_of('.') + 1);
+  return spelling.erase(0, spelling.find_first_not_of("0'#"));
+}
+
+bool is_placeholder(std::string_view word) {
+  constexpr auto kPlaceholders =
+      std::to_array<std::string_view>({"-", "--", "\u2013", "\u2014", "N/A", "NA", "N.A.", "#N/A", "<NA>", "NAN", "NAT",
+                                       "NONE", "NIL", "NULL", "(NULL)", "<NULL>", "[NULL]", "\\N"});
+  return std::ranges::any_of(kPlaceholders, [&](std::string_view text) { return equals_ignoring_case(word, text); });
+}
+
+// "A NULL NULL" becomes "A".
+std::string remove_placeholders(std::string_view symbol) {
+  std::string result(symbol.substr(0, symbol.find(' ')));
+  for (std::size_t begin = result.size(); begin < symbol.size();) {
+    const std::string_view word = symbol.substr(begin + 1, symbol.find(' ', begin + 1) - begin - 1);
+    if (word.empty() || !is_placeholder(word)) {
+      result.append(" ").append(word);
+    }
+    begin += word.size() + 1;
+  }
+  return result;
+}
+
+// "123456789012" becomes "1.23457E+11", as in a spreadsheet.
+std::string round_long_number(std::string_view text) {
+  double number = 0;
+  const bool is_number = std::from_chars(text.begin(), text.end(), number).ptr == text.end();
+  return is_number && number >= 1e11 ? fmt::format("{:.5E}", number) : std::string(text);
+}
+
+// Describes the difference between two similar names, and how to remove it.
+std::string_view describe_difference(std::string_view name, std::string_view earlier_name) {
+  if (equals_ignoring_case(name, earlier_name)) {
+    return "letter case; read the CSV files with --symbol-case upper";
+  }
+  if (remove_inner_apostrophes(std::string(name)) == remove_inner_apostrophes(std::string(earlier_name))) {
+    return "a ' after a semicolon, which may be an escape in an opening file. If both files have the same text, it is "
+           "one book: add another ' after that semicolon in the opening file. Otherwise, spell both alike";
+  }
+  return "its Unicode form or case, leading or trailing zeros, a leading ' or #, a ' after a semicolon, a number "
+         "format, or a final period; spell both alike";
+}
+
+[[noreturn]] void throw_similar_names(std::string_view name, std::string_view earlier_name) {
+  throw InputError(fmt::format("{} differs from {} only in {} for one book, or pass --symbol-case distinct for two",
+                               describe_book(split_book_name(name)), describe_book(split_book_name(earlier_name)),
+                               describe_difference(name, earlier_name)));
+}
+
+}  // namespace
+
+std::uint32_t BookNumbering::find_or_add_book(const std::string& name, std::optional<std::size_t> first_stored_book) {
+  if (const auto entry = books_.find(name); entry != books_.end()) return entry->second;
+  const BookName parts = split_book_name(name);
+  if (names_.size() == kMaxBookCount) {
+    throw InputError(
+        fmt::format("{} exceeds the limit of {} books; split the file by symbol", describe_book(parts), kMaxBookCount));
+  }
+  if (!names_.empty() && split_book_name(names_.front()).account.empty() != parts.account.empty()) {
+    throw InputError(fmt::format("{} and {} cannot be in one replay; give all books an account, or none",
+                                 describe_book(parts), describe_book(split_book_name(names_.front()))));
+  }
+  const auto book = static_cast<std::uint32_t>(names_.size());
+  if (checks_spelling_) {
+    std::string spelling = fold_spelling(parts.account) + kAccountSeparator + fold_spelling(parts.symbol);
+    const std::uint32_t similar_book = books_by_spelling_.emplace(std::move(spelling), book).first->second;
+    if (similar_book < first_stored_book.value_or(book)) throw_similar_names(name, names_[similar_book]);
+    check_legacy_name(name, first_stored_book);
+  }
+  names_.push_back(name);
+  return books_[name] = book;
+}
+
+// Closing files and converted files of earlier versions may have placeholders and rounded numbers in their names.
+void BookNumbering::check_legacy_name(const std::string& joined_name, std::optional<std::size_t> first_stored_book) {
+  const BookName name = split_book_name(joined_name);
+  const std::string symbol = remove_placeholders(name.symbol);
+  const bool is_legacy = first_stored_book && (symbol != name.symbol || joined_name.find("E+") != std::string::npos);
+  if (!is_legacy && legacy_books_.empty()) {
+    return;
+  }
+  std::string reduced_name;
+  join_book_name({round_long_number(name.account), round_long_number(symbol)}, reduced_name);
+  const auto& books = is_legacy && books_.contains(reduced_name) ? books_ : legacy_books_;
+  if (const auto entry = books.find(reduced_name);
+      entry != books.end() && entry->second < first_stored_book.value_or(names_.size())) {
+    throw InputError(fmt::format(
+        "{} differs from {} only in placeholders or a rounded number; rename the opening book or convert the files "
+        "again for one book, or pass --symbol-case distinct for two",
+        describe_book(name), describe_book(split_book_name(names_[entry->second]))));
+  }
+  if (is_legacy) {
+    legacy_books_.emplace(std::move(reduced_name), static_cast<std::uint32_t>(names_.size()));
+  }
+}
+
+std::vector<std::uint32_t> BookNumbering::add_stored_books(std::span<const std::string> names) {
+  const std::size_t first_new_book = names_.size();
+  std::vector<std::uint32_t> books;
+  books.reserve(names.size());
+  for (const std::string& name : names) books.push_back(find_or_add_book(name, first_new_book));
+  return books;
+}
+
+}  // namespace rankscan::replay

@@ -1,0 +1,147 @@
+#include "replay/reconciliation/file_checks.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <set>
+
+#include "replay/input/input_error.hpp"
+#include "replay/input/text.hpp"
+
+namespace rankscan::replay {
+namespace {
+
+// Whether the paths first differ within a number, and that of `later` is less. The number of a descriptor has no
+// meaning.
+bool has_decreasing_number(std::string_view earlier, std::string_view later) {
+  if (later.starts_with("/dev/fd/") || later.starts_with("/proc/")) return false;
+  auto index = static_cast<std::size_t>(std::ranges::mismatch(earlier, later).in1 - earlier.begin());
+  while (index > 0 && is_digit(earlier[index - 1])) --index;
+  return index < std::min(earlier.size(), later.size()) && is_digit(earlier[index]) && is_digit(later[index]) &&
+         is_natural_less(later, earlier);
+}
+
+// One may have lost digits that the other has.
+bool may_be_same_time(const EventTime& left, const EventTime& right) {
+  if (!left.has_value() || !right.has_value()) return true;
+  const TimeRelation relation = compare_times(left, right);
+  if (relation == TimeRelation::kEqual || relation == TimeRelation::kUnknown) return true;
+  const Int128 distance = Int128{left.nanoseconds} - right.nanoseconds;
+  return left.precision_ns != right.precision_ns && !left.is_date() && !right.is_date() &&
+         std::max(distance, -distance) < std::max(left.precision_ns, right.precision_ns);
+}
+
+}  // namespace
+
+void check_distinct_paths(std::span<const InputFile> files) {
+  std::set<std::filesystem::path> canonical_paths;
+  for (const InputFile& file : files) {
+    std::error_code error;  // A pipe has no canonical path, and the reader reports a missing file.
+    std::filesystem::path canonical_path = std::filesystem::canonical(file.path, error);
+    if (!error && !canonical_paths.insert(std::move(canonical_path)).second) {
+      throw InputError(
+          fmt::format("{} is given twice, so its events would be applied twice; give each file once", file.path));
+    }
+  }
+}
+
+void FileHistory::append_range(const FileHistory& later) noexcept {
+  row_times.add_times(later.row_times);
+  least_sequence_number = std::min(least_sequence_number, later.least_sequence_number);
+  greatest_sequence_number = std::max(greatest_sequence_number, later.greatest_sequence_number);
+  event_count += later.event_count;
+  event_hash += later.event_hash;
+  append_times(later.first_event_time, later.last_event_time);
+  has_time_increase |= later.has_time_increase;
+  has_keyless_event |= later.has_keyless_event;
+  has_other_event |= later.has_other_event;
+}
+
+void FileChecker::check_next_file(FileHistory history) {
+  const std::size_t file = histories_.size();
+  const SpooledFile& spooled = spool_.get_files()[file];
+  if (spooled.stored_history) history.row_times = spooled.stored_history->row_times;
+  histories_.push_back(history);
+  if (spooled.first_batch == spooled.end_batch && history.row_times.span.empty()) return;
+  const Schema& schema = spool_.get_schema();
+  if (schema.row_order != RowOrder::kFile) {
+    if (!spooled.stored_history) check_direction(file);
+    if (!nonempty_files_.empty()) check_name_order(nonempty_files_.back(), file);
+  }
+  if (schema.duplicate_policy != DuplicatePolicy::kKeep) {
+    check_repeated_events(file);
+    check_stored_overlap(file);
+  }
+  nonempty_files_.push_back(file);
+}
+
+// If each book has one time, only the rows of different books show that the newest row is first.
+void FileChecker::check_direction(std::size_t file) const {
+  const FileHistory& history = histories_[file];
+  if (history.has_other_event && !history.has_time_increase && history.first_event_time.has_value() &&
+      compare_times(history.first_event_time, history.last_event_time) == TimeRelation::kLater) {
+    const bool is_reversed = spool_.get_schema().row_order == RowOrder::kReverse;
+    throw InputError(fmt::format(
+        "{}: the times only {}, and the order of events with one time matters; {} if the {} row is first, or pass "
+        "--row-order file if the events of each book are in order",
+        spool_.get_files()[file].path, is_reversed ? "increase" : "decrease",
+        is_reversed ? "omit --row-order reverse" : "pass --row-order reverse", is_reversed ? "oldest" : "newest"));
+  }
+}
+
+void FileChecker::check_name_order(std::size_t earlier_file, std::size_t file) const {
+  const FileHistory& earlier = histories_[earlier_file];
+  const FileHistory& later = histories_[file];
+  const std::string& earlier_path = spool_.get_files()[earlier_file].path;
+  const std::string& path = spool_.get_files()[file].path;
+  const bool has_later_sequence_numbers =
+      std::min(earlier.greatest_sequence_number, later.greatest_sequence_number) >= 0 &&
+      earlier.greatest_sequence_number < later.least_sequence_number;
+  if (has_decreasing_number(earlier_path, path) && !earlier.row_times.span.precedes_span(later.row_times.span) &&
+      !has_later_sequence_numbers) {
+    throw InputError(fmt::format(
+        "{} follows {}, although its number is less, and no time or sequence number shows that it is later; give the "
+        "files in order or pass their directory, or pass --row-order file if this order is right",
+        path, earlier_path));
+  }
+}
+
+void FileChecker::check_stored_overlap(std::size_t file) {
+  const std::vector<SpooledFile>& files = spool_.get_files();
+  const std::optional<InputHistory>& stored = files[file].stored_history;
+  const bool is_opaque = stored && !stored->reveals_repetitions;
+  for (const std::size_t earlier_file : is_opaque ? nonempty_files_ : opaque_files_) {
+    if (!histories_[earlier_file].row_times.precede_times(histories_[file].row_times)) {
+      throw InputError(fmt::format(
+          "{} is already converted and lacks the keys of some of its rows, and the times do not show that {} begins "
+          "after {} ends, so a row may be in both; convert the CSV files in one command, or pass --duplicates keep if "
+          "they share no row",
+          files[is_opaque ? file : earlier_file].path, files[file].path, files[earlier_file].path));
+    }
+  }
+  if (is_opaque) opaque_files_.push_back(file);
+}
+
+// Different keys distinguish two files, unless they also have the same times of day: a copy may have altered its keys.
+void FileChecker::check_repeated_events(std::size_t file) {
+  const std::vector<SpooledFile>& files = spool_.get_files();
+  const FileHistory& later = histories_[file];
+  if (later.event_count == 0) return;
+  for (auto [entry, end] = files_by_event_hash_.equal_range(later.event_hash); entry != end; ++entry) {
+    const FileHistory& earlier = histories_[entry->second];
+    const EventTime& earlier_time = earlier.row_times.span.first;
+    const bool has_other_keys = !earlier.has_keyless_event && !later.has_keyless_event &&
+                                files[entry->second].key_names == files[file].key_names &&
+                                (later.event_count == 1 || !earlier_time.has_value() || earlier_time.is_date());
+    if (!has_other_keys && may_be_same_time(earlier_time, later.row_times.span.first)) {
+      throw InputError(fmt::format(
+          "{} has the same events as {}, so they would be applied twice; give only one of these files, or pass "
+          "--duplicates keep if both apply",
+          files[file].path, files[entry->second].path));
+    }
+  }
+  files_by_event_hash_.emplace(later.event_hash, file);
+}
+
+}  // namespace rankscan::replay

@@ -1,0 +1,67 @@
+// The checks of each file as a whole against the files before it: their order, and whether one repeats another.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <unordered_map>
+#include <vector>
+
+#include "replay/csv/file_list.hpp"
+#include "replay/reconciliation/row_spool.hpp"
+
+namespace rankscan::replay {
+
+// Throws InputError if two of `files` lead to one file or directory.
+void check_distinct_paths(std::span<const InputFile> files);
+
+// The summary of consecutive rows of one file. Summaries combine associatively.
+struct FileHistory {
+  RowTimes row_times;
+  std::int64_t least_sequence_number = INT64_MAX;
+  std::int64_t greatest_sequence_number = kNoSequenceNumber;
+  // The remaining members are of the final events.
+  std::uint64_t event_count = 0;
+  std::uint64_t event_hash = 0;  // A sum, so their order does not count. It is computed only for several files.
+  EventTime first_event_time;
+  EventTime last_event_time;
+  bool has_time_increase = false;  // From one event to the next, in any books.
+  bool has_keyless_event = false;
+  bool has_other_event = false;  // One that is no trade.
+
+  // For the times of the next events.
+  void append_times(const EventTime& first, const EventTime& last) noexcept {
+    if (!first.has_value()) return;
+    if (!first_event_time.has_value()) {
+      first_event_time = first;
+    } else if (!has_time_increase) {
+      has_time_increase = compare_times(last_event_time, first) == TimeRelation::kEarlier;
+    }
+    last_event_time = last;
+  }
+  void append_range(const FileHistory& later) noexcept;
+};
+
+class FileChecker {
+ public:
+  explicit FileChecker(const RowSpool& spool) : spool_(spool) {}
+
+  // Takes each file of the spool in turn. Throws InputError.
+  void check_next_file(FileHistory history);
+
+  [[nodiscard]] const std::vector<FileHistory>& get_histories() const noexcept { return histories_; }
+
+ private:
+  void check_direction(std::size_t file) const;
+  void check_name_order(std::size_t earlier_file, std::size_t file) const;
+  void check_stored_overlap(std::size_t file);
+  void check_repeated_events(std::size_t file);
+
+  const RowSpool& spool_;
+  std::vector<FileHistory> histories_;
+  std::vector<std::size_t> nonempty_files_;
+  std::vector<std::size_t> opaque_files_;  // Stored inputs that do not reveal repetitions.
+  std::unordered_multimap<std::uint64_t, std::size_t> files_by_event_hash_;
+};
+
+}  // namespace rankscan::replay

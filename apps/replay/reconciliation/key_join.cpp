@@ -1,0 +1,354 @@
+// Three partitioned sorts, of only the rows that the hash filter has selected:
+// 1. By key. The first row with a key defines it, and each amendment gets the row that defines its reference.
+// 2. By that row, if it is a correction with a key of its own. Pointer jumping finds the trade at the start of such a
+//    chain in a logarithmic number of rounds.
+// 3. By trade. Its amendments apply in order.
+#include "replay/reconciliation/key_join.hpp"
+
+#include <fmt/format.h>
+
+#include <atomic>
+#include <cstdlib>
+#include <memory>
+#include <set>
+#include <tuple>
+
+#include "replay/hash.hpp"
+#include "replay/input/text.hpp"
+#include "replay/schema/time_relation.hpp"
+
+namespace rankscan::replay {
+namespace {
+
+struct KeyUse {
+  std::uint64_t hash = 0;
+  std::string scoped_key;
+  bool is_reference = false;
+  Row row;
+
+  [[nodiscard]] std::uint64_t get_partition_key() const noexcept { return hash; }
+  static auto get_fields(auto& self) { return std::tie(self.hash, self.scoped_key, self.is_reference, self.row); }
+  friend bool operator<(const KeyUse& left, const KeyUse& right) {
+    return std::tie(left.hash, left.scoped_key, left.row.index) <
+           std::tie(right.hash, right.scoped_key, right.row.index);
+  }
+};
+
+// Either the correction `correction_index` and how far its chain has been followed, or a row that refers to it.
+struct ChainLink {
+  std::uint64_t correction_index = 0;
+  std::optional<Row> referring_row;
+  std::uint64_t target_index = 0;
+  bool is_target_trade = false;
+
+  [[nodiscard]] std::uint64_t get_partition_key() const noexcept { return correction_index; }
+  static auto get_fields(auto& self) {
+    return std::tie(self.correction_index, self.referring_row, self.target_index, self.is_target_trade);
+  }
+  friend bool operator<(const ChainLink& left, const ChainLink& right) {
+    return std::pair(left.correction_index, left.referring_row.has_value()) <
+           std::pair(right.correction_index, right.referring_row.has_value());
+  }
+};
+
+// A trade itself, an amendment of it, or a repetition.
+struct TradeRow {
+  std::uint64_t trade_index = 0;
+  Row row;
+
+  [[nodiscard]] std::uint64_t get_partition_key() const noexcept { return trade_index; }
+  static auto get_fields(auto& self) { return std::tie(self.trade_index, self.row); }
+  friend bool operator<(const TradeRow& left, const TradeRow& right) {
+    return std::tie(left.trade_index, left.row.index) < std::tie(right.trade_index, right.row.index);
+  }
+};
+
+// A correction or a cancellation has a key of its own if that differs from its reference.
+bool defines_key(const Row& row) { return !row.key.empty() && row.key != row.amendment.referenced_key; }
+
+auto get_compared_values(const Row& row) {
+  const Event& event = row.event;
+  return std::tuple(row.action, event.book, event.kind, event.quantity, event.price, event.fee_kind, event.declared_fee,
+                    row.amendment.referenced_key);
+}
+
+// A time or a currency that only one row states is no difference.
+bool has_equal_values(const Row& left, const Row& right) {
+  return get_compared_values(left) == get_compared_values(right) && merge_currencies(left.currency, right.currency) &&
+         (!left.time.has_value() || !right.time.has_value() ||
+          compare_times(left.time, right.time) == TimeRelation::kEqual);
+}
+
+// Returns the name of a value that `cancellation` states and `trade` does not have, or nullptr.
+const char* find_different_value(const Row& cancellation, const Event& trade) {
+  const Event& event = cancellation.event;
+  const Amendment& stated = cancellation.amendment;
+  if (stated.has_book && event.book != trade.book) return "book";
+  if (stated.has_quantity && std::abs(event.quantity) != std::abs(trade.quantity)) return "quantity";
+  if (stated.has_side && (event.kind != trade.kind || (stated.has_quantity && event.quantity != trade.quantity))) {
+    return "side";
+  }
+  return stated.has_price && event.price != trade.price ? "price" : nullptr;
+}
+
+std::string quote_key(std::string key) {
+  std::ranges::replace(key, kKeySeparator, ' ');
+  return quote_value(key);
+}
+
+class KeyJoin {
+ public:
+  KeyJoin(RowSpool& spool, ExternalSorter<RowEdit>& edits, EarliestError& errors)
+      : spool_(spool),
+        edits_(edits),
+        errors_(errors),
+        policy_(spool.get_schema().duplicate_policy),
+        has_global_keys_(spool.get_schema().has_global_keys()),
+        chain_links_(make_sorter<ChainLink>()),
+        trade_rows_(make_sorter<TradeRow>()) {}
+
+  JoinCounts join_rows() {
+    auto key_uses = make_sorter<KeyUse>();
+    spool_.fetch_rows(spool_.find_join_candidates(), [&](const Row& row) { add_key_uses(row, *key_uses); });
+    std::exchange(key_uses, {})->visit_partitions([&](ExternalSorter<KeyUse>& uses) {
+      while (uses.peek_record() != nullptr) resolve_next_key(uses);
+    });
+    while (has_unresolved_link_.exchange(false)) {
+      std::exchange(chain_links_, make_sorter<ChainLink>())->visit_partitions([&](ExternalSorter<ChainLink>& links) {
+        follow_links(links);
+      });
+    }
+    chain_links_.reset();
+    trade_rows_->visit_partitions([&](ExternalSorter<TradeRow>& rows) {
+      while (rows.peek_record() != nullptr) amend_next_trade(rows);
+    });
+    return {cancellation_count_, correction_count_, reversal_count_, duplicate_count_};
+  }
+
+ private:
+  // The rows of one key so far.
+  struct KeyState {
+    std::optional<Row> definition;  // Or a reversal that refers to the key.
+    bool is_reversed = false;
+    bool is_ambiguous = false;
+    bool has_trade_row = false;  // trade_rows_ has the definition.
+  };
+
+  template <typename Record>
+  std::unique_ptr<PartitionedSorter<Record>> make_sorter() {
+    return std::make_unique<PartitionedSorter<Record>>(spool_.get_store(), spool_.get_limits());
+  }
+
+  template <typename... Arguments>
+  void refuse_row(const Row& row, const std::string& key, const Row* earlier_row, std::string_view format,
+                  const Arguments&... arguments) {
+    errors_.report_error(row.index, [&] {
+      return fmt::format("{}: {}", spool_.describe_row(row.source),
+                         fmt::format(fmt::runtime(format), arguments..., fmt::arg("key", quote_key(key)),
+                                     fmt::arg("row", row.action == RowAction::kCorrect ? "correction" : "cancellation"),
+                                     fmt::arg("earlier", earlier_row ? spool_.describe_row(earlier_row->source) : "")));
+    });
+  }
+
+  void add_edit(const Row& row, RowEdit::Kind kind) {
+    edits_.add_record({row.index, kind});
+    if (kind == RowEdit::Kind::kReverse) ++reversal_count_;
+  }
+
+  void add_key_uses(const Row& row, PartitionedSorter<KeyUse>& uses) {
+    const auto add_use = [&](std::string key, bool is_reference) {
+      if (!has_global_keys_)
+        key += fmt::format("{}{}{}", kKeySeparator, row.event.quantity < 0 ? '-' : '+', row.event.book);
+      const std::uint64_t hash = hash_bytes(std::as_bytes(std::span(key))) & spool_.get_limits().hash_mask;
+      uses.add_record({hash, std::move(key), is_reference, row});
+    };
+    if (defines_key(row)) add_use(row.key, false);
+    if (!row.amendment.referenced_key.empty()) {
+      add_use(row.amendment.referenced_key, true);
+    } else if (row.action == RowAction::kReverse) {
+      add_edit(row, RowEdit::Kind::kReverse);
+    }
+  }
+
+  void resolve_next_key(ExternalSorter<KeyUse>& uses) {
+    const std::string scoped_key = uses.peek_record()->scoped_key;
+    KeyState state;
+    while (uses.peek_record() != nullptr && uses.peek_record()->scoped_key == scoped_key) {
+      KeyUse use = uses.take_record();
+      if (use.is_reference) {
+        resolve_reference(std::move(use.row), state);
+      } else if (state.definition) {
+        resolve_repetition(std::move(use.row), *state.definition, state);
+      } else {
+        state.definition = std::move(use.row);
+      }
+    }
+  }
+
+  void add_to_trade(Row row, const Row& trade, KeyState& state) {
+    if (!std::exchange(state.has_trade_row, true)) trade_rows_->add_record({trade.index, trade});
+    add_link(std::move(row), trade.index, true);
+  }
+
+  void resolve_repetition(Row row, const Row& first, KeyState& state) {
+    if (state.is_reversed) {
+      refuse_row(row, row.key, &first,
+                 "the trade with the key {key} follows its own cancellation ({earlier}); sort the rows or the files");
+    } else if (policy_ == DuplicatePolicy::kKeep) {
+      state.is_ambiguous = true;
+    } else if (!has_equal_values(row, first)) {
+      refuse_row(
+          row, row.key, &first,
+          "the key {key} repeats that of an earlier row ({earlier}) with other values. If a key is unique only "
+          "within a day or a venue, declare that column as a part of it; if the row is a correction, declare its "
+          "action (see `rankscan schema`); if both rows apply, pass --duplicates keep");
+    } else if (policy_ == DuplicatePolicy::kRefuse) {
+      refuse_row(row, row.key, &first,
+                 "the key {key} repeats that of an earlier row ({earlier}); pass --duplicates skip to apply the row "
+                 "once, or --duplicates keep if both rows apply");
+    } else if (row.action == RowAction::kBook) {
+      add_to_trade(std::move(row), first, state);
+    }  // A repeated amendment is skipped where its reference is resolved.
+  }
+
+  void resolve_reference(Row row, KeyState& state) {
+    const std::string key = row.amendment.referenced_key;
+    if (!state.definition && row.action == RowAction::kReverse) {
+      add_edit(row, RowEdit::Kind::kReverse);
+      state = {std::move(row), true};
+      return;
+    }
+    if (!state.definition) {
+      refuse_row(row, key, nullptr, "the {row} refers to the key {key}, but no earlier trade of the input has it{}. {}",
+                 has_global_keys_ ? "" : " in that book and on that side",
+                 row.action == RowAction::kCorrect
+                     ? "Correct a trade of an earlier night by a reversal and a new trade"
+                     : "If the trade is of an earlier night, declare the action \"reverse\" (see `rankscan schema`)");
+      return;
+    }
+    const Row& target = *state.definition;
+    if (state.is_reversed && policy_ == DuplicatePolicy::kSkip && row.key == target.key &&
+        has_equal_values(row, target)) {
+      ++duplicate_count_;
+    } else if (state.is_reversed) {
+      refuse_row(row, key, &target, "the {row} refers to the key {key}, whose trade is already reversed ({earlier})");
+    } else if (state.is_ambiguous) {
+      refuse_row(row, key, &target,
+                 "the {row} refers to the key {key}, which several rows have (the first is {earlier})");
+    } else if (target.action == RowAction::kBook) {
+      add_to_trade(std::move(row), target, state);
+    } else if (target.action == RowAction::kCorrect) {
+      add_link(std::move(row), target.index, false);
+    } else {
+      refuse_row(row, key, &target, "the {row} refers to the key {key}, which is that of a cancellation ({earlier})");
+    }
+  }
+
+  void add_link(Row row, std::uint64_t target_index, bool is_target_trade) {
+    if (row.action == RowAction::kCorrect && defines_key(row)) {
+      chain_links_->add_record({row.index, std::nullopt, target_index, is_target_trade});
+    }
+    if (is_target_trade) {
+      trade_rows_->add_record({target_index, std::move(row)});
+    } else {
+      has_unresolved_link_ = true;
+      chain_links_->add_record({target_index, std::move(row)});
+    }
+  }
+
+  // A row whose correction is missing is dropped: that correction has been refused, and is earlier.
+  void follow_links(ExternalSorter<ChainLink>& links) {
+    std::optional<ChainLink> correction;
+    while (links.peek_record() != nullptr) {
+      ChainLink link = links.take_record();
+      if (!link.referring_row) {
+        if (link.is_target_trade) chain_links_->add_record(link);
+        correction = std::move(link);
+      } else if (correction && correction->correction_index == link.correction_index) {
+        add_link(std::move(*link.referring_row), correction->target_index, correction->is_target_trade);
+      }
+    }
+  }
+
+  void amend_next_trade(ExternalSorter<TradeRow>& rows) {
+    const Row trade = rows.take_record().row;
+    const auto get_identity = [](const Row& row) {
+      return std::tuple(get_compared_values(row), row.key, row.time.nanoseconds);
+    };
+    std::set<decltype(get_identity(trade))> applied_amendments;
+    Row latest = trade;
+    std::optional<Row> outdated_repetition;  // The last row so far, if it repeats another row than `latest`.
+    while (rows.peek_record() != nullptr && rows.peek_record()->trade_index == trade.index) {
+      Row row = rows.take_record().row;
+      const bool is_trade = row.action == RowAction::kBook;
+      outdated_repetition.reset();
+      if (is_trade || (policy_ == DuplicatePolicy::kSkip && !applied_amendments.insert(get_identity(row)).second)) {
+        ++duplicate_count_;
+        if (is_trade) add_edit(row, RowEdit::Kind::kRemove);
+        if (is_trade ? latest.index != trade.index : get_identity(row) != get_identity(latest)) {
+          outdated_repetition = std::move(row);
+        }
+      } else if (check_amendment(row, latest, trade)) {
+        ++(row.action == RowAction::kCorrect ? correction_count_ : cancellation_count_);
+        latest = std::move(row);
+      }
+    }
+    // An overlap that repeats a row also repeats the later ones. Without them, the row may book the trade again.
+    if (outdated_repetition && spool_.get_files().back().is_complete) {
+      refuse_row(
+          *outdated_repetition, trade.key, &latest,
+          "the row repeats an earlier one of the trade {key}, but that trade's last amendment ({earlier}) is not "
+          "repeated, so the row may book it again; give a trade that is booked again a key of its own, or remove the "
+          "row");
+    }
+    if (latest.action == RowAction::kCorrect) {
+      edits_.add_record({trade.index, RowEdit::Kind::kReplace, std::move(latest)});
+    } else if (latest.action != RowAction::kBook) {
+      add_edit(trade, RowEdit::Kind::kRemove);
+    }
+  }
+
+  // A cancellation may state the values of the trade, or those of its latest correction.
+  bool check_amendment(const Row& row, const Row& latest, const Row& trade) {
+    const std::string& key = row.amendment.referenced_key;
+    if (latest.action != RowAction::kBook && latest.action != RowAction::kCorrect) {
+      refuse_row(row, key, &latest, "the {row} refers to the key {key}, whose trade is already cancelled ({earlier}){}",
+                 row.action == RowAction::kCorrect || policy_ == DuplicatePolicy::kSkip
+                     ? ""
+                     : "; pass --duplicates skip if the files overlap");
+      return false;
+    }
+    const char* value_name = nullptr;
+    if (row.action == RowAction::kCorrect) {
+      value_name = row.event.kind != trade.event.kind ? "kind of event" : nullptr;
+    } else if (find_different_value(row, trade.event) != nullptr) {
+      value_name = find_different_value(row, latest.event);
+    }
+    if (value_name != nullptr) {
+      refuse_row(row, key, &latest, "the {row} has another {} than the trade with the key {key} ({earlier})",
+                 value_name);
+    }
+    return value_name == nullptr;
+  }
+
+  RowSpool& spool_;
+  ExternalSorter<RowEdit>& edits_;
+  EarliestError& errors_;
+  DuplicatePolicy policy_;
+  bool has_global_keys_;
+  std::unique_ptr<PartitionedSorter<ChainLink>> chain_links_;  // For the next round.
+  std::unique_ptr<PartitionedSorter<TradeRow>> trade_rows_;
+  std::atomic<bool> has_unresolved_link_ = false;
+  std::atomic<std::uint64_t> cancellation_count_ = 0;
+  std::atomic<std::uint64_t> correction_count_ = 0;
+  std::atomic<std::uint64_t> reversal_count_ = 0;
+  std::atomic<std::uint64_t> duplicate_count_ = 0;
+};
+
+}  // namespace
+
+JoinCounts join_keys(RowSpool& spool, ExternalSorter<RowEdit>& edits, EarliestError& errors) {
+  return KeyJoin(spool, edits, errors).join_rows();
+}
+
+}  // namespace rankscan::replay

@@ -1,0 +1,199 @@
+#include "replay/reconciliation/keyless_overlap.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+#include <memory>
+#include <set>
+
+#include "replay/hash.hpp"
+
+namespace rankscan::replay {
+namespace {
+
+// Visits the rows of a file from one end.
+class RowCursor {
+ public:
+  RowCursor(const RowSpool& spool, const SpooledFile& file, bool is_backward)
+      : spool_(spool),
+        batches_(std::span(spool.get_batches()).subspan(file.first_batch, file.end_batch - file.first_batch)),
+        is_backward_(is_backward) {}
+
+  // Returns false after the last row.
+  bool advance_row() {
+    while (remaining_count_ == 0) {
+      if (batches_.empty()) return false;
+      batch_ = is_backward_ ? &batches_.back() : &batches_.front();
+      batches_ = batches_.subspan(is_backward_ ? 0 : 1, batches_.size() - 1);
+      rows_ = std::make_unique<PackedBatch>(spool_.load_batch(*batch_));
+      remaining_count_ = batch_->row_count;
+    }
+    --remaining_count_;
+    row_ = is_backward_ ? remaining_count_ : batch_->row_count - 1 - remaining_count_;
+    return true;
+  }
+
+  // With the sequence number, which also distinguishes two rows.
+  [[nodiscard]] std::uint64_t hash_row(bool includes_sequence_number) const {
+    return spool_.hash_values(*batch_, *rows_, row_) + (includes_sequence_number ? get_sequence_number() : 0);
+  }
+  [[nodiscard]] std::int64_t get_sequence_number() const { return rows_->get_sequence_number(row_); }
+  [[nodiscard]] bool has_key() const { return !rows_->get_key(row_).empty(); }
+  [[nodiscard]] SourceRow get_source_row() const { return spool_.get_source_row(*batch_, *rows_, row_); }
+
+ private:
+  const RowSpool& spool_;
+  std::span<const SpooledBatch> batches_;  // Those that have not been loaded.
+  bool is_backward_;
+  const SpooledBatch* batch_ = nullptr;
+  std::unique_ptr<PackedBatch> rows_;
+  std::size_t remaining_count_ = 0;
+  std::size_t row_ = 0;
+};
+
+// Arithmetic modulo the prime 2^61 - 1, for a polynomial hash that can grow at either end.
+constexpr std::uint64_t kModulus = (std::uint64_t{1} << 61U) - 1;
+constexpr std::uint64_t kBase = 0x0123'4567'89ab'cdef;
+
+std::uint64_t multiply_add(std::uint64_t left, std::uint64_t right, std::uint64_t addend) {
+  const __uint128_t value = static_cast<__uint128_t>(left) * right + addend;
+  const std::uint64_t sum = (static_cast<std::uint64_t>(value) & kModulus) + static_cast<std::uint64_t>(value >> 61U);
+  return sum >= kModulus ? sum - kModulus : sum;
+}
+
+// Compares the hashes of the last n rows of `earlier` and the first n of `later`, for each n. Rows that are grouped by
+// book may have any times, so no time ends the search.
+void check_boundary(const RowSpool& spool, const SpooledFile& earlier, const SpooledFile& later,
+                    EarliestError& errors) {
+  RowCursor suffix(spool, earlier, true);
+  RowCursor prefix(spool, later, false);
+  std::uint64_t suffix_hash = 0;
+  std::uint64_t prefix_hash = 0;
+  std::uint64_t power = 1;
+  bool has_all_keys = earlier.key_names == later.key_names;
+  bool has_sequence_numbers = false;
+  for (std::uint64_t row_count = 1; suffix.advance_row() && prefix.advance_row(); ++row_count) {
+    if (row_count == 1)
+      has_sequence_numbers = std::min(suffix.get_sequence_number(), prefix.get_sequence_number()) >= 0;
+    has_all_keys = has_all_keys && suffix.has_key() && prefix.has_key();
+    suffix_hash = multiply_add(suffix.hash_row(has_sequence_numbers) >> 4U, power, suffix_hash);
+    prefix_hash = multiply_add(prefix_hash, kBase, prefix.hash_row(has_sequence_numbers) >> 4U);
+    power = multiply_add(power, kBase, 0);
+    if (suffix_hash != prefix_hash || has_all_keys) continue;
+    errors.report_error(spool.get_batches()[later.first_batch].first_row_index, [&] {
+      return fmt::format(
+          "{} begins with the last {} of {} (from {}), and no key shows whether the files overlap; remove the overlap, "
+          "or pass --duplicates keep if the rows apply twice",
+          later.path, row_count == 1 ? "row" : fmt::format("{} rows", row_count), earlier.path,
+          spool.describe_row(suffix.get_source_row()));
+    });
+    return;
+  }
+}
+
+struct ValueUse {
+  std::uint64_t hash = 0;
+  Row row;
+
+  [[nodiscard]] auto get_values() const noexcept {
+    return std::tie(hash, row.event.book, row.event.kind, row.event.quantity, row.event.price, row.time.nanoseconds);
+  }
+  [[nodiscard]] std::uint64_t get_partition_key() const noexcept { return hash; }
+  static auto get_fields(auto& self) { return std::tie(self.hash, self.row); }
+  friend bool operator<(const ValueUse& left, const ValueUse& right) {
+    return std::pair(left.get_values(), left.row.index) < std::pair(right.get_values(), right.row.index);
+  }
+};
+
+// The rows of `uses` that equal its next one.
+void check_equal_group(const RowSpool& spool, ExternalSorter<ValueUse>& uses, EarliestError& errors) {
+  const ValueUse first = *uses.peek_record();
+  std::map<std::vector<std::string>, Row> first_rows;  // By their key columns.
+  while (uses.peek_record() != nullptr && uses.peek_record()->get_values() == first.get_values()) {
+    const Row row = uses.take_record().row;
+    const auto key_names = row.key.empty() ? std::vector<std::string>() : spool.get_files()[row.file_index].key_names;
+    for (const auto& entry : first_rows) {
+      if (entry.second.file_index == row.file_index || (entry.first == key_names && !key_names.empty())) continue;
+      errors.report_error(row.index, [&] {
+        return fmt::format(
+            "{}: the row equals one of an earlier file ({}), and the two have no keys in the same columns; remove one, "
+            "or pass --duplicates keep if both apply",
+            spool.describe_row(row.source), spool.describe_row(entry.second.source));
+      });
+    }
+    first_rows.try_emplace(key_names, row);
+  }
+}
+
+bool has_keyless_row(const RowSpool& spool, const SpooledFile& file) {
+  const auto batches = spool.get_batches().begin();
+  return std::any_of(batches + static_cast<std::ptrdiff_t>(file.first_batch),
+                     batches + static_cast<std::ptrdiff_t>(file.end_batch),
+                     std::mem_fn(&SpooledBatch::has_keyless_row));
+}
+
+std::vector<const SpooledFile*> list_nonempty_files(const RowSpool& spool) {
+  std::vector<const SpooledFile*> files;
+  for (const SpooledFile& file : spool.get_files()) {
+    if (file.first_batch != file.end_batch) files.push_back(&file);
+  }
+  return files;
+}
+
+}  // namespace
+
+void check_file_boundaries(const RowSpool& spool, EarliestError& errors) {
+  const std::vector<const SpooledFile*> files = list_nonempty_files(spool);
+  visit_in_parallel(files.size(), spool.get_limits().thread_count, [&](std::size_t index) {
+    if (index > 0 && (has_keyless_row(spool, *files[index - 1]) || has_keyless_row(spool, *files[index]))) {
+      check_boundary(spool, *files[index - 1], *files[index], errors);
+    }
+  });
+}
+
+void check_equal_rows(RowSpool& spool, EarliestError& errors) {
+  const std::vector<const SpooledFile*> files = list_nonempty_files(spool);
+  std::set<std::vector<std::string>> key_columns;
+  for (const SpooledFile* const file : files) {
+    if (!file->key_names.empty()) key_columns.insert(file->key_names);
+  }
+  const bool has_keyless = std::ranges::any_of(spool.get_batches(), &SpooledBatch::has_keyless_row);
+  const bool compares_all_rows =
+      key_columns.size() > 1 || (has_keyless && spool.get_schema().duplicate_policy == DuplicatePolicy::kSkip);
+  if (files.size() < 2 || (!compares_all_rows && !has_keyless)) return;
+
+  const ReconciliationLimits& limits = spool.get_limits();
+  const auto hash_rows = [&](const SpooledBatch* batch) {
+    const PackedBatch rows = spool.load_batch(*batch);
+    std::vector<RowHash> hashes;
+    for (std::uint32_t row = 0; row < batch->row_count; ++row) {
+      const EventKind kind = rows.get_event(row).kind;
+      const bool is_unique =
+          kind != EventKind::kTrade && kind != EventKind::kFeeSettlement && rows.get_time(row).has_value();
+      if (rows.get_action(row) == RowAction::kBook && (compares_all_rows || is_unique)) {
+        hashes.push_back({spool.hash_values(*batch, rows, row) & limits.hash_mask, row});
+      }
+    }
+    return std::pair(batch->first_row_index, std::move(hashes));
+  };
+  HashFilter filter(spool.get_store(), limits);
+  OrderedTasks<std::pair<std::uint64_t, std::vector<RowHash>>> tasks(
+      limits.thread_count, [&](auto result) { filter.add_hashes(result.first, std::move(result.second)); });
+  for (const SpooledBatch& batch : spool.get_batches()) {
+    if (compares_all_rows || batch.has_other_event) tasks.submit_task(std::bind_front(hash_rows, &batch));
+  }
+  tasks.consume_all_results();
+
+  RowIndexSorter candidates = make_row_index_sorter(spool.get_store(), limits);
+  filter.find_repeated_hashes([&](std::uint64_t row_index) { candidates.add_record(row_index); });
+  PartitionedSorter<ValueUse> uses(spool.get_store(), limits);
+  spool.fetch_rows(candidates, [&](Row row) {
+    uses.add_record({hash_event(row.event, row.event.book), std::move(row)});
+  });
+  uses.visit_partitions([&](ExternalSorter<ValueUse>& partition) {
+    while (partition.peek_record() != nullptr) check_equal_group(spool, partition, errors);
+  });
+}
+
+}  // namespace rankscan::replay

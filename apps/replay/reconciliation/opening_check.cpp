@@ -1,0 +1,150 @@
+#include "replay/reconciliation/opening_check.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <optional>
+#include <tuple>
+#include <vector>
+
+#include "replay/input/book_name.hpp"
+#include "replay/input/decimal.hpp"
+#include "replay/input/input_error.hpp"
+#include "replay/reconciliation/book_numbering.hpp"
+#include "replay/reconciliation/input_history.hpp"
+#include "replay/schema/time_text.hpp"
+
+namespace rankscan::replay {
+namespace {
+
+class OpeningChecker {
+ public:
+  OpeningChecker(std::span<const BookRow> opening, const InputMetadata& input, const Schema& schema)
+      : opening_(opening), input_(input), schema_(schema), history_(load_input_history(input)) {}
+
+  void check_books() {
+    match_names();
+    if (schema_.duplicate_policy != DuplicatePolicy::kKeep) check_repeated_input();
+    for (const auto& [book, history] : history_.books) check_continuation(book, history);
+    check_amounts();
+  }
+
+ private:
+  void match_names() {
+    std::vector<std::string> names;
+    std::ranges::transform(opening_, std::back_inserter(names), &BookRow::name);
+    const auto has_accounts = [](const auto& list) { return !split_book_name(list.front()).account.empty(); };
+    if (!names.empty() && !input_.book_names.empty() && has_accounts(names) != has_accounts(input_.book_names)) {
+      throw InputError(has_accounts(names)
+                           ? "its books have accounts, but the trades have none; pass --account-column"
+                           : "the trades have accounts, but its books have none; add a column named account");
+    }
+    BookNumbering numbering(schema_.symbol_case);
+    const std::vector<std::uint32_t> opening_indices = numbering.add_stored_books(names);
+    for (const std::uint32_t index : numbering.add_stored_books(input_.book_names)) {
+      opening_rows_.push_back(index < opening_indices.size() ? &opening_[index] : nullptr);
+    }
+  }
+
+  [[nodiscard]] std::string describe_input_book(std::uint32_t book) const {
+    return describe_book(split_book_name(input_.book_names[book]));
+  }
+
+  // Two nights may end alike in one book, but not in all.
+  void check_repeated_input() const {
+    bool has_event = false;
+    bool ends_alike = true;
+    for (const auto& [book, history] : history_.books) {
+      const std::uint64_t opening_hash = opening_rows_[book] == nullptr ? 0 : opening_rows_[book]->last_event_hash;
+      has_event |= history.last_event_hash != 0;
+      ends_alike &= merge_event_hashes(opening_hash, history.last_event_hash) == opening_hash;
+    }
+    if (has_event && ends_alike) {
+      throw InputError(
+          "each book of the trades already ends with their last event, so they would be applied twice; open "
+          "with the books of the night before, or pass --duplicates keep if the events apply again");
+    }
+    for (const auto& [book, history] : history_.books) {
+      if (opening_rows_[book] != nullptr && history.first_event_hash != 0 &&
+          history.first_event_hash == static_cast<std::uint32_t>(opening_rows_[book]->last_event_hash)) {
+        throw InputError(
+            fmt::format("{} already ends with its first event in the trades; remove the overlap, or pass "
+                        "--duplicates keep if the event applies again",
+                        describe_input_book(book)));
+      }
+    }
+  }
+
+  void check_continuation(std::uint32_t book, const BookHistory& history) const {
+    const BookRow* const row = opening_rows_[book];
+    const std::string reversal_location =
+        history.reversals ? describe_source_row(history.reversals->source, input_.source_files) + ": " : "";
+    if (row == nullptr) {
+      if (history.reversals && history.reversals->names_trade) {
+        throw InputError(
+            fmt::format("{}the reversed trade is not in the input, and {} has no opening book; pass --opening "
+                        "with the books that have the trade",
+                        reversal_location, describe_input_book(book)));
+      }
+      return;
+    }
+    const BookHistory earlier{.times = {row->last_time, row->last_time},
+                              .currency = parse_currency(row->currency).value_or(Currency()),
+                              .last_position_event_time = row->last_position_event_time};
+    const bool checks_order =
+        schema_.row_order != RowOrder::kFile && has_date(row->last_time) && has_date(history.times.first);
+    // The keys of the earlier night are unknown, so only a later time shows that this is not another delivery of it.
+    const TimeRelation relation =
+        checks_order ? compare_times(history.times.first, row->last_time) : TimeRelation::kLater;
+    if (relation == TimeRelation::kEarlier || relation == TimeRelation::kEqual) {
+      throw InputError(
+          fmt::format("{} has events until {}, and its trades begin at {}, so some may be applied twice; open with the "
+                      "books of the "
+                      "night before, or pass --row-order file if the opening books have none of these trades",
+                      describe_input_book(book), format_time(row->last_time), format_time(history.times.first)));
+    }
+    const BookConflict conflict = earlier.find_conflict(history.get_start(), checks_order);
+    if (conflict != BookConflict::kNone) {
+      throw InputError((conflict == BookConflict::kReversal ? reversal_location : "") +
+                       earlier.describe_conflict(conflict, history.get_start(), input_.book_names[book],
+                                                 "the opening books", RowOrder::kAscending));
+    }
+  }
+
+  void check_amounts() const {
+    std::optional<std::tuple<std::uint32_t, std::uint64_t, std::uint32_t>>
+        earliest;  // The file, the line and the book.
+    for (const auto& [book, history] : history_.books) {
+      if (const SourceRow* const source = history.position.find_violation(get_opening_position(book))) {
+        const std::tuple violation(source->file_index, source->line, book);
+        earliest = std::min(earliest.value_or(violation), violation);
+      }
+    }
+    if (!earliest) return;
+    const auto [file_index, line, book] = *earliest;
+    throw InputError(fmt::format(
+        "{}: the amount is not the position times the price, if {} opens with the position {}; pass --opening with the "
+        "right position, write the price of one unit, or give a dividend its quantity. If the amount is not that of "
+        "this book, read the CSV file with --ignore-column",
+        describe_source_row({file_index, line}, input_.source_files), describe_input_book(book),
+        format_decimal(get_opening_position(book), kQuantityDecimals)));
+  }
+
+  [[nodiscard]] Int128 get_opening_position(std::uint32_t book) const {
+    return opening_rows_[book] == nullptr ? 0 : opening_rows_[book]->state[0];
+  }
+
+  std::span<const BookRow> opening_;
+  const InputMetadata& input_;
+  const Schema& schema_;
+  InputHistory history_;
+  std::vector<const BookRow*> opening_rows_;  // By the input's book. Null for a new one.
+};
+
+}  // namespace
+
+void check_opening_books(std::span<const BookRow> opening, const InputMetadata& input, const Schema& schema) {
+  OpeningChecker(opening, input, schema).check_books();
+}
+
+}  // namespace rankscan::replay

@@ -1,0 +1,124 @@
+// The temporary form of a RowBatch. Each column has a fixed width that fits its range within the batch, so a row takes
+// about 16 bytes besides its text, and any row can be read without the others.
+#pragma once
+
+#include <bit>
+#include <cstddef>
+#include <cstdint>
+#include <cstring>
+#include <memory>
+#include <span>
+#include <string_view>
+#include <tuple>
+#include <vector>
+
+#include "replay/csv/row_batch.hpp"
+#include "replay/reconciliation/spill_store.hpp"
+
+namespace rankscan::replay {
+
+// `source_rows` is empty, or replaces batch.line_offsets. If `is_reversed`, the last row becomes the first.
+[[nodiscard]] SpilledBlock pack_batch(const RowBatch& batch, std::span<const SourceRow> source_rows, bool is_reversed,
+                                      SpillStore& store);
+
+// The values are those of the RowBatch, so books are a parser's, and lines count from the batch's first.
+class PackedBatch {
+ public:
+  // Value i is base + (the integer at offset + i * width) << shift.
+  struct Column {
+    std::uint64_t base = 0;
+    std::uint64_t mask = 0;
+    std::uint32_t offset = 0;
+    std::uint16_t width = 0;
+    std::uint16_t shift = 0;
+  };
+  struct Text {
+    Column end_offsets;
+    std::uint64_t offset = 0;
+  };
+  struct Columns {
+    Column quantities, prices, books, kinds, declared_fees, files, lines, nanoseconds, precisions, time_forms,
+        sequence_numbers, currencies;
+    Text keys;
+  };
+  struct Header {
+    Columns columns;
+    std::vector<Text> kept_columns;
+    std::vector<Amendment> amendments;  // By ascending row, like the payments.
+    std::vector<PositionPayment> payments;
+
+    static auto get_fields(auto& self) {
+      return std::tie(self.columns, self.kept_columns, self.amendments, self.payments);
+    }
+  };
+
+  PackedBatch(const SpillStore& store, const SpilledBlock& block);
+
+  [[nodiscard]] Event get_event(std::size_t row) const noexcept {
+    const std::uint64_t kinds = get_value(header_.columns.kinds, row);
+    return {static_cast<std::int64_t>(get_value(header_.columns.quantities, row)),
+            static_cast<std::int64_t>(get_value(header_.columns.prices, row)),
+            static_cast<std::uint32_t>(get_value(header_.columns.books, row)),
+            static_cast<EventKind>(kinds & 7U),
+            static_cast<FeeKind>(kinds >> 3U & 3U),
+            static_cast<std::int64_t>(get_value(header_.columns.declared_fees, row))};
+  }
+  [[nodiscard]] RowAction get_action(std::size_t row) const noexcept {
+    return static_cast<RowAction>(get_value(header_.columns.kinds, row) >> 5U);
+  }
+  [[nodiscard]] SourceRow get_source_row(std::size_t row) const noexcept {
+    return {static_cast<std::uint32_t>(get_value(header_.columns.files, row)), get_value(header_.columns.lines, row)};
+  }
+  [[nodiscard]] EventTime get_time(std::size_t row) const noexcept {
+    const std::uint64_t form = get_value(header_.columns.time_forms, row);
+    return {static_cast<std::int64_t>(get_value(header_.columns.nanoseconds, row)),
+            static_cast<std::int64_t>(get_value(header_.columns.precisions, row)),
+            static_cast<TimeBase>(form & 0xffU),
+            static_cast<std::uint8_t>(form >> 8U),
+            static_cast<std::int16_t>(form >> 16U),
+            static_cast<std::uint16_t>(form >> 32U)};
+  }
+  [[nodiscard]] std::int64_t get_sequence_number(std::size_t row) const noexcept {
+    return static_cast<std::int64_t>(get_value(header_.columns.sequence_numbers, row));
+  }
+  [[nodiscard]] Currency get_currency(std::size_t row) const noexcept {
+    return std::bit_cast<Currency>(get_value(header_.columns.currencies, row));
+  }
+  [[nodiscard]] std::string_view get_key(std::size_t row) const noexcept { return get_text(header_.columns.keys, row); }
+  // Both are false only if no row has one.
+  [[nodiscard]] bool has_times() const noexcept {
+    return (header_.columns.time_forms.base | header_.columns.time_forms.mask) != 0;
+  }
+  [[nodiscard]] bool has_keys() const noexcept {
+    return (header_.columns.keys.end_offsets.base | header_.columns.keys.end_offsets.mask) != 0;
+  }
+  // Of the first `row_count` rows, which is not 0.
+  [[nodiscard]] std::size_t get_key_byte_count(std::size_t row_count) const noexcept {
+    return get_value(header_.columns.keys.end_offsets, row_count - 1);
+  }
+  [[nodiscard]] std::size_t get_kept_column_count() const noexcept { return header_.kept_columns.size(); }
+  [[nodiscard]] std::string_view get_kept_value(std::size_t column, std::size_t row) const noexcept {
+    return get_text(header_.kept_columns[column], row);
+  }
+  [[nodiscard]] std::span<const Amendment> get_amendments() const noexcept { return header_.amendments; }
+  // Both return nullptr if the row has none.
+  [[nodiscard]] const Amendment* find_amendment(std::size_t row) const noexcept;
+  [[nodiscard]] const StatedPayment* find_payment(std::size_t row) const noexcept;
+
+ private:
+  // The header follows the columns, so eight bytes can be loaded at any value.
+  [[nodiscard]] std::uint64_t get_value(const Column& column, std::size_t row) const noexcept {
+    std::uint64_t bits = 0;
+    std::memcpy(&bits, bytes_.get() + column.offset + row * column.width, sizeof bits);
+    return column.base + ((bits & column.mask) << column.shift);
+  }
+  [[nodiscard]] std::string_view get_text(const Text& text, std::size_t row) const noexcept {
+    const std::uint64_t begin = row == 0 ? 0 : get_value(text.end_offsets, row - 1);
+    return {bytes_.get() + text.offset + begin, get_value(text.end_offsets, row) - begin};
+  }
+
+  std::unique_ptr<char[]> bytes_;
+  Header header_;
+};
+
+}  // namespace rankscan::replay

@@ -1,0 +1,49 @@
+// One row of an input with all its values. Only the few rows that a join compares take this form.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <tuple>
+#include <vector>
+
+#include "replay/csv/row_batch.hpp"
+
+namespace rankscan::replay {
+
+struct Row {
+  std::uint64_t index = 0;       // Among all rows of the input, in the order in which they apply.
+  std::uint32_t file_index = 0;  // Of the input's file. For a stored input, `source` names a file behind it.
+  SourceRow source;
+  Event event;
+  RowAction action = RowAction::kBook;
+  EventTime time;
+  Currency currency;
+  std::string key;
+  Amendment amendment;  // Unless the action is kBook.
+  std::optional<StatedPayment> payment;
+  std::vector<std::string> kept_values;
+
+  static auto get_fields(auto& self) {
+    return std::tie(self.index, self.file_index, self.source, self.event, self.action, self.time, self.currency,
+                    self.key, self.amendment, self.payment, self.kept_values);
+  }
+};
+
+// What the key join does to a row. A cancellation or a correction without an edit becomes no event.
+struct RowEdit {
+  enum class Kind : std::uint8_t {
+    kRemove,
+    kReplace,  // By the values of `replacement`. The row keeps its key, its time and its index.
+    kReverse,  // The row is a cancellation that books the opposite trade.
+  };
+
+  std::uint64_t row_index = 0;
+  Kind kind = Kind::kRemove;
+  Row replacement{};
+
+  static auto get_fields(auto& self) { return std::tie(self.row_index, self.kind, self.replacement); }
+  friend bool operator<(const RowEdit& left, const RowEdit& right) { return left.row_index < right.row_index; }
+};
+
+}  // namespace rankscan::replay

@@ -1,0 +1,57 @@
+// The earliest and the latest of some times.
+#pragma once
+
+#include <tuple>
+
+#include "replay/schema/time_relation.hpp"
+
+namespace rankscan::replay {
+
+// Only such a time can be compared with one of another night.
+[[nodiscard]] constexpr bool has_date(const EventTime& time) noexcept {
+  return time.base == TimeBase::kUtc || time.base == TimeBase::kLocal;
+}
+
+// A time on a day replaces that day's date, which would equal every other time of the day.
+struct TimeSpan {
+  EventTime first;
+  EventTime last;
+  bool is_comparable = true;  // Otherwise the order of two times was unknown.
+
+  [[nodiscard]] bool empty() const noexcept { return !last.has_value(); }
+
+  // Returns whether `time` has become the last.
+  bool add_time(const EventTime& time) noexcept {
+    if (!time.has_value()) return false;
+    if (empty()) {
+      first = last = time;
+      return true;
+    }
+    const TimeRelation relation = compare_times(time, last);
+    if (relation == TimeRelation::kEarlier || first.is_date()) [[unlikely]] {
+      const TimeRelation to_first = compare_times(time, first);
+      if (to_first == TimeRelation::kEarlier || (to_first == TimeRelation::kEqual && first.is_date())) first = time;
+    }
+    is_comparable &= relation != TimeRelation::kUnknown;
+    const bool is_last =
+        relation != TimeRelation::kEarlier && (relation != TimeRelation::kEqual || last.is_date() || !time.is_date());
+    if (is_last) last = time;
+    return is_last;
+  }
+
+  bool add_span(const TimeSpan& other) noexcept {
+    is_comparable &= other.is_comparable;
+    add_time(other.first);
+    return add_time(other.last);
+  }
+
+  // Whether both have times, and all of `later` are provably after all of this.
+  [[nodiscard]] bool precedes_span(const TimeSpan& later) const noexcept {
+    return !empty() && !later.empty() && is_comparable && later.is_comparable &&
+           compare_times(last, later.first) == TimeRelation::kEarlier;
+  }
+
+  static auto get_fields(auto& self) { return std::tie(self.first, self.last, self.is_comparable); }
+};
+
+}  // namespace rankscan::replay

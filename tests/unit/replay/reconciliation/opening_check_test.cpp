@@ -1,0 +1,169 @@
+#include "replay/reconciliation/opening_check.hpp"
+
+#include <fmt/format.h>
+
+#include <random>
+
+#include "replay/schema/time_text.hpp"
+#include "unit/replay/reconciliation/converted_files.hpp"
+
+namespace rankscan::replay::test {
+namespace {
+
+const std::string kHeader = "date,symbol,side,quantity,price,currency\n";
+const std::string kUntimedHeader = "symbol,side,quantity,price\n";
+
+// Without their values.
+std::vector<BookRow> make_closing_rows(const std::vector<std::string>& texts) {
+  const InputMetadata metadata = convert_files(texts).metadata;
+  std::vector<BookRow> rows;
+  for (const BookMetadata& book : metadata.books) {
+    rows.push_back({metadata.book_names[rows.size()],
+                    {},
+                    book.currency,
+                    book.last_time,
+                    book.last_position_event_time,
+                    book.last_event_hash});
+  }
+  return rows;
+}
+
+auto open_night(const std::vector<BookRow>& opening, const std::vector<std::string>& texts, const Schema& schema = {}) {
+  return [=] { check_opening_books(opening, convert_files(texts, schema).metadata, schema); };
+}
+
+std::vector<BookRow> make_opening_position(std::int64_t position) {
+  return {{"A", {Int128{position} * kQuantityScale, 0, 0}}};
+}
+
+TEST(OpeningCheck, ANightIsNotAppliedToItsOwnClosingBooks) {
+  const std::string first = kUntimedHeader + "A,buy,1,10\nA,settle fees,,\n";
+  const std::string second = kUntimedHeader + "B,buy,2,10\nA,buy,3,10\nA,settle fees,,\n";
+  const std::vector<BookRow> closing = make_closing_rows({first, second});
+  EXPECT_THAT(open_night(closing, {first, second}), is_refused_with("applied twice"));
+  EXPECT_THAT(open_night(closing, {second}), is_refused_with("applied twice"));
+  EXPECT_THAT(open_night(closing, {store_files({second})}, with_order(RowOrder::kFile)),
+              is_refused_with("applied twice"));
+  EXPECT_NO_THROW(open_night(closing, {second}, with_policy(DuplicatePolicy::kKeep))());
+  EXPECT_NO_THROW(open_night(closing, {kUntimedHeader + "A,buy,4,10\nA,settle fees,,\n"})());
+  EXPECT_NO_THROW(open_night(closing, {kUntimedHeader})());
+}
+
+TEST(OpeningCheck, ANightBeginsAfterTheLastTimeOfEachBook) {
+  const std::string monday = kHeader + "2031-03-14,A,buy,1,10,USD\n2031-03-14,A,buy,2,10,USD\n";
+  const std::vector<BookRow> closing = make_closing_rows({monday});
+  EXPECT_NO_THROW(open_night(
+      closing, {kHeader + "2031-03-15,A,buy,2,10,USD\n2031-03-13,B,buy,2,10,USD\n2031-03-16,B,buy,2,10,USD\n"})());
+  EXPECT_THAT(open_night(closing, {kHeader + "2031-03-13,A,buy,5,10,USD\n"}), is_refused_with("until 2031-03-14"));
+  EXPECT_THAT(open_night(closing, {monday + "2031-03-15,A,buy,5,10,USD\n"}), is_refused_with("applied twice"));
+  const Schema unordered = with_order(RowOrder::kFile);
+  EXPECT_NO_THROW(open_night(closing, {kHeader + "2031-03-14,A,buy,5,10,USD\n"}, unordered)());
+  EXPECT_THAT(open_night(closing, {kHeader + "2031-03-14,A,buy,2,10,USD\n2031-03-14,A,buy,5,10,USD\n"}, unordered),
+              is_refused_with("its first event"));
+  const std::string header = "time," + kUntimedHeader;
+  EXPECT_NO_THROW(open_night(make_closing_rows({header + "16:00,A,buy,1,10\n"}), {header + "09:30,A,buy,1,10\n"})());
+}
+
+TEST(OpeningCheck, ABookKeepsItsCurrencyAndItsSpelling) {
+  const std::vector<BookRow> closing = make_closing_rows({kHeader + "2031-03-14,A,buy,1,10,USD\n"});
+  EXPECT_THAT(open_night(closing, {kHeader + "2031-03-15,A,buy,1,10,JPY\n"}), is_refused_with("JPY.*USD"));
+  EXPECT_THAT(open_night(closing, {kUntimedHeader + "a,buy,1,10\n"}), is_refused_with("letter case"));
+  EXPECT_THAT(open_night(closing, {"account," + kUntimedHeader + "7,A,buy,1,10\n"}),
+              is_refused_with("its books have none"));
+  EXPECT_THAT(open_night({{"A NULL NULL"}}, {kUntimedHeader + "A,buy,1,10\n"}), is_refused_with("placeholders"));
+  EXPECT_THAT(open_night({{"1.23457E+11"}}, {kUntimedHeader + "123456789012,buy,1,10\n"}), is_refused_with("rounded"));
+}
+
+TEST(OpeningCheck, AReversalFollowsTheEarlierEventsThatDependOnThePosition) {
+  const auto reverse_trade = [](const std::vector<BookRow>& opening, const char* trade_date) {
+    return open_night(
+        opening,
+        {fmt::format("id,ref,action,date,traded,{}R1,T1,R,2031-03-17,{},A,buy,1,10\n", kUntimedHeader, trade_date)},
+        make_amendment_schema());
+  };
+  const std::string trade = "2031-03-14,A,buy,1,10,USD\n";
+  EXPECT_NO_THROW(reverse_trade(make_closing_rows({kHeader + trade}), "")());
+  const std::vector<BookRow> after_split = make_closing_rows({kHeader + "2031-03-13,A,split,2,,USD\n" + trade});
+  EXPECT_NO_THROW(reverse_trade(after_split, "2031-03-14")());
+  for (const char* const date : {"", "2031-03-12", "2031-03-13"}) {
+    EXPECT_THAT(reverse_trade(after_split, date), is_refused_with("line 2: the reversal .*2031-03-13"));
+  }
+  EXPECT_THAT(reverse_trade(make_closing_rows({kUntimedHeader + "A,split,2,\n"}), "2031-03-14"),
+              is_refused_with("the reversal"));
+  EXPECT_THAT(reverse_trade({}, "2031-03-14"), is_refused_with("no opening book"));
+}
+
+Schema make_amount_schema(SignConvention sign = SignConvention::kUnsigned) {
+  Schema schema;
+  schema.declare_column("amount", Role::kAmount).sign = sign;
+  return schema;
+}
+
+TEST(OpeningCheck, AnAmountIsThePositionTimesThePrice) {
+  const std::string header = "symbol,side,quantity,price,amount\n";
+  const std::string first = header + "A,buy,10,1,\nA,split,2,,\n";
+  const std::string second = header + "A,dividend,,0.5,15\nA,close-out,,2,60\nA,buy,1,1,\nA,financing,,3,3\n";
+  const Schema schema = make_amount_schema();
+  for (const std::vector<std::string>& texts :
+       {std::vector{first, second}, {store_files({first}, schema), store_files({second}, schema)}}) {
+    EXPECT_NO_THROW(open_night(make_opening_position(5), texts, schema)());
+    EXPECT_NO_THROW(open_night(make_opening_position(-25), texts, schema)());
+    EXPECT_THAT(open_night(make_opening_position(6), texts, schema),
+                is_refused_with("line 2: the amount .*position 6"));
+    EXPECT_THAT(open_night({}, texts, schema), is_refused_with("line 2: the amount"));
+  }
+  const std::string dividend = header + "A,dividend,,0.5,15\n";
+  EXPECT_NO_THROW(open_night(make_opening_position(30), {dividend}, make_amount_schema(SignConvention::kCash))());
+  EXPECT_THAT(open_night(make_opening_position(-30), {dividend}, make_amount_schema(SignConvention::kCash)),
+              is_refused_with("the amount"));
+}
+
+// The oracle follows the position row by row.
+TEST(OpeningCheck, ReportsTheFirstWrongAmountUnderAnyDivisionIntoBatches) {
+  for (unsigned seed = 0; seed < 200; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 random(seed);
+    const auto draw = [&](int least, int greatest) {
+      return least + static_cast<std::int64_t>(random() % (greatest - least + 1));
+    };
+    const std::int64_t opening_position = draw(-20, 20);
+    std::int64_t position = opening_position;
+    std::string text = "symbol,side,quantity,price,amount\n";
+    int wrong_line = 0;
+    for (int line = 2; line < 25; ++line) {
+      const std::int64_t kind = draw(0, 11);
+      const std::int64_t value = draw(1, 3);
+      if (kind < 6) {
+        text += fmt::format("A,{},{},{},\n",
+                            kind == 0  ? "split"
+                            : kind < 3 ? "sell"
+                                       : "buy",
+                            value, kind == 0 ? "" : "1");
+        position = kind == 0 ? position * value : position + (kind < 3 ? -value : value);
+        continue;
+      }
+      const std::int64_t price = draw(0, 1) == 0 ? value : -value;
+      const std::int64_t error = draw(0, 20) == 0 ? 1 : 0;
+      const std::int64_t amount = (kind == 7 ? -position : position) * price;
+      text += fmt::format("A,{},,{},{}\n",
+                          kind == 6   ? "close-out"
+                          : kind == 7 ? "financing"
+                                      : "dividend",
+                          price, (seed % 2 == 0 ? amount : std::abs(amount)) + error);
+      wrong_line = wrong_line == 0 && error != 0 ? line : wrong_line;
+      position = kind == 6 ? 0 : position;
+    }
+    const Schema schema = make_amount_schema(seed % 2 == 0 ? SignConvention::kCash : SignConvention::kUnsigned);
+    const InputMetadata metadata =
+        convert_files({text}, schema, {.thread_count = 2, .chunk_bytes = 1 + random() % 300}).metadata;
+    const auto check_books = [&] { check_opening_books(make_opening_position(opening_position), metadata, schema); };
+    if (wrong_line == 0) {
+      EXPECT_NO_THROW(check_books()) << text;
+    } else {
+      EXPECT_THAT(check_books, is_refused_with(fmt::format("line {}: the amount", wrong_line))) << text;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace rankscan::replay::test

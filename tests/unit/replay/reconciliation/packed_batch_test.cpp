@@ -1,0 +1,60 @@
+#include "replay/reconciliation/packed_batch.hpp"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+namespace rankscan::replay {
+namespace {
+
+// Each column gets its own range and stride, from a constant to all 64 bits.
+RowBatch make_random_batch(std::mt19937_64& random) {
+  const auto make_generator = [&] {
+    const std::uint64_t mask =
+        random() % 5 == 0 ? UINT64_MAX * (random() % 2) : UINT64_MAX >> random() % 64 << random() % 64;
+    return [&random, mask, base = random()] { return static_cast<std::int64_t>(base + (random() & mask)); };
+  };
+  std::vector generators{make_generator()};
+  while (generators.size() < 9) generators.push_back(make_generator());
+  RowBatch batch;
+  batch.kept_columns.resize(1);
+  for (std::size_t row_count = 1 + random() % 40; batch.get_row_count() < row_count;) {
+    batch.events.push_back({generators[0](), generators[1](), static_cast<std::uint32_t>(generators[2]()),
+                            static_cast<EventKind>(random() % 6), static_cast<FeeKind>(random() % 3), generators[3]()});
+    batch.actions.push_back(static_cast<RowAction>(random() % 4));
+    batch.line_offsets.push_back(static_cast<std::uint32_t>(generators[4]()));
+    const std::int64_t form = generators[5]();
+    batch.times.push_back({generators[6](), generators[7](), static_cast<TimeBase>(form & 3),
+                           static_cast<std::uint8_t>(form >> 8), static_cast<std::int16_t>(form >> 16),
+                           static_cast<std::uint16_t>(form >> 32)});
+    batch.sequence_numbers.push_back(generators[8]());
+    batch.currencies.push_back(std::bit_cast<Currency>(generators[8]()));
+    batch.keys.push_back(std::string(random() % 3 * 100, static_cast<char>(random())));
+    batch.kept_columns[0].push_back(std::to_string(random()));
+  }
+  return batch;
+}
+
+TEST(PackedBatch, ReturnsEveryValueInEitherDirection) {
+  std::mt19937_64 random(1);
+  SpillStore store(20'000);
+  for (int iteration = 0; iteration < 1000; ++iteration) {
+    const RowBatch batch = make_random_batch(random);
+    const bool is_reversed = iteration % 2 == 0;
+    const PackedBatch packed(store, pack_batch(batch, {}, is_reversed, store));
+    for (std::size_t row = 0; row < batch.get_row_count(); ++row) {
+      const std::size_t index = is_reversed ? batch.get_row_count() - 1 - row : row;
+      ASSERT_EQ(packed.get_event(index), batch.events[row]);
+      ASSERT_EQ(packed.get_action(index), batch.actions[row]);
+      ASSERT_EQ(packed.get_source_row(index).line, batch.line_offsets[row]);
+      ASSERT_EQ(packed.get_time(index), batch.times[row]);
+      ASSERT_EQ(packed.get_sequence_number(index), batch.sequence_numbers[row]);
+      ASSERT_EQ(packed.get_currency(index), batch.currencies[row]);
+      ASSERT_EQ(packed.get_key(index), batch.keys[row]);
+      ASSERT_EQ(packed.get_kept_value(0, index), batch.kept_columns[0][row]);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace rankscan::replay
