@@ -82,6 +82,7 @@ class Probe {
     for (std::int64_t report_ns = 0;;) {
       const auto trial = static_cast<int>(communicator_.get_recovery_count());
       if (trial > 0) {
+        rankscan::restore_mark(communicator_);
         const std::int64_t greatest_report_ns = find_maximum(report_ns);
         print_line(fmt::format(R"({{"report_ms": {:.3f}, "recovery_ms": {:.3f}}})", convert_to_ms(greatest_report_ns),
                                convert_to_ms(get_monotonic_time() - last_fault_ns_)));

@@ -130,6 +130,12 @@ RANKSCAN_EXPORT rankscan_code rankscan_connect(const rankscan_connect_options* o
 /* Takes effect once all requests of `communicator` are destroyed, including complete ones. */
 RANKSCAN_EXPORT void rankscan_close(rankscan_communicator* communicator);
 RANKSCAN_EXPORT rankscan_code rankscan_recover(rankscan_communicator* communicator);
+/* See rankscan/recovery.hpp. All `byte_count` bytes of `state` are compared across ranks, so set its padding to zero.
+ */
+RANKSCAN_EXPORT rankscan_code rankscan_restore_mark(rankscan_communicator* communicator, void* state,
+                                                    size_t byte_count);
+RANKSCAN_EXPORT rankscan_code rankscan_set_mark(rankscan_communicator* communicator, const void* state,
+                                                size_t byte_count);
 /* A negative `color` sets *child to NULL. */
 RANKSCAN_EXPORT rankscan_code rankscan_split(rankscan_communicator* communicator, int color, int key,
                                              rankscan_communicator** child);

@@ -80,7 +80,6 @@ class TypedParameters : public Base {
     return can_clear_padding<T>();
   }
 
-  [[nodiscard]] bool may_contain_union() const noexcept final { return detail::may_contain_union<T>(); }
   [[nodiscard]] ProgramTraits get_traits() final {
     using Function = std::remove_cvref_t<GetParameters>;
     ProgramTraits traits{.has_element_function = has_element_function_,

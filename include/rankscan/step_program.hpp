@@ -131,11 +131,9 @@ class StepProgram {
   virtual void fold(std::uint64_t step, const void* parameters, std::span<std::byte> input) = 0;
   // `state` is carry·prefix, and may be overwritten.
   virtual void apply(std::uint64_t step, const void* parameters, std::span<std::byte> state, StepOutput& output) = 0;
-  // Sets the elements' padding bytes to zero, in a copy that the loop hashes to recognise a run or a loop.
+  // Sets the elements' padding bytes to zero, in a copy that the loop hashes to recognise a run.
   // Returns false if the element type may have padding that it does not clear. `vector` can be empty.
   virtual bool clear_padding(std::span<std::byte> /*vector*/) noexcept { return false; }
-  // True if equal elements can differ in the unused bytes of a union, which clear_padding keeps.
-  [[nodiscard]] virtual bool may_contain_union() const noexcept { return false; }
   // The spans of the result are valid until the next call of any method.
   [[nodiscard]] virtual ProgramTraits get_traits() { return {}; }
   // Bytes that determine the parameters, and are equal for equal ones in any process. They are valid as long.

@@ -213,7 +213,6 @@ void Agent::add_foreign_rank(int job_rank) {
 }
 
 void Agent::on_message(int job_rank, const job::AttachRequest& request) {
-  if (request.has_output_records) core_.get_job().report_output_records();
   core_.on_attach(get_monotonic_time(), job_rank, request.request_id, request.communicator_id, request.job_ranks);
 }
 

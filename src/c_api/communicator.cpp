@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "c_api/handles.hpp"
+#include "rankscan/recovery.hpp"
 
 namespace rankscan::c_api {
 namespace {
@@ -59,6 +60,24 @@ void rankscan_close(rankscan_communicator* communicator) {
 
 rankscan_code rankscan_recover(rankscan_communicator* communicator) {
   return invoke_guarded([&] { return dereference_handle(communicator, "communicator").communicator.recover(); });
+}
+
+rankscan_code rankscan_restore_mark(rankscan_communicator* communicator, void* state, size_t byte_count) {
+  return invoke_guarded([&] {
+    Communicator& target = dereference_handle(communicator, "communicator").communicator;
+    if (state == nullptr && byte_count != 0) return target.fail_call({StatusCode::kInvalidArgument, "state is NULL"});
+    restore_mark_bytes(target, {static_cast<std::byte*>(state), byte_count});
+    return Status();
+  });
+}
+
+rankscan_code rankscan_set_mark(rankscan_communicator* communicator, const void* state, size_t byte_count) {
+  return invoke_guarded([&] {
+    if (state == nullptr && byte_count != 0) return Status(StatusCode::kInvalidArgument, "state is NULL");
+    set_mark_bytes(dereference_handle(communicator, "communicator").communicator,
+                   {static_cast<const std::byte*>(state), byte_count});
+    return Status();
+  });
 }
 
 rankscan_code rankscan_split(rankscan_communicator* communicator, int color, int key, rankscan_communicator** child) {

@@ -40,11 +40,8 @@ struct AttachRequest {
   std::uint64_t request_id = 0;
   std::uint64_t communicator_id = 0;
   std::vector<int> job_ranks;
-  bool has_output_records = false;  // See EpochSettings.
 
-  static auto get_fields(auto& self) {
-    return std::tie(self.request_id, self.communicator_id, self.job_ranks, self.has_output_records);
-  }
+  static auto get_fields(auto& self) { return std::tie(self.request_id, self.communicator_id, self.job_ranks); }
 };
 
 // The rank will not use the epoch that it has requested, so the other members' calls fail with `code`.

@@ -2,17 +2,11 @@
 
 #include <fmt/core.h>
 
-#include <algorithm>
-#include <functional>
-#include <memory>
-#include <stdexcept>
 #include <utility>
 
 #include "base/loop_state.hpp"
-#include "base/padding_hint.hpp"
 #include "loop/broadcast_fields.hpp"
 #include "loop/recovery_policy.hpp"
-#include "storage/output_store.hpp"
 
 namespace rankscan::loop {
 namespace {
@@ -22,90 +16,6 @@ constexpr std::size_t kMaxTransferBytes = std::size_t{256} << 10U;
 
 thread_local std::function<void()> recovery_callback;
 
-struct RankPosition {
-  std::uint64_t loop_index = 0;  // The end of the rank's log.
-  std::uint64_t failure_count = 0;
-  std::uint64_t settings_hash = 0;
-  std::uint32_t has_key = 0;
-  std::uint32_t is_finishing = 0;
-  std::uint64_t first_logged_index = 0;
-  std::int64_t rank = 0;
-
-  friend bool operator<(const RankPosition& first, const RankPosition& second) noexcept {
-    return std::tie(first.loop_index, first.failure_count, first.settings_hash, first.has_key, first.is_finishing) <
-           std::tie(second.loop_index, second.failure_count, second.settings_hash, second.has_key, second.is_finishing);
-  }
-};
-
-struct PositionRange {
-  RankPosition earliest{.loop_index = UINT64_MAX};
-  RankPosition latest{};
-};
-
-PositionRange merge_ranges(const PositionRange& lower, const PositionRange& upper) noexcept {
-  return {std::min(lower.earliest, upper.earliest), std::max(lower.latest, upper.latest)};
-}
-
-// No call of a program has this operator's name, so a restarted rank that repeats such a call causes kMismatch.
-PositionRange gather_positions(Communicator& communicator, const RankPosition& position, bool has_recovered) {
-  const auto operation = make_operator("rankscan-step-loop-entry", PositionRange{}, &merge_ranges, {.is_exact = true});
-  PositionRange range{position, position};
-  const Status status = communicator.all_reduce({&range, 1}, {&range, 1}, operation);
-  if (status.code() == StatusCode::kMismatch && has_recovered) {
-    throw Error(append_to_message(status,
-                                  "; a restarted rank cannot rejoin a step loop if the program makes collective calls "
-                                  "before that loop, so make them in on_start or on_finish"));
-  }
-  status.throw_if_failed();
-  return range;
-}
-
-// If this rank cannot tell its loop from one of those from `first_index` on, neither may a restarted rank.
-LoopKey estimate_running_key(const ResultLog& log, std::uint64_t first_index, LoopCall& call, int rank_count) {
-  for (std::uint64_t index = first_index; index < log.get_end_index(); ++index) {
-    if (const LoopKey& key = log.get_record(index).key; call.matches_key(key, MatchLevel::kInput)) {
-      return {key.configuration, key.step_count, false, key.initial, key.signatures};
-    }
-  }
-  return call.estimate_key(rank_count);
-}
-
-// A log receives all records or none, since a loop can be selected only among all candidates.
-void transfer_records(Communicator& communicator, ResultLog& log, const PositionRange& range, LoopCall& call,
-                      const LoopKey& key) {
-  if (range.earliest.loop_index < range.latest.first_logged_index) {
-    throw Error(StatusCode::kResourceExhausted,
-                fmt::format("rank {} was restarted and cannot reach step loop {}: the results of the first {} loops "
-                            "were dropped, because a rank keeps about {} MiB of results",
-                            range.earliest.rank, range.latest.loop_index + 1, range.latest.first_logged_index,
-                            ResultLog::kDefaultMaxBytes >> 20U));
-  }
-  const int sender = static_cast<int>(range.latest.rank);
-  const bool is_sender = communicator.rank() == sender;
-  LoopKey running_key;
-  if (is_sender) {
-    running_key = key.is_agreed ? key : estimate_running_key(log, range.earliest.loop_index, call, communicator.size());
-  }
-  running_key = broadcast_fields(communicator, running_key, sender);
-  std::vector<LoopRecord> missing_records;
-  for (std::uint64_t index = range.earliest.loop_index; index < range.latest.loop_index;) {
-    std::vector<LoopRecord> records;
-    if (is_sender) records = log.copy_records(index, kMaxTransferBytes);
-    for (LoopRecord& record : broadcast_fields(communicator, records, sender)) {
-      if (index++ >= log.get_end_index()) missing_records.push_back(std::move(record));
-    }
-  }
-  if (!missing_records.empty()) log.add_received_records(std::move(missing_records), std::move(running_key));
-}
-
-// Under the launcher, the first connect() of a restarted rank pairs with any connect() of the others. So the job's
-// communicators of a process, of which one is open at a time, continue one log.
-std::shared_ptr<ResultLog> open_result_log(const detail::LoopState& state) {
-  if (state.is_subgroup || !storage::read_launch_id()) return std::make_shared<ResultLog>(state.first_recovery_count);
-  static const auto job_log = std::make_shared<ResultLog>(state.first_recovery_count);
-  return job_log;
-}
-
 }  // namespace
 
 ScopedRecoveryCallback::ScopedRecoveryCallback(std::function<void()> callback) {
@@ -114,50 +24,105 @@ ScopedRecoveryCallback::ScopedRecoveryCallback(std::function<void()> callback) {
 
 ScopedRecoveryCallback::~ScopedRecoveryCallback() { recovery_callback = nullptr; }
 
-ResultLog& get_result_log(Communicator& communicator) {
-  detail::LoopState& state = detail::get_loop_state(communicator);
-  if (!state.result_log) state.result_log = open_result_log(state);
-  return *static_cast<ResultLog*>(state.result_log.get());
-}
+LoopEntry::LoopEntry(Communicator& communicator, LoopConfiguration configuration,
+                     std::span<const std::byte> initial_carry)
+    : communicator_(communicator),
+      log_(get_result_log(communicator)),
+      configuration_(std::move(configuration)),
+      initial_carry_(initial_carry.begin(), initial_carry.end()),
+      recovery_count_(communicator.get_recovery_count()) {}
 
-const LoopRecord* enter_loop(Communicator& communicator, const LoopConfiguration& configuration, LoopCall& call,
-                             LoopKey& key, std::uint64_t recovery_count) {
-  if (recovery_callback && communicator.get_recovery_count() > recovery_count) recovery_callback();
-  ResultLog& log = get_result_log(communicator);
-  const KeyMatcher matches = key.is_agreed ? KeyMatcher() : std::bind_front(&LoopCall::matches_key, &call);
+bool LoopEntry::enter_loop() {
+  detail::LoopState& state = detail::get_loop_state(communicator_);
+  const detail::ExchangeScope scope(state.position);
+  if (recovery_callback && communicator_.get_recovery_count() > recovery_count_) recovery_callback();
   while (true) {
-    if (const LoopRecord* record = log.replay_loop(matches, recovery_count)) return record;
-    const RankPosition position{log.get_end_index(),     log.get_failure_count(),    configuration.settings_hash,
-                                key.is_agreed ? 1U : 0U, key.is_finishing ? 1U : 0U, log.get_first_index(),
-                                communicator.rank()};
-    const PositionRange range =
-        gather_positions(communicator, position, communicator.get_recovery_count() > recovery_count);
-    if (range.earliest.loop_index < range.latest.loop_index) {
-      transfer_records(communicator, log, range, call, key);
+    const std::uint64_t index = index_ ? *index_ : log_.select_loop(configuration_.result_hash);
+    if (index < log_.get_end_index()) {
+      index_ = index;
+      return false;
+    }
+    const PositionSummary summary = offer_position();
+    must_rewind_ = !summary.marks.is_empty();
+    if (must_rewind_) throw Error(make_rewind_error(summary));
+    const OfferRange<LoopEntryOffer>& range = summary.loops;
+    if (range.least.loop_index < range.greatest.loop_index) {
+      transfer_records(range);
       continue;
     }
-    if (range.earliest.failure_count != range.latest.failure_count) {
+    if (range.least.failure_count != range.greatest.failure_count) {
       throw Error(StatusCode::kMismatch,
                   fmt::format("step loop {} cannot start: an earlier loop has returned on some ranks, and failed on "
                               "others that had lost contact with them",
-                              position.loop_index + 1));
+                              index + 1));
     }
-    if (range.earliest.settings_hash != range.latest.settings_hash) {
-      check_same_settings(communicator, configuration.settings);
+    if (range.least.settings_hash != range.greatest.settings_hash) {
+      check_same_settings(communicator_, configuration_.settings);
     }
-    if (range.latest.has_key == 0) {
-      key = call.agree_on_key(communicator);
-    } else if (range.earliest.has_key == 0) {
-      key = broadcast_fields(communicator, key, static_cast<int>(range.latest.rank));
-      if (position.has_key == 0 && key.is_finishing && call.contradicts_key(key)) {
-        throw std::runtime_error(
-            fmt::format("this restarted rank has omitted step loop {}, which has not returned on the other ranks; "
-                        "record a loop as finished only after it has returned{}",
-                        position.loop_index + 1, kPaddingHint));
-      }
-    }
-    return nullptr;
+    share_initial_carry(range);
+    // A restarted rank may have omitted the connections of finished loops.
+    const auto connection_index = static_cast<std::uint32_t>(summary.connections.greatest.index);
+    state.history->connection_count = connection_index + 1;
+    state.position.enter_loop(index, connection_index);
+    index_ = index;
+    return true;
   }
+}
+
+PositionSummary LoopEntry::offer_position() try {
+  return exchange_positions(communicator_, LoopEntryOffer{log_.get_end_index(), log_.get_failure_count(),
+                                                          configuration_.settings_hash, has_initial_carry_ ? 1U : 0U,
+                                                          has_run_all_steps_ ? 1U : 0U, log_.get_first_index()});
+} catch (const Error& error) {
+  if (error.status().code() != StatusCode::kMismatch || communicator_.get_recovery_count() == recovery_count_) throw;
+  throw Error(append_to_message(error.status(),
+                                "; a restarted rank cannot rejoin a step loop if the program makes collective calls "
+                                "before that loop, so make them in on_start or on_finish, or use marks"));
+}
+
+// A log receives all records or none, since a loop can be selected only among all candidates.
+void LoopEntry::transfer_records(const OfferRange<LoopEntryOffer>& range) {
+  if (range.least.loop_index < range.greatest.first_logged_index) {
+    throw Error(StatusCode::kResourceExhausted,
+                fmt::format("rank {} was restarted and cannot reach step loop {}: the results of the first {} loops "
+                            "were dropped, because a rank keeps about {} MiB of results",
+                            range.least_rank, range.greatest.loop_index + 1, range.greatest.first_logged_index,
+                            ResultLog::kDefaultMaxBytes >> 20U));
+  }
+  const int sender = static_cast<int>(range.greatest_rank);
+  const std::uint64_t running_key = broadcast_fields(communicator_, configuration_.result_hash, sender);
+  std::vector<LoopRecord> missing_records;
+  for (std::uint64_t index = range.least.loop_index; index < range.greatest.loop_index;) {
+    std::vector<LoopRecord> records;
+    if (communicator_.rank() == sender) records = log_.copy_records(index, kMaxTransferBytes);
+    for (LoopRecord& record : broadcast_fields(communicator_, records, sender)) {
+      if (index++ >= log_.get_end_index()) missing_records.push_back(std::move(record));
+    }
+  }
+  if (!missing_records.empty()) log_.add_received_records(std::move(missing_records), running_key);
+}
+
+// If no rank has it yet, all offers are equal, so the sender is rank 0.
+void LoopEntry::share_initial_carry(const OfferRange<LoopEntryOffer>& range) {
+  if (range.least.has_initial_carry != 0) return;
+  std::vector<std::byte> carry = initial_carry_;
+  communicator_.broadcast(carry, static_cast<int>(range.greatest_rank)).throw_if_failed();
+  initial_carry_ = std::move(carry);
+  if (!std::exchange(has_initial_carry_, true) && range.greatest.has_run_all_steps != 0) {
+    has_run_all_steps_ = true;
+    log_.record_late_join(configuration_.result_hash);
+  }
+}
+
+const LoopRecord& LoopEntry::leave_loop(LoopRecord record) {
+  // Some ranks may not have called a loop that has failed at its entry, so it does not count.
+  if (!index_ || must_rewind_) throw Error(record.get_status());
+  record.key = configuration_.result_hash;
+  const LoopRecord& outcome =
+      *index_ < log_.get_end_index() ? log_.replay_loop(*index_) : log_.add_own_record(std::move(record));
+  detail::get_loop_state(communicator_).position.leave_loop(*index_);
+  outcome.get_status().throw_if_failed();
+  return outcome;
 }
 
 }  // namespace rankscan::loop

@@ -4,16 +4,18 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
+#include <span>
+#include <vector>
 
 #include "loop/configuration_check.hpp"
+#include "loop/position_exchange.hpp"
 #include "loop/result_log.hpp"
 
 namespace rankscan::loop {
 
-[[nodiscard]] ResultLog& get_result_log(Communicator& communicator);
-
 // While it exists, the loops of this thread call `callback` before their first call after each recovery. It repeats the
-// collective calls that a restarted rank makes before it reaches the loop.
+// collective calls that a restarted rank makes before it reaches the loop. Both make them in a detail::ExchangeScope.
 class ScopedRecoveryCallback {
  public:
   explicit ScopedRecoveryCallback(std::function<void()> callback);
@@ -22,11 +24,40 @@ class ScopedRecoveryCallback {
   ~ScopedRecoveryCallback();
 };
 
-// Returns the loop's record if it has already ended on other ranks. Otherwise it passes records to the ranks that are
-// in earlier loops, and returns null once all ranks have reached this loop with the same configuration.
-// It then has set `key`, which the caller keeps for the loop's later attempts.
-// `recovery_count` is that of the communicator when the program called the loop. Throws Error on all ranks.
-[[nodiscard]] const LoopRecord* enter_loop(Communicator& communicator, const LoopConfiguration& configuration,
-                                           LoopCall& call, LoopKey& key, std::uint64_t recovery_count);
+// One call of a loop, through all its attempts.
+class LoopEntry {
+ public:
+  LoopEntry(Communicator& communicator, LoopConfiguration configuration, std::span<const std::byte> initial_carry);
+
+  // Returns false if the loop has already ended on other ranks. Otherwise it passes records to the ranks that are in
+  // earlier loops, and returns once all ranks have reached this loop with the same configuration. Throws Error on all
+  // ranks.
+  [[nodiscard]] bool enter_loop();
+  void record_last_step() { has_run_all_steps_ = true; }
+  // `record` has the outcome of the last attempt, and needs no key. Returns the loop's outcome, or throws its failure.
+  const LoopRecord& leave_loop(LoopRecord record);
+
+  // Rank 0's, once enter_loop() has returned true.
+  [[nodiscard]] const std::vector<std::byte>& get_initial_carry() const { return initial_carry_; }
+  [[nodiscard]] bool has_entered() const { return index_.has_value(); }
+  [[nodiscard]] bool has_run_all_steps() const { return has_run_all_steps_; }
+  // Another rank has called restore_mark(), so the loop must return its transient failure to the program.
+  [[nodiscard]] bool must_rewind() const { return must_rewind_; }
+
+ private:
+  PositionSummary offer_position();
+  void transfer_records(const OfferRange<LoopEntryOffer>& range);
+  void share_initial_carry(const OfferRange<LoopEntryOffer>& range);
+
+  Communicator& communicator_;
+  ResultLog& log_;
+  LoopConfiguration configuration_;
+  std::vector<std::byte> initial_carry_;
+  std::uint64_t recovery_count_;        // Of the communicator, when the program called the loop.
+  std::optional<std::uint64_t> index_;  // In the log, once this rank has entered the loop or found its record.
+  bool has_initial_carry_ = false;
+  bool has_run_all_steps_ = false;
+  bool must_rewind_ = false;
+};
 
 }  // namespace rankscan::loop

@@ -1,18 +1,21 @@
 #include "rankscan/recovery.hpp"
 
+#include <fmt/core.h>
+
 #include <stdexcept>
 #include <utility>
 
 #include "base/failure_text.hpp"
 #include "base/loop_state.hpp"
-#include "base/subgroup_loop_history.hpp"
 #include "loop/attempts.hpp"
 #include "loop/exception_status.hpp"
-#include "loop/loop_entry.hpp"
-#include "loop/subgroup_sequence.hpp"
+#include "loop/result_log.hpp"
 
 namespace rankscan {
 namespace {
+
+// A stage whose subgroups end further apart than the timeout fails in every attempt.
+constexpr int kMaxRepetitionCount = 10;
 
 bool is_outcome_of_loop(Communicator& communicator, const Status& failure) {
   const loop::ResultLog& log = loop::get_result_log(communicator);
@@ -39,6 +42,7 @@ Status recover_repeatedly(Communicator& communicator) {
 // Returns the agreed `local_error` of any rank, or `mismatch` if no rank has one.
 Status find_cause_of_mismatch(Communicator& communicator, const Status& mismatch, const Status& local_error) {
   if (!recover_repeatedly(communicator).ok()) return mismatch;
+  const detail::ExchangeScope scope(detail::get_loop_state(communicator).position);
   const Status status = local_error.ok() ? communicator.barrier() : communicator.fail_call(local_error);
   return status.ok() ? mismatch : status;
 }
@@ -47,32 +51,21 @@ Status find_cause_of_mismatch(Communicator& communicator, const Status& mismatch
 
 Status run_with_recovery(Communicator& communicator, const std::function<void()>& attempt,
                          const std::function<bool(const Status&)>& on_failure) {
-  const bool is_job = !detail::get_loop_state(communicator).is_subgroup;
-  if (is_job) detail::SubgroupLoopHistory::get_instance().begin_block();
-  loop::RepeatedTimeoutCheck timeout_check;
+  detail::PositionTracker& position = detail::get_loop_state(communicator).position;
   const auto handle_failure = [&](const Status& failure) {
     if (on_failure && !on_failure(failure)) return false;
-    if (is_job) timeout_check.record_failure(failure);
-    return true;
+    if (position.count_repeated_failures() < kMaxRepetitionCount ||
+        failure.message().find(kRecoveryRequestedText) != std::string::npos)
+      return true;
+    throw std::runtime_error(
+        fmt::format("{} consecutive attempts failed at the same position after their mark; set marks more often, or "
+                    "raise --timeout; the last failure: {}",
+                    kMaxRepetitionCount, failure.message()));
   };
-  Status status;
-  try {
-    // Any other Error can come from another communicator or from a local check, so the other ranks may not have it.
-    status = loop::run_attempts(communicator, attempt, handle_failure,
-                                std::bind_front(&is_outcome_of_loop, std::ref(communicator)));
-  } catch (...) {
-    if (is_job) detail::SubgroupLoopHistory::get_instance().end_block(false);
-    throw;
-  }
-  // The attempt may have combined the loops' results on other subgroups, whose calls have no RestartedSubgroupChecks.
-  // Its ranks may return further apart than the timeout, so only the next call reports a fault. The verdict of the
-  // attempt's last split() then replaces that of the barrier.
-  if (std::exchange(detail::get_loop_state(communicator).has_restarted_subgroup, false) && status.ok()) {
-    const Status split_conflict = detail::get_loop_state(communicator).split_conflict;
-    const Status check = communicator.barrier();
-    if (!check.ok()) status = check.code() == StatusCode::kInvalidArgument ? check : split_conflict;
-  }
-  if (is_job) detail::SubgroupLoopHistory::get_instance().end_block(!status.is_transient());
+  // Any other Error can come from another communicator or from a local check, so the other ranks may not have it.
+  const Status status = loop::run_attempts(communicator, attempt, handle_failure,
+                                           std::bind_front(&is_outcome_of_loop, std::ref(communicator)));
+  if (status.ok()) position.record_block_end();
   return status;
 }
 

@@ -2,12 +2,10 @@
 
 #include <fmt/core.h>
 
-#include <mutex>
 #include <stdexcept>
 #include <string>
 
 #include "base/failure_text.hpp"
-#include "base/subgroup_loop_history.hpp"
 
 namespace rankscan::loop {
 namespace {
@@ -61,32 +59,16 @@ bool RecoveryPolicy::should_recover(const Status& failure, std::uint64_t step) {
                   has_other_cause ? "" : "; raise --timeout, or use more and shorter steps", failure.message()));
 }
 
-Status RecoveryPolicy::explain_failure(const Status& failure, bool has_run_all_steps) const {
+Status RecoveryPolicy::explain_failure(const Status& failure, bool is_outside_steps) const {
   if (!is_subgroup_ || !(is_process_lost(failure) || failure.code() == StatusCode::kUnavailable)) return failure;
-  // This rank was cut off at the end of a loop that has returned on the others. They wait on the job's communicator.
-  if (has_run_all_steps && is_recovery_refused_by_closure(failure)) return {StatusCode::kRankFailed, failure.message()};
+  // The others have closed the subgroup because the call before the loop has failed only there, or because the loop has
+  // returned only there. They wait on the job's communicator.
+  if (is_outside_steps && is_recovery_refused_by_closure(failure)) return {StatusCode::kRankFailed, failure.message()};
   // The rank was lost while the others recovered from a timeout. The job's communicator can replace it all the same.
   const bool is_lost_in_recovery = failure.code() == StatusCode::kUnavailable && has_text(failure, kLostMemberText);
   return append_to_message(is_lost_in_recovery ? Status(StatusCode::kRankFailed, failure.message()) : failure,
                            "; a step loop on a subgroup cannot replace a lost rank, because the new process joins only "
-                           "the job's communicator: recover that one, create the subgroup again and rerun the loop");
-}
-
-// A member closes the subgroup if the call before the loop has failed only there, and then recovers the job. One that
-// omits the loop looks the same, but does so in each attempt. So the job gets one retry.
-Status RecoveryPolicy::explain_entry_failure(const Status& failure) const {
-  const bool is_call_failed_by_closure = failure.code() == StatusCode::kRankFailed && has_text(failure, kClosedText);
-  if (!is_subgroup_ || !(is_recovery_refused_by_closure(failure) || is_call_failed_by_closure))
-    return explain_failure(failure, false);
-  detail::SubgroupLoopHistory& history = detail::SubgroupLoopHistory::get_instance();
-  const std::lock_guard lock(history.mutex);
-  if (history.has_retried_loop_entry) {
-    return {StatusCode::kUnavailable,
-            failure.message() + "; a member has closed its subgroup instead of calling the step loop in two attempts"};
-  }
-  if (is_call_failed_by_closure) return explain_failure(failure, false);
-  history.has_retried_loop_entry = true;
-  return {StatusCode::kRankFailed, failure.message()};
+                           "the job's communicator: recover that one, restore a mark and create the subgroup again");
 }
 
 }  // namespace rankscan::loop

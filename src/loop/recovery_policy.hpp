@@ -23,9 +23,8 @@ class RecoveryPolicy {
   // ranks, after too many timeouts without progress.
   [[nodiscard]] bool should_recover(const Status& failure, std::uint64_t step);
   // Returns the `failure` that has ended the loop, with the reason why no recovery was possible.
-  Status explain_failure(const Status& failure, bool has_run_all_steps) const;
-  // The same for a loop whose ranks have not agreed on its key. It updates the process's SubgroupLoopHistory.
-  Status explain_entry_failure(const Status& failure) const;
+  // `is_outside_steps` is true before the entry has succeeded, and after the last step.
+  Status explain_failure(const Status& failure, bool is_outside_steps) const;
 
  private:
   bool is_subgroup_;

@@ -1,12 +1,13 @@
 #include "loop/result_log.hpp"
 
+#include <xxhash.h>
+
 #include <algorithm>
+#include <memory>
 #include <stdexcept>
 #include <utility>
 
-#include "base/assert.hpp"
-#include "base/padding_hint.hpp"
-#include "storage/format/checksum.hpp"
+#include "base/loop_state.hpp"
 
 namespace rankscan::loop {
 namespace {
@@ -15,16 +16,7 @@ namespace {
 constexpr std::size_t kLargeRecordCount = 4;
 
 std::size_t count_bytes(const LoopRecord& record) {
-  return sizeof(record) + record.message.size() + record.failed_ranks.size() * sizeof(int) + record.carry.size() +
-         record.key.initial.size() + record.key.signatures.size() * sizeof(RankSignature);
-}
-
-bool have_same_result(const LoopRecord& first, const LoopRecord& second) {
-  const auto get_result = [](const LoopRecord& record) {
-    return std::tie(record.code, record.summary.step_count, record.summary.is_stopped, record.summary.digest,
-                    record.carry);
-  };
-  return get_result(first) == get_result(second);
+  return sizeof(record) + record.message.size() + record.failed_ranks.size() * sizeof(int) + record.carry.size();
 }
 
 }  // namespace
@@ -50,23 +42,20 @@ std::vector<LoopRecord> ResultLog::copy_records(std::uint64_t index, std::size_t
 }
 
 const LoopRecord& ResultLog::add_own_record(LoopRecord record) {
-  // A loop that fails during a transfer leaves records that the program has not reached.
   next_index_ = get_end_index();
-  is_catching_up_ = false;
-  running_key_ = {};
+  running_key_.reset();
   append_record(std::move(record));
   return get_record(next_index_++);
 }
 
-void ResultLog::add_received_records(std::vector<LoopRecord> records, LoopKey running_key) {
-  is_catching_up_ = true;
-  running_key_ = std::move(running_key);
+void ResultLog::add_received_records(std::vector<LoopRecord> records, std::uint64_t running_key) {
+  running_key_ = running_key;
   for (LoopRecord& record : records) append_record(std::move(record));
 }
 
-std::uint64_t ResultLog::allocate_directory_key(const std::filesystem::path& directory) {
-  const std::uint64_t path_hash = storage::compute_checksum(std::as_bytes(std::span(directory.native())));
-  return path_hash + directory_use_counts_[path_hash]++;
+std::uint64_t ResultLog::allocate_directory_key(const std::filesystem::path& directory, std::uint64_t state_hash) {
+  const std::uint64_t hash = XXH3_64bits_withSeed(directory.c_str(), directory.native().size(), state_hash);
+  return hash + directory_use_counts_[hash]++;
 }
 
 void ResultLog::append_record(LoopRecord record) {
@@ -81,83 +70,31 @@ void ResultLog::append_record(LoopRecord record) {
   }
 }
 
-const LoopRecord* ResultLog::replay_loop(const KeyMatcher& matches, std::uint64_t recovery_count) {
-  RANKSCAN_ASSERT(first_index_ <= next_index_ && next_index_ <= get_end_index());
-  // A process that made another call instead of a failed loop got the failure from that call.
-  const auto is_delivered = [&](std::uint64_t index) {
-    return has_failed(index) && first_recovery_count_ <= get_record(index).recovery_count &&
-           get_record(index).recovery_count < recovery_count;
-  };
-  while (is_delivered(next_index_)) ++next_index_;
-  if (is_catching_up_ && matches) {
-    // Any later loop is a candidate, because a restarted program may omit the finished ones.
-    std::vector<std::uint64_t> candidates = list_candidates(next_index_, matches);
-    std::erase_if(candidates, is_delivered);
-    const std::optional<std::uint64_t> index = select_loop(std::move(candidates), matches);
-    if (!index) {
-      throw std::runtime_error(
-          std::string(
-              "this restarted rank cannot tell which of the program's step loops it has called; give each loop its own "
-              "output.identity") +
-          kPaddingHint);
-    }
-    next_index_ = *index;
+std::uint64_t ResultLog::select_loop(std::uint64_t key) const {
+  std::vector<std::uint64_t> candidates;
+  for (std::uint64_t index = next_index_; index < get_end_index(); ++index) {
+    if (get_record(index).key == key) candidates.push_back(index);
   }
-  return next_index_ < get_end_index() ? &get_record(next_index_++) : nullptr;
-}
-
-// In these methods, get_end_index() stands for the running loop.
-const LoopKey& ResultLog::get_key(std::uint64_t index) const {
-  return index < get_end_index() ? get_record(index).key : running_key_;
-}
-
-bool ResultLog::has_failed(std::uint64_t index) const {
-  return index < get_end_index() && get_record(index).code != StatusCode::kOk;
-}
-
-// Such a loop has no signatures, and its ranks may have had different configurations.
-bool ResultLog::has_failed_at_entry(std::uint64_t index) const {
-  return has_failed(index) && !get_key(index).is_agreed;
-}
-
-std::vector<std::uint64_t> ResultLog::list_candidates(std::uint64_t first_index, const KeyMatcher& matches) const {
-  std::vector<std::uint64_t> indexes;
-  for (std::uint64_t index = first_index; index <= get_end_index(); ++index) {
-    if (matches(get_key(index), MatchLevel::kConfiguration)) indexes.push_back(index);
+  if (running_key_ == key || candidates.empty()) candidates.push_back(get_end_index());
+  // A program cannot omit a loop that has only thrown, so it repeats the failed attempts before their retry.
+  const auto has_returned = [this](std::uint64_t index) { return get_record(index).code == StatusCode::kOk; };
+  if (late_join_keys_.contains(key) || std::any_of(candidates.begin(), candidates.end() - 1, has_returned)) {
+    throw std::runtime_error(
+        "this restarted rank cannot tell which of the program's step loops it has called; give each loop its own "
+        "output.identity");
   }
-  return indexes;
+  return candidates.front();
 }
 
-std::optional<std::uint64_t> ResultLog::select_loop(std::vector<std::uint64_t> candidates,
-                                                    const KeyMatcher& matches) const {
-  // An unknown loop fails the comparison of the ranks' settings, or has failed it.
-  if (candidates.empty()) return has_failed_at_entry(next_index_) ? next_index_ : get_end_index();
-  // This rank has no signature in a loop that it had not reached, so only a path can exclude that loop.
-  const bool may_be_new = candidates.back() == get_end_index() && !running_key_.is_agreed;
-  if (candidates.size() == 1 && (may_be_new || list_candidates(first_index_, matches).size() == 1)) {
-    return candidates.front();
-  }
-  const auto is_match = [&](std::uint64_t index) { return matches(get_key(index), MatchLevel::kInput); };
-  std::erase_if(candidates,
-                [&](std::uint64_t index) { return !get_key(index).signatures.empty() && !is_match(index); });
-  if (candidates.empty()) return std::nullopt;
-  // A program cannot omit a loop that has only thrown, so the failed attempts precede their retry.
-  const auto retry = std::ranges::find_if_not(candidates, std::bind_front(&ResultLog::has_failed, this));
-  if (retry == candidates.end()) return candidates.front();
-  // Without signatures, only its position links a failure to a later loop.
-  if (has_failed_at_entry(candidates.front()) &&
-      *retry - candidates.front() != static_cast<std::uint64_t>(retry - candidates.begin())) {
-    return std::nullopt;
-  }
-  const auto is_equivalent = [&](std::uint64_t index) {
-    // A loop without steps returns its initial carry.
-    if (get_key(index).step_count == 0) return get_key(index).initial == get_key(*retry).initial;
-    return index == *retry || (index < get_end_index() && have_same_result(get_record(index), get_record(*retry)));
-  };
-  // A signature that this process cannot reproduce must not select the running loop by exclusion.
-  const bool is_selected = retry != candidates.begin() || is_match(*retry);
-  return is_selected && std::all_of(retry, candidates.end(), is_equivalent) ? std::optional(candidates.front())
-                                                                            : std::nullopt;
+const LoopRecord& ResultLog::replay_loop(std::uint64_t index) {
+  next_index_ = index + 1;
+  return get_record(index);
+}
+
+ResultLog& get_result_log(Communicator& communicator) {
+  std::shared_ptr<void>& log = detail::get_loop_state(communicator).history->result_log;
+  if (!log) log = std::make_shared<ResultLog>();
+  return *static_cast<ResultLog*>(log.get());
 }
 
 }  // namespace rankscan::loop

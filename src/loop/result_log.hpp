@@ -6,21 +6,21 @@
 #include <cstdint>
 #include <deque>
 #include <filesystem>
-#include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <tuple>
 #include <vector>
 
-#include "loop/loop_key.hpp"
 #include "rankscan/step_program.hpp"
 
 namespace rankscan::loop {
 
+// A loop's key is its LoopConfiguration::result_hash, which covers its identity. A restarted process may omit finished
+// loops, so only the key tells which loop it has called.
 struct LoopRecord {
-  LoopKey key{};
-  std::uint64_t recovery_count = 0;  // Of the communicator, when the loop ended.
+  std::uint64_t key = 0;
   // If `code` is kOk, the loop has returned `summary` and `carry`. Otherwise it has thrown.
   StatusCode code = StatusCode::kOk;
   std::string message{};
@@ -33,13 +33,10 @@ struct LoopRecord {
   void set_status(const Status& status);
 
   static auto get_fields(auto& self) {
-    return std::tie(self.key, self.recovery_count, self.code, self.message, self.sequence, self.failed_ranks,
-                    self.summary.step_count, self.summary.is_stopped, self.summary.digest, self.summary.statistics,
-                    self.carry);
+    return std::tie(self.key, self.code, self.message, self.sequence, self.failed_ranks, self.summary.step_count,
+                    self.summary.is_stopped, self.summary.digest, self.summary.statistics, self.carry);
   }
 };
-
-using KeyMatcher = std::function<bool(const LoopKey&, MatchLevel)>;
 
 // Records are indexed from 0, in the order of their loops. The oldest ones are evicted once all take more memory than
 // `max_bytes` and four times the largest one.
@@ -47,43 +44,36 @@ class ResultLog {
  public:
   static constexpr std::size_t kDefaultMaxBytes = std::size_t{16} << 20U;
 
-  // `first_recovery_count` is that of the communicator when this process joined it.
-  explicit ResultLog(std::uint64_t first_recovery_count, std::size_t max_bytes = kDefaultMaxBytes)
-      : first_recovery_count_(first_recovery_count), max_bytes_(max_bytes) {}
+  explicit ResultLog(std::size_t max_bytes = kDefaultMaxBytes) : max_bytes_(max_bytes) {}
 
   [[nodiscard]] std::uint64_t get_first_index() const noexcept { return first_index_; }
   [[nodiscard]] std::uint64_t get_end_index() const noexcept { return first_index_ + records_.size(); }
   // Evicted records count too.
   [[nodiscard]] std::uint64_t get_failure_count() const noexcept { return failure_count_; }
+  [[nodiscard]] const LoopRecord& get_record(std::uint64_t index) const { return records_.at(index - first_index_); }
   // Returns records from `index` on: at least one, and further ones while they take at most `max_bytes`.
   [[nodiscard]] std::vector<LoopRecord> copy_records(std::uint64_t index, std::size_t max_bytes) const;
 
   // Appends the outcome of a loop that this process has run.
   const LoopRecord& add_own_record(LoopRecord record);
-  // Appends all further records of another rank, for replay_loop. `running_key` is that of the loop in which it waits.
-  void add_received_records(std::vector<LoopRecord> records, LoopKey running_key);
+  // Appends all further records of another rank. `running_key` is that of the loop in which it waits.
+  void add_received_records(std::vector<LoopRecord> records, std::uint64_t running_key);
+  // This process has joined a loop after its last step. If the program had recorded that loop as finished, the call was
+  // meant for a later loop, so a further call with `key` is ambiguous.
+  void record_late_join(std::uint64_t key) { late_join_keys_.insert(key); }
 
-  // Returns the received record of the loop that the program has called, or null if that loop has not ended on the
-  // other ranks. `matches` is empty if this process is known to be in the first loop that it has not left. Throws
-  // std::runtime_error if it selects no single loop. `recovery_count` is that of the communicator at the call.
-  [[nodiscard]] const LoopRecord* replay_loop(const KeyMatcher& matches, std::uint64_t recovery_count);
+  // Returns the index of the loop that the program has called, which is get_end_index() unless that loop has ended on
+  // other ranks. Throws std::runtime_error if `key` selects no single loop.
+  [[nodiscard]] std::uint64_t select_loop(std::uint64_t key) const;
+  // The program passes that loop and all earlier ones.
+  const LoopRecord& replay_loop(std::uint64_t index);
 
-  [[nodiscard]] const LoopRecord& get_record(std::uint64_t index) const { return records_.at(index - first_index_); }
-
-  // Returns a number that is different for each path, and for each of this process's calls with that path.
-  [[nodiscard]] std::uint64_t allocate_directory_key(const std::filesystem::path& directory);
+  // Returns a number that is different for each path, for each mark's state, and for each call with both.
+  [[nodiscard]] std::uint64_t allocate_directory_key(const std::filesystem::path& directory, std::uint64_t state_hash);
 
  private:
-  [[nodiscard]] const LoopKey& get_key(std::uint64_t index) const;
-  [[nodiscard]] bool has_failed(std::uint64_t index) const;
-  [[nodiscard]] bool has_failed_at_entry(std::uint64_t index) const;
-  // The loops from first_index on that have the call's configuration.
-  [[nodiscard]] std::vector<std::uint64_t> list_candidates(std::uint64_t first_index, const KeyMatcher& matches) const;
-  [[nodiscard]] std::optional<std::uint64_t> select_loop(std::vector<std::uint64_t> candidates,
-                                                         const KeyMatcher& matches) const;
   void append_record(LoopRecord record);
 
-  std::uint64_t first_recovery_count_;
   std::size_t max_bytes_;
   std::deque<LoopRecord> records_;
   // first_index_ <= next_index_ <= get_end_index(). The program has yet to reach the records from next_index_ on.
@@ -92,9 +82,11 @@ class ResultLog {
   std::uint64_t failure_count_ = 0;
   std::size_t total_bytes_ = 0;
   std::size_t max_record_bytes_ = 0;
-  std::map<std::uint64_t, std::uint64_t> directory_use_counts_;  // By the hash of the path.
-  LoopKey running_key_;
-  bool is_catching_up_ = false;  // The last record is a received one, and running_key_ belongs to get_end_index().
+  std::map<std::uint64_t, std::uint64_t> directory_use_counts_;
+  std::optional<std::uint64_t> running_key_;  // Of get_end_index(), if the last record is a received one.
+  std::set<std::uint64_t> late_join_keys_;
 };
+
+[[nodiscard]] ResultLog& get_result_log(Communicator& communicator);
 
 }  // namespace rankscan::loop

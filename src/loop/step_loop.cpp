@@ -13,16 +13,15 @@
 #include "loop/attempts.hpp"
 #include "loop/batch_pipeline.hpp"
 #include "loop/configuration_check.hpp"
-#include "loop/loop_end.hpp"
 #include "loop/loop_entry.hpp"
 #include "loop/loop_output.hpp"
 #include "loop/loop_scope.hpp"
 #include "loop/recovery_policy.hpp"
 #include "loop/step_failure.hpp"
-#include "loop/subgroup_sequence.hpp"
 #include "rankscan/builtin_operators.hpp"
 #include "rankscan/recovery.hpp"
 #include "rankscan/step_program.hpp"
+#include "storage/format/checksum.hpp"
 #include "system/diagnostic.hpp"
 
 namespace rankscan {
@@ -46,11 +45,10 @@ class LoopRunner {
                  options,
                  {operation, initial.size(), can_use_sparse_blocks(operation, initial.size(), program, options),
                   program.get_traits()}},
-        configuration_(describe_configuration(operation, initial.size(), options)),
-        call_(program, context_.operation, options, initial, configuration_.result_hash, communicator.rank()),
-        key_{.configuration = configuration_.result_hash},
-        output_(context_, get_result_log(communicator).allocate_directory_key(options.output.directory)),
-        entry_recovery_count_(communicator.get_recovery_count()),
+        entry_(communicator, describe_configuration(operation, initial.size(), options), initial),
+        output_(context_, get_result_log(communicator)
+                              .allocate_directory_key(options.output.directory,
+                                                      detail::get_loop_state(communicator).position.get_state_hash())),
         recovery_policy_(detail::get_loop_state(communicator).is_subgroup) {}
 
   void run_attempt();
@@ -58,15 +56,16 @@ class LoopRunner {
   bool handle_failure(const Status& failure) {
     output_.report_disk_failure();
     is_delivered_ = is_delivered_ && failure.code() == StatusCode::kTimeout;
-    return recovery_policy_.should_recover(failure, context_.progress.step_count);
+    return !entry_.must_rewind() && recovery_policy_.should_recover(failure, context_.progress.step_count);
   }
-  // Returns the loop's record in the communicator's log. `status` is that of the last attempt.
+  // `status` is that of the last attempt. Returns the loop's record, or throws its failure.
   const LoopRecord& record_outcome(const Status& status);
 
  private:
   bool run_recoverable(bool (LoopRunner::*phase)());
   bool audit_output() { return output_.validate_commit(); }
   bool run_and_save_steps();
+  [[nodiscard]] std::uint64_t hash_initial_carry() const;
   Snapshot select_snapshot(std::uint64_t max_step);
   Snapshot restore_state(std::uint64_t max_step);
   Snapshot run_steps(Snapshot start, std::uint64_t end_step);
@@ -76,14 +75,9 @@ class LoopRunner {
 
   LoopContext context_;
   std::optional<BatchPipeline> pipeline_;
-  LoopConfiguration configuration_;
-  LoopCall call_;
-  LoopKey key_;
+  LoopEntry entry_;
   LoopOutput output_;
-  std::uint64_t entry_recovery_count_;
   RecoveryPolicy recovery_policy_;
-  const LoopRecord* replayed_record_ = nullptr;          // Set if the loop had already ended on other ranks.
-  std::optional<SubgroupSequenceCheck> sequence_check_;  // Set on a subgroup once the loop has passed its entry.
   Snapshot result_;
   StepLoopSummary summary_;
   bool is_delivered_ = false;  // This rank has reached the final barrier, and only timeouts have followed.
@@ -91,8 +85,6 @@ class LoopRunner {
 
 void LoopRunner::run_attempt() {
   Communicator& communicator = context_.communicator;
-  std::optional<detail::UnconfirmedLoopEnd>& unconfirmed_end = detail::get_loop_state(communicator).unconfirmed_end;
-  if (unconfirmed_end && unconfirmed_end->has_succeeded) return;
   pipeline_.reset();
   while (true) {
     // A drain ends with its epoch. The poll also tells the agent that this epoch will answer a request.
@@ -100,15 +92,11 @@ void LoopRunner::run_attempt() {
     if (context_.halt_request != JobRequest::kStop) {
       context_.halt_request = request;
     }
-    replayed_record_ = enter_loop(communicator, configuration_, call_, key_, entry_recovery_count_);
-    if (replayed_record_ != nullptr) return;
+    if (!entry_.enter_loop()) return;
     if (agree_on_delivery()) {
-      run_final_barrier(communicator);
+      communicator.barrier().throw_if_failed();
       return;
     }
-    if (detail::get_loop_state(communicator).is_subgroup)
-      sequence_check_.emplace(communicator, key_, call_, !context_.options.output.directory.empty());
-    unconfirmed_end.reset();
     const bool is_complete = run_recoverable(&LoopRunner::run_and_save_steps);
     if (is_complete || agree_on_halt_request() == JobRequest::kStop) {
       deliver_result(!is_complete);
@@ -136,7 +124,7 @@ bool LoopRunner::run_recoverable(bool (LoopRunner::*phase)()) {
 // Runs steps until the loop is complete or halts, and saves the state after them. Returns true if it is complete.
 bool LoopRunner::run_and_save_steps() {
   const StepLoopOptions& options = context_.options;
-  Snapshot start = restore_state(output_.open(options.output.directory.empty() ? 0 : call_.hash_vector(key_.initial)));
+  Snapshot start = restore_state(output_.open(options.output.directory.empty() ? 0 : hash_initial_carry()));
   context_.progress.step_count = start.step;
   recovery_policy_.record_start(start.step);
   if (options.on_start) {
@@ -145,8 +133,7 @@ bool LoopRunner::run_and_save_steps() {
   recovery_policy_.record_missing_output(context_.progress.missing_output_count);
   result_ = run_steps(std::move(start), options.step_count);
   context_.history.add_snapshot(result_);
-  key_.is_finishing = key_.is_finishing || result_.step == options.step_count;
-  if (sequence_check_ && result_.step == options.step_count) sequence_check_->check_result(result_);
+  if (result_.step == options.step_count) entry_.record_last_step();
 
   const auto repeat_steps = [this](storage::StepRange steps) {
     return run_steps(restore_state(steps.begin), steps.end).step == steps.end;
@@ -193,31 +180,28 @@ void LoopRunner::deliver_result(bool is_stopped) {
   is_delivered_ = !must_audit && detail::Lane(context_.communicator).has_last_call_succeeded() &&
                   detail::Lane::get_failed_epoch_hash() == failed_epoch_hash;
   // No rank leaves while another one could still die without having delivered the result.
-  run_final_barrier(context_.communicator);
+  context_.communicator.barrier().throw_if_failed();
 }
 
 const LoopRecord& LoopRunner::record_outcome(const Status& status) {
-  detail::get_loop_state(context_.communicator).unconfirmed_end.reset();
-  if (replayed_record_ != nullptr) {
-    return *replayed_record_;
-  }
-  if (sequence_check_ && !status.is_transient() && status.code() != StatusCode::kUnavailable)
-    sequence_check_->record_end();
-  LoopRecord record{.key = std::move(key_), .recovery_count = context_.communicator.get_recovery_count()};
-  if (status.ok()) {
-    record.summary = summary_;
-    record.carry = std::move(result_.carry);
-  } else {
-    record.set_status(record.key.is_agreed ? recovery_policy_.explain_failure(status, record.key.is_finishing)
-                                           : recovery_policy_.explain_entry_failure(status));
-  }
-  return get_result_log(context_.communicator).add_own_record(std::move(record));
+  if (status.ok()) return entry_.leave_loop({.summary = summary_, .carry = std::move(result_.carry)});
+  LoopRecord record;
+  record.set_status(recovery_policy_.explain_failure(status, !entry_.has_entered() || entry_.has_run_all_steps()));
+  return entry_.leave_loop(std::move(record));
+}
+
+// Equal vectors have equal hashes if the program can clear their padding.
+std::uint64_t LoopRunner::hash_initial_carry() const {
+  const std::vector<std::byte>& initial = entry_.get_initial_carry();
+  const AlignedBuffer copy = context_.operation.copy_vector(initial.data());
+  context_.program.clear_padding({copy.get(), initial.size()});
+  return storage::compute_checksum({copy.get(), initial.size()});
 }
 
 // Returns the latest snapshot that any rank has in memory, or rank 0's initial state.
 Snapshot LoopRunner::select_snapshot(std::uint64_t max_step) {
   const Snapshot* const latest = context_.history.find_latest(max_step);
-  Snapshot snapshot = latest != nullptr ? *latest : Snapshot{.carry = key_.initial};
+  Snapshot snapshot = latest != nullptr ? *latest : Snapshot{.carry = entry_.get_initial_carry()};
   const auto select_later = [](const SnapshotOffer& lower, const SnapshotOffer& upper) noexcept {
     return upper.step > lower.step ? upper : lower;
   };
@@ -268,7 +252,6 @@ StepLoopSummary run_step_loop(Communicator& communicator, const OperatorView& op
     throw Error(status);
   }
   const loop::LoopRecord& record = runner->record_outcome(status);
-  record.get_status().throw_if_failed();
   RANKSCAN_ASSERT(record.carry.size() == carry.size());
   std::ranges::copy(record.carry, carry.begin());
   return record.summary;

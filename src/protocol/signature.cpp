@@ -90,7 +90,10 @@ Cause describe_mismatch(ExecutionIndex execution, int first_rank, const Signatur
   const auto upper = list_parameters(is_ordered ? second : first);
   const auto [lower_parameter, upper_parameter] = std::ranges::mismatch(lower, upper);
   std::string message = fmt::format("mismatched calls: ranks {} and {} chose different plans", lower_rank, upper_rank);
-  if (lower_parameter != lower.end()) {
+  if (first.position != second.position && first.is_inserted == 0 && second.is_inserted == 0) {
+    message = describe_position_mismatch(lower_rank, (is_ordered ? first : second).position, upper_rank,
+                                         (is_ordered ? second : first).position);
+  } else if (lower_parameter != lower.end()) {
     message = fmt::format("mismatched calls: {} is {} on rank {} and {} on rank {}", lower_parameter->first,
                           lower_parameter->second, lower_rank, upper_parameter->second, upper_rank);
   }

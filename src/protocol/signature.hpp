@@ -6,6 +6,7 @@
 
 #include "base/batch_chain.hpp"
 #include "base/lane_types.hpp"
+#include "base/program_position.hpp"
 #include "protocol/decision.hpp"
 #include "rankscan/call.hpp"
 
@@ -30,6 +31,7 @@ struct Signature {
   detail::BatchPlanning batch_planning{};
   // The name, a null byte and Call::data_description. Truncated, and not terminated if full.
   std::array<char, 43> operator_name{};
+  ProgramPosition position{};  // Unset in a plan, which serves all positions.
 
   bool operator==(const Signature&) const = default;
 };

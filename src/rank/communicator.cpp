@@ -1,12 +1,11 @@
 #include "rankscan/communicator.hpp"
 
 #include <algorithm>
-#include <set>
+#include <cstdlib>
 #include <utility>
 #include <vector>
 
 #include "rank/communicator_state.hpp"
-#include "rank/loop_record_exchange.hpp"
 
 namespace rankscan {
 namespace {
@@ -30,17 +29,11 @@ plan::CallShape make_batch_shape(const protocol::SharedRegion& region, const Bat
                                    region.get_settings().lane_entry_scale);
 }
 
-// A transient failure is like a fault just after the epoch began: the program's next call returns it.
-Status begin_job_epoch(Communicator& job, runtime::CommunicatorState& state) try {
-  const runtime::InternalCallScope scope(state.get_loop_state());
-  const bool has_records = state.get_epoch().get_region().get_settings().has_output_records;
-  if (!has_records) return {};
-  const std::uint64_t recovery_count = job.get_recovery_count();
-  std::ignore = loop::confirm_loop_end(job);  // It may call recover() again.
-  if (job.get_recovery_count() == recovery_count) runtime::prepare_restarted_subgroup_checks(job);
-  return {};
-} catch (const Error& error) {
-  return error.status().is_transient() ? Status() : error.status();
+std::shared_ptr<detail::ConnectionHistory> get_job_history(const ConnectOptions& options) {
+  if (options.bootstrap || std::getenv("RANKSCAN_LAUNCH_ID") == nullptr)
+    return std::make_shared<detail::ConnectionHistory>();
+  static const auto& history = *new auto(std::make_shared<detail::ConnectionHistory>());  // For exit handlers too.
+  return history;
 }
 
 }  // namespace
@@ -52,10 +45,8 @@ detail::LoopState& detail::get_loop_state(Communicator& communicator) noexcept {
 }
 
 Communicator Communicator::connect(const ConnectOptions& options) {
-  const std::shared_ptr<runtime::Session> session = runtime::Session::connect(options);
-  Communicator job(std::make_shared<runtime::CommunicatorState>(session, runtime::CommunicatorSpec{}, options));
-  begin_job_epoch(job, *job.state_).throw_if_failed();
-  return job;
+  return Communicator(std::make_shared<runtime::CommunicatorState>(
+      runtime::Session::connect(options), runtime::CommunicatorSpec{}, options, get_job_history(options)));
 }
 
 [[gnu::hot]] int Communicator::rank() const noexcept { return state_->get_rank(); }
@@ -100,10 +91,7 @@ std::string Communicator::get_algorithm_name() const {
 
 void Communicator::declare_job_complete() noexcept { state_->declare_job_complete(); }
 
-Status Communicator::recover() {
-  const Status status = state_->recover();
-  return status.ok() && !state_->get_loop_state().is_subgroup ? begin_job_epoch(*this, *state_) : status;
-}
+Status Communicator::recover() { return state_->recover(); }
 
 [[gnu::hot]] Status Communicator::run(const Call& call) {
   protocol::PendingCall& pending = state_->start(call);
@@ -163,33 +151,16 @@ std::optional<Communicator> Communicator::split(int color, int key) {
   struct Choice {
     int color = 0;
     int key = 0;
-    runtime::SplitFlags flags{};
   };
   // Each field is non-zero on one rank only, so this all-reduce is an all-gather.
-  const auto merge = make_operator<Choice>(
-      "split", {},
-      [](const Choice& lower, const Choice& upper) noexcept {
-        return Choice{lower.color + upper.color, lower.key + upper.key, std::max(lower.flags, upper.flags)};
-      },
-      {.is_exact = true});
+  const auto merge = make_operator<Choice>("split", {},
+                                           [](const Choice& lower, const Choice& upper) noexcept {
+                                             return Choice{lower.color + upper.color, lower.key + upper.key};
+                                           },
+                                           {.is_exact = true});
   std::vector<Choice> choices(size());
-  detail::LoopState& loop_state = state_->get_loop_state();
-  const bool is_job = !loop_state.is_subgroup;
-  choices[rank()] = {color, key, is_job ? runtime::begin_job_split() : runtime::SplitFlags{}};
-  const runtime::InternalCallScope scope(loop_state);
+  choices[rank()] = {color, key};
   all_reduce(choices, choices, merge).throw_if_failed();
-  if (std::ranges::any_of(choices, [](const Choice& choice) { return choice.flags.has_unpublished_records; }))
-    runtime::publish_loop_records(*this);
-  if (loop_state.has_restarted_subgroup)
-    loop_state.split_conflict = runtime::find_loop_order_conflict(*this, loop_state.restart_recovery_count);
-  if (loop_state.restart_recovery_count != 0) {
-    std::set<int> surviving_colors;
-    for (const Choice& choice : choices) {
-      if (!choice.flags.is_in_first_block) surviving_colors.insert(choice.color);
-    }
-    loop_state.has_restarted_subgroup |= std::ranges::any_of(
-        choices, [&](const Choice& choice) { return choice.color >= 0 && !surviving_colors.contains(choice.color); });
-  }
   if (color < 0) return std::nullopt;
 
   std::vector<int> members;

@@ -8,25 +8,36 @@
 #include <set>
 #include <utility>
 
-#include "base/subgroup_loop_history.hpp"
 #include "protocol/engine/call_group.hpp"
 #include "system/clock.hpp"
 
 namespace rankscan::runtime {
+namespace {
 
-CommunicatorState::CommunicatorState(std::shared_ptr<Session> session, CommunicatorSpec spec, ConnectOptions options)
-    : session_(std::move(session)), spec_(std::move(spec)), options_(std::move(options)) {
+// Otherwise a rank can finish a call without the inputs of some others.
+bool needs_all_ranks(const Call& call, Agreement agreement) {
+  const bool has_total =
+      call.collective == Collective::kAllReduce || call.collective == Collective::kExclusiveScanWithTotal;
+  return agreement != Agreement::kNone || call.collective == Collective::kBarrier || (has_total && call.count != 0);
+}
+
+}  // namespace
+
+CommunicatorState::CommunicatorState(std::shared_ptr<Session> session, CommunicatorSpec spec, ConnectOptions options,
+                                     std::shared_ptr<detail::ConnectionHistory> history, detail::SubgroupOrigin origin)
+    : session_(std::move(session)),
+      spec_(std::move(spec)),
+      options_(std::move(options)),
+      loop_state_{detail::PositionTracker(std::move(origin), history->connection_count), std::move(history)} {
   trace_ = job::TraceWriter::open(session_->get_job_rank(), spec_.id);
   attach();
   rank_ = epoch_->get_rank();
   rank_count_ = epoch_->get_region().get_topology().get_rank_count();
   loop_state_.is_subgroup = spec_.id != 0;
   loop_state_.send_output_report = std::bind_front(&Session::send_output_report, session_.get());
-  loop_state_.member_hash = XXH3_64bits(spec_.job_ranks.data(), std::span(spec_.job_ranks).size_bytes());
-  loop_state_.has_canonical_tree =
-      epoch_->get_region().get_settings().plan.parenthesisation != Parenthesisation::kLayout;
   loop_state_.job_id = epoch_->get_region().get_settings().job_id;
-  loop_state_.first_recovery_count = epoch_->get_region().get_settings().recovery_count;
+  ++loop_state_.history->connection_count;
+  agreement_ = epoch_->get_region().get_settings().plan.agreement;
 }
 
 CommunicatorState::~CommunicatorState() {
@@ -36,34 +47,22 @@ CommunicatorState::~CommunicatorState() {
 
 void CommunicatorState::attach() {
   // Without the members, a recovery cannot create a subgroup again that the agent has disposed of.
-  CommunicatorSpec spec = epoch_ ? CommunicatorSpec{.id = spec_.id} : spec_;
-  spec.has_output_records = spec_.id == 0 && loop_state_.unconfirmed_end;
-  const bool is_recovery = epoch_ != nullptr;
-  if (spec_.id == 0) {
-    detail::SubgroupLoopHistory& history = detail::SubgroupLoopHistory::get_instance();
-    const std::lock_guard lock(history.mutex);
-    spec.has_output_records |= history.order.has_own_records();
-  }
+  const CommunicatorSpec spec = epoch_ ? CommunicatorSpec{.id = spec_.id} : spec_;
   Attachment attachment = session_->attach(spec);
   loop_state_.storage_host = attachment.storage_host;
   try {
     auto epoch =
         std::make_unique<RankEpoch>(std::move(attachment), *session_, spec_.id, options_, statistics_, trace_.get());
     loop_state_.reporter->set_shared_counts(&epoch->get_region().get_loop_signals());
-    if (is_recovery) epoch_->get_engine().record_recovery();
+    if (epoch_) {
+      epoch_->get_engine().record_recovery();
+      loop_state_.position.record_recovery(rank_);
+    }
     epoch_ = std::move(epoch);
-    subgroup_checks_ = {};
-    loop_state_.restart_recovery_count = 0;
-    loop_state_.has_restarted_subgroup = false;
-    loop_state_.split_conflict = {};
   } catch (const std::exception& error) {
     // The other members have the epoch already, and would wait for this rank until their timeout.
     session_->cancel_attachment(spec_.id, error.what());
     throw;
-  }
-  if (spec_.id == 0) {
-    detail::SubgroupLoopHistory::get_instance().record_job_epoch(epoch_->get_region().get_settings().recovery_count,
-                                                                 is_recovery);
   }
   const protocol::LaneView first_lane = epoch_->get_region().list_local_lanes().front();
   progress_ = first_lane.first_rank == epoch_->get_rank() ? &first_lane.control->progress : nullptr;
@@ -120,24 +119,17 @@ void CommunicatorState::attach() {
   if (is_fused) {
     add_to_group(pending, call);
   } else {
-    start_in_engine(pending, call, batch, loop_state_.is_in_internal_call);
+    start_in_engine(pending, call, batch);
   }
   pending_outputs_.add_call(pending);
   return pending;
 }
 
 [[gnu::hot]] void CommunicatorState::start_in_engine(protocol::PendingCall& pending, const Call& call,
-                                                     protocol::BatchInput batch, bool is_internal) {
-  protocol::RankEngine& engine = epoch_->get_engine();
-  if (!loop_state_.is_subgroup && !is_internal) {
-    // The entry of a loop on the job has shown that all ranks are in that loop.
-    if (loop_state_.restart_recovery_count != 0 && !loop_state_.is_in_loop && call.argument_error == nullptr) {
-      subgroup_checks_.start_check(engine, rank_, loop_state_.restart_recovery_count);
-      loop_state_.split_conflict = {};
-    }
-    detail::SubgroupLoopHistory::record_call_start(engine.get_call_count() + 1);
-  }
-  engine.start(pending, call, batch);
+                                                     protocol::BatchInput batch) {
+  pending.position = loop_state_.position.get_position();
+  epoch_->get_engine().start(pending, call, batch);
+  loop_state_.position.record_start(pending.sequence);
 }
 
 void CommunicatorState::add_to_group(protocol::PendingCall& pending, const Call& call) {
@@ -165,7 +157,7 @@ void CommunicatorState::flush_group() {
     const Call call = fused.make_call(&fused == &group->fused_calls.back() ? Commit::kBlocking : Commit::kDeferred);
     protocol::PendingCall& pending = allocate_call(fused.get_argument_error_code());
     group->started_calls.push_back(&pending);
-    start_in_engine(pending, call, {}, /*is_internal=*/false);
+    start_in_engine(pending, call, {});
   }
 }
 
@@ -192,9 +184,12 @@ bool CommunicatorState::test(protocol::PendingCall& pending) {
   if (!pending.outcome) {
     epoch_->wait_until(pending, protocol::Goal::kOutcome);
     pending.outcome = epoch_->get_engine().complete(pending);
-    if (!loop_state_.is_subgroup && pending.outcome->ok())
-      detail::SubgroupLoopHistory::record_call_success(pending.sequence, loop_state_.is_in_internal_call);
-    if (progress_ != nullptr && pending.outcome->ok()) progress_->call_count.fetch_add(1, std::memory_order_relaxed);
+    if (pending.outcome->ok()) {
+      loop_state_.position.record_success(pending.sequence, needs_all_ranks(pending.call, agreement_));
+      if (progress_ != nullptr) progress_->call_count.fetch_add(1, std::memory_order_relaxed);
+    } else {
+      loop_state_.position.record_failure();
+    }
     if (trace_) trace_->record_call(pending.call, pending.sequence, pending.start_time, *pending.outcome);
   }
   return *pending.outcome;
@@ -223,8 +218,7 @@ std::uint64_t CommunicatorState::make_split_tag(int color) const {
   return XXH3_64bits_withSeed(origin.data(), sizeof origin, color);
 }
 
-std::shared_ptr<CommunicatorState> CommunicatorState::create_child(std::span<const int> members,
-                                                                   std::uint64_t tag) const {
+std::shared_ptr<CommunicatorState> CommunicatorState::create_child(std::span<const int> members, std::uint64_t tag) {
   const std::set<int> distinct(members.begin(), members.end());
   if (distinct.size() != members.size() || !distinct.contains(rank_) || *distinct.begin() < 0 ||
       *distinct.rbegin() >= rank_count_) {
@@ -235,7 +229,14 @@ std::shared_ptr<CommunicatorState> CommunicatorState::create_child(std::span<con
   const std::array<std::uint64_t, 2> origin = {spec_.id, tag};
   CommunicatorSpec spec{.id = XXH3_64bits(origin.data(), sizeof origin) | 1U};  // 0 is the job's communicator.
   for (const int member : members) spec.job_ranks.push_back(spec_.job_ranks.empty() ? member : spec_.job_ranks[member]);
-  return std::make_shared<CommunicatorState>(session_, std::move(spec), options_);
+  const detail::SubgroupOrigin child_origin = loop_state_.position.create_subgroup_origin();
+  try {
+    return std::make_shared<CommunicatorState>(session_, std::move(spec), options_,
+                                               std::make_shared<detail::ConnectionHistory>(), child_origin);
+  } catch (...) {
+    child_origin.record_failure();
+    throw;
+  }
 }
 
 }  // namespace rankscan::runtime

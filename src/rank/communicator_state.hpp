@@ -8,7 +8,6 @@
 #include "job/trace_writer.hpp"
 #include "rank/pending_outputs.hpp"
 #include "rank/rank_epoch.hpp"
-#include "rank/restarted_subgroup_check.hpp"
 #include "rank/session.hpp"
 #include "rankscan/options.hpp"
 #include "system/clock.hpp"
@@ -18,7 +17,8 @@ namespace rankscan::runtime {
 class CommunicatorState {
  public:
   // Blocks until all members have attached. Throws Error.
-  CommunicatorState(std::shared_ptr<Session> session, CommunicatorSpec spec, ConnectOptions options);
+  CommunicatorState(std::shared_ptr<Session> session, CommunicatorSpec spec, ConnectOptions options,
+                    std::shared_ptr<detail::ConnectionHistory> history, detail::SubgroupOrigin origin = {});
   CommunicatorState(const CommunicatorState&) = delete;
   CommunicatorState& operator=(const CommunicatorState&) = delete;
   ~CommunicatorState();
@@ -56,8 +56,8 @@ class CommunicatorState {
   Status recover();
   void declare_job_complete() noexcept { session_->declare_job_complete(); }
 
-  // Attaches to a new communicator of `members`, which are ranks of this one. It reads no mutable state.
-  [[nodiscard]] std::shared_ptr<CommunicatorState> create_child(std::span<const int> members, std::uint64_t tag) const;
+  // Attaches to a new communicator of `members`, which are ranks of this one. Any thread may call it.
+  [[nodiscard]] std::shared_ptr<CommunicatorState> create_child(std::span<const int> members, std::uint64_t tag);
   // A tag for create_child that is unique to the latest call and `color`.
   [[nodiscard]] std::uint64_t make_split_tag(int color) const;
 
@@ -69,7 +69,7 @@ class CommunicatorState {
   void attach();
   protocol::PendingCall& allocate_call(StatusCode argument_error_code);
   protocol::PendingCall& enqueue_call(const Call& call, protocol::BatchInput batch, StatusCode argument_error_code);
-  void start_in_engine(protocol::PendingCall& pending, const Call& call, protocol::BatchInput batch, bool is_internal);
+  void start_in_engine(protocol::PendingCall& pending, const Call& call, protocol::BatchInput batch);
   void add_to_group(protocol::PendingCall& pending, const Call& call);
   // Starts the fused calls of the open group, if there is one.
   void flush_group();
@@ -90,8 +90,8 @@ class CommunicatorState {
   ConnectOptions options_;
   int rank_ = 0;
   int rank_count_ = 0;
+  Agreement agreement_ = Agreement::kUniform;
   detail::LoopState loop_state_;
-  RestartedSubgroupChecks subgroup_checks_;
 };
 
 }  // namespace rankscan::runtime

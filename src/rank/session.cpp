@@ -113,8 +113,7 @@ AgentSession::~AgentSession() {
 
 Attachment AgentSession::attach(const CommunicatorSpec& spec) {
   const std::uint64_t request_id = ++request_count_;
-  if (!send_message(job::AttachRequest{request_id, spec.id, spec.job_ranks, spec.has_output_records}) &&
-      errno == EMSGSIZE) {
+  if (!send_message(job::AttachRequest{request_id, spec.id, spec.job_ranks}) && errno == EMSGSIZE) {
     throw Error(StatusCode::kResourceExhausted,
                 fmt::format("the list of {} members exceeds net.core.wmem_default", spec.job_ranks.size()));
   }

@@ -15,9 +15,8 @@
 namespace rankscan::runtime {
 
 struct CommunicatorSpec {
-  std::uint64_t id = 0;             // 0 for the job's communicator.
-  std::vector<int> job_ranks;       // The job rank of each member, in order. Empty for the job's communicator.
-  bool has_output_records = false;  // See EpochSettings.
+  std::uint64_t id = 0;        // 0 for the job's communicator.
+  std::vector<int> job_ranks;  // The job rank of each member, in order. Empty for the job's communicator.
 };
 
 // One epoch of one communicator.

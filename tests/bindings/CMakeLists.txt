@@ -6,9 +6,10 @@ add_executable(c_step_loop_test c/step_loop_test.c)
 add_executable(c_completion_test c/completion_test.c)
 add_executable(c_exit_handler_test c/exit_handler_test.c)
 add_executable(c_in_place_test c/in_place_test.c)
+add_executable(c_marks_test c/marks_test.c)
 add_executable(c_omitted_loop_test c/omitted_loop_test.c)
-foreach(program IN ITEMS c_api_test c_completion_test c_exit_handler_test c_in_place_test c_omitted_loop_test
-                         c_step_loop_test)
+foreach(program IN ITEMS c_api_test c_completion_test c_exit_handler_test c_in_place_test c_marks_test
+                         c_omitted_loop_test c_step_loop_test)
   set_target_properties(${program} PROPERTIES C_STANDARD 99 C_EXTENSIONS OFF)
   target_link_libraries(${program} PRIVATE rankscan::rankscan)
 endforeach()
@@ -23,9 +24,9 @@ add_binding_test(c_api.chained_loop COMMAND $<TARGET_FILE:rankscan_cli> run -n 5
                  --algorithm chained-tree -- $<TARGET_FILE:c_step_loop_test> chained)
 add_binding_test(c_api.in_place COMMAND $<TARGET_FILE:rankscan_cli> run -n 7 --timeout 30s --virtual-nodes 2 --cores 1
                  -- $<TARGET_FILE:c_in_place_test>)
-foreach(operator IN ITEMS builtin user)
-  add_binding_test(c_api.omitted_loop_${operator} COMMAND $<TARGET_FILE:rankscan_cli> run -n 3 --timeout 30s
-                   --max-restarts 1 -- $<TARGET_FILE:c_omitted_loop_test> ${operator})
+foreach(name IN ITEMS marks omitted_loop)
+  add_binding_test(c_api.${name} COMMAND $<TARGET_FILE:rankscan_cli> run -n 3 --timeout 30s --max-restarts 1
+                   -- $<TARGET_FILE:c_${name}_test>)
 endforeach()
 foreach(host_count IN ITEMS 1 3)
   add_binding_test(c_api.hosts_${host_count} COMMAND $<TARGET_FILE:rankscan_cli> run -n 5 --timeout 30s

@@ -100,7 +100,7 @@ class Checker:
     def check_calls(self, calls: Iterable[Call]) -> None:
         """`calls` are ordered by Call.key."""
         for (_, _, sequence), items in itertools.groupby(calls, key=lambda call: call.key[:3]):
-            self.report.epoch_count += sequence == 1
+            self.report.epoch_count += sequence == 2  # restore_mark() is the first call.
             fused_calls = list(items)
             self.report.violations.extend(check_outcomes(fused_calls))
             for _, collective in itertools.groupby(fused_calls, key=lambda call: call.group_index):

@@ -89,6 +89,7 @@ class ReplayWorker {
   void agree_on_step_count() {
     ReplayConfig& config = options_.config;
     if (!options_.reports_on_each_host) return;
+    const detail::ExchangeScope scope(detail::get_loop_state(communicator_).position);
     std::array offer{make_step_count_offer(config, communicator_.get_recovery_count() > 0)};
     communicator_.all_reduce(offer, offer, make_max_operator<std::uint64_t>()).throw_if_failed();
     if (!std::exchange(config.may_adopt_step_count, false) || offer[0] == 0) return;

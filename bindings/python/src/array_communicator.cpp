@@ -1,8 +1,12 @@
 #include "array_communicator.hpp"
 
+#include <array>
 #include <set>
 #include <stdexcept>
 #include <utility>
+
+#include "arrays.hpp"
+#include "rankscan/recovery.hpp"
 
 namespace rankscan::python {
 namespace {
@@ -13,6 +17,16 @@ Status record_outcome(StartedCall& call, const Status& status) {
   call.outcome = status;
   call.request = {};
   return status;
+}
+
+// Sets the padding of records to zero, because the ranks compare all bytes of a mark.
+std::vector<std::byte> copy_state(const py::array& array) {
+  std::vector<std::byte> bytes = make_value_mask(array.dtype(), array.size());
+  const auto* const source = static_cast<const std::byte*>(array.data());
+  for (std::size_t index = 0; index < bytes.size(); ++index) {
+    if (bytes[index] != std::byte{0}) bytes[index] = source[index];
+  }
+  return bytes;
 }
 
 template <typename T>
@@ -198,6 +212,22 @@ void ArrayCommunicator::recover() {
     wait_for_incomplete_calls();
     return communicator.recover();
   });
+}
+
+void ArrayCommunicator::restore_mark(const py::object& state) {
+  py::array array = state.is_none() ? make_array(py::dtype("u1"), std::array<py::ssize_t, 1>{0})
+                                    : require_writable_array(state, "state");
+  std::vector<std::byte> bytes = copy_state(array);
+  run_exclusively([&](Communicator& communicator) {
+    restore_mark_bytes(communicator, bytes);
+    return Status();
+  });
+  array[py::ellipsis()] = make_array(array.dtype(), get_shape(array), bytes.data());
+}
+
+void ArrayCommunicator::set_mark(const py::object& state) {
+  const std::vector<std::byte> bytes = copy_state(convert_to_array(state, "state"));
+  set_mark_bytes(get_communicator(), bytes);
 }
 
 std::shared_ptr<ArrayCommunicator> ArrayCommunicator::split(int color, int key) {

@@ -55,6 +55,8 @@ class ArrayCommunicator : public std::enable_shared_from_this<ArrayCommunicator>
   // Error, from which the loop recovers.
   void run_loop_callback(const std::function<void()>& callback);
   void recover();
+  void restore_mark(const py::object& state);
+  void set_mark(const py::object& state);
   std::shared_ptr<ArrayCommunicator> split(int color, int key);
   // Waits for incomplete requests first.
   void close();

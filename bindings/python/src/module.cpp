@@ -177,6 +177,10 @@ void define_communicator(py::module_& module) {
            "Fail the next call of all other ranks with message, and raise the agreed failure.")
       .def("recover", &ArrayCommunicator::recover, CallGuard(),
            "Wait until all ranks are present again after a failure.")
+      .def("restore_mark", &ArrayCommunicator::restore_mark, CallGuard(), "state"_a = py::none(),
+           "Overwrite the array state with the latest stable mark. Call it first after connect() and each recover().")
+      .def("set_mark", &ArrayCommunicator::set_mark, CallGuard(), "state"_a,
+           "Declare that this rank has finished all that precedes state, which is equal on all ranks.")
       .def("split", &ArrayCommunicator::split, CallGuard(), "color"_a, "key"_a = 0,
            "Group the ranks by color, ordered by key. A negative color gives None.")
       .def("close", &ArrayCommunicator::close, CallGuard(), "Wait for incomplete requests and leave the group.")

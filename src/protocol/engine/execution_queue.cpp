@@ -40,14 +40,14 @@ ExecutionQueue::ExecutionQueue(const SharedRegion& region, const LaneView& lane,
 }
 
 [[gnu::hot]] std::optional<Cause> ExecutionQueue::count_arrival(ExecutionState& run) {
-  const CachedPlan& cached = *run.cached;
+  const std::uint64_t hash = run.get_hash();
   const std::size_t index = run.execution % kMaxBatchConcurrency;
-  if (std::exchange(published_hashes_[index], cached.hash) != cached.hash) {
-    lane_.records[rank_index_].signatures[index] = cached.signature;
+  if (std::exchange(published_hashes_[index], hash) != hash) {
+    lane_.records[rank_index_].signatures[index] = run.get_signature();
   }
   // One addition counts the rank and sums the hashes, so the last rank checks all signatures without reading them.
   std::atomic<std::uint64_t>& counter = lane_.control->arrivals[run.execution % plan::kMaxPipelineDepth];
-  const std::uint64_t increment = ((cached.hash + run.execution) << kArrivalCountBits) + 1;
+  const std::uint64_t increment = ((hash + run.execution) << kArrivalCountBits) + 1;
   const std::uint64_t arrivals = counter.fetch_add(increment, std::memory_order_acq_rel) + increment;
   if (is_leader()) run.wait_reason = WaitReason::kInputs;
   if ((arrivals & kArrivalCountMask) != static_cast<std::uint64_t>(lane_.rank_count)) return std::nullopt;

@@ -25,6 +25,7 @@ struct ExecutionState : ExecutionPosition {
   PendingCall* pending = nullptr;  // Null for a barrier that belongs to no call.
   const OperatorView* operation = nullptr;
   const ElementFormat* format = nullptr;  // Batch::format.
+  ProgramPosition program_position{};     // Unset in an inserted barrier.
   std::uint64_t first_element = 0;
   std::uint64_t element_count = 0;
   std::uint64_t value_bytes = 0;
@@ -50,6 +51,13 @@ struct ExecutionState : ExecutionPosition {
   std::uint32_t round_receive_count = 0;
   Nanoseconds delivery_time = 0;
 
+  // Of the signature, the position and the plan. Executions with different hashes exchange no value.
+  [[nodiscard]] std::uint64_t get_hash() const { return cached->hash + program_position.hash; }
+  [[nodiscard]] Signature get_signature() const {
+    Signature signature = cached->signature;
+    signature.position = program_position;
+    return signature;
+  }
   // Whether a decision replaces the confirm barrier. Below the commit index a calibrating execution still runs it,
   // because it agrees the operator cost that the plans of the next executions depend on.
   [[nodiscard]] bool can_skip_confirm(ExecutionIndex commit_index) const {

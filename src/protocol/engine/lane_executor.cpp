@@ -13,7 +13,7 @@ constexpr std::uint64_t kSignalCountMask = 0xFF;
 static_assert(plan::kMaxSignalCount <= kSignalCountMask);
 
 // Differs between the executions of one call signature, and, except with probability 2^-56, between signatures.
-std::uint64_t get_tag(const ExecutionState& run) { return (run.cached->hash + run.execution) << 8U; }
+std::uint64_t get_tag(const ExecutionState& run) { return (run.get_hash() + run.execution) << 8U; }
 
 int find_lane(const plan::Topology& topology, int rank) {
   return topology.endpoints[topology.find_endpoint(rank)].find_lane(rank);
@@ -64,11 +64,11 @@ void LaneExecutor::start(ExecutionState& run) {
   EntryControl& entry = lane_.entries[run.entry];
   RANKSCAN_ASSERT(entry.finished_execution.load(std::memory_order_relaxed).execution ==
                   entry.started_execution.load(std::memory_order_relaxed));
-  const std::uint64_t descriptor_key = cached.hash + (run.value_bytes << 16U) + (run.depth << 8U) + run.variant;
+  const std::uint64_t descriptor_key = run.get_hash() + (run.value_bytes << 16U) + (run.depth << 8U) + run.variant;
   if (entry.descriptor_key != descriptor_key) {
     entry.started_execution.exchange(0);
-    lane_.descriptors[run.entry] = {cached.hash, cached.signature, cached.plan,  run.variant,
-                                    run.depth,   run.value_bytes,  cached.stride};
+    lane_.descriptors[run.entry] = {run.get_hash(), run.get_signature(), cached.plan,  run.variant,
+                                    run.depth,      run.value_bytes,     cached.stride};
     entry.descriptor_key = descriptor_key;
   }
   entry.sent_instruction_count.store(0, std::memory_order_relaxed);
@@ -343,8 +343,8 @@ void LaneExecutor::finish(const ExecutionState& run) {
 std::optional<Cause> LaneExecutor::find_mismatch(const ExecutionState& run) const {
   const LaneView& other = get_awaited_lane(run);
   const auto descriptor = other.find_descriptor(run.execution);
-  if (!descriptor || descriptor->hash == run.cached->hash) return std::nullopt;
-  return describe_mismatch(run.execution, rank_, run.cached->signature, other.first_rank, descriptor->signature);
+  if (!descriptor || descriptor->hash == run.get_hash()) return std::nullopt;
+  return describe_mismatch(run.execution, rank_, run.get_signature(), other.first_rank, descriptor->signature);
 }
 
 }  // namespace rankscan::protocol

@@ -52,7 +52,7 @@ Messenger::Messenger(const SharedRegion& region, int endpoint, std::span<const L
 MessageKey Messenger::make_key(const ExecutionState& run, const plan::Instruction& instruction) const {
   const bool is_send = instruction.opcode == plan::Opcode::kSend;
   return {.execution = run.execution,
-          .hash = run.cached->hash,
+          .hash = run.get_hash(),
           .sender = static_cast<std::uint32_t>(is_send ? endpoint_ : instruction.peer),
           .receiver = static_cast<std::uint32_t>(is_send ? instruction.peer : endpoint_),
           .round = static_cast<std::uint32_t>(instruction.round),
@@ -222,7 +222,7 @@ void Messenger::probe_after_silence(Nanoseconds now, std::span<const ExecutionSt
     for (const plan::Instruction& instruction : get_round_instructions(*run)) {
       const MessageKey key = make_key(*run, instruction);
       const ReceivedMessage* message = receiver_.get_mailbox().find(key);
-      if (message == nullptr || !message->content.is_complete()) receiver_.queue_probe(key, run->cached->signature);
+      if (message == nullptr || !message->content.is_complete()) receiver_.queue_probe(key, run->get_signature());
     }
   }
 }
@@ -239,7 +239,7 @@ void Messenger::probe_overtaken_messages(std::span<const ExecutionState* const> 
           std::ranges::count(overtaken_keys_, key) != 0)
         continue;
       overtaken_keys_.push_back(key);
-      receiver_.queue_probe(key, run->cached->signature);
+      receiver_.queue_probe(key, run->get_signature());
     }
   }
 }

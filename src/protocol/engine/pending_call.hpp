@@ -67,7 +67,6 @@ struct CallProgress {
   CallStage stage = CallStage::kQueued;
   bool is_value_read = false;  // wait_provisional has returned it.
   bool is_commit_requested = false;
-  bool has_saved_batch_input = false;  // The writer has run already, on `saved_sources`.
 
   std::uint64_t previous_blocking_sequence = 0;  // Of the latest earlier call with Commit::kBlocking.
 
@@ -80,6 +79,7 @@ struct PendingCall : CallProgress {
   Call call;
   BatchInput batch;
   std::uint64_t sequence = 0;
+  ProgramPosition position;                                       // Set by the owner.
   StatusCode argument_error_code = StatusCode::kInvalidArgument;  // Set by the owner, for call.argument_error.
   std::optional<Status> outcome;                                  // Set by the owner, from RankEngine::complete.
   Nanoseconds start_time = 0;                                     // Set by the owner, if it traces.
@@ -92,7 +92,6 @@ struct PendingCall : CallProgress {
   Destinations destinations{};  // Of a pipelined call's segments: staging memory, or the caller's outputs.
   // On the leader, while a batch with BatchScope::kLedRanks holds shared memory. Null for an empty prefix.
   std::vector<const std::byte*> rank_prefixes;
-  StagingBuffer saved_sources;  // See ValueTransfer::save_sources.
 
   // Prepares the object for a new call. It keeps its staging memory.
   void reset(const Call& new_call, BatchInput new_batch, std::uint64_t new_sequence);

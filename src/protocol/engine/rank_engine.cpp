@@ -34,28 +34,6 @@ RankEngine::RankEngine(const SharedRegion& region, int rank, Platform& platform,
   advance(0);
 }
 
-void RankEngine::queue_precondition(PendingCall& pending, const Call& call) {
-  pending.reset(call, {}, call_count_ + 1);
-  if (failure_.is_failed()) return;
-  calls_.push_call(pending);
-  has_unsaved_sources_ = true;
-}
-
-// A batch's writer runs when it would without preconditions. Its own precondition requires all earlier calls to have
-// finished, so it cannot be entered before that.
-void RankEngine::save_sources_if_due() {
-  PendingCall& pending = *calls_.get_newest();
-  if (pending.batch.write_input != nullptr) {
-    for (const PendingCall* call = calls_.get_oldest(); call->sequence != pending.sequence; call = call->next) {
-      if (call->sequence == call->next->sequence) continue;  // A precondition.
-      if (call->get_max_depth() == 1 || call->sequence + pending.get_max_depth() <= pending.sequence) return;
-    }
-    validate_call(pending, rank_, rank_count_);
-  }
-  has_unsaved_sources_ = false;
-  values_.save_sources(pending);
-}
-
 [[gnu::hot]] bool RankEngine::poll(PendingCall& pending, Goal goal) {
   if (failure_.is_failed()) return true;
   if (goal == Goal::kTurn) {
@@ -66,7 +44,6 @@ void RankEngine::save_sources_if_due() {
   }
   const auto has_reached_goal = [&] {
     if (goal == Goal::kOutcome) return is_committed(pending);
-    if (goal == Goal::kInputWritten && pending.has_saved_batch_input) return true;
     return pending.stage >= (goal == Goal::kValue ? CallStage::kFinished : CallStage::kEntered);
   };
   // Even if a decision has committed the call, so that later calls have the same execution numbers as on the other
@@ -242,7 +219,6 @@ void RankEngine::halt_at(ExecutionIndex execution, const Cause& cause) {
 // Returns false if there is no execution to enter, or if it must wait for earlier ones.
 [[gnu::hot]] bool RankEngine::enter_next_execution() {
   if (is_halted_) return false;
-  if (has_unsaved_sources_) save_sources_if_due();
   // The sequencer assumes that executions finish by their barriers. Up to the commit index that is safe in any case,
   // because the members entered those executions before the decision. A later execution could overwrite messages that a
   // host still needs.
@@ -297,6 +273,7 @@ void RankEngine::halt_at(ExecutionIndex execution, const Cause& cause) {
   ExecutionState run{sequencer_.append_execution(cached.plan, max_depth, cached.uses_lane_entry), &cached, &pending,
                      &pending.call.operation};
   run.format = pending.batch.format;
+  run.program_position = pending.position;
   run.first_element = index * cached.segment_elements;
   run.element_count = std::min(cached.segment_elements, cached.signature.count - run.first_element);
   run.value_bytes = run.element_count * cached.signature.element_bytes;
@@ -390,7 +367,7 @@ bool RankEngine::deviates_at_commit_index() const {
   const Decision& decision = failure_.get_decision();
   if (decision.commit_hash == 0 || executions_.get_size() == 0) return false;
   const ExecutionState& run = executions_.get_oldest();
-  return run.execution == decision.commit_index && run.cached->hash != decision.commit_hash;
+  return run.execution == decision.commit_index && run.get_hash() != decision.commit_hash;
 }
 
 // No call that this rank has not finished can succeed by an earlier execution.

@@ -29,10 +29,6 @@ class RankEngine {
   // Resets `pending`, queues the call, and advances as far as possible. Calls begin and finish in order, and only
   // batches overlap each other.
   void start(PendingCall& pending, const Call& call, BatchInput batch = {});
-  // Queues a deferred call that belongs to the next call of start(): it has the same sequence number, and its failure
-  // fails that call. The caller keeps `pending` until CallStage::kFinished, and then clears its holder. It is
-  // entered only after that call has read the views of earlier results.
-  void queue_precondition(PendingCall& pending, const Call& call);
 
   // Advances all queued calls. Returns true once `pending` has reached `goal` or has failed.
   bool poll(PendingCall& pending, Goal goal);
@@ -82,7 +78,6 @@ class RankEngine {
   bool read_decision();
   void halt_at(ExecutionIndex execution, const Cause& cause);
 
-  void save_sources_if_due();
   bool enter_next_execution();
   [[nodiscard]] bool can_enter_execution(int max_depth) const {
     return sequencer_.get_predecessor(max_depth) <= finished_execution_;
@@ -117,7 +112,6 @@ class RankEngine {
   plan::Algorithm latest_algorithm_ = plan::Algorithm::kAuto;
   // An execution has failed on this rank. It enters no further execution, and its queue has only the earlier ones.
   bool is_halted_ = false;
-  bool has_unsaved_sources_ = false;  // A precondition precedes the newest call, which may still read views.
   Statistics& statistics_;
   LaneView lane_;
   ExecutionSequencer sequencer_;

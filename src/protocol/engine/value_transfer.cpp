@@ -40,11 +40,6 @@ namespace rankscan::protocol {
   const Call& call = run.pending->call;
   if (call.collective == Collective::kBroadcast && call.root != rank_) return;
   std::byte* slot = run.get_slot(lane_, run.cached->input_slot);
-  if (run.pending->has_saved_batch_input) {
-    copy_vector(slot, run.pending->saved_sources.get_data(), run.value_bytes);
-    run.pending->saved_sources = {};
-    return;
-  }
   if (const InputWriter* writer = run.pending->batch.write_input) {
     // An in-place slot holds an earlier prefix, whose view the writer of Communicator::start_batch may read.
     const bool may_alias_view = run.cached->is_in_place && !run.is_led();
@@ -62,34 +57,6 @@ namespace rankscan::protocol {
   }
   const std::uint64_t offset = run.first_element * call.operation.element_bytes;
   copy_vector(slot, static_cast<const std::byte*>(call.input) + offset, run.value_bytes);
-}
-
-bool ValueTransfer::is_in_held_result(const void* source, std::uint64_t byte_count) const {
-  const auto contains_source = [&](const PendingCall* holder) {
-    if (holder == nullptr || byte_count > holder->get_byte_count()) return false;
-    return std::ranges::any_of(std::array{holder->prefix_value, holder->total_value}, [&](const std::byte* value) {
-      const std::uintptr_t offset = std::bit_cast<std::uintptr_t>(source) - std::bit_cast<std::uintptr_t>(value);
-      return value != nullptr && offset <= holder->get_byte_count() - byte_count;
-    });
-  };
-  return contains_source(packed_area_holder_) || std::ranges::any_of(entry_holders_, contains_source) ||
-         std::ranges::any_of(batch_area_holders_, contains_source);
-}
-
-void ValueTransfer::save_sources(PendingCall& pending) const {
-  const std::uint64_t byte_count = pending.get_byte_count();
-  if (byte_count == 0) return;
-  if (const InputWriter* writer = pending.batch.write_input) {
-    (*writer)({pending.saved_sources.reserve(byte_count), byte_count});
-    pending.has_saved_batch_input = true;
-    return;
-  }
-  const auto copy_view = [&](const void*& source, std::uint64_t offset) {
-    if (is_in_held_result(source, byte_count))
-      source = std::memcpy(pending.saved_sources.reserve(2 * byte_count) + offset, source, byte_count);
-  };
-  copy_view(pending.call.input, 0);
-  copy_view(pending.call.initial, byte_count);
 }
 
 [[gnu::hot]] void ValueTransfer::hold_result(const ExecutionState& run) {

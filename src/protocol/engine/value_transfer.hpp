@@ -20,10 +20,6 @@ class ValueTransfer {
   // Sets run.area. Exceptions of the operator and of the input writer propagate.
   void write_input(ExecutionState& run);
 
-  // For a call that another execution will precede, which may overwrite the views of earlier results. Runs the writer
-  // of a valid batch on private memory, or copies an input or initial value that is such a view. Exceptions propagate.
-  void save_sources(PendingCall& pending) const;
-
   // Each requires a finished execution. They throw Error(kResourceExhausted).
   void hold_result(const ExecutionState& run);
   void copy_segment_result(const ExecutionState& run, OutputSlots slots) const;
@@ -33,7 +29,6 @@ class ValueTransfer {
  private:
   InPlaceArea choose_area(const ExecutionState& run);
   PendingCall*& get_holder(const ExecutionState& run);
-  [[nodiscard]] bool is_in_held_result(const void* source, std::uint64_t byte_count) const;
   void list_rank_prefixes(const ExecutionState& run) const;
 
   const LaneView& lane_;

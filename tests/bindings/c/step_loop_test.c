@@ -100,7 +100,9 @@ static rankscan_step_loop_summary check_complete_run(const rankscan_step_loop* l
   DigitMap carry = kInitial;
   CHECK(rankscan_run_step_loop(world, loop, &carry, 1, &summary) == RANKSCAN_OK);
   rankscan_output_reader* reader = NULL;
-  if (loop->output != NULL) CHECK(rankscan_open_output(&loop->output->directory, 1, &reader) == RANKSCAN_OK);
+  if (loop->output != NULL && loop->output->directory != NULL) {
+    CHECK(rankscan_open_output(&loop->output->directory, 1, &reader) == RANKSCAN_OK);
+  }
   DigitMap expected = kInitial;
   uint64_t expected_digest = 0;
   for (uint64_t step = 0; step < kStepCount; ++step) {
@@ -124,6 +126,9 @@ static rankscan_step_loop_summary check_complete_run(const rankscan_step_loop* l
 static void test_loop_recovers_from_a_failed_call_in_a_callback(void) {
   Context context = kDefaultContext;
   rankscan_step_loop loop = make_loop(&context);
+  const rankscan_identity_entry name = {"loop", "first"};
+  const rankscan_output_options output = {.struct_size = sizeof(output), .identity = &name, .identity_count = 1};
+  loop.output = &output;
   loop.on_finish = finish_after_a_killed_rank;
   check_complete_run(&loop);
   CHECK(rankscan_get_recovery_count(world) == 1 && context.final_carry.scale % 2 == 1);

@@ -788,6 +788,33 @@ def check_restart(world):
     assert np.array_equal(world.exclusive_scan(make_input(world.rank), COMPOSE), fold_inputs(world.rank))
 
 
+def check_marks(world):
+    state = np.zeros((), np.dtype([("is_started", "?"), ("step", "i8"), ("total", "i8")], align=True))
+    state.reshape(1).view("u1")[1:8] = world.rank  # The padding is not compared.
+    while True:
+        try:
+            world.restore_mark(state)
+            while state["step"] < 6:
+                world.set_mark(state)
+                prefix, total = world.exclusive_scan_with_total([100 * state["step"]], rankscan.SUM)
+                assert prefix[0] == 100 * state["step"] * world.rank
+                if (state["step"], world.rank, world.get_recovery_count()) == (3, 1, 0):
+                    os.kill(os.getpid(), signal.SIGKILL)
+                state["step"] += 1
+                state["total"] += total[0]
+            world.barrier()
+            break
+        except rankscan.RankFailedError:
+            world.recover()
+    assert (state["total"], world.get_recovery_count()) == (1500 * world.size, 1)
+    world.set_mark(np.full((), world.rank, state.dtype))
+    with pytest.raises(rankscan.MismatchError, match="the state of mark"):
+        world.barrier()
+    world.recover()
+    with pytest.raises(rankscan.InvalidArgumentError, match="has 0 bytes"):
+        world.restore_mark()
+
+
 if __name__ == "__main__":
     communicator = rankscan.connect()  # Not closed here: the package closes it at exit.
     globals()[f"check_{sys.argv[1]}"](communicator)

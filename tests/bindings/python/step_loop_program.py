@@ -237,7 +237,7 @@ def check_killed_rank_between_unnamed_subgroup_loops():
                     raise
                 world.recover()
 
-    with pytest.raises(rankscan.Error, match="rank 2 of the subgroup was restarted"):
+    with pytest.raises(rankscan.Error, match="mismatched positions"):
         run_day(1)
         if world.rank == 2 and world.get_recovery_count() == 0:
             os.kill(os.getpid(), signal.SIGKILL)

@@ -34,7 +34,13 @@ class Recorder {
   using Calls = std::vector<std::unique_ptr<RecordedCall>>;
 
   Status run_epoch() {
-    sequence_ = 0;
+    // The steps are agreed by recorded calls. If this unrecorded call fails, the next one returns its failure.
+    try {
+      restore_mark(communicator_);
+    } catch (const Error& error) {
+      if (!error.status().is_transient()) throw;
+    }
+    sequence_ = 1;
     Status status;
     for (bool is_running = true; status.ok() && is_running;) {
       status = agree_on_step(is_running);

@@ -97,7 +97,7 @@ TEST(EndedSubgroup, ARecoveryDoesNotWaitForTheNewProcessOfAMember) {
   for (const int signal : {SIGKILL, SIGTERM}) {
     const std::string launch = "-n 3 --virtual-nodes 3 --max-restarts 1 --timeout 20s --recover-timeout 30s";
     run_on_ranks(launch + (signal == SIGTERM ? " --takeover-after 20s" : ""), [signal](Communicator& world) {
-      if (world.get_recovery_count() > 0) return world.barrier().throw_if_failed();
+      if (world.get_recovery_count() > 0) return restore_mark(world);
       Communicator subgroup = world.split(0).value();
       if (world.rank() == 2) {
         ASSERT_FALSE(subgroup.barrier().ok());  // The others are in recover().
@@ -106,7 +106,7 @@ TEST(EndedSubgroup, ARecoveryDoesNotWaitForTheNewProcessOfAMember) {
       }
       EXPECT_THAT(subgroup.recover().message(), testing::HasSubstr("the subgroup has lost a process"));
       world.recover().throw_if_failed();
-      world.barrier().throw_if_failed();
+      restore_mark(world);
     });
   }
 }
@@ -115,7 +115,7 @@ TEST(EndedSubgroup, ARecoveryDoesNotWaitForTheNewProcessOfAMember) {
 TEST(EndedSubgroup, ARecoveryLearnsOfARestartedAgentThatIsNoNeighbor) {
   const std::string launch = "-n 16 --virtual-nodes 16 --max-restarts 1 --timeout 60s --recover-timeout 40s";
   const Records records = run_on_ranks(launch, [](Communicator& world) {
-    if (world.get_recovery_count() > 0) return world.barrier().throw_if_failed();
+    if (world.get_recovery_count() > 0) return restore_mark(world);
     std::optional<Communicator> subgroup = world.split(world.rank() == 3 || world.rank() == 6 ? 0 : -1);
     if (world.rank() == 6) {
       ASSERT_FALSE(subgroup.value().barrier().ok());  // Rank 3 is in recover().
@@ -124,7 +124,7 @@ TEST(EndedSubgroup, ARecoveryLearnsOfARestartedAgentThatIsNoNeighbor) {
     }
     print_record((subgroup ? subgroup->recover() : world.barrier()).message());
     world.recover().throw_if_failed();
-    world.barrier().throw_if_failed();
+    restore_mark(world);
   });
   if (is_rank_process()) return;
   // Rank 3 has no record if it was killed as hung.

@@ -223,7 +223,7 @@ TEST_P(Faults, ARankThatResumesNearTheDeadlineGetsTheSameOutcome) {
 void run_calls_until_killed(Communicator& communicator, std::uint64_t epoch_count, CallSpec spec) {
   for (std::uint64_t epoch = communicator.get_recovery_count(); epoch < epoch_count; ++epoch) {
     const int victim = static_cast<int>(epoch * 5 % kRankCount);
-    communicator.barrier().throw_if_failed();
+    restore_mark(communicator);
     if (communicator.rank() == victim) schedule_signal(SIGKILL, microseconds(epoch * epoch * 37 % 3000));
     Status status;
     std::uint64_t sequence = 1;
@@ -238,6 +238,7 @@ void run_calls_until_killed(Communicator& communicator, std::uint64_t epoch_coun
     EXPECT_THAT(status.failed_ranks(), ElementsAre(victim));
     communicator.recover().throw_if_failed();
   }
+  restore_mark(communicator);
   expect_success(communicator, {.count = spec.count});
 }
 
@@ -289,7 +290,7 @@ void scan_until_success(Communicator& communicator, std::uint64_t kill_count) {
     const bool is_failing_attempt = communicator.get_recovery_count() < kill_count;
     const std::array input{(is_failing_attempt ? 7e15 : 0.1) +
                            (communicator.rank() % 3 - 1) * 1e15 / (communicator.rank() + 3)};
-    communicator.barrier().throw_if_failed();
+    restore_mark(communicator);
     Request request = communicator.start_exclusive_scan_with_total(input, prefix, total, sum);
     if (is_failing_attempt && communicator.rank() == 2) std::raise(SIGKILL);
     const Status status = request.wait();
@@ -320,6 +321,7 @@ TEST_P(Faults, AKillLeavesADisjointCommunicatorWorking) {
       EXPECT_EQ(status.code(), world.rank() % 2 == 0 ? StatusCode::kRankFailed : StatusCode::kOk);
       world.recover().throw_if_failed();
     }
+    restore_mark(world);
     expect_success(world, {});
   });
 }

@@ -24,6 +24,13 @@ struct DepositLoop {
   std::function<void(std::uint64_t step)> on_apply{};
   std::string operator_name = "add";
 
+  // Returns a copy that a restarted rank can tell from the loops of other days.
+  [[nodiscard]] DepositLoop add_identity(std::uint64_t day) const {
+    DepositLoop loop = *this;
+    loop.options.output.identity.emplace_back("day", std::to_string(day));
+    return loop;
+  }
+
   // Each step outputs the balance before this rank's deposit.
   StepLoopResult<std::uint64_t> run_steps(Communicator& communicator) const {
     StepLoop loop(communicator,

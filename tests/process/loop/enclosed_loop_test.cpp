@@ -11,7 +11,7 @@ TEST_F(EnclosedLoop, ARestartedRankRejoinsIfOnlyAnEarlierLoopIsInACallGroup) {
     communicator.begin_group();
     DepositLoop{}.run_and_check(communicator);
     communicator.end_group();
-    DepositLoop{.deposit = 2, .on_apply = make_killer(communicator, 1)}.run_and_check(communicator);
+    DepositLoop{.deposit = 2, .on_apply = make_killer(communicator, 1)}.add_identity(2).run_and_check(communicator);
   });
 }
 

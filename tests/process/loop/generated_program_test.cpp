@@ -70,8 +70,9 @@ class ProcessEnvironment final : public generated::RankEnvironment {
   void report_violation(const std::string& description) override { ADD_FAILURE() << description; }
 
   [[nodiscard]] OutputOptions get_output_options(std::size_t loop_index) const override {
-    if (!job_.has_output) return {.identity = {{"loop", std::to_string(loop_index)}}};
-    return {.directory = get_output_directory(group_, loop_index), .checkpoint_interval = std::chrono::milliseconds(2)};
+    return {.directory = job_.has_output ? get_output_directory(group_, loop_index) : "",
+            .identity = {{"loop", std::to_string(loop_index)}},
+            .checkpoint_interval = std::chrono::milliseconds(2)};
   }
 
  private:

@@ -14,6 +14,7 @@ using LoopFailure = DepositLoopTest;
 TEST_F(LoopFailure, ASubgroupReportsALostRankAndRunsAgainAfterTheJobHasRecovered) {
   const Records records = run_on_ranks("-n 4 --max-restarts 1 --timeout 30s", [&](Communicator& job) {
     const auto run_attempt = [&] {
+      restore_mark(job);
       std::optional<Communicator> group = job.split(job.rank() / 2);
       if (group) DepositLoop{.deposit = 1U + job.rank() / 2, .on_apply = make_killer(job, 1)}.run_and_check(*group);
       job.barrier().throw_if_failed();
@@ -35,6 +36,7 @@ TEST_F(LoopFailure, ARankThatHangsInASubgroupIsRestartedAndItsPeersAreNot) {
                        if (job.rank() == 3 && step == 1 && job.get_recovery_count() == 0) std::raise(SIGSTOP);
                      };
                      run_with_recovery(job, [&] {
+                       restore_mark(job);
                        std::optional<Communicator> group = job.split(0);
                        if (group) DepositLoop{.on_apply = stop_last_rank}.run_and_check(*group);
                        job.barrier().throw_if_failed();

@@ -52,7 +52,8 @@ TEST_F(LoopIdentity, OnlyTheInitialCarryOfRank0CountsInRestartsAndResumes) {
     std::uint64_t ignored = std::uint64_t{100} * getpid();
     const auto check_loop = [&](DepositLoop loop) {
       loop.initial = communicator.rank() == 0 ? 5 : ++ignored;
-      EXPECT_EQ(loop.run_steps(communicator).carry[0], 5 + 3 * DepositLoop::kStepCount * loop.deposit);
+      EXPECT_EQ(loop.add_identity(loop.deposit).run_steps(communicator).carry[0],
+                5 + 3 * DepositLoop::kStepCount * loop.deposit);
     };
     check_loop({.deposit = 1});
     check_loop({.deposit = 2, .on_apply = make_killer(communicator, 2)});

@@ -36,23 +36,25 @@ class LoopSequence : public DepositLoopTest {
 
   // Rank 1 dies in the first loop's on_finish, and its new process begins with the second loop.
   void check_early_omission(const std::filesystem::path& output_root) const {
-    expect_failure("has omitted step loop 1", [&](Communicator& communicator) {
+    expect_failure("the day is 0 on rank 0, but 1 on rank 1", [&](Communicator& communicator) {
       for (unsigned day = communicator.get_recovery_count() > 0 ? 1 : 0; day < 2; ++day) {
         DepositLoop loop{.deposit = 10 + day};
         if (!output_root.empty()) loop.options.output.directory = output_root / std::to_string(day);
         loop.options.on_finish = [&](auto&&...) { kill_once(communicator, 1); };
-        loop.run_and_check(communicator);
+        loop.add_identity(day).run_and_check(communicator);
       }
     });
   }
 };
 
-TEST_F(LoopSequence, ARestartedRankGetsTheResultsOfEarlierLoopsWithTheSameConfiguration) {
+TEST_F(LoopSequence, ARestartedRankGetsTheResultsOfEarlierLoops) {
   run_on_ranks(kLaunch, [&](Communicator& communicator) {
     DepositLoop{.deposit = 7}.run_and_check(communicator);
     // In the end no original process is left, so the results have passed from one restarted rank to the next.
     for (int rank = 0; rank < kRankCount; ++rank) {
-      DepositLoop{.deposit = 1000U + rank, .on_apply = make_killer(communicator, rank)}.run_and_check(communicator);
+      DepositLoop{.deposit = 1000U + rank, .on_apply = make_killer(communicator, rank)}
+          .add_identity(rank)
+          .run_and_check(communicator);
     }
     EXPECT_EQ(communicator.get_recovery_count(), kRankCount);
   });
@@ -62,7 +64,9 @@ TEST_F(LoopSequence, ARestartedRankGetsTheResultsOfLoopsOnEarlierConnections) {
   run_processes(kLaunch, [&] {
     for (int day = 0; day <= kRankCount; ++day) {
       Communicator communicator = Communicator::connect();
-      DepositLoop{.deposit = 1000U + day, .on_apply = make_killer(communicator, day - 1)}.run_and_check(communicator);
+      DepositLoop{.deposit = 1000U + day, .on_apply = make_killer(communicator, day - 1)}
+          .add_identity(day)
+          .run_and_check(communicator);
     }
   });
 }
@@ -72,7 +76,7 @@ TEST_F(LoopSequence, ARestartedRankMayListTheIdentityInAnotherOrder) {
     const bool is_restarted = communicator.get_recovery_count() > 0;
     for (int day = 0; day < 2; ++day) {
       DepositLoop loop{.deposit = 1000U + day, .on_apply = make_killer(communicator, day == 1 ? 1 : -1)};
-      loop.options.output.identity = {{"desk", "rates"}, {"venue", "north"}};
+      loop.options.output.identity = {{"desk", "rates"}, {"day", std::to_string(day)}};
       if (is_restarted) std::ranges::reverse(loop.options.output.identity);
       loop.run_and_check(communicator);
     }
@@ -101,7 +105,7 @@ TEST_F(KillInLaterConnect, FailsTheFirstCallAfterAConnectionWithoutCalls) {
     };
     Status status = run_day(0);
     if (status.ok()) status = run_day(1);
-    EXPECT_EQ(status.code(), StatusCode::kRankFailed) << status.message();
+    EXPECT_EQ(status.code(), StatusCode::kMismatch) << status.message();
   });
 }
 
@@ -109,7 +113,7 @@ TEST_F(KillInLaterConnect, FailsTheFirstCallOfAllRanks) {
   run_processes(kLaunch, [&] {
     Status status = connect_for_day(0).barrier();
     if (status.ok() && !exists(directory / "restart")) status = connect_for_day(1).barrier();
-    EXPECT_EQ(status.code(), StatusCode::kRankFailed);
+    EXPECT_EQ(status.code(), StatusCode::kMismatch);
   });
 }
 
@@ -136,11 +140,11 @@ class LaterConnect : public DepositLoopTest {
       }
       Communicator communicator = Communicator::connect();
       const Status status = communicator.barrier();
-      EXPECT_EQ(status.code(), StatusCode::kRankFailed);
-      EXPECT_THAT(status.message(), HasSubstr("rank 1 was restarted"));
+      EXPECT_EQ(status.code(), StatusCode::kMismatch);
+      EXPECT_THAT(status.message(), HasSubstr("the start of connect() number 2"));
       print_record(describe_status(status));
       communicator.recover().throw_if_failed();
-      communicator.barrier().throw_if_failed();
+      EXPECT_EQ(communicator.barrier().code(), StatusCode::kMismatch);
     });
     expect_equal_records(records, kRankCount);
   }
@@ -158,14 +162,15 @@ TEST_F(LaterConnect, ADeathAfterTheLastCallFailsTheFirstCallOfAllRanks) {
   expect_failed_call([](std::optional<Communicator>& /*communicator*/) { std::raise(SIGKILL); });
 }
 
-TEST_F(LaterConnect, ServesAsARecoveryAfterAFailedCall) {
+// The other ranks may have skipped the failed day.
+TEST_F(LaterConnect, IsNoRecoveryAfterAFailedCall) {
   run_processes(kLaunch, [&] {
     if (!exists(directory / "kill1")) {
       Communicator communicator = Communicator::connect();
       kill_once(communicator, 1);
       EXPECT_EQ(communicator.barrier().code(), StatusCode::kRankFailed);
     }
-    for (int day = 0; day < 2; ++day) Communicator::connect().barrier().throw_if_failed();
+    EXPECT_EQ(Communicator::connect().barrier().code(), StatusCode::kMismatch);
   });
 }
 
@@ -185,7 +190,8 @@ TEST_F(LoopSequence, ARestartedRankMayOmitTheConnectionsOfFinishedLoops) {
     for (int day = exists(directory / "kill1") ? 2 : 0; day < 3; ++day) {
       Communicator communicator = Communicator::connect();
       DepositLoop loop{.deposit = 1000U + day, .on_apply = make_killer(communicator, day == 2 ? 1 : -1)};
-      loop.run_and_check(communicator);
+      loop.add_identity(day).run_and_check(communicator);
+      if (day == 2) communicator.barrier().throw_if_failed();
     }
   });
 }
@@ -217,17 +223,17 @@ TEST_F(LoopSequence, EachDirectoryHasItsOwnLoopsOutputAfterOneRankAndThenAllRank
       }
       std::raise(SIGKILL);
     };
-    for (const DepositLoop& loop : loops) loop.run_and_check(communicator);
+    for (const DepositLoop& loop : loops) loop.add_identity(loop.deposit).run_and_check(communicator);
   });
   for (const DepositLoop& loop : loops) {
     EXPECT_EQ(read_output(loop.options.output.directory), loop.get_expected_output(kRankCount));
   }
 }
 
-TEST_F(LoopSequence, ARestartedRankMayOmitLoopsWithOtherDirectories) {
-  run_on_ranks(kLaunch, [&](Communicator& communicator) {
-    for (int day = 0; day < 3; ++day) {
-      DepositLoop loop{.deposit = 10U + day, .on_apply = make_killer(communicator, day)};
+TEST_F(LoopSequence, DirectoriesDoNotTellLoopsApart) {
+  expect_failure("give each loop its own output.identity", [&](Communicator& communicator) {
+    for (int day = 0; day < 2; ++day) {
+      DepositLoop loop{.deposit = 10U + day, .on_apply = make_killer(communicator, day == 1 ? 1 : -1)};
       loop.options.output.directory = directory / fmt::format("output-{}", day);
       run_unless_done(communicator, day, loop);
     }
@@ -278,11 +284,19 @@ TEST_F(KnownIssueLoopSequence, RanksThatAllRestartAndOmitALoopWithTheSamePathNee
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(records.at(0).at(0), ""), "already holds a run");
 }
 
-TEST_F(LoopSequence, ARestartedRankMayOmitLoopsWithOtherInputs) {
-  run_on_ranks(kLaunch, [&](Communicator& communicator) {
-    for (int day = 0; day < 3; ++day) {
-      run_unless_done(communicator, day, {.deposit = 10U + day, .on_apply = make_killer(communicator, day)});
-    }
+TEST_F(LoopSequence, InputsDoNotTellLoopsApart) {
+  expect_failure("give each loop its own output.identity", [&](Communicator& communicator) {
+    run_unless_done(communicator, 0, {.deposit = 10});
+    run_unless_done(communicator, 1, {.deposit = 11, .on_apply = make_killer(communicator, 1)});
+  });
+}
+
+// The new process might have omitted the first loop, so it does not pass the second one.
+TEST_F(LoopSequence, ARestartAfterTheLastStepOfALoopThatEqualsALaterOneFailsAllRanks) {
+  expect_failure("give each loop its own output.identity", [&](Communicator& communicator) {
+    DepositLoop loop;
+    loop.options.on_finish = [&](auto&&...) { kill_once(communicator, 1); };
+    for (int day = 0; day < 2; ++day) loop.run_and_check(communicator);
   });
 }
 
@@ -373,7 +387,7 @@ TEST_F(LoopSequence, ARestartedRankMayWorkBetweenLoopsForLongerThanTheTimeout) {
     const bool is_restarted = communicator.get_recovery_count() > 0;
     DepositLoop{}.run_and_check(communicator);
     if (is_restarted) std::this_thread::sleep_for(std::chrono::milliseconds(1500));
-    DepositLoop{.deposit = 2, .on_apply = make_killer(communicator, 1)}.run_and_check(communicator);
+    DepositLoop{.deposit = 2, .on_apply = make_killer(communicator, 1)}.add_identity(2).run_and_check(communicator);
   });
 }
 

@@ -1,7 +1,8 @@
 # The production Communicator is compiled again with this directory's rank/rank_epoch.hpp, and linked with this
 # directory's Session::connect and clock. The library thus needs no virtual call on its hot path for the simulator.
 set(rank_directory ${PROJECT_SOURCE_DIR}/src/rank)
-add_library(rankscan_loop_simulation OBJECT loop_simulation.cpp simulated_rank.cpp ${rank_directory}/communicator.cpp
+add_library(rankscan_loop_simulation OBJECT loop_simulation.cpp position_simulation.cpp simulated_rank.cpp
+                                            ${rank_directory}/communicator.cpp
                                             ${rank_directory}/communicator_state.cpp ${rank_directory}/lane.cpp
                                             ${rank_directory}/request.cpp)
 target_include_directories(rankscan_loop_simulation BEFORE PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})

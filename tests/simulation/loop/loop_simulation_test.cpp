@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "generated_loop/program.hpp"
+#include "simulation/loop/position_simulation.hpp"
 
 namespace rankscan::simulation {
 namespace {
@@ -26,6 +27,15 @@ TEST_P(LoopSimulation, AChainedLoopEqualsTheSequentialProgramOrFailsAlikeOnAllRa
   for (std::uint64_t index = 0; index < kSeedsPerTest; index += 4)
     simulate_chained_loop_seed(GetParam() + index, coverage);
   EXPECT_GT(coverage["chained steps"], 0);
+}
+
+TEST(PositionSimulation, NoValueCombinesTwoStepsAndMarksSurviveAllFaults) {
+  Coverage coverage;
+  for (std::uint64_t seed = 0; seed < 10 * kSeedsPerTest; ++seed) simulate_position_seed(seed, coverage);
+  for (const char* name :
+       {"restarts with marks", "refusals after a restart", "refusals of survivors", "retries without marks"}) {
+    EXPECT_GT(coverage[name], 0) << name;
+  }
 }
 
 TEST(LoopSimulationSeeds, LanesOfSeveralRanksEqualTheSequentialProgramOrFailAlike) {

@@ -1,5 +1,6 @@
 // loop_simulator: runs a range of seeds and reports violations and coverage.
 #include "simulation/loop/loop_simulation.hpp"
+#include "simulation/loop/position_simulation.hpp"
 #include "simulation/seed_sweep.hpp"
 
 int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-escape)
@@ -12,7 +13,10 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
   bool has_false_promises = false;
   app.add_flag("--false-promises", has_false_promises, "Make one option of each program false")
       ->excludes("--chained", "--endings");
+  bool checks_positions = false;
+  app.add_flag("--positions", checks_positions, "Run plain calls and loops, with and without marks");
   CLI11_PARSE(app, argument_count, arguments);
+  if (checks_positions) return sweep.run_seeds(rankscan::simulation::simulate_position_seed);
   if (has_false_promises) return sweep.run_seeds(rankscan::simulation::simulate_false_promise_seed);
   if (is_ending_only) return sweep.run_seeds(rankscan::simulation::simulate_loop_ending);
   return sweep.run_seeds(forces_chaining ? rankscan::simulation::simulate_chained_loop_seed

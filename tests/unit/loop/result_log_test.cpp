@@ -5,110 +5,80 @@
 namespace rankscan::loop {
 namespace {
 
-constexpr std::uint64_t kConfiguration = 7;
-
-LoopKey make_key(RankSignature signature) { return {kConfiguration, 1, true, {}, {signature}}; }
-
-// Returns the digest of the replayed record, or 0.
-std::uint64_t replay_digest(ResultLog& log, RankSignature signature, std::uint64_t configuration = kConfiguration) {
-  const auto matches = [&](const LoopKey& key, MatchLevel level) {
-    return key.configuration == configuration &&
-           (level < MatchLevel::kInput || (!key.signatures.empty() && key.signatures[0].input == signature.input));
-  };
-  const LoopRecord* record = log.replay_loop(matches, 1);
-  return record != nullptr ? record->summary.digest : 0;
-}
-
-// The finished loops have one configuration, and digests from 1 on.
-ResultLog make_received_log(const std::vector<RankSignature>& signatures = {{1}, {2}, {3}},
-                            const LoopKey& running_key = make_key({4})) {
-  std::vector<LoopRecord> records;
-  records.reserve(signatures.size());
-  for (const RankSignature& signature : signatures) {
-    records.push_back({.key = make_key(signature), .summary = {.digest = records.size() + 1}});
+// Returns the index of the loop that a call with `key` selects, and passes that loop.
+std::uint64_t call_loop(ResultLog& log, std::uint64_t key) {
+  const std::uint64_t index = log.select_loop(key);
+  if (index < log.get_end_index()) {
+    EXPECT_EQ(log.replay_loop(index).key, key);
   }
-  ResultLog log(1);
-  log.add_received_records(records, running_key);
+  return index;
+}
+
+ResultLog make_received_log(std::vector<LoopRecord> records, std::uint64_t running_key) {
+  ResultLog log;
+  log.add_received_records(std::move(records), running_key);
   return log;
 }
 
-TEST(ResultLog, ARankWithItsOwnPathsReplaysInOrder) {
-  ResultLog log = make_received_log();
-  for (const std::uint32_t path : {1, 2, 3, 4}) EXPECT_EQ(replay_digest(log, {path}), path % 4);
+TEST(ResultLog, DistinctKeysAreReplayedInOrder) {
+  ResultLog log = make_received_log({{10}, {11}, {12}}, 13);
+  for (const std::uint64_t index : {0, 1, 2, 3}) EXPECT_EQ(call_loop(log, 10 + index), index);
 }
 
-TEST(ResultLog, AnEqualPathSelectsALaterLoop) {
-  ResultLog log = make_received_log();
-  EXPECT_EQ(replay_digest(log, {2}), 2U);
-  EXPECT_EQ(replay_digest(log, {4}), 0U);
+TEST(ResultLog, AKeySelectsALaterLoopButNoEarlierOne) {
+  ResultLog log = make_received_log({{10}, {11}, {12}}, 13);
+  EXPECT_EQ(call_loop(log, 11), 1U);
+  EXPECT_EQ(call_loop(log, 10), 3U);
 }
 
-TEST(ResultLog, AnotherConfigurationGetsNoResult) {
-  ResultLog log = make_received_log();
-  EXPECT_EQ(replay_digest(log, {1}, kConfiguration + 1), 0U);
+TEST(ResultLog, AnUnknownKeyGetsNoResult) {
+  ResultLog log = make_received_log({{10}}, 11);
+  EXPECT_EQ(call_loop(log, 99), 1U);
 }
 
-TEST(ResultLog, AnUnknownInputSelectsNoneOfSeveralLoops) {
-  ResultLog log = make_received_log();
-  EXPECT_THROW(replay_digest(log, {99}), std::runtime_error);
-  EXPECT_EQ(replay_digest(log, {3}), 3U);
-  EXPECT_THROW(replay_digest(log, {5}), std::runtime_error);  // The program has omitted the running loop.
+TEST(ResultLog, EqualKeysSelectNoLoop) {
+  ResultLog log = make_received_log({{10}, {10}, {11}, {12}}, 12);
+  EXPECT_THROW(call_loop(log, 10), std::runtime_error);
+  EXPECT_THROW(call_loop(log, 12), std::runtime_error);
+  EXPECT_EQ(call_loop(log, 11), 2U);
 }
 
-TEST(ResultLog, EqualInputsSelectNoLoop) {
-  ResultLog log = make_received_log({{1}, {1}, {2}});
-  EXPECT_THROW(replay_digest(log, {1}), std::runtime_error);
-  EXPECT_EQ(replay_digest(log, {2}), 3U);
+TEST(ResultLog, AProcessThatHasRunTheLoopsMayRepeatAKey) {
+  ResultLog log = make_received_log({{10}}, 11);
+  log.add_own_record({11});
+  EXPECT_EQ(call_loop(log, 11), 2U);
+  EXPECT_EQ(call_loop(log, 10), 2U);
 }
 
-TEST(ResultLog, ALoopThatTheRankHadNotReachedIsExcludedOnlyByItsPath) {
-  ResultLog log = make_received_log({{1}}, {.configuration = kConfiguration, .step_count = 1});
-  EXPECT_THROW(replay_digest(log, {1}), std::runtime_error);
-  EXPECT_THROW(replay_digest(log, {2}), std::runtime_error);
-  log = make_received_log({{1}}, {.configuration = kConfiguration, .step_count = 1, .signatures = {{2}}});
-  EXPECT_EQ(replay_digest(log, {1}), 1U);
-  EXPECT_EQ(replay_digest(log, {2}), 0U);
-}
-
-// The first loop has failed and its retry has returned. The digests 1 and 2 stand for those records.
-ResultLog make_retry_log(const LoopKey& failed_key) {
-  ResultLog log(1);
-  log.add_received_records({{.key = failed_key, .code = StatusCode::kOperatorFailed, .summary = {.digest = 1}},
-                            {.key = make_key({1}), .summary = {.digest = 2}}},
-                           make_key({2}));
-  return log;
+TEST(ResultLog, TheKeyOfALoopThatWasJoinedAfterItsLastStepIsNotAcceptedAgain) {
+  ResultLog log;
+  log.record_late_join(10);
+  log.add_own_record({10});
+  EXPECT_THROW(call_loop(log, 10), std::runtime_error);
+  EXPECT_EQ(call_loop(log, 11), 1U);
 }
 
 TEST(ResultLog, AFailurePrecedesItsRetryAndBelongsToNoOtherLoop) {
-  const LoopKey entry_key{.configuration = kConfiguration};
-  for (const LoopKey& failed_key : {make_key({1}), entry_key}) {
-    ResultLog log = make_retry_log(failed_key);
-    EXPECT_EQ(replay_digest(log, {1}), 1U);
-    EXPECT_EQ(replay_digest(log, {1}), 2U);
-    EXPECT_EQ(replay_digest(log, {2}), 0U);
-  }
-  ResultLog log = make_retry_log(make_key({1}));
-  EXPECT_EQ(replay_digest(log, {2}), 0U);
-  log = make_retry_log(entry_key);
-  EXPECT_THROW(replay_digest(log, {2}), std::runtime_error);
-  log = make_retry_log({.configuration = kConfiguration + 1});
-  EXPECT_EQ(replay_digest(log, {2}), 0U);
+  const std::vector<LoopRecord> records{{10, StatusCode::kOperatorFailed}, {10}};
+  ResultLog log = make_received_log(records, 11);
+  EXPECT_EQ(call_loop(log, 10), 0U);
+  EXPECT_EQ(call_loop(log, 10), 1U);
+  EXPECT_EQ(call_loop(log, 11), 2U);
+  log = make_received_log(records, 11);
+  EXPECT_EQ(call_loop(log, 11), 2U);
 }
 
-TEST(ResultLog, AFailureIsReplayedUnlessThisProcessGotItFromAnotherCall) {
-  const auto is_replayed = [](std::uint64_t first_recovery_count, std::uint64_t call_recovery_count) {
-    ResultLog log(first_recovery_count);
-    log.add_received_records({{.recovery_count = 5, .code = StatusCode::kMismatch}}, {});
-    return log.replay_loop({}, call_recovery_count) != nullptr;
-  };
-  EXPECT_TRUE(is_replayed(6, 6));  // The process was started after the failure.
-  EXPECT_TRUE(is_replayed(0, 5));  // It was evicted in that loop, and is still in it.
-  EXPECT_FALSE(is_replayed(5, 6));
+TEST(ResultLog, ADirectoryKeyRepeatsOnlyAfterTheLogIsReset) {
+  ResultLog log;
+  const std::uint64_t first_key = log.allocate_directory_key("output", 1);
+  EXPECT_NE(log.allocate_directory_key("output", 1), first_key);
+  EXPECT_NE(ResultLog().allocate_directory_key("output", 2), first_key);
+  EXPECT_EQ(ResultLog().allocate_directory_key("output", 1), first_key);
 }
 
 TEST(ResultLog, MemoryAndTransfersAreBounded) {
   constexpr std::size_t kRecordBytes = 1000;
-  ResultLog log(0, 10 * kRecordBytes);
+  ResultLog log(10 * kRecordBytes);
   for (int index = 0; index < 100; ++index) {
     log.add_own_record({.carry = std::vector<std::byte>(kRecordBytes - sizeof(LoopRecord))});
   }

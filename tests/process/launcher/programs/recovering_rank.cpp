@@ -92,6 +92,7 @@ rankscan::Status run_epoch(rankscan::Communicator& communicator, const Arguments
                              arguments.get_number("victim") + epoch * arguments.get_number("victim_stride");
   std::optional<rankscan::Communicator> group;
   try {
+    if (epoch > 0) rankscan::restore_mark(communicator);
     if (arguments.get_number("subgroup") != 0) {
       if (is_victim) inject_fault(arguments.get_text("fault"));
       std::vector<int> ranks(communicator.size());

@@ -61,7 +61,10 @@ int main(int /*argc*/, char** argv) {
     while (is_finished && !exists(gate) && !exists(directory / "connect")) ::usleep(kPollIntervalUs);
     rankscan::Communicator world = rankscan::Communicator::connect();
     if (!is_finished) exists(directory / "subgroup") ? run_subgroup_loop(world, directory) : run_loop(world, directory);
-    rankscan::run_with_recovery(world, [&] { wait_for_gate(world, gate); }).throw_if_failed();
+    rankscan::run_with_recovery(world, [&] {
+      if (world.get_recovery_count() > 0) rankscan::restore_mark(world);
+      wait_for_gate(world, gate);
+    }).throw_if_failed();
   } catch (const std::exception& error) {
     fmt::print("the program failed: {}\n", error.what());
     return EXIT_FAILURE;

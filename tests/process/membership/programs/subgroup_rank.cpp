@@ -17,7 +17,7 @@ int main(int /*argc*/, char** argv) {
   std::optional<rankscan::Communicator> subgroup;
   if (world.get_recovery_count() == 0) subgroup = world.split(world.get_host_index() == 0 ? -1 : 0);
   const auto wait_for_gate = [&] {
-    world.barrier().throw_if_failed();
+    world.get_recovery_count() == 0 ? world.barrier().throw_if_failed() : rankscan::restore_mark(world);
     fmt::print("started recovery_count={}\n", world.get_recovery_count());
     for (;; ::usleep(kCallIntervalUs)) {
       std::array flags = {std::filesystem::exists(argv[1]) ? 1 : 0,
@@ -27,7 +27,7 @@ int main(int /*argc*/, char** argv) {
       if (open_gate_count > 0) return;
       if (drain_request_count == 0) continue;
       world.recover().throw_if_failed();
-      world.barrier().throw_if_failed();
+      rankscan::restore_mark(world);
     }
   };
   rankscan::run_with_recovery(world, wait_for_gate).throw_if_failed();

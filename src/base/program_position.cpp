@@ -1,0 +1,39 @@
+#include "base/program_position.hpp"
+
+#include <fmt/core.h>
+
+namespace rankscan {
+namespace {
+
+std::string describe_position(const ProgramPosition& position) {
+  if ((position.flags & ProgramPosition::kUnknown) != 0) return "an unknown position after calls of subgroups";
+  std::string text =
+      (position.flags & ProgramPosition::kHasMark) != 0 ? fmt::format("mark {}", position.mark_index) : "the start";
+  if (position.connection_index != 0) text += fmt::format(" of connect() number {}", position.connection_index + 1);
+  if (position.loop_count != 0) {
+    text += fmt::format(" + {} of step loop {}", (position.flags & ProgramPosition::kInLoop) != 0 ? "entry" : "end",
+                        position.loop_count);
+  }
+  text += fmt::format(" + {} successful call{}", position.call_count, position.call_count == 1 ? "" : "s");
+  if (position.block_count != 0) text += fmt::format(" + {} completed run_with_recovery", position.block_count);
+  if ((position.flags & ProgramPosition::kBeforeNextCall) != 0) text += " + recover() without a failed call";
+  return text;
+}
+
+}  // namespace
+
+std::string describe_position_mismatch(int first_rank, const ProgramPosition& first, int second_rank,
+                                       const ProgramPosition& second) {
+  const std::string first_text = describe_position(first);
+  const std::string second_text = describe_position(second);
+  if (first_text == second_text && (first.flags & ProgramPosition::kUnknown) == 0) {
+    return fmt::format("mismatched positions: the state of mark {} differs between ranks {} and {}", first.mark_index,
+                       first_rank, second_rank);
+  }
+  return fmt::format(
+      "mismatched positions: rank {} is at [{}], and rank {} at [{}]; to continue after a restart, mark each step "
+      "with set_mark(), and call restore_mark() after connect() and after each recover()",
+      first_rank, first_text, second_rank, second_text);
+}
+
+}  // namespace rankscan
