@@ -11,6 +11,7 @@
 #include "cli/integer_range.hpp"
 #include "replay/output/record_csv.hpp"
 #include "replay/output/record_reader.hpp"
+#include "storage/catalog/directory_check.hpp"
 #include "system/diagnostic.hpp"
 
 namespace rankscan::cli {
@@ -24,7 +25,8 @@ struct RecordsOptions {
   std::uint64_t count = UINT64_MAX;
   bool is_binary = false;
   bool is_check = false;
-  bool expects_complete_run = false;
+  bool is_directory_check = false;
+  bool allows_partial = false;
 };
 
 std::vector<std::size_t> find_books(const std::vector<std::string>& labels, const std::string& name) {
@@ -60,13 +62,35 @@ std::vector<bool> select_books(const RecordsOptions& options, const replay::Book
   return matches_both;
 }
 
-void report_unfinished_run(const RecordsOptions& options, const replay::RecordReader& reader) {
+// The other hosts' directories have a copy of what a missing one held.
+std::vector<std::filesystem::path> list_existing_directories(const std::vector<std::string>& names) {
+  std::vector<std::filesystem::path> directories;
+  std::vector<std::string> missing_names;
+  for (const std::string& name : names) {
+    std::error_code error;
+    if (std::filesystem::is_directory(name, error)) {
+      directories.emplace_back(name);
+    } else {
+      missing_names.push_back(name);
+    }
+  }
+  if (directories.empty()) throw std::invalid_argument(fmt::format("{} is not a directory", names.front()));
+  for (const std::string& name : missing_names) print_diagnostic(fmt::format("warning: {} is not a directory", name));
+  return directories;
+}
+
+void check_directories(const std::vector<std::string>& names) {
+  const std::vector<std::filesystem::path> paths(names.begin(), names.end());
+  for (const storage::Directory& directory : storage::make_directories(paths)) {
+    const std::size_t range_count = storage::check_committed_directory(directory);
+    fmt::print("{} is intact, with {} ranges of its commit record\n", directory.get_path(), range_count);
+  }
+}
+
+void report_unfinished_run(const replay::RecordReader& reader) {
   const std::uint64_t step = reader.get_snapshot().step;
   if (step == reader.get_step_count()) return;
-  const std::string message =
-      fmt::format("the run is unfinished; {} of its {} steps are saved", step, reader.get_step_count());
-  if (options.expects_complete_run) throw std::runtime_error(message);
-  print_diagnostic(message);
+  print_diagnostic(fmt::format("the run is unfinished; {} of its {} steps are saved", step, reader.get_step_count()));
 }
 
 void print_records(const RecordsOptions& options, replay::RecordReader& reader) {
@@ -106,10 +130,11 @@ void add_records_command(CLI::App& app) {
   CLI::App* command = app.add_subcommand("records", "Print the saved records of a replay as CSV, or check them");
   auto options = std::make_shared<RecordsOptions>();
   command->add_option("DIRECTORY", options->directories, "The replay's --output; with local disks, that of every host")
-      ->required()
-      ->check(CLI::ExistingDirectory);
+      ->required();
   CLI::Option* check = command->add_flag("--check", options->is_check, "Only check all records against the digest");
-  command->add_flag("--expect-complete", options->expects_complete_run, "Fail unless all steps of the run are saved");
+  CLI::Option* partial =
+      command->add_flag("--partial", options->allows_partial, "Read the saved steps of an unfinished run");
+  command->add_flag("--expect-complete")->description("Refuse an unfinished run (the default)")->excludes(partial);
   command->add_option("--book", options->books, "Print only the books with this symbol, or else this index; repeatable")
       ->allow_extra_args(false)
       ->excludes(check);
@@ -123,11 +148,16 @@ void add_records_command(CLI::App& app) {
       ->transform(make_integer_range(std::uint64_t{0}))
       ->excludes(check);
   command->add_flag("--binary", options->is_binary, "Write the 64-byte records instead of CSV")->excludes(check);
+  CLI::Option* directory_check = command->add_flag("--check-directory", options->is_directory_check,
+                                                   "Only check each directory by itself, against its commit record");
+  for (const char* name : {"--check", "--partial", "--book", "--account", "--offset", "--count", "--binary"})
+    directory_check->excludes(name);
   command->callback([options] {
-    const std::vector<std::filesystem::path> directories(options->directories.begin(), options->directories.end());
+    if (options->is_directory_check) return check_directories(options->directories);
+    const std::vector<std::filesystem::path> directories = list_existing_directories(options->directories);
     if (options->is_check) replay::flush_output_directories(directories);
-    replay::RecordReader reader(directories);
-    report_unfinished_run(*options, reader);
+    replay::RecordReader reader(directories, options->allows_partial);
+    report_unfinished_run(reader);
     options->is_check ? check_records(reader) : print_records(*options, reader);
   });
 }

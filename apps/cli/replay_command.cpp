@@ -165,6 +165,11 @@ void add_replay_command(CLI::App& app, int& exit_status) {
   command->add_flag("--resume", config.is_resumed, "Continue the run in the output directory")->needs(output);
   add_duration_option(*command, "--checkpoint-interval", config.checkpoint_interval_ns, "The time between checkpoints")
       ->needs(output);
+  command
+      ->add_option("--output-copies", config.output_copy_count,
+                   "On how many machines local output is stored (default: 2; a job on one machine has 1)")
+      ->transform(make_integer_range(1))
+      ->needs(output);
   add_duration_option(*command, "--io-timeout", config.io_timeout_ns,
                       "Time limit of an operation on the output or the closing file (default: 60s)");
   command->add_flag("--verify", config.is_verified, "Compare the result with a sequential replay");

@@ -39,6 +39,7 @@ void visit_fields(Options& options, Visitor&& visit) {
   visit("--resume", config.is_resumed);
   visit("--checkpoint-interval-ns", config.checkpoint_interval_ns);
   visit("--io-timeout-ns", config.io_timeout_ns);
+  visit("--output-copies", config.output_copy_count);
   visit("--verify", config.is_verified);
   visit("--closing", config.closing_path);
   visit("--launcher-id", config.launcher_id);

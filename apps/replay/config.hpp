@@ -35,6 +35,7 @@ struct ReplayConfig {
   bool is_resumed = false;
   std::int64_t checkpoint_interval_ns = 5'000'000'000;
   std::int64_t io_timeout_ns = 60'000'000'000;
+  int output_copy_count = 2;
   // How long the ranks wait for a host that has a shard. It is 0 on all hosts or on none, since the wait is collective.
   std::int64_t input_timeout_ns = 0;
   // These two may differ between hosts.

@@ -29,7 +29,7 @@ struct OutputOptions {
   // Continue the run in the directory, or start it if there is none. Otherwise a directory with a run is refused.
   bool resume = false;
   // A directory whose run has another identity is refused, with the first name and the two values that differ. If it is
-  // empty, all directories must stem from the job that started the run.
+  // empty, `resume` recomputes the run of an earlier job instead of continuing it.
   RunIdentity identity;
   // Set it if the carry after each step does not depend on the rank count. A run may then resume on another count.
   bool allows_other_rank_count = false;
@@ -42,15 +42,24 @@ struct OutputOptions {
   // Parameters that an earlier version of the program omitted from `identity`. They are stored and compared in the same
   // way, except that a directory that lacks one is accepted.
   RunIdentity added_identity;
+  // A step is saved once this many machines have its output, or a shared file system has. A job on one machine has one
+  // copy. Otherwise the loop's own ranks must run on that many machines.
+  int copy_count = 2;
+};
+
+struct OutputReaderOptions {
+  // Read the saved steps of an unfinished run, which is otherwise refused.
+  bool allows_partial = false;
 };
 
 // Reads the saved output as one stream of bytes: step by step, and within a step in rank order. It returns only bytes
 // whose checksum it has verified. Every method throws Error if bytes are missing or corrupt in all directories.
 class RANKSCAN_EXPORT OutputReader {
  public:
-  explicit OutputReader(const std::filesystem::path& directory);
-  // The directories of a job's hosts, in any order. Where several hold the same bytes, an intact copy is read.
-  explicit OutputReader(std::span<const std::filesystem::path> directories);
+  explicit OutputReader(const std::filesystem::path& directory, OutputReaderOptions options = {});
+  // The directories of a job's hosts, in any order. Where several hold the same bytes, an intact copy is read, so
+  // any one of them may be missing or corrupt.
+  explicit OutputReader(std::span<const std::filesystem::path> directories, OutputReaderOptions options = {});
   OutputReader(OutputReader&&) noexcept;
   OutputReader& operator=(OutputReader&&) noexcept;
   ~OutputReader();

@@ -249,6 +249,7 @@ typedef struct rankscan_output_options {
   const char* metadata; /* A JSON value. */
   int64_t checkpoint_interval_ns;
   int64_t io_timeout_ns;
+  int32_t copy_count;
 } rankscan_output_options;
 
 /* Equal on all ranks. */
@@ -334,9 +335,11 @@ typedef struct rankscan_output_description {
   const char* metadata;
 } rankscan_output_description;
 
-/* Takes one directory, or those of a job's hosts in any order. */
+/* Both take one directory, or those of a job's hosts in any order. Only the second accepts an unfinished run. */
 RANKSCAN_EXPORT rankscan_code rankscan_open_output(const char* const* directories, size_t directory_count,
                                                    rankscan_output_reader** reader);
+RANKSCAN_EXPORT rankscan_code rankscan_open_partial_output(const char* const* directories, size_t directory_count,
+                                                           rankscan_output_reader** reader);
 RANKSCAN_EXPORT rankscan_code rankscan_get_output_description(const rankscan_output_reader* reader,
                                                               rankscan_output_description* description);
 /* Both give a count that is less than `byte_count` only at the end of the saved output. */

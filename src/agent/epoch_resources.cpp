@@ -45,6 +45,11 @@ protocol::EpochConfig EpochResources::make_config(const protocol::Membership& me
   const bool has_own_cores =
       host_.cores.should_pin && is_job_communicator_ && compute_lanes_per_core(host_.cores, local_endpoints_) <= 1;
   config.settings.has_exclusive_cores = !host_.cores.is_oversubscribed || has_own_cores;
+  config.settings.is_oversubscribed = host_.cores.is_oversubscribed;
+  config.settings.link_local_interface = transport::get_link_local_interface();
+  // Another launcher's host count is not known in advance.
+  if (options.network.spans_machines)
+    config.settings.job_machine_count = options.host_count > 0 ? options.host_count : options.job.rank_count;
   config.is_subgroup = !is_job_communicator_;
   return config;
 }
@@ -151,6 +156,8 @@ bool EpochResources::is_caused_by_drain(const protocol::Decision& decision) cons
   return epoch_->get_region().get_job_request().request == JobRequest::kDrain &&
          decision.code == StatusCode::kRankFailed && decision.message.find(kCalledRecoverText) != std::string::npos;
 }
+
+void EpochResources::publish_drain() { epoch_->get_region().get_job_request().is_host_draining = true; }
 
 void EpochResources::publish_action(protocol::JobAction action) {
   epoch_->get_region().get_job_request().request =

@@ -48,6 +48,7 @@ class EpochResources final : public protocol::EpochDriver {
   }
   [[nodiscard]] std::vector<int> list_suspected_hosts() const override { return epoch_->list_silent_hosts(); }
   [[nodiscard]] Nanoseconds get_heartbeat_time(int host) const override { return epoch_->get_heartbeat_time(host); }
+  void publish_drain() override;
   void publish_action(protocol::JobAction action) override;
   [[nodiscard]] bool is_action_polled() const override { return epoch_->get_region().get_job_request().is_polled; }
   [[nodiscard]] bool has_loop_signal(LoopSignal signal) const override {

@@ -7,6 +7,7 @@
 #include <span>
 
 #include "base/batch_chain.hpp"
+#include "base/host_description.hpp"
 #include "base/lane_types.hpp"
 #include "rankscan/communicator.hpp"
 
@@ -54,6 +55,7 @@ class Lane {
   // Advances the calls in flight without blocking. Other lanes wait for this one's leader, so the leader calls this
   // about every 200 µs of a long computation, but never in an InputWriter. The next wait reports any failure.
   void advance_calls();
+  [[nodiscard]] HostDescription describe_host() const;
   // False if the communicator's last call has failed or is incomplete.
   [[nodiscard]] bool has_last_call_succeeded() const;
   // Changes when a call of this process fails on any communicator. That communicator's recovery reverts the change.

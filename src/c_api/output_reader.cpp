@@ -13,21 +13,35 @@ struct rankscan_output_reader {
 using namespace rankscan;
 using namespace rankscan::c_api;
 
-rankscan_code rankscan_open_output(const char* const* directories, size_t directory_count,
-                                   rankscan_output_reader** reader) {
+namespace {
+
+rankscan_code open_reader(const char* const* directories, size_t directory_count, OutputReaderOptions options,
+                          rankscan_output_reader** reader) {
   return invoke_guarded([&] {
     dereference_argument(reader, "reader") = nullptr;
     std::vector<std::filesystem::path> paths;
     for (const char* directory : std::span(&dereference_argument(directories, "directories"), directory_count)) {
       paths.emplace_back(&dereference_argument(directory, "an element of directories"));
     }
-    auto opened = std::make_unique<rankscan_output_reader>(rankscan_output_reader{OutputReader(paths), {}});
+    auto opened = std::make_unique<rankscan_output_reader>(rankscan_output_reader{OutputReader(paths, options), {}});
     for (const auto& [name, value] : opened->reader.get_identity()) {
       opened->identity.push_back({name.c_str(), value.c_str()});
     }
     *reader = opened.release();
     return Status();
   });
+}
+
+}  // namespace
+
+rankscan_code rankscan_open_output(const char* const* directories, size_t directory_count,
+                                   rankscan_output_reader** reader) {
+  return open_reader(directories, directory_count, {}, reader);
+}
+
+rankscan_code rankscan_open_partial_output(const char* const* directories, size_t directory_count,
+                                           rankscan_output_reader** reader) {
+  return open_reader(directories, directory_count, {.allows_partial = true}, reader);
 }
 
 rankscan_code rankscan_get_output_description(const rankscan_output_reader* reader,

@@ -166,6 +166,7 @@ OutputOptions convert_output_options(const rankscan_output_options& options) {
   }
   assign_duration(result.checkpoint_interval, options.checkpoint_interval_ns, "checkpoint_interval_ns");
   assign_duration(result.io_timeout, options.io_timeout_ns, "io_timeout_ns");
+  if (options.copy_count != 0) result.copy_count = options.copy_count;
   return result;
 }
 

@@ -61,6 +61,7 @@ LoopConfiguration describe_configuration(const OperatorView& operation, std::siz
   add_settings(output.added_identity);
   configuration.result_hash = hash_settings(settings);
   add_settings({{"window", options.window == kAutoWindow ? "auto" : std::to_string(options.window)},
+                {"output copy count", std::to_string(output.copy_count)},
                 {"commit mode", options.commit == Commit::kBlocking ? "blocking" : "deferred"},
                 {"is_in_place option", options.is_in_place ? "set" : "not set"},
                 {"has_uniform_parameters option", options.has_uniform_parameters ? "set" : "not set"}});

@@ -6,6 +6,8 @@
 
 #include "base/loop_state.hpp"
 #include "loop/configuration_check.hpp"
+#include "loop/output_report.hpp"
+#include "storage/format/checksum.hpp"
 
 namespace rankscan::loop {
 
@@ -16,11 +18,10 @@ std::uint64_t LoopOutput::open(std::uint64_t initial_checksum) {
     context_.store = std::make_unique<storage::OutputStore>(
         context_.communicator,
         extend_identity(options.output, context_.operation.get_vector_operator(), initial_checksum), options.step_count,
-        false, directory_key_);
+        directory_key_);
   }
   const std::uint64_t max_step = context_.store->open().begin;
-  context_.record_missing_output(
-      context_.store->get_auditor().find_gaps(max_step == options.step_count ? 0 : max_step));
+  context_.record_missing_output(context_.store->get_missing_output());
   return max_step;
 }
 
@@ -40,7 +41,7 @@ Snapshot LoopOutput::load_later_state(Snapshot snapshot, std::uint64_t max_step)
 bool LoopOutput::commit(const Snapshot& result, const RepeatSteps& repeat_steps) {
   if (!context_.store) return true;
   while (true) {
-    const storage::StepRange steps = context_.store->finish({result.step, encode_checkpoint_state(result)});
+    const storage::StepRange steps = context_.store->commit({result.step, encode_checkpoint_state(result)});
     context_.record_missing_output(context_.store->get_missing_output());
     if (steps.is_empty()) break;
     // An estimate, which takes the gaps to be spread evenly over `steps`.
@@ -53,17 +54,41 @@ bool LoopOutput::commit(const Snapshot& result, const RepeatSteps& repeat_steps)
     context_.update_repair = nullptr;
     if (!is_repeated) return false;
   }
+  report_copy_sets();
   record_saved_step_count(result.step);
   return true;
 }
 
-bool LoopOutput::validate_commit() { return !context_.store || context_.store->finish({}).is_empty(); }
+bool LoopOutput::validate_commit() {
+  if (!context_.store) return true;
+  if (!context_.store->commit({}).is_empty()) return false;
+  report_copy_sets();
+  return true;
+}
 
 void LoopOutput::save(const Snapshot& state) {
   if (!context_.store) return;
-  context_.record_missing_output(context_.store->save({state.step, encode_checkpoint_state(state)}));
-  record_saved_step_count(context_.progress.missing_output_count == 0 ? state.step
-                                                                      : context_.progress.saved_step_count);
+  const bool is_saved = context_.store->save({state.step, encode_checkpoint_state(state)});
+  context_.record_missing_output(context_.store->get_missing_output());
+  record_saved_step_count(is_saved ? state.step : context_.progress.saved_step_count);
+}
+
+// Until the job ends, it fails if all hosts of one set leave.
+void LoopOutput::report_copy_sets() {
+  const detail::LoopState& state = detail::get_loop_state(context_.communicator);
+  const std::array own{static_cast<std::uint64_t>(state.storage_host.host_id), state.storage_host.launcher_id};
+  const std::vector<std::uint64_t> hosts =
+      storage::make_rank_group(context_.communicator)
+          ->all_gather<std::uint64_t>(std::span(own).first(context_.store->is_node_leader() ? own.size() : 0));
+  const std::uint64_t run_id = context_.store->get_run_id();
+  CommittedOutput output{
+      .output_id = storage::compute_checksum(std::as_bytes(std::span(&run_id, 1)), state.member_hash),
+      .name = context_.options.output.directory.string()};
+  for (const std::vector<std::uint32_t>& nodes : context_.store->get_copy_sets()) {
+    CopySet& set = output.copy_sets.emplace_back();
+    for (const std::size_t node : nodes) set.push_back({static_cast<int>(hosts.at(2 * node)), hosts.at(2 * node + 1)});
+  }
+  report_committed_output(context_.communicator, output);
 }
 
 bool LoopOutput::report_disk_failure() {

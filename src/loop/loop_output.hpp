@@ -34,6 +34,7 @@ class LoopOutput {
   bool report_disk_failure();
 
  private:
+  void report_copy_sets();
   void record_saved_step_count(std::uint64_t step_count);
 
   LoopContext& context_;

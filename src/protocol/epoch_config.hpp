@@ -57,6 +57,9 @@ struct EpochSettings {
   Nanoseconds view_change_timeout_ns = 500'000'000;
   std::uint32_t max_datagram_bytes = 1400;  // Plaintext bytes that fit the MTU of every host.
   bool has_exclusive_cores = false;         // Each lane of this host has a core of its own.
+  bool is_oversubscribed = false;           // This host has more ranks than cores.
+  int job_machine_count = 1;                // See detail::HostDescription.
+  std::uint32_t link_local_interface = 0;   // See transport::get_link_local_interface.
   plan::PlanSettings plan;
   plan::CostParameters costs;
   LinkEmulation link;

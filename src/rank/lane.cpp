@@ -33,6 +33,19 @@ Lane::Lane(Communicator& communicator) : communicator_(communicator) {
   memory_ = region.get_lane_memory(communicator.rank());
 }
 
+HostDescription Lane::describe_host() const {
+  const protocol::SharedRegion& region = communicator_.state_->get_epoch().get_region();
+  const protocol::EpochSettings& settings = region.get_settings();
+  const protocol::Address& address =
+      region.get_endpoint_address(region.get_topology().find_endpoint(communicator_.rank()));
+  return {address.ip,
+          address.port,
+          settings.link_local_interface,
+          settings.job_machine_count,
+          settings.is_oversubscribed,
+          region.get_job_request().is_host_draining.load()};
+}
+
 bool Lane::has_last_call_succeeded() const {
   return get_loop_state(communicator_).group_depth == 0 &&
          communicator_.state_->get_epoch().get_engine().has_last_call_succeeded();

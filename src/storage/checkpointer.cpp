@@ -11,20 +11,21 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 constexpr Clock::duration kMinSnapshotDelay = std::chrono::seconds(1);
+// A stop has a grace period, and the job that resumes completes the copies anyway.
+constexpr Clock::duration kMaxCopyTimeInStop = std::chrono::seconds(10);
 
 }  // namespace
 
 void Checkpointer::begin_epoch(bool is_writer) noexcept {
-  RANKSCAN_ASSERT(io_.group.get_rank_count() < kCheckpointedRank);
+  RANKSCAN_ASSERT(io_.group.get_rank_count() < kOddPhaseRank);
   is_writer_ = is_writer;
   phase_ = Phase::kIdle;
+  completed_phase_count_ = 0;
 }
 
 std::optional<Checkpoint> Checkpointer::load_checkpoint(std::uint64_t max_step) {
   const Checkpoint found = io_.run_task([files = files_, is_reader = is_writer_, max_step] {
-    if (!is_reader) return Checkpoint();
-    return find_checkpoint(files->directory, files->manifest.run_id, max_step, CheckpointKind::kSnapshot)
-        .checkpoint.value_or(Checkpoint());
+    return is_reader ? files->find_latest_checkpoint(max_step).value_or(Checkpoint()) : Checkpoint();
   });
   const std::uint64_t step = io_.group.reduce_max(found.step);
   if (step == 0) return std::nullopt;
@@ -32,81 +33,103 @@ std::optional<Checkpoint> Checkpointer::load_checkpoint(std::uint64_t max_step) 
   return Checkpoint{step, io_.group.all_gather_bytes(is_sender ? found.state : std::span<const std::byte>())};
 }
 
-void Checkpointer::wait_for_durable_output(const Checkpoint& checkpoint) {
+OutputState Checkpointer::complete_output(const Checkpoint& checkpoint, bool is_host_leaving, bool is_commit) {
+  phase_ = Phase::kIdle;
   const Clock::time_point start_time = Clock::now();
-  const IoThread::Ticket ticket = io_.io_thread.submit_task([files = files_] { files->sync_files(); });
+  const IoThread::Ticket ticket = io_.io_thread.submit_task([files = files_] { files->parts.sync_files(); });
   Clock::time_point snapshot_time = Clock::time_point::max();
   bool needs_snapshot = is_writer_;
-  bool is_durable = false;
+  const auto write_due_snapshot = [&] {
+    if (!needs_snapshot || Clock::now() < snapshot_time || !io_.is_job_stopping()) return;
+    needs_snapshot = false;
+    io_.io_thread.submit_task(make_write_task(checkpoint, CheckpointKind::kSnapshot, true));
+  };
+  bool is_synced = false;
   do {
-    is_durable = io_.io_thread.wait_for_task(ticket, io_.max_blocking_time);
+    is_synced = io_.io_thread.wait_for_task(ticket, io_.max_blocking_time);
     const Clock::time_point now = Clock::now();
     // A snapshot takes about as long as this rank's synchronisation, and can delay the checkpoint by that time.
-    if (is_durable) snapshot_time = std::min(snapshot_time, now + std::max(now - start_time, kMinSnapshotDelay));
-    if (needs_snapshot && now >= snapshot_time && io_.is_job_stopping()) {
-      needs_snapshot = false;
-      io_.io_thread.submit_task(make_write_task(checkpoint, CheckpointKind::kSnapshot, true));
-    }
-  } while (io_.group.reduce_max(is_durable ? 0 : 1) != 0);
+    if (is_synced) snapshot_time = std::min(snapshot_time, now + std::max(now - start_time, kMinSnapshotDelay));
+    write_due_snapshot();
+  } while (io_.group.reduce_max(is_synced ? 0 : 1) != 0);
+
+  const auto should_give_up = [&, deadline = Clock::now() + kMaxCopyTimeInStop] {
+    write_due_snapshot();
+    return !is_commit && Clock::now() >= deadline && io_.is_job_stopping();
+  };
+  return replicator_.complete_copies({.end_step = checkpoint.step,
+                                      .has_foreign_change = files_->parts.take_foreign_change(),
+                                      .is_host_leaving = is_host_leaving && !io_.is_job_stopping(),
+                                      .returns_at_gap = is_commit,
+                                      .should_give_up = should_give_up});
 }
 
-void Checkpointer::save_checkpoint(Checkpoint checkpoint, CheckpointKind kind) {
-  phase_ = Phase::kIdle;
-  io_.run_task(make_write_task(std::move(checkpoint), kind, true));
+CheckpointKind Checkpointer::write_final_checkpoint(const Checkpoint& checkpoint, bool is_output_saved) {
+  const CheckpointKind kind = choose_kind(checkpoint.step, is_output_saved);
+  io_.run_task(make_write_task(checkpoint, kind, true));
+  return kind;
 }
 
 [[gnu::hot]] std::uint64_t Checkpointer::get_signals(bool may_request_checkpoint) {
-  if (phase_ == Phase::kIdle) {
-    const bool is_due = is_writer_ && io_.group.get_rank() == 0 && may_request_checkpoint &&
-                        std::chrono::steady_clock::now() - saved_time_ >= interval_;
-    return is_due ? kCheckpointRequest : 0;
+  if (phase_ != Phase::kIdle) return is_own_work_complete() ? get_phase_unit() : 0;
+  const bool is_due = io_.group.get_rank() == 0 && may_request_checkpoint && Clock::now() - saved_time_ >= interval_;
+  return is_due ? kCheckpointRequest : 0;
+}
+
+bool Checkpointer::is_own_work_complete() {
+  if (phase_ == Phase::kSendingCopies || phase_ == Phase::kSyncingCopies) {
+    // A completed scan stays so, although the background work continues.
+    return replicator_.is_scan_complete();
   }
-  if (phase_ == Phase::kRequested || !io_.io_thread.is_complete(phase_ticket_)) return 0;
-  if (phase_ == Phase::kWritingCheckpoint) return kCheckpointedRank;
-  return *is_output_complete_ ? kSyncedRank : kSyncedRank + kCheckpointedRank;
+  return (phase_ == Phase::kSyncingOutput || phase_ == Phase::kWritingCheckpoint) &&
+         io_.io_thread.is_complete(phase_ticket_);
 }
 
 [[gnu::hot]] SignalActions Checkpointer::on_signals(std::uint64_t total) {
-  SignalActions actions;
-  if (phase_ == Phase::kIdle && (total & kCheckpointRequest) != 0) {
+  if (phase_ == Phase::kIdle) {
+    if ((total & kCheckpointRequest) == 0) return {};
     phase_ = Phase::kRequested;
-    actions.must_checkpoint = true;
-  } else if (phase_ == Phase::kSyncingOutput && extract_count(total, kSyncedRank) == io_.group.get_rank_count()) {
-    phase_ = Phase::kWritingCheckpoint;
-    pending_kind_ = extract_count(total, kCheckpointedRank) == 0 ? CheckpointKind::kSaved : CheckpointKind::kSnapshot;
-    if (is_writer_)
-      phase_ticket_ = io_.io_thread.submit_task(make_write_task(pending_checkpoint_, pending_kind_, false));
-  } else if (phase_ == Phase::kWritingCheckpoint && extract_count(total, kSyncedRank) == 0 &&
-             extract_count(total, kCheckpointedRank) == io_.group.get_rank_count()) {
-    phase_ = Phase::kIdle;
-    saved_time_ = std::chrono::steady_clock::now();
-    if (pending_kind_ == CheckpointKind::kSaved) actions.saved_step = pending_checkpoint_.step;
+    return {.must_checkpoint = true};
   }
-  return actions;
+  if (extract_count(total, get_phase_unit()) != io_.group.get_rank_count()) return {};
+  ++completed_phase_count_;
+  if (phase_ == Phase::kSyncingOutput && replicator_.can_send()) {
+    phase_ = Phase::kSendingCopies;
+    replicator_.start_scan(ScanDepth::kVerify, pending_checkpoint_.step);
+  } else if (phase_ == Phase::kSyncingOutput || phase_ == Phase::kSendingCopies) {
+    phase_ = Phase::kSyncingCopies;
+    replicator_.start_scan(ScanDepth::kSync, pending_checkpoint_.step);
+  } else if (phase_ == Phase::kSyncingCopies) {
+    phase_ = Phase::kAwaitingPause;
+    return {.must_pause = true};
+  } else {
+    RANKSCAN_ASSERT(phase_ == Phase::kWritingCheckpoint);
+    phase_ = Phase::kIdle;
+    saved_time_ = Clock::now();
+    if (pending_kind_ == CheckpointKind::kSaved) return {.saved_step = pending_checkpoint_.step};
+  }
+  return {};
 }
 
 void Checkpointer::start_checkpoint(Checkpoint checkpoint) {
   RANKSCAN_ASSERT(phase_ == Phase::kRequested);
   pending_checkpoint_ = is_writer_ ? std::move(checkpoint) : Checkpoint{.step = checkpoint.step};
   phase_ = Phase::kSyncingOutput;
-  is_output_complete_ = std::make_shared<bool>();
-  phase_ticket_ = io_.io_thread.submit_task([files = files_, is_complete = is_output_complete_] {
-    files->sync_files();
-    *is_complete = files->is_output_complete();
-  });
+  phase_ticket_ = io_.io_thread.submit_task([files = files_] { files->parts.sync_files(); });
 }
 
-std::function<void()> Checkpointer::make_write_task(Checkpoint checkpoint, CheckpointKind kind, bool may_exist) const {
+bool Checkpointer::evaluate_checkpoint() {
+  if (phase_ != Phase::kAwaitingPause) return false;
+  pending_kind_ = choose_kind(pending_checkpoint_.step, replicator_.evaluate_checkpoint(pending_checkpoint_.step));
+  phase_ = Phase::kWritingCheckpoint;
+  if (is_writer_) phase_ticket_ = io_.io_thread.submit_task(make_write_task(pending_checkpoint_, pending_kind_, false));
+  return true;
+}
+
+std::function<void()> Checkpointer::make_write_task(const Checkpoint& checkpoint, CheckpointKind kind,
+                                                    bool is_final) const {
   if (!is_writer_) return [] {};
-  return [files = files_, checkpoint = std::move(checkpoint), kind, may_exist] {
-    // The job may end after this checkpoint, so it checks what the device holds.
-    if (may_exist) files->directory.flush_file(kManifestName);
-    files->check_manifest();
-    std::optional<CheckpointWriter>& writer =
-        kind == CheckpointKind::kSaved ? files->checkpoint_writer : files->snapshot_writer;
-    RANKSCAN_ASSERT(writer.has_value());
-    may_exist ? writer->ensure_checkpoint(checkpoint) : writer->write_checkpoint(checkpoint);
-  };
+  return [files = files_, checkpoint, kind, is_final] { files->write_checkpoint(checkpoint, kind, is_final); };
 }
 
 }  // namespace rankscan::storage

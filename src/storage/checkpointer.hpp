@@ -1,15 +1,9 @@
-// Loads and saves a job's checkpoints. A checkpoint is written only after every rank has synchronised the output before
-// its step, and is saved once every directory has it. If some of that output is missing, a snapshot is written instead.
+// Loads and writes a job's checkpoints. A checkpoint is written only after the output before its step is saved, and is
+// reported once every directory has it. If some of that output is not saved, a snapshot is written instead.
 #pragma once
 
-#include <chrono>
-#include <cstdint>
-#include <functional>
-#include <memory>
-#include <optional>
-
-#include "storage/collective_io.hpp"
 #include "storage/rank_files.hpp"
+#include "storage/replication/replicator.hpp"
 #include "storage/storage_signals.hpp"
 
 namespace rankscan::storage {
@@ -17,41 +11,64 @@ namespace rankscan::storage {
 // OutputStore documents the methods that it forwards. The output before a checkpoint must have been submitted.
 class Checkpointer {
  public:
-  Checkpointer(const CollectiveIo& io, std::shared_ptr<RankFiles> files, std::chrono::nanoseconds interval)
-      : io_(io), files_(std::move(files)), interval_(interval) {}
+  Checkpointer(const CollectiveIo& io, std::shared_ptr<RankFiles> files, Replicator& replicator,
+               std::chrono::nanoseconds interval, std::uint64_t step_count)
+      : io_(io), files_(std::move(files)), replicator_(replicator), interval_(interval), step_count_(step_count) {}
 
   // Abandons the checkpoint in progress. One rank of each directory is its writer.
   void begin_epoch(bool is_writer) noexcept;
   [[nodiscard]] bool is_writer() const noexcept { return is_writer_; }
 
   std::optional<Checkpoint> load_checkpoint(std::uint64_t max_step);
-  // Collective: synchronises the output of all ranks. If other ranks delay that during a stop, each writer that has
-  // finished stores `checkpoint` as a snapshot, which claims no output, so that a resume need not repeat the steps.
-  void wait_for_durable_output(const Checkpoint& checkpoint);
-  // Collective: returns once every directory has the file. It supersedes the checkpoint in progress. The output before
-  // it must be durable.
-  void save_checkpoint(Checkpoint checkpoint, CheckpointKind kind);
+  // Collective: synchronises the output of all ranks, and completes its copies. It supersedes the checkpoint in
+  // progress. If that takes long during a stop, each writer stores `checkpoint` as a snapshot, which claims no output,
+  // so that a resume need not repeat the steps.
+  OutputState complete_output(const Checkpoint& checkpoint, bool is_host_leaving, bool is_commit);
+  // Collective: returns once every directory has the file, and whether that is a checkpoint or a snapshot.
+  CheckpointKind write_final_checkpoint(const Checkpoint& checkpoint, bool is_output_saved);
 
-  // A periodic checkpoint advances with the signals of the batches, and delays no step.
+  // A periodic checkpoint advances with the signals of the batches. It needs one pause, for evaluate_checkpoint().
   [[nodiscard]] std::uint64_t get_signals(bool may_request_checkpoint);
   SignalActions on_signals(std::uint64_t total);
   void start_checkpoint(Checkpoint checkpoint);
+  // Collective. Returns false if no checkpoint was waiting for it.
+  bool evaluate_checkpoint();
 
  private:
-  // Each phase ends when all ranks have signalled that their part of it is complete.
-  enum class Phase : std::uint8_t { kIdle, kRequested, kSyncingOutput, kWritingCheckpoint };
+  // Each phase with work ends when all ranks have signalled that their part of it is complete.
+  enum class Phase : std::uint8_t {
+    kIdle,
+    kRequested,
+    kSyncingOutput,
+    kSendingCopies,
+    kSyncingCopies,
+    kAwaitingPause,
+    kWritingCheckpoint
+  };
 
-  [[nodiscard]] std::function<void()> make_write_task(Checkpoint checkpoint, CheckpointKind kind, bool may_exist) const;
+  [[nodiscard]] std::uint64_t get_phase_unit() const noexcept {
+    return completed_phase_count_ % 2 == 0 ? kEvenPhaseRank : kOddPhaseRank;
+  }
+  [[nodiscard]] bool is_own_work_complete();
+  // Only the commit writes the checkpoint of the last step.
+  [[nodiscard]] CheckpointKind choose_kind(std::uint64_t step, bool is_output_saved) const noexcept {
+    return is_output_saved && step < step_count_ ? CheckpointKind::kSaved : CheckpointKind::kSnapshot;
+  }
+  [[nodiscard]] std::function<void()> make_write_task(const Checkpoint& checkpoint, CheckpointKind kind,
+                                                      bool is_final) const;
 
   CollectiveIo io_;
   std::shared_ptr<RankFiles> files_;
+  Replicator& replicator_;
   std::chrono::nanoseconds interval_;
+  std::uint64_t step_count_;
   std::chrono::steady_clock::time_point saved_time_ = std::chrono::steady_clock::now();
   bool is_writer_ = false;
+
   Phase phase_ = Phase::kIdle;
+  std::uint64_t completed_phase_count_ = 0;
   IoThread::Ticket phase_ticket_ = 0;
   Checkpoint pending_checkpoint_;
-  std::shared_ptr<bool> is_output_complete_;  // The result of the task of kSyncingOutput.
   CheckpointKind pending_kind_ = CheckpointKind::kSaved;
 };
 

@@ -5,7 +5,10 @@
 
 #include <algorithm>
 #include <stdexcept>
+#include <system_error>
 #include <utility>
+
+#include "storage/format/commit_record.hpp"
 
 namespace rankscan::storage {
 namespace {
@@ -20,6 +23,19 @@ std::size_t get_max_open_file_count() {
   return limit.rlim_cur / 2;
 }
 
+// Skips a directory whose disk has failed, unless all have.
+void visit_readable_directories(std::span<const Directory> directories,
+                                const std::function<void(const Directory&)>& visit) {
+  std::size_t failure_count = 0;
+  for (const Directory& directory : directories) {
+    try {
+      visit(directory);
+    } catch (const std::system_error&) {
+      if (++failure_count == directories.size()) throw;
+    }
+  }
+}
+
 std::string describe_directories(std::span<const Directory> directories) {
   return directories.size() == 1 ? directories.front().get_path()
                                  : fmt::format("the {} directories", directories.size());
@@ -29,8 +45,15 @@ std::string describe_directories(std::span<const Directory> directories) {
 
 std::optional<SavedRun> read_saved_run(std::span<const Directory> directories) {
   std::optional<SavedRun> run;
+  std::exception_ptr first_error;
   for (const Directory& directory : directories) {
-    const std::optional<Manifest> manifest = read_manifest(directory);
+    std::optional<Manifest> manifest;
+    try {
+      manifest = read_manifest(directory);
+    } catch (const std::runtime_error&) {
+      // Every other file carries the run's id, so any intact manifest serves all directories.
+      if (!first_error) first_error = std::current_exception();
+    }
     if (!manifest) continue;
     if (!run) run = SavedRun{*manifest};
     check_same_run(*manifest, run->manifest, directory.get_path());
@@ -39,17 +62,22 @@ std::optional<SavedRun> read_saved_run(std::span<const Directory> directories) {
     // them.
     RunIdentity& compared = run->manifest.added_identity;
     if (compared.size() < manifest->identity.size()) compared = manifest->identity;
+    run->manifest.needs_commit_record = run->manifest.needs_commit_record && manifest->needs_commit_record;
     if (manifest->version_1_parts) run->manifest.version_1_parts = manifest->version_1_parts;
   }
+  if (!run && first_error) std::rethrow_exception(first_error);
   if (!run) return std::nullopt;
   std::map<std::uint64_t, std::string> corrupt_paths;  // By step.
-  for (const Directory& directory : directories) {
+  bool is_committed = !run->manifest.needs_commit_record;
+  visit_readable_directories(directories, [&](const Directory& directory) {
     CheckpointSearch search = find_checkpoint(directory, run->manifest.run_id, run->manifest.step_count);
     if (!search.corrupt_name.empty()) corrupt_paths[search.corrupt_step] = directory.get_path(search.corrupt_name);
     if (search.checkpoint && (!run->checkpoint || search.checkpoint->step > run->checkpoint->step)) {
       run->checkpoint = std::move(search.checkpoint);
     }
-  }
+    is_committed = is_committed || find_commit_record(directory, run->manifest.run_id);
+  });
+  run->is_finished = is_committed && run->checkpoint && run->checkpoint->step == run->manifest.step_count;
   if (!corrupt_paths.empty() && (!run->checkpoint || corrupt_paths.rbegin()->first > run->checkpoint->step)) {
     throw std::runtime_error(
         fmt::format("{} is not a valid checkpoint; resume the run to recompute it", corrupt_paths.rbegin()->second));
@@ -57,11 +85,19 @@ std::optional<SavedRun> read_saved_run(std::span<const Directory> directories) {
   return run;
 }
 
-MergedOutput::MergedOutput(std::vector<Directory> directories, std::optional<SavedRun> run)
+MergedOutput::MergedOutput(std::vector<Directory> directories, std::optional<SavedRun> run, bool allows_partial)
     : directories_(std::move(directories)) {
   if (!run || !run->checkpoint) {
     throw std::runtime_error(fmt::format("there is no {} in {}, so no output is saved",
                                          run ? "checkpoint" : kManifestName, describe_directories(directories_)));
+  }
+  if (!run->is_finished && !allows_partial) {
+    const std::string reason =
+        run->checkpoint->step < run->manifest.step_count
+            ? fmt::format("the run is unfinished; {} of its {} steps are saved", run->checkpoint->step,
+                          run->manifest.step_count)
+            : fmt::format("the run has no intact commit record in {}", describe_directories(directories_));
+    throw std::runtime_error(reason + ". Resume it, or read the saved steps with allows_partial (--partial)");
   }
   checkpoint_ = std::move(*run->checkpoint);
   manifest_ = std::move(run->manifest);
@@ -70,12 +106,11 @@ MergedOutput::MergedOutput(std::vector<Directory> directories, std::optional<Sav
 }
 
 void MergedOutput::open_parts() {
-  for (const Directory& directory : directories_) {
+  visit_readable_directories(directories_, [this](const Directory& directory) {
     for (std::string& name : directory.list_files()) {
-      const std::optional<PartName> part = parse_part_name(name);
-      if (part && part->kind != PartKind::kStateLog) files_.emplace_back(std::move(name), &directory);
+      if (parse_part_name(name)) files_.emplace_back(std::move(name), &directory);
     }
-  }
+  });
   std::ranges::sort(files_);
   buffer_bytes_ =
       std::max(std::bit_floor(kTotalBufferBytes / std::max<std::size_t>(files_.size(), 1)), kBlockAlignment);
@@ -176,6 +211,7 @@ bool MergedOutput::advance_to_unread_bytes() {
     unread_ = has_parts ? find_current_extent(rank_->second, false) : FoundExtent();
     if (unread_.reader == nullptr) throw_missing_extent(rank_count_, rank);
     is_extent_verified_ = false;
+    is_extent_begun_ = false;
   }
   return true;
 }
@@ -183,10 +219,12 @@ bool MergedOutput::advance_to_unread_bytes() {
 void MergedOutput::verify_extent() {
   const std::uint64_t unread_bytes = unread_.extent.byte_count;
   unread_ = find_current_extent(rank_->second, true);
-  if (unread_.reader == nullptr || unread_.extent.byte_count < unread_bytes)
+  if (unread_.reader == nullptr || (is_extent_begun_ && unread_.extent.byte_count < unread_bytes))
     throw_missing_extent(rank_count_, rank_->first);
-  unread_.extent.file_offset += unread_.extent.byte_count - unread_bytes;
-  unread_.extent.byte_count = unread_bytes;
+  if (is_extent_begun_) {
+    unread_.extent.file_offset += unread_.extent.byte_count - unread_bytes;
+    unread_.extent.byte_count = unread_bytes;
+  }
   is_extent_verified_ = true;
 }
 
@@ -206,6 +244,13 @@ std::size_t MergedOutput::read(std::span<std::byte> buffer) {
   return read_bytes;
 }
 
+std::span<const std::byte> MergedOutput::read_extent() {
+  if (!advance_to_unread_bytes()) return {};
+  if (!is_extent_verified_) verify_extent();
+  extent_buffer_.resize(unread_.extent.byte_count);
+  return std::span(extent_buffer_).first(read(extent_buffer_));
+}
+
 std::uint64_t MergedOutput::skip(std::uint64_t byte_count) {
   std::uint64_t skipped_bytes = 0;
   while (skipped_bytes < byte_count && advance_to_unread_bytes()) {
@@ -213,6 +258,7 @@ std::uint64_t MergedOutput::skip(std::uint64_t byte_count) {
     unread_.extent.file_offset += chunk_bytes;
     unread_.extent.byte_count -= chunk_bytes;
     skipped_bytes += chunk_bytes;
+    is_extent_begun_ = true;
   }
   return skipped_bytes;
 }

@@ -13,19 +13,20 @@ namespace rankscan::storage {
 struct SavedRun {
   Manifest manifest;
   std::optional<Checkpoint> checkpoint;  // The latest.
+  bool is_finished = false;              // The run is committed, and that checkpoint is of its last step.
 };
 
-// Returns nullopt if no directory has a manifest. Throws if they hold different runs, or if every copy of the latest
-// checkpoint is corrupt.
+// Returns nullopt if no directory has a manifest. Throws if they hold different runs, or if every copy of the manifest
+// or of the latest checkpoint is corrupt.
 [[nodiscard]] std::optional<SavedRun> read_saved_run(std::span<const Directory> directories);
 
 // It returns only bytes whose checksum it has verified, and throws std::runtime_error if no file has intact ones.
 class MergedOutput {
  public:
-  // Throws unless there is a run with a checkpoint.
-  MergedOutput(std::vector<Directory> directories, std::optional<SavedRun> run);
-  explicit MergedOutput(const std::vector<Directory>& directories)
-      : MergedOutput(directories, read_saved_run(directories)) {}
+  // Throws unless there is a run with a checkpoint. Without allows_partial, the run must be finished.
+  MergedOutput(std::vector<Directory> directories, std::optional<SavedRun> run, bool allows_partial);
+  MergedOutput(const std::vector<Directory>& directories, bool allows_partial)
+      : MergedOutput(directories, read_saved_run(directories), allows_partial) {}
   MergedOutput(const MergedOutput&) = delete;
   MergedOutput& operator=(const MergedOutput&) = delete;
 
@@ -35,6 +36,9 @@ class MergedOutput {
   // Both return the byte count, which is less than requested only at the checkpoint's step.
   std::size_t read(std::span<std::byte> buffer);
   std::uint64_t skip(std::uint64_t byte_count);
+  // Returns the rest of the current extent, or else the next one that is not empty: one partition's output of one step.
+  // It is valid until the next call, and empty only at the checkpoint's step.
+  std::span<const std::byte> read_extent();
 
  private:
   // Adjacent blocks of one rank in a file of recomputed output, with ascending steps.
@@ -79,6 +83,8 @@ class MergedOutput {
   Layout::iterator rank_;
   FoundExtent unread_;  // The rest of the current extent.
   bool is_extent_verified_ = false;
+  bool is_extent_begun_ = false;  // Some of its bytes were read or skipped.
+  std::vector<std::byte> extent_buffer_;
 };
 
 }  // namespace rankscan::storage

@@ -17,11 +17,12 @@ constexpr std::size_t kSmallBlockBytes = std::size_t{16} << 10U;
 
 }  // namespace
 
-OutputQueue::OutputQueue(IoThread& io_thread, std::shared_ptr<PartSet> parts, std::uint32_t rank,
-                         std::chrono::nanoseconds max_blocking_time)
+OutputQueue::OutputQueue(IoThread& io_thread, std::shared_ptr<PartWriter> parts, std::uint32_t partition,
+                         std::uint32_t partition_count, std::chrono::nanoseconds max_blocking_time)
     : io_thread_(io_thread),
       parts_(std::move(parts)),
-      rank_(rank),
+      partition_(partition),
+      partition_count_(partition_count),
       max_blocking_time_(max_blocking_time),
       remaining_blocking_time_(max_blocking_time),
       turn_blocking_time_(max_blocking_time),
@@ -33,17 +34,10 @@ void OutputQueue::begin_steps(std::uint64_t first_step) {
   block_start_time_ = Clock::now();
 }
 
-void OutputQueue::set_rank(std::uint32_t rank) {
-  close_block();
-  RANKSCAN_ASSERT(unverified_blocks_.empty());
-  rank_ = rank;
-}
-
 [[gnu::hot]] std::span<std::byte> OutputQueue::append(std::size_t byte_count) {
   if (!current_block_->has_capacity_for(byte_count)) [[unlikely]] {
     close_full_block();
   }
-  appended_bytes_ += byte_count;
   return current_block_->extend_extent(byte_count);
 }
 
@@ -130,7 +124,9 @@ void OutputQueue::close_block() {
 
 void OutputQueue::submit_block(Block block) {
   const IoThread::Ticket ticket =
-      io_thread_.submit_task([parts = parts_, block, rank = rank_] { parts->append_block(*block, rank); });
+      io_thread_.submit_task([parts = parts_, block, partition = partition_, count = partition_count_] {
+        parts->append_block(*block, partition, count);
+      });
   submitted_blocks_.push_back({std::move(block), ticket});
 }
 

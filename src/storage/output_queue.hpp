@@ -6,8 +6,8 @@
 #include <memory>
 #include <vector>
 
+#include "storage/format/part_writer.hpp"
 #include "storage/io/io_thread.hpp"
-#include "storage/part_set.hpp"
 
 namespace rankscan::storage {
 
@@ -16,14 +16,12 @@ class OutputQueue {
  public:
   // When the disk is behind, the stepping thread waits for at most max_blocking_time between two poll_congestion().
   // After that the queue grows.
-  OutputQueue(IoThread& io_thread, std::shared_ptr<PartSet> parts, std::uint32_t rank,
-              std::chrono::nanoseconds max_blocking_time);
+  OutputQueue(IoThread& io_thread, std::shared_ptr<PartWriter> parts, std::uint32_t partition,
+              std::uint32_t partition_count, std::chrono::nanoseconds max_blocking_time);
 
   // The steps whose output is discarded, because it is stored already.
   void set_stored_steps(StepSet steps) { stored_steps_ = std::move(steps); }
   void begin_steps(std::uint64_t first_step);
-  // Later steps have the output of `rank`. All steps so far must be verified.
-  void set_rank(std::uint32_t rank);
   [[nodiscard]] bool needs_output(std::uint64_t step) const noexcept {
     return !stored_steps_.contains({step, step + 1});
   }
@@ -38,7 +36,6 @@ class OutputQueue {
 
   [[nodiscard]] std::uint64_t get_next_step() const noexcept { return current_block_->get_steps().end; }
   [[nodiscard]] std::uint64_t get_verified_step_count() const noexcept { return verified_step_count_; }
-  [[nodiscard]] std::uint64_t get_appended_bytes() const noexcept { return appended_bytes_; }
 
   // Passes the verified steps that have ended to the I/O thread, without waiting.
   void submit_steps();
@@ -67,8 +64,9 @@ class OutputQueue {
   void submit_verified_blocks();
 
   IoThread& io_thread_;
-  std::shared_ptr<PartSet> parts_;
-  std::uint32_t rank_;
+  std::shared_ptr<PartWriter> parts_;
+  std::uint32_t partition_;
+  std::uint32_t partition_count_;
   std::chrono::nanoseconds max_blocking_time_;
   std::chrono::nanoseconds remaining_blocking_time_;
   std::chrono::nanoseconds turn_blocking_time_;
@@ -77,7 +75,6 @@ class OutputQueue {
   IoThread::Ticket due_ticket_ =
       0;  // With unverified steps: the disk is behind unless this is complete at the next poll.
   StepSet stored_steps_;
-  std::uint64_t appended_bytes_ = 0;
 
   // A block moves through these in order. The current block ends at the step that end_step() will end.
   std::vector<Block> free_blocks_;

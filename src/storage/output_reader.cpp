@@ -21,11 +21,14 @@ struct OutputReader::State {
   Status status;
 };
 
-OutputReader::OutputReader(const std::filesystem::path& directory) : OutputReader(std::span(&directory, 1)) {}
+OutputReader::OutputReader(const std::filesystem::path& directory, OutputReaderOptions options)
+    : OutputReader(std::span(&directory, 1), options) {}
 
-OutputReader::OutputReader(std::span<const std::filesystem::path> directories) : state_(std::make_unique<State>()) {
-  state_->output = state_->run_operation(
-      [&] { return std::make_unique<storage::MergedOutput>(storage::make_directories(directories)); });
+OutputReader::OutputReader(std::span<const std::filesystem::path> directories, OutputReaderOptions options)
+    : state_(std::make_unique<State>()) {
+  state_->output = state_->run_operation([&] {
+    return std::make_unique<storage::MergedOutput>(storage::make_directories(directories), options.allows_partial);
+  });
 }
 
 OutputReader::OutputReader(OutputReader&&) noexcept = default;

@@ -1,12 +1,16 @@
 #include "storage/output_store.hpp"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <cstdlib>
 #include <stdexcept>
 #include <utility>
 
 #include "base/assert.hpp"
+#include "base/lane.hpp"
 #include "base/loop_state.hpp"
+#include "system/diagnostic.hpp"
 
 namespace rankscan::storage {
 namespace {
@@ -14,6 +18,10 @@ namespace {
 // A rank waits for its disk for this fraction of the timeout, between two calls.
 constexpr int kBlockingTimeDivisor = 8;
 constexpr std::chrono::nanoseconds kMaxBlockingTime = std::chrono::milliseconds(250);
+// Enough requests in flight for a disk or a link whose latency is several milliseconds.
+constexpr int kMaxScanThreadCount = 4;
+// Ends a job whose files are removed as fast as it writes them.
+constexpr int kMaxStalledRepairCount = 5;
 
 // Each loop of a program has its own id, so that a recovery does not let it continue the run of an earlier loop.
 Launch read_launch(Communicator& communicator, std::uint64_t directory_key) {
@@ -23,6 +31,12 @@ Launch read_launch(Communicator& communicator, std::uint64_t directory_key) {
           .is_restarted =
               communicator.get_recovery_count() > 0 || (restart_count != nullptr && std::atoi(restart_count) > 0),
           .job_id = id ? detail::get_loop_state(communicator).job_id + directory_key : 0};
+}
+
+std::uint32_t get_required_copy_count(const OutputOptions& options, const detail::HostDescription& host) {
+  if (options.copy_count < 1)
+    throw std::invalid_argument(fmt::format("the output's copy_count is {}; expected at least 1", options.copy_count));
+  return host.job_machine_count == 1 ? 1 : static_cast<std::uint32_t>(options.copy_count);
 }
 
 }  // namespace
@@ -37,67 +51,116 @@ std::optional<std::uint64_t> read_launch_id() {
 }
 
 OutputStore::OutputStore(Communicator& communicator, const OutputOptions& options, std::uint64_t step_count,
-                         bool can_log_states, std::uint64_t directory_key)
+                         std::uint64_t directory_key)
     : OutputStore({.group = make_rank_group(communicator),
                    .launch = read_launch(communicator, directory_key),
                    .max_blocking_time = get_max_blocking_time(communicator.get_timeout()),
-                   .can_log_states = can_log_states,
+                   .describe_host = [&communicator] { return detail::Lane(communicator).describe_host(); },
+                   .scan_thread_count = static_cast<std::size_t>(std::min(communicator.size(), kMaxScanThreadCount)),
+                   .can_ranks_move = !detail::get_loop_state(communicator).is_subgroup,
                    .reporter = detail::get_loop_state(communicator).reporter,
                    .is_job_stopping = [&communicator] { return communicator.poll_job_request() == JobRequest::kStop; }},
                   options, step_count) {}
 
 OutputStore::OutputStore(StoreEnvironment environment, const OutputOptions& options, std::uint64_t step_count)
-    : OutputStore(environment, options,
-                  make_manifest(options, step_count, static_cast<int>(environment.group->get_rank_count()))) {}
-
-OutputStore::OutputStore(StoreEnvironment& environment, const OutputOptions& options, Manifest manifest)
-    : group_(std::move(environment.group)),
-      files_(std::make_shared<RankFiles>(*environment.file_system, *group_, options, manifest)),
-      io_thread_(files_->watchdog, environment.reporter),
-      appender_(io_thread_, files_, group_->get_rank(), environment.max_blocking_time),
-      io_{*group_, io_thread_, environment.max_blocking_time, std::move(environment.is_job_stopping)},
-      pause_controller_(io_, appender_),
-      checkpointer_(io_, files_, options.checkpoint_interval),
-      can_log_states_(environment.can_log_states),
-      step_count_(manifest.step_count),
-      survey_(io_, {files_, &files_->directory}, std::move(manifest), options.resume, environment.launch) {
+    : environment_(std::move(environment)),
+      manifest_(make_manifest(options, step_count, static_cast<int>(environment_.group->get_rank_count()))),
+      files_(std::make_shared<RankFiles>(*environment_.file_system, options)),
+      io_thread_(files_->watchdog, environment_.reporter),
+      queue_(io_thread_, {files_, &files_->parts}, environment_.group->get_rank(), environment_.group->get_rank_count(),
+             environment_.max_blocking_time),
+      io_{*environment_.group, io_thread_, environment_.max_blocking_time, environment_.is_job_stopping},
+      survey_(io_, {files_, &files_->directory}, manifest_, options.resume, environment_.launch),
+      replicator_(io_,
+                  {environment_.file_system, files_->directory.get_path(), options.io_timeout, environment_.reporter,
+                   environment_.scan_thread_count},
+                  get_required_copy_count(options, environment_.describe_host())),
+      checkpointer_(io_, files_, replicator_, options.checkpoint_interval, step_count) {
   if (options.io_timeout < std::chrono::milliseconds(1)) throw std::invalid_argument("io_timeout is less than 1 ms");
+  manifest_.metadata = std::string();
 }
 
 StepRange OutputStore::open() {
   stage_ = Stage::kClosed;
-  auditor_.reset();
-  appender_.discard_unverified_steps();
-  pause_controller_.begin_epoch();
-  auditor_ = std::make_unique<OutputAuditor>(io_, files_, survey_.open_directories());
-  const SurveyResult& survey = auditor_->get_survey();
-  is_directory_shared_ = survey.is_shared;
-  appender_.set_host_rank_count(survey.host_rank_count);
-  checkpointer_.begin_epoch(survey.rank_ranges.front().first == group_->get_rank());
-  const std::uint64_t first_step = step_count_ - group_->reduce_max(step_count_ - open_own_files(survey));
+  is_any_disk_behind_ = false;
+  replicator_.end_epoch();
+  queue_.discard_unverified_steps();
+  SurveyResult survey = survey_.open_directories();
+  manifest_.run_id = survey.run_start.run_id;
+  manifest_.origin_id = survey.run_start.origin_id;
+  manifest_.version_1_parts = survey.version_1_parts;
+
+  const std::uint32_t rank = io_.group.get_rank();
+  const std::vector<StorageNode>& nodes = survey.layout.get_nodes();
+  const std::uint32_t node_index = survey.layout.find_writer(rank);
+  is_directory_shared_ = nodes[node_index].is_shared;
+  queue_.set_host_rank_count(survey.layout.count_ranks(node_index));
+  checkpointer_.begin_epoch(
+      nodes[survey.layout.get_first_node_of_directory(nodes[node_index].directory_index)].leader_rank == rank);
+  // The page cache lets a few ranks keep a disk busy, but takes up to ten times the processor time of direct I/O.
+  const detail::HostDescription host = environment_.describe_host();
+  const PartWriter::Settings settings{manifest_.run_id, host.has_shared_cores, survey.is_new_run};
+  io_.run_task([files = files_, run = manifest_, settings, is_writer = writes_checkpoints()] {
+    files->open_files(run, settings, is_writer);
+  });
+
+  const std::vector<StoredRange> gaps =
+      replicator_.begin_epoch(manifest_, std::move(survey.layout), host, survey.checkpoint_step);
+  check_machine_count(false);
+  // Gaps before the latest checkpoint or snapshot wait for the last step. Their host may return meanwhile.
+  StepRange steps{manifest_.step_count, manifest_.step_count};
+  for (const StoredRange& gap : gaps) {
+    if (gap.steps.end > survey.checkpoint_step)
+      steps.begin = std::min(steps.begin, std::max(gap.steps.begin, survey.checkpoint_step));
+  }
+  set_gaps(gaps, steps.begin);
   stage_ = Stage::kRunning;
-  return {first_step, step_count_};
+  return steps;
 }
 
-// Returns OpenedFiles::max_first_step.
-std::uint64_t OutputStore::open_own_files(const SurveyResult& survey) {
-  const std::uint32_t rank = group_->get_rank();
-  const auto range =
-      std::ranges::upper_bound(survey.rank_ranges, rank, {}, [](const auto& ranks) { return ranks.second; });
-  RANKSCAN_ASSERT(range != survey.rank_ranges.end() && range->first <= rank);
-  const std::uint32_t disk_rank_count = range->second - range->first;
-  const bool is_last_on_disk = range->second == rank + 1 && disk_rank_count < group_->get_rank_count();
-
-  OpenedFiles opened = io_.run_task(
-      [files = files_, survey, is_writer = writes_checkpoints(), needs_log = can_log_states_ && is_last_on_disk,
-       step = first_begun_step_] { return files->open_files(survey, is_writer, needs_log, step); });
-  RANKSCAN_ASSERT(opened.max_first_step <= step_count_);
-  appender_.get_output().set_stored_steps(std::move(opened.output_steps));
-  if (opened.has_log && can_log_states_ && !has_state_log()) {
-    appender_.set_state_log(std::make_unique<StateLog>(make_queue(files_->logs), disk_rank_count));
+// Throws on rank 0 if the output can never be saved. Until the commit, a job's ranks may still move to other machines.
+void OutputStore::check_machine_count(bool is_commit) const {
+  if (replicator_.has_enough_machines() || io_.group.get_rank() != 0) return;
+  const std::uint32_t copy_count = replicator_.get_copy_count();
+  const std::string message = fmt::format(
+      "the output needs copies on {} machines, but the loop's ranks run on {}, and {} is not known to be on a shared "
+      "file system",
+      copy_count, replicator_.get_layout().get_machine_count(), files_->directory.get_path());
+  if (!is_commit && environment_.can_ranks_move && copy_count <= io_.group.get_rank_count() &&
+      std::cmp_less_equal(copy_count, environment_.describe_host().job_machine_count)) {
+    return print_diagnostic(fmt::format("warning: {}; no further step is saved until that changes", message));
   }
-  if (has_state_log()) appender_.get_state_log()->get_queue().set_stored_steps(std::move(opened.log_steps));
-  return opened.max_first_step;
+  throw std::runtime_error(
+      fmt::format("{}. Resume the run on more machines, or with a lower copy_count (--output-copies)", message));
+}
+
+void OutputStore::set_gaps(std::span<const StoredRange> gaps, std::uint64_t end_step) {
+  StepSet own_gaps;
+  for (const StoredRange& gap : gaps) {
+    if (gap.first_partition <= io_.group.get_rank() && io_.group.get_rank() < gap.end_partition)
+      own_gaps.insert(gap.steps);
+  }
+  queue_.set_stored_steps(own_gaps.get_complement(manifest_.step_count));
+  missing_output_ = summarize_gaps(gaps, end_step);
+  std::vector<StoredRange> earlier_gaps;
+  std::ranges::copy_if(gaps, std::back_inserter(earlier_gaps),
+                       [&](const StoredRange& gap) { return gap.steps.begin < end_step; });
+  if (!earlier_gaps.empty()) report_missing_output(earlier_gaps);
+}
+
+void OutputStore::report_missing_output(std::span<const StoredRange> gaps) const {
+  StepSet ranks;
+  for (const StoredRange& gap : gaps) ranks.insert({gap.first_partition, gap.end_partition});
+  if (ranks.get_hull().begin != io_.group.get_rank()) return;
+  const std::string description =
+      fmt::format("output of {} of {} ranks is missing or corrupt from step {} on; the lowest is rank {}, in {}",
+                  ranks.count_steps(), io_.group.get_rank_count(), missing_output_.next_steps.begin,
+                  io_.group.get_rank(), files_->directory.get_path());
+  if (stalled_repair_count_ >= kMaxStalledRepairCount) {
+    throw std::runtime_error(
+        fmt::format("{}, although it was recomputed {} times", description, stalled_repair_count_));
+  }
+  print_diagnostic(fmt::format("{}; recomputing it", description));
 }
 
 std::optional<Checkpoint> OutputStore::load_checkpoint(std::uint64_t max_step) {
@@ -106,19 +169,32 @@ std::optional<Checkpoint> OutputStore::load_checkpoint(std::uint64_t max_step) {
 }
 
 void OutputStore::begin_steps(std::uint64_t first_step) {
-  RANKSCAN_ASSERT(stage_ != Stage::kClosed && first_step <= step_count_);
-  first_begun_step_ = std::min(first_begun_step_, first_step);
-  appender_.begin_steps(first_step);
+  RANKSCAN_ASSERT(stage_ != Stage::kClosed && first_step <= manifest_.step_count);
+  queue_.begin_steps(first_step);
 }
 
 [[gnu::hot]] std::uint64_t OutputStore::get_signals() {
-  return checkpointer_.get_signals(stage_ == Stage::kRunning) + pause_controller_.get_signals();
+  replicator_.poll();
+  return checkpointer_.get_signals(stage_ == Stage::kRunning) + (queue_.poll_congestion() ? kCongestedRank : 0);
 }
 
 [[gnu::hot]] SignalActions OutputStore::on_signals(std::uint64_t total) {
   SignalActions actions = checkpointer_.on_signals(total);
-  actions.must_pause = pause_controller_.on_signals(total);
+  if (extract_count(total, kCongestedRank) > 0) actions.must_pause = is_any_disk_behind_ = true;
   return actions;
+}
+
+// A stop ends the wait: the next batch halts the loop, and save() handles a disk that stays blocked.
+void OutputStore::wait_for_disks() {
+  const bool is_behind = std::exchange(is_any_disk_behind_, false);
+  if (checkpointer_.evaluate_checkpoint() && !is_behind) return;
+  enum : std::uint8_t { kWritten, kWriting, kStopping } state = kWriting;
+  do {
+    state = queue_.wait_for_writes(io_.max_blocking_time) ? kWritten : kWriting;
+    if (io_.is_job_stopping()) state = kStopping;
+    std::ignore = queue_.poll_congestion();
+    replicator_.poll();
+  } while (io_.group.reduce_max(state) == kWriting);
 }
 
 void OutputStore::start_checkpoint(Checkpoint checkpoint) {
@@ -126,39 +202,61 @@ void OutputStore::start_checkpoint(Checkpoint checkpoint) {
   checkpointer_.start_checkpoint(std::move(checkpoint));
 }
 
-MissingOutput OutputStore::save(Checkpoint checkpoint) {
-  submit_output_before(checkpoint.step);
-  checkpointer_.wait_for_durable_output(checkpoint);
-  MissingOutput missing = auditor_->sync_output(checkpoint.step);
-  checkpointer_.save_checkpoint(std::move(checkpoint),
-                                missing.extent_count == 0 ? CheckpointKind::kSaved : CheckpointKind::kSnapshot);
-  return missing;
-}
-
 void OutputStore::submit_output_before(std::uint64_t checkpoint_step) {
   // A checkpoint never covers a step that this rank has not ended.
-  RANKSCAN_ASSERT(stage_ == Stage::kRepairing ||
-                  (stage_ == Stage::kRunning && checkpoint_step <= appender_.get_output().get_next_step()));
-  RANKSCAN_ASSERT(checkpoint_step <= appender_.get_output().get_verified_step_count());
-  appender_.submit_steps();
+  RANKSCAN_ASSERT(stage_ == Stage::kCommitting ||
+                  (stage_ == Stage::kRunning && checkpoint_step <= queue_.get_next_step()));
+  RANKSCAN_ASSERT(checkpoint_step <= queue_.get_verified_step_count());
+  queue_.submit_steps();
 }
 
-StepRange OutputStore::finish(Checkpoint checkpoint) {
-  if (stage_ != Stage::kRepairing) {
-    if (checkpoint.step != step_count_) throw std::logic_error("finish() was called before the last step");
-    final_checkpoint_ = writes_checkpoints() ? std::move(checkpoint) : Checkpoint{.step = step_count_};
+bool OutputStore::save(const Checkpoint& checkpoint) {
+  submit_output_before(checkpoint.step);
+  const OutputState state = checkpointer_.complete_output(checkpoint, environment_.describe_host().is_draining, false);
+  missing_output_ = summarize_gaps(state.gaps, checkpoint.step);
+  return checkpointer_.write_final_checkpoint(checkpoint, state.is_saved) == CheckpointKind::kSaved;
+}
+
+StepRange OutputStore::commit(Checkpoint checkpoint) {
+  if (stage_ != Stage::kCommitting) {
+    if (checkpoint.step != manifest_.step_count) throw std::logic_error("commit() was called before the last step");
+    last_checkpoint_ = writes_checkpoints() ? std::move(checkpoint) : Checkpoint{.step = manifest_.step_count};
+    min_missing_extent_count_ = UINT64_MAX;
   }
-  const bool is_saved = save(final_checkpoint_).extent_count == 0;
-  stage_ = Stage::kRepairing;
-  missing_output_ = auditor_->audit_output(step_count_);
-  if (missing_output_.extent_count == 0) {
-    // A cancelled repair may have written the last missing output meanwhile.
-    if (!is_saved) checkpointer_.save_checkpoint(final_checkpoint_, CheckpointKind::kSaved);
+  submit_output_before(manifest_.step_count);
+  const bool is_first_call = std::exchange(stage_, Stage::kCommitting) != Stage::kCommitting;
+  const OutputState state =
+      checkpointer_.complete_output(last_checkpoint_, environment_.describe_host().is_draining, true);
+  if (state.is_saved) {
+    missing_output_ = {};
+    stalled_repair_count_ = 0;
+    write_commit_record();
     return {};
   }
-  appender_.get_output().set_stored_steps(missing_output_.gaps[group_->get_rank()].get_complement(step_count_));
-  appender_.set_state_log(nullptr);
-  return missing_output_.next_steps;
+  if (is_first_call) checkpointer_.write_final_checkpoint(last_checkpoint_, false);
+  check_machine_count(true);
+  const std::uint64_t missing_count = summarize_gaps(state.gaps, manifest_.step_count).extent_count;
+  stalled_repair_count_ = missing_count < min_missing_extent_count_ ? 0 : stalled_repair_count_ + 1;
+  min_missing_extent_count_ = std::min(min_missing_extent_count_, missing_count);
+  set_gaps(state.gaps, manifest_.step_count);
+  if (missing_count == 0 && stalled_repair_count_ >= kMaxStalledRepairCount)
+    throw std::runtime_error(fmt::format("the files in {} keep changing", files_->directory.get_path()));
+  // A rank that has thrown fails this call.
+  io_.group.reduce_max(0);
+  // Without a gap, a replaced process has appended the lacking blocks between their verification and their listing.
+  return missing_count > 0 ? missing_output_.next_steps : StepRange{manifest_.step_count - 1, manifest_.step_count};
+}
+
+void OutputStore::write_commit_record() {
+  const StorageLayout& layout = replicator_.get_layout();
+  CommitRecord record{manifest_.run_id, manifest_.step_count,
+                      layout.get_nodes()[layout.find_writer(io_.group.get_rank())].directory_index,
+                      replicator_.gather_committed_ranges()};
+  if (!writes_checkpoints()) return io_.run_task([] {});
+  std::ranges::sort(record.ranges);
+  io_.run_task([files = files_, record = std::move(record), checkpoint = last_checkpoint_] {
+    files->commit_run(record, checkpoint);
+  });
 }
 
 }  // namespace rankscan::storage

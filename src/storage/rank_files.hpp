@@ -1,57 +1,38 @@
-// The files of one rank. The tasks of its I/O thread share this object, and no other thread uses it.
+// The files that one rank writes. The tasks of its I/O thread share this object, and no other thread uses it.
 #pragma once
 
-#include <array>
-#include <cstdint>
-#include <memory>
-#include <optional>
-#include <span>
-
-#include "storage/catalog/directory_survey.hpp"
 #include "storage/format/checkpoint_file.hpp"
-#include "storage/part_set.hpp"
+#include "storage/format/commit_record.hpp"
+#include "storage/format/part_writer.hpp"
 
 namespace rankscan::storage {
 
-// Calls flush_file() for the manifest and the checkpoints, and for the files with output if includes_output is set.
-void flush_stored_files(const Directory& directory, bool includes_output);
-
-struct OpenedFiles {
-  std::uint64_t max_first_step = 0;  // A later start would leave a new gap in this rank's files.
-  StepSet output_steps;
-  bool has_log = false;
-  StepSet log_steps;
-};
-
 struct RankFiles {
-  RankFiles(FileSystem& file_system, const RankGroup& group, const OutputOptions& options, const Manifest& run);
+  RankFiles(FileSystem& file_system, const OutputOptions& options);
 
-  // first_begun_step is the earliest at which this process has begun steps, or the step count.
-  OpenedFiles open_files(const SurveyResult& survey, bool writes_checkpoints, bool needs_log,
-                         std::uint64_t first_begun_step);
-  [[nodiscard]] std::array<PartSet*, 3> get_part_sets() noexcept { return {&logs, &recomputed, &parts}; }
-  // `ranks` is ascending.
-  void inherit_orphaned_files(std::span<const std::uint32_t> ranks);
-  void sync_files();
-  // True if the latest audit found no gap in any rank's output, and this rank has lost no output since open_files().
-  [[nodiscard]] bool is_output_complete() const noexcept {
-    return !has_gap && !parts.has_dropped_steps() && !recomputed.has_dropped_steps();
+  // `run` has the ids that the job has agreed on. Only one rank of each directory writes checkpoints.
+  void open_files(const Manifest& run, const PartWriter::Settings& settings, bool writes_checkpoints);
+  // Including snapshots.
+  [[nodiscard]] std::optional<Checkpoint> find_latest_checkpoint(std::uint64_t max_step) const {
+    return find_checkpoint(directory, manifest_.run_id, max_step, CheckpointKind::kSnapshot).checkpoint;
   }
-  // Throws if the directory's manifest was removed, or replaced by that of another run.
-  void check_manifest() const;
+  // With is_final, the job may end after this checkpoint, so the manifest and the file are read from the device.
+  void write_checkpoint(const Checkpoint& checkpoint, CheckpointKind kind, bool is_final);
+  // The record precedes the last checkpoint, which readers of a run from before commit records take for one.
+  void commit_run(const CommitRecord& record, const Checkpoint& last_checkpoint);
 
   std::shared_ptr<IoWatchdog> watchdog;
   Directory directory;
-  Manifest manifest;
-  PartSet parts;
-  PartSet logs;
-  PartSet recomputed;
-  // open_files() sets both.
-  std::optional<CheckpointWriter> checkpoint_writer;
-  std::optional<CheckpointWriter> snapshot_writer;
-  bool has_gap = true;
-  bool is_directory_flushed = false;
-  bool is_new_on_disk = false;  // This process has found no file of its rank.
+  PartWriter parts{directory, PartKind::kOutput};
+
+ private:
+  // Throws if the directory's manifest was removed, or replaced by that of another run.
+  void check_manifest(bool must_read_device) const;
+
+  Manifest manifest_;
+  std::optional<CheckpointWriter> checkpoint_writer_;
+  std::optional<CheckpointWriter> snapshot_writer_;
+  bool is_directory_flushed_ = false;
 };
 
 }  // namespace rankscan::storage

@@ -11,7 +11,6 @@
 #include <string_view>
 #include <system_error>
 
-#include "base/assert.hpp"
 #include "system/clock.hpp"
 #include "system/timespec.hpp"
 
@@ -51,7 +50,6 @@ std::vector<std::byte> make_reply(const RequestHandler& handle_request, Bytes re
 
 std::vector<std::byte> send_request(SecureStream& stream, Bytes request, std::size_t max_reply_bytes,
                                     const WaitLimit& limit) {
-  RANKSCAN_ASSERT(request.size() <= kMaxRequestBytes);
   stream.send_message(request, limit);
   std::vector<std::byte> reply = stream.receive_message(std::max(max_reply_bytes, kMaxRefusalBytes) + 1, limit);
   if (reply.empty()) throw StreamError("a reply has no status byte");
@@ -62,11 +60,12 @@ std::vector<std::byte> send_request(SecureStream& stream, Bytes request, std::si
 }
 
 RequestServer::RequestServer(FileDescriptor listener, const protocol::Key& key, RequestHandler handle_request,
-                             std::size_t max_connection_count)
+                             std::size_t max_connection_count, std::size_t max_request_bytes)
     : listener_(std::move(listener)),
       key_(key),
       handle_request_(std::move(handle_request)),
       max_connection_count_(max_connection_count),
+      max_request_bytes_(max_request_bytes),
       acceptor_([this](const std::stop_token& stop_token) { accept_connections(stop_token); }) {}
 
 RequestServer::~RequestServer() {
@@ -152,7 +151,7 @@ void RequestServer::serve_connection(Connection& connection) {
     SecureStream stream =
         SecureStream::accept(FileDescriptor(::fcntl(connection.socket.get(), F_DUPFD_CLOEXEC, 0)), key_, limit);
     while (true) {
-      const std::vector<std::byte> request = stream.receive_message(kMaxRequestBytes, limit);
+      const std::vector<std::byte> request = stream.receive_message(max_request_bytes_, limit);
       set_eviction_delay(connection, kNever);
       const std::vector<std::byte> reply = make_reply(handle_request_, request);
       set_eviction_delay(connection, kEvictionDelayNs);

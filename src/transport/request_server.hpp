@@ -12,7 +12,7 @@
 
 namespace rankscan::transport {
 
-inline constexpr std::size_t kMaxRequestBytes = 256;
+inline constexpr std::size_t kMaxRequestBytes = 256;  // Unless a server sets another limit.
 
 // The server cannot answer the request, and a repetition would not change that.
 class RequestRefusal : public std::runtime_error {
@@ -34,7 +34,8 @@ class RequestServer {
 
   // At the limit, a new connection with the key waits until it can replace one that is idle.
   RequestServer(FileDescriptor listener, const protocol::Key& key, RequestHandler handle_request,
-                std::size_t max_connection_count = kMaxConnectionCount);
+                std::size_t max_connection_count = kMaxConnectionCount,
+                std::size_t max_request_bytes = kMaxRequestBytes);
   RequestServer(const RequestServer&) = delete;
   RequestServer& operator=(const RequestServer&) = delete;
   // Closes all connections, and waits for the running handlers.
@@ -66,6 +67,7 @@ class RequestServer {
   protocol::Key key_;
   RequestHandler handle_request_;
   std::size_t max_connection_count_;
+  std::size_t max_request_bytes_;
   std::mutex mutex_;  // Guards eviction_time and is_closed. Only acceptor_ changes the list itself.
   std::condition_variable changed_;
   std::list<Connection> connections_;

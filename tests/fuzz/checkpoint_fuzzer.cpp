@@ -1,10 +1,13 @@
-// The parsers of checkpoints and manifests either refuse their input or return a value that encodes to an equal one.
+// The parsers of checkpoints, manifests, commit records and received blocks either refuse their input or return a value
+// that encodes to an equal one.
 #include <algorithm>
 #include <cstring>
 #include <stdexcept>
 
 #include "fuzz/fuzz_input.hpp"
+#include "storage/format/block_buffer.hpp"
 #include "storage/format/checkpoint_file.hpp"
+#include "storage/format/commit_record.hpp"
 #include "storage/format/manifest.hpp"
 
 namespace rankscan::storage {
@@ -26,6 +29,40 @@ void check_manifest_parser(std::span<const std::byte> bytes) {
   }
 }
 
+void check_commit_parser(std::span<const std::byte> bytes) {
+  if (const std::optional<CommitRecord> record = decode_commit_record(bytes))
+    fuzz::check_property(std::ranges::equal(encode_commit_record(*record), bytes), "encoding inverts decoding");
+}
+
+void check_block_parser(std::span<const std::byte> bytes) {
+  BlockBuffer block;
+  std::span<const std::byte> rest = bytes;
+  if (const std::optional<BlockHeader> header = block.decode_block(rest)) {
+    fuzz::check_property(rest.size() < bytes.size() && block.get_steps().get_length() == header->step_count &&
+                             block.get_encoded_bytes() <= bytes.size() - rest.size(),
+                         "a block has its header's steps, and lies within the input");
+  }
+}
+
+std::vector<std::byte> make_block() {
+  BlockBuffer block;
+  block.reset(3);
+  for (const std::size_t byte_count : {40, 0, 9}) {
+    std::ranges::fill(block.extend_extent(byte_count), std::byte{1});
+    block.close_extent();
+  }
+  const std::span<const std::byte> bytes = block.encode_block({.rank = 1, .rank_count = 2}, 0);
+  return {bytes.begin(), bytes.end()};
+}
+
+// A fuzzer cannot guess a checksum, so that of the bytes before checksum_offset is recomputed.
+std::vector<std::byte> update_checksum(std::vector<std::byte> bytes, std::optional<std::size_t> checksum_offset = {}) {
+  const std::size_t offset = checksum_offset.value_or(bytes.size() - sizeof(std::uint64_t));
+  const std::uint64_t checksum = compute_checksum(std::span(bytes).first(offset));
+  std::memcpy(&bytes[offset], &checksum, sizeof(checksum));
+  return bytes;
+}
+
 // Takes the input as (index, value) pairs.
 std::vector<std::byte> apply_edits(std::vector<std::byte> bytes, std::span<const std::byte> input) {
   for (; input.size() >= 2; input = input.subspan(2))
@@ -43,11 +80,10 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   check_manifest_parser(input);
   check_manifest_parser(apply_edits(encode_manifest(make_manifest({}, 9, 2)), input));
 
-  // A fuzzer cannot guess a checksum, so that of an edited checkpoint is recomputed.
-  std::vector<std::byte> edited = apply_edits(encode_checkpoint(1, {4, std::vector<std::byte>(100)}), input);
-  const std::size_t checksum_offset = edited.size() - sizeof(std::uint64_t);
-  const std::uint64_t checksum = compute_checksum(std::span(edited).first(checksum_offset));
-  std::memcpy(&edited[checksum_offset], &checksum, sizeof(checksum));
-  check_checkpoint_parser(edited);
+  check_checkpoint_parser(update_checksum(apply_edits(encode_checkpoint(1, {4, std::vector<std::byte>(100)}), input)));
+  check_commit_parser(input);
+  check_commit_parser(update_checksum(apply_edits(encode_commit_record({1, 4, 0, {{}, {}}}), input)));
+  check_block_parser(input);
+  check_block_parser(update_checksum(apply_edits(make_block(), input), offsetof(BlockHeader, checksum)));
   return 0;
 }

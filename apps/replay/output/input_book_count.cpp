@@ -22,10 +22,7 @@ using BooksByEvent = std::map<std::uint64_t, std::uint32_t>;
 
 std::vector<std::string> list_record_files(const storage::Directory& directory) {
   std::vector<std::string> names = directory.list_files();
-  std::erase_if(names, [](const std::string& name) {
-    const std::optional<storage::PartName> part = storage::parse_part_name(name);
-    return !part || part->kind == storage::PartKind::kStateLog;
-  });
+  std::erase_if(names, [](const std::string& name) { return !storage::parse_part_name(name); });
   return names;
 }
 

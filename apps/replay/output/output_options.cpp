@@ -99,6 +99,7 @@ std::optional<storage::Manifest> restore_manifest(const storage::Directory& dire
   storage::Manifest manifest = storage::make_manifest(options, step_count, 0);
   if (!list_stored_runs(directory).contains(manifest.identity_id)) return std::nullopt;
   manifest.run_id = manifest.identity_id;
+  manifest.needs_commit_record = false;
   storage::check_files_belong_to_run(directory, directory.list_files(), manifest);
   return manifest;
 }
@@ -142,7 +143,8 @@ OutputOptions make_output_options(const ReplayConfig& config, const EventSource&
           .metadata = encode_metadata(source),
           .checkpoint_interval = std::chrono::nanoseconds(config.checkpoint_interval_ns),
           .io_timeout = std::chrono::nanoseconds(config.io_timeout_ns),
-          .added_identity = added_identity};
+          .added_identity = added_identity,
+          .copy_count = config.output_copy_count};
 }
 
 std::uint64_t get_event_count(const RunIdentity& identity) {
@@ -225,9 +227,8 @@ void prepare_resumed_output(const ReplayConfig& config, const EventSource& sourc
         if (old_run && old_run->checkpoint) state = decode_version_1_checkpoint(*old_run->checkpoint);
         check_stored_input_book_count(directory, state, config);
       }
-      if (!has_name(describe_step_division(false).first) &&
-          !check_stored_step_division(directory, partition, &config.input))
-        remove_state_logs(directory);
+      if (!has_name(describe_step_division(false).first))
+        check_stored_step_division(directory, partition, &config.input);
     }
     if (old_run) migrate_directory(directory, *old_run, options, config.step_count);
     if (restored) storage::publish_manifest(directory, *restored);

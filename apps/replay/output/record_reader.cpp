@@ -8,8 +8,8 @@
 #include "replay/output/output_options.hpp"
 #include "replay/output/step_division.hpp"
 #include "replay/output/version_1.hpp"
+#include "storage/catalog/directory_check.hpp"
 #include "storage/merged_output.hpp"
-#include "storage/rank_files.hpp"
 
 namespace rankscan::replay {
 namespace {
@@ -33,12 +33,13 @@ std::optional<storage::SavedRun> read_version_1_directories(std::span<const stor
       {.step_count = decode_version_1_identity(latest->identity).step_count, .version_1_parts = latest->get_parts()},
       latest->checkpoint};
   if (run.checkpoint) run.checkpoint->state = encode_checkpoint_state(decode_version_1_checkpoint(*run.checkpoint));
+  run.is_finished = run.checkpoint && run.checkpoint->step == run.manifest.step_count;
   return run;
 }
 
 // True if the directories have exactly the records that the digest of the checkpoint of `run` covers.
 bool has_saved_records(const std::vector<storage::Directory>& directories, const storage::SavedRun& run) try {
-  storage::MergedOutput output(directories, run);
+  storage::MergedOutput output(directories, run, true);
   const Snapshot snapshot = decode_checkpoint_state(output.get_checkpoint().step, output.get_checkpoint().state);
   std::vector<Record> records(kBufferRecordCount);
   std::uint64_t digest = 0;
@@ -59,13 +60,15 @@ void flush_output_directories(std::span<const std::filesystem::path> paths) {
     storage::flush_stored_files(directory, true);
 }
 
-RecordReader::RecordReader(std::span<const std::filesystem::path> paths) : buffer_(kBufferRecordCount) {
+RecordReader::RecordReader(std::span<const std::filesystem::path> paths, bool allows_partial)
+    : buffer_(kBufferRecordCount) {
   std::vector<storage::Directory> directories = storage::make_directories(paths);
   std::optional<storage::SavedRun> run = storage::read_saved_run(directories);
   if (run) {
     labels_ = decode_metadata(run->manifest.metadata);
     // Only generated events have two divisions.
-    if (std::ranges::count(labels_.symbols, "BOOK-0") != 0) {
+    // Manifests have stored the division since before commit records.
+    if (std::ranges::count(labels_.symbols, "BOOK-0") != 0 && !run->manifest.needs_commit_record) {
       std::vector<storage::Directory> proven = directories;
       remove_directories_of_other_division(proven, {get_event_count(run->manifest.identity), run->manifest.step_count});
       if (proven.size() < directories.size() && !has_saved_records(directories, *run)) directories = std::move(proven);
@@ -73,7 +76,7 @@ RecordReader::RecordReader(std::span<const std::filesystem::path> paths) : buffe
   } else {
     run = read_version_1_directories(directories);
   }
-  output_ = std::make_unique<storage::MergedOutput>(std::move(directories), std::move(run));
+  output_ = std::make_unique<storage::MergedOutput>(std::move(directories), std::move(run), allows_partial);
   snapshot_ = decode_checkpoint_state(output_->get_checkpoint().step, output_->get_checkpoint().state);
 }
 

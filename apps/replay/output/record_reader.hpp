@@ -22,8 +22,8 @@ void flush_output_directories(std::span<const std::filesystem::path> paths);
 // It throws std::runtime_error if a record is missing or corrupt in all directories.
 class RecordReader {
  public:
-  // The directories of all hosts, in either format version.
-  explicit RecordReader(std::span<const std::filesystem::path> paths);
+  // The directories of all hosts, in any format version. Without allows_partial, the run must be finished.
+  explicit RecordReader(std::span<const std::filesystem::path> paths, bool allows_partial = false);
   ~RecordReader();
 
   [[nodiscard]] const BookLabels& get_labels() const noexcept { return labels_; }

@@ -74,17 +74,18 @@ Evidence examine_part_file(storage::PartReader reader, Partition partition, Even
 Evidence examine_directory(const storage::Directory& directory, Partition partition, EventSource* source = nullptr) {
   Evidence evidence = Evidence::kEqualRecords;
   for (const std::string& name : directory.list_files()) {
-    const std::optional<storage::PartName> part = storage::parse_part_name(name);
-    if (part && part->kind != storage::PartKind::kStateLog && evidence != Evidence::kOtherDivision) {
+    if (storage::parse_part_name(name) && evidence != Evidence::kOtherDivision) {
       evidence = std::max(evidence, examine_part_file({directory, name}, partition, source));
     }
   }
   return evidence;
 }
 
-bool stores_step_division(const storage::Directory& directory) {
+bool stores_step_division(const storage::Directory& directory) try {
   const RunIdentity identity = storage::read_manifest(directory).value_or(storage::Manifest()).identity;
   return std::ranges::count(identity, describe_step_division(false).first, &RunIdentity::value_type::first) != 0;
+} catch (const std::runtime_error&) {
+  return false;
 }
 
 }  // namespace
@@ -100,7 +101,7 @@ RunIdentity::value_type describe_step_division(bool is_uneven) {
   return {"division of a step among the ranks", is_uneven ? "uneven (--generate)" : "even (--trades)"};
 }
 
-bool check_stored_step_division(const storage::Directory& directory, Partition partition, const InputConfig* input) {
+void check_stored_step_division(const storage::Directory& directory, Partition partition, const InputConfig* input) {
   Evidence evidence = examine_directory(directory, partition);
   if (evidence == Evidence::kAmbiguous && input != nullptr) {
     EventSource source(*input);
@@ -116,15 +117,6 @@ bool check_stored_step_division(const storage::Directory& directory, Partition p
         "directory to recompute it",
         directory.get_path(), expected.first, expected.second));
   }
-  return evidence == Evidence::kSameDivision;
-}
-
-void remove_state_logs(const storage::Directory& directory) {
-  for (const std::string& name : directory.list_files()) {
-    const std::optional<storage::PartName> part = storage::parse_part_name(name);
-    if (part && part->kind == storage::PartKind::kStateLog) directory.remove_file(name);
-  }
-  directory.sync();
 }
 
 void remove_directories_of_other_division(std::vector<storage::Directory>& directories, Partition partition) {

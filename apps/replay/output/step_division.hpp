@@ -18,12 +18,8 @@ namespace rankscan::replay {
 
 // For a directory whose manifest lacks that parameter. Throws std::runtime_error unless its records show that they fit
 // `partition`. The stored rank counts replace its own. With `input`, the events decide where the records alone do not.
-// Returns false if the records fit both divisions.
-bool check_stored_step_division(const storage::Directory& directory, Partition partition,
+void check_stored_step_division(const storage::Directory& directory, Partition partition,
                                 const InputConfig* input = nullptr);
-
-// For such a result. A repair would start from the logged states, which the other division may have written.
-void remove_state_logs(const storage::Directory& directory);
 
 // For a reader. A job may have completed such a run with the other division, without a host that refused it. If one
 // directory proves a division, this removes those that may lack its records, and throws if one contradicts it.

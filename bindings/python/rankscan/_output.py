@@ -15,6 +15,7 @@ class OutputOptions:
     """identity names everything that determines the output; a directory with another identity is refused.
 
     metadata is stored as JSON. checkpoint_interval and io_timeout are in seconds, and None selects the default.
+    A step is saved once copy_count machines have its output, or a shared file system has.
     """
 
     directory: str | os.PathLike[str]
@@ -25,17 +26,21 @@ class OutputOptions:
     metadata: Any = None
     checkpoint_interval: float | None = None
     io_timeout: float | None = None
+    copy_count: int = 2
 
 
 class OutputReader(io.RawIOBase):
     """The saved output as a binary file: step by step, and within a step in rank order.
 
-    Pass one directory, or those of all hosts. A read raises rankscan.Error if bytes are missing or corrupt.
+    Pass one directory, or those of all hosts. A read raises rankscan.Error if bytes are missing or corrupt
+    in all of them. An unfinished run is refused unless allows_partial is set.
     """
 
-    def __init__(self, directory: str | os.PathLike[str], *other_directories: str | os.PathLike[str]) -> None:
+    def __init__(self, directory: str | os.PathLike[str], *other_directories: str | os.PathLike[str],
+                 allows_partial: bool = False) -> None:
         self._stream: OutputStream | None = None
-        self._stream = stream = OutputStream([os.fsencode(path) for path in (directory, *other_directories)])
+        paths = [os.fsencode(path) for path in (directory, *other_directories)]
+        self._stream = stream = OutputStream(paths, allows_partial)
         self.identity = dict(stream.get_identity())
         self.metadata = json.loads(stream.get_metadata() or "null")
         self.step_count = stream.get_step_count()

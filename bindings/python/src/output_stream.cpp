@@ -14,8 +14,8 @@ namespace {
 
 class OutputStream : public OutputReader {
  public:
-  explicit OutputStream(const std::vector<std::string>& directories)
-      : OutputReader(std::vector<std::filesystem::path>(directories.begin(), directories.end())) {}
+  OutputStream(const std::vector<std::string>& directories, bool allows_partial)
+      : OutputReader(std::vector<std::filesystem::path>(directories.begin(), directories.end()), {allows_partial}) {}
 
   // `buffer` is a contiguous memoryview of bytes.
   std::size_t read_into(const py::buffer& buffer) {
@@ -39,7 +39,7 @@ class OutputStream : public OutputReader {
 
 void define_output_stream(py::module_& module) {
   py::class_<OutputStream>(module, "OutputStream")
-      .def(py::init<const std::vector<std::string>&>())
+      .def(py::init<const std::vector<std::string>&, bool>())
       .def("get_identity", [](const OutputStream& self) { return self.get_identity(); })
       .def("get_metadata", [](const OutputStream& self) { return self.get_metadata(); })
       .def("get_step_count", [](const OutputStream& self) { return self.get_step_count(); })

@@ -48,6 +48,7 @@ OutputOptions convert_output_options(const py::object& options) {
   };
   assign_duration(result.checkpoint_interval, "checkpoint_interval");
   assign_duration(result.io_timeout, "io_timeout");
+  result.copy_count = options.attr("copy_count").cast<int>();
   return result;
 }
 

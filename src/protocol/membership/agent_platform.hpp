@@ -51,6 +51,8 @@ class EpochDriver {
 
   // Shows `action`, which is not kNone, to the ranks.
   virtual void publish_action(JobAction /*action*/) {}
+  // Tells the ranks that their host is leaving, so that a step loop copies its output to the others.
+  virtual void publish_drain() {}
   // A rank of this host has asked for the action in this epoch, so the ranks leave the epoch by themselves in a drain.
   [[nodiscard]] virtual bool is_action_polled() const { return false; }
   // A rank of this host raises `signal`.

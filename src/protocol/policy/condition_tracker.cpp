@@ -154,6 +154,7 @@ void ConditionTracker::update_action(const HostedCommunicator& job) {
 
   drain_time_ = action_ == JobAction::kDrain ? std::min(drain_time_, now_) : kNever;
   EpochDriver* const epoch = job.get_epoch();
+  if (epoch != nullptr && condition_.is_draining) epoch->publish_drain();
   // Through a running epoch, the ranks of a host that stops alone would pass that stop to all others.
   if (epoch != nullptr && action_ != JobAction::kNone && (!is_stopping_alone_ || epoch->is_frozen())) {
     epoch->publish_action(action_);

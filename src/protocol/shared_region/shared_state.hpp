@@ -59,8 +59,9 @@ struct alignas(kCacheLineBytes) PublishedProgress {
 };
 
 struct JobRequestWord {
-  std::atomic<JobRequest> request;  // Written by the agent.
-  std::atomic<bool> is_polled;      // A rank of this host has read `request` in this epoch.
+  std::atomic<JobRequest> request;     // Written by the agent.
+  std::atomic<bool> is_polled;         // A rank of this host has read `request` in this epoch.
+  std::atomic<bool> is_host_draining;  // Written by the agent.
 };
 
 struct LaneControl {

@@ -4,9 +4,9 @@
 
 #include <memory>
 #include <optional>
-#include <set>
 #include <vector>
 
+#include "storage/catalog/storage_layout.hpp"
 #include "storage/collective_io.hpp"
 #include "storage/format/manifest.hpp"
 #include "storage/format/part_format.hpp"
@@ -21,21 +21,10 @@ struct Launch {
 
 struct SurveyResult {
   RunStart run_start;
-  PartGenerations generations;
-  bool is_new_run = false;  // No directory held a run, and this process knows of none.
-
-  // Maxima over all directories of the job.
-  std::uint64_t checkpoint_step = 0;  // Including snapshots.
-  std::uint32_t part_rank_count = 0;  // Exceeds the rank in every part's name.
-
-  // One rank for each core of the job. Neighbours in this list are on different hosts, as far as possible.
-  std::vector<std::uint32_t> worker_ranks;
-
-  // Of this rank's directory.
-  Version1Parts version_1_parts;
-  std::vector<std::pair<std::uint32_t, std::uint32_t>> rank_ranges;  // The ranks that use it, as maximal ranges.
-  std::uint32_t host_rank_count = 0;                                 // Those among them on this rank's host.
-  bool is_shared = false;                                            // Ranks of another host use it too.
+  bool is_new_run = false;            // No directory held a run, and this process knows of none.
+  std::uint64_t checkpoint_step = 0;  // The latest in any directory, including snapshots.
+  Version1Parts version_1_parts;      // Of this rank's directory.
+  StorageLayout layout;
 };
 
 // Without a manifest, only the files themselves tell whose directory it is. Throws if one of `names` is another run's.
@@ -52,6 +41,7 @@ class DirectorySurvey {
                   bool is_resumed, Launch launch);
 
   // Collective. Throws on a leader whose directory holds another run, or an earlier run unless is_resumed.
+  // Without a program identity, nothing shows that an earlier run has this job's input, so a new run supersedes it.
   SurveyResult open_directories();
 
  private:
@@ -60,15 +50,16 @@ class DirectorySurvey {
   struct Findings;
 
   static Inspection inspect_directory(const Directory& directory, const Manifest& expected, const Launch& launch);
-  Findings inspect_directories(bool is_leader);
+  [[nodiscard]] std::uint64_t get_location_key() const;
+  Findings inspect_directories(bool is_leader, bool may_supersede);
   [[nodiscard]] std::optional<RunStart> select_run_start(const std::vector<LeaderReport>& reports) const;
-  void check_directory(const Inspection& inspection, std::optional<RunStart> start) const;
-  void check_creators(const std::vector<LeaderReport>& reports) const;
+  [[nodiscard]] static bool is_known_run(const LeaderReport& report, std::optional<RunStart> start);
+  [[nodiscard]] bool must_supersede(const LeaderReport& report, std::optional<RunStart> start) const;
+  void check_directory(const Inspection& inspection, std::optional<RunStart> start, bool may_supersede) const;
+  void supersede_earlier_runs(Findings& findings) const;
+  [[nodiscard]] bool can_join_other_job(const Findings& findings) const;
   void create_directories(const Findings& findings, bool is_first_only);
-  void separate_copied_directories(std::vector<LeaderReport>& reports) const;
-  [[nodiscard]] std::uint32_t get_end_rank(const std::vector<LeaderReport>& reports, std::size_t index) const;
-  [[nodiscard]] std::vector<std::uint32_t> select_worker_ranks(const std::vector<LeaderReport>& reports) const;
-  [[nodiscard]] SurveyResult summarize_reports(const std::vector<LeaderReport>& reports) const;
+  [[nodiscard]] StorageLayout find_layout(const std::vector<LeaderReport>& reports) const;
 
   CollectiveIo io_;
   std::shared_ptr<const Directory> directory_;
@@ -77,9 +68,9 @@ class DirectorySurvey {
   bool is_resumed_;
   bool may_have_created_directory_;
   bool has_opened_directory_ = false;
-  std::set<std::uint64_t> known_creator_ids_;  // Of the directories that this process has seen the job accept.
-  RunStart run_start_;                         // Zero until the job is committed to a run.
-  std::uint64_t proposed_origin_id_ = 0;       // Of the latest attempt to create directories.
+  bool is_directory_shared_ = false;      // A proof outlasts the hosts that gave it.
+  RunStart run_start_;                    // Zero until the job is committed to a run.
+  std::uint64_t proposed_origin_id_ = 0;  // Of the latest attempt to create directories.
 };
 
 }  // namespace rankscan::storage

@@ -86,4 +86,30 @@ std::span<const std::byte> BlockBuffer::encode_block(BlockHeader header, std::ui
   return {data_, get_encoded_bytes()};
 }
 
+std::optional<BlockHeader> BlockBuffer::decode_block(std::span<const std::byte>& bytes) {
+  BlockHeader header;
+  if (bytes.size() < sizeof(header)) return std::nullopt;
+  std::memcpy(&header, bytes.data(), sizeof(header));
+  if (!header.is_valid(0) || header.step_count == 0 || header.first_step > UINT64_MAX - header.step_count ||
+      header.rank >= header.rank_count || header.rank_count > kMaxPartitionCount ||
+      get_block_bytes(header.payload_bytes, header.step_count) > bytes.size()) {
+    return std::nullopt;
+  }
+  std::span<const std::byte> payload = bytes.subspan(sizeof(header), header.payload_bytes);
+  std::vector<IndexEntry> index(header.step_count);
+  const std::span<std::byte> index_bytes = std::as_writable_bytes(std::span(index));
+  std::ranges::copy(bytes.subspan(sizeof(header) + payload.size(), index_bytes.size()), index_bytes.begin());
+  if (compute_checksum(index_bytes) != header.index_checksum) return std::nullopt;
+  reset(header.first_step);
+  for (const IndexEntry& entry : index) {
+    if (entry.byte_count > payload.size()) return std::nullopt;
+    std::ranges::copy(payload.first(entry.byte_count), extend_extent(entry.byte_count).begin());
+    close_extent();
+    if (index_.back().checksum != entry.checksum) return std::nullopt;
+    payload = payload.subspan(entry.byte_count);
+  }
+  bytes = bytes.subspan(get_block_bytes(header.payload_bytes, header.step_count));
+  return header;
+}
+
 }  // namespace rankscan::storage

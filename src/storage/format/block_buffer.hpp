@@ -39,6 +39,9 @@ class BlockBuffer {
 
   // Returns the block of the closed extents. `header` supplies the run, the rank and the rank count.
   [[nodiscard]] std::span<const std::byte> encode_block(BlockHeader header, std::uint64_t file_offset) noexcept;
+  // Takes the first block from `bytes`, which was encoded for file offset 0. Returns nullopt unless it is intact, and
+  // has steps of a valid partition.
+  [[nodiscard]] std::optional<BlockHeader> decode_block(std::span<const std::byte>& bytes);
 
  private:
   std::byte* data_;

@@ -15,7 +15,8 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 constexpr const char* kFormatName = "rankscan-output";
-constexpr std::uint32_t kManifestVersion = 3;
+constexpr std::uint32_t kMinManifestVersion = 2;
+constexpr std::uint32_t kManifestVersion = 4;
 constexpr const char* kStepCountName = "step count";
 
 // The JSON library copies and prints a value recursively. Returns a discarded value if `text` is nested deeper.
@@ -56,11 +57,13 @@ std::string find_value(const RunIdentity& identity, const std::string& name) {
 }
 
 Manifest parse_fields(const Json& object) {
-  const bool is_version_2 = object.at("version") != kManifestVersion;
+  const bool is_version_2 = object.at("version") == 2;
   Manifest manifest{.run_id = parse_id(object.at("run_id")),
                     .identity_id = parse_id(object.at(is_version_2 ? "run_id" : "identity_id")),
                     .origin_id = is_version_2 ? 0 : parse_id(object.at("origin_id")),
                     .step_count = object.at("step_count"),
+                    .partition_count = object.value("partition_count", 0U),
+                    .needs_commit_record = object.value("needs_commit_record", false),
                     .directory_id = parse_id(object.at("directory_id"))};
   for (const auto& parameter : object.at("identity").items()) {
     manifest.identity.emplace_back(parameter.key(), parameter.value().get<std::string>());
@@ -107,7 +110,11 @@ Manifest make_manifest(const OutputOptions& options, std::uint64_t step_count, i
   }
   IntegerRangeCheck range_check;
   if (!options.metadata.empty()) Json::sax_parse(options.metadata, &range_check);
-  Manifest manifest{.identity = options.identity, .step_count = step_count, .metadata = options.metadata};
+  Manifest manifest{.identity = options.identity,
+                    .step_count = step_count,
+                    .partition_count = static_cast<std::uint32_t>(rank_count),
+                    .needs_commit_record = true,
+                    .metadata = options.metadata};
   manifest.identity.emplace_back(kStepCountName, std::to_string(step_count));
   if (!options.allows_other_rank_count) manifest.identity.emplace_back("rank count", std::to_string(rank_count));
   manifest.identity_id = hash_identity(manifest.identity);
@@ -179,6 +186,8 @@ std::vector<std::byte> encode_manifest(const Manifest& manifest) {
               {"identity_id", format_id(manifest.identity_id)},
               {"origin_id", format_id(manifest.origin_id)},
               {"step_count", manifest.step_count},
+              {"partition_count", manifest.partition_count},
+              {"needs_commit_record", manifest.needs_commit_record},
               {"identity", Json::object()}};
   for (const auto& [name, value] : manifest.identity) object["identity"][name] = value;
   if (!manifest.metadata.empty()) object["metadata"] = Json::parse(manifest.metadata);
@@ -202,9 +211,9 @@ Manifest decode_manifest(std::span<const std::byte> content, std::string_view or
   if (!object.is_discarded() && (!object.contains("format") || object["format"] != kFormatName)) {
     throw std::runtime_error(fmt::format("{} is not the manifest of a rankscan output directory", origin));
   }
-  if (object.contains("version") && object["version"].is_number() && object["version"] != 2 &&
-      object["version"] != kManifestVersion) {
-    throw std::runtime_error(fmt::format("{} has format version {}, and this program reads 2 and {}", origin,
+  if (object.contains("version") && object["version"].is_number() &&
+      (object["version"] < kMinManifestVersion || object["version"] > kManifestVersion)) {
+    throw std::runtime_error(fmt::format("{} has format version {}, and this program reads 2 to {}", origin,
                                          object["version"].dump(), kManifestVersion));
   }
   const std::size_t trailer_offset = text.size() - std::min(text.size(), format_trailer("").size());

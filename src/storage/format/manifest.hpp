@@ -38,10 +38,14 @@ struct Manifest {
   std::uint64_t origin_id = 0;
   RunIdentity identity;
   std::uint64_t step_count = 0;
+  // Of the job that created the directory. Each block has its own, which a later job may change. 0 before version 4.
+  std::uint32_t partition_count = 0;
+  // False before version 4, and in a directory that was migrated: its last checkpoint alone may finish the run.
+  bool needs_commit_record = false;
   std::string metadata;
   // The launchers of the job that created the directory. Their restarted ranks continue the run without `resume`.
   std::vector<std::uint64_t> launch_ids;
-  std::uint64_t directory_id = 0;  // Random, so that hosts find out whether they share the directory.
+  std::uint64_t directory_id = 0;  // Random. Hosts with different ids do not share the directory.
   std::optional<Version1Parts> version_1_parts;
   RunIdentity added_identity;  // Of the options that made this manifest. It is stored as a part of `identity`.
 
@@ -72,7 +76,7 @@ void check_same_run(const Manifest& found, const Manifest& expected, std::string
 void check_same_start(RunStart found, RunStart expected, const Manifest& run, std::string_view origin);
 
 [[nodiscard]] std::vector<std::byte> encode_manifest(const Manifest& manifest);
-// Throws an error that names `origin` unless the content is an intact manifest of version 2 or 3.
+// Throws an error that names `origin` unless the content is an intact manifest of version 2 to 4.
 [[nodiscard]] Manifest decode_manifest(std::span<const std::byte> content, std::string_view origin);
 
 [[nodiscard]] std::optional<Manifest> read_manifest(const Directory& directory);

@@ -14,15 +14,20 @@ namespace {
 // part-00001.20270108 is no part.
 constexpr std::uint64_t kMaxDecimalGeneration = 99'999;
 constexpr std::ptrdiff_t kHexadecimalDigitCount = 16;
-constexpr std::uint32_t kMaxRank = 1U << 20U;
 
-// By PartKind. The 2 is the version of the state log's entries; logs of version 1 are ignored.
-constexpr std::array<std::string_view, 3> kNamePrefixes{"part-", "states2-", "recomputed-"};
+// By PartKind.
+constexpr std::array<std::string_view, 3> kNamePrefixes{"part-", "replica-", "recomputed-"};
 
 }  // namespace
 
 std::uint64_t BlockHeader::compute_header_checksum(std::uint64_t file_offset) const noexcept {
   return compute_checksum(std::as_bytes(std::span(this, 1)).first(offsetof(BlockHeader, checksum)), file_offset);
+}
+
+bool BlockHeader::is_valid(std::uint64_t file_offset) const noexcept {
+  return magic == BlockHeader().magic && version == kFormatVersion &&
+         checksum == compute_header_checksum(file_offset) && step_count <= kMaxBlockStepCount &&
+         payload_bytes <= UINT64_MAX / 4;
 }
 
 std::uint64_t generate_part_generation() { return (generate_unique_id() >> 2U) | (std::uint64_t{1} << 62U); }
@@ -43,7 +48,7 @@ std::optional<PartName> parse_part_name(std::string_view name) {
   if (rank_end != name_end) {
     std::from_chars(rank_end + 1, name_end, part.generation, name_end - rank_end > kHexadecimalDigitCount ? 16 : 10);
   }
-  if (part.rank > kMaxRank || format_part_name(part) != name) return std::nullopt;
+  if (part.rank > kMaxPartitionCount || format_part_name(part) != name) return std::nullopt;
   return part;
 }
 

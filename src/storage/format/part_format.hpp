@@ -19,6 +19,7 @@ static_assert(std::endian::native == std::endian::little, "headers are stored in
 // corrupt one.
 inline constexpr std::size_t kBlockAlignment = 4096;
 inline constexpr std::uint32_t kMaxBlockStepCount = 1024;
+inline constexpr std::uint32_t kMaxPartitionCount = 1U << 20U;
 
 // Describes an extent: one rank's output of one step.
 struct IndexEntry {
@@ -26,8 +27,8 @@ struct IndexEntry {
   std::uint64_t checksum = 0;
 };
 
-// A block is this header, the extents of consecutive steps, an IndexEntry for each, and padding. A block without steps
-// is a sync marker: its writer's fsync of all earlier blocks has succeeded.
+// A block is this header, the extents of consecutive steps, an IndexEntry for each, and padding. Earlier versions also
+// wrote blocks without steps, which have no meaning now.
 struct BlockHeader {
   std::array<char, 8> magic{'R', 'S', 'O', 'U', 'T', 'P', 'U', 'T'};
   std::uint32_t version = kFormatVersion;
@@ -42,6 +43,7 @@ struct BlockHeader {
 
   // The file offset is the seed, so that a header inside a program's own output is not taken for one.
   [[nodiscard]] std::uint64_t compute_header_checksum(std::uint64_t file_offset) const noexcept;
+  [[nodiscard]] bool is_valid(std::uint64_t file_offset) const noexcept;
 };
 static_assert(sizeof(BlockHeader) == 64);
 
@@ -50,24 +52,20 @@ static_assert(sizeof(BlockHeader) == 64);
   return (used_bytes + kBlockAlignment - 1) / kBlockAlignment * kBlockAlignment;
 }
 
-// A file of kRecomputed is named after the rank that wrote it, and holds blocks of any ranks and steps.
-enum class PartKind : std::uint32_t { kOutput, kStateLog, kRecomputed };
+// A file of kReplica has blocks that another machine has sent. Only earlier versions wrote kRecomputed, which is named
+// after the rank that wrote it, and holds blocks of any partitions and steps.
+enum class PartKind : std::uint32_t { kOutput, kReplica, kRecomputed };
 
-// part-RANK in generation 0, and part-RANK.GENERATION otherwise; the other kinds have "states2" and "recomputed" in
-// place of "part". Only the first attempt of a new run has generation 0. Every later one draws a random generation, so
-// that the names differ from those on disks that it cannot see. Earlier releases counted generations from 1.
+// part-PARTITION in generation 0, and part-PARTITION.GENERATION otherwise; the other kinds have "replica" and
+// "recomputed" in place of "part". Only the first attempt of a new run has generation 0. Every other file has a random
+// generation, so that its name differs from those on all disks. Earlier releases counted generations from 1.
 struct PartName {
   std::uint32_t rank = 0;
   std::uint64_t generation = 0;
   PartKind kind = PartKind::kOutput;
 };
 
-struct PartGenerations {
-  std::vector<std::uint64_t> stored;  // Of the files in all directories of the job, ascending.
-  std::uint64_t next = 0;             // For new files. If such a file exists, the following generations are tried.
-};
-
-// Returns a generation that no other call returns, nor any of its near successors.
+// Returns a generation that no other call returns.
 [[nodiscard]] std::uint64_t generate_part_generation();
 
 [[nodiscard]] std::string format_part_name(PartName part);

@@ -12,6 +12,31 @@ namespace rankscan::storage {
 
 static_assert(sizeof(Version1ExtentHeader) == sizeof(BlockHeader));
 
+namespace {
+
+// Does nothing if the file is damaged. One error can be transient, and would cause a needless recomputation.
+template <typename Operation>
+void run_unless_damaged(const Operation& operation) {
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    try {
+      return operation();
+    } catch (const std::system_error& error) {
+      if (!is_file_damaged(error)) throw;
+    }
+  }
+}
+
+}  // namespace
+
+std::uint64_t StoredBlock::get_end_offset() const noexcept {
+  return file_offset + (header.version == 1 ? sizeof(header) + header.payload_bytes
+                                            : get_block_bytes(header.payload_bytes, header.step_count));
+}
+
+std::uint64_t StoredBlock::compute_extent_checksum(std::span<const std::byte> extent) const noexcept {
+  return header.version == 1 ? sum_version_1_checksums(extent, first_record_index) : compute_checksum(extent);
+}
+
 bool StoredBlock::belongs_to(const Manifest& manifest) const noexcept {
   const bool has_run_id =
       header.version == kFormatVersion
@@ -23,41 +48,44 @@ bool StoredBlock::belongs_to(const Manifest& manifest) const noexcept {
 
 PartReader::PartReader(const Directory& directory, std::string name, std::size_t buffer_bytes, bool keeps_file_open)
     : directory_(&directory), name_(std::move(name)), buffer_bytes_(buffer_bytes), keeps_file_open_(keeps_file_open) {
-  try {
-    status_ = directory.read_status(name_);
-  } catch (const std::system_error& error) {
-    if (!is_file_damaged(error)) throw;
-  }
+  run_unless_damaged([&] { status_ = directory.read_status(name_); });
   file_bytes_ = status_ ? status_->byte_count : 0;
 }
 
 std::size_t PartReader::read_file(std::uint64_t offset, std::span<std::byte> bytes) {
   std::size_t byte_count = 0;
-  try {
-    if (!file_) file_ = directory_->open_file(name_);
+  run_unless_damaged([&] {
+    if (!file_ && !device_reader_) file_ = directory_->open_file(name_);
     if (file_) byte_count = file_->read_at(offset, bytes);
-  } catch (const std::system_error& error) {
-    if (!is_file_damaged(error)) throw;
-  }
+    if (device_reader_) byte_count = device_reader_->read_at(offset, bytes);
+  });
   if (!keeps_file_open_) file_.reset();
   return byte_count;
 }
 
+void PartReader::prefetch(std::uint64_t offset, std::size_t byte_count) {
+  if (device_reader_) run_unless_damaged([&] { device_reader_->prefetch(offset, byte_count); });
+}
+
+void PartReader::select_blocks(std::uint64_t begin_offset, std::uint64_t end_offset, bool is_version_1) {
+  if (is_version_1 && !version_1_header_) read_version_1_header();
+  next_block_offset_ = begin_offset;
+  end_offset_ = end_offset;
+}
+
 std::optional<StoredBlock> PartReader::read_next_block() {
+  if (next_block_offset_ >= end_offset_) return std::nullopt;
   if (version_1_header_) return read_version_1_block();
   StoredBlock block;
-  for (; next_block_offset_ < file_bytes_; next_block_offset_ += kBlockAlignment) {
+  for (; next_block_offset_ < std::min(file_bytes_, end_offset_); next_block_offset_ += kBlockAlignment) {
     BlockHeader& header = block.header;
     block.file_offset = next_block_offset_;
     if (read_file(block.file_offset, std::as_writable_bytes(std::span(&header, 1))) == sizeof(header) &&
-        header.magic == BlockHeader().magic && header.version == kFormatVersion &&
-        header.checksum == header.compute_header_checksum(block.file_offset) &&
-        header.step_count <= kMaxBlockStepCount && header.payload_bytes <= UINT64_MAX / 4) {
+        header.is_valid(block.file_offset)) {
       next_block_offset_ += get_block_bytes(header.payload_bytes, header.step_count);
       return block;
     }
     if (block.file_offset == 0 && read_version_1_header()) return read_version_1_block();
-    block.follows_corruption = true;
   }
   return std::nullopt;
 }
@@ -115,9 +143,8 @@ bool PartReader::verify_extent(const StoredBlock& block, Extent extent) {
   if (block.header.version == 1) {
     std::uint64_t record_index = block.first_record_index;
     for (auto chunk = read_chunk(extent); !chunk.empty(); chunk = read_chunk(extent)) {
-      for (; chunk.size() >= kVersion1RecordBytes; chunk = chunk.subspan(kVersion1RecordBytes)) {
-        checksum += compute_checksum(chunk.first(kVersion1RecordBytes), record_index++);
-      }
+      checksum += sum_version_1_checksums(chunk, record_index);
+      record_index += chunk.size() / kVersion1RecordBytes;
     }
   } else if (extent.byte_count <= buffer_bytes_) {
     checksum = compute_checksum(read_chunk(extent));

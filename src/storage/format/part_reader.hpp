@@ -9,20 +9,21 @@
 
 #include "storage/format/part_format.hpp"
 #include "storage/format/step_set.hpp"
-#include "storage/io/directory.hpp"
+#include "storage/io/device_reader.hpp"
 
 namespace rankscan::storage {
 
-// A block whose header is intact. In format version 1 each step is a block, and there are no sync markers.
+// A block whose header is intact. In format version 1 each step is a block.
 struct StoredBlock {
   BlockHeader header;
   std::uint64_t file_offset = 0;
-  bool follows_corruption = false;
   std::uint64_t first_record_index = 0;  // In format version 1, where it seeds the checksum.
 
   [[nodiscard]] StepRange get_steps() const noexcept {
     return {header.first_step, header.first_step + header.step_count};
   }
+  [[nodiscard]] std::uint64_t get_end_offset() const noexcept;
+  [[nodiscard]] std::uint64_t compute_extent_checksum(std::span<const std::byte> extent) const noexcept;
   [[nodiscard]] bool belongs_to(const Manifest& manifest) const noexcept;
 };
 
@@ -45,11 +46,11 @@ class PartReader {
   // As of the construction. The reader ignores what is appended later.
   [[nodiscard]] const std::optional<FileStatus>& get_status() const noexcept { return status_; }
 
-  // Restricts the reader to the blocks between two file offsets.
-  void select_blocks(std::uint64_t begin_offset, std::uint64_t end_offset) noexcept {
-    next_block_offset_ = begin_offset;
-    file_bytes_ = std::min(file_bytes_, end_offset);
-  }
+  // Lets all later reads come from the device. prefetch() then reads a range with one request.
+  void bypass_page_cache() { device_reader_.emplace(*directory_, name_); }
+  void prefetch(std::uint64_t offset, std::size_t byte_count);
+  // Continues with the blocks that begin between two file offsets.
+  void select_blocks(std::uint64_t begin_offset, std::uint64_t end_offset, bool is_version_1 = false);
 
   // Returns nullopt at the end of the file.
   [[nodiscard]] std::optional<StoredBlock> read_next_block();
@@ -71,7 +72,9 @@ class PartReader {
   bool keeps_file_open_;
   std::optional<FileStatus> status_;
   std::uint64_t file_bytes_ = 0;
+  std::uint64_t end_offset_ = UINT64_MAX;
   std::optional<File> file_;
+  std::optional<DeviceReader> device_reader_;
   std::vector<std::byte> buffer_;
   std::uint64_t buffer_offset_ = 0;
   std::uint64_t next_block_offset_ = 0;

@@ -54,13 +54,16 @@ std::size_t File::read_at(std::uint64_t offset, std::span<std::byte> buffer) con
     const std::size_t byte_count = directory_->run_operation("read", path_, 0, [&](FileSystem& file_system) {
       return file_system.read_at(descriptor_, offset + total_bytes, buffer.subspan(total_bytes));
     });
-    if (byte_count == 0) break;
     total_bytes += byte_count;
+    if (byte_count == 0 || (is_direct_ && byte_count % kDirectIoAlignment != 0)) break;
   }
   return total_bytes;
 }
 
-void File::request_direct_io() { is_direct_ = directory_->file_system_->set_direct_io(descriptor_, true) == 0; }
+bool File::request_direct_io() {
+  is_direct_ = directory_->file_system_->set_direct_io(descriptor_, true) == 0;
+  return is_direct_;
+}
 
 void File::append(std::span<const std::byte> bytes) {
   appended_bytes_ += bytes.size();
@@ -125,6 +128,11 @@ std::optional<std::vector<std::byte>> Directory::read_file(std::string_view name
   return content;
 }
 
+bool Directory::is_on_network_file_system() const {
+  return run_operation("look up", path_, 0,
+                       [&](FileSystem& file_system) { return file_system.is_network_file_system(path_) ? 1 : 0; }) != 0;
+}
+
 void Directory::create() const {
   if (!path_.has_relative_path()) return;
   const Directory parent(*file_system_, path_.parent_path(), watchdog_);
@@ -141,6 +149,14 @@ std::optional<File> Directory::create_file(std::string_view name) const {
   const std::string path = get_path(name);
   const FileSystem::Result result =
       run_operation("create", path, EEXIST, [&](FileSystem& file_system) { return file_system.create_file(path); });
+  if (result < 0) return std::nullopt;
+  return File(*this, path, static_cast<int>(result));
+}
+
+std::optional<File> Directory::reopen_file(std::string_view name) const {
+  const std::string path = get_path(name);
+  const FileSystem::Result result = run_operation(
+      "open", path, ENOENT, [&](FileSystem& file_system) { return file_system.open_for_appending(path); });
   if (result < 0) return std::nullopt;
   return File(*this, path, static_cast<int>(result));
 }
@@ -221,6 +237,10 @@ bool Directory::flush_file(std::string_view name) const {
 bool is_file_damaged(const std::system_error& error) noexcept {
   // File systems report corrupt metadata as EUCLEAN, and a wrong checksum of it as EBADMSG.
   return error.code().value() == EIO || error.code().value() == EUCLEAN || error.code().value() == EBADMSG;
+}
+
+bool is_write_forbidden(const std::system_error& error) noexcept {
+  return error.code().value() == EROFS || error.code().value() == EACCES || error.code().value() == EPERM;
 }
 
 std::vector<Directory> make_directories(std::span<const std::filesystem::path> paths) {

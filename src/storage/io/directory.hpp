@@ -14,6 +14,8 @@
 
 namespace rankscan::storage {
 
+inline constexpr std::size_t kDirectIoAlignment = 4096;
+
 class Directory;
 
 // Its Directory must outlive it.
@@ -27,8 +29,9 @@ class File {
   [[nodiscard]] const std::string& get_path() const noexcept { return path_; }
   // Returns the byte count, which is less than buffer.size() only at the end of the file.
   [[nodiscard]] std::size_t read_at(std::uint64_t offset, std::span<std::byte> buffer) const;
-  // Lets later appends bypass the page cache, where the file system accepts their alignment.
-  void request_direct_io();
+  // Lets later operations bypass the page cache. Returns false if the file system cannot. A read must then be aligned,
+  // whereas an append falls back to the page cache.
+  bool request_direct_io();
   void append(std::span<const std::byte> bytes);
   void sync() const;
 
@@ -57,10 +60,14 @@ class Directory {
   [[nodiscard]] std::optional<File> open_file(std::string_view name) const;
   [[nodiscard]] std::optional<std::vector<std::byte>> read_file(std::string_view name) const;
 
+  [[nodiscard]] bool is_on_network_file_system() const;
+
   // Creates the directory and its ancestors, durably.
   void create() const;
   // Returns nullopt if the file exists.
   [[nodiscard]] std::optional<File> create_file(std::string_view name) const;
+  // For a file that this process has created. Returns nullopt if it is missing.
+  [[nodiscard]] std::optional<File> reopen_file(std::string_view name) const;
   // Atomically and durably creates a file with this content, unless the file exists.
   void publish_file(std::string_view name, std::span<const std::byte> content) const;
   void remove_file(std::string_view name) const;
@@ -88,6 +95,9 @@ class Directory {
 
 // True if the device or the file system cannot return what one file holds. Readers treat such a file as corrupt.
 [[nodiscard]] bool is_file_damaged(const std::system_error& error) noexcept;
+
+// True if the file system is read-only, or this user may not write to the directory.
+[[nodiscard]] bool is_write_forbidden(const std::system_error& error) noexcept;
 
 // On the kernel's file system, without a watchdog.
 [[nodiscard]] std::vector<Directory> make_directories(std::span<const std::filesystem::path> paths);

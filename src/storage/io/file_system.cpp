@@ -3,8 +3,11 @@
 #include <dirent.h>
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <array>
 #include <cerrno>
 #include <cstdio>
 
@@ -20,7 +23,12 @@ class KernelFileSystem final : public FileSystem {
   Result open_for_reading(const std::string& path) override { return file_io::open_file(path.c_str(), O_RDONLY); }
 
   Result create_file(const std::string& path) override {
-    return file_io::open_file(path.c_str(), O_WRONLY | O_APPEND | O_CREAT | O_EXCL);
+    const Result result = file_io::open_file(path.c_str(), O_WRONLY | O_APPEND | O_CREAT | O_EXCL);
+    // SFTP has no EEXIST, so sshfs reports EPERM if another host has created the file.
+    return result == -EPERM && ::access(path.c_str(), F_OK) == 0 ? -EEXIST : result;
+  }
+  Result open_for_appending(const std::string& path) override {
+    return file_io::open_file(path.c_str(), O_WRONLY | O_APPEND);
   }
 
   void close_file(int descriptor) noexcept override { ::close(descriptor); }
@@ -53,6 +61,14 @@ class KernelFileSystem final : public FileSystem {
     return result;
   }
 
+  bool is_network_file_system(const std::string& path) override {
+    // NFS, CIFS, SMB2, Ceph, Lustre, GPFS and BeeGFS. FUSE can be anything.
+    constexpr std::array<std::uint32_t, 7> kTypes{0x6969,     0xff534d42, 0xfe534d42, 0x00c36400,
+                                                  0x0bd00bd0, 0x47504653, 0x19830326};
+    struct statfs fields {};
+    return retry_on_interrupt([&] { return ::statfs(path.c_str(), &fields); }) == 0 &&
+           std::ranges::count(kTypes, static_cast<std::uint32_t>(fields.f_type)) != 0;
+  }
   Result list_directory(const std::string& path, std::vector<std::string>& names) override {
     DIR* const stream = ::opendir(path.c_str());
     if (stream == nullptr) return -errno;

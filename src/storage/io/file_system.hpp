@@ -13,6 +13,8 @@ struct FileStatus {
   std::uint64_t inode = 0;
   std::uint64_t byte_count = 0;
   std::uint64_t change_time_ns = 0;
+
+  friend bool operator==(const FileStatus&, const FileStatus&) = default;
 };
 
 // Each method returns what its system call returns, or the negated errno.
@@ -26,6 +28,8 @@ class FileSystem {
   virtual Result open_for_reading(const std::string& path) = 0;
   // Creates a file for appending. Fails with EEXIST if the path exists.
   virtual Result create_file(const std::string& path) = 0;
+  // Opens a file that this process has created.
+  virtual Result open_for_appending(const std::string& path) = 0;
   virtual void close_file(int descriptor) noexcept = 0;
   virtual Result read_at(int descriptor, std::uint64_t offset, std::span<std::byte> buffer) = 0;
   virtual Result append(int descriptor, std::span<const std::byte> bytes) = 0;
@@ -36,6 +40,8 @@ class FileSystem {
   virtual Result drop_cached_pages(int descriptor) = 0;
 
   virtual Result read_status(const std::string& path, FileStatus& status) = 0;
+  // False unless the type of the file system proves that its data is on other machines.
+  virtual bool is_network_file_system(const std::string& path) = 0;
   virtual Result list_directory(const std::string& path, std::vector<std::string>& names) = 0;
   virtual Result create_directory(const std::string& path) = 0;
   // Fails with EEXIST if new_path exists.

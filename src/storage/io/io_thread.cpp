@@ -1,12 +1,9 @@
 #include "storage/io/io_thread.hpp"
 
-#include <sys/resource.h>
-
 #include <condition_variable>
 #include <csignal>
 #include <deque>
 #include <exception>
-#include <future>
 #include <mutex>
 #include <stdexcept>
 #include <utility>
@@ -24,15 +21,6 @@ void block_signals() {
   sigset_t signals;
   ::sigfillset(&signals);
   ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-}
-
-void run_at_low_priority(const std::function<void()>& task) {
-  std::async(std::launch::async, [&task] {
-    constexpr int kNiceIncrement = 10;
-    ::setpriority(PRIO_PROCESS, 0,
-                  ::getpriority(PRIO_PROCESS, 0) + kNiceIncrement);  // On Linux this changes only the calling thread.
-    task();
-  }).get();
 }
 
 struct IoThread::TaskQueue {

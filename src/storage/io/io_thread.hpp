@@ -15,10 +15,6 @@ namespace rankscan::storage {
 // For a thread of the library. The program's handlers then run on its own threads, and SIGXFSZ becomes the error EFBIG.
 void block_signals();
 
-// Runs `task` on a thread of its own, because a priority cannot be raised again, and passes on its exception. The ranks
-// of a core wake one another in turn, so dozens of busy threads of equal priority can delay a call beyond its timeout.
-void run_at_low_priority(const std::function<void()>& task);
-
 // After a task throws, no later task runs: a file whose write or fsync has failed is never used again. The destructor
 // discards the tasks that have not started and abandons one that is blocked, so a task must own all that it uses.
 // Any thread may submit tasks and wait for them.

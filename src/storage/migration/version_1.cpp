@@ -19,6 +19,13 @@ struct CheckpointHeader {
 
 }  // namespace
 
+std::uint64_t sum_version_1_checksums(std::span<const std::byte> records, std::uint64_t first_record_index) noexcept {
+  std::uint64_t sum = 0;
+  for (; records.size() >= kVersion1RecordBytes; records = records.subspan(kVersion1RecordBytes))
+    sum += compute_checksum(records.first(kVersion1RecordBytes), first_record_index++);
+  return sum;
+}
+
 std::optional<Version1Run> read_version_1_run(const Directory& directory) {
   if (const std::optional<std::vector<std::byte>> content = directory.read_file(kVersion1CheckpointName)) {
     CheckpointHeader header;
@@ -42,6 +49,7 @@ std::optional<Version1Run> read_version_1_run(const Directory& directory) {
 
 void migrate_version_1_run(const Directory& directory, const Version1Run& run, Manifest manifest) {
   manifest.version_1_parts = run.get_parts();
+  manifest.needs_commit_record = false;
   // An earlier release may have migrated the other directories of the run.
   manifest.run_id = manifest.identity_id;
   check_files_belong_to_run(directory, directory.list_files(), manifest);

@@ -45,6 +45,10 @@ struct Version1ExtentHeader {
   std::uint64_t checksum = 0;
 };
 
+// See Version1ExtentHeader::records_checksum.
+[[nodiscard]] std::uint64_t sum_version_1_checksums(std::span<const std::byte> records,
+                                                    std::uint64_t first_record_index) noexcept;
+
 struct Version1Run {
   Version1Identity identity{};
   std::optional<Checkpoint> checkpoint;  // Its state is all that follows the step in the file.

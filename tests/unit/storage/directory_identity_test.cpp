@@ -36,60 +36,49 @@ Status run_with_spare(const ModelJobConfig& config, const std::shared_ptr<ModelD
   return status;
 }
 
-TEST(DirectoryIdentity, ASpareWithTheDirectoryOfAnEarlierRunIsRefused) {
+TEST(DirectoryIdentity, WithoutAnIdentityASparesEarlierRunIsRefusedOrSuperseded) {
   for (const bool is_resumed : {false, true}) {
     ModelJobConfig earlier = make_local_config();
     earlier.has_identity = false;
     run_until_step(earlier, kModelStepCount);
     const auto files = earlier.disks[1]->read_files();
-    const ModelJobConfig config{
-        .disks = make_local_config().disks, .resume = is_resumed, .seed = 2, .has_identity = false};
-    EXPECT_THAT(run_with_spare(config, earlier.disks[1]).message(),
-                HasSubstr(is_resumed ? "another job started it" : "already holds a run"));
-    EXPECT_TRUE(earlier.disks[1]->read_files() == files);
-    EXPECT_THAT(
-        [&] {
-          check_saved_output({.disks = {config.disks[0], earlier.disks[1]}});
-        },
-        testing::ThrowsMessage<std::runtime_error>(HasSubstr("another job started it")));
+    ModelJobConfig config{.disks = make_local_config().disks, .resume = is_resumed, .seed = 2, .has_identity = false};
+    const Status status = run_with_spare(config, earlier.disks[1]);
+    config.disks[1] = earlier.disks[1];
+    if (is_resumed) {
+      ASSERT_EQ(status.message(), "");
+      expect_committed_output(config);
+      config.disks[0] = earlier.disks[0];
+    } else {
+      EXPECT_THAT(status.message(), HasSubstr("already holds a run"));
+      EXPECT_TRUE(earlier.disks[1]->read_files() == files);
+    }
+    EXPECT_THAT([&] { check_saved_output(config); },
+                testing::ThrowsMessage<std::runtime_error>(HasSubstr("belongs to another run")));
   }
 }
 
-// Returns a run without an identity, whose manifests have no origin_id, like those of version 2.
-ModelJobConfig store_run_without_origin(std::uint64_t seed, std::uint64_t step) {
-  ModelJobConfig config{.disks = make_local_config().disks, .resume = true, .seed = seed, .has_identity = false};
-  run_until_step(config, step);
-  for (const auto& disk : config.disks) {
-    disk->edit_file("/data/output/manifest.json", [](std::vector<std::byte>& content) {
-      storage::Manifest manifest = storage::decode_manifest(content, "manifest.json");
-      manifest.origin_id = 0;
-      content = storage::encode_manifest(manifest);
-    });
+TEST(DirectoryIdentity, AResumeWithoutAnIdentityRecomputesTheRunAndKeepsTheEarlierFiles) {
+  const auto disk = std::make_shared<ModelDisk>();
+  for (const Disks& disks : {make_local_config().disks, Disks{disk, disk}}) {
+    ModelJobConfig config{.disks = disks, .resume = true, .has_identity = false};
+    for (const std::uint64_t earlier_step : {std::uint64_t{8}, kModelStepCount}) {
+      run_until_step(config, earlier_step);
+      auto earlier_files = disks[1]->read_files();
+      earlier_files.erase("/data/output/manifest.json");
+      ++config.seed;
+      ModelJob job(config);
+      ASSERT_EQ(job.run().message(), "");
+      EXPECT_EQ(job.first_step, 0);
+      expect_committed_output(config);
+      EXPECT_TRUE(std::ranges::includes(disks[1]->read_files(), earlier_files));
+    }
   }
-  return config;
-}
-
-TEST(DirectoryIdentity, ARunWithoutAnOriginRefusesASpareWithTheDirectoryOfAnotherJob) {
-  const ModelJobConfig earlier = store_run_without_origin(1, kModelStepCount);
-  EXPECT_THAT(run_with_spare(store_run_without_origin(2, 4), earlier.disks[1]).message(),
-              HasSubstr("may belong to another run"));
-  EXPECT_EQ(run_with_spare(store_run_without_origin(2, 4), std::make_shared<ModelDisk>()).message(), "");
-  const ModelJobConfig config = store_run_without_origin(2, 4);
-  EXPECT_EQ(run_with_spare(config, config.disks[1]->copy_after_power_loss(nullptr)).message(), "");
-}
-
-// journal/directory-of-another-run.md has the reasons why these two remain.
-TEST(KnownIssueDirectoryIdentity, AResumeRefusesTheDirectoriesOfTwoStartsWithoutAnOrigin) {
-  ModelJobConfig config = store_run_without_origin(2, 4);
-  config.disks[1] = store_run_without_origin(2, 4).disks[1];
-  const Status status = ModelJob(config).run();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(status.ok()), "status.ok()");
 }
 
 // The loop passes both as added_identity. Version 0.2.0 had no such parameters.
 TEST(KnownIssueDirectoryIdentity, ARunThatStoredNoOperatorOrInitialCarryRefusesOtherValues) {
   ModelJobConfig config = make_local_config();
-  config.has_identity = false;
   ASSERT_NO_FATAL_FAILURE(run_until_step(config, 4));
   config.resume = true;
   config.added_identity = {{"operator's name", "sum"}, {"initial carry's checksum", "1"}};
@@ -99,15 +88,13 @@ TEST(KnownIssueDirectoryIdentity, ARunThatStoredNoOperatorOrInitialCarryRefusesO
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(status.ok()), "status.ok()");
 }
 
-TEST(DirectoryIdentity, ARunWithoutAnIdentityContinuesOnAnEmptySpareAndResumesOnAllItsDisks) {
+TEST(DirectoryIdentity, ARunWithoutAnIdentityContinuesOnAnEmptySpare) {
   ModelJobConfig config = make_local_config();
   config.has_identity = false;
   const auto spare_disk = std::make_shared<ModelDisk>();
   ASSERT_TRUE(run_with_spare(config, spare_disk).ok());
-  config.disks[0] = spare_disk;
-  config.resume = true;
-  run_until_step(config, kModelStepCount);
-  EXPECT_EQ(check_saved_output(config), kModelStepCount);
+  config.disks[1] = spare_disk;
+  expect_committed_output(config);
 }
 
 TEST(DirectoryIdentity, AHostThatIsLostAfterItHasCreatedTheFirstManifestBelongsToTheRun) {
@@ -169,7 +156,7 @@ TEST(DirectoryIdentity, ARunThatLacksAnAddedParameterIsRecomputedIfNoManifestRem
 }
 
 // The other job publishes the manifest of disk 0 while this job writes its own, and never reaches disk 1.
-TEST(DirectoryIdentity, AJobWithoutAnIdentityThatLosesTheRaceForTheFirstDiskJoinsTheWinnersRun) {
+TEST(DirectoryIdentity, AJobWithoutAnIdentityThatLosesTheRaceForTheFirstDiskIsRefused) {
   const ModelJobConfig config{.disks = make_local_config().disks, .resume = true, .has_identity = false};
   ModelJob job(config);
   bool has_other_job = false;
@@ -180,26 +167,8 @@ TEST(DirectoryIdentity, AJobWithoutAnIdentityThatLosesTheRaceForTheFirstDiskJoin
       return 0;
     });
   }
-  ASSERT_EQ(job.run().message(), "");
+  EXPECT_THAT(job.run().message(), HasSubstr("belongs to another run"));
   EXPECT_TRUE(has_other_job);
-  EXPECT_EQ(check_saved_output(config), kModelStepCount);
-}
-
-// Rank 0 of the other job is on disk 1. It publishes that manifest after this job has published that of disk 0.
-TEST(KnownIssueDirectoryIdentity, JobsWithoutAnIdentityThatStartOnDifferentDisksShareOneRun) {
-  const ModelJobConfig config{.disks = make_local_config().disks, .resume = true, .has_identity = false};
-  ModelJob job(config);
-  bool has_other_job = false;
-  for (std::uint64_t index = 0; index < 1000; ++index) {
-    job.inject_fault(1, index, [&] {
-      if (!config.disks[1]->list_paths("/data/output/manifest.json.").empty() && !std::exchange(has_other_job, true))
-        run_until_step({.disks = {config.disks[1]}, .hosts = {0}, .resume = true, .has_identity = false}, 0);
-      return 0;
-    });
-  }
-  const Status status = job.run();
-  ASSERT_TRUE(has_other_job);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status.message(), ""), "another job started it");
 }
 
 TEST(DirectoryIdentity, EachCopyOfADiskImageGetsTheCheckpoints) {

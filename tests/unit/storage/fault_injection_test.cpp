@@ -1,4 +1,5 @@
-// Injects each kind of fault at every file operation of every rank, on a shared file system and on local disks.
+// Injects each kind of fault at every file operation of every rank, on a shared file system and on local disks with
+// one and with two copies.
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 #include <sched.h>
@@ -20,12 +21,18 @@ void expect_success(ModelJob& job) {
   const Status status = job.run();
   ASSERT_TRUE(status.ok()) << status.message();
   expect_complete_output(job.config);
+  expect_committed_output(job.config);
 }
 
 // What was reported as saved survives a power loss, and is neither lost nor computed again by a resume.
 void expect_resume_from_saved_step(ModelJobConfig config, std::uint64_t saved_step) {
   EXPECT_GE(check_saved_output(config), saved_step);
   EXPECT_GE(check_saved_output(lose_power(config)), saved_step);
+  for (std::size_t host = 0; config.copy_count > 1 && host < config.disks.size(); ++host) {
+    ModelJobConfig remaining = lose_power(config);
+    remaining.disks.erase(remaining.disks.begin() + static_cast<std::ptrdiff_t>(host));
+    EXPECT_GE(check_saved_output(remaining), saved_step) << "without disk " << host;
+  }
   config.resume = true;
   ModelJob resumed(config);
   expect_success(resumed);
@@ -33,7 +40,9 @@ void expect_resume_from_saved_step(ModelJobConfig config, std::uint64_t saved_st
   EXPECT_EQ(resumed.repair_count, 0);
 }
 
-class StorageFaults : public testing::TestWithParam<bool> {
+enum class Storage : std::uint8_t { kShared, kLocal, kReplicated };
+
+class StorageFaults : public testing::TestWithParam<Storage> {
  protected:
   // The threads mostly wake each other, which takes less than half the processor time on one core.
   static void SetUpTestSuite() {
@@ -42,9 +51,16 @@ class StorageFaults : public testing::TestWithParam<bool> {
     ::sched_setaffinity(0, sizeof(cores), &cores);
   }
 
+  static bool is_shared() { return GetParam() == Storage::kShared; }
+
   static ModelJobConfig make_config() {
     const auto disk = std::make_shared<ModelDisk>();
-    return {.disks = {disk, GetParam() ? disk : std::make_shared<ModelDisk>()}};
+    disk->has_direct_io = !is_shared();
+    if (GetParam() != Storage::kReplicated)
+      return {.disks = {disk, is_shared() ? disk : std::make_shared<ModelDisk>()}};
+    return {.disks = {disk, std::make_shared<ModelDisk>(), std::make_shared<ModelDisk>()},
+            .hosts = {0, 1, 2},
+            .copy_count = 2};
   }
 
   // Calls check(job, rank) with a job that has not run yet, and in which fault(job, rank) precedes one file operation.
@@ -66,7 +82,7 @@ class StorageFaults : public testing::TestWithParam<bool> {
         EXPECT_NO_THROW(check(job, rank));
         has_fault = job.get_fault_count() > 0;
       }
-      EXPECT_GT(index, 20);
+      EXPECT_GT(index, 15);
     }
   }
 
@@ -119,31 +135,31 @@ TEST_P(StorageFaults, OnlyTheOutputOfALostDiskIsWrittenAgain) {
   const auto lose_host = [](ModelJob& job, std::uint32_t rank) {
     const int host = job.config.hosts[rank];
     job.kill_host(host, [&job, host] {
-      std::ranges::fill(job.config.hosts, 1 - host);
-      job.config.disks[host] = job.config.disks[1 - host];
+      const int successor = (host + 1) % static_cast<int>(job.config.disks.size());
+      std::ranges::replace(job.config.hosts, host, successor);
+      job.config.disks[host] = job.config.disks[successor];
     });
   };
   for_each_operation(lose_host, [](ModelJob& job, std::uint32_t rank) {
     expect_success(job);
     EXPECT_EQ(job.written_step_counts[rank == 0 ? 1 : 0], kModelStepCount);
-    EXPECT_LE(job.repair_count, GetParam() ? 0 : 1);
-    EXPECT_FALSE(job.has_needed_all_ranks);
+    EXPECT_LE(job.repair_count, GetParam() == Storage::kLocal ? 1 : 0);
   });
 }
 
 TEST_P(StorageFaults, RemovedOrTruncatedPartsAreWrittenAgain) {
   for (const bool is_truncated : {false, true}) {
-    bool is_output_saved = false;
+    bool is_committed = false;
     const auto damage_part = [&](ModelJob& job, std::uint32_t rank) {
       ModelDisk& disk = *job.config.disks[job.config.hosts[rank]];
       const std::string path = fmt::format("{}/part-{:05}", kModelDirectory, rank);
+      is_committed = job.has_committed;
+      // The job looks at its files for the last time in the commit that follows on_finish.
+      if (is_committed) return;
       is_truncated ? disk.edit_file(path, [](auto& bytes) { bytes.resize(bytes.size() / 2); }) : disk.remove_file(path);
-      is_output_saved = std::ranges::any_of(disk.read_files(), [](const auto& file) {
-        return file.first.find(fmt::format("checkpoint-{:08}", kModelStepCount)) != std::string::npos;
-      });
     };
     for_each_operation(damage_part, [](ModelJob& job, std::uint32_t) { expect_success(job); });
-    EXPECT_TRUE(is_output_saved) << "the last fault must follow the final checkpoint";
+    EXPECT_TRUE(is_committed) << "the last fault must follow the commit";
   }
 }
 
@@ -157,7 +173,7 @@ TEST_P(StorageFaults, OfTwoDifferentJobsExactlyOneSucceeds) {
     job.config.resume = true;
     const Status status = job.run();
     // On local disks each job can claim one of the directories, and then both fail.
-    EXPECT_TRUE(status.ok() != other_status.ok() || (!GetParam() && !status.ok()));
+    EXPECT_TRUE(status.ok() != other_status.ok() || (!is_shared() && !status.ok()));
     EXPECT_THAT(status.message(), HasSubstr(status.ok() ? "" : "its seed is 2, not 1"));
     if (status.ok() || other_status.ok())
       expect_complete_output({.disks = job.config.disks, .seed = status.ok() ? 1U : 2U});
@@ -183,7 +199,7 @@ TEST_P(StorageFaults, SequencesOfFaultsLeaveTheCompleteOutput) {
     ModelJob job(make_config());
     const auto replace_disk = [&](int host, const std::shared_ptr<ModelDisk>& disk) {
       job.kill_host(host, [&, host, disk] {
-        if (!GetParam())
+        if (!is_shared())
           job.config.disks[host] = (disk ? disk : job.config.disks[host])->copy_after_power_loss(&disk_random);
       });
     };
@@ -206,7 +222,7 @@ TEST_P(StorageFaults, SequencesOfFaultsLeaveTheCompleteOutput) {
 
 enum class SecondFault : std::uint8_t { kKilledRank, kStoppedRank, kLostDisk, kPowerLoss };
 
-class RecomputationFaults : public testing::TestWithParam<SecondFault> {
+class RestorationFaults : public testing::TestWithParam<SecondFault> {
  protected:
   static void cause_fault(ModelJob& job, std::uint32_t rank) {
     const int host = job.config.hosts[rank];
@@ -218,11 +234,10 @@ class RecomputationFaults : public testing::TestWithParam<SecondFault> {
   }
 };
 
-TEST_P(RecomputationFaults, AFaultAtAnyOperationOfAJobThatHasLostADiskLeavesTheCompleteOutput) {
+TEST_P(RestorationFaults, AFaultAtAnyOperationOfAJobThatHasLostADiskLeavesTheCompleteOutput) {
   std::mt19937_64 random(1);
-  ModelJob first_job({.disks = {std::make_shared<ModelDisk>(), std::make_shared<ModelDisk>()},
-                      .resume = true,
-                      .recomputes_on_all_ranks = true});
+  ModelJob first_job(
+      {.disks = {std::make_shared<ModelDisk>(), std::make_shared<ModelDisk>()}, .resume = true, .copy_count = 2});
   first_job.stop_step = 10;
   ASSERT_TRUE(first_job.run().ok());
   for (std::uint32_t rank = 0; rank < first_job.config.hosts.size(); ++rank) {
@@ -241,19 +256,21 @@ TEST_P(RecomputationFaults, AFaultAtAnyOperationOfAJobThatHasLostADiskLeavesTheC
         expect_success(resumed);
       }
       if (job.get_fault_count() > 0) continue;
-      EXPECT_GT(index, 20);
-      EXPECT_EQ(job.repair_count, 0) << "no output may be missing after the last step";
+      EXPECT_GT(index, 5);
+      EXPECT_EQ(job.repair_count, 0) << "the other disk has a copy of all output";
       break;
     }
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Kinds, RecomputationFaults,
+INSTANTIATE_TEST_SUITE_P(Kinds, RestorationFaults,
                          testing::Values(SecondFault::kKilledRank, SecondFault::kStoppedRank, SecondFault::kLostDisk,
                                          SecondFault::kPowerLoss));
 
-INSTANTIATE_TEST_SUITE_P(Disks, StorageFaults, testing::Bool(),
-                         [](const auto& parameter) { return parameter.param ? "Shared" : "Local"; });
+constexpr std::array kStorageNames{"Shared", "Local", "Replicated"};
+
+INSTANTIATE_TEST_SUITE_P(Disks, StorageFaults, testing::Values(Storage::kShared, Storage::kLocal, Storage::kReplicated),
+                         [](const auto& parameter) { return kStorageNames.at(parameter.index); });
 
 }  // namespace
 }  // namespace rankscan::test

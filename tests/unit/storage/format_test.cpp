@@ -1,7 +1,9 @@
 // The encodings of checkpoints, manifests and file names.
 #include <gmock/gmock.h>
 
+#include "storage/format/block_buffer.hpp"
 #include "storage/format/checkpoint_file.hpp"
+#include "storage/format/commit_record.hpp"
 #include "storage/format/part_format.hpp"
 
 namespace rankscan::storage {
@@ -28,6 +30,28 @@ TEST(CheckpointFormat, DecodesToTheEncodedValueAndRefusesEveryCorruption) {
   EXPECT_EQ(file.run_id, 11);
   EXPECT_TRUE(file.checkpoint == checkpoint);
   for_each_corruption(bytes, [](std::span<const std::byte> corrupt) { EXPECT_FALSE(decode_checkpoint(corrupt)); });
+}
+
+TEST(CommitFormat, DecodesToTheEncodedValueAndRefusesEveryCorruption) {
+  const CommitRecord record{11, 9, 1, {{0, 3, 2, 0, 9, 5, 6}, {1, 3, 2, 4, 9, 7, 8}}};
+  EXPECT_TRUE(decode_commit_record(encode_commit_record(record)) == record);
+  for_each_corruption(encode_commit_record(record),
+                      [](std::span<const std::byte> corrupt) { EXPECT_FALSE(decode_commit_record(corrupt)); });
+}
+
+// The block has no padding, which no checksum covers.
+TEST(BlockFormat, DecodesToTheEncodedValueAndRefusesEveryCorruption) {
+  BlockBuffer block;
+  block.reset(5);
+  std::ranges::fill(block.extend_extent(kBlockAlignment - sizeof(BlockHeader) - sizeof(IndexEntry)), std::byte{7});
+  block.close_extent();
+  std::span<const std::byte> rest = block.encode_block({.run_id = 11, .rank = 1, .rank_count = 2}, 0);
+  const std::vector<std::byte> bytes(rest.begin(), rest.end());
+  BlockBuffer decoded;
+  const BlockHeader header = decoded.decode_block(rest).value_or(BlockHeader());
+  EXPECT_TRUE(rest.empty());
+  EXPECT_TRUE(std::ranges::equal(decoded.encode_block(header, 0), bytes));
+  for_each_corruption(bytes, [&](std::span<const std::byte> corrupt) { EXPECT_FALSE(decoded.decode_block(corrupt)); });
 }
 
 TEST(ManifestFormat, DecodesToTheEncodedValueAndRefusesEveryCorruption) {

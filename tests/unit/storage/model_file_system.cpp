@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <cerrno>
 
+#include "storage/io/directory.hpp"
+
 namespace rankscan::test {
 namespace {
 
@@ -26,6 +28,17 @@ void ModelDisk::Inode::write_back_page(std::size_t page) {
   std::copy(cached_bytes.data() + begin, cached_bytes.data() + end, durable_bytes.data() + begin);
 }
 
+std::vector<std::byte> ModelDisk::Inode::read_device(std::size_t offset, std::size_t byte_count) const {
+  const std::size_t end = std::min(offset + byte_count, cached_bytes.size());
+  std::vector<std::byte> bytes(end - std::min(offset, end));
+  for (std::size_t begin = offset; begin < end; begin += kPageBytes) {
+    const std::vector<std::byte>& source = dirty_pages.contains(begin / kPageBytes) ? cached_bytes : durable_bytes;
+    if (begin < source.size())
+      std::copy_n(&source[begin], std::min({kPageBytes, end - begin, source.size() - begin}), &bytes[begin - offset]);
+  }
+  return bytes;
+}
+
 ModelDisk::ModelDisk() { durable_names_["/"] = names_["/"] = std::make_shared<Inode>(Inode{.is_directory = true}); }
 
 std::shared_ptr<ModelDisk> ModelDisk::copy_after_power_loss(std::mt19937_64* random) {
@@ -33,6 +46,7 @@ std::shared_ptr<ModelDisk> ModelDisk::copy_after_power_loss(std::mt19937_64* ran
   const auto is_written_back = [&] { return random != nullptr && (*random)() % 4 != 0; };
   auto copy = std::make_shared<ModelDisk>();
   copy->has_directory_sync = has_directory_sync;
+  copy->has_direct_io = has_direct_io;
   copy->inode_count_ = inode_count_;
   Names all_names = names_;
   all_names.insert(durable_names_.begin(), durable_names_.end());
@@ -86,6 +100,7 @@ void ModelDisk::edit_file(const std::string& path, const std::function<void(std:
   is_damaged = true;
   const std::size_t byte_count = inode.cached_bytes.size();
   edit(inode.cached_bytes);
+  ++inode.change_count;
   if (inode.cached_bytes.size() < byte_count) truncated_paths_.insert(path);
   inode.durable_bytes = inode.cached_bytes;
   inode.dirty_pages.clear();
@@ -103,7 +118,14 @@ void ModelDisk::clear_truncated_paths() {
 
 void ModelDisk::corrupt_device(const std::string& path, std::size_t offset) {
   const std::scoped_lock lock(mutex_);
+  is_damaged = true;
   names_.at(path)->durable_bytes.at(offset) ^= std::byte{0xff};
+}
+
+void ModelDisk::lose_write(const std::string& path, std::size_t offset) {
+  const std::scoped_lock lock(mutex_);
+  is_damaged = true;
+  names_.at(path)->dirty_pages.erase(offset / kPageBytes);
 }
 
 void ModelDisk::fail_writeback(const std::string& path, std::size_t offset) {
@@ -111,6 +133,7 @@ void ModelDisk::fail_writeback(const std::string& path, std::size_t offset) {
   Inode& inode = *names_.at(path);
   inode.dirty_pages.erase(offset / kPageBytes);
   inode.writeback_error = EIO;
+  is_damaged = true;
 }
 
 void ModelDisk::fail_reads(const std::string& path, int error) {
@@ -173,6 +196,11 @@ void ModelFileSystem::close_file(int descriptor) noexcept {
 Result ModelFileSystem::read_at(int descriptor, std::uint64_t offset, std::span<std::byte> buffer) {
   return run_operation([&]() -> Result {
     if (const int error = descriptors_.at(descriptor)->read_error; error != 0) return -error;
+    if (direct_descriptors_.contains(descriptor)) {
+      if (offset % storage::kDirectIoAlignment != 0 || buffer.size() % storage::kDirectIoAlignment != 0) return -EINVAL;
+      const std::vector<std::byte> bytes = descriptors_.at(descriptor)->read_device(offset, buffer.size());
+      return std::ranges::copy(bytes, buffer.begin()).out - buffer.begin();
+    }
     std::span<const std::byte> bytes = descriptors_.at(descriptor)->cached_bytes;
     bytes = bytes.subspan(std::min<std::size_t>(offset, bytes.size()));
     return std::copy_n(bytes.begin(), std::min(bytes.size(), buffer.size()), buffer.begin()) - buffer.begin();
@@ -182,6 +210,7 @@ Result ModelFileSystem::read_at(int descriptor, std::uint64_t offset, std::span<
 Result ModelFileSystem::append(int descriptor, std::span<const std::byte> bytes) {
   const auto append_prefix = [&](std::ptrdiff_t byte_count) {
     ModelDisk::Inode& inode = *descriptors_.at(descriptor);
+    ++inode.change_count;
     const std::size_t first_page = inode.cached_bytes.size() / kPageBytes;
     inode.cached_bytes.insert(inode.cached_bytes.end(), bytes.begin(), bytes.begin() + byte_count);
     for (std::size_t page = first_page; page * kPageBytes < inode.cached_bytes.size(); ++page)
@@ -191,7 +220,13 @@ Result ModelFileSystem::append(int descriptor, std::span<const std::byte> bytes)
   return run_operation([&] { return append_prefix(std::ssize(bytes)); }, [&] { append_prefix(std::ssize(bytes) / 3); });
 }
 
-Result ModelFileSystem::set_direct_io(int /*descriptor*/, bool /*is_enabled*/) { return -EINVAL; }
+Result ModelFileSystem::set_direct_io(int descriptor, bool is_enabled) {
+  const std::scoped_lock lock(disk_->mutex_);
+  if (!disk_->has_direct_io) return -EINVAL;
+  direct_descriptors_.erase(descriptor);
+  if (is_enabled) direct_descriptors_.insert(descriptor);
+  return 0;
+}
 
 Result ModelFileSystem::start_writeback(int /*descriptor*/, std::uint64_t /*offset*/, std::uint64_t /*byte_count*/) {
   return run_operation([] { return 0; });
@@ -215,13 +250,7 @@ Result ModelFileSystem::sync_file(int descriptor) {
 Result ModelFileSystem::drop_cached_pages(int descriptor) {
   return run_operation([&] {
     ModelDisk::Inode& inode = *descriptors_.at(descriptor);
-    std::vector<std::byte> bytes = inode.durable_bytes;
-    bytes.resize(inode.cached_bytes.size());
-    for (const std::size_t page : inode.dirty_pages) {
-      const std::size_t begin = page * kPageBytes;
-      std::copy_n(inode.cached_bytes.data() + begin, std::min(kPageBytes, bytes.size() - begin), bytes.data() + begin);
-    }
-    inode.cached_bytes = std::move(bytes);
+    inode.cached_bytes = inode.read_device(0, inode.cached_bytes.size());
     return 0;
   });
 }
@@ -230,7 +259,8 @@ Result ModelFileSystem::read_status(const std::string& path, storage::FileStatus
   return run_operation([&] {
     if (!disk_->names_.contains(path)) return -ENOENT;
     if (const int error = disk_->names_.at(path)->lookup_error; error != 0) return -error;
-    status = {disk_->names_.at(path)->number, disk_->names_.at(path)->cached_bytes.size()};
+    const ModelDisk::Inode& inode = *disk_->names_.at(path);
+    status = {inode.number, inode.cached_bytes.size(), inode.change_count};
     return 0;
   });
 }
@@ -261,7 +291,8 @@ Result ModelFileSystem::rename_exclusively(const std::string& old_path, const st
 Result ModelFileSystem::remove_file(const std::string& path) {
   return run_operation([&] {
     if (!disk_->names_.contains(path)) return -ENOENT;
-    EXPECT_EQ(disk_->names_.extract(path).mapped()->creator, this) << path;
+    const void* const creator = disk_->names_.extract(path).mapped()->creator;
+    EXPECT_TRUE(creator == this || path.ends_with("/manifest.json")) << path;
     return 0;
   });
 }

@@ -36,10 +36,13 @@ class ModelDisk {
   void fail_reads(const std::string& path, int error);
   void fail_lookups(const std::string& path, int error);
   void remove_file(const std::string& path);
+  // The device drops the write of the file's dirty page at `offset`, and reports no error.
+  void lose_write(const std::string& path, std::size_t offset);
   // The kernel's write-back of the file's dirty page at `offset` fails, and the next fsync reports that.
   void fail_writeback(const std::string& path, std::size_t offset);
 
-  std::atomic<bool> is_damaged = false;  // Set by edit_file(), fail_lookups() and remove_file().
+  std::atomic<bool> is_damaged = false;  // Set by each method above that damages a file.
+  bool has_direct_io = true;       // A direct read returns what the device has been sent, which need not be durable.
   bool has_directory_sync = true;  // Otherwise an fsync of a directory gives EINVAL, and names are durable at once.
 
  private:
@@ -52,11 +55,13 @@ class ModelDisk {
     std::vector<std::byte> cached_bytes;
     std::vector<std::byte> durable_bytes;
     std::set<std::size_t> dirty_pages;
+    std::uint64_t change_count = 0;
     int read_error = 0;
     int lookup_error = 0;
     int writeback_error = 0;
 
     void write_back_page(std::size_t page);
+    [[nodiscard]] std::vector<std::byte> read_device(std::size_t offset, std::size_t byte_count) const;
   };
   using Names = std::map<std::string, std::shared_ptr<Inode>>;
 
@@ -67,7 +72,8 @@ class ModelDisk {
   std::set<std::string> truncated_paths_;
 };
 
-// One process's view of a disk. It fails the test if the process removes or renames a file of another.
+// One process's view of a disk. It fails the test if the process removes or renames a file of another, other
+// than the manifest of a superseded run.
 class ModelFileSystem final : public storage::FileSystem {
  public:
   explicit ModelFileSystem(std::shared_ptr<ModelDisk> disk) : disk_(std::move(disk)) {}
@@ -79,6 +85,8 @@ class ModelFileSystem final : public storage::FileSystem {
 
   Result open_for_reading(const std::string& path) override;
   Result create_file(const std::string& path) override;
+  Result open_for_appending(const std::string& path) override { return open_for_reading(path); }
+  bool is_network_file_system(const std::string& /*path*/) override { return false; }
   void close_file(int descriptor) noexcept override;
   Result read_at(int descriptor, std::uint64_t offset, std::span<std::byte> buffer) override;
   Result append(int descriptor, std::span<const std::byte> bytes) override;
@@ -101,6 +109,7 @@ class ModelFileSystem final : public storage::FileSystem {
 
   std::shared_ptr<ModelDisk> disk_;
   std::vector<std::shared_ptr<ModelDisk::Inode>> descriptors_;
+  std::set<int> direct_descriptors_;
 };
 
 }  // namespace rankscan::test

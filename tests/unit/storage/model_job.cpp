@@ -5,7 +5,9 @@
 #include <numeric>
 #include <thread>
 
+#include "storage/catalog/directory_check.hpp"
 #include "storage/merged_output.hpp"
+#include "transport/address.hpp"
 
 namespace rankscan::test {
 namespace {
@@ -23,56 +25,34 @@ std::vector<std::byte> make_step_output(const ModelJobConfig& config, std::uint6
   return bytes;
 }
 
-std::vector<std::byte> make_state(std::uint64_t step, std::uint32_t rank) {
-  return std::vector(40, static_cast<std::byte>(step * 16 + rank));
-}
-
-// The job repairs its output on all ranks, so this only checks that the groups could do it.
-void check_state_logs(storage::OutputStore& store, std::uint32_t rank, const std::atomic<bool>& is_stopped) {
-  for (const storage::RepairGroup& group : store.get_missing_output().groups) {
-    if (group.reader_rank != rank) continue;
-    const storage::StepRange steps = group.get_logged_steps(group.steps.get_hull());
-    std::optional<storage::LogEntries> entries;
-    storage::StateLogReader reader = store.make_log_reader();
-    while (!entries && !is_stopped) entries = reader.read_entries(group.first_rank, steps, SIZE_MAX);
-    if (!entries || is_stopped) return;
-    ASSERT_EQ(entries->size(), steps.get_length());
-    storage::StateDecoder decoder(make_state(0, 0).size());
-    for (std::uint64_t step = steps.begin; step < steps.end; ++step) {
-      decoder.decode_entry(entries->at(step - steps.begin));
-      EXPECT_TRUE(std::ranges::equal(decoder.get_state(), make_state(step, group.first_rank)));
-      const std::optional<std::uint64_t> parameter_step = decoder.get_parameter_step();
-      EXPECT_TRUE(parameter_step ? std::ranges::equal(decoder.get_parameter_carry(), make_state(*parameter_step, 0))
-                                 : step > steps.begin);
-    }
-  }
-}
-
 storage::Checkpoint make_checkpoint(const ModelJobConfig& config, std::uint64_t step) {
   return {step, std::vector(1500, static_cast<std::byte>(config.seed * 16 + step))};
 }
 
-// The number of leading steps for which the disks of the hosts with ranks have an intact, durable extent of each rank.
-// It uses neither the audit nor any state of the job.
-std::uint64_t count_durable_steps(const ModelJobConfig& config) {
-  std::map<std::pair<std::uint64_t, std::uint32_t>, std::set<std::uint32_t>> ranks;  // By step and rank count.
+// The number of leading steps for which the disks of the hosts with ranks have copy_count intact, durable copies of
+// each extent. It uses neither the catalogs nor any state of the job.
+std::uint64_t count_durable_steps(const ModelJobConfig& config, std::uint64_t run_id) {
+  std::map<std::pair<std::uint64_t, std::uint32_t>, std::map<std::uint32_t, std::set<int>>>
+      hosts;  // By step, rank count and rank.
   std::set<std::uint64_t> complete_steps;
   for (const int host : std::set(config.hosts.begin(), config.hosts.end())) {
     ModelFileSystem file_system(config.disks[host]->copy_after_power_loss(nullptr));
     const storage::Directory directory(file_system, kModelDirectory);
     for (const std::string& name : directory.list_files()) {
       const std::optional<storage::PartName> part = storage::parse_part_name(name);
-      if (!part || part->kind == storage::PartKind::kStateLog) continue;
+      if (!part) continue;
       // A job uses nothing of a file that another program truncates while it runs.
       if (config.disks[host]->was_truncated(directory.get_path(name))) continue;
       storage::PartReader reader(directory, name);
       while (const std::optional<storage::StoredBlock> block = reader.read_next_block()) {
         const std::vector<storage::Extent> extents = reader.read_index(*block);
-        for (std::size_t index = 0; index < extents.size(); ++index) {
-          const std::uint64_t step = block->header.first_step + index;
-          std::set<std::uint32_t>& present_ranks = ranks[{step, block->header.rank_count}];
-          if (reader.verify_extent(*block, extents[index])) present_ranks.insert(block->header.rank);
-          if (present_ranks.size() == block->header.rank_count) complete_steps.insert(step);
+        const auto is_intact = [&](const storage::Extent& extent) { return reader.verify_extent(*block, extent); };
+        if (extents.empty() || block->header.run_id != run_id || !std::ranges::all_of(extents, is_intact)) continue;
+        for (std::uint64_t step = block->get_steps().begin; step < block->get_steps().end; ++step) {
+          auto& rank_hosts = hosts[{step, block->header.rank_count}];
+          rank_hosts[block->header.rank].insert(host);
+          const auto is_saved = [&](const auto& entry) { return std::ssize(entry.second) >= config.copy_count; };
+          if (std::ranges::count_if(rank_hosts, is_saved) == block->header.rank_count) complete_steps.insert(step);
         }
       }
     }
@@ -101,7 +81,9 @@ std::uint64_t check_saved_output(const ModelJobConfig& config) {
   }
   const std::optional<storage::SavedRun> run = storage::read_saved_run(directories);
   if (!run || !run->checkpoint) return 0;
-  storage::MergedOutput output(directories, run);
+  storage::MergedOutput output(directories, run, true);
+  if (run->checkpoint->step == kModelStepCount && !run->is_finished)
+    throw std::runtime_error("no intact commit record in " + config.disks[0]->list_paths("/data/output/commit").at(0));
   const std::uint64_t step = output.get_checkpoint().step;
   EXPECT_TRUE(output.get_checkpoint() == make_checkpoint(config, step));
   const std::vector<std::byte> expected = make_expected_output(config, step);
@@ -109,6 +91,20 @@ std::uint64_t check_saved_output(const ModelJobConfig& config) {
   actual.resize(output.read(actual));
   EXPECT_TRUE(actual == expected) << "the output of " << step << " steps differs";
   return step;
+}
+
+void expect_committed_output(const ModelJobConfig& config) {
+  const ModelJobConfig durable = lose_power(config);
+  std::set<std::shared_ptr<ModelDisk>> disks;
+  for (const int host : config.hosts) disks.insert(durable.disks[host]);
+  for (const auto& disk : disks) {
+    ModelFileSystem file_system(disk);
+    EXPECT_NO_THROW(storage::check_committed_directory({file_system, kModelDirectory}));
+    ModelJobConfig remaining = durable;
+    remaining.disks.assign(disks.begin(), disks.end());
+    if (config.copy_count > 1 && disks.size() > 1) std::erase(remaining.disks, disk);
+    EXPECT_EQ(check_saved_output(remaining), kModelStepCount);
+  }
 }
 
 ModelJobConfig lose_power(ModelJobConfig config, std::mt19937_64* random) {
@@ -166,13 +162,20 @@ void ModelJob::start_process(std::uint32_t rank) {
       .allows_other_rank_count = true,
       .checkpoint_interval = config.checkpoint_interval,
       .io_timeout = config.io_timeout,
-      .added_identity = config.added_identity};
+      .added_identity = config.added_identity,
+      .copy_count = config.copy_count};
+  const auto describe_host = [this, host, host_count = static_cast<int>(config.disks.size())] {
+    return detail::HostDescription{.ip = transport::get_loopback_address().ip,
+                                   .job_machine_count = host_count,
+                                   .has_shared_cores = host == 1,
+                                   .is_draining = draining_host == host};
+  };
   process->store =
       std::make_unique<storage::OutputStore>(storage::StoreEnvironment{std::move(group),
                                                                        &process->file_system,
                                                                        {launch_id_, processes_[rank] != nullptr},
                                                                        std::chrono::milliseconds(1),
-                                                                       true},
+                                                                       describe_host},
                                              options, kModelStepCount);
   if (processes_[rank]) replaced_processes_.push_back(std::move(processes_[rank]));
   processes_[rank] = std::move(process);
@@ -180,7 +183,6 @@ void ModelJob::start_process(std::uint32_t rank) {
 
 Status ModelJob::run() {
   for (const auto& disk : config.disks) {
-    disk->is_damaged = false;
     disk->clear_truncated_paths();
   }
   while (true) {
@@ -217,39 +219,20 @@ void ModelJob::run_attempt(Process& process) {
         process.group->reduce_max(*std::prev(process.snapshot_steps.upper_bound(steps.begin)));
     steps.begin = std::max(snapshot_step, checkpoint ? checkpoint->step : 0);
     if (!is_repair) first_step = steps.begin;
-    if (!is_repair && config.recomputes_on_all_ranks) recompute_output(process, steps.begin);
-    if (!is_repair) process.has_gap = store.get_auditor().find_gaps(steps.begin).extent_count > 0;
+    if (!is_repair) process.has_gap = store.get_missing_output().extent_count > 0;
     if (const std::uint64_t end_step = run_steps(process, steps); end_step < steps.end) {
-      if (store.save(make_checkpoint(config, end_step)).extent_count > 0)
-        return expect_missing_output(process, end_step);
+      if (!store.save(make_checkpoint(config, end_step))) return expect_missing_output(process, end_step);
       saved_step = end_step;
       return;
     }
-    steps = store.finish(make_checkpoint(config, steps.end));
+    steps = store.commit(make_checkpoint(config, steps.end));
+    if (steps.is_empty()) {
+      has_committed = true;
+      steps = store.commit({});
+    }
     if (steps.is_empty()) return;
     if (process.group->get_rank() == 0) ++repair_count;
-    if (store.get_missing_output().groups.empty()) has_needed_all_ranks = true;
-    check_state_logs(store, process.group->get_rank(), process.is_stopped);
   }
-}
-
-void ModelJob::recompute_output(Process& process, std::uint64_t end_step) const {
-  const storage::MissingOutput missing = process.store->get_auditor().find_gaps(end_step);
-  storage::OutputQueue queue = process.store->make_recomputed_queue();
-  for (std::uint32_t rank = 0; rank < missing.gaps.size(); ++rank) {
-    queue.set_rank(rank);
-    for (std::uint64_t step = process.group->get_rank(); step < end_step; step += processes_.size()) {
-      if (!missing.gaps[rank].contains({step, step + 1})) continue;
-      const std::vector<std::byte> output = make_step_output(config, step);
-      const auto extent = std::span(output)
-                              .first(output.size() * (rank + 1) / processes_.size())
-                              .subspan(output.size() * rank / processes_.size());
-      queue.begin_steps(step);
-      std::ranges::copy(extent, queue.append(extent.size()).begin());
-      queue.end_step();
-    }
-  }
-  queue.submit_steps();
 }
 
 // A batch is committed during the next one, and a checkpoint is saved during the batch after that.
@@ -271,7 +254,6 @@ std::uint64_t ModelJob::run_steps(Process& process, storage::StepRange steps) {
         std::ranges::copy(std::span(output).subspan(begin, end - begin), store.append(end - begin).begin());
       }
       if (store.needs_output(step)) ++written_step_counts[rank];
-      if (store.has_state_log()) store.log_state(make_state(step, rank), make_state(step, 0), step == steps.begin);
       store.end_step();
     }
     storage::SignalActions actions = exchange_signals(process, delayed_signals);
@@ -291,10 +273,11 @@ std::uint64_t ModelJob::run_steps(Process& process, storage::StepRange steps) {
 }
 
 void ModelJob::expect_missing_output(const Process& process, std::uint64_t end_step) const {
-  EXPECT_TRUE(process.has_gap ||
-              std::ranges::any_of(config.disks, [](const auto& disk) { return disk->is_damaged.load(); }))
-      << "the job wrote a snapshot, although the audit found no gap and no file was damaged";
-  EXPECT_LT(count_durable_steps(config), end_step) << "the job wrote a snapshot, although its disks have all output";
+  const bool is_damaged = std::ranges::any_of(config.disks, [](const auto& disk) { return disk->is_damaged.load(); });
+  EXPECT_TRUE(process.has_gap || is_damaged) << "the job wrote a snapshot, although it found no gap and no damage";
+  if (is_damaged && config.copy_count > 1) return;  // The other copy may have replaced the damaged one by now.
+  EXPECT_LT(count_durable_steps(config, process.store->get_run_id()), end_step)
+      << "the job wrote a snapshot, although its disks have all output";
 }
 
 // Each term enters a sum one exchange late, as with batches in flight.

@@ -22,9 +22,9 @@ struct ModelJobConfig {
   std::size_t max_step_bytes = 9000;
   std::chrono::nanoseconds checkpoint_interval{};
   std::chrono::nanoseconds io_timeout = std::chrono::hours(1);
-  bool recomputes_on_all_ranks = false;  // Before an epoch's steps, the ranks share the missing output.
-  bool has_identity = true;              // Otherwise the store is not told the seed.
+  bool has_identity = true;  // Otherwise the store is not told the seed.
   RunIdentity added_identity{};
+  int copy_count = 1;
 };
 
 // The output of all ranks in the steps before step_count.
@@ -32,6 +32,10 @@ struct ModelJobConfig {
 
 // Checks that the saved output is a prefix of the expected output, and returns its step count. Throws as a reader does.
 std::uint64_t check_saved_output(const ModelJobConfig& config);
+
+// Checks that a reader gets the whole run after a power loss and the loss of any copy_count - 1 = 0 or 1 disks with
+// ranks, and that each of those disks is intact by its commit record.
+void expect_committed_output(const ModelJobConfig& config);
 
 [[nodiscard]] ModelJobConfig lose_power(ModelJobConfig config, std::mt19937_64* random = nullptr);
 
@@ -63,11 +67,12 @@ class ModelJob {
   void wait_for_stopped_processes();
 
   ModelJobConfig config;
+  std::atomic<int> draining_host = -1;
   std::optional<std::uint64_t> stop_step;     // The job saves its state and ends at the first batch from this step on.
   std::atomic<std::uint64_t> saved_step = 0;  // The latest that any rank reported.
   std::atomic<std::uint64_t> first_step = 0;  // Of the latest epoch.
-  std::atomic<std::size_t> repair_count = 0;  // Passes that finish() requested.
-  std::atomic<bool> has_needed_all_ranks = false;  // A pass had no state logs.
+  std::atomic<std::size_t> repair_count = 0;  // Passes that commit() requested.
+  std::atomic<bool> has_committed = false;    // The job then commits again, as a replay does after its on_finish.
   std::atomic<std::size_t> pause_count = 0;
   std::vector<std::size_t> written_step_counts;  // By rank.
 
@@ -80,12 +85,11 @@ class ModelJob {
     std::unique_ptr<storage::OutputStore> store;
     std::set<std::uint64_t> snapshot_steps{0};
     std::atomic<bool> is_stopped = false;
-    bool has_gap = false;  // The audit of this epoch has found one.
+    bool has_gap = false;  // The start of this epoch has found one.
   };
 
   void start_process(std::uint32_t rank);
   void run_attempt(Process& process);
-  void recompute_output(Process& process, std::uint64_t end_step) const;
   std::uint64_t run_steps(Process& process, storage::StepRange steps);
   // Fails the test unless the disks lack output before `end_step`, which is the only reason for a snapshot, and an
   // earlier gap or a damaged file explains that.

@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include "storage/format/part_reader.hpp"
 #include "unit/storage/model_file_system.hpp"
 
 namespace rankscan::storage {
@@ -14,7 +15,7 @@ class UnverifiedOutput : public testing::Test {
 
   UnverifiedOutput() {
     directory.create();
-    parts->open({.step_count = kStepCount}, {}, false);
+    parts->configure({.is_new_run = true});
     queue.set_verified_step_count(0);
   }
 
@@ -34,14 +35,28 @@ class UnverifiedOutput : public testing::Test {
 
   std::uint64_t count_written_steps() {
     EXPECT_TRUE(queue.wait_for_writes(std::chrono::minutes(1)));
-    return parts->get_own_steps().count_steps();
+    return read_extents().size();
+  }
+
+  // Of consecutive steps from 0.
+  std::vector<std::vector<std::byte>> read_extents() {
+    std::vector<std::vector<std::byte>> extents;
+    PartReader reader(directory, "part-00000");
+    while (const std::optional<StoredBlock> block = reader.read_next_block()) {
+      EXPECT_EQ(block->header.first_step, extents.size());
+      for (Extent extent : reader.read_index(*block)) {
+        const std::span<const std::byte> bytes = reader.read_chunk(extent);
+        extents.emplace_back(bytes.begin(), bytes.end());
+      }
+    }
+    return extents;
   }
 
   test::ModelFileSystem file_system{std::make_shared<test::ModelDisk>()};
   Directory directory{file_system, "/output"};
-  std::shared_ptr<PartSet> parts = std::make_shared<PartSet>(directory, PartKind::kOutput, 0, 1);
+  std::shared_ptr<PartWriter> parts = std::make_shared<PartWriter>(directory, PartKind::kOutput);
   IoThread io_thread{std::make_shared<IoWatchdog>(std::chrono::hours(1))};
-  OutputQueue queue{io_thread, parts, 0, std::chrono::milliseconds(1)};
+  OutputQueue queue{io_thread, parts, 0, 1, std::chrono::milliseconds(1)};
 };
 
 TEST_F(UnverifiedOutput, ACheckpointGetsExactlyTheVerifiedSteps) {
@@ -51,7 +66,7 @@ TEST_F(UnverifiedOutput, ACheckpointGetsExactlyTheVerifiedSteps) {
     queue.submit_steps();
     EXPECT_EQ(count_written_steps(), verified_count);
   }
-  const auto extents = parts->read_extents(0, {0, kStepCount}, SIZE_MAX);
+  const auto extents = read_extents();
   for (std::uint64_t step = 0; step < kStepCount; ++step) EXPECT_TRUE(extents.at(step) == make_extent(step, 0)) << step;
 }
 
@@ -64,7 +79,7 @@ TEST_F(UnverifiedOutput, ARecoveryReplacesIt) {
   append_steps(kVerifiedCount, 1);
   queue.submit_steps();
   EXPECT_EQ(count_written_steps(), kStepCount);
-  const auto extents = parts->read_extents(0, {0, kStepCount}, SIZE_MAX);
+  const auto extents = read_extents();
   for (std::uint64_t step = 0; step < kStepCount; ++step)
     EXPECT_TRUE(extents.at(step) == make_extent(step, step < kVerifiedCount ? 0 : 1)) << step;
 }

@@ -89,31 +89,6 @@ TEST_F(OutputStoreTest, AJobThatHasLostADiskContinuesAtItsCheckpointAndRepairsAt
   EXPECT_EQ(check_saved_output(lose_power(resumed.config)), kModelStepCount);
 }
 
-TEST_F(OutputStoreTest, AMovedRankWithoutOutputDoesNotRewindTheJobAfterASecondLoss) {
-  ModelJob job({.disks = {std::make_shared<ModelDisk>(), std::make_shared<ModelDisk>(), disk},
-                .hosts = {0, 1, 2},
-                .checkpoint_interval = std::chrono::hours(1)});
-  std::atomic<int> lost_host_count = 0;
-  // Host 0 is lost once rank 0 has written output, and host 1 once that rank has created its file on host 2.
-  const auto lose_next_host = [&, first_disk = job.config.disks[0]] {
-    const int host = lost_host_count;
-    if (host == 0 ? !first_disk->read_files()["/data/output/part-00000"].empty()
-                  : host == 1 && !disk->list_paths("/data/output/part-00000.").empty()) {
-      ++lost_host_count;
-      job.kill_host(host, [&, host] {
-        job.config.hosts[host] = 2;
-        job.config.disks[host] = disk;
-      });
-    }
-    return 0;
-  };
-  for (std::uint64_t index = 0; index < 1000; ++index) job.inject_fault(0, index, lose_next_host);
-  ASSERT_TRUE(job.run().ok());
-  EXPECT_EQ(lost_host_count, 2);
-  EXPECT_GT(job.first_step, 0);
-  EXPECT_EQ(check_saved_output(lose_power(job.config)), kModelStepCount);
-}
-
 TEST_F(OutputStoreTest, AJobWhosePartsKeepBeingRemovedStops) {
   ModelJob job(config);
   for (std::uint64_t index = 0; index < 10'000; ++index) {
@@ -130,7 +105,7 @@ TEST_F(OutputStoreTest, ABlockedOperationIsReportedAndThenStopsTheJob) {
   config.io_timeout = std::chrono::seconds(1);
   std::promise<void> release;
   ModelJob job(config);
-  job.inject_fault(2, 4, [future = release.get_future().share()] {
+  job.inject_fault(2, 1, [future = release.get_future().share()] {
     future.wait();
     return 0;
   });
@@ -199,7 +174,7 @@ TEST_F(OutputStoreTest, ReadsAndSkipsAtAnyOffsetOfExtentsLargerThanItsBuffer) {
   run_job();
   const std::vector<std::byte> expected = make_expected_output(config, kModelStepCount);
   ModelFileSystem file_system(disk);
-  storage::MergedOutput output({storage::Directory(file_system, kModelDirectory)});
+  storage::MergedOutput output({storage::Directory(file_system, kModelDirectory)}, false);
   std::mt19937_64 random(1);
   for (std::span<const std::byte> rest = expected; !rest.empty();) {
     const std::size_t skip_bytes = random() % 300'000;

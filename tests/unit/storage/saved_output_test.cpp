@@ -56,15 +56,6 @@ TEST_F(SavedOutput, NoStepIsSavedWhileOutputOfAMovedRankIsMissing) {
   EXPECT_EQ(check_saved_output(lose_power(resumed.config)), kModelStepCount);
 }
 
-TEST_F(SavedOutput, StepsAreSavedAgainOnceTheMissingOutputIsRecomputed) {
-  run_until_step(4);
-  disk->remove_file(kPartPath);
-  config.recomputes_on_all_ranks = true;
-  ModelJob job(config);
-  ASSERT_TRUE(job.run().ok());
-  EXPECT_GT(job.saved_step, 4);
-}
-
 TEST_F(SavedOutput, NoStepIsSavedAfterAPartFileIsRemoved) {
   ModelJob job(config);
   std::uint64_t earlier_saved_step = 0;
@@ -80,60 +71,30 @@ TEST_F(SavedOutput, NoStepIsSavedAfterAPartFileIsRemoved) {
   expect_complete_output();
 }
 
-TEST_F(SavedOutput, AFileThatIsRemovedBeforeItsSynchronisationIsForgotten) {
-  ModelFileSystem file_system(disk);
-  const storage::Directory directory(file_system, kModelDirectory);
-  directory.create();
-  storage::PartSet parts(directory, storage::PartKind::kOutput, 1, 2);
-  parts.open({.step_count = 1}, {}, false);
-  storage::BlockBuffer block;
-  block.reset(0);
-  block.close_extent();
-  parts.append_block(block, 1);
-  disk->remove_file(kPartPath);
-  parts.drop_damaged_files();
-  parts.sync_files();
-  EXPECT_THAT(parts.list_stored_steps(), testing::IsEmpty());
-}
-
-TEST_F(SavedOutput, ACopyOfUnsynchronisedBlocksAdvancesAlthoughTheDiskFillsUpInEachProcess) {
-  constexpr std::uint64_t kBlockCount = 100;
-  for (int process = 0; process < 50; ++process) {
-    ModelFileSystem file_system(disk);
-    const storage::Directory directory(file_system, kModelDirectory);
-    directory.create();
-    storage::PartGenerations generations{.next = static_cast<std::uint64_t>(process)};
-    for (int generation = 0; generation < process; ++generation) generations.stored.push_back(generation);
-    int operation_count = 0;  // Since this process has created its file.
-    file_system.before_operation = [&] {
-      return process > 0 && std::ssize(disk->list_paths(kPartPath)) > process && ++operation_count > 90 ? ENOSPC : 0;
-    };
-    storage::PartSet parts(directory, storage::PartKind::kOutput, 1, 2);
-    try {
-      parts.open({.step_count = kBlockCount}, generations, false);
-    } catch (const std::system_error&) {
-      continue;
-    }
-    if (process > 0) {
-      EXPECT_TRUE(parts.get_own_steps().contains(storage::StepRange{0, kBlockCount}));
-      return;
-    }
-    storage::BlockBuffer block;
-    for (std::uint64_t step = 0; step < kBlockCount; ++step) {
-      block.reset(step);
-      block.close_extent();
-      parts.append_block(block, 1);
-    }
-  }
-  ADD_FAILURE() << "no process has completed the copy";
-}
-
-TEST_F(SavedOutput, OutputThatTheDeviceCorruptsDuringTheJobIsRecomputed) {
+// The fault precedes the rank's own fsync of the block, and so its read-back.
+TEST_F(SavedOutput, OutputThatNeverReachesTheDeviceIsRecomputed) {
+  config.max_step_bytes = 60000;
   ModelJob job(config);
-  inject_after_checkpoint(job, [&] { disk->corrupt_device(kPartPath, 100); });
+  for (std::uint64_t index = 0; index < 1000; ++index) {
+    job.inject_fault(2, index, [&] {
+      const std::size_t byte_count = disk->read_files()["/data/output/part-00002"].size();
+      if (byte_count > 8192 && !has_fault.exchange(true))
+        disk->lose_write("/data/output/part-00002", byte_count - 8192);
+      return 0;
+    });
+  }
   ASSERT_TRUE(job.run().ok());
   ASSERT_TRUE(has_fault);
-  EXPECT_EQ(check_saved_output(lose_power(config)), kModelStepCount);
+  EXPECT_EQ(job.repair_count, 1);
+  expect_committed_output(config);
+}
+
+TEST_F(SavedOutput, OutputThatAnotherProgramChangesAfterItsReadBackIsRecomputed) {
+  ModelJob job(config);
+  inject_after_checkpoint(job, [&] { disk->edit_file(kPartPath, [](auto& bytes) { bytes.at(100) ^= std::byte{1}; }); });
+  ASSERT_TRUE(job.run().ok());
+  ASSERT_TRUE(has_fault);
+  expect_committed_output(config);
 }
 
 TEST_F(SavedOutput, AResumeVerifiesTheDeviceAndNotThePageCache) {
@@ -157,7 +118,7 @@ TEST_F(SavedOutput, AResumeMakesACopiedDirectoryDurable) {
   }
 }
 
-// The header of the block is intact, and a sync marker follows it.
+// The header of the block is intact.
 TEST_F(SavedOutput, AResumeSucceedsAfterAFailedWritebackAndDoesNotCountItsOutput) {
   config.max_step_bytes = 60000;
   run_until_step(8);

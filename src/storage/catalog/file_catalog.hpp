@@ -1,0 +1,95 @@
+// What some part files of a directory hold, as read from the device. It trusts no writer: a block is durable once the
+// catalog has read it with valid checksums and has synchronised its file, whichever process wrote it and whatever
+// became of that process.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "storage/catalog/coverage.hpp"
+#include "storage/format/commit_record.hpp"
+
+namespace rankscan::storage {
+
+// Adjacent blocks of one file, with consecutive steps of one partition. The catalog reads a segment with one request.
+struct Segment {
+  std::uint32_t partition_count = 0;
+  std::uint32_t partition = 0;
+  StepRange steps;
+  std::uint64_t begin_offset = 0;
+  std::uint64_t end_offset = 0;
+  bool is_version_1 = false;
+  bool is_verified = false;    // Otherwise only the blocks' headers have been read.
+  std::uint64_t checksum = 0;  // If it is verified: see CommittedRange.
+};
+
+// Gets the blocks that the catalog reads, so that one read serves both to verify and to copy them.
+class BlockConsumer {
+ public:
+  virtual ~BlockConsumer() = default;
+
+  // True if the catalog must read the segment even if it is verified.
+  [[nodiscard]] virtual bool needs_segment(const Segment& segment) const = 0;
+  // For each intact block of a segment in order, and then end_segment().
+  virtual void add_block(PartReader& reader, const StoredBlock& block, std::span<const Extent> extents) = 0;
+  virtual void end_segment() = 0;
+};
+
+enum class ScanDepth : std::uint8_t {
+  // Reads the headers of new blocks. A power loss can tear the blocks after the latest checkpoint, so in a file that it
+  // sees for the first time it also verifies those from `step` on.
+  kList,
+  kVerify,  // Also reads their extents, and forgets the corrupt blocks.
+  kSync,    // Also synchronises the files.
+  // No process is appending, so a file whose change time alone differs was modified. It is read again.
+  kSyncQuiescent
+};
+
+// One thread uses it.
+class FileCatalog {
+ public:
+  struct Scan {
+    ScanDepth depth = ScanDepth::kList;
+    std::uint64_t step = 0;  // Beyond kList, the scan returns once it has completed the blocks that begin before it.
+    std::function<bool()> is_cancelled = [] { return false; };
+    BlockConsumer* consumer = nullptr;
+  };
+
+  explicit FileCatalog(const Directory& directory) : directory_(directory) {}
+
+  // The catalog covers the files whose name has a partition for which includes_partition returns true.
+  void configure(Manifest manifest, std::function<bool(std::uint32_t partition)> includes_partition);
+  void scan_files(const Scan& scan);
+  // Lets the next scan read everything again.
+  void clear() noexcept { files_.clear(); }
+
+  // Consecutive steps of one file are one range. directory_index is 0.
+  [[nodiscard]] std::vector<CommittedRange> list_ranges(bool is_only_durable) const;
+
+ private:
+  struct CatalogFile {
+    FileStatus status;  // When the size last changed.
+    std::uint64_t listed_bytes = 0;
+    std::uint64_t synced_bytes = 0;
+    bool is_foreign = false;  // It has a block of another run.
+    std::vector<Segment> segments;
+  };
+
+  void update_names();
+  // Returns true if the file has further work for `scan`.
+  bool scan_file(const std::string& name, CatalogFile& file, const Scan& scan);
+  void list_blocks(PartReader& reader, CatalogFile& file) const;
+  void verify_tail(PartReader& reader, CatalogFile& file, std::uint64_t first_step) const;
+  bool read_segments(PartReader& reader, CatalogFile& file, const Scan& scan) const;
+  void read_segment(PartReader& reader, const Segment& segment, BlockConsumer* consumer,
+                    std::vector<Segment>& intact_segments) const;
+  [[nodiscard]] bool is_usable(const StoredBlock& block) const;
+
+  const Directory& directory_;
+  Manifest manifest_;
+  std::function<bool(std::uint32_t)> includes_partition_;
+  std::map<std::string, CatalogFile> files_;  // By name.
+  bool are_names_synced_ = false;
+};
+
+}  // namespace rankscan::storage

@@ -1,0 +1,55 @@
+// Which ranks of an epoch use which directory, and on which machine.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+namespace rankscan::storage {
+
+// The ranks of one host that use one directory. The lowest is its leader, which verifies and replicates the files.
+struct StorageNode {
+  std::uint32_t leader_rank = 0;
+  std::uint32_t machine_index = 0;    // From 0, in the order of the leaders.
+  std::uint32_t directory_index = 0;  // The same. Nodes have equal indices only if they are proven to share it.
+  bool is_shared = false;             // The directory is proven to be on a shared file system.
+  bool is_leaving = false;            // Its host is draining.
+};
+
+// Equal on all ranks. A partition is a logical rank; today the rank with its index computes it.
+class StorageLayout {
+ public:
+  StorageLayout() = default;
+  // `first_ranks` begins with 0 and ascends. The ranks from first_ranks[i] on belong to the node node_indices[i].
+  StorageLayout(std::vector<StorageNode> nodes, std::vector<std::uint32_t> first_ranks,
+                std::vector<std::uint32_t> node_indices, std::uint32_t partition_count);
+
+  [[nodiscard]] const std::vector<StorageNode>& get_nodes() const noexcept { return nodes_; }
+  [[nodiscard]] std::uint32_t get_partition_count() const noexcept { return partition_count_; }
+  [[nodiscard]] std::uint32_t get_machine_count() const noexcept {
+    return static_cast<std::uint32_t>(machine_nodes_.size());
+  }
+  [[nodiscard]] std::size_t get_directory_count() const noexcept { return directory_nodes_.size(); }
+  [[nodiscard]] std::uint32_t get_first_node_of_machine(std::uint32_t index) const { return machine_nodes_.at(index); }
+  [[nodiscard]] std::uint32_t get_first_node_of_directory(std::uint32_t index) const {
+    return directory_nodes_.at(index).front();
+  }
+  [[nodiscard]] bool has_shared_directory() const noexcept;
+  [[nodiscard]] std::uint32_t count_ranks(std::uint32_t node_index) const;
+
+  // The node that computes a partition.
+  [[nodiscard]] std::uint32_t find_writer(std::uint32_t partition) const;
+  // The one node that catalogs a directory's files with this partition in their names, for any partition count.
+  [[nodiscard]] std::uint32_t find_owner(std::uint32_t directory_index, std::uint32_t partition) const;
+
+  void set_leaving(std::uint32_t node_index, bool is_leaving) { nodes_.at(node_index).is_leaving = is_leaving; }
+
+ private:
+  std::vector<StorageNode> nodes_;
+  std::vector<std::uint32_t> first_ranks_;
+  std::vector<std::uint32_t> node_indices_;
+  std::uint32_t partition_count_ = 0;
+  std::vector<std::uint32_t> machine_nodes_;
+  std::vector<std::vector<std::uint32_t>> directory_nodes_;
+};
+
+}  // namespace rankscan::storage

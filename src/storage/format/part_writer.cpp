@@ -1,0 +1,82 @@
+#include "storage/format/part_writer.hpp"
+
+#include <algorithm>
+#include <system_error>
+#include <utility>
+
+#include "base/assert.hpp"
+
+namespace rankscan::storage {
+namespace {
+
+// A partition's new steps and its restored earlier steps arrive interleaved, and each sequence has its own file.
+constexpr std::size_t kMaxOpenPartCount = 4;
+
+FileStatus read_part_status(const Directory& directory, const std::string& name) try {
+  return directory.read_status(name).value_or(FileStatus());
+} catch (const std::system_error& error) {
+  if (!is_file_damaged(error)) throw;
+  return {};
+}
+
+}  // namespace
+
+void PartWriter::append_block(BlockBuffer& block, std::uint32_t partition, std::uint32_t partition_count) {
+  RANKSCAN_ASSERT(!block.get_steps().is_empty() && partition < partition_count);
+  OpenPart& part = select_part(parts_[{partition_count, partition}], partition, block.get_steps().begin);
+  if (settings_.uses_direct_io && (kind_ == PartKind::kReplica || part.status.byte_count == 0))
+    part.file->request_direct_io();
+  const BlockHeader header{.run_id = settings_.run_id, .rank = partition, .rank_count = partition_count};
+  const std::uint64_t byte_count = part.status.byte_count + block.get_encoded_bytes();
+  part.file->append(block.encode_block(header, part.status.byte_count));
+  if (kind_ == PartKind::kReplica) part.file.reset();
+  part.status = read_part_status(directory_, part.name);
+  part.status.byte_count = byte_count;
+  part.end_step = block.get_steps().end;
+  part.is_synced = false;
+}
+
+void PartWriter::sync_files() {
+  for (auto& [key, parts] : parts_) {
+    for (OpenPart& part : parts) sync_part(part);
+    std::erase_if(parts, [this](const OpenPart& part) { return !check_part(part); });
+  }
+}
+
+PartWriter::OpenPart& PartWriter::select_part(OpenParts& parts, std::uint32_t partition, std::uint64_t first_step) {
+  std::ranges::sort(parts, std::greater(), &OpenPart::end_step);
+  const auto part = std::ranges::find_if(parts, [&](const OpenPart& open) { return open.end_step <= first_step; });
+  if (part != parts.end()) {
+    const bool is_usable = check_part(*part);
+    if (is_usable && !part->file) part->file = directory_.reopen_file(part->name);
+    if (is_usable && part->file) return *part;
+    parts.erase(part);
+  }
+  if (parts.size() == kMaxOpenPartCount) {
+    sync_part(parts.back());
+    parts.pop_back();
+  }
+  return parts.emplace_back(create_part(partition));
+}
+
+PartWriter::OpenPart PartWriter::create_part(std::uint32_t partition) {
+  OpenPart part;
+  while (!part.file) {
+    const bool is_first = kind_ == PartKind::kOutput && std::exchange(settings_.is_new_run, false);
+    part.name = format_part_name({partition, is_first ? 0 : generate_part_generation(), kind_});
+    part.file = directory_.create_file(part.name);
+  }
+  return part;
+}
+
+bool PartWriter::check_part(const OpenPart& part) {
+  const FileStatus status = read_part_status(directory_, part.name);
+  if (status != part.status) has_foreign_change_ = true;
+  return status.byte_count == part.status.byte_count;
+}
+
+void PartWriter::sync_part(OpenPart& part) {
+  if (part.file && !std::exchange(part.is_synced, true)) part.file->sync();
+}
+
+}  // namespace rankscan::storage

@@ -1,0 +1,56 @@
+// Appends blocks to new part files. It decides nothing about what is stored: FileCatalog finds that out from the files.
+#pragma once
+
+#include <atomic>
+#include <map>
+
+#include "storage/format/block_buffer.hpp"
+#include "storage/io/directory.hpp"
+
+namespace rankscan::storage {
+
+// Only one I/O thread uses it, apart from take_foreign_change().
+class PartWriter {
+ public:
+  struct Settings {
+    std::uint64_t run_id = 0;
+    bool uses_direct_io = false;
+    bool is_new_run = false;  // The next file of kOutput may then have generation 0.
+  };
+
+  // A writer of kReplica can have a file for each partition of the job, so it holds no descriptor between blocks.
+  PartWriter(const Directory& directory, PartKind kind) : directory_(directory), kind_(kind) {}
+
+  void configure(const Settings& settings) noexcept { settings_ = settings; }
+  // The steps of a file ascend, so a block that precedes the end of the partition's files begins a new one.
+  void append_block(BlockBuffer& block, std::uint32_t partition, std::uint32_t partition_count);
+  // Makes the appended blocks of kOutput durable.
+  void sync_files();
+  // True if another program has changed one of the files since the previous call. Blocks that were read back before
+  // that change must be read again.
+  [[nodiscard]] bool take_foreign_change() noexcept { return has_foreign_change_.exchange(false); }
+
+ private:
+  struct OpenPart {
+    std::string name;
+    std::optional<File> file;
+    FileStatus status;  // After the latest append.
+    std::uint64_t end_step = 0;
+    bool is_synced = true;
+  };
+  using OpenParts = std::vector<OpenPart>;
+
+  OpenPart& select_part(OpenParts& parts, std::uint32_t partition, std::uint64_t first_step);
+  OpenPart create_part(std::uint32_t partition);
+  // Returns false if the file cannot take further blocks.
+  bool check_part(const OpenPart& part);
+  static void sync_part(OpenPart& part);
+
+  const Directory& directory_;
+  PartKind kind_;
+  Settings settings_;
+  std::map<std::pair<std::uint32_t, std::uint32_t>, OpenParts> parts_;  // By partition count and partition.
+  std::atomic<bool> has_foreign_change_ = false;
+};
+
+}  // namespace rankscan::storage

@@ -1,0 +1,134 @@
+#include "storage/replication/node_service.hpp"
+
+#include <algorithm>
+
+namespace rankscan::storage {
+
+// Only its thread uses it, apart from the members after the mutex.
+struct NodeService::Share {
+  explicit Share(const Environment& environment)
+      : watchdog(std::make_shared<IoWatchdog>(environment.io_timeout)),
+        directory(*environment.file_system, environment.path, watchdog) {}
+
+  void publish_results() {
+    std::array ranges{catalog.list_ranges(false), catalog.list_ranges(true)};
+    const std::scoped_lock lock(mutex);
+    listed_ranges = std::move(ranges[0]);
+    durable_ranges = std::move(ranges[1]);
+    send_failure = sender.find_oldest_failure();
+  }
+
+  std::shared_ptr<IoWatchdog> watchdog;
+  Directory directory;
+  FileCatalog catalog{directory};
+  ReplicaSender sender;
+
+  std::mutex mutex;
+  std::vector<CommittedRange> listed_ranges;
+  std::vector<CommittedRange> durable_ranges;
+  std::optional<SendFailure> send_failure;
+};
+
+// It has no reporter: the time for which a partner's disk delays a send must not count against this host's.
+NodeService::Worker::Worker(const Environment& environment)
+    : share(std::make_shared<Share>(environment)), thread(share->watchdog) {}
+
+NodeService::NodeService(Environment environment) : environment_(std::move(environment)) {
+  while (workers_.size() < environment_.thread_count) workers_.push_back(std::make_unique<Worker>(environment_));
+}
+
+void NodeService::end_epoch() noexcept {
+  scan_stop_source_.request_stop();
+  epoch_stop_source_.request_stop();
+  if (server_) server_->close();
+}
+
+void NodeService::begin_epoch(const Manifest& manifest, const StorageLayout& layout, std::uint32_t node_index) {
+  epoch_stop_source_ = {};
+  for (std::size_t index = 0; index < workers_.size(); ++index) {
+    auto includes_partition = [layout, node_index, index, thread_count = workers_.size()](std::uint32_t partition) {
+      const std::uint32_t directory_index = layout.get_nodes()[node_index].directory_index;
+      return partition % thread_count == index && layout.find_owner(directory_index, partition) == node_index;
+    };
+    workers_[index]->thread.submit_task([share = workers_[index]->share, manifest, includes_partition] {
+      share->catalog.configure(manifest, includes_partition);
+      share->sender.set_network(nullptr);
+    });
+  }
+}
+
+ServerAddress NodeService::listen(const protocol::Address& preferred, const Manifest& manifest, bool uses_direct_io) {
+  if (!server_) {
+    server_ = std::make_unique<ReplicaServer>(*environment_.file_system, environment_.path, environment_.io_timeout,
+                                              environment_.reporter);
+  }
+  return server_->listen(preferred, manifest, uses_direct_io);
+}
+
+void NodeService::set_network(ReplicaNetwork network) {
+  network.stop_token = epoch_stop_source_.get_token();
+  const auto shared_network = std::make_shared<const ReplicaNetwork>(std::move(network));
+  for (const auto& worker : workers_)
+    worker->thread.submit_task([share = worker->share, shared_network] { share->sender.set_network(shared_network); });
+}
+
+// Every thread gets all transfers, because an earlier version wrote files with blocks of any partitions.
+void NodeService::set_transfers(const std::vector<Transfer>& transfers) {
+  scan_stop_source_.request_stop();
+  for (const auto& worker : workers_)
+    worker->thread.submit_task([share = worker->share, transfers] { share->sender.set_transfers(transfers); });
+}
+
+void NodeService::start_scan(ScanDepth depth, std::uint64_t end_step) {
+  scan_stop_source_.request_stop();
+  scan_stop_source_ = {};
+  const bool must_send = depth == ScanDepth::kVerify;
+  for (const auto& worker : workers_) {
+    worker->scan_ticket = worker->thread.submit_task(
+        [share = worker->share, depth, end_step, must_send, stop_token = scan_stop_source_.get_token()] {
+          share->sender.retry_failed_targets();
+          share->catalog.scan_files(
+              {depth, end_step, [&] { return stop_token.stop_requested(); }, must_send ? &share->sender : nullptr});
+          share->publish_results();
+        });
+  }
+}
+
+bool NodeService::is_scan_complete() {
+  if (server_) server_->get_io_thread().throw_if_failed();
+  bool is_complete = true;
+  for (const auto& worker : workers_) is_complete = worker->thread.is_complete(worker->scan_ticket) && is_complete;
+  return is_complete;
+}
+
+bool NodeService::has_failed() const {
+  return (server_ && server_->get_io_thread().has_failed()) ||
+         std::ranges::any_of(workers_, [](const auto& worker) { return worker->thread.has_failed(); });
+}
+
+void NodeService::clear_catalogs() {
+  scan_stop_source_.request_stop();
+  for (const auto& worker : workers_) worker->thread.submit_task([share = worker->share] { share->catalog.clear(); });
+}
+
+std::vector<CommittedRange> NodeService::list_ranges(bool is_only_durable) const {
+  std::vector<CommittedRange> ranges;
+  for (const auto& worker : workers_) {
+    const std::scoped_lock lock(worker->share->mutex);
+    std::ranges::copy(is_only_durable ? worker->share->durable_ranges : worker->share->listed_ranges,
+                      std::back_inserter(ranges));
+  }
+  return ranges;
+}
+
+std::optional<SendFailure> NodeService::find_oldest_failure() const {
+  std::optional<SendFailure> oldest;
+  for (const auto& worker : workers_) {
+    const std::scoped_lock lock(worker->share->mutex);
+    const std::optional<SendFailure>& failure = worker->share->send_failure;
+    if (failure && (!oldest || failure->start_time < oldest->start_time)) oldest = failure;
+  }
+  return oldest;
+}
+
+}  // namespace rankscan::storage

@@ -1,0 +1,63 @@
+// The background work of a node's leader: it reads the node's files back from the device, sends their blocks to other
+// nodes, and receives theirs. It makes no collective call, and never blocks on a disk or on the network.
+#pragma once
+
+#include "storage/replication/replica_sender.hpp"
+#include "storage/replication/replica_server.hpp"
+
+namespace rankscan::storage {
+
+class NodeService {
+ public:
+  struct Environment {
+    FileSystem* file_system = nullptr;
+    std::filesystem::path path;
+    std::chrono::nanoseconds io_timeout{};
+    std::shared_ptr<LoopReporter> reporter;
+    std::size_t thread_count = 1;  // Each has its own share of the partitions.
+  };
+
+  explicit NodeService(Environment environment);
+  NodeService(const NodeService&) = delete;
+  NodeService& operator=(const NodeService&) = delete;
+  ~NodeService() { end_epoch(); }
+
+  // Cancels the scans and the sends, and closes the server. What has been verified stays known.
+  void end_epoch() noexcept;
+  void begin_epoch(const Manifest& manifest, const StorageLayout& layout, std::uint32_t node_index);
+  // See ReplicaServer::listen.
+  ServerAddress listen(const protocol::Address& preferred, const Manifest& manifest, bool uses_direct_io);
+  void set_network(ReplicaNetwork network);
+  void set_transfers(const std::vector<Transfer>& transfers);
+
+  // Cancels the scan in progress. A scan of kVerify also sends.
+  void start_scan(ScanDepth depth, std::uint64_t end_step);
+  // Throws the failure of any file operation of this node.
+  [[nodiscard]] bool is_scan_complete();
+  [[nodiscard]] bool has_failed() const;
+  // Lets the next scan read all files again.
+  void clear_catalogs();
+  [[nodiscard]] bool take_foreign_change() noexcept { return server_ && server_->take_foreign_change(); }
+
+  // As of each thread's latest scan.
+  [[nodiscard]] std::vector<CommittedRange> list_ranges(bool is_only_durable) const;
+  [[nodiscard]] std::optional<SendFailure> find_oldest_failure() const;
+
+ private:
+  struct Share;
+  struct Worker {
+    explicit Worker(const Environment& environment);
+
+    std::shared_ptr<Share> share;
+    IoThread thread;
+    IoThread::Ticket scan_ticket = 0;
+  };
+
+  Environment environment_;
+  std::vector<std::unique_ptr<Worker>> workers_;
+  std::unique_ptr<ReplicaServer> server_;
+  std::stop_source epoch_stop_source_;
+  std::stop_source scan_stop_source_;
+};
+
+}  // namespace rankscan::storage

@@ -1,0 +1,70 @@
+// Sends the blocks that a catalog reads to the targets of this node's transfers.
+#pragma once
+
+#include <chrono>
+#include <map>
+
+#include "storage/catalog/file_catalog.hpp"
+#include "storage/format/block_buffer.hpp"
+#include "storage/replication/replica_protocol.hpp"
+#include "transport/secure_stream.hpp"
+
+namespace rankscan::storage {
+
+// The servers of an epoch's nodes.
+struct ReplicaNetwork {
+  std::uint64_t run_id = 0;
+  std::vector<ServerAddress> servers;  // By node.
+  std::uint32_t link_local_interface = 0;
+  std::chrono::nanoseconds reply_timeout{};  // A reply can wait for a slow disk.
+  std::stop_token stop_token;                // Of the epoch.
+};
+
+// Every send to some target has failed since start_time.
+struct SendFailure {
+  std::chrono::steady_clock::time_point start_time;
+  std::string description;
+};
+
+// One thread uses it. It throws for no error of the network: a block that is not sent stays needed.
+class ReplicaSender final : public BlockConsumer {
+ public:
+  void set_network(std::shared_ptr<const ReplicaNetwork> network);
+  // Replaces the earlier ones.
+  void set_transfers(std::span<const Transfer> transfers);
+  // A target that has failed gets nothing until this call.
+  void retry_failed_targets();
+  [[nodiscard]] std::optional<SendFailure> find_oldest_failure() const;
+
+  [[nodiscard]] bool needs_segment(const Segment& segment) const override;
+  void add_block(PartReader& reader, const StoredBlock& block, std::span<const Extent> extents) override;
+  void end_segment() override;
+
+ private:
+  // The transfers of one partition to one target.
+  struct Route {
+    std::uint32_t target_node = 0;
+    StepSet unneeded_steps;  // Sent already, or in no transfer.
+    std::vector<std::byte> message;
+    StepSet message_steps;
+  };
+  struct Target {
+    std::optional<transport::SecureStream> stream;
+    std::optional<SendFailure> failure;
+    bool is_suspended = false;
+  };
+
+  [[nodiscard]] bool needs_steps(const Route& route, StepRange steps) const;
+  bool load_block(PartReader& reader, const StoredBlock& block, std::span<const Extent> extents);
+  bool send_message(std::uint32_t target_node, Bytes message);
+  void send_chunks(transport::SecureStream& stream, Bytes message) const;
+
+  std::shared_ptr<const ReplicaNetwork> network_;
+  std::uint64_t sender_id_ = generate_unique_id();
+  std::map<std::pair<std::uint32_t, std::uint32_t>, std::vector<Route>> routes_;  // By partition count and partition.
+  std::vector<Route*> pending_routes_;                                            // Those with a message.
+  std::map<std::uint32_t, Target> targets_;                                       // By node.
+  BlockBuffer block_;
+};
+
+}  // namespace rankscan::storage

@@ -1,0 +1,99 @@
+#include "storage/replication/replica_server.hpp"
+
+#include <fmt/core.h>
+
+#include <cstring>
+#include <future>
+
+#include "transport/address.hpp"
+#include "transport/keys.hpp"
+#include "transport/udp_socket.hpp"
+
+namespace rankscan::storage {
+namespace {
+
+constexpr std::chrono::milliseconds kClosePollInterval{10};
+
+FileDescriptor listen_on_any_port(const protocol::Address& preferred) {
+  // The address that other hosts use can be link-local or translated, and then cannot be bound as it is.
+  protocol::Address local =
+      protocol::is_loopback(preferred) ? preferred : transport::get_wildcard_address(preferred, preferred.port);
+  for (;; local.port = 0) {
+    try {
+      return transport::listen_for_streams(local);
+    } catch (const transport::StreamError& error) {
+      if (local.port == 0)
+        throw std::runtime_error(fmt::format("cannot listen for copies of the output: {}", error.what()));
+    }
+  }
+}
+
+}  // namespace
+
+ReplicaServer::ReplicaServer(FileSystem& file_system, const std::filesystem::path& path,
+                             std::chrono::nanoseconds io_timeout, std::shared_ptr<LoopReporter> reporter)
+    : files_(std::make_shared<Files>(file_system, path, io_timeout)),
+      io_thread_(files_->watchdog, std::move(reporter)) {}
+
+ServerAddress ReplicaServer::listen(const protocol::Address& preferred, const Manifest& manifest, bool uses_direct_io) {
+  run_id_ = manifest.run_id;
+  is_closing_ = false;
+  io_thread_.submit_task([files = files_, run_id = run_id_, uses_direct_io] {
+    files->writer.configure({run_id, uses_direct_io});
+  });
+  FileDescriptor listener = listen_on_any_port(preferred);
+  const ServerAddress address{{preferred.ip, transport::get_bound_address(listener.get()).port},
+                              transport::generate_key()};
+  const auto handle_request = [this](Bytes request) {
+    on_request(request);
+    return std::vector<std::byte>();
+  };
+  // The server's threads inherit the signal mask.
+  std::async(std::launch::async, [&] {
+    block_signals();
+    server_.emplace(std::move(listener), address.key, handle_request, transport::RequestServer::kMaxConnectionCount,
+                    sizeof(ChunkHeader) + kMaxChunkBytes);
+  }).get();
+  return address;
+}
+
+void ReplicaServer::close() noexcept {
+  is_closing_ = true;
+  server_.reset();
+  messages_.clear();
+}
+
+void ReplicaServer::on_request(Bytes request) {
+  ChunkHeader header;
+  if (request.size() < sizeof(header)) throw transport::RequestRefusal("the request has no header");
+  std::memcpy(&header, request.data(), sizeof(header));
+  std::unique_lock lock(mutex_);
+  std::vector<std::byte> message = std::move(messages_[header.sender_id]);
+  messages_.erase(header.sender_id);
+  lock.unlock();
+  if (header.offset == 0) message.clear();
+  if (header.offset != message.size()) throw transport::RequestRefusal("a chunk is out of order");
+  message.insert(message.end(), request.begin() + sizeof(header), request.end());
+  if (message.size() >= header.message_bytes) return write_message(std::move(message));
+  lock.lock();
+  messages_[header.sender_id] = std::move(message);
+}
+
+void ReplicaServer::write_message(std::vector<std::byte> message) {
+  const auto is_valid = std::make_shared<bool>(false);
+  const IoThread::Ticket ticket =
+      io_thread_.submit_task([files = files_, run_id = run_id_, message = std::move(message), is_valid] {
+        for (Bytes rest = message; !rest.empty();) {
+          const std::optional<BlockHeader> header = files->block.decode_block(rest);
+          if (!header || header->run_id != run_id) return;
+          files->writer.append_block(files->block, header->rank, header->rank_count);
+        }
+        *is_valid = true;
+      });
+  while (!io_thread_.wait_for_task(ticket, kClosePollInterval)) {
+    if (is_closing_) throw transport::RequestRefusal("its epoch has ended");
+  }
+  if (!*is_valid) throw transport::RequestRefusal("a block is corrupt or belongs to another run");
+}
+
+}  // namespace rankscan::storage

@@ -1,0 +1,56 @@
+// Receives other nodes' blocks over TCP, and appends them to replica files in this node's directory.
+#pragma once
+
+#include <map>
+#include <mutex>
+
+#include "storage/format/manifest.hpp"
+#include "storage/format/part_writer.hpp"
+#include "storage/io/io_thread.hpp"
+#include "storage/replication/replica_protocol.hpp"
+#include "transport/request_server.hpp"
+
+namespace rankscan::storage {
+
+// Its writes have a thread of their own. If they shared one with the sends, two nodes could wait for each other.
+class ReplicaServer {
+ public:
+  ReplicaServer(FileSystem& file_system, const std::filesystem::path& path, std::chrono::nanoseconds io_timeout,
+                std::shared_ptr<LoopReporter> reporter);
+  ReplicaServer(const ReplicaServer&) = delete;
+  ReplicaServer& operator=(const ReplicaServer&) = delete;
+  ~ReplicaServer() { close(); }
+
+  // Listens on the TCP port of `preferred`, or on any port if that is taken. The server must be closed.
+  ServerAddress listen(const protocol::Address& preferred, const Manifest& manifest, bool uses_direct_io);
+  // Does not wait for the disk.
+  void close() noexcept;
+
+  [[nodiscard]] IoThread& get_io_thread() noexcept { return io_thread_; }
+  // See PartWriter::take_foreign_change.
+  [[nodiscard]] bool take_foreign_change() noexcept { return files_->writer.take_foreign_change(); }
+
+ private:
+  struct Files {
+    Files(FileSystem& file_system, const std::filesystem::path& path, std::chrono::nanoseconds io_timeout)
+        : watchdog(std::make_shared<IoWatchdog>(io_timeout)), directory(file_system, path, watchdog) {}
+
+    std::shared_ptr<IoWatchdog> watchdog;
+    Directory directory;
+    PartWriter writer{directory, PartKind::kReplica};
+    BlockBuffer block;
+  };
+
+  void on_request(Bytes request);
+  void write_message(std::vector<std::byte> message);
+
+  std::shared_ptr<Files> files_;
+  IoThread io_thread_;
+  std::uint64_t run_id_ = 0;
+  std::atomic<bool> is_closing_ = false;
+  std::mutex mutex_;                                          // Guards messages_.
+  std::map<std::uint64_t, std::vector<std::byte>> messages_;  // The incomplete ones, by sender.
+  std::optional<transport::RequestServer> server_;
+};
+
+}  // namespace rankscan::storage

@@ -1,0 +1,95 @@
+// One rank's side of keeping the copies of a job's output. The leaders' catalogs say what is stored, compute_coverage
+// says what follows from that, and the leaders carry out its transfers in the background.
+#pragma once
+
+#include "base/host_description.hpp"
+#include "storage/collective_io.hpp"
+#include "storage/replication/node_service.hpp"
+
+namespace rankscan::storage {
+
+// Equal on all ranks.
+struct OutputState {
+  bool is_saved = false;          // Every extent before the step is saved.
+  std::vector<StoredRange> gaps;  // Including later steps. Empty if is_saved is set.
+};
+
+class Replicator {
+ public:
+  Replicator(const CollectiveIo& io, NodeService::Environment environment, std::uint32_t copy_count)
+      : io_(io), environment_(std::move(environment)), copy_count_(copy_count) {}
+
+  void end_epoch() noexcept;
+  // Collective, once all ranks' writes have ended. Before checkpoint_step it reads only the headers of blocks. Returns
+  // the gaps.
+  std::vector<StoredRange> begin_epoch(const Manifest& manifest, StorageLayout layout,
+                                       const detail::HostDescription& host, std::uint64_t checkpoint_step);
+  [[nodiscard]] const StorageLayout& get_layout() const noexcept { return layout_; }
+  [[nodiscard]] bool is_leader() const noexcept { return service_ != nullptr; }
+  [[nodiscard]] std::uint32_t get_copy_count() const noexcept { return copy_count_; }
+  // False if no output can be saved in this epoch.
+  [[nodiscard]] bool has_enough_machines() const noexcept {
+    return layout_.get_machine_count() >= copy_count_ || layout_.has_shared_directory();
+  }
+  [[nodiscard]] bool can_send() const noexcept {
+    return layout_.get_machine_count() > 1 && layout_.get_directory_count() > 1;
+  }
+  [[nodiscard]] bool has_disk_failed() const { return service_ && service_->has_failed(); }
+
+  // During the steps: keeps the background work going. Throws the failure of a file operation.
+  void poll();
+  // The same work for a checkpoint. poll() starts nothing until is_scan_complete() has returned true.
+  void start_scan(ScanDepth depth, std::uint64_t end_step);
+  [[nodiscard]] bool is_scan_complete();
+  // Collective, after a scan of kSync. Plans the transfers again if some are lacking.
+  bool evaluate_checkpoint(std::uint64_t step) { return evaluate_copies(step).state.is_saved; }
+
+  struct Completion {
+    std::uint64_t end_step = 0;
+    bool has_foreign_change = false;  // See PartWriter.
+    bool is_host_leaving = false;
+    bool returns_at_gap = false;  // Otherwise it completes the copies of the other extents first.
+    // Polled while it waits. If it returns true on any rank, the wait ends.
+    std::function<bool()> should_give_up;
+  };
+  // Collective, once all ranks' writes have ended: waits until every stored extent before end_step is verified,
+  // durable and copied as often as the machines allow.
+  OutputState complete_copies(const Completion& completion);
+  // Collective, after complete_copies() has found the last step saved.
+  [[nodiscard]] std::vector<CommittedRange> gather_committed_ranges();
+  // On a leader, as of the latest evaluation: see Coverage::copy_sets.
+  [[nodiscard]] const std::set<std::vector<std::uint32_t>>& get_copy_sets() const noexcept { return copy_sets_; }
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  struct Evaluation {
+    OutputState state;
+    std::uint64_t uncopied_extent_count = 0;
+  };
+
+  void exchange_server_addresses(const Manifest& manifest, const detail::HostDescription& host);
+  // Collective. Returns false if should_give_up has ended the wait.
+  bool run_scan(ScanDepth depth, std::uint64_t end_step, const std::function<bool()>& should_give_up = nullptr);
+  // Collective. Only leaders get the result.
+  Coverage gather_coverage(bool is_only_durable, std::uint64_t end_step);
+  // Collective. Returns the gaps.
+  std::vector<StoredRange> plan_transfers();
+  Evaluation evaluate_copies(std::uint64_t end_step);
+  // Warns of sends that have failed for a while. Returns the failure, if there is one.
+  std::optional<SendFailure> report_send_failure();
+
+  CollectiveIo io_;
+  NodeService::Environment environment_;
+  std::uint32_t copy_count_;
+  std::uint64_t step_count_ = 0;
+  StorageLayout layout_;
+  std::uint32_t node_index_ = 0;
+  std::unique_ptr<NodeService> service_;
+  std::set<std::vector<std::uint32_t>> copy_sets_;
+  Clock::time_point next_scan_time_;
+  bool is_scan_awaited_ = false;
+  bool has_reported_send_failure_ = false;
+};
+
+}  // namespace rankscan::storage

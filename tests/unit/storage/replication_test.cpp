@@ -1,0 +1,131 @@
+// Two copies of the output on local disks, and the commit record.
+#include <gmock/gmock.h>
+
+#include "storage/catalog/directory_check.hpp"
+#include "storage/merged_output.hpp"
+#include "unit/storage/model_job.hpp"
+
+namespace rankscan::test {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class Replication : public testing::Test {
+ protected:
+  Disks disks{std::make_shared<ModelDisk>(), std::make_shared<ModelDisk>(), std::make_shared<ModelDisk>()};
+  ModelJobConfig config{.disks = disks, .hosts = {0, 1, 2, 2}, .resume = true, .copy_count = 2};
+};
+
+TEST_F(Replication, AnyFileOfOneDiskMayBeCorruptAndThatHostFindsItAlone) {
+  ASSERT_EQ(ModelJob(config).run().message(), "");
+  for (const auto& [path, content] : disks[2]->read_files()) {
+    SCOPED_TRACE(path);
+    const ModelJobConfig damaged = lose_power(config);
+    damaged.disks[2]->edit_file(path, [](auto& bytes) { bytes.at(70) ^= std::byte{1}; });
+    EXPECT_EQ(check_saved_output(damaged), kModelStepCount);
+    if (path.find("checkpoint-") != std::string::npos && path.find("00014.") == std::string::npos) continue;
+    ModelFileSystem file_system(damaged.disks[2]);
+    EXPECT_THROW(storage::check_committed_directory({file_system, kModelDirectory}), std::runtime_error);
+  }
+}
+
+TEST_F(Replication, AResumeRestoresAnEmptyDiskWithoutRecomputing) {
+  config.max_step_bytes = 3'000'000;  // A block takes several requests.
+  ASSERT_EQ(ModelJob(config).run().message(), "");
+  config.disks[2] = std::make_shared<ModelDisk>();
+  config.hosts = {2, 1, 0};
+  ModelJob job(config);
+  ASSERT_EQ(job.run().message(), "");
+  EXPECT_THAT(job.written_step_counts, testing::Each(0));
+  expect_committed_output(config);
+}
+
+TEST_F(Replication, OnlyOutputThatHasLostAllCopiesIsRecomputed) {
+  ASSERT_EQ(ModelJob(config).run().message(), "");
+  for (const auto& disk : disks) {
+    for (const char* prefix : {"/data/output/part-00001", "/data/output/replica-00001", "/data/output/part-00003"}) {
+      for (const std::string& path : disk->list_paths(prefix)) disk->remove_file(path);
+    }
+  }
+  ModelJob job(config);
+  ASSERT_EQ(job.run().message(), "");
+  EXPECT_THAT(job.written_step_counts, testing::ElementsAre(0, kModelStepCount, 0, 0));
+  expect_committed_output(config);
+}
+
+TEST_F(Replication, HostsThatAreLostOneAfterTheOtherCostNoRecomputation) {
+  ModelJob job(config);
+  std::atomic<int> lost_host_count = 0;
+  for (std::uint64_t index = 0; index < 3000; ++index) {
+    job.inject_fault(0, index, [&] {
+      int count = lost_host_count;
+      if (count < 2 && job.saved_step >= 4U * (count + 1) && lost_host_count.compare_exchange_strong(count, count + 1))
+        job.kill_host(count + 1, [&job, count] { job.config.disks[count + 1] = std::make_shared<ModelDisk>(); });
+      return 0;
+    });
+  }
+  ASSERT_EQ(job.run().message(), "");
+  EXPECT_EQ(lost_host_count, 2);
+  EXPECT_GE(job.first_step, 8);
+  EXPECT_EQ(job.repair_count, 0);
+  expect_committed_output(job.config);
+}
+
+TEST_F(Replication, ADrainLeavesAllCopiesOnTheOtherHosts) {
+  for (const int copy_count : {1, 2}) {
+    ModelJob job(lose_power(config));
+    job.config.copy_count = copy_count;
+    job.draining_host = 2;
+    job.stop_step = 8;
+    ASSERT_EQ(job.run().message(), "");
+    const Disks& stored = job.config.disks;
+    EXPECT_EQ(check_saved_output({.disks = {stored[0], stored[1]}}), 8);
+    for (int host = 0; host < 2 && copy_count == 2; ++host) EXPECT_EQ(check_saved_output({.disks = {stored[host]}}), 8);
+  }
+}
+
+TEST_F(Replication, ALastSurvivorCommitsOnlyWithAnExplicitSingleCopy) {
+  config.hosts = {0, 0, 0};
+  config.checkpoint_interval = std::chrono::hours(1);
+  EXPECT_THAT(ModelJob(config).run().message(), HasSubstr("needs copies on 2 machines, but the loop's ranks run on 1"));
+  EXPECT_THAT(disks[0]->list_paths("/data/output/c"), IsEmpty());
+  config.copy_count = 1;
+  ModelJob job(config);
+  ASSERT_EQ(job.run().message(), "");
+  EXPECT_EQ(job.first_step, kModelStepCount);
+  expect_committed_output(config);
+}
+
+TEST_F(Replication, ASharedDirectoryHasOneCopyAndClonesOfADiskHaveTwo) {
+  config.disks = {disks[0], disks[0], disks[0]};
+  ModelJob job(config);
+  job.stop_step = 8;
+  ASSERT_EQ(job.run().message(), "");
+  EXPECT_THAT(disks[0]->list_paths("/data/output/replica"), IsEmpty());
+  for (auto& disk : config.disks) disk = disk->copy_after_power_loss(nullptr);
+  ASSERT_EQ(ModelJob(config).run().message(), "");
+  expect_committed_output(config);
+}
+
+TEST_F(Replication, AReaderRefusesARunWithoutItsCommitRecordUnlessPartialOutputIsAllowed) {
+  config.disks = {disks[0], disks[0], disks[0]};
+  ModelFileSystem file_system(disks[0]);
+  const std::vector<storage::Directory> directories{{file_system, kModelDirectory}};
+  const auto expect_refusal = [&](const char* message) {
+    EXPECT_THAT([&] { storage::MergedOutput(directories, false); },
+                testing::ThrowsMessage<std::runtime_error>(HasSubstr(message)));
+    EXPECT_NO_THROW(storage::MergedOutput(directories, true));
+  };
+  ModelJob job(config);
+  job.stop_step = 8;
+  ASSERT_EQ(job.run().message(), "");
+  expect_refusal("the run is unfinished; 8 of its 14 steps are saved");
+  ASSERT_EQ(ModelJob(config).run().message(), "");
+  EXPECT_NO_THROW(storage::MergedOutput(directories, false));
+  disks[0]->remove_file(disks[0]->list_paths("/data/output/commit-").at(0));
+  expect_refusal("no intact commit record");
+}
+
+}  // namespace
+}  // namespace rankscan::test
