@@ -231,7 +231,7 @@ void Agent::on_message(int job_rank, const job::CloseNotice& notice) {
 // Under a foreign launcher the hosts agree on no outcome.
 void Agent::on_message(int job_rank, const job::CompletionNotice& notice) {
   if (is_foreign()) return server_.send_reply(job_rank, {notice.request_id});
-  declare_job_complete();
+  options_.on_job_declared_complete();
   requests_.add_declaration(get_monotonic_time(), {job_rank, notice.request_id});
 }
 
@@ -256,7 +256,8 @@ void Agent::on_disconnect(int job_rank, pid_t process) {
   }
   if (exit) description += fmt::format(" (it {})", exit->description);
   core_.on_rank_lost(get_monotonic_time(), job_rank, description);
-  record_termination({fmt::format("rank {} {}", job_rank, description), has_closed ? EXIT_SUCCESS : EXIT_FAILURE});
+  core_.get_job().record_termination(
+      {fmt::format("rank {} {}", job_rank, description), has_closed ? EXIT_SUCCESS : EXIT_FAILURE});
 }
 
 std::optional<std::vector<int>> Agent::take_rank_change() {
@@ -271,53 +272,20 @@ void Agent::forget_rank(int job_rank) {
   disconnected_ranks_.erase(job_rank);
 }
 
-Agent::RankState Agent::on_rank_exit(int job_rank, const std::string& description, bool is_failure) {
+protocol::ConnectionState Agent::on_rank_exit(int job_rank, const std::string& description, bool is_failure) {
   server_.disconnect(job_rank);
   requests_.forget_rank(job_rank);
   const auto node = disconnected_ranks_.extract(job_rank);
   protocol::HostedCommunicator& job = core_.get_job();
-  const RankState state{node ? node.mapped().was_open : job.is_open(job_rank), job.has_closed(job_rank)};
-  if (state.has_closed && is_failure) {
+  const bool has_closed = job.has_closed(job_rank);
+  const bool was_open = node ? node.mapped().was_open : job.is_open(job_rank);
+  if (has_closed && is_failure) {
     job.start_view_change(get_monotonic_time(),
                           {StatusCode::kRankFailed, fmt::format("rank {} {}", job_rank, description), {job_rank}});
   }
   core_.on_rank_lost(get_monotonic_time(), job_rank, description);
-  return state;
-}
-
-void Agent::record_termination(const protocol::TerminationReason& termination) {
-  core_.get_job().record_termination(termination);
-}
-
-void Agent::finish(const protocol::JobOutcome& local_result) {
-  core_.get_job().finish(get_monotonic_time(), local_result);
-}
-
-void Agent::declare_job_complete() {
-  core_.get_job().declare_outcome(
-      {protocol::OutcomeKind::kComplete, options_.on_job_declared_complete(), EXIT_SUCCESS});
-}
-
-std::optional<protocol::TerminationReason> Agent::get_termination() const { return core_.get_job().get_termination(); }
-
-bool Agent::is_view_change_pending() const {
-  const protocol::EpochDriver* const epoch = core_.get_job().get_epoch();
-  return epoch != nullptr && epoch->is_frozen() && !epoch->get_decision();
-}
-
-Nanoseconds Agent::get_linger_time() const {
-  const protocol::Membership* const membership = get_membership();
-  return protocol::get_linger_time(membership != nullptr ? membership->settings : resolve_settings(options_, {}));
-}
-
-bool Agent::is_job_request_polled() const {
-  const protocol::EpochDriver* const epoch = core_.get_job().get_epoch();
-  return epoch != nullptr && epoch->is_action_polled();
-}
-
-bool Agent::is_job_running() const {
-  const protocol::EpochDriver* const epoch = core_.get_job().get_epoch();
-  return epoch != nullptr && !epoch->is_frozen() && !get_termination();
+  if (has_closed) return protocol::ConnectionState::kClosed;
+  return was_open ? protocol::ConnectionState::kOpen : protocol::ConnectionState::kUnconnected;
 }
 
 bool Agent::is_blocking_recovery(int job_rank) const {

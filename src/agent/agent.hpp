@@ -10,6 +10,7 @@
 #include "agent/status_service.hpp"
 #include "protocol/membership/agent_core.hpp"
 #include "protocol/termination/completion_requests.hpp"
+#include "protocol/termination/restart_rule.hpp"
 
 namespace rankscan::agent {
 
@@ -24,64 +25,30 @@ class Agent final : private protocol::AgentPlatform {
   // Handles events. Returns after the first, at `deadline`, or once `wake_descriptor` (if not negative) is readable.
   void run_once(Nanoseconds deadline, int wake_descriptor = -1);
 
-  // For the process that started the ranks. Under a foreign launcher, the end of a connection implies these calls.
-  struct RankState {
-    bool is_open = false;  // The rank had called connect(), and had not closed the job's communicator.
-    bool has_closed = false;
-  };
+  // For the process that started the ranks. Under a foreign launcher, the end of a connection implies this call.
   // `description` says how the process ended, such as "was killed by signal 9".
-  RankState on_rank_exit(int job_rank, const std::string& description, bool is_failure);
-  // A rank will not return, so no further epoch can form.
-  void record_termination(const protocol::TerminationReason& termination);
-  // All ranks of this host have ended.
-  void finish(const protocol::JobOutcome& local_result);
-  void declare_job_complete();
-  // The next seven are those of protocol::AgentCore and protocol::HostedCommunicator.
-  void record_crash(int job_rank) { core_.record_crash(get_monotonic_time(), job_rank); }
-  void set_disk_blocked(bool is_blocked) { core_.set_disk_blocked(get_monotonic_time(), is_blocked); }
-  void set_input_unreadable(bool is_unreadable) { core_.set_input_unreadable(get_monotonic_time(), is_unreadable); }
-  void request_drain() { core_.request_drain(get_monotonic_time()); }
-  void request_stop() { core_.request_stop(get_monotonic_time()); }
-  [[nodiscard]] bool is_drained() const { return core_.is_drained(); }
-  [[nodiscard]] std::optional<protocol::JobOutcome> get_outcome() const { return core_.get_job().get_outcome(); }
-  [[nodiscard]] protocol::JobOutcome get_exit_outcome() const { return core_.get_job().get_exit_outcome(); }
-  // The caller must terminate the ranks.
-  [[nodiscard]] bool is_job_stopping() const { return core_.get_job_action() == protocol::JobAction::kStop; }
-  [[nodiscard]] bool is_stopping_alone() const { return core_.is_stopping_alone(); }
+  protocol::ConnectionState on_rank_exit(int job_rank, const std::string& description, bool is_failure);
+  [[nodiscard]] protocol::AgentCore& get_core() { return core_; }
   [[nodiscard]] const protocol::Peer& get_self() const { return core_.get_job().get_formation().get_self(); }
   [[nodiscard]] int get_host_id() const { return get_self().host_id; }
   // The ranks that this host must run, if they have changed. The caller kills the others, and calls forget_rank.
   std::optional<std::vector<int>> take_rank_change();
   void forget_rank(int job_rank);
-  // The host has no ranks, but may get some.
-  [[nodiscard]] bool is_awaiting_ranks() const { return core_.get_job().is_awaiting_ranks(); }
   // The job's latest. Null before the first.
   [[nodiscard]] const protocol::Membership* get_membership() const {
     return core_.get_job().get_formation().get_membership().get();
   }
 
   [[nodiscard]] protocol::JobReport make_local_report(Nanoseconds now) const { return status_.make_local_report(now); }
-  // The first termination on any host, or the first that is a failure.
-  [[nodiscard]] std::optional<protocol::TerminationReason> get_termination() const;
-  [[nodiscard]] bool is_view_change_pending() const;
-  // Connected hosts agree on the outcome within this time after a failure or a stop.
-  [[nodiscard]] Nanoseconds get_linger_time() const;
-  // A rank of this host has called poll_job_request() in the current epoch.
-  [[nodiscard]] bool is_job_request_polled() const;
-  // The job has an epoch that has not failed, and no rank has left.
-  [[nodiscard]] bool is_job_running() const;
+  [[nodiscard]] bool is_job_running() const { return core_.get_job().is_running(); }
   // Another rank waits in recover(), which this one has not called.
   [[nodiscard]] bool is_blocking_recovery(int job_rank) const;
   [[nodiscard]] bool is_blocking_subgroup(int job_rank) const { return core_.is_blocking_subgroup(job_rank); }
   [[nodiscard]] bool has_rank_closed(int job_rank) const { return core_.get_job().has_closed(job_rank); }
-  [[nodiscard]] bool has_left_failed_subgroup(int job_rank) const { return core_.has_left_failed_subgroup(job_rank); }
-  [[nodiscard]] bool has_left_running_epoch(int job_rank) const {
-    return core_.get_job().has_left_running_epoch(job_rank);
-  }
   // The connected process, which may be a descendant of the one that was started as the rank.
   [[nodiscard]] std::optional<pid_t> get_process(int job_rank) const { return server_.get_process(job_rank); }
   [[nodiscard]] bool have_foreign_ranks_exited() const;
-  // After finish(): the agent may exit.
+  // Under a foreign launcher: the agent may exit.
   [[nodiscard]] bool is_done() const;
   // After the last run_once(): to the processes of the ranks, the agent has exited.
   void close_rank_sockets() { server_.close_sockets(); }

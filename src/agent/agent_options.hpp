@@ -50,7 +50,7 @@ struct AgentOptions {
   AdmissionHandler admit_process;
   // Receives each failure that this host learns. All hosts give the same `identifier` for the same failure.
   std::function<void(std::uint64_t identifier, const std::string& message)> report_failure;
-  std::function<std::string()> on_job_declared_complete;  // Returns the message of the outcome.
+  std::function<void()> on_job_declared_complete;
 };
 
 }  // namespace rankscan::agent

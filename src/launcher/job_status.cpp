@@ -2,7 +2,6 @@
 
 #include "base/assert.hpp"
 #include "system/diagnostic.hpp"
-#include "system/process_info.hpp"
 #include "system/shared_memory.hpp"
 
 namespace rankscan::launcher {
@@ -36,9 +35,9 @@ void JobStatus::record_termination(const protocol::TerminationReason& terminatio
   }
 }
 
-void JobStatus::record_output_loss(const std::string& message) {
+void JobStatus::record_local_failure(const std::string& message) {
   store_first_value(failure_status_, EXIT_FAILURE);
-  if (!is_output_lost_.exchange(true)) print_diagnostic("the job failed: " + message);
+  if (!has_local_failure_.exchange(true)) print_diagnostic("the job failed: " + message);
 }
 
 void JobStatus::record_agreed_outcome(const protocol::JobOutcome& outcome) {
@@ -61,10 +60,17 @@ AgentActivity JobStatus::take_agent_activity(int agent_index) {
   return activity;
 }
 
-int JobStatus::get_exit_status() const {
-  if (has_agreed_outcome() && !(agreed_status_ == EXIT_SUCCESS && is_output_lost_)) return agreed_status_;
-  if (termination_signal_ != 0) return kSignalStatusOffset + termination_signal_;
-  return has_failure() ? failure_status_.load() : EXIT_FAILURE;
+void JobStatus::record_drain() {
+  is_drained_ = true;
+  record_termination_signal(SIGTERM);
+}
+
+protocol::LauncherResult JobStatus::get_result() const {
+  return {.agreed_status = has_agreed_outcome() ? std::optional(agreed_status_.load()) : std::nullopt,
+          .failure_status = failure_status_,
+          .termination_signal = termination_signal_,
+          .has_local_failure = has_local_failure_,
+          .is_drained = is_drained_};
 }
 
 }  // namespace rankscan::launcher

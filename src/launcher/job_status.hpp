@@ -9,8 +9,9 @@
 
 #include "job/job_options.hpp"
 #include "launcher/report_filter.hpp"
-#include "protocol/membership/job_outcome.hpp"
-#include "protocol/membership/termination_reason.hpp"
+#include "protocol/termination/job_outcome.hpp"
+#include "protocol/termination/launcher_result.hpp"
+#include "protocol/termination/termination_reason.hpp"
 
 namespace rankscan::launcher {
 
@@ -30,13 +31,13 @@ class JobStatus {
   void report_once_despite_signal(std::uint64_t identifier, std::string_view message);
   // The first termination with a nonzero status is printed.
   void record_termination(const protocol::TerminationReason& termination);
-  // This machine has lost output of its ranks, so its launcher fails even if the job is complete.
-  void record_output_loss(const std::string& message);
+  // Such as lost output of this machine's ranks. The launcher then fails even if the job is complete.
+  void record_local_failure(const std::string& message);
   void record_agreed_outcome(const protocol::JobOutcome& outcome);
   // A signal, or a stop of the job, is ending all agents of this machine. Later failures are not printed.
   void record_termination_signal(int signal);
   // With --nodes: the job has agreed to continue without this host.
-  void record_drain() { is_drained_ = true; }
+  void record_drain();
 
   void record_agent_activity(int agent_index, AgentActivity activity) { agent_activities_.at(agent_index) = activity; }
   // Resets kRunning, so that the next call shows whether the agent has run since this one.
@@ -52,11 +53,9 @@ class JobStatus {
 
   [[nodiscard]] bool has_failure() const { return failure_status_ != 0; }
   [[nodiscard]] bool has_agreed_outcome() const { return agreed_status_ != kNoOutcome; }
-  [[nodiscard]] bool is_drained() const { return is_drained_; }
   // The first that was recorded, or 0.
   [[nodiscard]] int get_termination_signal() const { return termination_signal_; }
-  // It is 0 only if the hosts have agreed that the job is complete.
-  [[nodiscard]] int get_exit_status() const;
+  [[nodiscard]] protocol::LauncherResult get_result() const;
 
  private:
   static constexpr int kNoOutcome = -1;
@@ -68,7 +67,7 @@ class JobStatus {
   std::atomic<int> agreed_status_ = kNoOutcome;
   std::atomic<int> failure_status_ = 0;
   std::atomic<int> termination_signal_ = 0;
-  std::atomic<bool> is_output_lost_ = false;
+  std::atomic<bool> has_local_failure_ = false;
   std::atomic<bool> is_drained_ = false;
 };
 

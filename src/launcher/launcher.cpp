@@ -164,7 +164,8 @@ Launcher::Launcher(job::LaunchOptions options, RankCommand command, JobExtension
       extensions_(std::move(extensions)),
       key_(options_.node_count > 0 ? transport::read_key_file(options_.key_file) : transport::generate_key()) {
   command_.on_output_error = [this](int error_number) {
-    job_status_->record_output_loss("cannot write the ranks' output: " + std::generic_category().message(error_number));
+    job_status_->record_local_failure("cannot write the ranks' output: " +
+                                      std::generic_category().message(error_number));
   };
   ::getrlimit(RLIMIT_NOFILE, &command_.descriptor_limit);
   raise_descriptor_limit(count_required_descriptors(options_), fmt::format("{} ranks", options_.rank_count));
@@ -222,7 +223,15 @@ int Launcher::run() {
     }
   }
   delay_termination_signals();
-  const int exit_status = job_status_->get_exit_status();
+  protocol::LauncherResult result = job_status_->get_result();
+  const std::optional<protocol::Membership> membership = memories_.front().load_state().membership;
+  result.has_committed_output = membership && membership->outputs.has_launcher(launcher_id_);
+  if (result.has_unreleased_output()) {
+    print_diagnostic(
+        "error: this host has neither drained nor learned the job's outcome, so it may have the only copy of a part of "
+        "a finished step loop's output");
+  }
+  const int exit_status = result.get_exit_status();
   if (exit_status == EXIT_SUCCESS && state_file_) CompletedJobs(state_file_->get_path(), options_).record_completion();
   if (exit_status == EXIT_SUCCESS && job_status_->has_failure()) {
     print_diagnostic("the hosts have agreed that the job is complete despite that failure");
@@ -320,7 +329,9 @@ void Launcher::on_signal(int signal) {
   if (is_termination_signal(signal)) {
     job_status_->record_termination_signal(signal);
     is_terminating_ = true;
-    kill_time_ = std::min(kill_time_, add_duration(get_kill_time(options_, signal), kTerminationGraceNs));
+    // The agents kill their ranks first.
+    const Nanoseconds grace_ns = signal == SIGTERM ? options_.grace_period_ns : protocol::kTerminationGraceNs;
+    kill_time_ = std::min(kill_time_, add_duration(get_monotonic_time() + protocol::kTerminationGraceNs, grace_ns));
   }
   for (const auto& [process, index] : hosts_by_process_) ::kill(process, signal);
 }
@@ -443,7 +454,7 @@ bool Launcher::is_result_final(std::size_t index) const {
 
 void Launcher::record_lost_output(std::size_t index, const std::string& agent_exit_message) {
   if (memories_[index].get_open_pipe_count().exchange(0) != 0 && is_result_final(index)) {
-    job_status_->record_output_loss(agent_exit_message + " before it had relayed all output of its ranks");
+    job_status_->record_local_failure(agent_exit_message + " before it had relayed all output of its ranks");
   }
 }
 
@@ -457,12 +468,12 @@ void Launcher::on_agent_exit(std::size_t index, ProcessExit exit) {
   record_lost_output(index, message);
   if (job_status_->get_termination_signal() != 0 || host.termination || job_status_->has_agreed_outcome()) return;
   host.completed_ranks = memories_[index].collect_completed_ranks();
-  const bool is_restartable = was_hung ? hang_policy_.should_restart() : exit.is_signal;
-  // An agent that only reports the result starts no rank, so it may exceed --max-restarts once.
-  const bool should_abandon =
-      is_final ? host.restart_count > options_.max_restarts
-               : !is_restartable || host.restart_count >= options_.max_restarts || job_status_->has_failure();
-  if (should_abandon) {
+  if (!protocol::may_host_continue({options_.max_restarts, hang_policy_.should_restart()},
+                                   {.is_signal = exit.is_signal,
+                                    .was_hung = was_hung,
+                                    .restart_count = host.restart_count,
+                                    .is_result_final = is_final,
+                                    .has_job_failed = job_status_->has_failure()})) {
     host.termination = {
         .message = message, .exit_status = exit.exit_status, .is_root_cause = !job_status_->has_failure()};
     job_status_->record_termination(*host.termination);

@@ -117,10 +117,14 @@ std::optional<RankExit> RankProcesses::reap_rank() {
     const auto node = ranks_by_process_.extract(process);
     if (node.empty()) continue;
     const Rank& entry = ranks_.at(node.mapped());
-    RankExit result{node.mapped(), decode_wait_status(wait_status), entry.restart_count,
-                    hang_policy_.should_kill(entry.hung_sample_count)};
-    if (result.was_hung) result.exit.description = hang_policy_.describe_kill();
-    return result;
+    const ProcessExit exit = decode_wait_status(wait_status);
+    const bool was_hung = hang_policy_.should_kill(entry.hung_sample_count);
+    return RankExit{.rank = node.mapped(),
+                    .exit_status = exit.exit_status,
+                    .is_signal = exit.is_signal,
+                    .description = was_hung ? hang_policy_.describe_kill() : exit.description,
+                    .restart_count = entry.restart_count,
+                    .was_hung = was_hung};
   }
   return std::nullopt;
 }
@@ -205,7 +209,9 @@ std::vector<RankExit> RankProcesses::abandon_blocked_ranks(bool is_job_ending) {
     const bool is_permanent_failure = exit->exit_status != 0 && agent_.has_rank_closed(rank);
     if (!hang_policy_.should_abandon(state.exiting_sample_count, is_job_ending || is_permanent_failure)) return false;
     exits.push_back({.rank = rank,
-                     .exit = {std::max(exit->exit_status, EXIT_FAILURE), exit->is_signal, kBlockedExitText},
+                     .exit_status = std::max(exit->exit_status, EXIT_FAILURE),
+                     .is_signal = exit->is_signal,
+                     .description = kBlockedExitText,
                      .restart_count = state.restart_count,
                      .is_abandoned = true});
     return true;

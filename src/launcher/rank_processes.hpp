@@ -1,5 +1,5 @@
-// The processes of the ranks that a host must run: it starts, reaps and kills them. The Supervisor decides what an exit
-// means for the job.
+// The processes of the ranks that a host must run: it starts, reaps and kills them. protocol::HostTermination decides
+// what an exit means for the job.
 #pragma once
 
 #include <deque>
@@ -14,13 +14,7 @@
 
 namespace rankscan::launcher {
 
-struct RankExit {
-  int rank = 0;
-  ProcessExit exit;
-  int restart_count = 0;  // Against --max-restarts.
-  bool was_hung = false;
-  bool is_abandoned = false;  // The process could not be reaped.
-};
+using protocol::RankExit;
 
 class RankProcesses {
  public:
@@ -30,7 +24,7 @@ class RankProcesses {
 
   // `ranks` ascend. New ones become pending, and those that have moved to another host are killed.
   void assign_ranks(const std::vector<int>& ranks, bool is_takeover);
-  // The rank has exited, and may_start_ranks() holds.
+  // The rank has exited, and starts are not disabled.
   void restart_rank(int rank, bool is_counted);
   // Starts one batch of the pending ranks, so that the agent keeps answering. Returns the first failure.
   std::optional<protocol::TerminationReason> spawn_pending_ranks();
@@ -56,7 +50,6 @@ class RankProcesses {
   [[nodiscard]] const std::vector<int>& get_assigned_ranks() const { return assigned_ranks_; }
   // The lowest assigned rank that has not succeeded.
   [[nodiscard]] std::optional<int> find_incomplete_rank() const;
-  [[nodiscard]] bool may_start_ranks() const { return may_start_ranks_; }
   [[nodiscard]] bool has_pending_ranks() const { return !pending_ranks_.empty(); }
   [[nodiscard]] bool has_running_ranks() const { return !ranks_by_process_.empty(); }
   // A rank has ended, and the kernel makes no progress with its exit. abandon_blocked_ranks() updates it.

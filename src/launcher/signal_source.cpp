@@ -2,7 +2,7 @@
 
 #include <atomic>
 
-#include "launcher/supervisor.hpp"
+#include "protocol/termination/host_termination.hpp"
 #include "system/process_info.hpp"
 
 namespace rankscan::launcher {
@@ -11,7 +11,7 @@ namespace {
 std::atomic<int> delayed_signal = 0;
 
 void start_exit_timer(int signal) {
-  if (delayed_signal.exchange(signal) == 0) ::alarm(kTerminationGraceNs / 1'000'000'000);
+  if (delayed_signal.exchange(signal) == 0) ::alarm(protocol::kTerminationGraceNs / 1'000'000'000);
 }
 
 }  // namespace

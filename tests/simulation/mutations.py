@@ -89,7 +89,7 @@ MEMBERSHIP_MUTATIONS = [
     Mutation("new-job-ignores-the-old", "membership/earlier_jobs.cpp", "is_forced = false", "is_forced = true"),
     Mutation("minority-ends-a-job", "membership/earlier_jobs.cpp", "membership.is_quorum(is_included)", "true"),
     Mutation("later-launcher-inherits-the-outcome", "membership/formation_end.cpp", "has_taken_part ?", "true ?"),
-    Mutation("declaration-is-ignored", "membership/host_response.cpp", "if (summary.declared_outcome) return",
+    Mutation("declaration-is-ignored", "termination/outcome_selector.cpp", "if (summary.declared_outcome) return",
              "if (false) return"),
     Mutation("silent-host-counts-as-complete", "membership/host_response.cpp", "summary.have_all_responded = ",
              "summary.have_all_responded = true || "),

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "protocol/membership/formation_messages.hpp"
-#include "protocol/membership/job_outcome.hpp"
+#include "protocol/termination/job_outcome.hpp"
 
 namespace rankscan::protocol {
 

@@ -11,11 +11,11 @@
 // get_next_deadline().
 #pragma once
 
-#include "protocol/membership/end_announcer.hpp"
 #include "protocol/membership/join_client.hpp"
 #include "protocol/membership/reconfiguration.hpp"
 #include "protocol/membership/rendezvous.hpp"
 #include "protocol/membership/start_tree.hpp"
+#include "protocol/termination/end_announcer.hpp"
 
 namespace rankscan::protocol {
 

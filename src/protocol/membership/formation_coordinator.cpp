@@ -31,7 +31,6 @@ FormationCoordinator::FormationCoordinator(Nanoseconds now, Nanoseconds start_ti
 }
 
 void FormationCoordinator::on_response(Nanoseconds now, const HostResponse& response) {
-  if (audit_) audit_->on_response(response);
   Entry* entry = nullptr;
   if (const std::optional<int> host = membership_.find_host(response.peer.host_id)) {
     std::optional<Entry>& slot =
@@ -48,7 +47,7 @@ void FormationCoordinator::on_response(Nanoseconds now, const HostResponse& resp
     return;
   *entry = {response, now};
   has_new_response_ = true;
-  is_outcome_awaited_ |= response.state.result.has_value();
+  outcome_selector_.on_response(response);
   // Idle voters can be a majority while all hosts with ranks continue behind a partition, and a learner proves nothing
   // about the agent that it replaces. A replacement that votes has that agent's state, so the agent is dead.
   if (membership_.find_member(response.peer)) {
@@ -280,26 +279,12 @@ std::optional<Membership> FormationCoordinator::build_successor(Nanoseconds now,
   return next;
 }
 
-// Hosts exit once they have the outcome, so it waits for the hosts that may still need their votes in a view change.
 std::optional<EndedJob> FormationCoordinator::build_end(Nanoseconds now, const RecentResponses& responses,
                                                         Nanoseconds outcome_time) {
-  std::optional<JobOutcome> outcome = derive_outcome(summary_, responses.hosts);
-  if (!outcome) return std::nullopt;
-  if (outcome->kind != OutcomeKind::kFailed && !membership_.outputs.is_empty()) {
-    if (std::exchange(audited_kind_, outcome->kind) != outcome->kind) {
-      audit_.emplace(now, options_, membership_, poll_count_ + 1);
-      poll_timer_.restart(now);
-    }
-    outcome = audit_.value().check_outcome(now, *outcome, outcome_time);
-  }
-  // An outcome lets a new job start, so the ranks of this one must not be able to continue.
-  if (!is_outcome_awaited_ || !(has_epoch_ended_ || summary_.declared_outcome)) return std::nullopt;
-  // When a partition heals, a host with a declaration may answer a moment after the first quorum.
-  if (!summary_.have_all_responded) {
-    outcome_time = std::max(outcome_time, add_duration(quorum_time_, options_.get_silence_timeout()));
-  }
-  if (now < outcome_time && !(summary_.have_all_responded && have_all_results(responses.hosts))) return std::nullopt;
-  EndedJob job{membership_.job_id, std::move(outcome)};
+  EndedJob job{membership_.job_id,
+               outcome_selector_.select_outcome(
+                   now, {summary_, responses.hosts, has_epoch_ended_, quorum_time_, outcome_time, poll_count_ + 1})};
+  if (outcome_selector_.take_poll_request()) poll_timer_.restart(now);
   if (!job.outcome) return std::nullopt;
   for (const HostEntries& host : hosts_) {
     if (host.replacement) job.unlisted_incarnations.push_back(host.replacement->response.peer.incarnation);

@@ -6,7 +6,7 @@
 
 #include "protocol/membership/formation_options.hpp"
 #include "protocol/policy/placement_policy.hpp"
-#include "protocol/termination/output_audit.hpp"
+#include "protocol/termination/outcome_selector.hpp"
 
 namespace rankscan::protocol {
 
@@ -90,8 +90,7 @@ class FormationCoordinator {
   std::vector<HostEntries> hosts_;  // By host index.
   std::map<int, Entry> spares_;     // By host identifier.
   bool has_new_response_ = false;
-  bool has_epoch_ended_ = false;     // A response proves that no further call can complete.
-  bool is_outcome_awaited_ = false;  // A host has reported a result.
+  bool has_epoch_ended_ = false;  // A response proves that no further call can complete.
   ResponseSummary summary_;
   BackoffTimer poll_timer_;
   std::uint32_t poll_count_ = 0;
@@ -99,8 +98,7 @@ class FormationCoordinator {
   Nanoseconds idle_time_ = kNever;     // Since when all hosts with ranks respond, and none needs a coordinator.
   Nanoseconds learner_time_ = kNever;  // Since when a learner responds.
   PlacementPolicy policy_;
-  std::optional<OutputAudit> audit_;
-  OutcomeKind audited_kind_ = OutcomeKind::kFailed;
+  OutcomeSelector outcome_selector_{options_, membership_};
   std::optional<MembershipUpdate> proposal_;
   bool is_chosen_ = false;
 };

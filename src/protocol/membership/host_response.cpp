@@ -85,26 +85,10 @@ bool update_summary(ResponseSummary& summary, const ResponseList& responses, con
   return std::exchange(summary.is_released, are_all_finished) != are_all_finished || has_changed;
 }
 
-bool have_all_results(const ResponseList& responses) {
-  return std::ranges::all_of(responses,
-                             [](const HostResponse* response) { return response->state.result.has_value(); });
-}
-
-std::optional<JobOutcome> derive_outcome(const ResponseSummary& summary, const ResponseList& responses) {
-  if (summary.declared_outcome) return summary.declared_outcome;
-  std::optional<JobOutcome> worst;
-  for (const HostResponse* response : responses) {
-    const std::optional<JobOutcome>& result = response->state.result;
-    if (result && (!worst || result->kind < worst->kind)) worst = result;
-  }
-  if (worst && worst->kind == OutcomeKind::kStopped) return worst;
-  // The first failure or stop is the cause of the others.
-  if (const std::optional<TerminationReason>& reason = summary.termination; reason && reason->exit_status != 0) {
-    return make_outcome(*reason);
-  }
-  if (worst && worst->is_complete() && !(summary.have_all_responded && have_all_results(responses)))
-    return std::nullopt;
-  return worst;
+bool have_all_results(const ResponseSummary& summary, const ResponseList& responses) {
+  return summary.have_all_responded && std::ranges::all_of(responses, [](const HostResponse* response) {
+           return response->state.result.has_value();
+         });
 }
 
 }  // namespace rankscan::protocol

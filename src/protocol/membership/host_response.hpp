@@ -6,8 +6,8 @@
 
 #include "base/copy_placement.hpp"
 #include "protocol/membership/membership.hpp"
-#include "protocol/membership/termination_reason.hpp"
 #include "protocol/policy/host_condition.hpp"
+#include "protocol/termination/termination_reason.hpp"
 
 namespace rankscan::protocol {
 
@@ -136,12 +136,7 @@ std::string describe_program_conflict(const std::string& first_program, const st
 // `is_released` changed.
 bool update_summary(ResponseSummary& summary, const ResponseList& responses, const std::vector<int>& silent_host_ids);
 
-// Whether every host of `responses` has a result.
-bool have_all_results(const ResponseList& responses);
-
-// The outcome that follows from the responses of the hosts with ranks, or nullopt if that needs further results.
-// In order of precedence: a declaration, a stop without a failed host, the first failure or stop, and
-// completion.
-std::optional<JobOutcome> derive_outcome(const ResponseSummary& summary, const ResponseList& responses);
+// Whether every host of `responses` has a result, and no other host with ranks is silent.
+bool have_all_results(const ResponseSummary& summary, const ResponseList& responses);
 
 }  // namespace rankscan::protocol

@@ -154,7 +154,6 @@ void HostedCommunicator::finish(Nanoseconds now, const JobOutcome& local_result)
   finish(now);
   if (local_result_) return;
   local_result_ = normalize_outcome(local_result);
-  result_time_ = now;
   merge_termination(termination_, TerminationReason{local_result_->message, local_result_->exit_status,
                                                     local_result_->kind == OutcomeKind::kStopped});
   has_changed_ = true;
@@ -175,16 +174,17 @@ void HostedCommunicator::report_output(const OutputReport& report) {
   has_changed_ = true;
 }
 
+void HostedCommunicator::fail_final_wait(Nanoseconds now) {
+  was_cut_off_at_timeout_ = is_cut_off(now);
+  record_termination(
+      {fmt::format("waited {} (--recover-timeout) at the end of the job for {}",
+                   rankscan::format_duration(context_.recover_timeout_ns), formation_.describe_missing_hosts()),
+       EXIT_FAILURE});
+}
+
 void HostedCommunicator::on_tick(Nanoseconds now) {
   formation_.resume_job(now);
   adopt_membership(now);
-  if (now >= get_result_deadline()) {
-    was_cut_off_at_timeout_ = is_cut_off(now);
-    record_termination(
-        {fmt::format("waited {} (--recover-timeout) at the end of the job for {}",
-                     rankscan::format_duration(context_.recover_timeout_ns), formation_.describe_missing_hosts()),
-         EXIT_FAILURE});
-  }
   // The majority may be healthy, so this failure must not reach it when the partition heals.
   if (termination_ && termination_->exit_status != 0 && was_cut_off_at_timeout_ && formation_.is_member() &&
       formation_.get_conclusion_time() == kNever && !formation_.is_excluded()) {
@@ -479,33 +479,16 @@ std::optional<TerminationReason> HostedCommunicator::get_termination() const {
 
 std::optional<JobOutcome> HostedCommunicator::get_outcome() const { return formation_.get_outcome(); }
 
-JobOutcome HostedCommunicator::get_exit_outcome() const {
-  if (std::optional<JobOutcome> outcome = get_outcome()) return std::move(*outcome);
-  if (local_result_ && local_result_->kind == OutcomeKind::kStopped) return *local_result_;
-  const std::optional<TerminationReason> reason = get_termination();
-  if (reason && reason->exit_status != 0) return make_outcome(*reason);
-  return {.message = "the hosts have not agreed on the outcome of the job"};
-}
-
-// The ranks of other hosts may compute for any time, so only a silent host ends the wait for their results.
-Nanoseconds HostedCommunicator::get_result_deadline() const {
-  if (!local_result_ || formation_.is_excluded() || formation_.get_conclusion_time() != kNever) return kNever;
-  return add_duration(std::max(result_time_, formation_.get_response_time()), context_.recover_timeout_ns);
+Nanoseconds HostedCommunicator::get_linger_time() const {
+  const Membership* const membership = formation_.get_membership().get();
+  return protocol::get_linger_time(membership != nullptr ? membership->settings
+                                                         : context_.settings.value_or(JobSettings{}));
 }
 
 Nanoseconds HostedCommunicator::get_linger_deadline() const {
   if (!is_finished_ || formation_.has_job_ended() || awaits_release_) return kNever;
   if (is_rejected_) return linger_start_time_;
-  const Membership* const membership = formation_.get_membership().get();
-  const Nanoseconds linger_ns =
-      get_linger_time(membership != nullptr ? membership->settings : context_.settings.value_or(JobSettings{}));
-  if (!local_result_) return add_duration(linger_start_time_, linger_ns);
-  // A host that exits without the outcome fails, so a job whose work is complete waits longer for a quorum.
-  const std::optional<JobOutcome>& declared = formation_.get_declared_outcome();
-  const bool is_complete = declared && declared->is_complete();
-  return std::max(add_duration(add_duration(formation_.get_conclusion_time(), linger_ns),
-                               is_complete ? context_.recover_timeout_ns : 0),
-                  result_time_ + linger_ns / 4);
+  return local_result_ ? kNever : add_duration(linger_start_time_, get_linger_time());
 }
 
 bool HostedCommunicator::is_disposable(Nanoseconds now) const {

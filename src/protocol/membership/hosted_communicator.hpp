@@ -55,6 +55,8 @@ class HostedCommunicator {
   void finish(Nanoseconds now, const JobOutcome& local_result);
   // A rank states that the work of the whole job is complete or stopped. That overrides the result of every host.
   void declare_outcome(const JobOutcome& outcome);
+  // The host has waited for the results of silent hosts until the recover timeout.
+  void fail_final_wait(Nanoseconds now);
   void on_tick(Nanoseconds now);
 
   [[nodiscard]] Nanoseconds get_next_deadline() const;
@@ -80,9 +82,13 @@ class HostedCommunicator {
   [[nodiscard]] std::optional<TerminationReason> get_termination() const;
   // The outcome on which the hosts have agreed, once this host has learned it.
   [[nodiscard]] std::optional<JobOutcome> get_outcome() const;
-  // What the launcher exits with: the agreed outcome, or else a local one that is never complete.
-  [[nodiscard]] JobOutcome get_exit_outcome() const;
-  // Finished, and either no host needs this one or the linger time has passed.
+  [[nodiscard]] bool has_result() const { return local_result_.has_value(); }
+  // It has an epoch that has not failed, and no rank has left.
+  [[nodiscard]] bool is_running() const { return epoch_membership_ && !driver_->is_frozen() && !get_termination(); }
+  // Connected hosts finish within this time after a failure or a stop.
+  [[nodiscard]] Nanoseconds get_linger_time() const;
+  // Finished, and either no host needs this one or the linger time has passed. With a result, HostTermination limits
+  // the wait instead.
   [[nodiscard]] bool is_disposable(Nanoseconds now) const;
   // Null without an epoch.
   [[nodiscard]] EpochDriver* get_epoch() const { return epoch_membership_ ? driver_.get() : nullptr; }
@@ -121,7 +127,6 @@ class HostedCommunicator {
   [[nodiscard]] bool has_state(int job_rank, MemberState state) const;
   [[nodiscard]] bool is_job_communicator() const { return job_ranks_.empty(); }
   [[nodiscard]] Nanoseconds get_wait_deadline() const;
-  [[nodiscard]] Nanoseconds get_result_deadline() const;
   [[nodiscard]] Nanoseconds get_linger_deadline() const;
 
   HostContext& context_;
@@ -149,8 +154,7 @@ class HostedCommunicator {
   std::string wait_error_;  // Why the latest wait for an epoch timed out. Other hosts get it with the termination.
   Nanoseconds wait_start_time_ = kNever;
   Nanoseconds linger_start_time_ = kNever;
-  Nanoseconds result_time_ = kNever;  // When local_result_ was set.
-  bool is_rejected_ = false;          // No other host accepts this host's datagrams.
+  bool is_rejected_ = false;  // No other host accepts this host's datagrams.
 };
 
 }  // namespace rankscan::protocol

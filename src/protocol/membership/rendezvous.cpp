@@ -132,7 +132,7 @@ void Rendezvous::update_progress(Nanoseconds now, const ResponseList& responses)
   const ResponseSummary previous = summary_;
   update_summary(summary_, responses, silent_host_ids);
   // A job that fails before its first membership has no voters.
-  summary_.is_released |= summary_.has_failed() && summary_.have_all_responded && have_all_results(responses);
+  summary_.is_released |= summary_.has_failed() && have_all_results(summary_, responses);
   // Under a foreign launcher on several machines, further hosts may still arrive and need the reason.
   summary_.is_released &= options_.host_count > 0 || options_.costs;
   should_notify_all_ |= summary_.termination != previous.termination || summary_.is_released != previous.is_released;

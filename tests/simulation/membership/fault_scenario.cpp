@@ -219,7 +219,8 @@ ScenarioCounts run_fault_scenario(std::uint64_t seed, int host_count, bool is_tr
                    .recover_timeout_ns = draw_choice(random, {15, 60}) * kSecondNs,
                    .start_timeout_ns = start_timeout_ns,
                    .rendezvous_count =
-                       std::min(settings.host_count, draw_choice(random, {1, start_timeout_ns == kNever ? 1 : 2, 3}))});
+                       std::min(settings.host_count, draw_choice(random, {1, start_timeout_ns == kNever ? 1 : 2, 3})),
+                   .has_sigterm_handler = seed % 4 != 0});
   MachineSupervisor supervisor(job);
   if (is_traced) job.enable_trace();
   job.trace_event(

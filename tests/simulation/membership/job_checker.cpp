@@ -59,6 +59,20 @@ bool JobChecker::has_started_without_state(const JobRecord& later_job, const Job
          });
 }
 
+void JobChecker::record_rank_completion(Nanoseconds now, std::uint64_t job_id, int rank) {
+  JobRecord& job = jobs_.at(job_id);
+  job.completed_ranks.insert(rank);
+  if (std::ssize(job.completed_ranks) == rank_count_) job.completion_time = std::min(job.completion_time, now);
+}
+
+bool JobChecker::has_outlived_work(const JobRecord& job, const CopyTable& copies) const {
+  return std::ranges::all_of(copies.list_copy_sets(), [&](const CopySet& copy_set) {
+    return std::ranges::any_of(copy_set, [&](const StorageHost& host) {
+      return running_times_.contains(host.launcher_id) && running_times_.at(host.launcher_id) >= job.completion_time;
+    });
+  });
+}
+
 void JobChecker::record_outcome(Nanoseconds now, std::uint64_t launcher_id, std::uint64_t job_id,
                                 const JobOutcome& outcome) {
   JobRecord& job = jobs_.at(job_id);
@@ -67,6 +81,12 @@ void JobChecker::record_outcome(Nanoseconds now, std::uint64_t launcher_id, std:
   job.outcome_time = std::min(job.outcome_time, now);
   check_property(!outcome.is_complete() || std::ssize(job.completed_ranks) == rank_count_,
                  "the outcome is complete only if the work of every rank is");
+  for (const std::uint64_t output_id : job.returned_output_ids) {
+    check_property(!outcome.is_complete() ||
+                       std::ranges::any_of(job.stored_outputs.at(output_id),
+                                           [&](const CopyTable& copies) { return has_outlived_work(job, copies); }),
+                   "the outcome is complete only if a copy of all output has outlived the work of every rank");
+  }
   check_property(launch_times_.at(launcher_id) <= job.outcome_time, "a later launcher never inherits an outcome");
 }
 

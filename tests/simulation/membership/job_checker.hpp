@@ -30,6 +30,9 @@ class JobChecker {
     const Membership* stepped_epoch = nullptr;
     Nanoseconds step_time = 0;  // Of the latest completed call.
     std::set<int> completed_ranks;
+    Nanoseconds completion_time = kNever;                            // When completed_ranks had all.
+    std::map<std::uint64_t, std::vector<CopyTable>> stored_outputs;  // By output_id: the copies of each commit.
+    std::set<std::uint64_t> returned_output_ids;
     std::optional<JobOutcome> outcome;
     Nanoseconds outcome_time = kNever;  // When the first host learned it.
     std::size_t index = 0;              // In the order in which the jobs started.
@@ -44,7 +47,15 @@ class JobChecker {
   // `state` has reached a host's disk.
   void record_store(const DurableState& state);
   void record_step(Nanoseconds now, const Membership& epoch);
-  void record_rank_completion(std::uint64_t job_id, int rank) { jobs_.at(job_id).completed_ranks.insert(rank); }
+  void record_rank_completion(Nanoseconds now, std::uint64_t job_id, int rank);
+  void record_running_launcher(Nanoseconds now, std::uint64_t launcher_id) { running_times_[launcher_id] = now; }
+  // A loop has committed the copies of `report`, and returns once the job has accepted any such report.
+  void record_stored_output(std::uint64_t job_id, const OutputReport& report) {
+    jobs_.at(job_id).stored_outputs[report.output_id].push_back(report.copies);
+  }
+  void record_returned_loop(std::uint64_t job_id, std::uint64_t output_id) {
+    jobs_.at(job_id).returned_output_ids.insert(output_id);
+  }
   // An agent of the launcher has learned the agreed outcome.
   void record_outcome(Nanoseconds now, std::uint64_t launcher_id, std::uint64_t job_id, const JobOutcome& outcome);
 
@@ -55,7 +66,10 @@ class JobChecker {
  private:
   [[nodiscard]] bool has_started_without_state(const JobRecord& later_job, const JobRecord& earlier_job) const;
 
+  [[nodiscard]] bool has_outlived_work(const JobRecord& job, const CopyTable& copies) const;
+
   int rank_count_;
+  std::map<std::uint64_t, Nanoseconds> running_times_;  // By launcher: of its latest tick.
   std::map<std::uint64_t, JobRecord> jobs_;
   std::map<std::uint64_t, Nanoseconds> launch_times_;      // By launcher.
   std::map<std::uint64_t, std::uint64_t> loaded_job_ids_;  // By incarnation.

@@ -505,7 +505,7 @@ TEST(Outcome, WaitsForAnAgentThatIsPausedOrRestartedAtTheEnd) {
 
 TEST(Outcome, DeclarationOverridesLaterFaults) {
   RunningJob job(5);
-  job.get_host(1).declare_outcome(make_complete());
+  job.get_host(1).declare_job_complete();
   job.run_for(100 * kMillisecondNs);
   job.kill_host(1);
   job.get_host(2).end_ranks(make_failed());
@@ -524,7 +524,7 @@ TEST(Outcome, ReplicatedDeclarationSurvivesTheRebootOfAllItsHosts) {
       ASSERT_TRUE(job.run_until_step());
       for (const auto& [port, host] : job.get_hosts()) host->pause_ranks();
       job.isolate_hosts(side);
-      job.get_host(1).declare_outcome(make_complete());
+      job.get_host(1).declare_job_complete();
       ASSERT_TRUE(job.run_until([&] { return job.get_formation(1).is_declaration_replicated(); }));
       job.restart_launchers(side);
       job.set_partition(nullptr);

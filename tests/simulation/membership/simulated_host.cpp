@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <csignal>
+
 #include "agent/epoch_setup.hpp"
 #include "agent/placement.hpp"
 #include "base/rank_placement.hpp"
@@ -14,7 +16,8 @@ namespace {
 constexpr Nanoseconds kMaxStartDelayNs = 50 * kMillisecondNs;
 constexpr Nanoseconds kMaxSchedulingDelayNs = 2 * kMillisecondNs;
 constexpr Nanoseconds kCallDeadlineNs = 1440 * kMillisecondNs;  // Of a timeout of 2 s.
-constexpr Nanoseconds kStopAgreementTimeoutNs = 3 * kSecondNs;
+constexpr Nanoseconds kGracePeriodNs = 25 * kSecondNs;
+constexpr Nanoseconds kReportTimeoutNs = 250 * kMillisecondNs;
 constexpr int kCoreCount = 2;
 
 struct OverlayDatagram {
@@ -28,8 +31,6 @@ struct ProbeDatagram : OverlayDatagram {};
 
 using AgentMessage = std::variant<FormationMessage, OverlayDatagram, ProbeDatagram>;
 
-JobOutcome make_stopped_result() { return {OutcomeKind::kStopped, "the job was stopped", kTerminatedStatus}; }
-
 std::vector<int> list_initial_ranks(const JobSettings& settings, const HostCommand& command) {
   std::vector<int> ranks;
   if (command.host_id >= settings.host_count || command.capacity.requested_rank_count > 0) return ranks;
@@ -42,7 +43,13 @@ std::vector<int> list_initial_ranks(const JobSettings& settings, const HostComma
 
 HostCommand complete_command(SimulatedJob& job, HostCommand command) {
   if (!command.disk) command.disk = std::make_shared<DurableState>();
+  if (command.launcher_id == 0 || !command.memory) command.memory = std::make_shared<LauncherMemory>();
   if (command.launcher_id == 0) command.launcher_id = job.draw_number() | 1U;
+  // As in HostMemory::collect_completed_ranks.
+  if (LauncherMemory& memory = *command.memory;
+      memory.succeeded_ranks.size() != memory.assigned_ranks.size() || memory.assigned_ranks.empty()) {
+    memory = {.result = memory.result, .declaration = memory.declaration};
+  }
   return command;
 }
 
@@ -170,9 +177,21 @@ SimulatedHost::SimulatedHost(SimulatedJob& job, const HostCommand& command)
     : job_(job),
       command_(complete_command(job, command)),
       initial_ranks_(list_initial_ranks(job.get_settings(), command)),
-      core_(make_core_options(), *this) {
+      core_(make_core_options(), *this),
+      requests_(core_.get_job(), job.get_program().recover_timeout_ns) {
   for (const int rank : initial_ranks_) core_.add_rank(rank);
-  assign_ranks(initial_ranks_);
+  completed_ranks_ = memory_.assigned_ranks;
+  if (completed_ranks_.empty()) assign_ranks(initial_ranks_);
+}
+
+TerminationOptions SimulatedHost::make_termination_options() const {
+  return {.restart_policy = {.max_restarts = INT32_MAX},
+          .grace_period_ns = kGracePeriodNs,
+          .call_timeout_ns = get_settings().timeout_ns,
+          .recover_timeout_ns = job_.get_program().recover_timeout_ns,
+          .were_ranks_signalled = memory_.were_ranks_signalled,
+          .declaration = memory_.declaration,
+          .completed_ranks = memory_.assigned_ranks};
 }
 
 AgentCoreOptions SimulatedHost::make_core_options() {
@@ -234,17 +253,56 @@ JobSettings SimulatedHost::get_settings() const {
 }
 
 void SimulatedHost::assign_ranks(const std::vector<int>& ranks) {
-  std::erase_if(ranks_, [&](const auto& entry) { return !std::ranges::binary_search(ranks, entry.first); });
-  if (is_stopping_ && ranks.size() > ranks_.size()) {
-    result_ = make_stopped_result();
-    return;
-  }
+  const auto has_moved = [&](int rank) { return !std::ranges::binary_search(ranks, rank); };
+  std::erase_if(ranks_, [&](const auto& entry) { return has_moved(entry.first); });
+  std::erase_if(memory_.succeeded_ranks, has_moved);
+  const std::vector<int> previous_ranks = std::exchange(memory_.assigned_ranks, ranks);
   for (const int rank : ranks) {
-    if (ranks_.try_emplace(rank).second) set_phase(rank, RankPhase::kStarting);
+    if (may_start_ranks_ && !std::ranges::binary_search(previous_ranks, rank)) restart_rank(rank, false);
   }
+  termination_.on_ranks_assigned(ranks);
 }
 
+void SimulatedHost::restart_rank(int rank, bool /*is_counted*/) {
+  check_property(ranks_.try_emplace(rank).second && !memory_.succeeded_ranks.contains(rank),
+                 "a rank that runs or has succeeded is not started again");
+  set_phase(rank, RankPhase::kStarting);
+}
+
+std::optional<int> SimulatedHost::find_incomplete_rank() const {
+  const auto rank = std::ranges::find_if(memory_.assigned_ranks,
+                                         [this](int assigned) { return !memory_.succeeded_ranks.contains(assigned); });
+  return rank == memory_.assigned_ranks.end() ? std::nullopt : std::optional(*rank);
+}
+
+bool SimulatedHost::would_sigterm_kill_a_rank() const {
+  return !job_.get_program().is_step_loop && !job_.get_program().has_sigterm_handler;
+}
+
+// The ranks of a step loop continue to the end of their step.
+void SimulatedHost::signal_ranks(int signal) {
+  if (signal == SIGTERM && job_.get_program().is_step_loop) return;
+  for (const auto& [rank, state] : ranks_) kill_process(rank, signal);
+}
+
+bool SimulatedHost::kill_ranks() {
+  signal_ranks(SIGKILL);
+  return !ranks_.empty();
+}
+
+void SimulatedHost::kill_process(int rank, int signal) {
+  if (ranks_.at(rank).phase == RankPhase::kKilled) return;
+  ranks_.at(rank) = {.phase = RankPhase::kKilled, .wake_time = job_.get_time(), .signal = signal};
+}
+
+void SimulatedHost::record_failure(const TerminationReason& reason) {
+  if (memory_.result.failure_status == 0) memory_.result.failure_status = reason.exit_status;
+}
+
+void SimulatedHost::print_warning(const std::string& message) { job_.trace_event(message); }
+
 void SimulatedHost::set_phase(int rank, RankPhase phase) {
+  if (ranks_.at(rank).phase == RankPhase::kKilled) return;
   Nanoseconds delay_ns = job_.draw_below(phase == RankPhase::kStarting ? kMaxStartDelayNs : kMaxSchedulingDelayNs);
   if (phase == RankPhase::kStepping) delay_ns = kCallDeadlineNs;
   if (phase == RankPhase::kAttaching || phase == RankPhase::kComputing) delay_ns = kNever;
@@ -260,6 +318,11 @@ void SimulatedHost::run_rank(int rank) {
     core_.get_job().start_view_change(now, {StatusCode::kTimeout});
     return;
   }
+  if (phase == RankPhase::kKilled) {
+    const int signal = ranks_.at(rank).signal;
+    end_process({rank, 128 + signal, true, fmt::format("was killed by signal {}", signal)});
+    return;
+  }
   set_phase(rank, RankPhase::kAttaching);
   if (phase == RankPhase::kSplitting) {
     core_.on_attach(now, rank, 1, ranks_.at(rank).subgroup_id, job_.get_subgroup());
@@ -267,24 +330,28 @@ void SimulatedHost::run_rank(int rank) {
   }
   if (const auto subgroup_id = std::exchange(ranks_.at(rank).subgroup_id, 0)) core_.on_close(now, rank, subgroup_id);
   if (phase == RankPhase::kExiting) {
-    exit_rank(rank);
+    const Rank& state = ranks_.at(rank);
+    exit_rank(rank, state.has_made_last_call ? EXIT_SUCCESS : state.was_refused ? EXIT_FAILURE : kTerminatedStatus);
     return;
   }
   if (phase == RankPhase::kStarting) core_.on_rank_connected(rank, get_settings());
   core_.on_attach(now, rank, 1, 0, {});
 }
 
-void SimulatedHost::exit_rank(int rank) {
-  const Rank state = std::move(ranks_.extract(rank).mapped());
+void SimulatedHost::exit_rank(int rank, int exit_status) {
   core_.on_close(job_.get_time(), rank, 0);
-  const bool has_failed = !state.error.empty() && !is_stopping_;
-  core_.get_job().record_termination(has_failed ? TerminationReason{state.error, EXIT_FAILURE}
-                                                : TerminationReason{"a rank exited with status 0", 0, is_stopping_});
-  if (state.has_made_last_call) {
-    completed_ranks_.push_back(rank);
-  } else if (result_.kind != OutcomeKind::kFailed) {
-    result_ = has_failed ? JobOutcome{.message = state.error} : make_stopped_result();
-  }
+  if (exit_status == EXIT_SUCCESS) completed_ranks_.push_back(rank);
+  end_process({rank, exit_status, false, fmt::format("exited with status {}", exit_status)});
+}
+
+void SimulatedHost::end_process(const RankExit& rank_exit) {
+  const Nanoseconds now = job_.get_time();
+  const HostedCommunicator& job = core_.get_job();
+  ConnectionState connection = job.is_open(rank_exit.rank) ? ConnectionState::kOpen : ConnectionState::kUnconnected;
+  if (job.has_closed(rank_exit.rank)) connection = ConnectionState::kClosed;
+  ranks_.erase(rank_exit.rank);
+  core_.on_rank_lost(now, rank_exit.rank, rank_exit.description);
+  termination_.on_rank_exit(now, rank_exit, connection);
 }
 
 void SimulatedHost::on_message(const Address& source, Bytes message) {
@@ -333,29 +400,28 @@ Nanoseconds SimulatedHost::on_tick() {
   core_.on_tick(now);
   if (const auto ranks = core_.take_rank_change()) assign_ranks(*ranks);
   report_to_checker();
-  follow_stop();
-  if (ranks_.empty()) try_exit();
+  follow_requests();
+  termination_.on_tick(now);
+  if (const std::optional<HostExit>& exit = termination_.get_exit()) exit_launcher(*exit);
   const Nanoseconds overlay_deadline = run_overlays(now);
-  Nanoseconds deadline = std::min({overlay_deadline, exit_time_, core_.get_next_deadline()});
+  Nanoseconds deadline = std::min(
+      {overlay_deadline, termination_.get_next_deadline(), requests_.get_next_deadline(), core_.get_next_deadline()});
   for (const auto& [rank, state] : ranks_) deadline = std::min(deadline, state.wake_time);
   return deadline;
 }
 
 void SimulatedHost::kill_rank() {
-  if (ranks_.empty() || is_stopping_) return;
+  if (ranks_.empty() || termination_.are_ranks_terminating()) return;
   const int rank = std::next(ranks_.begin(), job_.draw_below(std::ssize(ranks_)))->first;
   job_.trace_event(fmt::format("kill a rank at port {}", command_.port));
-  core_.on_rank_lost(job_.get_time(), rank, "was killed by signal 9");
-  core_.record_crash(job_.get_time(), rank);
-  ranks_.at(rank) = {};
-  set_phase(rank, RankPhase::kStarting);
+  end_process({rank, 128 + SIGKILL, true, "was killed by signal 9"});
   job_.wake_agent(command_.port);
 }
 
 void SimulatedHost::request_drain() {
   job_.trace_event(fmt::format("drain port {}", command_.port));
-  is_draining_ = true;
-  core_.request_drain(job_.get_time());
+  memory_.result.termination_signal = SIGTERM;
+  termination_.on_termination_signal(job_.get_time(), SIGTERM);
   job_.wake_agent(command_.port);
 }
 
@@ -371,39 +437,36 @@ void SimulatedHost::request_stop() {
   job_.wake_agent(command_.port);
 }
 
-// SIGTERM ends the ranks of a plain program. Those of a step loop continue to the end of their step.
-void SimulatedHost::follow_stop() {
-  // As in Supervisor::follow_job, a rank that has exited for a stop on another host announces that stop.
-  const std::optional<TerminationReason> termination = core_.get_job().get_termination();
-  const bool is_stop = core_.get_job_action() == JobAction::kStop || (termination && termination->is_stop);
-  if (!is_stop || std::exchange(is_stopping_, true)) return;
-  if (core_.is_stopping_alone()) ranks_.clear();  // The host leaves without telling the others.
-  if (job_.get_program().is_step_loop || ranks_.empty()) return;
-  result_ = make_stopped_result();
-  for (const auto& [rank, state] : std::exchange(ranks_, {})) {
-    core_.on_rank_lost(job_.get_time(), rank, "was killed by signal 15");
-  }
-  core_.get_job().record_termination({.message = "a rank was killed by signal 15", .is_stop = true});
+void SimulatedHost::report_output(OutputReport report) {
+  const Membership* const membership = get_membership();
+  if (membership == nullptr) return;
+  job_.get_checker().record_stored_output(membership->job_id, report);
+  requests_.forget_rank(0);
+  requests_.add_output_report(job_.get_time(), {}, report, kReportTimeoutNs);
+  pending_report_ = std::move(report);
+  job_.wake_agent(command_.port);
 }
 
-void SimulatedHost::try_exit() {
-  const Nanoseconds now = job_.get_time();
-  HostedCommunicator& communicator = core_.get_job();
-  const bool has_left = core_.is_drained() || core_.is_stopping_alone();
-  if (!has_left) {
-    const bool is_awaiting_ranks = communicator.is_awaiting_ranks();
-    if (!is_awaiting_ranks) communicator.finish(now, result_);
-    if (is_stopping_ && (!is_awaiting_ranks || is_draining_)) {
-      exit_time_ = std::min(exit_time_, now + kStopAgreementTimeoutNs);
+void SimulatedHost::follow_requests() {
+  for (const RankReply& reply : requests_.take_replies(job_.get_time())) {
+    const OutputReport report = std::exchange(pending_report_, std::nullopt).value();
+    if (reply.code == StatusCode::kOk)
+      job_.get_checker().record_returned_loop(get_membership()->job_id, report.output_id);
+    if (reply.code == StatusCode::kTimeout && core_.get_job().get_formation().is_member()) {
+      requests_.add_output_report(job_.get_time(), {}, pending_report_.emplace(report), kReportTimeoutNs);
     }
-    if (now < exit_time_ && (is_awaiting_ranks || !communicator.is_disposable(now))) return;
   }
-  JobOutcome outcome = communicator.get_exit_outcome();
-  if (is_terminating() && !communicator.get_outcome()) {
-    outcome = make_stopped_result();
-    if (core_.is_drained()) outcome.message = "the host has drained";
-  }
-  job_.on_host_exit(command_.port, {outcome.message, outcome.exit_status});
+}
+
+// As Supervisor::record_exit and Launcher::run do.
+void SimulatedHost::exit_launcher(const HostExit& exit) {
+  LauncherResult& result = memory_.result;
+  if (exit.cause == ExitCause::kFailure) record_failure({exit.outcome.message, exit.outcome.exit_status});
+  if (exit.outcome.kind == OutcomeKind::kStopped) result.termination_signal = SIGTERM;
+  result.is_drained = exit.cause == ExitCause::kDrain;
+  const std::optional<Membership>& stored = command_.disk->membership;
+  result.has_committed_output = stored && stored->outputs.has_launcher(command_.launcher_id);
+  job_.on_host_exit(command_.port, {exit.outcome.message, result.get_exit_status()});
 }
 
 void SimulatedHost::pause_ranks() {
@@ -411,19 +474,19 @@ void SimulatedHost::pause_ranks() {
 }
 
 void SimulatedHost::end_ranks(const JobOutcome& result) {
-  result_ = result;
-  for (const auto& [rank, state] : std::exchange(ranks_, {})) {
-    core_.on_close(job_.get_time(), rank, 0);
-    if (result.is_complete()) completed_ranks_.push_back(rank);
-  }
+  if (result.kind == OutcomeKind::kStopped)
+    termination_.terminate_job(job_.get_time(), {.message = result.message, .is_stop = true});
+  for (const auto& [rank, state] : std::map(ranks_)) exit_rank(rank, result.exit_status);
   job_.wake_agent(command_.port);
 }
 
 void SimulatedHost::report_to_checker() {
   JobChecker& checker = job_.get_checker();
   const Membership* const membership = get_membership();
+  checker.record_running_launcher(job_.get_time(), command_.launcher_id);
   if (membership != nullptr) {
-    for (const int rank : std::exchange(completed_ranks_, {})) checker.record_rank_completion(membership->job_id, rank);
+    for (const int rank : std::exchange(completed_ranks_, {}))
+      checker.record_rank_completion(job_.get_time(), membership->job_id, rank);
   }
   if (const std::optional<JobOutcome> outcome = core_.get_job().get_outcome()) {
     checker.record_outcome(job_.get_time(), command_.launcher_id,
@@ -431,17 +494,17 @@ void SimulatedHost::report_to_checker() {
   }
 }
 
-void SimulatedHost::declare_outcome(const JobOutcome& outcome) {
-  for (int rank = 0; outcome.is_complete() && rank < job_.get_settings().rank_count; ++rank)
-    completed_ranks_.push_back(rank);
-  core_.get_job().declare_outcome(outcome);
+void SimulatedHost::declare_job_complete() {
+  for (int rank = 0; rank < job_.get_settings().rank_count; ++rank) completed_ranks_.push_back(rank);
+  report_to_checker();
+  termination_.on_declaration(memory_.declaration.emplace("the job is complete"));
   job_.wake_agent(command_.port);
 }
 
 void SimulatedHost::on_step(bool is_last, JobAction action) {
   RankPhase phase = action == JobAction::kDrain ? RankPhase::kRecovering : RankPhase::kStepping;
   if (is_last || action == JobAction::kStop) phase = RankPhase::kExiting;
-  if (is_last && job_.get_program().is_step_loop) declare_outcome({OutcomeKind::kComplete, "the job is complete", 0});
+  if (is_last && job_.get_program().is_step_loop) declare_job_complete();
   for (auto& [rank, state] : ranks_) {
     set_phase(rank, phase);
     state.has_made_last_call = is_last;
@@ -468,12 +531,12 @@ void SimulatedHost::send_message(const AddressedMessage& message) {
 }
 
 void SimulatedHost::refuse_attachment(int job_rank, std::uint64_t /*request_id*/, StatusCode /*code*/,
-                                      const std::string& message) {
+                                      const std::string& /*message*/) {
   if (ranks_.at(job_rank).subgroup_id != 0) {
     set_phase(job_rank, RankPhase::kRecovering);
     return;
   }
-  ranks_.at(job_rank).error = message;
+  ranks_.at(job_rank).was_refused = true;
   set_phase(job_rank, RankPhase::kExiting);
 }
 

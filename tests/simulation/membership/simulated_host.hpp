@@ -1,8 +1,11 @@
-// One agent process: the production AgentCore and view change, with models of its supervisor and its rank processes.
+// One agent process: the production AgentCore, HostTermination and view change, with a model of its rank processes.
 #pragma once
 
 #include "control_network.hpp"
 #include "protocol/membership/agent_core.hpp"
+#include "protocol/termination/completion_requests.hpp"
+#include "protocol/termination/host_termination.hpp"
+#include "protocol/termination/launcher_result.hpp"
 #include "protocol/view_change/view_change.hpp"
 
 namespace rankscan::protocol {
@@ -10,6 +13,15 @@ namespace rankscan::protocol {
 class SimulatedJob;
 
 inline constexpr int kTerminatedStatus = 143;
+
+// What a launcher keeps across restarts of its agent.
+struct LauncherMemory {
+  LauncherResult result;
+  std::vector<int> assigned_ranks;
+  std::set<int> succeeded_ranks;
+  bool were_ranks_signalled = false;
+  std::optional<std::string> declaration;
+};
 
 struct HostCommand {
   int host_id = 0;
@@ -23,9 +35,10 @@ struct HostCommand {
   Nanoseconds timeout_ns = 0;                        // If nonzero, it replaces that of the job's settings.
   std::function<Nanoseconds()> draw_store_duration;  // If empty, stores take no time.
   std::function<bool()> can_finish_store;            // Like can_store, but the store fails only after its duration.
+  std::shared_ptr<LauncherMemory> memory;            // A new launcher gets an empty one.
 };
 
-class SimulatedHost final : public NetworkAgent, private AgentPlatform {
+class SimulatedHost final : public NetworkAgent, private AgentPlatform, private SupervisorPlatform {
  public:
   SimulatedHost(SimulatedJob& job, const HostCommand& command);
 
@@ -33,6 +46,7 @@ class SimulatedHost final : public NetworkAgent, private AgentPlatform {
   Nanoseconds on_tick() override;
   // The rank is restarted, and counts as a crash.
   void kill_rank();
+  // The launcher gets SIGTERM.
   void request_drain();
   void request_stop();
   // A rank raises LoopSignal::kDiskFailure, and calls recover().
@@ -40,9 +54,12 @@ class SimulatedHost final : public NetworkAgent, private AgentPlatform {
   [[nodiscard]] AgentCore& get_core() { return core_; }
   // The ranks compute without a call until end_ranks.
   void pause_ranks();
-  // All ranks of this host exit.
+  // All ranks of this host exit with the status of `result`.
   void end_ranks(const JobOutcome& result);
-  void declare_outcome(const JobOutcome& outcome);
+  void declare_job_complete();
+  // A rank repeats the report until the job has it, or refuses it. It replaces any report that is still pending.
+  void report_output(OutputReport report);
+  [[nodiscard]] bool has_pending_report() const { return pending_report_.has_value(); }
   // All ranks of the job have completed a call. After the last one they exit.
   // `action` is the greatest that the ranks of a step loop have polled on any host.
   void on_step(bool is_last, JobAction action);
@@ -58,7 +75,9 @@ class SimulatedHost final : public NetworkAgent, private AgentPlatform {
   [[nodiscard]] const HostCommand& get_command() const { return command_; }
   [[nodiscard]] const Peer& get_peer() const { return core_.get_job().get_formation().get_self(); }
   [[nodiscard]] JobAction get_published_action() const { return published_action_; }
-  [[nodiscard]] bool is_terminating() const { return is_draining_ || is_stopping_; }
+  [[nodiscard]] bool is_terminating() const {
+    return command_.memory->result.termination_signal != 0 || termination_.are_ranks_terminating();
+  }
   [[nodiscard]] int get_rank_count() const { return static_cast<int>(ranks_.size()); }
 
  private:
@@ -71,14 +90,16 @@ class SimulatedHost final : public NetworkAgent, private AgentPlatform {
     kStepping,
     kRecovering,
     kComputing,
-    kExiting
+    kExiting,
+    kKilled
   };
   struct Rank {
     RankPhase phase = RankPhase::kStarting;
     Nanoseconds wake_time = kNever;
     std::uint64_t subgroup_id = 0;
     bool has_made_last_call = false;
-    std::string error;  // Why it could not join an epoch.
+    bool was_refused = false;  // An epoch.
+    int signal = 0;            // In kKilled.
   };
 
   struct Overlay {
@@ -99,11 +120,14 @@ class SimulatedHost final : public NetworkAgent, private AgentPlatform {
   [[nodiscard]] JobSettings get_settings() const;
   void set_phase(int rank, RankPhase phase);
   void run_rank(int rank);
-  void exit_rank(int rank);
+  void exit_rank(int rank, int exit_status);
+  void end_process(const RankExit& rank_exit);
+  void kill_process(int rank, int signal);
   void assign_ranks(const std::vector<int>& ranks);
-  void follow_stop();
+  void follow_requests();
   void report_to_checker();
-  void try_exit();
+  void exit_launcher(const HostExit& exit);
+  [[nodiscard]] TerminationOptions make_termination_options() const;
 
   std::unique_ptr<EpochDriver> create_epoch_driver(std::uint64_t communicator_id, int rank_count) override;
   void send_message(const AddressedMessage& message) override;
@@ -111,14 +135,30 @@ class SimulatedHost final : public NetworkAgent, private AgentPlatform {
   void report_event(std::uint64_t identifier, const std::string& message) override;
   [[nodiscard]] std::optional<NetworkProblem> find_network_problem() const override { return std::nullopt; }
 
+  [[nodiscard]] bool has_live_ranks() const override { return !ranks_.empty(); }
+  [[nodiscard]] bool has_assigned_ranks() const override { return !memory_.assigned_ranks.empty(); }
+  [[nodiscard]] std::optional<int> find_incomplete_rank() const override;
+  [[nodiscard]] bool would_sigterm_kill_a_rank() const override;
+  void restart_rank(int rank, bool is_counted) override;
+  void disable_rank_starts() override { may_start_ranks_ = false; }
+  void signal_ranks(int signal) override;
+  void continue_stopped_ranks() override {}
+  bool kill_ranks() override;
+  void record_rank_success(int rank) override { memory_.succeeded_ranks.insert(rank); }
+  void record_signalled_ranks() override { memory_.were_ranks_signalled = true; }
+  [[nodiscard]] bool is_launcher_terminating() const override { return memory_.result.termination_signal != 0; }
+  [[nodiscard]] bool has_launcher_outcome() const override { return memory_.result.agreed_status.has_value(); }
+  void record_failure(const TerminationReason& reason) override;
+  void record_outcome(const JobOutcome& outcome) override { memory_.result.agreed_status = outcome.exit_status; }
+  void print_warning(const std::string& message) override;
+
   SimulatedJob& job_;
   HostCommand command_;
-  JobOutcome result_{OutcomeKind::kComplete, "all ranks exited with status 0", 0};
+  LauncherMemory& memory_ = *command_.memory;
   JobAction published_action_ = JobAction::kNone;
-  bool is_draining_ = false;
-  bool is_stopping_ = false;
+  bool may_start_ranks_ = true;
+  std::optional<OutputReport> pending_report_;
   bool has_failed_disk_ = false;
-  Nanoseconds exit_time_ = kNever;
   DurableState pending_state_;  // It is lost if the agent ends before store_end_time_.
   Nanoseconds store_end_time_ = 0;
   std::vector<LinkProbe> received_probes_;
@@ -127,6 +167,8 @@ class SimulatedHost final : public NetworkAgent, private AgentPlatform {
   std::map<int, Rank> ranks_;
   std::map<std::uint64_t, Overlay> overlays_;  // By the identifier of the job's epoch.
   AgentCore core_;
+  CompletionRequests requests_;
+  HostTermination termination_{make_termination_options(), core_, *this};
 };
 
 }  // namespace rankscan::protocol

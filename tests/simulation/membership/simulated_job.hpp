@@ -21,7 +21,8 @@ struct ProgramModel {
   bool is_step_loop = false;
   Nanoseconds recover_timeout_ns = kRecoverTimeoutNs;
   Nanoseconds start_timeout_ns = kNever;
-  int rendezvous_count = 1;  // A host whose contact is port 1 also has the following ports as contacts.
+  int rendezvous_count = 1;         // A host whose contact is port 1 also has the following ports as contacts.
+  bool has_sigterm_handler = true;  // It exits at once. Without one, the supervisor first waits for a poll.
 };
 
 class SimulatedJob : public ControlNetwork {

@@ -8,9 +8,11 @@
 #include <tuple>
 #include <vector>
 
-#include "protocol/membership/termination_reason.hpp"
+#include "protocol/termination/termination_reason.hpp"
 
 namespace rankscan::protocol {
+
+inline constexpr int kStoppedExitStatus = 143;  // That of a process which SIGTERM has killed.
 
 enum class OutcomeKind : std::uint8_t { kFailed, kStopped, kComplete };
 

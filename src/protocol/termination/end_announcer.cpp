@@ -1,4 +1,4 @@
-#include "protocol/membership/end_announcer.hpp"
+#include "protocol/termination/end_announcer.hpp"
 
 namespace rankscan::protocol {
 namespace {
