@@ -36,7 +36,7 @@ removes the records of exited processes; if each rank did, 4,096 local ranks wou
 ### Programs are compared
 `first || fallback` connects one process and passes every fault-free test, so an epoch also needs one program on all ranks. The default
 is the command line. That refuses scripts which give ranks their own arguments, but at their first start, and `RANKSCAN_PROGRAM` states that
-they belong together. Comparing only the executable would miss two scripts of one interpreter. A command line that ends with the
+they belong together. Comparing only the executable would miss two scripts of one interpreter, and my first version, which compared only its file name, missed `v2/program || v1/program`. A command line that ends with the
 launcher's command, or the reverse, counts as that command: no script has chosen it, and `--job-name` lets it differ between hosts.
 An offer then carries no text at all.
 
@@ -64,6 +64,7 @@ The launcher cannot see whether a rank has read a pipe, and under `ssh`, `srun` 
 | Give a later start a pipe that stays empty and open | Chosen. A program that does not read is unaffected. One that reads cannot continue, and the agent finds it in `/proc/PID/syscall` within 250 ms and names the cause |
 
 It covers inherited pipes other than standard input, and a rank 0 that moves to a host whose standard input is `/dev/null`.
+An inherited file is opened again at its first offset; a restarted rank used to find it at its end.
 The cost is a needless failure if the earlier process had not read yet.
 
 ### A lost environment is found through the ancestors

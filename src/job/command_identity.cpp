@@ -10,29 +10,35 @@
 #include <span>
 #include <sstream>
 
+#include "job/environment.hpp"
+
 namespace rankscan::job {
 namespace {
 
 constexpr std::size_t kMaxCommandLineBytes = 16384;
-
-// A wrapper or the kernel may replace the name of an executable by its path.
-std::string get_file_name(const std::string& path) { return std::filesystem::path(path).filename(); }
 
 std::vector<std::string> omit_resume_option(std::vector<std::string> command) {
   std::erase(command, "--resume");
   return command;
 }
 
+// A wrapper or the kernel may replace the name or the relative path of an executable by its absolute path.
+bool is_same_executable(const std::filesystem::path& first, const std::filesystem::path& second) {
+  if (!first.has_parent_path() || !second.has_parent_path()) return first.filename() == second.filename();
+  std::error_code error;
+  return first == second || std::filesystem::equivalent(first, second, error);
+}
+
 bool ends_with_command(std::span<const std::string> arguments, std::span<const std::string> command) {
   if (command.empty() || command.size() > arguments.size()) return false;
   const auto suffix = arguments.last(command.size());
-  return get_file_name(suffix.front()) == get_file_name(command.front()) &&
+  return is_same_executable(suffix.front(), command.front()) &&
          std::ranges::equal(suffix.subspan(1), command.subspan(1));
 }
 
-std::string format_command(const std::vector<std::string>& command) {
+std::string format_command(const std::string& executable, const std::vector<std::string>& command) {
   std::ostringstream text;
-  text << get_file_name(command.at(0));
+  text << executable;
   for (const std::string& argument : omit_resume_option({command.begin() + 1, command.end()})) {
     if (argument.empty() || argument.find_first_of(" \"") != std::string::npos) {
       text << ' ' << std::quoted(argument);
@@ -43,13 +49,7 @@ std::string format_command(const std::vector<std::string>& command) {
   return protocol::abbreviate_value(text.str());
 }
 
-}  // namespace
-
-protocol::JobIdentity make_command_identity(const std::string& job_name, const std::vector<std::string>& command) {
-  if (!job_name.empty()) return {.parameters = {{"--job-name", protocol::abbreviate_value(job_name)}}};
-  return {.parameters = {{"the command (pass --job-name if it may differ)", format_command(command)}}};
-}
-
+// Beyond kMaxCommandLineBytes, the last entry is a hash of the remaining arguments.
 std::vector<std::string> read_own_command_line() {
   std::ifstream file("/proc/self/cmdline");
   std::vector<std::string> arguments;
@@ -67,12 +67,28 @@ std::vector<std::string> read_own_command_line() {
   return arguments;
 }
 
+}  // namespace
+
+protocol::JobIdentity make_command_identity(const std::string& job_name, const std::vector<std::string>& command) {
+  if (!job_name.empty()) return {.parameters = {{"--job-name", protocol::abbreviate_value(job_name)}}};
+  const std::string text = format_command(std::filesystem::path(command.at(0)).filename(), command);
+  return {.parameters = {{"the command (pass --job-name if it may differ)", text}}};
+}
+
+void describe_own_program(Hello& hello) {
+  hello.program_name = get_process_variable("RANKSCAN_PROGRAM").value_or("");
+  if (!hello.program_name.empty()) return;
+  std::error_code error;
+  hello.executable = std::filesystem::read_symlink("/proc/self/exe", error);
+  hello.command_line = read_own_command_line();
+}
+
 std::string name_program(const Hello& hello, const std::vector<std::string>& launch_command) {
   if (!hello.program_name.empty()) return protocol::abbreviate_value(hello.program_name);
   std::vector<std::string> arguments = omit_resume_option(hello.command_line);
   const std::vector<std::string> launched = omit_resume_option(launch_command);
   if (arguments.empty() || ends_with_command(arguments, launched) || ends_with_command(launched, arguments)) return {};
-  return format_command(arguments);
+  return format_command(hello.executable, arguments);
 }
 
 }  // namespace rankscan::job

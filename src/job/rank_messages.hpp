@@ -26,13 +26,14 @@ struct Hello {
   bool has_mapping_limit = false;  // The rank can have one that its agent lacks.
   std::uint64_t image_id = 0;      // Random. It differs after an exec, which keeps the process identifier.
   bool is_killed_with_parent = false;
-  std::string program_name;               // RANKSCAN_PROGRAM, or empty.
-  std::vector<std::string> command_line;  // From read_own_command_line, unless there is a program_name.
+  std::string program_name;  // This and the next two are set by describe_own_program.
+  std::string executable;    // Its canonical path.
+  std::vector<std::string> command_line;
 
   static auto get_fields(auto& self) {
     return std::tie(self.version, self.job_rank, self.timeout_ns, self.agreement, self.parenthesisation,
                     self.has_mapping_limit, self.image_id, self.is_killed_with_parent, self.program_name,
-                    self.command_line);
+                    self.executable, self.command_line);
   }
 };
 

@@ -27,16 +27,6 @@ void append_pointers(std::vector<std::string>& strings, std::vector<char*>& poin
   for (std::string& text : strings) pointers.push_back(text.data());
 }
 
-// The descriptors that survive exec, which the launcher's caller may have opened for the ranks.
-std::set<int> list_inheritable_descriptors() {
-  std::set<int> descriptors;
-  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
-    const int descriptor = std::stoi(entry.path().filename());
-    if (::fcntl(descriptor, F_GETFD) == 0) descriptors.insert(descriptor);
-  }
-  return descriptors;
-}
-
 bool is_executable_file(const std::filesystem::path& path) {
   std::error_code error;
   return std::filesystem::is_regular_file(path, error) && ::access(path.c_str(), X_OK) == 0;
@@ -55,8 +45,7 @@ struct RankSpawner::ChildSetup {
 RankSpawner::RankSpawner(RankCommand command, std::atomic<int>& open_pipe_count)
     : command_(std::move(command)),
       failure_message_(fmt::format("rankscan: cannot execute {}\n", command_.executable)),
-      inherited_descriptors_(list_inheritable_descriptors()),
-      input_(command_.input, inherited_descriptors_) {
+      input_(command_.input) {
   append_pointers(command_.arguments, arguments_);
   arguments_.push_back(nullptr);
   if (command_.is_output_labelled) relay_.emplace(command_.on_output_error, open_pipe_count);
@@ -121,8 +110,8 @@ void RankSpawner::fork_ranks_in_parallel(std::span<const ChildSetup> setups, std
     const auto share = setups.subspan(first, std::min(kRanksPerHelper, setups.size() - first));
     const std::span<pid_t> results = processes.subspan(first, share.size());
     const auto offset = static_cast<off_t>(first * sizeof(pid_t));
-    std::set<int> kept_descriptors = inherited_descriptors_;
-    kept_descriptors.insert(memory.get());
+    std::set<int> kept_descriptors = {memory.get()};
+    for (const auto& entry : command_.input.descriptors) kept_descriptors.insert(entry.first);
     for (const ChildSetup& setup : share) {
       for (const Redirection& redirection : setup.redirections) kept_descriptors.insert(redirection.source);
     }

@@ -5,7 +5,6 @@
 #include <sys/types.h>
 
 #include <optional>
-#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -58,7 +57,6 @@ class RankSpawner {
   std::vector<char*> arguments_;
   std::string failure_message_;
   pid_t parent_ = ::getpid();
-  std::set<int> inherited_descriptors_;
   RankInput input_;
   std::optional<OutputRelay> relay_;
 };

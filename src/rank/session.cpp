@@ -11,7 +11,6 @@
 #include "base/backoff_timer.hpp"
 #include "base/field_codec.hpp"
 #include "job/command_identity.hpp"
-#include "job/environment.hpp"
 #include "job/rank_messages.hpp"
 #include "rank/agent_connection.hpp"
 #include "system/clock.hpp"
@@ -90,10 +89,7 @@ AgentSession::AgentSession(const ConnectOptions& options)
                    .image_id = image_id,
                    .is_killed_with_parent = is_killed_with_parent()};
   // A bootstrap has chosen its processes itself.
-  if (!options.bootstrap) {
-    hello.program_name = job::get_process_variable("RANKSCAN_PROGRAM").value_or("");
-    if (hello.program_name.empty()) hello.command_line = job::read_own_command_line();
-  }
+  if (!options.bootstrap) job::describe_own_program(hello);
   if (options.timeout) hello.timeout_ns = options.timeout->count();
   send_message(hello);
 }

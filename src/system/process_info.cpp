@@ -159,21 +159,31 @@ std::string read_process_name(pid_t process) {
   return line.substr(0, line.find('\n'));
 }
 
-std::vector<pid_t> list_child_processes(pid_t process) {
-  std::istringstream children(read_process_file(process, fmt::format("task/{}/children", process)));
+std::vector<pid_t> list_threads(pid_t process) {
+  std::vector<pid_t> threads;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/task", process), error);
+       entry != std::filesystem::directory_iterator(); entry.increment(error)) {
+    threads.push_back(std::stoi(entry->path().filename()));
+  }
+  return threads;
+}
+
+std::vector<pid_t> list_child_processes(pid_t thread) {
+  std::istringstream children(read_process_file(thread, fmt::format("task/{}/children", thread)));
   children.imbue(std::locale::classic());
   return {std::istream_iterator<pid_t>(children), {}};
 }
 
-bool is_blocked_on_pipe(pid_t process, const FileDescriptor& pipe) {
-  std::istringstream call(read_process_file(process, "syscall"));
+bool is_blocked_on_pipe(pid_t thread, const FileDescriptor& pipe) {
+  std::istringstream call(read_process_file(thread, "syscall"));
   call.imbue(std::locale::classic());
   long number = -1;
   unsigned long descriptor = 0;
   if (!(call >> number >> std::hex >> descriptor) || (number != SYS_read && number != SYS_readv)) return false;
   struct stat source {};
   struct stat expected {};
-  return ::stat(fmt::format("/proc/{}/fd/{}", process, descriptor).c_str(), &source) == 0 &&
+  return ::stat(fmt::format("/proc/{}/fd/{}", thread, descriptor).c_str(), &source) == 0 &&
          ::fstat(pipe.get(), &expected) == 0 && source.st_dev == expected.st_dev && source.st_ino == expected.st_ino;
 }
 

@@ -39,10 +39,12 @@ std::string read_command_line(pid_t process);
 std::string read_environment(pid_t process);
 // The name of the executable or the one that the process has set, of at most 15 characters.
 std::string read_process_name(pid_t process);
-// The children of the first thread.
-std::vector<pid_t> list_child_processes(pid_t process);
-// The first thread waits in read() or readv() on the same pipe as the caller's `pipe`.
-bool is_blocked_on_pipe(pid_t process, const FileDescriptor& pipe);
+// Empty if the process is gone.
+std::vector<pid_t> list_threads(pid_t process);
+// Those that this thread has created. The identifier of a process is that of its first thread.
+std::vector<pid_t> list_child_processes(pid_t thread);
+// The thread waits in read() or readv() on the same pipe as the caller's `pipe`.
+bool is_blocked_on_pipe(pid_t thread, const FileDescriptor& pipe);
 // 0 if the parent is in another PID namespace, or `process` is gone.
 pid_t read_parent_process(pid_t process);
 // In clock ticks since boot. It distinguishes processes that have had one identifier.

@@ -59,9 +59,12 @@ std::vector<std::string> list_byte_counts(const ProcessResult& result) {
 }
 
 TEST_F(RankInput, ARestartedRankReadsAFileFromItsStart) {
-  const ProcessResult result = restart_rank(R"(exec "$@" <"$0")", "read=0");
-  expect_finished(result, 2, 1);
-  EXPECT_THAT(list_byte_counts(result), ElementsAre("5", "5"));
+  for (const auto& [script, argument] :
+       {std::pair{R"(exec "$@" <"$0")", "read=0"}, std::pair{R"(exec "$@" 7<"$0")", "read=7"}}) {
+    const ProcessResult result = restart_rank(script, argument);
+    expect_finished(result, 2, 1);
+    EXPECT_THAT(list_byte_counts(result), ElementsAre("5", "5"));
+  }
 }
 
 TEST_F(RankInput, ARestartedRankThatReadsAPipeFailsTheJob) {

@@ -47,9 +47,13 @@ TEST(ProgramName, IsEmptyForTheLaunchCommandUnderAWrapperOrAnInterpreter) {
 }
 
 TEST(ProgramName, IsTheCommandThatAScriptHasChosen) {
-  EXPECT_EQ(name_program({.command_line = {"/bin/scan", "a b", "--resume"}}, {"night.sh"}), R"(scan "a b")");
-  EXPECT_EQ(name_program({.command_line = {"scan"}}, {"night.sh", "scan", "a"}), "scan");
-  EXPECT_EQ(name_program({.command_line = {"scan", "a"}}, {}), "scan a");
+  const auto name_scan = [](const Command& command_line, const Command& launch_command) {
+    return name_program({.executable = "/v2/scan", .command_line = command_line}, launch_command);
+  };
+  EXPECT_EQ(name_scan({"scan", "a b", "--resume"}, {"night.sh"}), R"(/v2/scan "a b")");
+  EXPECT_EQ(name_scan({"scan"}, {"night.sh", "scan", "a"}), "/v2/scan");
+  EXPECT_EQ(name_scan({"/v2/scan"}, {"night.sh", "/v1/scan"}), "/v2/scan");
+  EXPECT_EQ(name_scan({"scan", "a"}, {}), "/v2/scan a");
   EXPECT_EQ(name_program({.program_name = "night"}, {"scan"}), "night");
 }
 
