@@ -56,7 +56,9 @@ def list_cluster_cases(night: Case, launch: list[str]) -> list[Case]:
 def list_cases(arguments: argparse.Namespace) -> list[Case]:
     rankscan = str(arguments.binaries / "rankscan")
     launch = ["-n", str(arguments.ranks), *shlex.split(arguments.launch)]
-    run_command = [rankscan, "run", *launch, "--no-label", "--"]
+    # Each case is repeated with one command, which the hosts of a cluster would otherwise refuse.
+    repeat_options = ["--force-new-job"] if any(word.startswith("--nodes") for word in launch) else []
+    run_command = [rankscan, "run", *launch, *repeat_options, "--no-label", "--"]
     short_count = arguments.short_steps
     medium_count = min(6 * short_count, NIGHT_STEP_COUNT)
 
