@@ -29,7 +29,8 @@ struct LoopState {
   // All ranks set it in an on_finish that can take long and leaves the output unchanged. The loop then checks that
   // again.
   bool should_audit_after_finish = false;
-  std::uint64_t job_id = 0;  // Random. It outlives the job's launchers.
+  std::uint64_t job_id = 0;       // Random. It outlives the job's launchers.
+  std::uint64_t member_hash = 0;  // Of a subgroup's job ranks.
   std::shared_ptr<LoopReporter> reporter = std::make_shared<LoopReporter>();
   StorageHost storage_host{};  // This rank's. It has no launcher under a foreign one.
   std::function<StatusCode(const OutputReport&, Nanoseconds timeout_ns)>
