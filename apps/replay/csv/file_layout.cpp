@@ -19,10 +19,6 @@ constexpr std::array kEventRoles{Role::kSymbol, Role::kSide, Role::kQuantity, Ro
 
 using Row = std::vector<std::string>;
 
-bool is_word(std::string_view text) {
-  return !is_number(text) && !is_null_value(text, {}) && std::ranges::none_of(text, is_digit);
-}
-
 // How many of the symbol, the side, the quantity and the price `row` has a column for, if it is the header.
 std::size_t count_event_roles(const Row& row, const Schema& schema) {
   RoleSet roles;
@@ -125,8 +121,10 @@ void check_titles(const TableStart& start, const FileLayout& layout, const Schem
                           (has_numbers && follows_numbers) ||
                           (row.size() >= start.first_row.size() && side_column < row.size() && !row[0].empty() &&
                            side_column > 0 && find_documented_side(row[side_column]));
-    const bool is_other_header = layout.shape.has_header && row != start.first_row && row.size() >= 3 &&
-                                 std::ranges::all_of(row, is_word) && count_event_roles(row, {}) >= 2;
+    const bool is_other_header = layout.shape.has_header && std::ranges::any_of(kDelimiters, [&](char delimiter) {
+      const Row names = split_line(line, delimiter);
+      return names.size() >= 3 && std::ranges::none_of(names, is_number) && count_event_roles(names, {}) >= 3;
+    });
     if (is_event || is_other_header) {
       throw_line_error(index + 1, fmt::format("{} may be {}, but the table begins in line {}; put each table in a file "
                                               "of its own, below its header. If the line is a title, remove it, or "

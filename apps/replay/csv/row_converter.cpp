@@ -46,7 +46,7 @@ void RowConverter::convert_chunk(std::string_view text, ParseState& state, RowBa
       state.line = tokenizer.get_line();
       is_data_row = layout_.shape.is_data_row(fields_, tokenizer.get_row_text(), state);
       if (is_data_row) {
-        convert_row(tokenizer.get_row_text(), state, batch);
+        convert_or_skip_row(tokenizer.get_row_text(), state, batch);
       }
     }
   } catch (const InputError& error) {
@@ -59,11 +59,23 @@ void RowConverter::convert_chunk(std::string_view text, ParseState& state, RowBa
   state.summary.row_count += batch.get_row_count();
 }
 
+inline void RowConverter::convert_or_skip_row(std::string_view row_text, ParseState& state, RowBatch& batch) {
+  try {
+    if (convert_row(row_text, state, batch)) [[likely]] {
+      return;
+    }
+  } catch (const InputError&) {
+    layout_.shape.check_is_no_header(fields_);
+    throw;
+  }
+  layout_.shape.check_is_no_header(fields_);
+  ++state.summary.skipped_row_count;
+}
+
 // Nothing is appended before the last check, so the columns of `batch` always have one size.
-void RowConverter::convert_row(std::string_view row_text, ParseState& state, RowBatch& batch) {
+bool RowConverter::convert_row(std::string_view row_text, ParseState& state, RowBatch& batch) {
   if (!schema_.filters.empty() && fields_.size() <= layout_.shape.names.size() && codes_.is_excluded(fields_)) {
-    ++state.summary.skipped_row_count;
-    return;
+ return false;
   }
   layout_.shape.check_data_row(fields_, row_text, state);
   for (const std::string& value : layout_.path_values) {
@@ -71,8 +83,7 @@ void RowConverter::convert_row(std::string_view row_text, ParseState& state, Row
   }
   const RowMeaning meaning = codes_.read_meaning(fields_);
   if (meaning.action == RowAction::kSkip) {
-    ++state.summary.skipped_row_count;
-    return;
+ return false;
   }
   RowValues values;
   ValueReader(fields_, layout_, schema_, state, values).read_values(meaning);
@@ -114,6 +125,7 @@ void RowConverter::convert_row(std::string_view row_text, ParseState& state, Row
     const std::size_t column = binding_.kept_columns[index];
     batch.kept_columns[index].push_back(column == kNoColumn ? "" : fields_[column]);
   }
+  return true;
 }
 
 // Empty if the file has no such column, or the value is null.
@@ -222,6 +234,16 @@ void RowConverter::note_unterminated_row(std::string_view row_text, FileSummary&
     summary.unterminated_column = column.name;
     summary.is_unterminated_number = column.declaration.roles.intersects(kNumberRoles);
   }
+}
+
+ParseState make_initial_state(const FileLayout& layout) {
+  ParseState state{layout.header_line};
+  // A mark before a book's name would make another book, even if all rows have it.
+  if (layout.shape.has_header && layout.binding.columns.front().declaration.roles.intersects({Role::kSymbol, Role::kAccount})) {
+    state.record_convention(Convention::kNoCommentMark);
+  }
+  state.line = layout.data_start.line;
+  return state;
 }
 
 void check_file_end(const FileLayout& layout, const Schema& schema, const ParseState& state) {

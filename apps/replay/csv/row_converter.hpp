@@ -22,7 +22,9 @@ class RowConverter {
   void convert_chunk(std::string_view text, ParseState& state, RowBatch& batch);
 
  private:
-  void convert_row(std::string_view row_text, ParseState& state, RowBatch& batch);
+  void convert_or_skip_row(std::string_view row_text, ParseState& state, RowBatch& batch);
+  // Returns false if the row is skipped.
+  [[nodiscard]] bool convert_row(std::string_view row_text, ParseState& state, RowBatch& batch);
   [[nodiscard]] std::string_view get_value(Role role) const;
   [[nodiscard]] EventTime read_time();
   [[nodiscard]] std::int64_t read_sequence_number() const;
@@ -42,6 +44,8 @@ class RowConverter {
   Fields fields_;  // Of the current row, and then the values of the path.
 };
 
+// The state before the first chunk.
+[[nodiscard]] ParseState make_initial_state(const FileLayout& layout);
 // After the last chunk. Throws InputError.
 void check_file_end(const FileLayout& layout, const Schema& schema, const ParseState& state);
 

@@ -41,7 +41,7 @@ bool resembles_event(std::string_view line) {
     has_side_after_symbol = has_side_after_symbol || (word_count == 2 && is_side(word));
   }
   // "ACME split 2" has one number, and so has the title "Dividend report 2031".
-  return number_count >= 2 ? has_side && word_count <= kMaxWordCount : has_side_after_symbol && word_count == 2;
+  return number_count >= 2 ? has_side && word_count <= kMaxWordCount : has_side_after_symbol && word_count == 2 && number_count == 1;
 }
 
 bool TableShape::is_data_row(const Fields& fields, std::string_view row_text, ParseState& state) const {
@@ -116,8 +116,22 @@ void TableShape::check_data_row(Fields& fields, std::string_view row_text, Parse
   }
   state.record_convention(has_trailing_delimiter ? Convention::kTrailingDelimiter : Convention::kNoTrailingDelimiter);
   if (const std::string_view first = fields.front(); !comment_prefix && !first.empty()) {
+    if (first == "#" || first == "//") {
+      throw InputError(R"(the row may be commented out; remove it, or declare "comment_prefix" in a --schema)");
+    }
     state.record_convention(first.starts_with('#') || first.starts_with("//") ? Convention::kCommentMark
                                                                               : Convention::kNoCommentMark);
+  }
+}
+
+void TableShape::check_is_no_header(const Fields& fields) const {
+  const auto is_name = [&](std::string_view field) {
+    return !field.empty() && is_letter(field.front()) &&
+           (std::ranges::count(names, field) > 0 || find_documented_name(field).has_value());
+  };
+  const auto has_digit_first = [](std::string_view field) { return !field.empty() && is_digit(field.front()); };
+  if (std::ranges::count_if(fields, has_digit_first) < 2 && std::ranges::count_if(fields, is_name) >= 3) {
+    throw InputError("the row is a header with other columns than the first; put each table in a file of its own");
   }
 }
 

@@ -22,6 +22,8 @@ struct TableShape {
   [[nodiscard]] bool is_data_row(const Fields& fields, std::string_view row_text, ParseState& state) const;
   // For a data row that is not skipped. Gives `fields` the size of `names`.
   void check_data_row(Fields& fields, std::string_view row_text, ParseState& state) const;
+  // For a row that is skipped or invalid. After another header, the columns would mean something else.
+  void check_is_no_header(const Fields& fields) const;
   // After the last row. It includes the line.
   void check_trailer(const ParseState& state) const;
 

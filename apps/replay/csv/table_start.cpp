@@ -9,9 +9,6 @@
 namespace rankscan::replay::csv {
 namespace {
 
-// The first wins a tie. The comma is last, since values in files with the other delimiters often contain one.
-constexpr std::string_view kDelimiters = "\t;|,";
-
 struct Row {
   std::vector<std::string> fields;
   std::size_t byte_count = 0;

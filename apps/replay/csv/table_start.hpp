@@ -18,6 +18,9 @@ namespace rankscan::replay::csv {
 inline constexpr std::size_t kHeadBytes = 256 << 10;
 inline constexpr std::uint64_t kMaxHeaderLine = 100;
 
+// The first wins a tie. The comma is last, since values in files with the other delimiters often contain one.
+inline constexpr std::string_view kDelimiters = "\t;|,";
+
 struct TablePosition {
   std::size_t offset = 0;
   std::uint64_t line = 1;

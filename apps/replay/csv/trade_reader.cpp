@@ -180,7 +180,7 @@ class Pipeline {
     } catch (const InputError& binding_error) {
       csv::throw_line_error(layout.header_line, binding_error.what());
     }
-    file.state.line = layout.data_start.line;
+    file.state = csv::make_initial_state(layout);
     const std::uint64_t size = file.is_regular_file ? file.stream->get_file().get_size() : 0;
     if (!file.stream->is_compressed() && size >= head.size()) {
       file.unclaimed = {layout.data_start.offset, size};

@@ -15,6 +15,9 @@ namespace {
 constexpr std::int64_t kMaxValue = std::numeric_limits<std::int64_t>::max();
 constexpr Int128 kMaxMoney = Int128{1} << 110;  // No sum of a row's amount and charges overflows.
 
+constexpr std::string_view kSplitAdvice =
+    "is a split's ratio, and must be one positive integer, because the exact operator has integer coefficients; write the units that another split adds or removes as a buy or sell at price 0";
+
 // A fee or charge as the book pays it.
 template <typename Integer>
 Integer get_paid_value(Integer value, const BoundColumn& column) {
@@ -111,8 +114,8 @@ void ValueReader::read_values(const RowMeaning& meaning) {
   read_currency_columns();
   const EventKind kind = meaning.side ? meaning.side->kind : EventKind::kTrade;
   if (kind == EventKind::kSplit &&
-      fields_[binding_.get_column(Role::kQuantity)].find_first_of(":/") != std::string::npos) {
-    throw_field_error(Role::kQuantity, "of a split must be one integer, such as 2 for a split of 2 for 1");
+      fields_[binding_.get_column(Role::kQuantity)].find_first_of(":/fF") != std::string::npos) {
+    throw_field_error(Role::kQuantity, kSplitAdvice);
   }
   const std::optional<std::int64_t> quantity = read_number(binding_.get_column(Role::kQuantity));
   const std::optional<std::int64_t> price = read_number(binding_.get_column(Role::kPrice));
@@ -185,12 +188,11 @@ void ValueReader::read_book_event(EventKind kind, std::optional<std::int64_t> qu
   event.kind = kind;
   event.quantity = quantity.value_or(0);
   if (event.quantity != 0 && kind != EventKind::kDividend && kind != EventKind::kSplit) {
-    throw_field_error(Role::kQuantity,
-                      fmt::format("is not used by {}, which applies to the whole book; remove it", name));
+    throw_field_error(Role::kQuantity, fmt::format("does not fit {}, which applies to the whole position; write an event for a given quantity as a buy or sell", name));
   }
   if (kind == EventKind::kSplit || kind == EventKind::kFeeSettlement) {
     if (event.price != 0) {
-      throw_field_error(Role::kPrice, fmt::format("is not used by a {}; remove it", name));
+      throw_field_error(Role::kPrice, kind == EventKind::kSplit ? "does not fit a split, whose quantity is the ratio, and not the units received" : "does not fit a fee settlement, which pays all accrued fees");
     }
   } else if (!values_.has_price || (kind == EventKind::kDividend && event.price == 0 && event.quantity != 0)) {
     throw_field_error(
@@ -204,8 +206,7 @@ void ValueReader::read_book_event(EventKind kind, std::optional<std::int64_t> qu
     if (event.quantity < kQuantityScale || event.quantity % kQuantityScale != 0) {
       throw_field_error(
           Role::kQuantity,
-          "is a split's ratio, and must be a positive integer; write the units that another split adds or "
-          "removes as a buy or sell at price 0");
+          kSplitAdvice);
     }
     event.quantity /= kQuantityScale;
   }

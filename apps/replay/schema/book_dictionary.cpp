@@ -30,9 +30,16 @@ void check_name_part(std::string_view value, const BoundColumn& column) {
   }
 }
 
+// What a share has in the columns of an option's terms. Its expiry may be the time in force of its order.
+bool is_absent_term(std::string_view value, const BoundColumn& column) {
+  constexpr auto kTimesInForce = std::to_array<std::string_view>({"DAY", "GTC", "IOC", "FOK"});
+  return value.find_first_not_of("0.,") == std::string_view::npos ||
+         (normalize_name(column.name).starts_with("EXPIR") &&
+          (is_null_value(value, {}) || std::ranges::count(kTimesInForce, normalize_name(value)) > 0));
+}
+
 }  // namespace
 
-// A share has zeros or nulls in the columns of an option's terms.
 std::string BookDictionary::join_parts(std::span<const std::string_view> fields, const ColumnBinding& binding,
                                        Role role) const {
   std::string name;
@@ -45,8 +52,7 @@ std::string BookDictionary::join_parts(std::span<const std::string_view> fields,
                                    quote_value(binding.columns[index].name),
                                    value.empty() ? "empty" : quote_value(value)));
     }
-    const bool is_zero = role == Role::kSymbol && value.find_first_not_of("0.,") == std::string_view::npos;
-    if (name.empty() || !(is_null || is_zero)) {
+    if (name.empty() || !(is_null || (role == Role::kSymbol && is_absent_term(value, binding.columns[index])))) {
       name.append(name.empty() ? "" : " ").append(value);
     }
   }

@@ -55,10 +55,11 @@ ParsedDecimal<Int128> parse_magnitude(std::string_view text, bool is_negative, i
 
 ParsedNumber parse_number(std::string_view text, int decimals, char separator) {
   // The sign may be on either side of the currency, as in "-$5" and "$-5".
+  const bool has_leading_dash = text.starts_with('-');
   bool is_negative = remove_negation(text);
   const Currency currency = remove_currency_sign(text);
-  if (!currency.empty() && text == "-") {
-    return {.currency = currency};  // The accounting format of a spreadsheet writes 0 as "$-".
+  if (!currency.empty() && text == (has_leading_dash ? "" : "-")) {
+    return {.currency = currency};  // The accounting format of a spreadsheet writes 0 as "$-" or "- €".
   }
   is_negative = is_negative || remove_negation(text);
   text.remove_prefix(!is_negative && text.starts_with('+') ? 1 : 0);

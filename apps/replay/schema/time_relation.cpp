@@ -1,6 +1,9 @@
 #include "replay/schema/time_relation.hpp"
 
+#include <algorithm>
+#include <array>
 #include <cstdlib>
+#include <limits>
 #include <optional>
 
 #include "replay/schema/calendar.hpp"
@@ -9,6 +12,13 @@ namespace rankscan::replay {
 namespace {
 
 constexpr std::int64_t kMaxZoneDifferenceNs = 26 * kHourNs;
+// A reading that puts two dates this much further apart than another does has taken a day for a year.
+constexpr std::int64_t kMinYearDayCount = 360;
+
+struct Reading {
+  TimeRelation relation = TimeRelation::kUnknown;
+  std::int64_t day_count = 0;  // Between the two dates.
+};
 
 TimeRelation compare_values(std::int64_t left, std::int64_t right) {
   return left < right ? TimeRelation::kEarlier : left == right ? TimeRelation::kEqual : TimeRelation::kLater;
@@ -53,13 +63,21 @@ TimeRelation compare_unlike_times(const EventTime& left, const EventTime& right)
   }
   // Two dates that can have a common layout have it.
   const unsigned common_layouts = left.date_layouts & right.date_layouts;
-  std::optional<TimeRelation> relation;
+  std::array<std::optional<Reading>, kDateLayouts.size()> readings;
+  std::int64_t min_day_count = std::numeric_limits<std::int64_t>::max();
   for (const DateLayout layout : kDateLayouts) {
-    const std::optional<EventTime> left_reading = apply_layout(left, layout);
-    const std::optional<EventTime> right_reading = apply_layout(right, layout);
-    if (left_reading && right_reading && (common_layouts == 0 || (common_layouts & get_layout_bit(layout)) != 0)) {
-      const TimeRelation next = compare_across_zones(*left_reading, *right_reading);
-      relation = relation.value_or(next) == next ? next : TimeRelation::kUnknown;
+    const std::optional<EventTime> first = apply_layout(left, layout);
+    const std::optional<EventTime> second = apply_layout(right, layout);
+    if (first && second && (common_layouts == 0 || (common_layouts & get_layout_bit(layout)) != 0)) {
+      const std::int64_t day_count = std::abs(get_local_day(*first) - get_local_day(*second));
+      readings[static_cast<std::size_t>(layout)] = {compare_across_zones(*first, *second), day_count};
+      min_day_count = std::min(min_day_count, day_count);
+    }
+  }
+  std::optional<TimeRelation> relation;
+  for (const std::optional<Reading>& reading : readings) {
+    if (reading && reading->day_count - min_day_count < kMinYearDayCount) {
+      relation = relation.value_or(reading->relation) == reading->relation ? reading->relation : TimeRelation::kUnknown;
     }
   }
   return relation.value_or(TimeRelation::kUnknown);

@@ -16,6 +16,7 @@ constexpr auto kMonthNames =
 constexpr auto kWeekdayNames =
     std::to_array<std::string_view>({"Monday", "Tuesday", "Wednesday", "Thursday", "Friday", "Saturday", "Sunday"});
 constexpr auto kFillerWords = std::to_array<std::string_view>({"T", "at", "of", "st", "nd", "rd", "th"});
+constexpr auto kPunctuation = std::to_array<std::string_view>({" ", "-", "/", ".", ",", ";", "_", ":", "(", ")", "[", "]", "'", kNoBreakSpace, "\u202F", "年", "月", "日"});
 // Hours east of Greenwich.
 constexpr auto kZoneHours = std::to_array<std::pair<std::string_view, int>>(
     {{"Z", 0},    {"UTC", 0},  {"GMT", 0},   {"Etc/UTC", 0}, {"Etc/GMT", 0}, {"WET", 0},  {"WEST", 1}, {"BST", 1},
@@ -146,8 +147,11 @@ class TimeScanner {
         return std::nullopt;
       }
     }
+    if (is_afternoon_ && !(parts_.clock && apply_meridiem(*parts_.clock, *is_afternoon_))) {
+      return std::nullopt;
+    }
     const bool has_date = number_count_ > 0 || month_ != 0;
-    return (has_date ? finish_date() : parts_.clock.has_value()) ? std::optional(parts_) : std::nullopt;
+    return (has_date ? finish_date() : parts_.clock && !has_leading_word_) ? std::optional(parts_) : std::nullopt;
   }
 
  private:
@@ -166,15 +170,14 @@ class TimeScanner {
         count_digits(text_.substr(1)) > 0) {
       return consume_zone(text_, parts_.zone);
     }
-    text_.remove_prefix(1);
-    return static_cast<unsigned char>(first) > '\x7F' || std::string_view(" ,./-_:()[]'").find(first) != text_.npos;
+    const auto* const mark = std::ranges::find_if(kPunctuation, [&](std::string_view next) { return text_.starts_with(next); });
+    text_.remove_prefix(mark == kPunctuation.end() ? 0 : mark->size());
+    return mark != kPunctuation.end();
   }
 
   bool scan_word() {
-    if (parts_.clock) {
-      if (const std::optional<bool> is_afternoon = consume_meridiem(text_)) {
-        return apply_meridiem(*parts_.clock, *is_afternoon);
-      }
+    if (!is_afternoon_ && (parts_.clock || is_date_complete()) && (is_afternoon_ = consume_meridiem(text_))) {
+      return true;
     }
     const std::string_view start = text_;
     const std::string_view word = consume_word(text_);
@@ -183,7 +186,9 @@ class TimeScanner {
       return true;
     }
     const auto is_word = [&](std::string_view filler) { return equals_ignoring_case(filler, word); };
-    if (find_name(kWeekdayNames, word) != 0 || std::ranges::any_of(kFillerWords, is_word)) {
+    // Any word before the date is taken as a weekday, in whatever language.
+    has_leading_word_ = has_leading_word_ || (start.size() == size_ && !is_word("T"));
+    if (start.size() == size_ || find_name(kWeekdayNames, word) != 0 || std::ranges::any_of(kFillerWords, is_word)) {
       return true;
     }
     text_ = start;
@@ -253,7 +258,7 @@ class TimeScanner {
     parts_.has_fixed_layout = month_ != 0 || is_year_first;
     parts_.date_layouts = parts_.has_fixed_layout            ? get_layout_bit(DateLayout::kYearFirst)
                           : separator_ == '.'                ? get_layout_bit(DateLayout::kDayFirst)
-                          : separator_ == '-' && third < 100 ? kAllDateLayouts
+                          : third < 100 ? kAllDateLayouts
                                                              : kYearLastLayouts;
     return is_date_complete();
   }
@@ -265,6 +270,8 @@ class TimeScanner {
   int month_ = 0;                 // From 1, if it is written as a name.
   char separator_ = '\0';         // After the first number of the date.
   bool follows_date_number_ = false;
+  bool has_leading_word_ = false;
+  std::optional<bool> is_afternoon_;
 };
 
 constexpr std::string_view kConversions = "YymbdHIpMSfz";

@@ -1,0 +1,139 @@
+// Reads texts as trade files, without the checks across rows.
+#pragma once
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include <string>
+#include <vector>
+
+#include "replay/csv/trade_reader.hpp"
+#include "replay/input/decimal.hpp"
+#include "replay/input/input_error.hpp"
+#include "replay/schema/schema_file.hpp"
+#include "replay/schema/vocabulary.hpp"
+#include "unit/replay/input/temporary_file.hpp"
+
+namespace rankscan::replay::test {
+
+struct ParsedRow {
+  std::string book;
+  Event event;  // Its book is 0.
+  RowAction action = RowAction::kBook;
+  std::uint64_t line = 0;
+  std::string key{};
+  std::string referenced_key{};
+  EventTime time{};
+  std::int64_t sequence_number = kNoSequenceNumber;
+  std::string currency{};
+  std::vector<std::string> kept_values{};
+
+  friend bool operator==(const ParsedRow&, const ParsedRow&) = default;
+};
+
+struct ParsedFiles {
+  std::vector<ParsedRow> rows;
+  std::vector<Amendment> amendments;
+  std::vector<StatedPayment> position_payments;
+  FileDescription description;  // Of the last file.
+  FileSummary summary;
+  std::string error;
+};
+
+inline void append_batch(const RowBatch& batch, const std::vector<std::string>& book_names, ParsedFiles& result) {
+  const std::size_t first_row = result.rows.size();
+  for (std::size_t index = 0; index < batch.get_row_count(); ++index) {
+    const Event& event = batch.events[index];
+    ParsedRow row{event.book < book_names.size() ? book_names[event.book] : "", event, batch.actions[index],
+                  batch.get_line(index)};
+    row.event.book = 0;
+    row.key = batch.keys.empty() ? "" : batch.keys[index];
+    row.time = batch.times.empty() ? EventTime{} : batch.times[index];
+    row.sequence_number = batch.sequence_numbers.empty() ? kNoSequenceNumber : batch.sequence_numbers[index];
+    row.currency = batch.currencies.empty() ? "" : batch.currencies[index].get_text();
+    for (const TextColumn& column : batch.kept_columns) row.kept_values.emplace_back(column[index]);
+    result.rows.push_back(std::move(row));
+  }
+  for (const Amendment& amendment : batch.amendments) {
+    ParsedRow& row = result.rows[first_row + amendment.row];
+    row.referenced_key = amendment.referenced_key;
+    row.book = amendment.has_book ? row.book : "";
+    result.amendments.push_back(amendment);
+  }
+  for (const PositionPayment& payment : batch.position_payments) result.position_payments.push_back(payment.payment);
+}
+
+inline ParsedFiles parse_files(const std::vector<InputFile>& files, const Schema& schema, const ReaderOptions& options) {
+  ParsedFiles result;
+  std::vector<std::vector<std::string>> book_names(options.thread_count);
+  RowHandlers handlers;
+  handlers.on_file_begin = [&](std::uint32_t, const FileDescription& description) { result.description = description; };
+  handlers.on_file_end = [&](std::uint32_t, const FileSummary& summary) { result.summary = summary; };
+  handlers.consume_batch = [&](RowBatch& batch) {
+    std::vector<std::string>& names = book_names[batch.parser_index];
+    names.insert(names.end(), batch.new_book_names.begin(), batch.new_book_names.end());
+    append_batch(batch, names, result);
+  };
+  try {
+    read_trade_files(files, schema, options, handlers);
+  } catch (const InputError& error) {
+    result.error = error.what();
+  }
+  return result;
+}
+
+// Also checks that small chunks on several threads give the same rows and the same error.
+inline ParsedFiles parse_text(const std::string& text, const Schema& schema = {}) {
+  const File file = make_temporary_file(text);
+  const std::vector<InputFile> files{{file.get_descriptor_path()}};
+  ParsedFiles result = parse_files(files, schema, {});
+  const ParsedFiles chunked = parse_files(files, schema, {.thread_count = 3, .chunk_bytes = 1 + text.size() / 40});
+  EXPECT_TRUE(chunked.rows == result.rows) << text.substr(0, 300);
+  EXPECT_EQ(chunked.error, result.error);
+  EXPECT_EQ(chunked.summary.skipped_row_count, result.summary.skipped_row_count);
+  return result;
+}
+
+inline std::vector<ParsedRow> parse_rows(const std::string& text, const Schema& schema = {}) {
+  ParsedFiles result = parse_text(text, schema);
+  EXPECT_EQ(result.error, "") << text.substr(0, 300);
+  return std::move(result.rows);
+}
+
+// Such as "A buy 100 187.25; A split 2 0". The book's parts are joined by a slash.
+inline std::string describe_rows(const std::vector<ParsedRow>& rows) {
+  std::string text;
+  for (ParsedRow row : rows) {
+    const Event& event = row.event;
+    const bool is_sale = event.kind == EventKind::kTrade && event.quantity < 0;
+    std::ranges::replace(row.book, '\x1F', '/');
+    text += fmt::format("{}{} {} {} {}", text.empty() ? "" : "; ", row.book, get_side_name({event.kind, is_sale}),
+                        format_decimal(is_sale ? -event.quantity : event.quantity,
+                                       event.kind == EventKind::kSplit ? 0 : kQuantityDecimals),
+                        format_decimal(event.price, kPriceDecimals));
+    text += row.action == RowAction::kBook ? "" : fmt::format(" {}", get_action_name(row.action));
+  }
+  return text;
+}
+
+inline std::string describe_events(const std::string& text, const Schema& schema = {}) {
+  return describe_rows(parse_rows(text, schema));
+}
+
+inline void expect_error(const std::string& text, const std::string& message, const Schema& schema = {}) {
+  EXPECT_THAT(parse_text(text, schema).error, testing::HasSubstr(message)) << text.substr(0, 300);
+}
+
+// `columns` and `options` are members of the JSON objects.
+inline Schema make_schema(const std::string& columns, const std::string& options = "") {
+  return parse_schema(fmt::format(R"({{"columns": {{{}}}{}{}}})", columns, options.empty() ? "" : ", ", options));
+}
+
+inline Schema add_filters(std::vector<RowFilter> filters, Schema schema = {}) {
+  schema.filters = std::move(filters);
+  return schema;
+}
+
+inline const std::string kEventHeader = "symbol,side,quantity,price\n";
+
+}  // namespace rankscan::replay::test

@@ -1,0 +1,225 @@
+// Delimiters, quotes, titles, footers and the spellings of numbers are detected, and what is ambiguous is refused.
+#include "replay/csv/table.hpp"
+#include "replay/csv/table_start.hpp"
+#include "unit/replay/csv/parsed_rows.hpp"
+
+namespace rankscan::replay::test {
+namespace {
+
+using testing::ElementsAre;
+using testing::SizeIs;
+
+const std::string kTable = kEventHeader + "A,buy,5,12\n";
+
+std::string repeat_text(const std::string& text, std::size_t count) {
+  std::string result;
+  for (std::size_t index = 0; index < count; ++index) result += text;
+  return result;
+}
+
+TEST(SyntaxTest, ReadsEverySpellingOfOneFile) {
+  for (const char* text : {
+           "symbol,side,quantity,price\nA,buy,1200,0.5\nB,sell,0.125,1402.25\n",
+           "\uFEFF\"symbol\",side,quantity,price\r\nA,buy,1.2E3,5e-1\r\nB,sell,.125,1402.25",
+           "Ticker;Buy/Sell;Qty;Unit Price\rA;B;1.200;0,5\rB;S;0,125;1.402,25\r",
+           "sep=;\nsymbol;side;quantity;price\nA;buy;1200;0.5\nB;sell;0.125;1'402.25\n",
+           "PRICE\tAMOUNT\tSIDE\tSYMBOL\tNOTE\n0,5\t1 200\tBUY\tA\t\n1\u202F402,25\t0,125\tSell\tB\t\n",
+           "\"A title, by price\n\n,,,\nsymbol,side,qty,price\n\nA,buy,1200,0.5\n, ,,\nB,sell,0.125,1402.25\n\n",
+           "\"no\nte\",symbol,side,quantity,price\n\"x,\n\"\"y\",A,buy,\"1,200\",0.5\n,B,sell,0.125,\"1,402.25\"\n",
+           "symbol | side | quantity | price |\n A\u00A0| \"buy\" | 1200 | 0.5\nB | sell | 0.125 | 1402.25 |\n",
+           "symbol,side,quantity,price\nA,buy,1200,0.5\n\uFEFFSymbol,side,quantity,price\nB,sell,0.125,1402.25\n",
+           "symbol,side,quantity,price\nA,buy,1200,\"0,5\",\nB,sell,\"0,125\",\"1402,25\",\n",
+           "symbol,side,quantity,price,note\nA,buy,1200,0.5,\"a \\\"b\\\", c\\\\\"\nB,sell,0.125,1402.25,\\N\n",
+           "symbol\tside\tquantity\tprice\tnote\nA\tbuy\t1200\t0.5\t12\" wafers\nB\tsell\t0.125\t1402.25\t8\" too\n",
+       }) {
+    EXPECT_EQ(describe_events(text, make_schema(R"("note": "ignore")")), "A buy 1200 0.5; B sell 0.125 1402.25") << text;
+  }
+}
+
+TEST(SyntaxTest, UnescapesKeptText) {
+  const auto get_note = [](const std::string& field, const std::string& options = "") {
+    const std::string text = "symbol,side,quantity,price,note\nA,buy,1,1," + field + "\n";
+    return parse_rows(text, make_schema(R"("note": "keep")", options)).at(0).kept_values.at(0);
+  };
+  EXPECT_EQ(get_note(R"("a ""b"", c\")"), R"(a "b", c\)");
+  EXPECT_EQ(get_note(R"("a \"b\", c\\")"), R"(a "b", c\)");
+  EXPECT_EQ(get_note("\"two\r\nlines\""), "two\r\nlines");
+  EXPECT_EQ(get_note(R"("a" b)", R"("escape": "none")"), R"("a" b)");
+}
+
+TEST(SyntaxTest, AnEscapeThatFirstOccursAfterTheHeadNeedsItsOption) {
+  const std::string text = "symbol,side,quantity,price,note\n" + repeat_text("A,buy,1,1,\"x\"\n", csv::kHeadBytes / 10) +
+                           R"(A,buy,1,1,"\"y\", z")";
+  expect_error(text, "pass --escape backslash", make_schema(R"("note": "keep")"));
+  EXPECT_THAT(parse_rows(text, make_schema(R"("note": "keep")", R"("escape": "backslash")")).back().kept_values,
+              ElementsAre(R"("y", z)"));
+}
+
+TEST(SyntaxTest, RefusesRowsWhoseColumnsMayHaveShifted) {
+  const Schema schema = make_schema(R"("note": "ignore")");
+  const std::string header = "symbol,side,quantity,price,note\n";
+  expect_error(kEventHeader + "A,buy,1,200,5\n", "has 5 fields, but the header has 4");
+  expect_error(header + "A,buy,1,5\n", "has 4 fields, but the header has 5", schema);
+  expect_error("symbol,side,quantity,price,\nA,buy,1,200,5\n", R"(unknown columns: "5" ("5"))");
+  expect_error("symbol,side,quantity,price,\n" + repeat_text("A,buy,1,2,\n", 999) + "A,buy,1,200,5\n",
+               "line 1001: column 5 has no name");
+  expect_error(header + "A,buy,1,5,\"x\nA,buy,1,5,y\n", R"(line 2: the field "\"x" has a misplaced or unclosed)", schema);
+  expect_error(header + "A,buy,1,5,\"x\"\nA,buy,1,5,1\" y\nA,buy,1,5,2\" z\n", "line 3: the field", schema);
+  expect_error(header + "A,buy,7,30,\nA,sell,2,1,200,\n", "line 3: only one of this row and line 2 has a further", schema);
+  expect_error(kEventHeader + "A\",buy,1,1\n", "unmatched quote");
+}
+
+TEST(SyntaxTest, CountsTitleEmptyAndQuotedLines) {
+  expect_error("title\r\n\r\nsymbol,side,quantity,price,note\r\nA,buy,1,1,\"x\r\ny\"\r\n\r\nA,buy,z,1,\r\n",
+               "line 7:", make_schema(R"("note": "ignore")"));
+}
+
+TEST(SyntaxTest, AQuotedLineIsNoRowInAnyChunk) {
+  const std::string text =
+      "symbol,side,quantity,price,note\n" + repeat_text("A,buy,1,1,\"\nB,sell,1,1,\n\"\r\n", 30'000);
+  const std::vector<ParsedRow> rows = parse_rows(text, make_schema(R"("note": "ignore")"));
+  ASSERT_THAT(rows, SizeIs(30'000));
+  EXPECT_EQ(rows.back().line, 89'999U);
+  EXPECT_EQ(std::ranges::count(rows, "A", &ParsedRow::book), 30'000);
+}
+
+TEST(SyntaxTest, EnforcesTheLimits) {
+  expect_error(kTable + "\"" + std::string(2 * csv::kMaxRowBytes, 'x'), "line 3: the field");
+  expect_error(kTable + std::string(2 * csv::kMaxRowBytes, ','), "line 3: the row is longer than 1048576 bytes");
+  expect_error(kEventHeader + std::string(kMaxSymbolBytes + 1, 'A') + ",buy,1,1\n", "is longer than 255 bytes");
+  expect_error(std::string(csv::kMaxHeaderLine, '\n') + kTable, "no header in the first 100 lines");
+}
+
+TEST(SyntaxTest, RefusesFilesThatAreNoText) {
+  expect_error("", "the file is empty");
+  expect_error(std::string("\xFF\xFEs\0y\0", 6), "UTF-16");
+  expect_error(std::string("PAR1\x15\0", 6), "Parquet");
+}
+
+TEST(TitleTest, AnEventOrAnotherTableIsNoTitle) {
+  for (const char* lines : {"A,buy,1,2\n", "buy;A;100;10\n", "A sell 50 11\n", "A split 2\n", "A,K,1,2\n",
+                            "A,fee-settlement,,\n", "symbol,quantity,price\nA,100,10\n", "Ticker;Px;Qty\nA;10;100\n",
+                            "Titel,Stück,Kurs\nA,100,10\nB,5,7\n"}) {
+    expect_error(lines + kTable, "put each table in a file of its own");
+  }
+  EXPECT_EQ(describe_events("Symbol,Shares,Price\nA,100,10\n" + kTable, make_schema("", R"("header_line": 3)")),
+            "A buy 5 12");
+}
+
+TEST(TitleTest, SkipsTitles) {
+  for (const char* title : {"Dividend report 2031\n", "Buy and sell orders, 2031-01-01 to 2031-03-31\n",
+                            "Report,buy\nDesk,7,Date,2024-01-02\n", "HDR,20310314,0001\n"}) {
+    EXPECT_EQ(describe_events(title + kTable), "A buy 5 12") << title;
+  }
+}
+
+TEST(TitleTest, NoFilterSkipsAHeaderWithOtherColumns) {
+  for (const char* table : {"symbol,side,price,quantity\nA,buy,12,500\n", "Ticker,B/S,Px,Qty\nA,buy,12,500\n"}) {
+    for (const Schema& schema : {Schema{}, add_filters({{"symbol", "A"}}), add_filters({{"side", "side", true}})}) {
+      expect_error(kTable + table, "line 3: the row is a header with other columns", schema);
+    }
+  }
+}
+
+TEST(FooterTest, TextAfterAnEmptyRowEndsTheTable) {
+  const ParsedFiles result = parse_text(kTable + "\nThis is no offer to buy or sell\nCreated on March 15, 2031\n" +
+                                        repeat_text("More text,,,\n", 100));
+  EXPECT_EQ(describe_rows(result.rows) + result.error, "A buy 5 12");
+  EXPECT_EQ(result.summary.footer_line, 4U);
+}
+
+TEST(FooterTest, AnEventATruncatedRowOrASectionIsNoFooter) {
+  for (const char* rest : {"\nA sell 50 11\n", "\nA split 2\n", "\nEnd of report\nBig Bank buy 1 2.50\n", "\nA,buy",
+                           "\nBig Bank,buy", "End of report\n", "\nCancelled trades\nA,buy,5,12\n",
+                           "\nOther trades\nA;buy;5;12\n", "\nOther trades\nA,5,12\n"}) {
+    expect_error(kTable + rest, "line ");
+  }
+}
+
+TEST(TrailerTest, ADeclaredTrailerEndsTheFileAndCountsItsRows) {
+  const Schema schema = make_schema("", R"("trailer": {"first_field": "TRL", "row_count_field": 2})");
+  const ParsedFiles result = parse_text(kTable + "B,sell,1,2\nTRL,0002\n\n", schema);
+  EXPECT_EQ(describe_rows(result.rows) + result.error, "A buy 5 12; B sell 1 2");
+  EXPECT_TRUE(result.summary.has_trailer);
+  expect_error(kTable, "ends without its trailer", schema);
+  expect_error(kTable + "TRL,2\n", "line 3: the trailer counts 2 rows, but the file has 1", schema);
+  expect_error(kTable + "TRL,1x\n", "not a row count", schema);
+  expect_error(kTable + "TRL,1\nB,sell,1,2\n", "line 4: the file continues after its trailer in line 3", schema);
+}
+
+TEST(TrailerTest, OnlyAnExcludingFilterSkipsAShortRow) {
+  EXPECT_EQ(describe_events(kTable + "TRL,1\n", add_filters({{"symbol", "TRL", true}})), "A buy 5 12");
+  expect_error(kTable + "TRL,1\n", "has 2 fields", add_filters({{"symbol", "A"}}));
+}
+
+TEST(TrailerTest, ReportsALastValueThatMayBeTruncated) {
+  const FileSummary summary = parse_text(kEventHeader + "A,buy,5,12").summary;
+  EXPECT_EQ(summary.unterminated_column, "price");
+  EXPECT_TRUE(summary.is_unterminated_number);
+  for (const char* text : {"A,buy,5,12\n", "A,buy,5,\"12\"", "A,split,2,"}) {
+    EXPECT_EQ(parse_text(kEventHeader + text).summary.unterminated_column, "") << text;
+  }
+}
+
+TEST(CommentTest, ARowThatMayBeCommentedOutNeedsADeclaration) {
+  for (const std::string& text : {kTable + "#B,buy,2,1\n", kEventHeader + "\n#B,buy,2,1\n",
+                                  std::string("note,symbol,side,qty,px\n,A,buy,5,12\n#,A,buy,2,1\n"),
+                                  std::string("note,symbol,side,qty,px\nx,A,buy,5,12\n//y,A,buy,2,1\n")}) {
+    expect_error(text, "line 3: ", make_schema(R"("note": "ignore")"));
+    expect_error(text, "commented out", make_schema(R"("note": "ignore")"));
+  }
+  EXPECT_EQ(describe_events("# B,buy,1,1\n" + kTable + "#B,buy,2,1\n", make_schema("", R"("comment_prefix": "#")")), "A buy 5 12");
+  EXPECT_EQ(describe_events(kTable + "#B,buy,2,1\n", make_schema("", R"("comment_prefix": "")")), "A buy 5 12; #B buy 2 1");
+  EXPECT_THAT(parse_rows("id,symbol,side,quantity,price\n#1,A,buy,1,1\n,A,split,2,\n#2,A,buy,2,1\n"), SizeIs(3));
+}
+
+TEST(NumberSyntaxTest, AnAmbiguousSeparatorNeedsAnotherValueOrAnOption) {
+  const std::string text = "symbol;side;quantity;price\nA;buy;1.234;5\n";
+  expect_error(text, R"(line 2: "1.234" in column "quantity" could be 1234 or 1.234; pass --decimal-separator)");
+  expect_error(kEventHeader + "A,buy,\"1,234\",5\n", "--decimal-separator");
+  expect_error(kEventHeader + "A,buy,1.5,\"2,5\"\n", "different decimal separators");
+  expect_error("symbol;side;quantity;price\nA;buy;2;10,5\nB;buy;1;1.234E-05\n", "different decimal separators");
+  expect_error(text + "A;buy;1,5;5\n", "declared decimal separator", {.decimal_separator = '.'});
+  EXPECT_EQ(describe_events(text, {.decimal_separator = '.'}), "A buy 1.234 5");
+  EXPECT_EQ(describe_events(text, {.decimal_separator = ','}), "A buy 1234 5");
+  EXPECT_EQ(describe_events(text + "A;buy;1.5;5\n"), "A buy 1.234 5; A buy 1.5 5");
+  EXPECT_EQ(describe_events(kEventHeader + "A,buy,1.234,5\n"), "A buy 1.234 5");
+}
+
+TEST(NumberSyntaxTest, AValueAfterTheSampleConfirmsOrRefutesTheAssumption) {
+  const std::string text = "symbol;side;quantity;price\nA;buy;1.234;5\n" + repeat_text("A;buy;1;5\n", 1000);
+  EXPECT_EQ(parse_rows(text + "A;buy;1,5;5\n").front().event.quantity, 1234 * kQuantityScale);
+  expect_error(text + "A;buy;1.5;5\n", "line 1003: this row and line 2 leave the decimal separator open");
+}
+
+TEST(NumberSyntaxTest, ReadsNegativeNumbersAndCurrencySigns) {
+  for (const char* row : {"A,−2,−1200.0", "A,(2),\"($1,200.00)\"", "A,2-,$(1200)", "A,2.0-,1200-", "A,-2,-$1200",
+                          "A,-2,USD -1200", "A,-2e0,-1200 €"}) {
+    EXPECT_EQ(describe_events(std::string("symbol,qty,price\n") + row), "A sell 2 -1200") << row;
+  }
+  for (const char* price : {"30.-", "(-30)", "-30-", "()", "(30", "-$-3", "1 2", "12-DEC", "1.2.3", "0x10", "+-1", "$"}) {
+    expect_error(kEventHeader + "A,buy,1," + price, "is not a decimal number");
+  }
+  EXPECT_EQ(describe_events(kEventHeader + "A,buy,+1,$-\nA,buy,2, -  € \n"), "A buy 1 0; A buy 2 0");
+  expect_error(kEventHeader + "A,buy,$210,30\n", "must be a number of units");
+  expect_error(kEventHeader + "A,buy,1,0.123456789\n", "has more than 8 decimals");
+  expect_error(kEventHeader + "A,buy,1e11,1\n", "exceeds the largest magnitude, 92233720368.54775807");
+  EXPECT_EQ(describe_events(kEventHeader + "A,sell,92233720368.54775807,9999999999.99999999\n"),
+            "A sell 92233720368.54775807 9999999999.99999999");
+}
+
+TEST(TableTest, ReadsAnotherKindOfTableWithTheSameSyntax) {
+  const std::optional<Table> table = parse_table("Books\nname;cash\n\n#A;1.234\n\"B;C\";-2,5 €\nD;\n",
+                                                 [](std::string_view name) { return name == "name" || name == "cash"; });
+  ASSERT_TRUE(table);
+  EXPECT_THAT(table->title_lines, ElementsAre("Books"));
+  ASSERT_THAT(table->rows, SizeIs(3));
+  EXPECT_EQ(table->rows[1].line, 5U);
+  EXPECT_EQ(table->rows[1].fields[0], "B;C");
+  const auto numbers = parse_table_numbers(*table, std::vector<std::size_t>{1}, std::vector{1}, std::nullopt);
+  EXPECT_TRUE(numbers[0]->value == 12'340 && numbers[1]->value == -25 && !numbers[2]);
+  EXPECT_EQ(numbers[1]->currency.get_text(), "EUR");
+}
+
+}  // namespace
+}  // namespace rankscan::replay::test
