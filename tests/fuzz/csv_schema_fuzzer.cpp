@@ -20,14 +20,15 @@ constexpr auto kColumnTokens = std::to_array<std::string_view>(
      R"("y": {"role": "action", "separator": " ", "codes": {"": "book", "1": "reverse", "2": "skip"}},)",
      R"("1": "account",)", R"("y": "original-time",)"});
 constexpr auto kOptionTokens = std::to_array<std::string_view>(
-    {R"("trailer": {"first_field": "TRL", "row_count_field": 2},)", R"("comment_prefix": "#",)", R"("multiplier": "0.5",)",
-     R"("escape": "backslash",)", R"("header_line": 1,)", R"("opposite_cancellations": true,)", R"("null_markers": "2",)",
-     R"("decimal_separator": "comma",)"});
+    {R"("trailer": {"first_field": "TRL", "row_count_field": 2},)", R"("comment_prefix": "#",)",
+     R"("multiplier": "0.5",)", R"("escape": "backslash",)", R"("header_line": 1,)",
+     R"("opposite_cancellations": true,)", R"("null_markers": "2",)", R"("decimal_separator": "comma",)"});
 constexpr auto kRowTokens = std::to_array<std::string_view>(
     {"1,A,buy,1,2,,,,\n", "2,B,sell,0.5,3e2,Trade,9:30:01,1,2\r\n", "1,A,buy,1,$2,Trade Cancel,,,1\n",
      ",a,split,2,,,1/2/31,,\n", ",A,dividend,,2,,13/1/31,,2\r", "3,A,sell,-1,\"1,234\",,,\"x\n\",\n",
-     "4,A,buy,\"2,5\",1,,,1,\n", "5,A,buy,1,2,,,,,\n", "6,A,buy,92233720368,92233720368,,,1,1\n", "\n", "\nEnd of file\n",
-     "TRL,2\n", "#7,A,buy,1,2,,,,\n", "8,A,buy,", "\"", ",", "id,symbol,side,quantity,price,status,time,x,y\n"});
+     "4,A,buy,\"2,5\",1,,,1,\n", "5,A,buy,1,2,,,,,\n", "6,A,buy,92233720368,92233720368,,,1,1\n", "\n",
+     "\nEnd of file\n", "TRL,2\n", "#7,A,buy,1,2,,,,\n", "8,A,buy,", "\"", ",",
+     "id,symbol,side,quantity,price,status,time,x,y\n"});
 
 // The rows and the error, as text.
 std::string describe_outcome(std::span<const InputFile> files, const Schema& schema, std::size_t chunk_bytes) {
@@ -39,7 +40,8 @@ std::string describe_outcome(std::span<const InputFile> files, const Schema& sch
     for (std::size_t row = 0; row < batch.get_row_count(); ++row) {
       const Event& event = batch.events[row];
       outcome += batch.actions.at(row) == RowAction::kCancel ? "" : book_names.at(event.book);
-      for (const std::int64_t value : {event.quantity, event.price, event.declared_fee, static_cast<std::int64_t>(batch.get_line(row))}) {
+      for (const std::int64_t value :
+           {event.quantity, event.price, event.declared_fee, static_cast<std::int64_t>(batch.get_line(row))}) {
         outcome += ' ' + std::to_string(value);
       }
     }
@@ -61,18 +63,21 @@ void check_input(std::span<const std::uint8_t> bytes) {
                                                 : fuzz::expand_tokens(bytes.subspan(2, token_count), kColumnTokens, 0);
   Schema schema;
   fuzz::try_parse([&] {
-    schema = parse_schema("{" + fuzz::expand_tokens(bytes.subspan(4, token_count), kOptionTokens, 0) + R"("columns": {)" +
-                          members + R"("z": "keep"}})");
+    schema = parse_schema("{" + fuzz::expand_tokens(bytes.subspan(4, token_count), kOptionTokens, 0) +
+                          R"("columns": {)" + members + R"("z": "keep"}})");
   });
   for (const char* name : {"x", "y"}) {
-    if (std::ranges::count(schema.columns, name, &ColumnDeclaration::name) == 0) schema.declare_column(name, Role::kIgnore);
+    if (std::ranges::count(schema.columns, name, &ColumnDeclaration::name) == 0)
+      schema.declare_column(name, Role::kIgnore);
   }
-  const File file = make_temporary_file(std::string(bytes[6] % 8 == 0 ? "" : kRowTokens.back()) +
-                                        fuzz::expand_tokens(rest.first(std::min<std::size_t>(rest.size(), 100)), kRowTokens, literal_count));
+  const File file = make_temporary_file(
+      std::string(bytes[6] % 8 == 0 ? "" : kRowTokens.back()) +
+      fuzz::expand_tokens(rest.first(std::min<std::size_t>(rest.size(), 100)), kRowTokens, literal_count));
   const std::vector<InputFile> files{{file.get_descriptor_path()}};
   fuzz::check_property(describe_outcome(files, schema, 1 << 20) == describe_outcome(files, schema, 1 + bytes[7]),
                        "the outcome does not depend on the chunk size");
-  fuzz::try_parse([&] { fuzz::check_property(nlohmann::json::accept(draft_schema(files, {}), true), "a draft is JSON"); });
+  fuzz::try_parse(
+      [&] { fuzz::check_property(nlohmann::json::accept(draft_schema(files, {}), true), "a draft is JSON"); });
 }
 
 }  // namespace

@@ -12,8 +12,9 @@
 namespace rankscan::replay::csv {
 namespace {
 
-constexpr auto kTokens = std::to_array<std::string_view>(
-    {",", "\n", "\r\n", "\r", "a", " ", "\\", ",\"b\",", ",\"c,\r\n\",", ", \"\" ,", ",\"d\\\\\"\n", "0123456789abcdefghij"});
+constexpr auto kTokens =
+    std::to_array<std::string_view>({",", "\n", "\r\n", "\r", "a", " ", "\\", ",\"b\",", ",\"c,\r\n\",", ", \"\" ,",
+                                     ",\"d\\\\\"\n", "0123456789abcdefghij"});
 
 using Rows = std::vector<std::vector<std::string>>;
 
@@ -67,8 +68,10 @@ void check_text(const std::string& text, Escape escape, std::size_t range_bytes)
   QuoteState state = QuoteState::kOutside;
   for (std::size_t begin = 0; begin < text.size(); begin += range_bytes) {
     RangeReader reader;
-    const QuoteTransition transition = reader.load_range(file, {begin, std::min(begin + range_bytes, text.size())}, escape);
-    const std::string_view range_text = reader.read_rows(file, std::exchange(state, transition.apply(state)), begin == 0);
+    const QuoteTransition transition =
+        reader.load_range(file, {begin, std::min(begin + range_bytes, text.size())}, escape);
+    const std::string_view range_text =
+        reader.read_rows(file, std::exchange(state, transition.apply(state)), begin == 0);
     joined_text += range_text;
     are_ranges_valid = are_ranges_valid && append_rows(range_text, escape, range_rows);
   }

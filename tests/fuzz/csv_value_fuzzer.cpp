@@ -11,8 +11,10 @@ namespace rankscan::replay {
 namespace {
 
 constexpr auto kTokens = std::to_array<std::string_view>(
-    {"0", "1", "9", "12", "234", "99999999", "1930384800", ".", ",", "-", "+", " ", "e", "$", "(", ")", "/", ":",
-     "2031-03-14", "03/04/2031", "1/2/27", "20310314", "T09:30:15", " 12:05", "23:59:60", "Z", " EST", " pm", "Mar", "+01:00"});
+    {"0",        "1", "9",          "12",         "234",    "99999999", "1930384800", ".",
+     ",",        "-", "+",          " ",          "e",      "$",        "(",          ")",
+     "/",        ":", "2031-03-14", "03/04/2031", "1/2/27", "20310314", "T09:30:15",  " 12:05",
+     "23:59:60", "Z", " EST",       " pm",        "Mar",    "+01:00"});
 constexpr auto kFormats = std::to_array<std::string_view>(
     {"", "", "", "", "", "seconds", "nanoseconds", "%Y%m%d", "%H%M%S%f", "%d %b %y %I:%M %p%z"});
 
@@ -22,8 +24,9 @@ void check_number(const std::string& text, char separator) {
     fuzz::check_property(number.error == DecimalError::kNone && number.value == *plain, "both parsers give one number");
   }
   if (number.error == DecimalError::kNone) {
-    fuzz::check_property(parse_number(format_decimal(number.value, kPriceDecimals), kPriceDecimals, '.').value == number.value,
-                         "a formatted number is read again");
+    fuzz::check_property(
+        parse_number(format_decimal(number.value, kPriceDecimals), kPriceDecimals, '.').value == number.value,
+        "a formatted number is read again");
   }
 }
 
@@ -31,12 +34,14 @@ void check_times(std::span<const std::string> texts, const TimeSyntax& syntax) {
   TimeParser parser(syntax);
   std::optional<EventTime> previous;
   for (std::size_t index = 0; index < texts.size(); ++index) {
-    const TimeFields fields{index % 3 == 2 ? std::string_view(texts[0]) : "", texts[index], index % 5 == 4 ? std::string_view(texts[1]) : ""};
+    const TimeFields fields{index % 3 == 2 ? std::string_view(texts[0]) : "", texts[index],
+                            index % 5 == 4 ? std::string_view(texts[1]) : ""};
     const std::optional<EventTime> time = parser.parse_fields(fields);
     fuzz::check_property(time == TimeParser(syntax).parse_fields(fields), "the cache does not change a time");
     if (!time || !time->has_value()) continue;
     const std::string text = format_time(*time);
-    const bool is_ordinary = time->base == TimeBase::kUtc && time->nanoseconds > 2 * kDayNs && time->nanoseconds < 80'000 * kDayNs;
+    const bool is_ordinary =
+        time->base == TimeBase::kUtc && time->nanoseconds > 2 * kDayNs && time->nanoseconds < 80'000 * kDayNs;
     fuzz::check_property(!is_ordinary || parse_time(text).value_or(EventTime{}).nanoseconds == time->nanoseconds,
                          "a formatted time is read again");
     fuzz::check_property(!previous || (compare_times(*previous, *time) == TimeRelation::kEarlier) ==
@@ -55,7 +60,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   std::vector<std::string> texts;
   for (std::span<const std::uint8_t> rest(data, size); !rest.empty();) {
     const std::size_t token_count = std::min<std::size_t>(1 + rest[0] % (rest[0] < 224 ? 4 : 32), rest.size() - 1);
-    texts.push_back(rankscan::fuzz::expand_tokens(rest.subspan(1, token_count), replay::kTokens, rest[0] % 8 == 7 ? 192 : 0));
+    texts.push_back(
+        rankscan::fuzz::expand_tokens(rest.subspan(1, token_count), replay::kTokens, rest[0] % 8 == 7 ? 192 : 0));
     replay::check_number(texts.back(), rest[0] % 3 == 0 ? ',' : '.');
     rest = rest.subspan(1 + token_count);
   }

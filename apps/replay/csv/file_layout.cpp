@@ -121,10 +121,11 @@ void check_titles(const TableStart& start, const FileLayout& layout, const Schem
                           (has_numbers && follows_numbers) ||
                           (row.size() >= start.first_row.size() && side_column < row.size() && !row[0].empty() &&
                            side_column > 0 && find_documented_side(row[side_column]));
-    const bool is_other_header = layout.shape.has_header && std::ranges::any_of(kDelimiters, [&](char delimiter) {
-      const Row names = split_line(line, delimiter);
-      return names.size() >= 3 && std::ranges::none_of(names, is_number) && count_event_roles(names, {}) >= 3;
-    });
+    const bool is_other_header =
+        layout.shape.has_header && std::ranges::any_of(kDelimiters, [&](char delimiter) {
+          const Row names = split_line(line, delimiter);
+          return names.size() >= 3 && std::ranges::none_of(names, is_number) && count_event_roles(names, {}) >= 3;
+        });
     if (is_event || is_other_header) {
       throw_line_error(index + 1, fmt::format("{} may be {}, but the table begins in line {}; put each table in a file "
                                               "of its own, below its header. If the line is a title, remove it, or "

@@ -75,7 +75,7 @@ inline void RowConverter::convert_or_skip_row(std::string_view row_text, ParseSt
 // Nothing is appended before the last check, so the columns of `batch` always have one size.
 bool RowConverter::convert_row(std::string_view row_text, ParseState& state, RowBatch& batch) {
   if (!schema_.filters.empty() && fields_.size() <= layout_.shape.names.size() && codes_.is_excluded(fields_)) {
- return false;
+    return false;
   }
   layout_.shape.check_data_row(fields_, row_text, state);
   for (const std::string& value : layout_.path_values) {
@@ -83,7 +83,7 @@ bool RowConverter::convert_row(std::string_view row_text, ParseState& state, Row
   }
   const RowMeaning meaning = codes_.read_meaning(fields_);
   if (meaning.action == RowAction::kSkip) {
- return false;
+    return false;
   }
   RowValues values;
   ValueReader(fields_, layout_, schema_, state, values).read_values(meaning);
@@ -239,7 +239,8 @@ void RowConverter::note_unterminated_row(std::string_view row_text, FileSummary&
 ParseState make_initial_state(const FileLayout& layout) {
   ParseState state{layout.header_line};
   // A mark before a book's name would make another book, even if all rows have it.
-  if (layout.shape.has_header && layout.binding.columns.front().declaration.roles.intersects({Role::kSymbol, Role::kAccount})) {
+  if (layout.shape.has_header &&
+      layout.binding.columns.front().declaration.roles.intersects({Role::kSymbol, Role::kAccount})) {
     state.record_convention(Convention::kNoCommentMark);
   }
   state.line = layout.data_start.line;

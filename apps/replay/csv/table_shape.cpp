@@ -41,7 +41,8 @@ bool resembles_event(std::string_view line) {
     has_side_after_symbol = has_side_after_symbol || (word_count == 2 && is_side(word));
   }
   // "ACME split 2" has one number, and so has the title "Dividend report 2031".
-  return number_count >= 2 ? has_side && word_count <= kMaxWordCount : has_side_after_symbol && word_count == 2 && number_count == 1;
+  return number_count >= 2 ? has_side && word_count <= kMaxWordCount
+                           : has_side_after_symbol && word_count == 2 && number_count == 1;
 }
 
 bool TableShape::is_data_row(const Fields& fields, std::string_view row_text, ParseState& state) const {

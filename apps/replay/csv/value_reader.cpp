@@ -16,7 +16,8 @@ constexpr std::int64_t kMaxValue = std::numeric_limits<std::int64_t>::max();
 constexpr Int128 kMaxMoney = Int128{1} << 110;  // No sum of a row's amount and charges overflows.
 
 constexpr std::string_view kSplitAdvice =
-    "is a split's ratio, and must be one positive integer, because the exact operator has integer coefficients; write the units that another split adds or removes as a buy or sell at price 0";
+    "is a split's ratio, and must be one positive integer, because the exact operator has integer coefficients; write "
+    "the units that another split adds or removes as a buy or sell at price 0";
 
 // A fee or charge as the book pays it.
 template <typename Integer>
@@ -188,11 +189,16 @@ void ValueReader::read_book_event(EventKind kind, std::optional<std::int64_t> qu
   event.kind = kind;
   event.quantity = quantity.value_or(0);
   if (event.quantity != 0 && kind != EventKind::kDividend && kind != EventKind::kSplit) {
-    throw_field_error(Role::kQuantity, fmt::format("does not fit {}, which applies to the whole position; write an event for a given quantity as a buy or sell", name));
+    throw_field_error(Role::kQuantity, fmt::format("does not fit {}, which applies to the whole position; write an "
+                                                   "event for a given quantity as a buy or sell",
+                                                   name));
   }
   if (kind == EventKind::kSplit || kind == EventKind::kFeeSettlement) {
     if (event.price != 0) {
-      throw_field_error(Role::kPrice, kind == EventKind::kSplit ? "does not fit a split, whose quantity is the ratio, and not the units received" : "does not fit a fee settlement, which pays all accrued fees");
+      throw_field_error(Role::kPrice,
+                        kind == EventKind::kSplit
+                            ? "does not fit a split, whose quantity is the ratio, and not the units received"
+                            : "does not fit a fee settlement, which pays all accrued fees");
     }
   } else if (!values_.has_price || (kind == EventKind::kDividend && event.price == 0 && event.quantity != 0)) {
     throw_field_error(
@@ -204,9 +210,7 @@ void ValueReader::read_book_event(EventKind kind, std::optional<std::int64_t> qu
   }
   if (kind == EventKind::kSplit) {
     if (event.quantity < kQuantityScale || event.quantity % kQuantityScale != 0) {
-      throw_field_error(
-          Role::kQuantity,
-          kSplitAdvice);
+      throw_field_error(Role::kQuantity, kSplitAdvice);
     }
     event.quantity /= kQuantityScale;
   }

@@ -76,7 +76,9 @@ std::optional<RowMeaning> find_single_meaning(std::string_view value, const Boun
 
 // A spreadsheet writes "001001" as "1001", which the filter would then miss.
 void check_filter_spelling(std::string_view value, const BoundColumn& column) {
-  const auto get_number = [](std::string_view text) { return parse_plain_number(text.substr(text.starts_with('\'') ? 1 : 0), '.'); };
+  const auto get_number = [](std::string_view text) {
+    return parse_plain_number(text.substr(text.starts_with('\'') ? 1 : 0), '.');
+  };
   for (const RowFilter& filter : column.filters) {
     if (get_number(value) && get_number(value) == get_number(filter.value)) {
       throw InputError(fmt::format(

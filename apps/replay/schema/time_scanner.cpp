@@ -16,7 +16,8 @@ constexpr auto kMonthNames =
 constexpr auto kWeekdayNames =
     std::to_array<std::string_view>({"Monday", "Tuesday", "Wednesday", "Thursday", "Friday", "Saturday", "Sunday"});
 constexpr auto kFillerWords = std::to_array<std::string_view>({"T", "at", "of", "st", "nd", "rd", "th"});
-constexpr auto kPunctuation = std::to_array<std::string_view>({" ", "-", "/", ".", ",", ";", "_", ":", "(", ")", "[", "]", "'", kNoBreakSpace, "\u202F", "年", "月", "日"});
+constexpr auto kPunctuation = std::to_array<std::string_view>(
+    {" ", "-", "/", ".", ",", ";", "_", ":", "(", ")", "[", "]", "'", kNoBreakSpace, "\u202F", "年", "月", "日"});
 // Hours east of Greenwich.
 constexpr auto kZoneHours = std::to_array<std::pair<std::string_view, int>>(
     {{"Z", 0},    {"UTC", 0},  {"GMT", 0},   {"Etc/UTC", 0}, {"Etc/GMT", 0}, {"WET", 0},  {"WEST", 1}, {"BST", 1},
@@ -170,7 +171,8 @@ class TimeScanner {
         count_digits(text_.substr(1)) > 0) {
       return consume_zone(text_, parts_.zone);
     }
-    const auto* const mark = std::ranges::find_if(kPunctuation, [&](std::string_view next) { return text_.starts_with(next); });
+    const auto* const mark =
+        std::ranges::find_if(kPunctuation, [&](std::string_view next) { return text_.starts_with(next); });
     text_.remove_prefix(mark == kPunctuation.end() ? 0 : mark->size());
     return mark != kPunctuation.end();
   }
@@ -256,10 +258,10 @@ class TimeScanner {
       parts_.date = is_year_first ? DateNumbers{first, month_, second} : DateNumbers{second, month_, first};
     }
     parts_.has_fixed_layout = month_ != 0 || is_year_first;
-    parts_.date_layouts = parts_.has_fixed_layout            ? get_layout_bit(DateLayout::kYearFirst)
-                          : separator_ == '.'                ? get_layout_bit(DateLayout::kDayFirst)
-                          : third < 100 ? kAllDateLayouts
-                                                             : kYearLastLayouts;
+    parts_.date_layouts = parts_.has_fixed_layout ? get_layout_bit(DateLayout::kYearFirst)
+                          : separator_ == '.'     ? get_layout_bit(DateLayout::kDayFirst)
+                          : third < 100           ? kAllDateLayouts
+                                                  : kYearLastLayouts;
     return is_date_complete();
   }
 

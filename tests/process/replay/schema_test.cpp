@@ -24,8 +24,8 @@ std::vector<std::string> replay_books(const std::string& options) {
 }
 
 std::vector<std::string> replay_example(const std::string& name) {
-  return replay_books(
-      fmt::format("--schema {0}/examples/schemas/{1}.json --trades {0}/examples/schemas/{1}.csv", RANKSCAN_SOURCE_DIRECTORY, name));
+  return replay_books(fmt::format("--schema {0}/examples/schemas/{1}.json --trades {0}/examples/schemas/{1}.csv",
+                                  RANKSCAN_SOURCE_DIRECTORY, name));
 }
 
 TEST(ReplaySchema, FixExecutionReportsAreCancelledAndCorrected) {
@@ -55,7 +55,8 @@ TEST(ReplaySchema, ADraftIsRefusedUntilItIsCompletedAndOptionsAddToIt) {
   EXPECT_THAT(refusal.standard_error, HasSubstr(R"(schema.json: "columns": "Op": "role": replace "undecided")"));
   std::ofstream(schema) << draft.replace(draft.rfind("undecided"), std::string("undecided").size(), "ignore");
   EXPECT_THAT(replay_books(options), testing::ElementsAre(",B,5,-50,0"));
-  EXPECT_THAT(replay_books("--keep-column Op --where-not symbol=B --trades " + trades), testing::ElementsAre(",A,3,-30,0"));
+  EXPECT_THAT(replay_books("--keep-column Op --where-not symbol=B --trades " + trades),
+              testing::ElementsAre(",A,3,-30,0"));
 }
 
 }  // namespace

@@ -15,8 +15,8 @@ TEST(ColumnTest, OneRefusalNamesAllUnknownColumnsAndTheirValues) {
               AllOf(HasSubstr(R"(line 1: unknown columns: "PriceType" ("1"), "Op" ("I", "D"), "Commission" (empty))"),
                     HasSubstr("--ignore-column"), HasSubstr("--keep-column"), HasSubstr("rankscan schema")));
   EXPECT_THAT(parse_text(text).rows, SizeIs(0));
-  const ParsedFiles result =
-      parse_text(text, make_schema(R"("price type": "ignore", "absent": "keep", "OP": "keep", "commission": "ignore")"));
+  const ParsedFiles result = parse_text(
+      text, make_schema(R"("price type": "ignore", "absent": "keep", "OP": "keep", "commission": "ignore")"));
   EXPECT_THAT(result.rows.at(1).kept_values, ElementsAre("", "D"));
   EXPECT_EQ(result.description.column_summary, R"(symbol = "symbol", side = "side", quantity = "quantity", )"
                                                R"(price = "price"; kept: "Op"; ignored: "PriceType", "Commission")");
@@ -111,17 +111,21 @@ TEST(BookTest, NamesAreComposedAndOnRequestInUpperCase) {
 }
 
 TEST(CodeTest, ReadsTheDocumentedSides) {
-  EXPECT_EQ(describe_events(kEventHeader + "A,Stop limit buy,7,30\nA,MARKET_SELL,2,12\nA,BUY - MARKET,1,1\nA,SLD,1,1\n"),
-            "A buy 7 30; A sell 2 12; A buy 1 1; A sell 1 1");
+  EXPECT_EQ(
+      describe_events(kEventHeader + "A,Stop limit buy,7,30\nA,MARKET_SELL,2,12\nA,BUY - MARKET,1,1\nA,SLD,1,1\n"),
+      "A buy 7 30; A sell 2 12; A buy 1 1; A sell 1 1");
   for (const char* side : {"Cancel buy", "Limits", "Buy limit", "1"}) {
     expect_error(kEventHeader + "A," + side + ",7,30\n", fmt::format(R"(--side-value "{}=buy")", side));
   }
-  const Schema schema{.side_codes = {{"ss", SideMeaning{EventKind::kTrade, true}}, {"B", SideMeaning{EventKind::kTrade, true}}}};
-  EXPECT_EQ(describe_events(kEventHeader + "A,SS,1,1\nA,b,2,1\nA,buy,3,1\n", schema), "A sell 1 1; A sell 2 1; A buy 3 1");
+  const Schema schema{
+      .side_codes = {{"ss", SideMeaning{EventKind::kTrade, true}}, {"B", SideMeaning{EventKind::kTrade, true}}}};
+  EXPECT_EQ(describe_events(kEventHeader + "A,SS,1,1\nA,b,2,1\nA,buy,3,1\n", schema),
+            "A sell 1 1; A sell 2 1; A buy 3 1");
 }
 
 TEST(CodeTest, AnUnknownStatusIsRefused) {
-  const std::string text = "id,status," + kEventHeader + "1,Filled,A,buy,3,20\n2,,A,buy,4,20\n1,Trade Cancel,A,buy,3,20\n";
+  const std::string text =
+      "id,status," + kEventHeader + "1,Filled,A,buy,3,20\n2,,A,buy,4,20\n1,Trade Cancel,A,buy,3,20\n";
   EXPECT_EQ(describe_events(text), "A buy 3 20; A buy 4 20; A buy 3 20 cancel");
   for (const char* status : {"Cancelled", "Partially filled", "H", "Reversal", "New"}) {
     expect_error(text + "3," + status + ",A,buy,1,1\n", "does not say whether the row books, cancels or corrects");
@@ -143,7 +147,8 @@ TEST(CodeTest, TheCodesOfSeveralColumnsAndOfAListCombine) {
   const Schema schema = make_schema(R"("id": "key", "side": "side",
       "type": {"role": "action", "codes": {"T": "book", "D": "dividend", "O": "skip"}},
       "flags": {"role": "action", "separator": ";", "codes": {"": "book", "ALGO": "book", "CANC": "cancel"}})");
-  const std::string text = "id,type,flags," + kEventHeader + "1,T,ALGO,A,buy,1,2\n,D,-,A,,,1\n1,T,ALGO; CANC,A,buy,1,2\n";
+  const std::string text =
+      "id,type,flags," + kEventHeader + "1,T,ALGO,A,buy,1,2\n,D,-,A,,,1\n1,T,ALGO; CANC,A,buy,1,2\n";
   EXPECT_EQ(describe_events(text, schema), "A buy 1 2; A dividend 0 1; A buy 1 2 cancel");
   expect_error(text + "2,D,,A,buy,1,1\n", "contradicts", schema);
   expect_error(text + "2,O,CANC,A,buy,1,1\n", "contradicts", schema);
@@ -182,7 +187,8 @@ TEST(FilterTest, WhereOmitsNoRowThatMayChangeTheOthers) {
 
 TEST(FilterTest, AFilterDoesNotMissAnotherSpellingOfItsNumber) {
   for (const char* account : {"1001", "1001.0", "'001001"}) {
-    const std::string text = "account," + kEventHeader + "001001,A,buy,5,1\n10010,C,buy,1,1\n" + account + ",B,buy,2,1\n";
+    const std::string text =
+        "account," + kEventHeader + "001001,A,buy,5,1\n10010,C,buy,1,1\n" + account + ",B,buy,2,1\n";
     for (const bool is_excluding : {false, true}) {
       expect_error(text, "another spelling", add_filters({{"account", "001001", is_excluding}}));
       EXPECT_THAT(parse_rows(text, add_filters({{"account", "001001"}, {"account", account, is_excluding}})),

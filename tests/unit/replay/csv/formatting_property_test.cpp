@@ -83,13 +83,15 @@ class Formatter {
   explicit Formatter(Generator& generator) : generator_(generator) { generator.shuffle_values(column_order_); }
 
   std::string format_file(std::span<const ModelRow> rows) {
-    const std::string header = join_fields({"Trade ID", "timestamp", "Ticker", "B/S", "QTY", "price", "status", "note"});
+    const std::string header =
+        join_fields({"Trade ID", "timestamp", "Ticker", "B/S", "QTY", "price", "status", "note"});
     std::string text = generator_.draw_value<std::string>({"", "\uFEFF"});
     text += generator_.draw_index(3) == 0 ? "Trades of desk 7" + line_end_ + line_end_ : "";
     text += header + line_end_;
     for (const ModelRow& row : rows) {
       text += format_row(row) + (has_trailing_delimiter_ ? delimiter_ : "") + line_end_;
-      text += generator_.draw_index(12) == 0 ? generator_.draw_value<std::string>({"", delimiter_, header}) + line_end_ : "";
+      text += generator_.draw_index(12) == 0 ? generator_.draw_value<std::string>({"", delimiter_, header}) + line_end_
+                                             : "";
     }
     return text + (generator_.draw_index(3) == 0 ? line_end_ + "End of report" : "");
   }
@@ -99,7 +101,7 @@ class Formatter {
     const Event& event = row.event;
     const bool is_sale = event.kind == EventKind::kTrade && event.quantity < 0;
     const std::string side = event.kind != EventKind::kTrade ? std::string(get_side_name({event.kind}))
-                             : is_sale ? generator_.draw_value<std::string>({"sell", "S", "SOLD"})
+                             : is_sale                       ? generator_.draw_value<std::string>({"sell", "S", "SOLD"})
                                        : generator_.draw_value<std::string>({"Buy", "b", "Market buy"});
     const std::int64_t quantity = event.kind == EventKind::kSplit ? event.quantity * kQuantityScale
                                   : has_signed_sales_             ? event.quantity
@@ -150,14 +152,14 @@ class Formatter {
   std::string negative_format_ = generator_.draw_value<std::string>({"-{}", "−{}", "({})", "{}-"});
   std::string currency_ = generator_.draw_value<std::string>({"", "$", "USD "});
   std::string key_suffix_ = generator_.draw_value<std::string>({"", ".0"});
-  std::string time_format_ = generator_.draw_value<std::string>(
-      {"", "{:%FT%T}Z", "{:%d/%m/%Y %T} UTC", "{:%m/%d/%Y %I:%M:%S %p} +0000", "{:%b %d, %Y %T}.000 GMT", "{:%Y%m%d-%T}Z"});
+  std::string time_format_ =
+      generator_.draw_value<std::string>({"", "{:%FT%T}Z", "{:%d/%m/%Y %T} UTC", "{:%m/%d/%Y %I:%M:%S %p} +0000",
+                                          "{:%b %d, %Y %T}.000 GMT", "{:%Y%m%d-%T}Z"});
   char escape_ = generator_.draw_value<char>({'"', '\\'});
   bool quotes_all_ = generator_.draw_index(3) == 0;
   bool has_signed_sales_ = generator_.draw_index(2) == 0;
   bool has_trailing_delimiter_ = generator_.draw_index(4) == 0;
-
- };
+};
 
 std::string compress_text(const std::string& text) {
   std::string frame(ZSTD_compressBound(text.size()), '\0');
@@ -179,9 +181,10 @@ TEST(FormattingPropertyTest, EveryWayToWriteAndReadANightGivesItsEvents) {
       rest = rest.subspan(row_count);
     }
     SCOPED_TRACE(fmt::format("seed {}", seed));
-    const ConvertedFiles result = convert_files(
-        texts, schema,
-        {.thread_count = 1 + generator.draw_index(4), .chunk_bytes = 1 + generator.draw_index(generator.draw_value<std::size_t>({20, 300, 9000}))});
+    const ConvertedFiles result =
+        convert_files(texts, schema,
+                      {.thread_count = 1 + generator.draw_index(4),
+                       .chunk_bytes = 1 + generator.draw_index(generator.draw_value<std::size_t>({20, 300, 9000}))});
     ASSERT_EQ(result.batch.events.size(), expected.size());
     for (std::size_t index = 0; index < expected.size(); ++index) {
       Event event = result.batch.events[index];

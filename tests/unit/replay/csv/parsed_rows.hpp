@@ -63,7 +63,8 @@ inline void append_batch(const RowBatch& batch, const std::vector<std::string>& 
   for (const PositionPayment& payment : batch.position_payments) result.position_payments.push_back(payment.payment);
 }
 
-inline ParsedFiles parse_files(const std::vector<InputFile>& files, const Schema& schema, const ReaderOptions& options) {
+inline ParsedFiles parse_files(const std::vector<InputFile>& files, const Schema& schema,
+                               const ReaderOptions& options) {
   ParsedFiles result;
   std::vector<std::vector<std::string>> book_names(options.thread_count);
   RowHandlers handlers;

@@ -32,7 +32,8 @@ TEST(SyntaxTest, ReadsEverySpellingOfOneFile) {
            "symbol,side,quantity,price,note\nA,buy,1200,0.5,\"a \\\"b\\\", c\\\\\"\nB,sell,0.125,1402.25,\\N\n",
            "symbol\tside\tquantity\tprice\tnote\nA\tbuy\t1200\t0.5\t12\" wafers\nB\tsell\t0.125\t1402.25\t8\" too\n",
        }) {
-    EXPECT_EQ(describe_events(text, make_schema(R"("note": "ignore")")), "A buy 1200 0.5; B sell 0.125 1402.25") << text;
+    EXPECT_EQ(describe_events(text, make_schema(R"("note": "ignore")")), "A buy 1200 0.5; B sell 0.125 1402.25")
+        << text;
   }
 }
 
@@ -48,8 +49,8 @@ TEST(SyntaxTest, UnescapesKeptText) {
 }
 
 TEST(SyntaxTest, AnEscapeThatFirstOccursAfterTheHeadNeedsItsOption) {
-  const std::string text = "symbol,side,quantity,price,note\n" + repeat_text("A,buy,1,1,\"x\"\n", csv::kHeadBytes / 10) +
-                           R"(A,buy,1,1,"\"y\", z")";
+  const std::string text = "symbol,side,quantity,price,note\n" +
+                           repeat_text("A,buy,1,1,\"x\"\n", csv::kHeadBytes / 10) + R"(A,buy,1,1,"\"y\", z")";
   expect_error(text, "pass --escape backslash", make_schema(R"("note": "keep")"));
   EXPECT_THAT(parse_rows(text, make_schema(R"("note": "keep")", R"("escape": "backslash")")).back().kept_values,
               ElementsAre(R"("y", z)"));
@@ -63,9 +64,11 @@ TEST(SyntaxTest, RefusesRowsWhoseColumnsMayHaveShifted) {
   expect_error("symbol,side,quantity,price,\nA,buy,1,200,5\n", R"(unknown columns: "5" ("5"))");
   expect_error("symbol,side,quantity,price,\n" + repeat_text("A,buy,1,2,\n", 999) + "A,buy,1,200,5\n",
                "line 1001: column 5 has no name");
-  expect_error(header + "A,buy,1,5,\"x\nA,buy,1,5,y\n", R"(line 2: the field "\"x" has a misplaced or unclosed)", schema);
+  expect_error(header + "A,buy,1,5,\"x\nA,buy,1,5,y\n", R"(line 2: the field "\"x" has a misplaced or unclosed)",
+               schema);
   expect_error(header + "A,buy,1,5,\"x\"\nA,buy,1,5,1\" y\nA,buy,1,5,2\" z\n", "line 3: the field", schema);
-  expect_error(header + "A,buy,7,30,\nA,sell,2,1,200,\n", "line 3: only one of this row and line 2 has a further", schema);
+  expect_error(header + "A,buy,7,30,\nA,sell,2,1,200,\n", "line 3: only one of this row and line 2 has a further",
+               schema);
   expect_error(kEventHeader + "A\",buy,1,1\n", "unmatched quote");
 }
 
@@ -97,9 +100,9 @@ TEST(SyntaxTest, RefusesFilesThatAreNoText) {
 }
 
 TEST(TitleTest, AnEventOrAnotherTableIsNoTitle) {
-  for (const char* lines : {"A,buy,1,2\n", "buy;A;100;10\n", "A sell 50 11\n", "A split 2\n", "A,K,1,2\n",
-                            "A,fee-settlement,,\n", "symbol,quantity,price\nA,100,10\n", "Ticker;Px;Qty\nA;10;100\n",
-                            "Titel,Stück,Kurs\nA,100,10\nB,5,7\n"}) {
+  for (const char* lines :
+       {"A,buy,1,2\n", "buy;A;100;10\n", "A sell 50 11\n", "A split 2\n", "A,K,1,2\n", "A,fee-settlement,,\n",
+        "symbol,quantity,price\nA,100,10\n", "Ticker;Px;Qty\nA;10;100\n", "Titel,Stück,Kurs\nA,100,10\nB,5,7\n"}) {
     expect_error(lines + kTable, "put each table in a file of its own");
   }
   EXPECT_EQ(describe_events("Symbol,Shares,Price\nA,100,10\n" + kTable, make_schema("", R"("header_line": 3)")),
@@ -168,8 +171,10 @@ TEST(CommentTest, ARowThatMayBeCommentedOutNeedsADeclaration) {
     expect_error(text, "line 3: ", make_schema(R"("note": "ignore")"));
     expect_error(text, "commented out", make_schema(R"("note": "ignore")"));
   }
-  EXPECT_EQ(describe_events("# B,buy,1,1\n" + kTable + "#B,buy,2,1\n", make_schema("", R"("comment_prefix": "#")")), "A buy 5 12");
-  EXPECT_EQ(describe_events(kTable + "#B,buy,2,1\n", make_schema("", R"("comment_prefix": "")")), "A buy 5 12; #B buy 2 1");
+  EXPECT_EQ(describe_events("# B,buy,1,1\n" + kTable + "#B,buy,2,1\n", make_schema("", R"("comment_prefix": "#")")),
+            "A buy 5 12");
+  EXPECT_EQ(describe_events(kTable + "#B,buy,2,1\n", make_schema("", R"("comment_prefix": "")")),
+            "A buy 5 12; #B buy 2 1");
   EXPECT_THAT(parse_rows("id,symbol,side,quantity,price\n#1,A,buy,1,1\n,A,split,2,\n#2,A,buy,2,1\n"), SizeIs(3));
 }
 
@@ -197,7 +202,8 @@ TEST(NumberSyntaxTest, ReadsNegativeNumbersAndCurrencySigns) {
                           "A,-2,USD -1200", "A,-2e0,-1200 €"}) {
     EXPECT_EQ(describe_events(std::string("symbol,qty,price\n") + row), "A sell 2 -1200") << row;
   }
-  for (const char* price : {"30.-", "(-30)", "-30-", "()", "(30", "-$-3", "1 2", "12-DEC", "1.2.3", "0x10", "+-1", "$"}) {
+  for (const char* price :
+       {"30.-", "(-30)", "-30-", "()", "(30", "-$-3", "1 2", "12-DEC", "1.2.3", "0x10", "+-1", "$"}) {
     expect_error(kEventHeader + "A,buy,1," + price, "is not a decimal number");
   }
   EXPECT_EQ(describe_events(kEventHeader + "A,buy,+1,$-\nA,buy,2, -  € \n"), "A buy 1 0; A buy 2 0");
@@ -209,8 +215,9 @@ TEST(NumberSyntaxTest, ReadsNegativeNumbersAndCurrencySigns) {
 }
 
 TEST(TableTest, ReadsAnotherKindOfTableWithTheSameSyntax) {
-  const std::optional<Table> table = parse_table("Books\nname;cash\n\n#A;1.234\n\"B;C\";-2,5 €\nD;\n",
-                                                 [](std::string_view name) { return name == "name" || name == "cash"; });
+  const std::optional<Table> table =
+      parse_table("Books\nname;cash\n\n#A;1.234\n\"B;C\";-2,5 €\nD;\n",
+                  [](std::string_view name) { return name == "name" || name == "cash"; });
   ASSERT_TRUE(table);
   EXPECT_THAT(table->title_lines, ElementsAre("Books"));
   ASSERT_THAT(table->rows, SizeIs(3));

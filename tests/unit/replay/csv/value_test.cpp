@@ -11,9 +11,10 @@ using testing::SizeIs;
 constexpr Int128 kMoneyScale = Int128{kQuantityScale} * kPriceScale;
 
 TEST(EventValueTest, ReadsEveryEventKind) {
-  EXPECT_EQ(describe_events(kEventHeader + "A,financing,,1e-8\nA,Dividend,0,2\nA,Cash dividend,-7,2\nA,split,3,\\N\n"
-                                           "A,settle fees,-,NULL\nA,close-out,,-1\n"),
-            "A financing 0 0.00000001; A dividend 0 2; A dividend -7 2; A split 3 0; A fee-settlement 0 0; A close-out 0 -1");
+  EXPECT_EQ(
+      describe_events(kEventHeader + "A,financing,,1e-8\nA,Dividend,0,2\nA,Cash dividend,-7,2\nA,split,3,\\N\n"
+                                     "A,settle fees,-,NULL\nA,close-out,,-1\n"),
+      "A financing 0 0.00000001; A dividend 0 2; A dividend -7 2; A split 3 0; A fee-settlement 0 0; A close-out 0 -1");
   EXPECT_EQ(describe_events(kEventHeader + "A,split,3,-999\n", {.null_markers = {"-999"}}), "A split 3 0");
 }
 
@@ -56,7 +57,8 @@ TEST(EventValueTest, AMultiplierScalesThePriceExactly) {
   const std::string header = "Multiplier," + kEventHeader;
   EXPECT_EQ(describe_events(header + "100,A,buy,3,2.5\n,B,buy,3,2\n50,C,close-out,,2\n"),
             "A buy 3 250; B buy 3 2; C close-out 0 100");
-  EXPECT_EQ(describe_events(kEventHeader + "A,buy,1000,99.5\n", make_schema("", R"("multiplier": 0.01)")), "A buy 1000 0.995");
+  EXPECT_EQ(describe_events(kEventHeader + "A,buy,1000,99.5\n", make_schema("", R"("multiplier": 0.01)")),
+            "A buy 1000 0.995");
   expect_error(header + "0,A,buy,3,2\n", "is not positive");
   expect_error(header + "#N/A,A,buy,3,2\n", "is not a decimal number", make_schema("", R"("comment_prefix": "")"));
   expect_error(header + "0.1,A,buy,3,1e-8\n", "has more than 8 decimals, or is out of range");
@@ -90,7 +92,8 @@ TEST(FeeTest, DeclaredFeesAreAdded) {
 TEST(DeclaredAmountTest, EqualsTheProductAndTheCharges) {
   for (const auto& [sign, purchase, sale] : std::vector<std::array<std::string, 3>>{
            {"unsigned", "101.01", "99.01"}, {"cash", "-101.01", "99.01"}, {"cost", "101.01", "-99.01"}}) {
-    const Schema schema = make_schema(fmt::format(R"("net": {{"role": "amount", "sign": "{}"}}, "tax": "charge")", sign));
+    const Schema schema =
+        make_schema(fmt::format(R"("net": {{"role": "amount", "sign": "{}"}}, "tax": "charge")", sign));
     const auto make_text = [](const std::string& amount, const std::string& rest) {
       return fmt::format("net,tax,{}{},1,A,{}\n", kEventHeader, amount, rest);
     };
@@ -120,13 +123,15 @@ TEST(KeyValueTest, AKeyHasItsColumnsAndItsScope) {
   const std::string text = "venue,day,no,ref day,ref no,status," + kEventHeader +
                            "X,1,7,,,Trade,A,buy,1,2\nX,2,8,1,7,Trade Cancel,A,buy,1,2\nX,,,,,,A,split,2,\n";
   const std::vector<ParsedRow> rows = parse_rows(
-      text, make_schema(R"("venue": "key-scope", "day": "key", "no": "key", "ref day": "reference", "ref no": "reference")"));
+      text,
+      make_schema(R"("venue": "key-scope", "day": "key", "no": "key", "ref day": "reference", "ref no": "reference")"));
   ASSERT_THAT(rows, SizeIs(3));
   EXPECT_EQ(rows[0].key, fmt::format("1{0}7{0}X", kKeySeparator));
   EXPECT_EQ(rows[1].referenced_key, rows[0].key);
   EXPECT_EQ(rows[2].key, "");
-  expect_error(text, "declare one reference for each key column",
-               make_schema(R"("venue": "ignore", "day": "key", "no": "key", "ref day": "ignore", "ref no": "reference")"));
+  expect_error(
+      text, "declare one reference for each key column",
+      make_schema(R"("venue": "ignore", "day": "key", "no": "key", "ref day": "ignore", "ref no": "reference")"));
 }
 
 TEST(KeyValueTest, AKeyLosesOnlyTheFormatOfAnInteger) {
@@ -135,7 +140,8 @@ TEST(KeyValueTest, AKeyLosesOnlyTheFormatOfAnInteger) {
   };
   for (const char* key : {"1102", "1102.0", "1,102", "'1102"}) EXPECT_EQ(get_key(key), "1102") << key;
   for (const char* key : {"01102", "1102.10", "11,02", "a1102", "1E5", "1,1020", "T.0"}) EXPECT_EQ(get_key(key), key);
-  for (const char* key : {"1.23457E+11", "1.102e+03"}) expect_error("id," + kEventHeader + key + ",A,buy,1,2\n", "is rounded");
+  for (const char* key : {"1.23457E+11", "1.102e+03"})
+    expect_error("id," + kEventHeader + key + ",A,buy,1,2\n", "is rounded");
 }
 
 TEST(AmendmentValueTest, AnAmendmentNamesItsTrade) {
@@ -150,7 +156,8 @@ TEST(AmendmentValueTest, ACancellationStatesTheValuesOfItsTradeOrNone) {
   const Schema schema = make_schema(R"("id": "key")");
   EXPECT_EQ(describe_events(header + "1,Trade Cancel,A,buy,-5,2\n2,Trade Cancel,A,sell,5,2\n"),
             "A buy 5 2 cancel; A sell 5 2 cancel");
-  EXPECT_EQ(describe_events(header + "1,Trade Cancel,A,sell,5,2\n", {.has_opposite_cancellations = true}), "A buy 5 2 cancel");
+  EXPECT_EQ(describe_events(header + "1,Trade Cancel,A,sell,5,2\n", {.has_opposite_cancellations = true}),
+            "A buy 5 2 cancel");
   const Amendment amendment = parse_text(header + "1,Trade Cancel,,,0,0\n", schema).amendments.at(0);
   EXPECT_FALSE(amendment.has_book || amendment.has_side || amendment.has_quantity || amendment.has_price);
   expect_error(header + "1,Trade Cancel,,,0,0\n", "give that column the role key");
@@ -181,7 +188,9 @@ TEST(OrderValueTest, ReadsTimesAndSequenceNumbers) {
   expect_error(text + "9,01/14/2031,,,A,buy,1,2\n", R"(line 5: "01/14/2031" in column "date" is not a valid time)");
   expect_error(text + "x,,,,A,buy,1,2\n", "the sequence number");
   EXPECT_EQ(format_time(parse_rows("Time (UTC)," + kEventHeader + "03/04/2031 10:00,A,buy,1,2\n",
-                                   {.date_layout = DateLayout::kMonthFirst}).at(0).time),
+                                   {.date_layout = DateLayout::kMonthFirst})
+                            .at(0)
+                            .time),
             "2031-03-04T10:00Z");
 }
 

@@ -40,13 +40,15 @@ TEST(SchemaFileTest, AMistakeIsRefusedWithItsKey) {
            {R"({"delimiter": "\""})", "one ASCII character"},
            {R"({"header_line": -1})", "non-negative integer"},
            {R"({"trailer": {}})", "first_field"}}) {
-    EXPECT_THAT([&text = text] { std::ignore = parse_schema(text); }, testing::ThrowsMessage<InputError>(HasSubstr(message)))
+    EXPECT_THAT([&text = text] { std::ignore = parse_schema(text); },
+                testing::ThrowsMessage<InputError>(HasSubstr(message)))
         << text.substr(0, 100);
   }
 }
 
 TEST(SchemaFileTest, DeclaresAnyDelimiter) {
-  EXPECT_EQ(describe_events("symbol~side~qty~px\nA,B~buy~1~2\n", make_schema("", R"("delimiter": "~")")), "A,B buy 1 2");
+  EXPECT_EQ(describe_events("symbol~side~qty~px\nA,B~buy~1~2\n", make_schema("", R"("delimiter": "~")")),
+            "A,B buy 1 2");
 }
 
 TEST(SchemaDraftTest, ListsTheValuesOfAllRowsAndMustBeCompleted) {
@@ -58,10 +60,10 @@ TEST(SchemaDraftTest, ListsTheValuesOfAllRowsAndMustBeCompleted) {
                            HasSubstr(R"("TransTyp": {"role": "undecided", "values": ["0", "1"]})"),
                            HasSubstr(R"("Side": {"role": "side", "codes": {"BUY": "buy", "SS": "undecided"}})")));
   EXPECT_THROW(std::ignore = parse_schema(draft), InputError);
-  const Schema schema = parse_schema(
-      replace_text(replace_text(replace_text(draft, R"("RptID": "undecided")", R"("RptID": "keep")"),
-                                R"("role": "undecided")", R"("role": "ignore")"),
-                   R"("SS": "undecided")", R"("SS": "sell")"));
+  const Schema schema =
+      parse_schema(replace_text(replace_text(replace_text(draft, R"("RptID": "undecided")", R"("RptID": "keep")"),
+                                             R"("role": "undecided")", R"("role": "ignore")"),
+                                R"("SS": "undecided")", R"("SS": "sell")"));
   EXPECT_EQ(parse_rows(text, schema).size(), 30'001U);
   expect_error(text + "R8,2,ACME,BUY,1,1\n", R"("2" in column "TransTyp" is not among the values)", schema);
 }
