@@ -180,7 +180,28 @@ void count_memberships(const JobChecker& checker, ScenarioCounts& counts) {
   }
 }
 
-void run_phases(SimulatedJob& job, MachineSupervisor& supervisor, FaultInjector& injector, ScenarioCounts& counts) {
+// The host of rank 0 keeps committing one output, with a copy on each running launcher. While `is_varied` holds, each
+// report differs from the previous one, so that amendments race with all faults.
+void keep_committing_output(SimulatedJob& job, const bool& is_varied, bool has_extra_set = false) {
+  constexpr Nanoseconds kIntervalNs = 170 * kMillisecondNs;
+  job.schedule_event(kIntervalNs, [&job, &is_varied, has_extra_set] {
+    keep_committing_output(job, is_varied, is_varied && !has_extra_set);
+  });
+  std::vector<CopySet> copy_sets(1);
+  for (const auto& [port, host] : job.get_hosts())
+    copy_sets[0].push_back({host->get_peer().host_id, host->get_command().launcher_id});
+  if (has_extra_set) copy_sets.emplace_back(copy_sets[0]).push_back({kFirstSpareHostId, 1});
+  for (const auto& [port, host] : job.get_hosts()) {
+    const Membership* const epoch = host->find_stepping_epoch();
+    if (epoch != nullptr && epoch->list_rank_hosts().front() == host->get_peer().host_id &&
+        !host->has_pending_report()) {
+      host->report_output({1, "output", CopyTable(copy_sets)});
+    }
+  }
+}
+
+void run_phases(SimulatedJob& job, MachineSupervisor& supervisor, FaultInjector& injector, ScenarioCounts& counts,
+                bool& is_output_varied) {
   for (std::uint64_t fault = 0; fault < counts.fault_count; ++fault) {
     injector.wait_for_next_fault();
     injector.inject_fault();
@@ -189,6 +210,7 @@ void run_phases(SimulatedJob& job, MachineSupervisor& supervisor, FaultInjector&
   job.run_for(kMaxFaultDurationNs);
   if (check_majority_continues(job)) ++counts.majority_count;
   if (check_repaired_job_continues(job, supervisor, injector)) ++counts.forced_job_count;
+  is_output_varied = false;
   const Membership& membership = wait_for_stable_membership(job, injector);
   check_outcome_causes(job, injector);
   check_job_ending(job, supervisor, membership);
@@ -245,8 +267,10 @@ ScenarioCounts run_fault_scenario(std::uint64_t seed, int host_count, bool is_tr
 
   FaultInjector injector(job, supervisor, random() % 2 == 0);
   ScenarioCounts counts{.fault_count = 1 + random() % 20};
+  bool is_output_varied = true;
+  if (seed % 5 == 0) keep_committing_output(job, is_output_varied);
   try {
-    run_phases(job, supervisor, injector, counts);
+    run_phases(job, supervisor, injector, counts, is_output_varied);
   } catch (const StatelessRestart&) {
     check_property(injector.has_lost_state(), "only a lost state allows a second job");
     check_property(!settings.needs_node_majority || (injector.has_added_duplicate() && injector.has_damaged_state()),
