@@ -77,7 +77,6 @@ protocol::EpochSettings make_epoch_settings(const protocol::Membership& membersh
   settings.plan = membership.settings.plan;
   settings.costs = membership.costs;
   settings.has_mapping_limit = membership.has_mapping_limit;
-  settings.has_output_records = membership.policy.has_output_records;
   settings.link = link;
   return settings;
 }

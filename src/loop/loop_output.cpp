@@ -80,10 +80,11 @@ void LoopOutput::report_copy_sets() {
   const std::vector<std::uint64_t> hosts =
       storage::make_rank_group(context_.communicator)
           ->all_gather<std::uint64_t>(std::span(own).first(context_.store->is_node_leader() ? own.size() : 0));
-  const std::uint64_t run_id = context_.store->get_run_id();
-  CommittedOutput output{
-      .output_id = storage::compute_checksum(std::as_bytes(std::span(&run_id, 1)), state.member_hash),
-      .name = context_.options.output.directory.string()};
+  // One identity may be written to two directories, and neither replaces the other.
+  const std::string path = context_.options.output.directory.string();
+  CommittedOutput output{.output_id = storage::compute_checksum(std::as_bytes(std::span(path)),
+                                                                context_.store->get_run_id() + state.member_hash),
+                         .name = path};
   for (const std::vector<std::uint32_t>& nodes : context_.store->get_copy_sets()) {
     CopySet& set = output.copy_sets.emplace_back();
     for (const std::size_t node : nodes) set.push_back({static_cast<int>(hosts.at(2 * node)), hosts.at(2 * node + 1)});

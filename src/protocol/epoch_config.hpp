@@ -66,9 +66,6 @@ struct EpochSettings {
   // The simulator lowers this, to shrink the shared memory. Production keeps it.
   std::uint64_t max_segment_bytes = kMaxSegmentBytes;
   bool has_mapping_limit = false;  // A host limits address space or file size. Equal on all hosts.
-  // A host has records of subgroup loops or an UnconfirmedLoopEnd, so the
-  // ranks begin the job's epoch by exchanging them.
-  bool has_output_records = false;
   // SharedRegion derives it: how many times a lane entry is larger than an entry of one rank. 0 without lane entries.
   std::uint64_t lane_entry_scale = 0;
 };

@@ -39,12 +39,7 @@ class HostedCommunicator {
   // Fails the members that wait for the first epoch. It has no effect once there has been one.
   void abort_first_formation(Nanoseconds now, StatusCode code, const std::string& message);
   void fail_waiting_members(const std::string& message, StatusCode code = StatusCode::kUnavailable);
-  void set_condition(HostCondition condition) {
-    condition.has_output_records = condition_.has_output_records;
-    has_changed_ |= std::exchange(condition_, condition) != condition;
-  }
-  // Before on_attach. It lasts as long as the agent.
-  void report_output_records() { has_changed_ |= !std::exchange(condition_.has_output_records, true); }
+  void set_condition(HostCondition condition) { has_changed_ |= std::exchange(condition_, condition) != condition; }
   // The job's next membership gets it, unless this host loses its ranks first.
   void report_output(const OutputReport& report);
   // No member will use the communicator again.

@@ -62,7 +62,6 @@ struct HostCondition {
   std::optional<std::vector<UnreachablePeer>> unreachable_peers;  // Absent until a directed probe is complete.
   bool has_failed_disk = false;
   bool has_unreadable_input = false;  // The host cannot serve the shards of its HostCapacity now.
-  bool has_output_records = false;    // See EpochSettings.
   SpeedReport speed;
 
   [[nodiscard]] bool is_terminating() const { return is_draining || is_stop_requested; }
@@ -71,7 +70,7 @@ struct HostCondition {
   static auto get_fields(auto& self) {
     return std::tie(self.is_draining, self.is_stop_requested, self.crash_count, self.is_epoch_running,
                     self.has_timed_out, self.unreachable_peers, self.has_failed_disk, self.has_unreadable_input,
-                    self.has_output_records, self.speed);
+                    self.speed);
   }
 };
 

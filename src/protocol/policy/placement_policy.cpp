@@ -88,8 +88,7 @@ PolicyDecision PlacementPolicy::make_decision(Nanoseconds now, const HostSurvey&
   }
   RANKSCAN_ASSERT(!decision.placement || (has_quorum && !survey.is_terminated));
   if (!is_epoch_deferred && !decision.placement && survey.silent_hosts.empty()) {
-    const auto has_records = [](const HostResponse* host) { return host->state.condition.has_output_records; };
-    decision.epoch_state.emplace(state_).has_output_records = std::ranges::any_of(survey.hosts, has_records);
+    decision.epoch_state = state_;
   }
   return decision;
 }

@@ -83,7 +83,6 @@ struct PolicyState {
   std::vector<Eviction> evictions;
   std::vector<BrokenLink> broken_links;
   std::vector<SilentHost> silent_hosts;  // So that the move of other ranks does not restart --takeover-after.
-  bool has_output_records = false;       // On any host, if this membership begins an epoch. See EpochSettings.
 
   // The state for a membership that is proposed `elapsed_ns` after the adoption of this one.
   [[nodiscard]] PolicyState make_successor(Nanoseconds elapsed_ns) const;
@@ -98,7 +97,7 @@ struct PolicyState {
   bool operator==(const PolicyState&) const = default;
   static auto get_fields(auto& self) {
     return std::tuple(Packed(self.records), Packed(self.evictions), Packed(self.broken_links),
-                      Packed(self.silent_hosts), mark_added_in<3>(self.has_output_records),
+                      Packed(self.silent_hosts), mark_added_in<3>(RemovedField<4, bool>()),
                       mark_added_in<3>(RemovedField<4, bool>()));
   }
 };
