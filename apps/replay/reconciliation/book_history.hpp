@@ -52,7 +52,7 @@ struct RangeStart {
 enum class BookConflict : std::uint8_t { kNone, kTime, kSequenceNumber, kCurrency, kReversal };
 
 struct BookHistory {
-  TimeSpan times;  // Without those of reversals, which may have their trade's.
+  TimeSpan times;
   SourceRow last_time_source;
   std::int64_t first_sequence_number = kNoSequenceNumber;
   std::int64_t last_sequence_number = kNoSequenceNumber;

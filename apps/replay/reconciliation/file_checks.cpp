@@ -112,12 +112,21 @@ void FileChecker::check_stored_overlap(std::size_t file) {
   const std::optional<InputHistory>& stored = files[file].stored_history;
   const bool is_opaque = stored && !stored->reveals_repetitions;
   for (const std::size_t earlier_file : is_opaque ? nonempty_files_ : opaque_files_) {
+    const SpooledFile& opaque_file = files[is_opaque ? file : earlier_file];
+    if (opaque_file.stored_history && !opaque_file.stored_history->has_declared_columns) {
+      throw InputError(fmt::format(
+          "{} was generated or converted by an earlier release, so its rows cannot be compared with those of {}; "
+          "convert "
+          "the CSV files in one command, or pass --duplicates keep if the two share no row, and each symbol is one "
+          "account's and one contract in both",
+          opaque_file.path, files[is_opaque ? earlier_file : file].path));
+    }
     if (!histories_[earlier_file].row_times.precede_times(histories_[file].row_times)) {
       throw InputError(fmt::format(
           "{} is already converted and lacks the keys of some of its rows, and the times do not show that {} begins "
           "after {} ends, so a row may be in both; convert the CSV files in one command, or pass --duplicates keep if "
           "they share no row",
-          files[is_opaque ? file : earlier_file].path, files[file].path, files[earlier_file].path));
+          opaque_file.path, files[file].path, files[earlier_file].path));
     }
   }
   if (is_opaque) opaque_files_.push_back(file);

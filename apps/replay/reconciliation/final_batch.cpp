@@ -50,7 +50,9 @@ struct BatchFinalizer::FinalRow {
   if (row.reversal != nullptr) [[unlikely]] {
     reversals = {row.reversal->original_time, row.source, !row.reversal->referenced_key.empty()};
   }
-  const RangeStart start{reversals ? kNoTime : row.time, row.sequence_number, row.currency,
+  // Such a time does not tell when the row was written.
+  const bool has_trade_time = reversals && reversals->original_time == row.time;
+  const RangeStart start{has_trade_time ? kNoTime : row.time, row.sequence_number, row.currency,
                          reversals ? &*reversals : nullptr};
   if (const BookConflict conflict = history.find_conflict(start, checks_order_); conflict != BookConflict::kNone)
       [[unlikely]] {

@@ -16,10 +16,10 @@ constexpr std::size_t kBlockBookCount = 1024;
 
 InputHistory derive_input_history(const InputMetadata& metadata) {
   InputHistory history;
-  history.row_times.is_complete = metadata.books.size() == metadata.book_names.size();
+  history.row_times.is_complete = false;
   for (const BookMetadata& book : metadata.books) {
     const TimeSpan times{book.first_time, book.last_time};
-    history.row_times.add_times({times, times.first.has_value() && times.last.has_value()});
+    history.row_times.span.add_span(times);
     history.books.push_back({static_cast<std::uint32_t>(history.books.size()),
                              {.times = times,
                               .currency = parse_currency(book.currency).value_or(Currency()),
@@ -34,7 +34,7 @@ InputHistory derive_input_history(const InputMetadata& metadata) {
 void store_input_history(const InputHistory& history, InputMetadata& metadata) {
   metadata.books.resize(metadata.book_names.size());
   BlockList& attachment = metadata.attachments[kAttachmentName];
-  InputHistory block{{}, history.row_times, history.reveals_repetitions};
+  InputHistory block{{}, history.row_times, history.reveals_repetitions, history.has_declared_columns};
   for (const IndexedHistory& entry : history.books) {
     const BookHistory& book = entry.history;
     metadata.books[entry.book] = {std::string(book.currency.get_text()), book.times.first, book.times.last,
@@ -61,6 +61,7 @@ InputHistory load_input_history(const InputMetadata& metadata) {
     std::ranges::move(block->books, std::back_inserter(history.books));
     history.row_times = block->row_times;
     history.reveals_repetitions = block->reveals_repetitions;
+    history.has_declared_columns = block->has_declared_columns;
   }
   return history;
 }

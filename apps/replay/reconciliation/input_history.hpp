@@ -41,8 +41,13 @@ struct InputHistory {
   // Whether its events and their annotations show any row of another file that repeats one of its rows. Otherwise only
   // row_times can rule that out.
   bool reveals_repetitions = false;
+  // False if some of its events are generated, or were converted by a release that ignored unknown columns. Its books
+  // may then have accounts or contracts that their names do not show.
+  bool has_declared_columns = false;
 
-  static auto get_fields(auto& self) { return std::tie(self.books, self.row_times, self.reveals_repetitions); }
+  static auto get_fields(auto& self) {
+    return std::tie(self.books, self.row_times, self.reveals_repetitions, self.has_declared_columns);
+  }
 };
 
 // Sets metadata.books and adds an attachment.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <map>
 #include <memory>
 #include <set>
@@ -34,11 +35,11 @@ class RowCursor {
     return true;
   }
 
-  // With the sequence number, which also distinguishes two rows.
+  // Of 60 bits. A sequence number also distinguishes two rows.
   [[nodiscard]] std::uint64_t hash_row(bool includes_sequence_number) const {
-    return spool_.hash_values(*batch_, *rows_, row_) + (includes_sequence_number ? get_sequence_number() : 0);
+    return (spool_.hash_values(*batch_, *rows_, row_) >> 4U) ^
+           (includes_sequence_number ? hash_object(rows_->get_sequence_number(row_)) >> 4U : 0);
   }
-  [[nodiscard]] std::int64_t get_sequence_number() const { return rows_->get_sequence_number(row_); }
   [[nodiscard]] bool has_key() const { return !rows_->get_key(row_).empty(); }
   [[nodiscard]] SourceRow get_source_row() const { return spool_.get_source_row(*batch_, *rows_, row_); }
 
@@ -62,6 +63,49 @@ std::uint64_t multiply_add(std::uint64_t left, std::uint64_t right, std::uint64_
   return sum >= kModulus ? sum - kModulus : sum;
 }
 
+bool have_sequence_numbers(const RowSpool& spool, const SpooledFile& earlier, const SpooledFile& later) {
+  return std::ranges::all_of(std::array{&earlier, &later}, [&](const SpooledFile* file) {
+    return spool.load_batch(spool.get_batches()[file->first_batch]).get_sequence_number(0) != kNoSequenceNumber;
+  });
+}
+
+std::uint64_t count_rows(const RowSpool& spool, const SpooledFile& file) {
+  const SpooledBatch& last_batch = spool.get_batches()[file.end_batch - 1];
+  return last_batch.first_row_index + last_batch.row_count - spool.get_batches()[file.first_batch].first_row_index;
+}
+
+// Slides a window with the length of `later` over `earlier`. One equal row is too little evidence.
+void check_containment(const RowSpool& spool, const SpooledFile& earlier, const SpooledFile& later,
+                       EarliestError& errors) {
+  const std::uint64_t row_count = count_rows(spool, later);
+  if (row_count < 2 || row_count >= count_rows(spool, earlier)) return;
+  const bool has_sequence_numbers = have_sequence_numbers(spool, earlier, later);
+  RowCursor part(spool, later, false);
+  RowCursor window_begin(spool, earlier, false);
+  RowCursor window_end(spool, earlier, false);
+  std::uint64_t part_hash = 0;
+  std::uint64_t window_hash = 0;
+  std::uint64_t power = 1;
+  bool has_all_keys = earlier.key_names == later.key_names;
+  while (part.advance_row() && window_end.advance_row()) {
+    has_all_keys = has_all_keys && part.has_key();
+    part_hash = multiply_add(part_hash, kBase, part.hash_row(has_sequence_numbers));
+    window_hash = multiply_add(window_hash, kBase, window_end.hash_row(has_sequence_numbers));
+    power = multiply_add(power, kBase, 0);
+  }
+  while (window_begin.advance_row() && window_hash != part_hash && window_end.advance_row()) {
+    window_hash = multiply_add(window_hash, kBase, window_end.hash_row(has_sequence_numbers));
+    window_hash = multiply_add(window_begin.hash_row(has_sequence_numbers), kModulus - power, window_hash);
+  }
+  if (window_hash != part_hash || has_all_keys) return;
+  errors.report_error(spool.get_batches()[later.first_batch].first_row_index, [&] {
+    return fmt::format(
+        "{} equals {} consecutive rows of {} (from {}), and no key shows whether it is a copy; omit the file, "
+        "or pass --duplicates keep if the rows apply twice",
+        later.path, row_count, earlier.path, spool.describe_row(window_begin.get_source_row()));
+  });
+}
+
 // Compares the hashes of the last n rows of `earlier` and the first n of `later`, for each n. Rows that are grouped by
 // book may have any times, so no time ends the search.
 void check_boundary(const RowSpool& spool, const SpooledFile& earlier, const SpooledFile& later,
@@ -72,13 +116,11 @@ void check_boundary(const RowSpool& spool, const SpooledFile& earlier, const Spo
   std::uint64_t prefix_hash = 0;
   std::uint64_t power = 1;
   bool has_all_keys = earlier.key_names == later.key_names;
-  bool has_sequence_numbers = false;
+  const bool has_sequence_numbers = have_sequence_numbers(spool, earlier, later);
   for (std::uint64_t row_count = 1; suffix.advance_row() && prefix.advance_row(); ++row_count) {
-    if (row_count == 1)
-      has_sequence_numbers = std::min(suffix.get_sequence_number(), prefix.get_sequence_number()) >= 0;
     has_all_keys = has_all_keys && suffix.has_key() && prefix.has_key();
-    suffix_hash = multiply_add(suffix.hash_row(has_sequence_numbers) >> 4U, power, suffix_hash);
-    prefix_hash = multiply_add(prefix_hash, kBase, prefix.hash_row(has_sequence_numbers) >> 4U);
+    suffix_hash = multiply_add(suffix.hash_row(has_sequence_numbers), power, suffix_hash);
+    prefix_hash = multiply_add(prefix_hash, kBase, prefix.hash_row(has_sequence_numbers));
     power = multiply_add(power, kBase, 0);
     if (suffix_hash != prefix_hash || has_all_keys) continue;
     errors.report_error(spool.get_batches()[later.first_batch].first_row_index, [&] {
@@ -148,6 +190,7 @@ void check_file_boundaries(const RowSpool& spool, EarliestError& errors) {
   visit_in_parallel(files.size(), spool.get_limits().thread_count, [&](std::size_t index) {
     if (index > 0 && (has_keyless_row(spool, *files[index - 1]) || has_keyless_row(spool, *files[index]))) {
       check_boundary(spool, *files[index - 1], *files[index], errors);
+      check_containment(spool, *files[index - 1], *files[index], errors);
     }
   });
 }

@@ -121,7 +121,7 @@ class BatchScan {
   }
 
   InputHistory take_history(const JoinCounts& counts) {
-    InputHistory history;
+    InputHistory history{.has_declared_columns = true};
     for (BookHistory& book : books_)
       history.books.push_back({static_cast<std::uint32_t>(history.books.size()), std::move(book)});
     history.reveals_repetitions = counts.cancellation_count + counts.correction_count + counts.reversal_count == 0;
@@ -130,6 +130,7 @@ class BatchScan {
       const FileHistory& file = files_.get_histories()[index];
       const std::optional<InputHistory>& stored = files[index].stored_history;
       history.row_times.add_times(file.row_times);
+      history.has_declared_columns &= !stored || stored->has_declared_columns;
       // Without keys, a repetition shows only in a whole file and at its ends.
       const bool is_comparable =
           files.size() == 1 || (!file.has_keyless_event && files[index].key_names == files[0].key_names);

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <fstream>
+#include <regex>
 
 #include "replay/replay_job.hpp"
 
@@ -27,6 +28,11 @@ class ReplayInput : public testing::Test {
       if (argument.starts_with("@/")) argument = get_path(argument.substr(2));
     }
     return Subprocess(arguments).wait();
+  }
+
+  // The columns of a closing file up to the fees.
+  [[nodiscard]] std::string read_closing_values(const std::string& name) const {
+    return std::regex_replace(read_file(get_path(name)), std::regex("(,[^,\n]*){5}\n"), "\n");
   }
 
   void expect_success(const std::string& words) const {
@@ -63,13 +69,14 @@ TEST_F(ReplayInput, BothCommandsTakeTheCsvOptionsAndPrintTheColumns) {
              "2031-01-01,x,A,4,5,Filled\n");
   const std::string options = "--signed-quantities --row-order reverse --ignore-column Client ";
   for (const std::string& command :
-       {"convert " + options + "--where Status=Filled @/trades.csv @/trades.bin",
+       {"convert " + options + "--where Client=x --where Client=y --where-not Status=Open @/trades.csv @/trades.bin",
         "replay -n 1 " + options + "--where-not Status=Open --trades @/trades.csv --expect-events 2"}) {
     const ProcessResult result = run_command(command);
     EXPECT_EQ(result.exit_status, 0) << result;
-    EXPECT_THAT(result.standard_error, HasSubstr(R"(symbol = "Ticker", side = the sign of the quantity)"));
+    EXPECT_THAT(result.standard_error, HasSubstr(R"(symbol = "Ticker", quantity = "Qty")"));
   }
   EXPECT_EQ(replay_input("-n 1 --trades @/trades.bin")["books"][0]["position"], "6");
+  expect_failure("convert " + options + "--where Status=Filled @/trades.csv @/other.bin", "Status=Open");
 }
 
 TEST_F(ReplayInput, OptionsGiveTheSymbolTheSidesAndTheTreatmentOfDuplicates) {
@@ -82,10 +89,11 @@ TEST_F(ReplayInput, OptionsGiveTheSymbolTheSidesAndTheTreatmentOfDuplicates) {
 }
 
 TEST_F(ReplayInput, SeveralColumnsIdentifyAnInstrumentAndACancelledTradePaysNoFee) {
-  write_file("trades.csv", "strike,exec type," + kHeader + ",,A,buy,2,50\n55,,A,buy,1,3\n55,Trade Cancel,A,buy,1,3\n");
+  write_file("trades.csv",
+             "exec id,strike,exec type," + kHeader + "1,,,A,buy,2,50\n2,55,,A,buy,1,3\n2,55,Trade Cancel,A,buy,1,3\n");
   expect_success("convert --symbol-column symbol --symbol-column strike @/trades.csv @/trades.bin");
   expect_success("replay -n 2 --fee-bps 100 --trades @/trades.bin --closing @/books.csv");
-  EXPECT_EQ(read_file(get_path("books.csv")), "symbol,position,cash,fees\nA,2,-100,1\nA 55,0,0,0\n");
+  EXPECT_EQ(read_closing_values("books.csv"), "symbol,position,cash,fees\nA,2,-100,1\nA 55,0,0,0\n");
 }
 
 TEST_F(ReplayInput, AnotherEventCountFailsBeforeAnythingIsWritten) {
@@ -142,8 +150,40 @@ TEST_F(ReplayInput, TwoNightsGiveTheBooksOfOneLongNight) {
       replay_input(job + "@/tuesday.csv --opening @/first.csv --closing @/second.csv --steps 2");
   EXPECT_EQ(result["books"], expected["books"]);
   EXPECT_EQ(read_file(get_path("second.csv")), read_file(get_path("both.csv")));
-  EXPECT_THAT(read_file(get_path("second.csv")),
+  EXPECT_THAT(read_closing_values("second.csv"),
               testing::StartsWith("account,symbol,position,cash,fees\nx,IDLE,1,-3,0.00037035\n"));
+}
+
+TEST_F(ReplayInput, AReversalRestoresTheBooksOfTheNightBeforeItsTrade) {
+  write_file("schema",
+             R"({"columns": {"id": "key", "action": {"role": "action", "codes": {"N": "book", "R": "reverse"}}}})");
+  const std::string header = "id,action,date," + kHeader;
+  write_file("monday.csv", header + "T1,N,2031-03-14,A,buy,3,10.01\nT2,N,2031-03-14,A,sell,7,10.33\n");
+  write_file("short.csv", header + "T1,N,2031-03-14,A,buy,3,10.01\n");
+  write_file("tuesday.csv", header + "T2,R,2031-03-15,A,sell,7,10.33\n");
+  const std::string job = "-n 2 --verify --fee-bps 1.2345 --schema @/schema --trades ";
+  expect_success("replay " + job + "@/monday.csv --closing @/first.csv");
+  EXPECT_EQ(replay_input(job + "@/tuesday.csv --opening @/first.csv --closing @/second.csv")["books"],
+            replay_input(job + "@/short.csv")["books"]);
+  expect_failure("replay " + job + "@/tuesday.csv --opening @/second.csv", "applied twice");
+  expect_failure("replay " + job + "@/monday.csv --opening @/second.csv", "applied twice");
+}
+
+TEST_F(ReplayInput, ShardsThatAreConvertedAgainKeepTheirKeys) {
+  const std::string header = "Trade ID,date," + kHeader;
+  write_file("first.csv", header + "T1,2031-03-04,A,buy,10,1\n");
+  expect_success("convert --ranks 2 --nodes 2 --expect-events 1 @/first.csv @/two");
+  expect_success("convert --ranks 6 --nodes 3 --copies 2 @/two/host-1 @/shares");
+  for (const char* share : {"shares/host-1", "shares/host-2"}) {
+    using std::filesystem::copy_options;
+    std::filesystem::copy(get_path(share), get_path("gathered"), copy_options::recursive | copy_options::skip_existing);
+  }
+  expect_success("convert --ranks 4 @/gathered @/four");
+  write_file("second.csv", header + "T1,2031-03-04,A,buy,10,2\n");
+  expect_failure("convert @/four @/second.csv @/all.bin", "first.csv: line 2) with other values");
+  EXPECT_FALSE(std::filesystem::exists(get_path("all.bin")));
+  write_file("second.csv", header + "T2,2031-03-04,A,buy,10,2\n");
+  expect_success("convert @/four @/second.csv @/all.bin");
 }
 
 TEST_F(ReplayInput, ANightWithoutEventsKeepsItsOpeningBooks) {
@@ -155,7 +195,7 @@ TEST_F(ReplayInput, ANightWithoutEventsKeepsItsOpeningBooks) {
   expect_success("replay -n 2 --trades @/holiday.csv --opening @/none.csv --output @/output --resume");
   write_file("opening.csv", "symbol,position,cash,fees\nA,1,2,3\n");
   expect_success("replay -n 2 --trades @/holiday.csv --opening @/opening.csv --closing @/closing.csv");
-  EXPECT_EQ(read_file(get_path("closing.csv")), read_file(get_path("opening.csv")));
+  EXPECT_EQ(read_closing_values("closing.csv"), read_file(get_path("opening.csv")));
 }
 
 TEST_F(ReplayInput, GeneratedEventsStartFromOpeningBooksInAnyOrder) {
@@ -191,7 +231,7 @@ TEST_F(ReplayInput, TheClosingFileReplacesOnlyAnotherClosingFileAndOnlyOnSuccess
   expect_failure(command + "@/absent/books.csv", "No such file or directory");
   write_file("trades.csv", kHeader + "A,buy,9e10,9e10\nA,buy,9e10,9e10\nA,buy,9e10,9e10\n");
   expect_failure(command + "@/books.csv", "overflow");
-  EXPECT_EQ(read_file(get_path("books.csv")), "symbol,position,cash,fees\nA,1,-1,0\n");
+  EXPECT_EQ(read_closing_values("books.csv"), "symbol,position,cash,fees\nA,1,-1,0\n");
   EXPECT_EQ(read_file(get_path("notes.txt")), "keep");
 }
 

@@ -69,31 +69,29 @@ TEST(StoredFormats, ARunResumesFromEveryLaterFormatOfItsInput) {
   }
 }
 
-TEST(StoredFormats, TheStoredTimesOfAnInputAreChecked) {
+TEST(StoredFormats, AnEarlierInputIsCombinedOnlyOnRequestAndItsTimesAreChecked) {
   for (const char* name : {"0.3.0/trades.bin", "0.3.0/shards", "0.3.0/trades-4.bin", "0.3.0/shards-4",
                            "0.3.0/trades-5.bin", "0.3.0/shards-5", "0.3.0/trades-6.bin", "0.3.0/shards-6"}) {
-    const auto append_trade = [&](const char* date) {
-      const TemporaryDirectory directory;
-      const std::filesystem::path path = directory.get_path() / "next.csv";
-      std::ofstream(path) << "date,symbol,side,quantity,price\n" << date << ",XYZ,buy,1,1\n";
-      return run_rankscan("convert", {get_stored_path(name), path, directory.get_path() / "all.bin"});
-    };
-    EXPECT_THAT(append_trade("2031-03-12").standard_error, testing::HasSubstr("is earlier than the last time")) << name;
-    EXPECT_EQ(append_trade("2031-03-13").exit_status, 0) << name;
-  }
-}
-
-TEST(StoredFormats, TheIdentifiersOfFormatVersion6AreChecked) {
-  for (const char* name : {"0.3.0/trades-6.bin", "0.3.0/shards-6"}) {
-    const auto append_trade = [&](const char* column, const char* id) {
-      const TemporaryDirectory directory;
-      const std::filesystem::path path = directory.get_path() / "next.csv";
-      std::ofstream(path) << column << ",date,symbol,side,quantity,price\n" << id << ",2031-03-13,ACME,buy,1,90\n";
-      return run_rankscan("convert --duplicates skip", {get_stored_path(name), path, directory.get_path() / "all.bin"});
-    };
-    EXPECT_THAT(append_trade("Trade ID", "T1").standard_error, testing::HasSubstr("the files may overlap")) << name;
-    EXPECT_THAT(append_trade("Exec ID", "E1").standard_error, testing::HasSubstr("a column with another name")) << name;
-    EXPECT_EQ(append_trade("Trade ID", "T71").exit_status, 0) << name;
+    const TemporaryDirectory directory;
+    const std::filesystem::path copy_path = directory.get_path() / "copy.bin";
+    ASSERT_EQ(run_rankscan("convert", {get_stored_path(name), copy_path}).exit_status, 0);
+    for (const std::string& stored_path : {std::string(get_stored_path(name)), copy_path.string()}) {
+      const auto append_trade = [&](const char* date, const char* command) {
+        const std::filesystem::path path = directory.get_path() / "next.csv";
+        std::ofstream(path) << "date,symbol,side,quantity,price\n" << date << ",XYZ,buy,1,1\n";
+        std::filesystem::remove(directory.get_path() / "all.bin");
+        return run_rankscan(command, {stored_path, path, directory.get_path() / "all.bin"});
+      };
+      EXPECT_THAT(append_trade("2031-03-14", "convert").standard_error, testing::HasSubstr("an earlier release"))
+          << name;
+      EXPECT_THAT(append_trade("2031-03-14", "convert --duplicates skip").standard_error,
+                  testing::HasSubstr("an earlier release"))
+          << name;
+      EXPECT_THAT(append_trade("2031-03-12", "convert --duplicates keep").standard_error,
+                  testing::HasSubstr("is earlier than"))
+          << name;
+      EXPECT_EQ(append_trade("2031-03-13", "convert --duplicates keep").exit_status, 0) << name;
+    }
   }
 }
 

@@ -90,6 +90,9 @@ TEST(OpeningCheck, AReversalFollowsTheEarlierEventsThatDependOnThePosition) {
   }
   EXPECT_THAT(reverse_trade(make_closing_rows({kUntimedHeader + "A,split,2,\n"}), "2031-03-14"),
               is_refused_with("the reversal"));
+  EXPECT_THAT(reverse_trade(make_closing_rows({kHeader + "2031-03-18,A,buy,1,10,USD\n"}), ""),
+              is_refused_with("applied twice"));
+  EXPECT_NO_THROW(reverse_trade(make_closing_rows({kHeader + "2031-03-18,A,buy,1,10,USD\n"}), "2031-03-17")());
   EXPECT_THAT(reverse_trade({}, "2031-03-14"), is_refused_with("no opening book"));
 }
 

@@ -122,6 +122,8 @@ TEST(FileOverlap, AFileWithoutKeysDoesNotBeginWithTheEndOfThePreviousOne) {
   EXPECT_EQ(convert_events({make_file(0, 20), make_file(20, 30)}).size(), 30);
   expect_refusal({make_file(0, 20), make_file(19, 30)}, "begins with the last row .*line 21");
   expect_refusal({make_file(0, 20), kHeader, make_file(5, 30)}, "begins with the last 15 rows .*line 7");
+  expect_refusal({make_file(0, 20), make_file(0, 7)}, "equals 7 consecutive rows .*line 2");
+  expect_refusal({make_file(0, 20), make_file(11, 13)}, "equals 2 consecutive rows .*line 13");
   EXPECT_EQ(convert_events({make_file(0, 20), make_file(19, 30)}, kKeeping).size(), 31);
   EXPECT_EQ(convert_events({make_file(0, 1), kHeader + "2031-03-15,A,buy,1,1\n"}).size(), 2);
 }
