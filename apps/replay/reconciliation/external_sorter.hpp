@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <deque>
 #include <mutex>
+#include <numeric>
 #include <optional>
 #include <system_error>
 #include <utility>
@@ -28,11 +29,12 @@ class ExternalSorter {
         fan_in_(fan_in) {}
 
   // Thread-safe.
-  void add_record(Record record) {
+  void add_record(Record&& record) {
     std::unique_lock lock(mutex_);
     buffer_.push_back(std::move(record));
     if (buffer_.size() < run_length_) return;
     std::vector<Record> records = std::exchange(buffer_, {});
+    buffer_.reserve(run_length_);
     lock.unlock();
     Merger merger;
     add_to_merger(merger, make_memory_run(std::move(records)));
@@ -69,9 +71,15 @@ class ExternalSorter {
 
   static bool begins_later(const Run& left, const Run& right) { return right.records.back() < left.records.back(); }
 
+  // Sorts pointers, because a record is expensive to move.
   static Run make_memory_run(std::vector<Record> records) {
-    std::sort(records.rbegin(), records.rend());
-    return {{}, std::move(records)};
+    std::vector<Record*> pointers(records.size());
+    std::iota(pointers.begin(), pointers.end(), records.data());
+    std::ranges::sort(pointers, [](const Record* left, const Record* right) { return *right < *left; });
+    Run run;
+    run.records.reserve(records.size());
+    for (Record* const record : pointers) run.records.push_back(std::move(*record));
+    return run;
   }
 
   void add_to_merger(Merger& merger, Run run) const {
@@ -137,7 +145,7 @@ class PartitionedSorter {
   }
 
   // Thread-safe.
-  void add_record(Record record) {
+  void add_record(Record&& record) {
     ExternalSorter<Record>& partition = partitions_[record.get_partition_key() % kPartitionCount];
     partition.add_record(std::move(record));
   }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <numeric>
 
 namespace rankscan::replay {
 namespace {
@@ -25,123 +26,141 @@ std::uint32_t hash_final_event(const EventBatch& batch, std::size_t index, std::
 
 }  // namespace
 
-struct BatchFinalizer::FinalRow {
-  Event event;
-  EventTime time;
-  std::int64_t sequence_number;
-  Currency currency;
-  SourceRow source;
-  const StatedPayment* payment = nullptr;
-  const Amendment* reversal = nullptr;
-};
-
-[[gnu::always_inline]] inline std::optional<std::string> BatchFinalizer::append_row(const FinalRow& row,
-                                                                                    FinalBatch& result) {
-  const std::uint32_t book = row.event.book;
-  const auto event_index = static_cast<std::uint32_t>(result.events.events.size());
-  if (slots_[book] == 0) [[unlikely]] {
-    result.books.push_back({book, earlier_books_.empty() ? BookHistory() : earlier_books_[book]});
-    book_events_.push_back({event_index, event_index, std::nullopt});
-    slots_[book] = static_cast<std::uint32_t>(result.books.size());
-  }
-  BookHistory& history = result.books[slots_[book] - 1].history;
-  static constexpr EventTime kNoTime;
-  std::optional<Reversals> reversals;
-  if (row.reversal != nullptr) [[unlikely]] {
-    reversals = {row.reversal->original_time, row.source, !row.reversal->referenced_key.empty()};
-  }
-  // Such a time does not tell when the row was written.
-  const bool has_trade_time = reversals && reversals->original_time == row.time;
-  const RangeStart start{has_trade_time ? kNoTime : row.time, row.sequence_number, row.currency,
-                         reversals ? &*reversals : nullptr};
-  if (const BookConflict conflict = history.find_conflict(start, checks_order_); conflict != BookConflict::kNone)
-      [[unlikely]] {
-    return history.describe_conflict(conflict, start, spool_.get_book_names()[book],
-                                     spool_.describe_row(history.last_time_source), spool_.get_schema().row_order);
-  }
-  if (row.payment != nullptr) history.position.append_payment(row.event, *row.payment, row.source);
-  history.append_event(row.event, start, row.source);
-  BookEvents& book_events = book_events_[slots_[book] - 1];
-  book_events.last = event_index;
-  if (row.event.kind == EventKind::kTrade) book_events.last_trade = event_index;
-  result.file.append_times(start.time, start.time);
-  result.file.has_other_event |= row.event.kind != EventKind::kTrade;
-  result.events.events.push_back(row.event);
-  return std::nullopt;
-}
-
-[[gnu::always_inline]] inline void BatchFinalizer::append_annotations(const PackedBatch& rows, std::size_t row,
-                                                                      const FinalRow& values, const Row* replacement,
-                                                                      EventAnnotations& annotations) const {
-  annotations.source_rows.push_back(values.source);
-  if (rows.has_times()) annotations.times.push_back(values.time);
-  if (rows.has_keys()) annotations.keys.push_back(rows.get_key(row));
-  for (std::size_t column = 0; column < kept_column_count_; ++column) {
-    std::string_view value;
-    if (replacement != nullptr && column < replacement->kept_values.size()) {
-      value = replacement->kept_values[column];
-    } else if (column < rows.get_kept_column_count()) {
-      value = rows.get_kept_value(column, row);
-    }
-    annotations.kept_columns[column].push_back(value);
-  }
-}
-
 FinalBatch BatchFinalizer::finalize_batch(const SpooledBatch& batch, std::span<const RowEdit> edits,
                                           std::span<const BookHistory> earlier_books) {
-  // The order within a stored input has been settled, and its history is compared with the earlier files.
-  checks_order_ =
-      spool_.get_schema().row_order != RowOrder::kFile && !spool_.get_files()[batch.file_index].stored_history;
-  earlier_books_ = earlier_books;
   const PackedBatch rows = spool_.load_batch(batch);
-  const std::span<const std::uint32_t> books = spool_.get_books(batch);
   FinalBatch result;
-  EventAnnotations& annotations = result.events.annotations;
-  result.events.events.reserve(batch.row_count);
-  annotations.source_rows.reserve(batch.row_count);
-  if (rows.has_times()) annotations.times.reserve(batch.row_count);
-  if (rows.has_keys() && batch.row_count > 0)
-    annotations.keys.reserve(batch.row_count, rows.get_key_byte_count(batch.row_count));
-  annotations.kept_columns.resize(kept_column_count_);
-  for (std::size_t row = 0; row < batch.row_count && !result.error; ++row) {
-    FinalRow values{rows.get_event(row), rows.get_time(row), rows.get_sequence_number(row), rows.get_currency(row),
-                    spool_.get_source_row(batch, rows, row)};
-    const RowEdit* const edit =
-        !edits.empty() && edits[0].row_index == batch.first_row_index + row ? &edits[0] : nullptr;
-    const Row* replacement = nullptr;
-    result.file.row_times.is_complete &= values.time.has_value();
-    if (edit == nullptr && rows.get_action(row) == RowAction::kBook) [[likely]] {
-      values.event.book = books[values.event.book];
-      if (values.event.kind != EventKind::kTrade) values.payment = rows.find_payment(row);
-    } else {
-      result.file.row_times.span.add_time(values.time);
-      if (edit == nullptr) continue;
-      edits = edits.subspan(1);
-      if (edit->kind == RowEdit::Kind::kRemove) continue;
-      if (edit->kind == RowEdit::Kind::kReplace) {
-        replacement = &edit->replacement;
-        values.event = replacement->event;
-        values.source = replacement->source;
-        values.payment = replacement->payment ? &*replacement->payment : nullptr;
-        if (!replacement->currency.empty()) values.currency = replacement->currency;
-      } else {
-        values.event = reverse_trade(values.event);
-        values.event.book = books[values.event.book];
-        values.reversal = rows.find_amendment(row);
-      }
-    }
-    if (const std::optional<std::string> message = append_row(values, result)) [[unlikely]] {
-      result.error = {batch.first_row_index + row, fmt::format("{}: {}", spool_.describe_row(values.source), *message)};
-    } else {
-      append_annotations(rows, row, values, replacement, annotations);
-      if (batch.has_keyless_row) result.file.has_keyless_event |= rows.get_key(row).empty();
-    }
-  }
-  summarize_books(result);
+  select_rows(batch, rows, edits, result.file);
+  result.events = unpack_events(batch, rows);
+  summarize_events(batch, rows, earlier_books, result);
+  finish_summaries(result);
   return result;
 }
 
-void BatchFinalizer::summarize_books(FinalBatch& result) {
+void BatchFinalizer::select_rows(const SpooledBatch& batch, const PackedBatch& rows, std::span<const RowEdit> edits,
+                                 FileHistory& file) {
+  event_rows_.clear();
+  edited_events_.clear();
+  std::span<const Amendment> amendments = rows.get_amendments();
+  for (std::uint32_t row = 0;; ++row) {
+    const std::uint64_t edited_row = edits.empty() ? batch.row_count : edits[0].row_index - batch.first_row_index;
+    const std::uint64_t end_row =
+        std::min<std::uint64_t>({edited_row, batch.row_count, amendments.empty() ? UINT64_MAX : amendments[0].row});
+    event_rows_.resize(event_rows_.size() + end_row - row);
+    std::iota(event_rows_.end() - static_cast<std::ptrdiff_t>(end_row - row), event_rows_.end(), row);
+    row = static_cast<std::uint32_t>(end_row);
+    if (row == batch.row_count) return;
+    file.row_times.add_times({{rows.get_time(row), rows.get_time(row)}, rows.get_time(row).has_value()});
+    if (!amendments.empty() && amendments[0].row == row) amendments = amendments.subspan(1);
+    if (row != edited_row) continue;
+    if (edits[0].kind != RowEdit::Kind::kRemove) {
+      edited_events_.push_back(
+          {event_rows_.size(), edits[0].replacement ? &*edits[0].replacement : nullptr});
+      event_rows_.push_back(row);
+    }
+    edits = edits.subspan(1);
+  }
+}
+
+EventBatch BatchFinalizer::unpack_events(const SpooledBatch& batch, const PackedBatch& rows) const {
+  const std::span<const std::uint32_t> books = spool_.get_books(batch);
+  EventBatch result;
+  EventAnnotations& annotations = result.annotations;
+  const auto unpack_column = [&](auto& column, const auto& get_value) {
+    column.resize(event_rows_.size());
+    std::ranges::transform(event_rows_, column.begin(), get_value);
+  };
+  unpack_column(result.events, [&](std::uint32_t row) {
+    Event event = rows.get_event(row);
+    event.book = books[event.book];
+    return event;
+  });
+  unpack_column(annotations.source_rows, [&](std::uint32_t row) { return spool_.get_source_row(batch, rows, row); });
+  if (rows.has_times()) unpack_column(annotations.times, [&](std::uint32_t row) { return rows.get_time(row); });
+  if (rows.has_keys() && !event_rows_.empty()) {
+    annotations.keys.reserve(event_rows_.size(), rows.get_key_byte_count(batch.row_count));
+    for (const std::uint32_t row : event_rows_) annotations.keys.push_back(rows.get_key(row));
+  }
+  while (annotations.kept_columns.size() < kept_column_count_) {
+    annotations.kept_columns.push_back(unpack_kept_column(rows, annotations.kept_columns.size()));
+  }
+  for (const auto& [index, replacement] : edited_events_) {
+    result.events[index] = replacement != nullptr ? replacement->event : reverse_trade(result.events[index]);
+    if (replacement != nullptr) annotations.source_rows[index] = replacement->source;
+  }
+  return result;
+}
+
+TextColumn BatchFinalizer::unpack_kept_column(const PackedBatch& rows, std::size_t column) const {
+  TextColumn values;
+  auto edited = edited_events_.begin();
+  for (const std::uint32_t row : event_rows_) {
+    const Row* const replacement =
+        edited != edited_events_.end() && edited->event_index == values.size() ? (edited++)->replacement : nullptr;
+    if (replacement != nullptr && column < replacement->kept_values.size()) {
+      values.push_back(replacement->kept_values[column]);
+    } else {
+      values.push_back(column < rows.get_kept_column_count() ? rows.get_kept_value(column, row) : "");
+    }
+  }
+  return values;
+}
+
+void BatchFinalizer::summarize_events(const SpooledBatch& batch, const PackedBatch& rows,
+                                      std::span<const BookHistory> earlier_books, FinalBatch& result) {
+  static constexpr EventTime kNoTime;
+  const RowOrder row_order = spool_.get_schema().row_order;
+  // The order within a stored input has been settled, and its history is compared with the earlier files.
+  const bool checks_order = row_order != RowOrder::kFile && !spool_.get_files()[batch.file_index].stored_history;
+  const EventAnnotations& annotations = result.events.annotations;
+  auto edited = edited_events_.begin();
+  Reversals reversal;
+  for (std::uint32_t index = 0; index < event_rows_.size(); ++index) {
+    const std::uint32_t row = event_rows_[index];
+    const Event& event = result.events.events[index];
+    const SourceRow& source = annotations.source_rows[index];
+    const EventTime* time = annotations.times.empty() ? &kNoTime : &annotations.times[index];
+    result.file.row_times.is_complete &= time->has_value();
+    Currency currency = rows.get_currency(row);
+    const Reversals* reversals = nullptr;
+    if (edited != edited_events_.end() && edited->event_index == index) [[unlikely]] {
+      if (const Row* const replacement = (edited++)->replacement) {
+        currency = replacement->currency.empty() ? currency : replacement->currency;
+      } else {
+        const Amendment& amendment = *rows.find_amendment(row);
+        reversals = &(reversal = {amendment.original_time, source, !amendment.referenced_key.empty()});
+        if (*time == amendment.original_time) time = &kNoTime;  // It does not tell when the row was written.
+      }
+    }
+    std::uint32_t& slot = slots_[event.book];
+    if (slot == 0) [[unlikely]] {
+      result.books.push_back({event.book, earlier_books.empty() ? BookHistory() : earlier_books[event.book]});
+      book_events_.push_back({index, index, std::nullopt});
+      slot = static_cast<std::uint32_t>(result.books.size());
+    }
+    BookHistory& history = result.books[slot - 1].history;
+    const RangeStart start{*time, rows.get_sequence_number(row), currency, reversals};
+    if (const BookConflict conflict = history.find_conflict(start, checks_order); conflict != BookConflict::kNone) {
+      const std::string message = history.describe_conflict(conflict, start, spool_.get_book_names()[event.book],
+                                                            spool_.describe_row(history.last_time_source), row_order);
+      result.error = {batch.first_row_index + row, fmt::format("{}: {}", spool_.describe_row(source), message)};
+      return;
+    }
+    book_events_[slot - 1].last = index;
+    if (event.kind == EventKind::kTrade) [[likely]] {
+      book_events_[slot - 1].last_trade = index;
+    } else {
+      result.file.has_other_event = true;
+      if (const StatedPayment* const payment = rows.find_payment(row))
+        history.position.append_payment(event, *payment, source);
+    }
+    history.append_event(event, start, source);
+    result.file.append_times(*time, *time);
+    if (batch.has_keyless_row) result.file.has_keyless_event |= rows.get_key(row).empty();
+  }
+}
+
+void BatchFinalizer::finish_summaries(FinalBatch& result) {
   const EventBatch& batch = result.events;
   FileHistory& file = result.file;
   for (std::size_t slot = 0; slot < result.books.size(); ++slot) {

@@ -44,21 +44,28 @@ class BatchFinalizer {
     std::uint32_t last = 0;
     std::optional<std::uint32_t> last_trade;
   };
-  struct FinalRow;
+  // An event that is not simply its row.
+  struct EditedEvent {
+    std::size_t event_index = 0;
+    const Row* replacement = nullptr;  // Null for a reversal.
+  };
 
-  [[nodiscard]] std::optional<std::string> append_row(const FinalRow& row, FinalBatch& result);
-  void append_annotations(const PackedBatch& rows, std::size_t row, const FinalRow& values, const Row* replacement,
-                          EventAnnotations& annotations) const;
-  void summarize_books(FinalBatch& result);
+  void select_rows(const SpooledBatch& batch, const PackedBatch& rows, std::span<const RowEdit> edits,
+                   FileHistory& file);
+  [[nodiscard]] EventBatch unpack_events(const SpooledBatch& batch, const PackedBatch& rows) const;
+  [[nodiscard]] TextColumn unpack_kept_column(const PackedBatch& rows, std::size_t column) const;
+  void summarize_events(const SpooledBatch& batch, const PackedBatch& rows, std::span<const BookHistory> earlier_books,
+                        FinalBatch& result);
+  void finish_summaries(FinalBatch& result);
 
   const RowSpool& spool_;
   std::span<const std::uint64_t> name_hashes_;
   std::size_t kept_column_count_;
-  std::vector<std::uint32_t> slots_;  // By book: 1 + its index in FinalBatch::books, or 0.
-  // Of the current batch.
+  // The remaining members are of the current batch.
+  std::vector<std::uint32_t> event_rows_;  // The row of each final event.
+  std::vector<EditedEvent> edited_events_;
+  std::vector<std::uint32_t> slots_;     // By book: 1 + its index in FinalBatch::books, or 0.
   std::vector<BookEvents> book_events_;  // As FinalBatch::books.
-  std::span<const BookHistory> earlier_books_;
-  bool checks_order_ = false;
 };
 
 }  // namespace rankscan::replay

@@ -185,12 +185,12 @@ class KeyJoin {
     }
   }
 
-  void add_to_trade(Row row, const Row& trade, KeyState& state) {
+  void add_to_trade(Row&& row, const Row& trade, KeyState& state) {
     if (!std::exchange(state.has_trade_row, true)) trade_rows_->add_record({trade.index, trade});
     add_link(std::move(row), trade.index, true);
   }
 
-  void resolve_repetition(Row row, const Row& first, KeyState& state) {
+  void resolve_repetition(Row&& row, const Row& first, KeyState& state) {
     if (state.is_reversed) {
       refuse_row(row, row.key, &first,
                  "the trade with the key {key} follows its own cancellation ({earlier}); sort the rows or the files");
@@ -211,7 +211,7 @@ class KeyJoin {
     }  // A repeated amendment is skipped where its reference is resolved.
   }
 
-  void resolve_reference(Row row, KeyState& state) {
+  void resolve_reference(Row&& row, KeyState& state) {
     const std::string key = row.amendment.referenced_key;
     if (!state.definition && row.action == RowAction::kReverse) {
       add_edit(row, RowEdit::Kind::kReverse);
@@ -244,7 +244,7 @@ class KeyJoin {
     }
   }
 
-  void add_link(Row row, std::uint64_t target_index, bool is_target_trade) {
+  void add_link(Row&& row, std::uint64_t target_index, bool is_target_trade) {
     if (row.action == RowAction::kCorrect && defines_key(row)) {
       chain_links_->add_record({row.index, std::nullopt, target_index, is_target_trade});
     }
@@ -262,7 +262,7 @@ class KeyJoin {
     while (links.peek_record() != nullptr) {
       ChainLink link = links.take_record();
       if (!link.referring_row) {
-        if (link.is_target_trade) chain_links_->add_record(link);
+        if (link.is_target_trade) chain_links_->add_record(ChainLink(link));
         correction = std::move(link);
       } else if (correction && correction->correction_index == link.correction_index) {
         add_link(std::move(*link.referring_row), correction->target_index, correction->is_target_trade);

@@ -229,7 +229,7 @@ void check_equal_rows(RowSpool& spool, EarliestError& errors) {
   tasks.consume_all_results();
 
   RowIndexSorter candidates = make_row_index_sorter(spool.get_store(), limits);
-  filter.find_repeated_hashes([&](std::uint64_t row_index) { candidates.add_record(row_index); });
+  filter.find_repeated_hashes([&](std::uint64_t row_index) { candidates.add_record(std::uint64_t{row_index}); });
   PartitionedSorter<ValueUse> uses(spool.get_store(), limits);
   spool.fetch_rows(candidates, [&](Row row) {
     uses.add_record({hash_event(row.event, row.event.book), std::move(row)});

@@ -21,12 +21,11 @@ struct Row {
   Currency currency;
   std::string key;
   Amendment amendment;  // Unless the action is kBook.
-  std::optional<StatedPayment> payment;
   std::vector<std::string> kept_values;
 
   static auto get_fields(auto& self) {
     return std::tie(self.index, self.file_index, self.source, self.event, self.action, self.time, self.currency,
-                    self.key, self.amendment, self.payment, self.kept_values);
+                    self.key, self.amendment, self.kept_values);
   }
 };
 
@@ -40,7 +39,7 @@ struct RowEdit {
 
   std::uint64_t row_index = 0;
   Kind kind = Kind::kRemove;
-  Row replacement{};
+  std::optional<Row> replacement{};
 
   static auto get_fields(auto& self) { return std::tie(self.row_index, self.kind, self.replacement); }
   friend bool operator<(const RowEdit& left, const RowEdit& right) { return left.row_index < right.row_index; }

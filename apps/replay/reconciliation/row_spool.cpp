@@ -169,7 +169,7 @@ void RowSpool::finish_input() {
 }
 
 RowIndexSorter& RowSpool::find_join_candidates() {
-  key_filter_.find_repeated_hashes([&](std::uint64_t row_index) { join_candidates_.add_record(row_index); });
+  key_filter_.find_repeated_hashes([&](std::uint64_t row_index) { join_candidates_.add_record(std::uint64_t{row_index}); });
   return join_candidates_;
 }
 
@@ -199,19 +199,15 @@ void RowSpool::fetch_rows(RowIndexSorter& row_indices, const std::function<void(
 }
 
 Row RowSpool::get_row(const SpooledBatch& batch, const PackedBatch& rows, std::size_t row) const {
-  Row result{batch.first_row_index + row,
-             batch.file_index,
-             get_source_row(batch, rows, row),
-             rows.get_event(row),
-             rows.get_action(row),
-             rows.get_time(row),
-             rows.get_currency(row),
-             std::string(rows.get_key(row)),
-             {},
-             {},
-             {}};
+  Row result{.index = batch.first_row_index + row,
+             .file_index = batch.file_index,
+             .source = get_source_row(batch, rows, row),
+             .event = rows.get_event(row),
+             .action = rows.get_action(row),
+             .time = rows.get_time(row),
+             .currency = rows.get_currency(row),
+             .key = std::string(rows.get_key(row))};
   if (const Amendment* const amendment = rows.find_amendment(row)) result.amendment = *amendment;
-  if (const StatedPayment* const payment = rows.find_payment(row)) result.payment = *payment;
   result.event.book = result.amendment.has_book ? get_books(batch)[result.event.book] : 0;
   for (std::size_t column = 0; column < rows.get_kept_column_count(); ++column) {
     result.kept_values.emplace_back(rows.get_kept_value(column, row));

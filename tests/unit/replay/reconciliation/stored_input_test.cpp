@@ -52,7 +52,7 @@ TEST(StoredInput, WithoutKeysItIsNotRepeatedInPartOrAsAWhole) {
   const std::string second = "symbol,side,quantity,price\nA,buy,3,1\n";
   EXPECT_EQ(convert_events({store_files({first}), second}).size(), 3);
   expect_refusal({store_files({first}), second, first}, "same events");
-  expect_refusal({store_files({first, second}), first}, "lacks the keys");
+  expect_refusal({store_files({first, second, "symbol,side,quantity,price\nB,buy,1,1\n"}), second}, "lacks the keys");
 }
 
 TEST(StoredInput, ASoleFileIsCopiedWithWhatItsOptionsAllowed) {
