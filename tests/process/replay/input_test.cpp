@@ -266,7 +266,7 @@ TEST_F(ReplayInput, OpeningBooksHaveTheCurrencyOfTheirTrades) {
   write_file("trades.csv", kHeader + "A,sell,100,JPY 1500\n");
   const std::string command = "replay -n 1 --trades @/trades.csv --opening @/opening.csv";
   for (const char* text :
-       {"symbol,position,cash\nA,100,USD -1000\n", "symbol,position,cash,fees,Ccy\nA,100,-1000,0,USD\n"}) {
+       {"symbol,position,cash\nA,100,USD -1000\n", "symbol,position,cash,fees,Currency\nA,100,-1000,0,USD\n"}) {
     write_file("opening.csv", text);
     expect_failure(command, "a book has one currency");
   }

@@ -1,7 +1,6 @@
 // The checks that need both the rows of a CSV file and the opening books.
 #include <fmt/format.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <fstream>
 
@@ -122,21 +121,12 @@ TEST_F(OpeningAgreementTest, TheAmountOfAConvertedInputMustFitPositionTimesPrice
   }
 }
 
-using KnownIssueOpeningSubtotal = OpeningAgreementTest;
-
-// The file equals a closing file with a book named Total. See journal/names-in-earlier-closing-files.md.
-TEST_F(KnownIssueOpeningSubtotal, ASubtotalInTheClosingFormatIsABook) {
-  const ProcessResult result =
-      replay_text(kHeader + "A,buy,1,1,1\n", "symbol,position,cash,fees\nA,1,5,0\nB,2,5,0\nTotal,3,10,0\nC,7,1,0\n");
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(result.exit_status, 0), "exit_status");
-}
-
-// The file equals one whose last row is a spreadsheet's sum.
-TEST_F(KnownIssueOpeningSubtotal, ALastBookThatIsNamedAndValuedAsATotalIsRefused) {
-  const ProcessResult result =
-      replay_text(kHeader + "A,buy,1,1,1\n", "symbol,position,cash,fees\nA,1,5,0\nTOTAL,1,5,0\n");
-  expect_refusal(result, "the last row holds the totals");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.exit_status, 0), "exit_status");
+TEST_F(OpeningAgreementTest, ARowThatMayBeATotalIsABookOnlyWithACountOfTheBooks) {
+  const std::string text = kHeader + "A,buy,1,1,1\n";
+  expect_refusal(replay_text(text, "symbol,position,cash,fees\nA,1,5,0\nB,2,5,0\nTotal,3,10,0\nC,7,1,0\n"),
+                 "may be a total");
+  expect_refusal(replay_text(text, "symbol,position,cash,fees\nA,1,5,0\nTOTAL,1,5,0\n"), "may be a total");
+  EXPECT_EQ(replay_text(text, "symbol,position,cash,fees,book_count\nA,1,5,0,2\nTOTAL,1,5,0,2\n").exit_status, 0);
 }
 
 }  // namespace
