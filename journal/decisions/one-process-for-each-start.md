@@ -89,4 +89,4 @@ The replay is exempt, because its identity has the fingerprint of its input.
 - A majority that loses or rolls back its state behind a partition equals a first start ([details](../second-job-after-a-majority-lost-its-state.md)). It is outside the fault model.
 
 ## Size
-The change deleted 946 lines of source and added 908.
+The change deleted 1020 lines of source and added 1023. Most new lines serve the four further inferences and the other launchers.
