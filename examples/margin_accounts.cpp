@@ -88,8 +88,10 @@ void run_replay(const char* directory, std::uint64_t step_count) {
     });
   };
 
-  const rankscan::OutputOptions output_options{
-      .directory = directory, .resume = true, .checkpoint_interval = std::chrono::milliseconds(200)};
+  const rankscan::OutputOptions output_options{.directory = directory,
+                                               .resume = true,
+                                               .identity = {{"input", "generated"}},
+                                               .checkpoint_interval = std::chrono::milliseconds(200)};
   rankscan::StepLoop loop(communicator, rankscan::make_operator("change", Change{}, &combine_changes),
                           {.step_count = step_count, .output = output_options});
   const auto result =

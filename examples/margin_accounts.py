@@ -77,7 +77,8 @@ def run_replay(directory: str, step_count: int) -> None:
             output.append_text(f"{step},{account},{kind},{accounts[account][1]:f}\n")
 
     operator = rankscan.Operator("change", combine_vectors, [1.0, 0, 0, 0], element_wise=True)
-    output_options = rankscan.OutputOptions(directory, resume=True, checkpoint_interval=0.2)
+    output_options = rankscan.OutputOptions(directory, resume=True, identity={"input": "generated"},
+                                            checkpoint_interval=0.2)
     loop = rankscan.StepLoop(communicator, operator, step_count, output=output_options)
     result = loop.run([[0, 10_000.0, 0, 0]] * ACCOUNT_COUNT, get_parameters, fold, apply)
     if communicator.rank == 0:

@@ -244,7 +244,8 @@ static void test_stopped_loop_resumes_from_its_output_directory(void) {
 
   rankscan_output_description description = {.struct_size = sizeof(description)};
   uint64_t byte_count = 0;
-  CHECK(rankscan_open_output(&output.directory, 1, &reader) == RANKSCAN_OK);
+  CHECK(rankscan_open_output(&output.directory, 1, &reader) != RANKSCAN_OK && reader == NULL);
+  CHECK(rankscan_open_partial_output(&output.directory, 1, &reader) == RANKSCAN_OK);
   CHECK(rankscan_get_output_description(reader, &description) == RANKSCAN_OK);
   CHECK(description.step_count == kStepCount && description.saved_step_count == summary.step_count);
   CHECK(strcmp(description.identity[0].value, "generated") == 0 && strcmp(description.metadata, "[16]") == 0);

@@ -163,7 +163,9 @@ def check_stop_and_resume():
     stopped = run_loop(window=8, output=output, on_progress=lambda *counts: progress.append(counts),
                        is_stop_requested=lambda: world.rank == 2 and progress[-1][0] >= 50)
     assert stopped.is_stopped and progress[-1] == (stopped.step_count, stopped.step_count)
-    with rankscan.OutputReader("output") as reader:
+    with pytest.raises(rankscan.Error, match="the run is unfinished"):
+        rankscan.OutputReader("output")
+    with rankscan.OutputReader("output", allows_partial=True) as reader:
         assert (reader.step_count, reader.saved_step_count) == (STEP_COUNT, stopped.step_count)
         assert reader.identity["input"] == "a" and reader.metadata == output.metadata
         assert reader.skip(64) == 64 and reader.read() == check_result(stopped)[64:]
@@ -188,7 +190,7 @@ def check_resume_with_other_padding():
         initial = np.full(dtype.itemsize, padding, np.uint8).view(dtype)
         initial["kind"], initial["pairs"]["flag"], initial["pairs"]["value"] = 1, 2, [3, value + world.rank]
         return run_loop(initial, *[lambda *arguments: None] * 3, operator=keep_lower, step_count=1,
-                        output=rankscan.OutputOptions("output", resume=True))
+                        output=rankscan.OutputOptions("output", resume=True, identity={"input": "padded"}))
 
     for padding in (1, 2):
         assert resume_loop(padding, 4).carry["pairs"]["value"].tolist() == [[3, 4]]

@@ -102,15 +102,16 @@ def test_known_issue_cached_closure_of_one_rank():
         pytest.fail("the loop has failed for a cached property that only one rank has evaluated")
 
 
-def test_directories_of_two_runs_without_an_identity_are_refused(tmp_path):
+def test_directories_of_two_runs_without_an_identity_are_never_mixed(tmp_path):
     def run_job(runs):
         return run_rank_program("loop_without_identity", "--virtual-nodes 3", cwd=tmp_path,
                                 env=os.environ | {"RUNS": runs})
 
-    assert [run_job(runs) for runs in ("aaa", "bbb", "aaa")] == [""] * 3
-    assert "no identity names the input" in run_job("bab")
-    with pytest.raises(rankscan.Error, match="no identity names the input"):
-        rankscan.OutputReader(*(tmp_path / name for name in ("b0", "a1", "b2")))
+    assert [run_job(runs) for runs in ("aaa", "bbb", "bab")] == [""] * 3
+    states = rankscan.OutputReader(*(tmp_path / name for name in ("b0", "a1", "b2"))).read()
+    assert list(memoryview(states).cast("q")) == [index * ord("b") for index in range(12)]
+    with pytest.raises(rankscan.Error, match="belongs to another run"):
+        rankscan.OutputReader(*(tmp_path / name for name in ("a0", "a1", "a2")))
 
 
 @pytest.mark.parametrize("name, expected", [("stop_request", "None\nstop\n"), ("stopped_loop", "0\ninterrupted\n")])

@@ -33,6 +33,7 @@ class LoopRecorder {
     options.has_uniform_parameters = program_.is_in_place;
     options.output.directory = output_directory;
     options.output.resume = true;
+    options.output.identity = {{"input", "recorded"}};
     options.output.checkpoint_interval = std::chrono::milliseconds(settings_.at("checkpoint_interval_ms").get<int>());
     options.on_start = [this](std::uint64_t first_step) {
       write_event({{"event", "begin"},
@@ -137,7 +138,7 @@ class LoopRecorder {
 };
 
 void print_output(const std::vector<std::filesystem::path>& directories) {
-  OutputReader reader(directories);
+  OutputReader reader(directories, {.allows_partial = true});
   std::vector<std::byte> buffer(1 << 20);
   while (const std::size_t byte_count = reader.read(buffer)) std::fwrite(buffer.data(), 1, byte_count, stdout);
 }

@@ -123,7 +123,9 @@ TEST(CostJump, TheOutputBetweenTwoCallsIsAtMostOneStepMoreThanItsLimit) {
     // A repair reports no progress, but each of its batches starts with a fold.
     const auto on_fold = [&](std::uint64_t /*step*/) { on_progress({}); };
     expect_exact_result(communicator, {.on_fold = on_fold, .on_apply = on_apply},
-                        {.output = {.directory = root / std::to_string(communicator.rank()), .resume = true},
+                        {.output = {.directory = root / std::to_string(communicator.rank()),
+                                    .resume = true,
+                                    .identity = {{"input", "test"}}},
 
                          .on_progress = on_progress});
   };

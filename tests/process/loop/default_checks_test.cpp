@@ -63,7 +63,8 @@ TEST_F(DefaultChecks, RecomputedOutputHasThoseParametersToo) {
     run_on_ranks("-n 6 --virtual-nodes 3 --timeout 30s", [&](Communicator& communicator) {
       const std::filesystem::path output_directory = directory / std::to_string(communicator.rank() / 2);
       run_opening_loop(communicator,
-                       {.step_count = kStepCount, .output = {.directory = output_directory, .resume = true}});
+                       {.step_count = kStepCount,
+                        .output = {.directory = output_directory, .resume = true, .identity = {{"input", "test"}}}});
     });
   };
   run_job();
@@ -112,6 +113,7 @@ TEST_F(DefaultChecks, ParametersThatDifferForOneCarryFailAllRanksAndStoreNothing
             };
             const OutputOptions output{.directory = directory / std::to_string(deviating_rank),
                                        .resume = true,
+                                       .identity = {{"input", "test"}},
                                        .checkpoint_interval = std::chrono::milliseconds(1)};
             return StepLoop(communicator, kSum, {.step_count = kStepCount, .window = window, .output = output})
                 .run(
@@ -153,7 +155,9 @@ void check_false_promise(Communicator& communicator, const std::filesystem::path
       if (step == 5 && !is_in_fold && !keeps_promise) break_promise(state[0]);
     };
     StepLoop(communicator, kSum,
-             {.step_count = kStepCount, .output = {.directory = directory, .resume = true}, .is_in_place = true})
+             {.step_count = kStepCount,
+              .output = {.directory = directory, .resume = true, .identity = {{"input", "test"}}},
+              .is_in_place = true})
         .run({0, 0}, get_no_parameters, fold, apply);
   };
   const Status status = catch_error([&] { run_loop(false); });

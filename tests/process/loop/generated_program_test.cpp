@@ -88,7 +88,7 @@ void check_output(const ExpectedLoop& expected, const std::filesystem::path& dir
     return entry.path().filename().string().starts_with("checkpoint-");
   };
   if (!is_complete && std::ranges::none_of(std::filesystem::directory_iterator(directory), is_checkpoint)) return;
-  const std::uint64_t step_count = OutputReader(directory).get_saved_step_count();
+  const std::uint64_t step_count = OutputReader(directory, {.allows_partial = !is_complete}).get_saved_step_count();
   ASSERT_LE(step_count, expected.failed_step.value_or(expected.spec.step_count));
   EXPECT_TRUE(!is_complete || step_count == expected.spec.step_count) << directory;
   EXPECT_TRUE(read_output(directory) == expected.list_records(step_count)) << directory;

@@ -102,7 +102,8 @@ TEST_F(LoopFailure, AStopRequestThatMeetsAKilledRankSavesACheckpoint) {
     const auto result = loop.run_steps(communicator);
     EXPECT_TRUE(result.is_stopped);
     EXPECT_EQ(result.carry[0], 3 * result.step_count);
-    EXPECT_EQ(OutputReader(loop.options.output.directory).get_saved_step_count(), result.step_count);
+    EXPECT_EQ(OutputReader(loop.options.output.directory, {.allows_partial = true}).get_saved_step_count(),
+              result.step_count);
   });
 }
 

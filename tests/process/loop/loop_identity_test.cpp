@@ -15,7 +15,7 @@ using LoopIdentity = DepositLoopTest;
 TEST_F(LoopIdentity, AResumeWithAnotherInitialCarryOrOperatorIsRefused) {
   run_on_ranks("-n 2", [&](Communicator& communicator) {
     DepositLoop loop{.initial = 5};
-    loop.options.output = {.directory = directory / "output", .resume = true};
+    loop.options.output = {.directory = directory / "output", .resume = true, .identity = {{"input", "test"}}};
     loop.run_and_check(communicator);
     const auto expect_refusal = [&](const DepositLoop& other, const std::string& parameter) {
       EXPECT_THAT(catch_error([&] { other.run_steps(communicator); }).message(),
@@ -32,7 +32,7 @@ TEST_F(LoopIdentity, AResumeWithAnotherInitialCarryOrOperatorIsRefused) {
 TEST_F(LoopIdentity, WithoutTheManifestAnotherInitialCarryOrOperatorIsStillRefused) {
   run_on_ranks("-n 2", [&](Communicator& communicator) {
     DepositLoop loop{.initial = 5};
-    loop.options.output = {.directory = directory / "output", .resume = true};
+    loop.options.output = {.directory = directory / "output", .resume = true, .identity = {{"input", "test"}}};
     loop.run_and_check(communicator);
     std::filesystem::remove(directory / "output/manifest.json");
     communicator.barrier().throw_if_failed();
@@ -58,7 +58,8 @@ TEST_F(LoopIdentity, OnlyTheInitialCarryOfRank0CountsInRestartsAndResumes) {
     check_loop({.deposit = 1});
     check_loop({.deposit = 2, .on_apply = make_killer(communicator, 2)});
     DepositLoop stored{.deposit = 3, .on_apply = make_killer(communicator, 0)};
-    stored.options.output = {.directory = directory / std::to_string(communicator.rank()), .resume = true};
+    stored.options.output = {
+        .directory = directory / std::to_string(communicator.rank()), .resume = true, .identity = {{"input", "test"}}};
     check_loop(stored);
     stored.on_apply = [](std::uint64_t step) { ADD_FAILURE() << "step " << step << " was repeated"; };
     check_loop(stored);
@@ -80,7 +81,8 @@ TEST_F(LoopIdentity, PaddingBytesOfTheInitialCarryMayDiffer) {
     };
     const auto do_nothing = [](auto&&...) { return 0; };
     StepLoop loop(communicator, make_operator("padded", Padded{}, add),
-                  {.step_count = 1, .output = {.directory = directory / "output", .resume = true}});
+                  {.step_count = 1,
+                   .output = {.directory = directory / "output", .resume = true, .identity = {{"input", "test"}}}});
     const Padded carry = loop.run(std::move(initial), do_nothing, do_nothing, do_nothing).carry.at(0);
     EXPECT_EQ(carry.flag, 3);
     EXPECT_EQ(carry.value, 4);

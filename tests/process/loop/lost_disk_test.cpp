@@ -1,4 +1,4 @@
-// Each host has its own output directory. The output of a lost one is recomputed by the ranks that had it.
+// Each host has its own output directory. Virtual nodes keep one copy, so the output of a lost one is recomputed.
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
@@ -25,7 +25,9 @@ class LostDisk : public testing::Test {
   }
 
   [[nodiscard]] StepLoopOptions make_options(const Communicator& communicator) const {
-    return {.output = {.directory = root / std::to_string(communicator.rank() / kRanksPerDisk), .resume = true}};
+    return {.output = {.directory = root / std::to_string(communicator.rank() / kRanksPerDisk),
+                       .resume = true,
+                       .identity = {{"input", "test"}}}};
   }
 
   // Completes the run in one job, calls `damage`, and resumes the run in another job.
@@ -34,27 +36,19 @@ class LostDisk : public testing::Test {
       EXPECT_EQ(run_on_loop(communicator, program, make_options(communicator)).result, expected.result);
     });
     if (!is_rank_process()) damage();
-    const Records records =
-        run_on_ranks(fmt::format("-n {} --virtual-nodes 4 --max-restarts 20 --timeout 30s", kRankCount),
-                     [&](Communicator& communicator) {
-                       StepLoopOptions options = make_options(communicator);
-                       if (!resumed_disks.empty())
-                         options.output.directory = root / std::to_string(resumed_disks[communicator.rank()]);
-                       bool has_folded = false;
-                       program.repairs_output = true;
-                       const auto observe_call = [&](Callback callback) {
-                         if (callback == Callback::kFold && !std::exchange(has_folded, true)) print_record("fold");
-                         on_call(communicator, callback);
-                       };
-                       EXPECT_EQ(run_on_loop(communicator, program, options, observe_call).result, expected.result);
-                     });
-    check_resumed_run(records);
+    run_on_ranks(fmt::format("-n {} --virtual-nodes 4 --max-restarts 20 --timeout 30s", kRankCount),
+                 [&](Communicator& communicator) {
+                   StepLoopOptions options = make_options(communicator);
+                   if (!resumed_disks.empty())
+                     options.output.directory = root / std::to_string(resumed_disks[communicator.rank()]);
+                   program.repairs_output = true;
+                   const auto observe_call = [&](Callback callback) { on_call(communicator, callback); };
+                   EXPECT_EQ(run_on_loop(communicator, program, options, observe_call).result, expected.result);
+                 });
+    check_output();
   }
 
-  void check_resumed_run(const Records& records) {
-    for (const auto& entry : records) {
-      if (!entry.second.empty()) folding_ranks.push_back(entry.first);
-    }
+  void check_output() {
     const std::vector<std::filesystem::path> directories(std::filesystem::directory_iterator(root), {});
     std::vector<std::uint64_t> output(expected.output.size() + 1);
     output.resize(OutputReader(directories).read(std::as_writable_bytes(std::span(output))) / sizeof(std::uint64_t));
@@ -76,67 +70,34 @@ class LostDisk : public testing::Test {
   ModelProgram program{.step_count = 1000, .change_percent = 5};
   SequentialRun expected = run_sequentially(program, kRankCount);
   std::vector<int> resumed_disks;  // By rank, if the ranks move.
-  std::vector<int> folding_ranks;  // In the resumed run.
 };
 
-TEST_F(LostDisk, OnlyItsRanksAndTheirPredecessorFoldAgain) {
-  resume_without({"2"});
-  EXPECT_THAT(folding_ranks, testing::ElementsAre(5, 6, 7, 8));
+TEST_F(LostDisk, OnlyItsOutputIsWrittenAgain) {
+  resume_without({"0", "2"});
+  for (const auto& entry : std::filesystem::directory_iterator(root / "1"))
+    EXPECT_THAT(entry.path().filename(), testing::Not(testing::ContainsRegex("^part-.*[.]")));
 }
 
 TEST_F(LostDisk, ALaterLoopOfTheSameJobRepairsIt) {
-  const auto run_rank = [&](Communicator& communicator) {
+  run_on_ranks(fmt::format("-n {} --virtual-nodes 4 --timeout 30s", kRankCount), [&](Communicator& communicator) {
     const StepLoopOptions options = make_options(communicator);
     EXPECT_EQ(run_on_loop(communicator, program, options).result, expected.result);
     if (communicator.rank() == 0) std::filesystem::remove_all(root / "2");
     communicator.barrier().throw_if_failed();
     program.repairs_output = true;
-    bool has_folded = false;
-    const auto observe_call = [&](Callback callback) {
-      if (callback == Callback::kFold && !std::exchange(has_folded, true)) print_record("fold");
-    };
-    EXPECT_EQ(run_on_loop(communicator, program, options, observe_call).result, expected.result);
-  };
-  check_resumed_run(run_on_ranks(fmt::format("-n {} --virtual-nodes 4 --timeout 30s", kRankCount), run_rank));
-  EXPECT_THAT(folding_ranks, testing::ElementsAre(5, 6, 7, 8));
-}
-
-TEST_F(LostDisk, TheFirstAndAnotherDiskAreRepairedSeparately) {
-  resume_without({"0", "2"});
-  EXPECT_THAT(folding_ranks, testing::ElementsAre(0, 1, 2, 5, 6, 7, 8, 11));
+    EXPECT_EQ(run_on_loop(communicator, program, options).result, expected.result);
+  });
+  check_output();
 }
 
 TEST_F(LostDisk, TheRanksOfAResumedJobUseTheFilesOfOtherRanks) {
   resumed_disks = {3, 3, 3, 3, 2, 2, 2, 2, 0, 0, 0, 0};
   resume_without({"1"});
-  EXPECT_THAT(folding_ranks, testing::ElementsAre(2, 3, 4, 5));
+  EXPECT_THAT(std::vector<std::filesystem::path>(std::filesystem::directory_iterator(root / "3"), {}),
+              testing::Not(testing::Contains(testing::ContainsRegex("part-0000[0-2]"))));
 }
 
-TEST_F(LostDisk, WithoutItsStateLogAnEarlierOneIsUsed) {
-  resume_without({"2", "1/states2-00005"});
-  EXPECT_THAT(folding_ranks, testing::ElementsAre(2, 3, 4, 5, 6, 7, 8));
-}
-
-TEST_F(LostDisk, TheLastAndTheFirstDiskAreRepairedTogether) {
-  resume_without({"0", "3"});
-  EXPECT_THAT(folding_ranks, testing::ElementsAre(0, 1, 2, 8, 9, 10, 11));
-}
-
-TEST_F(LostDisk, WithoutAnyStateLogAllRanksFoldAgain) {
-  resume_without({"0", "3", "1/states2-00005", "2/states2-00008"});
-  EXPECT_THAT(folding_ranks, testing::SizeIs(kRankCount));
-}
-
-TEST_F(LostDisk, AnExceptionInTheRepairMakesAllRanksFoldAgain) {
-  int apply_count = 0;
-  resume_without({"2"}, [&](Communicator& communicator, Callback callback) {
-    if (communicator.rank() == 7 && callback == Callback::kApply && ++apply_count == 100)
-      throw std::runtime_error("once");
-  });
-  EXPECT_THAT(folding_ranks, testing::SizeIs(kRankCount));
-}
-
-TEST_F(LostDisk, ARepairSurvivesKilledMembersAndAKilledReader) {
+TEST_F(LostDisk, ARepairSurvivesKilledRanks) {
   constexpr std::array kKilledRanks{7, 5, 8, 6};
   std::map<std::uint64_t, int> fold_counts;  // By epoch.
   resume_without({"2"}, [&](Communicator& communicator, Callback callback) {
@@ -144,40 +105,6 @@ TEST_F(LostDisk, ARepairSurvivesKilledMembersAndAKilledReader) {
     if (epoch < kKilledRanks.size() && communicator.rank() == kKilledRanks.at(epoch) && callback == Callback::kFold &&
         ++fold_counts[epoch] == 200) {
       std::raise(SIGKILL);
-    }
-  });
-}
-
-// Rank 11 has the state log for the first disk, and runs nothing before step 0.
-TEST_F(LostDisk, TheRepairOfTheFirstStepDoesNotCombineAPlaceholderIdentity) {
-  constexpr std::int64_t kInitial = -1000;
-  constexpr std::uint64_t kStepCount = 5;
-  const auto maximum =
-      make_operator("maximum", std::int64_t{0},
-                    [](std::int64_t lower, std::int64_t upper) { return std::max(lower, upper); }, {.is_exact = true});
-  run_on_ranks(fmt::format("-n {} --virtual-nodes 4 --timeout 30s", kRankCount), [&](Communicator& communicator) {
-    StepLoopOptions options = make_options(communicator);
-    options.step_count = kStepCount;
-    const auto get_state = [&](std::uint64_t step) {
-      return kInitial + static_cast<std::int64_t>(step) * kRankCount + communicator.rank();
-    };
-    for (const bool is_repair : {false, true}) {
-      bool has_applied = false;
-      std::ignore =
-          StepLoop(communicator, maximum, options)
-              .run(
-                  {kInitial}, [](auto&&...) { return 0; },
-                  [&](std::uint64_t step, int /*parameters*/, std::span<std::int64_t> input) {
-                    input[0] = get_state(step) + 1;
-                  },
-                  [&](std::uint64_t step, int /*parameters*/, std::span<std::int64_t> state, StepOutput& output) {
-                    has_applied = true;
-                    EXPECT_EQ(state[0], get_state(step));
-                    output.append_record(state[0]);
-                  });
-      EXPECT_EQ(has_applied, !is_repair || communicator.rank() < kRanksPerDisk);
-      if (!is_repair && communicator.rank() == 0) std::filesystem::remove_all(root / "0");
-      communicator.barrier().throw_if_failed();
     }
   });
 }

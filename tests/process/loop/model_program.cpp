@@ -177,7 +177,7 @@ LoopRun run_on_loop(Communicator& communicator, const ModelProgram& program, Ste
 }
 
 std::vector<std::uint64_t> read_output(const std::filesystem::path& directory) {
-  OutputReader reader(directory);
+  OutputReader reader(directory, {.allows_partial = true});
   std::vector<std::uint64_t> records;
   for (std::uint64_t record = 0; reader.read(std::as_writable_bytes(std::span(&record, 1))) > 0;) {
     records.push_back(record);

@@ -233,12 +233,13 @@ class OperatorFailureWithOutput : public testing::Test {
     return {.window = 4,
             .output = {.directory = root / std::to_string(communicator.rank() / 3),
                        .resume = true,
+                       .identity = {{"input", "test"}},
                        .checkpoint_interval = std::chrono::milliseconds(1)}};
   }
 
   [[nodiscard]] std::vector<BoundedMap> read_states(std::size_t max_count) const {
     std::vector<BoundedMap> states(max_count);
-    OutputReader reader(std::vector{root / "0", root / "1"});
+    OutputReader reader(std::vector{root / "0", root / "1"}, {.allows_partial = true});
     states.resize(reader.read(std::as_writable_bytes(std::span(states))) / sizeof(BoundedMap));
     return states;
   }

@@ -28,6 +28,7 @@ class LoopRecovery : public testing::TestWithParam<std::uint64_t> {
     }
     options.window = GetParam();
     options.output.directory = std::filesystem::path(std::getenv(kDirectoryVariable)) / "output";
+    options.output.identity = {{"input", "model"}};
     options.output.checkpoint_interval = std::chrono::milliseconds(5);
   }
 
@@ -85,7 +86,8 @@ TEST_P(LoopRecovery, AStopRequestOfOneRankSavesACheckpointFromWhichTheLoopResume
     const StepLoopSummary summary = run_on_loop(communicator, program, options, count_calls).summary;
     EXPECT_TRUE(summary.is_stopped);
     EXPECT_EQ(summary.step_count, apply_count);
-    EXPECT_EQ(OutputReader(options.output.directory).get_saved_step_count(), summary.step_count);
+    EXPECT_EQ(OutputReader(options.output.directory, {.allows_partial = true}).get_saved_step_count(),
+              summary.step_count);
 
     options.is_stop_requested = nullptr;
     options.output.resume = true;

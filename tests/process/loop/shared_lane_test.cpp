@@ -192,6 +192,7 @@ TEST(SharedLane, AResumeKeepsNoOutputThatABrokenPromiseHasProduced) {
   program.options.window = 16;
   program.options.output = {.directory = std::filesystem::path(std::getenv(kDirectoryVariable)) / "output",
                             .resume = true,
+                            .identity = {{"input", "test"}},
                             .checkpoint_interval = std::chrono::milliseconds(1)};
   run_on_ranks(kTwoLanes, [&](Communicator& communicator) {
     LaneProgram broken = program;

@@ -25,7 +25,8 @@ TEST_F(KnownIssueUnionElement, AResumeIgnoresUnusedBytesOfTheInitialCarry) {
         return upper.has_price != 0 ? upper : lower;
       };
       StepLoop loop(job, make_operator("last", OptionalPrice{}, select_last),
-                    {.step_count = 1, .output = {.directory = directory / "output", .resume = true}});
+                    {.step_count = 1,
+                     .output = {.directory = directory / "output", .resume = true, .identity = {{"input", "test"}}}});
       std::vector<OptionalPrice> initial(1);
       initial[0].unused = unused;
       print_record(describe_status(catch_error([&] {

@@ -44,6 +44,7 @@ class ChangedInput : public testing::Test {
     storage::Manifest manifest = storage::read_manifest(output).value();
     ASSERT_EQ(std::erase_if(manifest.identity, [&](const auto& entry) { return entry.first.starts_with(name_prefix); }),
               1);
+    manifest.needs_commit_record = false;
     output.remove_file(storage::kManifestName);
     storage::publish_manifest(output, manifest);
   }
@@ -133,42 +134,6 @@ TEST_F(ChangedInput, AReaderDoesNotMixTheTwoDivisionsOfAnEarlierRun) {
   const ProcessResult records = run_rankscan("records", {get_path("output"), get_path("other-host")});
   EXPECT_EQ(records.exit_status, 0) << records.standard_error;
   EXPECT_TRUE(records.standard_output == expected);
-}
-
-// Only a job with several directories writes state logs.
-TEST_F(ChangedInput, StateLogsOfTheOtherDivisionAreNotUsedForARepair) {
-  const std::string generated = "-n 4 --steps 200 --generate 4000";
-  const TemporaryDirectory key_directory;
-  const std::string key_file = create_key_file(key_directory);
-  const auto run_hosts = [&](const std::string& job) {
-    const auto start_host = [&](const std::string& host) {
-      return Subprocess(make_rankscan_command(
-          fmt::format("replay {} --resume --nodes 2 --node-rank {} --rendezvous {}", job, host, make_rendezvous()),
-          {"--key-file", key_file, "--state-directory", get_path("state"), "--output", get_path(host)}));
-    };
-    std::array hosts{start_host("0"), start_host("1")};
-    for (Subprocess& host : hosts) {
-      const ProcessResult result = host.wait();
-      EXPECT_EQ(result.exit_status, 0) << result;
-    }
-    return run_rankscan("records", {get_path("0"), get_path("1")}).standard_output;
-  };
-  const std::string expected = run_hosts(generated);
-  ASSERT_TRUE(std::filesystem::exists(get_path("1/states2-00003")));
-  for (const int host : {0, 1}) remove_stored_parameter("division", std::to_string(host));
-  for (int rank = 0; rank < 4; ++rank)
-    ASSERT_TRUE(std::filesystem::remove(get_path(fmt::format("{}/part-{:05}", rank / 2, rank))));
-  EXPECT_TRUE(run_hosts("-n 4 --fee-bps 2.5 --trades " + convert_events("shards", generated)) == expected);
-}
-
-TEST_F(ChangedInput, AReaderKeepsTheStateLogsOfADirectoryWithoutRecords) {
-  run_replay("-n 2 --steps 20 --generate 400", {"--output", get_path("output")});
-  remove_stored_parameter("division");
-  std::filesystem::create_directory(get_path("other-host"));
-  std::filesystem::copy(get_path("output/manifest.json"), get_path("other-host"));
-  std::ofstream(get_path("other-host/states2-00001")).flush();
-  EXPECT_EQ(run_rankscan("records", {get_path("output"), get_path("other-host")}).exit_status, 0);
-  EXPECT_TRUE(std::filesystem::exists(get_path("other-host/states2-00001")));
 }
 
 TEST_F(ChangedInput, AnEarlierRunWithPartFilesOfBothDivisionsIsRefused) {

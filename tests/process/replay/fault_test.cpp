@@ -135,7 +135,7 @@ TEST_P(ReplayFaults, ResumesAfterTheWholeJobWasKilledAndUnsavedBytesWereLost) {
   std::filesystem::resize_file(part_path, std::filesystem::file_size(part_path) + 10'000'000);
   const std::uint64_t saved_step = read_saved_step(output_directory);
   ASSERT_LT(saved_step, GetParam().step_count);
-  EXPECT_EQ(run_rankscan("records --check", {output_directory}).exit_status, 0);
+  EXPECT_EQ(run_rankscan("records --check --partial", {output_directory}).exit_status, 0);
 
   Subprocess resumed(make_command(" --resume"));
   EXPECT_GE(expect_fault_free_result(resumed)["first_step"], saved_step);

@@ -71,7 +71,7 @@ class LocalDisks : public testing::Test {
     return Subprocess(wrapper).wait().exit_status == 0;
   }
 
-  // Returns the result of one of `finishing_hosts`, whose directories must have all records.
+  // Returns the result of one of `finishing_hosts`, whose directories must have two copies of all records.
   nlohmann::json expect_all_records(const std::vector<int>& finishing_hosts = {0, 1, 3}) {
     nlohmann::json result;
     std::vector<std::string> paths;
@@ -86,6 +86,12 @@ class LocalDisks : public testing::Test {
     const ProcessResult check = run_rankscan("records --check", paths);
     EXPECT_EQ(check.exit_status, 0) << check;
     EXPECT_EQ(check.standard_output, run_rankscan("records --check", {expected_path}).standard_output);
+    EXPECT_EQ(run_rankscan("records --check-directory", paths).standard_error, "");
+    for (std::string& path : paths) {
+      const std::string existing_path = std::exchange(path, directory.get_path() / "missing");
+      EXPECT_EQ(run_rankscan("records --check", paths).standard_output, check.standard_output) << existing_path;
+      path = existing_path;
+    }
     return result;
   }
 
@@ -119,14 +125,14 @@ class LocalDisks : public testing::Test {
     EXPECT_EQ(Subprocess({"cat", pipe_path}).wait().exit_status, 0);
   }
 
-  // Reads of the trade file, which this converts, fail once the host has a part file.
+  // Reads of the trade file, which this converts, fail once the host has a manifest.
   [[nodiscard]] Command make_read_wrapper(int host, int step_count = 200) {
     const std::string trade_path = directory.get_path() / "trades.bin";
     if (!std::filesystem::exists(trade_path)) {
       EXPECT_EQ(run_rankscan("convert --generate 40000", {trade_path}).exit_status, 0);
     }
     workload = fmt::format("--steps {} --trades {}", step_count, trade_path);
-    return {get_program_path("fail_reads"), fmt::format("{}/part-{:05}", get_output_path(host), 2 * host), trade_path};
+    return {get_program_path("fail_reads"), get_output_path(host) + "/manifest.json", trade_path};
   }
 
   // Of the latest snapshot in the host's directory, or 0.
@@ -234,21 +240,19 @@ TEST_F(LocalDisks, AHostWhoseFinalFsyncFailsIsEvicted) {
   expect_eviction();
 }
 
-TEST_F(LocalDisks, AHostWhoseFsyncFailsInAStopIsEvictedAndTheOthersWriteASnapshot) {
+TEST_F(LocalDisks, AHostWhoseFsyncFailsInAStopIsEvictedAndTheOthersSaveTheSteps) {
   const Command wrapper = make_fsync_wrapper(kFaultyHost, EIO);
   if (!can_run(wrapper)) GTEST_SKIP() << "cannot intercept system calls";
   workload = "--generate 100000 --steps 16000000";
   start_hosts("--window 1 --checkpoint-interval 1000s", wrapper);
   ASSERT_NO_FATAL_FAILURE(stop_running_job());
   EXPECT_THAT(errors, HasSubstr("Input/output error"));
-  EXPECT_THAT(errors, testing::ContainsRegex(
-                          "stopped the replay after [1-9][0-9]* of 16000000 steps, but wrote no checkpoint"));
-  EXPECT_GT(read_snapshot_step(0), 0);
-  EXPECT_EQ(read_saved_step(get_output_path(0)), 0);
-  EXPECT_THAT(errors, testing::Not(HasSubstr("are saved")));
+  EXPECT_THAT(errors,
+              testing::ContainsRegex("stopped the replay after [1-9][0-9]* of 16000000 steps, which are saved"));
+  EXPECT_EQ(run_rankscan("records --check --partial", {get_output_path(0), get_output_path(1)}).exit_status, 0);
 }
 
-TEST_F(LocalDisks, ASpareReplacesAHostWhoseFsyncFailsInAStopAndTheJobWritesASnapshot) {
+TEST_F(LocalDisks, ASpareReplacesAHostWhoseFsyncFailsInAStopAndTheJobSavesTheSteps) {
   const Command wrapper = make_fsync_wrapper(kFaultyHost, EIO);
   if (!can_run(wrapper)) GTEST_SKIP() << "cannot intercept system calls";
   workload = "--generate 100000 --steps 16000000";
@@ -258,10 +262,9 @@ TEST_F(LocalDisks, ASpareReplacesAHostWhoseFsyncFailsInAStopAndTheJobWritesASnap
   ASSERT_TRUE(
       wait_until([&] { return hosts[kSpare]->read_standard_error().find("waits as a spare") != std::string::npos; }));
   ASSERT_NO_FATAL_FAILURE(stop_running_job());
-  EXPECT_THAT(
-      hosts[kSpare]->read_standard_error(),
-      testing::ContainsRegex("stopped the replay after [1-9][0-9]* of 16000000 steps, but wrote no checkpoint"));
-  EXPECT_GT(read_snapshot_step(kSpare), 0);
+  EXPECT_THAT(hosts[kSpare]->read_standard_error(),
+              testing::ContainsRegex("stopped the replay after [1-9][0-9]* of 16000000 steps, which are saved"));
+  EXPECT_GT(read_saved_step(get_output_path(kSpare)), 0);
 }
 
 TEST_F(LocalDisks, AStopReportsNoSavedStepsIfAnFsyncOutlastsTheGracePeriod) {
@@ -462,7 +465,7 @@ TEST_F(LocalDisks, AHostWhoseDirectoryDisappearsIsEvicted) {
   expect_eviction();
 }
 
-TEST_F(LocalDisks, APartFileThatIsRemovedDuringTheFinalTasksIsRecomputed) {
+TEST_F(LocalDisks, APartFileThatIsRemovedDuringTheFinalTasksIsRestored) {
   ASSERT_NO_FATAL_FAILURE(run_with_fault_during_closing([&] {
     EXPECT_TRUE(std::filesystem::remove(fmt::format("{}/part-{:05}", get_output_path(kFaultyHost), 2 * kFaultyHost)));
   }));
@@ -473,6 +476,34 @@ TEST_F(LocalDisks, AHostWhoseDirectoryDisappearsDuringTheFinalTasksIsEvicted) {
   ASSERT_NO_FATAL_FAILURE(
       run_with_fault_during_closing([&] { std::filesystem::remove_all(get_output_path(kFaultyHost)); }));
   expect_eviction();
+}
+
+TEST_F(LocalDisks, AHostThatIsLostWithItsDiskAfterTheCommitCostsNoRecomputation) {
+  ASSERT_NO_FATAL_FAILURE(run_with_fault_during_closing([&] {
+    for (const int signal : {SIGSTOP, SIGKILL}) signal_process_tree(*hosts[kFaultyHost], signal);
+    std::filesystem::remove_all(get_output_path(kFaultyHost));
+  }));
+  expect_all_records();
+  EXPECT_THAT(errors, testing::Not(HasSubstr("recomputing")));
+}
+
+TEST_F(LocalDisks, OutputCopiesSetsHowManyDisksMayBeLost) {
+  workload = "--generate 4000 --steps 20";
+  start_hosts("--output-copies 1");
+  for (const auto& [host, process] : hosts) EXPECT_EQ(process->wait().exit_status, 0);
+  EXPECT_EQ(run_rankscan("records --check", {get_output_path(0), get_output_path(1), get_output_path(2)}).exit_status,
+            1);
+  start_hosts("--resume --output-copies 5");
+  for (const auto& [host, process] : hosts) {
+    const ProcessResult result = process->wait();
+    EXPECT_EQ(result.exit_status, 1) << result;
+    errors += result.standard_error;
+  }
+  EXPECT_THAT(errors, HasSubstr("needs copies on 5 machines, but the loop's ranks run on 4"));
+  start_hosts("--resume --output-copies 3");
+  expect_all_records({0, 1, 2, 3});
+  for (int host = 1; host < kHostCount; ++host)
+    EXPECT_EQ(run_rankscan("records --check", {get_output_path(0), get_output_path(host)}).exit_status, 0);
 }
 
 TEST_F(LocalDisks, AHostWithoutRanksWhoseClosingFileBlocksFailsAlone) {
@@ -580,13 +611,14 @@ TEST_F(LocalDisks, AHostWithoutRanksReplacesTheClosingFileOfAnEarlierJob) {
   EXPECT_EQ(read_file(path), read_file(directory.get_path() / "closing.csv"));
 }
 
-TEST_F(LocalDisks, TheOutputOfADrainedHostIsRecomputedAndItsOwnCopyStaysValid) {
+TEST_F(LocalDisks, TheOutputOfADrainedHostIsCopiedAndItsOwnCopyStaysValid) {
   workload = "--generate 400000 --steps 60000";  // A drain begins half a second after the signal.
   start_hosts(kSlowOptions);
   wait_for_next_checkpoint(get_output_path(kFaultyHost));
   ::kill(hosts[kFaultyHost]->get_pid(), SIGTERM);
   EXPECT_EQ(hosts[kFaultyHost]->wait().exit_status, 128 + SIGTERM);
   const std::string digest = expect_all_records()["digest"];
+  EXPECT_THAT(errors, testing::Not(HasSubstr("recomputing")));
   EXPECT_THAT(
       run_rankscan("records --check", {get_output_path(2), get_output_path(0), get_output_path(1), get_output_path(3)})
           .standard_output,

@@ -130,9 +130,9 @@ TEST_F(ReplayOutputFaults, AResumeRewritesTheRecordsOfAFailedFsync) {
   EXPECT_EQ(failure.exit_status, 1) << failure;
   EXPECT_THAT(failure.standard_error, HasSubstr("part-00001: Input/output error"));
   EXPECT_THAT(failure.standard_error, testing::Not(HasSubstr("recovering"))) << "the directory is shared";
-  const ProcessResult result = Subprocess(make_command("--resume")).wait();
-  std::filesystem::resize_file(part_path, 0);  // As if the page cache were dropped.
-  expect_all_records(result);
+  // The device has the file's size and first header, but not the bytes whose write-back failed.
+  corrupt_file(part_path, 100);
+  expect_all_records(Subprocess(make_command("--resume")).wait());
 }
 
 TEST_F(ReplayOutputFaults, ADirectoryWithoutFsyncWorks) {
@@ -230,8 +230,8 @@ TEST_F(ReplayOutputOnHosts, ARunOnLocalDisksResumesOnFewerHostsAndWithAnotherRan
   for (const auto& host : hosts) ASSERT_EQ(host->wait().exit_status, 128 + SIGTERM);
   const std::uint64_t saved_step = read_saved_step(paths[0]);
   ASSERT_LT(saved_step, step_count);
-  EXPECT_EQ(run_rankscan("records --check", paths).exit_status, 0);
-  EXPECT_THAT(run_rankscan("records --check", {paths[0], paths[2]}).standard_error, HasSubstr("part-00002 is missing"));
+  EXPECT_EQ(run_rankscan("records --check --partial", {paths[0], paths[2]}).exit_status, 0);
+  EXPECT_THAT(run_rankscan("records --check --partial", {paths[0]}).standard_error, HasSubstr("is missing"));
 
   for (const char* rank_count : {"6", "5"}) {
     const std::vector<std::string> copies{paths[2] + rank_count, paths[0] + rank_count};

@@ -192,7 +192,7 @@ TEST(ReplayFullDisk, StopsTheJobAndLetsItResume) {
   EXPECT_EQ(failure.exit_status, 1) << failure;
   EXPECT_THAT(failure.standard_error, testing::AllOf(HasSubstr("part-00003"), HasSubstr("File too large")));
   EXPECT_THAT(failure.standard_error, HasSubstr("resource-exhausted"));
-  EXPECT_EQ(run_rankscan("records --check", {directory.get_path()}).exit_status, 0);
+  EXPECT_EQ(run_rankscan("records --check --partial", {directory.get_path()}).exit_status, 0);
 
   EXPECT_EQ(run_replay(job + " --resume --verify")["verified"], true);
   EXPECT_EQ(run_rankscan("records --check", {directory.get_path()}).exit_status, 0);

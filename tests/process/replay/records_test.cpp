@@ -53,10 +53,13 @@ TEST_F(RecordsCommand, ConfirmsOnlyACompleteRun) {
   wait_for_next_checkpoint(stopped_directory);
   ::kill(replay.get_pid(), SIGTERM);
   ASSERT_EQ(replay.wait().exit_status, 128 + SIGTERM);
-  EXPECT_THAT(run_rankscan("records --check", {stopped_directory}).standard_error, HasSubstr("the run is unfinished"));
-  const ProcessResult result = run_rankscan("records --check --expect-complete", {stopped_directory});
+  const ProcessResult partial = run_rankscan("records --check --partial", {stopped_directory});
+  EXPECT_EQ(partial.exit_status, 0) << partial;
+  EXPECT_THAT(partial.standard_error, HasSubstr("the run is unfinished"));
+  const ProcessResult result = run_rankscan("records", {stopped_directory});
   EXPECT_EQ(result.exit_status, 1) << result;
-  EXPECT_THAT(result.standard_error, HasSubstr("the run is unfinished"));
+  EXPECT_EQ(result.standard_output, "");
+  EXPECT_THAT(result.standard_error, testing::AllOf(HasSubstr("the run is unfinished"), HasSubstr("--partial")));
 }
 
 TEST_F(RecordsCommand, RefusesAnUnknownBookOrAccount) {

@@ -37,11 +37,11 @@ nlohmann::json resume_stored_run(const char* name, const std::string& options, s
 }
 
 TEST(StoredFormats, SavedRecordsAreReadCompletely) {
-  EXPECT_EQ(run_rankscan("records --check", {get_stored_path("0.1.0/file-run")}).standard_output,
+  EXPECT_EQ(run_rankscan("records --check --partial", {get_stored_path("0.1.0/file-run")}).standard_output,
             "32 records of 32 of 70 steps are intact, digest 386c5768431b1526\n");
-  EXPECT_EQ(run_rankscan("records --check", {get_stored_path("0.1.0/generated-run")}).standard_output,
+  EXPECT_EQ(run_rankscan("records --check --partial", {get_stored_path("0.1.0/generated-run")}).standard_output,
             "33 records of 32 of 70 steps are intact, digest 5f5999db6fd53c5d\n");
-  EXPECT_THAT(run_rankscan("records", {get_stored_path("0.1.0/file-run")}).standard_output,
+  EXPECT_THAT(run_rankscan("records --partial", {get_stored_path("0.1.0/file-run")}).standard_output,
               EndsWith("\n31,31,2,trade,0,61.55,-5984.29111,1.1491081065\n"));
 }
 
@@ -104,14 +104,14 @@ TEST(StoredFormats, ARunOfGeneratedEventsResumes) {
 }
 
 TEST(StoredFormats, ARunOfFormatVersion2IsReadAndResumes) {
-  EXPECT_THAT(run_rankscan("records", {get_stored_path("0.2.0/file-run")}).standard_output,
+  EXPECT_THAT(run_rankscan("records --partial", {get_stored_path("0.2.0/file-run")}).standard_output,
               EndsWith("\n14,15,1,trade,0,17.17,-1743.59043,0.8233193835,Bäcker AG\n"));
   EXPECT_EQ(resume_stored_run("0.2.0/file-run", "-n 2 --fee-bps 1.5", {"--trades", get_stored_path("0.1.0/trades.bin")},
                               16)["digest"],
             "7db38848d3dbd5a1");
 }
 
-TEST(StoredFormats, RecomputedOutputIsReadAndCanBeRecomputedFromTheStoredStateLog) {
+TEST(StoredFormats, RecomputedOutputIsReadAndResumes) {
   const std::string expected = "286 records of 70 of 70 steps are intact, digest 4f5b648209bd42ca\n";
   const std::filesystem::path stored_path = get_stored_path("0.3.0/recomputed-run");
   EXPECT_EQ(run_rankscan("records --check", {stored_path / "0", stored_path / "1"}).standard_output, expected);
@@ -119,14 +119,30 @@ TEST(StoredFormats, RecomputedOutputIsReadAndCanBeRecomputedFromTheStoredStateLo
   const TemporaryDirectory directory;
   std::filesystem::copy(stored_path / "0", directory.get_path());
   EXPECT_EQ(run_rankscan("records --check", {directory.get_path()}).exit_status, 1);
-  const auto stored_files = hash_files(directory.get_path());
   run_replay("--generate 280 --seed 7 --books 3 -n 2 --position-limit 1000 --surcharge-bps 1 --resume",
              {"--output", directory.get_path()});
   EXPECT_EQ(run_rankscan("records --check", {directory.get_path()}).standard_output, expected);
-  // Without a usable log, rank 1 would have written a part file.
-  for (const auto& [name, hash] : hash_files(directory.get_path())) {
-    EXPECT_TRUE(stored_files.contains(name) || name.starts_with("recomputed-")) << name;
-  }
+}
+
+TEST(StoredFormats, AnInterruptedRunOnLocalDisksResumesAndGetsTwoCopies) {
+  const TemporaryDirectory directory;
+  std::filesystem::copy(get_stored_path("0.3.0/local-run"), directory.get_path(),
+                        std::filesystem::copy_options::recursive);
+  const std::string key_file = create_key_file(directory);
+  const auto start_host = [&](const std::string& host) {
+    return Subprocess(make_rankscan_command(
+        "replay --json -n 2 --generate 280 --seed 7 --books 3 --resume --nodes 2 --rendezvous " + make_rendezvous(),
+        {"--node-rank", host, "--key-file", key_file, "--state-directory", directory.get_path() / "state", "--output",
+         directory.get_path() / host}));
+  };
+  const std::uint64_t saved_step = read_saved_step(directory.get_path() / "0");
+  ASSERT_GT(saved_step, 0);
+  std::array hosts{start_host("0"), start_host("1")};
+  for (Subprocess& host : hosts) EXPECT_EQ(parse_replay_result(host.wait())["first_step"], saved_step);
+  const TemporaryDirectory new_directory;
+  run_replay("-n 1 --generate 280 --seed 7 --books 3 --steps 70", {"--output", new_directory.get_path()});
+  for (const char* host : {"0", "1"})
+    EXPECT_EQ(describe_records(directory.get_path() / host), describe_records(new_directory.get_path()));
 }
 
 TEST(StoredFormats, AnotherRunIsRefusedAndDamageIsRepaired) {
@@ -138,7 +154,7 @@ TEST(StoredFormats, AnotherRunIsRefusedAndDamageIsRepaired) {
   EXPECT_EQ(hash_files(directory.get_path()), hash_files(get_stored_path("0.1.0/generated-run")));
 
   corrupt_file(directory.get_path() / "part-00001", 1000);
-  EXPECT_EQ(run_rankscan("records --check", {directory.get_path()}).exit_status, 1);
+  EXPECT_EQ(run_rankscan("records --check --partial", {directory.get_path()}).exit_status, 1);
   run_replay("--seed 7 --resume " + job);
   EXPECT_THAT(describe_records(directory.get_path()),
               testing::HasSubstr("70 of 70 steps are intact, digest 112023801debde03"));

@@ -47,7 +47,7 @@ LinearMap run_loop(rankscan::Communicator& world, const std::filesystem::path& g
   rankscan::StepLoop loop(world, rankscan::make_operator("compose", LinearMap{}, &compose_linear_maps),
                           {.step_count = kStepCount,
                            .window = 8,
-                           .output = {.directory = output_directory, .resume = true},
+                           .output = {.directory = output_directory, .resume = true, .identity = {{"input", "test"}}},
                            .on_start = on_start});
   const auto fold = [&](std::uint64_t step, int /*parameters*/, std::span<LinearMap> input) {
     input[0] = make_input(world.rank(), step);

@@ -61,12 +61,12 @@ LinearMap run_loop(rankscan::Communicator& world, const std::filesystem::path& d
     fmt::print("started rank={} hosts={}\n", world.rank(), world.get_host_count());
     std::fflush(stdout);
   };
-  rankscan::StepLoop loop(world,
-                          rankscan::make_operator("compose", LinearMap{}, &compose_linear_maps, {.is_exact = true}),
-                          {.step_count = kStepCount,
-                           .window = 8,
-                           .output = {.directory = directory / ("output-" + host), .resume = true},
-                           .on_start = on_start});
+  rankscan::StepLoop loop(
+      world, rankscan::make_operator("compose", LinearMap{}, &compose_linear_maps, {.is_exact = true}),
+      {.step_count = kStepCount,
+       .window = 8,
+       .output = {.directory = directory / ("output-" + host), .resume = true, .identity = {{"input", "test"}}},
+       .on_start = on_start});
   bool is_gate_open = false;
   const auto fold = [&](std::uint64_t step, int /*parameters*/, std::span<LinearMap> input) {
     input[0] = make_input(world.rank(), step);
