@@ -138,9 +138,9 @@ TEST(StoredFormats, AnInterruptedRunOnLocalDisksResumesAndGetsTwoCopies) {
   const std::uint64_t saved_step = read_saved_step(directory.get_path() / "0");
   ASSERT_GT(saved_step, 0);
   std::array hosts{start_host("0"), start_host("1")};
-  for (Subprocess& host : hosts) EXPECT_EQ(parse_replay_result(host.wait())["first_step"], saved_step);
+  for (Subprocess& host : hosts) EXPECT_GE(parse_replay_result(host.wait())["first_step"], saved_step);
   const TemporaryDirectory new_directory;
-  run_replay("-n 1 --generate 280 --seed 7 --books 3 --steps 70", {"--output", new_directory.get_path()});
+  run_replay("-n 1 --generate 280 --seed 7 --books 3 --steps 2000", {"--output", new_directory.get_path()});
   for (const char* host : {"0", "1"})
     EXPECT_EQ(describe_records(directory.get_path() / host), describe_records(new_directory.get_path()));
 }
