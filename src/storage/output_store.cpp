@@ -70,7 +70,7 @@ OutputStore::OutputStore(StoreEnvironment environment, const OutputOptions& opti
       queue_(io_thread_, {files_, &files_->parts}, environment_.group->get_rank(), environment_.group->get_rank_count(),
              environment_.max_blocking_time),
       io_{*environment_.group, io_thread_, environment_.max_blocking_time, environment_.is_job_stopping},
-      survey_(io_, {files_, &files_->directory}, manifest_, options.resume, environment_.launch),
+      validator_(io_, {files_, &files_->directory}, manifest_, options.resume, environment_.launch),
       replicator_(io_,
                   {environment_.file_system, files_->directory.get_path(), options.io_timeout, environment_.reporter,
                    environment_.scan_thread_count},
@@ -85,33 +85,33 @@ StepRange OutputStore::open() {
   is_any_disk_behind_ = false;
   replicator_.end_epoch();
   queue_.discard_unverified_steps();
-  SurveyResult survey = survey_.open_directories();
-  manifest_.run_id = survey.run_start.run_id;
-  manifest_.origin_id = survey.run_start.origin_id;
-  manifest_.version_1_parts = survey.version_1_parts;
+  OpenedDirectories opened = validator_.open_directories();
+  manifest_.run_id = opened.run_start.run_id;
+  manifest_.origin_id = opened.run_start.origin_id;
+  manifest_.version_1_parts = opened.version_1_parts;
 
   const std::uint32_t rank = io_.group.get_rank();
-  const std::vector<StorageNode>& nodes = survey.layout.get_nodes();
-  const std::uint32_t node_index = survey.layout.find_writer(rank);
+  const std::vector<StorageNode>& nodes = opened.layout.get_nodes();
+  const std::uint32_t node_index = opened.layout.find_writer(rank);
   is_directory_shared_ = nodes[node_index].is_shared;
-  queue_.set_host_rank_count(survey.layout.count_ranks(node_index));
+  queue_.set_host_rank_count(opened.layout.count_ranks(node_index));
   checkpointer_.begin_epoch(
-      nodes[survey.layout.get_first_node_of_directory(nodes[node_index].directory_index)].leader_rank == rank);
+      nodes[opened.layout.get_first_node_of_directory(nodes[node_index].directory_index)].leader_rank == rank);
   // The page cache lets a few ranks keep a disk busy, but takes up to ten times the processor time of direct I/O.
   const detail::HostDescription host = environment_.describe_host();
-  const PartWriter::Settings settings{manifest_.run_id, host.has_shared_cores, survey.is_new_run};
+  const PartWriter::Settings settings{manifest_.run_id, host.has_shared_cores, opened.is_new_run};
   io_.run_task([files = files_, run = manifest_, settings, is_writer = writes_checkpoints()] {
     files->open_files(run, settings, is_writer);
   });
 
   const std::vector<StoredRange> gaps =
-      replicator_.begin_epoch(manifest_, std::move(survey.layout), host, survey.checkpoint_step);
+      replicator_.begin_epoch(manifest_, std::move(opened.layout), host, opened.checkpoint_step);
   check_machine_count(false);
   // Gaps before the latest checkpoint or snapshot wait for the last step. Their host may return meanwhile.
   StepRange steps{manifest_.step_count, manifest_.step_count};
   for (const StoredRange& gap : gaps) {
-    if (gap.steps.end > survey.checkpoint_step)
-      steps.begin = std::min(steps.begin, std::max(gap.steps.begin, survey.checkpoint_step));
+    if (gap.steps.end > opened.checkpoint_step)
+      steps.begin = std::min(steps.begin, std::max(gap.steps.begin, opened.checkpoint_step));
   }
   set_gaps(gaps, steps.begin);
   stage_ = Stage::kRunning;

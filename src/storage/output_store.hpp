@@ -19,7 +19,7 @@
 #pragma once
 
 #include "rankscan/communicator.hpp"
-#include "storage/catalog/directory_survey.hpp"
+#include "storage/catalog/directory_validator.hpp"
 #include "storage/checkpointer.hpp"
 #include "storage/output_queue.hpp"
 
@@ -43,7 +43,7 @@ struct StoreEnvironment {
   std::function<bool()> is_job_stopping = [] { return false; };
 };
 
-// It orders the work of its parts: DirectorySurvey, OutputQueue, Replicator and Checkpointer.
+// It orders the work of its parts: DirectoryValidator, OutputQueue, Replicator and Checkpointer.
 class OutputStore {
  public:
   // Does no I/O. The store outlives recoveries. The identity and the step count are equal on all ranks.
@@ -123,7 +123,7 @@ class OutputStore {
   IoThread io_thread_;
   OutputQueue queue_;
   CollectiveIo io_;
-  DirectorySurvey survey_;
+  DirectoryValidator validator_;
   Replicator replicator_;
   Checkpointer checkpointer_;
 

@@ -14,7 +14,7 @@
 #include "replay/output/metadata.hpp"
 #include "replay/output/step_division.hpp"
 #include "replay/output/version_1.hpp"
-#include "storage/catalog/directory_survey.hpp"
+#include "storage/catalog/directory_validator.hpp"
 #include "storage/format/checksum.hpp"
 #include "storage/format/part_reader.hpp"
 #include "storage/io/directory_task.hpp"

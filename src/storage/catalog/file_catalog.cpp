@@ -24,10 +24,12 @@ Segment make_segment(const StoredBlock& block) {
           .is_version_1 = block.header.version == 1};
 }
 
-void append_segment(std::vector<Segment>& segments, const Segment& segment) {
+// A segment that ends within synced_bytes never grows beyond it, so that it stays durable.
+void append_segment(std::vector<Segment>& segments, const Segment& segment, std::uint64_t synced_bytes) {
   Segment* const last = segments.empty() ? nullptr : &segments.back();
   if (last == nullptr || last->partition_count != segment.partition_count || last->partition != segment.partition ||
       last->steps.end != segment.steps.begin || last->is_verified != segment.is_verified ||
+      (last->end_offset <= synced_bytes && synced_bytes < segment.end_offset) ||
       segment.end_offset - last->begin_offset > kMaxSegmentBytes) {
     segments.push_back(segment);
     return;
@@ -119,14 +121,14 @@ void FileCatalog::list_blocks(PartReader& reader, CatalogFile& file) const {
     if (!block || block->get_end_offset() > file.status.byte_count) return;
     file.listed_bytes = block->get_end_offset();
     file.is_foreign = !block->belongs_to(manifest_);
-    if (is_usable(*block)) append_segment(file.segments, make_segment(*block));
+    if (is_usable(*block)) append_segment(file.segments, make_segment(*block), file.synced_bytes);
   }
 }
 
 void FileCatalog::verify_tail(PartReader& reader, CatalogFile& file, std::uint64_t first_step) const {
   for (const Segment& segment : std::exchange(file.segments, {})) {
     if (segment.steps.end > first_step) {
-      read_segment(reader, segment, nullptr, file.segments);
+      read_segment(reader, segment, nullptr, file);
     } else {
       file.segments.push_back(segment);
     }
@@ -139,26 +141,25 @@ bool FileCatalog::read_segments(PartReader& reader, CatalogFile& file, const Sca
   };
   const auto backlog_count = std::ranges::count_if(file.segments, needs_read);
   if (backlog_count == 0) return false;
-  const Segment* const urgent_segment = backlog_count > kMaxOrderedSegmentCount ? &file.segments.back() : nullptr;
-  std::vector<Segment> segments;
+  const std::vector<Segment> segments = std::exchange(file.segments, {});
+  const Segment* const urgent_segment = backlog_count > kMaxOrderedSegmentCount ? &segments.back() : nullptr;
   int read_count = 0;
   bool has_work = false;
-  for (const Segment& segment : file.segments) {
+  for (const Segment& segment : segments) {
     if (!needs_read(segment)) {
-      append_segment(segments, segment);
+      append_segment(file.segments, segment, file.synced_bytes);
     } else if ((read_count++ < kTurnSegmentCount || &segment == urgent_segment) && !scan.is_cancelled()) {
-      read_segment(reader, segment, scan.consumer, segments);
+      read_segment(reader, segment, scan.consumer, file);
     } else {
-      segments.push_back(segment);
+      file.segments.push_back(segment);
       has_work = has_work || segment.steps.begin < scan.step;
     }
   }
-  file.segments = std::move(segments);
   return has_work;
 }
 
 void FileCatalog::read_segment(PartReader& reader, const Segment& segment, BlockConsumer* consumer,
-                               std::vector<Segment>& intact_segments) const {
+                               CatalogFile& file) const {
   reader.select_blocks(segment.begin_offset, segment.end_offset, segment.is_version_1);
   reader.prefetch(segment.begin_offset, std::min(segment.end_offset - segment.begin_offset, kMaxSegmentBytes));
   while (const std::optional<StoredBlock> block = reader.read_next_block()) {
@@ -170,7 +171,7 @@ void FileCatalog::read_segment(PartReader& reader, const Segment& segment, Block
     intact.is_verified = true;
     for (std::size_t index = 0; index < extents.size(); ++index)
       intact.checksum += hash_extent(intact.steps.begin + index, extents[index]);
-    append_segment(intact_segments, intact);
+    append_segment(file.segments, intact, file.synced_bytes);
     if (consumer != nullptr) consumer->add_block(reader, *block, extents);
   }
   if (consumer != nullptr) consumer->end_segment();

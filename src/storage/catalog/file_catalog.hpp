@@ -81,8 +81,8 @@ class FileCatalog {
   void list_blocks(PartReader& reader, CatalogFile& file) const;
   void verify_tail(PartReader& reader, CatalogFile& file, std::uint64_t first_step) const;
   bool read_segments(PartReader& reader, CatalogFile& file, const Scan& scan) const;
-  void read_segment(PartReader& reader, const Segment& segment, BlockConsumer* consumer,
-                    std::vector<Segment>& intact_segments) const;
+  // Appends the intact blocks of `segment` to file.segments.
+  void read_segment(PartReader& reader, const Segment& segment, BlockConsumer* consumer, CatalogFile& file) const;
   [[nodiscard]] bool is_usable(const StoredBlock& block) const;
 
   const Directory& directory_;

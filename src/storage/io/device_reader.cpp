@@ -43,7 +43,9 @@ std::size_t DeviceReader::read_window(std::size_t byte_count) {
 void DeviceReader::open_file(bool may_use_direct_io) {
   file_.reset();
   std::optional<File> file = directory_->open_file(name_);
-  if (file && !(may_use_direct_io && file->request_direct_io())) directory_->flush_file(name_);
+  const bool is_direct = file && may_use_direct_io && file->request_direct_io();
+  // A failed write-back is reported once.
+  if (!is_direct && !(file && (directory_->flush_file(name_) || directory_->flush_file(name_)))) return;
   file_ = std::move(file);
 }
 

@@ -219,7 +219,7 @@ bool Directory::flush_file(std::string_view name) const {
   } catch (const std::system_error& error) {
     if (!is_file_damaged(error)) throw;
   }
-  if (!file) return true;
+  if (!file) return false;
   bool is_intact = true;
   try {
     sync_existing_file(*file);

@@ -75,8 +75,8 @@ class Directory {
   void sync() const;
   // Makes the entries of the directory and of all its ancestors durable.
   void sync_with_ancestors() const;
-  // Makes a file durable, whoever wrote it, and lets the next read come from the device. Ignores a file that is missing
-  // or cannot be opened because it is damaged. Returns false if a write-back has failed, so that data may be lost.
+  // Makes a file durable, whoever wrote it, and lets the next read come from the device. Returns false if the file is
+  // missing, if it cannot be opened because it is damaged, or if a write-back has failed, so that data may be lost.
   bool flush_file(std::string_view name) const;
 
  private:

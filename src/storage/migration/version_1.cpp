@@ -4,7 +4,7 @@
 
 #include <stdexcept>
 
-#include "storage/catalog/directory_survey.hpp"
+#include "storage/catalog/directory_validator.hpp"
 #include "storage/format/part_format.hpp"
 
 namespace rankscan::storage {

@@ -3,6 +3,7 @@
 
 #include <fstream>
 
+#include "launcher/job_output.hpp"
 #include "replay/replay_job.hpp"
 
 namespace rankscan::test {

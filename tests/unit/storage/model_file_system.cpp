@@ -244,7 +244,9 @@ Result ModelFileSystem::sync_file(int descriptor) {
     return 0;
   };
   // Linux reports the error once, and marks the pages clean.
-  return run_operation(sync_inode, [&] { descriptors_.at(descriptor)->dirty_pages.clear(); });
+  return run_operation(sync_inode, [&] {
+ if (!std::exchange(descriptors_.at(descriptor)->dirty_pages, {}).empty()) disk_->is_damaged = true;
+ });
 }
 
 Result ModelFileSystem::drop_cached_pages(int descriptor) {

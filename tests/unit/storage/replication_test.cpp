@@ -60,14 +60,16 @@ TEST_F(Replication, HostsThatAreLostOneAfterTheOtherCostNoRecomputation) {
   for (std::uint64_t index = 0; index < 3000; ++index) {
     job.inject_fault(0, index, [&] {
       int count = lost_host_count;
-      if (count < 2 && job.saved_step >= 4U * (count + 1) && lost_host_count.compare_exchange_strong(count, count + 1))
+      // The second loss follows a checkpoint of the second epoch.
+      const bool is_due = count == 0 ? job.saved_step > 0 : count == 1 && job.first_step > 0 && job.saved_step > job.first_step;
+      if (is_due && lost_host_count.compare_exchange_strong(count, count + 1))
         job.kill_host(count + 1, [&job, count] { job.config.disks[count + 1] = std::make_shared<ModelDisk>(); });
       return 0;
     });
   }
   ASSERT_EQ(job.run().message(), "");
   EXPECT_EQ(lost_host_count, 2);
-  EXPECT_GE(job.first_step, 8);
+  EXPECT_GE(job.first_step, 4);
   EXPECT_EQ(job.repair_count, 0);
   expect_committed_output(job.config);
 }

@@ -19,7 +19,7 @@ struct Launch {
   std::uint64_t job_id = 0;   // Like `id`, but equal for all launchers of the job, even later ones. 0 if there is none.
 };
 
-struct SurveyResult {
+struct OpenedDirectories {
   RunStart run_start;
   bool is_new_run = false;            // No directory held a run, and this process knows of none.
   std::uint64_t checkpoint_step = 0;  // The latest in any directory, including snapshots.
@@ -35,14 +35,14 @@ bool check_files_belong_to_run(const Directory& directory, const std::vector<std
 
 // Only the first of consecutive ranks on a host, their leader, reads the directory. No rank creates anything before all
 // leaders have accepted their directories.
-class DirectorySurvey {
+class DirectoryValidator {
  public:
-  DirectorySurvey(const CollectiveIo& io, std::shared_ptr<const Directory> directory, Manifest manifest,
+  DirectoryValidator(const CollectiveIo& io, std::shared_ptr<const Directory> directory, Manifest manifest,
                   bool is_resumed, Launch launch);
 
   // Collective. Throws on a leader whose directory holds another run, or an earlier run unless is_resumed.
   // Without a program identity, nothing shows that an earlier run has this job's input, so a new run supersedes it.
-  SurveyResult open_directories();
+  OpenedDirectories open_directories();
 
  private:
   struct LeaderReport;

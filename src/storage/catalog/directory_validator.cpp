@@ -1,4 +1,4 @@
-#include "storage/catalog/directory_survey.hpp"
+#include "storage/catalog/directory_validator.hpp"
 
 #include <fmt/core.h>
 
@@ -41,7 +41,7 @@ bool check_files_belong_to_run(const Directory& directory, const std::vector<std
   return is_proven;
 }
 
-struct DirectorySurvey::LeaderReport {
+struct DirectoryValidator::LeaderReport {
   std::uint32_t rank = 0;
   std::int32_t host_index = 0;
   std::uint64_t location_key = 0;  // Of the host and the path.
@@ -58,7 +58,7 @@ struct DirectorySurvey::LeaderReport {
   std::uint16_t is_from_this_job = 0;  // This process has opened the directory before, or its launch has created it.
 };
 
-struct DirectorySurvey::Inspection {
+struct DirectoryValidator::Inspection {
   LeaderReport report;
   bool is_from_this_launch = false;
   bool has_unproven_files = false;  // See check_files_belong_to_run().
@@ -66,14 +66,14 @@ struct DirectorySurvey::Inspection {
 };
 
 // Equal on all ranks.
-struct DirectorySurvey::Findings {
+struct DirectoryValidator::Findings {
   std::vector<LeaderReport> reports;
   std::optional<RunStart> run_start;  // Of the run that the job continues.
 
   [[nodiscard]] bool are_all_resumed() const { return std::ranges::all_of(reports, &LeaderReport::is_resumed); }
 };
 
-DirectorySurvey::DirectorySurvey(const CollectiveIo& io, std::shared_ptr<const Directory> directory, Manifest manifest,
+DirectoryValidator::DirectoryValidator(const CollectiveIo& io, std::shared_ptr<const Directory> directory, Manifest manifest,
                                  bool is_resumed, Launch launch)
     : io_(io),
       directory_(std::move(directory)),
@@ -82,11 +82,11 @@ DirectorySurvey::DirectorySurvey(const CollectiveIo& io, std::shared_ptr<const D
       is_resumed_(is_resumed),
       may_have_created_directory_(launch.is_restarted) {}
 
-std::uint64_t DirectorySurvey::get_location_key() const {
+std::uint64_t DirectoryValidator::get_location_key() const {
   return hash_text(fmt::format("{} {}", io_.group.get_host_index(), directory_->get_path()));
 }
 
-SurveyResult DirectorySurvey::open_directories() {
+OpenedDirectories DirectoryValidator::open_directories() {
   const std::uint64_t location_key = get_location_key();
   const bool is_leader = io_.group.scan_last(location_key) != location_key;
   Findings findings = inspect_directories(is_leader, true);
@@ -109,7 +109,7 @@ SurveyResult DirectorySurvey::open_directories() {
   run_start_ = findings.run_start.value_or(RunStart());
   has_opened_directory_ = true;
   const std::uint32_t rank = io_.group.get_rank();
-  SurveyResult result{
+  OpenedDirectories result{
       .run_start = run_start_,
       .is_new_run = is_new_run,
       .checkpoint_step = std::ranges::max(reports, {}, &LeaderReport::checkpoint_step).checkpoint_step,
@@ -119,7 +119,7 @@ SurveyResult DirectorySurvey::open_directories() {
   return result;
 }
 
-DirectorySurvey::Inspection DirectorySurvey::inspect_directory(const Directory& directory, const Manifest& expected,
+DirectoryValidator::Inspection DirectoryValidator::inspect_directory(const Directory& directory, const Manifest& expected,
                                                                const Launch& launch) {
   Inspection inspection;
   LeaderReport& report = inspection.report;
@@ -161,7 +161,7 @@ DirectorySurvey::Inspection DirectorySurvey::inspect_directory(const Directory& 
   return inspection;
 }
 
-DirectorySurvey::Findings DirectorySurvey::inspect_directories(bool is_leader, bool may_supersede) {
+DirectoryValidator::Findings DirectoryValidator::inspect_directories(bool is_leader, bool may_supersede) {
   Inspection inspection = io_.run_task([is_leader, directory = directory_, manifest = manifest_, launch = launch_] {
     return is_leader ? inspect_directory(*directory, *manifest, launch) : Inspection();
   });
@@ -185,7 +185,7 @@ DirectorySurvey::Findings DirectorySurvey::inspect_directories(bool is_leader, b
 }
 
 // Collective. Returns the run that some rank has joined already, or else a stored run that the job may continue.
-std::optional<RunStart> DirectorySurvey::select_run_start(const std::vector<LeaderReport>& reports) const {
+std::optional<RunStart> DirectoryValidator::select_run_start(const std::vector<LeaderReport>& reports) const {
   if (const std::uint64_t run_id = io_.group.reduce_max(run_start_.run_id); run_id != 0) {
     return RunStart{run_id, io_.group.reduce_max(run_start_.origin_id)};
   }
@@ -200,17 +200,17 @@ std::optional<RunStart> DirectorySurvey::select_run_start(const std::vector<Lead
   return std::nullopt;
 }
 
-bool DirectorySurvey::is_known_run(const LeaderReport& report, std::optional<RunStart> start) {
+bool DirectoryValidator::is_known_run(const LeaderReport& report, std::optional<RunStart> start) {
   return report.is_from_this_job != 0 ||
          (report.directory_key != 0 && start && report.run_start.origin_id == start->origin_id);
 }
 
-bool DirectorySurvey::must_supersede(const LeaderReport& report, std::optional<RunStart> start) const {
+bool DirectoryValidator::must_supersede(const LeaderReport& report, std::optional<RunStart> start) const {
   return !manifest_->has_program_identity() && report.directory_key != 0 && !is_known_run(report, start);
 }
 
 // Throws unless this rank's directory is empty, or belongs to the run `start`.
-void DirectorySurvey::check_directory(const Inspection& inspection, std::optional<RunStart> start,
+void DirectoryValidator::check_directory(const Inspection& inspection, std::optional<RunStart> start,
                                       bool may_supersede) const {
   const LeaderReport& report = inspection.report;
   const bool has_manifest = report.directory_key != 0;
@@ -232,7 +232,7 @@ void DirectorySurvey::check_directory(const Inspection& inspection, std::optiona
 }
 
 // Collective. The files of the earlier run stay, and its manifest gets another name.
-void DirectorySurvey::supersede_earlier_runs(Findings& findings) const {
+void DirectoryValidator::supersede_earlier_runs(Findings& findings) const {
   bool has_earlier_run = false;
   std::optional<std::uint64_t> own_run_id;
   for (LeaderReport& report : findings.reports) {
@@ -255,11 +255,11 @@ void DirectorySurvey::supersede_earlier_runs(Findings& findings) const {
   });
 }
 
-bool DirectorySurvey::can_join_other_job(const Findings& findings) const {
+bool DirectoryValidator::can_join_other_job(const Findings& findings) const {
   return findings.are_all_resumed() && manifest_->has_program_identity();
 }
 
-void DirectorySurvey::create_directories(const Findings& findings, bool is_first_only) {
+void DirectoryValidator::create_directories(const Findings& findings, bool is_first_only) {
   may_have_created_directory_ = true;
   const bool is_resumed = can_join_other_job(findings);
   // A host that has left may have created its manifest in an earlier attempt, and may return with it.
@@ -293,7 +293,7 @@ void DirectorySurvey::create_directories(const Findings& findings, bool is_first
 }
 
 // Collective.
-StorageLayout DirectorySurvey::find_layout(const std::vector<LeaderReport>& reports) const {
+StorageLayout DirectoryValidator::find_layout(const std::vector<LeaderReport>& reports) const {
   std::vector<DirectoryUser> users;
   std::vector<std::uint32_t> first_ranks;
   std::vector<std::uint32_t> node_indices;
