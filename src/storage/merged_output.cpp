@@ -122,13 +122,13 @@ void MergedOutput::open_parts() {
     }
     PartCursor cursor(make_reader(index, index < max_open_file_count));
     if (const std::optional<StoredBlock> block = cursor.block; block && block->belongs_to(manifest_)) {
-      RankParts& parts = layouts_[block->header.rank_count][block->header.rank];
+      PartitionFiles& parts = layouts_[block->header.partition_count][block->header.partition];
       parts.cursors.push_back(std::move(cursor));
       ++parts.part_file_count;
     }
   }
-  for (auto& [rank_count, layout] : layouts_) {
-    for (auto& [rank, parts] : layout) {
+  for (auto& [partition_count, layout] : layouts_) {
+    for (auto& [partition, parts] : layout) {
       std::ranges::sort(parts.later_segments, std::greater(),
                         [](const Segment& segment) { return segment.steps.begin; });
     }
@@ -144,7 +144,7 @@ void MergedOutput::add_segments(std::size_t file_index) {
   while (const std::optional<StoredBlock> block = reader.read_next_block()) {
     const BlockHeader& header = block->header;
     if (header.step_count == 0 || !block->belongs_to(manifest_)) continue;
-    std::vector<Segment>& segments = layouts_[header.rank_count][header.rank].later_segments;
+    std::vector<Segment>& segments = layouts_[header.partition_count][header.partition].later_segments;
     if (segments.empty() || segments.back().file_index != file_index ||
         segments.back().end_offset != block->file_offset || segments.back().steps.end > header.first_step) {
       segments.push_back({.file_index = file_index, .begin_offset = block->file_offset, .steps = block->get_steps()});
@@ -154,7 +154,7 @@ void MergedOutput::add_segments(std::size_t file_index) {
   }
 }
 
-FoundExtent MergedOutput::find_current_extent(RankParts& parts, bool must_be_intact) {
+FoundExtent MergedOutput::find_current_extent(PartitionFiles& parts, bool must_be_intact) {
   std::vector<PartCursor>& cursors = parts.cursors;
   for (auto& segments = parts.later_segments; !segments.empty() && segments.back().steps.begin <= step_;
        segments.pop_back()) {
@@ -170,10 +170,10 @@ FoundExtent MergedOutput::find_current_extent(RankParts& parts, bool must_be_int
   return find_extent(cursors, manifest_, step_, must_be_intact);
 }
 
-std::uint32_t MergedOutput::count_present_ranks(Layout& layout, bool verifies_extents) {
+std::uint32_t MergedOutput::count_present_partitions(Layout& layout, bool verifies_extents) {
   std::uint32_t count = 0;
-  for (auto& [rank, parts] : layout) {
-    if (rank != count || find_current_extent(parts, verifies_extents).reader == nullptr) break;
+  for (auto& [partition, parts] : layout) {
+    if (partition != count || find_current_extent(parts, verifies_extents).reader == nullptr) break;
     ++count;
   }
   return count;
@@ -183,33 +183,33 @@ void MergedOutput::select_layout() {
   // All of a step comes from one layout. With only one candidate, its extents are checked as they are read.
   std::vector<std::uint32_t> candidates;
   for (const auto& entry : layouts_) candidates.push_back(entry.first);
-  std::pair<std::uint32_t, std::uint32_t> furthest_gap{0, 0};  // A rank and its rank count.
+  std::pair<std::uint32_t, std::uint32_t> furthest_gap{0, 0};  // A partition and its partition count.
   for (const bool verifies_extents : {false, true}) {
     if (candidates.size() <= 1) break;
-    std::erase_if(candidates, [&](std::uint32_t rank_count) {
-      const std::uint32_t present_count = count_present_ranks(layouts_[rank_count], verifies_extents);
-      if (present_count < rank_count) furthest_gap = std::max(furthest_gap, {present_count, rank_count});
-      return present_count < rank_count;
+    std::erase_if(candidates, [&](std::uint32_t partition_count) {
+      const std::uint32_t present_count = count_present_partitions(layouts_[partition_count], verifies_extents);
+      if (present_count < partition_count) furthest_gap = std::max(furthest_gap, {present_count, partition_count});
+      return present_count < partition_count;
     });
   }
   if (candidates.empty()) throw_missing_extent(furthest_gap.second, furthest_gap.first);
-  rank_count_ = candidates.front();
-  rank_ = layouts_[rank_count_].begin();
+  partition_count_ = candidates.front();
+  partition_ = layouts_[partition_count_].begin();
 }
 
 bool MergedOutput::advance_to_unread_bytes() {
   while (unread_.extent.byte_count == 0) {
-    std::uint32_t rank = 0;
-    if (rank_count_ != 0 && rank_->first + 1 < rank_count_) {
-      rank = (rank_++)->first + 1;
+    std::uint32_t partition = 0;
+    if (partition_count_ != 0 && partition_->first + 1 < partition_count_) {
+      partition = (partition_++)->first + 1;
     } else {
-      if (std::exchange(rank_count_, 0) != 0) ++step_;
+      if (std::exchange(partition_count_, 0) != 0) ++step_;
       if (step_ == checkpoint_.step) return false;
       select_layout();
     }
-    const bool has_parts = rank_ != layouts_[rank_count_].end() && rank_->first == rank;
-    unread_ = has_parts ? find_current_extent(rank_->second, false) : FoundExtent();
-    if (unread_.reader == nullptr) throw_missing_extent(rank_count_, rank);
+    const bool has_parts = partition_ != layouts_[partition_count_].end() && partition_->first == partition;
+    unread_ = has_parts ? find_current_extent(partition_->second, false) : FoundExtent();
+    if (unread_.reader == nullptr) throw_missing_extent(partition_count_, partition);
     is_extent_verified_ = false;
     is_extent_begun_ = false;
   }
@@ -218,9 +218,9 @@ bool MergedOutput::advance_to_unread_bytes() {
 
 void MergedOutput::verify_extent() {
   const std::uint64_t unread_bytes = unread_.extent.byte_count;
-  unread_ = find_current_extent(rank_->second, true);
+  unread_ = find_current_extent(partition_->second, true);
   if (unread_.reader == nullptr || (is_extent_begun_ && unread_.extent.byte_count < unread_bytes))
-    throw_missing_extent(rank_count_, rank_->first);
+    throw_missing_extent(partition_count_, partition_->first);
   if (is_extent_begun_) {
     unread_.extent.file_offset += unread_.extent.byte_count - unread_bytes;
     unread_.extent.byte_count = unread_bytes;
@@ -235,7 +235,7 @@ std::size_t MergedOutput::read(std::span<std::byte> buffer) {
     Extent request{unread_.extent.file_offset,
                    std::min<std::uint64_t>(unread_.extent.byte_count, buffer.size() - read_bytes)};
     const std::span<const std::byte> chunk = unread_.reader->read_chunk(request);
-    if (chunk.empty()) throw_missing_extent(rank_count_, rank_->first);
+    if (chunk.empty()) throw_missing_extent(partition_count_, partition_->first);
     std::ranges::copy(chunk, buffer.subspan(read_bytes).begin());
     unread_.extent.file_offset += chunk.size();
     unread_.extent.byte_count -= chunk.size();
@@ -263,15 +263,15 @@ std::uint64_t MergedOutput::skip(std::uint64_t byte_count) {
   return skipped_bytes;
 }
 
-void MergedOutput::throw_missing_extent(std::uint32_t rank_count, std::uint32_t rank) const {
+void MergedOutput::throw_missing_extent(std::uint32_t partition_count, std::uint32_t partition) const {
   constexpr const char* kAdvice = "name the directories of all hosts, or resume the run to recompute it";
-  const auto layout = layouts_.find(rank_count);
-  if (layout == layouts_.end() || !layout->second.contains(rank)) {
-    throw std::runtime_error(fmt::format("{} is missing from {}; {}", format_part_name({.rank = rank}),
+  const auto layout = layouts_.find(partition_count);
+  if (layout == layouts_.end() || !layout->second.contains(partition)) {
+    throw std::runtime_error(fmt::format("{} is missing from {}; {}", format_part_name({.partition = partition}),
                                          describe_directories(directories_), kAdvice));
   }
   std::string paths;
-  for (const PartCursor& part : layout->second.at(rank).cursors) {
+  for (const PartCursor& part : layout->second.at(partition).cursors) {
     if (part.block && part.block->header.first_step <= step_) {
       throw std::runtime_error(
           fmt::format("{} is truncated or corrupt in step {}, in the block at byte {}; resume the run to recompute it",
@@ -279,7 +279,7 @@ void MergedOutput::throw_missing_extent(std::uint32_t rank_count, std::uint32_t 
     }
     paths += (paths.empty() ? "" : ", ") + part.reader.get_path();
   }
-  throw std::runtime_error(fmt::format("the output of rank {} in step {} is missing from {}; {}", rank, step_,
+  throw std::runtime_error(fmt::format("the output of rank {} in step {} is missing from {}; {}", partition, step_,
                                        paths.empty() ? describe_directories(directories_) : paths, kAdvice));
 }
 

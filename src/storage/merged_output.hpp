@@ -1,4 +1,4 @@
-// Merges the part files of one or more directories into a run's output, in step order and then rank order.
+// Merges the part files of one or more directories into a run's output, in step order and then partition order.
 #pragma once
 
 #include <map>
@@ -41,46 +41,46 @@ class MergedOutput {
   std::span<const std::byte> read_extent();
 
  private:
-  // Adjacent blocks of one rank in a file of recomputed output, with ascending steps.
+  // Adjacent blocks of one partition in a file of recomputed output, with ascending steps.
   struct Segment {
     std::size_t file_index = 0;
     std::uint64_t begin_offset = 0;
     std::uint64_t end_offset = 0;
     StepRange steps;
   };
-  // A rank can have a segment on each core of the job, so a segment has a cursor only while its steps are read.
-  struct RankParts {
+  // A partition can have a segment on each core of the job, so a segment has a cursor only while its steps are read.
+  struct PartitionFiles {
     std::vector<PartCursor> cursors;  // Those of the part files come first.
     std::size_t part_file_count = 0;
     std::vector<Segment> later_segments;  // In descending order of their first steps.
   };
-  // The files that jobs of one rank count have written, by rank.
-  using Layout = std::map<std::uint32_t, RankParts>;
+  // The files that jobs of one partition count have written, by partition.
+  using Layout = std::map<std::uint32_t, PartitionFiles>;
 
   void open_parts();
   void add_segments(std::size_t file_index);
   [[nodiscard]] PartReader make_reader(std::size_t file_index, bool keeps_file_open) const;
-  // Finds the rank's extent of the current step.
-  FoundExtent find_current_extent(RankParts& parts, bool must_be_intact);
-  // The number of leading ranks whose extents of the current step exist.
-  std::uint32_t count_present_ranks(Layout& layout, bool verifies_extents);
+  // Finds the partition's extent of the current step.
+  FoundExtent find_current_extent(PartitionFiles& parts, bool must_be_intact);
+  // The number of leading partitions whose extents of the current step exist.
+  std::uint32_t count_present_partitions(Layout& layout, bool verifies_extents);
   void select_layout();
   // Moves to the next extent, unless the current one has unread bytes. Returns false at the end.
   bool advance_to_unread_bytes();
   // Takes the unread bytes from a copy of the extent that is intact.
   void verify_extent();
-  [[noreturn]] void throw_missing_extent(std::uint32_t rank_count, std::uint32_t rank) const;
+  [[noreturn]] void throw_missing_extent(std::uint32_t partition_count, std::uint32_t partition) const;
 
   std::vector<Directory> directories_;
   Manifest manifest_;
   Checkpoint checkpoint_;
   std::vector<std::pair<std::string, const Directory*>> files_;
   std::size_t buffer_bytes_ = 0;             // Of each file.
-  std::map<std::uint32_t, Layout> layouts_;  // By rank count.
+  std::map<std::uint32_t, Layout> layouts_;  // By partition count.
 
   std::uint64_t step_ = 0;
-  std::uint32_t rank_count_ = 0;  // Of the current step's layout. 0 before that is selected.
-  Layout::iterator rank_;
+  std::uint32_t partition_count_ = 0;  // Of the current step's layout. 0 before that is selected.
+  Layout::iterator partition_;
   FoundExtent unread_;  // The rest of the current extent.
   bool is_extent_verified_ = false;
   bool is_extent_begun_ = false;  // Some of its bytes were read or skipped.

@@ -93,7 +93,7 @@ void RequestServer::accept_connections(const std::stop_token& stop_token) {
     std::erase_if(pending_connections_, [now](const PendingConnection& pending) {
       return !pending.socket.is_open() || pending.deadline <= now;
     });
-    if (entries.back().revents != 0) accept_connection();
+    if (entries.back().revents != 0 && !stop_token.stop_requested()) accept_connection();
   }
 }
 

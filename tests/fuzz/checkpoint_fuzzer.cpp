@@ -51,7 +51,7 @@ std::vector<std::byte> make_block() {
     std::ranges::fill(block.extend_extent(byte_count), std::byte{1});
     block.close_extent();
   }
-  const std::span<const std::byte> bytes = block.encode_block({.rank = 1, .rank_count = 2}, 0);
+  const std::span<const std::byte> bytes = block.encode_block({.partition = 1, .partition_count = 2}, 0);
   return {bytes.begin(), bytes.end()};
 }
 

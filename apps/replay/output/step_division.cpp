@@ -48,14 +48,14 @@ Evidence examine_part_file(storage::PartReader reader, Partition partition, Even
   Evidence evidence = Evidence::kEqualRecords;
   while (const std::optional<storage::StoredBlock> block = reader.read_next_block()) {
     const storage::BlockHeader& header = block->header;
-    if (header.rank >= header.rank_count) continue;
-    partition.rank_count = header.rank_count;
+    if (header.partition >= header.partition_count) continue;
+    partition.rank_count = header.partition_count;
     Partition other_partition = partition;
     other_partition.is_uneven = !partition.is_uneven;
     std::uint64_t step = header.first_step;
     for (const storage::Extent& extent : reader.read_index(*block)) {
-      const EventRange range = partition.get_range(step, header.rank);
-      const EventRange other_range = other_partition.get_range(step++, header.rank);
+      const EventRange range = partition.get_range(step, header.partition);
+      const EventRange other_range = other_partition.get_range(step++, header.partition);
       // A corrupt extent is no evidence, and the job computes it again.
       if ((range.begin == other_range.begin && range.end == other_range.end) || !reader.verify_extent(*block, extent))
         continue;

@@ -22,7 +22,8 @@ std::vector<std::uint64_t> hash_ranges(PartReader reader, const Manifest& manife
   while (const std::optional<StoredBlock> block = reader.read_next_block()) {
     if (!block->belongs_to(manifest)) continue;
     const auto range = std::ranges::find_if(ranges, [&](const CommittedRange& candidate) {
-      return candidate.partition == block->header.rank && candidate.partition_count == block->header.rank_count &&
+      return candidate.partition == block->header.partition &&
+             candidate.partition_count == block->header.partition_count &&
              candidate.first_step <= block->get_steps().begin && block->get_steps().end <= candidate.end_step;
     });
     if (range == ranges.end()) continue;

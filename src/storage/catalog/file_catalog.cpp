@@ -16,8 +16,8 @@ constexpr int kTurnSegmentCount = 4;
 constexpr int kMaxOrderedSegmentCount = 16;
 
 Segment make_segment(const StoredBlock& block) {
-  return {.partition_count = block.header.rank_count,
-          .partition = block.header.rank,
+  return {.partition_count = block.header.partition_count,
+          .partition = block.header.partition,
           .steps = block.get_steps(),
           .begin_offset = block.file_offset,
           .end_offset = block.get_end_offset(),
@@ -63,7 +63,7 @@ void FileCatalog::update_names() {
   std::map<std::string, CatalogFile> files;
   for (std::string& name : directory_.list_files()) {
     const std::optional<PartName> part = parse_part_name(name);
-    if (!part || !includes_partition_(part->rank)) continue;
+    if (!part || !includes_partition_(part->partition)) continue;
     if (auto node = files_.extract(name)) {
       files.insert(std::move(node));
     } else {
@@ -108,7 +108,8 @@ bool FileCatalog::scan_file(const std::string& name, CatalogFile& file, const Sc
 
 bool FileCatalog::is_usable(const StoredBlock& block) const {
   // Earlier versions wrote blocks without steps. Version 1 did not confirm the steps after its checkpoint.
-  return block.header.step_count > 0 && block.header.rank_count <= kMaxPartitionCount && block.belongs_to(manifest_) &&
+  return block.header.step_count > 0 && block.header.partition_count <= kMaxPartitionCount &&
+         block.belongs_to(manifest_) &&
          (block.header.version != 1 ||
           block.header.first_step < manifest_.version_1_parts.value_or(Version1Parts()).durable_step_count);
 }

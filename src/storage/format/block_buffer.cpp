@@ -91,7 +91,7 @@ std::optional<BlockHeader> BlockBuffer::decode_block(std::span<const std::byte>&
   if (bytes.size() < sizeof(header)) return std::nullopt;
   std::memcpy(&header, bytes.data(), sizeof(header));
   if (!header.is_valid(0) || header.step_count == 0 || header.first_step > UINT64_MAX - header.step_count ||
-      header.rank >= header.rank_count || header.rank_count > kMaxPartitionCount ||
+      header.partition >= header.partition_count || header.partition_count > kMaxPartitionCount ||
       get_block_bytes(header.payload_bytes, header.step_count) > bytes.size()) {
     return std::nullopt;
   }

@@ -37,7 +37,7 @@ class BlockBuffer {
   // Moves the closed extents from `step` on into `tail`, and discards the open extent. `step` is one of get_steps().
   void split_at(std::uint64_t step, BlockBuffer& tail);
 
-  // Returns the block of the closed extents. `header` supplies the run, the rank and the rank count.
+  // Returns the block of the closed extents. `header` supplies the run, the partition and the partition count.
   [[nodiscard]] std::span<const std::byte> encode_block(BlockHeader header, std::uint64_t file_offset) noexcept;
   // Takes the first block from `bytes`, which was encoded for file offset 0. Returns nullopt unless it is intact, and
   // has steps of a valid partition.

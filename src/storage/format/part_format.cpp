@@ -33,7 +33,8 @@ bool BlockHeader::is_valid(std::uint64_t file_offset) const noexcept {
 std::uint64_t generate_part_generation() { return (generate_unique_id() >> 2U) | (std::uint64_t{1} << 62U); }
 
 std::string format_part_name(PartName part) {
-  const std::string name = fmt::format("{}{:05}", kNamePrefixes.at(static_cast<std::size_t>(part.kind)), part.rank);
+  const std::string name =
+      fmt::format("{}{:05}", kNamePrefixes.at(static_cast<std::size_t>(part.kind)), part.partition);
   if (part.generation > kMaxDecimalGeneration) return fmt::format("{}.{:016x}", name, part.generation);
   return part.generation == 0 ? name : fmt::format("{}.{}", name, part.generation);
 }
@@ -44,11 +45,12 @@ std::optional<PartName> parse_part_name(std::string_view name) {
   if (prefix == kNamePrefixes.end()) return std::nullopt;
   PartName part{.kind = static_cast<PartKind>(prefix - kNamePrefixes.begin())};
   const char* const name_end = name.data() + name.size();
-  const char* const rank_end = std::from_chars(name.data() + prefix->size(), name_end, part.rank).ptr;
-  if (rank_end != name_end) {
-    std::from_chars(rank_end + 1, name_end, part.generation, name_end - rank_end > kHexadecimalDigitCount ? 16 : 10);
+  const char* const number_end = std::from_chars(name.data() + prefix->size(), name_end, part.partition).ptr;
+  if (number_end != name_end) {
+    std::from_chars(number_end + 1, name_end, part.generation,
+                    name_end - number_end > kHexadecimalDigitCount ? 16 : 10);
   }
-  if (part.rank > kMaxPartitionCount || format_part_name(part) != name) return std::nullopt;
+  if (part.partition > kMaxPartitionCount || format_part_name(part) != name) return std::nullopt;
   return part;
 }
 

@@ -1,5 +1,5 @@
-// A part file holds output of one rank, in blocks of ascending steps. One process creates it and appends to it, and no
-// other ever writes to it. docs/output-directory.md specifies the format.
+// A part file holds output of one partition, in blocks of ascending steps. One process creates it and appends to it,
+// and no other ever writes to it. docs/output-directory.md specifies the format.
 #pragma once
 
 #include <array>
@@ -21,7 +21,7 @@ inline constexpr std::size_t kBlockAlignment = 4096;
 inline constexpr std::uint32_t kMaxBlockStepCount = 1024;
 inline constexpr std::uint32_t kMaxPartitionCount = 1U << 20U;
 
-// Describes an extent: one rank's output of one step.
+// Describes an extent: one partition's output of one step.
 struct IndexEntry {
   std::uint64_t byte_count = 0;
   std::uint64_t checksum = 0;
@@ -34,8 +34,8 @@ struct BlockHeader {
   std::uint32_t version = kFormatVersion;
   std::uint32_t step_count = 0;
   std::uint64_t run_id = 0;
-  std::uint32_t rank = 0;
-  std::uint32_t rank_count = 0;
+  std::uint32_t partition = 0;
+  std::uint32_t partition_count = 0;
   std::uint64_t first_step = 0;
   std::uint64_t payload_bytes = 0;  // Of all extents.
   std::uint64_t index_checksum = 0;
@@ -60,7 +60,7 @@ enum class PartKind : std::uint32_t { kOutput, kReplica, kRecomputed };
 // "recomputed" in place of "part". Only the first attempt of a new run has generation 0. Every other file has a random
 // generation, so that its name differs from those on all disks. Earlier releases counted generations from 1.
 struct PartName {
-  std::uint32_t rank = 0;
+  std::uint32_t partition = 0;
   std::uint64_t generation = 0;
   PartKind kind = PartKind::kOutput;
 };

@@ -42,7 +42,7 @@ bool StoredBlock::belongs_to(const Manifest& manifest) const noexcept {
       header.version == kFormatVersion
           ? header.run_id == manifest.run_id
           : manifest.version_1_parts && header.run_id == manifest.version_1_parts->identity_checksum;
-  return has_run_id && header.rank < header.rank_count && header.first_step <= manifest.step_count &&
+  return has_run_id && header.partition < header.partition_count && header.first_step <= manifest.step_count &&
          header.step_count <= manifest.step_count - header.first_step;
 }
 
@@ -98,8 +98,8 @@ bool PartReader::read_version_1_header() {
   version_1_header_ = BlockHeader{.version = 1,
                                   .step_count = 1,
                                   .run_id = Version1Run{header.identity}.get_parts().identity_checksum,
-                                  .rank = static_cast<std::uint32_t>(header.rank),
-                                  .rank_count = static_cast<std::uint32_t>(header.identity.back())};
+                                  .partition = static_cast<std::uint32_t>(header.rank),
+                                  .partition_count = static_cast<std::uint32_t>(header.identity.back())};
   next_block_offset_ = sizeof(header);
   return true;
 }

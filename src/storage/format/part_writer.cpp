@@ -26,7 +26,7 @@ void PartWriter::append_block(BlockBuffer& block, std::uint32_t partition, std::
   OpenPart& part = select_part(parts_[{partition_count, partition}], partition, block.get_steps().begin);
   if (settings_.uses_direct_io && (kind_ == PartKind::kReplica || part.status.byte_count == 0))
     part.file->request_direct_io();
-  const BlockHeader header{.run_id = settings_.run_id, .rank = partition, .rank_count = partition_count};
+  const BlockHeader header{.run_id = settings_.run_id, .partition = partition, .partition_count = partition_count};
   const std::uint64_t byte_count = part.status.byte_count + block.get_encoded_bytes();
   part.file->append(block.encode_block(header, part.status.byte_count));
   if (kind_ == PartKind::kReplica) part.file.reset();

@@ -60,7 +60,7 @@ bool ReplicaSender::needs_segment(const Segment& segment) const {
 }
 
 void ReplicaSender::add_block(PartReader& reader, const StoredBlock& block, std::span<const Extent> extents) {
-  const auto routes = routes_.find({block.header.rank_count, block.header.rank});
+  const auto routes = routes_.find({block.header.partition_count, block.header.partition});
   if (routes == routes_.end()) return;
   Bytes encoded;
   for (Route& route : routes->second) {
@@ -69,8 +69,10 @@ void ReplicaSender::add_block(PartReader& reader, const StoredBlock& block, std:
     // A block that cannot be read again counts as sent too. The next coverage shows that its copy is missing.
     route.message_steps.insert(block.get_steps());
     if (encoded.empty() && load_block(reader, block, extents)) {
-      encoded = block_.encode_block(
-          {.run_id = network_->run_id, .rank = block.header.rank, .rank_count = block.header.rank_count}, 0);
+      encoded = block_.encode_block({.run_id = network_->run_id,
+                                     .partition = block.header.partition,
+                                     .partition_count = block.header.partition_count},
+                                    0);
     }
     route.message.insert(route.message.end(), encoded.begin(), encoded.end());
   }

@@ -86,7 +86,7 @@ void ReplicaServer::write_message(std::vector<std::byte> message) {
         for (Bytes rest = message; !rest.empty();) {
           const std::optional<BlockHeader> header = files->block.decode_block(rest);
           if (!header || header->run_id != run_id) return;
-          files->writer.append_block(files->block, header->rank, header->rank_count);
+          files->writer.append_block(files->block, header->partition, header->partition_count);
         }
         *is_valid = true;
       });

@@ -45,7 +45,7 @@ TEST(BlockFormat, DecodesToTheEncodedValueAndRefusesEveryCorruption) {
   block.reset(5);
   std::ranges::fill(block.extend_extent(kBlockAlignment - sizeof(BlockHeader) - sizeof(IndexEntry)), std::byte{7});
   block.close_extent();
-  std::span<const std::byte> rest = block.encode_block({.run_id = 11, .rank = 1, .rank_count = 2}, 0);
+  std::span<const std::byte> rest = block.encode_block({.run_id = 11, .partition = 1, .partition_count = 2}, 0);
   const std::vector<std::byte> bytes(rest.begin(), rest.end());
   BlockBuffer decoded;
   const BlockHeader header = decoded.decode_block(rest).value_or(BlockHeader());

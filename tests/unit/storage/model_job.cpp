@@ -49,10 +49,10 @@ std::uint64_t count_durable_steps(const ModelJobConfig& config, std::uint64_t ru
         const auto is_intact = [&](const storage::Extent& extent) { return reader.verify_extent(*block, extent); };
         if (extents.empty() || block->header.run_id != run_id || !std::ranges::all_of(extents, is_intact)) continue;
         for (std::uint64_t step = block->get_steps().begin; step < block->get_steps().end; ++step) {
-          auto& rank_hosts = hosts[{step, block->header.rank_count}];
-          rank_hosts[block->header.rank].insert(host);
+          auto& rank_hosts = hosts[{step, block->header.partition_count}];
+          rank_hosts[block->header.partition].insert(host);
           const auto is_saved = [&](const auto& entry) { return std::ssize(entry.second) >= config.copy_count; };
-          if (std::ranges::count_if(rank_hosts, is_saved) == block->header.rank_count) complete_steps.insert(step);
+          if (std::ranges::count_if(rank_hosts, is_saved) == block->header.partition_count) complete_steps.insert(step);
         }
       }
     }
