@@ -38,11 +38,17 @@ add_model_test(membership IDLE=2)
 add_model_test(membership IDLE=2 MUTATION_IDLE_HOSTS_MOVE_RANKS)
 add_model_test(membership IDLE=2 MUTATION_IDLE_HOSTS_CHOOSE_THE_OUTCOME)
 foreach(mutation LEARNER_VOTES OLD_COPY_VOTES PROMISE_IS_NOT_STORED PROPOSAL_IS_NOT_STORED ACCEPT_BELOW_PROMISE
-                 IGNORE_ACCEPTED_PROPOSAL OUTCOME_NEEDS_NO_VOTES RUN_THE_EPOCH_OF_A_PREDECESSOR)
+                 IGNORE_ACCEPTED_PROPOSAL OUTCOME_NEEDS_NO_VOTES RUN_THE_EPOCH_OF_A_PREDECESSOR
+                 ADMISSION_FORGETS_SILENT_VOTERS)
   add_model_test(membership MUTATION_${mutation})
 endforeach()
 foreach(mutation VOTE_BEFORE_CATCHING_UP MAJORITY_OF_THE_FIRST_MEMBERSHIP_SUFFICES)
   add_model_test(membership BALLOTS=3 RESTARTS=0 MUTATION_${mutation})
+endforeach()
+
+add_model_test(output_audit)
+foreach(mutation EARLIER_RESPONSE_COUNTS LATER_LAUNCHER_COUNTS)
+  add_model_test(output_audit MUTATION_${mutation})
 endforeach()
 
 # The start of a new job.

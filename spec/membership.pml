@@ -9,7 +9,8 @@
  * Checked:
  * - Each generation has one value, so the job has one sequence of memberships and at most one outcome.
  * - An agent runs only an epoch that was chosen with its own incarnation.
- * - Ranks move, and a job ends, only after the epoch has lost a host, so that it cannot complete a call.
+ * - An admission of learners needs only a quorum, and leaves each other host with ranks its vote.
+ * - Ranks move, learners are admitted, and a job ends, only after the epoch has lost a host, so that it cannot complete a call.
  * - Once a new job has started, the old one cannot complete a call.
  *
  * MUTATION_OLD_COPY_VOTES and MUTATION_NEW_JOB_WITHOUT_STATE show the protocol's two limits: a rollback of the state
@@ -45,6 +46,7 @@ byte tie_breaker[BALLOTS + 1];
 byte listed_states[BALLOTS + 1]; /* The hosts whose stored incarnations include the listed one. */
 byte listed_agents[BALLOTS + 1]; /* The hosts whose running agent is the listed incarnation. */
 bool is_placement[BALLOTS + 1];  /* Otherwise the previous epoch continues. */
+bool is_admission[BALLOTS + 1];
 byte chosen[BALLOTS + 1];        /* By generation. */
 byte last_chosen;
 
@@ -136,6 +138,8 @@ bool has_new_job;
 #define MAY_MOVE_RANKS(b) HAS_RANK_VOTER(b)
 #endif
 
+#define LEARNERS(m) (rank_hosts[m] & ~listed_states[m])
+
 #ifdef MUTATION_IDLE_HOSTS_END_A_JOB
 #define IS_FENCED(m) IS_QUORUM(retired_voters[m], m)
 #else
@@ -173,6 +177,7 @@ inline learn_value(value) {
 inline choose_value(value) {
   assert(chosen[generation[value]] == 0 || chosen[generation[value]] == value);
   assert((!is_placement[value] && voters[value] != 0) || listed_agents[base[value]] != rank_hosts[base[value]]);
+  assert(!is_admission[value] || (rank_hosts[value] & listed_states[base[value]] & ~listed_states[value]) == 0);
   chosen[generation[value]] = value;
   last_chosen = (generation[value] > generation[last_chosen] -> value : last_chosen)
 }
@@ -211,9 +216,24 @@ inline place_ranks() {
   tie_breaker[b] = ((i & tie_breaker[base[b]]) != 0 -> tie_breaker[base[b]] : FIRST(i))
 }
 
+/* The ranks stay. Any of the learners get their votes, whichever other hosts are silent. */
+inline admit_learners() {
+  is_placement[b] = true; is_admission[b] = true;
+  end_epoch();
+  rank_hosts[b] = rank_hosts[base[b]]; tie_breaker[b] = tie_breaker[base[b]];
+  select (i : 1 .. ALL_HOSTS);
+  listed_agents[b] = i & LEARNERS(base[b]);
+#ifdef MUTATION_ADMISSION_FORGETS_SILENT_VOTERS
+  listed_states[b] = listed_agents[b] | (votes[b] & rank_hosts[b])
+#else
+  listed_states[b] = listed_agents[b] | (listed_states[base[b]] & rank_hosts[b])
+#endif
+}
+
 inline create_membership() {
   if
   :: MAY_MOVE_RANKS(b) -> place_ranks()
+  :: MAY_MOVE_RANKS(b) && LEARNERS(base[b]) != 0 -> admit_learners()
   :: rank_hosts[b] = rank_hosts[base[b]]; tie_breaker[b] = tie_breaker[base[b]];
      listed_agents[b] = listed_agents[base[b]]; listed_states[b] = listed_states[base[b]] & rank_hosts[b]
   fi;

@@ -1,5 +1,5 @@
 // Authenticated but arbitrary rendezvous datagrams, between the steps of a valid job of three hosts: the
-// retirement from an earlier job, the rendezvous, a recovery and the agreement on the outcome.
+// retirement from an earlier job, the rendezvous, a recovery, a report of output and the agreement on the outcome.
 #include <deque>
 
 #include "base/field_codec.hpp"
@@ -81,6 +81,11 @@ class Cluster {
       Formation& formation = formations_[host];
       if (is_in_generation(formation, 1) && formation.is_started()) formation.set_state(now_, make_ready_state(host));
       if (is_in_generation(formation, 2) && formation.is_started()) {
+        const std::uint64_t launcher_id = disks_[host].launcher_id;
+        formation.set_state(now_,
+                            {.output_reports = {{5, "output", CopyTable({{{0, launcher_id}, {2, launcher_id}}})}}});
+      }
+      if (is_in_generation(formation, 3)) {
         formation.set_state(now_, {.is_finished = true, .result = JobOutcome{OutcomeKind::kComplete, "", 0}});
       }
       formation.on_tick(now_);

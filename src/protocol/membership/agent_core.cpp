@@ -75,6 +75,14 @@ Outbox make_departure_queries(const HostedCommunicator& child, std::size_t check
   return queries;
 }
 
+// A membership does not list launchers, so this misses a host that has been replaced. OutputAudit does not.
+std::optional<LostOutput> find_removed_output(const Membership& membership) {
+  return membership.outputs.find_lost_output([&](const CopySet& copy_set) {
+    return std::ranges::none_of(copy_set,
+                                [&](const StorageHost& host) { return membership.find_listed_peer(host.host_id); });
+  });
+}
+
 Nanoseconds get_split_check_interval(const JobSettings& settings) {
   constexpr Nanoseconds kIntervalWithoutTimeoutNs = 100'000'000;
   return settings.timeout_ns == kNever ? kIntervalWithoutTimeoutNs : settings.timeout_ns / kSplitChecksPerTimeout;
@@ -393,6 +401,12 @@ void AgentCore::observe_job_membership() {
   std::erase_if(disposed_generations_, [generation](const auto& entry) { return entry.second < generation; });
   if (const auto description = previous ? describe_membership_change(*previous, *observed_membership_) : std::nullopt) {
     context_.platform.report_event(observed_membership_->version.id, *description);
+  }
+  if (const auto lost = find_removed_output(*observed_membership_);
+      lost && previous && !find_removed_output(*previous)) {
+    context_.platform.report_event(
+        ~observed_membership_->version.id,
+        "warning: the job will fail at its end unless the loop runs again or a host returns: " + lost->describe_loss());
   }
   std::vector<int> ranks = get_job().list_job_ranks();
   const int host_id = formation.get_self().host_id;

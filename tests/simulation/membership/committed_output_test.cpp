@@ -108,6 +108,8 @@ TEST(CommittedOutput, TheLossOfACopySetFailsTheJobAfterItsTakeoverAndLaterLoops)
   job.commit_output(0, 2, {{0, 1}});
   job.kill_hosts({3, 4});
   ASSERT_TRUE(job.run_until_step());
+  EXPECT_THAT(job.get_events(),
+              testing::Contains(testing::Pair(testing::_, HasSubstr("the job will fail at its end"))));
   job.commit_output(0, 3, {{0, 1}, {1, 2}});
   job.expect_lost_output({0, 1, 2}, "'/output/1' were on hosts 3-4");
 }

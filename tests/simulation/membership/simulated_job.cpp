@@ -90,7 +90,7 @@ void SimulatedJob::complete_calls() {
   std::map<MembershipVersion, std::vector<SimulatedHost*>> stepping_hosts;
   for (const auto& [port, host] : hosts_) {
     if (const Membership* const epoch = host->find_stepping_epoch())
-      stepping_hosts[epoch->version].push_back(host.get());
+      stepping_hosts[epoch->get_placement_version()].push_back(host.get());
   }
   for (const auto& [version, hosts] : stepping_hosts) {
     const Membership* const epoch = memberships_.at(version).get();

@@ -1,8 +1,11 @@
-// Runs a step loop with output, and then makes calls until the file GATE exists. If the loop has returned in an earlier
-// process, it omits the loop, and connects only once GATE exists. These files beside GATE modify it:
-//   subgroup  Only the last two ranks run the loop, once the file "start" exists.
-//   connect   A process that omits the loop does not wait for GATE before it connects.
-//   shared    The output stays at its path. Otherwise it is removed, so that no other machine finds it.
+// Runs a step loop with output on its machine's own disk, and ends once the file GATE exists.
+// These files beside GATE modify that:
+//   calls     It waits for GATE in collective calls, and then runs a second loop on all ranks. A recovery omits the
+//   first. declare   It declares the job complete at its end. early     Only rank 0 waits for GATE. finish    Rank 0
+//   waits for GATE in on_finish too. hold      The subgroup waits in on_start until that file is gone. move      It
+//   renames its output directory after the loop. repeat    With "calls", it runs the first loop again after GATE.
+//   shared    All machines use one output directory.
+//   subgroup  Only the last four ranks run the first loop.
 //
 // Usage: finished_loop_rank GATE
 #include <fmt/core.h>
@@ -15,56 +18,99 @@
 
 namespace {
 
+namespace fs = std::filesystem;
+
 constexpr useconds_t kPollIntervalUs = 5000;
 
-void run_loop(rankscan::Communicator& communicator, const std::filesystem::path& directory) {
-  const std::filesystem::path output = directory / "output" / std::to_string(communicator.get_host_index());
-  rankscan::StepLoop loop(communicator, rankscan::make_sum_operator<int>(),
-                          {.step_count = 10, .output = {.directory = output}});
-  loop.run(
-      std::vector{0}, [](std::uint64_t /*step*/, std::span<const int> /*carry*/) { return 0; },
-      [](std::uint64_t /*step*/, int /*parameters*/, std::span<int> input) { input[0] = 1; },
-      [](std::uint64_t /*step*/, int /*parameters*/, std::span<int> state, rankscan::StepOutput& step_output) {
-        step_output.append_record(state[0]);
-      });
-  if (communicator.rank() % 2 == 0 && !exists(directory / "shared")) remove_all(output);
-  create_directory(directory / "finished");
-  fmt::print("the loop has returned after {} recoveries\n", communicator.get_recovery_count());
-}
+class Program {
+ public:
+  explicit Program(fs::path gate) : gate_(std::move(gate)) {}
 
-void run_subgroup_loop(rankscan::Communicator& world, const std::filesystem::path& directory) {
-  const bool is_member = world.rank() >= world.size() - 2;
-  rankscan::Communicator subgroup = world.split(is_member ? 1 : 0).value();
-  fmt::print("the subgroup is open\n");
-  while (!exists(directory / (is_member ? "start" : "finished"))) ::usleep(kPollIntervalUs);
-  if (is_member) run_loop(subgroup, directory);
-}
-
-void wait_for_gate(rankscan::Communicator& world, const std::filesystem::path& gate) {
-  fmt::print("waiting on {} hosts\n", world.get_host_count());
-  for (std::array is_open{0}; is_open[0] == 0; ::usleep(kPollIntervalUs)) {
-    if (world.poll_job_request() == rankscan::JobRequest::kDrain) throw rankscan::RecoveryRequest("drain");
-    is_open[0] = exists(gate) ? 1 : 0;
-    world.all_reduce(is_open, is_open, rankscan::make_sum_operator<int>()).throw_if_failed();
+  void run() {
+    rankscan::Communicator world = rankscan::Communicator::connect();
+    if (has_option("calls")) {
+      rankscan::run_with_recovery(world, [&] { run_stages(world); }).throw_if_failed();
+      return;
+    }
+    run_first_loop(world);
+    if (world.rank() % 2 == 0 && has_option("move")) fs::rename("first", "moved");
+    fmt::print("the loop has returned\n");
+    if (world.rank() != 0 && has_option("early")) return;
+    wait_for_gate();
+    if (has_option("declare")) world.declare_job_complete();
   }
-}
+
+ private:
+  [[nodiscard]] bool has_option(const char* name) const { return exists(gate_.parent_path() / name); }
+
+  void wait_for_gate() const {
+    while (!exists(gate_)) ::usleep(kPollIntervalUs);
+  }
+
+  void run_loop(rankscan::Communicator& communicator, const std::string& name) const {
+    rankscan::StepLoopOptions options{
+        .step_count = 10,
+        .output = {.directory = has_option("shared") ? gate_.parent_path() / name : fs::path(name), .resume = true}};
+    options.output.identity = {{"loop", name}};
+    options.on_start = [&](std::uint64_t /*step*/) {
+      fmt::print("the loop has started\n");
+      while (has_option("hold")) ::usleep(kPollIntervalUs);
+    };
+    if (has_option("finish")) {
+      options.on_finish = [&](auto& /*summary*/, auto /*carry*/) {
+        fmt::print("on_finish has begun\n");
+        if (communicator.rank() == 0) wait_for_gate();
+      };
+    }
+    rankscan::StepLoop(communicator, rankscan::make_sum_operator<int>(), options)
+        .run(
+            std::vector{0}, [](std::uint64_t /*step*/, std::span<const int> /*carry*/) { return 0; },
+            [](std::uint64_t /*step*/, int /*parameters*/, std::span<int> input) { input[0] = 1; },
+            [](std::uint64_t /*step*/, int /*parameters*/, std::span<int> state, rankscan::StepOutput& step_output) {
+              step_output.append_record(state[0]);
+            });
+  }
+
+  void run_first_loop(rankscan::Communicator& world) const {
+    if (!has_option("subgroup")) return run_loop(world, "first");
+    const bool is_member = world.rank() >= world.size() - 4;
+    rankscan::Communicator subgroup = world.split(is_member ? 1 : 0).value();
+    if (is_member) run_loop(subgroup, "first");
+    world.barrier().throw_if_failed();
+  }
+
+  void run_stages(rankscan::Communicator& world) const {
+    int stage = 0;
+    rankscan::restore_mark(world, stage);
+    if (stage == 0) run_first_loop(world);
+    rankscan::set_mark(world, 1);
+    world.barrier().throw_if_failed();
+    if (stage == 0) fmt::print("the loop has returned\n");
+    fmt::print("waiting on {} hosts\n", world.get_host_count());
+    for (std::array is_open{0}; is_open[0] == 0; ::usleep(kPollIntervalUs)) {
+      const rankscan::JobRequest request = world.poll_job_request();
+      if (request == rankscan::JobRequest::kStop) throw std::runtime_error("the job is stopping");
+      if (request == rankscan::JobRequest::kDrain) throw rankscan::RecoveryRequest("drain");
+      is_open[0] = exists(gate_) ? 1 : 0;
+      world.all_reduce(is_open, is_open, rankscan::make_sum_operator<int>()).throw_if_failed();
+    }
+    if (has_option("repeat")) run_first_loop(world);
+    run_loop(world, "second");
+  }
+
+  fs::path gate_;
+};
 
 }  // namespace
 
 int main(int /*argc*/, char** argv) {
   std::setvbuf(stdout, nullptr, _IOLBF, 0);
   try {
-    const std::filesystem::path gate = argv[1];
-    const std::filesystem::path directory = gate.parent_path();
-    const bool is_finished = exists(directory / "finished");
-    if (is_finished) fmt::print("omitting the loop\n");
-    while (is_finished && !exists(gate) && !exists(directory / "connect")) ::usleep(kPollIntervalUs);
-    rankscan::Communicator world = rankscan::Communicator::connect();
-    if (!is_finished) exists(directory / "subgroup") ? run_subgroup_loop(world, directory) : run_loop(world, directory);
-    rankscan::run_with_recovery(world, [&] {
-      if (world.get_recovery_count() > 0) rankscan::restore_mark(world);
-      wait_for_gate(world, gate);
-    }).throw_if_failed();
+    const char* const state_home = std::getenv("XDG_STATE_HOME");
+    const fs::path disk = std::string(state_home != nullptr ? state_home : "") + "-disk";
+    create_directories(disk);
+    current_path(disk);
+    Program(argv[1]).run();
   } catch (const std::exception& error) {
     fmt::print("the program failed: {}\n", error.what());
     return EXIT_FAILURE;

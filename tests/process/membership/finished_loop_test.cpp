@@ -1,0 +1,162 @@
+// Hosts leave, or lose their disks, after a loop has returned. See programs/finished_loop_rank.cpp. The simulator's
+// CommittedOutput tests have the cases that depend on timing.
+#include <numeric>
+#include <rankscan/rankscan.hpp>
+#include <thread>
+
+#include "membership/cluster_fixture.hpp"
+
+namespace rankscan::test {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr const char* kTakeoverOptions = "--timeout 2s --takeover-after 100ms";
+
+class ClusterFinishedLoop : public ClusterTest {
+ protected:
+  void start_program(int host_count, const std::vector<std::string>& names, const std::string& options = "") {
+    for (const std::string& name : names) create_directory(get_output_directory().parent_path() / name);
+    define_program(host_count, options, "finished_loop_rank");
+    for (int machine = 0; machine < host_count; ++machine) start_machine(machine);
+  }
+
+  void finish_loop(int host_count, const std::vector<std::string>& names, const std::string& options = "") {
+    start_program(host_count, names, options);
+    for (int machine = 0; machine < host_count; ++machine)
+      ASSERT_TRUE(wait_for_log(machine, "the loop has returned", 2));
+  }
+
+  [[nodiscard]] std::filesystem::path get_disk(int machine) const { return get_state_home(machine).string() + "-disk"; }
+
+  void destroy_machines(const std::vector<int>& machines) {
+    for (const int machine : machines) {
+      crash_machine(machine);
+      remove_all(get_disk(machine));
+    }
+  }
+
+  // Each rank's record is its prefix, so the records count from 0.
+  void expect_all_records(const std::vector<int>& machines, const std::string& name, int rank_count) const {
+    std::vector<std::filesystem::path> directories;
+    for (const int machine : machines) {
+      if (exists(get_disk(machine) / name)) directories.push_back(get_disk(machine) / name);
+    }
+    std::vector<int> expected(std::size_t{10} * rank_count);
+    std::iota(expected.begin(), expected.end(), 0);
+    std::vector<int> records(expected.size() + 1);
+    records.resize(OutputReader(directories).read(std::as_writable_bytes(std::span(records))) / sizeof(int));
+    EXPECT_EQ(records, expected);
+  }
+
+  void expect_lost_output(const std::vector<int>& machines, const std::string& hosts) {
+    for (const int machine : machines) {
+      const ProcessResult result = wait_for_exit(machine);
+      EXPECT_EQ(result.exit_status, 1) << machine;
+      EXPECT_THAT(result.standard_error, HasSubstr("the output of a finished step loop is incomplete: all copies of a "
+                                                   "part of 'first' were on " +
+                                                   hosts));
+    }
+  }
+};
+
+TEST_F(ClusterFinishedLoop, ItsOutputSurvivesAHostThatIsTakenOver) {
+  ASSERT_NO_FATAL_FAILURE(finish_loop(3, {"calls"}, kTakeoverOptions));
+  destroy_machines({2});
+  ASSERT_TRUE(wait_for_log(0, "waiting on 2 hosts"));
+  open_gate();
+  expect_exit_status({0, 1}, 0);
+  for (const char* const name : {"first", "second"}) expect_all_records({0, 1}, name, 6);
+}
+
+TEST_F(ClusterFinishedLoop, ItsOutputSurvivesADiskThatIsReplacedUnderARunningHost) {
+  ASSERT_NO_FATAL_FAILURE(finish_loop(3, {}));
+  ASSERT_GT(remove_all(get_disk(1)), 0U);
+  open_gate();
+  expect_exit_status({0, 1, 2}, 0);
+  expect_all_records({0, 1, 2}, "first", 6);
+}
+
+TEST_F(ClusterFinishedLoop, ItsOutputSurvivesAHostThatDiesInTheFinalBarrierBeforeADeclaration) {
+  start_program(3, {"declare", "finish"}, "--timeout 2s");
+  for (const int machine : {0, 1, 2}) ASSERT_TRUE(wait_for_log(machine, "on_finish has begun", 2));
+  std::this_thread::sleep_for(std::chrono::milliseconds(300));  // Nothing shows when a host has entered the barrier.
+  destroy_machines({2});
+  open_gate();
+  expect_exit_status({0, 1}, 0);
+  expect_all_records({0, 1}, "first", 6);
+}
+
+TEST_F(ClusterFinishedLoop, TheProgramMayMoveItsOutput) {
+  ASSERT_NO_FATAL_FAILURE(finish_loop(2, {"move"}));
+  open_gate();
+  expect_exit_status({0, 1}, 0);
+  expect_all_records({0, 1}, "moved", 4);
+}
+
+TEST_F(ClusterFinishedLoop, TheLossOfASubgroupsHostsFailsTheJobAfterALaterLoop) {
+  ASSERT_NO_FATAL_FAILURE(finish_loop(5, {"subgroup", "calls"}, kTakeoverOptions));
+  destroy_machines({3, 4});
+  ASSERT_TRUE(wait_for_log(0, "waiting on 3 hosts"));
+  open_gate();
+  expect_lost_output({0, 1, 2}, "hosts 3-4");
+}
+
+TEST_F(ClusterFinishedLoop, ASubgroupThatRunsItsLoopAgainReplacesTheLostOutput) {
+  ASSERT_NO_FATAL_FAILURE(finish_loop(5, {"subgroup", "calls", "repeat"}, kTakeoverOptions));
+  destroy_machines({3, 4});
+  ASSERT_TRUE(wait_for_log(0, "waiting on 3 hosts"));
+  open_gate();
+  expect_exit_status({0, 1, 2}, 0);
+  expect_all_records({0, 1, 2}, "first", 4);
+}
+
+TEST_F(ClusterFinishedLoop, ASharedDirectorySurvivesAllHostsOfItsSubgroup) {
+  ASSERT_NO_FATAL_FAILURE(finish_loop(5, {"subgroup", "calls", "shared"}, kTakeoverOptions));
+  destroy_machines({3, 4});
+  ASSERT_TRUE(wait_for_log(0, "waiting on 3 hosts"));
+  open_gate();
+  expect_exit_status({0, 1, 2}, 0);
+}
+
+TEST_F(ClusterFinishedLoop, ASubgroupsOutputSurvivesTheCrashOfAnotherHostBeforeADeclaration) {
+  ASSERT_NO_FATAL_FAILURE(finish_loop(3, {"subgroup", "declare"}));
+  destroy_machines({0});
+  open_gate();
+  expect_exit_status({1, 2}, 0);
+  expect_all_records({1, 2}, "first", 4);
+}
+
+// No recovery follows, and both hosts keep their state directories.
+TEST_F(ClusterFinishedLoop, ARebootOfBothHostsOfACopySetFailsTheJob) {
+  ASSERT_NO_FATAL_FAILURE(finish_loop(3, {"subgroup", "early", "declare"}));
+  for (const int machine : {1, 2}) {
+    destroy_machines({machine});
+    start_machine(machine);
+    ASSERT_TRUE(wait_until([&] { return read_status(machine).at("is_voter") == true; }));
+  }
+  open_gate();
+  expect_lost_output({0}, "hosts 1-2");
+  expect_exit_status({1, 2}, 1);
+}
+
+TEST_F(ClusterFinishedLoop, ADrainOfTheLastCopyStopsTheJob) {
+  ASSERT_NO_FATAL_FAILURE(finish_loop(5, {"subgroup", "calls"}, kTakeoverOptions));
+  signal_launcher(4, SIGTERM);
+  expect_exit_status({4}, kSigtermStatus);
+  ASSERT_TRUE(wait_for_log(0, "waiting on 4 hosts"));
+  signal_launcher(3, SIGTERM);
+  expect_exit_status({0, 1, 2, 3}, kSigtermStatus);
+  expect_all_records({3}, "first", 4);
+}
+
+TEST_F(ClusterFinishedLoop, ASubgroupsLoopWithoutAMajorityFailsAfterTheRecoverTimeout) {
+  start_program(5, {"subgroup", "hold"}, "--timeout 10s --recover-timeout 3s");
+  for (const int machine : {3, 4}) ASSERT_TRUE(wait_for_log(machine, "the loop has started", 2));
+  block_links({3, 4}, {0, 1, 2});
+  remove(get_output_directory().parent_path() / "hold");
+  EXPECT_TRUE(wait_for_log(3, "the program failed: .*the job has not recorded its copies", 2));
+}
+
+}  // namespace
+}  // namespace rankscan::test
