@@ -54,8 +54,7 @@ void BatchFinalizer::select_rows(const SpooledBatch& batch, const PackedBatch& r
     if (!amendments.empty() && amendments[0].row == row) amendments = amendments.subspan(1);
     if (row != edited_row) continue;
     if (edits[0].kind != RowEdit::Kind::kRemove) {
-      edited_events_.push_back(
-          {event_rows_.size(), edits[0].replacement ? &*edits[0].replacement : nullptr});
+      edited_events_.push_back({event_rows_.size(), edits[0].replacement ? &*edits[0].replacement : nullptr});
       event_rows_.push_back(row);
     }
     edits = edits.subspan(1);

@@ -169,7 +169,8 @@ void RowSpool::finish_input() {
 }
 
 RowIndexSorter& RowSpool::find_join_candidates() {
-  key_filter_.find_repeated_hashes([&](std::uint64_t row_index) { join_candidates_.add_record(std::uint64_t{row_index}); });
+  key_filter_.find_repeated_hashes(
+      [&](std::uint64_t row_index) { join_candidates_.add_record(std::uint64_t{row_index}); });
   return join_candidates_;
 }
 
