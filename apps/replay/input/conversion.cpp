@@ -7,7 +7,7 @@ namespace {
 
 EventSummary write_events(const BatchProducer& produce_batches, File& output) {
   TradeFileWriter writer(output);
-  return writer.finish(produce_batches([&](const EventBatch& batch) { writer.append_batch(batch); }));
+  return writer.finish(produce_batches([&](EventBatch batch) { writer.append_batch(std::move(batch)); }));
 }
 
 }  // namespace

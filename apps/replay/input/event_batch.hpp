@@ -56,6 +56,7 @@ struct SourceRow {
   std::uint32_t file_index = 0;  // Into InputMetadata::source_files.
   std::uint64_t line = 0;        // From 1, or 0 if the event has no source row.
 
+  static auto get_fields(auto& self) { return std::tie(self.file_index, self.line); }
   friend bool operator==(const SourceRow&, const SourceRow&) = default;
 };
 

@@ -29,26 +29,32 @@ TradeFileWriter::TradeFileWriter(File& file)
   file_.write_at(0, std::as_bytes(std::span(&header, 1)));
 }
 
-void TradeFileWriter::append_batch(const EventBatch& batch) {
-  RANKSCAN_ASSERT(batch.first_index == group_.first_index + group_.events.size());
-  for (std::size_t row = 0; row < batch.events.size();) {
-    const std::size_t end_row = std::min(batch.events.size(), row + kFingerprintGroupEventCount - group_.events.size());
-    append_rows(group_, batch, {row, end_row});
-    row = end_row;
-    if (group_.events.size() == kFingerprintGroupEventCount) start_encoding();
+void TradeFileWriter::append_batch(EventBatch batch) {
+  RANKSCAN_ASSERT(batch.first_index == group_range_.end);
+  const std::size_t row_count = batch.events.size();
+  const auto shared_batch = std::make_shared<const EventBatch>(std::move(batch));
+  for (std::size_t row = 0; row < row_count;) {
+    const std::uint64_t full_end_index = group_range_.begin + kFingerprintGroupEventCount;
+    const std::size_t end_row = std::min(row_count, row + full_end_index - group_range_.end);
+    group_slices_.push_back({shared_batch, {row, end_row}});
+    group_range_.end += end_row - std::exchange(row, end_row);
+    if (group_range_.end == full_end_index) start_encoding();
   }
 }
 
 void TradeFileWriter::start_encoding() {
   if (encodings_.size() == get_encoder_thread_count()) write_oldest_group();
-  const std::uint64_t end_index = group_.first_index + group_.events.size();
+  const std::uint64_t first_index = std::exchange(group_range_.begin, group_range_.end);
   // Shared, because std::async moves the function again if it cannot start a thread.
-  const auto group = std::make_shared<const EventBatch>(std::exchange(group_, {.first_index = end_index}));
-  encodings_.push_back(std::async(std::launch::async | std::launch::deferred, [group] {
-    EncodedGroup result{canonicalize_group(group->events, group->first_index)};
-    for (std::size_t row = 0; row < group->events.size(); row += kMaxSegmentEventCount) {
+  const auto slices = std::make_shared<std::vector<BatchSlice>>(std::exchange(group_slices_, {}));
+  encodings_.push_back(std::async(std::launch::async | std::launch::deferred, [slices, first_index] {
+    EventBatch group{.first_index = first_index};
+    group.events.reserve(kFingerprintGroupEventCount);
+    for (const BatchSlice& slice : std::exchange(*slices, {})) append_rows(group, *slice.batch, slice.rows);
+    EncodedGroup result{canonicalize_group(group.events, first_index)};
+    for (std::size_t row = 0; row < group.events.size(); row += kMaxSegmentEventCount) {
       result.segments.push_back(
-          encode_segment(*group, {row, std::min(group->events.size(), row + kMaxSegmentEventCount)}));
+          encode_segment(group, {row, std::min(group.events.size(), row + kMaxSegmentEventCount)}));
     }
     return result;
   }));

@@ -3,6 +3,7 @@
 
 #include <deque>
 #include <future>
+#include <memory>
 #include <vector>
 
 #include "replay/input/binary/fingerprint.hpp"
@@ -18,7 +19,7 @@ class TradeFileWriter {
   explicit TradeFileWriter(File& file);
 
   // As a BatchSink.
-  void append_batch(const EventBatch& batch);
+  void append_batch(EventBatch batch);
   // Writes the tables and then the header, which makes the file valid. The book names must be valid.
   EventSummary finish(const InputMetadata& metadata);
 
@@ -28,6 +29,10 @@ class TradeFileWriter {
     std::vector<CanonicalEvent> canonical_events;
     std::vector<EncodedSegment> segments{};
   };
+  struct BatchSlice {
+    std::shared_ptr<const EventBatch> batch;
+    EventRange rows;
+  };
 
   void start_encoding();
   void write_oldest_group();
@@ -35,7 +40,9 @@ class TradeFileWriter {
   File& file_;
   SegmentWriter segments_;
   Fingerprinter fingerprinter_;
-  EventBatch group_;  // It is incomplete.
+  // Of the incomplete group. Its encoder concatenates them, so the calling thread copies no row.
+  std::vector<BatchSlice> group_slices_;
+  EventRange group_range_;
   std::deque<std::future<EncodedGroup>> encodings_;
 };
 

@@ -68,12 +68,17 @@ inline std::vector<Event> convert_events(const std::vector<std::string>& texts, 
 }
 
 // Returns the bytes of a binary trade file.
-inline std::string store_files(const std::vector<std::string>& texts, const Schema& schema = {}) {
+inline std::string store_input(const TradeInput& input) {
   const InputDirectory directory;
   const std::string path = directory.get_path("stored");
-  write_trade_file(std::bind_front(read_trade_input, TradeInput{directory.write_files(texts), schema}), path);
+  write_trade_file(std::bind_front(read_trade_input, input), path);
   std::ifstream file(path, std::ios::binary);
   return {std::istreambuf_iterator<char>(file), {}};
+}
+
+inline std::string store_files(const std::vector<std::string>& texts, const Schema& schema = {}) {
+  const InputDirectory directory;
+  return store_input({directory.write_files(texts), schema});
 }
 
 // The message matches the regular expression `pattern`.

@@ -1,3 +1,7 @@
+#include <fmt/format.h>
+
+#include <set>
+
 #include "unit/replay/reconciliation/converted_files.hpp"
 
 namespace rankscan::replay::test {
@@ -67,6 +71,22 @@ TEST(StoredInput, ASoleFileIsCopiedWithWhatItsOptionsAllowed) {
   EXPECT_EQ(copy.batch.annotations, expected.batch.annotations);
   EXPECT_EQ(copy.metadata.books, expected.metadata.books);
   EXPECT_THAT(convert_files({stored}, {.symbol_case = SymbolCase::kUpper}).metadata.book_names, ElementsAre("A", "B"));
+}
+
+TEST(StoredInput, ItsBytesDoNotDependOnThreadsOrBatches) {
+  const InputDirectory directory;
+  std::string text = kHeader;
+  for (int index = 0; index < 20'000; ++index) {
+    text += fmt::format("T{0},,N,2031-03-{1},S{2},buy,1,{0}\n", index, 10 + index / 1000, index % 7);
+    if (index % 100 == 99) text += fmt::format("X{},T{},X,,,,,\n", index, index / 2);
+  }
+  TradeInput input{directory.write_files({text}), kSchema};
+  std::set<std::string> outputs;
+  for (const std::size_t thread_count : {1, 2, 3}) {
+    input.limits = {.thread_count = thread_count, .chunk_bytes = 1000 * thread_count * thread_count};
+    outputs.insert(store_input(input));
+  }
+  EXPECT_EQ(outputs.size(), 1);
 }
 
 TEST(StoredInput, KeptColumnsAreMatchedByName) {
