@@ -4,11 +4,11 @@
 
 #include <memory>
 
-#include "base/copy_placement.hpp"
+#include "cli/shard_service.hpp"
 #include "cli/worker_job.hpp"
 #include "common/worker_memory.hpp"
 #include "replay/input/binary/checked_read.hpp"
-#include "replay/input/shards/shard_transfer.hpp"
+#include "replay/input/shards/shard_format.hpp"
 #include "replay/worker/replay_monitor.hpp"
 
 namespace rankscan::cli {
@@ -49,7 +49,7 @@ void visit_fields(Options& options, Visitor&& visit) {
 
 }  // namespace
 
-int launch_replay_workers(const job::LaunchOptions& launch, replay::ReplayWorkerOptions options) {
+int launch_replay_workers(job::LaunchOptions launch, replay::ReplayWorkerOptions options) {
   replay::ReplayConfig& config = options.config;
   std::optional<launcher::HostService> shard_service;
   std::optional<apps::WorkerMemory> manifest_copy;
@@ -61,11 +61,7 @@ int launch_replay_workers(const job::LaunchOptions& launch, replay::ReplayWorker
       const std::size_t byte_count = manifest.get_size();
       replay::read_exactly(manifest, 0, {manifest_copy.emplace(byte_count).get_address(), byte_count});
       config.input.manifest_file = manifest_copy->get_path();
-      // No drain relies on a host that has lacked shards since its start.
-      const int share_id = launch.input_share_host_id.value_or(kNoShare);
-      const bool is_intact = share_id >= 0 || share_id == kAllShares;
-      shard_service.emplace(replay::make_shard_handler(config.input.trade_file),
-                            is_intact ? replay::make_shard_probe(config.input.trade_file) : nullptr);
+      create_shard_service(config.input.trade_file, launch, shard_service);
       config.input.host_table = shard_service->get_table_path();
     }
   }

@@ -29,8 +29,11 @@ struct HostList {
   protocol::Key stream_key{};
   std::uint32_t link_local_interface = 0;
   std::vector<HostEntry> hosts;
+  int own_host_id = -1;  // -1 until this host is listed.
 
-  static auto get_fields(auto& self) { return std::tie(self.stream_key, self.link_local_interface, self.hosts); }
+  static auto get_fields(auto& self) {
+    return std::tie(self.stream_key, self.link_local_interface, self.hosts, self.own_host_id);
+  }
 };
 
 class HostTable {

@@ -72,6 +72,7 @@ class ReplicaClient::Fetch {
 
   void update_hosts() {
     if (std::optional<HostList> list = client_.table_.read_hosts()) list_ = std::move(*list);
+    if (request_.list_substitute_hosts) substitute_host_ids_ = request_.list_substitute_hosts(list_);
     for (const HostEntry& host : list_.hosts) {
       const auto entry = attempts_.find(host.host_id);
       if (entry != attempts_.end() && entry->second.incarnation != host.incarnation) attempts_.erase(entry);
@@ -93,7 +94,8 @@ class ReplicaClient::Fetch {
   }
 
   [[nodiscard]] bool is_replica_host(int host_id) const {
-    return std::ranges::find(request_.replica_host_ids, host_id) != request_.replica_host_ids.end();
+    return std::ranges::count(request_.replica_host_ids, host_id) + std::ranges::count(substitute_host_ids_, host_id) !=
+           0;
   }
 
   // The hosts of one round, best first. Ties are broken at random, which spreads the readers of a file.
@@ -212,6 +214,7 @@ class ReplicaClient::Fetch {
   const std::stop_token& stop_token_;
   std::minstd_rand random_{static_cast<std::uint32_t>(transport::generate_random_id())};
   HostList list_;
+  std::vector<int> substitute_host_ids_;
   std::map<int, Attempts> attempts_;  // By host identifier.
 };
 

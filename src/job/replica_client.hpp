@@ -22,6 +22,8 @@ struct ReplicaRequest {
   std::vector<std::byte> message;  // For transport::send_request.
   std::size_t max_reply_bytes = 0;
   std::function<bool(Bytes reply)> decode_reply;  // Returns false if the reply is invalid.
+  // The hosts that should store the file in place of lost ones. They are asked like replica hosts. It may be null.
+  std::function<std::vector<int>(const HostList&)> list_substitute_hosts{};
 };
 
 // Every host of the job has refused a request.

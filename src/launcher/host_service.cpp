@@ -41,9 +41,10 @@ FileDescriptor wait_for_port(const protocol::Address& address) {
 
 }  // namespace
 
-HostService::HostService(transport::RequestHandler handle_request, std::function<void()> read_input)
+HostService::HostService(transport::RequestHandler handle_request, std::function<void()> read_input,
+                         bool is_input_readable)
     : handle_request_(std::move(handle_request)),
-      input_probe_(std::move(read_input)),
+      input_probe_(std::move(read_input), is_input_readable),
       join_flag_(map_inherited_memory(1)) {}
 
 HostService::~HostService() {
@@ -92,6 +93,7 @@ void HostService::run_server(bool is_restart) const {
     wait_for_join();
     return handle_request_(request);
   });
+  if (background_task_) std::thread(background_task_).detach();
   input_probe_.run_reads();
 }
 
@@ -106,7 +108,8 @@ void HostService::wait_for_join() const {
 void HostService::publish_hosts(const protocol::Membership* membership, const protocol::Peer& self) {
   if (membership == nullptr || membership->version == published_version_) return;
   const protocol::Peer* const listed = membership->find_listed_peer(self.host_id);
-  if (listed != nullptr && listed->incarnation == self.incarnation) get_join_flag().store(std::byte{1});
+  const bool has_joined = listed != nullptr && listed->incarnation == self.incarnation;
+  if (has_joined) get_join_flag().store(std::byte{1});
   std::map<int, job::HostEntry> entries;
   const auto add_host = [&entries](const protocol::Peer& peer, job::HostRole role) {
     entries[peer.host_id] = {peer.host_id, peer.incarnation, role, peer.address};
@@ -120,6 +123,7 @@ void HostService::publish_hosts(const protocol::Membership* membership, const pr
   for (const protocol::Peer& peer : membership->hosts) add_host(peer, job::HostRole::kActive);
   job::HostList list{stream_key_, transport::get_link_local_interface()};
   for (const auto& [host_id, entry] : entries) list.hosts.push_back(entry);
+  if (has_joined) list.own_host_id = self.host_id;
   if (table_.write_hosts(list)) published_version_ = membership->version;
 }
 

@@ -20,14 +20,18 @@ namespace rankscan::launcher {
 
 class HostService {
  public:
-  // `read_input` is that of InputProbe.
-  explicit HostService(transport::RequestHandler handle_request, std::function<void()> read_input = nullptr);
+  // The last two arguments are those of InputProbe.
+  explicit HostService(transport::RequestHandler handle_request, std::function<void()> read_input = nullptr,
+                       bool is_input_readable = true);
   HostService(const HostService&) = delete;
   HostService& operator=(const HostService&) = delete;
   ~HostService();
 
   // For job::HostTable.
   [[nodiscard]] std::string get_table_path() const { return table_.get_path(); }
+
+  // Before start_server. Each server process runs `task` on a thread. It must not throw, and inherits no descriptor.
+  void set_background_task(std::function<void()> task) { background_task_ = std::move(task); }
 
   // The launcher calls these two while it blocks the termination signals. The server inherits that, and so serves
   // until the end of a drain. A server that has exited is restarted.
@@ -46,6 +50,7 @@ class HostService {
 
   transport::RequestHandler handle_request_;
   InputProbe input_probe_;
+  std::function<void()> background_task_;
   job::HostTable table_;
   std::shared_ptr<std::byte> join_flag_;  // The agent sets it, and the server reads it.
   Nanoseconds join_deadline_ = 0;

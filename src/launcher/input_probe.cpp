@@ -23,12 +23,12 @@ constexpr std::byte kFailure{2};
 
 }  // namespace
 
-InputProbe::InputProbe(std::function<void()> read_input)
-    : read_input_(std::move(read_input)), result_(map_inherited_memory(1)) {}
+InputProbe::InputProbe(std::function<void()> read_input, bool is_readable)
+    : read_input_(std::move(read_input)), result_(map_inherited_memory(1)), has_failed_(!is_readable) {}
 
 void InputProbe::run_reads() const {
   while (!read_input_) ::pause();
-  for (bool has_warned = false;; std::this_thread::sleep_for(kReadInterval)) {
+  for (bool has_warned = has_failed_;; std::this_thread::sleep_for(kReadInterval)) {
     try {
       read_input_();
       get_result().store(kSuccess);

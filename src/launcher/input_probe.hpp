@@ -12,7 +12,8 @@ namespace rankscan::launcher {
 class InputProbe {
  public:
   // Before both processes are forked. `read_input` throws if the input is unreadable, and may be null.
-  explicit InputProbe(std::function<void()> read_input);
+  // `is_readable` holds until its first call has ended.
+  explicit InputProbe(std::function<void()> read_input, bool is_readable = true);
 
   // In the server's process.
   [[noreturn]] void run_reads() const;
@@ -24,7 +25,7 @@ class InputProbe {
 
   std::function<void()> read_input_;
   std::shared_ptr<std::byte> result_;  // Of the latest read, until the agent has sampled it.
-  bool has_failed_ = false;
+  bool has_failed_;
   int empty_sample_count_ = 0;  // Consecutive ones. A pause of the whole machine counts as one.
 };
 

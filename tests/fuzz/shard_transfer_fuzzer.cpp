@@ -16,7 +16,8 @@ using fuzz::check_property;
 
 // The layout of a request on the network.
 struct Request {
-  std::uint32_t version = 2;
+  std::uint16_t version = 2;
+  std::uint16_t is_file_part = 0;
   std::uint32_t shard = 0;
   std::uint64_t input_id = 0;
   ShardLayout layout;
@@ -71,6 +72,9 @@ class TransferHarness {
     std::memcpy(static_cast<void*>(&request), message.data(), sizeof request);
     check_property(request.input_id == get_input_id(manifest_.summary) && request.layout == manifest_.layout,
                    "an answered request names the server's input");
+    if (request.is_file_part != 0) {
+      return check_property(request.shard < shard_events_.size(), "an answered request names an existing shard");
+    }
     const auto [begin, end] = request.range;
     check_property(request.shard < shard_events_.size() && begin < end && end <= shard_events_[request.shard].size(),
                    "an answered request names existing events");

@@ -103,6 +103,22 @@ File File::create_unnamed(const std::filesystem::path& directory) {
   return file;
 }
 
+File File::create_linkable(const std::filesystem::path& directory) {
+  std::string name = fmt::format("a temporary file in {}", directory.string());
+  const int descriptor = ::open(directory.c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, 0666);
+  if (descriptor < 0) {
+    throw_file_error("create", name);
+  }
+  return {descriptor, std::move(name)};
+}
+
+void File::link_unless_present(const std::filesystem::path& path) const {
+  const std::string source = fmt::format("/proc/self/fd/{}", descriptor_.get());
+  if (::linkat(AT_FDCWD, source.c_str(), AT_FDCWD, path.c_str(), AT_SYMLINK_FOLLOW) != 0 && errno != EEXIST) {
+    throw_file_error("create", path.native());
+  }
+}
+
 std::uint64_t File::get_size() const {
   return static_cast<std::uint64_t>(read_status(descriptor_.get(), name_).st_size);
 }

@@ -26,6 +26,8 @@ class File {
   [[nodiscard]] static File open_for_writing(const std::filesystem::path& path);
   // The file has no directory entry, so a process that is killed leaves nothing behind.
   [[nodiscard]] static File create_unnamed(const std::filesystem::path& directory);
+  // Likewise, until link_unless_present. Network file systems do not support it.
+  [[nodiscard]] static File create_linkable(const std::filesystem::path& directory);
   // Opens a pipe or a device for writing.
   [[nodiscard]] static File open_stream(const std::filesystem::path& path);
   // Fails if `path` exists.
@@ -55,6 +57,8 @@ class File {
   // Both are hints that start I/O without waiting for it. Its errors are reported by a later read or by sync().
   void prefetch_range(std::uint64_t offset, std::uint64_t size) const noexcept;
   void start_writeback(std::uint64_t offset, std::uint64_t size) const noexcept;
+  // Gives a file of create_linkable its name.
+  void link_unless_present(const std::filesystem::path& path) const;
   void truncate(std::uint64_t size);
   // Synchronises a file, or a directory that was opened for reading, to disk.
   void sync() const;

@@ -170,10 +170,12 @@ TEST_F(RemoteShards, TheJobFinishesWithoutHostZeroAndItsBackup) {
   expect_success();
 }
 
-TEST_F(RemoteShards, ADrainStopsTheJobIfTheOtherCopyOfAShardIsMissing) {
+TEST_F(RemoteShards, ADrainStopsTheJobIfTheOtherCopyOfAShardIsUnusable) {
   events_ = "--generate 600000 --steps 600000";
   convert_input(3, 3, "--copies 2");
-  ASSERT_TRUE(std::filesystem::remove(get_shard(get_default_backup_host(3, 3, 1), 1)));
+  const std::filesystem::path path = get_shard(get_default_backup_host(3, 3, 1), 1);
+  ASSERT_TRUE(std::filesystem::remove(path));
+  std::ofstream(path) << "An existing file is not replaced.";
   start_hosts("--recover-timeout 10s");
   wait_for_next_checkpoint(get_path("output"));
   ::kill(hosts_.at(1)->get_pid(), SIGTERM);
@@ -272,6 +274,49 @@ TEST_F(RemoteShards, ASpareNeedsOnlyAManifest) {
   start_hosts("--takeover-after never");
   kill_hosts({1});
   expect_success();
+}
+
+TEST_F(RemoteShards, TheJobFinishesAfterEveryHostWasReplacedByOneWithOnlyAManifest) {
+  convert_input(3, 3, "--copies 2");
+  copy(get_share(0) / "manifest", get_path("manifest"));
+  ASSERT_EQ(::mkfifo(get_path("fifo").c_str(), S_IRUSR | S_IWUSR), 0);  // It keeps the job running.
+  const std::string options = "--closing " + get_path("fifo").string();
+  start_hosts(options);
+  wait_for_next_checkpoint(get_path("output"));
+  for (const int host : {2, 1, 0}) {
+    ::kill(hosts_.at(host)->get_pid(), SIGKILL);
+    hosts_.extract(host).mapped()->wait();
+    remove_all(get_share(host));
+    create_directory(get_share(host));
+    copy(get_path("manifest"), get_share(host));
+    start_host(host, options);
+    ASSERT_NO_FATAL_FAILURE(wait_for_message(host, ": 2 of 2"));
+  }
+  const FileDescriptor reader(::open(get_path("fifo").c_str(), O_RDONLY | O_NONBLOCK));
+  expect_success();
+}
+
+TEST_F(RemoteShards, SurvivorsReplaceTheCopiesOfALostHost) {
+  events_ = "--generate 600000 --steps 600000";
+  convert_input(3, 3, "--copies 2");
+  start_hosts();
+  kill_hosts({2});
+  for (const int host : {0, 1}) {
+    for (const int shard : {0, 1, 2}) {
+      ASSERT_TRUE(wait_until([&] { return exists(get_shard(host, shard)); })) << host << " " << shard;
+    }
+  }
+}
+
+TEST_F(RemoteShards, ADrainReliesOnAShareOnceItIsRestored) {
+  events_ = "--generate 600000 --steps 600000";
+  convert_input(3, 3, "--copies 2");
+  ASSERT_TRUE(std::filesystem::remove(get_shard(get_default_backup_host(3, 3, 1), 1)));
+  start_hosts();
+  wait_for_message(get_default_backup_host(3, 3, 1), "can read its input again");
+  wait_for_next_checkpoint(get_path("output"));
+  ::kill(hosts_.at(1)->get_pid(), SIGTERM);
+  wait_for_message(1, "has drained");
 }
 
 TEST_F(RemoteShards, HostsMayHaveTheSharesOfOtherNodeRanks) {
@@ -431,6 +476,7 @@ class RemoteShardServerFault : public RemoteShards, public testing::WithParamInt
 TEST_P(RemoteShardServerFault, TheJobContinuesOnceTheOnlyServerDoes) {
   convert_input(2, 2);
   std::filesystem::remove(get_shard(0, 0));
+  std::ofstream(get_shard(0, 0)) << "An existing file is not replaced.";
   start_hosts("--timeout none");
   wait_for_next_checkpoint(get_path("output"));
   // A stopped rank keeps the job from finishing before the fault.

@@ -40,19 +40,6 @@ bool has_current_version(const File& shard_file) {
   return read_format_version(shard_file, ShardHeader().format) == kShardFormatVersion;
 }
 
-std::unique_ptr<EventFile> open_shard_file(std::shared_ptr<File> file, const ShardManifest& manifest,
-                                           std::uint32_t shard) {
-  if (!has_current_version(*file)) return open_legacy_shard(std::move(file), manifest, shard);
-  const auto header = read_header<ShardHeader>(*file);
-  check_shard_identity(*file, {header.shard, header.layout, header.input_id}, manifest, shard);
-  check_segment_layout(*file, header.segments);
-  if (header.segments.event_count != manifest.layout.count_events(shard)) {
-    throw_corrupt(*file, "its event count contradicts its steps");
-  }
-  check_file_size(*file, header.segments.get_end_offset());
-  return std::make_unique<SegmentFile>(std::move(file), header.segments, manifest.summary.book_names.size());
-}
-
 // Ranks divide a step as steps divide the events, so this partition's "steps" are the parts of one step.
 Partition divide_step(std::uint64_t step_length, std::uint64_t part_count) { return {step_length, part_count}; }
 
@@ -160,6 +147,19 @@ void check_shard_identity(const File& file, const ShardIdentity& identity, const
     throw InputError(fmt::format("{} is a foreign shard: it is {}, but the manifest needs {}", file.get_name(),
                                  describe_shard(identity), describe_shard(expected)));
   }
+}
+
+std::unique_ptr<EventFile> open_shard_file(std::shared_ptr<File> file, const ShardManifest& manifest,
+                                           std::uint32_t shard) {
+  if (!has_current_version(*file)) return open_legacy_shard(std::move(file), manifest, shard);
+  const auto header = read_header<ShardHeader>(*file);
+  check_shard_identity(*file, {header.shard, header.layout, header.input_id}, manifest, shard);
+  check_segment_layout(*file, header.segments);
+  if (header.segments.event_count != manifest.layout.count_events(shard)) {
+    throw_corrupt(*file, "its event count contradicts its steps");
+  }
+  check_file_size(*file, header.segments.get_end_offset());
+  return std::make_unique<SegmentFile>(std::move(file), header.segments, manifest.summary.book_names.size());
 }
 
 std::unique_ptr<EventFile> open_shard(const std::filesystem::path& directory, const ShardManifest& manifest,

@@ -100,7 +100,9 @@ static_assert(sizeof(ShardHeader) == 96);
 // Fails unless `identity`, which is that of `file`, is `shard` of the input of `manifest`.
 void check_shard_identity(const File& file, const ShardIdentity& identity, const ShardManifest& manifest,
                           std::uint32_t shard);
-// Opens a shard of any version, after checking its identity and its size.
+// Both open a shard of any version, after checking its identity and its size.
+[[nodiscard]] std::unique_ptr<EventFile> open_shard_file(std::shared_ptr<File> file, const ShardManifest& manifest,
+                                                         std::uint32_t shard);
 [[nodiscard]] std::unique_ptr<EventFile> open_shard(const std::filesystem::path& directory,
                                                     const ShardManifest& manifest, std::uint32_t shard);
 // Fails if `file` is a shard with the annotations of a conversion with another `annotation_id`.

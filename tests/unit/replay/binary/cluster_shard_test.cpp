@@ -3,12 +3,15 @@
 #include <gtest/gtest.h>
 
 #include <atomic>
+#include <fstream>
 #include <list>
+#include <map>
 
 #include "harness/subprocess.hpp"
 #include "rankscan/recovery.hpp"
 #include "replay/event_source.hpp"
 #include "replay/input/input_error.hpp"
+#include "replay/input/shards/shard_restorer.hpp"
 #include "replay/input/shards/shard_transfer.hpp"
 #include "replay/input/shards/shard_writer.hpp"
 #include "transport/keys.hpp"
@@ -184,6 +187,37 @@ TEST_F(ClusterShardTest, AServerOfAnotherInputRefuses) {
   add_host("other");
   EXPECT_THAT([&] { expect_all_steps(); }, ThrowsMessage<InputError>(HasSubstr("written for another input")));
   EXPECT_EQ(sent_bytes_, 0U);
+}
+
+TEST_F(ClusterShardTest, OnlyAnIntactCopyIsRestored) {
+  add_host("all");
+  ShardRestorer restorer(get_path("local"), read_manifest(get_path("local")), 0, table_.get_path());
+  const std::string original = test::read_file(get_shard_path(get_path("all"), 1));
+  std::fstream(get_shard_path(get_path("all"), 1)).seekp(500'000) << "corrupt";
+  EXPECT_FALSE(restorer.restore_shards(list_));
+  EXPECT_TRUE(exists(get_shard_path(get_path("local"), 0)));
+  EXPECT_EQ(std::distance(std::filesystem::directory_iterator(get_path("local")), {}), 2);
+  std::ofstream(get_shard_path(get_path("all"), 1)) << original;
+  EXPECT_TRUE(restorer.restore_shards(list_));
+  EXPECT_TRUE(test::read_file(get_shard_path(get_path("local"), 1)) == original);
+}
+
+TEST(SubstituteHosts, EachLostCopyGetsOneOtherLiveHostAndTheLoadIsSpread) {
+  job::HostList list;
+  for (int host_id = 0; host_id < 8; ++host_id) list.hosts.push_back({host_id, 1, job::HostRole::kActive});
+  const std::array written_hosts{0, 1, 2};
+  EXPECT_THAT(list_substitute_hosts(0, written_hosts, list), testing::IsEmpty());
+  for (const int host_id : {0, 1, 7}) list.hosts[host_id].role = job::HostRole::kLost;
+  std::map<int, int> copy_counts;
+  for (std::uint32_t shard = 0; shard < 200; ++shard) {
+    const std::vector<int> hosts = list_substitute_hosts(shard, written_hosts, list);
+    ASSERT_EQ(hosts.size(), 2U);
+    EXPECT_NE(hosts[0], hosts[1]);
+    for (const int host_id : hosts) ++copy_counts[host_id];
+  }
+  EXPECT_THAT(copy_counts, testing::AllOf(testing::SizeIs(4), testing::Each(testing::Pair(
+                                                                  testing::AnyOf(3, 4, 5, 6),
+                                                                  testing::AllOf(testing::Gt(70), testing::Lt(130))))));
 }
 
 TEST_F(ClusterShardTest, AServerRefusesInvalidRequests) {
