@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "base/committed_output.hpp"
+#include "base/directory_keys.hpp"
 #include "base/loop_reporter.hpp"
 #include "base/position_tracker.hpp"
 #include "base/time.hpp"
@@ -18,6 +19,7 @@ namespace rankscan::detail {
 struct ConnectionHistory {
   std::uint32_t connection_count = 0;
   std::shared_ptr<void> result_log{};  // A loop::ResultLog, or null.
+  std::shared_ptr<DirectoryKeys> directory_keys = std::make_shared<DirectoryKeys>();  // Subgroups share the job's.
 };
 
 struct LoopState {

@@ -18,11 +18,17 @@ namespace {
   throw Error(communicator.fail_call({StatusCode::kInvalidArgument, std::move(message)}));
 }
 
+// An empty state does not tell where the program continues, so no loop after it repeats one of an earlier epoch.
+std::uint64_t hash_mark(Communicator& job, std::size_t state_size) {
+  return state_size == 0 ? job.get_recovery_count() : detail::get_loop_state(job).position.get_state_hash();
+}
+
 }  // namespace
 
 void restore_mark_bytes(Communicator& communicator, std::span<std::byte> state) {
   const loop::LoopScope loop_scope(communicator);
-  detail::PositionTracker& position = detail::get_loop_state(communicator).position;
+  detail::LoopState& loop_state = detail::get_loop_state(communicator);
+  detail::PositionTracker& position = loop_state.position;
   // A restarted rank would make an earlier call alone, and would take the mark of a later restore_mark() for its own.
   if (position.has_started_call() || loop_scope.is_nested()) {
     fail_all_ranks(communicator,
@@ -59,6 +65,7 @@ void restore_mark_bytes(Communicator& communicator, std::span<std::byte> state) 
   std::ranges::copy(mark.state, state.begin());
   position.restore_mark(std::move(mark), summary.has_new_process != 0);
   loop::get_result_log(communicator) = loop::ResultLog();
+  if (!loop_state.is_subgroup) loop_state.history->directory_keys->restore_mark(hash_mark(communicator, state.size()));
 }
 
 void set_mark_bytes(Communicator& communicator, std::span<const std::byte> state) {
@@ -73,6 +80,7 @@ void set_mark_bytes(Communicator& communicator, std::span<const std::byte> state
                             *state_size));
   }
   loop_state.position.set_mark(state);
+  if (!loop_state.is_subgroup) loop_state.history->directory_keys->set_mark(hash_mark(communicator, state.size()));
 }
 
 }  // namespace rankscan

@@ -1,7 +1,5 @@
 #include "loop/result_log.hpp"
 
-#include <xxhash.h>
-
 #include <algorithm>
 #include <memory>
 #include <stdexcept>
@@ -51,11 +49,6 @@ const LoopRecord& ResultLog::add_own_record(LoopRecord record) {
 void ResultLog::add_received_records(std::vector<LoopRecord> records, std::uint64_t running_key) {
   running_key_ = running_key;
   for (LoopRecord& record : records) append_record(std::move(record));
-}
-
-std::uint64_t ResultLog::allocate_directory_key(const std::filesystem::path& directory, std::uint64_t state_hash) {
-  const std::uint64_t hash = XXH3_64bits_withSeed(directory.c_str(), directory.native().size(), state_hash);
-  return hash + directory_use_counts_[hash]++;
 }
 
 void ResultLog::append_record(LoopRecord record) {

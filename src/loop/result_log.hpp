@@ -5,8 +5,6 @@
 #include <cstddef>
 #include <cstdint>
 #include <deque>
-#include <filesystem>
-#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -68,9 +66,6 @@ class ResultLog {
   // The program passes that loop and all earlier ones.
   const LoopRecord& replay_loop(std::uint64_t index);
 
-  // Returns a number that is different for each path, for each mark's state, and for each call with both.
-  [[nodiscard]] std::uint64_t allocate_directory_key(const std::filesystem::path& directory, std::uint64_t state_hash);
-
  private:
   void append_record(LoopRecord record);
 
@@ -82,7 +77,6 @@ class ResultLog {
   std::uint64_t failure_count_ = 0;
   std::size_t total_bytes_ = 0;
   std::size_t max_record_bytes_ = 0;
-  std::map<std::uint64_t, std::uint64_t> directory_use_counts_;
   std::optional<std::uint64_t> running_key_;  // Of get_end_index(), if the last record is a received one.
   std::set<std::uint64_t> late_join_keys_;
 };

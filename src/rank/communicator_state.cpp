@@ -231,9 +231,11 @@ std::shared_ptr<CommunicatorState> CommunicatorState::create_child(std::span<con
   CommunicatorSpec spec{.id = XXH3_64bits(origin.data(), sizeof origin) | 1U};  // 0 is the job's communicator.
   for (const int member : members) spec.job_ranks.push_back(spec_.job_ranks.empty() ? member : spec_.job_ranks[member]);
   const detail::SubgroupOrigin child_origin = loop_state_.position.create_subgroup_origin();
+  auto history = std::make_shared<detail::ConnectionHistory>();
+  history->directory_keys = loop_state_.history->directory_keys;
   try {
     return std::make_shared<CommunicatorState>(session_, std::move(spec), options_,
-                                               std::make_shared<detail::ConnectionHistory>(), child_origin);
+                                               std::move(history), child_origin);
   } catch (...) {
     child_origin.record_failure();
     throw;

@@ -18,7 +18,7 @@ from pathlib import Path
 from typing import NamedTuple, Optional
 
 from mutations import (CALL_MUTATIONS, CHAIN_MUTATIONS, ENDING_MUTATIONS, LOOP_MUTATIONS, MEMBERSHIP_MUTATIONS,
-                       TEST_MUTATIONS, VERIFICATION_MUTATIONS, Mutation)
+                       POSITION_MUTATIONS, TEST_MUTATIONS, VERIFICATION_MUTATIONS, Mutation)
 
 PROJECT_DIRECTORY = Path(__file__).resolve().parents[2]
 SOURCE_DIRECTORY = PROJECT_DIRECTORY / "src"
@@ -44,6 +44,7 @@ SIMULATORS = [
     Simulator("loop_simulator", CHAIN_MUTATIONS, (0,), 20, LOOP_VIOLATION_PATTERN, ("--chained",)),
     Simulator("loop_simulator", VERIFICATION_MUTATIONS, (0,), 20, LOOP_VIOLATION_PATTERN, ("--false-promises",)),
     Simulator("loop_simulator", ENDING_MUTATIONS, (0,), 20, LOOP_VIOLATION_PATTERN, ("--endings",)),
+    Simulator("loop_simulator", POSITION_MUTATIONS, (0,), 200, LOOP_VIOLATION_PATTERN, ("--positions",)),
     # A test ignores the options for seeds, so it runs once.
     *(Simulator(target, [mutation], (0,), sys.maxsize, r"\[  FAILED  \] (?P<property>\S+)", (f"--gtest_filter={test}",))
       for target, test, mutation in TEST_MUTATIONS),

@@ -153,6 +153,13 @@ ENDING_MUTATIONS = [
              "false"),
 ]
 
+# For loop_simulator --positions.
+POSITION_MUTATIONS = [
+    Mutation("position-is-not-compared", "engine/execution_state.hpp", " + program_position.hash", ""),
+    Mutation("mark-is-stable-at-once", "../base/position_tracker.cpp", "has_unstable_marks_ = true;",
+             "stable_mark_ = mark;"),
+]
+
 # No seed of a simulator finds these. Each entry has a test program, the test that must fail, and the defect.
 TEST_MUTATIONS = [
     ("protocol_tests", "MailboxTest.ALateDuplicateKeepsTheMessagesOfALaterExecution",

@@ -114,6 +114,30 @@ TEST_F(SubgroupFailure, WithoutMarksRanksThatSawItOnDifferentDaysAreRefused) {
   });
 }
 
+// Each day's loop on the restarted rank has a new subgroup, the same path and no identity.
+TEST_F(SubgroupFailure, ARestartDoesNotLetALoopContinueTheRunOfAnEarlierDay) {
+  for (const bool has_state : {false, true}) {
+    run_on_ranks(std::string("-n 2 --timeout 30s --max-restarts ") + (has_state ? "2" : "3"), [&](Communicator& job) {
+      const std::filesystem::path root = directory / std::to_string(static_cast<int>(has_state));
+      std::uint64_t day = 0;
+      run_with_recovery(job, [&] {
+        has_state ? restore_mark(job, day) : restore_mark(job);
+        kill_once(job, 0, "first" + root.filename().string());
+        std::array latest_day{day};
+        job.all_reduce(latest_day, latest_day, make_max_operator<std::uint64_t>()).throw_if_failed();
+        for (day = latest_day[0]; day < 3; ++day) {
+          if (has_state) set_mark(job, day);
+          if (day == 1) kill_once(job, 0, "second" + root.filename().string());
+          Communicator group = job.split(0).value();
+          DepositLoop loop{.deposit = day + 1};
+          loop.options.output = {.directory = root, .resume = true};
+          loop.run_and_check(group);
+        }
+      }).throw_if_failed();
+    });
+  }
+}
+
 class RepeatedStage : public DepositLoopTest {
  protected:
   static Status run_days(Communicator& job, const std::function<void(std::uint64_t day)>& run_day) {

@@ -68,14 +68,6 @@ TEST(ResultLog, AFailurePrecedesItsRetryAndBelongsToNoOtherLoop) {
   EXPECT_EQ(call_loop(log, 11), 2U);
 }
 
-TEST(ResultLog, ADirectoryKeyRepeatsOnlyAfterTheLogIsReset) {
-  ResultLog log;
-  const std::uint64_t first_key = log.allocate_directory_key("output", 1);
-  EXPECT_NE(log.allocate_directory_key("output", 1), first_key);
-  EXPECT_NE(ResultLog().allocate_directory_key("output", 2), first_key);
-  EXPECT_EQ(ResultLog().allocate_directory_key("output", 1), first_key);
-}
-
 TEST(ResultLog, MemoryAndTransfersAreBounded) {
   constexpr std::size_t kRecordBytes = 1000;
   ResultLog log(10 * kRecordBytes);

@@ -1,0 +1,40 @@
+// Tells apart the loops of one job that use the same output path, on its communicator and on its subgroups.
+#pragma once
+
+#include <xxhash.h>
+
+#include <cstdint>
+#include <map>
+#include <mutex>
+#include <string_view>
+
+namespace rankscan::detail {
+
+// A loop continues a run without an identity only if that run has its key. Thread-safe.
+class DirectoryKeys {
+ public:
+  // Differs for each path, for each mark, and for each call with both. A process that repeats a loop gets its key.
+  [[nodiscard]] std::uint64_t allocate_key(std::string_view path) {
+    const std::lock_guard lock(mutex_);
+    const std::uint64_t hash = XXH3_64bits_withSeed(path.data(), path.size(), mark_hash_);
+    return hash + use_counts_[hash]++;
+  }
+
+  void set_mark(std::uint64_t mark_hash) {
+    const std::lock_guard lock(mutex_);
+    mark_hash_ = mark_hash;
+  }
+
+  void restore_mark(std::uint64_t mark_hash) {
+    const std::lock_guard lock(mutex_);
+    mark_hash_ = mark_hash;
+    use_counts_.clear();
+  }
+
+ private:
+  std::mutex mutex_;
+  std::uint64_t mark_hash_ = 0;
+  std::map<std::uint64_t, std::uint64_t> use_counts_;
+};
+
+}  // namespace rankscan::detail
