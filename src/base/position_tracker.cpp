@@ -50,7 +50,7 @@ void PositionTracker::record_recovery(int rank) {
 
   const std::lock_guard lock(mutex_);
   // A failure of a subgroup reaches its members only, and at any point between two calls of this communicator.
-  const bool has_left_for_subgroup = has_subgroup_failure_->exchange(false) && !has_failed_call_;
+  const bool has_left_for_subgroup = has_subgroup_failure_->exchange(false);
   // A restarted rank has the initial position too, and has not done the work of the subgroups.
   const bool is_job = origin_.failure_flags.empty();
   if (has_left_for_subgroup || (is_job && has_created_subgroup_ && position_ == get_initial_position())) {

@@ -41,7 +41,10 @@ class PositionTracker {
   // The position that the next call carries.
   [[nodiscard]] const ProgramPosition& get_position() const { return is_in_exchange_ ? exchange_position_ : position_; }
 
-  void record_start(std::uint64_t sequence) { started_sequence_ = sequence; }
+  void record_start(std::uint64_t sequence) {
+    started_sequence_ = sequence;
+    if (has_created_subgroup_.load(std::memory_order_relaxed)) has_subgroup_failure_->store(false, std::memory_order_relaxed);
+  }
   // `has_all_ranks` is true if the success proves that every rank has entered the call.
   void record_success(std::uint64_t sequence, bool has_all_ranks) {
     if (!is_in_exchange_ && sequence > uncounted_sequence_) ++call_count_;
@@ -93,6 +96,7 @@ class PositionTracker {
   std::uint32_t block_count_ = 0;
   bool is_in_exchange_ = false;
   bool has_unstable_marks_ = false;
+  std::atomic<bool> has_created_subgroup_ = false;
   bool has_failed_call_ = false;  // In this epoch.
 
   std::deque<PendingMark> pending_marks_;
@@ -109,10 +113,10 @@ class PositionTracker {
   SubgroupOrigin origin_;
   ProgramPosition exchange_position_;  // The initial one of the first connection.
   std::uint32_t connection_index_;
-  std::shared_ptr<std::atomic<bool>> has_subgroup_failure_ = std::make_shared<std::atomic<bool>>();  // In this epoch.
-  std::mutex mutex_;  // Guards the next two.
+  // Since the start of the latest call.
+  std::shared_ptr<std::atomic<bool>> has_subgroup_failure_ = std::make_shared<std::atomic<bool>>();
+  std::mutex mutex_;  // Guards the next field.
   SubgroupOrigin subgroup_origin_;
-  bool has_created_subgroup_ = false;
 };
 
 // For the blocking calls by which ranks at different positions agree on a new one. They do not count, and all carry the

@@ -101,10 +101,11 @@ INSTANTIATE_TEST_SUITE_P(
 
 using SubgroupFailure = DepositLoopTest;
 
-// No process restarts, and no call of the job fails. Rank 0 leaves the epoch on day 0, and rank 1 on day 1.
+// No process restarts, and the request fails on both ranks. Rank 0 leaves the epoch on day 0, and rank 1 on day 1.
 TEST_F(SubgroupFailure, WithoutMarksRanksThatSawItOnDifferentDaysAreRefused) {
   run_on_ranks("-n 2 --timeout 30s", [&](Communicator& job) {
     job.barrier().throw_if_failed();
+    const Request request = job.start({.argument_error = "injected"});
     Communicator group = job.create_subgroup(std::array{job.rank()}, job.rank());
     if (job.rank() == 1) group.barrier().throw_if_failed();
     EXPECT_FALSE(group.fail_call({StatusCode::kInvalidArgument, "injected"}).ok());
