@@ -19,7 +19,7 @@ PositionTracker::PositionTracker(SubgroupOrigin origin, std::uint32_t connection
     : call_count_(origin.position.call_count),
       block_count_(origin.position.block_count),
       origin_(std::move(origin)),
-      exchange_position_(add_hash(origin_.position, 0, origin_.position.hash)),
+      exchange_position_(add_hash({.flags = ProgramPosition::kInExchange}, 0, origin_.position.hash)),
       connection_index_(connection_index),
       subgroup_origin_(origin_) {
   subgroup_origin_.position = position_ = get_initial_position();

@@ -111,7 +111,7 @@ class PositionTracker {
   int failure_count_ = 0;
 
   SubgroupOrigin origin_;
-  ProgramPosition exchange_position_;  // The initial one of the first connection.
+  ProgramPosition exchange_position_;  // It depends on origin_ alone.
   std::uint32_t connection_index_;
   // Since the start of the latest call.
   std::shared_ptr<std::atomic<bool>> has_subgroup_failure_ = std::make_shared<std::atomic<bool>>();
@@ -119,8 +119,8 @@ class PositionTracker {
   SubgroupOrigin subgroup_origin_;
 };
 
-// For the blocking calls by which ranks at different positions agree on a new one. They do not count, and all carry the
-// same position, so the first one needs an operator name that no program uses.
+// For the blocking calls by which ranks at different positions agree on a new one. They do not count, and all carry one
+// position that no other call has.
 class ExchangeScope {
  public:
   explicit ExchangeScope(PositionTracker& tracker)

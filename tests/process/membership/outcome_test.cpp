@@ -138,8 +138,15 @@ TEST_F(KnownIssueClusterOutcome, AHostThatStaysPartitionedSucceedsWithTheComplet
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(exit_status, 0), "Which is: 1");
 }
 
-// See journal/partition-at-the-end-of-a-loop.md.
-TEST_F(ClusterOutcome, ACallAfterTheLastLoopSurvivesAPartitionInItsFinalBarrier) {
+TEST_F(ClusterOutcome, WithoutMarksACallAfterTheLastLoopIsRefusedAfterAPartitionInItsFinalBarrier) {
+  define_program(3, "--timeout 6s", "loop_end_rank");
+  ASSERT_NO_FATAL_FAILURE(partition_final_barrier());
+  EXPECT_TRUE(wait_for_log(0, "is at [the start + end of step loop 1 + 0 successful calls]"));
+  expect_exit_status({0, 1, 2}, 1);
+}
+
+TEST_F(ClusterOutcome, WithMarksACallAfterTheLastLoopSurvivesAPartitionInItsFinalBarrier) {
+  create_directory(get_output_directory().replace_filename("marks"));
   define_program(3, "--timeout 6s", "loop_end_rank");
   ASSERT_NO_FATAL_FAILURE(partition_final_barrier());
   expect_exit_status({0, 1, 2}, 0);

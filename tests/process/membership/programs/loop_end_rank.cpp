@@ -1,5 +1,6 @@
 // Runs a step loop and then one barrier, which it repeats after each transient failure. On the last host, on_finish
 // waits until the file GATE exists. These files beside GATE modify it:
+//   marks       The program repeats the loop too, after restore_mark().
 //   no-barrier  The program ends after the loop.
 //   subgroup    The barrier and its recoveries are those of a subgroup of all ranks.
 //
@@ -26,6 +27,7 @@ void run_loop(rankscan::Communicator& world, const std::filesystem::path& gate) 
       std::vector{0}, [](std::uint64_t /*step*/, std::span<const int> /*carry*/) { return 0; },
       [](std::uint64_t /*step*/, int /*parameters*/, std::span<int> input) { input[0] = 1; },
       [](std::uint64_t /*step*/, int /*parameters*/, std::span<int> /*state*/, rankscan::StepOutput& /*output*/) {});
+  fmt::print("the loop has returned\n");
 }
 
 }  // namespace
@@ -35,9 +37,16 @@ int main(int /*argc*/, char** argv) {
   try {
     rankscan::Communicator world = rankscan::Communicator::connect();
     const std::filesystem::path directory = std::filesystem::path(argv[1]).parent_path();
+    if (exists(directory / "marks")) {
+      rankscan::run_with_recovery(world, [&] {
+        rankscan::restore_mark(world);
+        run_loop(world, argv[1]);
+        world.barrier().throw_if_failed();
+      }).throw_if_failed();
+      return EXIT_SUCCESS;
+    }
     std::optional<rankscan::Communicator> subgroup = exists(directory / "subgroup") ? world.split(0) : std::nullopt;
     run_loop(world, argv[1]);
-    fmt::print("the loop has returned\n");
     if (exists(directory / "no-barrier")) return EXIT_SUCCESS;
     rankscan::Communicator& communicator = subgroup ? *subgroup : world;
     rankscan::run_with_recovery(communicator, [&] { communicator.barrier().throw_if_failed(); }).throw_if_failed();
