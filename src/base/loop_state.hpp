@@ -18,7 +18,7 @@ namespace rankscan::detail {
 // communicators of a process, of which one is open at a time, share one history. Any other communicator has its own.
 struct ConnectionHistory {
   std::uint32_t connection_count = 0;
-  std::shared_ptr<void> result_log{};  // A loop::ResultLog, or null.
+  std::shared_ptr<void> result_log{};                                                 // A loop::ResultLog, or null.
   std::shared_ptr<DirectoryKeys> directory_keys = std::make_shared<DirectoryKeys>();  // Subgroups share the job's.
 };
 

@@ -43,7 +43,8 @@ class PositionTracker {
 
   void record_start(std::uint64_t sequence) {
     started_sequence_ = sequence;
-    if (has_created_subgroup_.load(std::memory_order_relaxed)) has_subgroup_failure_->store(false, std::memory_order_relaxed);
+    if (has_created_subgroup_.load(std::memory_order_relaxed))
+      has_subgroup_failure_->store(false, std::memory_order_relaxed);
   }
   // `has_all_ranks` is true if the success proves that every rank has entered the call.
   void record_success(std::uint64_t sequence, bool has_all_ranks) {

@@ -6,7 +6,8 @@ namespace rankscan {
 namespace {
 
 constexpr const char* kAdvice =
-    "; to continue after a restart, mark each step with set_mark(), and call restore_mark() after connect() and after each recover()";
+    "; to continue after a restart, mark each step with set_mark(), and call restore_mark() after connect() and after "
+    "each recover()";
 
 std::string describe_position(const ProgramPosition& position) {
   if ((position.flags & ProgramPosition::kUnknown) != 0) return "an unknown position after calls of subgroups";
@@ -32,13 +33,16 @@ std::string describe_position_mismatch(int first_rank, const ProgramPosition& fi
   const std::string second_text = describe_position(second);
   if (first_text == second_text && (first.flags & ProgramPosition::kUnknown) == 0) {
     if ((first.flags & ProgramPosition::kInExchange) != 0 || (first.flags & ProgramPosition::kHasMark) == 0) {
-      return fmt::format("mismatched positions: ranks {} and {} have created their subgroup at different positions of "
-                         "its parent{}", first_rank, second_rank, kAdvice);
+      return fmt::format(
+          "mismatched positions: ranks {} and {} have created their subgroup at different positions of "
+          "its parent{}",
+          first_rank, second_rank, kAdvice);
     }
     return fmt::format("mismatched positions: the state of mark {} differs between ranks {} and {}", first.mark_index,
                        first_rank, second_rank);
   }
-  return fmt::format("mismatched positions: rank {} is at [{}], and rank {} at [{}]{}", first_rank, first_text, second_rank, second_text, kAdvice);
+  return fmt::format("mismatched positions: rank {} is at [{}], and rank {} at [{}]{}", first_rank, first_text,
+                     second_rank, second_text, kAdvice);
 }
 
 }  // namespace rankscan

@@ -63,8 +63,8 @@ Status run_with_recovery(Communicator& communicator, const std::function<void()>
                     kMaxRepetitionCount, failure.message()));
   };
   // Any other Error can come from another communicator or from a local check, so the other ranks may not have it.
-  const Status status = loop::run_attempts(communicator, attempt, handle_failure,
-                                           std::bind_front(&is_outcome_of_loop, std::ref(communicator)));
+  Status status = loop::run_attempts(communicator, attempt, handle_failure,
+                                     std::bind_front(&is_outcome_of_loop, std::ref(communicator)));
   if (status.ok()) position.record_block_end();
   return status;
 }

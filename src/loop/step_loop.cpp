@@ -46,7 +46,8 @@ class LoopRunner {
                  {operation, initial.size(), can_use_sparse_blocks(operation, initial.size(), program, options),
                   program.get_traits()}},
         entry_(communicator, describe_configuration(operation, initial.size(), options), initial),
-        output_(context_, detail::get_loop_state(communicator).history->directory_keys->allocate_key(options.output.directory.native())),
+        output_(context_, detail::get_loop_state(communicator)
+                              .history->directory_keys->allocate_key(options.output.directory.native())),
         recovery_policy_(detail::get_loop_state(communicator).is_subgroup) {}
 
   void run_attempt();

@@ -234,8 +234,7 @@ std::shared_ptr<CommunicatorState> CommunicatorState::create_child(std::span<con
   auto history = std::make_shared<detail::ConnectionHistory>();
   history->directory_keys = loop_state_.history->directory_keys;
   try {
-    return std::make_shared<CommunicatorState>(session_, std::move(spec), options_,
-                                               std::move(history), child_origin);
+    return std::make_shared<CommunicatorState>(session_, std::move(spec), options_, std::move(history), child_origin);
   } catch (...) {
     child_origin.record_failure();
     throw;

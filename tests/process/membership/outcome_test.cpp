@@ -141,7 +141,7 @@ TEST_F(KnownIssueClusterOutcome, AHostThatStaysPartitionedSucceedsWithTheComplet
 TEST_F(ClusterOutcome, WithoutMarksACallAfterTheLastLoopIsRefusedAfterAPartitionInItsFinalBarrier) {
   define_program(3, "--timeout 6s", "loop_end_rank");
   ASSERT_NO_FATAL_FAILURE(partition_final_barrier());
-  EXPECT_TRUE(wait_for_log(0, "is at [the start + end of step loop 1 + 0 successful calls]"));
+  EXPECT_TRUE(wait_for_log(0, "end of step loop 1 .* and rank 4 at .the entry of a step loop"));
   expect_exit_status({0, 1, 2}, 1);
 }
 
