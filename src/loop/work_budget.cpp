@@ -52,6 +52,7 @@ void WorkBudget::restart_clock() {
   }
   deadline_ = std::min(start_time + effective_timeout_ns_ / kPeriodsPerTimeout,
                        start_time_ + effective_timeout_ns_ / kCyclesPerTimeout);
+  follows_long_period_ = start_time - start_time_ >= effective_timeout_ns_ / kPeriodsPerTimeout;
   start_time_ = check_time_ = start_time;
   elapsed_ns_ = 0;
 }

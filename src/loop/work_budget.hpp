@@ -81,7 +81,7 @@ class WorkBudget {
   static constexpr std::uint32_t kStepsPerCheck = 4;
 
   bool try_reserve(std::uint32_t& count, bool has_space) {
-    const bool needs_check = count < kStepsPerCheck || count % kStepsPerCheck == 0;
+    const bool needs_check = follows_long_period_ || count < kStepsPerCheck || count % kStepsPerCheck == 0;
     if ((count == 0 && has_grants_) || (has_space && (!needs_check || get_coarse_time() < deadline_))) [[likely]] {
       ++count;
       return true;
@@ -104,6 +104,8 @@ class WorkBudget {
   std::uint32_t operation_count_ = 0;  // Since check_time_.
   std::uint32_t window_limit_ = kNoWindowLimit;
   bool may_apply_ = true;
+  // The clock is then read for each step, because the unchecked steps of two periods could exceed the timeout.
+  bool follows_long_period_ = false;
   bool is_shared_ = false;
   bool has_grants_ = true;
 };

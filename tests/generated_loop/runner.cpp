@@ -11,6 +11,21 @@
 namespace rankscan::generated {
 namespace {
 
+// It stands for a result of bind_constants, which could not reach the test's hooks. Only such a function lets a sparse
+// loop chain its carry.
+struct ClosedParameterFunction : std::function<std::uint64_t(std::uint64_t, std::span<const RangeValue>)> {
+  std::uint64_t constants = 0;
+};
+
+}  // namespace
+}  // namespace rankscan::generated
+
+template <>
+inline constexpr bool rankscan::detail::kHasBoundConstants<rankscan::generated::ClosedParameterFunction> = true;
+
+namespace rankscan::generated {
+namespace {
+
 class CheckedLoop {
  public:
   CheckedLoop(const ExpectedLoop& expected, std::size_t loop_index, Communicator& communicator,
@@ -33,12 +48,18 @@ class CheckedLoop {
                    .commit = spec_.is_blocking ? Commit::kBlocking : Commit::kDeferred,
                    .is_in_place = spec_.is_in_place,
                    .has_uniform_parameters = spec_.has_uniform_parameters});
-    const auto run_with = [&](auto fold, auto apply) {
-      return loop.run(spec_.make_initial(previous_digest), std::bind_front(&CheckedLoop::get_parameters, this),
-                      std::bind_front(fold, this), std::bind_front(apply, this));
+    const auto parameter_function = std::bind_front(&CheckedLoop::get_parameters, this);
+    const auto run_with = [&](auto get_parameters, auto fold, auto apply) {
+      return loop.run(spec_.make_initial(previous_digest), get_parameters, std::bind_front(fold, this),
+                      std::bind_front(apply, this));
     };
-    auto result = spec_.is_sparse ? run_with(&CheckedLoop::fold_sparse_input, &CheckedLoop::apply_sparse_state)
-                                  : run_with(&CheckedLoop::fold_input, &CheckedLoop::apply_state);
+    const auto run_sparse = [&](auto get_parameters) {
+      return run_with(get_parameters, &CheckedLoop::fold_sparse_input, &CheckedLoop::apply_sparse_state);
+    };
+    const bool is_closed = !spec_.false_promise || !spec_.false_promise->is_about_parameters();
+    auto result = !spec_.is_sparse ? run_with(parameter_function, &CheckedLoop::fold_input, &CheckedLoop::apply_state)
+                  : is_closed      ? run_sparse(ClosedParameterFunction{{parameter_function}})
+                                   : run_sparse(parameter_function);
     if (expected_.failed_step) report_violation("it succeeded, although the sequential program fails");
     if (!wrong_steps_.empty()) report_violation("it succeeded, although a false promise gave apply a wrong state");
     if (result.is_stopped || result.step_count != spec_.step_count) report_violation("it returned before its end");
