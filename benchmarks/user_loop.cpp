@@ -82,7 +82,7 @@ void run_benchmark(StepLoopOptions options, const Workload& workload) {
     return multiply_matrices(lower, upper);
   };
   const OperatorOptions operator_options{.is_exact = !workload.is_rounding,
-                                         .has_exact_identity = workload.is_rounding || workload.has_exact_identity};
+                                         .has_exact_identity = workload.has_exact_identity};
   double start_seconds = 0;
   options.on_start = [&](std::uint64_t /*first_step*/) {
     if (start_seconds == 0) start_seconds = apps::get_monotonic_seconds();
@@ -129,7 +129,7 @@ int main(int argc, char** argv) try {
                  "Sets StepLoopOptions::has_uniform_parameters");
   app.add_flag("--exact-identity", workload.has_exact_identity,
                "Declare that the exact operator's identity is neutral");
-  app.add_flag("--rounding", workload.is_rounding, "Declares only the operator's identity as exact");
+  app.add_flag("--rounding", workload.is_rounding, "Does not declare the operator exact");
   app.add_flag("--verify", workload.must_verify, "Compares the digest with that of the sequential program");
   CLI11_PARSE(app, argc, argv);
   rankscan::benchmarks::run_benchmark(options, workload);

@@ -137,8 +137,6 @@ VERIFICATION_MUTATIONS = [
     Mutation("applied-lane-escapes-a-sequential-step", "../loop/step_verdict.cpp",
              "if (!state.verifier.accept_sequential_step(", "if (2 == state.verifier.accept_sequential_step("),
     Mutation("separate-apply-is-unchecked", "../loop/step_applier.cpp", "if (successor_hash_ &&", "if (false &&"),
-    Mutation("carries-are-not-compared", "../loop/verification/step_verifier.cpp",
-             "compare_with_neighbors(carry.term, step, kCarryDomain)", "Hash128()"),
     Mutation("slices-are-not-compared", "../loop/chained_batch.cpp", "verifier_.record_slice_boundary(",
              "if (false) verifier_.record_slice_boundary("),
     Mutation("leaders-keep-their-parameters", "../loop/speculator.cpp", "if (parameters_.is_uniform())", "if (false)"),
@@ -162,6 +160,9 @@ POSITION_MUTATIONS = [
 
 # No seed of a simulator finds these. Each entry has a test program, the test that must fail, and the defect.
 TEST_MUTATIONS = [
+    ("loop_tests", "StepVerifier.AnyWrongStateOrCarryChangesTheSum",
+     Mutation("carries-are-not-compared", "../loop/verification/step_verifier.cpp",
+              "compare_with_neighbors(carry.term, step, kCarryDomain)", "Hash128()")),
     ("protocol_tests", "MailboxTest.ALateDuplicateKeepsTheMessagesOfALaterExecution",
      Mutation("late-duplicate-resets-an-inbox", "messaging/mailbox.cpp",
               "if (header.key.execution < inbox.execution) return {};",

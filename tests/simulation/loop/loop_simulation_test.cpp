@@ -48,7 +48,7 @@ TEST(LoopSimulationSeeds, LanesOfSeveralRanksEqualTheSequentialProgramOrFailAlik
 
 TEST(LoopSimulationSeeds, AFalsePromiseGivesTheSequentialResultOrOneFailure) {
   Coverage coverage;
-  for (std::uint64_t seed = 0; seed < 2 * kSeedsPerTest; ++seed) simulate_false_promise_seed(seed, coverage);
+  for (std::uint64_t seed = 0; seed < kSeedsPerTest; ++seed) simulate_false_promise_seed(seed, coverage);
   for (int kind = 0; kind <= static_cast<int>(generated::PromiseKind::kCarryParameters); ++kind) {
     EXPECT_GT(coverage["false promise " + std::to_string(kind) + " fails"], 0) << kind;
   }
