@@ -21,7 +21,7 @@ takes a call for each rank. A program with a false option would then succeed, th
 |---|---|---|
 | Each leader computes its own carry | With a false `is_exact`, two leaders get different totals. The states telescope, and one leader returns a wrong result | Neighbors also compare their carries' hashes |
 | A chained batch computes the carry between two slices twice | The second owner's comes from the summaries, in another parenthesisation | A pair of terms for that carry |
-| Sparse state | With (index, value) alone, a lane that only reads a wrong value adds and subtracts the same term | The scan carries the last writer of each element: 4 bytes in memory, 1 or 2 on the wire |
+| Sparse state | With (index, value) alone, a lane that only reads a wrong value adds and subtracts the same term | The scan carries the last writer of each element: 1 or 2 bytes on the wire. In memory it reuses the table of positions; an array of its own would have lowered the longest sparse vector of 8-byte elements by a fifth |
 | Steps that run rank after rank | Some lanes have applied the step already, with states from the scan, and `apply` must not run twice | Leaders keep their hashes, and sparse indices, until a step is verified. A sparse hash is a sum over elements, so a part of it can be replaced |
 | Lanes had applied different numbers of steps at a batch's start | A lane of one rank deferred its last step, and a lane of several did not | It defers only if every lane has one rank |
 | The verifying application copied identities too | A false `has_exact_identity` was then invisible | It omits an application only if the previous rank had the same two operands |

@@ -45,7 +45,7 @@ BlockOperator::BlockOperator(const OperatorView& operation, std::size_t vector_b
       vector_offset_(align_size(sizeof(BlockHeader), alignment_)),
       index_offset_(vector_offset_ + align_size(vector_bytes, alignment_)),
       index_bytes_(is_sparse ? align_size(element_count_ * sizeof(std::uint32_t), alignment_) : 0),
-      block_bytes_(index_offset_ + 3 * index_bytes_) {
+      block_bytes_(index_offset_ + 2 * index_bytes_) {
   sequential_operation_.identity = nullptr;
   const auto* const identity = static_cast<const std::byte*>(operation.identity);
   while (identity != nullptr && identities_.size() < std::min(vector_bytes, kIdentityPatternBytes)) {

@@ -70,7 +70,7 @@ class BlockOperator {
   [[nodiscard]] std::span<const std::uint32_t> get_indices(const std::byte* block) const noexcept {
     return {reinterpret_cast<const std::uint32_t*>(block + index_offset_), get_stored_count(block)};
   }
-  // Their writers, in the same order. Those of a `fold`'s result are undefined.
+  // Their writers, in the same order. fold_block and apply_block overwrite them with a table of positions.
   [[nodiscard]] std::span<std::uint32_t> get_writers(std::byte* block) const noexcept {
     return get_writers_as<std::uint32_t>(block);
   }
@@ -188,7 +188,7 @@ class BlockOperator {
  private:
   template <typename Word, typename Byte>
   [[nodiscard]] std::span<Word> get_writers_as(Byte* block) const noexcept {
-    return {reinterpret_cast<Word*>(block + index_offset_ + 2 * index_bytes_), get_stored_count(block)};
+    return {reinterpret_cast<Word*>(block + index_offset_ + index_bytes_), get_stored_count(block)};
   }
 
   // sparse_blocks.cpp defines these.
@@ -213,7 +213,7 @@ class BlockOperator {
   std::size_t alignment_;
   std::size_t vector_offset_;
   std::size_t index_offset_;
-  std::size_t index_bytes_;  // Of each of the indices, a table of positions and the writers. 0 in a dense loop.
+  std::size_t index_bytes_;  // Of the indices, and of the writers after them. 0 if all blocks are dense.
   std::size_t block_bytes_;
   std::vector<std::byte> identities_;  // The start of a vector of identity elements.
   mutable operators::SelectiveCombiner combiner_;

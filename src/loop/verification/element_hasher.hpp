@@ -1,5 +1,5 @@
 // Hashes elements by their values. It omits padding and, if the element type has operator==, the sign of a
-// floating-point zero, the payload of a NaN and the unused bytes of a union.
+// floating-point zero or a NaN, and the unused bytes of a union.
 #pragma once
 
 #include <cstddef>
