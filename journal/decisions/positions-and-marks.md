@@ -19,7 +19,7 @@ Plain calls had no check at all.
 The position changes only at a mark, a loop or a recovery, because ranks that were equal stay equal within an epoch. Putting the call's
 index into it would have rewritten each rank's signature in shared memory in every call. It stays outside the plan cache's key: batches
 overlap, and share a cached plan. So an epoch can form at unequal positions, but no call of it can succeed or show a provisional value.
-A signature grew from 80 to 112 bytes. Only a request for a late message and a failure report carry it whole.
+A signature grew from 88 to 120 bytes. Only a request for a late message and a failure report carry it whole.
 
 ## What counts
 The first version counted successful calls. Each further field answers a counterexample in which the counts are equal.
@@ -73,3 +73,8 @@ identity could continue the previous day's run; they now share the job's counts.
 The change deleted 1,839 lines from `src` and `include` and added 1,000. In the tests it deleted 1,449 and added 943.
 `loop_simulator --positions --seeds 1000` found no wrong value: 298 runs survived restarts with marks, 218 without marks were refused after
 a restart and 57 after faults of survivors only, and 181 repeated their call at equal positions.
+5,000 further seeds found none either. Without the position's hash, seed 1 has a wrong value; with marks that are stable at once, seed 31 loses an effect.
+
+Six ranks ran 20,000 plain scans with marks through 60 kills at random instants, on one host and on three, and under each agreement
+level. All 120,000 written prefixes were right in each of the four runs. On one rank, with -O1 on a loaded machine, a scan took 417 to
+523 ns without marks and 573 to 684 ns with one in each step (three runs each). The cost of a mark on several hosts was not measured.
