@@ -25,7 +25,7 @@ drop_caches
 result=$("$rankscan" replay "${layout[@]}" --trades "$directory/shards" --fee-bps 2.5 --output "$directory/output" \
   --json "$@")
 
-# Direct I/O in large requests, with no computation. 256 generated events give 259 records of 64 bytes.
+# Direct I/O in large requests, with no computation. It writes as many bytes as the replay has.
 request_bytes=$((8 << 20))
 drop_caches
 start_time=$EPOCHREALTIME
@@ -34,7 +34,7 @@ for ((rank = rank_count * node_rank / node_count; rank < rank_count * (node_rank
   dd if="$shard" of=/dev/null bs="$request_bytes" iflag=direct status=none
 done
 dd if=/dev/zero of="$directory/probe" bs="$request_bytes" oflag=direct conv=fsync status=none \
-  count=$((event_count * 259 * 64 / 256 / node_count)) iflag=count_bytes
+  count="$(du -sb "$directory/output" | cut -f1)" iflag=count_bytes
 disk_us=$((${EPOCHREALTIME/[.,]/} - ${start_time/[.,]/}))
 rm "$directory/probe"
 echo "{\"disk_seconds\": ${disk_us}e-6, ${result#\{}"

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "replay/output/record_codec.hpp"
+
 namespace rankscan::replay {
 namespace {
 
@@ -78,9 +80,12 @@ template <typename Maps>
 [[gnu::hot]] void ReplayRules::apply_events(EventRange range, const SurchargedBooks& books, Maps state,
                                             StepOutput& output) {
   const bool is_stored = output.is_stored();
+  const auto first_offset = static_cast<std::uint64_t>(state[kRecordCounter].counter);
   records_.clear();
   output.add_to_digest(kernel_.replay_events(range, get_fee_rates(books), state, is_stored ? &records_ : nullptr));
-  if (is_stored) output.append_bytes(std::as_bytes(std::span(records_)));
+  if (!is_stored) return;
+  encode_records(records_, first_offset, extent_);
+  output.append_bytes(extent_);
 }
 
 std::uint64_t ReplayRules::visit_step_records(std::uint64_t step, std::span<AffineMap> carry,

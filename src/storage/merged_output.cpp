@@ -251,6 +251,14 @@ std::span<const std::byte> MergedOutput::read_extent() {
   return std::span(extent_buffer_).first(read(extent_buffer_));
 }
 
+std::uint64_t MergedOutput::skip_extents(std::uint64_t max_bytes) {
+  std::uint64_t skipped_bytes = 0;
+  while (advance_to_unread_bytes() && unread_.extent.byte_count <= max_bytes - skipped_bytes) {
+    skipped_bytes += std::exchange(unread_.extent.byte_count, 0);
+  }
+  return skipped_bytes;
+}
+
 std::uint64_t MergedOutput::skip(std::uint64_t byte_count) {
   std::uint64_t skipped_bytes = 0;
   while (skipped_bytes < byte_count && advance_to_unread_bytes()) {

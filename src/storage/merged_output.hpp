@@ -39,6 +39,8 @@ class MergedOutput {
   // Returns the rest of the current extent, or else the next one that is not empty: one partition's output of one step.
   // It is valid until the next call, and empty only at the checkpoint's step.
   std::span<const std::byte> read_extent();
+  // Skips whole extents of at most `max_bytes` together, without reading them. Returns their byte count.
+  std::uint64_t skip_extents(std::uint64_t max_bytes);
 
  private:
   // Adjacent blocks of one partition in a file of recomputed output, with ascending steps.

@@ -23,6 +23,7 @@ target_link_libraries(books_file_fuzzer PRIVATE rankscan_replay_input)
 foreach(name IN ITEMS csv_schema csv_tokenizer csv_value)
   target_link_libraries(${name}_fuzzer PRIVATE rankscan_replay_input)
 endforeach()
+target_link_libraries(record_codec_fuzzer PRIVATE rankscan_replay)
 target_link_libraries(trade_file_fuzzer PRIVATE rankscan_replay_input)
 target_link_libraries(shard_transfer_fuzzer PRIVATE rankscan_replay_input)
 target_compile_definitions(shard_transfer_fuzzer PRIVATE

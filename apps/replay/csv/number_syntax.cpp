@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <limits>
+
 #include "replay/input/input_error.hpp"
 #include "replay/input/text.hpp"
 
@@ -32,7 +34,8 @@ ParsedNumber NumberSyntax::read_number(std::string_view text, int decimals, Int1
     return fmt::format("{} in column {}", quote_value(text), quote_value(column_name));
   };
   ParsedNumber number = parse_number(text, decimals, separator_);
-  if (number.value > max_value || number.value < -max_value) {
+  // A balance can be the least Int128, which has no negation.
+  if (max_value < std::numeric_limits<Int128>::max() && (number.value > max_value || number.value < -max_value)) {
     number.error = DecimalError::kOutOfRange;
   }
   if (number.error != DecimalError::kNone) {

@@ -43,6 +43,7 @@ std::string format_header(Column first, Column last) {
 
 // Returns kColumnCount for another name.
 std::size_t find_column(std::string_view name) {
+  if (equals_ignoring_case(name, "ccy")) return kCurrencyColumn;
   return std::ranges::find(kColumnNames, normalize_name(name), normalize_name) - kColumnNames.begin();
 }
 

@@ -32,8 +32,7 @@ BooksByEvent read_sample(storage::PartReader reader) {
   while (const std::optional<storage::StoredBlock> block = reader.read_next_block()) {
     for (const storage::Extent& extent : reader.read_index(*block)) {
       if (!reader.verify_extent(*block, extent)) continue;
-      for (std::uint64_t offset = 0; offset + sizeof(Record) <= extent.byte_count; offset += sizeof(Record)) {
-        const Record record = read_stored_record(reader, extent.file_offset + offset);
+      for (const Record& record : read_stored_records(reader, extent)) {
         books.emplace(record.event_index, record.book);
         if (books.size() == kSampleEventCount) return books;
       }
@@ -48,13 +47,10 @@ struct RecordSum {
   std::map<std::uint64_t, int> copy_count_changes;  // By event index. The changes of adjacent extents cancel.
 
   void add_extent(storage::PartReader& reader, const storage::Extent& extent) {
-    if (extent.byte_count < sizeof(Record)) return;
-    EventRange range{.begin = read_stored_record(reader, extent.file_offset).event_index};
-    for (std::uint64_t offset = 0; offset + sizeof(Record) <= extent.byte_count; offset += sizeof(Record)) {
-      const Record record = read_stored_record(reader, extent.file_offset + offset);
-      hash += hash_record(record, 0);
-      range.end = record.event_index + 1;
-    }
+    const std::vector<Record> records = read_stored_records(reader, extent);
+    if (records.empty()) return;
+    for (const Record& record : records) hash += hash_record(record, 0);
+    const EventRange range{records.front().event_index, records.back().event_index + 1};
     for (const auto& [index, change] : {std::pair(range.begin, 1), std::pair(range.end, -1)}) {
       if ((copy_count_changes[index] += change) == 0) copy_count_changes.erase(index);
     }

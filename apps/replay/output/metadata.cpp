@@ -13,7 +13,7 @@ using Json = nlohmann::ordered_json;
 
 constexpr const char* kProgramName = "rankscan replay";
 
-// An argument of numpy.dtype, which has no 128-bit integer.
+// Of `rankscan records --binary`. It is an argument of numpy.dtype, which has no 128-bit integer.
 Json describe_record_type() {
   return {{"names",
            {"event", "book", "kind", "leg", "position_low", "position_high", "cash_low", "cash_high", "fees_low",
@@ -34,6 +34,7 @@ std::string encode_metadata(const EventSource& source) {
   const Json metadata{
       {"program", kProgramName},
       {"record_type", describe_record_type()},
+      {"record_encoding", "deltas-1"},
       {"decimals", {{"position", kQuantityDecimals}, {"cash", kMoneyDecimals}, {"fees", kMoneyDecimals}}},
       {"kinds", kRecordKindNames},
       {"symbols", labels.symbols},

@@ -44,9 +44,13 @@ bool has_saved_records(const std::vector<storage::Directory>& directories, const
   std::vector<Record> records(kBufferRecordCount);
   std::uint64_t digest = 0;
   std::uint64_t offset = 0;
-  while (const std::size_t count = output.read(std::as_writable_bytes(std::span(records))) / sizeof(Record)) {
-    digest += hash_records(std::span(records).first(count), offset);
-    offset += count;
+  RecordDecoder decoder;
+  for (Bytes extent = output.read_extent(); !extent.empty(); extent = output.read_extent()) {
+    for (decoder.begin_extent(extent); decoder.get_remaining_count() != 0;) {
+      const std::span<const Record> decoded = decoder.decode_records(records);
+      digest += hash_records(decoded, offset);
+      offset += decoded.size();
+    }
   }
   return offset == snapshot.record_count && digest == snapshot.digest;
 } catch (const std::runtime_error&) {
@@ -76,7 +80,10 @@ RecordReader::RecordReader(std::span<const std::filesystem::path> paths, bool al
   } else {
     run = read_version_1_directories(directories);
   }
-  output_ = std::make_unique<storage::MergedOutput>(std::move(directories), std::move(run), allows_partial);
+  open_output_ = [directories = std::move(directories), run = std::move(run), allows_partial] {
+    return std::make_unique<storage::MergedOutput>(directories, run, allows_partial);
+  };
+  output_ = open_output_();
   snapshot_ = decode_checkpoint_state(output_->get_checkpoint().step, output_->get_checkpoint().state);
 }
 
@@ -84,24 +91,57 @@ RecordReader::~RecordReader() = default;
 
 std::uint64_t RecordReader::get_step_count() const noexcept { return output_->get_manifest().step_count; }
 
+void RecordReader::begin_next_extent() {
+  decoder_.begin_extent(output_->read_extent());
+  if (decoder_.get_remaining_count() == 0 || decoder_.get_first_offset().value_or(offset_) != offset_) {
+    throw InputError(
+        fmt::format("the output has no record {}, but its checkpoint has {} records", offset_, snapshot_.record_count));
+  }
+}
+
+// The bytes that are skipped cannot hold more than the records before `offset`, so each round covers a fraction of the
+// distance. The next extent then tells its own offset.
+void RecordReader::seek_extent(std::uint64_t offset) {
+  while (offset_ + decoder_.get_remaining_count() <= offset) {
+    offset_ += decoder_.get_remaining_count();
+    // An extent of release 0.3 has no offset, and is probably followed by more.
+    if (!decoder_.get_first_offset() || output_->skip_extents((offset - offset_) * kMinRecordBytes) == 0) {
+      begin_next_extent();
+      continue;
+    }
+    decoder_.begin_extent(output_->read_extent());
+    if (decoder_.get_first_offset().value_or(UINT64_MAX) > offset) {
+      output_ = open_output_();
+      offset_ = 0;
+      for (begin_next_extent(); offset_ + decoder_.get_remaining_count() <= offset; begin_next_extent()) {
+        offset_ += decoder_.get_remaining_count();
+      }
+      return;
+    }
+    offset_ = *decoder_.get_first_offset();
+  }
+}
+
 void RecordReader::skip_records(std::uint64_t count) {
-  count = std::min({count, snapshot_.record_count - offset_, UINT64_MAX / sizeof(Record)});
-  check_record_count(count, output_->skip(count * sizeof(Record)));
+  if (count >= snapshot_.record_count - offset_) {
+    offset_ = snapshot_.record_count;
+    return;
+  }
+  const std::uint64_t offset = offset_ + count;
+  seek_extent(offset);
+  while (offset_ < offset) read_records(offset - offset_);
 }
 
 std::span<const Record> RecordReader::read_records(std::uint64_t max_count) {
   const std::span<Record> records =
       std::span(buffer_).first(std::min({max_count, snapshot_.record_count - offset_, buffer_.size()}));
-  check_record_count(records.size(), output_->read(std::as_writable_bytes(records)));
-  return records;
-}
-
-void RecordReader::check_record_count(std::uint64_t requested_count, std::uint64_t byte_count) {
-  offset_ += byte_count / sizeof(Record);
-  if (byte_count != requested_count * sizeof(Record)) {
-    throw InputError(
-        fmt::format("the output has {} records, but its checkpoint has {}", offset_, snapshot_.record_count));
+  for (std::span<Record> rest = records; !rest.empty();) {
+    if (decoder_.get_remaining_count() == 0) begin_next_extent();
+    const std::size_t count = decoder_.decode_records(rest).size();
+    offset_ += count;
+    rest = rest.subspan(count);
   }
+  return records;
 }
 
 void RecordReader::verify_records() {
@@ -109,7 +149,7 @@ void RecordReader::verify_records() {
   for (auto records = read_records(UINT64_MAX); !records.empty(); records = read_records(UINT64_MAX)) {
     digest += hash_records(records, offset_ - records.size());
   }
-  if (digest != snapshot_.digest || output_->skip(1) != 0) {
+  if (digest != snapshot_.digest || decoder_.get_remaining_count() != 0 || output_->skip(1) != 0) {
     throw InputError(fmt::format("the output does not match its checkpoint, which has {} records with digest {:016x}",
                                  snapshot_.record_count, snapshot_.digest));
   }

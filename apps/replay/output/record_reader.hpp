@@ -1,12 +1,14 @@
-// Reads the saved records of a replay in offset order, with bounded memory.
+// Reads the saved records of a replay in offset order, one extent at a time.
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <span>
 #include <vector>
 
 #include "replay/output/metadata.hpp"
+#include "replay/output/record_codec.hpp"
 #include "replay/record.hpp"
 #include "replay/snapshot.hpp"
 
@@ -40,12 +42,18 @@ class RecordReader {
   void verify_records();
 
  private:
-  void check_record_count(std::uint64_t requested_count, std::uint64_t byte_count);
+  using OutputOpener = std::function<std::unique_ptr<storage::MergedOutput>()>;
 
+  // Moves to an extent at or before `offset` without reading most of those before it.
+  void seek_extent(std::uint64_t offset);
+  void begin_next_extent();
+
+  OutputOpener open_output_;
   std::unique_ptr<storage::MergedOutput> output_;
   BookLabels labels_;
   Snapshot snapshot_;
   std::uint64_t offset_ = 0;
+  RecordDecoder decoder_;
   std::vector<Record> buffer_;
 };
 

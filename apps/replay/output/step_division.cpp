@@ -8,18 +8,10 @@
 
 #include "replay/event_source.hpp"
 #include "replay/input/input_error.hpp"
+#include "replay/output/record_codec.hpp"
 
 namespace rankscan::replay {
 namespace {
-
-// The smallest range with the events of all records of the intact `extent`.
-EventRange read_event_range(storage::PartReader& reader, const storage::Extent& extent) {
-  const auto read_event_index = [&](std::uint64_t offset) {
-    return read_stored_record(reader, extent.file_offset + offset).event_index;
-  };
-  if (extent.byte_count < sizeof(Record)) return {};
-  return {read_event_index(0), read_event_index(extent.byte_count - sizeof(Record)) + 1};
-}
 
 bool contains_range(EventRange outer, EventRange inner) {
   return inner.begin == inner.end || (outer.begin <= inner.begin && inner.end <= outer.end);
@@ -34,11 +26,11 @@ enum class Evidence : std::uint8_t {
 };
 
 // For an extent whose records are of events in `range`. A source that lacks these events gives no evidence.
-Evidence compare_record_count(EventSource& source, EventRange range, const storage::Extent& extent) try {
+Evidence compare_record_count(EventSource& source, EventRange range, std::uint64_t stored_count) try {
   std::uint64_t record_count = 0;
   source.visit_events(
       range, [&](std::uint64_t /*index*/, const Event& event) { record_count += get_record_count(event.kind); });
-  return record_count * sizeof(Record) == extent.byte_count ? Evidence::kEqualRecords : Evidence::kOtherDivision;
+  return record_count == stored_count ? Evidence::kEqualRecords : Evidence::kOtherDivision;
 } catch (const InputError&) {
   return Evidence::kAmbiguous;
 }
@@ -59,12 +51,14 @@ Evidence examine_part_file(storage::PartReader reader, Partition partition, Even
       // A corrupt extent is no evidence, and the job computes it again.
       if ((range.begin == other_range.begin && range.end == other_range.end) || !reader.verify_extent(*block, extent))
         continue;
-      const EventRange stored_range = read_event_range(reader, extent);
+      const std::vector<Record> records = read_stored_records(reader, extent);
+      const EventRange stored_range =
+          records.empty() ? EventRange() : EventRange{records.front().event_index, records.back().event_index + 1};
       if (!contains_range(range, stored_range)) return Evidence::kOtherDivision;
       if (!contains_range(other_range, stored_range)) return Evidence::kSameDivision;
       if (contains_range(other_range, range)) continue;
-      evidence =
-          std::max(evidence, source != nullptr ? compare_record_count(*source, range, extent) : Evidence::kAmbiguous);
+      evidence = std::max(
+          evidence, source != nullptr ? compare_record_count(*source, range, records.size()) : Evidence::kAmbiguous);
       if (evidence == Evidence::kOtherDivision) return evidence;
     }
   }
@@ -90,11 +84,16 @@ bool stores_step_division(const storage::Directory& directory) try {
 
 }  // namespace
 
-Record read_stored_record(storage::PartReader& reader, std::uint64_t file_offset) {
-  storage::Extent extent{file_offset, sizeof(Record)};
-  Record record{};
-  std::ranges::copy(reader.read_chunk(extent), std::as_writable_bytes(std::span(&record, 1)).begin());
-  return record;
+std::vector<Record> read_stored_records(storage::PartReader& reader, storage::Extent extent) {
+  std::vector<std::byte> bytes;
+  for (Bytes chunk = reader.read_chunk(extent); !chunk.empty(); chunk = reader.read_chunk(extent)) {
+    bytes.insert(bytes.end(), chunk.begin(), chunk.end());
+  }
+  RecordDecoder decoder;
+  decoder.begin_extent(bytes);
+  std::vector<Record> records(decoder.get_remaining_count());
+  decoder.decode_records(records);
+  return records;
 }
 
 RunIdentity::value_type describe_step_division(bool is_uneven) {

@@ -2,6 +2,8 @@
 // fingerprint, but a rank's stored records fit only the division that wrote them.
 #pragma once
 
+#include <vector>
+
 #include "rankscan/output.hpp"
 #include "replay/config.hpp"
 #include "replay/input/partition.hpp"
@@ -10,8 +12,8 @@
 
 namespace rankscan::replay {
 
-// `file_offset` is inside an intact extent.
-[[nodiscard]] Record read_stored_record(storage::PartReader& reader, std::uint64_t file_offset);
+// `extent` is intact.
+[[nodiscard]] std::vector<Record> read_stored_records(storage::PartReader& reader, storage::Extent extent);
 
 // The parameter of a run's identity.
 [[nodiscard]] RunIdentity::value_type describe_step_division(bool is_uneven);

@@ -162,7 +162,7 @@ TEST_F(ReplayOutput, RecomputesTheFilesOfALostDisk) {
 
 TEST_F(ReplayOutput, RecomputesTwoCorruptFilesInOneResume) {
   corrupt_file(output_directory / "part-00001", 100'000);
-  std::filesystem::resize_file(output_directory / "part-00002", 300'001);
+  resize_file(output_directory / "part-00002", file_size(output_directory / "part-00002") / 2 + 1);
   expect_refusal("records --check", "is truncated or corrupt");
   expect_resume_to_restore_records();
 }
@@ -171,7 +171,7 @@ TEST_F(ReplayOutput, DetectsAndRecomputesCorruptRecords) {
   corrupt_file(output_directory / "part-00001", 100'000);
   expect_refusal("records --check", "part-00001 is truncated or corrupt");
   expect_resume_to_restore_records();
-  std::filesystem::resize_file(output_directory / "part-00002", 300'001);
+  resize_file(output_directory / "part-00002", file_size(output_directory / "part-00002") / 2 + 1);
   expect_refusal("records --check", "part-00002 is truncated or corrupt");
   expect_resume_to_restore_records();
 }

@@ -18,11 +18,14 @@ class RangeLimitTest : public testing::Test {
                                         path / "closing.csv"});
   }
 
+  // Up to its fees.
   std::string read_closing_row() {
     std::string header;
     std::string row;
     std::ifstream(directory_.get_path() / "closing.csv") >> header >> row;
-    return row;
+    std::size_t end = 0;
+    for (int field = 0; field < 4; ++field) end = row.find(',', end + 1);
+    return row.substr(0, end);
   }
 
  private:

@@ -125,6 +125,37 @@ TEST(StoredFormats, RecomputedOutputIsReadAndResumes) {
   EXPECT_EQ(run_rankscan("records --check", {directory.get_path()}).standard_output, expected);
 }
 
+// Resuming gives the run extents of both encodings. Without a part file, even its first extent is recomputed.
+TEST(StoredFormats, RecordsStartAtAnyOffsetInEitherEncoding) {
+  for (const std::string removed_name : {"", "part-00000", "all"}) {
+    const TemporaryDirectory directory;
+    if (removed_name != "all") std::filesystem::copy(get_stored_path("0.2.0/shards-run"), directory.get_path());
+    if (!removed_name.empty()) std::filesystem::remove(directory.get_path() / removed_name);
+    run_replay("-n 2 --fee-bps 2.5 --resume",
+               {"--trades", get_stored_path("0.2.0/shards"), "--output", directory.get_path()});
+    const std::string records = run_rankscan("records --binary", {directory.get_path()}).standard_output;
+    ASSERT_EQ(records.size(), 64U * 286);
+    for (const std::size_t offset : {0, 1, 2, 57, 113, 200, 284, 285, 286, 300}) {
+      EXPECT_TRUE(run_rankscan("records --binary --count 3 --offset " + std::to_string(offset), {directory.get_path()})
+                      .standard_output == records.substr(std::min(records.size(), 64 * offset), std::size_t{64} * 3))
+          << removed_name << " " << offset;
+    }
+  }
+}
+
+TEST(StoredFormats, TheFilesOfFormatVersion8AreRead) {
+  EXPECT_EQ(run_rankscan("records --check", {get_stored_path("0.4.0/file-run")}).standard_output,
+            "71 records of 70 of 70 steps are intact, digest 7db38848d3dbd5a1\n");
+  for (const char* name : {"0.4.0/trades.bin", "0.4.0/shards"}) {
+    const TemporaryDirectory directory;
+    const std::filesystem::path closing_path = directory.get_path() / "closing.csv";
+    EXPECT_EQ(
+        run_replay("-n 2 --fee-bps 1.5", {"--trades", get_stored_path(name), "--closing", closing_path})["digest"],
+        "7db38848d3dbd5a1");
+    EXPECT_EQ(read_file(closing_path), read_file(get_stored_path("0.4.0/closing.csv")));
+  }
+}
+
 TEST(StoredFormats, AnInterruptedRunOnLocalDisksResumesAndGetsTwoCopies) {
   const TemporaryDirectory directory;
   std::filesystem::copy(get_stored_path("0.3.0/local-run"), directory.get_path(),

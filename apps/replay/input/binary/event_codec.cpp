@@ -7,6 +7,7 @@
 
 #include "base/assert.hpp"
 #include "replay/hash.hpp"
+#include "replay/input/binary/decimal_zeros.hpp"
 
 namespace rankscan::replay {
 namespace {
@@ -23,7 +24,6 @@ static_assert(kMaxBlockBytes <= kBlockSizeMask);
 // The codes after those of EventKind are trades with the other values of FeeKind.
 constexpr unsigned kLastKindCode = static_cast<unsigned>(kLastEventKind);
 static_assert(kLastKindCode + static_cast<unsigned>(kLastFeeKind) == 7);
-constexpr std::array<std::uint64_t, 8> kPowersOfTen{1, 10, 100, 1000, 10'000, 100'000, 1'000'000, 10'000'000};
 
 // The values that a field may have, as a range of unsigned integers that may wrap around.
 struct ValueRange {
@@ -54,36 +54,16 @@ struct PackedInteger {
   unsigned byte_count = 0;
 };
 
-// Modulo 2^64, by Newton's iteration.
-constexpr std::uint64_t invert_odd_integer(std::uint64_t value) {
-  std::uint64_t inverse = value;
-  while (inverse * value != 1) inverse *= 2 - inverse * value;
-  return inverse;
-}
-
-// Divides by 10^kZeroCount if that is exact, and returns the zeros removed. Granlund and Montgomery's test needs one
-// multiplication and no branch, which would be unpredictable.
-template <unsigned kZeroCount>
-unsigned remove_zeros(std::uint64_t& magnitude) {
-  constexpr std::uint64_t kInverse = invert_odd_integer(kPowersOfTen[kZeroCount] >> kZeroCount);
-  const std::uint64_t quotient = std::rotr(magnitude * kInverse, kZeroCount);
-  const std::uint64_t mask = 0 - static_cast<std::uint64_t>(quotient <= UINT64_MAX / kPowersOfTen[kZeroCount]);
-  magnitude ^= (magnitude ^ quotient) & mask;
-  return kZeroCount & static_cast<unsigned>(mask);
-}
-
 [[gnu::always_inline]] inline PackedInteger pack_integer(std::int64_t value) {
   const auto sign_mask = static_cast<std::uint64_t>(value >> 63);
   std::uint64_t magnitude = (static_cast<std::uint64_t>(value) ^ sign_mask) - sign_mask;
-  unsigned exponent = remove_zeros<4>(magnitude);
-  exponent += remove_zeros<2>(magnitude);
-  exponent += remove_zeros<1>(magnitude);
+  const unsigned exponent = remove_up_to_7_zeros(magnitude);
   const std::uint64_t mantissa = 2 * magnitude + sign_mask;
   return {mantissa, exponent, static_cast<unsigned>(std::bit_width(mantissa) + 7) / 8};
 }
 
 std::int64_t unpack_integer(std::uint64_t mantissa, std::uint64_t exponent) {
-  return static_cast<std::int64_t>((mantissa >> 1U ^ (0 - (mantissa & 1U))) * kPowersOfTen[exponent]);
+  return static_cast<std::int64_t>((mantissa >> 1U ^ (0 - (mantissa & 1U))) * kStoredPowersOfTen[exponent]);
 }
 
 // Both access a whole word at `cursor`, so a buffer has that much slack.

@@ -122,7 +122,7 @@ TEST(BooksFileTest, OnlyAClosingFileIsExemptFromTheDecimalComma) {
 }
 
 TEST(BooksFileTest, ReadsFilesThatUsersWrite) {
-  for (const char* text : {"\uFEFFBooks\r\n\r\nCash;Symbol;Currency;Position;Fees\r\n-1.200,50;A;$;7;0\r\n",
+  for (const char* text : {"\uFEFFBooks\r\n\r\nCash;Symbol;Ccy;Position;Fees\r\n-1.200,50;A;$;7;0\r\n",
                            "symbol,position,cash\nA,7,\"($1,200.5)\""}) {
     EXPECT_THAT(parse_books(text), ElementsAre(BookRow{"A", {7 * kQuantityScale, -2401 * kMoneyScale / 2, 0}, "$"}));
   }
