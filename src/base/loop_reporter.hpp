@@ -11,12 +11,13 @@
 namespace rankscan {
 
 enum class LoopSignal : std::uint8_t {
-  kRecoverable,    // The rank is in a loop that recovers from a failed epoch, so the policy may end the epoch.
-  kDiskOperation,  // An operation on an output file is in progress.
-  kDiskWait,       // The rank cannot continue until such an operation of its own has ended.
-  kDiskFailure,    // An operation on an output file has failed or timed out.
+  kRecoverable,     // The rank is in a loop that recovers from a failed epoch, so the policy may end the epoch.
+  kDiskOperation,   // An operation on an output file is in progress.
+  kDiskWait,        // The rank cannot continue until such an operation of its own has ended.
+  kDiskFailure,     // An operation on an output file has failed or timed out.
+  kTooFewMachines,  // The loop cannot save its output until its ranks run on more machines.
 };
-inline constexpr std::size_t kLoopSignalCount = 4;
+inline constexpr std::size_t kLoopSignalCount = 5;
 
 // In a host's shared memory: for each signal, how often the host's ranks currently raise it.
 struct LoopSignalCounts {

@@ -3,11 +3,14 @@
 #include <fmt/core.h>
 
 #include <stdexcept>
+#include <thread>
 
+#include "base/duration.hpp"
 #include "base/loop_state.hpp"
 #include "loop/configuration_check.hpp"
 #include "loop/output_report.hpp"
 #include "storage/format/checksum.hpp"
+#include "system/diagnostic.hpp"
 
 namespace rankscan::loop {
 
@@ -22,6 +25,9 @@ std::uint64_t LoopOutput::open(std::uint64_t initial_checksum) {
   }
   const std::uint64_t max_step = context_.store->open().begin;
   context_.record_missing_output(context_.store->get_missing_output());
+  machine_signal_.reset();
+  if (context_.store->needs_machines())
+    machine_signal_.emplace(detail::get_loop_state(context_.communicator).reporter, LoopSignal::kTooFewMachines);
   return max_step;
 }
 
@@ -40,6 +46,7 @@ Snapshot LoopOutput::load_later_state(Snapshot snapshot, std::uint64_t max_step)
 
 bool LoopOutput::commit(const Snapshot& result, const RepeatSteps& repeat_steps) {
   if (!context_.store) return true;
+  if (machine_signal_ && wait_for_halt_request(result)) return false;
   while (true) {
     const storage::StepRange steps = context_.store->commit({result.step, encode_checkpoint_state(result)});
     context_.record_missing_output(context_.store->get_missing_output());
@@ -57,6 +64,26 @@ bool LoopOutput::commit(const Snapshot& result, const RepeatSteps& repeat_steps)
   report_copy_sets();
   record_saved_step_count(result.step);
   return true;
+}
+
+// The job gives ranks to a host that joins, for which it halts the loop. Returns false if none has joined in time.
+bool LoopOutput::wait_for_halt_request(const Snapshot& result) {
+  save(result);
+  const std::chrono::nanoseconds timeout = context_.options.output.io_timeout;
+  if (context_.communicator.rank() == 0) {
+    print_diagnostic(
+        fmt::format("warning: waiting up to {} (--io-timeout) for a host that can store a copy of the output",
+                    format_duration(timeout.count())));
+  }
+  enum : std::uint8_t { kWaiting, kTimedOut, kHalting };
+  const std::unique_ptr<storage::RankGroup> group = storage::make_rank_group(context_.communicator);
+  std::uint64_t state = kWaiting;
+  for (const auto start_time = std::chrono::steady_clock::now(); state == kWaiting;) {
+    std::this_thread::sleep_for(storage::get_max_blocking_time(context_.communicator.get_timeout()));
+    state = std::chrono::steady_clock::now() - start_time < timeout ? kWaiting : kTimedOut;
+    state = group->reduce_max(context_.poll_halt_request() ? std::uint64_t{kHalting} : state);
+  }
+  return state == kHalting;
 }
 
 bool LoopOutput::validate_commit() {

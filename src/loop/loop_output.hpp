@@ -34,12 +34,14 @@ class LoopOutput {
   bool report_disk_failure();
 
  private:
+  bool wait_for_halt_request(const Snapshot& result);
   void report_copy_sets();
   void record_saved_step_count(std::uint64_t step_count);
 
   LoopContext& context_;
   std::uint64_t directory_key_;
   std::optional<ScopedLoopSignal> disk_failure_signal_;
+  std::optional<ScopedLoopSignal> machine_signal_;
 };
 
 }  // namespace rankscan::loop

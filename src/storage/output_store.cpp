@@ -118,6 +118,12 @@ StepRange OutputStore::open() {
   return steps;
 }
 
+bool OutputStore::can_gain_machines() const {
+  const std::uint32_t copy_count = replicator_.get_copy_count();
+  return environment_.can_ranks_move && copy_count <= io_.group.get_rank_count() &&
+         std::cmp_less_equal(copy_count, environment_.describe_host().job_machine_count);
+}
+
 // Throws on rank 0 if the output can never be saved. Until the commit, a job's ranks may still move to other machines.
 void OutputStore::check_machine_count(bool is_commit) const {
   if (replicator_.has_enough_machines() || io_.group.get_rank() != 0) return;
@@ -126,8 +132,7 @@ void OutputStore::check_machine_count(bool is_commit) const {
       "the output needs copies on {} machines, but the loop's ranks run on {}, and {} is not known to be on a shared "
       "file system",
       copy_count, replicator_.get_layout().get_machine_count(), files_->directory.get_path());
-  if (!is_commit && environment_.can_ranks_move && copy_count <= io_.group.get_rank_count() &&
-      std::cmp_less_equal(copy_count, environment_.describe_host().job_machine_count)) {
+  if (!is_commit && can_gain_machines()) {
     return print_diagnostic(fmt::format("warning: {}; no further step is saved until that changes", message));
   }
   throw std::runtime_error(

@@ -99,6 +99,8 @@ class OutputStore {
 
   // What the latest open(), save() or commit() has found before its step.
   [[nodiscard]] const MissingOutput& get_missing_output() const noexcept { return missing_output_; }
+  // True if no output can be saved in this epoch, but could be if idle or returning hosts got ranks.
+  [[nodiscard]] bool needs_machines() const { return !replicator_.has_enough_machines() && can_gain_machines(); }
   [[nodiscard]] std::uint64_t get_run_id() const noexcept { return manifest_.run_id; }
   // The leaders of the nodes ascend with the nodes' indices.
   [[nodiscard]] bool is_node_leader() const noexcept { return replicator_.is_leader(); }
@@ -111,6 +113,7 @@ class OutputStore {
   // open() passes through kClosed to kRunning, and the first commit() after it begins kCommitting.
   enum class Stage : std::uint8_t { kClosed, kRunning, kCommitting };
 
+  [[nodiscard]] bool can_gain_machines() const;
   void check_machine_count(bool is_commit) const;
   void set_gaps(std::span<const StoredRange> gaps, std::uint64_t end_step);
   void report_missing_output(std::span<const StoredRange> gaps) const;

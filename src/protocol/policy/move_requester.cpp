@@ -51,7 +51,8 @@ void MoveRequester::observe_membership(Nanoseconds now, const Membership& member
   }
 }
 
-void MoveRequester::observe_performance(Nanoseconds now, const JobPerformance& performance, bool is_recoverable) {
+void MoveRequester::observe_performance(Nanoseconds now, const JobPerformance& performance, bool is_recoverable,
+                                        bool needs_machines) {
   report_.suspected_slowness.reset();
   if (performance.suspected_cause) report_.suspected_slowness = get_eviction_reason(*performance.suspected_cause);
   if (now - busy_report_time_ >= kBusyReportIntervalNs) {
@@ -69,7 +70,8 @@ void MoveRequester::observe_performance(Nanoseconds now, const JobPerformance& p
   const bool waits_for_disk = is_recoverable && !has_remaining_steps && !list_slow_hosts(performance).empty();
   final_wait_time_ = waits_for_disk ? std::min(final_wait_time_, now) : kNever;
   // Nobody knows when the final fsync will end. At worst an eviction repeats the steps, so the job waits as long first.
-  if (!first_sample_ && now < add_duration(final_wait_time_, std::max(step_duration_ns_, kMinFinalDiskWaitNs))) {
+  if (!first_sample_ && !needs_machines &&
+      now < add_duration(final_wait_time_, std::max(step_duration_ns_, kMinFinalDiskWaitNs))) {
     report_.move_request.reset();
     return;
   }
@@ -81,7 +83,7 @@ void MoveRequester::observe_performance(Nanoseconds now, const JobPerformance& p
                       std::back_inserter(refused_host_ids_));
     refused_host_ids_ = normalize_indices(refused_host_ids_);
   }
-  std::optional<MoveRequest> request = make_request(now, performance);
+  std::optional<MoveRequest> request = needs_machines ? request_machines(now) : make_request(now, performance);
   if (!request) return;
   const bool is_repeated = std::ranges::includes(refused_host_ids_, list_host_ids(*request));
   if (is_repeated && now - request_time_ < retry_interval_ns_) return;
@@ -121,6 +123,22 @@ std::vector<SlowHostReport> MoveRequester::list_slow_hosts(const JobPerformance&
   return reports;
 }
 
+std::vector<int> MoveRequester::list_eligible_hosts(Nanoseconds now) const {
+  std::vector<int> host_ids;
+  for (const auto& [host_id, candidate] : idle_hosts_) {
+    if (now >= candidate.eligibility_time) host_ids.push_back(host_id);
+  }
+  return host_ids;
+}
+
+// The loop would never finish, so any move to an idle host gains more time than it costs.
+std::optional<MoveRequest> MoveRequester::request_machines(Nanoseconds now) const {
+  MoveRequest request;
+  request.idle_host_ids = list_eligible_hosts(now);
+  request.remaining_ns = static_cast<Nanoseconds>(kMaxRemainingNs);
+  return request.idle_host_ids.empty() ? std::nullopt : std::optional(request);
+}
+
 // Every host that knows of a slow host asks, because that host's own response may wait for its disk.
 std::optional<MoveRequest> MoveRequester::make_request(Nanoseconds now, const JobPerformance& performance) const {
   if (!first_sample_) return MoveRequest{.slow_hosts = list_slow_hosts(performance)};
@@ -130,10 +148,7 @@ std::optional<MoveRequest> MoveRequester::make_request(Nanoseconds now, const Jo
                       .completed_step_count = progress.completed_step_count,
                       .remaining_step_count = progress.step_count - progress.completed_step_count};
   // The first steps of an epoch are slower than the rest.
-  const bool is_rate_known = now - first_sample_.value().time >= kRateIntervalNs;
-  for (const auto& [host_id, candidate] : idle_hosts_) {
-    if (is_rate_known && now >= candidate.eligibility_time) request.idle_host_ids.push_back(host_id);
-  }
+  if (now - first_sample_.value().time >= kRateIntervalNs) request.idle_host_ids = list_eligible_hosts(now);
   if (request.slow_hosts.empty() && request.idle_host_ids.empty()) return std::nullopt;
   if (request.remaining_ns <= estimate_move_cost(host_count_)) return std::nullopt;
   return request;

@@ -26,8 +26,9 @@ class MoveRequester {
   // Call it whenever the membership changes, and for a new epoch.
   void observe_membership(Nanoseconds now, const Membership& membership, int own_host_id);
   // Call it at least once a second while the epoch runs, unless the ranks have been directed to leave it. The request
-  // then remains until the next placement. `is_recoverable` is LoopSignal::kRecoverable.
-  void observe_performance(Nanoseconds now, const JobPerformance& performance, bool is_recoverable);
+  // then remains until the next placement. The flags are LoopSignal::kRecoverable and kTooFewMachines.
+  void observe_performance(Nanoseconds now, const JobPerformance& performance, bool is_recoverable,
+                           bool needs_machines);
 
   [[nodiscard]] const SpeedReport& get_report() const { return report_; }
 
@@ -45,6 +46,8 @@ class MoveRequester {
   [[nodiscard]] Nanoseconds estimate_remaining_time(Nanoseconds now, const JobProgress& progress) const;
   [[nodiscard]] std::vector<SlowHostReport> list_slow_hosts(const JobPerformance& performance) const;
   [[nodiscard]] std::optional<MoveRequest> make_request(Nanoseconds now, const JobPerformance& performance) const;
+  [[nodiscard]] std::optional<MoveRequest> request_machines(Nanoseconds now) const;
+  [[nodiscard]] std::vector<int> list_eligible_hosts(Nanoseconds now) const;
 
   MembershipVersion placement_version_;
   int host_count_ = 0;

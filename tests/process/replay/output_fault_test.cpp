@@ -219,6 +219,22 @@ TEST_F(ReplayOutputOnHosts, TheSurvivorsOfALostHostHaveAllRecords) {
   }
 }
 
+TEST_F(ReplayOutputOnHosts, ALastSurvivorWaitsForAHostThatStoresTheSecondCopy) {
+  const std::vector<std::string> paths{directory.get_path() / "0", directory.get_path() / "1"};
+  const std::string options = fmt::format("-n 4 --nodes 2 --takeover-after 500ms {}", kSlowOptions);
+  std::array hosts{start_host(0, options, paths[0]), start_host(1, options, paths[1])};
+  wait_for_next_checkpoint(paths[0]);
+  for (const int signal : {SIGSTOP, SIGKILL}) signal_process_tree(*hosts[1], signal);
+  hosts[1]->wait();
+  std::filesystem::remove_all(paths[1]);
+  ASSERT_TRUE(wait_until([&] {
+    return hosts[0]->read_standard_error().find("for a host that can store") != std::string::npos;
+  })) << hosts[0]->read_standard_error();
+  EXPECT_THAT(run_rankscan("records", {paths[0]}).standard_error, HasSubstr("the run is unfinished"));
+  hosts[1] = start_host(1, options, paths[1]);
+  for (const int host : {0, 1}) expect_all_records(hosts[host]->wait(), {paths[host]});
+}
+
 TEST_F(ReplayOutputOnHosts, ARunOnLocalDisksResumesOnFewerHostsAndWithAnotherRankCount) {
   const std::vector<std::string> paths{directory.get_path() / "0", directory.get_path() / "1",
                                        directory.get_path() / "2"};
