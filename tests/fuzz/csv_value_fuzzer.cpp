@@ -20,8 +20,8 @@ constexpr auto kFormats = std::to_array<std::string_view>(
 
 void check_number(const std::string& text, char separator) {
   const ParsedNumber number = parse_number(text, kPriceDecimals, separator);
-  if (const std::optional<std::int64_t> plain = parse_plain_number(text, separator)) {
-    fuzz::check_property(number.error == DecimalError::kNone && number.value == *plain, "both parsers give one number");
+  if (const std::int64_t plain = parse_plain_number(text, separator); plain != kNoPlainNumber) {
+    fuzz::check_property(number.error == DecimalError::kNone && number.value == plain, "both parsers give one number");
   }
   if (number.error == DecimalError::kNone) {
     fuzz::check_property(

@@ -9,7 +9,7 @@ namespace {
 
 // For each pair of conventions. The argument is the earlier line.
 constexpr auto kConflictMessages = std::to_array<std::string_view>({
-    "this row and line {} have different decimal separators; use either points or commas throughout",
+    "a number here and one in line {} have different decimal separators; use either points or commas throughout",
     "this row and line {} leave the decimal separator open; pass --decimal-separator point or --decimal-separator "
     "comma",
     "the quantities of this sale and of the one in line {} have different signs, so one may reverse a sale; give all "

@@ -1,9 +1,10 @@
 // Finds the bytes of CSV text that are within quotes, 64 at a time.
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <cstddef>
 #include <cstdint>
-#include <cstring>
 #include <string_view>
 
 #if defined(__SSE2__)
@@ -11,6 +12,7 @@
 #endif
 
 #include "replay/schema/schema.hpp"
+#include "replay/schema/short_text.hpp"
 
 namespace rankscan::replay::csv {
 
@@ -38,36 +40,33 @@ constexpr QuoteState advance_quote_state(QuoteState state, char character, Escap
 // The first kBlockBytes bytes of a text, or all of a shorter one. Bit i of a mask describes byte i.
 class Block {
  public:
-  explicit Block(std::string_view text) noexcept : text_(text.substr(0, kBlockBytes)) {
-    if (text.size() >= kBlockBytes) [[likely]] {
-      std::memcpy(bytes_, text.data(), kBlockBytes);
-    } else {
-      std::memset(bytes_, 0, kBlockBytes);
-      text.copy(bytes_, text.size());
+  explicit Block(std::string_view text) noexcept : text_(text.data(), std::min(text.size(), kBlockBytes)) {
+    if (text.size() < kBlockBytes) [[unlikely]] {
+      padded_bytes_.fill('0');
+      text.copy(padded_bytes_.data(), text.size());
+      bytes_ = padded_bytes_.data();
     }
   }
+  Block(const Block&) = delete;
+  Block& operator=(const Block&) = delete;
 
-  // `character` is not NUL.
-  [[nodiscard]] std::uint64_t find_bytes(char character) const noexcept {
-    std::uint64_t mask = 0;
 #if defined(__SSE2__)
-#pragma GCC unroll 4
-    for (std::size_t offset = 0; offset < kBlockBytes; offset += sizeof(__m128i)) {
-      const __m128i part = _mm_loadu_si128(reinterpret_cast<const __m128i*>(bytes_ + offset));
-      mask |= static_cast<std::uint64_t>(_mm_movemask_epi8(_mm_cmpeq_epi8(part, _mm_set1_epi8(character)))) << offset;
-    }
-#else
-    // For each 8 bytes: set the high bit of those that are equal, and gather these bits with a multiplication.
-    constexpr std::uint64_t kLowBits = 0x7F7F'7F7F'7F7F'7F7F;
-    for (std::size_t offset = 0; offset < kBlockBytes; offset += sizeof(mask)) {
-      std::uint64_t word = 0;
-      std::memcpy(&word, bytes_ + offset, sizeof(word));
-      word ^= 0x0101'0101'0101'0101U * static_cast<unsigned char>(character);
-      mask |= (~(((word & kLowBits) + kLowBits) | word | kLowBits) * 0x0002'0408'1020'4081 >> 56) << offset;
-    }
-#endif
-    return mask;
+  // `character` is no digit.
+  [[nodiscard]] std::uint64_t find_bytes(char character) const noexcept {
+    return find_matches([=](__m128i part) { return _mm_cmpeq_epi8(part, _mm_set1_epi8(character)); });
   }
+  // Spaces, control characters and bytes outside ASCII.
+  [[nodiscard]] std::uint64_t find_invisible_bytes() const noexcept {
+    return find_matches([](__m128i part) { return _mm_cmplt_epi8(part, _mm_set1_epi8('!')); });
+  }
+#else
+  [[nodiscard]] std::uint64_t find_bytes(char character) const noexcept {
+    return find_matches([=](std::uint64_t word) { return find_equal_bytes(word, character); });
+  }
+  [[nodiscard]] std::uint64_t find_invisible_bytes() const noexcept {
+    return find_matches([](std::uint64_t word) { return find_bytes_below(word, '!') | (word & repeat_byte(0x80)); });
+  }
+#endif
 
   // Returns the bytes after which the state is not kOutside, and advances `state`. `quotes` is find_bytes('"').
   [[nodiscard]] std::uint64_t find_quoted_bytes(std::uint64_t quotes, Escape escape, QuoteState& state) const noexcept {
@@ -92,8 +91,28 @@ class Block {
   }
 
  private:
+  // `compare` sets the high bit of each byte that matches.
+  template <typename Compare>
+  [[nodiscard]] std::uint64_t find_matches(const Compare& compare) const noexcept {
+    std::uint64_t mask = 0;
+#if defined(__SSE2__)
+#pragma GCC unroll 4
+    for (std::size_t offset = 0; offset < kBlockBytes; offset += sizeof(__m128i)) {
+      const __m128i part = _mm_loadu_si128(reinterpret_cast<const __m128i*>(bytes_ + offset));
+      mask |= std::uint64_t{static_cast<unsigned>(_mm_movemask_epi8(compare(part)))} << offset;
+    }
+#else
+    // The multiplication gathers the high bits of 8 bytes.
+    for (std::size_t offset = 0; offset < kBlockBytes; offset += kWordBytes) {
+      mask |= (compare(load_word(bytes_ + offset)) * 0x0002'0408'1020'4081 >> 56) << offset;
+    }
+#endif
+    return mask;
+  }
+
   std::string_view text_;
-  char bytes_[kBlockBytes];
+  const char* bytes_ = text_.data();
+  std::array<char, kBlockBytes> padded_bytes_;  // Of a short text.
 };
 
 }  // namespace rankscan::replay::csv

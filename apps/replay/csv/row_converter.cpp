@@ -33,7 +33,9 @@ RowConverter::RowConverter(const FileLayout& layout, const Schema& schema, BookD
       keys_(binding_, schema),
       references_(binding_, schema),
       times_(layout.times),
-      default_zone_(get_named_zone(binding_)) {}
+      default_zone_(get_named_zone(binding_)),
+      needs_event_check_(!binding_.get_columns(Role::kReference).empty() || binding_.get_columns(Role::kSide).empty()) {
+}
 
 void RowConverter::convert_chunk(std::string_view text, ParseState& state, RowBatch& batch) {
   batch.clear_rows();
@@ -81,7 +83,8 @@ bool RowConverter::convert_row(std::string_view row_text, ParseState& state, Row
   for (const std::string& value : layout_.path_values) {
     fields_.emplace_back(value);
   }
-  const RowMeaning meaning = codes_.read_meaning(fields_);
+  RowMeaning meaning;
+  codes_.read_meaning(fields_, meaning);
   if (meaning.action == RowAction::kSkip) {
     return false;
   }
@@ -90,13 +93,18 @@ bool RowConverter::convert_row(std::string_view row_text, ParseState& state, Row
   const bool has_book = meaning.action != RowAction::kCancel || books_.has_book(fields_, binding_);
   values.event.book = has_book ? books_.read_book(fields_, binding_, batch.new_book_names) : 0;
   const bool has_time = !binding_.get_columns(Role::kTime).empty() || !binding_.get_columns(Role::kDate).empty();
-  const EventTime time = has_time ? read_time() : EventTime{};
+  EventTime time;
+  if (has_time) {
+    read_time(time);
+  }
   const bool has_sequence_number = !binding_.get_columns(Role::kSequence).empty();
   const std::int64_t sequence_number = has_sequence_number ? read_sequence_number() : kNoSequenceNumber;
   const std::string_view key = keys_.read_key(fields_, Role::kKey);
   const auto row = static_cast<std::uint32_t>(batch.get_row_count());
   if (meaning.action == RowAction::kBook) {
-    check_new_event(key);
+    if (needs_event_check_) {
+      check_new_event(key);
+    }
   } else {
     batch.amendments.push_back(read_amendment(meaning.action, values, has_book));
     batch.amendments.back().row = row;
@@ -129,15 +137,21 @@ bool RowConverter::convert_row(std::string_view row_text, ParseState& state, Row
 }
 
 // Empty if the file has no such column, or the value is null.
-inline std::string_view RowConverter::get_value(Role role) const {
+[[gnu::always_inline]] inline std::string_view RowConverter::get_value(Role role) const {
   const std::size_t column = binding_.get_column(role);
   return column == kNoColumn || is_null_value(fields_[column], schema_.null_markers) ? "" : fields_[column];
 }
 
-EventTime RowConverter::read_time() {
+inline void RowConverter::read_time(EventTime& time) {
   const TimeFields fields{get_value(Role::kDate), get_value(Role::kTime),
                           default_zone_.empty() ? get_value(Role::kZone) : default_zone_};
-  if (const std::optional<EventTime> time = times_.parse_fields(fields)) [[likely]] {
+  if (!times_.parse_like_previous(fields, time)) {
+    time = read_other_time(fields);
+  }
+}
+
+EventTime RowConverter::read_other_time(const TimeFields& fields) {
+  if (const std::optional<EventTime> time = times_.parse_fields(fields)) {
     return *time;
   }
   std::vector<std::string> parts;

@@ -26,7 +26,8 @@ class RowConverter {
   // Returns false if the row is skipped.
   [[nodiscard]] bool convert_row(std::string_view row_text, ParseState& state, RowBatch& batch);
   [[nodiscard]] std::string_view get_value(Role role) const;
-  [[nodiscard]] EventTime read_time();
+  void read_time(EventTime& time);
+  [[nodiscard]] EventTime read_other_time(const TimeFields& fields);
   [[nodiscard]] std::int64_t read_sequence_number() const;
   [[nodiscard]] Amendment read_amendment(RowAction action, const RowValues& values, bool has_book);
   void check_new_event(std::string_view key);
@@ -41,7 +42,8 @@ class RowConverter {
   KeyReader references_;
   TimeParser times_;
   std::string_view default_zone_;
-  Fields fields_;  // Of the current row, and then the values of the path.
+  bool needs_event_check_;  // Whether check_new_event() can fail.
+  Fields fields_;           // Of the current row, and then the values of the path.
 };
 
 // The state before the first chunk.

@@ -45,7 +45,7 @@ bool resembles_event(std::string_view line) {
                            : has_side_after_symbol && word_count == 2 && number_count == 1;
 }
 
-bool TableShape::is_data_row(const Fields& fields, std::string_view row_text, ParseState& state) const {
+bool TableShape::classify_row(const Fields& fields, std::string_view row_text, ParseState& state) const {
   const auto first_value = std::ranges::find_if_not(fields, &std::string_view::empty);
   if (first_value == fields.end()) {
     state.follows_empty_row = true;
@@ -76,7 +76,7 @@ bool TableShape::is_data_row(const Fields& fields, std::string_view row_text, Pa
     state.summary.footer_line = state.line;
     return false;
   }
-  return !has_header || fields.front().size() != names.front().size() || !is_repeated_header(fields, names);
+  return !may_be_header(fields) || !is_repeated_header(fields, names);
 }
 
 bool TableShape::is_text_row(const Fields& fields, std::string_view row_text) const {
@@ -100,28 +100,25 @@ void TableShape::read_trailer(const Fields& fields, ParseState& state) const {
 
 // An unquoted delimiter or a missing field shifts the columns. A row may therefore lack only unnamed fields at its end,
 // and may have one more empty field than the header only if all rows do.
-void TableShape::check_data_row(Fields& fields, std::string_view row_text, ParseState& state) const {
+void TableShape::fit_row_size(Fields& fields, std::string_view row_text) const {
   const bool has_trailing_delimiter = fields.size() == names.size() + 1 && fields.back().empty();
-  if (fields.size() != names.size()) {
-    const bool lacks_only_unnamed =
-        has_header && fields.size() < names.size() &&
-        std::all_of(names.begin() + std::ssize(fields), names.end(), std::mem_fn(&std::string::empty));
-    if (!has_trailing_delimiter && !lacks_only_unnamed) {
-      throw InputError(
-          fmt::format("the row has {} fields, but the {} has {}; quote values that contain {}, or correct "
-                      "the row {}",
-                      fields.size(), has_header ? "header" : "first row", names.size(), quote_value({&delimiter, 1}),
-                      quote_value(row_text)));
-    }
-    fields.resize(names.size());
+  const bool lacks_only_unnamed =
+      has_header && fields.size() < names.size() &&
+      std::all_of(names.begin() + std::ssize(fields), names.end(), std::mem_fn(&std::string::empty));
+  if (!has_trailing_delimiter && !lacks_only_unnamed) {
+    throw InputError(
+        fmt::format("the row has {} fields, but the {} has {}; quote values that contain {}, or correct "
+                    "the row {}",
+                    fields.size(), has_header ? "header" : "first row", names.size(), quote_value({&delimiter, 1}),
+                    quote_value(row_text)));
   }
-  state.record_convention(has_trailing_delimiter ? Convention::kTrailingDelimiter : Convention::kNoTrailingDelimiter);
-  if (const std::string_view first = fields.front(); !comment_prefix && !first.empty()) {
-    if (first == "#" || first == "//") {
-      throw InputError(R"(the row may be commented out; remove it, or declare "comment_prefix" in a --schema)");
-    }
-    state.record_convention(first.starts_with('#') || first.starts_with("//") ? Convention::kCommentMark
-                                                                              : Convention::kNoCommentMark);
+  fields.resize(names.size());
+}
+
+// A mark alone is what commenting out leaves of an empty field, which follows neither convention.
+void TableShape::check_marked_field(std::string_view field) {
+  if (field == "#" || field == "//") {
+    throw InputError(R"(the row may be commented out; remove it, or declare "comment_prefix" in a --schema)");
   }
 }
 

@@ -37,15 +37,16 @@ std::size_t count_line_ends(std::string_view text) {
 
 }  // namespace
 
-void Tokenizer::scan_next_block() noexcept {
+[[gnu::flatten]] void Tokenizer::scan_next_block() noexcept {
   block_offset_ += kBlockBytes;
-  const Block block(text_.substr(block_offset_));
+  const Block block({text_.data() + block_offset_, text_.size() - block_offset_});
   earlier_quote_count_ += quotes_ == 0 ? 0 : std::popcount(quotes_);
   quotes_ = block.find_bytes('"');
   const std::uint64_t quoted = block.find_quoted_bytes(quotes_, dialect_.escape, quote_state_);
   const std::uint64_t line_ends = block.find_bytes('\n') | block.find_bytes('\r');
   has_quoted_line_end_ = has_quoted_line_end_ || (line_ends & quoted) != 0;
   separators_ = (line_ends | block.find_bytes(dialect_.delimiter)) & ~quoted;
+  padding_end_ = (block.find_invisible_bytes() & ~separators_) != 0 ? block_offset_ + kBlockBytes : padding_end_;
 }
 
 // `offset` is in the current block, or at its end.
@@ -75,7 +76,7 @@ bool Tokenizer::read_row(Fields& fields) {
     if (end < begin) {
       continue;  // The line feed after the carriage return that has ended the previous row.
     }
-    fields.push_back(trim_padding({text + begin, end - begin}));
+    fields.emplace_back(text + begin, end - begin);
     if (end == text_.size() || text[end] != delimiter) {
       separators_ = separators;
       break;
@@ -83,6 +84,9 @@ bool Tokenizer::read_row(Fields& fields) {
     begin = end + 1;
   }
   row_text_ = {text + offset_, end - offset_};
+  if (padding_end_ > offset_) {
+    std::ranges::transform(fields, fields.begin(), [](std::string_view field) { return trim_padding(field); });
+  }
   if (const std::size_t quote_count = count_quotes_before(end); quote_count != consumed_quote_count_) {
     unquote_fields(fields, quote_count - consumed_quote_count_);
     consumed_quote_count_ = quote_count;

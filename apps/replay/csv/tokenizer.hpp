@@ -58,6 +58,7 @@ class Tokenizer {
   std::size_t block_offset_ = -kBlockBytes;
   std::uint64_t separators_ = 0;  // Delimiters and line ends outside quotes that have not been consumed.
   std::uint64_t quotes_ = 0;
+  std::size_t padding_end_ = 0;                    // No field has a byte to trim between this offset and its end.
   QuoteState quote_state_ = QuoteState::kOutside;  // At its end.
   std::size_t earlier_quote_count_ = 0;            // Before it.
   std::size_t consumed_quote_count_ = 0;           // Before offset_.

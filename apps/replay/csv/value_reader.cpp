@@ -13,6 +13,7 @@ namespace rankscan::replay::csv {
 namespace {
 
 constexpr std::int64_t kMaxValue = std::numeric_limits<std::int64_t>::max();
+constexpr std::int64_t kNull = std::numeric_limits<std::int64_t>::min();
 constexpr Int128 kMaxMoney = Int128{1} << 110;  // No sum of a row's amount and charges overflows.
 
 constexpr std::string_view kSplitAdvice =
@@ -36,16 +37,16 @@ void ValueReader::throw_field_error(Role role, std::string_view predicate) const
       fmt::format("the {} {} {}", get_role_name(role), describe_field(binding_.get_column(role)), predicate));
 }
 
-inline std::optional<std::int64_t> ValueReader::read_number(std::size_t column) {
-  const std::optional<std::int64_t> plain =
-      parse_plain_number(fields_[column], layout_.numbers.get_confirmed_separator(state_));
-  if (plain && schema_.null_markers.empty()) [[likely]] {
+[[gnu::always_inline]] inline std::int64_t ValueReader::read_number(std::size_t column, std::int64_t null_value) {
+  const std::int64_t plain = parse_plain_number(fields_[column], layout_.numbers.get_confirmed_separator(state_));
+  if (plain != kNoPlainNumber && schema_.null_markers.empty()) [[likely]] {
     return plain;
   }
   if (is_null_value(fields_[column], schema_.null_markers)) {
-    return std::nullopt;
+    return null_value;
   }
-  return plain ? *plain : static_cast<std::int64_t>(read_spelled_number(column, kPriceDecimals, kMaxValue));
+  return plain != kNoPlainNumber ? plain
+                                 : static_cast<std::int64_t>(read_spelled_number(column, kPriceDecimals, kMaxValue));
 }
 
 Int128 ValueReader::read_spelled_number(std::size_t column, int decimals, Int128 max_value) {
@@ -64,9 +65,9 @@ std::optional<Int128> ValueReader::read_money(std::size_t column) {
   if (is_null_value(fields_[column], schema_.null_markers)) {
     return std::nullopt;
   }
-  const std::optional<std::int64_t> plain =
-      parse_plain_number(fields_[column], layout_.numbers.get_confirmed_separator(state_));
-  return plain ? Int128{*plain} * kQuantityScale : read_spelled_number(column, kMoneyDecimals, kMaxMoney);
+  const std::int64_t plain = parse_plain_number(fields_[column], layout_.numbers.get_confirmed_separator(state_));
+  return plain != kNoPlainNumber ? Int128{plain} * kQuantityScale
+                                 : read_spelled_number(column, kMoneyDecimals, kMaxMoney);
 }
 
 void ValueReader::add_currency(const Currency& currency, std::size_t column) {
@@ -92,7 +93,7 @@ void ValueReader::read_currency_columns() {
 
 std::int64_t ValueReader::apply_multiplier(std::int64_t price) {
   const std::size_t column = binding_.get_column(Role::kMultiplier);
-  const std::int64_t row_multiplier = column == kNoColumn ? kPriceScale : read_number(column).value_or(kPriceScale);
+  const std::int64_t row_multiplier = column == kNoColumn ? kPriceScale : read_number(column, kPriceScale);
   if (row_multiplier <= 0 && price != 0) {
     throw_field_error(Role::kMultiplier, "is not positive");
   }
@@ -118,18 +119,21 @@ void ValueReader::read_values(const RowMeaning& meaning) {
       fields_[binding_.get_column(Role::kQuantity)].find_first_of(":/fF") != std::string::npos) {
     throw_field_error(Role::kQuantity, kSplitAdvice);
   }
-  const std::optional<std::int64_t> quantity = read_number(binding_.get_column(Role::kQuantity));
-  const std::optional<std::int64_t> price = read_number(binding_.get_column(Role::kPrice));
-  values_.has_price = price.has_value();
-  values_.event.price = apply_multiplier(price.value_or(0));
+  const std::int64_t quantity = read_number(binding_.get_column(Role::kQuantity), kNull);
+  const std::int64_t price = read_number(binding_.get_column(Role::kPrice), kNull);
+  values_.has_price = price != kNull;
+  values_.event.price = values_.has_price ? price : 0;
+  if (!binding_.get_columns(Role::kMultiplier).empty() || schema_.multiplier != kPriceScale) {
+    values_.event.price = apply_multiplier(values_.event.price);
+  }
   if (kind != EventKind::kTrade) {
     if (meaning.action != RowAction::kBook) {
       throw InputError(fmt::format("the row would {} a {}, but only a trade can be amended; remove both rows",
                                    get_action_name(meaning.action), get_side_name(*meaning.side)));
     }
-    read_book_event(kind, quantity);
+    read_book_event(kind, quantity == kNull ? 0 : quantity);
   } else if (meaning.action == RowAction::kCancel) {
-    read_cancellation(meaning, quantity.value_or(0));
+    read_cancellation(meaning, quantity == kNull ? 0 : quantity);
     return;
   } else {
     read_trade(meaning, quantity);
@@ -142,33 +146,33 @@ void ValueReader::read_values(const RowMeaning& meaning) {
   }
 }
 
-inline void ValueReader::read_trade(const RowMeaning& meaning, std::optional<std::int64_t> quantity) {
-  if (!quantity || !values_.has_price) {
-    throw_field_error(quantity ? Role::kPrice : Role::kQuantity, "is missing; a trade needs one");
+inline void ValueReader::read_trade(const RowMeaning& meaning, std::int64_t quantity) {
+  if (quantity == kNull || !values_.has_price) {
+    throw_field_error(quantity != kNull ? Role::kPrice : Role::kQuantity, "is missing; a trade needs one");
   }
   if (!meaning.side && !schema_.has_signed_quantities && !binding_.get_columns(Role::kSide).empty()) {
     throw_field_error(Role::kSide, "is missing; a trade needs one");
   }
   if (meaning.action == RowAction::kReverse) {
-    read_cancellation(meaning, *quantity);
+    read_cancellation(meaning, quantity);
     return;
   }
-  values_.event.quantity = *quantity;
+  values_.event.quantity = quantity;
   if (!meaning.side) {
-    state_.has_negative_quantity = state_.has_negative_quantity || *quantity < 0;
+    state_.has_negative_quantity = state_.has_negative_quantity || quantity < 0;
     return;
   }
   // The usual row takes no branch that depends on its side.
-  if (*quantity < 0 && !meaning.side->is_sale) {
+  if ((quantity < 0) > meaning.side->is_sale) {
     throw_field_error(Role::kQuantity,
                       "is negative, so the row may be a purchase or its reversal; write a purchase without a sign, and "
                       "a reversal as a sell");
   }
-  const Convention convention = *quantity < 0 ? Convention::kNegativeSales : Convention::kPositiveSales;
-  if (state_.get_line(convention) == 0 && meaning.side->is_sale && *quantity != 0) {
+  const Convention convention = quantity < 0 ? Convention::kNegativeSales : Convention::kPositiveSales;
+  if ((state_.get_line(convention) == 0) & meaning.side->is_sale & (quantity != 0)) {
     state_.record_convention(convention);
   }
-  values_.event.quantity = std::abs(*quantity) * (1 - 2 * std::int64_t{meaning.side->is_sale});
+  values_.event.quantity = std::abs(quantity) * (1 - 2 * std::int64_t{meaning.side->is_sale});
 }
 
 // Beside a side, the sign of a cancelled quantity says nothing: feeds repeat it or negate it.
@@ -183,11 +187,11 @@ void ValueReader::read_cancellation(const RowMeaning& meaning, std::int64_t quan
   values_.event.quantity = values_.has_side && schema_.has_opposite_cancellations ? -quantity : quantity;
 }
 
-void ValueReader::read_book_event(EventKind kind, std::optional<std::int64_t> quantity) {
+void ValueReader::read_book_event(EventKind kind, std::int64_t quantity) {
   Event& event = values_.event;
   const std::string_view name = get_side_name({kind});
   event.kind = kind;
-  event.quantity = quantity.value_or(0);
+  event.quantity = quantity;
   if (event.quantity != 0 && kind != EventKind::kDividend && kind != EventKind::kSplit) {
     throw_field_error(Role::kQuantity, fmt::format("does not fit {}, which applies to the whole position; write an "
                                                    "event for a given quantity as a buy or sell",
@@ -219,7 +223,7 @@ void ValueReader::read_book_event(EventKind kind, std::optional<std::int64_t> qu
 void ValueReader::read_fee(RowAction action) {
   Int128 fee = 0;
   for (const std::size_t column : binding_.get_columns(Role::kFee)) {
-    const std::int64_t value = read_number(column).value_or(0);
+    const std::int64_t value = read_number(column, 0);
     if (value != 0 && values_.event.kind != EventKind::kTrade) {
       throw InputError(
           fmt::format("the fee {} cannot be booked, because only a trade has a fee", describe_field(column)));

@@ -32,16 +32,16 @@ class ValueReader {
   void read_values(const RowMeaning& meaning);
 
  private:
-  [[nodiscard]] std::optional<std::int64_t> read_number(std::size_t column);
+  [[nodiscard]] std::int64_t read_number(std::size_t column, std::int64_t null_value);
   [[nodiscard]] Int128 read_spelled_number(std::size_t column, int decimals, Int128 max_value);
   [[nodiscard]] std::optional<Int128> read_money(std::size_t column);
   void add_currency(const Currency& currency, std::size_t column);
   void read_currency_columns();
   [[nodiscard]] std::int64_t apply_multiplier(std::int64_t price);
 
-  void read_trade(const RowMeaning& meaning, std::optional<std::int64_t> quantity);
+  void read_trade(const RowMeaning& meaning, std::int64_t quantity);
   void read_cancellation(const RowMeaning& meaning, std::int64_t quantity);
-  void read_book_event(EventKind kind, std::optional<std::int64_t> quantity);
+  void read_book_event(EventKind kind, std::int64_t quantity);
   void read_fee(RowAction action);
   void check_amount(RowAction action);
 

@@ -13,6 +13,8 @@
 namespace rankscan::replay {
 namespace {
 
+enum PartKind : std::uint32_t { kAccountPart, kSymbolPart, kLastPart, kPartKindCount };
+
 constexpr auto kSpreadsheetErrors =
     std::to_array<std::string_view>({"#N/A", "#REF!", "#VALUE!", "#NAME?", "#NULL!", "#NUM!", "#DIV/0!", "#ERROR!"});
 
@@ -61,21 +63,27 @@ std::string BookDictionary::join_parts(std::span<const std::string_view> fields,
 
 std::uint32_t BookDictionary::read_book(std::span<const std::string_view> fields, const ColumnBinding& binding,
                                         std::vector<std::string>& new_names) {
-  std::size_t size = 0;
-  for (const Role role : {Role::kAccount, Role::kSymbol}) {
-    for (const std::size_t index : binding.get_columns(role)) {
-      const std::string_view value = fields[index];
-      if (spelling_.size() <= size + value.size()) {
-        spelling_.resize(2 * (size + value.size() + 1));
-      }
-      size += value.copy(spelling_.data() + size, value.size());
-      spelling_[size++] = static_cast<char>(role);  // No valid name contains it.
+  std::uint32_t prefix = 0;
+  const std::vector<std::size_t>& symbol_columns = binding.get_columns(Role::kSymbol);
+  const auto extend_prefix = [&](std::string_view part, PartKind kind) __attribute__((always_inline)) {
+    const std::uint32_t tag = prefix * kPartKindCount + kind;
+    if (prefix = parts_.find(part, tag); prefix == TextIndex::kAbsent) [[unlikely]] {
+      prefix = kind == kLastPart ? add_book(fields, binding, new_names) : ++prefix_count_;
+      parts_.insert(part, tag, prefix);
     }
+  };
+  for (const std::size_t column : binding.get_columns(Role::kAccount)) {
+    extend_prefix(fields[column], kAccountPart);
   }
-  const std::string_view spelling(spelling_.data(), size);
-  if (const std::uint32_t* const book = books_.find(spelling)) [[likely]] {
-    return *book;
+  for (std::size_t index = 0; index + 1 < symbol_columns.size(); ++index) {
+    extend_prefix(fields[symbol_columns[index]], kSymbolPart);
   }
+  extend_prefix(symbol_columns.empty() ? std::string_view(schema_.symbol) : fields[symbol_columns.back()], kLastPart);
+  return prefix;
+}
+
+std::uint32_t BookDictionary::add_book(std::span<const std::string_view> fields, const ColumnBinding& binding,
+                                       std::vector<std::string>& new_names) {
   const std::string account = join_parts(fields, binding, Role::kAccount);
   const std::string symbol =
       binding.get_columns(Role::kSymbol).empty() ? schema_.symbol : join_parts(fields, binding, Role::kSymbol);
@@ -92,9 +100,7 @@ std::uint32_t BookDictionary::read_book(std::span<const std::string_view> fields
                                  describe_book({account, symbol}), kMaxSymbolBytes));
   }
   new_names.push_back(std::move(name));
-  const auto book = static_cast<std::uint32_t>(books_.size());
-  books_.insert(spelling, book);
-  return book;
+  return book_count_++;
 }
 
 bool BookDictionary::has_book(std::span<const std::string_view> fields, const ColumnBinding& binding) const {

@@ -27,9 +27,15 @@ class BookDictionary {
   [[nodiscard]] std::string join_parts(std::span<const std::string_view> fields, const ColumnBinding& binding,
                                        Role role) const;
 
+  [[nodiscard]] std::uint32_t add_book(std::span<const std::string_view> fields, const ColumnBinding& binding,
+                                       std::vector<std::string>& new_names);
+
   const Schema& schema_;
-  TextIndex<std::uint32_t> books_;  // By spelling.
-  std::vector<char> spelling_;      // Of the current row: its account and symbol fields, each with a terminator.
+  // A trie whose edges are fields, so that no name is joined for a lookup. The tag of a field has the number of the
+  // fields before it. Its value is the number of the longer prefix, or for the last field that of the book.
+  TextIndex parts_;
+  std::uint32_t prefix_count_ = 0;
+  std::uint32_t book_count_ = 0;
 };
 
 }  // namespace rankscan::replay

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <bit>
 
 #include "replay/input/input_error.hpp"
 #include "replay/input/text.hpp"
@@ -16,6 +17,30 @@ constexpr std::size_t kMaxCachedValueCount = 4096;  // A filtered column may hav
 constexpr RoleSet kCodedRoles{Role::kSide, Role::kAction};
 // A filter on one of these omits a trade together with its cancellation.
 constexpr RoleSet kBookRoles{Role::kSymbol, Role::kAccount, Role::kCurrency, Role::kKeyScope};
+
+// The meaning of a value as flags, so that those of a row combine by a bitwise or: a bit for each EventKind, one for
+// a sale, one for each RowAction but kBook, and the following.
+constexpr unsigned kSaleBit = 7;
+constexpr unsigned kFirstActionBit = 8;
+constexpr std::uint32_t kSideFlags = 0xFF;
+constexpr std::uint32_t kActionFlags = 0xFF00;
+constexpr std::uint32_t kExcludedFlag = 1 << 16;
+constexpr std::uint32_t kNotSelectedFlag = 1 << 17;
+constexpr std::uint32_t kUnknownFlag = 1 << 18;
+static_assert(static_cast<unsigned>(kLastEventKind) < kSaleBit && EventKind::kTrade == EventKind{});
+
+// `flags` has at most one side and one action.
+inline RowMeaning decode_meaning(std::uint32_t flags) {
+  RowMeaning meaning;
+  if ((flags & kSideFlags) != 0) {
+    const std::uint32_t sale_flag = flags >> kSaleBit & 1;
+    meaning.side = {static_cast<EventKind>(std::countr_zero(flags | sale_flag)), sale_flag != 0};
+  }
+  if ((flags & kActionFlags) != 0) {
+    meaning.action = static_cast<RowAction>(std::countr_zero(flags >> kFirstActionBit));
+  }
+  return meaning;
+}
 
 // kBook and an absent side are neutral. Returns false if the two contradict each other.
 bool merge_meaning(RowMeaning& total, const RowMeaning& part) {
@@ -80,7 +105,7 @@ void check_filter_spelling(std::string_view value, const BoundColumn& column) {
     return parse_plain_number(text.substr(text.starts_with('\'') ? 1 : 0), '.');
   };
   for (const RowFilter& filter : column.filters) {
-    if (get_number(value) && get_number(value) == get_number(filter.value)) {
+    if (get_number(value) != kNoPlainNumber && get_number(value) == get_number(filter.value)) {
       throw InputError(fmt::format(
           "column {0} is {1}, which is another spelling of the filter's {2}; pass --where or --where-not for {1} too",
           quote_value(column.name), quote_value(value), quote_value(filter.value)));
@@ -142,7 +167,6 @@ CodeReader::CodeReader(const ColumnBinding& binding, const Schema& schema) : bin
       columns_.push_back({index});
     }
   }
-  row_meanings_.resize(columns_.size());
 }
 
 bool CodeReader::is_excluded(std::span<const std::string_view> fields) const {
@@ -178,48 +202,57 @@ CodeReader::ValueMeaning CodeReader::find_value_meaning(std::string_view value, 
   return result;
 }
 
-RowMeaning CodeReader::read_meaning(std::span<const std::string_view> fields) {
-  RowMeaning total;
-  bool is_usual = true;
-  for (std::size_t index = 0; index < columns_.size(); ++index) {
-    CodedColumn& column = columns_[index];
-    const std::string_view value = fields[column.index];
-    ValueMeaning& part = row_meanings_[index];
-    if (const ValueMeaning* const cached = column.meanings.find(value)) [[likely]] {
-      part = *cached;
-    } else {
-      part = find_value_meaning(value, binding_.columns[column.index]);
-      if (column.meanings.size() < kMaxCachedValueCount) {
-        column.meanings.insert(value, part);
-      }
-    }
-    is_usual =
-        merge_meaning(total, part.meaning) && is_usual && part.is_known && part.selection == Selection::kSelected;
+std::uint32_t CodeReader::add_value(CodedColumn& column, std::string_view value) {
+  const ValueMeaning part = find_value_meaning(value, binding_.columns[column.index]);
+  const std::optional<SideMeaning>& side = part.meaning.side;
+  const std::uint32_t flags =
+      (side ? 1U << (side->is_sale ? kSaleBit : static_cast<unsigned>(side->kind)) : 0) |
+      (part.meaning.action != RowAction::kBook ? 1U << (kFirstActionBit + static_cast<unsigned>(part.meaning.action))
+                                               : 0) |
+      (part.selection == Selection::kExcluded ? kExcludedFlag : 0) |
+      (part.selection == Selection::kNotSelected ? kNotSelectedFlag : 0) | (part.is_known ? 0 : kUnknownFlag);
+  if (column.flags.size() < kMaxCachedValueCount) {
+    column.flags.insert(value, 0, flags);
   }
-  return is_usual ? total : resolve_unusual_row(fields);
+  return flags;
 }
 
-// An excluded row may have any values. Any other row needs known actions, because an unknown one may cancel a trade.
-RowMeaning CodeReader::resolve_unusual_row(std::span<const std::string_view> fields) const {
-  constexpr RowMeaning kSkipped{.action = RowAction::kSkip};
+void CodeReader::read_meaning(std::span<const std::string_view> fields, RowMeaning& meaning) {
+  std::uint32_t flags = 0;
+  for (CodedColumn& column : columns_) {
+    const std::uint32_t cached_flags = column.flags.find(fields[column.index]);
+    column.row_flags = cached_flags != TextIndex::kAbsent ? cached_flags : add_value(column, fields[column.index]);
+    flags |= column.row_flags;
+  }
+  const std::uint32_t sides = flags & kSideFlags;
+  const std::uint32_t others = flags & ~kSideFlags;
+  if (((sides & (sides - 1)) | (others & (others - 1)) | (others & ~kActionFlags)) != 0) [[unlikely]] {
+    check_skipped_row(fields);
+    meaning = {.action = RowAction::kSkip};
+  } else {
+    meaning = decode_meaning(flags);
+  }
+}
+
+// The row is filtered, or has an unknown or contradictory value. An excluded row may have any values. Any other row
+// needs known actions, because an unknown one may cancel a trade.
+void CodeReader::check_skipped_row(std::span<const std::string_view> fields) const {
   RowMeaning total;
   std::size_t conflict_index = kNoColumn;
   std::size_t filter_index = kNoColumn;
   std::size_t unknown_index = kNoColumn;
-  for (std::size_t index = 0; index < columns_.size(); ++index) {
-    const std::size_t field = columns_[index].index;
-    const BoundColumn& column = binding_.columns[field];
-    const ValueMeaning& part = row_meanings_[index];
-    const bool omits_book = part.selection == Selection::kNotSelected &&
-                            column.declaration.roles.intersects(kBookRoles) &&
-                            !is_null_value(fields[field], schema_.null_markers);
-    if (part.selection == Selection::kExcluded || omits_book) {
-      return kSkipped;
+  for (const auto& [index, cached_flags, flags] : columns_) {
+    const BoundColumn& column = binding_.columns[index];
+    const bool is_omitted = (flags & kNotSelectedFlag) != 0;
+    if ((flags & kExcludedFlag) != 0 || (is_omitted && column.declaration.roles.intersects(kBookRoles) &&
+                                         !is_null_value(fields[index], schema_.null_markers))) {
+      return;
     }
-    conflict_index = merge_meaning(total, part.meaning) ? conflict_index : field;
-    filter_index = part.selection == Selection::kNotSelected ? field : filter_index;
-    unknown_index =
-        !part.is_known && (unknown_index == kNoColumn || column.has_role(Role::kAction)) ? field : unknown_index;
+    conflict_index = merge_meaning(total, decode_meaning(flags)) ? conflict_index : index;
+    filter_index = is_omitted ? index : filter_index;
+    if ((flags & kUnknownFlag) != 0 && (unknown_index == kNoColumn || column.has_role(Role::kAction))) {
+      unknown_index = index;
+    }
   }
   const bool is_skipped = filter_index != kNoColumn || total.action == RowAction::kSkip;
   if (unknown_index != kNoColumn && (!is_skipped || binding_.columns[unknown_index].has_role(Role::kAction))) {
@@ -233,7 +266,6 @@ RowMeaning CodeReader::resolve_unusual_row(std::span<const std::string_view> fie
   if (filter_index != kNoColumn) {
     check_omission(fields, filter_index, total);
   }
-  return kSkipped;
 }
 
 // Only an excluding filter can omit a row that changes the rows that remain.

@@ -31,7 +31,7 @@ class CodeReader {
   // Whether an excluding filter matches one of `fields`, which may be fewer than the columns.
   [[nodiscard]] bool is_excluded(std::span<const std::string_view> fields) const;
   // A row that a filter omits has the action kSkip. Throws InputError for an unknown or contradictory code.
-  [[nodiscard]] RowMeaning read_meaning(std::span<const std::string_view> fields);
+  void read_meaning(std::span<const std::string_view> fields, RowMeaning& meaning);
 
  private:
   enum class Selection : std::uint8_t { kSelected, kNotSelected, kExcluded };
@@ -42,18 +42,19 @@ class CodeReader {
   };
   struct CodedColumn {
     std::size_t index = 0;
-    TextIndex<ValueMeaning> meanings;
+    TextIndex flags{};            // By value.
+    std::uint32_t row_flags = 0;  // Of the current row.
   };
 
   [[nodiscard]] ValueMeaning find_value_meaning(std::string_view value, const BoundColumn& column) const;
-  [[nodiscard]] RowMeaning resolve_unusual_row(std::span<const std::string_view> fields) const;
+  [[nodiscard]] std::uint32_t add_value(CodedColumn& column, std::string_view value);
+  void check_skipped_row(std::span<const std::string_view> fields) const;
   void check_omission(std::span<const std::string_view> fields, std::size_t filter_index,
                       const RowMeaning& meaning) const;
 
   const ColumnBinding& binding_;
   const Schema& schema_;
   std::vector<CodedColumn> columns_;
-  std::vector<ValueMeaning> row_meanings_;  // Of the current row, as in columns_.
 };
 
 }  // namespace rankscan::replay

@@ -6,14 +6,19 @@
 
 #include "replay/input/input_error.hpp"
 #include "replay/input/text.hpp"
+#include "replay/schema/short_text.hpp"
 #include "replay/schema/vocabulary.hpp"
 
 namespace rankscan::replay {
 namespace {
 
 // Spreadsheets and data frames write the key 1102 as "'1102", "1102.0" or "1,102". Returns the new size.
-std::size_t remove_number_format(std::span<char> part) {
+std::size_t normalize_part(std::span<char> part, const BoundColumn& column) {
   std::string_view text(part.data(), part.size());
+  if (is_rounded_number(text) || text == "#N/A" || text.find(kKeySeparator) != std::string_view::npos) {
+    throw InputError(fmt::format("the key {} in column {} is rounded, an error or not printable; write it in full",
+                                 quote_value(text), quote_value(column.name)));
+  }
   text.remove_prefix(text.starts_with('\'') ? 1 : 0);
   if (const std::size_t point = text.find('.');
       point != std::string_view::npos && text.find_first_not_of('0', point + 1) == std::string_view::npos) {
@@ -32,29 +37,34 @@ std::size_t remove_number_format(std::span<char> part) {
 
 }  // namespace
 
-bool KeyReader::append_part(std::string_view value, std::size_t column) {
-  const bool is_null = is_null_name(value, schema_.null_markers);
-  value = is_null ? "" : value;
-  if (buffer_.size() <= size_ + value.size()) {
-    buffer_.resize(2 * (size_ + value.size() + 1));
+// Most parts are copied a word at a time. Those with a byte that a number format or an error has are examined.
+[[gnu::always_inline]] inline bool KeyReader::append_part(std::string_view value, std::size_t column) {
+  if (buffer_.size() <= size_ + value.size() + kWordBytes) [[unlikely]] {
+    buffer_.resize(2 * (size_ + value.size() + kWordBytes));
   }
   char* const part = buffer_.data() + size_;
+  std::uint64_t marks = 0;
+  const auto copy_word = [&](std::uint64_t word, std::size_t offset) {
+    std::memcpy(part + offset, &word, kWordBytes);
+    marks |= find_bytes_below(word, '-') | find_equal_bytes(word, '.');
+  };
   std::size_t size = value.size();
-  bool has_mark = false;
-  for (std::size_t index = 0; index < size; ++index) {
-    part[index] = value[index];
-    has_mark |= static_cast<unsigned char>(value[index]) <= '.' && value[index] != '-';
-  }
-  if (has_mark) {
-    if (is_rounded_number(value) || value == "#N/A" || value.find(kKeySeparator) != std::string_view::npos) {
-      throw InputError(fmt::format("the key {} in column {} is rounded, an error or not printable; write it in full",
-                                   quote_value(value), quote_value(binding_.columns[column].name)));
+  if (size < kWordBytes) {
+    copy_word(load_short_text(value) | repeat_byte('0') << 8 * size, 0);
+  } else {
+    for (std::size_t offset = 0; offset + kWordBytes < size; offset += kWordBytes) {
+      copy_word(load_word(value.data() + offset), offset);
     }
-    size = remove_number_format({part, size});
+    copy_word(load_word(value.end() - kWordBytes), size - kWordBytes);
+  }
+  if (is_null_name(value, schema_.null_markers)) {
+    size = 0;
+  } else if (marks != 0) {
+    size = normalize_part({part, size}, binding_.columns[column]);
   }
   part[size] = kKeySeparator;
   size_ += size + 1;
-  return !is_null;
+  return size != 0;
 }
 
 std::string_view KeyReader::read_key(std::span<const std::string_view> fields, Role role) {

@@ -1,5 +1,7 @@
 #include "replay/schema/number_text.hpp"
 
+#include <algorithm>
+#include <array>
 #include <string>
 
 #include "replay/input/text.hpp"

@@ -1,15 +1,14 @@
 // The spellings of a number: decimal points and commas, digit groups, signs and currencies. Nothing is rounded.
 #pragma once
 
-#include <algorithm>
-#include <array>
+#include <bit>
 #include <cstdint>
-#include <optional>
 #include <string_view>
 
 #include "replay/input/decimal.hpp"
 #include "replay/input/event.hpp"
 #include "replay/schema/currency.hpp"
+#include "replay/schema/short_text.hpp"
 
 namespace rankscan::replay {
 
@@ -35,31 +34,37 @@ struct ParsedNumber {
   return parse_number(text, 0, '.').error != DecimalError::kNotANumber;
 }
 
-// The usual spelling alone: an optional minus, up to 10 digits, and up to 8 more after `separator`. The value has 8
-// decimals. With a separator of '\0' it accepts only integers.
-[[nodiscard]] inline std::optional<std::int64_t> parse_plain_number(std::string_view text, char separator) noexcept {
-  static_assert(kQuantityDecimals == 8 && kPriceDecimals == 8 && kDeclaredFeeDecimals == 8);
-  static constexpr std::array<std::uint64_t, 9> kScales{100'000'000, 10'000'000, 1'000'000, 100'000, 10'000,
-                                                        1'000,       100,        10,        1};
-  const bool is_negative = text.starts_with('-');
-  text.remove_prefix(is_negative ? 1 : 0);
-  std::uint64_t digits = 0;
-  std::size_t separator_index = text.size();
-  for (std::size_t index = 0; index < text.size(); ++index) {
-    if (const auto digit = static_cast<unsigned char>(text[index] - '0'); digit <= 9) {
-      digits = digits * 10 + digit;
-    } else if (text[index] == separator && separator != '\0' && separator_index == text.size()) {
-      separator_index = index;
-    } else {
-      return std::nullopt;
+inline constexpr std::int64_t kNoPlainNumber = INT64_MIN;
+
+// The usual spelling alone: an optional minus, up to 8 digits, and up to 8 more after `separator`. Returns the value
+// with 8 decimals, or kNoPlainNumber. With a separator of '\0' it accepts only integers.
+[[nodiscard, gnu::always_inline]] inline std::int64_t parse_plain_number(std::string_view text,
+                                                                         char separator) noexcept {
+  static_assert(kQuantityDecimals == kWordBytes && kPriceDecimals == kWordBytes && kDeclaredFeeDecimals == kWordBytes);
+  if (text.empty()) {
+    return kNoPlainNumber;
+  }
+  const std::size_t sign_bytes = text.front() == '-' ? 1 : 0;
+  text.remove_prefix(sign_bytes);
+  const std::uint64_t head = text.size() >= kWordBytes ? load_word(text.data()) : load_short_text(text);
+  const auto digit_count =
+      static_cast<std::size_t>(std::countr_zero(~find_bytes_below(head ^ repeat_byte('0'), 10) & repeat_byte(0x80))) /
+      8;
+  std::uint64_t integer = 0;
+  std::uint64_t fraction = 0;
+  if (digit_count == 0 || !parse_digit_word(head, digit_count, integer)) {
+    return kNoPlainNumber;
+  }
+  if (digit_count < text.size()) {
+    const std::string_view decimals(text.data() + digit_count + 1, text.size() - digit_count - 1);
+    // Zeros pad the decimals to a word.
+    if (text[digit_count] != separator || separator == '\0' || decimals.empty() || decimals.size() > kWordBytes ||
+        !parse_digit_word(load_short_text(decimals) | repeat_byte('0') << 8 << 8 * (decimals.size() - 1), kWordBytes,
+                          fraction)) {
+      return kNoPlainNumber;
     }
   }
-  const std::size_t decimal_count = text.size() - std::min(separator_index + 1, text.size());
-  if (separator_index == 0 || separator_index > 10 || decimal_count >= kScales.size()) {
-    return std::nullopt;
-  }
-  const auto magnitude = static_cast<std::int64_t>(digits * kScales[decimal_count]);
-  return is_negative ? -magnitude : magnitude;
+  return static_cast<std::int64_t>(integer * kPriceScale + fraction) * (1 - 2 * static_cast<std::int64_t>(sign_bytes));
 }
 
 }  // namespace rankscan::replay

@@ -108,8 +108,9 @@ std::uint64_t read_count(const Json& value) {
 
 char read_character(const Json& value) {
   const std::string text = read_text(value);
-  require(text.size() == 1 && text.find_first_of(std::string_view("\0\"\\\r\n", 5)) == std::string::npos,
-          "one ASCII character other than a quote, a backslash or a line end", value);
+  require(text.size() == 1 && text.find_first_of(std::string_view("\0\"\\\r\n", 5)) == std::string::npos &&
+              !is_digit(text.front()),
+          "one ASCII character other than a digit, a quote, a backslash or a line end", value);
   return text.front();
 }
 

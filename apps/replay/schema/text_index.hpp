@@ -1,73 +1,75 @@
-// A hash table from short texts to values, for a lookup in every row. A lookup does not allocate.
+// A hash table from texts to integers, for a lookup in every row. A lookup of up to 16 bytes reads only its slot.
 #pragma once
 
 #include <cstddef>
 #include <cstdint>
-#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
-#include "replay/hash.hpp"
+#include "replay/schema/short_text.hpp"
 
 namespace rankscan::replay {
 
-template <typename Value>
+// A key is a text and a tag.
 class TextIndex {
  public:
+  static constexpr std::uint32_t kAbsent = UINT32_MAX;
+
   [[nodiscard]] std::size_t size() const noexcept { return entry_count_; }
 
-  // The pointer is valid until the next insertion.
-  [[nodiscard]] const Value* find(std::string_view text) const noexcept {
-    const std::uint32_t hash = hash_text(text);
-    for (std::size_t index = hash;; ++index) {
-      const Slot& slot = slots_[index & (slots_.size() - 1)];
-      if (slot.hash == 0) {
-        return nullptr;
+  [[nodiscard]] std::uint32_t find(std::string_view text, std::uint32_t tag = 0) const noexcept {
+    const Key key = make_key(text, tag);
+    for (std::size_t index = get_first_index(key);; index = (index + 1) & (slots_.size() - 1)) {
+      const Slot& slot = slots_[index];
+      const bool is_equal = ((slot.key.low ^ key.low) | (slot.key.high ^ key.high) | (slot.key.shape ^ key.shape)) == 0;
+      if (is_equal && (text.size() <= kMaxInlineBytes || long_texts_[slot.long_text_index] == text)) [[likely]] {
+        return slot.value;
       }
-      if (slot.hash == hash && std::string_view(bytes_.data() + slot.offset, slot.size) == text) {
-        return &slot.value;
+      if (slot.value == kAbsent) {
+        return kAbsent;
       }
     }
   }
 
-  // `text` is absent.
-  void insert(std::string_view text, const Value& value) {
-    if (++entry_count_ * 2 > slots_.size()) {
-      std::vector<Slot> old_slots(slots_.size() * 2);
-      old_slots.swap(slots_);
-      for (const Slot& slot : old_slots) {
-        if (slot.hash != 0) {
-          store_slot(slot);
-        }
-      }
-    }
-    store_slot({bytes_.size(), static_cast<std::uint32_t>(text.size()), hash_text(text), value});
-    bytes_.append(text);
-  }
+  // The key is absent, and `value` is not kAbsent.
+  void insert(std::string_view text, std::uint32_t tag, std::uint32_t value);
 
  private:
+  static constexpr std::size_t kMaxInlineBytes = 2 * kWordBytes;
+
+  struct Key {
+    std::uint64_t low = 0;
+    std::uint64_t high = 0;   // For a long text, its hash.
+    std::uint64_t shape = 0;  // The size and the tag.
+  };
   struct Slot {
-    std::size_t offset = 0;
-    std::uint32_t size = 0;
-    std::uint32_t hash = 0;  // 0 in an empty slot.
-    Value value{};
+    Key key;
+    std::uint32_t value = kAbsent;
+    std::uint32_t long_text_index = 0;
   };
 
-  static std::uint32_t hash_text(std::string_view text) noexcept {
-    return static_cast<std::uint32_t>(hash_bytes(std::as_bytes(std::span(text)))) | 1U << 31;
-  }
-
-  void store_slot(const Slot& slot) noexcept {
-    std::size_t index = slot.hash;
-    while (slots_[index & (slots_.size() - 1)].hash != 0) {
-      ++index;
+  [[nodiscard]] static Key make_key(std::string_view text, std::uint32_t tag) noexcept {
+    const std::uint64_t shape = text.size() << 32 | tag;
+    if (text.size() <= kWordBytes) {
+      return {load_short_text(text), 0, shape};
     }
-    slots_[index & (slots_.size() - 1)] = slot;
+    return {load_word(text.data()),
+            text.size() <= kMaxInlineBytes ? load_word(text.end() - kWordBytes) : hash_text(text), shape};
   }
+  [[nodiscard]] static std::uint64_t hash_text(std::string_view text) noexcept;
 
-  std::vector<Slot> slots_ = std::vector<Slot>(64);  // A power of two.
-  std::string bytes_;
+  // Multiplicative hashing, whose high bits depend on all others.
+  [[nodiscard]] std::size_t get_first_index(const Key& key) const noexcept {
+    const std::uint64_t sum =
+        key.low * 0x9E37'79B9'7F4A'7C15 + key.high * 0xC2B2'AE3D'27D4'EB4F + key.shape * 0x1656'67B1'9E37'79F9;
+    return (sum ^ sum >> 32) * 0xD6E8'FEB8'6659'FD93 >> index_shift_;
+  }
+  void store_slot(const Slot& slot) noexcept;
+
+  unsigned index_shift_ = 64 - 8;
+  std::vector<Slot> slots_ = std::vector<Slot>(std::size_t{1} << (64 - index_shift_));
+  std::vector<std::string> long_texts_;
   std::size_t entry_count_ = 0;
 };
 

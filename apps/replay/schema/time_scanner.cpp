@@ -53,17 +53,6 @@ int consume_integer(std::string_view& text, std::size_t max_digit_count) {
   return count == 0 ? -1 : value;
 }
 
-// Consumes the decimals of a second. Those after the ninth are dropped.
-void consume_fraction(std::string_view& text, Clock& clock) {
-  static constexpr std::array<std::int64_t, 10> kUnits{kSecondNs, 100'000'000, 10'000'000, 1'000'000, 100'000,
-                                                       10'000,    1'000,       100,        10,        1};
-  const std::size_t size = text.size();
-  const int digits = consume_integer(text, kUnits.size() - 1);
-  clock.precision_ns = kUnits[size - text.size()];
-  clock.nanoseconds += std::max(digits, 0) * clock.precision_ns;
-  text.remove_prefix(count_digits(text));
-}
-
 std::string_view consume_word(std::string_view& text) {
   const std::string_view word(text.begin(), std::ranges::find_if_not(text, is_letter));
   text.remove_prefix(word.size());
@@ -224,8 +213,8 @@ class TimeScanner {
       return false;
     }
     const std::size_t begin = size_ - text_.size();
-    if (const std::optional<Clock> clock = hour < 24 ? consume_minutes(text_) : std::nullopt) {
-      parts_.clock = {hour * kHourNs + clock->nanoseconds, clock->precision_ns};
+    if (Clock clock; hour < 24 && consume_minutes(text_, clock)) {
+      parts_.clock = {hour * kHourNs + clock.nanoseconds, clock.precision_ns};
       parts_.minutes_begin = begin;
       parts_.minutes_end = size_ - text_.size();
       return true;
@@ -279,22 +268,6 @@ class TimeScanner {
 constexpr std::string_view kConversions = "YymbdHIpMSfz";
 
 }  // namespace
-
-std::optional<Clock> consume_minutes(std::string_view& text) noexcept {
-  const auto is_sexagesimal = [&](std::size_t index) {
-    return text[index] >= '0' && text[index] <= '5' && is_digit(text[index + 1]);
-  };
-  if (text.size() < 5 || text[2] != ':' || !is_sexagesimal(0) || !is_sexagesimal(3)) {
-    return std::nullopt;
-  }
-  const int seconds = (text[0] - '0') * 600 + (text[1] - '0') * 60 + (text[3] - '0') * 10 + (text[4] - '0');
-  Clock clock{seconds * kSecondNs, kSecondNs};
-  text.remove_prefix(5);
-  if (consume_separator(text, ".,:")) {
-    consume_fraction(text, clock);
-  }
-  return clock;
-}
 
 std::optional<TimeParts> scan_time(std::string_view text) { return TimeScanner(text).scan_parts(); }
 

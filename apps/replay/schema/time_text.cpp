@@ -241,25 +241,25 @@ std::string format_time(const EventTime& time) {
 
 bool is_time_format(std::string_view format) { return find_unit_ns(format) != 0 || is_time_pattern(format); }
 
-std::optional<EventTime> TimeParser::parse_cached_fields(const TimeFields& fields) const {
+[[gnu::flatten]] bool TimeParser::parse_like_previous(const TimeFields& fields, EventTime& time) const noexcept {
   std::string_view text = is_time_empty_ ? fields.date : fields.time;
-  if (!cache_.is_valid || (is_time_empty_ ? fields.time : fields.date) != cache_.other_text ||
-      fields.zone != cache_.zone || !text.starts_with(cache_.prefix)) {
-    return std::nullopt;
+  if (!cache_.is_valid || !is_same_text(is_time_empty_ ? fields.time : fields.date, cache_.other_text) ||
+      !is_same_text(fields.zone, cache_.zone) || !is_same_text(text.substr(0, cache_.prefix.size()), cache_.prefix)) {
+    return false;
   }
   text.remove_prefix(cache_.prefix.size());
-  const std::optional<Clock> clock = cache_.has_minutes ? consume_minutes(text) : Clock{0, cache_.time.precision_ns};
-  if (!clock || text != cache_.suffix) {
-    return std::nullopt;
+  Clock clock{0, cache_.time.precision_ns};
+  if ((cache_.has_minutes && !consume_minutes(text, clock)) || !is_same_text(text, cache_.suffix)) {
+    return false;
   }
-  EventTime time = cache_.time;
-  time.nanoseconds += clock->nanoseconds;
-  time.precision_ns = clock->precision_ns;
-  return time;
+  time = cache_.time;
+  time.nanoseconds += clock.nanoseconds;
+  time.precision_ns = clock.precision_ns;
+  return true;
 }
 
 std::optional<EventTime> TimeParser::parse_fields(const TimeFields& fields) {
-  if (const std::optional<EventTime> time = parse_cached_fields(fields)) {
+  if (EventTime time; parse_like_previous(fields, time)) {
     return time;
   }
   if (fields.date.empty() && fields.time.empty()) {
@@ -292,7 +292,9 @@ std::optional<EventTime> TimeParser::parse_fields(const TimeFields& fields) {
   cache_.prefix = text.substr(0, field->minutes_begin);
   cache_.suffix = text.substr(field->minutes_end);
   cache_.time = field->time;
-  cache_.time.nanoseconds -= consume_minutes(minutes).value_or(Clock{}).nanoseconds;
+  if (Clock clock; consume_minutes(minutes, clock)) {
+    cache_.time.nanoseconds -= clock.nanoseconds;
+  }
   return field->time;
 }
 

@@ -42,6 +42,8 @@ class TimeParser {
   explicit TimeParser(TimeSyntax syntax) : syntax_(std::move(syntax)) {}
 
   [[nodiscard]] std::optional<EventTime> parse_fields(const TimeFields& fields);
+  // The fast path of parse_fields() alone. Returns false if it does not apply.
+  [[nodiscard]] bool parse_like_previous(const TimeFields& fields, EventTime& time) const noexcept;
 
  private:
   // The previous fields. The one with the time of day is split around its minutes, if it has them.
@@ -54,8 +56,6 @@ class TimeParser {
     std::string suffix;
     EventTime time;  // Without those minutes.
   };
-
-  [[nodiscard]] std::optional<EventTime> parse_cached_fields(const TimeFields& fields) const;
 
   TimeSyntax syntax_;
   Cache cache_;

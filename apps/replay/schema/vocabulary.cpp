@@ -144,19 +144,13 @@ std::map<std::string_view, DateLayout> get_date_layout_names() {
           {"year-first", DateLayout::kYearFirst}};
 }
 
-bool is_null_value(std::string_view value, std::span<const std::string> declared_markers) {
-  static constexpr auto kWords = std::to_array<std::string_view>({"NA", "NAN", "NONE", "NIL", "NULL"});
-  return is_null_name(value, declared_markers) ||
-         std::ranges::any_of(kWords, [&](std::string_view word) { return equals_ignoring_case(value, word); });
-}
-
-bool is_null_name(std::string_view value, std::span<const std::string> declared_markers) {
+bool is_documented_null(std::string_view value, bool is_name) {
   static constexpr auto kMarkers = std::to_array<std::string_view>(
       {"\\N", "NULL", "null", "(null)", "N/A", "n/a", "<NA>", "NaN", "nan", "NaT", "None"});
-  constexpr std::size_t kMaxMarkerBytes = 6;
-  const bool may_be_documented = value.empty() || (value.size() <= kMaxMarkerBytes && !is_digit(value.back()));
-  return (may_be_documented && (is_empty_field(value) || std::ranges::count(kMarkers, value) > 0)) ||
-         std::ranges::count(declared_markers, value) > 0;
+  static constexpr auto kWords = std::to_array<std::string_view>({"NA", "NAN", "NONE", "NIL", "NULL"});
+  return is_empty_field(value) || std::ranges::count(kMarkers, value) > 0 ||
+         (!is_name &&
+          std::ranges::any_of(kWords, [&](std::string_view word) { return equals_ignoring_case(value, word); }));
 }
 
 }  // namespace rankscan::replay

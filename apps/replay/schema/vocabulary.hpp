@@ -1,6 +1,8 @@
 // The documented column names, codes and null markers, which need no declaration.
 #pragma once
 
+#include <algorithm>
+#include <cstddef>
 #include <map>
 #include <optional>
 #include <span>
@@ -30,9 +32,28 @@ struct DocumentedName {
 [[nodiscard]] std::map<std::string_view, Escape> get_escape_names();
 [[nodiscard]] std::map<std::string_view, DateLayout> get_date_layout_names();
 
+inline constexpr std::size_t kMaxNullMarkerBytes = 6;  // Of a documented one.
+
+// Whether `value` is a documented null marker. A name is never null for being a word such as "NA" or "NONE".
+[[nodiscard]] bool is_documented_null(std::string_view value, bool is_name);
+
 // Whether `value` stands for an absent value.
-[[nodiscard]] bool is_null_value(std::string_view value, std::span<const std::string> declared_markers);
-// The same for a symbol, an account or a key, which may be a word such as "NA" or "NONE".
-[[nodiscard]] bool is_null_name(std::string_view value, std::span<const std::string> declared_markers);
+[[nodiscard]] inline bool is_null_value(std::string_view value, std::span<const std::string> declared_markers,
+                                        bool is_name = false) {
+  // The first byte of a documented marker is one of these, or is not ASCII.
+  constexpr auto may_begin_marker = [](char first) {
+    return (first | 0x20) == 'n' || first == '-' || first == '\\' || first == '(' || first == '<' ||
+           (first & 0x80) != 0;
+  };
+  return value.empty() ||
+         (value.size() <= kMaxNullMarkerBytes && may_begin_marker(value.front()) &&
+          is_documented_null(value, is_name)) ||
+         (!declared_markers.empty() && std::ranges::count(declared_markers, value) > 0);
+}
+
+// The same for a symbol, an account or a key.
+[[nodiscard]] inline bool is_null_name(std::string_view value, std::span<const std::string> declared_markers) {
+  return is_null_value(value, declared_markers, true);
+}
 
 }  // namespace rankscan::replay

@@ -1,0 +1,66 @@
+// Operations on texts of a few bytes as on integers, without a library call or a branch for each byte.
+#pragma once
+
+#include <bit>
+#include <cstddef>
+#include <cstdint>
+#include <cstring>
+#include <string_view>
+
+namespace rankscan::replay {
+
+static_assert(std::endian::native == std::endian::little);
+
+inline constexpr std::size_t kWordBytes = sizeof(std::uint64_t);
+
+[[nodiscard]] constexpr std::uint64_t repeat_byte(unsigned char byte) noexcept { return 0x0101'0101'0101'0101U * byte; }
+
+template <typename Word = std::uint64_t>
+[[nodiscard]] std::uint64_t load_word(const char* bytes) noexcept {
+  Word word = 0;
+  std::memcpy(&word, bytes, sizeof(word));
+  return word;
+}
+
+// The bytes of `text`, at most kWordBytes, padded with zeros. It reads nothing beyond them.
+[[nodiscard]] inline std::uint64_t load_short_text(std::string_view text) noexcept {
+  const std::size_t size = text.size();
+  if (size >= 4) {
+    return load_word<std::uint32_t>(text.data()) | load_word<std::uint32_t>(text.data() + size - 4) << 8 * (size - 4);
+  }
+  const auto load_byte = [&](std::size_t index) { return load_word<std::uint8_t>(text.data() + index) << 8 * index; };
+  return size == 0 ? 0 : load_byte(0) | load_byte(size / 2) | load_byte(size - 1);
+}
+
+[[nodiscard]] inline bool is_same_text(std::string_view left, std::string_view right) noexcept {
+  const std::size_t size = left.size();
+  if (size != right.size() || size < kWordBytes) {
+    return size == right.size() && load_short_text(left) == load_short_text(right);
+  }
+  std::uint64_t difference = load_word(left.end() - kWordBytes) ^ load_word(right.end() - kWordBytes);
+  for (std::size_t offset = 0; offset + kWordBytes < size; offset += kWordBytes) {
+    difference |= load_word(left.data() + offset) ^ load_word(right.data() + offset);
+  }
+  return difference == 0;
+}
+
+// The high bit of each byte of `word` that is below `limit`, which is at most 128.
+[[nodiscard]] constexpr std::uint64_t find_bytes_below(std::uint64_t word, unsigned char limit) noexcept {
+  return ~(((word & repeat_byte(0x7F)) + repeat_byte(0x80 - limit)) | word) & repeat_byte(0x80);
+}
+
+[[nodiscard]] constexpr std::uint64_t find_equal_bytes(std::uint64_t word, char character) noexcept {
+  return find_bytes_below(word ^ repeat_byte(character), 1);
+}
+
+// Whether the first `count` bytes of `word` are digits, and then their value. `count` is from 1 to kWordBytes.
+[[nodiscard]] constexpr bool parse_digit_word(std::uint64_t word, std::size_t count, std::uint64_t& value) noexcept {
+  word = (word ^ repeat_byte('0')) << 8 * (kWordBytes - count);
+  // Each step joins neighbours: into pairs of digits, into groups of four, and into the whole.
+  value = (word * 10 + (word >> 8)) & 0x00FF'00FF'00FF'00FF;
+  value = (value * 100 + (value >> 16)) & 0x0000'FFFF'0000'FFFF;
+  value = (value * 10'000 + (value >> 32)) & 0xFFFF'FFFF;
+  return find_bytes_below(word, 10) == repeat_byte(0x80);
+}
+
+}  // namespace rankscan::replay
