@@ -11,3 +11,5 @@ keep exiting with "hosts ... of an earlier job, which may still be running", alt
 An independent tester's sweep of f9e72a1 found the blocked start in seeds 10031771, 11676567, 27662220, 30510257 and 30776872, and the missing voter in 14031338.
 
 **Test.** `KnownIssueTakeover.AnEarlierJobThatStartedWithoutAHostNeedsNoOperator`. It depends on the seed.
+
+Since the simulator runs the supervisor's real decisions, the test has seed 12916119. Seeds 13497954 and 13894694 end with the same error.

@@ -82,7 +82,7 @@ TEST(KnownIssueTakeover, HostsThatJoinTwoFirstMembershipsInTurnNeedNoOperator) {
 
 // See journal/wait-for-a-job-that-started-without-a-host.md.
 TEST(KnownIssueTakeover, AnEarlierJobThatStartedWithoutAHostNeedsNoOperator) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(run_fault_scenario(10553093)),
+  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(run_fault_scenario(12916119)),
                           "hosts that have kept their state need no operator");
 }
 
