@@ -62,7 +62,7 @@ TableStart find_trade_table(std::string_view head, const Schema& schema) {
 }
 
 // A file has no header if the columns of the quantity and the price are selected by number, and its first row has
-// something other than a word in one of them. Without any selection, a header has no number.
+// a side, or a number or null in one of them. Without any selection, a header has no number.
 bool is_header(const Row& row, const Schema& schema) {
   if (schema.header_line) {
     return *schema.header_line != 0;
@@ -78,7 +78,8 @@ bool is_header(const Row& row, const Schema& schema) {
       }
     }
   }
-  return selected_count >= 2 ? has_only_words
+  const auto is_side = [](const std::string& field) { return find_documented_side(field).has_value(); };
+ return selected_count >= 2 ? has_only_words && std::ranges::none_of(row, is_side)
                              : count_event_roles(row, schema) >= 2 || std::ranges::all_of(row, is_number) ||
                                    std::ranges::none_of(row, is_number);
 }

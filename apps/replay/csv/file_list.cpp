@@ -16,10 +16,10 @@ namespace fs = std::filesystem;
 constexpr std::string_view kSuccessMarker = "_SUCCESS";
 constexpr std::string_view kNullPartition = "__HIVE_DEFAULT_PARTITION__";
 
-// What a writer or a file system puts beside the data. Any other name that begins with "_" may be data.
+// What a writer or a file system puts beside the data. Any other hidden name may be data.
 bool is_marker(const fs::path& path) {
   const std::string name = path.filename().string();
-  return name == kSuccessMarker || name == "lost+found" || name.starts_with("_committed_") ||
+  return name == kSuccessMarker || name == "lost+found" || name == ".DS_Store" || name == ".snapshot" || name.starts_with("_committed_") ||
          name.starts_with("_started_") || (name.starts_with('.') && name.ends_with(".crc"));
 }
 
@@ -44,12 +44,13 @@ void append_files(const fs::path& path, const std::function<bool(const fs::path&
   std::vector<std::string> names;
   for (const fs::directory_entry& entry : fs::directory_iterator(path)) {
     const std::string name = entry.path().filename().string();
-    if (name == "_temporary") {
-      throw InputError(fmt::format("{} exists, so the directory's writer has not finished", entry.path().string()));
+    if (is_marker(entry.path())) {
+      continue;
     }
-    if (!is_marker(entry.path()) && !name.starts_with('.')) {
-      names.push_back(name);
+    if (name == "_temporary" || name.starts_with('.')) {
+      throw InputError(fmt::format("{} may show that a writer has not finished; wait for it, remove that entry, or list the files", entry.path().string()));
     }
+    names.push_back(name);
   }
   std::ranges::sort(names, is_natural_less);
   for (const std::string& name : names) {

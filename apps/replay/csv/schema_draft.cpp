@@ -120,10 +120,11 @@ std::pair<std::string, std::string> format_column(const DraftColumn& draft, bool
     items.push_back(has_codes ? format_code(value, column) : quote_json(value));
   }
   std::string options = is_optional ? R"(, "optional": true)" : "";
-  std::string comment;
+  const auto is_documented = [&](const std::string& value) { return find_code_meaning(value, column, {}).has_value(); };
+ std::string comment;
   if (items.size() > kMaxListedValueCount) {
     comment = role == kUndecided ? fmt::format("{}, ...", fmt::join(std::span(items).last(kExampleCount), ", ")) : "";
-  } else if (has_codes) {
+  } else if (has_codes && !std::ranges::all_of(draft.values, is_documented)) {
     options += fmt::format(R"(, "codes": {{{}}})", fmt::join(items, ", "));
   } else if (role == kUndecided) {
     options += fmt::format(R"(, "values": [{}])", fmt::join(items, ", "));

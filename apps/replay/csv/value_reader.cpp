@@ -91,11 +91,16 @@ void ValueReader::read_currency_columns() {
   }
 }
 
-std::int64_t ValueReader::apply_multiplier(std::int64_t price) {
+void ValueReader::apply_multiplier(RowAction action) {
+ std::int64_t& price = values_.event.price;
   const std::size_t column = binding_.get_column(Role::kMultiplier);
-  const std::int64_t row_multiplier = column == kNoColumn ? kPriceScale : read_number(column, kPriceScale);
+  const std::int64_t row_multiplier = column == kNoColumn ? kPriceScale : read_number(column, binding_.columns[column].declaration.default_value.value_or(kNull));
+  if (row_multiplier == kNull && action == RowAction::kCancel) {
+    values_.has_price = false;
+    price = 0;
+  }
   if (row_multiplier <= 0 && price != 0) {
-    throw_field_error(Role::kMultiplier, "is not positive");
+    throw_field_error(Role::kMultiplier, row_multiplier == kNull ? R"(is missing; fill it in, or declare a "default" for the column in a --schema)" : "is not positive");
   }
   for (const std::int64_t multiplier : {row_multiplier, schema_.multiplier}) {
     if (multiplier == kPriceScale) {
@@ -109,7 +114,6 @@ std::int64_t ValueReader::apply_multiplier(std::int64_t price) {
     }
     price = static_cast<std::int64_t>(product / kPriceScale);
   }
-  return price;
 }
 
 void ValueReader::read_values(const RowMeaning& meaning) {
@@ -124,7 +128,7 @@ void ValueReader::read_values(const RowMeaning& meaning) {
   values_.has_price = price != kNull;
   values_.event.price = values_.has_price ? price : 0;
   if (!binding_.get_columns(Role::kMultiplier).empty() || schema_.multiplier != kPriceScale) {
-    values_.event.price = apply_multiplier(values_.event.price);
+    apply_multiplier(meaning.action);
   }
   if (kind != EventKind::kTrade) {
     if (meaning.action != RowAction::kBook) {

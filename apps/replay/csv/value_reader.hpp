@@ -37,7 +37,7 @@ class ValueReader {
   [[nodiscard]] std::optional<Int128> read_money(std::size_t column);
   void add_currency(const Currency& currency, std::size_t column);
   void read_currency_columns();
-  [[nodiscard]] std::int64_t apply_multiplier(std::int64_t price);
+  void apply_multiplier(RowAction action);
 
   void read_trade(const RowMeaning& meaning, std::int64_t quantity);
   void read_cancellation(const RowMeaning& meaning, std::int64_t quantity);

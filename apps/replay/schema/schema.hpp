@@ -101,7 +101,8 @@ struct ColumnDeclaration {
   char code_separator = '\0';  // If set, a value is a list of codes.
   std::string time_format;
   SignConvention sign = SignConvention::kUnsigned;
-  Int128 tolerance = kHalfCent;  // Of an amount, with kMoneyDecimals.
+  std::optional<std::int64_t> default_value;  // Of a multiplier that is null, with kPriceDecimals.
+ Int128 tolerance = kHalfCent;  // Of an amount, with kMoneyDecimals.
 };
 
 enum class SymbolCase : std::uint8_t {

@@ -59,7 +59,8 @@ TEST(ColumnTest, ColumnsSelectedByNumberNeedNoHeader) {
   EXPECT_EQ(describe_events("A,fee-settlement,,\nA,buy,3,4\n", schema), "A fee-settlement 0 0; A buy 4 3");
   expect_error(rows, "--symbol-column");
   expect_error("A,buy,30,7,X\n", R"(unknown columns: "5" ("X"))", schema);
-  expect_error("A,hold,30,7\n" + rows, R"(line 1: the side "hold")", schema);
+  expect_error("A,buy,#REF!,#REF!\n" + rows, "line 1: ", schema);
+ expect_error("A,hold,30,7\n" + rows, R"(line 1: the side "hold")", schema);
   expect_error("A,buy,30\n" + rows, R"(line 1: "A,buy,30" may be an event)", schema);
 }
 
