@@ -79,7 +79,7 @@ bool is_header(const Row& row, const Schema& schema) {
     }
   }
   const auto is_side = [](const std::string& field) { return find_documented_side(field).has_value(); };
- return selected_count >= 2 ? has_only_words && std::ranges::none_of(row, is_side)
+  return selected_count >= 2 ? has_only_words && std::ranges::none_of(row, is_side)
                              : count_event_roles(row, schema) >= 2 || std::ranges::all_of(row, is_number) ||
                                    std::ranges::none_of(row, is_number);
 }

@@ -19,8 +19,9 @@ constexpr std::string_view kNullPartition = "__HIVE_DEFAULT_PARTITION__";
 // What a writer or a file system puts beside the data. Any other hidden name may be data.
 bool is_marker(const fs::path& path) {
   const std::string name = path.filename().string();
-  return name == kSuccessMarker || name == "lost+found" || name == ".DS_Store" || name == ".snapshot" || name.starts_with("_committed_") ||
-         name.starts_with("_started_") || (name.starts_with('.') && name.ends_with(".crc"));
+  return name == kSuccessMarker || name == "lost+found" || name == ".DS_Store" || name == ".snapshot" ||
+         name.starts_with("_committed_") || name.starts_with("_started_") ||
+         (name.starts_with('.') && name.ends_with(".crc"));
 }
 
 // Looks beside the file, and above its partition directories.
@@ -48,7 +49,9 @@ void append_files(const fs::path& path, const std::function<bool(const fs::path&
       continue;
     }
     if (name == "_temporary" || name.starts_with('.')) {
-      throw InputError(fmt::format("{} may show that a writer has not finished; wait for it, remove that entry, or list the files", entry.path().string()));
+      throw InputError(
+          fmt::format("{} may show that a writer has not finished; wait for it, remove that entry, or list the files",
+                      entry.path().string()));
     }
     names.push_back(name);
   }

@@ -121,7 +121,7 @@ std::pair<std::string, std::string> format_column(const DraftColumn& draft, bool
   }
   std::string options = is_optional ? R"(, "optional": true)" : "";
   const auto is_documented = [&](const std::string& value) { return find_code_meaning(value, column, {}).has_value(); };
- std::string comment;
+  std::string comment;
   if (items.size() > kMaxListedValueCount) {
     comment = role == kUndecided ? fmt::format("{}, ...", fmt::join(std::span(items).last(kExampleCount), ", ")) : "";
   } else if (has_codes && !std::ranges::all_of(draft.values, is_documented)) {

@@ -41,10 +41,10 @@ std::size_t count_line_ends(std::string_view text) {
   block_offset_ += kBlockBytes;
   const Block block({text_.data() + block_offset_, text_.size() - block_offset_});
   if (has_quotes_) {
- earlier_quote_count_ += std::popcount(quotes_);
- }
+    earlier_quote_count_ += std::popcount(quotes_);
+  }
   quotes_ = block.find_bytes('"');
- has_quotes_ = has_quotes_ || quotes_ != 0;
+  has_quotes_ = has_quotes_ || quotes_ != 0;
   const std::uint64_t quoted = block.find_quoted_bytes(quotes_, dialect_.escape, quote_state_);
   const std::uint64_t line_ends = block.find_bytes('\n') | block.find_bytes('\r');
   has_quoted_line_end_ = has_quoted_line_end_ || (line_ends & quoted) != 0;
@@ -90,7 +90,8 @@ bool Tokenizer::read_row(Fields& fields) {
   if (padding_end_ > offset_) {
     std::ranges::transform(fields, fields.begin(), [](std::string_view field) { return trim_padding(field); });
   }
-  if (const std::size_t quote_count = has_quotes_ ? count_quotes_before(end) : 0; quote_count != consumed_quote_count_) {
+  if (const std::size_t quote_count = has_quotes_ ? count_quotes_before(end) : 0;
+      quote_count != consumed_quote_count_) {
     unquote_fields(fields, quote_count - consumed_quote_count_);
     consumed_quote_count_ = quote_count;
     next_line_ += has_quoted_line_end_ ? count_line_ends(row_text_) : 0;

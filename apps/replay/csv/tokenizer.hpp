@@ -62,8 +62,8 @@ class Tokenizer {
   QuoteState quote_state_ = QuoteState::kOutside;  // At its end.
   std::size_t earlier_quote_count_ = 0;            // Before it.
   std::size_t consumed_quote_count_ = 0;           // Before offset_.
-  bool has_quotes_ = false; // Before its end.
- bool has_quoted_line_end_ = false;               // Before its end.
+  bool has_quotes_ = false;                        // Before its end.
+  bool has_quoted_line_end_ = false;               // Before its end.
 };
 
 }  // namespace rankscan::replay::csv

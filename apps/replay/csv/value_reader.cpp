@@ -92,15 +92,20 @@ void ValueReader::read_currency_columns() {
 }
 
 void ValueReader::apply_multiplier(RowAction action) {
- std::int64_t& price = values_.event.price;
+  std::int64_t& price = values_.event.price;
   const std::size_t column = binding_.get_column(Role::kMultiplier);
-  const std::int64_t row_multiplier = column == kNoColumn ? kPriceScale : read_number(column, binding_.columns[column].declaration.default_value.value_or(kNull));
+  const std::int64_t row_multiplier =
+      column == kNoColumn ? kPriceScale
+                          : read_number(column, binding_.columns[column].declaration.default_value.value_or(kNull));
   if (row_multiplier == kNull && action == RowAction::kCancel) {
     values_.has_price = false;
     price = 0;
   }
   if (row_multiplier <= 0 && price != 0) {
-    throw_field_error(Role::kMultiplier, row_multiplier == kNull ? R"(is missing; fill it in, or declare a "default" for the column in a --schema)" : "is not positive");
+    throw_field_error(Role::kMultiplier,
+                      row_multiplier == kNull
+                          ? R"(is missing; fill it in, or declare a "default" for the column in a --schema)"
+                          : "is not positive");
   }
   for (const std::int64_t multiplier : {row_multiplier, schema_.multiplier}) {
     if (multiplier == kPriceScale) {

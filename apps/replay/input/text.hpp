@@ -23,10 +23,6 @@ inline bool looks_like_number(std::string_view text) noexcept {
   return std::ranges::any_of(text, is_digit) && std::ranges::none_of(text, is_letter);
 }
 
-inline bool has_nonzero_digit(std::string_view text) noexcept {
-  return std::ranges::any_of(text, [](char character) { return character >= '1' && character <= '9'; });
-}
-
 // A spreadsheet writes a long number as in "1.23457E+11", and loses digits.
 inline bool is_rounded_number(std::string_view text) noexcept {
   const std::size_t plus = text.find('+');

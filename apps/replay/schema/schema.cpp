@@ -46,7 +46,7 @@ void check_column(const ColumnDeclaration& column) {
       column.sign == SignConvention::kUnsigned || column.roles.intersects({Role::kAmount, Role::kFee, Role::kCharge}),
       "has a sign, but is no amount, fee or charge");
   require(!column.default_value || has_role(Role::kMultiplier), "has a default, but is no multiplier");
- require(column.tolerance == kHalfCent || has_role(Role::kAmount), "has a tolerance, but is no amount");
+  require(column.tolerance == kHalfCent || has_role(Role::kAmount), "has a tolerance, but is no amount");
 }
 
 }  // namespace

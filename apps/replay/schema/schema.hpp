@@ -102,7 +102,7 @@ struct ColumnDeclaration {
   std::string time_format;
   SignConvention sign = SignConvention::kUnsigned;
   std::optional<std::int64_t> default_value;  // Of a multiplier that is null, with kPriceDecimals.
- Int128 tolerance = kHalfCent;  // Of an amount, with kMoneyDecimals.
+  Int128 tolerance = kHalfCent;               // Of an amount, with kMoneyDecimals.
 };
 
 enum class SymbolCase : std::uint8_t {

@@ -180,7 +180,7 @@ ColumnDeclaration read_column(std::string_view name, const Json& definition) {
        {"format", [&](const Json& value) { column.time_format = read_text(value); }},
        {"tolerance", [&](const Json& value) { column.tolerance = Int128{read_decimal(value)} * kQuantityScale; }},
        {"default", [&](const Json& value) { column.default_value = read_decimal(value); }},
-{"optional", [&](const Json& value) { is_optional = read_flag(value); }},
+       {"optional", [&](const Json& value) { is_optional = read_flag(value); }},
        {"sign", [&](const Json& value) {
           column.sign = read_choice<SignConvention>(value, {{"unsigned", SignConvention::kUnsigned},
                                                             {"cash", SignConvention::kCash},

@@ -193,7 +193,7 @@ class TimeScanner {
     if (!parts_.clock && (is_date_complete() || (next == ':' && digit_count <= 2))) {
       return digit_count <= 2 ? scan_clock(next) : scan_compact_clock();
     }
-    if (number_count_ == 0 && digit_count >= 8) {
+    if (number_count_ == 0 && month_ == 0 && digit_count >= 8) {
       parts_.date = {consume_integer(text_, 4), consume_integer(text_, 2), consume_integer(text_, 2)};
       number_count_ = parts_.date.size();
       return parts_.date[0] >= 1900;

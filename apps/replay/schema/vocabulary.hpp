@@ -41,7 +41,7 @@ inline constexpr std::size_t kMaxNullMarkerBytes = 6;  // Of a documented one.
 [[nodiscard]] inline bool is_null_value(std::string_view value, std::span<const std::string> declared_markers,
                                         bool is_name = false) {
   // The first byte of a documented marker is one of these, or is not ASCII.
-  constexpr auto may_begin_marker = [](char first) {
+  const auto may_begin_marker = [](char first) {
     return (first | 0x20) == 'n' || first == '-' || first == '\\' || first == '(' || first == '<' ||
            (first & 0x80) != 0;
   };

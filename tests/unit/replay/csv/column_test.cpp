@@ -60,7 +60,7 @@ TEST(ColumnTest, ColumnsSelectedByNumberNeedNoHeader) {
   expect_error(rows, "--symbol-column");
   expect_error("A,buy,30,7,X\n", R"(unknown columns: "5" ("X"))", schema);
   expect_error("A,buy,#REF!,#REF!\n" + rows, "line 1: ", schema);
- expect_error("A,hold,30,7\n" + rows, R"(line 1: the side "hold")", schema);
+  expect_error("A,hold,30,7\n" + rows, R"(line 1: the side "hold")", schema);
   expect_error("A,buy,30\n" + rows, R"(line 1: "A,buy,30" may be an event)", schema);
 }
 

@@ -52,8 +52,8 @@ TEST_F(FileListTest, AnEmptyOrUnfinishedDirectoryIsRefused) {
   write_file("out/_SUCCESS");
   EXPECT_THAT([&] { std::ignore = list_files({"out"}); }, is_refused_with("has no trade file"));
   write_file("copy/.part-0.csv.x7Kq2p");
- EXPECT_THAT([&] { std::ignore = list_files({"copy"}); }, is_refused_with("has not finished"));
- write_file("out/_temporary/0/part-0.csv");
+  EXPECT_THAT([&] { std::ignore = list_files({"copy"}); }, is_refused_with("has not finished"));
+  write_file("out/_temporary/0/part-0.csv");
   EXPECT_THAT([&] { std::ignore = list_files({"out"}); }, is_refused_with("has not finished"));
 }
 

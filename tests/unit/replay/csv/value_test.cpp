@@ -55,12 +55,14 @@ TEST(EventValueTest, TheSignIsTheSideOnlyIfTheFileOrTheSchemaShowsIt) {
 
 TEST(EventValueTest, AMultiplierScalesThePriceExactly) {
   const std::string header = "Multiplier," + kEventHeader;
-  EXPECT_EQ(describe_events(header + "100,A,buy,3,2.5\n,B,buy,3,2\n50,C,close-out,,2\n", make_schema(R"("Multiplier": {"role": "multiplier", "default": 1})")),
+  EXPECT_EQ(describe_events(header + "100,A,buy,3,2.5\n,B,buy,3,2\n50,C,close-out,,2\n",
+                            make_schema(R"("Multiplier": {"role": "multiplier", "default": 1})")),
             "A buy 3 250; B buy 3 2; C close-out 0 100");
   EXPECT_EQ(describe_events(kEventHeader + "A,buy,1000,99.5\n", make_schema("", R"("multiplier": 0.01)")),
             "A buy 1000 0.995");
   EXPECT_EQ(describe_events(header + ",A,split,2,\n"), "A split 2 0");
-  expect_error(header + "50,A,buy,3,2\n,A,sell,3,2\n", R"(line 3: the multiplier "" in column "Multiplier" is missing)");
+  expect_error(header + "50,A,buy,3,2\n,A,sell,3,2\n",
+               R"(line 3: the multiplier "" in column "Multiplier" is missing)");
   expect_error(header + "0,A,buy,3,2\n", "is not positive");
   expect_error(header + "#N/A,A,buy,3,2\n", "is not a decimal number", make_schema("", R"("comment_prefix": "")"));
   expect_error(header + "0.1,A,buy,3,1e-8\n", "has more than 8 decimals, or is out of range");

@@ -63,7 +63,7 @@ TEST(TimeTextTest, ReadsEveryDocumentedSpelling) {
 }
 
 TEST(TimeTextTest, RefusesWhatIsNoTime) {
-  for (const char* text : {"3. Okt 2031", "2031-02-30", "2031-03", "13/13/2031", "25:00", "10:60", "13:00 PM", "soon",
+  for (const char* text : {"3. Okt 2031", "Mar 20310314 1/2/27", "2031-02-30", "2031-03", "13/13/2031", "25:00", "10:60", "13:00 PM", "soon",
                            "2031-03-04 下午 3:30", "2031-03-04 10", "2031-03-04 10:00+25", "9999-12-31", "1.5", "-1",
                            "PM 3:30", "99999999999999999999"}) {
     EXPECT_EQ(parse_time(text), std::nullopt) << text;
