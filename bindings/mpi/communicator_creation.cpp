@@ -10,8 +10,18 @@
   RANKSCAN_OVERRIDE_WITH_PMPI(                          \
       name, parameters, { return rankscan::mpi::dispatch_creation(mpi_function(__VA_ARGS__, newcomm), newcomm); })
 
-RANKSCAN_REGISTER_RESULT(MPI_Comm_dup, (MPI_Comm comm, MPI_Comm* newcomm), comm)
-RANKSCAN_REGISTER_RESULT(MPI_Comm_dup_with_info, (MPI_Comm comm, MPI_Info info, MPI_Comm* newcomm), comm, info)
+#define RANKSCAN_MARK_DUPLICATION(name, parameters, result)   \
+  RANKSCAN_OVERRIDE_WITH_PMPI(name, parameters, {             \
+    const rankscan::mpi::ScopedDuplication duplication(comm); \
+    return result;                                            \
+  })
+
+RANKSCAN_MARK_DUPLICATION(MPI_Comm_dup, (MPI_Comm comm, MPI_Comm* newcomm),
+                          rankscan::mpi::dispatch_creation(mpi_function(comm, newcomm), newcomm))
+RANKSCAN_MARK_DUPLICATION(MPI_Comm_dup_with_info, (MPI_Comm comm, MPI_Info info, MPI_Comm* newcomm),
+                          rankscan::mpi::dispatch_creation(mpi_function(comm, info, newcomm), newcomm))
+RANKSCAN_MARK_DUPLICATION(MPI_Comm_idup, (MPI_Comm comm, MPI_Comm* newcomm, MPI_Request* request),
+                          mpi_function(comm, newcomm, request))
 RANKSCAN_REGISTER_RESULT(MPI_Comm_create, (MPI_Comm comm, MPI_Group group, MPI_Comm* newcomm), comm, group)
 RANKSCAN_REGISTER_RESULT(MPI_Comm_create_group, (MPI_Comm comm, MPI_Group group, int tag, MPI_Comm* newcomm), comm,
                          group, tag)
@@ -39,6 +49,9 @@ RANKSCAN_REGISTER_RESULT(MPI_Dist_graph_create_adjacent,
                           MPI_Comm* newcomm),
                          comm, indegree, sources, sourceweights, outdegree, destinations, destweights, info, reorder)
 #if MPI_VERSION >= 4 || OMPI_MAJOR_VERSION >= 5
+RANKSCAN_MARK_DUPLICATION(MPI_Comm_idup_with_info,
+                          (MPI_Comm comm, MPI_Info info, MPI_Comm* newcomm, MPI_Request* request),
+                          mpi_function(comm, info, newcomm, request))
 RANKSCAN_REGISTER_RESULT(MPI_Comm_create_from_group,
                          (MPI_Group group, const char* stringtag, MPI_Info info, MPI_Errhandler errhandler,
                           MPI_Comm* newcomm),

@@ -30,6 +30,8 @@ struct FreedCommunicator {
 };
 thread_local const FreedCommunicator* innermost_freed = nullptr;
 
+thread_local MPI_Comm duplicated_parent = MPI_COMM_NULL;
+
 const FreedCommunicator* find_freed_communicator(MPI_Comm handle) {
   const FreedCommunicator* freed = innermost_freed;
   while (freed != nullptr && freed->handle != handle) freed = freed->outer;
@@ -69,6 +71,10 @@ bool has_address_space_limit_on_any_rank() {
 }
 
 }  // namespace
+
+ScopedDuplication::ScopedDuplication(MPI_Comm parent) : outer_parent_(std::exchange(duplicated_parent, parent)) {}
+
+ScopedDuplication::~ScopedDuplication() { duplicated_parent = outer_parent_; }
 
 CommunicatorRegistry::CommunicatorRegistry(Communicator job)
     : has_several_hosts_(job.get_host_count() > 1),
@@ -147,7 +153,9 @@ void CommunicatorRegistry::close() {
   pool_.close();
 }
 
-int CommunicatorRegistry::on_attribute_copied(MPI_Comm, int, void*, void* state, void* copy, int* has_copy) {
+int CommunicatorRegistry::on_attribute_copied(MPI_Comm parent, int, void*, void* state, void* copy, int* has_copy) {
+  *has_copy = 0;
+  if (parent != duplicated_parent) return MPI_SUCCESS;
   try {
     *static_cast<StateOwner**>(copy) = new StateOwner((*static_cast<StateOwner*>(state))->make_duplicate());
   } catch (const std::bad_alloc& error) {

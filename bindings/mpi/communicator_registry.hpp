@@ -14,6 +14,20 @@
 
 namespace rankscan::mpi {
 
+// Marks the calling thread as being in a function that duplicates `parent`. Only then does a new communicator inherit
+// the parent's members: Open MPI also copies attributes in MPI_Comm_create_group, whose result has other members or
+// another order, and which only some members of the parent call.
+class ScopedDuplication {
+ public:
+  explicit ScopedDuplication(MPI_Comm parent);
+  ScopedDuplication(const ScopedDuplication&) = delete;
+  ScopedDuplication& operator=(const ScopedDuplication&) = delete;
+  ~ScopedDuplication();
+
+ private:
+  MPI_Comm outer_parent_;  // A copy callback of the program may duplicate another communicator.
+};
+
 // Thread-safe. All methods throw MpiError.
 class CommunicatorRegistry {
  public:
@@ -39,7 +53,7 @@ class CommunicatorRegistry {
   void close();
 
  private:
-  static int on_attribute_copied(MPI_Comm handle, int key, void* registry, void* state, void* copy, int* has_copy);
+  static int on_attribute_copied(MPI_Comm parent, int key, void* registry, void* state, void* copy, int* has_copy);
   static int on_attribute_deleted(MPI_Comm handle, int key, void* state, void* registry);
 
   CommunicatorState& create_state(MPI_Comm handle);

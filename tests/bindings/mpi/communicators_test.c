@@ -80,6 +80,36 @@ static void test_first_call_is_executed_without_blocking(void) {
   }
 }
 
+static void check_scan_order(MPI_Comm communicator) {
+  int member_rank = 0;
+  int lower_count = 1;
+  MPI_Comm_rank(communicator, &member_rank);
+  MPI_Scan(MPI_IN_PLACE, &lower_count, 1, MPI_INT, MPI_SUM, communicator);
+  CHECK(lower_count == member_rank + 1);
+  check_call_counts(1, 0);
+  MPI_Comm_free(&communicator);
+}
+
+/* Open MPI copies the parent's attributes in MPI_Comm_create_group. The groups are all ranks in reverse order, and then
+   those without rank 0, which therefore has seen fewer copies before the next MPI_Comm_idup. */
+static void test_group_determines_members_and_order(void) {
+  MPI_Group world_group;
+  MPI_Comm_group(MPI_COMM_WORLD, &world_group);
+  for (int last_rank = 0; last_rank <= 1; ++last_rank) {
+    MPI_Group group;
+    MPI_Group_range_incl(world_group, 1, (int[1][3]){{size - 1, last_rank, -1}}, &group);
+    if (rank >= last_rank) {
+      MPI_Comm communicator;
+      MPI_Comm_create_group(MPI_COMM_WORLD, group, 0, &communicator);
+      check_scan_order(duplicate_without_blocking(communicator));
+      check_scan_order(communicator);
+    }
+    check_scan_order(duplicate_without_blocking(MPI_COMM_WORLD));
+    MPI_Group_free(&group);
+  }
+  MPI_Group_free(&world_group);
+}
+
 /* Each rank starts the communicators' calls in another order, and each call has an operand of its own. */
 static void test_many_communicators_keep_their_calls_apart(void) {
   static MPI_Comm communicators[kManyCommunicators];
@@ -148,6 +178,7 @@ int main(int argc, char** argv) {
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   MPI_Comm_size(MPI_COMM_WORLD, &size);
   test_first_call_is_executed_without_blocking();
+  test_group_determines_members_and_order();
   test_many_communicators_keep_their_calls_apart();
   MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
   MPI_Comm_set_errhandler(MPI_COMM_SELF, MPI_ERRORS_RETURN);
