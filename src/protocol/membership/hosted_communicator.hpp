@@ -39,7 +39,9 @@ class HostedCommunicator {
   // Fails the members that wait for the first epoch. It has no effect once there has been one.
   void abort_first_formation(Nanoseconds now, StatusCode code, const std::string& message);
   void fail_waiting_members(const std::string& message, StatusCode code = StatusCode::kUnavailable);
-  void set_condition(HostCondition condition) { has_changed_ |= std::exchange(condition_, condition) != condition; }
+  void set_condition(const HostCondition& condition) {
+    has_changed_ |= std::exchange(condition_, condition) != condition;
+  }
   // The job's next membership gets it, unless this host loses its ranks first.
   void report_output(const OutputReport& report);
   // No member will use the communicator again.

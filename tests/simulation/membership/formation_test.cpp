@@ -5,7 +5,6 @@
 namespace rankscan::protocol {
 namespace {
 
-using testing::Contains;
 using testing::HasSubstr;
 using testing::IsEmpty;
 

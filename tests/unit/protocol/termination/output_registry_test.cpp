@@ -65,18 +65,15 @@ TEST(OutputRegistry, KeepsTheCopySetsOfOutputsWhoseIdentifiersItHasDropped) {
 TEST(OutputRegistry, HasRoomForEightPartnersOfEachOfTheMostHostsButNotWithoutLimit) {
   constexpr int kHostCount = 1 << 14;
   std::mt19937_64 random(1);
-  const auto make_large_report = [&](std::uint64_t output_id) {
-    std::vector<StorageHost> hosts;
-    for (int host_id = 0; host_id < kHostCount; ++host_id) hosts.push_back({host_id, random()});
-    std::vector<CopySet> copy_sets;
-    for (int index = 0; index < 8 * kHostCount; ++index)
-      copy_sets.push_back({hosts[index / 8], hosts[random() % kHostCount]});
-    return OutputReport{output_id, "name", CopyTable(copy_sets)};
-  };
-  OutputRegistry registry;
-  const OutputReport report = make_large_report(1);
-  EXPECT_TRUE(registry.has_room_for(report, kHostCount));
-  EXPECT_FALSE(registry.has_room_for(report, 64));
+  std::vector<StorageHost> hosts(kHostCount);
+  for (int host_id = 0; host_id < kHostCount; ++host_id) hosts[host_id] = {host_id, random()};
+  std::vector<CopySet> copy_sets(std::size_t{8} * kHostCount);
+  for (std::size_t index = 0; index < copy_sets.size(); ++index) {
+    copy_sets[index] = {hosts[index / 8], hosts[random() % kHostCount]};
+  }
+  const OutputReport report{1, "name", CopyTable(copy_sets)};
+  EXPECT_TRUE(OutputRegistry().has_room_for(report, kHostCount));
+  EXPECT_FALSE(OutputRegistry().has_room_for(report, 64));
 }
 
 }  // namespace
