@@ -1,5 +1,6 @@
 #include "agent/rank_server.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/epoll.h>
 #include <sys/socket.h>
@@ -12,6 +13,21 @@
 #include "system/system_error.hpp"
 
 namespace rankscan::agent {
+namespace {
+
+job::AttachReply make_descriptor_failure(std::uint64_t request_id, int error_number) {
+  return {request_id, StatusCode::kResourceExhausted,
+          "cannot pass descriptors to the rank: " + std::generic_category().message(error_number)};
+}
+
+// Returns false if the socket is full.
+bool try_send_reply(int socket, const job::AttachReply& reply, std::span<const int> descriptors) {
+  if (send_packet(socket, encode_fields(reply), descriptors)) return true;
+  if (errno == EAGAIN) return false;
+  return send_packet(socket, encode_fields(make_descriptor_failure(reply.request_id, errno))) || errno != EAGAIN;
+}
+
+}  // namespace
 
 RankServer::RankServer(FileDescriptor listener, Handlers handlers)
     : listener_(std::move(listener)),
@@ -28,6 +44,7 @@ void RankServer::process_events() {
     if (socket == listener_.get()) accept_connections();
     const auto connection = connections_.find(socket);
     if (connection == connections_.end()) end_connection_of_exited_process(socket);
+    if (connection != connections_.end() && (event.events & EPOLLOUT) != 0) send_queued_replies(connection->second);
     if (connection == connections_.end() || read_messages(connection->second)) continue;
     const std::optional<int> job_rank = connection->second.job_rank;
     const pid_t process = connection->second.process;
@@ -151,10 +168,31 @@ void RankServer::disconnect(int job_rank) {
 
 void RankServer::send_reply(int job_rank, const job::AttachReply& reply, std::span<const int> descriptors) {
   const auto entry = sockets_by_rank_.find(job_rank);
-  if (entry == sockets_by_rank_.end() || send_packet(entry->second, encode_fields(reply), descriptors)) return;
-  const std::string message = "cannot pass descriptors to the rank: " + std::generic_category().message(errno);
-  send_packet(entry->second,
-              encode_fields(job::AttachReply{reply.request_id, StatusCode::kResourceExhausted, message}));
+  if (entry == sockets_by_rank_.end()) return;
+  Connection& connection = connections_.at(entry->second);
+  if (connection.queued_replies.empty() && try_send_reply(entry->second, reply, descriptors)) return;
+  QueuedReply& queued = connection.queued_replies.emplace_back(QueuedReply{reply});
+  for (const int descriptor : descriptors) {
+    if (queued.descriptors.emplace_back(::fcntl(descriptor, F_DUPFD_CLOEXEC, 0)).is_open()) continue;
+    queued = {make_descriptor_failure(reply.request_id, errno)};
+    break;
+  }
+  set_watched_events(connection);
+}
+
+void RankServer::send_queued_replies(Connection& connection) {
+  for (auto& replies = connection.queued_replies; !replies.empty(); replies.pop_front()) {
+    std::vector<int> descriptors;
+    for (const FileDescriptor& descriptor : replies.front().descriptors) descriptors.push_back(descriptor.get());
+    if (!try_send_reply(connection.socket.get(), replies.front().message, descriptors)) return;
+  }
+  set_watched_events(connection);
+}
+
+void RankServer::set_watched_events(const Connection& connection) {
+  const int socket = connection.socket.get();
+  epoll_event event{.events = connection.queued_replies.empty() ? EPOLLIN : EPOLLIN | EPOLLOUT, .data = {.fd = socket}};
+  check_system_call(::epoll_ctl(poller_.get(), EPOLL_CTL_MOD, socket, &event), "change the events of a rank's socket");
 }
 
 std::optional<pid_t> RankServer::get_process(int job_rank) const {

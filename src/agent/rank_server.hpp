@@ -1,6 +1,7 @@
 // The agent's connections to the ranks of its host.
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 
@@ -33,18 +34,25 @@ class RankServer {
   void close_sockets();
   // Handles what a rank sent before it exited, and closes its connection without calling on_disconnect.
   void disconnect(int job_rank);
-  // Has no effect if the rank is not connected.
+  // Has no effect if the rank is not connected. It does not block: a reply waits in a queue while the socket is full.
   void send_reply(int job_rank, const job::AttachReply& reply, std::span<const int> descriptors = {});
 
   [[nodiscard]] std::optional<pid_t> get_process(int job_rank) const;
   [[nodiscard]] bool has_connections() const { return !connections_.empty(); }
 
  private:
+  struct QueuedReply {
+    job::AttachReply message;
+    std::vector<FileDescriptor> descriptors;
+  };
+
   struct Connection {
     FileDescriptor socket;
     pid_t process = 0;
     std::optional<int> job_rank;   // From the Hello.
     FileDescriptor exit_notifier;  // Readable once `process` has exited. Closed if a launcher reports that.
+    // At most one for each request of the rank. The poller watches the socket for room while there is any.
+    std::deque<QueuedReply> queued_replies;
   };
 
   void accept_connections();
@@ -54,6 +62,8 @@ class RankServer {
   // Throws Error to refuse the connection.
   void admit(Connection& connection, const std::optional<job::RankMessage>& message);
   void close_connection(int socket);
+  void send_queued_replies(Connection& connection);
+  void set_watched_events(const Connection& connection);
 
   FileDescriptor listener_;
   FileDescriptor poller_;
