@@ -91,12 +91,13 @@ void check_modified_block(fuzz::FuzzInput& input) {
   original.erase(original.begin(), original.begin() + get_segment_table_bytes(2));
   const ByteVector block = input.take_datagram({original});
   std::vector<Event> events(input.take_index(2) == 0 ? 2 : 1 + input.take_index(kBlockEventCount));
+  const std::span<Event> part = std::span(events).subspan(input.take_index(events.size()));
   const std::uint64_t entry = (hash_bytes(block) & ~std::uint64_t{0xffff}) | (block.size() & 0xffffU);
   const Bytes table = std::as_bytes(std::span(&entry, 1));
   if (SegmentTable::parse_table(table, events.size(), hash_bytes(table, events.size()))
           .value()
-          .decode_events(block, 0, 300, events)) {
-    for (const Event& event : events) check_event(event, 300);
+          .decode_events(block, events.size() - part.size(), 300, part)) {
+    for (const Event& event : part) check_event(event, 300);
   }
 }
 

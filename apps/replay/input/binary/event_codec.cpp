@@ -114,8 +114,10 @@ Bytes encode_block(std::span<const Event> events, BlockBuffer& buffer) {
   return {buffer.data(), cursor};
 }
 
-// No event consumes more than kMaxEventBytes, so the reads stay in the buffer whatever the bytes are.
-[[gnu::flatten]] bool decode_block(Bytes block, std::size_t book_count, std::span<Event> events) {
+// Decodes the events from `first_index` on of a block of `event_count`. No event consumes more than kMaxEventBytes, so
+// the reads stay in the buffer whatever the bytes are.
+[[gnu::flatten]] bool decode_block(Bytes block, std::size_t event_count, std::size_t first_index,
+                                   std::size_t book_count, std::span<Event> events) {
   if (block.empty() || block.size() > kMaxBlockBytes || std::to_integer<std::size_t>(block[0]) > kMaxBookBytes) {
     return false;
   }
@@ -123,8 +125,17 @@ Bytes encode_block(std::span<const Event> events, BlockBuffer& buffer) {
   std::ranges::copy(block, buffer.begin());
   const auto book_bytes = std::to_integer<std::size_t>(block[0]);
   const std::byte* tags = &buffer[1];
-  const std::byte* cursor = tags + events.size() * kTagBytes;
+  const std::byte* cursor = tags + event_count * kTagBytes;
   const std::byte* const end = buffer.data() + block.size();
+  for (std::size_t index = 0; index < first_index && cursor <= end; ++index) {
+    const auto tag = static_cast<unsigned>(read_integer(tags, kTagBytes));
+    cursor +=
+        book_bytes + std::min<std::size_t>((tag >> 9U) / kByteCountBase, kWordBytes) + (tag >> 9U) % kByteCountBase;
+    if ((tag & 7U) == kLastKindCode + static_cast<unsigned>(FeeKind::kDeclared)) {
+      const std::uint64_t fee_tag = read_integer(cursor, 1);
+      cursor += std::min(fee_tag >> 3U, kWordBytes);
+    }
+  }
   for (Event& result : events) {
     if (cursor > end) return false;
     const auto tag = static_cast<unsigned>(read_integer(tags, kTagBytes));
@@ -147,7 +158,7 @@ Bytes encode_block(std::span<const Event> events, BlockBuffer& buffer) {
     if (!is_valid_event(event, book_count)) return false;
     result = event;
   }
-  return cursor == end;
+  return first_index + events.size() == event_count ? cursor == end : cursor <= end;
 }
 
 std::uint64_t make_table_entry(Bytes block) { return (hash_bytes(block) & ~kBlockSizeMask) | block.size(); }
@@ -216,13 +227,7 @@ bool SegmentTable::decode_events(Bytes blocks, std::size_t first_index, std::siz
     if (make_table_entry(block) != entry) return false;
     const std::size_t block_event_count = std::min(kBlockEventCount, event_count_ - index * kBlockEventCount);
     const std::size_t count = std::min(events.size(), block_event_count - skipped_count);
-    if (count == block_event_count) {
-      if (!decode_block(block, book_count, events.first(count))) return false;
-    } else {
-      std::array<Event, kBlockEventCount> whole_block;
-      if (!decode_block(block, book_count, std::span(whole_block).first(block_event_count))) return false;
-      std::copy_n(&whole_block[skipped_count], count, events.begin());
-    }
+    if (!decode_block(block, block_event_count, skipped_count, book_count, events.first(count))) return false;
     blocks = blocks.subspan(block.size());
     events = events.subspan(count);
   }

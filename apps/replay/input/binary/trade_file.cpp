@@ -6,7 +6,6 @@
 #include <utility>
 
 #include "base/rank_placement.hpp"
-#include "replay/input/binary/event_codec.hpp"
 #include "replay/input/binary/fingerprint.hpp"
 #include "replay/input/binary/input_tables.hpp"
 #include "replay/input/input_error.hpp"
@@ -73,21 +72,21 @@ EventAnnotations TradeFile::read_annotations(EventRange range) {
   return result;
 }
 
-// It reads whole blocks of one segment. A pread is cheaper than the page fault that a mapping would take at each step.
+// A pread is cheaper than the page fault that a mapping would take at each step.
 std::span<const Event> TradeFile::read_valid_range(EventRange range) {
   if (!buffer_.contains_event(range.begin)) {
     if (read_ahead_) {
       prefetch_after(range.begin, *read_ahead_);
     }
-    const std::uint64_t block_end = (range.end + kBlockEventCount - 1) / kBlockEventCount * kBlockEventCount;
     const std::uint64_t segment_end = (range.begin / kMaxSegmentEventCount + 1) * kMaxSegmentEventCount;
-    buffer_.load_events(*parts_.events, {range.begin - range.begin % kBlockEventCount,
-                                         std::min({block_end, segment_end, parts_.summary.event_count})});
+    const std::uint64_t end = std::max(range.end, range.begin + part_event_count_);
+    buffer_.load_events(*parts_.events, {range.begin, std::min({end, segment_end, parts_.summary.event_count})});
   }
   return buffer_.get_events(range);
 }
 
 void TradeFile::prepare_reads(const ReadPlan& plan) {
+  part_event_count_ = parts_.summary.event_count / plan.partition.step_count / plan.partition.rank_count + 1;
   const auto rank_count = static_cast<int>(plan.partition.rank_count);
   const auto host_count = static_cast<int>(plan.host_count);
   const int host = find_block(rank_count, host_count, static_cast<int>(plan.rank));

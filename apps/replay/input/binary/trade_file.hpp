@@ -39,6 +39,7 @@ class TradeFile final : public EventReader {
   void prefetch_after(std::uint64_t event_index, ReadAhead& state) const;
 
   TradeFileParts parts_;
+  std::uint64_t part_event_count_ = 0;  // Of a rank in a step, which its caller requests in pieces.
   EventBuffer buffer_;
   AnnotationBuffer annotations_;
   std::optional<ReadAhead> read_ahead_;

@@ -17,6 +17,16 @@ double expect_round_trip(const std::vector<Event>& events, std::size_t book_coun
   // The copy has no spare capacity, so a sanitizer sees any read past the end.
   EXPECT_TRUE(unpack_events(std::vector(bytes.begin(), bytes.end()), book_count, unpacked));
   EXPECT_EQ(unpacked, events);
+  std::vector<std::byte> segment;
+  const std::uint64_t checksum = encode_event_segment(events, segment);
+  const SegmentTable table = SegmentTable::parse_table(segment, events.size(), checksum).value();
+  for (std::size_t first = 0; first < events.size(); first += 37) {
+    const std::span part = std::span(unpacked).first(std::min<std::size_t>(37, events.size() - first));
+    const Bytes blocks = Bytes(segment).subspan(table.locate_blocks({first, first + part.size()}).begin);
+    EXPECT_TRUE(table.decode_events(blocks, first, book_count, part) &&
+                std::ranges::equal(part, std::span(events).subspan(first, part.size())))
+        << first;
+  }
   return static_cast<double>(bytes.size()) / static_cast<double>(events.size());
 }
 
