@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(rankscan VERSION 0.3.0 LANGUAGES C CXX
+project(rankscan VERSION 0.4.0 LANGUAGES C CXX
         DESCRIPTION "Round-optimal scans and reductions with an all-or-nothing outcome")
 
 option(RANKSCAN_BUILD_TESTS "Build the tests, examples and benchmarks" ${PROJECT_IS_TOP_LEVEL})

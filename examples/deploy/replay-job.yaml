@@ -43,7 +43,7 @@ spec:
       securityContext: {runAsUser: 1000, fsGroup: 1000}
       containers:
         - name: replay
-          image: rankscan:0.3.0
+          image: rankscan:0.4.0
           command: [rankscan, replay]
           args:
             - --ranks=4096

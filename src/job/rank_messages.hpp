@@ -14,7 +14,7 @@
 namespace rankscan::job {
 
 // Covers these packets and the layout of the shared memory.
-inline constexpr std::uint32_t kAgentProtocolVersion = 6;
+inline constexpr std::uint32_t kAgentProtocolVersion = 7;
 
 // The first packet of a connection. Its first fields are the same in every version.
 struct Hello {
