@@ -236,7 +236,7 @@ std::size_t MergedOutput::read(std::span<std::byte> buffer) {
                    std::min<std::uint64_t>(unread_.extent.byte_count, buffer.size() - read_bytes)};
     const std::span<const std::byte> chunk = unread_.reader->read_chunk(request);
     if (chunk.empty()) throw_missing_extent(partition_count_, partition_->first);
-    std::ranges::copy(chunk, buffer.subspan(read_bytes).begin());
+    std::copy_n(chunk.data(), chunk.size(), buffer.subspan(read_bytes).data());
     unread_.extent.file_offset += chunk.size();
     unread_.extent.byte_count -= chunk.size();
     read_bytes += chunk.size();

@@ -142,7 +142,7 @@ void SecureStream::send_message(Bytes message, const WaitLimit& limit) {
   const auto length = static_cast<MessageLength>(message.size());
   std::vector<std::byte> frame(sizeof length + message.size() + kTagBytes);
   std::memcpy(frame.data(), &length, sizeof length);
-  std::ranges::copy(message, &frame[sizeof length]);
+  std::copy_n(message.data(), message.size(), &frame[sizeof length]);
   unsigned char* const header = as_unsigned_chars(frame.data());
   unsigned char* const body = header + sizeof length;
   outbound_.aead->seal(

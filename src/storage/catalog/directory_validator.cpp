@@ -73,8 +73,8 @@ struct DirectoryValidator::Findings {
   [[nodiscard]] bool are_all_resumed() const { return std::ranges::all_of(reports, &LeaderReport::is_resumed); }
 };
 
-DirectoryValidator::DirectoryValidator(const CollectiveIo& io, std::shared_ptr<const Directory> directory, Manifest manifest,
-                                 bool is_resumed, Launch launch)
+DirectoryValidator::DirectoryValidator(const CollectiveIo& io, std::shared_ptr<const Directory> directory,
+                                       Manifest manifest, bool is_resumed, Launch launch)
     : io_(io),
       directory_(std::move(directory)),
       manifest_(std::make_shared<Manifest>(std::move(manifest))),
@@ -119,8 +119,8 @@ OpenedDirectories DirectoryValidator::open_directories() {
   return result;
 }
 
-DirectoryValidator::Inspection DirectoryValidator::inspect_directory(const Directory& directory, const Manifest& expected,
-                                                               const Launch& launch) {
+DirectoryValidator::Inspection DirectoryValidator::inspect_directory(const Directory& directory,
+                                                                     const Manifest& expected, const Launch& launch) {
   Inspection inspection;
   LeaderReport& report = inspection.report;
   const std::vector<std::string> names = directory.list_files();
@@ -211,7 +211,7 @@ bool DirectoryValidator::must_supersede(const LeaderReport& report, std::optiona
 
 // Throws unless this rank's directory is empty, or belongs to the run `start`.
 void DirectoryValidator::check_directory(const Inspection& inspection, std::optional<RunStart> start,
-                                      bool may_supersede) const {
+                                         bool may_supersede) const {
   const LeaderReport& report = inspection.report;
   const bool has_manifest = report.directory_key != 0;
   if (report.has_run != 0 && !is_known_run(report, start) && !is_resumed_) {

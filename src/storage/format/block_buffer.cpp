@@ -103,7 +103,7 @@ std::optional<BlockHeader> BlockBuffer::decode_block(std::span<const std::byte>&
   reset(header.first_step);
   for (const IndexEntry& entry : index) {
     if (entry.byte_count > payload.size()) return std::nullopt;
-    std::ranges::copy(payload.first(entry.byte_count), extend_extent(entry.byte_count).begin());
+    std::copy_n(payload.data(), entry.byte_count, extend_extent(entry.byte_count).data());
     close_extent();
     if (index_.back().checksum != entry.checksum) return std::nullopt;
     payload = payload.subspan(entry.byte_count);

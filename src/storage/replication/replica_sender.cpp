@@ -83,7 +83,7 @@ bool ReplicaSender::load_block(PartReader& reader, const StoredBlock& block, std
   block_.reset(block.header.first_step);
   for (Extent extent : extents) {
     for (Bytes chunk = reader.read_chunk(extent); !chunk.empty(); chunk = reader.read_chunk(extent))
-      std::ranges::copy(chunk, block_.extend_extent(chunk.size()).begin());
+      std::copy_n(chunk.data(), chunk.size(), block_.extend_extent(chunk.size()).data());
     if (extent.byte_count != 0 || block.compute_extent_checksum(block_.get_open_extent()) != extent.checksum)
       return false;
     block_.close_extent();

@@ -245,8 +245,8 @@ Result ModelFileSystem::sync_file(int descriptor) {
   };
   // Linux reports the error once, and marks the pages clean.
   return run_operation(sync_inode, [&] {
- if (!std::exchange(descriptors_.at(descriptor)->dirty_pages, {}).empty()) disk_->is_damaged = true;
- });
+    if (!std::exchange(descriptors_.at(descriptor)->dirty_pages, {}).empty()) disk_->is_damaged = true;
+  });
 }
 
 Result ModelFileSystem::drop_cached_pages(int descriptor) {

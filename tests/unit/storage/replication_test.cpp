@@ -61,7 +61,8 @@ TEST_F(Replication, HostsThatAreLostOneAfterTheOtherCostNoRecomputation) {
     job.inject_fault(0, index, [&] {
       int count = lost_host_count;
       // The second loss follows a checkpoint of the second epoch.
-      const bool is_due = count == 0 ? job.saved_step > 0 : count == 1 && job.first_step > 0 && job.saved_step > job.first_step;
+      const bool is_due =
+          count == 0 ? job.saved_step > 0 : count == 1 && job.first_step > 0 && job.saved_step > job.first_step;
       if (is_due && lost_host_count.compare_exchange_strong(count, count + 1))
         job.kill_host(count + 1, [&job, count] { job.config.disks[count + 1] = std::make_shared<ModelDisk>(); });
       return 0;
