@@ -29,3 +29,7 @@ An independent model tester's sweeps of about 24,000 seeds reported five more vi
 | 28817463 | f9e72a1 | Two first memberships within 24 ms, after which host 0 gets an old state. The starts failed until `--force-new-job` |
 | 10245228 | f9e72a1 | A job that had made no call ended with "two hosts have --node-rank 0", which was true. The checker knows no such cause of an early failure |
 | 3811297 | 92bbb0b | [A replaced host lost its vote](displaced-voter-changes-its-identifier.md). Only this seed still fails |
+
+## The test has lost its seed
+Since the simulator runs the supervisor's real decisions, a rank exits a moment after its signal, and seed 11873687 no longer has two first memberships. About 28,000
+seeds with three hosts, 15% loss, a short start timeout and several rendezvous addresses gave no other. Nothing has fixed the bug, so it is open, without a test.

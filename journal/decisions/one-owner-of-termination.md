@@ -23,7 +23,8 @@ signal, and a restart changes whether the host has ranks within the same tick. T
 - A restarted agent does not run ranks again that have all succeeded, or have declared the job complete.
 - The grace period, and the 10 s after a failure.
 
-The move found no bug in the decisions themselves: the process tests of launchers and membership passed unchanged. The two known issues that are pinned to seeds needed new ones.
+The move found no bug in the decisions themselves: the process tests of launchers and membership passed unchanged. Two known issues lost their seeds. One has a new seed, and
+[the other](../two-first-memberships.md) has none.
 
 ## Not done
 The launcher's handling of an agent that hangs or cannot be reaped is still only in process tests. The cause of a failed *call* is still recognised by its text

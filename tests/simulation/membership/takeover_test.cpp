@@ -74,12 +74,6 @@ TEST(Takeover, AStopDuringTheFirstMembershipDoesNotFailTheJob) { EXPECT_NO_THROW
 // In this scenario, two machines have node rank 0, and each side of a partition has a majority of the node ranks.
 TEST(Takeover, ADuplicateNodeRankStartsNoSecondJob) { EXPECT_NO_THROW(run_fault_scenario(6934)); }
 
-// In this scenario, two first memberships list the same agents. See journal/two-first-memberships.md.
-TEST(KnownIssueTakeover, HostsThatJoinTwoFirstMembershipsInTurnNeedNoOperator) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(run_fault_scenario(11873687)),
-                          "hosts that have kept their state need no operator");
-}
-
 // See journal/wait-for-a-job-that-started-without-a-host.md.
 TEST(KnownIssueTakeover, AnEarlierJobThatStartedWithoutAHostNeedsNoOperator) {
   EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(run_fault_scenario(12916119)),
