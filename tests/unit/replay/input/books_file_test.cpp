@@ -83,6 +83,7 @@ TEST(BooksFileTest, ReadsBackCurrenciesTimesAndHashes) {
 
 TEST(BooksFileTest, AClosingFileThatHasLostOrGainedAnyPartOfARowIsRefused) {
   std::vector<BookRow> books;
+  books.reserve(11);
   for (int book = 0; book < 11; ++book) books.push_back({fmt::format("S{}", book), {1, 20, 30}});
   const std::string text = format_books_file(books);
   for (std::size_t size = kHeader.size() - 1; size < text.size() - 1; ++size) {
