@@ -84,9 +84,16 @@ void fit_launch_to_books(std::uint64_t book_count, LaunchOptions& launch) {
 }
 
 void check_opening_option(const ReplayInputOptions& options, const std::vector<replay::BookRow>& opening,
-                          const replay::InputMetadata& metadata) {
+                          replay::EventReader& reader, const replay::InputMetadata& metadata) {
+  const auto* const shards = dynamic_cast<const replay::ShardReader*>(&reader);
+  replay::BatchSource read_batches;
+  if (shards == nullptr || !shards->get_manifest().selection.is_host_share()) {
+    read_batches = [&](const replay::BatchSink& sink) {
+      reader.copy_batches({0, reader.get_summary().event_count}, sink);
+    };
+  }
   try {
-    replay::check_opening_books(opening, metadata, options.files.schema);
+    replay::check_opening_books(opening, metadata, options.files.schema, read_batches);
   } catch (const replay::InputError& error) {
     if (options.opening_path.empty()) throw;
     throw replay::InputError(fmt::format("--opening {}: {}", options.opening_path, error.what()));
@@ -134,8 +141,9 @@ PreparedInput::PreparedInput(const ReplayInputOptions& options, LaunchOptions& l
     input.trade_file = trade_file_.emplace(options.files).get_path().string();
     input.input_id = trade_file_->get_input_id();
   }
-  const replay::InputMetadata metadata = replay::open_event_reader(input)->read_metadata();
-  check_opening_option(options, prepare_opening_books(options, metadata.book_names, input), metadata);
+  const std::unique_ptr<replay::EventReader> reader = replay::open_event_reader(input);
+  const replay::InputMetadata metadata = reader->read_metadata();
+  check_opening_option(options, prepare_opening_books(options, metadata.book_names, input), *reader, metadata);
   replay::EventSource source(input);
   replay::check_legacy_amounts(metadata, [&](std::uint32_t book) { return source.get_opening_position(book); });
   fit_launch_to_books(source.get_book_count(), launch);

@@ -30,10 +30,12 @@ struct Amendment {
   bool has_quantity = true;
   bool has_price = true;
   EventTime original_time{};
+  bool has_fee = false;     // A declared fee column is not null.
+  bool is_omitted = false;  // As in RowMeaning.
 
   static auto get_fields(auto& self) {
     return std::tie(self.row, self.referenced_key, self.has_book, self.has_side, self.has_quantity, self.has_price,
-                    self.original_time);
+                    self.original_time, self.has_fee, self.is_omitted);
   }
 };
 

@@ -34,8 +34,8 @@ RowConverter::RowConverter(const FileLayout& layout, const Schema& schema, BookD
       references_(binding_, schema),
       times_(layout.times),
       default_zone_(get_named_zone(binding_)),
-      needs_event_check_(!binding_.get_columns(Role::kReference).empty() || binding_.get_columns(Role::kSide).empty()) {
-}
+      needs_event_check_(!binding_.get_columns(Role::kReference).empty() || binding_.get_columns(Role::kSide).empty() ||
+                         !binding_.superseded_columns.empty()) {}
 
 void RowConverter::convert_chunk(std::string_view text, ParseState& state, RowBatch& batch) {
   batch.clear_rows();
@@ -55,7 +55,7 @@ void RowConverter::convert_chunk(std::string_view text, ParseState& state, RowBa
     throw_line_error(tokenizer.get_line(), error.what());
   }
   if (is_data_row && text.back() != '\n' && text.back() != '\r') {
-    note_unterminated_row(tokenizer.get_row_text(), state.summary);
+    note_unterminated_row(tokenizer.get_row_text(), state);
   }
   state.line = tokenizer.get_next_line();
   state.summary.row_count += batch.get_row_count();
@@ -76,7 +76,8 @@ inline void RowConverter::convert_or_skip_row(std::string_view row_text, ParseSt
 
 // Nothing is appended before the last check, so the columns of `batch` always have one size.
 bool RowConverter::convert_row(std::string_view row_text, ParseState& state, RowBatch& batch) {
-  if (!schema_.filters.empty() && fields_.size() <= layout_.shape.names.size() && codes_.is_excluded(fields_)) {
+  if (!schema_.filters.empty() && fields_.size() <= layout_.shape.names.size() &&
+      codes_.is_excluded(fields_, fields_.size() == layout_.shape.names.size())) {
     return false;
   }
   layout_.shape.check_data_row(fields_, row_text, state);
@@ -90,7 +91,8 @@ bool RowConverter::convert_row(std::string_view row_text, ParseState& state, Row
   }
   RowValues values;
   ValueReader(fields_, layout_, schema_, state, values).read_values(meaning);
-  const bool has_book = meaning.action != RowAction::kCancel || books_.has_book(fields_, binding_);
+  const bool has_book =
+      meaning.action != RowAction::kCancel || (!meaning.is_omitted && books_.has_book(fields_, binding_));
   values.event.book = has_book ? books_.read_book(fields_, binding_, batch.new_book_names) : 0;
   const bool has_time = !binding_.get_columns(Role::kTime).empty() || !binding_.get_columns(Role::kDate).empty();
   EventTime time;
@@ -99,7 +101,7 @@ bool RowConverter::convert_row(std::string_view row_text, ParseState& state, Row
   }
   const bool has_sequence_number = !binding_.get_columns(Role::kSequence).empty();
   const std::int64_t sequence_number = has_sequence_number ? read_sequence_number() : kNoSequenceNumber;
-  const std::string_view key = keys_.read_key(fields_, Role::kKey);
+  const std::string_view key = meaning.is_omitted ? std::string_view() : keys_.read_key(fields_, Role::kKey);
   const auto row = static_cast<std::uint32_t>(batch.get_row_count());
   if (meaning.action == RowAction::kBook) {
     if (needs_event_check_) {
@@ -108,6 +110,8 @@ bool RowConverter::convert_row(std::string_view row_text, ParseState& state, Row
   } else {
     batch.amendments.push_back(read_amendment(meaning.action, values, has_book));
     batch.amendments.back().row = row;
+    batch.amendments.back().has_fee = values.has_fee;
+    batch.amendments.back().is_omitted = meaning.is_omitted;
   }
 
   batch.events.push_back(values.event);
@@ -228,6 +232,14 @@ void RowConverter::check_new_event(std::string_view key) {
                       quote_value(fields_[column]), quote_value(binding_.columns[column].name)));
     }
   }
+  for (const auto& [column, role] : binding_.superseded_columns) {
+    if (get_value(role).empty() && !is_null_value(fields_[column], schema_.null_markers)) {
+      throw InputError(fmt::format(
+          "the row has a {} only in column {}, and none in column {}; pass --ignore-column for one of the two",
+          get_role_name(role), quote_value(binding_.columns[column].name),
+          quote_value(binding_.columns[binding_.get_column(role)].name)));
+    }
+  }
   // Without a side, nothing else tells a row of totals from a trade.
   if (const std::size_t column = binding_.get_column(Role::kSymbol);
       binding_.get_columns(Role::kSide).empty() && column != kNoColumn &&
@@ -238,15 +250,16 @@ void RowConverter::check_new_event(std::string_view key) {
   }
 }
 
-void RowConverter::note_unterminated_row(std::string_view row_text, FileSummary& summary) const {
+void RowConverter::note_unterminated_row(std::string_view row_text, ParseState& state) const {
   constexpr RoleSet kNumberRoles{Role::kQuantity, Role::kPrice, Role::kMultiplier, Role::kFee};
-  constexpr RoleSet kTextRoles{Role::kSymbol, Role::kAccount, Role::kKey, Role::kReference};
+  constexpr RoleSet kTextRoles{Role::kSymbol, Role::kAccount, Role::kSide, Role::kKey, Role::kReference};
   const BoundColumn& column = binding_.columns[layout_.shape.names.size() - 1];
-  const bool is_closed = row_text.ends_with('"') || row_text.ends_with(layout_.dialect.delimiter);
+  // A delimiter closes the last field only if it follows that field, and does not begin it.
+  const bool is_closed = row_text.ends_with('"') || state.get_line(Convention::kTrailingDelimiter) != 0;
   if (!is_closed &&
       (column.declaration.roles.intersects(kNumberRoles) || column.declaration.roles.intersects(kTextRoles))) {
-    summary.unterminated_column = column.name;
-    summary.is_unterminated_number = column.declaration.roles.intersects(kNumberRoles);
+    state.summary.unterminated_column = column.name;
+    state.summary.is_unterminated_number = column.declaration.roles.intersects(kNumberRoles);
   }
 }
 

@@ -34,8 +34,8 @@ struct FileSummary {
   std::uint64_t skipped_row_count = 0;  // By filters and by the action kSkip.
   std::uint64_t footer_line = 0;        // Where skipped text at the end begins, or 0.
   bool has_trailer = false;             // The declared trailer shows that the file is complete.
-  // If the last row has no line end, and its last field has a role and is neither quoted nor a code: that column's
-  // name. The file may have been truncated within the value.
+  // If the last row has no line end, and its last field can change an event and is not quoted: that column's name. The
+  // file may have been truncated within the value, or just before it.
   std::string unterminated_column;
   bool is_unterminated_number = false;  // That field is a number that enters an event.
 };

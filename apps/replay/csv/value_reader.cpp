@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <cstdlib>
 #include <limits>
 
@@ -19,6 +20,13 @@ constexpr Int128 kMaxMoney = Int128{1} << 110;  // No sum of a row's amount and 
 constexpr std::string_view kSplitAdvice =
     "is a split's ratio, and must be one positive integer, because the exact operator has integer coefficients; write "
     "the units that another split adds or removes as a buy or sell at price 0";
+
+// Treasury futures are quoted as 110'165, which is 110 and 16.5/32.
+bool may_be_32nds(std::string_view text) {
+  const std::size_t mark = text.find('\'');
+  return (mark == 2 || mark == 3) && text.size() == mark + 4 && text.substr(mark + 1, 2) < "32" &&
+         std::ranges::count_if(text, is_digit) + 1 == std::ssize(text);
+}
 
 // A fee or charge as the book pays it.
 template <typename Integer>
@@ -50,6 +58,11 @@ void ValueReader::throw_field_error(Role role, std::string_view predicate) const
 }
 
 Int128 ValueReader::read_spelled_number(std::size_t column, int decimals, Int128 max_value) {
+  if (!schema_.decimal_separator && binding_.columns[column].has_role(Role::kPrice) && may_be_32nds(fields_[column])) {
+    throw_field_error(Role::kPrice,
+                      "may be in 32nds, or have a thousands separator; write it as a decimal number, or pass "
+                      "--decimal-separator point if the apostrophe separates thousands");
+  }
   const ParsedNumber number =
       layout_.numbers.read_number(fields_[column], decimals, max_value, binding_.columns[column].name, state_);
   if (!number.currency.empty()) {
@@ -122,6 +135,10 @@ void ValueReader::apply_multiplier(RowAction action) {
 }
 
 void ValueReader::read_values(const RowMeaning& meaning) {
+  if (meaning.is_omitted) [[unlikely]] {
+    values_.has_side = values_.has_quantity = values_.has_price = false;
+    return;
+  }
   read_currency_columns();
   const EventKind kind = meaning.side ? meaning.side->kind : EventKind::kTrade;
   if (kind == EventKind::kSplit &&
@@ -232,7 +249,17 @@ void ValueReader::read_book_event(EventKind kind, std::int64_t quantity) {
 void ValueReader::read_fee(RowAction action) {
   Int128 fee = 0;
   for (const std::size_t column : binding_.get_columns(Role::kFee)) {
-    const std::int64_t value = read_number(column, 0);
+    const std::int64_t value = read_number(column, kNull);
+    if (value == kNull) {
+      continue;
+    }
+    values_.has_fee = true;
+    if (value < 0 && binding_.columns[column].declaration.sign == SignConvention::kUnsigned &&
+        action != RowAction::kReverse) {
+      throw InputError(fmt::format(
+          R"(the fee {} is negative; declare "sign": "cash" if the book pays it, or "sign": "cost" if it is a rebate)",
+          describe_field(column)));
+    }
     if (value != 0 && values_.event.kind != EventKind::kTrade) {
       throw InputError(
           fmt::format("the fee {} cannot be booked, because only a trade has a fee", describe_field(column)));

@@ -20,6 +20,7 @@ struct RowValues {
   bool has_side = true;
   bool has_quantity = true;
   bool has_price = true;
+  bool has_fee = false;  // A declared fee column is not null.
 };
 
 // Lives for one row.

@@ -154,14 +154,13 @@ class InputReader {
 
   void finish_csv_file(std::uint32_t file_index, const FileSummary& summary) {
     const std::string& path = files_[file_index].path;
-    if (summary.is_unterminated_number && !description_.is_compressed) {
-      const std::string message = fmt::format("{}: the last row has no line end, so its {} may be truncated", path,
-                                              quote_value(summary.unterminated_column));
-      if (!input_.expected_event_count) {
-        throw InputError(message +
-                         "; add the line end if the row is complete, or pass --expect-events with the event count");
-      }
-      input_.on_notice("warning: " + message);
+    // An event count is a request to detect truncation, but cannot reveal it within the last value.
+    if (!description_.is_compressed && !summary.unterminated_column.empty() &&
+        (summary.is_unterminated_number || input_.expected_event_count)) {
+      throw InputError(
+          fmt::format("{}: the last row has no line end, so its {} may be truncated; copy the file again, or add the "
+                      "line end if the row is complete",
+                      path, quote_value(summary.unterminated_column)));
     }
     spool_.finish_file();
     skipped_row_count_ += summary.skipped_row_count;

@@ -12,6 +12,7 @@
 
 #include "replay/hash.hpp"
 #include "replay/input/book_row.hpp"
+#include "replay/input/event_batch.hpp"
 #include "replay/reconciliation/position_constraints.hpp"
 #include "replay/reconciliation/time_span.hpp"
 
@@ -27,6 +28,10 @@ namespace rankscan::replay {
   const std::uint64_t book_and_kind = name_hash + static_cast<std::uint64_t>(event.kind);
   return hash_object(std::array{event.quantity, event.price, static_cast<std::int64_t>(book_and_kind)});
 }
+
+// A half of BookRow::last_event_hash, which is never 0. A key and a date identify an event even if another delivery of
+// it has other values.
+[[nodiscard]] std::uint32_t hash_final_event(const EventBatch& batch, std::size_t index, std::uint64_t name_hash);
 
 // The reversals of a range of events.
 struct Reversals {
@@ -68,11 +73,13 @@ struct BookHistory {
   }
 
   [[nodiscard]] BookConflict find_conflict(const RangeStart& later, bool checks_order) const noexcept {
-    if (checks_order && later.time.has_value() && !times.empty()) {
-      const TimeRelation relation = compare_times(later.time, times.last);
-      if (relation == TimeRelation::kEarlier || relation == TimeRelation::kUnknown) return BookConflict::kTime;
-    }
-    if (checks_order && later.sequence_number != kNoSequenceNumber && later.sequence_number < last_sequence_number) {
+    const TimeRelation relation = checks_order && later.time.has_value() && !times.empty()
+                                      ? compare_times(later.time, times.last)
+                                      : TimeRelation::kEqual;
+    if (relation == TimeRelation::kEarlier || relation == TimeRelation::kUnknown) return BookConflict::kTime;
+    // Numbers may restart each day, so they order only rows that the times do not.
+    if (checks_order && later.sequence_number != kNoSequenceNumber && later.sequence_number < last_sequence_number &&
+        relation == TimeRelation::kEqual) {
       return BookConflict::kSequenceNumber;
     }
     if (later.currency != currency && !merge_currencies(currency, later.currency)) return BookConflict::kCurrency;
@@ -108,7 +115,7 @@ struct BookHistory {
   void append_values(const RangeStart& later, std::int64_t later_last_sequence_number) noexcept {
     if (later.sequence_number != kNoSequenceNumber) {
       if (first_sequence_number == kNoSequenceNumber) first_sequence_number = later.sequence_number;
-      last_sequence_number = std::max(last_sequence_number, later_last_sequence_number);
+      last_sequence_number = later_last_sequence_number;
     }
     if (later.currency != currency) currency = merge_currencies(currency, later.currency).value_or(currency);
     if (later.reversals != nullptr) [[unlikely]] {

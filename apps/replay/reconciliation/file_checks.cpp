@@ -22,16 +22,6 @@ bool has_decreasing_number(std::string_view earlier, std::string_view later) {
          is_natural_less(later, earlier);
 }
 
-// One may have lost digits that the other has.
-bool may_be_same_time(const EventTime& left, const EventTime& right) {
-  if (!left.has_value() || !right.has_value()) return true;
-  const TimeRelation relation = compare_times(left, right);
-  if (relation == TimeRelation::kEqual || relation == TimeRelation::kUnknown) return true;
-  const Int128 distance = Int128{left.nanoseconds} - right.nanoseconds;
-  return left.precision_ns != right.precision_ns && !left.is_date() && !right.is_date() &&
-         std::max(distance, -distance) < std::max(left.precision_ns, right.precision_ns);
-}
-
 }  // namespace
 
 void check_distinct_paths(std::span<const InputFile> files) {

@@ -15,15 +15,6 @@ Event reverse_trade(Event trade) noexcept {
   return trade;
 }
 
-// Never 0.
-std::uint32_t hash_final_event(const EventBatch& batch, std::size_t index, std::uint64_t name_hash) {
-  const EventAnnotations& annotations = batch.annotations;
-  const std::int64_t nanoseconds = annotations.times.empty() ? 0 : annotations.times[index].nanoseconds;
-  const std::string_view key = annotations.keys.empty() ? std::string_view() : annotations.keys[index];
-  const std::uint64_t seed = hash_object(nanoseconds, hash_event(batch.events[index], name_hash));
-  return std::max(1U, static_cast<std::uint32_t>(hash_bytes(std::as_bytes(std::span(key)), seed)));
-}
-
 }  // namespace
 
 FinalBatch BatchFinalizer::finalize_batch(const SpooledBatch& batch, std::span<const RowEdit> edits,

@@ -20,6 +20,11 @@
 namespace rankscan::replay {
 namespace {
 
+constexpr const char* kAmbiguousKeyMessage =
+    "the {row} refers to the key {key}, which several rows have (the first is {earlier})";
+constexpr const char* kReinstatementAdvice =
+    R"(. If the feed amends a trade by cancelling it and reporting it again, declare "reinstate_cancelled": true)";
+
 struct KeyUse {
   std::uint64_t hash = 0;
   std::string scoped_key;
@@ -91,11 +96,6 @@ const char* find_different_value(const Row& cancellation, const Event& trade) {
   return stated.has_price && event.price != trade.price ? "price" : nullptr;
 }
 
-std::string quote_key(std::string key) {
-  std::ranges::replace(key, kKeySeparator, ' ');
-  return quote_value(key);
-}
-
 class KeyJoin {
  public:
   KeyJoin(RowSpool& spool, ExternalSorter<RowEdit>& edits, EarliestError& errors)
@@ -103,6 +103,7 @@ class KeyJoin {
         edits_(edits),
         errors_(errors),
         policy_(spool.get_schema().duplicate_policy),
+        reinstates_(spool.get_schema().reinstates_cancelled_trades),
         has_global_keys_(spool.get_schema().has_global_keys()),
         chain_links_(make_sorter<ChainLink>()),
         trade_rows_(make_sorter<TradeRow>()) {}
@@ -177,10 +178,10 @@ class KeyJoin {
       KeyUse use = uses.take_record();
       if (use.is_reference) {
         resolve_reference(std::move(use.row), state);
-      } else if (state.definition) {
+      } else if (state.definition && !(state.is_reversed && reinstates_ && use.row.action == RowAction::kBook)) {
         resolve_repetition(std::move(use.row), *state.definition, state);
       } else {
-        state.definition = std::move(use.row);
+        state = {std::move(use.row)};
       }
     }
   }
@@ -193,26 +194,40 @@ class KeyJoin {
   void resolve_repetition(Row&& row, const Row& first, KeyState& state) {
     if (state.is_reversed) {
       refuse_row(row, row.key, &first,
-                 "the trade with the key {key} follows its own cancellation ({earlier}); sort the rows or the files");
+                 "the trade with the key {key} follows its own cancellation ({earlier}); sort the rows or the files{}",
+                 kReinstatementAdvice);
+    } else if (row.action == RowAction::kBook && state.has_trade_row) {
+      add_to_trade(std::move(row), first, state);  // Only the trade's amendments show whether its key is free again.
     } else if (policy_ == DuplicatePolicy::kKeep) {
       state.is_ambiguous = true;
-    } else if (!has_equal_values(row, first)) {
-      refuse_row(
-          row, row.key, &first,
-          "the key {key} repeats that of an earlier row ({earlier}) with other values. If a key is unique only "
-          "within a day or a venue, declare that column as a part of it; if the row is a correction, declare its "
-          "action (see `rankscan schema`); if both rows apply, pass --duplicates keep");
-    } else if (policy_ == DuplicatePolicy::kRefuse) {
-      refuse_row(row, row.key, &first,
-                 "the key {key} repeats that of an earlier row ({earlier}); pass --duplicates skip to apply the row "
-                 "once, or --duplicates keep if both rows apply");
-    } else if (row.action == RowAction::kBook) {
+    } else if (check_repetition(row, first) && row.action == RowAction::kBook) {
       add_to_trade(std::move(row), first, state);
     }  // A repeated amendment is skipped where its reference is resolved.
   }
 
+  // Returns whether `row` may be skipped.
+  bool check_repetition(const Row& row, const Row& first, const char* advice = "") {
+    if (!has_equal_values(row, first)) {
+      refuse_row(
+          row, row.key, &first,
+          "the key {key} repeats that of an earlier row ({earlier}) with other values. If a key is unique only "
+          "within a day or a venue, declare that column as a part of it; if the row is a correction, declare its "
+          "action (see `rankscan schema`); if both rows apply, pass --duplicates keep{}",
+          advice);
+    } else if (policy_ == DuplicatePolicy::kRefuse) {
+      refuse_row(row, row.key, &first,
+                 "the key {key} repeats that of an earlier row ({earlier}); pass --duplicates skip to apply the row "
+                 "once, or --duplicates keep if both rows apply{}",
+                 advice);
+    } else {
+      return true;
+    }
+    return false;
+  }
+
   void resolve_reference(Row&& row, KeyState& state) {
     const std::string key = row.amendment.referenced_key;
+    if (row.amendment.is_omitted && (!state.definition || state.is_reversed)) return;
     if (!state.definition && row.action == RowAction::kReverse) {
       add_edit(row, RowEdit::Kind::kReverse);
       state = {std::move(row), true};
@@ -223,7 +238,8 @@ class KeyJoin {
                  has_global_keys_ ? "" : " in that book and on that side",
                  row.action == RowAction::kCorrect
                      ? "Correct a trade of an earlier night by a reversal and a new trade"
-                     : "If the trade is of an earlier night, declare the action \"reverse\" (see `rankscan schema`)");
+                     : "If the trade is of an earlier night, declare the action \"reverse\"; if the row has the "
+                       "opposite sign, declare the key and \"opposite_cancellations\" (see `rankscan schema`)");
       return;
     }
     const Row& target = *state.definition;
@@ -233,8 +249,7 @@ class KeyJoin {
     } else if (state.is_reversed) {
       refuse_row(row, key, &target, "the {row} refers to the key {key}, whose trade is already reversed ({earlier})");
     } else if (state.is_ambiguous) {
-      refuse_row(row, key, &target,
-                 "the {row} refers to the key {key}, which several rows have (the first is {earlier})");
+      refuse_row(row, key, &target, kAmbiguousKeyMessage);
     } else if (target.action == RowAction::kBook) {
       add_to_trade(std::move(row), target, state);
     } else if (target.action == RowAction::kCorrect) {
@@ -270,52 +285,122 @@ class KeyJoin {
     }
   }
 
-  void amend_next_trade(ExternalSorter<TradeRow>& rows) {
-    const Row trade = rows.take_record().row;
-    const auto get_identity = [](const Row& row) {
-      return std::tuple(get_compared_values(row), row.key, row.time.nanoseconds);
-    };
-    std::set<decltype(get_identity(trade))> applied_amendments;
+  static auto get_identity(const Row& row) {
+    return std::tuple(get_compared_values(row), row.key, row.time.nanoseconds);
+  }
+
+  // The rows of one trade so far.
+  struct TradeState {
+    Row trade;
     Row latest = trade;
-    std::optional<Row> outdated_repetition;  // The last row so far, if it repeats another row than `latest`.
-    while (rows.peek_record() != nullptr && rows.peek_record()->trade_index == trade.index) {
+    std::set<std::string> correction_keys{};
+    bool is_ambiguous = false;  // Another trade with its key stands too.
+
+    [[nodiscard]] bool is_cancelled() const noexcept {
+      return latest.action != RowAction::kBook && latest.action != RowAction::kCorrect;
+    }
+  };
+
+  void amend_next_trade(ExternalSorter<TradeRow>& rows) {
+    const Row first = rows.take_record().row;
+    TradeState state{first};
+    auto latest_identity = get_identity(first);
+    std::set<decltype(latest_identity)> applied_rows;  // After the first, and only for DuplicatePolicy::kSkip.
+    std::optional<Row> outdated_repetition;  // The last row so far, if it repeats another row than the latest.
+    while (rows.peek_record() != nullptr && rows.peek_record()->trade_index == first.index) {
       Row row = rows.take_record().row;
-      const bool is_trade = row.action == RowAction::kBook;
+      auto identity = get_identity(row);
+      const bool repeats_trade = has_equal_values(row, state.trade);
       outdated_repetition.reset();
-      if (is_trade || (policy_ == DuplicatePolicy::kSkip && !applied_amendments.insert(get_identity(row)).second)) {
+      if (policy_ == DuplicatePolicy::kSkip &&
+          (repeats_trade || has_equal_values(row, first) || !applied_rows.insert(identity).second)) {
         ++duplicate_count_;
-        if (is_trade) add_edit(row, RowEdit::Kind::kRemove);
-        if (is_trade ? latest.index != trade.index : get_identity(row) != get_identity(latest)) {
+        if (row.action == RowAction::kBook) add_edit(row, RowEdit::Kind::kRemove);
+        if (repeats_trade ? state.latest.index != state.trade.index : identity != latest_identity) {
           outdated_repetition = std::move(row);
         }
-      } else if (check_amendment(row, latest, trade)) {
-        ++(row.action == RowAction::kCorrect ? correction_count_ : cancellation_count_);
-        latest = std::move(row);
+        continue;
+      }
+      latest_identity = std::move(identity);
+      if (row.amendment.is_omitted && state.is_cancelled()) continue;
+      if (row.action == RowAction::kBook) {
+        book_key_again(std::move(row), state);
+      } else if (check_amendment(row, state)) {
+        apply_amendment(std::move(row), state);
       }
     }
     // An overlap that repeats a row also repeats the later ones. Without them, the row may book the trade again.
     if (outdated_repetition && spool_.get_files().back().is_complete) {
       refuse_row(
-          *outdated_repetition, trade.key, &latest,
+          *outdated_repetition, first.key, &state.latest,
           "the row repeats an earlier one of the trade {key}, but that trade's last amendment ({earlier}) is not "
           "repeated, so the row may book it again; give a trade that is booked again a key of its own, or remove the "
           "row");
     }
-    if (latest.action == RowAction::kCorrect) {
-      edits_.add_record({trade.index, RowEdit::Kind::kReplace, std::move(latest)});
-    } else if (latest.action != RowAction::kBook) {
-      add_edit(trade, RowEdit::Kind::kRemove);
+    finish_trade(std::move(state));
+  }
+
+  void apply_amendment(Row&& row, TradeState& state) {
+    if (state.is_cancelled()) --cancellation_count_;
+    ++(row.action == RowAction::kCorrect ? correction_count_ : cancellation_count_);
+    if (defines_key(row)) state.correction_keys.insert(row.key);
+    state.latest = std::move(row);
+  }
+
+  // A cancellation frees an undeclared key, unless it has another key itself. An equal row in another file may be an
+  // overlap instead.
+  void book_key_again(Row&& row, TradeState& state) {
+    const bool keeps = policy_ == DuplicatePolicy::kKeep;
+    const bool is_new = state.is_cancelled() &&
+                        (keeps || row.file_index == state.latest.file_index || !has_equal_values(row, state.trade));
+    if (is_new && reinstates_) {
+      add_edit(row, RowEdit::Kind::kRemove);
+      row.action = RowAction::kCorrect;
+      row.amendment.referenced_key = row.key;
+      row.amendment.has_fee = true;  // As for any trade, a null fee is 0.
+      if (check_amendment(row, state)) apply_amendment(std::move(row), state);
+    } else if (is_new && (keeps || (!has_global_keys_ && !defines_key(state.latest)))) {
+      finish_trade(std::exchange(state, {std::move(row)}));
+    } else if (keeps) {
+      state.is_ambiguous = true;
+    } else {
+      check_repetition(row, state.trade, is_new ? kReinstatementAdvice : "");
+    }
+  }
+
+  void finish_trade(TradeState&& state) {
+    if (state.latest.action == RowAction::kCorrect) {
+      edits_.add_record({state.trade.index, RowEdit::Kind::kReplace, std::move(state.latest)});
+    } else if (state.is_cancelled()) {
+      add_edit(state.trade, RowEdit::Kind::kRemove);
     }
   }
 
   // A cancellation may state the values of the trade, or those of its latest correction.
-  bool check_amendment(const Row& row, const Row& latest, const Row& trade) {
+  bool check_amendment(const Row& row, const TradeState& state) {
     const std::string& key = row.amendment.referenced_key;
-    if (latest.action != RowAction::kBook && latest.action != RowAction::kCorrect) {
+    const Row& trade = state.trade;
+    const Row& latest = state.latest;
+    if (state.is_ambiguous) {
+      refuse_row(row, key, &trade, kAmbiguousKeyMessage);
+      return false;
+    }
+    if (key != trade.key && !state.correction_keys.contains(key)) {
+      refuse_row(row, key, &trade,
+                 "the {row} refers to the key {key}, whose trade has been cancelled and booked again ({earlier})");
+      return false;
+    }
+    if (state.is_cancelled() && !(reinstates_ && row.action == RowAction::kCorrect)) {
       refuse_row(row, key, &latest, "the {row} refers to the key {key}, whose trade is already cancelled ({earlier}){}",
-                 row.action == RowAction::kCorrect || policy_ == DuplicatePolicy::kSkip
-                     ? ""
-                     : "; pass --duplicates skip if the files overlap");
+                 row.action == RowAction::kCorrect   ? kReinstatementAdvice
+                 : policy_ == DuplicatePolicy::kSkip ? ""
+                                                     : "; pass --duplicates skip if the files overlap");
+      return false;
+    }
+    if (row.action == RowAction::kCorrect && !row.amendment.has_fee && latest.event.declared_fee != 0) {
+      refuse_row(row, key, &latest,
+                 "the {row} has no fee, but the trade with the key {key} has one ({earlier}); state the fee that "
+                 "applies, even if it is 0");
       return false;
     }
     const char* value_name = nullptr;
@@ -335,6 +420,7 @@ class KeyJoin {
   ExternalSorter<RowEdit>& edits_;
   EarliestError& errors_;
   DuplicatePolicy policy_;
+  bool reinstates_;
   bool has_global_keys_;
   std::unique_ptr<PartitionedSorter<ChainLink>> chain_links_;  // For the next round.
   std::unique_ptr<PartitionedSorter<TradeRow>> trade_rows_;

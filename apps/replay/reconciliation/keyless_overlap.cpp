@@ -9,6 +9,9 @@
 #include <set>
 
 #include "replay/hash.hpp"
+#include "replay/reconciliation/repeated_rows.hpp"
+#include "replay/schema/calendar.hpp"
+#include "replay/schema/time_relation.hpp"
 
 namespace rankscan::replay {
 namespace {
@@ -40,6 +43,9 @@ class RowCursor {
     return (spool_.hash_values(*batch_, *rows_, row_) >> 4U) ^
            (includes_sequence_number ? hash_object(rows_->get_sequence_number(row_)) >> 4U : 0);
   }
+  [[nodiscard]] bool is_amendment() const { return rows_->get_action(row_) != RowAction::kBook; }
+  [[nodiscard]] std::uint32_t get_book() const { return spool_.get_books(*batch_)[rows_->get_event(row_).book]; }
+  [[nodiscard]] std::int64_t get_time_ns() const { return rows_->get_time(row_).nanoseconds; }
   [[nodiscard]] bool has_key() const { return !rows_->get_key(row_).empty(); }
   [[nodiscard]] SourceRow get_source_row() const { return spool_.get_source_row(*batch_, *rows_, row_); }
 
@@ -134,13 +140,62 @@ void check_boundary(const RowSpool& spool, const SpooledFile& earlier, const Spo
   }
 }
 
+// Files that are grouped by book overlap in each book, and not at their ends. The evidence is that each book that
+// continues at its last time begins with all its earlier rows of that time. Rows without a time have the same one.
+void check_book_boundaries(const RowSpool& spool, const SpooledFile& earlier, const SpooledFile& later,
+                           EarliestError& errors) {
+  struct LastRows {
+    std::int64_t time_ns = 0;
+    std::uint64_t count = 0;  // That `later` has not repeated yet.
+    std::uint64_t hash_sum = 0;
+    bool is_continued = false;
+  };
+  const bool has_sequence_numbers = have_sequence_numbers(spool, earlier, later);
+  std::vector<LastRows> books(spool.get_book_names().size());
+  for (RowCursor row(spool, earlier, false); row.advance_row();) {
+    if (row.is_amendment()) continue;
+    LastRows& book = books[row.get_book()];
+    if (book.time_ns != row.get_time_ns()) book = {row.get_time_ns()};
+    ++book.count;
+    book.hash_sum += row.hash_row(has_sequence_numbers);
+  }
+  std::uint64_t row_count = 0;
+  bool has_all_keys = earlier.key_names == later.key_names;
+  for (RowCursor row(spool, later, false); row.advance_row();) {
+    if (row.is_amendment()) continue;
+    LastRows& book = books[row.get_book()];
+    if (book.count == 0 || book.time_ns != row.get_time_ns()) continue;
+    book = {book.time_ns, book.count - 1, book.hash_sum - row.hash_row(has_sequence_numbers), true};
+    has_all_keys = has_all_keys && row.has_key();
+    ++row_count;
+  }
+  const auto differs = [](const LastRows& book) { return book.is_continued && (book.count > 0 || book.hash_sum != 0); };
+  if (row_count < 2 || has_all_keys || std::ranges::any_of(books, differs)) return;
+  errors.report_error(spool.get_batches()[later.first_batch].first_row_index, [&] {
+    return fmt::format(
+        "the books of {} begin with {} rows with which they end in {}, and no key shows whether the files overlap; "
+        "remove the overlap, or pass --duplicates keep if the rows apply twice",
+        later.path, row_count, earlier.path);
+  });
+}
+
+// Such an event applies once to its book, whatever the form of its time is.
+bool is_dated_event(const Event& event, const EventTime& time) {
+  return event.kind != EventKind::kTrade && event.kind != EventKind::kFeeSettlement && time.has_value();
+}
+
+// The values that are equal in any two rows that may be one. A dividend may be given with or without its quantity.
+auto get_common_values(const Event& event, const EventTime& time) {
+  return std::array<std::int64_t, 5>{
+      event.book, static_cast<std::int64_t>(event.kind), event.kind == EventKind::kDividend ? 0 : event.quantity,
+      event.price, is_dated_event(event, time) && has_date(time) ? get_local_day(time) : time.nanoseconds};
+}
+
 struct ValueUse {
   std::uint64_t hash = 0;
   Row row;
 
-  [[nodiscard]] auto get_values() const noexcept {
-    return std::tie(hash, row.event.book, row.event.kind, row.event.quantity, row.event.price, row.time.nanoseconds);
-  }
+  [[nodiscard]] auto get_values() const noexcept { return std::pair(hash, get_common_values(row.event, row.time)); }
   [[nodiscard]] std::uint64_t get_partition_key() const noexcept { return hash; }
   static auto get_fields(auto& self) { return std::tie(self.hash, self.row); }
   friend bool operator<(const ValueUse& left, const ValueUse& right) {
@@ -148,23 +203,34 @@ struct ValueUse {
   }
 };
 
-// The rows of `uses` that equal its next one.
+// The rows of `uses` with the common values of its next one.
 void check_equal_group(const RowSpool& spool, ExternalSorter<ValueUse>& uses, EarliestError& errors) {
-  const ValueUse first = *uses.peek_record();
-  std::map<std::vector<std::string>, Row> first_rows;  // By their key columns.
-  while (uses.peek_record() != nullptr && uses.peek_record()->get_values() == first.get_values()) {
+  // The first row with each list of key columns and each quantity.
+  using FirstRows = std::map<std::pair<std::vector<std::string>, std::int64_t>, Row>;
+  FirstRows all_rows;
+  FirstRows date_rows;
+  std::map<std::int64_t, FirstRows> rows_by_time;  // Other than a date.
+  const auto values = uses.peek_record()->get_values();
+  while (uses.peek_record() != nullptr && uses.peek_record()->get_values() == values) {
     const Row row = uses.take_record().row;
     const auto key_names = row.key.empty() ? std::vector<std::string>() : spool.get_files()[row.file_index].key_names;
-    for (const auto& entry : first_rows) {
-      if (entry.second.file_index == row.file_index || (entry.first == key_names && !key_names.empty())) continue;
-      errors.report_error(row.index, [&] {
-        return fmt::format(
-            "{}: the row equals one of an earlier file ({}), and the two have no keys in the same columns; remove one, "
-            "or pass --duplicates keep if both apply",
-            spool.describe_row(row.source), spool.describe_row(entry.second.source));
-      });
+    FirstRows& own_rows = row.time.is_date() ? date_rows : rows_by_time[row.time.nanoseconds];
+    for (const FirstRows* const rows : {&own_rows, row.time.is_date() ? &all_rows : &date_rows}) {
+      for (const auto& [identity, earlier] : *rows) {
+        const auto& [earlier_names, quantity] = identity;
+        if (earlier.file_index == row.file_index || (earlier_names == key_names && !key_names.empty()) ||
+            (quantity != row.event.quantity && quantity != 0 && row.event.quantity != 0)) {
+          continue;
+        }
+        errors.report_error(row.index, [&, &earlier_row = earlier] {
+          return fmt::format(
+              "{}: the row equals one of an earlier file ({}), and the two have no keys in the same columns; remove "
+              "one, or pass --duplicates keep if both apply",
+              spool.describe_row(row.source), spool.describe_row(earlier_row.source));
+        });
+      }
     }
-    first_rows.try_emplace(key_names, row);
+    for (FirstRows* const rows : {&own_rows, &all_rows}) rows->try_emplace({key_names, row.event.quantity}, row);
   }
 }
 
@@ -191,6 +257,7 @@ void check_file_boundaries(const RowSpool& spool, EarliestError& errors) {
     if (index > 0 && (has_keyless_row(spool, *files[index - 1]) || has_keyless_row(spool, *files[index]))) {
       check_boundary(spool, *files[index - 1], *files[index], errors);
       check_containment(spool, *files[index - 1], *files[index], errors);
+      check_book_boundaries(spool, *files[index - 1], *files[index], errors);
     }
   });
 }
@@ -206,33 +273,18 @@ void check_equal_rows(RowSpool& spool, EarliestError& errors) {
       key_columns.size() > 1 || (has_keyless && spool.get_schema().duplicate_policy == DuplicatePolicy::kSkip);
   if (files.size() < 2 || (!compares_all_rows && !has_keyless)) return;
 
-  const ReconciliationLimits& limits = spool.get_limits();
-  const auto hash_rows = [&](const SpooledBatch* batch) {
-    const PackedBatch rows = spool.load_batch(*batch);
-    std::vector<RowHash> hashes;
-    for (std::uint32_t row = 0; row < batch->row_count; ++row) {
-      const EventKind kind = rows.get_event(row).kind;
-      const bool is_unique =
-          kind != EventKind::kTrade && kind != EventKind::kFeeSettlement && rows.get_time(row).has_value();
-      if (rows.get_action(row) == RowAction::kBook && (compares_all_rows || is_unique)) {
-        hashes.push_back({spool.hash_values(*batch, rows, row) & limits.hash_mask, row});
-      }
-    }
-    return std::pair(batch->first_row_index, std::move(hashes));
+  const auto hash_row = [&](const Event& event, const PackedBatch& rows, std::size_t row) {
+    const EventTime time = rows.get_time(row);
+    return compares_all_rows || is_dated_event(event, time) ? std::optional(hash_object(get_common_values(event, time)))
+                                                            : std::nullopt;
   };
-  HashFilter filter(spool.get_store(), limits);
-  OrderedTasks<std::pair<std::uint64_t, std::vector<RowHash>>> tasks(
-      limits.thread_count, [&](auto result) { filter.add_hashes(result.first, std::move(result.second)); });
-  for (const SpooledBatch& batch : spool.get_batches()) {
-    if (compares_all_rows || batch.has_other_event) tasks.submit_task(std::bind_front(hash_rows, &batch));
-  }
-  tasks.consume_all_results();
-
-  RowIndexSorter candidates = make_row_index_sorter(spool.get_store(), limits);
-  filter.find_repeated_hashes([&](std::uint64_t row_index) { candidates.add_record(std::uint64_t{row_index}); });
-  PartitionedSorter<ValueUse> uses(spool.get_store(), limits);
+  RowIndexSorter candidates = make_row_index_sorter(spool.get_store(), spool.get_limits());
+  find_repeated_rows(
+      spool, [&](const SpooledBatch& batch) { return compares_all_rows || batch.has_other_event; }, hash_row,
+      candidates);
+  PartitionedSorter<ValueUse> uses(spool.get_store(), spool.get_limits());
   spool.fetch_rows(candidates, [&](Row row) {
-    uses.add_record({hash_event(row.event, row.event.book), std::move(row)});
+    uses.add_record({hash_object(get_common_values(row.event, row.time)), std::move(row)});
   });
   uses.visit_partitions([&](ExternalSorter<ValueUse>& partition) {
     while (partition.peek_record() != nullptr) check_equal_group(spool, partition, errors);

@@ -7,7 +7,7 @@
 namespace rankscan::replay {
 
 // Reports a file that begins with the last rows of the previous one, however many, or that is a consecutive part of it,
-// unless all of those rows have keys.
+// or whose books begin with their last rows in it, unless all of those rows have keys.
 void check_file_boundaries(const RowSpool& spool, EarliestError& errors);
 
 // Reports a row that equals a row of an earlier file, if the two have no comparable keys and if

@@ -19,13 +19,19 @@ namespace {
 
 class OpeningChecker {
  public:
-  OpeningChecker(std::span<const BookRow> opening, const InputMetadata& input, const Schema& schema)
-      : opening_(opening), input_(input), schema_(schema), history_(load_input_history(input)) {}
+  OpeningChecker(std::span<const BookRow> opening, const InputMetadata& input, const Schema& schema,
+                 const BatchSource& read_batches)
+      : opening_(opening),
+        input_(input),
+        schema_(schema),
+        read_batches_(read_batches),
+        history_(load_input_history(input)) {}
 
   void check_books() {
     match_names();
     if (schema_.duplicate_policy != DuplicatePolicy::kKeep) check_repeated_input();
     for (const auto& [book, history] : history_.books) check_continuation(book, history);
+    if (!adjoining_name_hashes_.empty()) read_batches_([&](const EventBatch& batch) { check_adjoining_events(batch); });
     check_amounts();
   }
 
@@ -37,7 +43,8 @@ class OpeningChecker {
     if (!names.empty() && !input_.book_names.empty() && has_accounts(names) != has_accounts(input_.book_names)) {
       throw InputError(has_accounts(names)
                            ? "its books have accounts, but the trades have none; pass --account-column"
-                           : "the trades have accounts, but its books have none; add a column named account");
+                           : "the trades have accounts, but its books have none; add a column named account, or "
+                             "pass --ignore-column for the account column of the trades");
     }
     BookNumbering numbering(schema_.symbol_case);
     const std::vector<std::uint32_t> opening_indices = numbering.add_stored_books(names);
@@ -75,7 +82,7 @@ class OpeningChecker {
     }
   }
 
-  void check_continuation(std::uint32_t book, const BookHistory& history) const {
+  void check_continuation(std::uint32_t book, const BookHistory& history) {
     const BookRow* const row = opening_rows_[book];
     const std::string reversal_location =
         history.reversals ? describe_source_row(history.reversals->source, input_.source_files) + ": " : "";
@@ -93,10 +100,16 @@ class OpeningChecker {
                               .last_position_event_time = row->last_position_event_time};
     const bool checks_order =
         schema_.row_order != RowOrder::kFile && has_date(row->last_time) && has_date(history.times.first);
-    // The keys of the earlier night are unknown, so only a later time shows that this is not another delivery of it.
     const TimeRelation relation =
         checks_order ? compare_times(history.times.first, row->last_time) : TimeRelation::kLater;
-    if (relation == TimeRelation::kEarlier || relation == TimeRelation::kEqual) {
+    // An equal time may be that of the day's next batch. Only the hashes of times in one form can show that it is not.
+    if (relation == TimeRelation::kEqual && read_batches_ && row->last_event_hash != 0 &&
+        history.first_event_hash != 0 && history.times.first.nanoseconds == row->last_time.nanoseconds) {
+      if (schema_.duplicate_policy != DuplicatePolicy::kKeep) {
+        adjoining_name_hashes_.resize(input_.book_names.size());
+        adjoining_name_hashes_[book] = hash_bytes(std::as_bytes(std::span(input_.book_names[book])));
+      }
+    } else if (relation == TimeRelation::kEarlier || relation == TimeRelation::kEqual) {
       throw InputError(
           fmt::format("{} has events until {}, and its trades begin at {}, so some may be applied twice; open with the "
                       "books of the "
@@ -108,6 +121,22 @@ class OpeningChecker {
       throw InputError((conflict == BookConflict::kReversal ? reversal_location : "") +
                        earlier.describe_conflict(conflict, history.get_start(), input_.book_names[book],
                                                  "the opening books", RowOrder::kAscending));
+    }
+  }
+
+  // Another delivery of the rows at that time would have the book's last trade or its last event.
+  void check_adjoining_events(const EventBatch& batch) const {
+    for (std::size_t index = 0; index < batch.events.size(); ++index) {
+      const std::uint32_t book = batch.events[index].book;
+      if (!adjoining_name_hashes_[book]) continue;
+      const std::uint64_t last_hashes = opening_rows_[book]->last_event_hash;
+      const std::uint32_t hash = hash_final_event(batch, index, *adjoining_name_hashes_[book]);
+      if (hash == static_cast<std::uint32_t>(last_hashes) || hash == last_hashes >> 32U) {
+        throw InputError(fmt::format(
+            "{}: {} already has this event, so it would be applied twice; open with the books before these trades, or "
+            "pass --duplicates keep if the event applies again",
+            describe_source_row(batch.annotations.source_rows[index], input_.source_files), describe_input_book(book)));
+      }
     }
   }
 
@@ -137,14 +166,18 @@ class OpeningChecker {
   std::span<const BookRow> opening_;
   const InputMetadata& input_;
   const Schema& schema_;
+  const BatchSource& read_batches_;
   InputHistory history_;
   std::vector<const BookRow*> opening_rows_;  // By the input's book. Null for a new one.
+  // By the input's book, if one begins at the last time of its opening row. Only such a book has a value.
+  std::vector<std::optional<std::uint64_t>> adjoining_name_hashes_;
 };
 
 }  // namespace
 
-void check_opening_books(std::span<const BookRow> opening, const InputMetadata& input, const Schema& schema) {
-  OpeningChecker(opening, input, schema).check_books();
+void check_opening_books(std::span<const BookRow> opening, const InputMetadata& input, const Schema& schema,
+                         const BatchSource& read_batches) {
+  OpeningChecker(opening, input, schema, read_batches).check_books();
 }
 
 }  // namespace rankscan::replay

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "replay/reconciliation/final_batch.hpp"
+#include "replay/reconciliation/key_spelling.hpp"
 #include "replay/reconciliation/keyless_overlap.hpp"
 
 namespace rankscan::replay {
@@ -163,6 +164,7 @@ ReconciledInput reconcile_rows(RowSpool& spool, std::size_t kept_column_count, c
   if (spool.get_schema().duplicate_policy != DuplicatePolicy::kKeep) {
     check_file_boundaries(spool, errors);
     check_equal_rows(spool, errors);
+    check_key_spellings(spool, errors);
   }
   return BatchScan(spool, kept_column_count, errors, sink).scan_batches(edits, counts);
 }

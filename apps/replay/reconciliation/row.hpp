@@ -1,6 +1,7 @@
 // One row of an input with all its values. Only the few rows that a join compares take this form.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -8,6 +9,7 @@
 #include <vector>
 
 #include "replay/csv/row_batch.hpp"
+#include "replay/input/text.hpp"
 
 namespace rankscan::replay {
 
@@ -28,6 +30,11 @@ struct Row {
                     self.key, self.amendment, self.kept_values);
   }
 };
+
+[[nodiscard]] inline std::string quote_key(std::string key) {
+  std::ranges::replace(key, kKeySeparator, ' ');
+  return quote_value(key);
+}
 
 // What the key join does to a row. A cancellation or a correction without an edit becomes no event.
 struct RowEdit {

@@ -1,8 +1,10 @@
 // The earliest and the latest of some times.
 #pragma once
 
+#include <algorithm>
 #include <tuple>
 
+#include "rankscan/affine.hpp"
 #include "replay/schema/time_relation.hpp"
 
 namespace rankscan::replay {
@@ -10,6 +12,16 @@ namespace rankscan::replay {
 // Only such a time can be compared with one of another night.
 [[nodiscard]] constexpr bool has_date(const EventTime& time) noexcept {
   return time.base == TimeBase::kUtc || time.base == TimeBase::kLocal;
+}
+
+// One may have lost digits that the other has.
+[[nodiscard]] inline bool may_be_same_time(const EventTime& left, const EventTime& right) {
+  if (!left.has_value() || !right.has_value()) return true;
+  const TimeRelation relation = compare_times(left, right);
+  if (relation == TimeRelation::kEqual || relation == TimeRelation::kUnknown) return true;
+  const Int128 distance = Int128{left.nanoseconds} - right.nanoseconds;
+  return left.precision_ns != right.precision_ns && !left.is_date() && !right.is_date() &&
+         std::max(distance, -distance) < std::max(left.precision_ns, right.precision_ns);
 }
 
 // A time on a day replaces that day's date, which would equal every other time of the day.

@@ -42,6 +42,12 @@ inline RowMeaning decode_meaning(std::uint32_t flags) {
   return meaning;
 }
 
+// Only a declared key lets a correction move its trade into another book.
+bool may_correct_book(const BoundColumn& column, const Schema& schema) {
+  return column.declaration.roles.intersects({Role::kSymbol, Role::kAccount, Role::kCurrency}) &&
+         schema.has_global_keys();
+}
+
 // kBook and an absent side are neutral. Returns false if the two contradict each other.
 bool merge_meaning(RowMeaning& total, const RowMeaning& part) {
   const bool is_consistent =
@@ -169,9 +175,11 @@ CodeReader::CodeReader(const ColumnBinding& binding, const Schema& schema) : bin
   }
 }
 
-bool CodeReader::is_excluded(std::span<const std::string_view> fields) const {
+bool CodeReader::is_excluded(std::span<const std::string_view> fields, bool is_complete) const {
   return std::ranges::any_of(columns_, [&](const CodedColumn& column) {
-    return column.index < fields.size() && matches_filter(fields[column.index], binding_.columns[column.index], true);
+    const BoundColumn& bound = binding_.columns[column.index];
+    return column.index < fields.size() && matches_filter(fields[column.index], bound, true) &&
+           !(is_complete && may_correct_book(bound, schema_));
   });
 }
 
@@ -227,8 +235,7 @@ void CodeReader::read_meaning(std::span<const std::string_view> fields, RowMeani
   const std::uint32_t sides = flags & kSideFlags;
   const std::uint32_t others = flags & ~kSideFlags;
   if (((sides & (sides - 1)) | (others & (others - 1)) | (others & ~kActionFlags)) != 0) [[unlikely]] {
-    check_skipped_row(fields);
-    meaning = {.action = RowAction::kSkip};
+    meaning = resolve_skipped_row(fields);
   } else {
     meaning = decode_meaning(flags);
   }
@@ -236,8 +243,10 @@ void CodeReader::read_meaning(std::span<const std::string_view> fields, RowMeani
 
 // The row is filtered, or has an unknown or contradictory value. An excluded row may have any values. Any other row
 // needs known actions, because an unknown one may cancel a trade.
-void CodeReader::check_skipped_row(std::span<const std::string_view> fields) const {
+RowMeaning CodeReader::resolve_skipped_row(std::span<const std::string_view> fields) const {
+  constexpr RowMeaning kSkipped{.action = RowAction::kSkip};
   RowMeaning total;
+  bool is_book_omitted = false;
   std::size_t conflict_index = kNoColumn;
   std::size_t filter_index = kNoColumn;
   std::size_t unknown_index = kNoColumn;
@@ -246,13 +255,20 @@ void CodeReader::check_skipped_row(std::span<const std::string_view> fields) con
     const bool is_omitted = (flags & kNotSelectedFlag) != 0;
     if ((flags & kExcludedFlag) != 0 || (is_omitted && column.declaration.roles.intersects(kBookRoles) &&
                                          !is_null_value(fields[index], schema_.null_markers))) {
-      return;
+      if (!may_correct_book(column, schema_)) {
+        return kSkipped;
+      }
+      is_book_omitted = true;
     }
     conflict_index = merge_meaning(total, decode_meaning(flags)) ? conflict_index : index;
     filter_index = is_omitted ? index : filter_index;
     if ((flags & kUnknownFlag) != 0 && (unknown_index == kNoColumn || column.has_role(Role::kAction))) {
       unknown_index = index;
     }
+  }
+  if (is_book_omitted) {
+    return total.action == RowAction::kCorrect ? RowMeaning{.action = RowAction::kCancel, .is_omitted = true}
+                                               : kSkipped;
   }
   const bool is_skipped = filter_index != kNoColumn || total.action == RowAction::kSkip;
   if (unknown_index != kNoColumn && (!is_skipped || binding_.columns[unknown_index].has_role(Role::kAction))) {
@@ -266,6 +282,7 @@ void CodeReader::check_skipped_row(std::span<const std::string_view> fields) con
   if (filter_index != kNoColumn) {
     check_omission(fields, filter_index, total);
   }
+  return kSkipped;
 }
 
 // Only an excluding filter can omit a row that changes the rows that remain.

@@ -16,6 +16,9 @@ namespace rankscan::replay {
 struct RowMeaning {
   std::optional<SideMeaning> side;
   RowAction action = RowAction::kBook;
+  // The row corrects a trade into a book that a filter omits. Its action is kCancel, and applies only if the trade was
+  // in another book, and so is in the input.
+  bool is_omitted = false;
 };
 
 // The meaning of `value` in a column with the role kSide or kAction, or nullopt if it has none.
@@ -28,8 +31,9 @@ class CodeReader {
   // Both outlive the reader.
   CodeReader(const ColumnBinding& binding, const Schema& schema);
 
-  // Whether an excluding filter matches one of `fields`, which may be fewer than the columns.
-  [[nodiscard]] bool is_excluded(std::span<const std::string_view> fields) const;
+  // Whether an excluding filter matches one of `fields`, which may be fewer than the columns. If the row
+  // `is_complete` and may move a trade out of another book, only read_meaning can tell.
+  [[nodiscard]] bool is_excluded(std::span<const std::string_view> fields, bool is_complete) const;
   // A row that a filter omits has the action kSkip. Throws InputError for an unknown or contradictory code.
   void read_meaning(std::span<const std::string_view> fields, RowMeaning& meaning);
 
@@ -48,7 +52,7 @@ class CodeReader {
 
   [[nodiscard]] ValueMeaning find_value_meaning(std::string_view value, const BoundColumn& column) const;
   [[nodiscard]] std::uint32_t add_value(CodedColumn& column, std::string_view value);
-  void check_skipped_row(std::span<const std::string_view> fields) const;
+  [[nodiscard]] RowMeaning resolve_skipped_row(std::span<const std::string_view> fields) const;
   void check_omission(std::span<const std::string_view> fields, std::size_t filter_index,
                       const RowMeaning& meaning) const;
 

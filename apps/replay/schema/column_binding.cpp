@@ -73,6 +73,30 @@ void apply_declaration(ColumnBinding& binding, std::size_t index, const ColumnDe
   }
 }
 
+// A further key, date or time changes no event, so it needs no option. Removes such columns from `candidates`.
+void supersede_candidates(ColumnBinding& binding, Role role, std::vector<std::size_t>& candidates,
+                          std::vector<std::size_t> superseded) {
+  // That column refers to the trade identifier, which therefore must not yield to the identifier of an execution.
+  const bool has_trade_reference =
+      role == Role::kKey && std::ranges::any_of(binding.columns, [](const BoundColumn& column) {
+        return normalize_name(column.name) == "ORIGINALTRADEID";
+      });
+  const auto general = std::ranges::stable_partition(candidates, [&](std::size_t index) {
+    const std::optional<DocumentedName> name = find_documented_name(binding.columns[index].name);
+    return name && !name->is_general;
+  });
+  if (general.size() + 1 == candidates.size() && !has_trade_reference) {
+    superseded.insert(superseded.end(), general.begin(), general.end());
+    candidates.resize(1);
+  }
+  for (const std::size_t index : superseded) {
+    if (candidates.size() == 1 && binding.columns[index].declaration.roles.empty()) {
+      add_role(binding, index, Role::kIgnore);
+      binding.superseded_columns.emplace_back(index, role);
+    }
+  }
+}
+
 // A documented name gives a role that the schema leaves open, if it is the only candidate. Codes of several action
 // columns combine, and so do key scopes. A kept column keeps its documented role.
 void add_documented_role(ColumnBinding& binding, Role role, const Schema& schema) {
@@ -87,6 +111,9 @@ void add_documented_role(ColumnBinding& binding, Role role, const Schema& schema
     if (name && name->role == role && (roles.empty() || (roles == RoleSet{Role::kKeep} && !name->is_fallback))) {
       candidates[name->is_fallback ? 1 : 0].push_back(index);
     }
+  }
+  if (role == Role::kKey || role == Role::kDate || role == Role::kTime) {
+    supersede_candidates(binding, role, candidates[0], candidates[1]);
   }
   const bool allows_fallback = candidates[0].empty() && (role != Role::kSymbol || schema.symbol.empty());
   const std::vector<std::size_t>& best = candidates[allows_fallback ? 1 : 0];

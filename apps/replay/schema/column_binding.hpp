@@ -7,6 +7,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "replay/schema/schema.hpp"
@@ -31,6 +32,8 @@ struct ColumnBinding {
   std::vector<BoundColumn> columns;
   std::array<std::vector<std::size_t>, kRoleCount> columns_by_role;  // Each in the order of the declarations.
   std::vector<std::size_t> kept_columns;  // As in Schema::get_kept_names(); kNoColumn for one that the file lacks.
+  // The columns that are ignored because another has their documented role, with that role.
+  std::vector<std::pair<std::size_t, Role>> superseded_columns;
 
   [[nodiscard]] const std::vector<std::size_t>& get_columns(Role role) const noexcept {
     return columns_by_role[static_cast<std::size_t>(role)];

@@ -149,10 +149,11 @@ struct Schema {
   std::vector<ColumnDeclaration> columns;
   std::vector<Code> side_codes;  // Of any side column. They take precedence over its other codes.
   std::vector<RowFilter> filters;
-  std::string symbol;                       // Of the files without a symbol column.
-  std::int64_t multiplier = kPriceScale;    // Of all prices, with kPriceDecimals.
-  bool has_signed_quantities = false;       // The sign of the quantity is the side, and no side column is read.
-  bool has_opposite_cancellations = false;  // A cancellation has the opposite side of its trade.
+  std::string symbol;                        // Of the files without a symbol column.
+  std::int64_t multiplier = kPriceScale;     // Of all prices, with kPriceDecimals.
+  bool has_signed_quantities = false;        // The sign of the quantity is the side, and no side column is read.
+  bool has_opposite_cancellations = false;   // A cancellation has the opposite side of its trade.
+  bool reinstates_cancelled_trades = false;  // A trade or a correction with the key of a cancelled trade replaces it.
   SymbolCase symbol_case = SymbolCase::kConsistent;
   RowOrder row_order = RowOrder::kAscending;
   DuplicatePolicy duplicate_policy = DuplicatePolicy::kRefuse;

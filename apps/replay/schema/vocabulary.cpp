@@ -53,6 +53,8 @@ constexpr std::array<RoleNames, kRoleCount> kRoles{{
     {Role::kIgnore, "ignore"},
 }};
 
+constexpr std::string_view kGeneralNames = "DATE TIME TIMESTAMP DATETIME TIMEUTC TRADEID";
+
 struct SideNames {
   SideMeaning side;
   std::string_view name;
@@ -84,7 +86,7 @@ struct ActionNames {
 
 // "Cancelled" is absent, because it may describe an order, a cancellation or the cancelled trade.
 constexpr auto kActions = std::to_array<ActionNames>({
-    {RowAction::kBook, "book", "TRADE FILL FILLED EXECUTED SETTLED", "F"},
+    {RowAction::kBook, "book", "TRADE FILL FILLED EXECUTED SETTLED COMPLETED DONE", "F"},
     {RowAction::kCancel, "cancel", "TRADECANCEL TRADEBUST TRADEBREAK", "H"},
     {RowAction::kReverse, "reverse"},
     {RowAction::kCorrect, "correct", "TRADECORRECT", "G"},
@@ -98,7 +100,7 @@ std::optional<DocumentedName> find_documented_name(std::string_view column_name)
   for (const RoleNames& names : kRoles) {
     if (const bool is_fallback = contains_word(names.fallback_names, name);
         is_fallback || contains_word(names.column_names, name)) {
-      return DocumentedName{names.role, is_fallback};
+      return DocumentedName{names.role, is_fallback, contains_word(kGeneralNames, name)};
     }
   }
   return std::nullopt;

@@ -16,6 +16,7 @@ namespace rankscan::replay {
 struct DocumentedName {
   Role role = Role::kIgnore;
   bool is_fallback = false;  // It has the role only if no other column has.
+  bool is_general = false;   // A key, date or time that is ignored beside one with a specific name.
 };
 
 // Names and codes match regardless of letter case, spaces and punctuation.

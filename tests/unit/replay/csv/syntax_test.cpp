@@ -159,7 +159,7 @@ TEST(TrailerTest, ReportsALastValueThatMayBeTruncated) {
   const FileSummary summary = parse_text(kEventHeader + "A,buy,5,12").summary;
   EXPECT_EQ(summary.unterminated_column, "price");
   EXPECT_TRUE(summary.is_unterminated_number);
-  for (const char* text : {"A,buy,5,12\n", "A,buy,5,\"12\"", "A,split,2,"}) {
+  for (const char* text : {"A,buy,5,12\n", "A,buy,5,\"12\"", "A,split,2,,"}) {
     EXPECT_EQ(parse_text(kEventHeader + text).summary.unterminated_column, "") << text;
   }
 }

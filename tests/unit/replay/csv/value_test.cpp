@@ -82,7 +82,7 @@ TEST(EventValueTest, ARowHasOneCurrency) {
 }
 
 TEST(FeeTest, DeclaredFeesAreAdded) {
-  const Schema schema = make_schema(R"("a": "fee", "b": {"role": "fee", "sign": "cash"})");
+  const Schema schema = make_schema(R"("a": {"role": "fee", "sign": "cost"}, "b": {"role": "fee", "sign": "cash"})");
   const std::string text = "a,b," + kEventHeader + "7.5,-0.25,A,buy,1,2\n,0.5,A,sell,1,2\n,,A,buy,1,2\n0,,A,split,2,\n";
   std::vector<std::int64_t> fees;
   for (const ParsedRow& row : parse_rows(text, schema)) {
@@ -91,6 +91,14 @@ TEST(FeeTest, DeclaredFeesAreAdded) {
   }
   EXPECT_THAT(fees, ElementsAre(775'000'000, -50'000'000, 0, 0));
   expect_error(text + "1,,A,dividend,,2\n", "only a trade has a fee", schema);
+  expect_error("a," + kEventHeader + "-1,A,buy,1,2\n", "is negative; declare", make_schema(R"("a": "fee")"));
+}
+
+TEST(EventValueTest, APriceThatMayBeIn32ndsIsRefused) {
+  expect_error(kEventHeader + "ZB,buy,1,110'165\n", "may be in 32nds");
+  EXPECT_EQ(describe_events(kEventHeader + "A,buy,110'165,110'165.5\nA,buy,1,1'100\nA,buy,1,110'500\n"),
+            "A buy 110165 110165.5; A buy 1 1100; A buy 1 110500");
+  EXPECT_EQ(describe_events(kEventHeader + "A,buy,1,110'165\n", {.decimal_separator = '.'}), "A buy 1 110165");
 }
 
 TEST(DeclaredAmountTest, EqualsTheProductAndTheCharges) {

@@ -101,6 +101,76 @@ TEST(KeyJoin, ATradeThatIsBookedAgainIsNotSkipped) {
                  "line 5: .*book it again", kSkipping);
 }
 
+TEST(KeyJoin, ACancellationFreesAnUndeclaredKey) {
+  const std::string cancelled = kStatusHeader + "1,A,buy,10,5,Trade\n2,A,buy,1,1,Trade\n1,A,buy,10,5,Trade Cancel\n";
+  const std::string again = "1,A,buy,10,6,Trade\n";
+  const auto has_both_trades = ElementsAre(make_whole_trade(1, 1), make_whole_trade(10, 6));
+  EXPECT_THAT(convert_events({cancelled + again}), has_both_trades);
+  EXPECT_THAT(convert_events({cancelled, kStatusHeader + again}), has_both_trades);
+  EXPECT_THAT(convert_events({cancelled + again, cancelled + again}, with_policy(DuplicatePolicy::kSkip)),
+              has_both_trades);
+  EXPECT_THAT(convert_events({cancelled + again + "1,A,buy,10,6,Trade Cancel\n"}), ElementsAre(make_whole_trade(1, 1)));
+  EXPECT_EQ(convert_events({cancelled + "1,A,buy,10,5,Trade\n"}).size(), 2);
+  expect_refusal({cancelled, kStatusHeader + "1,A,buy,10,5,Trade\n"}, "/b: line 2: .*repeats");
+  expect_refusal({cancelled + again + again}, "line 6: .*repeats");
+  expect_refusal({kHeader + "T1,,N,A,buy,1,5\nC1,T1,C,A,buy,2,5\nX1,C1,X,,,,\nT1,,N,A,buy,3,5\nC2,C1,C,A,buy,4,5\n"},
+                 "line 6: .*booked again", with_policy(DuplicatePolicy::kKeep, kSchema));
+}
+
+TEST(KeyJoin, ASchemaMayLetATradeBeCancelledAndReportedAgain) {
+  Schema schema = kSchema;
+  schema.reinstates_cancelled_trades = true;
+  const std::string cancelled = kHeader + "T1,,N,A,buy,1,5\nS1,,N,A,split,2,\nT1,,X,,,,\n";
+  const Event split{2, 0, 0, EventKind::kSplit};
+  for (const char action : {'N', 'C'}) {
+    const std::string text =
+        fmt::format("{0}T1,,{1},A,buy,2,5\nT1,,X,A,buy,2,5\nT1,,{1},A,sell,3,5\n", cancelled, action);
+    expect_refusal({text}, "line 5: .*reinstate_cancelled", kSchema);
+    EXPECT_THAT(convert_events({text}, schema), ElementsAre(make_whole_trade(-3, 5), split));
+    EXPECT_THAT(convert_events({text, text}, with_policy(DuplicatePolicy::kSkip, schema)),
+                ElementsAre(make_whole_trade(-3, 5), split));
+    EXPECT_THAT(convert_events({text + "T1,,X,,,,\n"}, schema), ElementsAre(split));
+    expect_refusal({text + "T1,,N,A,buy,4,5\n"}, "line 8: .*repeats", schema);
+  }
+  expect_refusal({cancelled, kHeader + "T1,,N,A,buy,1,5\n"}, "/b: line 2: .*repeats", schema);
+  Event refund = make_whole_trade(-10, 5);
+  refund.fee_kind = FeeKind::kRefunded;
+  EXPECT_THAT(convert_events({kHeader + "T1,,R,A,buy,10,5\nT1,,N,A,buy,9,5\n"}, schema),
+              ElementsAre(refund, make_whole_trade(9, 5)));
+}
+
+TEST(KeyJoin, ACorrectionMovesItsTradeOutOfTheSelectedBooks) {
+  const std::string text = kHeader +
+                           "T1,,N,A,buy,1,5\nT2,,N,B,buy,2,5\nT3,,N,A,buy,3,5\n"
+                           "C1,T1,C,B,buy,1,5\nC2,T2,C,B,buy,4,5\nC3,C1,C,B,buy,6,5\nC4,T1,C,B,buy,7,5\n";
+  for (const RowFilter& filter : {RowFilter{"symbol", "A"}, RowFilter{"symbol", "B", true}}) {
+    Schema schema = kSchema;
+    schema.filters = {filter};
+    EXPECT_THAT(convert_events({text}, schema), ElementsAre(make_whole_trade(3, 5)));
+    expect_refusal({text + "C5,T2,C,A,buy,2,5\n"}, "line 9: .*no earlier trade", schema);
+  }
+}
+
+TEST(KeyJoin, ACorrectionDoesNotDropAFeeByOmittingIt) {
+  Schema schema = kSchema;
+  schema.declare_column("fee", Role::kFee);
+  const std::string trade = "fee," + kHeader + "3,T1,,N,A,buy,1,5\n";
+  expect_refusal({trade + ",C1,T1,C,A,buy,1,6\n"}, "line 3: the correction has no fee", schema);
+  EXPECT_EQ(convert_events({trade + "0,C1,T1,C,A,buy,1,6\n"}, schema).at(0).declared_fee, 0);
+}
+
+TEST(KeyJoin, AFurtherKeyOrDateNeedsNoOption) {
+  const std::string rows =
+      "ID,Trade ID,Exec ID,Date,Trade date,symbol,side,quantity,price\n"
+      "1,T1,E1,2031-03-16,2031-03-14,A,buy,1,5\n2,T1,E2,2031-03-15,2031-03-14,A,buy,2,5\n";
+  EXPECT_EQ(convert_events({rows}).size(), 2);
+  expect_refusal({rows + "3,T2,E2,2031-03-17,2031-03-14,A,buy,2,5\n"}, "line 4: .*E2.* repeats");
+  expect_refusal({rows + "3,T2,,2031-03-17,2031-03-14,A,buy,3,5\n"}, "line 4: the row has a key only in");
+  expect_refusal({rows + "3,T2,E3,2031-03-17,,A,buy,3,5\n"}, "line 4: the row has a date only in");
+  expect_refusal({"Trade ID,Exec ID,Original trade ID,symbol,side,quantity,price\n1,2,,A,buy,1,5\n"},
+                 "unknown columns");
+}
+
 TEST(KeyJoin, AReversalBooksTheOppositeTradeAndRefundsItsFee) {
   Event refund = make_whole_trade(-10, 5);
   refund.fee_kind = FeeKind::kRefunded;

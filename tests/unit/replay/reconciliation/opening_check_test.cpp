@@ -29,7 +29,10 @@ std::vector<BookRow> make_closing_rows(const std::vector<std::string>& texts) {
 }
 
 auto open_night(const std::vector<BookRow>& opening, const std::vector<std::string>& texts, const Schema& schema = {}) {
-  return [=] { check_opening_books(opening, convert_files(texts, schema).metadata, schema); };
+  return [=] {
+    const ConvertedFiles files = convert_files(texts, schema);
+    check_opening_books(opening, files.metadata, schema, [&](const BatchSink& sink) { sink(files.batch); });
+  };
 }
 
 std::vector<BookRow> make_opening_position(std::int64_t position) {
@@ -62,6 +65,30 @@ TEST(OpeningCheck, ANightBeginsAfterTheLastTimeOfEachBook) {
               is_refused_with("its first event"));
   const std::string header = "time," + kUntimedHeader;
   EXPECT_NO_THROW(open_night(make_closing_rows({header + "16:00,A,buy,1,10\n"}), {header + "09:30,A,buy,1,10\n"})());
+}
+
+TEST(OpeningCheck, ABatchMayBeginAtTheLastTimeIfItLacksTheLastEvent) {
+  const auto make_rows = [](std::initializer_list<int> quantities, const char* time = "2031-03-14") {
+    std::string text = kHeader;
+    for (const int quantity : quantities) text += fmt::format("{},A,buy,{},10,USD\n", time, quantity);
+    return text;
+  };
+  const std::vector<BookRow> closing = make_closing_rows({make_rows({1, 2, 3})});
+  EXPECT_NO_THROW(open_night(closing, {make_rows({4, 5})})());
+  EXPECT_THAT(open_night(closing, {make_rows({2, 3, 4})}), is_refused_with("line 3: .*applied twice"));
+  EXPECT_NO_THROW(open_night(closing, {make_rows({2, 3, 4})}, with_policy(DuplicatePolicy::kKeep))());
+  EXPECT_THAT(open_night(closing, {make_rows({2, 3, 4}, "2031-03-14 09:00")}), is_refused_with("until 2031-03-14"));
+  EXPECT_THAT(
+      [&] {
+        check_opening_books(closing, convert_files({make_rows({4, 5})}).metadata, {});
+      },
+      is_refused_with("until 2031-03-14"));
+
+  const auto make_keyed_rows = [](int last_price) {
+    return fmt::format("Trade ID,{0}1,2031-03-14,A,buy,1,10,USD\n2,2031-03-14,A,buy,2,{1},USD\n", kHeader, last_price);
+  };
+  EXPECT_THAT(open_night(make_closing_rows({make_keyed_rows(10)}), {make_keyed_rows(11)}),
+              is_refused_with("applied twice"));
 }
 
 TEST(OpeningCheck, ABookKeepsItsCurrencyAndItsSpelling) {

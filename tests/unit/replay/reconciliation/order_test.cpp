@@ -41,6 +41,15 @@ TEST(BookOrder, SequenceNumbersDoNotDecreaseWithinABook) {
   expect_refusal({rows + "9,A,buy,1,1\n"}, "line 5: the sequence number 9");
 }
 
+TEST(BookOrder, SequenceNumbersMayRestartAtALaterTime) {
+  const std::string rows =
+      "seq," + kHeader + "9,2031-03-14,A,buy,1,1\n2,2031-03-15,A,buy,2,1\n3,2031-03-15,A,buy,3,1\n";
+  for (const std::size_t chunk_bytes : {1, 1 << 16}) {
+    EXPECT_EQ(convert_files({rows}, {}, {.thread_count = 2, .chunk_bytes = chunk_bytes}).batch.events.size(), 3);
+  }
+  expect_refusal({rows + "2,2031-03-15,A,buy,4,1\n"}, "line 5: the sequence number 2");
+}
+
 TEST(BookOrder, OtherBooksShowThatTheNewestRowIsFirst) {
   const std::string text = kHeader + "2031-03-15,A,split,2,\n2031-03-15,A,buy,1,1\n2031-03-14,B,buy,1,1\n";
   expect_refusal({text}, "only decrease.*--row-order reverse");
@@ -154,6 +163,49 @@ TEST(FileOverlap, TwoFilesDoNotRepeatAnEventOfOneDate) {
   EXPECT_EQ(convert_events({make_file(1, "2031-03-14"), make_file(2, "2031-03-14")}, kKeeping).size(), 6);
 }
 
+TEST(FileOverlap, AnEventOfOneDateMayBeWrittenInTwoWays) {
+  const std::string first = kHeader + "2031-03-14,A,split,2,\n2031-03-14,A,dividend,,1\n2031-03-14,B,buy,1,1\n";
+  const auto make_file = [](const char* row) { return kHeader + row + "\n2031-03-15,B,buy,2,1\n"; };
+  expect_refusal({first, make_file("2031-03-14 09:00,A,split,2,")}, "/b: line 2: .*/a: line 2");
+  expect_refusal({first, make_file("2031-03-14,A,dividend,10,1")}, "/b: line 2: .*/a: line 3");
+  expect_refusal({kHeader + "2031-03-14 09:00,A,split,2,\n", first}, "/b: line 2: .*/a: line 2");
+  EXPECT_EQ(
+      convert_events({kHeader + "2031-03-14 08:00,A,financing,,1\n", make_file("2031-03-14 09:00,A,financing,,1")})
+          .size(),
+      3);
+  EXPECT_EQ(convert_events({kHeader + "2031-03-14,A,dividend,5,1\n", make_file("2031-03-14,A,dividend,10,1")}).size(),
+            3);
+}
+
+TEST(FileOverlap, FilesThatAreGroupedByBookDoNotShareADay) {
+  const std::string first =
+      kHeader + "2031-03-13,A,buy,1,1\n2031-03-14,A,buy,2,1\n2031-03-13,B,buy,3,1\n2031-03-14,B,buy,4,1\n";
+  const auto make_file = [](int quantity) {
+    return fmt::format("{}2031-03-14,A,buy,2,1\n2031-03-14,A,buy,5,1\n2031-03-14,B,buy,{},1\n2031-03-15,B,buy,6,1\n",
+                       kHeader, quantity);
+  };
+  expect_refusal({first, make_file(4)}, "begin with 2 rows with which they end");
+  EXPECT_EQ(convert_events({first, make_file(4)}, kKeeping).size(), 8);
+  EXPECT_EQ(convert_events({first, make_file(7)}).size(), 8);
+}
+
+TEST(FileOverlap, EqualRowsDoNotHaveTwoSpellingsOfAKey) {
+  const std::string header = "Trade ID,venue," + kUntimedHeader;
+  const std::string first = header + "0ab-1,nyse,A,buy,1,1\nc,nyse,A,buy,2,1\n";
+  const auto make_file = [&](const char* key, int quantity = 1) {
+    return fmt::format("{}{},A,buy,{},1\n", header, key, quantity);
+  };
+  for (const char* const key : {"0AB-1,nyse", "ab-1,nyse", "0ab1,nyse", "0ab-1,NYSE", "0ab-1,"}) {
+    expect_refusal({first, make_file(key)}, "/b: line 2: .*/a: line 2.*two spellings");
+    expect_refusal({first, make_file(key)}, "two spellings", with_policy(DuplicatePolicy::kSkip));
+    EXPECT_EQ(convert_events({first, make_file(key)}, kKeeping).size(), 3);
+    EXPECT_EQ(convert_events({first, make_file(key, 9)}).size(), 3);
+  }
+  EXPECT_EQ(convert_events({first, make_file("0ab-1,bats")}).size(), 3);
+  EXPECT_EQ(convert_events({first + "0AB-1,nyse,A,buy,1,1\n"}).size(), 3);
+  expect_refusal({first + "0ab-1,,A,buy,1,1\n"}, "line 4: .*two spellings");
+}
+
 TEST(FileOverlap, KeysOfOtherColumnsDoNotShowThatTwoTradesDiffer) {
   const std::string first = "Trade ID," + kUntimedHeader + "1,A,buy,1,1\n2,A,buy,2,1\n3,A,buy,3,1\n";
   expect_refusal({first, "Exec ID," + kUntimedHeader + "E7,A,buy,2,1\nE8,A,buy,9,1\n"}, "/b: line 2: .*/a: line 3");
@@ -177,11 +229,21 @@ TEST(InputEnd, APipeNeedsAnEventCount) {
   EXPECT_EQ(convert_pipe(1).batch.events.size(), 1);
 }
 
-TEST(InputEnd, ALastNumberNeedsALineEndOrAnEventCount) {
-  expect_refusal({kUntimedHeader + "A,buy,1,12"}, "no line end.*price");
+TEST(InputEnd, AnEventCountDoesNotReplaceTheLastLineEnd) {
   const InputDirectory directory;
-  EXPECT_EQ(convert_input({directory.write_files({kUntimedHeader + "A,buy,1,12"}), {}, 1}).batch.events.size(), 1);
-  EXPECT_EQ(convert_events({"symbol,quantity,price,side\nA,1,12,buy"}).size(), 1);
+  const auto convert_counted = [&](const std::string& text) {
+    return [&, text] { convert_input({directory.write_files({text}), {}, 1}); };
+  };
+  for (const std::string& text :
+       {kUntimedHeader + "A,buy,1,12", std::string("symbol,side,price,quantity\nA,dividend,2,")}) {
+    expect_refusal({text}, "no line end");
+    EXPECT_THAT(convert_counted(text), is_refused_with("no line end"));
+  }
+  for (const char* const text : {"symbol,quantity,price,side\nA,4,0,s", "side,quantity,price,symbol\nbuy,1,2,AC"}) {
+    EXPECT_EQ(convert_events({text}).size(), 1);
+    EXPECT_THAT(convert_counted(text), is_refused_with("no line end"));
+  }
+  EXPECT_NO_THROW(convert_counted(kUntimedHeader + "A,buy,1,12,")());
 }
 
 TEST(InputEnd, PassesOnAFailureOfTheSink) {
