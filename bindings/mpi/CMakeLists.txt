@@ -13,6 +13,9 @@ foreach(implementation IN ITEMS openmpi mpich)
   endif()
   list(APPEND implementations ${implementation})
   target_compile_definitions(PkgConfig::${implementation} INTERFACE OMPI_SKIP_MPICXX MPICH_SKIP_MPICXX)
+  # mpich.pc also lists the dependencies of libmpi, which may be installed without their development files.
+  list(FILTER ${implementation}_LINK_LIBRARIES INCLUDE REGEX "^/")
+  set_property(TARGET PkgConfig::${implementation} PROPERTY INTERFACE_LINK_LIBRARIES ${${implementation}_LINK_LIBRARIES})
 
   set(target rankscan_mpi_${implementation})
   add_library(${target} SHARED ${sources})
