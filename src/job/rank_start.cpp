@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <fnmatch.h>
 #include <sys/stat.h>
 #include <xxhash.h>
 
@@ -23,21 +24,22 @@ namespace fs = std::filesystem;
 // Unlike $TMPDIR, it is the same for all programs of a script, and writable in a container with a read-only root.
 constexpr const char* kClaimDirectory = "/dev/shm";
 
-// A process that starts ranks, and a variable that all its descendants inherit.
+// A process that starts ranks or adopts their orphans, and a variable that all its descendants inherit.
 struct LauncherProcess {
-  std::string_view name_prefix;
+  const char* name_pattern;  // For fnmatch.
   const char* variable;
 };
 
-constexpr std::array<LauncherProcess, 11> kLauncherProcesses = {{{"rankscan-agent", "RANKSCAN_AGENT"},
+constexpr std::array<LauncherProcess, 12> kLauncherProcesses = {{{"rankscan", "RANKSCAN_AGENT"},
+                                                                 {"rankscan-agent", "RANKSCAN_AGENT"},
                                                                  {"hydra_pmi_proxy", "PMI_RANK"},
-                                                                 {"mpirun", "PMIX_RANK"},
-                                                                 {"mpiexec", "PMIX_RANK"},
+                                                                 {"mpirun*", "PMIX_RANK"},
+                                                                 {"mpiexec*", "PMIX_RANK"},
                                                                  {"orterun", "PMIX_RANK"},
                                                                  {"orted", "PMIX_RANK"},
                                                                  {"prterun", "PMIX_RANK"},
                                                                  {"prted", "PMIX_RANK"},
-                                                                 {"slurmstepd", "SLURM_JOB_ID"},
+                                                                 {"slurmstepd*", "SLURM_JOB_ID"},
                                                                  {"torchrun", "RANK"},
                                                                  {"pt_elastic", "RANK"}}};
 
@@ -65,11 +67,13 @@ Environment read_initial_environment(pid_t process) {
 
 // Each such rank would otherwise be a job of its own, and return its own input as the total.
 void refuse_lost_environment() {
-  for (const pid_t process : list_own_lineage()) {
+  const std::vector<pid_t> lineage = list_own_lineage();
+  for (const pid_t process : lineage) {
     const std::string name = read_process_name(process);
     const Environment environment = read_initial_environment(process);
     const auto has_lost_variable = [&](const LauncherProcess& launcher) {
-      return name.starts_with(launcher.name_prefix) && !get_process_variable(launcher.variable);
+      return process != lineage.front() && ::fnmatch(launcher.name_pattern, name.c_str(), 0) == 0 &&
+             !get_process_variable(launcher.variable);
     };
     if (!environment("RANKSCAN_AGENT") && !describes_several_ranks(environment) &&
         std::ranges::none_of(kLauncherProcesses, has_lost_variable)) {

@@ -1,5 +1,6 @@
 // For each start of a rank one process connects, and all ranks run the same program.
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 
 #include <csignal>
 #include <memory>
@@ -105,6 +106,20 @@ TEST(RankEnvironment, ARankWithoutItsVariablesIsNoJobOfOneRank) {
     expect_failure(run_script("", script), kLostEnvironment, 0);
 }
 
+// The program has lost its parent before it starts. The pipe keeps the script running until the program has exited.
+constexpr const char* kDetachedProgram = R"(env -i sh -c '(while kill -0 $$; do sleep 0.01; done; "$0") &' "$0" | cat)";
+
+TEST(RankEnvironment, ADetachedProgramWithoutItsVariablesIsNoJobOfOneRank) {
+  const ProcessResult result = run_script("", kDetachedProgram);
+  EXPECT_THAT(result.standard_output, testing::AllOf(HasSubstr(kLostEnvironment), Not(HasSubstr("connected"))));
+}
+
+// Rank 1's first attempt fails before connect(), so its second day joins the first day of the others.
+TEST(KnownIssueRankProgram, AFallbackWithAnotherEnvironmentJoinsNoOtherRun) {
+  const ProcessResult result = run_script("", R"({ [ $RANKSCAN_RANK != 1 ] && DAY=1 "$0"; } || DAY=2 "$0")");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_finished_programs(result), 0U), "Which is: 3");
+}
+
 TEST(RankEnvironment, ARankMayAskForASeparateJobOfOneRank) {
   expect_finished(run_script("", R"(env -i RANK=0 WORLD_SIZE=1 "$0" && "$0")"), 6);
 }
@@ -143,6 +158,16 @@ TEST_P(ForeignRankProgram, ARankWithoutItsVariablesIsNoJobOfOneRank) {
   EXPECT_NE(result.exit_status, 0) << result;
   EXPECT_THAT(result.standard_output, testing::AllOf(HasSubstr(kLostEnvironment), Not(HasSubstr("connected"))));
 }
+
+using KnownIssueForeignRankProgram = ForeignRankProgram;
+
+TEST_P(KnownIssueForeignRankProgram, ADetachedProgramWithoutItsVariablesIsNoJobOfOneRank) {
+  const ProcessResult result = run_foreign_script(kDetachedProgram);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_finished_programs(result), 0U), "Which is: 2");
+}
+
+INSTANTIATE_TEST_SUITE_P(Mpich, KnownIssueForeignRankProgram,
+                         testing::Values(std::vector<std::string>{"mpiexec.mpich"}));
 
 INSTANTIATE_TEST_SUITE_P(Launchers, ForeignRankProgram,
                          testing::Values(std::vector<std::string>{"mpiexec.mpich"},

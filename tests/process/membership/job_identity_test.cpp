@@ -1,4 +1,6 @@
 // A host joins only the job that its own command describes, although the jobs share a key.
+#include <gtest/gtest-spi.h>
+
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -130,6 +132,22 @@ TEST_F(CommandIdentity, AHostWithAnotherPathIsRefused) {
   EXPECT_THAT(refused.standard_output, HasSubstr(kOtherJob));
   EXPECT_EQ(start_loop(2, "night-2")->wait().exit_status, 0);
   for (const auto& host : hosts) EXPECT_EQ(host->wait().exit_status, 0);
+}
+
+using KnownIssueCommandIdentity = CommandIdentity;
+
+// Two jobs run at once with one command. The program succeeds only if an all-reduce has combined all three hosts.
+TEST_F(KnownIssueCommandIdentity, AHostWithAnotherEnvironmentIsRefused) {
+  const auto start_night = [&](int node_rank, const std::string& night) {
+    return start_host(
+        fmt::format("run --node-rank {}", node_rank),
+        {"--", "sh", "-c", R"("$0" 1 close && echo "night $NIGHT")", get_program_path("reconnecting_rank")},
+        {"NIGHT=" + night});
+  };
+  const std::array hosts = {start_night(0, "2"), start_night(1, "2")};
+  const ProcessResult other_host = start_night(2, "1")->wait();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(other_host.standard_output, HasSubstr(kOtherJob)), "night 1");
+  for (const auto& host : hosts) EXPECT_THAT(host->wait().standard_output, HasSubstr("night 2"));
 }
 
 TEST_F(CommandIdentity, AHostWithAnotherPathDoesNotFailAJobThatIsStarting) {
