@@ -132,7 +132,8 @@ class SimulatedHost::Driver final : public EpochDriver {
   void publish_action(JobAction action) override { host_.published_action_ = action; }
   [[nodiscard]] bool is_action_polled() const override { return host_.job_.get_program().is_step_loop; }
   [[nodiscard]] bool has_loop_signal(LoopSignal signal) const override {
-    return signal == LoopSignal::kDiskFailure ? host_.has_failed_disk_ : is_action_polled();
+    return signal == LoopSignal::kDiskFailure ? host_.has_failed_disk_
+                                              : signal == LoopSignal::kRecoverable && is_action_polled();
   }
   [[nodiscard]] std::set<int> list_data_peers() const override {
     std::set<int> peers{host_index_ - 1, host_index_ + 1};
