@@ -25,6 +25,8 @@
 
 namespace rankscan {
 
+struct RoundingAffineComposition;
+
 template <typename T>
 struct StepLoopResult : StepLoopSummary {
   std::vector<T> carry;
@@ -43,7 +45,8 @@ using ParameterType = std::remove_cvref_t<std::invoke_result_t<GetParameters&, s
 template <typename Operation>
 inline constexpr bool kHasElementFunction = false;
 template <typename T, typename Function>
-inline constexpr bool kHasElementFunction<Operator<T, Function>> = ElementFunction<Function, T>;
+inline constexpr bool kHasElementFunction<Operator<T, Function>> =
+    ElementFunction<Function, T> || std::is_same_v<Function, RoundingAffineComposition>;
 
 // Comparable types whose equal values can have different bytes. The operator== of an array is not constrained.
 template <typename T>

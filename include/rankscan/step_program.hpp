@@ -107,6 +107,8 @@ struct ProgramTraits {
   bool has_element_function = false;
   // Optional. Two elements that it finds equal count as the same state, as 0.0 and -0.0 do.
   bool (*are_elements_equal)(const void* first, const void* second) = nullptr;
+  // Optional; an alternative to that. It gives a copy of an element the bytes that all equal ones get.
+  std::function<void(std::byte* element)> normalize_element{};
   // Equal elements can differ in bytes that OperatorView::value_mask keeps, such as those of a union.
   bool may_have_unused_bytes = false;
   // The program implements get_parameter_bytes.

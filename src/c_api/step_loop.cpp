@@ -215,25 +215,11 @@ StepLoopOptions convert_loop_options(const rankscan_step_loop& loop) {
   return options;
 }
 
-// A program that was compiled before the structure had is_in_place or has_uniform_parameters lacks the fields from
-// there on.
-rankscan_step_loop copy_loop(const rankscan_step_loop* loop) {
-  require_pointer(loop != nullptr, "loop");
-  if (loop->struct_size != offsetof(rankscan_step_loop, is_in_place) &&
-      loop->struct_size != offsetof(rankscan_step_loop, has_uniform_parameters)) {
-    check_struct_size(loop->struct_size, sizeof(*loop), "loop");
-  }
-  rankscan_step_loop copy{};
-  std::memcpy(&copy, loop, loop->struct_size);
-  return copy;
-}
-
 void check_loop_arguments(const rankscan_step_loop* loop, const void* carry, std::size_t count,
                           const rankscan_step_loop_summary* summary) {
-  // A program that was compiled before the structure had chained_step_count lacks that field.
-  if (summary != nullptr && summary->struct_size != offsetof(rankscan_step_loop_summary, chained_step_count)) {
-    check_struct_size(summary->struct_size, sizeof(*summary), "summary");
-  }
+  require_pointer(loop != nullptr, "loop");
+  check_struct_size(loop->struct_size, sizeof(*loop), "loop");
+  if (summary != nullptr) check_struct_size(summary->struct_size, sizeof(*summary), "summary");
   require_pointer(loop->operation != nullptr, "loop->operation");
   require_pointer(loop->get_parameters != nullptr || loop->parameter_bytes == 0, "loop->get_parameters");
   require_pointer(loop->fold != nullptr || loop->fold_sparse != nullptr, "loop->fold");
@@ -261,25 +247,19 @@ rankscan_code rankscan_run_step_loop(rankscan_communicator* communicator, const 
   return invoke_guarded([&] {
     Communicator& target = dereference_handle(communicator, "communicator").communicator;
     StepLoopOptions options;
-    rankscan_step_loop full_loop{};
     try {
-      full_loop = copy_loop(loop);
-      check_loop_arguments(&full_loop, carry, count, summary);
-      options = convert_loop_options(full_loop);
+      check_loop_arguments(loop, carry, count, summary);
+      options = convert_loop_options(*loop);
     } catch (const Error& error) {
       return target.fail_call(error.status());
     }
-    DenseProgram dense_program(full_loop);
-    SparseProgram sparse_program(full_loop);
-    StepProgram& program = full_loop.fold != nullptr ? static_cast<StepProgram&>(dense_program) : sparse_program;
-    const OperatorView& operation = full_loop.operation->view;
+    DenseProgram dense_program(*loop);
+    SparseProgram sparse_program(*loop);
+    StepProgram& program = loop->fold != nullptr ? static_cast<StepProgram&>(dense_program) : sparse_program;
+    const OperatorView& operation = loop->operation->view;
     const std::span carry_bytes(static_cast<std::byte*>(carry), count * operation.element_bytes);
     const StepLoopSummary result = run_step_loop(target, operation, program, carry_bytes, options);
-    if (summary != nullptr) {
-      rankscan_step_loop_summary converted = convert_summary(result);
-      converted.struct_size = summary->struct_size;
-      std::memcpy(summary, &converted, converted.struct_size);
-    }
+    if (summary != nullptr) *summary = convert_summary(result);
     return Status();
   });
 }

@@ -16,6 +16,8 @@ Snapshot BatchPipeline::run_steps() {
     return end;
   } catch (const OverrunError& error) {
     throw_failure(context_.communicator.fail_call({StatusCode::kTimeout, error.what()}));
+  } catch (const VerificationError&) {
+    throw;
   } catch (const Error& error) {
     throw_failure(error.status());
   }

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/assert.hpp"
+#include "loop/whole_vector_scan.hpp"
 
 namespace rankscan::loop {
 
@@ -107,14 +108,19 @@ void BatchScanner::scan_long_block(const InputWriter& write_input) {
     view.context = this;
   }
   view.is_equal = nullptr;  // The loop verifies all results, and after an exception a sample would fail the call.
-  communicator_
-      .run({.collective = Collective::kExclusiveScanWithTotal,
-            .count = operation_.get_element_count(),
-            .input = operation_.get_vector(input),
-            .prefix = operation_.get_vector(input),
-            .total = operation_.get_vector(total),
-            .operation = view})
-      .throw_if_failed();
+  if (!view.is_exact && !view.is_element_wise && operation_.get_vector_bytes() > kMaxSegmentBytes) {
+    scan_whole_vectors(communicator_, view, operation_.get_element_count(), operation_.get_vector(input),
+                       operation_.get_vector(total));
+  } else {
+    communicator_
+        .run({.collective = Collective::kExclusiveScanWithTotal,
+              .count = operation_.get_element_count(),
+              .input = operation_.get_vector(input),
+              .prefix = operation_.get_vector(input),
+              .total = operation_.get_vector(total),
+              .operation = view})
+        .throw_if_failed();
+  }
   const auto header_operator = make_operator("step-header", BlockHeader{}, &BlockOperator::combine_headers);
   communicator_.all_reduce({&header, 1}, {&header, 1}, header_operator).throw_if_failed();
 }

@@ -21,23 +21,15 @@ bool has_elements(const std::byte* block) {
 
 OperatorView remove_promises(OperatorView operation, const ProgramTraits& traits) {
   operation.has_exact_identity = false;
-  operation.is_element_wise = operation.is_element_wise && traits.has_element_function;
+  operation.is_element_wise = operation.is_element_wise && (traits.has_element_function || operation.is_builtin);
   return operation;
-}
-
-OperatorView select_scan_operator(const OperatorView& operation, std::size_t vector_bytes,
-                                  const ProgramTraits& traits) {
-  OperatorView result = operation.is_exact ? operation : remove_promises(operation, traits);
-  // No call can apply the operator to a longer vector as a whole.
-  if (vector_bytes > kMaxSegmentBytes) result.is_element_wise = operation.is_element_wise;
-  return result;
 }
 
 }  // namespace
 
 BlockOperator::BlockOperator(const OperatorView& operation, std::size_t vector_bytes, bool is_sparse,
                              const ProgramTraits& traits)
-    : operation_(select_scan_operator(operation, vector_bytes, traits)),
+    : operation_(operation.is_exact ? operation : remove_promises(operation, traits)),
       sequential_operation_(remove_promises(operation, traits)),
       element_count_(vector_bytes / operation.element_bytes),
       vector_bytes_(vector_bytes),

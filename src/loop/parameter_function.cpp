@@ -17,7 +17,10 @@ ParameterFunction::ParameterFunction(StepProgram& program, bool has_uniform_para
   if (!is_uniform_) return program_.get_parameters(step, carry, candidate);
   Parameters parameters = program_.get_parameters(step, carry, nullptr);
   const Hash128 hash = compute_hash(parameters);
-  if (candidate != nullptr && hash_parameters(candidate) == hash) return candidate;
+  if (candidate != nullptr && hash_parameters(candidate) == hash &&
+      program_.are_equal(candidate.get(), parameters.get())) {
+    return candidate;
+  }
   cached_hash_ = hash;
   return cached_parameters_ = std::move(parameters);
 }
@@ -25,8 +28,8 @@ ParameterFunction::ParameterFunction(StepProgram& program, bool has_uniform_para
 [[gnu::hot]] bool ParameterFunction::are_equal(const Parameters& first, const Parameters& second) {
   if (first == second) return true;
   if (first == nullptr || second == nullptr) return false;
-  return is_uniform_ ? hash_parameters(first) == hash_parameters(second)
-                     : program_.are_equal(first.get(), second.get());
+  return (!is_uniform_ || hash_parameters(first) == hash_parameters(second)) &&
+         program_.are_equal(first.get(), second.get());
 }
 
 [[gnu::hot]] Hash128 ParameterFunction::hash_parameters(const Parameters& parameters) {

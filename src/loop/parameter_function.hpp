@@ -1,7 +1,8 @@
 // The program's get_parameters, and the comparison of its values.
 //
 // Uniform parameters are those that rank 0 derives from the true carry. Other ranks reuse a value instead of deriving
-// it for each step, so values are equal only if their bytes are, and all ranks compare the hashes of those bytes.
+// it for each step, so equal values must also have equal bytes, and all ranks compare the hashes of those bytes.
+// The bytes alone do not suffice: they omit the identity of a Python object.
 #pragma once
 
 #include <cstddef>

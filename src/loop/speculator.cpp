@@ -22,7 +22,7 @@ Speculator::Speculator(RankState& state, StepApplier& applier, TrueCarry& carry,
       lane_(lane),
       budget_(state.budget),
       statistics_(statistics),
-      checks_chained_parameters_(state.rank == 0 && !state.parameters.is_closed()),
+      checks_chained_parameters_(state.rank == 0 && !state.operation.is_sparse()),
       end_step_(end_step),
       next_new_step_(carry.get_next_step()),
       entries_(std::bit_ceil(state.memory.get_shape().max_window)) {}

@@ -84,7 +84,7 @@ class Speculator {
   LaneScan& lane_;
   WorkBudget& budget_;
   SpeculationStatistics& statistics_;
-  bool checks_chained_parameters_;  // The parameters are this rank's, so an owner's validation does not suffice.
+  bool checks_chained_parameters_;  // The parameters are this rank's, and its states are whole carries.
   std::uint64_t end_step_;
   std::uint64_t next_new_step_;
   std::uint64_t discarded_count_ = 0;

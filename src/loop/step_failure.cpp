@@ -14,7 +14,9 @@ constexpr std::string_view kInPlaceRule =
     "With is_in_place or a SparseView, fold and apply must both replace each vector v with v combined with the rank's "
     "input, also where that is the identity";
 
-bool is_ordered_by_rank(StepPhase phase) { return phase >= StepPhase::kPrefix && phase <= StepPhase::kInPlaceCheck; }
+bool is_ordered_by_rank(StepPhase phase) {
+  return phase >= StepPhase::kPrefix && phase <= StepPhase::kRankVerification;
+}
 
 auto make_sort_key(std::uint64_t step, StepPhase phase, int rank) {
   return std::tuple(step, is_ordered_by_rank(phase) ? StepPhase::kApply : phase, rank, phase);
@@ -51,7 +53,7 @@ StepFailure make_divergence_failure(std::uint64_t first_step, std::uint64_t dete
 
 StepFailure make_in_place_failure(std::uint64_t step, int rank) {
   return make_step_failure(
-      step, StepPhase::kInPlaceCheck, rank,
+      step, StepPhase::kRankVerification, rank,
       {StatusCode::kInvalidArgument,
        fmt::format("the state that apply has left differs from its state combined with the input. {}{}", kInPlaceRule,
                    kPaddingHint)});

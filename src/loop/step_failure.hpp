@@ -7,13 +7,14 @@
 #include <cstdint>
 #include <string_view>
 #include <type_traits>
+#include <utility>
 
 #include "rankscan/status.hpp"
 
 namespace rankscan::loop {
 
 // In the order of the sequential loop. kInPlaceFold is a `fold` onto a rank's state, which yields the next rank's.
-// kInPlaceCheck compares the state that one rank's `apply` has left, and kVerification the states of all ranks.
+// kRankVerification compares the vectors of one rank, and kVerification the states of all ranks.
 enum class StepPhase : std::uint8_t {
   kGetParameters,
   kFold,
@@ -21,7 +22,7 @@ enum class StepPhase : std::uint8_t {
   kPrefix,
   kApply,
   kInPlaceFold,
-  kInPlaceCheck,
+  kRankVerification,
   kCarry,
   kVerification
 };
@@ -40,6 +41,16 @@ struct StepFailure {
 };
 static_assert(std::has_unique_object_representations_v<StepFailure>, "it is sent as bytes");
 
+// All ranks throw it alike, if a state of `step` is not that of the sequential program.
+class VerificationError : public Error {
+ public:
+  VerificationError(Status status, std::uint64_t step) : Error(std::move(status)), step_(step) {}
+  [[nodiscard]] std::uint64_t get_step() const noexcept { return step_; }
+
+ private:
+  std::uint64_t step_;
+};
+
 // `cause` is not ok.
 [[nodiscard]] StepFailure make_step_failure(std::uint64_t step, StepPhase phase, int rank, const Status& cause);
 [[nodiscard]] StepFailure make_provisional_failure(std::uint64_t step, StepPhase phase, int rank);
@@ -50,8 +61,8 @@ static_assert(std::has_unique_object_representations_v<StepFailure>, "it is sent
 // A state or a carry of `step` is not that of the sequential program.
 [[nodiscard]] StepFailure make_verification_failure(std::uint64_t step, std::string_view operator_name,
                                                     bool is_in_place);
-// Orders by step, then by phase, then by rank. The phases kPrefix to kInPlaceCheck are ordered by rank first, so a rank
-// whose `apply` overflows precedes the higher ranks, which inherit that overflow.
+// Orders by step, then by phase, then by rank. The phases kPrefix to kRankVerification are ordered by rank first, so a
+// rank whose `apply` overflows precedes the higher ranks, which inherit that overflow.
 [[nodiscard]] const StepFailure& select_earlier_failure(const StepFailure& first, const StepFailure& second) noexcept;
 // True if, in that order, the `apply` of `step` on `rank` returns before `failure` occurs.
 [[nodiscard]] bool follows_apply(const StepFailure& failure, std::uint64_t step, int rank) noexcept;

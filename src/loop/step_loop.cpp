@@ -18,6 +18,7 @@
 #include "loop/loop_scope.hpp"
 #include "loop/recovery_policy.hpp"
 #include "loop/step_failure.hpp"
+#include "loop/verification/promise_check.hpp"
 #include "rankscan/builtin_operators.hpp"
 #include "rankscan/recovery.hpp"
 #include "rankscan/step_program.hpp"
@@ -34,6 +35,23 @@ struct SnapshotOffer {
   std::uint64_t digest = 0;
   SpeculationStatistics statistics;
   std::int64_t rank = 0;
+};
+
+// Runs the steps of another context without its callbacks and its store, and so cannot release unverified output.
+struct SilentContext {
+  explicit SilentContext(const LoopContext& original)
+      : options{.step_count = original.options.step_count,
+                .window = original.options.window,
+                .is_in_place = original.options.is_in_place,
+                .has_uniform_parameters = original.options.has_uniform_parameters},
+        context{original.communicator,
+                original.program,
+                options,
+                {original.operation.get_vector_operator(), original.operation.get_vector_bytes(),
+                 original.operation.is_sparse(), original.program.get_traits()}} {}
+
+  StepLoopOptions options;
+  LoopContext context;
 };
 
 class LoopRunner {
@@ -68,11 +86,13 @@ class LoopRunner {
   Snapshot select_snapshot(std::uint64_t max_step);
   Snapshot restore_state(std::uint64_t max_step);
   Snapshot run_steps(Snapshot start, std::uint64_t end_step);
+  Status explain_verification_error(const VerificationError& error);
   JobRequest agree_on_halt_request();
   bool agree_on_delivery();
   void deliver_result(bool is_stopped);
 
   LoopContext context_;
+  std::optional<SilentContext> silent_context_;
   std::optional<BatchPipeline> pipeline_;
   LoopEntry entry_;
   LoopOutput output_;
@@ -223,9 +243,30 @@ Snapshot LoopRunner::run_steps(Snapshot start, std::uint64_t end_step) {
   }
   pipeline_.emplace(context_, start, end_step);
   start = {};  // The pipeline has its own copy of the carry.
-  Snapshot end = pipeline_->run_steps();
-  pipeline_.reset();
-  return end;
+  try {
+    Snapshot end = pipeline_->run_steps();
+    pipeline_.reset();
+    return end;
+  } catch (const VerificationError& error) {
+    throw Error(explain_verification_error(error));
+  }
+}
+
+// The states of the failed step are gone, so the steps since the latest snapshot run again.
+Status LoopRunner::explain_verification_error(const VerificationError& error) {
+  pipeline_.reset();  // All ranks have the same uncommitted batches.
+  const std::uint64_t step = error.get_step();
+  const StepLoopOptions& options = context_.options;
+  Snapshot snapshot = restore_state(step);
+  if (options.on_start) context_.invoke_callback(options.on_start, snapshot.step);
+  if (snapshot.step < step) {
+    snapshot = pipeline_.emplace(silent_context_.emplace(context_).context, snapshot, step).run_steps();
+    pipeline_.reset();
+  }
+  if (snapshot.step < step) return error.status();  // The job stops or drains.
+  const StepFailure failure = find_false_promise(context_.communicator, context_.operation.get_vector_operator(),
+                                                 context_.program, context_.is_in_place(), step, snapshot.carry);
+  return failure.has_failed() ? convert_to_status(failure) : error.status();
 }
 
 }  // namespace

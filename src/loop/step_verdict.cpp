@@ -56,6 +56,13 @@ RankReport make_report(const StepApplier& applier, const TrueCarry* carry, const
           .failure = failure};
 }
 
+[[noreturn]] void throw_step_failure(const StepFailure& failure) {
+  if (failure.phase == StepPhase::kVerification || failure.phase == StepPhase::kRankVerification) {
+    throw VerificationError(convert_to_status(failure), failure.step);
+  }
+  throw Error(convert_to_status(failure));
+}
+
 // Throws Error for the first successful step whose sums are not zero, since a wrong state explains any later failure.
 void verify_successful_steps(const StepEnvironment& environment, const RankReport& total) {
   const std::uint64_t first_step = total.first_unverified_step;
@@ -69,7 +76,7 @@ void verify_successful_steps(const StepEnvironment& environment, const RankRepor
   environment.communicator.all_reduce(words, words, make_sum_operator<std::uint64_t>()).throw_if_failed();
   for (std::size_t index = 0; index < sums.size(); ++index) {
     const StepFailure failure = describe_sums(environment.state, first_step + index, sums[index]);
-    if (failure.has_failed()) throw Error(convert_to_status(failure));
+    if (failure.has_failed()) throw_step_failure(failure);
   }
 }
 
@@ -144,9 +151,7 @@ StepVerdict agree_on_verdict(const StepEnvironment& environment, StepApplier& ap
       if (total.min_next_step != total.max_next_step) throw_divergence(total.min_next_step);
       return {total.digest, sequential_step_count};
     }
-    if (!failure.is_provisional) {
-      throw Error(convert_to_status(failure));
-    }
+    if (!failure.is_provisional) throw_step_failure(failure);
     if (!environment.state.verifier.verifies_states()) {
       throw Error(convert_to_status(find_scan_failure(environment, failure.step)));
     }

@@ -47,6 +47,10 @@ class CheckedLoop {
                    .output = environment_.get_output_options(loop_index_),
                    .commit = spec_.is_blocking ? Commit::kBlocking : Commit::kDeferred,
                    .is_in_place = spec_.is_in_place,
+                   .on_start =
+                       [this](std::uint64_t first_step) {
+                         if (spec_.false_promise) next_step_ = first_step;  // A failed verification repeats steps.
+                       },
                    .has_uniform_parameters = spec_.has_uniform_parameters});
     const auto parameter_function = std::bind_front(&CheckedLoop::get_parameters, this);
     const auto run_with = [&](auto get_parameters, auto fold, auto apply) {

@@ -178,13 +178,54 @@ def are_equal(first: Any, second: Any, ignores_derived_attributes: bool = False)
     return _Comparison(ignores_derived_attributes=ignores_derived_attributes).are_equal(first, second)
 
 
+def _describe_array(value: NDArray[Any] | np.generic) -> tuple[Any, ...]:
+    """Omits padding and the memory order, and includes the attributes of a subclass."""
+    array = np.asarray(value)
+    if array.dtype.names is not None:
+        contents: Any = [array[name] for name in array.dtype.names]
+    elif array.dtype.hasobject or array.dtype.type in (np.longdouble, np.clongdouble):
+        contents = [item if array.dtype.hasobject else str(item) for item in array.flat]
+    else:
+        contents = array.tobytes()
+    if isinstance(value, np.ma.MaskedArray):
+        attributes: Any = np.ma.getmaskarray(value), value.filled()  # type: ignore[no-untyped-call]
+    else:
+        attributes = getattr(value, "__dict__", None)
+    return type(value), str(array.dtype), array.shape, contents, attributes
+
+
+@functools.lru_cache(maxsize=1024)
+def _list_cached_properties(value_type: Any) -> frozenset[str]:
+    return frozenset(name for base in value_type.__mro__ for name, member in vars(base).items()
+                     if isinstance(member, functools.cached_property))
+
+
 class _Encoder(pickle.Pickler):
-    def reducer_override(self, value: Any) -> Any:
-        if isinstance(value, (np.ndarray, np.generic)) and value.dtype.names is not None:
-            return tuple, ([(name, np.asarray(value)[name]) for name in value.dtype.names],)  # Without padding.
+    def persistent_id(self, value: Any) -> Any:
+        """Replaces a value that has no pickled form, or one that differs between equal values."""
+        if isinstance(value, (set, frozenset)):
+            return type(value), sorted(map(encode_parameters, value))
+        if isinstance(value, (np.ndarray, np.generic)):
+            return _describe_array(value)
         if isinstance(value, type) and "<locals>" in value.__qualname__:
-            return str, (value.__qualname__,)
-        return NotImplemented
+            return value.__module__, value.__qualname__
+        if isinstance(value, types.FunctionType) and "<" in value.__qualname__:
+            return (value.__module__, value.__code__, value.__defaults__, value.__kwdefaults__,
+                    [cell.cell_contents for cell in value.__closure__ or ()])
+        if isinstance(value, types.CodeType):
+            return value.co_code, value.co_consts, value.co_names
+        return None
+
+    def reducer_override(self, value: Any) -> Any:
+        """Omits cached properties, because only some ranks may have evaluated them."""
+        value_type: Any = type(value)
+        cached_names = _list_cached_properties(value_type)
+        if not cached_names:
+            return NotImplemented
+        function, arguments, state, *items = (*value.__reduce_ex__(4), None)[:5]
+        if isinstance(state, dict):
+            state = {name: item for name, item in state.items() if name not in cached_names} or None
+        return function, arguments, state, *items
 
 
 def encode_parameters(value: Any) -> bytes:

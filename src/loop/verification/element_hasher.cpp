@@ -12,12 +12,14 @@ constexpr std::size_t kChunkBytes = std::size_t{8} << 10U;
 constexpr std::byte kSignBit{0x80};
 constexpr std::size_t kMaxNumberBytes = 10;  // Of an x87 long double.
 
-// True if `word` can hold the sign and the exponent of a negative zero or a NaN.
-bool may_end_special_number(std::uint32_t word) {
+// True if `word` can hold the sign and the exponent of a negative zero.
+bool may_end_negative_zero(std::uint32_t word) { return word == 0x8000'0000 || word == 0x8000; }
+
+// The same for a NaN.
+bool may_end_nan(std::uint32_t word) {
   constexpr std::uint32_t kFloatExponent = 0x7f80'0000;
   constexpr std::uint32_t kLongDoubleExponent = 0x7fff;
-  return word == 0x8000'0000 || (word & kFloatExponent) == kFloatExponent || word == 0x8000 ||
-         (word | 0x8000U) == (kLongDoubleExponent | 0x8000U);
+  return (word & kFloatExponent) == kFloatExponent || (word | 0x8000U) == (kLongDoubleExponent | 0x8000U);
 }
 
 }  // namespace
@@ -26,13 +28,16 @@ ElementHasher::ElementHasher(const OperatorView& operation, const ProgramTraits&
     : element_bytes_(operation.element_bytes),
       value_mask_(static_cast<const std::byte*>(operation.value_mask)),
       are_equal_(traits.are_elements_equal != nullptr ? traits.are_elements_equal : operation.is_equal),
+      normalize_(traits.normalize_element),
+      equates_zeros_(!operation.has_exact_identity),
       may_have_unused_bytes_(traits.may_have_unused_bytes),
       chunk_element_count_(std::max<std::size_t>(kChunkBytes / element_bytes_, 1)),
       chunk_(allocate_aligned(chunk_element_count_ * element_bytes_ + sizeof(Hash128),
                               std::max(alignof(std::max_align_t), operation.element_alignment))) {}
 
 [[gnu::hot]] Hash128 ElementHasher::hash_elements(const std::byte* elements, std::size_t count) {
-  if (value_mask_ == nullptr && are_equal_ == nullptr) return hash_bytes({elements, count * element_bytes_});
+  if (value_mask_ == nullptr && are_equal_ == nullptr && !normalize_)
+    return hash_bytes({elements, count * element_bytes_});
   Hash128 hash;
   for (std::size_t begin = 0; begin < count; begin += chunk_element_count_) {
     const std::size_t byte_count = std::min(chunk_element_count_, count - begin) * element_bytes_;
@@ -58,12 +63,13 @@ ElementHasher::ElementHasher(const OperatorView& operation, const ProgramTraits&
   } else {
     std::transform(element, element + element_bytes_, value_mask_, copy, std::bit_and());
   }
+  if (normalize_) normalize_(copy);
   if (are_equal_ == nullptr) return;
   if (may_have_unused_bytes_) return clear_ignored_bits(element, copy, 0, element_bytes_);
   for (std::size_t end = sizeof(std::uint32_t); end <= element_bytes_; end += sizeof(std::uint32_t)) {
     std::uint32_t word = 0;
     std::memcpy(&word, copy + end - sizeof(word), sizeof(word));
-    if (may_end_special_number(word)) [[unlikely]] {
+    if (may_end_nan(word) || (equates_zeros_ && may_end_negative_zero(word))) [[unlikely]] {
       clear_ignored_bits(element, copy, end - std::min(end, kMaxNumberBytes + 2), end);
     }
   }

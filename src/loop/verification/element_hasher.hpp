@@ -4,6 +4,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 
 #include "base/aligned_buffer.hpp"
 #include "loop/verification/hash128.hpp"
@@ -26,6 +27,8 @@ class ElementHasher {
   std::size_t element_bytes_;
   const std::byte* value_mask_;
   bool (*are_equal_)(const void* first, const void* second);
+  std::function<void(std::byte* element)> normalize_;
+  bool equates_zeros_;  // has_exact_identity is a promise about bits, and a sum breaks it only in the sign of a zero.
   bool may_have_unused_bytes_;
   std::size_t chunk_element_count_;
   AlignedBuffer chunk_;  // Of canonical elements, with room for one more Hash128.

@@ -203,16 +203,12 @@ static void test_a_false_exactness_or_uniformity_fails_on_all_ranks(void) {
   check_failure(&loop, "different values on different ranks");
 }
 
-static void test_the_shorter_structure_of_an_earlier_header_is_accepted(void) {
-  rankscan_step_loop loop = make_loop(0);
-  loop.fold_sparse = fold_sparse; /* It would be refused if the library read it. */
-  loop.struct_size = offsetof(rankscan_step_loop, on_finish) + sizeof(loop.on_finish);
-  CHECK(run_checked_loop(&loop) == RANKSCAN_OK);
-  loop.struct_size += sizeof(uint64_t);
+static void test_a_structure_of_another_size_is_refused(void) {
+  rankscan_step_loop loop = make_loop(1);
+  loop.struct_size -= sizeof(uint64_t);
   check_failure(&loop, "loop->struct_size");
-  loop = make_loop(1);
-  loop.struct_size = offsetof(rankscan_step_loop, apply_sparse) + sizeof(loop.apply_sparse);
-  CHECK(run_checked_loop(&loop) == RANKSCAN_OK);
+  loop.struct_size = sizeof(loop) + sizeof(uint64_t);
+  check_failure(&loop, "loop->struct_size");
 }
 
 static rankscan_operator* create_operator(uint32_t flags) {
@@ -245,9 +241,11 @@ static uint64_t count_applications(uint32_t flags) {
 
 static void test_an_exact_identity_saves_applications(void) {
   delay_count = 5000;
-  const uint64_t full_count = count_applications(0);
   /* It saves those of the prediction, but the verification applies a C operator to whole vectors. */
-  CHECK(count_applications(RANKSCAN_OPERATOR_EXACT_IDENTITY) < full_count);
+  const uint64_t verification_count = (uint64_t)kStepCount * kElementCount * (uint64_t)rankscan_get_size(world);
+  const uint64_t prediction_count = count_applications(RANKSCAN_OPERATOR_EXACT) - verification_count;
+  CHECK(2 * (count_applications(RANKSCAN_OPERATOR_EXACT | RANKSCAN_OPERATOR_EXACT_IDENTITY) - verification_count) <
+        prediction_count);
   delay_count = 0;
 }
 
@@ -257,7 +255,7 @@ int main(void) {
   compose = create_operator(RANKSCAN_OPERATOR_EXACT);
 
   test_results_equal_the_sequential_program_with_and_without_apply();
-  test_the_shorter_structure_of_an_earlier_header_is_accepted();
+  test_a_structure_of_another_size_is_refused();
   test_an_exact_identity_saves_applications();
   test_a_false_exactness_or_uniformity_fails_on_all_ranks();
   test_a_broken_promise_and_an_invalid_index_fail_on_all_ranks();

@@ -152,11 +152,6 @@ static void test_summary_counts_chained_steps_unless_it_is_from_an_earlier_heade
   CHECK(check_complete_run(&loop).chained_step_count == 0);
   loop.has_uniform_parameters = 1;
   CHECK(check_complete_run(&loop).chained_step_count > 0);
-  const size_t earlier_size = offsetof(rankscan_step_loop_summary, chained_step_count);
-  rankscan_step_loop_summary summary = {.struct_size = earlier_size};
-  DigitMap carry = kInitial;
-  CHECK(rankscan_run_step_loop(world, &loop, &carry, 1, &summary) == RANKSCAN_OK);
-  CHECK(summary.struct_size == earlier_size && summary.mean_window > 1 && summary.chained_step_count == 0);
 }
 
 static void test_errors_of_one_rank_reach_all_ranks_and_leave_the_carry(void) {

@@ -1,6 +1,7 @@
 """One rank of the Python tests of in-place steps and touched elements: `in_place_program.py NAME` runs check_NAME."""
 
 import dataclasses
+import functools
 import sys
 import time
 import weakref
@@ -213,7 +214,70 @@ def check_exact_identity():
         return world.all_reduce(sum(counts), rankscan.SUM)
 
     # It saves those of the prediction, but the verification applies a Python operator to whole vectors.
-    assert count_applications(exact_identity=True) < count_applications()
+    verification_count = STEP_COUNT * world.size * ELEMENT_COUNT
+    prediction_count = count_applications() - verification_count
+    assert 2 * (count_applications(exact_identity=True) - verification_count) < prediction_count
+
+
+def check_equal_values():
+    # The sign of a zero product depends on the grouping.
+    dtype = np.dtype([("flag", "i1"), ("scale", "f8"), ("offset", "f4")])
+
+    def compose_lines(lower, upper):
+        result = upper.copy()
+        result["scale"] *= lower["scale"]
+        result["offset"] += upper["scale"] * lower["offset"]
+        return result
+
+    def fold_line(step, parameters, line):
+        line[0] = (0, -1, {3: 1, 4: -0.0}.get(world.rank, 0))
+
+    operator = rankscan.Operator("lines", compose_lines, np.array((0, 1, 0), dtype), exact=True)
+    make_loop(operator).run(np.array([(0, 1, -1)], dtype), None, fold_line, lambda *arguments: None)
+
+    @dataclasses.dataclass
+    class Terms:
+        names: frozenset
+        rate: np.ndarray
+        round_fee: object
+
+        @functools.cached_property
+        def name_count(self):
+            return len(self.names)
+
+    def round_fee(fee):
+        return int(fee)
+
+    def get_terms(step, carry):
+        rate = np.frombuffer(np.random.bytes(np.dtype(np.longdouble).itemsize), np.longdouble).copy()
+        np.add(np.longdouble(step // 20), 1, out=rate)
+        terms = Terms(frozenset("abcdefgh"), rate, round_fee)
+        assert world.rank % 2 == 0 or terms.name_count == 8
+        return terms
+
+    def add_fee(step, terms, vector):
+        vector += terms.round_fee(terms.rate[0]) * terms.name_count
+
+    result = make_loop(rankscan.SUM, has_uniform_parameters=True).run([0], get_terms, add_fee, lambda *arguments: None)
+    assert result.carry[0] == 20 * (1 + 2 + 3) * 8 * world.size
+
+
+def check_changed_attributes():
+    class Rates(np.ndarray):
+        def __deepcopy__(self, memo):
+            return make_rates(self.factor)
+
+    def make_rates(factor):
+        rates = np.ones(1, np.int64).view(Rates)
+        rates.factor = factor
+        return rates
+
+    def add_rate(step, rates, vector):
+        vector += int(rates[0]) * rates.factor
+
+    result = make_loop(rankscan.SUM, has_uniform_parameters=True).run(
+        [0], lambda step, carry: make_rates(step // 20), add_rate, lambda *arguments: None)
+    assert result.carry[0] == 20 * (0 + 1 + 2) * world.size
 
 
 def check_kept_and_changed_arrays():

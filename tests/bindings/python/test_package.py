@@ -143,7 +143,7 @@ def test_step_loop_counts_chained_steps(tmp_path):
 
 
 @pytest.mark.parametrize("name", ["results", "broken_promise", "padding", "invalid_indices", "exact_identity",
-                                  "kept_and_changed_arrays", "byte_order"])
+                                  "kept_and_changed_arrays", "byte_order", "equal_values", "changed_attributes"])
 def test_in_place_loop(name):
     run_command(BUILD_DIRECTORY / "bin/rankscan", "run", "-n", "5", "--timeout", "30s", "--virtual-nodes", "2",
                 "--cores", "1", "--", sys.executable, Path(__file__).with_name("in_place_program.py"), name)

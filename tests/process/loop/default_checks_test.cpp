@@ -162,7 +162,7 @@ void check_false_promise(Communicator& communicator, const std::filesystem::path
   };
   const Status status = catch_error([&] { run_loop(false); });
   EXPECT_EQ(status.code(), StatusCode::kInvalidArgument);
-  EXPECT_THAT(status.message(), StartsWith("step 5: verification failed"));
+  EXPECT_THAT(status.message(), StartsWith("step 5: verification failed on rank 1: element 0: is_in_place is false"));
   communicator.recover().throw_if_failed();
   run_loop(true);
   expect_counting_output(directory);
@@ -197,7 +197,7 @@ TEST_F(DefaultChecks, FunctionsThatBothOverwriteAnElementFailTheLoop) {
     };
     StepLoop loop(communicator, kSum, {.step_count = 10, .is_in_place = true});
     EXPECT_THAT(catch_error([&] { loop.run({0}, get_no_parameters, overwrite, overwrite); }).message(),
-                HasSubstr("step 5: verification failed"));
+                HasSubstr("step 5: verification failed on rank 1: element 0"));
   });
 }
 

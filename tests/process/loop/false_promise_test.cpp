@@ -96,7 +96,9 @@ TEST_P(FalsePromise, AnOperatorThatIsNotAssociativeFailsTheLoop) {
         loop.run(std::vector<std::int64_t>(element_count), kGetNoParameters, add_one, kIgnoreState);
       });
       EXPECT_EQ(status.code(), StatusCode::kInvalidArgument);
-      EXPECT_THAT(status.message(), testing::AllOf(StartsWith("step 0: verification failed"), HasSubstr("subtract")));
+      EXPECT_THAT(status.message(),
+                  testing::AllOf(StartsWith("step 0: verification failed on rank 1: element 0: is_exact is false"),
+                                 HasSubstr("subtract")));
     }
   });
 }
@@ -129,7 +131,9 @@ TEST_P(FalsePromise, AnIdentityThatIsNotNeutralIsApplied) {
         EXPECT_EQ(result.digest, expected.digest);
         EXPECT_THAT(expected.carry, testing::ElementsAre(5, 5, 5, 5, 5, 5, 5, 0));
       });
-      EXPECT_TRUE(status.ok() || (is_exact && status.message().starts_with("step 199: verification failed")))
+      EXPECT_TRUE(status.ok() ||
+                  (is_exact && status.message().starts_with(
+                                   "step 199: verification failed on rank 0: element 7: has_exact_identity is false")))
           << status.message();
     }
   });
@@ -152,9 +156,75 @@ TEST_P(FalsePromise, AnOperatorThatIsNotElementWiseGetsWholeVectors) {
       const Status status = run_and_record(communicator, [&] {
         EXPECT_EQ(loop.run(std::vector<std::int64_t>(8), kGetNoParameters, fold, kIgnoreState).carry[0], 120 * 121 / 2);
       });
-      EXPECT_TRUE(status.ok() || (is_exact && status.message().find("verification failed") != std::string::npos))
+      EXPECT_TRUE(status.ok() || (is_exact && status.message().find("is_element_wise is false") != std::string::npos))
           << status.message();
     }
+  });
+}
+
+// The operator adds the last element of its lower operand to the first of its result, and depends on the grouping.
+TEST_P(FalsePromise, ARoundingOperatorGetsWholeVectorsOfAnyLength) {
+  run_job([](Communicator& communicator) {
+    const auto run_loop = [&](std::size_t element_count) {
+      const auto combine = [](Carry lower, Carry upper, Vector result) {
+        std::ranges::transform(lower, upper, result.begin(), [](auto left, auto right) { return 3 * left - right; });
+        result.front() += lower.back();
+      };
+      const auto fold = [&](Step step, int /*parameters*/, Vector input) {
+        input.front() = 10 * communicator.rank();
+        input.back() = 1 + static_cast<std::int64_t>(step) + communicator.rank();
+      };
+      const auto apply = [&](Step /*step*/, int /*parameters*/, Vector state, StepOutput& output) {
+        output.add_to_digest((state.front() + 7 * state.back()) * (communicator.rank() + 1));
+      };
+      const auto result =
+          StepLoop(communicator, make_operator<std::int64_t>("coupled", 0, combine, {.is_element_wise = true}),
+                   {.step_count = 2})
+              .run(std::vector<std::int64_t>(element_count), kGetNoParameters, fold, apply);
+      return std::tuple(result.carry.front(), result.carry.back(), result.digest);
+    };
+    EXPECT_EQ(run_loop(140'000), run_loop(2));
+    print_record("done");
+  });
+}
+
+// -0.0 + 0.0 is 0.0, so a copy of the lower operand has the wrong sign.
+TEST_P(FalsePromise, AnIdentityThatChangesOnlyTheSignOfAZeroIsApplied) {
+  run_job([](Communicator& communicator) {
+    const auto add = [](double lower, double upper) noexcept {
+      spin_briefly();
+      return lower + upper;
+    };
+    const auto fold = [&](Step step, int /*parameters*/, std::span<double> input) {
+      input[step % 7] = 1;
+      input[7] = step == kStepCount - 1 && communicator.rank() == 1 ? 0.0 : -0.0;
+    };
+    StepLoop loop(communicator, make_operator<double>("add", 0, add, {.is_exact = true, .has_exact_identity = true}),
+                  {.step_count = kStepCount});
+    const Status status = run_and_record(communicator, [&] {
+      EXPECT_FALSE(std::signbit(loop.run({0, 0, 0, 0, 0, 0, 0, -0.0}, kGetNoParameters, fold, kIgnoreState).carry[7]));
+    });
+    EXPECT_THAT(status.message(), testing::AnyOf("", HasSubstr("element 7: has_exact_identity is false")));
+  });
+}
+
+// The function has no captures, and differs only for the true carry, so no prediction shows the difference.
+TEST_P(FalsePromise, Rank0ChecksTheParametersOfAChainedStepEvenIfItsFunctionHasNoCaptures) {
+  static Step deviating_step = 0;
+  run_job([](Communicator& communicator) {
+    const auto get_amount = [](Step step, Carry carry) {
+      return step == deviating_step && std::cmp_equal(carry[0], step * kRankCount) ? 2 : 1;
+    };
+    const auto fold = [](Step /*step*/, int amount, Vector input) { input[0] += amount; };
+    StepLoop loop(communicator, kSum, {.step_count = kStepCount, .window = 64, .has_uniform_parameters = true});
+    for (Step step = 10; step < kStepCount; step += 20) {
+      deviating_step = communicator.rank() == 0 ? step : kStepCount;
+      const Status status = catch_error(
+          [&] { EXPECT_EQ(loop.run({0}, get_amount, fold, kIgnoreState).carry[0], (kStepCount + 1) * kRankCount); });
+      EXPECT_THAT(status.code(), testing::AnyOf(StatusCode::kOk, StatusCode::kMismatch));
+      communicator.recover().throw_if_failed();
+    }
+    print_record("done");
   });
 }
 

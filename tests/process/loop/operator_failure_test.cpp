@@ -193,7 +193,7 @@ TEST_P(OperatorFailure, AFalseInPlacePromiseFailsTheLoop) {
     EXPECT_GT(expect_sequential_outcome(communicator, program, {}), 0U);
     const Status status = run_program(communicator, program, {.is_in_place = true}).status;
     EXPECT_EQ(status.code(), StatusCode::kInvalidArgument);
-    EXPECT_THAT(status.message(), StartsWith("step 0: verification failed"));
+    EXPECT_THAT(status.message(), StartsWith("step 0: verification failed on rank 1: element 1:"));
   });
 }
 

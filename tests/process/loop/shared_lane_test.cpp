@@ -110,7 +110,7 @@ TEST(SharedLane, TheOperatorRunsOnlyForTouchedElementsOrOnlyForLanes) {
     EXPECT_LE(measure_applications(communicator, {.options = without_promise}), 4.0 / 4 + 3.0 / 32);
     EXPECT_LE(measure_applications(communicator, {without_promise, {.is_exact = true, .has_exact_identity = true}}),
               3.0 / 4 + 2.0 / 32);
-    EXPECT_LE(measure_applications(communicator, {without_promise, {.has_exact_identity = true}}), 3.0);
+    EXPECT_LE(measure_applications(communicator, {without_promise, {.has_exact_identity = true}}), 2.0);
     EXPECT_LE(measure_applications(communicator, {}), 2.0 / 32);
   });
 }
@@ -163,7 +163,7 @@ TEST(SharedLane, ABrokenPromiseInAnyStepFailsAllRanksBeforeOnFinish) {
           program.options.on_finish = [](auto&&... /*arguments*/) { ADD_FAILURE() << "on_finish was called"; };
           const Status status = program.run_and_check(communicator);
           EXPECT_EQ(status.code(), StatusCode::kInvalidArgument);
-          EXPECT_THAT(status.message(), StartsWith(fmt::format("step {}: verification failed", step)));
+          EXPECT_THAT(status.message(), StartsWith(fmt::format("step {}: verification failed on rank ", step)));
           EXPECT_THAT(status.message(), HasSubstr("is_in_place"));
           print_record(describe_status(status));
         }
@@ -173,14 +173,21 @@ TEST(SharedLane, ABrokenPromiseInAnyStepFailsAllRanksBeforeOnFinish) {
   expect_equal_records(records, 8);
 }
 
-TEST(SharedLane, NoRankAppliesAStepAgainAfterItsVerificationHasFailed) {
+TEST(SharedLane, AfterAFailedVerificationRanksRepeatStepsOnlyFromOnStart) {
   run_on_ranks(kTwoLanes, [](Communicator& communicator) {
     LaneProgram program;
-    program.after_apply = [&, next_step = std::uint64_t{0}](std::uint64_t step, std::span<PaddedMap> state) mutable {
+    std::uint64_t next_step = 0;
+    int start_count = 0;
+    program.options.on_start = [&](std::uint64_t first_step) {
+      EXPECT_LE(++start_count, 2);
+      next_step = first_step;
+    };
+    program.after_apply = [&](std::uint64_t step, std::span<PaddedMap> state) {
       EXPECT_EQ(step, next_step++);
       make_corruption(communicator, 2, 128)(step, state);
     };
-    EXPECT_THAT(program.run_and_check(communicator).message(), StartsWith("step 128: verification failed"));
+    EXPECT_THAT(program.run_and_check(communicator).message(),
+                StartsWith("step 128: verification failed on rank 2: element"));
   });
 }
 

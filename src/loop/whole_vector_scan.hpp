@@ -1,0 +1,17 @@
+// The canonical tree of a rounding operator whose vector is too long for one application inside a call. The calls only
+// copy vectors between ranks, and each rank applies the operator itself, so is_element_wise is not needed.
+#pragma once
+
+#include <cstddef>
+
+#include "rankscan/communicator.hpp"
+
+namespace rankscan::loop {
+
+// Collective, in at most 2·log2(p) + 2 calls. Replaces `vector`, the input, with the rank's exclusive prefix; on rank 0
+// it is unspecified. Both buffers have `element_count` aligned elements. `operation` must not throw. Throws Error if a
+// call fails.
+void scan_whole_vectors(Communicator& communicator, const OperatorView& operation, std::size_t element_count,
+                        std::byte* vector, std::byte* total);
+
+}  // namespace rankscan::loop
