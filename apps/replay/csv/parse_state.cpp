@@ -33,6 +33,9 @@ bool ParseState::try_append(const ParseState& next) {
   if (summary.footer_line != 0 || trailer_line != 0 || next.summary.footer_line != 0 || next.trailer_line != 0) {
     return false;
   }
+  if (summary.netted_account && next.summary.netted_account && summary.netted_account != next.summary.netted_account) {
+    return false;
+  }
   for (std::size_t index = 0; index < convention_lines.size(); ++index) {
     if (next.convention_lines[index] != 0 && convention_lines[index ^ 1] != 0) {
       return false;
@@ -49,6 +52,7 @@ bool ParseState::try_append(const ParseState& next) {
   follows_empty_row = next.follows_empty_row;
   summary.row_count += next.summary.row_count;
   summary.skipped_row_count += next.summary.skipped_row_count;
+  summary.netted_account = summary.netted_account ? summary.netted_account : next.summary.netted_account;
   summary.unterminated_column = next.summary.unterminated_column;
   summary.is_unterminated_number = next.summary.is_unterminated_number;
   return true;

@@ -19,6 +19,11 @@ namespace rankscan::replay {
 
 inline constexpr std::int64_t kNoSequenceNumber = -1;
 
+[[nodiscard]] constexpr bool depends_on_position(const Event& event) noexcept {
+  return event.kind != EventKind::kTrade && event.kind != EventKind::kFeeSettlement &&
+         (event.kind != EventKind::kDividend || event.quantity == 0);
+}
+
 // A row that cancels or corrects a trade. A correction or a reversal states a whole trade. A cancellation may omit
 // values, which are 0 in its Event, and those that it states are the trade's own: the quantity is not negated.
 struct Amendment {

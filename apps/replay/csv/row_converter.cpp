@@ -107,6 +107,10 @@ bool RowConverter::convert_row(std::string_view row_text, ParseState& state, Row
     if (needs_event_check_) {
       check_new_event(key);
     }
+    if (binding_.netted_account_column != kNoColumn && depends_on_position(values.event)) [[unlikely]] {
+      const std::string_view account = fields_[binding_.netted_account_column];
+      record_netted_account(is_null_name(account, schema_.null_markers) ? "" : account, state.summary.netted_account);
+    }
   } else {
     batch.amendments.push_back(read_amendment(meaning.action, values, has_book));
     batch.amendments.back().row = row;

@@ -306,6 +306,16 @@ class Pipeline {
 
 }  // namespace
 
+void record_netted_account(std::string_view account, std::optional<std::string>& netted_account) {
+  if (netted_account && *netted_account != account) {
+    throw InputError(fmt::format(
+        "the ignored accounts {} and {} both have splits, dividends, financing or close-outs, but each applies to the "
+        "netted position; do not ignore the column, or list each such event once and without an account",
+        quote_value(*netted_account), quote_value(account)));
+  }
+  netted_account = account;
+}
+
 void read_trade_files(std::span<const InputFile> files, const Schema& schema, const ReaderOptions& options,
                       const RowHandlers& handlers) {
   check_schema(schema);

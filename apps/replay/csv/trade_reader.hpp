@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -30,15 +31,20 @@ struct FileDescription {
 
 // What is known after the last row of a file.
 struct FileSummary {
-  std::uint64_t row_count = 0;          // In the batches.
-  std::uint64_t skipped_row_count = 0;  // By filters and by the action kSkip.
-  std::uint64_t footer_line = 0;        // Where skipped text at the end begins, or 0.
-  bool has_trailer = false;             // The declared trailer shows that the file is complete.
+  std::uint64_t row_count = 0;                // In the batches.
+  std::uint64_t skipped_row_count = 0;        // By filters and by the action kSkip.
+  std::uint64_t footer_line = 0;              // Where skipped text at the end begins, or 0.
+  bool has_trailer = false;                   // The declared trailer shows that the file is complete.
+  std::optional<std::string> netted_account;  // The ignored account of all events that depend on a position.
   // If the last row has no line end, and its last field can change an event and is not quoted: that column's name. The
   // file may have been truncated within the value, or just before it.
   std::string unterminated_column;
   bool is_unterminated_number = false;  // That field is a number that enters an event.
 };
+
+// Records that an event which depends on a position has the ignored account `account`. Throws InputError if an earlier
+// one has another, because each would apply to the netted position.
+void record_netted_account(std::string_view account, std::optional<std::string>& netted_account);
 
 // Any handler may be unset. All but is_other_format and prepare_batch run one at a time, in the order of the input, on
 // any thread.

@@ -162,6 +162,11 @@ class InputReader {
                       "line end if the row is complete",
                       path, quote_value(summary.unterminated_column)));
     }
+    try {
+      if (summary.netted_account) record_netted_account(*summary.netted_account, netted_account_);
+    } catch (const InputError& error) {
+      throw InputError(fmt::format("{}: {}", path, error.what()));
+    }
     spool_.finish_file();
     skipped_row_count_ += summary.skipped_row_count;
     if (summary.footer_line != 0) {
@@ -253,7 +258,8 @@ class InputReader {
   ReconciliationLimits limits_;
   RowSpool spool_;  // Each stored file has a parser index after those of the threads.
   InputMetadata metadata_;
-  FileDescription description_;  // Of the latest CSV file.
+  FileDescription description_;                // Of the latest CSV file.
+  std::optional<std::string> netted_account_;  // As in FileSummary, for all files.
   std::uint64_t skipped_row_count_ = 0;
   bool has_used_symbol_option_ = false;
 };

@@ -18,11 +18,6 @@
 
 namespace rankscan::replay {
 
-[[nodiscard]] constexpr bool depends_on_position(const Event& event) noexcept {
-  return event.kind != EventKind::kTrade && event.kind != EventKind::kFeeSettlement &&
-         (event.kind != EventKind::kDividend || event.quantity == 0);
-}
-
 // `name_hash` stands for the book, whose index differs between inputs.
 [[nodiscard]] inline std::uint64_t hash_event(const Event& event, std::uint64_t name_hash) noexcept {
   const std::uint64_t book_and_kind = name_hash + static_cast<std::uint64_t>(event.kind);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <charconv>
 #include <map>
 #include <string>
 
@@ -21,8 +22,21 @@ std::string_view take_part(std::string_view& key) {
   return part;
 }
 
+// Java and Spark write the double 12345670 as "1.234567E7". Returns the number of zeros that follow the digits.
+std::size_t remove_exponent(std::string_view& part) {
+  if (part.size() < 2 || part[1] != '.') return 0;
+  const std::size_t mark = part.find_first_not_of("0123456789", 2);
+  if (mark == std::string_view::npos || to_upper(part[mark]) != 'E') return 0;
+  const std::string_view digits = part.substr(mark + (part.substr(mark + 1).starts_with('+') ? 2 : 1));
+  std::uint8_t exponent = 0;
+  if (std::from_chars(digits.begin(), digits.end(), exponent).ptr != digits.end() || exponent < mark - 2) return 0;
+  part = part.substr(0, mark);
+  return exponent - (mark - 2);
+}
+
 // Equal for the spellings of one part. Bytes that are not ASCII count as letters.
 std::uint64_t hash_folded_part(std::string_view part, std::uint64_t seed = 0) {
+  const std::size_t zero_count = remove_exponent(part);
   constexpr std::uint64_t kPrime = 0x100'0000'01b3;
   std::uint64_t hash = 0;
   for (const char character : part) {
@@ -31,6 +45,7 @@ std::uint64_t hash_folded_part(std::string_view part, std::uint64_t seed = 0) {
       hash = hash * kPrime + (byte ^ unsigned{'0'});  // Leading zeros leave it 0.
     }
   }
+  for (std::size_t index = 0; index < zero_count; ++index) hash *= kPrime;
   return hash_object(hash, seed);
 }
 

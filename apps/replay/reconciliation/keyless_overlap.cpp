@@ -184,40 +184,81 @@ bool is_dated_event(const Event& event, const EventTime& time) {
   return event.kind != EventKind::kTrade && event.kind != EventKind::kFeeSettlement && time.has_value();
 }
 
+// The part of its time that a row of any file states.
+enum class TimeResolution : std::uint8_t { kNone, kDay, kExact };
+
+TimeResolution find_time_resolution(const RowSpool& spool, std::span<const SpooledFile* const> files) {
+  TimeResolution resolution = TimeResolution::kExact;
+  for (const SpooledFile* const file : files) {
+    const PackedBatch rows = spool.load_batch(spool.get_batches()[file->first_batch]);
+    if (!rows.has_times()) return TimeResolution::kNone;
+    if (rows.get_time(0).is_date()) resolution = TimeResolution::kDay;
+  }
+  return resolution;
+}
+
 // The values that are equal in any two rows that may be one. A dividend may be given with or without its quantity.
-auto get_common_values(const Event& event, const EventTime& time) {
-  return std::array<std::int64_t, 5>{
-      event.book, static_cast<std::int64_t>(event.kind), event.kind == EventKind::kDividend ? 0 : event.quantity,
-      event.price, is_dated_event(event, time) && has_date(time) ? get_local_day(time) : time.nanoseconds};
+auto get_common_values(const Event& event, const EventTime& time, TimeResolution resolution) {
+  const bool is_day = has_date(time) && (resolution == TimeResolution::kDay || is_dated_event(event, time));
+  const std::int64_t common_time = is_day ? get_local_day(time) : time.nanoseconds;
+  return std::array<std::int64_t, 5>{event.book, static_cast<std::int64_t>(event.kind),
+                                     event.kind == EventKind::kDividend ? 0 : event.quantity, event.price,
+                                     resolution == TimeResolution::kNone ? 0 : common_time};
 }
 
 struct ValueUse {
   std::uint64_t hash = 0;
+  TimeResolution resolution = TimeResolution::kExact;
   Row row;
 
-  [[nodiscard]] auto get_values() const noexcept { return std::pair(hash, get_common_values(row.event, row.time)); }
+  [[nodiscard]] auto get_values() const noexcept {
+    return std::pair(hash, get_common_values(row.event, row.time, resolution));
+  }
   [[nodiscard]] std::uint64_t get_partition_key() const noexcept { return hash; }
-  static auto get_fields(auto& self) { return std::tie(self.hash, self.row); }
+  static auto get_fields(auto& self) { return std::tie(self.hash, self.resolution, self.row); }
   friend bool operator<(const ValueUse& left, const ValueUse& right) {
     return std::pair(left.get_values(), left.row.index) < std::pair(right.get_values(), right.row.index);
   }
 };
+
+// Such a column may name the owner of a row.
+bool has_unused_column(const Schema& schema) {
+  return schema.declares_role(Role::kIgnore) || schema.declares_role(Role::kKeep);
+}
+
+// Whether the two may be one event of the whole position, listed for two owners. A second close-out has no effect.
+bool may_differ_in_owner(const Row& earlier, const Row& row) {
+  return depends_on_position(row.event) && row.event.kind != EventKind::kCloseOut && earlier.event == row.event &&
+         has_date(row.time) && has_date(earlier.time) && (row.key.empty() || row.key != earlier.key);
+}
 
 // The rows of `uses` with the common values of its next one.
 void check_equal_group(const RowSpool& spool, ExternalSorter<ValueUse>& uses, EarliestError& errors) {
   // The first row with each list of key columns and each quantity.
   using FirstRows = std::map<std::pair<std::vector<std::string>, std::int64_t>, Row>;
   FirstRows all_rows;
-  FirstRows date_rows;
-  std::map<std::int64_t, FirstRows> rows_by_time;  // Other than a date.
+  FirstRows vague_rows;                            // With only a date, or without a time.
+  std::map<std::int64_t, FirstRows> rows_by_time;  // The others.
   const auto values = uses.peek_record()->get_values();
   while (uses.peek_record() != nullptr && uses.peek_record()->get_values() == values) {
     const Row row = uses.take_record().row;
     const auto key_names = row.key.empty() ? std::vector<std::string>() : spool.get_files()[row.file_index].key_names;
-    FirstRows& own_rows = row.time.is_date() ? date_rows : rows_by_time[row.time.nanoseconds];
-    for (const FirstRows* const rows : {&own_rows, row.time.is_date() ? &all_rows : &date_rows}) {
+    const bool is_vague = row.time.is_date() || !row.time.has_value();
+    FirstRows& own_rows = is_vague ? vague_rows : rows_by_time[row.time.nanoseconds];
+    for (const FirstRows* const rows : {&own_rows, is_vague ? &all_rows : &vague_rows}) {
       for (const auto& [identity, earlier] : *rows) {
         const auto& [earlier_names, quantity] = identity;
+        if (!may_be_same_time(earlier.time, row.time)) continue;
+        if (may_differ_in_owner(earlier, row) && has_unused_column(spool.get_schema())) {
+          errors.report_error(row.index, [&, &earlier_row = earlier] {
+            return fmt::format(
+                "{}: the row repeats an event of the whole position at the same time ({}); if an ignored or kept "
+                "column "
+                "names their accounts, pass it as --account-column or remove one row, and otherwise pass --duplicates "
+                "keep",
+                spool.describe_row(row.source), spool.describe_row(earlier_row.source));
+          });
+        }
         if (earlier.file_index == row.file_index || (earlier_names == key_names && !key_names.empty()) ||
             (quantity != row.event.quantity && quantity != 0 && row.event.quantity != 0)) {
           continue;
@@ -270,13 +311,16 @@ void check_equal_rows(RowSpool& spool, EarliestError& errors) {
   }
   const bool has_keyless = std::ranges::any_of(spool.get_batches(), &SpooledBatch::has_keyless_row);
   const bool compares_all_rows =
-      key_columns.size() > 1 || (has_keyless && spool.get_schema().duplicate_policy == DuplicatePolicy::kSkip);
-  if (files.size() < 2 || (!compares_all_rows && !has_keyless)) return;
+      files.size() > 1 &&
+      (key_columns.size() > 1 || (has_keyless && spool.get_schema().duplicate_policy == DuplicatePolicy::kSkip));
+  if (!compares_all_rows && (files.size() < 2 || !has_keyless) && !has_unused_column(spool.get_schema())) return;
 
+  const TimeResolution resolution = compares_all_rows ? find_time_resolution(spool, files) : TimeResolution::kExact;
   const auto hash_row = [&](const Event& event, const PackedBatch& rows, std::size_t row) {
     const EventTime time = rows.get_time(row);
-    return compares_all_rows || is_dated_event(event, time) ? std::optional(hash_object(get_common_values(event, time)))
-                                                            : std::nullopt;
+    return compares_all_rows || is_dated_event(event, time)
+               ? std::optional(hash_object(get_common_values(event, time, resolution)))
+               : std::nullopt;
   };
   RowIndexSorter candidates = make_row_index_sorter(spool.get_store(), spool.get_limits());
   find_repeated_rows(
@@ -284,7 +328,7 @@ void check_equal_rows(RowSpool& spool, EarliestError& errors) {
       candidates);
   PartitionedSorter<ValueUse> uses(spool.get_store(), spool.get_limits());
   spool.fetch_rows(candidates, [&](Row row) {
-    uses.add_record({hash_object(get_common_values(row.event, row.time)), std::move(row)});
+    uses.add_record({hash_object(get_common_values(row.event, row.time, resolution)), resolution, std::move(row)});
   });
   uses.visit_partitions([&](ExternalSorter<ValueUse>& partition) {
     while (partition.peek_record() != nullptr) check_equal_group(spool, partition, errors);

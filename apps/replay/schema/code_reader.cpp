@@ -200,6 +200,9 @@ CodeReader::ValueMeaning CodeReader::find_value_meaning(std::string_view value, 
     result.is_known = value.empty() || !column.filters.empty();
     // The filter alone says what the column means, so a documented cancellation in it is one.
     result.meaning.action = find_documented_action(value, column.name).value_or(RowAction::kBook);
+    if (result.selection == Selection::kNotSelected && may_name_amendment(value)) {
+      result.meaning.action = RowAction::kCancel;
+    }
   }
   if (const std::optional<std::vector<std::string>>& allowed = column.declaration.allowed_values) {
     const bool is_null = is_null_value(value, schema_.null_markers);

@@ -207,6 +207,12 @@ ColumnBinding bind_columns(std::span<const std::string> names, const Schema& sch
   for (std::size_t role = 0; role < kRoleCount; ++role) {
     add_documented_role(binding, static_cast<Role>(role), schema);
   }
+  for (const std::size_t index : binding.get_columns(Role::kIgnore)) {
+    const std::optional<DocumentedName> name = find_documented_name(binding.columns[index].name);
+    if (name && name->role == Role::kAccount && binding.get_columns(Role::kAccount).empty()) {
+      binding.netted_account_column = index;
+    }
+  }
   return binding;
 }
 

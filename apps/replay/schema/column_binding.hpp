@@ -34,6 +34,7 @@ struct ColumnBinding {
   std::vector<std::size_t> kept_columns;  // As in Schema::get_kept_names(); kNoColumn for one that the file lacks.
   // The columns that are ignored because another has their documented role, with that role.
   std::vector<std::pair<std::size_t, Role>> superseded_columns;
+  std::size_t netted_account_column = kNoColumn;  // An ignored one with a documented name, if books have no accounts.
 
   [[nodiscard]] const std::vector<std::size_t>& get_columns(Role role) const noexcept {
     return columns_by_role[static_cast<std::size_t>(role)];

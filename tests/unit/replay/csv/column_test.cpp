@@ -179,8 +179,10 @@ TEST(FilterTest, WhereOmitsNoRowThatMayChangeTheOthers) {
   expect_error(text + "1,x,Trade Cancel,A,buy,1,2\n", "would omit a cancellation", schema);
   expect_error(text + "2,x,Partially filled,A,buy,1,2\n", R"(--where-not "status=Partially filled")", schema);
   expect_error(text + ",N/A,Done,A,split,2,\n", "would omit a split for its empty field", schema);
-  expect_error("id,kind," + kEventHeader + "1,Trade,A,buy,1,2\n1,Trade Bust,A,buy,1,2\n", "would omit a cancellation",
-               add_filters({{"kind", "Trade"}}));
+  for (const char* kind : {"Trade Bust", "Cancel", "CXL", "Amendment"}) {
+    expect_error("id,kind," + kEventHeader + "1,Trade,A,buy,1,2\n1," + kind + ",A,buy,1,2\n",
+                 "would omit a cancellation", add_filters({{"kind", "Trade"}}));
+  }
   EXPECT_EQ(describe_events(text + "2,x,Trade Cancel,B,buy,1,2\n",
                             add_filters({{"desk", "x"}, {"status", "done"}, {"symbol", "A"}})),
             "A buy 1 2");

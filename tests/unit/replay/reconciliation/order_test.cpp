@@ -98,6 +98,27 @@ TEST(BookValues, NamesThatLookAlikeNeedAnOption) {
   expect_refusal({texts[0], "account," + kUntimedHeader + "7,A,buy,1,1\n"}, "all books an account");
 }
 
+TEST(BookValues, NettedAccountsDoNotEachHaveAnEventOfTheWholePosition) {
+  Schema schema;
+  schema.declare_column("account", Role::kIgnore);
+  const std::string header = "account," + kUntimedHeader;
+  const std::string first = header + "X,A,split,2,\nY,A,buy,1,1\nY,A,dividend,5,1\nX,A,financing,,1\n";
+  EXPECT_EQ(convert_events({first}, schema).size(), 4);
+  expect_refusal({first + "Y,A,split,2,\n"}, "line 6: the ignored accounts \"X\" and \"Y\"", schema);
+  expect_refusal({first, header + "Y,A,split,2,\n"}, "/b: the ignored accounts", schema);
+}
+
+TEST(BookValues, AnIgnoredColumnHidesNoSecondOwnerOfASplit) {
+  Schema schema;
+  schema.declare_column("client", Role::kIgnore);
+  const std::string first = "client,Trade ID," + kHeader + "X,1,2031-03-14,A,split,2,\n";
+  expect_refusal({first + "Y,2,2031-03-14,A,split,2,\n"}, "line 3: .*whole position.*line 2", schema);
+  EXPECT_EQ(convert_events({first + "Y,2,2031-03-14,A,split,2,\n"}, with_policy(DuplicatePolicy::kKeep, schema)).size(),
+            2);
+  EXPECT_EQ(convert_events({first + "X,2,2031-03-15,A,split,2,\n"}, schema).size(), 2);
+  EXPECT_EQ(convert_events({first, first}, with_policy(DuplicatePolicy::kSkip, schema)).size(), 1);
+}
+
 TEST(BookValues, EnforcesTheLimitOfBooks) {
   std::string text = kUntimedHeader;
   for (std::size_t book = 0; book < kMaxBookCount; ++book) text += fmt::format("S{},buy,1,1\n", book);
@@ -201,6 +222,7 @@ TEST(FileOverlap, EqualRowsDoNotHaveTwoSpellingsOfAKey) {
     EXPECT_EQ(convert_events({first, make_file(key)}, kKeeping).size(), 3);
     EXPECT_EQ(convert_events({first, make_file(key, 9)}).size(), 3);
   }
+  expect_refusal({first + "12345670,X,A,buy,1,1\n", make_file("1.234567E7,X") + "8,X,B,buy,1,1\n"}, "two spellings");
   EXPECT_EQ(convert_events({first, make_file("0ab-1,bats")}).size(), 3);
   EXPECT_EQ(convert_events({first + "0AB-1,nyse,A,buy,1,1\n"}).size(), 3);
   expect_refusal({first + "0ab-1,,A,buy,1,1\n"}, "line 4: .*two spellings");
@@ -210,6 +232,10 @@ TEST(FileOverlap, KeysOfOtherColumnsDoNotShowThatTwoTradesDiffer) {
   const std::string first = "Trade ID," + kUntimedHeader + "1,A,buy,1,1\n2,A,buy,2,1\n3,A,buy,3,1\n";
   expect_refusal({first, "Exec ID," + kUntimedHeader + "E7,A,buy,2,1\nE8,A,buy,9,1\n"}, "/b: line 2: .*/a: line 3");
   EXPECT_EQ(convert_events({first, "Exec ID," + kUntimedHeader + "E8,A,buy,9,1\n"}).size(), 4);
+  const std::string timed = "Exec ID," + kHeader + "E7,2031-03-14 10:00,A,buy,2,1\nE8,2031-03-14 11:00,A,buy,9,1\n";
+  expect_refusal({first, timed}, "/b: line 2: .*/a: line 3");
+  expect_refusal({"Trade ID," + kHeader + "1,2031-03-14,A,buy,2,1\n", timed}, "/b: line 2: .*/a: line 2");
+  EXPECT_EQ(convert_events({"Trade ID," + kHeader + "1,2031-03-13,A,buy,2,1\n", timed}).size(), 3);
   expect_refusal({first, kUntimedHeader + "A,buy,2,1\nA,buy,9,1\n"}, "/b: line 2: .*/a: line 3",
                  with_policy(DuplicatePolicy::kSkip));
 }
