@@ -188,7 +188,7 @@ def _describe_array(value: NDArray[Any] | np.generic) -> tuple[Any, ...]:
     else:
         contents = array.tobytes()
     if isinstance(value, np.ma.MaskedArray):
-        attributes: Any = np.ma.getmaskarray(value), value.filled()  # type: ignore[no-untyped-call]
+        attributes: Any = np.ma.getmaskarray(value)  # type: ignore[no-untyped-call]
     else:
         attributes = getattr(value, "__dict__", None)
     return type(value), str(array.dtype), array.shape, contents, attributes
@@ -207,7 +207,7 @@ class _Encoder(pickle.Pickler):
             return type(value), sorted(map(encode_parameters, value))
         if isinstance(value, (np.ndarray, np.generic)):
             return _describe_array(value)
-        if isinstance(value, type) and "<locals>" in value.__qualname__:
+        if isinstance(value, type):
             return value.__module__, value.__qualname__
         if isinstance(value, types.FunctionType) and "<" in value.__qualname__:
             return (value.__module__, value.__code__, value.__defaults__, value.__kwdefaults__,

@@ -217,10 +217,12 @@ TEST_P(FalsePromise, Rank0ChecksTheParametersOfAChainedStepEvenIfItsFunctionHasN
     };
     const auto fold = [](Step /*step*/, int amount, Vector input) { input[0] += amount; };
     StepLoop loop(communicator, kSum, {.step_count = kStepCount, .window = 64, .has_uniform_parameters = true});
+    const std::vector<std::int64_t> initial(512);  // Other hosts own slices only of a long batch.
     for (Step step = 10; step < kStepCount; step += 20) {
       deviating_step = communicator.rank() == 0 ? step : kStepCount;
-      const Status status = catch_error(
-          [&] { EXPECT_EQ(loop.run({0}, get_amount, fold, kIgnoreState).carry[0], (kStepCount + 1) * kRankCount); });
+      const Status status = catch_error([&] {
+        EXPECT_EQ(loop.run(initial, get_amount, fold, kIgnoreState).carry[0], (kStepCount + 1) * kRankCount);
+      });
       EXPECT_THAT(status.code(), testing::AnyOf(StatusCode::kOk, StatusCode::kMismatch));
       communicator.recover().throw_if_failed();
     }
