@@ -81,12 +81,12 @@ void supersede_candidates(ColumnBinding& binding, Role role, std::vector<std::si
       role == Role::kKey && std::ranges::any_of(binding.columns, [](const BoundColumn& column) {
         return normalize_name(column.name) == "ORIGINALTRADEID";
       });
-  const auto general = std::ranges::stable_partition(candidates, [&](std::size_t index) {
+  const auto first_general = std::stable_partition(candidates.begin(), candidates.end(), [&](std::size_t index) {
     const std::optional<DocumentedName> name = find_documented_name(binding.columns[index].name);
     return name && !name->is_general;
   });
-  if (general.size() + 1 == candidates.size() && !has_trade_reference) {
-    superseded.insert(superseded.end(), general.begin(), general.end());
+  if (first_general - candidates.begin() == 1 && !has_trade_reference) {
+    superseded.insert(superseded.end(), first_general, candidates.end());
     candidates.resize(1);
   }
   for (const std::size_t index : superseded) {
