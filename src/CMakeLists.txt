@@ -13,7 +13,6 @@ add_layer(storage rankscan_transport nlohmann_json::nlohmann_json)
 target_link_libraries(rankscan_storage INTERFACE $<LINK_ONLY:rankscan_rank>)
 add_layer(loop rankscan_storage rankscan_operators rankscan_system nlohmann_json::nlohmann_json)
 target_link_libraries(rankscan_loop INTERFACE $<LINK_ONLY:rankscan_rank>)
-target_link_libraries(rankscan_rank INTERFACE $<LINK_ONLY:rankscan_loop>) # For confirm_loop_end.
 add_layer(c_api)
 add_layer(agent rankscan_job)
 add_layer(launcher rankscan_agent ${RANKSCAN_EVENT_LIBRARY})

@@ -69,6 +69,9 @@ identity could continue the previous day's run; they now share the job's counts.
 - A plain call after the last loop needs marks to survive a partition in the loop's final barrier.
 - A second `connect()` no longer serves as a recovery: the others may have skipped the failed day.
 
+The second and third point no longer hold as written: see [equal loops](../bugs/positions/equal-loops.md) and
+[the end of a loop](../bugs/positions/end-of-a-loop.md).
+
 ## Results
 The change deleted 1,839 lines from `src` and `include` and added 1,000. In the tests it deleted 1,449 and added 943.
 `loop_simulator --positions --seeds 1000` found no wrong value: 298 runs survived restarts with marks, 218 without marks were refused after

@@ -20,6 +20,12 @@ class DirectoryKeys {
     return hash + use_counts_[hash]++;
   }
 
+  // True if a loop has used `path`, and the job has no marks.
+  [[nodiscard]] bool has_unmarked_use(std::string_view path) {
+    const std::lock_guard lock(mutex_);
+    return !has_marks_ && use_counts_.contains(XXH3_64bits_withSeed(path.data(), path.size(), mark_hash_));
+  }
+
   void set_mark(std::uint64_t mark_hash) {
     const std::lock_guard lock(mutex_);
     mark_hash_ = mark_hash;
@@ -28,11 +34,13 @@ class DirectoryKeys {
   void restore_mark(std::uint64_t mark_hash) {
     const std::lock_guard lock(mutex_);
     mark_hash_ = mark_hash;
+    has_marks_ = true;
     use_counts_.clear();
   }
 
  private:
   std::mutex mutex_;
+  bool has_marks_ = false;
   std::uint64_t mark_hash_ = 0;
   std::map<std::uint64_t, std::uint64_t> use_counts_;
 };

@@ -12,11 +12,16 @@
 #include "base/time.hpp"
 #include "rankscan/status.hpp"
 
+namespace rankscan {
+class Communicator;
+}  // namespace rankscan
+
 namespace rankscan::detail {
 
 // Under `rankscan run`, the first connect() of a restarted rank pairs with any connect() of the others. So the job's
 // communicators of a process, of which one is open at a time, share one history. Any other communicator has its own.
 struct ConnectionHistory {
+  bool may_restart = false;  // A new process can take the place of a rank of the job.
   std::uint32_t connection_count = 0;
   std::shared_ptr<void> result_log{};                                                 // A loop::ResultLog, or null.
   std::shared_ptr<DirectoryKeys> directory_keys = std::make_shared<DirectoryKeys>();  // Subgroups share the job's.
@@ -27,6 +32,8 @@ struct LoopState {
   std::shared_ptr<ConnectionHistory> history;
   bool is_subgroup = false;
   bool is_in_loop = false;
+  // Completes each recover() of the program, once a loop has ended on this communicator.
+  Status (*finish_recovery)(Communicator&) = nullptr;
   int group_depth = 0;  // The open call groups.
   // All ranks set it in an on_finish that can take long and leaves the output unchanged. The loop then checks that
   // again.

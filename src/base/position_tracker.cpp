@@ -4,6 +4,8 @@
 
 #include <array>
 
+#include "base/failure_text.hpp"
+
 namespace rankscan::detail {
 namespace {
 
@@ -11,6 +13,12 @@ ProgramPosition add_hash(ProgramPosition position, std::uint64_t state_hash, std
   position.hash = state_hash;
   position.hash = XXH3_64bits_withSeed(&position, sizeof position, seed);
   return position;
+}
+
+// After an interrupt, a lack of memory or a RecoveryRequest, a repetition can succeed.
+bool is_permanent_failure(const Status& failure) {
+  return !failure.is_transient() && failure.code() != StatusCode::kInterrupted &&
+         failure.code() != StatusCode::kResourceExhausted && failure.message().find(kRecoveryTag) == std::string::npos;
 }
 
 }  // namespace
@@ -32,18 +40,20 @@ ProgramPosition PositionTracker::get_initial_position() const {
   return add_hash(position, 0, origin_.position.hash + connection_index_);
 }
 
-void PositionTracker::record_failure() {
-  has_failed_call_ = true;
+void PositionTracker::record_failure(std::uint64_t sequence, const Status& failure) {
+  if (!std::exchange(has_failed_call_, true) && sequence > uncounted_sequence_ && is_permanent_failure(failure))
+    ++permanent_failure_count_;
   origin_.record_failure();
 }
 
 void PositionTracker::record_recovery(int rank) {
   // A rank that has left the epoch by itself may repeat its last call, while the others repeat the next one.
-  if (has_failed_call_) {
+  // Only a successful call shows that they have not.
+  if (call_count_ != position_.call_count) {
     position_.flags &= ~ProgramPosition::kBeforeNextCall;
-  } else if (call_count_ != position_.call_count) {
-    position_.flags |= ProgramPosition::kBeforeNextCall;
+    if (!has_failed_call_ || has_requested_recovery_) position_.flags |= ProgramPosition::kBeforeNextCall;
   }
+  if (permanent_failure_count_ != 0) position_.flags |= ProgramPosition::kAfterPermanentFailure;
   position_.call_count = call_count_;
   position_.block_count = block_count_;
   update_hash();
@@ -59,8 +69,8 @@ void PositionTracker::record_recovery(int rank) {
   }
   // A loop recovers by itself, and must not disturb the threads that create subgroups meanwhile.
   if ((position_.flags & ProgramPosition::kInLoop) == 0) subgroup_origin_.position = position_;
-  started_sequence_ = uncounted_sequence_ = 0;
-  has_failed_call_ = has_unstable_marks_ = false;
+  started_sequence_ = uncounted_sequence_ = recovery_sequence_ = 0;
+  has_failed_call_ = has_requested_recovery_ = has_unstable_marks_ = false;
   pending_marks_.clear();
   candidate_mark_.reset();
 }
@@ -140,6 +150,7 @@ void PositionTracker::reset_counts() {
   uncounted_sequence_ = started_sequence_;
   position_.call_count = call_count_ = 0;
   position_.block_count = block_count_ = 0;
+  permanent_failure_count_ = program_recovery_count_ = 0;
   update_hash();
 }
 
@@ -153,7 +164,8 @@ void PositionTracker::record_agreement() {
 
 void PositionTracker::update_hash() {
   if (rank_salt_ != 0) position_.flags |= ProgramPosition::kUnknown;
-  position_ = add_hash(position_, state_hash_ + rank_salt_, origin_.position.hash + connection_index_);
+  const std::uint64_t salt = (std::uint64_t{permanent_failure_count_} << 32U) + rank_salt_;
+  position_ = add_hash(position_, state_hash_ + salt, origin_.position.hash + connection_index_);
 }
 
 SubgroupOrigin PositionTracker::create_subgroup_origin() {

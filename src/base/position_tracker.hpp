@@ -12,6 +12,7 @@
 
 #include "base/bytes.hpp"
 #include "base/program_position.hpp"
+#include "rankscan/status.hpp"
 
 namespace rankscan::detail {
 
@@ -51,12 +52,25 @@ class PositionTracker {
     if (!is_in_exchange_ && sequence > uncounted_sequence_) ++call_count_;
     if (has_unstable_marks_) stabilize_marks(sequence, has_all_ranks);
   }
-  void record_failure();
+  void record_failure(std::uint64_t sequence, const Status& failure);
+  // This rank abandons work that has made calls. Its next call fails, but only to inform the other ranks.
+  void record_recovery_request() { has_requested_recovery_ = true; }
   void record_block_end() { ++block_count_; }
   // Requires the outcome of every call of the previous epoch.
   void record_recovery(int rank);
+  // The program has called recover(), and not a loop. It may therefore repeat earlier work.
+  void record_program_recovery() { ++program_recovery_count_; }
+  // The epoch's calls so far were part of its recovery.
+  void record_end_of_recovery() { recovery_sequence_ = started_sequence_; }
 
-  [[nodiscard]] bool has_started_call() const { return started_sequence_ != 0; }
+  [[nodiscard]] std::uint64_t get_started_sequence() const { return started_sequence_; }
+  [[nodiscard]] bool has_started_call() const { return started_sequence_ != recovery_sequence_; }
+  // After a recovery: no mark covers the latest loop, and no successful call proves that all ranks have left it.
+  [[nodiscard]] bool is_at_unconfirmed_loop_end() const {
+    return position_.call_count == 0 && (position_.flags & (ProgramPosition::kInLoop | ProgramPosition::kHasMark)) == 0;
+  }
+  // Equal on ranks that have taken the same path from the latest mark or loop.
+  [[nodiscard]] std::uint64_t hash_path() const { return position_.hash + program_recovery_count_; }
   // The size of each mark's state, or nullopt before the first successful restore_mark().
   [[nodiscard]] std::optional<std::size_t> get_state_size() const;
   [[nodiscard]] std::uint64_t get_state_hash() const { return state_hash_; }
@@ -95,10 +109,14 @@ class PositionTracker {
   std::uint64_t uncounted_sequence_ = 0;  // The epoch's calls up to this one precede the latest mark or loop.
   std::uint64_t call_count_ = 0;          // It and block_count_ enter position_ at a recovery.
   std::uint32_t block_count_ = 0;
+  std::uint32_t permanent_failure_count_ = 0;  // Of epochs, since the latest mark or loop. So is the next count.
+  std::uint32_t program_recovery_count_ = 0;
+  std::uint64_t recovery_sequence_ = 0;
   bool is_in_exchange_ = false;
   bool has_unstable_marks_ = false;
   std::atomic<bool> has_created_subgroup_ = false;
-  bool has_failed_call_ = false;  // In this epoch.
+  bool has_failed_call_ = false;  // In this epoch, like the next flag.
+  bool has_requested_recovery_ = false;
 
   std::deque<PendingMark> pending_marks_;
   // A later call has succeeded, but without proof that all ranks had entered it.

@@ -21,6 +21,7 @@ std::string describe_position(const ProgramPosition& position) {
   }
   text += fmt::format(" + {} successful call{}", position.call_count, position.call_count == 1 ? "" : "s");
   if (position.block_count != 0) text += fmt::format(" + {} completed run_with_recovery", position.block_count);
+  if ((position.flags & ProgramPosition::kAfterPermanentFailure) != 0) text += " + a permanent failure";
   if ((position.flags & ProgramPosition::kBeforeNextCall) != 0) text += " + recover() without a failed call";
   return text;
 }

@@ -68,9 +68,10 @@ std::size_t count_required_descriptors(const job::LaunchOptions& options) {
 
 // The launcher's environment without the variables that describe a rank of an enclosing job.
 std::vector<std::string> copy_environment() {
-  constexpr std::array<std::string_view, 8> kReplacedPrefixes = {
-      "RANKSCAN_RANK=",  "RANKSCAN_SIZE=",          "RANKSCAN_LOCAL_",           "RANKSCAN_HOST=",
-      "RANKSCAN_AGENT=", "RANKSCAN_RESTART_COUNT=", "RANKSCAN_RECOVER_TIMEOUT=", "RANKSCAN_LAUNCH_ID="};
+  constexpr std::array<std::string_view, 9> kReplacedPrefixes = {
+      "RANKSCAN_RANK=",       "RANKSCAN_SIZE=",          "RANKSCAN_LOCAL_",           "RANKSCAN_HOST=",
+      "RANKSCAN_AGENT=",      "RANKSCAN_RESTART_COUNT=", "RANKSCAN_RECOVER_TIMEOUT=", "RANKSCAN_LAUNCH_ID=",
+      "RANKSCAN_MAY_RESTART="};
   std::vector<std::string> variables;
   for (char** entry = environ; *entry != nullptr; ++entry) {
     const auto is_prefix = [entry](std::string_view prefix) { return std::string_view(*entry).starts_with(prefix); };
@@ -178,6 +179,8 @@ Launcher::Launcher(job::LaunchOptions options, RankCommand command, JobExtension
   bind_networks();
   if (!options_.metrics_address.empty()) metrics_listener_ = listen_for_metrics(options_.metrics_address);
   command_.environment.push_back(fmt::format("RANKSCAN_LAUNCH_ID={:016x}", launcher_id_));
+  if (options_.max_restarts > 0 || options_.node_count > 0 || options_.takeover_after_ns != kNever)
+    command_.environment.emplace_back("RANKSCAN_MAY_RESTART=1");
   if (!options_.trace_file.empty()) {
     // Machines have their own clocks and may share a file system, so each writes its own file.
     const std::string suffix = options_.node_rank == 0 ? "" : fmt::format(".{}", options_.node_rank);

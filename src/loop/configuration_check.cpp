@@ -53,6 +53,7 @@ LoopConfiguration describe_configuration(const OperatorView& operation, std::siz
   const auto add_settings = [&](const RunIdentity& identity) {
     for (const auto& [name, value] : identity) settings.push_back({name, value});
   };
+  configuration.has_identity = !output.identity.empty();
   add_settings(output.identity);
   add_settings({{"step count", std::to_string(options.step_count)},
                 {"carry size in bytes", std::to_string(carry_bytes)},

@@ -22,6 +22,7 @@ struct LoopConfiguration {
   std::vector<Setting> settings{};  // All that must be equal on all ranks.
   std::uint64_t settings_hash = 0;
   std::uint64_t result_hash = 0;  // Of the settings that determine the result.
+  bool has_identity = false;
 };
 
 void check_loop_arguments(const OperatorView& operation, std::size_t carry_bytes);

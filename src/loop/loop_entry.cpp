@@ -2,10 +2,12 @@
 
 #include <fmt/core.h>
 
+#include <stdexcept>
 #include <utility>
 
 #include "base/loop_state.hpp"
 #include "loop/broadcast_fields.hpp"
+#include "loop/loop_scope.hpp"
 #include "loop/recovery_policy.hpp"
 
 namespace rankscan::loop {
@@ -15,6 +17,29 @@ namespace {
 constexpr std::size_t kMaxTransferBytes = std::size_t{256} << 10U;
 
 thread_local std::function<void()> recovery_callback;
+
+// Lets the ranks that have lost contact in the final barrier of the latest loop return from it. A failed call needs no
+// handling, because the program's next call returns its failure.
+Status confirm_loop_end(Communicator& communicator) {
+  detail::PositionTracker& position = detail::get_loop_state(communicator).position;
+  ResultLog& log = get_result_log(communicator);
+  log.allow_repetitions();
+  if (!position.is_at_unconfirmed_loop_end()) return {};
+  const std::uint64_t loop_number = position.get_position().loop_count;
+  const bool has_returned =
+      loop_number > log.get_first_index() && log.get_record(loop_number - 1).code == StatusCode::kOk;
+  const PositionSummary offer{.loop_ends = make_value_range(has_returned ? loop_number : 0, communicator.rank())};
+  const LoopScope loop_scope(communicator);
+  const detail::ExchangeScope exchange_scope(position);
+  Status status;
+  try {
+    // This program has seen a failure. The further recovery fails the next call of the late ranks too.
+    while (status.ok() && exchange_positions(communicator, offer).has_late_rank()) status = communicator.recover();
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch)
+  }
+  position.record_end_of_recovery();
+  return status;
+}
 
 }  // namespace
 
@@ -30,7 +55,17 @@ LoopEntry::LoopEntry(Communicator& communicator, LoopConfiguration configuration
       log_(get_result_log(communicator)),
       configuration_(std::move(configuration)),
       initial_carry_(initial_carry.begin(), initial_carry.end()),
-      recovery_count_(communicator.get_recovery_count()) {}
+      recovery_count_(communicator.get_recovery_count()) {
+  const detail::LoopState& state = detail::get_loop_state(communicator);
+  if (log_.has_delivered(configuration_.result_hash)) repetition_path_ = state.position.hash_path();
+  // A new process that omits the first of two equal loops makes the same call as one that does not.
+  if (state.history->may_restart && !state.is_subgroup && !state.position.get_state_size() &&
+      !configuration_.has_identity && log_.has_completed(configuration_.result_hash)) {
+    throw std::invalid_argument(
+        "this step loop has the settings of an earlier one, so a restarted rank could not tell them apart; give each "
+        "loop its own output.identity, or use marks");
+  }
+}
 
 bool LoopEntry::enter_loop() {
   detail::LoopState& state = detail::get_loop_state(communicator_);
@@ -43,6 +78,8 @@ bool LoopEntry::enter_loop() {
       return false;
     }
     const PositionSummary summary = offer_position();
+    if (index_ && summary.has_late_rank()) return false;
+    if (!summary.loop_ends.is_empty()) continue;
     must_rewind_ = !summary.marks.is_empty();
     if (must_rewind_) throw Error(make_rewind_error(summary));
     const OfferRange<LoopEntryOffer>& range = summary.loops;
@@ -59,9 +96,16 @@ bool LoopEntry::enter_loop() {
     if (range.least.settings_hash != range.greatest.settings_hash) {
       check_same_settings(communicator_, configuration_.settings);
     }
+    if (const auto& paths = summary.repetition_paths; paths.has_different_offers()) {
+      throw Error(
+          StatusCode::kMismatch,
+          fmt::format("mismatched positions: ranks {} and {} have recovered at different positions before a step "
+                      "loop that equals an earlier one; give each loop its own output.identity, or use marks",
+                      paths.least_rank, paths.greatest_rank));
+    }
     share_initial_carry(range);
     // A restarted rank may have omitted the connections of finished loops.
-    const auto connection_index = static_cast<std::uint32_t>(summary.connections.greatest.index);
+    const auto connection_index = static_cast<std::uint32_t>(summary.connections.greatest.value);
     state.history->connection_count = connection_index + 1;
     state.position.enter_loop(index, connection_index);
     index_ = index;
@@ -70,9 +114,13 @@ bool LoopEntry::enter_loop() {
 }
 
 PositionSummary LoopEntry::offer_position() try {
-  return exchange_positions(communicator_, LoopEntryOffer{log_.get_end_index(), log_.get_failure_count(),
-                                                          configuration_.settings_hash, has_initial_carry_ ? 1U : 0U,
-                                                          has_run_all_steps_ ? 1U : 0U, log_.get_first_index()});
+  const int rank = communicator_.rank();
+  const LoopEntryOffer offer{log_.get_end_index(),         log_.get_failure_count(),     configuration_.settings_hash,
+                             has_initial_carry_ ? 1U : 0U, has_run_all_steps_ ? 1U : 0U, log_.get_first_index()};
+  return exchange_positions(
+      communicator_, {.loops = make_range(offer, rank),
+                      .entered_loops = make_value_range(index_ ? std::optional(*index_ + 1) : std::nullopt, rank),
+                      .repetition_paths = make_value_range(repetition_path_, rank)});
 } catch (const Error& error) {
   if (error.status().code() != StatusCode::kMismatch || communicator_.get_recovery_count() == recovery_count_) throw;
   throw Error(append_to_message(error.status(),
@@ -120,7 +168,10 @@ const LoopRecord& LoopEntry::leave_loop(LoopRecord record) {
   record.key = configuration_.result_hash;
   const LoopRecord& outcome =
       *index_ < log_.get_end_index() ? log_.replay_loop(*index_) : log_.add_own_record(std::move(record));
-  detail::get_loop_state(communicator_).position.leave_loop(*index_);
+  log_.record_delivery(outcome);
+  detail::LoopState& state = detail::get_loop_state(communicator_);
+  state.position.leave_loop(*index_);
+  state.finish_recovery = &confirm_loop_end;
   outcome.get_status().throw_if_failed();
   return outcome;
 }

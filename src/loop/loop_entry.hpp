@@ -27,6 +27,7 @@ class ScopedRecoveryCallback {
 // One call of a loop, through all its attempts.
 class LoopEntry {
  public:
+  // Throws std::invalid_argument if a restarted rank could take this loop for an earlier one.
   LoopEntry(Communicator& communicator, LoopConfiguration configuration, std::span<const std::byte> initial_carry);
 
   // Returns false if the loop has already ended on other ranks. Otherwise it passes records to the ranks that are in
@@ -55,6 +56,8 @@ class LoopEntry {
   std::vector<std::byte> initial_carry_;
   std::uint64_t recovery_count_;        // Of the communicator, when the program called the loop.
   std::optional<std::uint64_t> index_;  // In the log, once this rank has entered the loop or found its record.
+  // Set if the loop equals an earlier one. Only the path to its call then tells a retry from the next loop.
+  std::optional<std::uint64_t> repetition_path_;
   bool has_initial_carry_ = false;
   bool has_run_all_steps_ = false;
   bool must_rewind_ = false;

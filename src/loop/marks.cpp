@@ -1,5 +1,6 @@
 // restore_mark() and set_mark() of rankscan/recovery.hpp.
 #include <fmt/core.h>
+#include <xxhash.h>
 
 #include <algorithm>
 #include <string>
@@ -39,22 +40,32 @@ void restore_mark_bytes(Communicator& communicator, std::span<std::byte> state) 
   detail::Mark mark = position.get_stable_mark(state);
 
   const detail::ExchangeScope exchange_scope(position);
-  const loop::PositionSummary summary =
-      loop::exchange_positions(communicator, loop::MarkOffer{mark.index, mark.state.size(), has_restored ? 1U : 0U});
+  const int rank = communicator.rank();
+  const loop::PositionSummary offer{
+      .marks = loop::make_range(loop::MarkOffer{mark.index, mark.state.size(), has_restored ? 1U : 0U}, rank),
+      .mark_states = loop::make_value_range(XXH3_64bits(mark.state.data(), mark.state.size()), rank),
+      .has_new_process = has_restored ? 0U : 1U};
+  loop::PositionSummary summary = loop::exchange_positions(communicator, offer);
+  while (!summary.loop_ends.is_empty()) summary = loop::exchange_positions(communicator, offer);
   if (!summary.loops.is_empty()) throw Error(loop::make_rewind_error(summary));
-  if (const auto& range = summary.connections; range.least.index != range.greatest.index) {
+  if (const auto& range = summary.connections; range.has_different_offers()) {
     throw Error(StatusCode::kMismatch,
                 fmt::format("mismatched positions: rank {} is in connect() number {}, and rank {} in number {}; a mark "
                             "belongs to one connection",
-                            range.least_rank, range.least.index + 1, range.greatest_rank, range.greatest.index + 1));
+                            range.least_rank, range.least.value + 1, range.greatest_rank, range.greatest.value + 1));
   }
   const loop::MarkOffer& latest = summary.marks.greatest;
+  // Calls of subgroups do not compare marks, so all ranks must leave with one state.
+  if (const auto& range = summary.mark_states; range.has_different_offers() && latest.has_restored == 0) {
+    throw Error(StatusCode::kMismatch,
+                fmt::format("mismatched positions: the initial state of restore_mark() differs between ranks {} and {}",
+                            range.least_rank, range.greatest_rank));
+  }
   if (latest.state_size != state.size()) {
     fail_all_ranks(communicator, fmt::format("the state of restore_mark() has {} bytes, but the mark of rank {} has {}",
                                              state.size(), summary.marks.greatest_rank, latest.state_size));
   }
-  // Each rank has its own mark 0, and the next call compares them.
-  if (latest.index != 0) {
+  if (latest.index != 0 || summary.mark_states.has_different_offers()) {
     mark.index = latest.index;
     mark.state.resize(state.size());
     communicator.broadcast(mark.state, static_cast<int>(summary.marks.greatest_rank)).throw_if_failed();

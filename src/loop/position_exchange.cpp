@@ -7,11 +7,6 @@
 namespace rankscan::loop {
 namespace {
 
-template <typename Offer>
-OfferRange<Offer> make_range(const Offer& offer, int rank) {
-  return {offer, offer, rank, rank};
-}
-
 // Among equal offers the lowest rank counts.
 template <typename Offer>
 OfferRange<Offer> merge_ranges(OfferRange<Offer> lower, const OfferRange<Offer>& upper) noexcept {
@@ -28,30 +23,32 @@ OfferRange<Offer> merge_ranges(OfferRange<Offer> lower, const OfferRange<Offer>&
 }
 
 PositionSummary merge_summaries(const PositionSummary& lower, const PositionSummary& upper) noexcept {
-  return {merge_ranges(lower.loops, upper.loops), merge_ranges(lower.marks, upper.marks),
-          merge_ranges(lower.connections, upper.connections), lower.has_new_process | upper.has_new_process};
-}
-
-PositionSummary reduce_summaries(Communicator& communicator, PositionSummary summary) {
-  const std::uint32_t connection_count = detail::get_loop_state(communicator).history->connection_count;
-  summary.connections = make_range(ConnectionOffer{connection_count - 1}, communicator.rank());
-  const auto operation = make_operator("rankscan-step-loop-entry-or-restore-mark", PositionSummary{}, &merge_summaries,
-                                       {.is_exact = true});
-  communicator.all_reduce({&summary, 1}, {&summary, 1}, operation).throw_if_failed();
-  // The ranks will recover. Without agreement, that must not fail this call on a rank that would then stay in its loop.
-  if (!summary.loops.is_empty() && !summary.marks.is_empty()) static_cast<void>(communicator.barrier());
-  return summary;
+  return {merge_ranges(lower.loops, upper.loops),
+          merge_ranges(lower.marks, upper.marks),
+          merge_ranges(lower.loop_ends, upper.loop_ends),
+          merge_ranges(lower.entered_loops, upper.entered_loops),
+          merge_ranges(lower.repetition_paths, upper.repetition_paths),
+          merge_ranges(lower.mark_states, upper.mark_states),
+          merge_ranges(lower.connections, upper.connections),
+          lower.has_new_process | upper.has_new_process};
 }
 
 }  // namespace
 
-PositionSummary exchange_positions(Communicator& communicator, const LoopEntryOffer& offer) {
-  return reduce_summaries(communicator, {.loops = make_range(offer, communicator.rank())});
+OfferRange<ValueOffer> make_value_range(std::optional<std::uint64_t> value, int rank) {
+  return value ? make_range(ValueOffer{*value}, rank) : OfferRange<ValueOffer>{};
 }
 
-PositionSummary exchange_positions(Communicator& communicator, const MarkOffer& offer) {
-  return reduce_summaries(communicator, {.marks = make_range(offer, communicator.rank()),
-                                         .has_new_process = offer.has_restored == 0 ? 1U : 0U});
+PositionSummary exchange_positions(Communicator& communicator, PositionSummary offer) {
+  const std::uint32_t connection_count = detail::get_loop_state(communicator).history->connection_count;
+  offer.connections = make_value_range(connection_count - 1, communicator.rank());
+  PositionSummary summary;
+  const auto operation = make_operator("rankscan-step-loop-entry-or-restore-mark", PositionSummary{}, &merge_summaries,
+                                       {.is_exact = true});
+  communicator.all_reduce({&offer, 1}, {&summary, 1}, operation).throw_if_failed();
+  // The ranks will recover. Without agreement, that must not fail this call on a rank that would then stay in its loop.
+  if (!summary.loops.is_empty() && !summary.marks.is_empty()) static_cast<void>(communicator.barrier());
+  return summary;
 }
 
 Status make_rewind_error(const PositionSummary& summary) {

@@ -1,8 +1,9 @@
-// The first call of restore_mark() and of each attempt of a step loop. Ranks can make it at different positions, and
-// learn from it where all of them continue.
+// The first call of restore_mark(), of each attempt of a step loop, and of a recovery at the end of a loop. Ranks can
+// make it at different positions, and learn from it where all of them continue.
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <tuple>
 
 #include "rankscan/communicator.hpp"
@@ -27,7 +28,7 @@ struct MarkOffer {
   std::uint64_t state_size = 0;
   std::uint64_t has_restored = 0;  // An earlier restore_mark() of this process has succeeded.
 
-  [[nodiscard]] auto get_order() const { return std::tie(index); }
+  [[nodiscard]] auto get_order() const { return std::tie(index, has_restored); }
 };
 
 // The least and the greatest offer, and the ranks that have made them.
@@ -39,26 +40,43 @@ struct OfferRange {
   std::int64_t greatest_rank = -1;
 
   [[nodiscard]] bool is_empty() const { return least_rank < 0; }
+  [[nodiscard]] bool has_different_offers() const { return least.get_order() != greatest.get_order(); }
 };
 
-struct ConnectionOffer {
-  std::uint64_t index = 0;
+struct ValueOffer {
+  std::uint64_t value = 0;
 
-  [[nodiscard]] auto get_order() const { return std::tie(index); }
+  [[nodiscard]] auto get_order() const { return std::tie(value); }
 };
 
-// Each rank makes either a LoopEntryOffer or a MarkOffer.
+// Each rank contributes to exactly one of `loops`, `marks` and `loop_ends`.
 struct PositionSummary {
   OfferRange<LoopEntryOffer> loops{};
   OfferRange<MarkOffer> marks{};
-  OfferRange<ConnectionOffer> connections{};
+  OfferRange<ValueOffer> loop_ends{};      // The number of the loop that has returned, from 1, or 0 if it has thrown.
+  OfferRange<ValueOffer> entered_loops{};  // The number of the loop that a rank of `loops` has entered before.
+  OfferRange<ValueOffer> repetition_paths{};  // hash_path() at the call of a loop that equals an earlier one.
+  OfferRange<ValueOffer> mark_states{};       // The hash of the state of a MarkOffer.
+  OfferRange<ValueOffer> connections{};
   std::uint64_t has_new_process = 0;  // A MarkOffer lacks has_restored.
+
+  // A loop has returned on some ranks, while others have lost contact in its final barrier.
+  [[nodiscard]] bool has_late_rank() const {
+    return !loop_ends.is_empty() && !entered_loops.is_empty() && entered_loops.least.value == loop_ends.greatest.value;
+  }
 };
 
+// Is empty without `value`.
+OfferRange<ValueOffer> make_value_range(std::optional<std::uint64_t> value, int rank);
+template <typename Offer>
+OfferRange<Offer> make_range(const Offer& offer, int rank) {
+  return {offer, offer, rank, rank};
+}
+
 // Collective, in a detail::ExchangeScope. Throws Error if the call fails. If some ranks enter a loop and others restore
-// a mark, the caller throws make_rewind_error().
-PositionSummary exchange_positions(Communicator& communicator, const LoopEntryOffer& offer);
-PositionSummary exchange_positions(Communicator& communicator, const MarkOffer& offer);
+// a mark, the caller throws make_rewind_error(). Ranks in `loop_ends` are still inside recover(), so the others repeat
+// the exchange.
+PositionSummary exchange_positions(Communicator& communicator, PositionSummary offer);
 
 // A transient failure. The ranks in the loop return it to their program, which recovers and restores the mark too.
 Status make_rewind_error(const PositionSummary& summary);

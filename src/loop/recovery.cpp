@@ -62,8 +62,20 @@ Status run_with_recovery(Communicator& communicator, const std::function<void()>
                     "raise --timeout; the last failure: {}",
                     kMaxRepetitionCount, failure.message()));
   };
+  const auto get_latest_call = [&] {
+    return std::pair(communicator.get_recovery_count(), position.get_started_sequence());
+  };
+  const auto run_attempt = [&] {
+    const auto previous_call = get_latest_call();
+    try {
+      attempt();
+    } catch (const RecoveryRequest&) {
+      if (get_latest_call() != previous_call) position.record_recovery_request();
+      throw;
+    }
+  };
   // Any other Error can come from another communicator or from a local check, so the other ranks may not have it.
-  Status status = loop::run_attempts(communicator, attempt, handle_failure,
+  Status status = loop::run_attempts(communicator, run_attempt, handle_failure,
                                      std::bind_front(&is_outcome_of_loop, std::ref(communicator)));
   if (status.ok()) position.record_block_end();
   return status;

@@ -84,6 +84,11 @@ const LoopRecord& ResultLog::replay_loop(std::uint64_t index) {
   return get_record(index);
 }
 
+void ResultLog::record_delivery(const LoopRecord& record) {
+  delivered_keys_.insert(record.key);
+  if (record.code == StatusCode::kOk && !record.summary.is_stopped) completed_keys_.insert(record.key);
+}
+
 ResultLog& get_result_log(Communicator& communicator) {
   std::shared_ptr<void>& log = detail::get_loop_state(communicator).history->result_log;
   if (!log) log = std::make_shared<ResultLog>();

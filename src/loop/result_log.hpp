@@ -66,6 +66,14 @@ class ResultLog {
   // The program passes that loop and all earlier ones.
   const LoopRecord& replay_loop(std::uint64_t index);
 
+  // The program of this process has got `record` from a loop.
+  void record_delivery(const LoopRecord& record);
+  // The program has called recover(), and may repeat its loops.
+  void allow_repetitions() { completed_keys_.clear(); }
+  [[nodiscard]] bool has_delivered(std::uint64_t key) const { return delivered_keys_.contains(key); }
+  // True if the program has no reason to repeat a loop with `key`, so that a further call is another loop.
+  [[nodiscard]] bool has_completed(std::uint64_t key) const { return completed_keys_.contains(key); }
+
  private:
   void append_record(LoopRecord record);
 
@@ -79,6 +87,8 @@ class ResultLog {
   std::size_t max_record_bytes_ = 0;
   std::optional<std::uint64_t> running_key_;  // Of get_end_index(), if the last record is a received one.
   std::set<std::uint64_t> late_join_keys_;
+  std::set<std::uint64_t> delivered_keys_;
+  std::set<std::uint64_t> completed_keys_;
 };
 
 [[nodiscard]] ResultLog& get_result_log(Communicator& communicator);

@@ -54,6 +54,20 @@ struct SilentContext {
   LoopContext context;
 };
 
+std::uint64_t allocate_directory_key(Communicator& communicator, const OutputOptions& output) {
+  const detail::LoopState& state = detail::get_loop_state(communicator);
+  detail::DirectoryKeys& keys = *state.history->directory_keys;
+  // New processes that omit the earlier loop would get its key, and continue its run. LoopEntry checks the job's loops.
+  if (state.is_subgroup && state.history->may_restart && output.resume && output.identity.empty() &&
+      !output.directory.empty() && keys.has_unmarked_use(output.directory.native())) {
+    throw std::invalid_argument(fmt::format(
+        "an earlier step loop has used {}, so restarted ranks could not tell the two apart; give each loop its own "
+        "output.identity, or use marks",
+        output.directory.native()));
+  }
+  return keys.allocate_key(output.directory.native());
+}
+
 class LoopRunner {
  public:
   LoopRunner(Communicator& communicator, const OperatorView& operation, StepProgram& program,
@@ -64,8 +78,7 @@ class LoopRunner {
                  {operation, initial.size(), can_use_sparse_blocks(operation, initial.size(), program, options),
                   program.get_traits()}},
         entry_(communicator, describe_configuration(operation, initial.size(), options), initial),
-        output_(context_, detail::get_loop_state(communicator)
-                              .history->directory_keys->allocate_key(options.output.directory.native())),
+        output_(context_, allocate_directory_key(communicator, options.output)),
         recovery_policy_(detail::get_loop_state(communicator).is_subgroup) {}
 
   void run_attempt();

@@ -33,6 +33,7 @@ std::shared_ptr<detail::ConnectionHistory> get_job_history(const ConnectOptions&
   if (options.bootstrap || std::getenv("RANKSCAN_LAUNCH_ID") == nullptr)
     return std::make_shared<detail::ConnectionHistory>();
   static const auto& history = *new auto(std::make_shared<detail::ConnectionHistory>());  // For exit handlers too.
+  history->may_restart = std::getenv("RANKSCAN_MAY_RESTART") != nullptr;
   return history;
 }
 
@@ -91,7 +92,13 @@ std::string Communicator::get_algorithm_name() const {
 
 void Communicator::declare_job_complete() noexcept { state_->declare_job_complete(); }
 
-Status Communicator::recover() { return state_->recover(); }
+Status Communicator::recover() {
+  Status status = state_->recover();
+  detail::LoopState& loop_state = state_->get_loop_state();
+  if (!status.ok() || loop_state.is_in_loop) return status;
+  loop_state.position.record_program_recovery();
+  return loop_state.finish_recovery != nullptr ? loop_state.finish_recovery(*this) : status;
+}
 
 [[gnu::hot]] Status Communicator::run(const Call& call) {
   protocol::PendingCall& pending = state_->start(call);

@@ -189,7 +189,7 @@ bool CommunicatorState::test(protocol::PendingCall& pending) {
       loop_state_.position.record_success(pending.sequence, needs_all_ranks(pending.call, agreement_));
       if (progress_ != nullptr) progress_->call_count.fetch_add(1, std::memory_order_relaxed);
     } else {
-      loop_state_.position.record_failure();
+      loop_state_.position.record_failure(pending.sequence, *pending.outcome);
     }
     if (trace_) trace_->record_call(pending.call, pending.sequence, pending.start_time, *pending.outcome);
   }
@@ -232,6 +232,7 @@ std::shared_ptr<CommunicatorState> CommunicatorState::create_child(std::span<con
   for (const int member : members) spec.job_ranks.push_back(spec_.job_ranks.empty() ? member : spec_.job_ranks[member]);
   const detail::SubgroupOrigin child_origin = loop_state_.position.create_subgroup_origin();
   auto history = std::make_shared<detail::ConnectionHistory>();
+  history->may_restart = loop_state_.history->may_restart;
   history->directory_keys = loop_state_.history->directory_keys;
   try {
     return std::make_shared<CommunicatorState>(session_, std::move(spec), options_, std::move(history), child_origin);

@@ -80,11 +80,17 @@ static const char* finish_after_a_killed_rank(void* context, const rankscan_step
   return NULL;
 }
 
+/* A job whose ranks can restart accepts equal loops only with an identity. */
+static const rankscan_identity_entry kIdentityEntry = {"loop", "repeated"};
+static const rankscan_output_options kOutput = {
+    .struct_size = sizeof(kOutput), .identity = &kIdentityEntry, .identity_count = 1};
+
 static rankscan_step_loop make_loop(Context* context) {
   return (rankscan_step_loop){.struct_size = sizeof(rankscan_step_loop),
                               .step_count = kStepCount,
                               .operation = compose,
                               .parameter_bytes = sizeof(uint64_t),
+                              .output = &kOutput,
                               .context = context,
                               .get_parameters = get_parameters,
                               .fold = fold_step,
@@ -194,6 +200,7 @@ static void test_operator_fails_the_loop_only_if_a_state_overflows(void) {
                                  &bounded_sum) == RANKSCAN_OK);
   const rankscan_step_loop loop = {.struct_size = sizeof(loop),
                                    .operation = bounded_sum,
+                                   .output = &kOutput,
                                    .step_count = 10,
                                    .fold = fold_large_values,
                                    .apply = add_state_to_digest};

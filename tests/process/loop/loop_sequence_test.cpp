@@ -1,6 +1,5 @@
 // A program of several loops has the results of a run without faults, or fails on all ranks.
 #include <fmt/core.h>
-#include <gtest/gtest-spi.h>
 
 #include <thread>
 
@@ -24,6 +23,9 @@ class LoopSequence : public DepositLoopTest {
     loop.run_and_check(communicator);
     EXPECT_TRUE(claim_event(marker));
   }
+
+  // Loops with one identity pass every run without faults, unlike loops without any.
+  static DepositLoop add_constant_identity(const DepositLoop& loop) { return loop.add_identity(0); }
 
   static void expect_failure(const std::string& text, const std::function<void(Communicator&)>& run_program) {
     const Records records = run_on_ranks(kLaunch, [&](Communicator& communicator) {
@@ -235,7 +237,7 @@ TEST_F(LoopSequence, DirectoriesDoNotTellLoopsApart) {
     for (int day = 0; day < 2; ++day) {
       DepositLoop loop{.deposit = 10U + day, .on_apply = make_killer(communicator, day == 1 ? 1 : -1)};
       loop.options.output.directory = directory / fmt::format("output-{}", day);
-      run_unless_done(communicator, day, loop);
+      run_unless_done(communicator, day, add_constant_identity(loop));
     }
   });
 }
@@ -245,7 +247,7 @@ TEST_F(LoopSequence, RanksThatAllRestartAndOmitALoopContinueTheNextOnesDirectory
   for (DepositLoop& loop : loops) loop.options.output.directory = directory / fmt::format("output-{}", loop.deposit);
   run_on_ranks("-n 1 --max-restarts 1 --timeout 30s", [&](Communicator& communicator) {
     loops[1].on_apply = make_killer(communicator, 0);
-    for (const int day : {0, 1}) run_unless_done(communicator, day, loops[day]);
+    for (const int day : {0, 1}) run_unless_done(communicator, day, add_constant_identity(loops[day]));
   });
   EXPECT_EQ(read_output(loops[1].options.output.directory), loops[1].get_expected_output(1));
 }
@@ -264,30 +266,21 @@ TEST_F(LoopSequence, RanksThatAllRestartAndOmitALoopWithTheSamePathContinueTheNe
   EXPECT_EQ(read_output(directory / "2"), DepositLoop{.deposit = 2}.get_expected_output(1));
 }
 
-using KnownIssueLoopSequence = LoopSequence;
-
-// See journal/loop-earlier-output.md.
-TEST_F(KnownIssueLoopSequence, RanksThatAllRestartAndOmitALoopWithTheSamePathNeedNoIdentity) {
-  const Records records = run_on_ranks("-n 1 --max-restarts 1 --timeout 30s", [&](Communicator& communicator) {
-    DepositLoop loop;
-    loop.options.output.directory = directory / "current";
-    if (!std::filesystem::exists(directory / "1")) {
+TEST_F(LoopSequence, DirectoriesDoNotReplaceIdentitiesInARestartableJob) {
+  expect_failure("give each loop its own output.identity", [&](Communicator& communicator) {
+    for (const std::uint64_t day : {1, 2}) {
+      DepositLoop loop{.deposit = day};
+      loop.options.output.directory = directory / std::to_string(day);
       loop.run_and_check(communicator);
-      std::filesystem::rename(directory / "current", directory / "1");
     }
-    loop.deposit = 2;
-    loop.on_apply = make_killer(communicator, 0);
-    print_record(std::string(catch_error([&] { loop.run_and_check(communicator); }).message()));
   });
-  ASSERT_NO_FATAL_FAILURE(expect_equal_records(records, 1));
-  ASSERT_TRUE(std::filesystem::exists(directory / "kill0"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(records.at(0).at(0), ""), "already holds a run");
+  EXPECT_FALSE(exists(directory / "2"));
 }
 
 TEST_F(LoopSequence, InputsDoNotTellLoopsApart) {
   expect_failure("give each loop its own output.identity", [&](Communicator& communicator) {
-    run_unless_done(communicator, 0, {.deposit = 10});
-    run_unless_done(communicator, 1, {.deposit = 11, .on_apply = make_killer(communicator, 1)});
+    run_unless_done(communicator, 0, add_constant_identity({.deposit = 10}));
+    run_unless_done(communicator, 1, add_constant_identity({.deposit = 11, .on_apply = make_killer(communicator, 1)}));
   });
 }
 
@@ -296,29 +289,29 @@ TEST_F(LoopSequence, ARestartAfterTheLastStepOfALoopThatEqualsALaterOneFailsAllR
   expect_failure("give each loop its own output.identity", [&](Communicator& communicator) {
     DepositLoop loop;
     loop.options.on_finish = [&](auto&&...) { kill_once(communicator, 1); };
-    for (int day = 0; day < 2; ++day) loop.run_and_check(communicator);
+    for (int day = 0; day < 2; ++day) add_constant_identity(loop).run_and_check(communicator);
   });
 }
 
 TEST_F(LoopSequence, ARestartInALoopThatEqualsAnEarlierOneFailsAllRanks) {
   expect_failure("give each loop its own output.identity", [&](Communicator& communicator) {
-    run_unless_done(communicator, 0, {});
-    run_unless_done(communicator, 1, {.on_apply = make_killer(communicator, 1)});
+    run_unless_done(communicator, 0, add_constant_identity({}));
+    run_unless_done(communicator, 1, add_constant_identity({.on_apply = make_killer(communicator, 1)}));
   });
 }
 
 TEST_F(LoopSequence, ARestartBeforeALoopThatEqualsAnEarlierOneFailsAllRanks) {
   expect_failure("give each loop its own output.identity", [&](Communicator& communicator) {
-    run_unless_done(communicator, 0, {});
+    run_unless_done(communicator, 0, add_constant_identity({}));
     kill_once(communicator, 1);
-    run_unless_done(communicator, 1, {});
+    run_unless_done(communicator, 1, add_constant_identity({}));
   });
 }
 
 // The new process omits day 0, and so passes that day's initial carry to day 1.
 TEST_F(LoopSequence, AStaleInitialCarryDoesNotSelectAnEarlierLoop) {
   expect_failure("give each loop its own output.identity", [&](Communicator& communicator) {
-    DepositLoop loop;
+    DepositLoop loop = add_constant_identity({});
     if (communicator.get_recovery_count() == 0) loop.initial = loop.run_and_check(communicator);
     loop.on_apply = make_killer(communicator, 1);
     EXPECT_EQ(loop.run_steps(communicator).carry[0], 2 * DepositLoop::kStepCount * kRankCount);
@@ -328,9 +321,9 @@ TEST_F(LoopSequence, AStaleInitialCarryDoesNotSelectAnEarlierLoop) {
 // Only the killed rank has the same input on both days, so the other ranks see no tie.
 TEST_F(LoopSequence, AnEarlierLoopIsNotTakenForOneThatTheRankHadNotReached) {
   expect_failure("give each loop its own output.identity", [&](Communicator& communicator) {
-    run_unless_done(communicator, 0, {});
+    run_unless_done(communicator, 0, add_constant_identity({}));
     kill_once(communicator, 1);
-    const DepositLoop loop{.deposit = communicator.rank() == 1 ? 1U : 2U};
+    const DepositLoop loop = add_constant_identity({.deposit = communicator.rank() == 1 ? 1U : 2U});
     EXPECT_EQ(loop.run_steps(communicator).carry[0], 5 * DepositLoop::kStepCount);
   });
 }
@@ -436,8 +429,9 @@ TEST_F(LoopSequence, ARestartFailsAllRanksOnceResultsWereEvicted) {
     constexpr int kLoopCount = 10;  // Of 4 MiB each.
     const auto do_nothing = [](auto&&...) { return 0; };
     const Status status = catch_error([&] {
-      StepLoop loop(communicator, make_sum_operator<std::uint64_t>(), {});
       for (int index = 0; index < kLoopCount; ++index) {
+        StepLoop loop(communicator, make_sum_operator<std::uint64_t>(),
+                      {.output = {.identity = {{"day", std::to_string(index)}}}});
         if (index + 1 == kLoopCount) kill_once(communicator, 1);
         loop.run(std::vector<std::uint64_t>(1U << 19U), do_nothing, do_nothing, do_nothing);
       }
@@ -454,6 +448,7 @@ TEST_F(LoopSequence, ARecoveryDoesNotLetALoopContinueTheRunOfAnEarlierLoop) {
     DepositLoop loop{.on_apply = make_killer(communicator, 1)};
     loop.options.output.directory = directory / "output";
     loop.run_and_check(communicator);
+    communicator.recover().throw_if_failed();
     loop.deposit = 2;
     EXPECT_THAT(catch_error([&] { loop.run_steps(communicator); }).message(), HasSubstr("already holds a run"));
   });

@@ -50,6 +50,7 @@ Status run_deferred_calls(Communicator& communicator, const LeaveAttempt& leave_
   const std::array input = {1};
   std::array<std::array<int, 1>, 2> prefixes{};
   return run_with_recovery(communicator, [&] {
+    restore_mark(communicator);  // Each attempt repeats all calls.
     Request first = communicator.start_exclusive_scan(input, prefixes[0], sum, Commit::kDeferred);
     first.wait_provisional().status.throw_if_failed();
     if (communicator.rank() == 1 && communicator.get_recovery_count() == recovery_count) return leave_attempt(first);

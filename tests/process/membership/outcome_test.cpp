@@ -138,11 +138,10 @@ TEST_F(KnownIssueClusterOutcome, AHostThatStaysPartitionedSucceedsWithTheComplet
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(exit_status, 0), "Which is: 1");
 }
 
-TEST_F(ClusterOutcome, WithoutMarksACallAfterTheLastLoopIsRefusedAfterAPartitionInItsFinalBarrier) {
+TEST_F(ClusterOutcome, ACallAfterTheLastLoopSurvivesAPartitionInItsFinalBarrier) {
   define_program(3, "--timeout 6s", "loop_end_rank");
   ASSERT_NO_FATAL_FAILURE(partition_final_barrier());
-  EXPECT_TRUE(wait_for_log(0, "end of step loop 1 .* and rank 4 at .the entry of a step loop"));
-  expect_exit_status({0, 1, 2}, 1);
+  expect_exit_status({0, 1, 2}, 0);
 }
 
 TEST_F(ClusterOutcome, WithMarksACallAfterTheLastLoopSurvivesAPartitionInItsFinalBarrier) {

@@ -1,0 +1,170 @@
+// Programs whose ranks reach different steps after equally many successful calls. No call may combine those steps.
+#include <gtest/gtest-spi.h>
+
+#include <array>
+#include <limits>
+
+#include "loop/deposit_loop.hpp"
+
+namespace rankscan::test {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr const char* kLaunch = "-n 3 --timeout 30s";
+constexpr const char* kLaunchWithRestarts = "-n 3 --max-restarts 3 --timeout 30s";
+
+// Fails the test if the call succeeds with another rank at a different step.
+Status sum_steps(Communicator& communicator, std::int64_t step) {
+  std::array sum{step};
+  Status status = communicator.all_reduce(sum, sum, make_sum_operator<std::int64_t>());
+  if (status.ok()) {
+    EXPECT_EQ(sum[0], step * communicator.size());
+  }
+  return status;
+}
+
+void expect_mismatch(const Status& status, const std::string& text) {
+  EXPECT_EQ(status.code(), StatusCode::kMismatch) << status.message();
+  EXPECT_THAT(status.message(), HasSubstr(text));
+}
+
+using EqualCallCounts = DepositLoopTest;
+
+TEST_F(EqualCallCounts, ARestartAfterAPermanentFailureOfTheFirstCallIsRefused) {
+  run_on_ranks(kLaunchWithRestarts, [&](Communicator& job) {
+    if (job.get_recovery_count() == 0) {
+      std::array sum{std::numeric_limits<std::int64_t>::max()};
+      const auto add = [](std::int64_t, std::int64_t) -> std::int64_t { throw std::overflow_error("injected"); };
+      EXPECT_EQ(job.all_reduce(sum, sum, make_operator("add", std::int64_t{0}, add)).code(),
+                StatusCode::kOperatorFailed);
+      job.recover().throw_if_failed();
+      kill_once(job, 1);
+      EXPECT_EQ(sum_steps(job, 1).code(), StatusCode::kRankFailed);
+      job.recover().throw_if_failed();
+    }
+    expect_mismatch(sum_steps(job, job.rank() == 1 ? 0 : 1), "a permanent failure");
+  });
+}
+
+// Rank 1 repeats step 0, and the others repeat step 1.
+TEST_F(EqualCallCounts, AFurtherFailureDoesNotHideARecoveryOfOneRank) {
+  run_on_ranks(kLaunch, [&](Communicator& job) {
+    sum_steps(job, 0).throw_if_failed();
+    if (job.rank() != 1) {
+      EXPECT_EQ(sum_steps(job, 1).code(), StatusCode::kRankFailed);
+    }
+    for (int attempt = 0; attempt < 2; ++attempt) {
+      job.recover().throw_if_failed();
+      expect_mismatch(sum_steps(job, job.rank() == 1 ? 0 : 1), "recover() without a failed call");
+    }
+  });
+}
+
+// Rank 1 repeats step 2, and the others repeat step 3, in the same run_with_recovery.
+TEST_F(EqualCallCounts, ARecoveryRequestAfterACallOfItsAttemptIsRefused) {
+  run_on_ranks(kLaunch, [&](Communicator& job) {
+    std::int64_t step = 0;
+    const Status status = run_with_recovery(job, [&] {
+      for (; step < 5; ++step) {
+        sum_steps(job, step).throw_if_failed();
+        if (step == 2 && job.rank() == 1 && job.get_recovery_count() == 0) throw RecoveryRequest("injected");
+      }
+    });
+    expect_mismatch(status, "recover() without a failed call");
+  });
+}
+
+// Rank 1 repeats day 0, while the others recover inside the loop of day 1.
+TEST_F(EqualCallCounts, ARankThatRepeatsALoopDoesNotJoinTheNextOne) {
+  run_on_ranks(kLaunch, [&](Communicator& job) {
+    Status status;
+    for (std::uint64_t day = 0; day < 2 && status.ok(); ++day) {
+      status = run_with_recovery(job, [&] {
+        DepositLoop{.deposit = day + 1}.run_and_check(job);
+        if (job.rank() == 1 && job.get_recovery_count() == 0) throw RecoveryRequest("injected");
+      });
+    }
+    EXPECT_THAT(status.message(), HasSubstr("give each loop its own output.identity"));
+  });
+}
+
+TEST_F(EqualCallCounts, AllRanksMayRepeatALoop) {
+  run_on_ranks(kLaunchWithRestarts, [&](Communicator& job) {
+    run_with_recovery(job, [&] {
+      DepositLoop{}.run_and_check(job);
+      if (job.rank() == 1 && job.get_recovery_count() < 2) throw RecoveryRequest("injected");
+      job.barrier().throw_if_failed();
+    }).throw_if_failed();
+    EXPECT_EQ(job.get_recovery_count(), 2U);
+  });
+}
+
+// A restart in the first loop's on_finish could not tell the two loops apart.
+TEST_F(EqualCallCounts, ARestartableJobRefusesASecondLoopWithoutAnIdentityWithoutAnyFault) {
+  for (const bool may_restart : {false, true}) {
+    run_on_ranks(may_restart ? kLaunchWithRestarts : kLaunch, [&](Communicator& job) {
+      DepositLoop{}.run_and_check(job);
+      const Status status = catch_error([&] { DepositLoop{.deposit = 2}.run_and_check(job); });
+      EXPECT_EQ(status.code(), may_restart ? StatusCode::kInvalidArgument : StatusCode::kOk) << status.message();
+    });
+  }
+}
+
+// If all ranks restart and omit the first loop, the second one would continue its finished run.
+TEST_F(EqualCallCounts, ARestartableJobRefusesSubgroupLoopsThatResumeOnePathWithoutIdentities) {
+  run_on_ranks(kLaunchWithRestarts, [&](Communicator& job) {
+    DepositLoop loop;
+    loop.options.output = {.directory = directory / "output", .resume = true};
+    for (const StatusCode expected : {StatusCode::kOk, StatusCode::kInvalidArgument}) {
+      Communicator group = job.split(0).value();
+      EXPECT_EQ(catch_error([&] { loop.run_and_check(group); }).code(), expected);
+    }
+  });
+}
+
+// The new process reads a later day from its file. No call of the job follows, so no call compares the marks.
+TEST_F(EqualCallCounts, ARestartedRankGetsTheInitialStateOfTheSurvivors) {
+  run_on_ranks(kLaunchWithRestarts, [&](Communicator& job) {
+    std::int64_t day = job.get_recovery_count() == 0 ? 3 : 5;
+    run_with_recovery(job, [&] {
+      restore_mark(job, day);
+      Communicator group = job.create_subgroup(std::array{0, 1, 2}, job.get_recovery_count());
+      sum_steps(group, day).throw_if_failed();
+      kill_once(job, 1);
+      group.barrier().throw_if_failed();
+    }).throw_if_failed();
+    EXPECT_EQ(day, 3);
+  });
+}
+
+TEST_F(EqualCallCounts, UnequalInitialStatesAreRefusedBeforeACallOfASubgroup) {
+  run_on_ranks(kLaunch, [&](Communicator& job) {
+    std::int64_t day = job.rank() == 1 ? 5 : 3;
+    const Status status = catch_error([&] {
+      restore_mark(job, day);
+      Communicator group = job.create_subgroup(std::array{0, 1, 2}, 0);
+      sum_steps(group, day).throw_if_failed();
+    });
+    expect_mismatch(status, "the initial state of restore_mark() differs");
+  });
+}
+
+using KnownIssueEqualCallCounts = EqualCallCounts;
+
+// The library gets the same calls as from a program that repeats its only scan after a restart.
+TEST_F(KnownIssueEqualCallCounts, ARestartIsRefusedIfTheOthersSkipTheirFirstCallAfterATransientFailure) {
+  const Records records = run_on_ranks(kLaunchWithRestarts, [&](Communicator& job) {
+    kill_once(job, 1);
+    if (job.get_recovery_count() == 0) {
+      EXPECT_EQ(sum_steps(job, 0).code(), StatusCode::kRankFailed);
+      job.recover().throw_if_failed();
+    }
+    print_record(job.barrier().ok() ? "accepted" : "refused");
+  });
+  if (is_rank_process()) return;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(records.at(0).at(0), "refused"), "accepted");
+}
+
+}  // namespace
+}  // namespace rankscan::test
