@@ -125,24 +125,25 @@ class PromiseCheck {
     if (operation_.has_exact_identity && operation_.identity != nullptr) {
       const AlignedBuffer identities = make_identity_vector();
       for (const std::byte* const vector : {state.get(), input_.get()}) {
-        constexpr std::string_view kCause = "has_exact_identity is false: x * identity or identity * x differs from x";
+        constexpr std::string_view kCause =
+            "has_exact_identity = true does not hold: x * identity or identity * x differs from x";
         compare_vectors(vector, combine_vectors(vector, identities.get()).get(), kCause);
         compare_vectors(vector, combine_vectors(identities.get(), vector).get(), kCause);
       }
     }
     if (prefix != nullptr) {
       compare_vectors(successor.get(), combine_vectors(carry_.get(), combine_vectors(prefix, input_.get()).get()).get(),
-                      "is_exact is false: (carry * prefix) * input differs from carry * (prefix * input)");
+                      "is_exact = true does not hold: (carry * prefix) * input differs from carry * (prefix * input)");
     }
     if (!is_in_place || failure_.has_failed()) return;
     const AlignedBuffer folded = copy_vector(state.get());
     program_.fold(step_, parameters_.get(), get_span(folded));
     compare_vectors(successor.get(), folded.get(),
-                    "is_in_place is false: what fold makes of the state differs from state * input");
+                    "is_in_place = true does not hold: what fold makes of the state differs from state * input");
     DiscardedOutput output;
     program_.apply(step_, parameters_.get(), get_span(state), output);
     compare_vectors(successor.get(), state.get(),
-                    "is_in_place is false: the state that apply leaves differs from state * input");
+                    "is_in_place = true does not hold: the state that apply leaves differs from state * input");
   }
 
   // Applies the operator to the first element and to the others separately.
@@ -154,7 +155,8 @@ class PromiseCheck {
                      copy_vector(input_.get(), element_bytes).get(), result.get(), element_count_ - 1);
     std::shift_right(result.get(), result.get() + byte_count_, static_cast<std::ptrdiff_t>(element_bytes));
     operation_.apply(operation_.context, state, input_.get(), result.get(), 1);
-    compare_vectors(successor, result.get(), "is_element_wise is false: state * input changes if the vectors are cut");
+    compare_vectors(successor, result.get(),
+                    "is_element_wise = true does not hold: state * input changes if the vectors are cut");
   }
 
   // Keeps the first difference of all comparisons.

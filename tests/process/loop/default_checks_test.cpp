@@ -162,7 +162,8 @@ void check_false_promise(Communicator& communicator, const std::filesystem::path
   };
   const Status status = catch_error([&] { run_loop(false); });
   EXPECT_EQ(status.code(), StatusCode::kInvalidArgument);
-  EXPECT_THAT(status.message(), StartsWith("step 5: verification failed on rank 1: element 0: is_in_place is false"));
+  EXPECT_THAT(status.message(),
+              StartsWith("step 5: verification failed on rank 1: element 0: is_in_place = true does not hold"));
   communicator.recover().throw_if_failed();
   run_loop(true);
   expect_counting_output(directory);

@@ -96,9 +96,10 @@ TEST_P(FalsePromise, AnOperatorThatIsNotAssociativeFailsTheLoop) {
         loop.run(std::vector<std::int64_t>(element_count), kGetNoParameters, add_one, kIgnoreState);
       });
       EXPECT_EQ(status.code(), StatusCode::kInvalidArgument);
-      EXPECT_THAT(status.message(),
-                  testing::AllOf(StartsWith("step 0: verification failed on rank 1: element 0: is_exact is false"),
-                                 HasSubstr("subtract")));
+      EXPECT_THAT(
+          status.message(),
+          testing::AllOf(StartsWith("step 0: verification failed on rank 1: element 0: is_exact = true does not hold"),
+                         HasSubstr("subtract")));
     }
   });
 }
@@ -132,8 +133,9 @@ TEST_P(FalsePromise, AnIdentityThatIsNotNeutralIsApplied) {
         EXPECT_THAT(expected.carry, testing::ElementsAre(5, 5, 5, 5, 5, 5, 5, 0));
       });
       EXPECT_TRUE(status.ok() ||
-                  (is_exact && status.message().starts_with(
-                                   "step 199: verification failed on rank 0: element 7: has_exact_identity is false")))
+                  (is_exact &&
+                   status.message().starts_with(
+                       "step 199: verification failed on rank 0: element 7: has_exact_identity = true does not hold")))
           << status.message();
     }
   });
@@ -156,7 +158,8 @@ TEST_P(FalsePromise, AnOperatorThatIsNotElementWiseGetsWholeVectors) {
       const Status status = run_and_record(communicator, [&] {
         EXPECT_EQ(loop.run(std::vector<std::int64_t>(8), kGetNoParameters, fold, kIgnoreState).carry[0], 120 * 121 / 2);
       });
-      EXPECT_TRUE(status.ok() || (is_exact && status.message().find("is_element_wise is false") != std::string::npos))
+      EXPECT_TRUE(status.ok() ||
+                  (is_exact && status.message().find("is_element_wise = true does not hold") != std::string::npos))
           << status.message();
     }
   });
@@ -204,7 +207,7 @@ TEST_P(FalsePromise, AnIdentityThatChangesOnlyTheSignOfAZeroIsApplied) {
     const Status status = run_and_record(communicator, [&] {
       EXPECT_FALSE(std::signbit(loop.run({0, 0, 0, 0, 0, 0, 0, -0.0}, kGetNoParameters, fold, kIgnoreState).carry[7]));
     });
-    EXPECT_THAT(status.message(), testing::AnyOf("", HasSubstr("element 7: has_exact_identity is false")));
+    EXPECT_THAT(status.message(), testing::AnyOf("", HasSubstr("element 7: has_exact_identity = true does not hold")));
   });
 }
 
