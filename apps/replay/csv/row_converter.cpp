@@ -43,11 +43,13 @@ void RowConverter::convert_chunk(std::string_view text, ParseState& state, RowBa
   batch.first_line = state.line;
   Tokenizer tokenizer(text, layout_.dialect, state.line);
   bool is_data_row = false;
+  std::size_t field_count = 0;  // As written.
   try {
     while (tokenizer.read_row(fields_)) {
       state.line = tokenizer.get_line();
       is_data_row = layout_.shape.is_data_row(fields_, tokenizer.get_row_text(), state);
       if (is_data_row) {
+        field_count = fields_.size();
         convert_or_skip_row(tokenizer.get_row_text(), state, batch);
       }
     }
@@ -55,7 +57,7 @@ void RowConverter::convert_chunk(std::string_view text, ParseState& state, RowBa
     throw_line_error(tokenizer.get_line(), error.what());
   }
   if (is_data_row && text.back() != '\n' && text.back() != '\r') {
-    note_unterminated_row(tokenizer.get_row_text(), state);
+    note_unterminated_row(tokenizer.get_row_text(), field_count, state.summary);
   }
   state.line = tokenizer.get_next_line();
   state.summary.row_count += batch.get_row_count();
@@ -254,16 +256,17 @@ void RowConverter::check_new_event(std::string_view key) {
   }
 }
 
-void RowConverter::note_unterminated_row(std::string_view row_text, ParseState& state) const {
+void RowConverter::note_unterminated_row(std::string_view row_text, std::size_t field_count,
+                                         FileSummary& summary) const {
   constexpr RoleSet kNumberRoles{Role::kQuantity, Role::kPrice, Role::kMultiplier, Role::kFee};
   constexpr RoleSet kTextRoles{Role::kSymbol, Role::kAccount, Role::kSide, Role::kKey, Role::kReference};
-  const BoundColumn& column = binding_.columns[layout_.shape.names.size() - 1];
-  // A delimiter closes the last field only if it follows that field, and does not begin it.
-  const bool is_closed = row_text.ends_with('"') || state.get_line(Convention::kTrailingDelimiter) != 0;
-  if (!is_closed &&
-      (column.declaration.roles.intersects(kNumberRoles) || column.declaration.roles.intersects(kTextRoles))) {
-    state.summary.unterminated_column = column.name;
-    state.summary.is_unterminated_number = column.declaration.roles.intersects(kNumberRoles);
+  if (row_text.ends_with('"') || field_count > layout_.shape.names.size()) {
+    return;
+  }
+  const BoundColumn& column = binding_.columns[field_count - 1];
+  if (column.declaration.roles.intersects(kNumberRoles) || column.declaration.roles.intersects(kTextRoles)) {
+    summary.unterminated_column = column.name;
+    summary.is_unterminated_number = column.declaration.roles.intersects(kNumberRoles);
   }
 }
 

@@ -31,7 +31,7 @@ class RowConverter {
   [[nodiscard]] std::int64_t read_sequence_number() const;
   [[nodiscard]] Amendment read_amendment(RowAction action, const RowValues& values, bool has_book);
   void check_new_event(std::string_view key);
-  void note_unterminated_row(std::string_view row_text, ParseState& state) const;
+  void note_unterminated_row(std::string_view row_text, std::size_t field_count, FileSummary& summary) const;
 
   const FileLayout& layout_;
   const ColumnBinding& binding_;

@@ -15,6 +15,10 @@ namespace rankscan::replay {
   return later == 0 ? earlier : later | (later >> 32U == 0 ? earlier >> 32U << 32U : 0);
 }
 
+// The high half of a last_event_hash that identifies a whole input of an earlier format version, and none of its
+// events.
+inline constexpr std::uint64_t kInputHashMark = std::uint64_t{UINT32_MAX} << 32U;
+
 struct BookRow {
   std::string name;  // See book_name.hpp.
   AffineState state{};

@@ -10,6 +10,7 @@
 #include "replay/hash.hpp"
 #include "replay/input/binary/checked_read.hpp"
 #include "replay/input/binary/input_tables.hpp"
+#include "replay/input/book_row.hpp"
 #include "replay/migration/legacy_amounts.hpp"
 
 namespace rankscan::replay {
@@ -89,7 +90,8 @@ std::vector<std::string> read_legacy_symbols(const File& file, std::uint64_t off
 LegacyMetadata::LegacyMetadata(std::shared_ptr<File> file, const EventSummary& summary)
     : file_(std::move(file)),
       fingerprint_(summary.fingerprint),
-      books_(summary.book_names.size(), {.last_event_hash = hash_object(summary.event_count, get_input_id(summary))}) {}
+      books_(summary.book_names.size(),
+             {.last_event_hash = kInputHashMark | hash_object(summary.event_count, get_input_id(summary))}) {}
 
 std::uint64_t LegacyMetadata::load_time_table(std::uint64_t offset, std::uint32_t version) {
   const std::size_t book_bytes = version >= kPropertiesVersion ? sizeof(StoredBook) : sizeof(StoredBook::times);

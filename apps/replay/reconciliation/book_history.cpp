@@ -18,14 +18,17 @@ const char* get_order_advice(RowOrder row_order) {
 
 }  // namespace
 
+std::uint32_t hash_final_event(const Event& event, const EventTime& time, std::string_view key,
+                               std::uint64_t name_hash) {
+  const bool is_identified = !key.empty() && has_date(time);
+  const std::uint64_t seed = hash_object(time.nanoseconds, is_identified ? name_hash : hash_event(event, name_hash));
+  return std::max(1U, static_cast<std::uint32_t>(hash_bytes(std::as_bytes(std::span(key)), seed)));
+}
+
 std::uint32_t hash_final_event(const EventBatch& batch, std::size_t index, std::uint64_t name_hash) {
   const EventAnnotations& annotations = batch.annotations;
-  const EventTime time = annotations.times.empty() ? EventTime() : annotations.times[index];
-  const std::string_view key = annotations.keys.empty() ? std::string_view() : annotations.keys[index];
-  const bool is_identified = !key.empty() && has_date(time);
-  const std::uint64_t seed =
-      hash_object(time.nanoseconds, is_identified ? name_hash : hash_event(batch.events[index], name_hash));
-  return std::max(1U, static_cast<std::uint32_t>(hash_bytes(std::as_bytes(std::span(key)), seed)));
+  return hash_final_event(batch.events[index], annotations.times.empty() ? EventTime() : annotations.times[index],
+                          annotations.keys.empty() ? std::string_view() : annotations.keys[index], name_hash);
 }
 
 bool Reversals::follow_event(const EventTime& position_event_time) const noexcept {

@@ -26,6 +26,8 @@ namespace rankscan::replay {
 
 // A half of BookRow::last_event_hash, which is never 0. A key and a date identify an event even if another delivery of
 // it has other values.
+[[nodiscard]] std::uint32_t hash_final_event(const Event& event, const EventTime& time, std::string_view key,
+                                             std::uint64_t name_hash);
 [[nodiscard]] std::uint32_t hash_final_event(const EventBatch& batch, std::size_t index, std::uint64_t name_hash);
 
 // The reversals of a range of events.

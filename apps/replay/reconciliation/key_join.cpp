@@ -196,11 +196,13 @@ class KeyJoin {
       refuse_row(row, row.key, &first,
                  "the trade with the key {key} follows its own cancellation ({earlier}); sort the rows or the files{}",
                  kReinstatementAdvice);
-    } else if (row.action == RowAction::kBook && state.has_trade_row) {
-      add_to_trade(std::move(row), first, state);  // Only the trade's amendments show whether its key is free again.
-    } else if (policy_ == DuplicatePolicy::kKeep) {
+      return;
+    }
+    // Only the trade's amendments show whether its key is free again.
+    const bool may_be_amended = row.action == RowAction::kBook && state.has_trade_row;
+    if (!may_be_amended && policy_ == DuplicatePolicy::kKeep) {
       state.is_ambiguous = true;
-    } else if (check_repetition(row, first) && row.action == RowAction::kBook) {
+    } else if (may_be_amended || (check_repetition(row, first) && row.action == RowAction::kBook)) {
       add_to_trade(std::move(row), first, state);
     }  // A repeated amendment is skipped where its reference is resolved.
   }

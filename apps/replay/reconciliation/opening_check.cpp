@@ -104,7 +104,8 @@ class OpeningChecker {
         checks_order ? compare_times(history.times.first, row->last_time) : TimeRelation::kLater;
     // An equal time may be that of the day's next batch. Only the hashes of times in one form can show that it is not.
     if (relation == TimeRelation::kEqual && read_batches_ && row->last_event_hash != 0 &&
-        history.first_event_hash != 0 && history.times.first.nanoseconds == row->last_time.nanoseconds) {
+        row->last_event_hash < kInputHashMark && history.first_event_hash != 0 &&
+        history.times.first.nanoseconds == row->last_time.nanoseconds) {
       if (schema_.duplicate_policy != DuplicatePolicy::kKeep) {
         adjoining_name_hashes_.resize(input_.book_names.size());
         adjoining_name_hashes_[book] = hash_bytes(std::as_bytes(std::span(input_.book_names[book])));
@@ -130,8 +131,15 @@ class OpeningChecker {
       const std::uint32_t book = batch.events[index].book;
       if (!adjoining_name_hashes_[book]) continue;
       const std::uint64_t last_hashes = opening_rows_[book]->last_event_hash;
-      const std::uint32_t hash = hash_final_event(batch, index, *adjoining_name_hashes_[book]);
-      if (hash == static_cast<std::uint32_t>(last_hashes) || hash == last_hashes >> 32U) {
+      const auto is_last = [&](std::uint32_t hash) {
+        return hash == static_cast<std::uint32_t>(last_hashes) || hash == last_hashes >> 32U;
+      };
+      // The earlier delivery may have had no keys. One of an earlier format version has no time for each event either.
+      const std::uint64_t name_hash = *adjoining_name_hashes_[book];
+      const Event& event = batch.events[index];
+      const std::vector<EventTime>& times = batch.annotations.times;
+      if (is_last(hash_final_event(batch, index, name_hash)) || is_last(hash_final_event(event, {}, "", name_hash)) ||
+          (!times.empty() && is_last(hash_final_event(event, times[index], "", name_hash)))) {
         throw InputError(fmt::format(
             "{}: {} already has this event, so it would be applied twice; open with the books before these trades, or "
             "pass --duplicates keep if the event applies again",

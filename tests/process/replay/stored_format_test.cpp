@@ -96,6 +96,23 @@ TEST(StoredFormats, AnEarlierInputIsCombinedOnlyOnRequestAndItsTimesAreChecked) 
   }
 }
 
+TEST(StoredFormats, ALastDayIsNotAppliedAgainToTheClosingBooksOfAnEarlierInput) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path closing_path = directory.get_path() / "closing.csv";
+  const std::filesystem::path trades_path = directory.get_path() / "trades.csv";
+  const std::filesystem::path copy_path = directory.get_path() / "copy.bin";
+  const std::string stored_path = get_stored_path("0.3.0/trades-7.bin");
+  ASSERT_EQ(run_rankscan("convert", {stored_path, copy_path}).exit_status, 0);
+  std::ofstream(trades_path)
+      << "date,symbol,side,quantity,price\n2031-03-13,XYZ,buy,2.79,106.551\n2031-03-13,XYZ,buy,1,1\n";
+  for (const std::string& path : {stored_path, copy_path.string()}) {
+    run_replay("-n 1", {"--trades", path, "--closing", closing_path});
+    EXPECT_THAT(run_rankscan("replay -n 1", {"--trades", trades_path, "--opening", closing_path}).standard_error,
+                testing::HasSubstr("applied twice"))
+        << path;
+  }
+}
+
 TEST(StoredFormats, ARunOfGeneratedEventsResumes) {
   for (const std::string rank_count : {"2", "1", "3"}) {
     EXPECT_EQ(

@@ -84,6 +84,10 @@ TEST(OpeningCheck, ABatchMayBeginAtTheLastTimeIfItLacksTheLastEvent) {
       },
       is_refused_with("until 2031-03-14"));
 
+  EXPECT_THAT(
+      open_night(closing, {"Trade ID," + kHeader + "2,2031-03-14,A,buy,2,10,USD\n3,2031-03-14,A,buy,3,10,USD\n"}),
+      is_refused_with("line 3: .*applied twice"));
+
   const auto make_keyed_rows = [](int last_price) {
     return fmt::format("Trade ID,{0}1,2031-03-14,A,buy,1,10,USD\n2,2031-03-14,A,buy,2,{1},USD\n", kHeader, last_price);
   };

@@ -269,6 +269,7 @@ TEST(InputEnd, AnEventCountDoesNotReplaceTheLastLineEnd) {
     EXPECT_EQ(convert_events({text}).size(), 1);
     EXPECT_THAT(convert_counted(text), is_refused_with("no line end"));
   }
+  expect_refusal({"symbol;side;quantity;price;\nA;buy;1;25;\nA;buy;1;2"}, "no line end.*price");
   EXPECT_NO_THROW(convert_counted(kUntimedHeader + "A,buy,1,12,")());
 }
 
