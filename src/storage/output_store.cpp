@@ -230,6 +230,7 @@ StepRange OutputStore::commit(Checkpoint checkpoint) {
   }
   submit_output_before(manifest_.step_count);
   const bool is_first_call = std::exchange(stage_, Stage::kCommitting) != Stage::kCommitting;
+  if (is_first_call) replicator_.invalidate_only_copy();
   const OutputState state =
       checkpointer_.complete_output(last_checkpoint_, environment_.describe_host().is_draining, true);
   if (state.is_saved) {

@@ -125,6 +125,10 @@ Replicator::Evaluation Replicator::evaluate_copies(std::uint64_t end_step) {
   return evaluation;
 }
 
+void Replicator::invalidate_only_copy() {
+  if (is_leader() && (copy_count_ == 1 || layout_.get_nodes()[node_index_].is_shared)) service_->clear_catalogs();
+}
+
 OutputState Replicator::complete_copies(const Completion& completion) {
   const bool has_foreign_change = completion.has_foreign_change || (is_leader() && service_->take_foreign_change());
   if (io_.group.reduce_max(has_foreign_change ? 1 : 0) != 0 && is_leader()) service_->clear_catalogs();

@@ -44,6 +44,10 @@ class Replicator {
   // Collective, after a scan of kSync. Plans the transfers again if some are lacking.
   bool evaluate_checkpoint(std::uint64_t step) { return evaluate_copies(step).state.is_saved; }
 
+  // Lets the next scan read this node's files again if they are the only copy. No other copy then masks what the device
+  // has corrupted since the read-back.
+  void invalidate_only_copy();
+
   struct Completion {
     std::uint64_t end_step = 0;
     bool has_foreign_change = false;  // See PartWriter.

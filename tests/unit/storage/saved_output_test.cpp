@@ -89,6 +89,21 @@ TEST_F(SavedOutput, OutputThatNeverReachesTheDeviceIsRecomputed) {
   expect_committed_output(config);
 }
 
+TEST_F(SavedOutput, AnOnlyCopyThatTheDeviceCorruptsAfterItsReadBackIsRecomputed) {
+  for (const int copy_count : {1, 2}) {
+    disk = std::make_shared<ModelDisk>();
+    // With two copies requested, the directory is shared.
+    config.disks = {copy_count == 2 ? disk : std::make_shared<ModelDisk>(), disk};
+    config.copy_count = copy_count;
+    has_fault = false;
+    ModelJob job(config);
+    inject_after_checkpoint(job, [&] { disk->corrupt_device(kPartPath, 100); });
+    ASSERT_TRUE(job.run().ok());
+    ASSERT_TRUE(has_fault);
+    EXPECT_EQ(check_saved_output(lose_power(config)), kModelStepCount);
+  }
+}
+
 TEST_F(SavedOutput, OutputThatAnotherProgramChangesAfterItsReadBackIsRecomputed) {
   ModelJob job(config);
   inject_after_checkpoint(job, [&] { disk->edit_file(kPartPath, [](auto& bytes) { bytes.at(100) ^= std::byte{1}; }); });
