@@ -38,14 +38,21 @@ class PromiseCheck {
         input_(make_identity_vector()) {}
 
   StepFailure find_first_failure(bool is_in_place) {
-    has_thrown_ = !catch_exception([&] {
-                     parameters_ = program_.get_parameters(step_, get_span(carry_), nullptr);
-                     program_.fold(step_, parameters_.get(), get_span(input_));
-                   }).ok();
+    const Status fold_status = catch_exception([&] {
+      parameters_ = program_.get_parameters(step_, get_span(carry_), nullptr);
+      program_.fold(step_, parameters_.get(), get_span(input_));
+    });
+    if (reduce_or(!fold_status.ok())) return {};
     const AlignedBuffer prefix = scan_inputs();
-    if (reduce_or(has_thrown_)) return {};
-    std::ignore =
-        catch_exception([&] { check_promises(communicator_.rank() > 0 ? prefix.get() : nullptr, is_in_place); });
+    AlignedBuffer state = copy_vector(carry_.get());
+    const bool has_prefix = communicator_.rank() > 0;
+    const bool has_state =
+        !has_prefix || catch_exception([&] { state = combine_vectors(carry_.get(), prefix.get()); }).ok();
+    if (reduce_or(has_thrown_ || !has_state)) {
+      check_rank_after_rank(is_in_place);
+    } else {
+      std::ignore = catch_exception([&] { check_promises(state, has_prefix ? prefix.get() : nullptr, is_in_place); });
+    }
     const auto select_earlier = [](const StepFailure& lower, const StepFailure& upper) noexcept {
       return select_earlier_failure(lower, upper);
     };
@@ -117,10 +124,21 @@ class PromiseCheck {
     return flag != 0;
   }
 
-  // The operator's promises come first, because the others are stated in terms of it. `prefix` is null on rank 0.
-  void check_promises(const std::byte* prefix, bool is_in_place) {
-    const AlignedBuffer state = prefix != nullptr ? combine_vectors(carry_.get(), prefix) : copy_vector(carry_.get());
-    const AlignedBuffer successor = combine_vectors(state.get(), input_.get());
+  // For a step whose partial results throw. It takes two calls for each rank up to the first counterexample.
+  void check_rank_after_rank(bool is_in_place) {
+    AlignedBuffer state = copy_vector(carry_.get());
+    for (int rank = 0; rank < communicator_.size(); ++rank) {
+      const bool has_successor = rank != communicator_.rank() ||
+                                 catch_exception([&] { state = check_promises(state, nullptr, is_in_place); }).ok();
+      if (reduce_or(!has_successor || failure_.has_failed())) return;
+      communicator_.broadcast(get_span(state), rank).throw_if_failed();
+    }
+  }
+
+  // Returns state·input, and may overwrite `state`. `prefix` is optional. The operator's promises come first, because
+  // the others are stated in terms of it.
+  AlignedBuffer check_promises(const AlignedBuffer& state, const std::byte* prefix, bool is_in_place) {
+    AlignedBuffer successor = combine_vectors(state.get(), input_.get());
     if (operation_.is_element_wise) check_element_wise(state.get(), successor.get());
     if (operation_.has_exact_identity && operation_.identity != nullptr) {
       const AlignedBuffer identities = make_identity_vector();
@@ -132,10 +150,14 @@ class PromiseCheck {
       }
     }
     if (prefix != nullptr) {
-      compare_vectors(successor.get(), combine_vectors(carry_.get(), combine_vectors(prefix, input_.get()).get()).get(),
-                      "is_exact = true does not hold: (carry * prefix) * input differs from carry * (prefix * input)");
+      // prefix·input can overflow although no state does.
+      std::ignore = catch_exception([&] {
+        compare_vectors(
+            successor.get(), combine_vectors(carry_.get(), combine_vectors(prefix, input_.get()).get()).get(),
+            "is_exact = true does not hold: (carry * prefix) * input differs from carry * (prefix * input)");
+      });
     }
-    if (!is_in_place || failure_.has_failed()) return;
+    if (!is_in_place || failure_.has_failed()) return successor;
     const AlignedBuffer folded = copy_vector(state.get());
     program_.fold(step_, parameters_.get(), get_span(folded));
     compare_vectors(successor.get(), folded.get(),
@@ -144,6 +166,7 @@ class PromiseCheck {
     program_.apply(step_, parameters_.get(), get_span(state), output);
     compare_vectors(successor.get(), state.get(),
                     "is_in_place = true does not hold: the state that apply leaves differs from state * input");
+    return successor;
   }
 
   // Applies the operator to the first element and to the others separately.
