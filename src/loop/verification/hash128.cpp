@@ -5,6 +5,7 @@
 
 #include <array>
 
+#include "base/hash_avx2.hpp"
 #include "base/instruction_set.hpp"
 
 namespace rankscan::loop {
@@ -12,7 +13,8 @@ namespace rankscan::loop {
 [[gnu::hot]] Hash128 hash_bytes(std::span<const std::byte> bytes) noexcept {
 #if defined(__x86_64__)
   if (bytes.size() > XXH3_MIDSIZE_MAX && has_instruction_set(InstructionSet::kAvx2)) {
-    return hash_bytes_avx2(bytes.data(), bytes.size());
+    const __uint128_t hash = compute_hash128_avx2(bytes.data(), bytes.size());
+    return {static_cast<std::uint64_t>(hash), static_cast<std::uint64_t>(hash >> 64U)};
   }
 #endif
   const XXH128_hash_t hash = XXH3_128bits(bytes.data(), bytes.size());

@@ -27,8 +27,6 @@ struct Hash128 {
 
 // XXH3-128.
 [[nodiscard]] Hash128 hash_bytes(std::span<const std::byte> bytes) noexcept;
-// Defined on x86-64 only. hash_bytes selects it.
-[[nodiscard]] Hash128 hash_bytes_avx2(const std::byte* bytes, std::size_t byte_count) noexcept;
 // The hash of all three arguments.
 [[nodiscard]] Hash128 hash_with_position(Hash128 value, std::uint64_t step, std::uint64_t position) noexcept;
 

@@ -3,13 +3,14 @@
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
+#include "base/hash_avx2.hpp"
 #include "base/instruction_set.hpp"
 
 namespace rankscan::storage {
 
 [[gnu::hot]] std::uint64_t compute_checksum(std::span<const std::byte> bytes, std::uint64_t seed) noexcept {
 #if defined(__x86_64__)
-  if (has_instruction_set(InstructionSet::kAvx2)) return compute_checksum_avx2(bytes.data(), bytes.size(), seed);
+  if (has_instruction_set(InstructionSet::kAvx2)) return compute_hash64_avx2(bytes.data(), bytes.size(), seed);
 #endif
   return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
 }

@@ -16,10 +16,6 @@ namespace rankscan::storage {
   return compute_checksum(std::as_bytes(std::span(text))) | 1U;
 }
 
-// Defined on x86-64 only. compute_checksum selects it.
-[[nodiscard]] std::uint64_t compute_checksum_avx2(const std::byte* bytes, std::size_t byte_count,
-                                                  std::uint64_t seed) noexcept;
-
 // The checksum of the chunks that read_chunk() returns before an empty one.
 [[nodiscard]] std::uint64_t compute_stream_checksum(const std::function<std::span<const std::byte>()>& read_chunk);
 
