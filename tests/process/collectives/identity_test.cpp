@@ -70,8 +70,9 @@ std::uint64_t run_loop(Communicator& communicator, const auto& operation) {
   return hash_lines(result.carry, result.digest);
 }
 
-// The reference is the same function as a whole-vector operator that is not declared element-wise.
-void compare_with_reference(Communicator& communicator, const auto& run) {
+// The reference is the same function as a whole-vector operator that is not declared element-wise. A loop cannot verify
+// the has_exact_identity of a rounding operator, so it copies an element only if both operands are the identity.
+void compare_with_reference(Communicator& communicator, bool is_loop, const auto& run) {
   for (const bool is_exact : {true, false}) {
     std::array<std::uint64_t, 2> counts{};
     auto& [reference_count, count] = counts;
@@ -87,7 +88,7 @@ void compare_with_reference(Communicator& communicator, const auto& run) {
                                 {.is_exact = is_exact, .has_exact_identity = true})),
               expected);
     communicator.all_reduce(counts, counts, make_sum_operator<std::uint64_t>()).throw_if_failed();
-    EXPECT_LT(count, reference_count / 3) << "is_exact " << is_exact;
+    EXPECT_LT(count, is_loop && !is_exact ? reference_count * 2 / 3 : reference_count / 3) << "is_exact " << is_exact;
   }
 }
 
@@ -107,13 +108,14 @@ using Identities = LayoutTest;
 
 TEST_P(Identities, AreCopiedInCalls) {
   run_on_ranks("-n 5 --timeout 30s " + GetParam(), [](Communicator& communicator) {
-    compare_with_reference(communicator, [](auto&&... arguments) { return run_calls(arguments...); });
+    compare_with_reference(communicator, /*is_loop=*/false,
+                           [](auto&&... arguments) { return run_calls(arguments...); });
   });
 }
 
 TEST_P(Identities, AreCopiedInTheStepLoop) {
   run_on_ranks("-n 5 --timeout 30s " + GetParam(), [](Communicator& communicator) {
-    compare_with_reference(communicator, [](auto&&... arguments) { return run_loop(arguments...); });
+    compare_with_reference(communicator, /*is_loop=*/true, [](auto&&... arguments) { return run_loop(arguments...); });
   });
 }
 
