@@ -6,6 +6,8 @@
 
 #include <new>
 
+#include "system/file_descriptor.hpp"
+
 namespace rankscan::launcher {
 
 MetricsConnection::MetricsConnection(bufferevent* socket, std::chrono::milliseconds lifetime)
@@ -29,10 +31,14 @@ MetricsConnection::MetricsConnection(bufferevent* socket, std::chrono::milliseco
 MetricsConnection::~MetricsConnection() {
   ::evbuffer_remove_cb_entry(::bufferevent_get_input(socket_), byte_counter_);
   close_socket();
+  // The events are removed before the descriptor is closed, because another thread may reuse its number at once.
+  // BEV_OPT_CLOSE_ON_FREE alone would defer the close, so a burst of connections could exhaust the descriptors.
+  const FileDescriptor descriptor(::bufferevent_getfd(socket_));
+  ::bufferevent_setfd(socket_, -1);
   ::bufferevent_decref(socket_);
 }
 
-// The server removes its callbacks when it closes the descriptor.
+// The server removes its callbacks when it ends the connection.
 bool MetricsConnection::is_closed() const {
   bufferevent_event_cb on_event = nullptr;
   ::bufferevent_getcb(socket_, nullptr, nullptr, &on_event, nullptr);

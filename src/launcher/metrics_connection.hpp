@@ -17,6 +17,7 @@ class MetricsConnection {
   static constexpr std::size_t kMaxReceivedBytes = 16'384;
 
   // Shares `socket` with the HTTP server, and has the server close it after `lifetime` or kMaxReceivedBytes.
+  // `socket` has BEV_OPT_CLOSE_ON_FREE, so its descriptor stays open until this object is destroyed.
   MetricsConnection(bufferevent* socket, std::chrono::milliseconds lifetime);
   MetricsConnection(const MetricsConnection&) = delete;
   MetricsConnection& operator=(const MetricsConnection&) = delete;

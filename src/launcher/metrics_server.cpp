@@ -63,7 +63,7 @@ MetricsServer::MetricsServer(int listener, protocol::JobReport report, std::chro
   ::evhttp_set_max_body_size(server_.get(), 0);
   ::evhttp_set_bevcb(server_.get(), on_connection, this);
   ::evconnlistener_set_error_cb(::evhttp_bound_socket_get_listener(socket), on_accept_error);
-  thread_ = std::thread(::event_base_dispatch, events_.get());
+  thread_ = std::thread(&MetricsServer::dispatch_events, this);
 }
 
 MetricsServer::~MetricsServer() {
@@ -76,11 +76,21 @@ void MetricsServer::set_report(protocol::JobReport report) {
   report_ = std::move(report);
 }
 
-bufferevent* MetricsServer::add_connection() {
+void MetricsServer::dispatch_events() {
+  while (::event_base_loop(events_.get(), EVLOOP_ONCE) == 0 && ::event_base_got_break(events_.get()) == 0) {
+    remove_closed_connections();
+  }
+}
+
+void MetricsServer::remove_closed_connections() {
   connections_.remove_if([](const MetricsConnection& connection) { return connection.is_closed(); });
+}
+
+bufferevent* MetricsServer::add_connection() {
+  remove_closed_connections();
   if (connections_.size() == kMaxConnectionCount) connections_.pop_front();
-  // Without BEV_OPT_CLOSE_ON_FREE the server closes the descriptor itself, and does not wait for the last reference.
-  bufferevent* socket = ::bufferevent_socket_new(events_.get(), -1, 0);
+  // Without BEV_OPT_CLOSE_ON_FREE the HTTP server would close the descriptor while its events are still registered.
+  bufferevent* socket = ::bufferevent_socket_new(events_.get(), -1, BEV_OPT_CLOSE_ON_FREE);
   if (socket != nullptr) connections_.emplace_back(socket, connection_lifetime_);
   return socket;
 }

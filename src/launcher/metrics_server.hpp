@@ -35,6 +35,8 @@ class MetricsServer {
   void set_report(protocol::JobReport report);
 
  private:
+  void dispatch_events();
+  void remove_closed_connections();
   bufferevent* add_connection();
   void answer_request(evhttp_request* request);
 

@@ -1,11 +1,13 @@
 // No client of --metrics can take the descriptors or the memory of the process that serves it.
 #include "launcher/metrics_server.hpp"
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <poll.h>
 
 #include <array>
 #include <csignal>
+#include <cstring>
 
 #include "harness/subprocess.hpp"
 #include "system/system_error.hpp"
@@ -23,12 +25,29 @@ bool send_text(const FileDescriptor& client, std::string_view text) {
   return ::send(client.get(), text.data(), text.size(), MSG_NOSIGNAL) == std::ssize(text);
 }
 
-bool is_closed_by_server(const FileDescriptor& client) {
-  pollfd request{.fd = client.get(), .events = POLLRDHUP};
+bool is_closed_by_peer(const FileDescriptor& socket) {
+  pollfd request{.fd = socket.get(), .events = POLLRDHUP};
   return ::poll(&request, 1, 0) == 1;
 }
 
 std::size_t count_open_descriptors() { return std::distance(std::filesystem::directory_iterator("/proc/self/fd"), {}); }
+
+// Returns the descriptor of this process that is connected to `client`, or -1.
+int find_peer_descriptor(const FileDescriptor& client) {
+  sockaddr_storage client_address{};
+  socklen_t length = sizeof client_address;
+  check_system_call(::getsockname(client.get(), reinterpret_cast<sockaddr*>(&client_address), &length), "getsockname");
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    const int descriptor = std::stoi(entry.path().filename());
+    sockaddr_storage peer_address{};
+    socklen_t peer_length = sizeof peer_address;
+    if (::getpeername(descriptor, reinterpret_cast<sockaddr*>(&peer_address), &peer_length) == 0 &&
+        std::memcmp(&peer_address, &client_address, length) == 0) {
+      return descriptor;
+    }
+  }
+  return -1;
+}
 
 class MetricsClients : public testing::Test {
  protected:
@@ -77,7 +96,7 @@ TEST_F(MetricsClients, ClosedConnectionsDoNotCountTowardsTheLimit) {
   start_server();
   const FileDescriptor idle_client = connect_client();
   for (std::size_t index = 0; index < 2 * MetricsServer::kMaxConnectionCount; ++index) expect_successful_scrape();
-  EXPECT_FALSE(is_closed_by_server(idle_client));
+  EXPECT_FALSE(is_closed_by_peer(idle_client));
 }
 
 TEST_F(MetricsClients, AClientThatOnlySendsIsDisconnected) {
@@ -105,6 +124,32 @@ TEST_F(MetricsClients, AClientCannotExtendItsConnectionBySendingSlowly) {
     return !send_text(client, "G");
   }));
   EXPECT_LT(sent_bytes, 8192);  // The limit on a request did not end it.
+}
+
+// A rank between fork and exec shares the server's sockets, so closing one does not end its epoll registration.
+TEST_F(MetricsClients, TheServerDoesNotReadFromTheReusedDescriptorOfAClosedConnection) {
+  start_server();
+  std::array<int, 2> ends{};
+  check_system_call(::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_NONBLOCK, 0, ends.data()), "create a socket pair");
+  const FileDescriptor rank_socket(ends[0]);
+  const FileDescriptor agent_socket(ends[1]);
+  constexpr std::string_view kRankMessage = "attach";
+  ASSERT_TRUE(send_text(rank_socket, kRankMessage));
+
+  const FileDescriptor client = connect_client();
+  int server_descriptor = -1;
+  ASSERT_TRUE(wait_until([&] { return (server_descriptor = find_peer_descriptor(client)) >= 0; }));
+  const FileDescriptor inherited_socket(::dup(server_descriptor));
+  ASSERT_TRUE(send_text(client, kRequest));
+  ASSERT_TRUE(wait_until([&] { return ::fcntl(server_descriptor, F_GETFD) < 0; }));
+  const FileDescriptor reused_descriptor(::fcntl(agent_socket.get(), F_DUPFD, server_descriptor));
+  ASSERT_EQ(reused_descriptor.get(), server_descriptor);
+
+  ::shutdown(client.get(), SHUT_WR);
+  ASSERT_TRUE(wait_until([&] { return is_closed_by_peer(inherited_socket); }));
+  expect_successful_scrape();  // The server handles the earlier event first.
+  std::array<char, 16> message{};
+  EXPECT_EQ(::recv(agent_socket.get(), message.data(), message.size(), MSG_DONTWAIT), std::ssize(kRankMessage));
 }
 
 }  // namespace
