@@ -29,7 +29,7 @@ The read-back now follows the write within about a second, instead of following 
 after that is not found by the job; before, the same held for whatever it corrupted after the final read. A change by another
 program is still found. The reader cannot tell it from an append, so the writer compares the change time around its own
 writes, and any difference makes the job read everything again. On a file system with unreliable times that costs what the
-read-back cost before.
+read-back cost before. An only copy was later [given its final read again](../bugs/storage/only-copy-corrupted-after-its-read-back.md).
 
 ## Where the server runs
 
