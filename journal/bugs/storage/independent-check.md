@@ -43,7 +43,8 @@ device; a checkpoint follows its output, and the last one follows the commit rec
 Of the changed and removed tests, one had lost a promise, and is restored. The test of a stop during a recomputation went with
 the background repair, and no direct replacement was found.
 
-## An unsolved hang at the start
+## A hang at the start
 Five times in these 839 jobs, no job formed, and all hosts printed "still missing: rank R on host H". R was always the first rank of
 its host. It happened at a first start, after a restart of all hosts, and after an agent was killed. In one case that was inspected,
-that rank was alive and in `poll`. Restarting other hosts did not help, and restarting all did. It was seen only under high load, and 0.3.0 was not tried.
+that rank was alive and in `poll`. Restarting other hosts did not help, and restarting all did. The symptom is that of
+[a bug of the metrics server](../membership/restart-hang.md), which was fixed after these runs. They were not repeated with that fix.
