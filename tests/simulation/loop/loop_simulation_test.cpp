@@ -29,14 +29,22 @@ TEST_P(LoopSimulation, AChainedLoopEqualsTheSequentialProgramOrFailsAlikeOnAllRa
   EXPECT_GT(coverage["chained steps"], 0);
 }
 
-TEST(PositionSimulation, NoValueCombinesTwoStepsAndMarksSurviveAllFaults) {
+constexpr std::uint64_t kPositionSeedsPerTest = 2 * kSeedsPerTest;
+
+using PositionSimulation = testing::TestWithParam<std::uint64_t>;
+
+TEST_P(PositionSimulation, NoValueCombinesTwoStepsAndMarksSurviveAllFaults) {
   Coverage coverage;
-  for (std::uint64_t seed = 0; seed < 10 * kSeedsPerTest; ++seed) simulate_position_seed(seed, coverage);
+  for (std::uint64_t index = 0; index < kPositionSeedsPerTest; ++index)
+    simulate_position_seed(GetParam() + index, coverage);
   for (const char* name :
        {"restarts with marks", "refusals after a restart", "refusals of survivors", "retries without marks"}) {
     EXPECT_GT(coverage[name], 0) << name;
   }
 }
+
+INSTANTIATE_TEST_SUITE_P(Seeds, PositionSimulation,
+                         testing::Range<std::uint64_t>(0, 10 * kSeedsPerTest, kPositionSeedsPerTest));
 
 TEST(LoopSimulationSeeds, LanesOfSeveralRanksEqualTheSequentialProgramOrFailAlike) {
   Coverage coverage;
