@@ -4,4 +4,4 @@
 set_tests_properties(LongVectors.CountsAbove31BitsGiveExactResults PROPERTIES RUN_SERIAL TRUE)
 # These keep many cores busy, and time out if they get too small a share of them.
 set_tests_properties(JobSize.ManyBooksFinishWithDefaultOptions
-                     LocalDisks.TheOutputOfADrainedHostIsRecomputedAndItsOwnCopyStaysValid PROPERTIES PROCESSORS 8)
+                     LocalDisks.TheOutputOfADrainedHostIsCopiedAndItsOwnCopyStaysValid PROPERTIES PROCESSORS 8)
