@@ -12,7 +12,7 @@ namespace {
 
 // After a rank has failed permanently, the others have this long, plus the call timeout, to report it and exit.
 constexpr Nanoseconds kFailureGraceNs = 10'000'000'000;
-// A scheduler that signals every process of the host may reach the agent this much later than a rank.
+// The agent may learn of a signal or a stop this much later than a rank. See may_follow_from_stop.
 constexpr Nanoseconds kSignalSkewNs = 250'000'000;
 // In a stop, a rank that SIGTERM would kill has this long to poll for the request, and then to save its state.
 constexpr Nanoseconds kPollTimeoutNs = 500'000'000;
@@ -78,11 +78,22 @@ void HostTermination::abandon_host(Nanoseconds now, const TerminationReason& rea
   terminate_job(now, reason);
 }
 
+// A scheduler may signal a rank before its agent. Likewise, a rank that obeys a stop on another host fails the epoch,
+// and that view change may arrive before the coordinator's directive.
+bool HostTermination::may_follow_from_stop(const RankExit& rank_exit, ConnectionState connection) const {
+  if (rank_exit.exit_status == kStoppedExitStatus) return true;
+  if (rank_exit.exit_status == 0 || has_job_failed_ || has_declared_) return false;
+  const bool has_left_failed_epoch =
+      job_.get_epoch_membership() != nullptr && !job_.has_left_running_epoch(rank_exit.rank);
+  return has_left_failed_epoch &&
+         find_restart_refusal(options_.restart_policy, rank_exit, connection, job_.get_termination().has_value());
+}
+
 void HostTermination::on_rank_exit(Nanoseconds now, const RankExit& rank_exit, ConnectionState connection) {
   RANKSCAN_ASSERT(!exit_ && !deferred_exits_.contains(rank_exit.rank));
   // A rank that has obeyed a stop has not failed, and no tick may have seen that stop yet.
   follow_job(now);
-  if (rank_exit.exit_status == kStoppedExitStatus && phase_ == Phase::kRunning) {
+  if (phase_ == Phase::kRunning && may_follow_from_stop(rank_exit, connection)) {
     deferred_exits_[rank_exit.rank] = {rank_exit, connection, now + kSignalSkewNs};
   } else {
     resolve_rank_exit(now, rank_exit, connection);

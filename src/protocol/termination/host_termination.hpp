@@ -98,6 +98,7 @@ class HostTermination {
   void kill_ranks(Nanoseconds now);
   void report_result(Nanoseconds now);
   bool should_exit(Nanoseconds now);
+  [[nodiscard]] bool may_follow_from_stop(const RankExit& rank_exit, ConnectionState connection) const;
   [[nodiscard]] JobOutcome make_result() const;
   [[nodiscard]] HostExit make_exit() const;
   [[nodiscard]] Nanoseconds get_deferred_sigterm_time() const;

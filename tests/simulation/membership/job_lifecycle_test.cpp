@@ -20,8 +20,10 @@ JobOutcome make_failed() { return {OutcomeKind::kFailed, "rank 4 exited with sta
 // A job that has completed a call. Host i has port i + 1, and the spares' ports begin at kSparePort.
 class RunningJob : public SimulatedJob {
  public:
-  explicit RunningJob(int host_count, int spare_count = 0, const NetworkModel& model = {})
+  explicit RunningJob(int host_count, int spare_count = 0, const NetworkModel& model = {},
+                      const ProgramModel& program = {})
       : SimulatedJob(make_replay_settings(host_count), model) {
+    set_program(program);
     for (int spare = 0; spare < spare_count; ++spare) {
       start_host({kFirstSpareHostId + spare, static_cast<std::uint16_t>(kSparePort + spare)});
     }
@@ -408,6 +410,22 @@ TEST(Outcome, SparesAndReturnedHostsExitWithThatOfTheJob) {
     const Ports ports = {1, 2, 3, kSparePort, kSparePort + 1};
     ASSERT_TRUE(job.run_until_exited(ports));
     job.expect_exit_status(ports, outcome.exit_status);
+  }
+}
+
+// A rank that obeys the stop on host 0 fails the epoch, while the directive is still in transit to host 2.
+TEST(Outcome, IsStoppedIfRanksFailAfterAViewChangeThatPrecedesTheStopDirective) {
+  for (const bool is_stop_requested : {true, false}) {
+    RunningJob job(3, 0, {}, {.has_sigterm_handler = false});  // Host 0 then reports its result after host 2.
+    if (is_stop_requested) {
+      job.get_host(1).request_stop();
+      ASSERT_TRUE(job.run_until([&] { return job.get_host(1).get_published_action() == JobAction::kStop; }));
+    }
+    ASSERT_EQ(job.get_host(3).get_published_action(), JobAction::kNone);
+    job.get_host(3).get_job_communicator().start_view_change(job.get_time(), {StatusCode::kRankFailed, "closed", {0}});
+    job.get_host(3).end_ranks(make_failed());
+    ASSERT_TRUE(job.run_until_exited({1, 2, 3}));
+    job.expect_exit_status({1, 2, 3}, is_stop_requested ? kStoppedStatus : make_failed().exit_status);
   }
 }
 

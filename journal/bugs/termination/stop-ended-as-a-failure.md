@@ -1,0 +1,20 @@
+# A stop ended as a failure
+
+**Symptom.** `ClusterFinishedLoop.ADrainOfTheLastCopyStopsTheJob` exited with 1 instead of 143, in 1 of 150 runs on an overloaded machine. No output was lost.
+
+**Cause.** A stop travels in the coordinator's polls. The ranks of hosts 0 and 1 had polled it and thrown, which failed the epoch. That view change reached
+host 2 before the directive did. Its ranks exited with 1, so it reported a failure, about 20 ms before the other hosts reported the stop. Any stop can end like this.
+
+| Option | Assessment |
+|---|---|
+| Carry the stop in the view change's reports and decision | Exact for one communicator, but it changes the agreed value, and each subgroup needs it too |
+| Let the coordinator prefer a stop to any failure that is no root cause | A timeout that a SIGTERM follows seconds later would be reported as a stop |
+| Defer the exit for 0.25 s, as for a rank that dies of SIGTERM before its agent gets that signal | Chosen. The mechanism existed |
+
+**Fix.** `HostTermination::may_follow_from_stop`. It applies to an exit that would fail the job, of a rank that has not left a running epoch. All such exits have the
+same delay, so their order stays. A job without a root cause, as after a timeout, fails 0.25 s later.
+
+**Limits.** The race remains if the directive is more than 0.25 s behind the view change, or if only a subgroup's epoch has failed. The status is then that of a failure, never 0.
+
+**Test.** `Outcome.IsStoppedIfRanksFailAfterAViewChangeThatPrecedesTheStopDirective` fails without the fix. Its first two versions did not. In one, the partition that held back the
+directive caused a takeover. In the other, host 0 reported the stop first, and an earlier stop decides the outcome.
