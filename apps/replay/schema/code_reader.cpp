@@ -148,6 +148,14 @@ std::string quote_assignment(std::string_view name, std::string_view value) {
       fmt::format("{} does not say whether the row books, cancels or corrects a trade. {}", subject, advice));
 }
 
+[[noreturn]] void throw_unknown_omission(std::string_view value, const BoundColumn& column) {
+  throw InputError(fmt::format(
+      "--where would omit a row whose unknown value {} in column {} may cancel or correct a trade; pass --where-not {} "
+      "if it does not{}, or declare the codes with `rankscan schema FILE` and --schema",
+      quote_value(value), quote_value(column.name), quote_assignment(column.name, value),
+      column.declaration.roles.empty() ? ", add --ignore-column if no value of the column does" : ""));
+}
+
 }  // namespace
 
 std::optional<RowMeaning> find_code_meaning(std::string_view value, const BoundColumn& column, const Schema& schema) {
@@ -197,12 +205,9 @@ CodeReader::ValueMeaning CodeReader::find_value_meaning(std::string_view value, 
     result.is_known = meaning.has_value();
     result.meaning = meaning.value_or(RowMeaning{});
   } else if (column.declaration.roles.empty()) {
-    result.is_known = value.empty() || !column.filters.empty();
+    result.is_known = column.filters.empty() ? value.empty() : result.selection != Selection::kNotSelected;
     // The filter alone says what the column means, so a documented cancellation in it is one.
     result.meaning.action = find_documented_action(value, column.name).value_or(RowAction::kBook);
-    if (result.selection == Selection::kNotSelected && may_name_amendment(value)) {
-      result.meaning.action = RowAction::kCancel;
-    }
   }
   if (const std::optional<std::vector<std::string>>& allowed = column.declaration.allowed_values) {
     const bool is_null = is_null_value(value, schema_.null_markers);
@@ -253,6 +258,7 @@ RowMeaning CodeReader::resolve_skipped_row(std::span<const std::string_view> fie
   std::size_t conflict_index = kNoColumn;
   std::size_t filter_index = kNoColumn;
   std::size_t unknown_index = kNoColumn;
+  std::size_t unknown_omitted_index = kNoColumn;
   for (const auto& [index, cached_flags, flags] : columns_) {
     const BoundColumn& column = binding_.columns[index];
     const bool is_omitted = (flags & kNotSelectedFlag) != 0;
@@ -265,6 +271,7 @@ RowMeaning CodeReader::resolve_skipped_row(std::span<const std::string_view> fie
     }
     conflict_index = merge_meaning(total, decode_meaning(flags)) ? conflict_index : index;
     filter_index = is_omitted ? index : filter_index;
+    unknown_omitted_index = is_omitted && (flags & kUnknownFlag) != 0 ? index : unknown_omitted_index;
     if ((flags & kUnknownFlag) != 0 && (unknown_index == kNoColumn || column.has_role(Role::kAction))) {
       unknown_index = index;
     }
@@ -276,6 +283,9 @@ RowMeaning CodeReader::resolve_skipped_row(std::span<const std::string_view> fie
   const bool is_skipped = filter_index != kNoColumn || total.action == RowAction::kSkip;
   if (unknown_index != kNoColumn && (!is_skipped || binding_.columns[unknown_index].has_role(Role::kAction))) {
     throw_unknown_value(fields[unknown_index], binding_.columns[unknown_index]);
+  }
+  if (unknown_omitted_index != kNoColumn) {
+    throw_unknown_omission(fields[unknown_omitted_index], binding_.columns[unknown_omitted_index]);
   }
   if (conflict_index != kNoColumn) {
     throw InputError(fmt::format("{} in column {} contradicts the side or the action in another column",

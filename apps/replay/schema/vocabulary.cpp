@@ -124,13 +124,6 @@ std::optional<RowAction> find_documented_action(std::string_view value, std::str
   return std::nullopt;
 }
 
-bool may_name_amendment(std::string_view value) {
-  static constexpr auto kPrefixes = std::to_array<std::string_view>(
-      {"CANC", "CXL", "BUST", "VOID", "REVERS", "CORRECT", "AMEND", "AMND", "STORN", "ANNUL"});
-  const std::string name = normalize_name(value);
-  return std::ranges::any_of(kPrefixes, [&](std::string_view prefix) { return name.starts_with(prefix); });
-}
-
 std::string_view get_role_name(Role role) { return std::ranges::find(kRoles, role, &RoleNames::role)->name; }
 
 std::string_view get_action_name(RowAction action) {

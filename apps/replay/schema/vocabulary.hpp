@@ -25,9 +25,6 @@ struct DocumentedName {
 // The letters of the FIX protocol count only in a column named ExecType.
 [[nodiscard]] std::optional<RowAction> find_documented_action(std::string_view value, std::string_view column_name);
 
-// Whether `value` begins as the words for a cancellation or a correction do. That is only ever a reason to refuse.
-[[nodiscard]] bool may_name_amendment(std::string_view value);
-
 // The words of a schema file.
 [[nodiscard]] std::string_view get_role_name(Role role);
 [[nodiscard]] std::string_view get_action_name(RowAction action);

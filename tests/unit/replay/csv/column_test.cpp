@@ -161,31 +161,38 @@ TEST(FilterTest, FiltersRemoveOtherRows) {
   const std::string text = kEventHeader + ",Deposit,,\nA,Buy,7,30\nA,Sell,2,1200\n";
   expect_error(text, R"(--where-not "side=Deposit")");
   for (const Schema& schema : {add_filters({{"side", "Deposit", true}}), add_filters({{"symbol", "", true}}),
-                               add_filters({{"side", "buy"}, {"2", "sell"}})}) {
+                               add_filters({{"side", "buy"}, {"2", "sell"}, {"side", "Deposit", true}})}) {
     EXPECT_EQ(describe_events(text, schema), "A buy 7 30; A sell 2 1200");
   }
 }
 
 TEST(FilterTest, OnlyAnIncludingFilterDeclaresItsColumn) {
   const std::string text = "desk," + kEventHeader + "x,A,buy,1,2\ny,A,buy,3,2\n";
-  EXPECT_EQ(describe_events(text, add_filters({{"desk", "X"}})), "A buy 1 2");
+  EXPECT_EQ(describe_events(text, add_filters({{"desk", "X"}, {"desk", "y", true}})), "A buy 1 2");
   expect_error(text, "unknown columns", add_filters({{"desk", "y", true}}));
 }
 
 TEST(FilterTest, WhereOmitsNoRowThatMayChangeTheOthers) {
   const std::string text = "id,desk,status," + kEventHeader + "1,x,Done,A,buy,1,2\n";
-  const Schema schema = add_filters({{"desk", "x"}, {"status", "done"}});
+  const Schema schema = add_filters({{"desk", "x"}, {"status", "done"}}, make_schema(R"("desk": "ignore")"));
   EXPECT_EQ(describe_events(text + "2,y,Done,A,buy,1,2\n", schema), "A buy 1 2");
   expect_error(text + "1,x,Trade Cancel,A,buy,1,2\n", "would omit a cancellation", schema);
   expect_error(text + "2,x,Partially filled,A,buy,1,2\n", R"(--where-not "status=Partially filled")", schema);
   expect_error(text + ",N/A,Done,A,split,2,\n", "would omit a split for its empty field", schema);
-  for (const char* kind : {"Trade Bust", "Cancel", "CXL", "Amendment"}) {
-    expect_error("id,kind," + kEventHeader + "1,Trade,A,buy,1,2\n1," + kind + ",A,buy,1,2\n",
-                 "would omit a cancellation", add_filters({{"kind", "Trade"}}));
-  }
   EXPECT_EQ(describe_events(text + "2,x,Trade Cancel,B,buy,1,2\n",
                             add_filters({{"desk", "x"}, {"status", "done"}, {"symbol", "A"}})),
             "A buy 1 2");
+}
+
+TEST(FilterTest, WhereOmitsNoValueOfUnknownMeaning) {
+  for (const std::string kind : {"Trade Bust", "Cancel", "CXL", "Amendment", "Rückbuchung", "4", ""}) {
+    const std::string text = "id,kind," + kEventHeader + "1,Trade,A,buy,1,2\n1," + kind + ",A,buy,1,2\n";
+    expect_error(text, "may cancel or correct a trade", add_filters({{"kind", "Trade"}}));
+    EXPECT_EQ(describe_events(text, add_filters({{"kind", "Trade"}, {"kind", kind, true}})), "A buy 1 2");
+  }
+  const std::string text = kEventHeader + "A,buy,1,2\nA,Rückbuchung,1,2\n";
+  expect_error(text, "may cancel or correct a trade", add_filters({{"side", "buy"}}));
+  EXPECT_EQ(describe_events(text + "B,buy,3,2\n", add_filters({{"side", "buy"}, {"symbol", "B"}})), "B buy 3 2");
 }
 
 TEST(FilterTest, AFilterDoesNotMissAnotherSpellingOfItsNumber) {
