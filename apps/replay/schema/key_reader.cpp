@@ -12,14 +12,31 @@
 namespace rankscan::replay {
 namespace {
 
+// Whether `text` is an integer both if its point is a decimal separator and if it groups digits, as "1.000" is.
+bool has_ambiguous_point(std::string_view text) {
+  constexpr std::string_view kSuffix = ".000";
+  const std::string_view digits = text.substr(0, text.size() - kSuffix.size());
+  return text.ends_with(kSuffix) && !digits.empty() && digits.size() <= 3 && digits[0] != '0' &&
+         std::ranges::all_of(digits, is_digit);
+}
+
 // Spreadsheets and data frames write the key 1102 as "'1102", "1102.0" or "1,102". Returns the new size.
-std::size_t normalize_part(std::span<char> part, const BoundColumn& column) {
+std::size_t normalize_part(std::span<char> part, const BoundColumn& column, std::optional<char> decimal_separator) {
   std::string_view text(part.data(), part.size());
   if (is_rounded_number(text) || text == "#N/A" || text.find(kKeySeparator) != std::string_view::npos) {
     throw InputError(fmt::format("the key {} in column {} is rounded, an error or not printable; write it in full",
                                  quote_value(text), quote_value(column.name)));
   }
   text.remove_prefix(text.starts_with('\'') ? 1 : 0);
+  if (decimal_separator != '.' && has_ambiguous_point(text)) {
+    if (decimal_separator) {
+      return part.size();  // As for "1.001".
+    }
+    throw InputError(
+        fmt::format("the point of the key {} in column {} may begin decimals or group thousands; pass "
+                    "--decimal-separator point or comma, or write only the digits",
+                    quote_value(text), quote_value(column.name)));
+  }
   if (const std::size_t point = text.find('.');
       point != std::string_view::npos && text.find_first_not_of('0', point + 1) == std::string_view::npos) {
     text = text.substr(0, point);
@@ -60,7 +77,7 @@ std::size_t normalize_part(std::span<char> part, const BoundColumn& column) {
   if (is_null_name(value, schema_.null_markers)) {
     size = 0;
   } else if (marks != 0) {
-    size = normalize_part({part, size}, binding_.columns[column]);
+    size = normalize_part({part, size}, binding_.columns[column], schema_.decimal_separator);
   }
   part[size] = kKeySeparator;
   size_ += size + 1;

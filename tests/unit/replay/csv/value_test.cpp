@@ -156,6 +156,15 @@ TEST(KeyValueTest, AKeyLosesOnlyTheFormatOfAnInteger) {
     expect_error("id," + kEventHeader + key + ",A,buy,1,2\n", "is rounded");
 }
 
+TEST(KeyValueTest, AKeyThatMayBeAThousandNeedsTheDecimalSeparator) {
+  const auto make_text = [](const std::string& key) { return "id," + kEventHeader + key + ",A,buy,1,2\n"; };
+  for (const char* key : {"1.000", "'25.000", "999.000"}) expect_error(make_text(key), "--decimal-separator");
+  EXPECT_EQ(parse_rows(make_text("1.000"), {.decimal_separator = '.'}).at(0).key, "1");
+  EXPECT_EQ(parse_rows(make_text("1.000"), {.decimal_separator = ','}).at(0).key, "1.000");
+  for (const char* key : {"1000.000", "1000.00"}) EXPECT_EQ(parse_rows(make_text(key)).at(0).key, "1000") << key;
+  EXPECT_EQ(parse_rows(make_text("T.000")).at(0).key, "T.000");
+}
+
 TEST(AmendmentValueTest, AnAmendmentNamesItsTrade) {
   expect_error("status," + kEventHeader + "Trade Cancel,A,buy,1,2\n", "has no key that names it");
   expect_error("id,ExecRefID," + kEventHeader + "2,1,A,buy,1,2\n", "no code says that it cancels or corrects it");
