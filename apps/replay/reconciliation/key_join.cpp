@@ -7,6 +7,7 @@
 
 #include <fmt/format.h>
 
+#include <array>
 #include <atomic>
 #include <cstdlib>
 #include <memory>
@@ -158,8 +159,7 @@ class KeyJoin {
 
   void add_key_uses(const Row& row, PartitionedSorter<KeyUse>& uses) {
     const auto add_use = [&](std::string key, bool is_reference) {
-      if (!has_global_keys_)
-        key += fmt::format("{}{}{}", kKeySeparator, row.event.quantity < 0 ? '-' : '+', row.event.book);
+      if (!has_global_keys_) key += fmt::format("{}{}", kKeySeparator, row.event.book);
       const std::uint64_t hash = hash_bytes(std::as_bytes(std::span(key))) & spool_.get_limits().hash_mask;
       uses.add_record({hash, std::move(key), is_reference, row});
     };
@@ -173,10 +173,13 @@ class KeyJoin {
 
   void resolve_next_key(ExternalSorter<KeyUse>& uses) {
     const std::string scoped_key = uses.peek_record()->scoped_key;
-    KeyState state;
+    std::array<KeyState, 2> states;  // An undeclared key has one for each side.
     while (uses.peek_record() != nullptr && uses.peek_record()->scoped_key == scoped_key) {
       KeyUse use = uses.take_record();
+      const std::size_t side_index = !has_global_keys_ && use.row.event.quantity < 0 ? 1 : 0;
+      KeyState& state = states[side_index];
       if (use.is_reference) {
+        check_opposite_side(use.row, state.definition, states[1 - side_index].definition);
         resolve_reference(std::move(use.row), state);
       } else if (state.definition && !(state.is_reversed && reinstates_ && use.row.action == RowAction::kBook)) {
         resolve_repetition(std::move(use.row), *state.definition, state);
@@ -184,6 +187,18 @@ class KeyJoin {
         state = {std::move(use.row)};
       }
     }
+  }
+
+  // The side of `row` selects only between the two sides of one trade. If the key has been used for two trades, `row`
+  // may be the negated cancellation of `opposite`.
+  void check_opposite_side(const Row& row, const std::optional<Row>& target, const std::optional<Row>& opposite) {
+    if (!target || !opposite || opposite->action != RowAction::kBook) return;
+    const bool has_times = target->time.has_value() && opposite->time.has_value();
+    if (has_times ? may_be_same_time(target->time, opposite->time) : target->file_index == opposite->file_index) return;
+    refuse_row(row, row.amendment.referenced_key, &*opposite,
+               "the {row} refers to the key {key}, which another trade has on the opposite side ({earlier}); declare "
+               "the key, with the date as a part of it if keys restart each day, and \"opposite_cancellations\" if "
+               "cancellations are negated (see `rankscan schema`)");
   }
 
   void add_to_trade(Row&& row, const Row& trade, KeyState& state) {

@@ -94,8 +94,9 @@ RowSpool::BatchIndex RowSpool::index_rows(const Rows& rows, SpooledBatch& batch)
   for (std::uint32_t row = 0; row < batch.row_count; ++row) {
     const Event& event = rows.get_event(row);
     const std::string_view key = rows.get_key(row);
-    const auto add_key_hash = [&](std::string_view text) {
-      const std::uint64_t scope = has_global_keys_ ? 0 : parser.name_hashes[event.book] + (event.quantity < 0 ? 1 : 0);
+    const auto add_key_hash = [&](std::string_view text, bool is_opposite_side = false) {
+      const bool is_sale = (event.quantity < 0) != is_opposite_side;
+      const std::uint64_t scope = has_global_keys_ ? 0 : parser.name_hashes[event.book] + (is_sale ? 1 : 0);
       index.key_hashes.push_back({hash_bytes(std::as_bytes(std::span(text)), scope) & limits_.hash_mask, row});
     };
     if (!key.empty()) add_key_hash(key);
@@ -105,6 +106,8 @@ RowSpool::BatchIndex RowSpool::index_rows(const Rows& rows, SpooledBatch& batch)
       const Amendment& amendment = *next_amendment++;
       index.amendment_rows.push_back(row);
       if (!amendment.referenced_key.empty() && amendment.referenced_key != key) add_key_hash(amendment.referenced_key);
+      // The join also needs a trade with that key on the opposite side, which a negated cancellation would mean.
+      if (!amendment.referenced_key.empty() && !has_global_keys_) add_key_hash(amendment.referenced_key, true);
       if (!amendment.has_book) continue;
     }
     if (parser.books[event.book] == kUnnumbered) [[unlikely]] {

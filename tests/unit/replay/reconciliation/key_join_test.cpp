@@ -117,6 +117,20 @@ TEST(KeyJoin, ACancellationFreesAnUndeclaredKey) {
                  "line 6: .*booked again", with_policy(DuplicatePolicy::kKeep, kSchema));
 }
 
+TEST(KeyJoin, ASideDoesNotSelectAmongTradesOfTwoTimesWithOneUndeclaredKey) {
+  const std::string header = "date," + kStatusHeader;
+  const std::string sale = "2031-03-13,1,A,sell,10,5,Trade\n";
+  const std::string purchase = "2031-03-14,1,A,buy,10,5,Trade\n";
+  const std::string cancellation = "2031-03-14,1,A,sell,10,5,Trade Cancel\n";
+  EXPECT_EQ(convert_events({header + sale + purchase}).size(), 2);
+  expect_refusal({header + sale + purchase + cancellation}, "line 4: .*opposite side.*line 3");
+  expect_refusal(
+      {kStatusHeader + "1,A,sell,10,5,Trade\n", kStatusHeader + "1,A,buy,10,5,Trade\n1,A,sell,10,5,Trade Cancel\n"},
+      "/b: line 3: .*opposite side");
+  EXPECT_THAT(convert_events({header + "2031-03-14,1,A,sell,10,5,Trade\n" + purchase + cancellation}),
+              ElementsAre(make_whole_trade(10, 5)));
+}
+
 TEST(KeyJoin, ASchemaMayLetATradeBeCancelledAndReportedAgain) {
   Schema schema = kSchema;
   schema.reinstates_cancelled_trades = true;
