@@ -6,6 +6,7 @@
 
 #include "replay/input/input_error.hpp"
 #include "replay/input/text.hpp"
+#include "replay/schema/calendar.hpp"
 #include "replay/schema/vocabulary.hpp"
 
 namespace rankscan::replay::csv {
@@ -22,6 +23,26 @@ std::string_view get_named_zone(const ColumnBinding& binding) {
   return "";
 }
 
+// In any reading of `date`.
+bool may_be_on_date(const EventTime& time, const EventTime& date) {
+  const auto is_matching_layout = [&](DateLayout layout) {
+    return (date.date_layouts & get_layout_bit(layout)) != 0 &&
+           count_days(get_written_numbers(date), layout) == get_local_day(time);
+  };
+  return get_local_day(date) == get_local_day(time) ||
+         (date.is_ambiguous() && std::ranges::any_of(kDateLayouts, is_matching_layout));
+}
+
+// A column that is only named like "Timestamp" may have the time of the report, and not that of the event.
+bool has_undeclared_time_beside_date(const ColumnBinding& binding, const Schema& schema) {
+  const std::size_t column = binding.get_column(Role::kTime);
+  if (column == kNoColumn || binding.get_column(Role::kDate) == kNoColumn || schema.declares_role(Role::kTime)) {
+    return false;
+  }
+  const std::optional<DocumentedName> name = find_documented_name(binding.columns[column].name);
+  return name && name->is_general;
+}
+
 }  // namespace
 
 RowConverter::RowConverter(const FileLayout& layout, const Schema& schema, BookDictionary& books)
@@ -35,7 +56,11 @@ RowConverter::RowConverter(const FileLayout& layout, const Schema& schema, BookD
       times_(layout.times),
       default_zone_(get_named_zone(binding_)),
       needs_event_check_(!binding_.get_columns(Role::kReference).empty() || binding_.get_columns(Role::kSide).empty() ||
-                         !binding_.superseded_columns.empty()) {}
+                         !binding_.superseded_columns.empty()) {
+  if (has_undeclared_time_beside_date(binding_, schema)) {
+    dates_.emplace(layout.times);
+  }
+}
 
 void RowConverter::convert_chunk(std::string_view text, ParseState& state, RowBatch& batch) {
   batch.clear_rows();
@@ -106,6 +131,9 @@ bool RowConverter::convert_row(std::string_view row_text, ParseState& state, Row
   const std::string_view key = meaning.is_omitted ? std::string_view() : keys_.read_key(fields_, Role::kKey);
   const auto row = static_cast<std::uint32_t>(batch.get_row_count());
   if (meaning.action == RowAction::kBook) {
+    if (dates_) {
+      check_date(time);
+    }
     if (needs_event_check_) {
       check_new_event(key);
     }
@@ -175,6 +203,19 @@ EventTime RowConverter::read_other_time(const TimeFields& fields) {
       fmt::format("{} is not a valid time in a known form and in this file's date order; write it as in 2031-03-14 "
                   "16:00:00, declare the column's \"format\" in a --schema, or pass --ignore-column",
                   fmt::join(parts, " with ")));
+}
+
+// A time with a date of its own overrides the date column, which then no longer shows the order of the rows.
+void RowConverter::check_date(const EventTime& time) {
+  const std::optional<EventTime> date = dates_ ? dates_->parse_fields({get_value(Role::kDate), "", ""}) : std::nullopt;
+  if (!date || !date->has_value() || may_be_on_date(time, *date)) {
+    return;
+  }
+  throw InputError(fmt::format(
+      "{0} in column {1} and {2} in column {3} are on different days; pass --time-column {1} if that is the time of "
+      "the event, or --ignore-column {1} if it is not",
+      quote_value(get_value(Role::kTime)), quote_value(binding_.columns[binding_.get_column(Role::kTime)].name),
+      quote_value(get_value(Role::kDate)), quote_value(binding_.columns[binding_.get_column(Role::kDate)].name)));
 }
 
 std::int64_t RowConverter::read_sequence_number() const {

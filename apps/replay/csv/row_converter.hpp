@@ -28,6 +28,7 @@ class RowConverter {
   [[nodiscard]] std::string_view get_value(Role role) const;
   void read_time(EventTime& time);
   [[nodiscard]] EventTime read_other_time(const TimeFields& fields);
+  void check_date(const EventTime& time);
   [[nodiscard]] std::int64_t read_sequence_number() const;
   [[nodiscard]] Amendment read_amendment(RowAction action, const RowValues& values, bool has_book);
   void check_new_event(std::string_view key);
@@ -41,6 +42,7 @@ class RowConverter {
   KeyReader keys_;
   KeyReader references_;
   TimeParser times_;
+  std::optional<TimeParser> dates_;  // For the date column alone, if check_date() applies.
   std::string_view default_zone_;
   bool needs_event_check_;  // Whether check_new_event() can fail.
   Fields fields_;           // Of the current row, and then the values of the path.

@@ -56,6 +56,27 @@ TEST(BookOrder, OtherBooksShowThatTheNewestRowIsFirst) {
   EXPECT_EQ(convert_events({text}, with_order(RowOrder::kFile)).size(), 3);
 }
 
+TEST(BookOrder, AnUndeclaredTimestampDoesNotOverrideTheDate) {
+  const std::string rows =
+      kUntimedHeader + "2031-03-21 06:00,2031-03-20,A,split,2,\n2031-03-21 06:00,2031-03-19,A,buy,1,1\n";
+  expect_refusal({"Timestamp,Date," + rows}, "line 2: .*different days.*--time-column");
+  const auto make_ambiguous_file = [](const char* day) {
+    return fmt::format("Timestamp,Date,{}{} 06:00,04/03/2031,A,buy,1,1\n", kUntimedHeader, day);
+  };
+  for (const char* const day : {"2031-03-04", "2031-04-03", "04/03/2031"}) {
+    EXPECT_EQ(convert_events({make_ambiguous_file(day)}).size(), 1);
+  }
+  expect_refusal({make_ambiguous_file("2031-03-21")}, "different days");
+  Schema declared;
+  declared.declare_column("Timestamp", Role::kTime);
+  EXPECT_EQ(convert_events({"Timestamp,Date," + rows}, declared).size(), 2);
+  EXPECT_EQ(convert_events({"Execution time,Date," + rows}).size(), 2);
+  for (const char* const time : {"2031-03-20 23:00-05:00", "23:00", "1899-12-30 10:00:00", ""}) {
+    EXPECT_EQ(convert_events({fmt::format("Timestamp,Date,{}{},2031-03-20,A,buy,1,1\n", kUntimedHeader, time)}).size(),
+              1);
+  }
+}
+
 TEST(BookOrder, ReversesEachFileAndKeepsTheOrderOfTheFiles) {
   const std::string header = "id,ref,action,date,symbol,side,quantity,price\n";
   std::vector<std::string> ascending(2, header);
