@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <charconv>
 
 #include "replay/input/input_error.hpp"
@@ -43,6 +44,16 @@ bool has_undeclared_time_beside_date(const ColumnBinding& binding, const Schema&
   return name && name->is_general;
 }
 
+// The account is null in a file that lacks the ignored account column.
+bool has_netted_accounts(const ColumnBinding& binding, const Schema& schema) {
+  const auto is_ignored_account = [](const ColumnDeclaration& column) {
+    const std::optional<DocumentedName> name = find_documented_name(column.name);
+    return column.roles.contains(Role::kIgnore) && name && name->role == Role::kAccount;
+  };
+  return binding.netted_account_column != kNoColumn ||
+         (binding.get_columns(Role::kAccount).empty() && std::ranges::any_of(schema.columns, is_ignored_account));
+}
+
 }  // namespace
 
 RowConverter::RowConverter(const FileLayout& layout, const Schema& schema, BookDictionary& books)
@@ -55,6 +66,7 @@ RowConverter::RowConverter(const FileLayout& layout, const Schema& schema, BookD
       references_(binding_, schema),
       times_(layout.times),
       default_zone_(get_named_zone(binding_)),
+      nets_accounts_(has_netted_accounts(binding_, schema)),
       needs_event_check_(!binding_.get_columns(Role::kReference).empty() || binding_.get_columns(Role::kSide).empty() ||
                          !binding_.superseded_columns.empty()) {
   if (has_undeclared_time_beside_date(binding_, schema)) {
@@ -137,8 +149,9 @@ bool RowConverter::convert_row(std::string_view row_text, ParseState& state, Row
     if (needs_event_check_) {
       check_new_event(key);
     }
-    if (binding_.netted_account_column != kNoColumn && depends_on_position(values.event)) [[unlikely]] {
-      const std::string_view account = fields_[binding_.netted_account_column];
+    if (nets_accounts_ && depends_on_position(values.event)) [[unlikely]] {
+      const std::size_t column = binding_.netted_account_column;
+      const std::string_view account = column == kNoColumn ? "" : fields_[column];
       record_netted_account(is_null_name(account, schema_.null_markers) ? "" : account, state.summary.netted_account);
     }
   } else {

@@ -44,6 +44,7 @@ class RowConverter {
   TimeParser times_;
   std::optional<TimeParser> dates_;  // For the date column alone, if check_date() applies.
   std::string_view default_zone_;
+  bool nets_accounts_;
   bool needs_event_check_;  // Whether check_new_event() can fail.
   Fields fields_;           // Of the current row, and then the values of the path.
 };

@@ -229,11 +229,13 @@ bool has_unused_column(const Schema& schema) {
 // Whether the two may be one event of the whole position, listed for two owners. A second close-out has no effect.
 bool may_differ_in_owner(const Row& earlier, const Row& row) {
   return depends_on_position(row.event) && row.event.kind != EventKind::kCloseOut && earlier.event == row.event &&
-         has_date(row.time) && has_date(earlier.time) && (row.key.empty() || row.key != earlier.key);
+         (row.key.empty() || row.key != earlier.key);
 }
 
-// The rows of `uses` with the common values of its next one.
-void check_equal_group(const RowSpool& spool, ExternalSorter<ValueUse>& uses, EarliestError& errors) {
+// The rows of `uses` with the common values of its next one. Without `compares_all_rows`, two files may have equal rows
+// that have no time.
+void check_equal_group(const RowSpool& spool, ExternalSorter<ValueUse>& uses, bool compares_all_rows,
+                       EarliestError& errors) {
   // The first row with each list of key columns and each quantity.
   using FirstRows = std::map<std::pair<std::vector<std::string>, std::int64_t>, Row>;
   FirstRows all_rows;
@@ -252,13 +254,13 @@ void check_equal_group(const RowSpool& spool, ExternalSorter<ValueUse>& uses, Ea
         if (may_differ_in_owner(earlier, row) && has_unused_column(spool.get_schema())) {
           errors.report_error(row.index, [&, &earlier_row = earlier] {
             return fmt::format(
-                "{}: the row repeats an event of the whole position at the same time ({}); if an ignored or kept "
-                "column "
-                "names their accounts, pass it as --account-column or remove one row, and otherwise pass --duplicates "
-                "keep",
+                "{}: the row repeats an event of the whole position ({}), and no time distinguishes the two; if an "
+                "ignored or kept column names their accounts, pass it as --account-column or remove one row, and "
+                "otherwise add their times or pass --duplicates keep",
                 spool.describe_row(row.source), spool.describe_row(earlier_row.source));
           });
         }
+        if (!compares_all_rows && !(earlier.time.has_value() && row.time.has_value())) continue;
         if (earlier.file_index == row.file_index || (earlier_names == key_names && !key_names.empty()) ||
             (quantity != row.event.quantity && quantity != 0 && row.event.quantity != 0)) {
           continue;
@@ -313,12 +315,13 @@ void check_equal_rows(RowSpool& spool, EarliestError& errors) {
   const bool compares_all_rows =
       files.size() > 1 &&
       (key_columns.size() > 1 || (has_keyless && spool.get_schema().duplicate_policy == DuplicatePolicy::kSkip));
-  if (!compares_all_rows && (files.size() < 2 || !has_keyless) && !has_unused_column(spool.get_schema())) return;
+  const bool may_hide_owners = has_unused_column(spool.get_schema());
+  if (!compares_all_rows && (files.size() < 2 || !has_keyless) && !may_hide_owners) return;
 
   const TimeResolution resolution = compares_all_rows ? find_time_resolution(spool, files) : TimeResolution::kExact;
   const auto hash_row = [&](const Event& event, const PackedBatch& rows, std::size_t row) {
     const EventTime time = rows.get_time(row);
-    return compares_all_rows || is_dated_event(event, time)
+    return compares_all_rows || is_dated_event(event, time) || (may_hide_owners && depends_on_position(event))
                ? std::optional(hash_object(get_common_values(event, time, resolution)))
                : std::nullopt;
   };
@@ -331,7 +334,7 @@ void check_equal_rows(RowSpool& spool, EarliestError& errors) {
     uses.add_record({hash_object(get_common_values(row.event, row.time, resolution)), resolution, std::move(row)});
   });
   uses.visit_partitions([&](ExternalSorter<ValueUse>& partition) {
-    while (partition.peek_record() != nullptr) check_equal_group(spool, partition, errors);
+    while (partition.peek_record() != nullptr) check_equal_group(spool, partition, compares_all_rows, errors);
   });
 }
 

@@ -126,7 +126,8 @@ TEST(BookValues, NettedAccountsDoNotEachHaveAnEventOfTheWholePosition) {
   const std::string first = header + "X,A,split,2,\nY,A,buy,1,1\nY,A,dividend,5,1\nX,A,financing,,1\n";
   EXPECT_EQ(convert_events({first}, schema).size(), 4);
   expect_refusal({first + "Y,A,split,2,\n"}, "line 6: the ignored accounts \"X\" and \"Y\"", schema);
-  expect_refusal({first, header + "Y,A,split,2,\n"}, "/b: the ignored accounts", schema);
+  expect_refusal({first, header + "Y,A,split,3,\n"}, "/b: the ignored accounts", schema);
+  expect_refusal({first, header + "Y,A,split,2,\n"}, "/b: line 2: .*whole position", schema);
 }
 
 TEST(BookValues, AnIgnoredColumnHidesNoSecondOwnerOfASplit) {
@@ -138,6 +139,30 @@ TEST(BookValues, AnIgnoredColumnHidesNoSecondOwnerOfASplit) {
             2);
   EXPECT_EQ(convert_events({first + "X,2,2031-03-15,A,split,2,\n"}, schema).size(), 2);
   EXPECT_EQ(convert_events({first, first}, with_policy(DuplicatePolicy::kSkip, schema)).size(), 1);
+}
+
+TEST(BookValues, AnIgnoredColumnHidesNoSecondOwnerOfAnUndatedEvent) {
+  Schema schema;
+  schema.declare_column("client", Role::kIgnore);
+  const std::string header = "client," + kUntimedHeader;
+  for (const char* const event : {"split,2,", "dividend,,1", "financing,,1"}) {
+    const std::string text = fmt::format("{0}X,A,buy,1,1\nX,A,{1}\nY,A,buy,2,1\nY,A,{1}\n", header, event);
+    expect_refusal({text}, "line 5: .*whole position.*line 3", schema);
+    EXPECT_EQ(convert_events({text}, with_policy(DuplicatePolicy::kKeep, schema)).size(), 4);
+  }
+  EXPECT_EQ(convert_events({header + "X,A,split,2,\nX,A,split,3,\nX,B,split,2,\n"}, schema).size(), 3);
+  const std::string dividend = "X,A,dividend,5,1\n";
+  EXPECT_EQ(convert_events({header + dividend + "X,A,buy,1,1\n", header + dividend + "X,A,buy,2,1\n"}, schema).size(),
+            4);
+}
+
+TEST(BookValues, AFileWithoutTheIgnoredAccountColumnIsAnotherAccount) {
+  Schema schema;
+  schema.declare_column("account", Role::kIgnore).is_optional = true;
+  const std::string header = "account," + kHeader;
+  const std::string second = kHeader + "2031-03-15,A,buy,2,1\n2031-03-15,A,split,2,\n";
+  expect_refusal({header + "X,2031-03-14,A,split,2,\n", second}, "/b: the ignored accounts \"X\" and \"\"", schema);
+  EXPECT_EQ(convert_events({header + ",2031-03-14,A,split,2,\n", second}, schema).size(), 3);
 }
 
 TEST(BookValues, EnforcesTheLimitOfBooks) {
