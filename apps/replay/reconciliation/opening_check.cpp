@@ -98,24 +98,27 @@ class OpeningChecker {
     const BookHistory earlier{.times = {row->last_time, row->last_time},
                               .currency = parse_currency(row->currency).value_or(Currency()),
                               .last_position_event_time = row->last_position_event_time};
-    const bool checks_order =
-        schema_.row_order != RowOrder::kFile && has_date(row->last_time) && has_date(history.times.first);
-    const TimeRelation relation =
-        checks_order ? compare_times(history.times.first, row->last_time) : TimeRelation::kLater;
-    // An equal time may be that of the day's next batch. Only the hashes of times in one form can show that it is not.
-    if (relation == TimeRelation::kEqual && read_batches_ && row->last_event_hash != 0 &&
-        row->last_event_hash < kInputHashMark && history.first_event_hash != 0 &&
-        history.times.first.nanoseconds == row->last_time.nanoseconds) {
-      if (schema_.duplicate_policy != DuplicatePolicy::kKeep) {
-        adjoining_name_hashes_.resize(input_.book_names.size());
-        adjoining_name_hashes_[book] = hash_bytes(std::as_bytes(std::span(input_.book_names[book])));
-      }
-    } else if (relation == TimeRelation::kEarlier || relation == TimeRelation::kEqual) {
+    const bool has_dates = has_date(row->last_time) && has_date(history.times.first);
+    const bool checks_order = has_dates && schema_.row_order != RowOrder::kFile;
+    const TimeRelation relation = has_dates ? compare_times(history.times.first, row->last_time) : TimeRelation::kLater;
+    // An equal time may be that of the day's next batch, or of another delivery. The hashes of the last events can
+    // reveal the latter if the times have one form, but cannot exclude it, so a next batch needs an option.
+    const bool has_comparable_hashes = relation == TimeRelation::kEqual && read_batches_ && row->last_event_hash != 0 &&
+                                       row->last_event_hash < kInputHashMark && history.first_event_hash != 0 &&
+                                       history.times.first.nanoseconds == row->last_time.nanoseconds;
+    const bool keeps_duplicates = schema_.duplicate_policy == DuplicatePolicy::kKeep;
+    if (checks_order && (relation == TimeRelation::kEarlier || relation == TimeRelation::kEqual) &&
+        !(has_comparable_hashes && keeps_duplicates)) {
       throw InputError(
           fmt::format("{} has events until {}, and its trades begin at {}, so some may be applied twice; open with the "
-                      "books of the "
-                      "night before, or pass --row-order file if the opening books have none of these trades",
-                      describe_input_book(book), format_time(row->last_time), format_time(history.times.first)));
+                      "books of the night before, or pass --row-order file{} if the opening books have none of these "
+                      "trades",
+                      describe_input_book(book), format_time(row->last_time), format_time(history.times.first),
+                      has_comparable_hashes ? " or --duplicates keep" : ""));
+    }
+    if (has_comparable_hashes && !keeps_duplicates) {
+      adjoining_name_hashes_.resize(input_.book_names.size());
+      adjoining_name_hashes_[book] = hash_bytes(std::as_bytes(std::span(input_.book_names[book])));
     }
     const BookConflict conflict = earlier.find_conflict(history.get_start(), checks_order);
     if (conflict != BookConflict::kNone) {

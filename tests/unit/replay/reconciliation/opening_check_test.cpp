@@ -67,15 +67,19 @@ TEST(OpeningCheck, ANightBeginsAfterTheLastTimeOfEachBook) {
   EXPECT_NO_THROW(open_night(make_closing_rows({header + "16:00,A,buy,1,10\n"}), {header + "09:30,A,buy,1,10\n"})());
 }
 
-TEST(OpeningCheck, ABatchMayBeginAtTheLastTimeIfItLacksTheLastEvent) {
+TEST(OpeningCheck, ABatchBeginsAtTheLastTimeOnlyOnRequestAndWithoutTheLastEvent) {
   const auto make_rows = [](std::initializer_list<int> quantities, const char* time = "2031-03-14") {
     std::string text = kHeader;
     for (const int quantity : quantities) text += fmt::format("{},A,buy,{},10,USD\n", time, quantity);
     return text;
   };
   const std::vector<BookRow> closing = make_closing_rows({make_rows({1, 2, 3})});
-  EXPECT_NO_THROW(open_night(closing, {make_rows({4, 5})})());
-  EXPECT_THAT(open_night(closing, {make_rows({2, 3, 4})}), is_refused_with("line 3: .*applied twice"));
+  const Schema unordered = with_order(RowOrder::kFile);
+  for (const std::string& text : {make_rows({4, 5}), make_rows({1, 2, 4}), make_rows({1, 2}), make_rows({2, 3, 4})}) {
+    EXPECT_THAT(open_night(closing, {text}), is_refused_with("until 2031-03-14.*applied twice"));
+  }
+  EXPECT_NO_THROW(open_night(closing, {make_rows({4, 5})}, unordered)());
+  EXPECT_THAT(open_night(closing, {make_rows({2, 3, 4})}, unordered), is_refused_with("line 3: .*applied twice"));
   EXPECT_NO_THROW(open_night(closing, {make_rows({2, 3, 4})}, with_policy(DuplicatePolicy::kKeep))());
   EXPECT_THAT(open_night(closing, {make_rows({2, 3, 4}, "2031-03-14 09:00")}), is_refused_with("until 2031-03-14"));
   EXPECT_THAT(
@@ -85,13 +89,14 @@ TEST(OpeningCheck, ABatchMayBeginAtTheLastTimeIfItLacksTheLastEvent) {
       is_refused_with("until 2031-03-14"));
 
   EXPECT_THAT(
-      open_night(closing, {"Trade ID," + kHeader + "2,2031-03-14,A,buy,2,10,USD\n3,2031-03-14,A,buy,3,10,USD\n"}),
+      open_night(closing, {"Trade ID," + kHeader + "2,2031-03-14,A,buy,2,10,USD\n3,2031-03-14,A,buy,3,10,USD\n"},
+                 unordered),
       is_refused_with("line 3: .*applied twice"));
 
   const auto make_keyed_rows = [](int last_price) {
     return fmt::format("Trade ID,{0}1,2031-03-14,A,buy,1,10,USD\n2,2031-03-14,A,buy,2,{1},USD\n", kHeader, last_price);
   };
-  EXPECT_THAT(open_night(make_closing_rows({make_keyed_rows(10)}), {make_keyed_rows(11)}),
+  EXPECT_THAT(open_night(make_closing_rows({make_keyed_rows(10)}), {make_keyed_rows(11)}, unordered),
               is_refused_with("applied twice"));
 }
 
