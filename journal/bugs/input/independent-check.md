@@ -27,6 +27,8 @@ Most of the 9 differing results come from accounts that now have books of their 
 - Keys restart each day, and a cancellation with the opposite side equals a trade of an earlier day with its key.
 - A file has the newest row first, and beside its `Date` a `Timestamp` that is that of the report.
 
+[Facts that the reader assumed](undeclared-facts.md) describes the later fixes of these.
+
 ## The removed tests
 The replacements of `row_list_test`, `opening_agreement_test`, the two combination tests of `StoredFormats` and the three
 cases of `input_test` are as strict for what the product still does. Most removed opening tests were of columns that are
