@@ -13,6 +13,7 @@ host 2 before the directive did. Its ranks exited with 1, so it reported a failu
 
 **Fix.** `HostTermination::may_follow_from_stop`. It applies to an exit that would fail the job, of a rank that has not left a running epoch. All such exits have the
 same delay, so their order stays. A job without a root cause, as after a timeout, fails 0.25 s later.
+The first version deferred no exit on a draining host. The process test then failed once in about 150 runs, with the same race on that host.
 
 **Limits.** The race remains if the directive is more than 0.25 s behind the view change, or if only a subgroup's epoch has failed. The status is then that of a failure, never 0.
 

@@ -81,8 +81,8 @@ void HostTermination::abandon_host(Nanoseconds now, const TerminationReason& rea
 // A scheduler may signal a rank before its agent. Likewise, a rank that obeys a stop on another host fails the epoch,
 // and that view change may arrive before the coordinator's directive.
 bool HostTermination::may_follow_from_stop(const RankExit& rank_exit, ConnectionState connection) const {
-  if (rank_exit.exit_status == kStoppedExitStatus) return true;
-  if (rank_exit.exit_status == 0 || has_job_failed_ || has_declared_) return false;
+  if (rank_exit.exit_status == kStoppedExitStatus) return phase_ == Phase::kRunning;
+  if (rank_exit.exit_status == 0 || phase_ >= Phase::kStopping || has_job_failed_ || has_declared_) return false;
   const bool has_left_failed_epoch =
       job_.get_epoch_membership() != nullptr && !job_.has_left_running_epoch(rank_exit.rank);
   return has_left_failed_epoch &&
@@ -93,7 +93,7 @@ void HostTermination::on_rank_exit(Nanoseconds now, const RankExit& rank_exit, C
   RANKSCAN_ASSERT(!exit_ && !deferred_exits_.contains(rank_exit.rank));
   // A rank that has obeyed a stop has not failed, and no tick may have seen that stop yet.
   follow_job(now);
-  if (phase_ == Phase::kRunning && may_follow_from_stop(rank_exit, connection)) {
+  if (may_follow_from_stop(rank_exit, connection)) {
     deferred_exits_[rank_exit.rank] = {rank_exit, connection, now + kSignalSkewNs};
   } else {
     resolve_rank_exit(now, rank_exit, connection);
@@ -102,8 +102,9 @@ void HostTermination::on_rank_exit(Nanoseconds now, const RankExit& rank_exit, C
 
 void HostTermination::resolve_deferred_exits(Nanoseconds now) {
   std::erase_if(deferred_exits_, [&](const auto& entry) {
-    const bool is_due = phase_ != Phase::kRunning || now >= entry.second.deadline;
-    if (is_due) resolve_rank_exit(now, entry.second.rank_exit, entry.second.connection);
+    const auto& [rank_exit, connection, deadline] = entry.second;
+    const bool is_due = now >= deadline || !may_follow_from_stop(rank_exit, connection);
+    if (is_due) resolve_rank_exit(now, rank_exit, connection);
     return is_due;
   });
 }

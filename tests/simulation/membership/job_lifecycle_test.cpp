@@ -415,13 +415,14 @@ TEST(Outcome, SparesAndReturnedHostsExitWithThatOfTheJob) {
 
 // A rank that obeys the stop on host 0 fails the epoch, while the directive is still in transit to host 2.
 TEST(Outcome, IsStoppedIfRanksFailAfterAViewChangeThatPrecedesTheStopDirective) {
-  for (const bool is_stop_requested : {true, false}) {
+  for (const auto& [is_stop_requested, is_draining] : {std::pair{true, false}, {true, true}, {false, false}}) {
     RunningJob job(3, 0, {}, {.has_sigterm_handler = false});  // Host 0 then reports its result after host 2.
     if (is_stop_requested) {
       job.get_host(1).request_stop();
       ASSERT_TRUE(job.run_until([&] { return job.get_host(1).get_published_action() == JobAction::kStop; }));
     }
     ASSERT_EQ(job.get_host(3).get_published_action(), JobAction::kNone);
+    if (is_draining) job.get_host(3).request_drain();
     job.get_host(3).get_job_communicator().start_view_change(job.get_time(), {StatusCode::kRankFailed, "closed", {0}});
     job.get_host(3).end_ranks(make_failed());
     ASSERT_TRUE(job.run_until_exited({1, 2, 3}));
