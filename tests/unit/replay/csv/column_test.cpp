@@ -186,7 +186,8 @@ TEST(FilterTest, WhereOmitsNoRowThatMayChangeTheOthers) {
 
 TEST(FilterTest, WhereOmitsNoValueOfUnknownMeaning) {
   for (const std::string kind : {"Trade Bust", "Cancel", "CXL", "Amendment", "Rückbuchung", "4", ""}) {
-    const std::string text = "id,kind," + kEventHeader + "1,Trade,A,buy,1,2\n1," + kind + ",A,buy,1,2\n";
+    std::string text = "id,kind," + kEventHeader + "1,Trade,A,buy,1,2\n1,";
+    text.append(kind).append(",A,buy,1,2\n");
     expect_error(text, "may cancel or correct a trade", add_filters({{"kind", "Trade"}}));
     EXPECT_EQ(describe_events(text, add_filters({{"kind", "Trade"}, {"kind", kind, true}})), "A buy 1 2");
   }
