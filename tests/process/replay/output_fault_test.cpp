@@ -247,7 +247,15 @@ TEST_F(ReplayOutputOnHosts, ARunOnLocalDisksResumesOnFewerHostsAndWithAnotherRan
   const std::uint64_t saved_step = read_saved_step(paths[0]);
   ASSERT_LT(saved_step, step_count);
   EXPECT_EQ(run_rankscan("records --check --partial", {paths[0], paths[2]}).exit_status, 0);
-  EXPECT_THAT(run_rankscan("records --check --partial", {paths[0]}).standard_error, HasSubstr("is missing"));
+  // A host that drains before it learns of the stop makes a third copy, so host 0 can have replicas of all parts.
+  const std::string own_parts_path = paths[0] + "-without-replicas";
+  std::filesystem::create_directory(own_parts_path);
+  for (const auto& entry : std::filesystem::directory_iterator(paths[0])) {
+    if (!entry.path().filename().string().starts_with("replica-")) std::filesystem::copy(entry, own_parts_path);
+  }
+  const ProcessResult incomplete_check = run_rankscan("records --check --partial", {own_parts_path});
+  EXPECT_EQ(incomplete_check.exit_status, 1);
+  EXPECT_THAT(incomplete_check.standard_error, HasSubstr("part-00002 is missing"));
 
   for (const char* rank_count : {"6", "5"}) {
     const std::vector<std::string> copies{paths[2] + rank_count, paths[0] + rank_count};
