@@ -33,3 +33,7 @@ An independent model tester's sweeps of about 24,000 seeds reported five more vi
 ## The test has lost its seed
 Since the simulator runs the supervisor's real decisions, a rank exits a moment after its signal, and seed 11873687 no longer has two first memberships. About 28,000
 seeds with three hosts, 15% loss, a short start timeout and several rendezvous addresses gave no other. Nothing has fixed the bug, so it is open, without a test.
+
+An independent model tester ran about 9,000 further seeds with the same settings. Seeds 40133472, 40661515 and 40664317 end in
+[a blocked start](wait-for-a-job-that-started-without-a-host.md), so the test was not restored. In seed 40636019, a host that was evicted for a one-way link missed
+the outcome, and exited with 1 from a complete job.

@@ -15,7 +15,7 @@ An independent model tester ran about 45 scripts around a program that prints an
 Claims of an ended PID namespace stay in a shared `/dev/shm` until a later namespace gets the same inode number. They are empty files.
 
 ## What still mixes runs
-The builder's list had no tests, and one expected-to-fail test had been deleted although its behaviour remained. It is back.
+The earlier list had no tests, and one expected-to-fail test had been deleted although its behaviour remained. It is back.
 
 | Case | Options considered | Test |
 |---|---|---|
