@@ -1,0 +1,51 @@
+// From the delivered files to the committed data set of events, on all hosts of a job. Cell (s, r) of that set has the
+// runs of the events Partition::get_range(s, r). Bad input throws InputError, with one message on all ranks, and
+// commits nothing.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <memory>
+
+#include "rankscan/communicator.hpp"
+#include "rankscan/data_set.hpp"
+#include "replay/input/event_batch.hpp"
+#include "replay/input/event_stream.hpp"
+#include "replay/input/trade_input.hpp"
+
+namespace rankscan::replay {
+
+struct IngestOptions {
+  // Its paths are the job's complete list of files, and are equal on all hosts. A host may lack any of the files.
+  TradeInput input;
+  std::filesystem::path directory;  // Of the events.
+  // Of the intermediate data sets, which are removed once the events are committed. It is not within `directory`.
+  std::filesystem::path scratch_directory;
+  std::uint64_t partition_count = 1;
+  int copy_count = 2;
+  // Called on all ranks. By default, the standard step count.
+  std::function<std::uint64_t(std::uint64_t event_count, std::uint64_t book_count)> choose_step_count{};
+  std::function<bool()> is_stop_requested{};
+  std::function<void(const StageProgress&)> on_progress{};
+};
+
+struct IngestedInput {
+  DataSet events;
+  EventSummary summary;
+  InputMetadata metadata;
+};
+
+// Collective and idempotent: it repeats no stage that has finished with the same files and options, so a recovery and
+// --resume simply call it again. TradeInput::on_notice is called on each rank that sets it.
+[[nodiscard]] IngestedInput ingest_trades(Communicator& communicator, const IngestOptions& options);
+
+// Collective. Stores generated events as ingest_trades would. `open_reader` is called once for each task, on any host.
+[[nodiscard]] IngestedInput ingest_events(Communicator& communicator,
+                                          const std::function<std::unique_ptr<EventReader>()>& open_reader,
+                                          const IngestOptions& options);
+
+// For a committed set of either function. Throws InputError for any other set.
+[[nodiscard]] IngestedInput describe_event_set(DataSet events);
+
+}  // namespace rankscan::replay
