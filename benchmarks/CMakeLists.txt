@@ -26,3 +26,6 @@ foreach(program IN ITEMS feedback_loop user_loop)
   add_executable(${program} ${program}.cpp)
   target_link_libraries(${program} PRIVATE rankscan_apps_common rankscan_core CLI11::CLI11)
 endforeach()
+
+add_executable(generate_trades trade_generator/generate_trades.cpp)
+target_link_libraries(generate_trades PRIVATE rankscan_system CLI11::CLI11 ${RANKSCAN_ZSTD_LIBRARY})
