@@ -11,7 +11,7 @@ find_package(benchmark REQUIRED)
 add_executable(operator_benchmark operator_benchmark.cpp)
 target_link_libraries(operator_benchmark PRIVATE rankscan_core benchmark::benchmark)
 add_executable(kernel_benchmark kernel_benchmark.cpp)
-target_link_libraries(kernel_benchmark PRIVATE rankscan_replay benchmark::benchmark)
+target_link_libraries(kernel_benchmark PRIVATE rankscan_replay rankscan_core benchmark::benchmark)
 add_subdirectory(interfaces)
 
 add_executable(fault_probe fault_probe.cpp)

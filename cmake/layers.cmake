@@ -12,3 +12,17 @@ function(add_layer name)
   target_include_directories(rankscan_${name} PUBLIC ${PROJECT_SOURCE_DIR}/include ${include_directory})
   target_link_libraries(rankscan_${name} PUBLIC ${ARGN})
 endfunction()
+
+# add_header_subset(TARGET HEADER...) defines an interface library through which only the public headers and the given
+# headers of src/ can be included.
+function(add_header_subset target)
+  set(include_directory ${CMAKE_CURRENT_BINARY_DIR}/${target}_include)
+  file(REMOVE_RECURSE ${include_directory})
+  foreach(header IN LISTS ARGN)
+    cmake_path(GET header PARENT_PATH directory)
+    file(MAKE_DIRECTORY ${include_directory}/${directory})
+    file(CREATE_LINK ${CMAKE_CURRENT_SOURCE_DIR}/${header} ${include_directory}/${header} SYMBOLIC)
+  endforeach()
+  add_library(${target} INTERFACE)
+  target_include_directories(${target} INTERFACE ${PROJECT_SOURCE_DIR}/include ${include_directory})
+endfunction()

@@ -2,4 +2,4 @@
 file(GLOB common_sources CONFIGURE_DEPENDS *.cpp)
 add_library(rankscan_apps_common STATIC ${common_sources})
 target_include_directories(rankscan_apps_common PUBLIC ${PROJECT_SOURCE_DIR}/apps)
-target_link_libraries(rankscan_apps_common PUBLIC rankscan_loop)
+target_link_libraries(rankscan_apps_common PUBLIC rankscan_support)

@@ -11,17 +11,21 @@
 #include <charconv>
 #include <chrono>
 #include <functional>
+#include <random>
 #include <set>
 #include <vector>
 
 #include "replay/input/file.hpp"
-#include "transport/keys.hpp"
 
 namespace rankscan::replay {
 namespace {
 
 namespace fs = std::filesystem;
-using transport::generate_random_id;
+
+std::uint64_t generate_random_id() {
+  std::random_device device;
+  return std::uniform_int_distribution<std::uint64_t>()(device);
+}
 
 // A staged file's name is its owner's identifier and a random one. A receipt's name continues with ".HASH-JOB".
 constexpr std::size_t kNameLength = 32;
