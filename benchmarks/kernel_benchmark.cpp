@@ -40,7 +40,8 @@ void run_kernel(benchmark::State& state) {
   for ([[maybe_unused]] auto iteration : state) {
     step = (step + 1) % partition.step_count;
     operation.initialize_input(step, block.get());
-    for (std::uint64_t rank = 0; rank < kLaneRankCount; ++rank) operation.fold_block(program, step, &rank, block.get());
+    for (std::uint64_t rank = 0; rank < kLaneRankCount; ++rank)
+      operation.fold_block(program, {.step = step}, &rank, block.get());
     if constexpr (kIsFold) operation.seal_block(block.get());
   }
   state.counters["event_time"] = {static_cast<double>(event_count),

@@ -102,17 +102,18 @@ class SparseView {
 // exact, element-wise and has an identity. Otherwise, and in rare steps, the vectors are dense.
 class SparseStepProgram : public StepProgram {
  public:
-  virtual void fold_sparse(std::uint64_t step, const void* parameters, SparseVector& input) = 0;
-  virtual void apply_sparse(std::uint64_t step, const void* parameters, SparseVector& state, StepOutput& output) = 0;
+  virtual void fold_sparse(const StepContext& context, const void* parameters, SparseVector& input) = 0;
+  virtual void apply_sparse(const StepContext& context, const void* parameters, SparseVector& state,
+                            StepOutput& output) = 0;
 
-  void fold(std::uint64_t step, const void* parameters, std::span<std::byte> input) final {
+  void fold(const StepContext& context, const void* parameters, std::span<std::byte> input) final {
     SparseVector vector(input.size() / element_bytes_, element_bytes_, {.elements = input.data()});
-    fold_sparse(step, parameters, vector);
+    fold_sparse(context, parameters, vector);
     vector.throw_if_failed();
   }
-  void apply(std::uint64_t step, const void* parameters, std::span<std::byte> state, StepOutput& output) final {
+  void apply(const StepContext& context, const void* parameters, std::span<std::byte> state, StepOutput& output) final {
     SparseVector vector(state.size() / element_bytes_, element_bytes_, {.elements = state.data()});
-    apply_sparse(step, parameters, vector, output);
+    apply_sparse(context, parameters, vector, output);
     vector.throw_if_failed();
   }
   SparseStepProgram* get_sparse_program() noexcept final { return this; }

@@ -1,12 +1,13 @@
-// A chain of dependent scans, with speculation, recovery, checkpoints and ordered output. On every rank it means:
+// A chain of dependent steps, with speculation, recovery, checkpoints and ordered output. It means this program:
 //
-//   carry = initial
-//   for step in 0 .. step_count - 1:
-//     parameters = get_parameters(step, carry)
-//     fold(step, parameters, input)
-//     prefix, total = exclusive_scan_with_total(input)
-//     apply(step, parameters, carry·prefix, output)
-//     carry = carry·total
+//   state = initial
+//   for each step:
+//     parameters = get_parameters(step, state)
+//     for each partition:
+//       step({step, partition}, parameters, state, output)
+//
+// The partitions run in parallel, on states that a scan predicts and the loop verifies. docs/step-loop.md also defines
+// the result for a rounding operator, and for a program of `fold` and `apply`.
 #pragma once
 
 #include <concepts>
@@ -58,6 +59,21 @@ constexpr bool has_value_comparison() noexcept {
   }
 }
 
+// The first argument of `fold` or `apply`. A generic function gets the step's index.
+template <typename Function, typename... Arguments>
+[[gnu::always_inline]] inline void invoke_with_context(Function& function, const StepContext& context,
+                                                       Arguments&&... arguments) {
+  if constexpr (std::invocable<Function&, const std::uint64_t&, Arguments...>) {
+    function(context.step, std::forward<Arguments>(arguments)...);
+  } else {
+    function(context, std::forward<Arguments>(arguments)...);
+  }
+}
+
+template <typename Function, typename... Arguments>
+concept InvocableWithContext = std::invocable<Function&, const std::uint64_t&, Arguments...> ||
+    std::invocable<Function&, const StepContext&, Arguments...>;
+
 // The methods of `Base`, which is StepProgram or SparseStepProgram, that are the same for both.
 template <typename Base, typename T, typename GetParameters>
 class TypedParameters : public Base {
@@ -85,7 +101,8 @@ class TypedParameters : public Base {
 
   [[nodiscard]] ProgramTraits get_traits() final {
     using Function = std::remove_cvref_t<GetParameters>;
-    ProgramTraits traits{.has_element_function = has_element_function_,
+    ProgramTraits traits{.has_step_function = has_step_function_,
+                         .has_element_function = has_element_function_,
                          .may_have_unused_bytes = detail::may_contain_union<T>() || !can_clear_padding<T>(),
                          .has_parameter_bytes = HasValueBytes<Value>};
     if constexpr (has_value_comparison<T>()) traits.are_elements_equal = &is_equal<T>;
@@ -102,6 +119,7 @@ class TypedParameters : public Base {
   }
 
   void set_has_element_function(bool has_element_function) noexcept { has_element_function_ = has_element_function; }
+  void set_has_step_function(bool has_step_function) noexcept { has_step_function_ = has_step_function; }
 
  protected:
   explicit TypedParameters(GetParameters& parameter_function, auto... base_arguments)
@@ -113,6 +131,7 @@ class TypedParameters : public Base {
  private:
   GetParameters& get_parameters_;
   bool has_element_function_ = false;
+  bool has_step_function_ = false;
   std::vector<std::byte> byte_buffer_;
 };
 
@@ -124,12 +143,12 @@ class TypedStepProgram final : public TypedParameters<StepProgram, T, GetParamet
         fold_(fold_function),
         apply_(apply_function) {}
 
-  [[gnu::hot]] void fold(std::uint64_t step, const void* parameters, std::span<std::byte> input) override {
-    fold_(step, this->get_value(parameters), cast_elements<T>(input));
+  [[gnu::hot]] void fold(const StepContext& context, const void* parameters, std::span<std::byte> input) override {
+    invoke_with_context(fold_, context, this->get_value(parameters), cast_elements<T>(input));
   }
-  [[gnu::hot]] void apply(std::uint64_t step, const void* parameters, std::span<std::byte> state,
+  [[gnu::hot]] void apply(const StepContext& context, const void* parameters, std::span<std::byte> state,
                           StepOutput& output) override {
-    apply_(step, this->get_value(parameters), cast_elements<T>(state), output);
+    invoke_with_context(apply_, context, this->get_value(parameters), cast_elements<T>(state), output);
   }
 
  private:
@@ -140,21 +159,20 @@ class TypedStepProgram final : public TypedParameters<StepProgram, T, GetParamet
 template <typename T, typename GetParameters, typename Fold, typename Apply>
 class TypedSparseProgram final : public TypedParameters<SparseStepProgram, T, GetParameters> {
  public:
-  static_assert(
-      std::invocable<Apply&, std::uint64_t, const ParameterType<T, GetParameters>&, SparseView<T>, StepOutput&>,
-      "if fold takes a SparseView, apply must take one too");
+  static_assert(InvocableWithContext<Apply, const ParameterType<T, GetParameters>&, SparseView<T>, StepOutput&>,
+                "if fold takes a SparseView, apply must take one too");
 
   TypedSparseProgram(GetParameters& parameter_function, Fold& fold_function, Apply& apply_function)
       : TypedParameters<SparseStepProgram, T, GetParameters>(parameter_function, sizeof(T)),
         fold_(fold_function),
         apply_(apply_function) {}
 
-  [[gnu::hot]] void fold_sparse(std::uint64_t step, const void* parameters, SparseVector& input) override {
-    fold_(step, this->get_value(parameters), SparseView<T>(input));
+  [[gnu::hot]] void fold_sparse(const StepContext& context, const void* parameters, SparseVector& input) override {
+    invoke_with_context(fold_, context, this->get_value(parameters), SparseView<T>(input));
   }
-  [[gnu::hot]] void apply_sparse(std::uint64_t step, const void* parameters, SparseVector& state,
+  [[gnu::hot]] void apply_sparse(const StepContext& context, const void* parameters, SparseVector& state,
                                  StepOutput& output) override {
-    apply_(step, this->get_value(parameters), SparseView<T>(state), output);
+    invoke_with_context(apply_, context, this->get_value(parameters), SparseView<T>(state), output);
   }
 
  private:
@@ -164,8 +182,18 @@ class TypedSparseProgram final : public TypedParameters<SparseStepProgram, T, Ge
 
 // A generic `fold` gets a span, and is not instantiated for a view.
 template <typename Fold, typename T, typename Parameters>
-concept SparseFold = !std::invocable<Fold&, std::uint64_t, const Parameters&, std::span<T>> &&
-                     std::invocable<Fold&, std::uint64_t, const Parameters&, SparseView<T>>;
+concept SparseFold = !InvocableWithContext<Fold, const Parameters&, std::span<T>> &&
+                     InvocableWithContext<Fold, const Parameters&, SparseView<T>>;
+
+// The vector that `step` takes after `Arguments`. A generic function gets a span.
+template <typename Step, typename T, typename... Arguments>
+using StepVector =
+    std::conditional_t<std::invocable<Step&, const StepContext&, Arguments..., std::span<T>, StepOutput&>, std::span<T>,
+                       SparseView<T>>;
+
+struct NoParameters {
+  friend bool operator==(NoParameters, NoParameters) = default;
+};
 
 }  // namespace detail
 
@@ -177,37 +205,72 @@ class StepLoop {
   StepLoop(Communicator& communicator, Operation operation, StepLoopOptions options)
       : operation_(std::move(operation)), communicator_(communicator), options_(std::move(options)) {}
 
-  // Collective. `initial` has one size on all ranks, and rank 0's value counts.
-  // With T as ElementType, and any type P that has operator==:
+  // All forms of run are collective. `initial` has one size on all ranks, and rank 0's value counts. They recover from
+  // transient failures, and throw Error for any other. With T as ElementType, and any type P that has operator==:
   //
-  //   P get_parameters(std::uint64_t step, std::span<const T> carry);          // The same result on all ranks.
+  //   P get_parameters(std::uint64_t step, std::span<const T> carry);
+  //   void step(const StepContext& context, const P& parameters, std::span<T> state, StepOutput& output);
+  //
+  // `step` replaces `state` with state·x, where x is what it makes of the identity. Both functions are pure, and are
+  // also called with predicted arguments, in any order; the output of those calls is discarded. `step` may take a
+  // SparseView<T> instead of the span.
+  template <typename GetParameters, typename Step>
+  StepLoopResult<ElementType> run(std::vector<ElementType> initial, GetParameters&& get_parameters, Step&& step) {
+    using Parameters = detail::ParameterType<ElementType, GetParameters>;
+    using Vector = detail::StepVector<Step, ElementType, const Parameters&>;
+    static_assert(std::invocable<Step&, const StepContext&, const Parameters&, Vector, StepOutput&>,
+                  "step must take a StepContext, the parameters, a span or a SparseView, and a StepOutput");
+    auto apply = [&step](const StepContext& context, const Parameters& parameters, Vector state, StepOutput& output) {
+      step(context, parameters, state, output);
+    };
+    auto fold = [apply](const StepContext& context, const Parameters& parameters, Vector input) {
+      DiscardedOutput output;
+      apply(context, parameters, input, output);
+    };
+    return run_functions(std::move(initial), get_parameters, fold, apply, /*has_step_function=*/true);
+  }
+
+  // The same without parameters: void step(const StepContext& context, std::span<T> state, StepOutput& output).
+  template <typename Step>
+  StepLoopResult<ElementType> run(std::vector<ElementType> initial, Step&& step) {
+    using Vector = detail::StepVector<Step, ElementType>;
+    static_assert(std::invocable<Step&, const StepContext&, Vector, StepOutput&>,
+                  "step must take a StepContext, a span or a SparseView, and a StepOutput");
+    return run(
+        std::move(initial), [](std::uint64_t, std::span<const ElementType>) { return detail::NoParameters(); },
+        [&step](const StepContext& context, detail::NoParameters, Vector state, StepOutput& output) {
+          step(context, state, output);
+        });
+  }
+
+  // The operator defines the states of this form. Either function may take a StepContext instead of the step's index:
+  //
   //   void fold(std::uint64_t step, const P& parameters, std::span<T> input);  // `input` starts as the identity.
   //   void apply(std::uint64_t step, const P& parameters, std::span<T> state, StepOutput& output);
   //
   // get_parameters and fold are also called with predicted arguments, in any order. apply sees true arguments only, in
   // step order; a recovery repeats some steps. If an option is false, the functions can see wrong states before the
-  // loop fails, but nothing from those is stored or returned. Recovers from transient failures, and throws Error for
-  // any other.
+  // loop fails, but nothing from those is stored or returned.
   //
   // fold and apply may both take a SparseView<T> instead of the span. That implies StepLoopOptions::is_in_place.
   template <typename GetParameters, typename Fold, typename Apply>
   StepLoopResult<ElementType> run(std::vector<ElementType> initial, GetParameters&& get_parameters, Fold&& fold,
                                   Apply&& apply) {
-    if constexpr (detail::SparseFold<Fold, ElementType, detail::ParameterType<ElementType, GetParameters>>) {
-      detail::TypedSparseProgram<ElementType, GetParameters, Fold, Apply> program(get_parameters, fold, apply);
-      StepLoopOptions options = options_;
-      options.is_in_place = true;
-      return run_program(std::move(initial), program, options);
-    } else {
-      detail::TypedStepProgram<ElementType, GetParameters, Fold, Apply> program(get_parameters, fold, apply);
-      return run_program(std::move(initial), program, options_);
-    }
+    return run_functions(std::move(initial), get_parameters, fold, apply, /*has_step_function=*/false);
   }
 
  private:
-  StepLoopResult<ElementType> run_program(std::vector<ElementType> carry, auto& program,
-                                          const StepLoopOptions& options) {
+  template <typename GetParameters, typename Fold, typename Apply>
+  StepLoopResult<ElementType> run_functions(std::vector<ElementType> carry, GetParameters& get_parameters, Fold& fold,
+                                            Apply& apply, bool has_step_function) {
+    constexpr bool kIsSparse = detail::SparseFold<Fold, ElementType, detail::ParameterType<ElementType, GetParameters>>;
+    std::conditional_t<kIsSparse, detail::TypedSparseProgram<ElementType, GetParameters, Fold, Apply>,
+                       detail::TypedStepProgram<ElementType, GetParameters, Fold, Apply>>
+        program(get_parameters, fold, apply);
     program.set_has_element_function(detail::kHasElementFunction<Operation>);
+    program.set_has_step_function(has_step_function);
+    StepLoopOptions options = options_;
+    options.is_in_place = options.is_in_place || kIsSparse;
     const StepLoopSummary summary =
         run_step_loop(communicator_, operation_.get_view(), program, std::as_writable_bytes(std::span(carry)), options);
     return {summary, std::move(carry)};

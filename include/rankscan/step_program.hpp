@@ -37,7 +37,7 @@ struct SpeculationStatistics {
 struct StepLoopProgress {
   std::uint64_t step_count = 0;            // This rank has applied the steps before it. A recovery can lower it.
   std::uint64_t saved_step_count = 0;      // All output before it is durable. The loss of output lowers it.
-  std::uint64_t missing_output_count = 0;  // The pairs of a rank and a step whose lost output is not recomputed yet.
+  std::uint64_t missing_output_count = 0;  // The pairs of a partition and a step whose output is not recomputed yet.
 };
 
 // Equal on all ranks.
@@ -48,11 +48,14 @@ struct StepLoopSummary {
   SpeculationStatistics statistics{};
 };
 
-// step_count, window, commit, is_in_place, has_uniform_parameters, output.identity and whether output.directory is
-// empty must be equal on all ranks. Callbacks are optional, and run on the loop's thread. An exception in one fails the
-// loop on all ranks.
+// step_count, partition_count, window, commit, is_in_place, has_uniform_parameters, output.identity and whether
+// output.directory is empty must be equal on all ranks. Callbacks are optional, and run on the loop's thread. An
+// exception in one fails the loop on all ranks.
 struct StepLoopOptions {
   std::uint64_t step_count = 0;
+  // The result depends on it, and not on the rank count p. Rank r runs the partitions from partition_count·r/p up to
+  // partition_count·(r + 1)/p, both rounded down. 0 means p.
+  std::uint64_t partition_count = 0;
   // The most steps in flight; 1 is lockstep. Memory and the timeout can lower it. kAutoWindow also adapts it to the
   // mispredictions.
   std::uint64_t window = kAutoWindow;
@@ -77,9 +80,23 @@ struct StepLoopOptions {
   // The parameters of all ranks are those that get_parameters returns on rank 0. Ranks then reuse parameters, and hosts
   // can omit carries. A rank that computes other bytes gives kMismatch. It needs ProgramTraits::has_parameter_bytes.
   bool has_uniform_parameters = false;
+  // A loop that is not stopped checks the copies of its output again after on_finish. If some are lost, it restores
+  // them and repeats on_finish. Set it if on_finish reads the output.
+  bool checks_output_after_finish = false;
 };
 
-// Collects what `apply` produces in one step on one rank.
+// The arguments of one call of `step`, `fold` or `apply`.
+struct StepContext {
+  std::uint64_t step = 0;
+  std::uint64_t partition = 0;
+  // The cell of StepLoopOptions::input, or empty. It is valid during the call.
+  std::span<const std::byte> input{};
+  // True for `fold`, and for a `step` whose output is discarded. The vector is then not the partition's state, so a
+  // check of its values would fail needlessly.
+  bool is_prediction = false;
+};
+
+// Collects what `step` or `apply` produces in one step of one partition.
 class StepOutput {
  public:
   // False if appended bytes are discarded: there is no output directory, or it already has this step's bytes.
@@ -101,8 +118,31 @@ class StepOutput {
   ~StepOutput() = default;
 };
 
-// What the loop needs to know about a program to verify it. It is equal on all ranks.
+// The output of a `step` that runs as a prediction.
+class DiscardedOutput final : public StepOutput {
+ public:
+  [[nodiscard]] bool is_stored() const override { return false; }
+  void append_bytes(std::span<const std::byte> /*bytes*/) override {}
+  void add_to_digest(std::uint64_t /*value*/) noexcept override {}
+};
+
+// Collects the output of one step of several partitions. StepOutput's methods refer to the selected one.
+class RangeOutput : public StepOutput {
+ public:
+  // `index` is that of the partition's context; it is 0 at first. An exception is attributed to the selected partition.
+  virtual void select_partition(std::size_t index) = 0;
+
+ protected:
+  ~RangeOutput() = default;
+};
+
+// What the loop needs to know about a program to run and verify it. It is equal on all ranks.
 struct ProgramTraits {
+  // `apply` is the program's `step`, and `fold` calls that with a DiscardedOutput. It implies is_in_place and
+  // has_uniform_parameters.
+  bool has_step_function = false;
+  // The program implements fold_range and apply_range.
+  bool has_range_functions = false;
   // The operator's function sees one element at a time, so that is_element_wise is no promise.
   bool has_element_function = false;
   // Optional. Two elements that it finds equal count as the same state, as 0.0 and -0.0 do.
@@ -130,9 +170,17 @@ class StepProgram {
                                     const Parameters& candidate) = 0;
   virtual bool are_equal(const void* first_parameters, const void* second_parameters) = 0;
   // `input` holds identity elements, or zeros if the operator has no identity; with is_in_place, any vector.
-  virtual void fold(std::uint64_t step, const void* parameters, std::span<std::byte> input) = 0;
+  virtual void fold(const StepContext& context, const void* parameters, std::span<std::byte> input) = 0;
   // `state` is carry·prefix, and may be overwritten.
-  virtual void apply(std::uint64_t step, const void* parameters, std::span<std::byte> state, StepOutput& output) = 0;
+  virtual void apply(const StepContext& context, const void* parameters, std::span<std::byte> state,
+                     StepOutput& output) = 0;
+  // Each has the effect of calling `fold`, or `apply`, for `contexts` in order on one vector. Those are all of this
+  // rank's partitions in one step, and at least one. With ProgramTraits::has_range_functions, a loop that is in place
+  // and has an exact operator calls these for dense vectors, except while it explains a failure.
+  virtual void fold_range(std::span<const StepContext> /*contexts*/, const void* /*parameters*/,
+                          std::span<std::byte> /*input*/) {}
+  virtual void apply_range(std::span<const StepContext> /*contexts*/, const void* /*parameters*/,
+                           std::span<std::byte> /*state*/, RangeOutput& /*output*/) {}
   // Sets the elements' padding bytes to zero, in a copy that the loop hashes to recognise a run.
   // Returns false if the element type may have padding that it does not clear. `vector` can be empty.
   virtual bool clear_padding(std::span<std::byte> /*vector*/) noexcept { return false; }

@@ -100,15 +100,16 @@ class DenseProgram final : public CallbackProgram<StepProgram> {
  public:
   explicit DenseProgram(const rankscan_step_loop& loop) : CallbackProgram(loop) {}
 
-  void fold(std::uint64_t step, const void* parameters, std::span<std::byte> input) override {
-    throw_if_error(get_loop().fold(get_loop().context, step, parameters, input.data()));
+  void fold(const StepContext& context, const void* parameters, std::span<std::byte> input) override {
+    throw_if_error(get_loop().fold(get_loop().context, context.step, parameters, input.data()));
   }
 
-  void apply(std::uint64_t step, const void* parameters, std::span<std::byte> state, StepOutput& output) override {
+  void apply(const StepContext& context, const void* parameters, std::span<std::byte> state,
+             StepOutput& output) override {
     if (get_loop().apply != nullptr) {
-      call_apply(get_loop().apply, step, parameters, state.data(), output);
+      call_apply(get_loop().apply, context.step, parameters, state.data(), output);
     } else if (get_loop().is_in_place != 0) {
-      fold(step, parameters, state);
+      fold(context, parameters, state);
     }
   }
 };
@@ -117,16 +118,17 @@ class SparseProgram final : public CallbackProgram<SparseStepProgram> {
  public:
   explicit SparseProgram(const rankscan_step_loop& loop) : CallbackProgram(loop, loop.operation->view.element_bytes) {}
 
-  void fold_sparse(std::uint64_t step, const void* parameters, SparseVector& input) override {
+  void fold_sparse(const StepContext& context, const void* parameters, SparseVector& input) override {
     call_with_handle(input, [&](rankscan_sparse_vector* handle) {
-      throw_if_error(get_loop().fold_sparse(get_loop().context, step, parameters, handle));
+      throw_if_error(get_loop().fold_sparse(get_loop().context, context.step, parameters, handle));
     });
   }
 
-  void apply_sparse(std::uint64_t step, const void* parameters, SparseVector& state, StepOutput& output) override {
-    if (get_loop().apply_sparse == nullptr) return fold_sparse(step, parameters, state);
+  void apply_sparse(const StepContext& context, const void* parameters, SparseVector& state,
+                    StepOutput& output) override {
+    if (get_loop().apply_sparse == nullptr) return fold_sparse(context, parameters, state);
     call_with_handle(state, [&](rankscan_sparse_vector* handle) {
-      call_apply(get_loop().apply_sparse, step, parameters, handle, output);
+      call_apply(get_loop().apply_sparse, context.step, parameters, handle, output);
     });
   }
 

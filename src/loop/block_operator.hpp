@@ -106,20 +106,20 @@ class BlockOperator {
   // The same value in the loop's own form.
   void initialize_input(std::uint64_t step, std::byte* block) const noexcept;
   // Calls `fold` on a block that has been initialized, and neither copied nor sealed since. Throws what `fold` throws.
-  void fold_block(StepProgram& program, std::uint64_t step, const void* parameters, std::byte* block) const {
-    if (get_header(block).form != BlockForm::kDense) return fold_sparse_block(program, step, parameters, block);
-    program.fold(step, parameters, {get_vector(block), vector_bytes_});
+  void fold_block(StepProgram& program, const StepContext& context, const void* parameters, std::byte* block) const {
+    if (get_header(block).form != BlockForm::kDense) return fold_sparse_block(program, context, parameters, block);
+    program.fold(context, parameters, {get_vector(block), vector_bytes_});
   }
   // Call it between the last fold_block and any other use of the block.
   void seal_block(std::byte* block) const {
     if (get_header(block).form == BlockForm::kSparse) sort_elements(block);
   }
   // Calls `apply` on a state. Throws what `apply` throws.
-  void apply_block(StepProgram& program, std::uint64_t step, const void* parameters, std::byte* state,
+  void apply_block(StepProgram& program, const StepContext& context, const void* parameters, std::byte* state,
                    StepOutput& output) const {
     if (get_header(state).form != BlockForm::kDense)
-      return apply_sparse_block(program, step, parameters, state, output);
-    program.apply(step, parameters, {get_vector(state), vector_bytes_}, output);
+      return apply_sparse_block(program, context, parameters, state, output);
+    program.apply(context, parameters, {get_vector(state), vector_bytes_}, output);
   }
 
   void copy_block(const std::byte* source, std::byte* destination) const noexcept;
@@ -193,8 +193,9 @@ class BlockOperator {
 
   // sparse_blocks.cpp defines these.
   [[nodiscard]] SparseVector::Storage get_storage(std::byte* block) const noexcept;
-  void fold_sparse_block(StepProgram& program, std::uint64_t step, const void* parameters, std::byte* block) const;
-  void apply_sparse_block(StepProgram& program, std::uint64_t step, const void* parameters, std::byte* state,
+  void fold_sparse_block(StepProgram& program, const StepContext& context, const void* parameters,
+                         std::byte* block) const;
+  void apply_sparse_block(StepProgram& program, const StepContext& context, const void* parameters, std::byte* state,
                           StepOutput& output) const;
   void sort_indices(std::span<std::uint32_t> indices) const;
   void sort_elements(std::byte* block) const;

@@ -45,6 +45,12 @@ void check_loop_arguments(const OperatorView& operation, std::size_t carry_bytes
   }
 }
 
+StepLoopOptions resolve_options(StepLoopOptions options, const ProgramTraits& traits) {
+  options.is_in_place = options.is_in_place || traits.has_step_function;
+  options.has_uniform_parameters = options.has_uniform_parameters || traits.has_step_function;
+  return options;
+}
+
 LoopConfiguration describe_configuration(const OperatorView& operation, std::size_t carry_bytes,
                                          const StepLoopOptions& options) {
   LoopConfiguration configuration;

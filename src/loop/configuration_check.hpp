@@ -27,6 +27,9 @@ struct LoopConfiguration {
 
 void check_loop_arguments(const OperatorView& operation, std::size_t carry_bytes);
 
+// Returns `options` with what the program's form implies.
+[[nodiscard]] StepLoopOptions resolve_options(StepLoopOptions options, const ProgramTraits& traits);
+
 [[nodiscard]] LoopConfiguration describe_configuration(const OperatorView& operation, std::size_t carry_bytes,
                                                        const StepLoopOptions& options);
 

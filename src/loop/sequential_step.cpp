@@ -131,7 +131,10 @@ class SequentialStep {
   }
 
   Status fold_onto(std::byte* vector) {
-    return catch_exception([&] { rank_state_.program.fold(cause_.step, parameters_.get(), get_span(vector)); });
+    return catch_exception([&] {
+      rank_state_.program.fold({cause_.step, static_cast<std::uint64_t>(rank_), {}, true}, parameters_.get(),
+                               get_span(vector));
+    });
   }
 
   // Replaces this rank's input with the state of the next rank.

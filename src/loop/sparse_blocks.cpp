@@ -26,19 +26,20 @@ SparseVector::Storage BlockOperator::get_storage(std::byte* block) const noexcep
           .identity = header.is_state ? nullptr : operation_.identity};
 }
 
-[[gnu::hot]] void BlockOperator::fold_sparse_block(StepProgram& program, std::uint64_t step, const void* parameters,
-                                                   std::byte* block) const {
+[[gnu::hot]] void BlockOperator::fold_sparse_block(StepProgram& program, const StepContext& context,
+                                                   const void* parameters, std::byte* block) const {
   SparseVector vector(element_count_, operation_.element_bytes, get_storage(block));
-  program.get_sparse_program()->fold_sparse(step, parameters, vector);
+  program.get_sparse_program()->fold_sparse(context, parameters, vector);
   vector.throw_if_failed();
   get_header(block).sparse_count = vector.get_storage().count;
 }
 
-[[gnu::hot]] void BlockOperator::apply_sparse_block(StepProgram& program, std::uint64_t step, const void* parameters,
-                                                    std::byte* state, StepOutput& output) const {
+[[gnu::hot]] void BlockOperator::apply_sparse_block(StepProgram& program, const StepContext& context,
+                                                    const void* parameters, std::byte* state,
+                                                    StepOutput& output) const {
   RANKSCAN_ASSERT(get_header(state).is_state);
   SparseVector vector(element_count_, operation_.element_bytes, get_storage(state));
-  program.get_sparse_program()->apply_sparse(step, parameters, vector, output);
+  program.get_sparse_program()->apply_sparse(context, parameters, vector, output);
   vector.throw_if_failed();
 }
 

@@ -46,7 +46,8 @@ namespace rankscan::loop {
   if (!state_.parameters.is_uniform() && !restore_true_parameters(accepted)) return BacklogCause::kFailure;
   is_stored_ = store_ != nullptr && store_->needs_output(next_step_);
   try {
-    state_.operation.apply_block(state_.program, next_step_, get_parameters(), state, *this);
+    state_.operation.apply_block(state_.program, {next_step_, static_cast<std::uint64_t>(state_.rank)},
+                                 get_parameters(), state, *this);
   } catch (...) {
     record_failure(next_step_, StepPhase::kApply, convert_current_exception(StatusCode::kOperatorFailed));
     return BacklogCause::kFailure;

@@ -81,7 +81,8 @@ namespace rankscan::loop {
     return;
   }
   try {
-    state_.operation.fold_block(state_.program, step, parameters, block);
+    state_.operation.fold_block(state_.program, {step, static_cast<std::uint64_t>(state_.rank), {}, true}, parameters,
+                                block);
   } catch (...) {
     Status error = convert_current_exception(StatusCode::kOperatorFailed);
     // An in-place `fold` may yet succeed on the rank's state.

@@ -204,7 +204,9 @@ void LoopRunner::deliver_result(bool is_stopped) {
   if (context_.options.on_finish) {
     context_.invoke_callback(context_.options.on_finish, summary_, result_.carry);
   }
-  const bool must_audit = std::exchange(detail::get_loop_state(context_.communicator).should_audit_after_finish, false);
+  const bool must_audit =
+      std::exchange(detail::get_loop_state(context_.communicator).should_audit_after_finish, false) ||
+      (context_.options.checks_output_after_finish && !is_stopped);
   if (must_audit && !run_recoverable(&LoopRunner::audit_output)) {
     throw RecoveryRequest("output was lost after the last step");
   }
@@ -288,13 +290,16 @@ Status LoopRunner::explain_verification_error(const VerificationError& error) {
 StepLoopSummary run_step_loop(Communicator& communicator, const OperatorView& operation, StepProgram& program,
                               std::span<std::byte> carry, const StepLoopOptions& options) {
   const loop::LoopScope scope(communicator);
+  const StepLoopOptions resolved_options = loop::resolve_options(options, program.get_traits());
   std::optional<loop::LoopRunner> runner;
   const auto run_attempt = [&] {
     if (!runner) {
       if (scope.is_nested())
         throw std::invalid_argument("a step loop cannot run inside another one of its communicator; run it afterwards");
       loop::check_loop_arguments(operation, carry.size());
-      runner.emplace(communicator, operation, program, carry, options);
+      if (options.partition_count != 0 && std::cmp_not_equal(options.partition_count, communicator.size()))
+        throw std::invalid_argument("a partition_count other than the rank count is not implemented");
+      runner.emplace(communicator, operation, program, carry, resolved_options);
     }
     runner->run_attempt();
   };

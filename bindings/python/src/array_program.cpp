@@ -127,15 +127,16 @@ std::span<const std::byte> ArrayProgram::get_parameter_bytes(const void* paramet
   return std::as_bytes(std::span(parameter_bytes_));
 }
 
-void ArrayProgram::fold(std::uint64_t step, const void* parameters, std::span<std::byte> input) {
-  run_fold(step, parameters, [&](const auto& call_function) {
+void ArrayProgram::fold(const StepContext& context, const void* parameters, std::span<std::byte> input) {
+  run_fold(context.step, parameters, [&](const auto& call_function) {
     const py::object argument = make_argument(input);
     store_vector(call_function(argument), argument, input);
   });
 }
 
-void ArrayProgram::apply(std::uint64_t step, const void* parameters, std::span<std::byte> state, StepOutput& output) {
-  run_apply(step, parameters, output, [&](const auto& call_function) {
+void ArrayProgram::apply(const StepContext& context, const void* parameters, std::span<std::byte> state,
+                         StepOutput& output) {
+  run_apply(context.step, parameters, output, [&](const auto& call_function) {
     const py::object argument = make_argument(state);
     const py::object returned = call_function(argument);
     if (is_in_place_) store_vector(returned, argument, state);

@@ -51,8 +51,9 @@ class ArrayProgram final : public StepProgram {
 
   Parameters get_parameters(std::uint64_t step, std::span<const std::byte> carry, const Parameters& candidate) override;
   bool are_equal(const void* first_parameters, const void* second_parameters) override;
-  void fold(std::uint64_t step, const void* parameters, std::span<std::byte> input) override;
-  void apply(std::uint64_t step, const void* parameters, std::span<std::byte> state, StepOutput& output) override;
+  void fold(const StepContext& context, const void* parameters, std::span<std::byte> input) override;
+  void apply(const StepContext& context, const void* parameters, std::span<std::byte> state,
+             StepOutput& output) override;
   bool clear_padding(std::span<std::byte> vector) noexcept override;
   [[nodiscard]] ProgramTraits get_traits() override;
   std::span<const std::byte> get_parameter_bytes(const void* parameters) override;

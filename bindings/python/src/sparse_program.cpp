@@ -118,13 +118,14 @@ void SparseArrayProgram::pass_view(SparseVector& vector, const Function& call_fu
   view_.close();
 }
 
-void SparseArrayProgram::fold_sparse(std::uint64_t step, const void* parameters, SparseVector& input) {
-  functions_.run_fold(step, parameters, [&](const auto& call_function) { pass_view(input, call_function); });
+void SparseArrayProgram::fold_sparse(const StepContext& context, const void* parameters, SparseVector& input) {
+  functions_.run_fold(context.step, parameters, [&](const auto& call_function) { pass_view(input, call_function); });
 }
 
-void SparseArrayProgram::apply_sparse(std::uint64_t step, const void* parameters, SparseVector& state,
+void SparseArrayProgram::apply_sparse(const StepContext& context, const void* parameters, SparseVector& state,
                                       StepOutput& output) {
-  functions_.run_apply(step, parameters, output, [&](const auto& call_function) { pass_view(state, call_function); });
+  functions_.run_apply(context.step, parameters, output,
+                       [&](const auto& call_function) { pass_view(state, call_function); });
 }
 
 }  // namespace rankscan::python

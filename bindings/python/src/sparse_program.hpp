@@ -62,8 +62,9 @@ class SparseArrayProgram final : public SparseStepProgram {
   std::span<const std::byte> get_parameter_bytes(const void* parameters) override {
     return functions_.get_parameter_bytes(parameters);
   }
-  void fold_sparse(std::uint64_t step, const void* parameters, SparseVector& input) override;
-  void apply_sparse(std::uint64_t step, const void* parameters, SparseVector& state, StepOutput& output) override;
+  void fold_sparse(const StepContext& context, const void* parameters, SparseVector& input) override;
+  void apply_sparse(const StepContext& context, const void* parameters, SparseVector& state,
+                    StepOutput& output) override;
 
  private:
   template <typename Function>

@@ -16,13 +16,6 @@
 namespace rankscan::loop {
 namespace {
 
-class DiscardedOutput final : public StepOutput {
- public:
-  [[nodiscard]] bool is_stored() const override { return false; }
-  void append_bytes(std::span<const std::byte> /*bytes*/) override {}
-  void add_to_digest(std::uint64_t /*value*/) noexcept override {}
-};
-
 class PromiseCheck {
  public:
   PromiseCheck(Communicator& communicator, const OperatorView& operation, StepProgram& program, std::uint64_t step,
@@ -40,7 +33,8 @@ class PromiseCheck {
   StepFailure find_first_failure(bool is_in_place) {
     const Status fold_status = catch_exception([&] {
       parameters_ = program_.get_parameters(step_, get_span(carry_), nullptr);
-      program_.fold(step_, parameters_.get(), get_span(input_));
+      program_.fold({step_, static_cast<std::uint64_t>(communicator_.rank()), {}, true}, parameters_.get(),
+                    get_span(input_));
     });
     if (reduce_or(!fold_status.ok())) return {};
     const AlignedBuffer prefix = scan_inputs();
@@ -159,11 +153,13 @@ class PromiseCheck {
     }
     if (!is_in_place || failure_.has_failed()) return successor;
     const AlignedBuffer folded = copy_vector(state.get());
-    program_.fold(step_, parameters_.get(), get_span(folded));
+    program_.fold({step_, static_cast<std::uint64_t>(communicator_.rank()), {}, true}, parameters_.get(),
+                  get_span(folded));
     compare_vectors(successor.get(), folded.get(),
                     "is_in_place = true does not hold: what fold makes of the state differs from state * input");
     DiscardedOutput output;
-    program_.apply(step_, parameters_.get(), get_span(state), output);
+    program_.apply({step_, static_cast<std::uint64_t>(communicator_.rank())}, parameters_.get(), get_span(state),
+                   output);
     compare_vectors(successor.get(), state.get(),
                     "is_in_place = true does not hold: the state that apply leaves differs from state * input");
     return successor;

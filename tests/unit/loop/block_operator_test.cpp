@@ -48,14 +48,15 @@ class EventProgram final : public SparseStepProgram, public StepOutput {
     return candidate;
   }
   bool are_equal(const void* first, const void* second) override { return first == second; }
-  void fold_sparse(std::uint64_t /*step*/, const void* parameters, SparseVector& input) override {
+  void fold_sparse(const StepContext& /*context*/, const void* parameters, SparseVector& input) override {
     for (const auto& [index, line] : *static_cast<const Events*>(parameters)) {
       if (auto* const element = static_cast<Line*>(input.touch_element(index)))
         *element = compose_lines(*element, line);
     }
   }
-  void apply_sparse(std::uint64_t step, const void* parameters, SparseVector& state, StepOutput& /*output*/) override {
-    fold_sparse(step, parameters, state);
+  void apply_sparse(const StepContext& context, const void* parameters, SparseVector& state,
+                    StepOutput& /*output*/) override {
+    fold_sparse(context, parameters, state);
   }
   [[nodiscard]] bool is_stored() const override { return false; }
   void append_bytes(std::span<const std::byte> /*bytes*/) override {}
@@ -84,7 +85,7 @@ struct Blocks {
     operation.initialize_input(0, block.get());
     for (const auto& event : events) {
       const Events parameters{event};
-      operation.fold_block(program, 0, &parameters, block.get());
+      operation.fold_block(program, {}, &parameters, block.get());
     }
     operation.seal_block(block.get());
     AlignedBuffer copy = allocate_block();
@@ -102,7 +103,7 @@ struct Blocks {
     return state;
   }
   void apply_events(const Events& events, const AlignedBuffer& state) {
-    operation.apply_block(program, 0, &events, state.get(), program);
+    operation.apply_block(program, {}, &events, state.get(), program);
   }
 
   [[nodiscard]] std::span<Line> get_lines(const AlignedBuffer& carry) const {
@@ -235,11 +236,11 @@ TEST(SparseBlock, AccessesOnlyThePagesOfTouchedElements) {
   std::byte* const carry = state + block_bytes;
   const Events events = blocks.draw_events(20);
   operation.initialize_input(0, input);
-  operation.fold_block(blocks.program, 0, &events, input);
+  operation.fold_block(blocks.program, {}, &events, input);
   operation.seal_block(input);
   operation.combine_block(input, input, total);
   operation.seed_state(0, carry, total, input, state);
-  operation.apply_block(blocks.program, 0, &events, state, blocks.program);
+  operation.apply_block(blocks.program, {}, &events, state, blocks.program);
   operation.advance_carry(carry, total);
   std::vector<unsigned char> pages(byte_count / sysconf(_SC_PAGESIZE) + 1);
   ASSERT_EQ(mincore(memory, byte_count, pages.data()), 0);
