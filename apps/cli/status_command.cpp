@@ -36,6 +36,9 @@ void print_status(const Json& job) {
   fmt::print("state        {}\nranks        {} on {} hosts\ncalls        {} ({:.1f} a second)\n",
              job["state"].get<std::string>(), job["rank_count"].dump(), job["hosts"].size(), job["call_count"].dump(),
              job["calls_per_second"].get<double>());
+  for (const auto& [key, label] : {std::pair("stage", "stage"), std::pair("waiting_for", "waiting for")}) {
+    if (!job[key].is_null()) fmt::print("{:<13}{}\n", label, job[key].get<std::string>());
+  }
   if (job["step_count"] != 0) {
     fmt::print("steps        {} of {} ({:.1f} a second)\n", job["completed_step_count"].dump(),
                job["step_count"].dump(), job["steps_per_second"].get<double>());

@@ -7,6 +7,7 @@
 #include <ranges>
 #include <span>
 #include <string>
+#include <string_view>
 
 #include "rankscan/batch.hpp"
 #include "rankscan/call.hpp"
@@ -59,7 +60,12 @@ class RANKSCAN_EXPORT Communicator {
   [[nodiscard]] Statistics get_statistics() const noexcept;
   void reset_statistics() noexcept;
   // For `rankscan status` and --metrics. Call it on every rank; it does not communicate. StepLoop calls it.
-  void report_progress(std::uint64_t completed_step_count, std::uint64_t step_count) noexcept;
+  // The counts have any unit of work. The time remaining is that of `stage`, a name of up to 60 bytes.
+  void report_progress(std::uint64_t completed_step_count, std::uint64_t step_count,
+                       std::string_view stage = "steps") noexcept;
+  // Likewise: what the job waits for, such as a file, in up to 444 bytes. An empty `description` or the next recovery
+  // ends the wait.
+  void report_wait(std::string_view description) noexcept;
   // The algorithm of the latest call, as `--algorithm` spells it.
   [[nodiscard]] std::string get_algorithm_name() const;
 

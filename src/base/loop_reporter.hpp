@@ -11,11 +11,13 @@
 namespace rankscan {
 
 enum class LoopSignal : std::uint8_t {
-  kRecoverable,     // The rank is in a loop that recovers from a failed epoch, so the policy may end the epoch.
-  kDiskOperation,   // An operation on an output file is in progress.
-  kDiskWait,        // The rank cannot continue until such an operation of its own has ended.
-  kDiskFailure,     // An operation on an output file has failed or timed out.
-  kTooFewMachines,  // The loop cannot save its output until its ranks run on more machines.
+  kRecoverable,    // The rank is in a loop that recovers from a failed epoch, so the policy may end the epoch.
+  kDiskOperation,  // An operation on an output file is in progress.
+  kDiskWait,       // The rank cannot continue until such an operation of its own has ended.
+  kDiskFailure,    // An operation on an output file has failed or timed out.
+  // A stage or a loop waits for a file, a copy or a further machine, so each idle host should get ranks. The host with
+  // index 0 must raise it. All ranks then poll_job_request(), and call recover() once they have agreed on kDrain.
+  kNeedsIdleHosts,
 };
 inline constexpr std::size_t kLoopSignalCount = 5;
 

@@ -30,6 +30,11 @@ std::optional<double> estimate_remaining_seconds(const protocol::JobProgress& pr
   return static_cast<double>(progress.step_count - progress.completed_step_count) / progress.steps_per_second;
 }
 
+// A program's text can have any bytes, but JSON and the metrics need UTF-8. Returns null for an empty `text`.
+Json convert_text(const std::string& text) {
+  return text.empty() ? Json() : Json::parse(Json(text).dump(-1, ' ', false, Json::error_handler_t::replace));
+}
+
 Json describe_hosts(const JobReport& report) {
   const protocol::Membership& membership = report.membership;
   std::map<int, HostActivity> activities;
@@ -114,6 +119,8 @@ Json convert_to_json(const JobReport& report) {
           {"rank_count", report.rank_count},
           {"call_count", progress.call_count},
           {"calls_per_second", progress.calls_per_second},
+          {"stage", convert_text(progress.stage)},
+          {"waiting_for", convert_text(progress.wait_description)},
           {"completed_step_count", progress.completed_step_count},
           {"step_count", progress.step_count},
           {"steps_per_second", progress.steps_per_second},
@@ -154,10 +161,18 @@ std::string format_metrics(const JobReport& report) {
     add_metric("recoveries_total", count_recoveries(report), "Completed recoveries.");
     add_metric("evictions_total", report.membership.policy.count_evictions(), "Evictions of slow or faulty hosts.");
   }
-  add_metric("steps", progress.step_count, "Steps of the run, or 0 if the program reports none.");
-  add_metric("completed_steps", progress.completed_step_count, "Completed steps of the run.");
+  // Without control characters, a JSON string is a valid label value.
+  const auto add_text = [&](std::string_view name, std::string_view label, const std::string& value,
+                            std::string_view help) {
+    add_header(name, help);
+    if (!value.empty()) text += fmt::format("rankscan_{}{{{}={}}} 1\n", name, label, convert_text(value).dump());
+  };
+  add_text("stage", "name", progress.stage, "1 for the current stage.");
+  add_text("waiting", "for", progress.wait_description, "1 while the job waits, as for a file.");
+  add_metric("steps", progress.step_count, "Steps of the stage, or 0 if the program reports none.");
+  add_metric("completed_steps", progress.completed_step_count, "Completed steps of the stage.");
   if (const auto seconds = estimate_remaining_seconds(progress))
-    add_metric("remaining_seconds", *seconds, "Time to the last step at the current rate.");
+    add_metric("remaining_seconds", *seconds, "Time to the stage's last step at the current rate.");
   add_metric("host_ranks", report.membership.list_ranks(activity.host_id).size(), "Ranks on this host.");
   add_metric("host_busy_ratio", activity.busy_percent / 100.0,
              "Share of the time in which this host does not wait for others.");

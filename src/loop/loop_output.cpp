@@ -27,7 +27,7 @@ std::uint64_t LoopOutput::open(std::uint64_t initial_checksum) {
   context_.record_missing_output(context_.store->get_missing_output());
   machine_signal_.reset();
   if (context_.store->needs_machines())
-    machine_signal_.emplace(detail::get_loop_state(context_.communicator).reporter, LoopSignal::kTooFewMachines);
+    machine_signal_.emplace(detail::get_loop_state(context_.communicator).reporter, LoopSignal::kNeedsIdleHosts);
   return max_step;
 }
 

@@ -66,9 +66,12 @@ int Communicator::get_host_index() const noexcept { return state_->get_epoch().g
 
 int Communicator::get_host_count() const noexcept { return state_->get_epoch().get_region().get_settings().host_count; }
 
-[[gnu::hot]] void Communicator::report_progress(std::uint64_t completed_step_count, std::uint64_t step_count) noexcept {
-  state_->report_progress(completed_step_count, step_count);
+[[gnu::hot]] void Communicator::report_progress(std::uint64_t completed_step_count, std::uint64_t step_count,
+                                                std::string_view stage) noexcept {
+  state_->report_progress(completed_step_count, step_count, stage);
 }
+
+void Communicator::report_wait(std::string_view description) noexcept { state_->report_wait(description); }
 
 std::chrono::nanoseconds Communicator::get_timeout() const noexcept {
   static_assert(kNoTimeout.count() == kNever);

@@ -69,9 +69,10 @@ void CommunicatorState::attach() {
   progress_ = first_lane.first_rank == epoch_->get_rank() ? &first_lane.control->progress : nullptr;
 }
 
-[[gnu::hot]] void CommunicatorState::report_progress(std::uint64_t completed_step_count,
-                                                     std::uint64_t step_count) noexcept {
+[[gnu::hot]] void CommunicatorState::report_progress(std::uint64_t completed_step_count, std::uint64_t step_count,
+                                                     std::string_view stage) noexcept {
   if (progress_ == nullptr) return;
+  progress_->stage.store_text(stage);
   progress_->completed_step_count.store(completed_step_count, std::memory_order_relaxed);
   progress_->step_count.store(step_count, std::memory_order_relaxed);
 }

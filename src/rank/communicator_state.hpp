@@ -48,7 +48,10 @@ class CommunicatorState {
     free_calls_.push_back(&pending);
   }
 
-  void report_progress(std::uint64_t completed_step_count, std::uint64_t step_count) noexcept;
+  void report_progress(std::uint64_t completed_step_count, std::uint64_t step_count, std::string_view stage) noexcept;
+  void report_wait(std::string_view description) noexcept {
+    if (progress_ != nullptr) progress_->wait_description.store_text(description);
+  }
 
   void begin_group() noexcept { ++loop_state_.group_depth; }
   void end_group();

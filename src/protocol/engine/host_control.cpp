@@ -207,7 +207,11 @@ bool HostControl::are_all_ranks_blocked() const {
 
 JobProgress HostControl::read_job_progress() const {
   const PublishedProgress& progress = local_lanes_.front().control->progress;
-  return {progress.call_count.load(), progress.completed_step_count.load(), progress.step_count.load()};
+  return {.call_count = progress.call_count.load(),
+          .completed_step_count = progress.completed_step_count.load(),
+          .step_count = progress.step_count.load(),
+          .stage = progress.stage.load_text(),
+          .wait_description = progress.wait_description.load_text()};
 }
 
 void HostControl::set_migrated_ranks(bool has_migrated_ranks) const {

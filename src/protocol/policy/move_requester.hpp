@@ -26,7 +26,7 @@ class MoveRequester {
   // Call it whenever the membership changes, and for a new epoch.
   void observe_membership(Nanoseconds now, const Membership& membership, int own_host_id);
   // Call it at least once a second while the epoch runs, unless the ranks have been directed to leave it. The request
-  // then remains until the next placement. The flags are LoopSignal::kRecoverable and kTooFewMachines.
+  // then remains until the next placement. The flags are LoopSignal::kRecoverable and kNeedsIdleHosts.
   void observe_performance(Nanoseconds now, const JobPerformance& performance, bool is_recoverable,
                            bool needs_machines);
 

@@ -9,6 +9,7 @@
 #include "plan/planner.hpp"
 #include "protocol/engine/commit_rule.hpp"
 #include "protocol/platform.hpp"
+#include "protocol/shared_region/published_text.hpp"
 #include "protocol/signature.hpp"
 #include "rankscan/batch.hpp"
 #include "rankscan/job_request.hpp"
@@ -56,6 +57,8 @@ struct alignas(kCacheLineBytes) PublishedProgress {
   std::atomic<std::uint64_t> call_count;
   std::atomic<std::uint64_t> completed_step_count;
   std::atomic<std::uint64_t> step_count;
+  PublishedText<60> stage;
+  PublishedText<444> wait_description;
 };
 
 struct JobRequestWord {
@@ -79,10 +82,10 @@ struct LaneControl {
   WakeWord leader_event;                       // It sleeps here, unless it needs a message.
   std::atomic<bool> needs_datagram;            // It may be asleep on its socket.
   std::atomic<std::uint64_t> subscriber_bits;  // The lanes whose leaders this lane's next signal wakes.
-  PublishedProgress progress;
   // The sum of 1 + ((hash + execution) << 20) over the ranks that have entered an execution. The index is the execution
   // modulo the size, and not its entry, because mismatched calls can choose different entries.
   alignas(kCacheLineBytes) std::array<std::atomic<std::uint64_t>, plan::kMaxPipelineDepth> arrivals;
+  PublishedProgress progress;
 };
 
 // The ranks whose turn a rank waits for.

@@ -2,6 +2,8 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
+#include <tuple>
 
 namespace rankscan::protocol {
 
@@ -11,6 +13,13 @@ struct JobProgress {
   std::uint64_t step_count = 0;  // 0 unless the program reports its progress.
   double calls_per_second = 0;
   double steps_per_second = 0;
+  std::string stage{};             // Whose steps are counted.
+  std::string wait_description{};  // Empty unless the job waits.
+
+  static auto get_fields(auto& self) {
+    return std::tie(self.call_count, self.completed_step_count, self.step_count, self.calls_per_second,
+                    self.steps_per_second, self.stage, self.wait_description);
+  }
 };
 
 }  // namespace rankscan::protocol

@@ -38,10 +38,15 @@ void StatusNode::observe_host(Nanoseconds now, const std::shared_ptr<const Membe
 }
 
 void StatusNode::update_progress(Nanoseconds now, const JobProgress& progress) {
-  // A resumed run does not begin at step 0.
-  if (progress.step_count != 0 && std::exchange(progress_.step_count, progress.step_count) != progress.step_count)
-    progress_history_.clear();
-  if (progress.step_count != 0) progress_.completed_step_count = progress.completed_step_count;
+  // A new epoch has no progress until its first report.
+  if (!progress.stage.empty() || progress.step_count != 0) {
+    // A resumed run does not begin at step 0.
+    if (progress.step_count != progress_.step_count || progress.stage != progress_.stage) progress_history_.clear();
+    progress_.stage = progress.stage;
+    progress_.step_count = progress.step_count;
+    progress_.completed_step_count = progress.completed_step_count;
+  }
+  progress_.wait_description = progress.wait_description;
   progress_.call_count = std::max(progress_.call_count, earlier_call_count_ + progress.call_count);
   if (progress_history_.empty() || now - progress_history_.back().first >= kSecondNs)
     progress_history_.emplace_back(now, progress_);
