@@ -84,7 +84,13 @@ template <typename Maps>
   records_.clear();
   output.add_to_digest(kernel_.replay_events(range, get_fee_rates(books), state, is_stored ? &records_ : nullptr));
   if (!is_stored) return;
-  encode_records(records_, first_offset, extent_);
+  runs_.clear();
+  for (EventRange rest = range; rest.begin < rest.end;) {
+    const std::span<const Event> events = get_source().read_events(rest);
+    append_event_run(events, runs_);
+    rest.begin += events.size();
+  }
+  encode_records({range.begin, first_offset, base_rate_}, runs_, records_, extent_);
   output.append_bytes(extent_);
 }
 

@@ -61,6 +61,7 @@ class ReplayRules {
   SurchargedBooks surcharged_books_;  // The latest nonempty argument of get_fee_rates.
   std::vector<FeeRate> book_rates_;   // Its result.
   std::vector<Record> records_;
+  std::vector<std::byte> runs_;
   std::vector<std::byte> extent_;
 };
 

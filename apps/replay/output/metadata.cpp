@@ -34,7 +34,7 @@ std::string encode_metadata(const EventSource& source) {
   const Json metadata{
       {"program", kProgramName},
       {"record_type", describe_record_type()},
-      {"record_encoding", "deltas-1"},
+      {"record_encoding", "runs-1"},
       {"decimals", {{"position", kQuantityDecimals}, {"cash", kMoneyDecimals}, {"fees", kMoneyDecimals}}},
       {"kinds", kRecordKindNames},
       {"symbols", labels.symbols},

@@ -1,181 +1,228 @@
 #include "replay/output/record_codec.hpp"
 
 #include <algorithm>
-#include <bit>
+#include <bitset>
 #include <cstring>
+#include <numeric>
+#include <utility>
 
 #include "base/assert.hpp"
-#include "replay/input/binary/decimal_zeros.hpp"
+#include "replay/input/binary/packed_column.hpp"
 #include "replay/input/input_error.hpp"
-#include "replay/input/partition.hpp"
 
 namespace rankscan::replay {
 namespace {
 
 using Unsigned128 = __uint128_t;
 
+static_assert(kMaxRunRecordCount <= kMaxPackedValueCount);
+
 // The first word is the first event's index with this in its high byte, which is 0 in an array of Record.
-constexpr std::uint64_t kEncodingVersion = 1;
+constexpr std::uint64_t kEncodingVersion = 2;
 constexpr unsigned kVersionShift = 56;
 static_assert(kMaxEventCount <= std::uint64_t{1} << kVersionShift);
 
-// A record's tag has 3 bits for the kind, 1 for the leg, 2 for the distance from the previous event, and 2 for the size
-// of the book's index.
-constexpr std::uint64_t kLongGap = 3;  // The distance follows as an integer.
-constexpr std::array<std::size_t, 4> kBookBytes{0, 1, 2, 4};
+// A run takes more bytes than this for each kMaxRunRecordCount records.
+constexpr std::uint64_t kMinRunBytes = 4;
 
-// An integer is a byte with a decimal exponent and a size, 4 bits each, and then its zigzag encoded mantissa.
-constexpr unsigned kFullSizeCode = 15;  // Of 16 bytes.
-constexpr std::size_t kMaxIntegerBytes = 1 + sizeof(Unsigned128);
-constexpr std::size_t kMaxRecordBytes = 1 + sizeof(Record::book) + (1 + kStateSize) * kMaxIntegerBytes;
-constexpr std::size_t kMaxHeaderBytes = sizeof(std::uint64_t) + 3 * kMaxIntegerBytes;
-
-// It stores kMaxIntegerBytes at `cursor`.
-void write_integer(std::byte*& cursor, Unsigned128 value) {
-  const auto sign_mask = static_cast<Unsigned128>(static_cast<Int128>(value) >> 127U);
-  Unsigned128 magnitude = (value ^ sign_mask) - sign_mask;
-  unsigned exponent = remove_zeros<8>(magnitude);
-  unsigned byte_count = 0;
-  Unsigned128 mantissa = 0;
-  if (magnitude >> 63U == 0) [[likely]] {  // The same steps are cheaper on one word.
-    auto word = static_cast<std::uint64_t>(magnitude);
-    exponent += remove_up_to_7_zeros(word);
-    mantissa = word = 2 * word + static_cast<std::uint64_t>(sign_mask);
-    byte_count = static_cast<unsigned>(std::bit_width(word) + 7) / 8;
-  } else {
-    exponent += remove_up_to_7_zeros(magnitude);
-    mantissa = 2 * magnitude + sign_mask;
-    while (byte_count < sizeof(mantissa) && mantissa >> (8 * byte_count) != 0) ++byte_count;
-    if (byte_count == kFullSizeCode) byte_count = sizeof(mantissa);
-  }
-  *cursor = static_cast<std::byte>(exponent << 4U | std::min(byte_count, kFullSizeCode));
-  std::memcpy(cursor + 1, &mantissa, sizeof(mantissa));
-  cursor += 1 + byte_count;
+Int128 add_wrapping(Int128 left, Int128 right) {
+  return static_cast<Int128>(static_cast<Unsigned128>(left) + static_cast<Unsigned128>(right));
 }
 
-[[noreturn]] void throw_malformed() { throw InputError("a block of stored records is malformed"); }
-
-// Of at most 16 bytes.
-Unsigned128 read_bytes(Bytes& bytes, std::size_t byte_count) {
-  Unsigned128 value = 0;
-  if (bytes.size() >= sizeof(value)) [[likely]] {
-    std::memcpy(&value, bytes.data(), sizeof(value));
-    value &= ~(~Unsigned128{0} << (4 * byte_count) << (4 * byte_count));
-  } else if (byte_count <= bytes.size()) {
-    std::copy_n(bytes.begin(), byte_count, reinterpret_cast<std::byte*>(&value));
-  } else {
-    throw_malformed();
-  }
-  bytes = bytes.subspan(byte_count);
-  return value;
+// The state after `event` if it is a trade at `fee_rate`, and otherwise the state before it, modulo 2^128. This is a
+// part of the format, whatever the rules of the replay become.
+AffineState predict_state(const AffineState& previous, const Event& event, FeeRate fee_rate) {
+  if (event.kind != EventKind::kTrade) return previous;
+  return {add_wrapping(previous[kPosition], event.quantity),
+          add_wrapping(previous[kCash], -(Int128{event.quantity} * event.price)),
+          add_wrapping(previous[kFees], compute_trade_fee(event, fee_rate, fee_rate))};
 }
 
-Unsigned128 read_integer(Bytes& bytes) {
-  const auto tag = static_cast<unsigned>(read_bytes(bytes, 1));
-  const unsigned size_code = tag & 15U;
-  const Unsigned128 mantissa = read_bytes(bytes, size_code + static_cast<unsigned>(size_code == kFullSizeCode));
-  return (mantissa >> 1U ^ (0 - (mantissa & 1U))) * kStoredPowersOfTen[tag >> 4U];
-}
+// One column for each element of a state. Not initialized.
+struct StateColumns {
+  std::array<std::array<Int128, kMaxRunRecordCount>, kStateSize> columns;
 
-void write_record(std::byte*& cursor, const Record& record, std::uint64_t gap, const AffineState& previous_state) {
-  const unsigned book_code = std::min(3U, static_cast<unsigned>(std::bit_width(record.book) + 7) / 8);
-  *cursor++ = static_cast<std::byte>(record.kind | record.leg << 3U | std::min(gap, kLongGap) << 4U | book_code << 6U);
-  std::memcpy(cursor, &record.book, sizeof(record.book));
-  cursor += kBookBytes[book_code];
-  if (gap >= kLongGap) [[unlikely]]
-    write_integer(cursor, gap);
-  for (std::size_t index = 0; index < kStateSize; ++index) {
-    write_integer(cursor,
-                  static_cast<Unsigned128>(record.state[index]) - static_cast<Unsigned128>(previous_state[index]));
+  void add_row(std::size_t row, AffineState& state) const {
+    for (std::size_t index = 0; index < kStateSize; ++index) {
+      state[index] = add_wrapping(state[index], columns[index][row]);
+    }
   }
+  void write_columns(std::size_t row_count, PackedWriter& writer) {
+    for (auto& column : columns) writer.write_wide_column(std::span(column).first(row_count));
+  }
+  void read_columns(std::size_t row_count, PackedReader& reader) {
+    for (auto& column : columns) reader.read_wide_column(std::span(column).first(row_count));
+  }
+};
+
+// The previous record of each book in the extent.
+struct PreviousRecords {
+  std::bitset<RecordDecoder::kSlotCount> used_slots;
+  std::array<std::uint32_t, RecordDecoder::kSlotCount> event_books;  // Not initialized, like the next.
+  std::array<const Record*, RecordDecoder::kSlotCount> records;
+
+  const Record* exchange_record(std::uint32_t event_book, const Record& record) {
+    const std::size_t slot = event_book % records.size();
+    const Record* const previous = used_slots[slot] && event_books[slot] == event_book ? records[slot] : nullptr;
+    used_slots[slot] = true;
+    event_books[slot] = event_book;
+    records[slot] = &record;
+    return previous;
+  }
+};
+
+// Removes the records of `events` from the start of `records`.
+void write_states(std::span<const Event> events, std::uint64_t event_index, FeeRate fee_rate,
+                  std::span<const Record>& records, PreviousRecords& previous_records, PackedWriter& writer) {
+  PackedValues book_shifts;  // Not initialized, like the next three.
+  PackedValues residual_flags;
+  StateColumns first_states;
+  StateColumns residuals;
+  std::size_t first_count = 0;
+  std::size_t later_count = 0;
+  std::size_t residual_count = 0;
+  for (const Event& event : events) {
+    for (std::uint16_t leg = 0; leg < get_record_count(event.kind); ++leg, records = records.subspan(1)) {
+      RANKSCAN_ASSERT(!records.empty() && records.front().event_index == event_index && records.front().leg == leg &&
+                      records.front().kind == static_cast<std::uint16_t>(event.kind));
+      const Record& record = records.front();
+      const Record* const previous = previous_records.exchange_record(event.book, record);
+      if (previous == nullptr) {
+        for (std::size_t index = 0; index < kStateSize; ++index) {
+          first_states.columns[index][first_count] = record.state[index];
+        }
+        book_shifts[first_count++] = std::int64_t{record.book} - event.book;
+        continue;
+      }
+      RANKSCAN_ASSERT(previous->book == record.book);
+      const AffineState prediction = predict_state(previous->state, event, fee_rate);
+      Unsigned128 bits = 0;
+      for (std::size_t index = 0; index < kStateSize; ++index) {
+        const Unsigned128 residual =
+            static_cast<Unsigned128>(record.state[index]) - static_cast<Unsigned128>(prediction[index]);
+        residuals.columns[index][residual_count] = static_cast<Int128>(residual);
+        bits |= residual;
+      }
+      residual_count += residual_flags[later_count++] = static_cast<int>(bits != 0);
+    }
+    ++event_index;
+  }
+  writer.write_column(std::span(book_shifts).first(first_count));
+  first_states.write_columns(first_count, writer);
+  writer.write_column(std::span(residual_flags).first(later_count));
+  residuals.write_columns(residual_count, writer);
 }
 
 }  // namespace
 
-[[gnu::hot, gnu::flatten]] void encode_records(std::span<const Record> records, std::uint64_t first_offset,
-                                               std::vector<std::byte>& extent) {
+[[gnu::hot]] void encode_records(const ExtentHeader& header, Bytes runs, std::span<const Record> records,
+                                 std::vector<std::byte>& extent) {
   extent.clear();
   if (records.empty()) return;
-  std::array<std::byte, kMaxHeaderBytes + 32 * kMaxRecordBytes> buffer;  // Not initialized.
-  std::byte* cursor = buffer.data();
-  std::uint64_t event_index = records.front().event_index;
-  RANKSCAN_ASSERT(event_index >> kVersionShift == 0);
-  const std::uint64_t first_word = event_index | kEncodingVersion << kVersionShift;
-  std::memcpy(cursor, &first_word, sizeof(first_word));
-  cursor += sizeof(first_word);
-  write_integer(cursor, first_offset);
-  write_integer(cursor, records.size());
-  write_integer(cursor, 0);  // The size of the annotations, which would precede the records.
-  std::bitset<RecordDecoder::kSlotCount> used_slots;
-  std::array<const Record*, RecordDecoder::kSlotCount> slots;  // Not initialized.
-  for (const Record& record : records) {
-    if (cursor > &buffer[buffer.size() - kMaxRecordBytes]) {
-      extent.insert(extent.end(), buffer.data(), cursor);
-      cursor = buffer.data();
-    }
-    static constexpr AffineState kZeroState{};
-    const std::size_t slot = record.book % slots.size();
-    const bool has_previous = used_slots[slot] && slots[slot]->book == record.book;
-    write_record(cursor, record, record.event_index - event_index, has_previous ? slots[slot]->state : kZeroState);
-    event_index = record.event_index;
-    used_slots[slot] = true;
-    slots[slot] = &record;
+  RANKSCAN_ASSERT(header.first_event_index >> kVersionShift == 0);
+  PackedWriter writer(extent);
+  const std::uint64_t first_word = header.first_event_index | kEncodingVersion << kVersionShift;
+  writer.write_bytes(std::as_bytes(std::span(&first_word, 1)));
+  writer.write_varint(header.first_offset);
+  writer.write_varint(records.size());
+  writer.write_varint(header.fee_rate.numerator);
+  PreviousRecords previous_records;
+  thread_local std::vector<Event> buffer(kMaxRunEventCount);
+  // The runs after the last record are omitted.
+  for (std::uint64_t event_index = header.first_event_index; !records.empty();) {
+    RANKSCAN_ASSERT(!runs.empty());
+    const EventRun run = EventRun::take_run(runs);
+    writer.write_bytes(run.get_bytes());
+    write_states(run.decode_events(kMaxBookCount, buffer), event_index, header.fee_rate, records, previous_records,
+                 writer);
+    event_index += run.get_event_count();
   }
-  extent.insert(extent.end(), buffer.data(), cursor);
 }
 
 void RecordDecoder::begin_extent(Bytes extent) {
   bytes_ = extent;
   first_offset_.reset();
   remaining_count_ = 0;
-  const auto first_word = extent.empty() ? 0 : static_cast<std::uint64_t>(read_bytes(extent, sizeof(std::uint64_t)));
+  if (extent.empty()) return;
+  PackedReader reader(extent);
+  std::uint64_t first_word = 0;
+  std::memcpy(&first_word, reader.read_bytes(sizeof(first_word)).data(), sizeof(first_word));
   if (first_word >> kVersionShift == 0) {
-    if (bytes_.size() % sizeof(Record) != 0) throw_malformed();
-    remaining_count_ = bytes_.size() / sizeof(Record);
+    if (extent.size() % sizeof(Record) != 0) PackedReader::throw_malformed();
+    remaining_count_ = extent.size() / sizeof(Record);
     return;
   }
   if (first_word >> kVersionShift != kEncodingVersion) {
-    throw InputError("the records have the encoding of a later release");
+    throw InputError("the records have the encoding of a later release, or of a development version");
   }
   event_index_ = first_word ^ kEncodingVersion << kVersionShift;
-  first_offset_ = static_cast<std::uint64_t>(read_integer(extent));
-  const Unsigned128 record_count = read_integer(extent);
-  const Unsigned128 annotation_bytes = read_integer(extent);
-  if (annotation_bytes > extent.size() || record_count - 1 >= (extent.size() - annotation_bytes) / kMinRecordBytes) {
-    throw_malformed();
-  }
-  bytes_ = extent.subspan(static_cast<std::size_t>(annotation_bytes));
-  remaining_count_ = static_cast<std::uint64_t>(record_count);
-  used_slots_.reset();
-  slots_.resize(kSlotCount);
+  const std::uint64_t first_offset = reader.read_varint(INT64_MAX);
+  const std::uint64_t record_count = reader.read_varint(extent.size() / kMinRunBytes * kMaxRunRecordCount);
+  fee_rate_.numerator = reader.read_varint(kFeeRateScale);
+  if (record_count == 0) PackedReader::throw_malformed();
+  bytes_ = reader.get_remaining_bytes();
+  first_offset_ = first_offset;
+  remaining_count_ = record_count;
+  extent_tag_ += kMaxBookCount;
 }
 
-void RecordDecoder::decode_record(Record& record) {
-  const auto tag = static_cast<unsigned>(read_bytes(bytes_, 1));
-  record.kind = tag & 7U;
-  record.leg = tag >> 3U & 1U;
-  if (record.kind > static_cast<unsigned>(kLastEventKind)) throw_malformed();
-  record.book = static_cast<std::uint32_t>(read_bytes(bytes_, kBookBytes[tag >> 6U]));
-  const std::uint64_t gap = tag >> 4U & 3U;
-  record.event_index = event_index_ += gap < kLongGap ? gap : static_cast<std::uint64_t>(read_integer(bytes_));
-  Slot& slot = slots_[record.book % kSlotCount];
-  if (!used_slots_[record.book % kSlotCount] || slot.book != record.book) slot = {record.book};
-  used_slots_[record.book % kSlotCount] = true;
-  for (Int128& value : slot.state) value = static_cast<Int128>(static_cast<Unsigned128>(value) + read_integer(bytes_));
-  record.state = slot.state;
-}
-
-[[gnu::flatten]] std::span<Record> RecordDecoder::decode_records(std::span<Record> records) {
-  records = records.first(std::min<std::uint64_t>(records.size(), remaining_count_));
-  if (first_offset_) {
-    for (Record& record : records) decode_record(record);
-  } else {
+DecodedRun RecordDecoder::decode_run() {
+  RANKSCAN_ASSERT(remaining_count_ != 0);
+  if (!first_offset_) {
+    const std::span<Record> records = std::span(records_).first(std::min(remaining_count_, kMaxRunRecordCount));
     std::ranges::copy(bytes_.first(records.size_bytes()), std::as_writable_bytes(records).begin());
     bytes_ = bytes_.subspan(records.size_bytes());
+    remaining_count_ -= records.size();
+    return {records};
   }
-  remaining_count_ -= records.size();
-  if (remaining_count_ == 0 && !bytes_.empty()) throw_malformed();
-  return records;
+  const EventRun run = EventRun::take_run(bytes_);
+  const std::span<const Event> events = run.decode_events(kMaxBookCount, events_);
+  std::array<bool, kMaxRunRecordCount> is_first;  // Not initialized.
+  std::size_t record_count = 0;
+  std::size_t first_count = 0;
+  for (const Event& event : events) {
+    for (std::uint16_t leg = 0; leg < get_record_count(event.kind); ++leg) {
+      const std::int64_t tag = extent_tag_ + event.book;
+      first_count += is_first[record_count++] = std::exchange(slot_tags_[event.book % kSlotCount], tag) != tag;
+    }
+  }
+  if (record_count > remaining_count_) PackedReader::throw_malformed();
+
+  PackedReader reader(bytes_);
+  PackedValues book_shifts;  // Not initialized, like the next three.
+  PackedValues residual_flags;
+  StateColumns first_states;
+  StateColumns residuals;
+  reader.read_column(std::span(book_shifts).first(first_count));
+  first_states.read_columns(first_count, reader);
+  const std::span<std::int64_t> flags = std::span(residual_flags).first(record_count - first_count);
+  reader.read_column(flags, 1);
+  residuals.read_columns(std::reduce(flags.begin(), flags.end()), reader);
+  bytes_ = reader.get_remaining_bytes();
+  remaining_count_ -= record_count;
+  if (remaining_count_ == 0) reader.check_end();
+
+  std::size_t record_index = 0;
+  std::size_t first_index = 0;
+  std::size_t residual_index = 0;
+  for (const Event& event : events) {
+    Slot& slot = slots_[event.book % kSlotCount];
+    for (std::uint16_t leg = 0; leg < get_record_count(event.kind); ++leg, ++record_index) {
+      if (is_first[record_index]) {
+        const auto& columns = first_states.columns;
+        slot = {event.book + static_cast<std::uint32_t>(book_shifts[first_index]),
+                {columns[kPosition][first_index], columns[kCash][first_index], columns[kFees][first_index]}};
+        ++first_index;
+      } else {
+        slot.state = predict_state(slot.state, event, fee_rate_);
+        if (flags[record_index - first_index] != 0) residuals.add_row(residual_index++, slot.state);
+      }
+      records_[record_index] = {event_index_, slot.record_book, static_cast<std::uint16_t>(event.kind), leg,
+                                slot.state};
+    }
+    ++event_index_;
+  }
+  return {std::span(records_).first(record_count), run, events, event_index_ - events.size()};
 }
 
 }  // namespace rankscan::replay

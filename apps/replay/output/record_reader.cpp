@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "replay/input/input_error.hpp"
 #include "replay/output/output_options.hpp"
@@ -13,8 +14,6 @@
 
 namespace rankscan::replay {
 namespace {
-
-constexpr std::size_t kBufferRecordCount = 1024;
 
 // Describes directories of format version 1 as their migration would, without writing to them.
 std::optional<storage::SavedRun> read_version_1_directories(std::span<const storage::Directory> directories) {
@@ -41,13 +40,12 @@ std::optional<storage::SavedRun> read_version_1_directories(std::span<const stor
 bool has_saved_records(const std::vector<storage::Directory>& directories, const storage::SavedRun& run) try {
   storage::MergedOutput output(directories, run, true);
   const Snapshot snapshot = decode_checkpoint_state(output.get_checkpoint().step, output.get_checkpoint().state);
-  std::vector<Record> records(kBufferRecordCount);
   std::uint64_t digest = 0;
   std::uint64_t offset = 0;
   RecordDecoder decoder;
   for (Bytes extent = output.read_extent(); !extent.empty(); extent = output.read_extent()) {
     for (decoder.begin_extent(extent); decoder.get_remaining_count() != 0;) {
-      const std::span<const Record> decoded = decoder.decode_records(records);
+      const std::span<const Record> decoded = decoder.decode_run().records;
       digest += hash_records(decoded, offset);
       offset += decoded.size();
     }
@@ -64,8 +62,7 @@ void flush_output_directories(std::span<const std::filesystem::path> paths) {
     storage::flush_stored_files(directory, true);
 }
 
-RecordReader::RecordReader(std::span<const std::filesystem::path> paths, bool allows_partial)
-    : buffer_(kBufferRecordCount) {
+RecordReader::RecordReader(std::span<const std::filesystem::path> paths, bool allows_partial) {
   std::vector<storage::Directory> directories = storage::make_directories(paths);
   std::optional<storage::SavedRun> run = storage::read_saved_run(directories);
   if (run) {
@@ -80,10 +77,7 @@ RecordReader::RecordReader(std::span<const std::filesystem::path> paths, bool al
   } else {
     run = read_version_1_directories(directories);
   }
-  open_output_ = [directories = std::move(directories), run = std::move(run), allows_partial] {
-    return std::make_unique<storage::MergedOutput>(directories, run, allows_partial);
-  };
-  output_ = open_output_();
+  output_ = std::make_unique<storage::MergedOutput>(std::move(directories), std::move(run), allows_partial);
   snapshot_ = decode_checkpoint_state(output_->get_checkpoint().step, output_->get_checkpoint().state);
 }
 
@@ -99,48 +93,28 @@ void RecordReader::begin_next_extent() {
   }
 }
 
-// The bytes that are skipped cannot hold more than the records before `offset`, so each round covers a fraction of the
-// distance. The next extent then tells its own offset.
-void RecordReader::seek_extent(std::uint64_t offset) {
-  while (offset_ + decoder_.get_remaining_count() <= offset) {
-    offset_ += decoder_.get_remaining_count();
-    // An extent of release 0.3 has no offset, and is probably followed by more.
-    if (!decoder_.get_first_offset() || output_->skip_extents((offset - offset_) * kMinRecordBytes) == 0) {
-      begin_next_extent();
-      continue;
-    }
-    decoder_.begin_extent(output_->read_extent());
-    if (decoder_.get_first_offset().value_or(UINT64_MAX) > offset) {
-      output_ = open_output_();
-      offset_ = 0;
-      for (begin_next_extent(); offset_ + decoder_.get_remaining_count() <= offset; begin_next_extent()) {
-        offset_ += decoder_.get_remaining_count();
-      }
-      return;
-    }
-    offset_ = *decoder_.get_first_offset();
-  }
-}
-
 void RecordReader::skip_records(std::uint64_t count) {
   if (count >= snapshot_.record_count - offset_) {
     offset_ = snapshot_.record_count;
     return;
   }
   const std::uint64_t offset = offset_ + count;
-  seek_extent(offset);
+  while (offset_ + pending_.size() + decoder_.get_remaining_count() <= offset) {
+    offset_ += std::exchange(pending_, {}).size() + decoder_.get_remaining_count();
+    begin_next_extent();
+  }
   while (offset_ < offset) read_records(offset - offset_);
 }
 
 std::span<const Record> RecordReader::read_records(std::uint64_t max_count) {
-  const std::span<Record> records =
-      std::span(buffer_).first(std::min({max_count, snapshot_.record_count - offset_, buffer_.size()}));
-  for (std::span<Record> rest = records; !rest.empty();) {
+  max_count = std::min(max_count, snapshot_.record_count - offset_);
+  while (max_count != 0 && pending_.empty()) {
     if (decoder_.get_remaining_count() == 0) begin_next_extent();
-    const std::size_t count = decoder_.decode_records(rest).size();
-    offset_ += count;
-    rest = rest.subspan(count);
+    pending_ = decoder_.decode_run().records;
   }
+  const std::span<const Record> records = pending_.first(std::min(max_count, pending_.size()));
+  pending_ = pending_.subspan(records.size());
+  offset_ += records.size();
   return records;
 }
 
@@ -149,7 +123,7 @@ void RecordReader::verify_records() {
   for (auto records = read_records(UINT64_MAX); !records.empty(); records = read_records(UINT64_MAX)) {
     digest += hash_records(records, offset_ - records.size());
   }
-  if (digest != snapshot_.digest || decoder_.get_remaining_count() != 0 || output_->skip(1) != 0) {
+  if (digest != snapshot_.digest || !pending_.empty() || decoder_.get_remaining_count() != 0 || output_->skip(1) != 0) {
     throw InputError(fmt::format("the output does not match its checkpoint, which has {} records with digest {:016x}",
                                  snapshot_.record_count, snapshot_.digest));
   }

@@ -42,19 +42,14 @@ class RecordReader {
   void verify_records();
 
  private:
-  using OutputOpener = std::function<std::unique_ptr<storage::MergedOutput>()>;
-
-  // Moves to an extent at or before `offset` without reading most of those before it.
-  void seek_extent(std::uint64_t offset);
   void begin_next_extent();
 
-  OutputOpener open_output_;
   std::unique_ptr<storage::MergedOutput> output_;
   BookLabels labels_;
   Snapshot snapshot_;
   std::uint64_t offset_ = 0;
   RecordDecoder decoder_;
-  std::vector<Record> buffer_;
+  std::span<const Record> pending_;  // Decoded, and not yet returned.
 };
 
 }  // namespace rankscan::replay

@@ -91,8 +91,10 @@ std::vector<Record> read_stored_records(storage::PartReader& reader, storage::Ex
   }
   RecordDecoder decoder;
   decoder.begin_extent(bytes);
-  std::vector<Record> records(decoder.get_remaining_count());
-  decoder.decode_records(records);
+  std::vector<Record> records;
+  while (decoder.get_remaining_count() != 0) {
+    std::ranges::copy(decoder.decode_run().records, std::back_inserter(records));
+  }
   return records;
 }
 

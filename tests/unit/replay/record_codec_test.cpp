@@ -1,53 +1,81 @@
 #include "replay/output/record_codec.hpp"
 
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include <limits>
 #include <random>
 
+#include "binary/random_events.hpp"
 #include "replay/input/input_error.hpp"
 #include "replay/kernel/step_kernel.hpp"
 
 namespace rankscan::replay {
 namespace {
 
-// Reads a copy without spare capacity, so that a sanitizer sees any read past the end, in parts of 3 records.
+// Reads a copy without spare capacity, so that a sanitizer sees any read past the end.
 std::vector<Record> decode_extent(RecordDecoder& decoder, Bytes extent) {
   const std::vector copy(extent.begin(), extent.end());
-  decoder.begin_extent(copy);
-  std::vector<Record> records(decoder.get_remaining_count());
-  for (std::span<Record> rest = records; !rest.empty();) {
-    rest = rest.subspan(decoder.decode_records(rest.first(std::min<std::size_t>(rest.size(), 3))).size());
+  std::vector<Record> records;
+  for (decoder.begin_extent(copy); decoder.get_remaining_count() != 0;) {
+    std::ranges::copy(decoder.decode_run().records, std::back_inserter(records));
   }
   return records;
 }
 
-TEST(RecordCodec, KeepsValuesOfEveryLengthAndExponentInAnyBooks) {
+std::vector<std::byte> encode_extent(const ExtentHeader& header, std::span<const Event> events,
+                                     std::span<const Record> records) {
+  std::vector<std::byte> runs;
+  std::vector<std::byte> extent(1);
+  append_event_run(events, runs);
+  encode_records(header, runs, records, extent);
+  return extent;
+}
+
+TEST(RecordCodec, KeepsAnyStatesOfAnyBooks) {
+  std::mt19937_64 random(1);
+  RecordDecoder decoder;
+  for (int trial = 0; trial < 1000; ++trial) {
+    EventBatch batch = draw_event_batch(random, 1 + random() % (trial % 10 == 0 ? 2000 : 100));
+    batch.first_index = random() % kMaxEventCount;
+    const ExtentHeader header{batch.first_index, random() >> (1 + random() % 63), {random() % (kFeeRateScale + 1)}};
+    const std::vector<Record> records = draw_records(random, batch, header.fee_rate);
+    ASSERT_TRUE(decode_extent(decoder, encode_extent(header, batch.events, records)) == records) << trial;
+    EXPECT_EQ(decoder.get_first_offset(), records.empty() ? std::nullopt : std::optional(header.first_offset));
+  }
+}
+
+TEST(RecordCodec, KeepsValuesOfEveryLengthAndExponent) {
   constexpr Int128 kMax = std::numeric_limits<Int128>::max();
   std::vector<Int128> values{0, kMax, -kMax - 1};
   for (unsigned bit = 0; bit < 127; ++bit) {
     for (Int128 value = Int128{1} << bit | 1; value <= kMax / 10; value *= 10)
       values.insert(values.end(), {value, -value});
   }
-  constexpr std::array<std::uint32_t, 8> kBooks{0, 1, 255, 256, RecordDecoder::kSlotCount, 65'536, 1 << 24, UINT32_MAX};
-  std::mt19937_64 random(1);
   RecordDecoder decoder;
-  std::vector<std::byte> extent;
-  for (int trial = 0; trial < 1000; ++trial) {
-    std::vector<Record> records(1 + random() % 100);
-    std::uint64_t event_index = random() % kMaxEventCount;
-    for (Record& record : records) {
-      event_index += random() % 8 == 0 ? random() % 100'000 : random() % 5;
-      record = {event_index, kBooks[random() % kBooks.size()], static_cast<std::uint16_t>(random() % 6),
-                static_cast<std::uint16_t>(random() % 2)};
-      for (Int128& value : record.state) value = values[random() % (random() % 4 == 0 ? 3 : values.size())];
-    }
-    const std::uint64_t first_offset = random() >> random() % 64;
-    encode_records(records, first_offset, extent);
-    ASSERT_TRUE(decode_extent(decoder, extent) == records) << trial;
-    EXPECT_EQ(decoder.get_first_offset(), first_offset);
-    EXPECT_GE(extent.size(), records.size() * kMinRecordBytes);
+  for (const Int128 value : values) {
+    const std::vector<Record> records{{0, 0, 0, 0, {value, 0, value}}, {1, 0, 0, 0, {0, value, value}}};
+    ASSERT_TRUE(decode_extent(decoder, encode_extent({}, std::vector<Event>(2), records)) == records);
   }
+}
+
+// The bytes are fixed, because a change of the prediction would change the records that stored output decodes to.
+TEST(RecordCodec, PredictsEachKindOfTradeAsTheFormatSpecifies) {
+  const std::vector<Event> events{{},
+                                  {.quantity = 150'000'001, .price = -700'000'003},
+                                  {.quantity = -2, .price = 3, .fee_kind = FeeKind::kDeclared, .declared_fee = -4},
+                                  {.quantity = 10'000, .price = 2, .fee_kind = FeeKind::kRefunded}};
+  const std::vector<Record> records{{0, 0, 0, 0, {0, 0, 0}},
+                                    {1, 0, 0, 0, {150'000'001, 105'000'001'150'000'003, 26'250'000'287'500}},
+                                    {2, 0, 0, 0, {149'999'999, 105'000'001'150'000'009, 26'249'600'287'500}},
+                                    {3, 0, 0, 0, {150'009'999, 105'000'001'149'980'009, 26'249'600'287'495}}};
+  const std::vector<std::byte> extent = encode_extent({.fee_rate = {25'000}}, events, records);
+  EXPECT_EQ(
+      fmt::format("{:02x}", fmt::join(extent, "")),
+      "00000000000000020004a8c301032d000300800f00001c0302000030180d8f000000207102001e859cc99b050327b9290000006070929b16"
+      "9ce4a6000700000000000000000000000000");
+  RecordDecoder decoder;
+  EXPECT_TRUE(decode_extent(decoder, extent) == records);
 }
 
 // The steps have the length of those of 3 billion events on 4,096 ranks in 20,000 steps.
@@ -59,13 +87,14 @@ TEST(RecordCodec, AGeneratedRecordTakesAtMostTwentyBytes) {
   load_initial_value({.books = std::vector<AffineState>(config.book_count)}, state);
   std::uint64_t record_count = 0;
   std::uint64_t byte_count = 0;
-  std::vector<std::byte> extent;
   for (std::uint64_t begin = 0; begin < config.event_count; begin += kStepEventCount) {
     std::vector<Record> records;
     kernel.replay_events({begin, begin + kStepEventCount}, {&config.fee_rate, 1}, state, &records);
-    encode_records(records, record_count, extent);
+    std::vector<Event> events;
+    kernel.get_source().visit_events({begin, begin + kStepEventCount},
+                                     [&](std::uint64_t /*index*/, const Event& event) { events.push_back(event); });
+    byte_count += encode_extent({begin, record_count, config.fee_rate}, events, records).size();
     record_count += records.size();
-    byte_count += extent.size();
   }
   EXPECT_LE(byte_count, 20 * record_count);
 }
@@ -76,32 +105,20 @@ TEST(RecordCodec, ReadsAnArrayOfRecordsAndAnEmptyExtent) {
   EXPECT_TRUE(decode_extent(decoder, std::as_bytes(std::span(records))) == records);
   EXPECT_EQ(decoder.get_first_offset(), std::nullopt);
   EXPECT_THROW(decode_extent(decoder, std::as_bytes(std::span(records)).first(100)), InputError);
-  std::vector<std::byte> extent(1);
-  encode_records({}, 5, extent);
+  const std::vector<std::byte> extent = encode_extent({}, std::vector{Event{.kind = EventKind::kFinancing}}, {});
   EXPECT_TRUE(extent.empty());
   EXPECT_TRUE(decode_extent(decoder, extent).empty());
 }
 
 TEST(RecordCodec, RefusesATruncatedOrExtendedExtent) {
-  std::vector<std::byte> extent;
-  encode_records(std::vector<Record>{{5, 1, 0, 0, {300, -4000, 5}}, {9, 1, 0, 0, {1, 2, 3}}}, 7, extent);
+  std::vector<std::byte> extent = encode_extent(
+      {5, 7, {}}, std::vector<Event>(2), std::vector<Record>{{5, 1, 0, 0, {300, -4000, 5}}, {6, 1, 0, 0, {1, 2, 3}}});
   RecordDecoder decoder;
   for (std::size_t size = 1; size < extent.size(); ++size) {
     EXPECT_THROW(decode_extent(decoder, Bytes(extent).first(size)), InputError) << size;
   }
   extent.emplace_back();
   EXPECT_THROW(decode_extent(decoder, extent), InputError);
-}
-
-TEST(RecordCodec, SkipsAnnotations) {
-  const std::vector<Record> records{{5, 1, 0, 0, {1, 2, 3}}};
-  std::vector<std::byte> extent;
-  encode_records(records, 0, extent);
-  constexpr std::size_t kSizeOffset = 8 + 1 + 2;
-  extent[kSizeOffset] = std::byte{1};  // One byte, which is the zigzag encoding of 2.
-  extent.insert(extent.begin() + kSizeOffset + 1, {std::byte{4}, std::byte{9}, std::byte{9}});
-  RecordDecoder decoder;
-  EXPECT_TRUE(decode_extent(decoder, extent) == records);
 }
 
 }  // namespace

@@ -1,0 +1,241 @@
+#include "replay/input/binary/packed_column.hpp"
+
+#include <algorithm>
+#include <bit>
+#include <cstring>
+
+#include "base/assert.hpp"
+#include "replay/input/input_error.hpp"
+
+namespace rankscan::replay {
+namespace {
+
+using Unsigned128 = __uint128_t;
+
+constexpr std::size_t kWordBytes = sizeof(std::uint64_t);
+constexpr std::size_t kMaxVarintBytes = 10;
+constexpr unsigned kMaxExponent = 18;
+// A wider value is stored with 64 bits, so that one unaligned load of a word covers any value.
+constexpr unsigned kMaxShiftedWidth = 56;
+constexpr unsigned kWidthCount = 65;
+
+// Exact division by 10^exponent is a multiplication by the inverse of 5^exponent and a shift (Granlund and Montgomery).
+template <typename Unsigned>
+struct PowerOfTen {
+  Unsigned value = 1;
+  Unsigned inverse = 1;
+  Unsigned max_quotient = ~Unsigned{0};
+};
+
+template <typename Unsigned>
+constexpr auto kPowersOfTen = [] {
+  std::array<PowerOfTen<Unsigned>, kMaxExponent + 1> powers{};
+  for (std::size_t exponent = 1; exponent < powers.size(); ++exponent) {
+    const Unsigned value = 10 * powers[exponent - 1].value;
+    const Unsigned odd_part = value >> exponent;
+    Unsigned inverse = odd_part;
+    while (inverse * odd_part != 1) inverse *= 2 - inverse * odd_part;
+    powers[exponent] = {value, inverse, ~Unsigned{0} / value};
+  }
+  return powers;
+}();
+
+// Divides the values by the largest power of ten that divides them all, and returns its exponent.
+template <typename Unsigned, typename Signed>
+unsigned remove_common_zeros(std::span<Signed> values) {
+  Unsigned bits = 0;
+  for (const Signed value : values) bits |= static_cast<Unsigned>(value);
+  if (bits == 0) return 0;
+  // This bound ensures the divisibility by the power of two.
+  unsigned exponent = std::countr_zero(static_cast<std::uint64_t>(bits) | std::uint64_t{1} << kMaxExponent);
+  for (std::size_t index = 0; index < values.size() && exponent != 0; ++index) {
+    const auto sign_mask = static_cast<Unsigned>(values[index] >> (8 * sizeof(Signed) - 1));
+    const Unsigned magnitude = (static_cast<Unsigned>(values[index]) ^ sign_mask) - sign_mask;
+    while ((magnitude * kPowersOfTen<Unsigned>[exponent].inverse) >> exponent >
+           kPowersOfTen<Unsigned>[exponent].max_quotient) {
+      --exponent;
+    }
+  }
+  if (exponent == 0) return 0;
+  const Unsigned inverse = kPowersOfTen<Unsigned>[exponent].inverse;
+  for (Signed& value : values) value = static_cast<Signed>(static_cast<Unsigned>(value) * inverse) >> exponent;
+  return exponent;
+}
+
+std::uint64_t encode_zigzag(std::int64_t value) {
+  return static_cast<std::uint64_t>(value) << 1U ^ static_cast<std::uint64_t>(value >> 63U);
+}
+
+std::uint64_t decode_zigzag(std::uint64_t value) { return value >> 1U ^ (0 - (value & 1U)); }
+
+void put_varint(std::byte*& cursor, std::uint64_t value) {
+  for (; value >= 0x80; value >>= 7U) *cursor++ = static_cast<std::byte>(value | 0x80U);
+  *cursor++ = static_cast<std::byte>(value);
+}
+
+// It stores up to a word after the returned end.
+std::byte* pack_bits(std::span<const std::int64_t> values, std::uint64_t base, unsigned width, std::byte* cursor) {
+  if (width > kMaxShiftedWidth) {
+    for (const std::int64_t value : values) {
+      const std::uint64_t word = static_cast<std::uint64_t>(value) - base;
+      cursor = std::copy_n(reinterpret_cast<const std::byte*>(&word), kWordBytes, cursor);
+    }
+    return cursor;
+  }
+  std::uint64_t word = 0;
+  unsigned bit_count = 0;
+  for (const std::int64_t value : values) {
+    word |= (static_cast<std::uint64_t>(value) - base) << bit_count;
+    bit_count += width;
+    std::memcpy(cursor, &word, kWordBytes);
+    cursor += bit_count / 8;
+    word >>= bit_count & ~7U;
+    bit_count %= 8;
+  }
+  return cursor + static_cast<int>(bit_count != 0);
+}
+
+}  // namespace
+
+std::byte* PackedWriter::reserve_bytes(std::size_t byte_count) {
+  if (bytes_.size() - size_ < byte_count) bytes_.resize(size_ + byte_count + 512);
+  return bytes_.data() + size_;
+}
+
+void PackedWriter::erase_bytes(std::size_t begin, std::size_t end) noexcept {
+  std::memmove(bytes_.data() + begin, bytes_.data() + end, size_ - end);
+  size_ -= end - begin;
+}
+
+void PackedWriter::move_tail(std::size_t begin, std::size_t tail) {
+  const std::size_t tail_bytes = size_ - tail;
+  const std::byte* const moved_tail = reserve_bytes(tail_bytes);
+  std::memmove(bytes_.data() + begin + tail_bytes, bytes_.data() + begin, size_ - begin);
+  std::memcpy(bytes_.data() + begin, moved_tail, tail_bytes);
+}
+
+void PackedWriter::write_varint(std::uint64_t value) {
+  std::byte* cursor = reserve_bytes(kMaxVarintBytes);
+  put_varint(cursor, value);
+  size_ = cursor - bytes_.data();
+}
+
+void PackedWriter::write_bytes(Bytes bytes) {
+  std::ranges::copy(bytes, reserve_bytes(bytes.size()));
+  size_ += bytes.size();
+}
+
+void PackedWriter::write_column(std::span<std::int64_t> values) {
+  if (values.empty()) return;
+  RANKSCAN_ASSERT(values.size() <= kMaxPackedValueCount);
+  std::int64_t differing_bits = 0;
+  for (const std::int64_t value : values) differing_bits |= value ^ values.front();
+  if (differing_bits == 0) values = values.first(1);
+  const unsigned exponent = remove_common_zeros<std::uint64_t>(values);
+  std::int64_t least = INT64_MAX;
+  std::int64_t greatest = INT64_MIN;
+  for (const std::int64_t value : values) {
+    least = std::min(least, value);
+    greatest = std::max(greatest, value);
+  }
+  const auto base = static_cast<std::uint64_t>(least);
+  auto width = static_cast<unsigned>(std::bit_width(static_cast<std::uint64_t>(greatest) - base));
+  if (width > kMaxShiftedWidth) width = 64;
+  std::byte* cursor = reserve_bytes(2 * kMaxVarintBytes + values.size() * width / 8 + kWordBytes);
+  put_varint(cursor, width + kWidthCount * exponent);
+  put_varint(cursor, encode_zigzag(least));
+  size_ = pack_bits(values, base, width, cursor) - bytes_.data();
+}
+
+void PackedWriter::write_differences(std::span<std::int64_t> values) {
+  if (values.empty()) return;
+  write_varint(encode_zigzag(values.front()));
+  for (std::size_t index = 1; index < values.size(); ++index) {
+    values[index - 1] = static_cast<std::int64_t>(static_cast<std::uint64_t>(values[index]) -
+                                                  static_cast<std::uint64_t>(values[index - 1]));
+  }
+  write_column(values.first(values.size() - 1));
+}
+
+void PackedWriter::write_wide_column(std::span<Int128> values) {
+  if (values.empty()) return;
+  RANKSCAN_ASSERT(values.size() <= kMaxPackedValueCount);
+  const unsigned exponent = remove_common_zeros<Unsigned128>(values);
+  PackedValues low_words;   // Not initialized.
+  PackedValues high_words;  // Likewise.
+  std::int64_t high_bits = 0;
+  for (std::size_t index = 0; index < values.size(); ++index) {
+    low_words[index] = static_cast<std::int64_t>(values[index]);
+    high_words[index] = static_cast<std::int64_t>(
+        (static_cast<Unsigned128>(values[index]) - static_cast<Unsigned128>(low_words[index])) >> 64U);
+    high_bits |= high_words[index];
+  }
+  write_varint(2 * exponent + static_cast<unsigned>(high_bits != 0));
+  write_column(std::span(low_words).first(values.size()));
+  if (high_bits != 0) write_column(std::span(high_words).first(values.size()));
+}
+
+void PackedReader::throw_malformed() { throw InputError("a block of stored events or records is malformed"); }
+
+void PackedReader::read_column(std::span<std::int64_t> values) {
+  if (values.empty()) return;
+  RANKSCAN_ASSERT(values.size() <= kMaxPackedValueCount);
+  const std::uint64_t header = read_varint(kWidthCount * (kMaxExponent + 1) - 1);
+  const std::size_t width = header % kWidthCount;
+  const std::uint64_t scale = kPowersOfTen<std::uint64_t>[header / kWidthCount].value;
+  const std::uint64_t base = decode_zigzag(read_varint());
+  if (width == 0) return std::fill(values.begin(), values.end(), static_cast<std::int64_t>(base * scale));
+  if (width > kMaxShiftedWidth && width != 64) throw_malformed();
+  const Bytes packed = read_bytes((values.size() * width + 7) / 8);
+  const std::byte* source = packed.data();
+  std::array<std::byte, sizeof(PackedValues) + kWordBytes> padded;  // Not initialized.
+  if (static_cast<std::size_t>(readable_end_ - bytes_.data()) < kWordBytes) {
+    std::fill_n(std::ranges::copy(packed, padded.begin()).out, kWordBytes, std::byte{0});
+    source = padded.data();
+  }
+  const std::uint64_t mask = UINT64_MAX >> (64 - width);
+  std::size_t bit = 0;
+  for (std::int64_t& value : values) {
+    std::uint64_t word = 0;
+    std::memcpy(&word, source + bit / 8, kWordBytes);
+    value = static_cast<std::int64_t>((base + (word >> bit % 8 & mask)) * scale);
+    bit += width;
+  }
+}
+
+void PackedReader::read_column(std::span<std::int64_t> values, std::uint64_t max_value) {
+  read_column(values);
+  // A value outside the range sets the sign bit, since max_value has none.
+  std::uint64_t bits = 0;
+  for (const std::int64_t value : values) {
+    bits |= static_cast<std::uint64_t>(value) | (max_value - static_cast<std::uint64_t>(value));
+  }
+  if (bits >> 63U != 0) throw_malformed();
+}
+
+void PackedReader::read_differences(std::span<std::int64_t> values) {
+  if (values.empty()) return;
+  values.front() = static_cast<std::int64_t>(decode_zigzag(read_varint()));
+  read_column(values.subspan(1));
+  std::uint64_t sum = 0;
+  for (std::int64_t& value : values) value = static_cast<std::int64_t>(sum += static_cast<std::uint64_t>(value));
+}
+
+void PackedReader::read_wide_column(std::span<Int128> values) {
+  if (values.empty()) return;
+  const std::uint64_t header = read_varint(2 * kMaxExponent + 1);
+  const std::uint64_t scale = kPowersOfTen<std::uint64_t>[header / 2].value;
+  PackedValues words;  // Not initialized.
+  read_column(std::span(words).first(values.size()));
+  for (std::size_t index = 0; index < values.size(); ++index) {
+    values[index] = Int128{words[index]} * static_cast<std::int64_t>(scale);
+  }
+  if (header % 2 == 0) return;
+  read_column(std::span(words).first(values.size()));
+  for (std::size_t index = 0; index < values.size(); ++index) {
+    const Unsigned128 high_part = Unsigned128{static_cast<std::uint64_t>(words[index]) * scale} << 64U;
+    values[index] = static_cast<Int128>(static_cast<Unsigned128>(values[index]) + high_part);
+  }
+}
+
+}  // namespace rankscan::replay
