@@ -115,6 +115,14 @@ void add_schema_options(CLI::App& command, Schema& schema, CLI::Option* generate
   CLI::Option* const account =
       add_column_option(command, schema, Role::kAccount, "; gives one book for each account and symbol");
   add_column_option(command, schema, Role::kTime);
+  CLI::Option* const date = command.add_option("--date", schema.date, "The date of a file that has no date column")
+                                ->type_name("YYYY-MM-DD")
+                                ->group(kGroup);
+  command
+      .add_flag_callback(
+          "--single-owner", [&schema] { schema.has_single_owner = true; },
+          "No ignored or kept column names an account, so equal splits, dividends and close-outs all apply")
+      ->group(kGroup);
   add_columns_option(command, schema, Role::kIgnore, "A column that has no effect on the books");
   CLI::Option* const keep = add_columns_option(command, schema, Role::kKeep, "A column to store beside the events");
   command
@@ -143,7 +151,7 @@ void add_schema_options(CLI::App& command, Schema& schema, CLI::Option* generate
   add_choice_option(command, "--date-order", schema.date_layout, replay::get_date_layout_names(),
                     "Of dates such as 03/04/2031; detected from the first rows by default");
   add_syntax_options(command, schema);
-  for (CLI::Option* const option : {file, symbol, side_value, account, keep, where, where_not}) {
+  for (CLI::Option* const option : {file, symbol, date, side_value, account, keep, where, where_not}) {
     if (generate != nullptr) {
       option->excludes(generate);
     }

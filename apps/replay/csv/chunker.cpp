@@ -54,6 +54,21 @@ std::size_t measure_row_rest(char previous, QuoteState state, Escape escape, con
   }
 }
 
+// Of the lines that begin in `text` after its first byte. The loop has no branch, so that it is vectorised.
+std::uint64_t count_later_line_starts(std::string_view text) {
+  constexpr std::size_t kGroupBytes = 224;  // The count of a group fits into a byte.
+  std::uint64_t count = 0;
+  for (std::size_t begin = 1; begin < text.size(); begin += kGroupBytes) {
+    std::uint8_t group_count = 0;
+    for (std::size_t index = begin; index < std::min(begin + kGroupBytes, text.size()); ++index) {
+      const char previous = text[index - 1];
+      group_count += static_cast<std::uint8_t>((previous == '\n') | ((previous == '\r') & (text[index] != '\n')));
+    }
+    count += group_count;
+  }
+  return count;
+}
+
 std::span<std::byte> get_bytes(std::string& text, std::size_t offset) {
   return std::as_writable_bytes(std::span(text)).subspan(offset);
 }
@@ -71,10 +86,17 @@ QuoteTransition RangeReader::load_range(const File& file, ByteRange range, Escap
   return transition_ = get_quote_transition(std::string_view(buffer_).substr(1), escape);
 }
 
+std::uint64_t RangeReader::count_line_starts(bool is_row_start) const noexcept {
+  return is_row_start ? 1 + count_later_line_starts(std::string_view(buffer_).substr(1))
+                      : count_later_line_starts(buffer_);
+}
+
 std::string_view RangeReader::read_rows(const File& file, QuoteState start_state, bool is_row_start) {
   const std::size_t range_end = buffer_.size();
   const std::size_t start =
       is_row_start ? 0 : find_row_start(buffer_.front(), std::string_view(buffer_).substr(1), start_state, escape_);
+  skipped_line_count_ =
+      count_later_line_starts(std::string_view(buffer_).substr(0, start == std::string_view::npos ? start : 1 + start));
   if (start == std::string_view::npos || range_.begin == range_.end) {
     return {};
   }

@@ -17,10 +17,13 @@ namespace rankscan::replay::csv {
 
 // The state after a text, for each state before it.
 struct QuoteTransition {
-  std::array<QuoteState, kQuoteStateCount> end_states{};
+  std::array<QuoteState, kQuoteStateCount> end_states{QuoteState::kOutside, QuoteState::kInside, QuoteState::kEscaped};
 
   [[nodiscard]] QuoteState apply(QuoteState state) const noexcept {
     return end_states[static_cast<std::size_t>(state)];
+  }
+  void append_transition(const QuoteTransition& later) noexcept {
+    for (QuoteState& state : end_states) state = later.apply(state);
   }
 };
 
@@ -37,8 +40,13 @@ class RangeReader {
   // The second phase, for the loaded range: returns the rows that begin in it. `is_row_start` says that its first byte
   // begins a row, as the first after the header does. A row of more than kMaxRowBytes may be truncated.
   [[nodiscard]] std::string_view read_rows(const File& file, QuoteState start_state, bool is_row_start);
+  // Between the two phases: the number of lines that begin in the range. A quoted line end counts too.
+  [[nodiscard]] std::uint64_t count_line_starts(bool is_row_start) const noexcept;
+  // After the second phase: the number of lines that begin in the range before its first row.
+  [[nodiscard]] std::uint64_t get_skipped_line_count() const noexcept { return skipped_line_count_; }
 
  private:
+  std::uint64_t skipped_line_count_ = 0;
   std::string buffer_;  // The byte before the range, the range, and the rest of its last row.
   ByteRange range_;
   Escape escape_ = Escape::kDouble;

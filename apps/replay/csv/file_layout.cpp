@@ -138,6 +138,17 @@ void check_titles(const TableStart& start, const FileLayout& layout, const Schem
   }
 }
 
+// The option is a further column, as a segment of the path is.
+void add_default_date(const Schema& schema, FileLayout& layout) {
+  ColumnBinding& binding = layout.binding;
+  if (!schema.date.empty() && binding.get_columns(Role::kDate).empty()) {
+    binding.columns_by_role[static_cast<std::size_t>(Role::kDate)].push_back(binding.columns.size());
+    binding.columns.push_back(
+        {.name = "--date", .declaration = {.roles = {Role::kDate}, .time_format = kIsoDateFormat}});
+    layout.path_values.push_back(schema.date);
+  }
+}
+
 void add_sample_values(const std::vector<Row>& rows, ColumnBinding& binding) {
   for (const Row& row : rows) {
     for (std::size_t index = 0; index < row.size(); ++index) {
@@ -202,6 +213,7 @@ FileLayout detect_layout(std::string_view head, const std::string& path, const S
   } catch (const InputError& error) {
     throw_line_error(layout.header_line, error.what());
   }
+  add_default_date(schema, layout);
   if (schema.header_line.value_or(0) == 0) {
     check_titles(start, layout, schema);
   }

@@ -13,6 +13,9 @@ namespace rankscan::replay {
 struct InputFile {
   std::string path;
   bool may_be_empty = false;  // A `_SUCCESS` marker shows that its writer has finished.
+  std::string data_path{};    // If it is not empty, a copy that is read in place of `path`.
+
+  [[nodiscard]] const std::string& get_data_path() const noexcept { return data_path.empty() ? path : data_path; }
 };
 
 // Replaces each directory by the files below it, ordered by name with numbers compared by value, unless

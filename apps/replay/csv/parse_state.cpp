@@ -3,6 +3,21 @@
 #include <fmt/format.h>
 
 #include "replay/input/input_error.hpp"
+#include "replay/input/text.hpp"
+
+namespace rankscan::replay {
+
+void record_netted_account(std::string_view account, std::optional<std::string>& netted_account) {
+  if (netted_account && *netted_account != account) {
+    throw InputError(fmt::format(
+        "the ignored accounts {} and {} both have splits, dividends, financing or close-outs, but each applies to the "
+        "netted position; do not ignore the column, or list each such event once and without an account",
+        quote_value(*netted_account), quote_value(account)));
+  }
+  netted_account = account;
+}
+
+}  // namespace rankscan::replay
 
 namespace rankscan::replay::csv {
 namespace {
@@ -30,7 +45,11 @@ void ParseState::record_first_use(Convention convention) {
 }
 
 bool ParseState::try_append(const ParseState& next) {
-  if (summary.footer_line != 0 || trailer_line != 0 || next.summary.footer_line != 0 || next.trailer_line != 0) {
+  if (next.line == next.first_line) {
+    return true;  // It has no row.
+  }
+  // After an empty row, the first row of `next` may begin a footer.
+  if (summary.footer_line != 0 || trailer_line != 0 || follows_empty_row) {
     return false;
   }
   if (summary.netted_account && next.summary.netted_account && summary.netted_account != next.summary.netted_account) {
@@ -41,12 +60,19 @@ bool ParseState::try_append(const ParseState& next) {
       return false;
     }
   }
+  const auto shift_line = [&](std::uint64_t next_line) {
+    return next_line == 0 ? 0 : line + next_line - next.first_line;
+  };
   for (std::size_t index = 0; index < convention_lines.size(); ++index) {
-    if (convention_lines[index] == 0 && next.convention_lines[index] != 0) {
-      convention_lines[index] = line - 1 + next.convention_lines[index];
+    if (convention_lines[index] == 0) {
+      convention_lines[index] = shift_line(next.convention_lines[index]);
     }
   }
-  line += next.line - 1;
+  summary.footer_line = shift_line(next.summary.footer_line);
+  summary.has_trailer = next.summary.has_trailer;
+  trailer_line = shift_line(next.trailer_line);
+  trailer_row_count = next.trailer_row_count;
+  line = shift_line(next.line);
   ambiguity_message = ambiguity_message.empty() ? next.ambiguity_message : ambiguity_message;
   has_negative_quantity = has_negative_quantity || next.has_negative_quantity;
   follows_empty_row = next.follows_empty_row;
@@ -54,7 +80,6 @@ bool ParseState::try_append(const ParseState& next) {
   summary.skipped_row_count += next.summary.skipped_row_count;
   summary.netted_account = summary.netted_account ? summary.netted_account : next.summary.netted_account;
   summary.unterminated_column = next.summary.unterminated_column;
-  summary.is_unterminated_number = next.summary.is_unterminated_number;
   return true;
 }
 

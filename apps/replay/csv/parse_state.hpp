@@ -8,8 +8,32 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <tuple>
 
-#include "replay/csv/trade_reader.hpp"
+namespace rankscan::replay {
+
+// What is known after the last row of a file.
+struct FileSummary {
+  std::uint64_t row_count = 0;                // In the batches.
+  std::uint64_t skipped_row_count = 0;        // By filters and by the action kSkip.
+  std::uint64_t footer_line = 0;              // Where skipped text at the end begins, or 0.
+  bool has_trailer = false;                   // The declared trailer shows that the file is complete.
+  std::optional<std::string> netted_account;  // The ignored account of all events that depend on a position.
+  // If the last row has no line end, and its last field is read and is not quoted: that column's name. The file may
+  // have been truncated within the value, or just before it.
+  std::string unterminated_column;
+
+  static auto get_fields(auto& self) {
+    return std::tie(self.row_count, self.skipped_row_count, self.footer_line, self.has_trailer, self.netted_account,
+                    self.unterminated_column);
+  }
+};
+
+// Records that an event which depends on a position has the ignored account `account`. Throws InputError if an earlier
+// one has another, because each would apply to the netted position.
+void record_netted_account(std::string_view account, std::optional<std::string>& netted_account);
+
+}  // namespace rankscan::replay
 
 namespace rankscan::replay::csv {
 
@@ -37,6 +61,12 @@ struct ParseState {
   std::uint64_t trailer_line = 0;
   std::optional<std::uint64_t> trailer_row_count;
   FileSummary summary;
+  std::uint64_t first_line = line;  // The value of `line` when the state was empty.
+
+  static auto get_fields(auto& self) {
+    return std::tie(self.line, self.convention_lines, self.ambiguity_message, self.has_negative_quantity,
+                    self.follows_empty_row, self.trailer_line, self.trailer_row_count, self.summary, self.first_line);
+  }
 
   [[nodiscard]] std::uint64_t get_line(Convention convention) const noexcept {
     return convention_lines[static_cast<std::size_t>(convention)];

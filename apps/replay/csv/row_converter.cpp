@@ -312,15 +312,15 @@ void RowConverter::check_new_event(std::string_view key) {
 
 void RowConverter::note_unterminated_row(std::string_view row_text, std::size_t field_count,
                                          FileSummary& summary) const {
-  constexpr RoleSet kNumberRoles{Role::kQuantity, Role::kPrice, Role::kMultiplier, Role::kFee};
-  constexpr RoleSet kTextRoles{Role::kSymbol, Role::kAccount, Role::kSide, Role::kKey, Role::kReference};
   if (row_text.ends_with('"') || field_count > layout_.shape.names.size()) {
     return;
   }
   const BoundColumn& column = binding_.columns[field_count - 1];
-  if (column.declaration.roles.intersects(kNumberRoles) || column.declaration.roles.intersects(kTextRoles)) {
+  const RoleSet roles = column.declaration.roles;
+  const bool is_unread = (roles.empty() || roles == RoleSet{Role::kIgnore}) && column.filters.empty() &&
+                         !column.declaration.allowed_values && binding_.netted_account_column != field_count - 1;
+  if (!is_unread) {
     summary.unterminated_column = column.name;
-    summary.is_unterminated_number = column.declaration.roles.intersects(kNumberRoles);
   }
 }
 

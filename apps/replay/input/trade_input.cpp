@@ -55,6 +55,7 @@ void check_no_csv_option(const TradeInput& input, bool is_sole_file) {
   check_option(schema.row_order == RowOrder::kReverse, "--row-order reverse");
   // Another file of the input may need these.
   check_option(is_sole_file && !schema.side_codes.empty(), "--side-value");
+  check_option(is_sole_file && !schema.date.empty(), "--date");
   check_option(is_sole_file && schema.multiplier != kPriceScale, "a multiplier");
 }
 
@@ -154,14 +155,6 @@ class InputReader {
 
   void finish_csv_file(std::uint32_t file_index, const FileSummary& summary) {
     const std::string& path = files_[file_index].path;
-    // An event count is a request to detect truncation, but cannot reveal it within the last value.
-    if (!description_.is_compressed && !summary.unterminated_column.empty() &&
-        (summary.is_unterminated_number || input_.expected_event_count)) {
-      throw InputError(
-          fmt::format("{}: the last row has no line end, so its {} may be truncated; copy the file again, or add the "
-                      "line end if the row is complete",
-                      path, quote_value(summary.unterminated_column)));
-    }
     try {
       if (summary.netted_account) record_netted_account(*summary.netted_account, netted_account_);
     } catch (const InputError& error) {

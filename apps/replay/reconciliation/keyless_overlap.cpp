@@ -221,15 +221,42 @@ struct ValueUse {
   }
 };
 
-// Such a column may name the owner of a row.
-bool has_unused_column(const Schema& schema) {
-  return schema.declares_role(Role::kIgnore) || schema.declares_role(Role::kKeep);
+// The rows of `uses` with the common values of its next one, whatever their times are.
+void check_owner_group(const RowSpool& spool, ExternalSorter<ValueUse>& uses, EarliestError& errors) {
+  const auto values = uses.peek_record()->get_values();
+  const Row first = uses.take_record().row;
+  while (uses.peek_record() != nullptr && uses.peek_record()->get_values() == values) {
+    const Row row = uses.take_record().row;
+    if (!row.key.empty() && row.key == first.key) continue;  // The key join decides.
+    errors.report_error(row.index, [&] {
+      return fmt::format(
+          "{}: the row repeats an event of the whole position ({}), and an ignored or kept column may name two owners; "
+          "pass that column as --account-column or remove one row, or pass --single-owner if both rows apply",
+          spool.describe_row(row.source), spool.describe_row(first.source));
+    });
+  }
 }
 
-// Whether the two may be one event of the whole position, listed for two owners. A second close-out has no effect.
-bool may_differ_in_owner(const Row& earlier, const Row& row) {
-  return depends_on_position(row.event) && row.event.kind != EventKind::kCloseOut && earlier.event == row.event &&
-         (row.key.empty() || row.key != earlier.key);
+// Passes the rows that `is_compared` accepts, and whose common values repeat, to `check_group` group by group.
+// `is_compared` accepts only events that are no trades, unless `includes_trades`.
+template <typename Predicate, typename Checker>
+void check_equal_groups(RowSpool& spool, TimeResolution resolution, bool includes_trades, const Predicate& is_compared,
+                        const Checker& check_group) {
+  const auto hash_row = [&](const Event& event, const PackedBatch& rows, std::size_t row) {
+    const EventTime time = rows.get_time(row);
+    return is_compared(event, time) ? std::optional(hash_object(get_common_values(event, time, resolution)))
+                                    : std::nullopt;
+  };
+  RowIndexSorter candidates = make_row_index_sorter(spool.get_store(), spool.get_limits());
+  find_repeated_rows(
+      spool, [&](const SpooledBatch& batch) { return includes_trades || batch.has_other_event; }, hash_row, candidates);
+  PartitionedSorter<ValueUse> uses(spool.get_store(), spool.get_limits());
+  spool.fetch_rows(candidates, [&](Row row) {
+    uses.add_record({hash_object(get_common_values(row.event, row.time, resolution)), resolution, std::move(row)});
+  });
+  uses.visit_partitions([&](ExternalSorter<ValueUse>& partition) {
+    while (partition.peek_record() != nullptr) check_group(partition);
+  });
 }
 
 // The rows of `uses` with the common values of its next one. Without `compares_all_rows`, two files may have equal rows
@@ -251,15 +278,6 @@ void check_equal_group(const RowSpool& spool, ExternalSorter<ValueUse>& uses, bo
       for (const auto& [identity, earlier] : *rows) {
         const auto& [earlier_names, quantity] = identity;
         if (!may_be_same_time(earlier.time, row.time)) continue;
-        if (may_differ_in_owner(earlier, row) && has_unused_column(spool.get_schema())) {
-          errors.report_error(row.index, [&, &earlier_row = earlier] {
-            return fmt::format(
-                "{}: the row repeats an event of the whole position ({}), and no time distinguishes the two; if an "
-                "ignored or kept column names their accounts, pass it as --account-column or remove one row, and "
-                "otherwise add their times or pass --duplicates keep",
-                spool.describe_row(row.source), spool.describe_row(earlier_row.source));
-          });
-        }
         if (!compares_all_rows && !(earlier.time.has_value() && row.time.has_value())) continue;
         if (earlier.file_index == row.file_index || (earlier_names == key_names && !key_names.empty()) ||
             (quantity != row.event.quantity && quantity != 0 && row.event.quantity != 0)) {
@@ -315,27 +333,18 @@ void check_equal_rows(RowSpool& spool, EarliestError& errors) {
   const bool compares_all_rows =
       files.size() > 1 &&
       (key_columns.size() > 1 || (has_keyless && spool.get_schema().duplicate_policy == DuplicatePolicy::kSkip));
-  const bool may_hide_owners = has_unused_column(spool.get_schema());
-  if (!compares_all_rows && (files.size() < 2 || !has_keyless) && !may_hide_owners) return;
-
-  const TimeResolution resolution = compares_all_rows ? find_time_resolution(spool, files) : TimeResolution::kExact;
-  const auto hash_row = [&](const Event& event, const PackedBatch& rows, std::size_t row) {
-    const EventTime time = rows.get_time(row);
-    return compares_all_rows || is_dated_event(event, time) || (may_hide_owners && depends_on_position(event))
-               ? std::optional(hash_object(get_common_values(event, time, resolution)))
-               : std::nullopt;
-  };
-  RowIndexSorter candidates = make_row_index_sorter(spool.get_store(), spool.get_limits());
-  find_repeated_rows(
-      spool, [&](const SpooledBatch& batch) { return compares_all_rows || batch.has_other_event; }, hash_row,
-      candidates);
-  PartitionedSorter<ValueUse> uses(spool.get_store(), spool.get_limits());
-  spool.fetch_rows(candidates, [&](Row row) {
-    uses.add_record({hash_object(get_common_values(row.event, row.time, resolution)), resolution, std::move(row)});
-  });
-  uses.visit_partitions([&](ExternalSorter<ValueUse>& partition) {
-    while (partition.peek_record() != nullptr) check_equal_group(spool, partition, compares_all_rows, errors);
-  });
+  const Schema& schema = spool.get_schema();
+  if (!schema.has_single_owner && (schema.declares_role(Role::kIgnore) || schema.declares_role(Role::kKeep))) {
+    check_equal_groups(
+        spool, TimeResolution::kNone, false,
+        [](const Event& event, const EventTime&) { return depends_on_position(event); },
+        [&](ExternalSorter<ValueUse>& uses) { check_owner_group(spool, uses, errors); });
+  }
+  if (!compares_all_rows && (files.size() < 2 || !has_keyless)) return;
+  check_equal_groups(
+      spool, compares_all_rows ? find_time_resolution(spool, files) : TimeResolution::kExact, compares_all_rows,
+      [&](const Event& event, const EventTime& time) { return compares_all_rows || is_dated_event(event, time); },
+      [&](ExternalSorter<ValueUse>& uses) { check_equal_group(spool, uses, compares_all_rows, errors); });
 }
 
 }  // namespace rankscan::replay

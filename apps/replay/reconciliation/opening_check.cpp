@@ -126,6 +126,24 @@ class OpeningChecker {
                        earlier.describe_conflict(conflict, history.get_start(), input_.book_names[book],
                                                  "the opening books", RowOrder::kAscending));
     }
+    if (!has_dates) check_undated_continuation(book, history);
+  }
+
+  // Only dates show that a book's events are later than those of its closing file: another delivery of one night may
+  // differ in any event that a hash records.
+  void check_undated_continuation(std::uint32_t book, const BookHistory& history) const {
+    // The time of a reversal may be that of its trade, and is then not among the book's times.
+    const bool has_only_reversals =
+        history.reversals && history.times.empty() && has_date(history_.row_times.span.first);
+    if (opening_rows_[book]->last_event_hash == 0 || history.last_event_hash == 0 || has_only_reversals ||
+        schema_.row_order == RowOrder::kFile || schema_.duplicate_policy == DuplicatePolicy::kKeep) {
+      return;
+    }
+    throw InputError(fmt::format(
+        "{} has {} without a date, so nothing shows that the trades are later, and they may be applied twice; pass "
+        "--row-order file if the opening books have none of these trades, and give each night's rows a date column or "
+        "--date",
+        describe_input_book(book), has_date(history.times.first) ? "earlier events" : "trades"));
   }
 
   // Another delivery of the rows at that time would have the book's last trade or its last event.

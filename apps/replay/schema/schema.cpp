@@ -89,6 +89,9 @@ void check_schema(const Schema& schema) {
   if (schema.declares_role(Role::kCharge) && !schema.declares_role(Role::kAmount)) {
     throw InputError("a column has the role charge, but none has the role amount; use the role fee to book it");
   }
+  if (!schema.date.empty() && !TimeParser({kIsoDateFormat}).parse_fields({.date = schema.date})) {
+    throw InputError(fmt::format("--date is {}; write it as in 2031-03-14", quote_value(schema.date)));
+  }
   if (schema.multiplier <= 0) {
     throw InputError("the multiplier is not positive");
   }

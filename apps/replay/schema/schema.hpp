@@ -8,6 +8,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <tuple>
 #include <vector>
 
 #include "rankscan/affine.hpp"
@@ -72,6 +73,7 @@ struct SideMeaning {
   EventKind kind = EventKind::kTrade;
   bool is_sale = false;
 
+  static auto get_fields(auto& self) { return std::tie(self.kind, self.is_sale); }
   friend bool operator==(const SideMeaning&, const SideMeaning&) = default;
 };
 
@@ -80,6 +82,8 @@ struct Code {
   std::string value;
   std::optional<SideMeaning> side;
   std::optional<RowAction> action;
+
+  static auto get_fields(auto& self) { return std::tie(self.value, self.side, self.action); }
 };
 
 // What the sign of an amount, a fee or a charge says.
@@ -103,6 +107,11 @@ struct ColumnDeclaration {
   SignConvention sign = SignConvention::kUnsigned;
   std::optional<std::int64_t> default_value;  // Of a multiplier that is null, with kPriceDecimals.
   Int128 tolerance = kHalfCent;               // Of an amount, with kMoneyDecimals.
+
+  static auto get_fields(auto& self) {
+    return std::tie(self.name, self.roles, self.is_optional, self.codes, self.allowed_values, self.code_separator,
+                    self.time_format, self.sign, self.default_value, self.tolerance);
+  }
 };
 
 enum class SymbolCase : std::uint8_t {
@@ -136,13 +145,19 @@ struct RowFilter {
   std::string column;
   std::string value;
   bool is_excluding = false;
+
+  static auto get_fields(auto& self) { return std::tie(self.column, self.value, self.is_excluding); }
 };
 
 // The last row of each file, which shows that the file is complete.
 struct Trailer {
   std::string first_field;
   std::size_t row_count_field = 0;  // From 1, or 0 if the trailer does not count the rows between it and the header.
+
+  static auto get_fields(auto& self) { return std::tie(self.first_field, self.row_count_field); }
 };
+
+inline constexpr const char* kIsoDateFormat = "%Y-%m-%d";
 
 struct Schema {
   // A column without a declaration needs a documented name. The order is that of the parts of a symbol or a key.
@@ -150,10 +165,12 @@ struct Schema {
   std::vector<Code> side_codes;  // Of any side column. They take precedence over its other codes.
   std::vector<RowFilter> filters;
   std::string symbol;                        // Of the files without a symbol column.
+  std::string date;                          // Of the files without a date column, in kIsoDateFormat.
   std::int64_t multiplier = kPriceScale;     // Of all prices, with kPriceDecimals.
   bool has_signed_quantities = false;        // The sign of the quantity is the side, and no side column is read.
   bool has_opposite_cancellations = false;   // A cancellation has the opposite side of its trade.
   bool reinstates_cancelled_trades = false;  // A trade or a correction with the key of a cancelled trade replaces it.
+  bool has_single_owner = false;             // No ignored or kept column names the owner of a position.
   SymbolCase symbol_case = SymbolCase::kConsistent;
   RowOrder row_order = RowOrder::kAscending;
   DuplicatePolicy duplicate_policy = DuplicatePolicy::kRefuse;
@@ -167,6 +184,15 @@ struct Schema {
   std::optional<std::string> comment_prefix;  // Rows that begin with it are skipped. Empty if no row is a comment.
   std::vector<std::string> null_markers;      // In addition to the documented ones.
   std::optional<Trailer> trailer;
+
+  // It lists every member, because it identifies a conversion.
+  static auto get_fields(auto& self) {
+    return std::tie(self.columns, self.side_codes, self.filters, self.symbol, self.date, self.multiplier,
+                    self.has_signed_quantities, self.has_opposite_cancellations, self.reinstates_cancelled_trades,
+                    self.has_single_owner, self.symbol_case, self.row_order, self.duplicate_policy, self.delimiter,
+                    self.decimal_separator, self.escape, self.date_layout, self.header_line, self.comment_prefix,
+                    self.null_markers, self.trailer);
+  }
 
   [[nodiscard]] bool declares_role(Role role) const noexcept;
   // A declared key identifies a trade in the whole input. A key that is known only by its documented name identifies

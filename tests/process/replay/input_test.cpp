@@ -147,7 +147,7 @@ TEST_F(ReplayInput, TwoNightsGiveTheBooksOfOneLongNight) {
   EXPECT_EQ(expected["books"][2]["position"], "-4");
   std::ignore = replay_input(job + "@/monday.csv --closing @/first.csv");
   const nlohmann::json result =
-      replay_input(job + "@/tuesday.csv --opening @/first.csv --closing @/second.csv --steps 2");
+      replay_input(job + "@/tuesday.csv --opening @/first.csv --closing @/second.csv --steps 2 --row-order file");
   EXPECT_EQ(result["books"], expected["books"]);
   EXPECT_EQ(read_file(get_path("second.csv")), read_file(get_path("both.csv")));
   EXPECT_THAT(read_closing_values("second.csv"),

@@ -168,7 +168,7 @@ std::string compress_text(const std::string& text) {
 }
 
 TEST(FormattingPropertyTest, EveryWayToWriteAndReadANightGivesItsEvents) {
-  const Schema schema = parse_schema(R"({"columns": {"note": "keep"}})");
+  const Schema schema = parse_schema(R"({"columns": {"note": "keep"}, "single_owner": true})");
   for (unsigned seed = 0; seed < 300; ++seed) {
     Generator generator(seed);
     std::vector<ModelRow> expected;

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/field_codec.hpp"
 #include "replay/csv/trade_reader.hpp"
 #include "replay/input/decimal.hpp"
 #include "replay/input/input_error.hpp"
@@ -40,7 +41,10 @@ struct ParsedFiles {
   std::string error;
 };
 
-inline void append_batch(const RowBatch& batch, const std::vector<std::string>& book_names, ParsedFiles& result) {
+inline void append_batch(const RowBatch& batch, std::vector<std::vector<std::string>>& names_by_parser,
+                         ParsedFiles& result) {
+  std::vector<std::string>& book_names = names_by_parser[batch.parser_index];
+  book_names.insert(book_names.end(), batch.new_book_names.begin(), batch.new_book_names.end());
   const std::size_t first_row = result.rows.size();
   for (std::size_t index = 0; index < batch.get_row_count(); ++index) {
     const Event& event = batch.events[index];
@@ -70,11 +74,7 @@ inline ParsedFiles parse_files(const std::vector<InputFile>& files, const Schema
   RowHandlers handlers;
   handlers.on_file_begin = [&](std::uint32_t, const FileDescription& description) { result.description = description; };
   handlers.on_file_end = [&](std::uint32_t, const FileSummary& summary) { result.summary = summary; };
-  handlers.consume_batch = [&](RowBatch& batch) {
-    std::vector<std::string>& names = book_names[batch.parser_index];
-    names.insert(names.end(), batch.new_book_names.begin(), batch.new_book_names.end());
-    append_batch(batch, names, result);
-  };
+  handlers.consume_batch = [&](RowBatch& batch) { append_batch(batch, book_names, result); };
   try {
     read_trade_files(files, schema, options, handlers);
   } catch (const InputError& error) {
@@ -83,15 +83,51 @@ inline ParsedFiles parse_files(const std::vector<InputFile>& files, const Schema
   return result;
 }
 
-// Also checks that small chunks on several threads give the same rows and the same error.
+// As many hosts do: each range has its own source and parser, and only encoded summaries pass between them.
+inline ParsedFiles parse_ranges(const InputFile& file, const Schema& schema, std::uint64_t range_bytes,
+                                const ReaderOptions& options) {
+  ParsedFiles result;
+  try {
+    check_schema(schema);
+    TradeSource source(file, schema);
+    csv::ParseState state = source.make_initial_state();
+    FileRange range{0, source.is_divisible() ? range_bytes : UINT64_MAX};
+    for (; range.begin < std::filesystem::file_size(file.path);
+         range.begin = std::exchange(range.end, range.end + range_bytes)) {
+      std::vector<std::vector<std::string>> book_names(options.thread_count);
+      const BatchHandlers handlers{.consume_batch = [&](RowBatch& batch) { append_batch(batch, book_names, result); }};
+      const std::size_t row_count = result.rows.size();
+      const std::optional<csv::ParseState> next =
+          source.is_divisible() ? TradeParser(schema, options).try_parse_range(source, 0, range, handlers)
+                                : std::nullopt;
+      if (!next || !state.try_append(decode_fields<csv::ParseState>(encode_fields(*next)).value())) {
+        result.rows.resize(row_count);
+        book_names.assign(options.thread_count, {});
+        state = TradeParser(schema, options).parse_range(source, 0, range, state, handlers);
+      }
+      if (source.is_divisible()) range.context.append_range(source.scan_range(range));
+    }
+    source.check_file_end(state);
+    result.summary = state.summary;
+  } catch (const InputError& error) {
+    result.error = error.what();
+  }
+  return result;
+}
+
+// Also checks that small chunks on several threads, and separate ranges, give the same rows and the same error.
 inline ParsedFiles parse_text(const std::string& text, const Schema& schema = {}) {
   const File file = make_temporary_file(text);
   const std::vector<InputFile> files{{file.get_descriptor_path()}};
   ParsedFiles result = parse_files(files, schema, {});
-  const ParsedFiles chunked = parse_files(files, schema, {.thread_count = 3, .chunk_bytes = 1 + text.size() / 40});
-  EXPECT_TRUE(chunked.rows == result.rows) << text.substr(0, 300);
-  EXPECT_EQ(chunked.error, result.error);
-  EXPECT_EQ(chunked.summary.skipped_row_count, result.summary.skipped_row_count);
+  const ReaderOptions small_chunks{.thread_count = 3, .chunk_bytes = 1 + text.size() / 40};
+  for (const ParsedFiles& other : {parse_files(files, schema, small_chunks),
+                                   parse_ranges(files.front(), schema, 1 + text.size() / 11, small_chunks),
+                                   parse_ranges(files.front(), schema, 1 + text.size() / 17, {})}) {
+    EXPECT_TRUE(other.rows == result.rows) << text.substr(0, 300);
+    EXPECT_EQ(other.error, result.error);
+    EXPECT_EQ(encode_fields(other.summary), encode_fields(result.summary));
+  }
   return result;
 }
 

@@ -20,7 +20,7 @@ std::string repeat_text(const std::string& text, std::size_t count) {
 TEST(SyntaxTest, ReadsEverySpellingOfOneFile) {
   for (const char* text : {
            "symbol,side,quantity,price\nA,buy,1200,0.5\nB,sell,0.125,1402.25\n",
-           "\uFEFF\"symbol\",side,quantity,price\r\nA,buy,1.2E3,5e-1\r\nB,sell,.125,1402.25",
+           "\uFEFF\"symbol\",side,quantity,price\r\nA,buy,1.2E3,5e-1\r\nB,sell,.125,\"1402.25\"",
            "Ticker;Buy/Sell;Qty;Unit Price\rA;B;1.200;0,5\rB;S;0,125;1.402,25\r",
            "sep=;\nsymbol;side;quantity;price\nA;buy;1200;0.5\nB;sell;0.125;1'402.25\n",
            "PRICE\tAMOUNT\tSIDE\tSYMBOL\tNOTE\n0,5\t1 200\tBUY\tA\t\n1\u202F402,25\t0,125\tSell\tB\t\n",
@@ -155,13 +155,28 @@ TEST(TrailerTest, OnlyAnExcludingFilterSkipsAShortRow) {
   expect_error(kTable + "TRL,1\n", "has 2 fields", add_filters({{"symbol", "A"}}));
 }
 
-TEST(TrailerTest, ReportsALastValueThatMayBeTruncated) {
-  const FileSummary summary = parse_text(kEventHeader + "A,buy,5,12").summary;
-  EXPECT_EQ(summary.unterminated_column, "price");
-  EXPECT_TRUE(summary.is_unterminated_number);
+TEST(TrailerTest, RefusesALastValueThatMayBeTruncated) {
+  expect_error(kEventHeader + "A,buy,5,12", "no line end, so its \"price\" may be truncated");
   for (const char* text : {"A,buy,5,12\n", "A,buy,5,\"12\"", "A,split,2,,"}) {
-    EXPECT_EQ(parse_text(kEventHeader + text).summary.unterminated_column, "") << text;
+    EXPECT_EQ(parse_rows(kEventHeader + text).size(), 1) << text;
   }
+  const auto make_text = [](const char* name, const char* value) {
+    return fmt::format("symbol,side,quantity,price,{}\nA,buy,5,12,{}", name, value);
+  };
+  for (const auto& [name, value] : {std::pair{"status", "Trade"},
+                                    {"currency", "US"},
+                                    {"time", "2031-03-14"},
+                                    {"account", "7"},
+                                    {"trade id", "12"},
+                                    {"seq", "1"}}) {
+    expect_error(make_text(name, value), "no line end");
+  }
+  for (const char* const column : {R"("note": "keep")", R"("note": {"role": "ignore", "values": ["x"]})"}) {
+    expect_error(make_text("note", "x"), "no line end", make_schema(column));
+  }
+  const Schema ignoring = make_schema(R"("note": "ignore")");
+  expect_error(make_text("note", "x"), "no line end", add_filters({{"note", "xy", true}}, ignoring));
+  EXPECT_EQ(parse_rows(make_text("note", "x"), ignoring).size(), 1);
 }
 
 TEST(CommentTest, ARowThatMayBeCommentedOutNeedsADeclaration) {
@@ -200,7 +215,7 @@ TEST(NumberSyntaxTest, AValueAfterTheSampleConfirmsOrRefutesTheAssumption) {
 TEST(NumberSyntaxTest, ReadsNegativeNumbersAndCurrencySigns) {
   for (const char* row : {"A,−2,−1200.0", "A,(2),\"($1,200.00)\"", "A,2-,$(1200)", "A,2.0-,1200-", "A,-2,-$1200",
                           "A,-2,USD -1200", "A,-2e0,-1200 €"}) {
-    EXPECT_EQ(describe_events(std::string("symbol,qty,price\n") + row), "A sell 2 -1200") << row;
+    EXPECT_EQ(describe_events(std::string("symbol,qty,price\n") + row + "\n"), "A sell 2 -1200") << row;
   }
   for (const char* price :
        {"30.-", "(-30)", "-30-", "()", "(30", "-$-3", "1 2", "12-DEC", "1.2.3", "0x10", "+-1", "$"}) {

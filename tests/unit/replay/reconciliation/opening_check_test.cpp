@@ -14,8 +14,8 @@ const std::string kHeader = "date,symbol,side,quantity,price,currency\n";
 const std::string kUntimedHeader = "symbol,side,quantity,price\n";
 
 // Without their values.
-std::vector<BookRow> make_closing_rows(const std::vector<std::string>& texts) {
-  const InputMetadata metadata = convert_files(texts).metadata;
+std::vector<BookRow> make_closing_rows(const std::vector<std::string>& texts, const Schema& schema = {}) {
+  const InputMetadata metadata = convert_files(texts, schema).metadata;
   std::vector<BookRow> rows;
   for (const BookMetadata& book : metadata.books) {
     rows.push_back({metadata.book_names[rows.size()],
@@ -48,8 +48,30 @@ TEST(OpeningCheck, ANightIsNotAppliedToItsOwnClosingBooks) {
   EXPECT_THAT(open_night(closing, {store_files({second})}, with_order(RowOrder::kFile)),
               is_refused_with("applied twice"));
   EXPECT_NO_THROW(open_night(closing, {second}, with_policy(DuplicatePolicy::kKeep))());
-  EXPECT_NO_THROW(open_night(closing, {kUntimedHeader + "A,buy,4,10\nA,settle fees,,\n"})());
+  EXPECT_NO_THROW(
+      open_night(closing, {kUntimedHeader + "A,buy,4,10\nA,settle fees,,\n"}, with_order(RowOrder::kFile))());
   EXPECT_NO_THROW(open_night(closing, {kUntimedHeader})());
+}
+
+TEST(OpeningCheck, ANightContinuesAClosingFileOnlyWithDatesOrOnRequest) {
+  const std::string delivery = kUntimedHeader + "A,buy,1,10\nA,buy,2,10\n";
+  const std::string redelivery = kUntimedHeader + "A,buy,1,10\nA,buy,3,10\n";
+  const Schema monday{.date = "2031-03-17"};
+  EXPECT_THAT(open_night(make_closing_rows({delivery}), {redelivery}), is_refused_with("trades without a date"));
+  EXPECT_THAT(open_night(make_closing_rows({delivery}), {redelivery}, monday),
+              is_refused_with("events without a date"));
+  EXPECT_NO_THROW(open_night(make_closing_rows({delivery}), {kUntimedHeader + "B,buy,1,10\n"})());
+  EXPECT_NO_THROW(open_night(make_opening_position(5), {redelivery})());
+
+  const std::vector<BookRow> closing = make_closing_rows({delivery}, monday);
+  EXPECT_THAT(open_night(closing, {redelivery}), is_refused_with("trades without a date"));
+  EXPECT_THAT(open_night(closing, {redelivery}, monday), is_refused_with("until 2031-03-17"));
+  EXPECT_THAT(open_night(closing, {"time," + kUntimedHeader + "09:30,A,buy,1,10\n"}, monday),
+              is_refused_with("until 2031-03-17"));
+  EXPECT_NO_THROW(open_night(closing, {redelivery}, {.date = "2031-03-18"})());
+  EXPECT_THAT(open_night(closing, {kHeader + "2031-03-16,A,buy,5,10,USD\n"}, {.date = "2031-03-18"}),
+              is_refused_with("begin at 2031-03-16"));
+  EXPECT_THAT(open_night(closing, {redelivery}, {.date = "03/04/2031"}), is_refused_with("--date is"));
 }
 
 TEST(OpeningCheck, ANightBeginsAfterTheLastTimeOfEachBook) {
@@ -64,7 +86,8 @@ TEST(OpeningCheck, ANightBeginsAfterTheLastTimeOfEachBook) {
   EXPECT_THAT(open_night(closing, {kHeader + "2031-03-14,A,buy,2,10,USD\n2031-03-14,A,buy,5,10,USD\n"}, unordered),
               is_refused_with("its first event"));
   const std::string header = "time," + kUntimedHeader;
-  EXPECT_NO_THROW(open_night(make_closing_rows({header + "16:00,A,buy,1,10\n"}), {header + "09:30,A,buy,1,10\n"})());
+  EXPECT_NO_THROW(open_night(make_closing_rows({header + "16:00,A,buy,1,10\n"}, {.date = "2031-03-14"}),
+                             {header + "09:30,A,buy,1,10\n"}, {.date = "2031-03-15"})());
 }
 
 TEST(OpeningCheck, ABatchBeginsAtTheLastTimeOnlyOnRequestAndWithoutTheLastEvent) {

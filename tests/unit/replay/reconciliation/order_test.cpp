@@ -137,7 +137,13 @@ TEST(BookValues, AnIgnoredColumnHidesNoSecondOwnerOfASplit) {
   expect_refusal({first + "Y,2,2031-03-14,A,split,2,\n"}, "line 3: .*whole position.*line 2", schema);
   EXPECT_EQ(convert_events({first + "Y,2,2031-03-14,A,split,2,\n"}, with_policy(DuplicatePolicy::kKeep, schema)).size(),
             2);
-  EXPECT_EQ(convert_events({first + "X,2,2031-03-15,A,split,2,\n"}, schema).size(), 2);
+  Schema single_owner = schema;
+  single_owner.has_single_owner = true;
+  for (const char* const time : {"2031-03-14 09:00", "2031-03-15", ""}) {
+    const std::string text = fmt::format("{}Y,2,{},A,split,2,\n", first, time);
+    expect_refusal({text}, "line 3: .*whole position.*line 2.*--single-owner", schema);
+    EXPECT_EQ(convert_events({text}, single_owner).size(), 2);
+  }
   EXPECT_EQ(convert_events({first, first}, with_policy(DuplicatePolicy::kSkip, schema)).size(), 1);
 }
 
@@ -145,7 +151,7 @@ TEST(BookValues, AnIgnoredColumnHidesNoSecondOwnerOfAnUndatedEvent) {
   Schema schema;
   schema.declare_column("client", Role::kIgnore);
   const std::string header = "client," + kUntimedHeader;
-  for (const char* const event : {"split,2,", "dividend,,1", "financing,,1"}) {
+  for (const char* const event : {"split,2,", "dividend,,1", "financing,,1", "close-out,,1"}) {
     const std::string text = fmt::format("{0}X,A,buy,1,1\nX,A,{1}\nY,A,buy,2,1\nY,A,{1}\n", header, event);
     expect_refusal({text}, "line 5: .*whole position.*line 3", schema);
     EXPECT_EQ(convert_events({text}, with_policy(DuplicatePolicy::kKeep, schema)).size(), 4);
@@ -161,8 +167,8 @@ TEST(BookValues, AFileWithoutTheIgnoredAccountColumnIsAnotherAccount) {
   schema.declare_column("account", Role::kIgnore).is_optional = true;
   const std::string header = "account," + kHeader;
   const std::string second = kHeader + "2031-03-15,A,buy,2,1\n2031-03-15,A,split,2,\n";
-  expect_refusal({header + "X,2031-03-14,A,split,2,\n", second}, "/b: the ignored accounts \"X\" and \"\"", schema);
-  EXPECT_EQ(convert_events({header + ",2031-03-14,A,split,2,\n", second}, schema).size(), 3);
+  expect_refusal({header + "X,2031-03-14,A,split,3,\n", second}, "/b: the ignored accounts \"X\" and \"\"", schema);
+  EXPECT_EQ(convert_events({header + ",2031-03-14,A,split,3,\n", second}, schema).size(), 3);
 }
 
 TEST(BookValues, EnforcesTheLimitOfBooks) {
@@ -312,7 +318,7 @@ TEST(InputEnd, AnEventCountDoesNotReplaceTheLastLineEnd) {
     EXPECT_THAT(convert_counted(text), is_refused_with("no line end"));
   }
   for (const char* const text : {"symbol,quantity,price,side\nA,4,0,s", "side,quantity,price,symbol\nbuy,1,2,AC"}) {
-    EXPECT_EQ(convert_events({text}).size(), 1);
+    expect_refusal({text}, "no line end");
     EXPECT_THAT(convert_counted(text), is_refused_with("no line end"));
   }
   expect_refusal({"symbol;side;quantity;price;\nA;buy;1;25;\nA;buy;1;2"}, "no line end.*price");

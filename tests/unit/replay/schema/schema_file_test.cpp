@@ -18,6 +18,17 @@ std::string replace_text(std::string text, const std::string& part, const std::s
   return text.replace(text.find(part), part.size(), replacement);
 }
 
+TEST(SchemaFileTest, SchemasThatDifferHaveDifferentEncodings) {
+  std::set<std::vector<std::byte>> encodings;
+  for (const char* const text :
+       {"{}", R"({"single_owner": true})", R"({"trailer": {"first_field": "T"}})", R"({"columns": {"a": "side"}})",
+        R"({"columns": {"a": {"role": "side", "codes": {"1": "buy"}}}})",
+        R"({"columns": {"a": {"role": "side", "codes": {"1": "sell"}}}})"}) {
+    EXPECT_TRUE(encodings.insert(encode_fields(parse_schema(text))).second) << text;
+    EXPECT_TRUE(encodings.contains(encode_fields(parse_schema(text))));
+  }
+}
+
 TEST(SchemaFileTest, AMistakeIsRefusedWithItsKey) {
   for (const auto& [text, message] : std::vector<std::array<std::string, 2>>{
            {"{", "invalid JSON"},

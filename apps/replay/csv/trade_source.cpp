@@ -1,0 +1,111 @@
+#include "replay/csv/trade_source.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <filesystem>
+
+#include "replay/csv/row_converter.hpp"
+#include "replay/input/input_error.hpp"
+#include "replay/input/text.hpp"
+
+namespace rankscan::replay {
+namespace {
+
+constexpr std::uint64_t kScanBytes = 256 << 10;
+
+}  // namespace
+
+void TradeSource::throw_file_error(const InputError& error) const {
+  throw InputError(fmt::format("{}: {}", file_.path, error.what()));
+}
+
+TradeSource::TradeSource(InputFile file, const Schema& schema,
+                         const std::function<bool(std::string_view)>& is_other_format)
+    : file_(std::move(file)), schema_(schema) {
+  std::error_code ignored;  // Opening the file reports it.
+  const std::filesystem::file_status status = std::filesystem::status(file_.get_data_path(), ignored);
+  is_regular_file_ = std::filesystem::is_regular_file(status);
+  if (std::filesystem::is_directory(status)) return;
+  try {
+    stream_ = std::make_unique<InputStream>(file_.get_data_path());
+    const std::string_view head = stream_->peek_text(csv::kHeadBytes);
+    if (is_other_format && is_other_format(head)) return;
+    kind_ = head.empty() && file_.may_be_empty ? SourceKind::kEmpty : SourceKind::kRows;
+    if (kind_ == SourceKind::kRows) read_header(head);
+  } catch (const InputError& error) {
+    throw_file_error(error);
+  }
+}
+
+void TradeSource::read_header(std::string_view head) {
+  layout_ = std::make_shared<const csv::FileLayout>(csv::detect_layout(head, file_.path, schema_));
+  try {
+    check_binding(layout_->binding, schema_);
+  } catch (const InputError& error) {
+    csv::throw_line_error(layout_->header_line, error.what());
+  }
+  const std::uint64_t size = is_regular_file_ ? stream_->get_file().get_size() : 0;
+  if (!stream_->is_compressed() && size >= head.size()) {
+    size_ = size;
+  } else {
+    stream_->skip_peeked_bytes(layout_->data_start.offset);
+  }
+}
+
+FileDescription TradeSource::describe_file() const {
+  const ColumnBinding& binding = layout_->binding;
+  FileDescription description{.column_summary = describe_binding(binding),
+                              .has_accounts = !binding.get_columns(Role::kAccount).empty(),
+                              .has_symbol_column = !binding.get_columns(Role::kSymbol).empty(),
+                              .has_fees = !binding.get_columns(Role::kFee).empty(),
+                              .is_compressed = stream_->is_compressed(),
+                              .is_regular_file = is_regular_file_};
+  for (const Role role : {Role::kKey, Role::kKeyScope}) {
+    for (const std::size_t column : binding.get_columns(role)) {
+      if (!binding.get_columns(Role::kKey).empty()) {
+        description.key_names.push_back(normalize_name(binding.columns[column].name));
+      }
+    }
+  }
+  return description;
+}
+
+csv::ByteRange TradeSource::get_data_bytes(const FileRange& range) const {
+  const std::uint64_t data_begin = layout_->data_start.offset;
+  const std::uint64_t data_end = std::max(data_begin, size_.value_or(0));
+  return {std::clamp(range.begin, data_begin, data_end), std::clamp(range.end, data_begin, data_end)};
+}
+
+RangeScan TradeSource::scan_range(const FileRange& range) const {
+  RangeScan scan;
+  csv::RangeReader reader;
+  try {
+    for (csv::ByteRange rest = get_data_bytes(range); rest.begin < rest.end; rest.begin += kScanBytes) {
+      scan.transition.append_transition(reader.load_range(
+          stream_->get_file(), {rest.begin, std::min(rest.begin + kScanBytes, rest.end)}, layout_->dialect.escape));
+      scan.line_count += reader.count_line_starts(rest.begin == layout_->data_start.offset);
+    }
+  } catch (const InputError& error) {
+    throw_file_error(error);
+  }
+  return scan;
+}
+
+csv::ParseState TradeSource::make_initial_state() const { return csv::make_initial_state(*layout_); }
+
+void TradeSource::check_file_end(const csv::ParseState& state) const {
+  try {
+    csv::check_file_end(*layout_, schema_, state);
+    if (!stream_->is_compressed() && !state.summary.unterminated_column.empty()) {
+      throw InputError(
+          fmt::format("the last row has no line end, so its {} may be truncated; copy the file again, or add the line "
+                      "end if the row is complete",
+                      quote_value(state.summary.unterminated_column)));
+    }
+  } catch (const InputError& error) {
+    throw_file_error(error);
+  }
+}
+
+}  // namespace rankscan::replay
