@@ -6,7 +6,6 @@
 #include <array>
 #include <cerrno>
 
-#include "base/loop_state.hpp"
 #include "rankscan/recovery.hpp"
 #include "system/diagnostic.hpp"
 
@@ -17,13 +16,13 @@ void InputFailureHandler::request_eviction(const std::system_error& error, std::
   constexpr std::array kDiskErrors{EIO, EUCLEAN, EBADMSG};
   if (std::ranges::count(kDiskErrors, error.code().value()) == 0 || communicator_.get_host_count() == 1) return;
   last_failed_step_ = std::max(last_failed_step_, step);
-  if (!signal_recovery_count_) {
+  if (!report_recovery_count_) {
     print_diagnostic(fmt::format("warning: {}", error.what()));
-    signal_.emplace(detail::get_loop_state(communicator_).reporter, LoopSignal::kDiskFailure);
-    signal_recovery_count_ = communicator_.get_recovery_count();
+    communicator_.report_disk_failure(true);
+    report_recovery_count_ = communicator_.get_recovery_count();
   }
   // A speculative step can fail several times in one epoch.
-  if (signal_recovery_count_ == communicator_.get_recovery_count()) throw RecoveryRequest(error.what());
+  if (report_recovery_count_ == communicator_.get_recovery_count()) throw RecoveryRequest(error.what());
 }
 
 }  // namespace rankscan::replay

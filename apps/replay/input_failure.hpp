@@ -5,7 +5,6 @@
 #include <optional>
 #include <system_error>
 
-#include "base/loop_reporter.hpp"
 #include "rankscan/communicator.hpp"
 
 namespace rankscan::replay {
@@ -19,7 +18,9 @@ class InputFailureHandler {
   template <typename Function>
   auto run_guarded(std::uint64_t step, const Function& read_input) {
     // A host that keeps its ranks must stay available for a takeover.
-    if (signal_ && signal_recovery_count_ != communicator_.get_recovery_count()) signal_.reset();
+    if (report_recovery_count_ && report_recovery_count_ != communicator_.get_recovery_count()) {
+      communicator_.report_disk_failure(false);
+    }
     try {
       return read_input();
     } catch (const std::system_error& error) {
@@ -31,9 +32,9 @@ class InputFailureHandler {
   // Errors were transient if their steps get applied, with or without a recovery. That withdraws the request, and lets
   // a later error make a new one. A bad sector prevents it, and so causes only one recovery.
   void record_applied_step(std::uint64_t step) {
-    if (!signal_recovery_count_ || step < last_failed_step_) return;
-    signal_.reset();
-    signal_recovery_count_.reset();
+    if (!report_recovery_count_ || step < last_failed_step_) return;
+    communicator_.report_disk_failure(false);
+    report_recovery_count_.reset();
     last_failed_step_ = 0;
   }
 
@@ -41,8 +42,7 @@ class InputFailureHandler {
   void request_eviction(const std::system_error& error, std::uint64_t step);
 
   Communicator& communicator_;
-  std::optional<ScopedLoopSignal> signal_;
-  std::optional<std::uint64_t> signal_recovery_count_;  // It outlasts a recovery.
+  std::optional<std::uint64_t> report_recovery_count_;  // It outlasts a recovery.
   std::uint64_t last_failed_step_ = 0;
 };
 

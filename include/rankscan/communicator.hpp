@@ -57,6 +57,11 @@ class RANKSCAN_EXPORT Communicator {
   [[nodiscard]] int get_host_count() const noexcept;
   // The limit on each wait, or kNoTimeout.
   [[nodiscard]] std::chrono::nanoseconds get_timeout() const noexcept;
+  // Raises that limit on this rank to at least `timeout`, also after recoveries, for a program that learns the size of
+  // its calls only in the job. Call it on every rank, with one value; it does not communicate.
+  void extend_timeout(std::chrono::nanoseconds timeout) noexcept;
+  // Random, and equal on all ranks. It survives the restart of any rank or launcher.
+  [[nodiscard]] std::uint64_t get_job_id() const noexcept;
   [[nodiscard]] Statistics get_statistics() const noexcept;
   void reset_statistics() noexcept;
   // For `rankscan status` and --metrics. Call it on every rank; it does not communicate. StepLoop calls it.
@@ -73,6 +78,9 @@ class RANKSCAN_EXPORT Communicator {
   // different times and must agree on it. A program that has called it since connect() or recover() gets time to answer
   // kDrain; any other gets a transient failure. StepLoop calls it.
   [[nodiscard]] JobRequest poll_job_request() noexcept;
+  // Tells this host's launcher whether a disk that this rank needs has failed. While one has, a recovery moves the
+  // host's ranks to other hosts if it can. Throw RecoveryRequest to start that recovery.
+  void report_disk_failure(bool has_failed) noexcept;
   // States that the work of all ranks is complete and saved. The launchers then exit with status 0 even if a rank or a
   // host fails afterwards. One rank's call suffices. Call it after the last collective call: no recovery can follow.
   // It waits until a majority of the hosts has the declaration, for up to the recover timeout.

@@ -34,11 +34,8 @@ struct LoopState {
   bool is_in_loop = false;
   // Completes each recover() of the program, once a loop has ended on this communicator.
   Status (*finish_recovery)(Communicator&) = nullptr;
-  int group_depth = 0;        // The open call groups.
-  int relocatable_depth = 0;  // See RelocatableScope.
-  // All ranks set it in an on_finish that can take long and leaves the output unchanged. The loop then checks that
-  // again.
-  bool should_audit_after_finish = false;
+  int group_depth = 0;            // The open call groups.
+  int relocatable_depth = 0;      // See RelocatableScope.
   std::uint64_t job_id = 0;       // Random. It outlives the job's launchers.
   std::uint64_t member_hash = 0;  // Of a subgroup's job ranks.
   std::shared_ptr<LoopReporter> reporter = std::make_shared<LoopReporter>();

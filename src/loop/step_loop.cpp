@@ -204,9 +204,7 @@ void LoopRunner::deliver_result(bool is_stopped) {
   if (context_.options.on_finish) {
     context_.invoke_callback(context_.options.on_finish, summary_, result_.carry);
   }
-  const bool must_audit =
-      std::exchange(detail::get_loop_state(context_.communicator).should_audit_after_finish, false) ||
-      (context_.options.checks_output_after_finish && !is_stopped);
+  const bool must_audit = context_.options.checks_output_after_finish && !is_stopped;
   if (must_audit && !run_recoverable(&LoopRunner::audit_output)) {
     throw RecoveryRequest("output was lost after the last step");
   }

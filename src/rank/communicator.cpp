@@ -75,8 +75,16 @@ void Communicator::report_wait(std::string_view description) noexcept { state_->
 
 std::chrono::nanoseconds Communicator::get_timeout() const noexcept {
   static_assert(kNoTimeout.count() == kNever);
-  return std::chrono::nanoseconds(state_->get_epoch().get_region().get_settings().timeout_ns);
+  return std::chrono::nanoseconds(state_->get_timeout());
 }
+
+void Communicator::extend_timeout(std::chrono::nanoseconds timeout) noexcept {
+  state_->extend_timeout(timeout.count());
+}
+
+std::uint64_t Communicator::get_job_id() const noexcept { return state_->get_loop_state().job_id; }
+
+void Communicator::report_disk_failure(bool has_failed) noexcept { state_->report_disk_failure(has_failed); }
 
 Statistics Communicator::get_statistics() const noexcept { return state_->get_statistics(); }
 

@@ -65,6 +65,7 @@ void CommunicatorState::attach() {
     session_->cancel_attachment(spec_.id, error.what());
     throw;
   }
+  extend_timeout(min_timeout_ns_);
   const protocol::LaneView first_lane = epoch_->get_region().list_local_lanes().front();
   progress_ = first_lane.first_rank == epoch_->get_rank() ? &first_lane.control->progress : nullptr;
 }
@@ -75,6 +76,23 @@ void CommunicatorState::attach() {
   progress_->stage.store_text(stage);
   progress_->completed_step_count.store(completed_step_count, std::memory_order_relaxed);
   progress_->step_count.store(step_count, std::memory_order_relaxed);
+}
+
+Nanoseconds CommunicatorState::get_timeout() const noexcept {
+  return std::max(epoch_->get_region().get_settings().timeout_ns, min_timeout_ns_);
+}
+
+void CommunicatorState::extend_timeout(Nanoseconds timeout_ns) noexcept {
+  min_timeout_ns_ = std::max(min_timeout_ns_, timeout_ns);
+  epoch_->get_engine().set_timeout(get_timeout());
+}
+
+void CommunicatorState::report_disk_failure(bool has_failed) noexcept {
+  if (!has_failed) {
+    disk_failure_.reset();
+  } else if (!disk_failure_) {
+    disk_failure_.emplace(loop_state_.reporter, LoopSignal::kDiskFailure);
+  }
 }
 
 [[gnu::hot]] protocol::PendingCall& CommunicatorState::allocate_call(StatusCode argument_error_code) {

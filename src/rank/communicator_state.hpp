@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "base/loop_state.hpp"
@@ -53,6 +54,10 @@ class CommunicatorState {
     if (progress_ != nullptr) progress_->wait_description.store_text(description);
   }
 
+  [[nodiscard]] Nanoseconds get_timeout() const noexcept;
+  void extend_timeout(Nanoseconds timeout_ns) noexcept;
+  void report_disk_failure(bool has_failed) noexcept;
+
   void begin_group() noexcept { ++loop_state_.group_depth; }
   void end_group();
 
@@ -95,6 +100,8 @@ class CommunicatorState {
   int rank_count_ = 0;
   Agreement agreement_ = Agreement::kUniform;
   detail::LoopState loop_state_;
+  Nanoseconds min_timeout_ns_ = 0;
+  std::optional<ScopedLoopSignal> disk_failure_;
 };
 
 }  // namespace rankscan::runtime

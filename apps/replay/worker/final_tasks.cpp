@@ -8,7 +8,6 @@
 #include <thread>
 
 #include "base/duration.hpp"
-#include "base/loop_state.hpp"
 #include "rankscan/builtin_operators.hpp"
 #include "rankscan/recovery.hpp"
 #include "replay/input/books_file.hpp"
@@ -93,7 +92,7 @@ FinalTasks::FinalTasks(Communicator& communicator, const ReplayConfig& config, s
       monitor_path_(std::move(monitor_path)),
       is_stop_requested_(std::move(is_stop_requested)) {}
 
-std::uint64_t FinalTasks::get_job_id() const { return detail::get_loop_state(communicator_).job_id; }
+std::uint64_t FinalTasks::get_job_id() const { return communicator_.get_job_id(); }
 
 // With many books, the formatting can exceed the timeout of the next call.
 bool FinalTasks::report_result(bool is_reporter, const std::function<void()>& write_result) {

@@ -107,7 +107,8 @@ class ReplayWorker {
             .is_stop_requested = [] { return is_stop_requested.load(std::memory_order_relaxed); },
             .on_start = std::bind_front(&ReplayWorker::on_start, this),
             .on_progress = [this](const StepLoopProgress& progress) { on_progress(progress); },
-            .on_finish = std::bind_front(&ReplayWorker::on_finish, this)};
+            .on_finish = std::bind_front(&ReplayWorker::on_finish, this),
+            .checks_output_after_finish = true};
   }
 
   ReplayMonitor& get_monitor() { return monitor_ ? *monitor_ : monitor_.emplace(options_.monitor_path); }
@@ -163,7 +164,6 @@ class ReplayWorker {
 
   void on_finish(const StepLoopSummary& summary, std::span<const std::byte> carry) {
     is_complete_ = !summary.is_stopped && finish_replay(summary, carry);
-    detail::get_loop_state(communicator_).should_audit_after_finish = is_complete_;
     if (!is_complete_ && is_reporter()) monitor_->on_stop();
   }
 

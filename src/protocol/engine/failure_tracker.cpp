@@ -20,12 +20,11 @@ constexpr Nanoseconds kViewChangeTickCount = 8;
 
 // A reserve lets a rank that gives up be scheduled within the timeout. Scheduling delays on a busy machine do not
 // shrink with the timeout, so the reserve has a floor.
-Nanoseconds compute_deadline_interval(const EpochSettings& settings) {
+Nanoseconds compute_deadline_interval(const EpochSettings& settings, Nanoseconds timeout_ns) {
   constexpr Nanoseconds kMinReserveNs = 60'000'000;
-  if (settings.timeout_ns == kNever) return kNever;
-  const Nanoseconds reserve_ns =
-      std::max(settings.view_change_timeout_ns / 8, std::min(kMinReserveNs, settings.timeout_ns / 8));
-  return std::max(settings.timeout_ns - settings.view_change_timeout_ns - reserve_ns, settings.timeout_ns / 8);
+  if (timeout_ns == kNever) return kNever;
+  const Nanoseconds reserve_ns = std::max(settings.view_change_timeout_ns / 8, std::min(kMinReserveNs, timeout_ns / 8));
+  return std::max(timeout_ns - settings.view_change_timeout_ns - reserve_ns, timeout_ns / 8);
 }
 
 }  // namespace
@@ -33,9 +32,13 @@ Nanoseconds compute_deadline_interval(const EpochSettings& settings) {
 FailureTracker::FailureTracker(const SharedRegion& region, const LaneControl& control, int rank, Platform& platform)
     : control_(control),
       rank_(rank),
-      deadline_ns_(compute_deadline_interval(region.get_settings())),
+      deadline_ns_(compute_deadline_interval(region.get_settings(), region.get_settings().timeout_ns)),
       region_(region),
       platform_(platform) {}
+
+void FailureTracker::set_timeout(Nanoseconds timeout_ns) {
+  deadline_ns_ = compute_deadline_interval(region_.get_settings(), timeout_ns);
+}
 
 void FailureTracker::load_decision() {
   decision_ = region_.read_decision();

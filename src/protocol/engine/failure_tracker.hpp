@@ -37,6 +37,8 @@ class FailureTracker {
   // Raises kInterrupted. `pending` keeps its deadline, and gets one if the epoch has no timeout.
   void interrupt_wait(PendingCall& pending, Nanoseconds now);
 
+  // Replaces the epoch's timeout for this rank's later waits.
+  void set_timeout(Nanoseconds timeout_ns);
   // Starts or enforces the timeout of `pending`, which can fail the epoch. Returns when it is next due.
   Nanoseconds run_timer(PendingCall& pending, Nanoseconds now);
 

@@ -51,6 +51,7 @@ class RankEngine {
 
   // Fails the uncommitted calls on all ranks with kInterrupted, and bounds the wait for the decision.
   void interrupt(PendingCall& pending, Nanoseconds now) { failure_.interrupt_wait(pending, now); }
+  void set_timeout(Nanoseconds timeout_ns) { failure_.set_timeout(timeout_ns); }
 
   // Require that poll() has returned true for the goal. complete() writes the outputs on success and releases
   // `pending`.
