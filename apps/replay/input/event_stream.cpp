@@ -37,7 +37,6 @@ void EventReader::copy_events(EventRange range, const EventSink& sink) {
 }
 
 void EventReader::copy_batches(EventRange range, const BatchSink& sink) {
-  constexpr std::uint64_t kMaxBatchEventCount = 16'384;
   while (range.begin < range.end) {
     const EventRange part{range.begin, std::min(range.end, range.begin + kMaxBatchEventCount)};
     EventBatch batch{.first_index = part.begin};

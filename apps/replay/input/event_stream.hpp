@@ -17,6 +17,8 @@
 
 namespace rankscan::replay {
 
+inline constexpr std::uint64_t kMaxBatchEventCount = 16'384;  // Of EventReader::copy_batches.
+
 using EventSink = std::function<void(std::span<const Event>)>;
 
 struct EventSummary {

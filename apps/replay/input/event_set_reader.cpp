@@ -1,0 +1,61 @@
+#include "replay/input/event_set_reader.hpp"
+
+#include <utility>
+
+#include "replay/input/input_error.hpp"
+
+namespace rankscan::replay {
+namespace {
+
+class EventSetMetadata final : public StoredMetadata {
+ public:
+  explicit EventSetMetadata(const InputMetadata& metadata) : metadata_(metadata) {}
+
+  [[nodiscard]] InputMetadata read_metadata() const override { return metadata_; }
+  [[nodiscard]] std::vector<BookMetadata> read_books() const override { return metadata_.books; }
+
+ private:
+  const InputMetadata& metadata_;
+};
+
+}  // namespace
+
+EventSetReader::EventSetReader(std::shared_ptr<const IngestedInput> input, std::stop_token stop_token)
+    : input_(std::move(input)),
+      metadata_(std::make_unique<EventSetMetadata>(input_->metadata)),
+      partition_{input_->summary.event_count, input_->events.get_step_count(), input_->events.get_partition_count()},
+      stop_token_(std::move(stop_token)),
+      decoder_(input_->summary.book_names.size()) {}
+
+void EventSetReader::load_cell(std::uint64_t event_index) try {
+  if (decoder_.has_event(event_index)) return;
+  if (!cells_) cells_ = input_->events.make_reader({partition_.rank_count, stop_token_});
+  const std::uint64_t step = partition_.find_step(event_index);
+  const std::uint64_t step_begin = partition_.get_step_begin(step);
+  // Partitions divide a step as steps divide the events.
+  const std::uint64_t partition =
+      Partition{partition_.get_step_begin(step + 1) - step_begin, partition_.rank_count}.find_step(event_index -
+                                                                                                   step_begin);
+  decoder_.begin_cell({}, {});
+  // A reader of batches returns to their first event for the annotations.
+  cells_->release_steps_before(partition_.find_step(event_index - std::min(event_index, kMaxBatchEventCount)));
+  decoder_.begin_cell(cells_->read(step, partition), partition_.get_range(step, partition));
+} catch (const Error& error) {
+  throw InputError(error.status().message());
+}
+
+std::span<const Event> EventSetReader::read_valid_range(EventRange range) {
+  load_cell(range.begin);
+  return decoder_.read_events(range);
+}
+
+EventAnnotations EventSetReader::read_annotations(EventRange range) {
+  EventAnnotations annotations;
+  for (std::uint64_t index = range.begin; index < range.end;) {
+    load_cell(index);
+    index += decoder_.read_annotations({index, range.end}, annotations, index - range.begin);
+  }
+  return annotations;
+}
+
+}  // namespace rankscan::replay
