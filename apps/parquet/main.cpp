@@ -1,0 +1,29 @@
+// rankscan-parquet MODE [ARGUMENT...]: the command's child process for Parquet. See replay/input/parquet_helper.hpp.
+#include <arrow/config.h>
+
+#include <exception>
+#include <iostream>
+#include <span>
+#include <stdexcept>
+#include <string_view>
+
+namespace {
+
+void run_mode(std::span<char*> arguments) {
+  const std::string_view mode = arguments.empty() ? "" : arguments.front();
+  if (mode == "version") {
+    std::cout << "Arrow " << arrow::GetBuildInfo().version_string;
+  } else {
+    throw std::invalid_argument("this program is started by the rankscan command of the same version");
+  }
+}
+
+}  // namespace
+
+int main(int argument_count, char** arguments) try {
+  run_mode(std::span(arguments, argument_count).subspan(1));
+  return 0;
+} catch (const std::exception& error) {
+  std::cerr << error.what() << '\n';
+  return 1;
+}
