@@ -11,6 +11,7 @@
 #include "replay/input/binary/event_codec.hpp"
 #include "replay/input/binary/trade_file.hpp"
 #include "replay/input/binary/trade_file_writer.hpp"
+#include "replay/migration/chained_fingerprint.hpp"
 #include "replay/migration/legacy_amounts.hpp"
 #include "replay/migration/legacy_trade_file.hpp"
 #include "unit/replay/input/temporary_file.hpp"

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <tuple>
@@ -111,6 +112,9 @@ struct InputMetadata {
   // The state of the checks that also need other input or the opening books, by a name that its producer chooses. The
   // writers store it as opaque blocks in every copy of the input.
   std::map<std::string, BlockList> attachments{};
+  // Set if the events and names are those of one stored input. A writer keeps its fingerprint, whichever release has
+  // computed that.
+  std::optional<std::uint64_t> stored_fingerprint{};
 };
 
 // Passes all events of an input to the sink.

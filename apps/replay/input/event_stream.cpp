@@ -54,6 +54,7 @@ InputMetadata EventReader::read_metadata() const {
   const StoredMetadata* const stored = get_stored_metadata();
   InputMetadata metadata = stored != nullptr ? stored->read_metadata() : InputMetadata();
   metadata.book_names = get_summary().book_names;
+  metadata.stored_fingerprint = get_summary().fingerprint;
   return metadata;
 }
 

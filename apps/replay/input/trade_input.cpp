@@ -199,6 +199,9 @@ class InputReader {
       schema_.duplicate_policy = DuplicatePolicy::kKeep;
       schema_.row_order = RowOrder::kFile;
     }
+    if (files_.size() == 1 && stored.book_names == reader.get_summary().book_names) {
+      metadata_.stored_fingerprint = reader.get_summary().fingerprint;
+    }
     spool_.begin_stored_file(path, stored, load_input_history(stored), parser_index);
     if (const auto amounts = stored.attachments.find(kLegacyAmountsAttachment); amounts != stored.attachments.end()) {
       if (spool_.get_files().size() > 1 || spool_.get_book_names() != stored.book_names) {

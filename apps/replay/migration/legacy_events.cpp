@@ -6,7 +6,7 @@
 
 #include "replay/input/binary/checked_read.hpp"
 #include "replay/input/binary/event_codec.hpp"
-#include "replay/input/binary/fingerprint.hpp"
+#include "replay/migration/chained_fingerprint.hpp"
 
 namespace rankscan::replay {
 

@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <utility>
 
-#include "replay/input/binary/fingerprint.hpp"
 #include "replay/input/input_error.hpp"
+#include "replay/migration/chained_fingerprint.hpp"
 #include "replay/migration/legacy_events.hpp"
 #include "replay/migration/legacy_tables.hpp"
 

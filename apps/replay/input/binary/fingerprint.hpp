@@ -1,52 +1,40 @@
-// The hash of an input's events and book names. Stored runs depend on it, so it is the same in every format version.
+// The hash of an input's events and book names. It is a polynomial in the hashes of the events, so those of consecutive
+// ranges combine, and a range needs no index. Stored runs depend on its value.
 #pragma once
 
-#include <cstddef>
+#include <array>
 #include <cstdint>
 #include <span>
 #include <string>
-#include <vector>
+#include <tuple>
 
+#include "replay/hash.hpp"
 #include "replay/input/event.hpp"
+#include "replay/input/polynomial_hash.hpp"
 
 namespace rankscan::replay {
 
-// The fingerprint is chained over groups of this many events, a last one of fewer, possibly none, and the book names.
-inline constexpr std::size_t kFingerprintGroupEventCount = 16'384;
-
-// The form in which an event is hashed.
-struct CanonicalEvent {
-  std::int64_t quantity = 0;
-  std::int64_t price = 0;
-  std::uint16_t book = 0;  // Its low bits.
-  std::uint8_t kind = 0;
-  std::uint8_t fee_kind = 0;
-  std::uint32_t checksum = 0;
-};
-static_assert(sizeof(CanonicalEvent) == 24);
-
-// Of the fields before the checksum. In a fingerprint, `seed` is the event's index.
-[[nodiscard]] std::uint32_t compute_event_checksum(const CanonicalEvent& event, std::uint64_t seed) noexcept;
-
-// The part of the work on a group that needs no earlier group. An event with a declared fee or a large book index adds
-// an element with these after those of all events.
-[[nodiscard]] std::vector<CanonicalEvent> canonicalize_group(std::span<const Event> events, std::uint64_t first_index);
-
 class Fingerprinter {
  public:
-  // Use either these, with each group in order,
-  void append_group(std::span<const CanonicalEvent> group) noexcept;
-  [[nodiscard]] std::uint64_t finish_groups(std::span<const std::string> book_names) const;
-  // or these, with any number of events.
-  void append_events(std::span<const Event> events);
-  [[nodiscard]] std::uint64_t finish_events(std::span<const std::string> book_names);
+  void append_event(const Event& event) noexcept {
+    const std::uint64_t labels = event.book | std::uint64_t{static_cast<std::uint8_t>(event.kind)} << 32U |
+                                 std::uint64_t{static_cast<std::uint8_t>(event.fee_kind)} << 40U;
+    const std::uint64_t hash =
+        hash_object(std::array{event.quantity, event.price, static_cast<std::int64_t>(labels), event.declared_fee});
+    hash_ = multiply_add(hash_, kHashBase, hash >> 4U);
+    ++event_count_;
+  }
+  void append_events(std::span<const Event> events) noexcept;
+  void append_range(const Fingerprinter& later) noexcept;
+
+  [[nodiscard]] std::uint64_t get_event_count() const noexcept { return event_count_; }
+  [[nodiscard]] std::uint64_t finish_events(std::span<const std::string> book_names) const;
+
+  static auto get_fields(auto& self) { return std::tie(self.hash_, self.event_count_); }
 
  private:
-  void append_pending_group();
-
   std::uint64_t hash_ = 0;
-  std::uint64_t first_pending_index_ = 0;
-  std::vector<Event> pending_events_;
+  std::uint64_t event_count_ = 0;
 };
 
 }  // namespace rankscan::replay

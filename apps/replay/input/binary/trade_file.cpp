@@ -6,9 +6,9 @@
 #include <utility>
 
 #include "base/rank_placement.hpp"
-#include "replay/input/binary/fingerprint.hpp"
 #include "replay/input/binary/input_tables.hpp"
 #include "replay/input/input_error.hpp"
+#include "replay/migration/chained_fingerprint.hpp"
 #include "replay/migration/legacy_trade_file.hpp"
 
 namespace rankscan::replay {
@@ -56,10 +56,7 @@ TradeFile::TradeFile(const std::filesystem::path& path) : parts_(open_trade_file
 
 void TradeFile::check_fingerprint() {
   if (parts_.events->has_keyed_checksums()) return;
-  Fingerprinter fingerprinter;
-  copy_events({0, parts_.summary.event_count},
-              [&](std::span<const Event> events) { fingerprinter.append_events(events); });
-  if (fingerprinter.finish_events(parts_.summary.book_names) != parts_.summary.fingerprint) {
+  if (compute_chained_fingerprint(*this) != parts_.summary.fingerprint) {
     throw_corrupt(parts_.events->get_file(),
                   "its events do not match its fingerprint, so another file may have overwritten some");
   }

@@ -12,7 +12,7 @@ namespace rankscan::replay {
 namespace {
 
 constexpr std::size_t kExtentBytes = 4 << 20;
-static_assert(kFingerprintGroupEventCount % kMaxSegmentEventCount == 0);
+constexpr std::size_t kGroupEventCount = 4 * kMaxSegmentEventCount;
 
 }  // namespace
 
@@ -34,7 +34,7 @@ void TradeFileWriter::append_batch(EventBatch batch) {
   const std::size_t row_count = batch.events.size();
   const auto shared_batch = std::make_shared<const EventBatch>(std::move(batch));
   for (std::size_t row = 0; row < row_count;) {
-    const std::uint64_t full_end_index = group_range_.begin + kFingerprintGroupEventCount;
+    const std::uint64_t full_end_index = group_range_.begin + kGroupEventCount;
     const std::size_t end_row = std::min(row_count, row + full_end_index - group_range_.end);
     group_slices_.push_back({shared_batch, {row, end_row}});
     group_range_.end += end_row - std::exchange(row, end_row);
@@ -49,9 +49,10 @@ void TradeFileWriter::start_encoding() {
   const auto slices = std::make_shared<std::vector<BatchSlice>>(std::exchange(group_slices_, {}));
   encodings_.push_back(std::async(std::launch::async | std::launch::deferred, [slices, first_index] {
     EventBatch group{.first_index = first_index};
-    group.events.reserve(kFingerprintGroupEventCount);
+    group.events.reserve(kGroupEventCount);
     for (const BatchSlice& slice : std::exchange(*slices, {})) append_rows(group, *slice.batch, slice.rows);
-    EncodedGroup result{canonicalize_group(group.events, first_index)};
+    EncodedGroup result;
+    result.fingerprinter.append_events(group.events);
     for (std::size_t row = 0; row < group.events.size(); row += kMaxSegmentEventCount) {
       result.segments.push_back(
           encode_segment(group, {row, std::min(group.events.size(), row + kMaxSegmentEventCount)}));
@@ -63,15 +64,16 @@ void TradeFileWriter::start_encoding() {
 void TradeFileWriter::write_oldest_group() {
   const EncodedGroup group = encodings_.front().get();
   encodings_.pop_front();
-  fingerprinter_.append_group(group.canonical_events);
+  fingerprinter_.append_range(group.fingerprinter);
   for (const EncodedSegment& segment : group.segments) segments_.append_segment(segment);
 }
 
 EventSummary TradeFileWriter::finish(const InputMetadata& metadata) {
   start_encoding();
   while (!encodings_.empty()) write_oldest_group();
-  TradeFileHeader header{.segments = segments_.finish(),
-                         .fingerprint = fingerprinter_.finish_groups(metadata.book_names)};
+  TradeFileHeader header{
+      .segments = segments_.finish(),
+      .fingerprint = metadata.stored_fingerprint.value_or(fingerprinter_.finish_events(metadata.book_names))};
   header.file_bytes = write_input_tables(file_, header.segments.get_end_offset(), header.get_table_key(), metadata);
   write_header(file_, header);
   return {header.segments.event_count, header.fingerprint, metadata.book_names};

@@ -24,9 +24,9 @@ class TradeFileWriter {
   EventSummary finish(const InputMetadata& metadata);
 
  private:
-  // The events over which the fingerprint takes one step.
+  // The events that one thread encodes.
   struct EncodedGroup {
-    std::vector<CanonicalEvent> canonical_events;
+    Fingerprinter fingerprinter;
     std::vector<EncodedSegment> segments{};
   };
   struct BatchSlice {

@@ -6,6 +6,7 @@
 #include "replay/input/binary/trade_file.hpp"
 #include "replay/input/conversion.hpp"
 #include "replay/input/shards/shard_reader.hpp"
+#include "replay/migration/chained_fingerprint.hpp"
 #include "replay/migration/legacy_trade_file.hpp"
 #include "unit/replay/binary/stored_input.hpp"
 
@@ -42,7 +43,7 @@ class ChangedInputTest : public testing::Test {
     std::filesystem::path path = make_path();
     const std::string symbols = "\1A";
     const std::array events{make_trade(quantity)};
-    Fingerprinter fingerprinter;
+    ChainedFingerprinter fingerprinter;
     fingerprinter.append_events(events);
     File file = File::create_new(path);
     write_header(file, LegacyTradeFileHeader{.format = {kTradeFileMagic, 2},

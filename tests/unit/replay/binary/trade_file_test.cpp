@@ -1,4 +1,5 @@
 #include "replay/input/binary/trade_file.hpp"
+#include "replay/migration/chained_fingerprint.hpp"
 
 #include <set>
 #include <system_error>
@@ -98,12 +99,26 @@ TEST(TradeFileTest, FingerprintsOfEarlierVersionsAreKept) {
                                               {16'384, 0x1e4480d2d564ef1a},
                                               {40'000, 0x08b0b5684f34d2ef}}) {
     const auto reader = open_event_reader({.event_count = event_count});
-    const std::vector<Event> events = list_all_events(*reader);
-    EXPECT_EQ(get_fingerprint(write_events(events, reader->get_summary().book_names)), expected);
-    Fingerprinter fingerprinter;
-    fingerprinter.append_events(events);
-    EXPECT_EQ(fingerprinter.finish_events(reader->get_summary().book_names), expected);
+    EXPECT_EQ(compute_chained_fingerprint(*reader), expected);
   }
+}
+
+TEST(TradeFileTest, TheFingerprintDependsOnTheOrderOfTheEventsAndNotOnTheirDivision) {
+  const auto reader = open_event_reader({.event_count = 40'000});
+  const std::vector<std::string>& names = reader->get_summary().book_names;
+  std::vector<Event> events = list_all_events(*reader);
+  const std::uint64_t expected = get_fingerprint(write_events(events, names));
+  EXPECT_EQ(expected, 8339792722375945575U);  // Stored runs depend on the value.
+  for (const std::size_t first_count : {0, 1, 12'345, 40'000}) {
+    Fingerprinter first;
+    Fingerprinter second;
+    first.append_events(std::span(events).first(first_count));
+    second.append_events(std::span(events).subspan(first_count));
+    first.append_range(second);
+    EXPECT_EQ(first.finish_events(names), expected);
+  }
+  std::swap(events[7], events[30'007]);
+  EXPECT_NE(get_fingerprint(write_events(events, names)), expected);
 }
 
 TEST(TradeFileTest, TheKernelAndTheSequentialReplayCountStoredFees) {

@@ -4,6 +4,7 @@
 #include "replay/input/binary/trade_file.hpp"
 #include "replay/input/conversion.hpp"
 #include "replay/input/shards/shard_reader.hpp"
+#include "replay/migration/chained_fingerprint.hpp"
 #include "replay/migration/legacy_amounts.hpp"
 #include "unit/replay/binary/stored_input.hpp"
 
