@@ -121,7 +121,7 @@ void add_schema_options(CLI::App& command, Schema& schema, CLI::Option* generate
   command
       .add_flag_callback(
           "--single-owner", [&schema] { schema.has_single_owner = true; },
-          "No ignored or kept column names an account, so equal splits, dividends and close-outs all apply")
+          "Only an account column names an owner, so equal splits, dividends and close-outs all apply")
       ->group(kGroup);
   add_columns_option(command, schema, Role::kIgnore, "A column that has no effect on the books");
   CLI::Option* const keep = add_columns_option(command, schema, Role::kKeep, "A column to store beside the events");

@@ -14,6 +14,14 @@ namespace {
 
 constexpr std::uint64_t kScanBytes = 256 << 10;
 
+// A filter with one value leaves one owner.
+bool may_name_owner(const BoundColumn& column) {
+  const RoleSet roles = column.declaration.roles;
+  return roles.empty() ? std::ranges::count(column.filters, false, &RowFilter::is_excluding) > 1
+                       : roles.intersects({Role::kIgnore, Role::kKeep, Role::kKeyScope}) &&
+                             !roles.intersects({Role::kAccount, Role::kSymbol});
+}
+
 }  // namespace
 
 void TradeSource::throw_file_error(const InputError& error) const {
@@ -59,6 +67,7 @@ FileDescription TradeSource::describe_file() const {
                               .has_accounts = !binding.get_columns(Role::kAccount).empty(),
                               .has_symbol_column = !binding.get_columns(Role::kSymbol).empty(),
                               .has_fees = !binding.get_columns(Role::kFee).empty(),
+                              .may_name_owners = std::ranges::any_of(binding.columns, may_name_owner),
                               .is_compressed = stream_->is_compressed(),
                               .is_regular_file = is_regular_file_};
   for (const Role role : {Role::kKey, Role::kKeyScope}) {

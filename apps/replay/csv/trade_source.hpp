@@ -27,12 +27,13 @@ struct FileDescription {
   bool has_accounts = false;
   bool has_symbol_column = false;
   bool has_fees = false;
+  bool may_name_owners = false;  // A column that does not enter the book's name may tell its owners apart.
   bool is_compressed = false;
   bool is_regular_file = false;  // Otherwise a pipe or a device.
 
   static auto get_fields(auto& self) {
     return std::tie(self.column_summary, self.key_names, self.has_accounts, self.has_symbol_column, self.has_fees,
-                    self.is_compressed, self.is_regular_file);
+                    self.may_name_owners, self.is_compressed, self.is_regular_file);
   }
 };
 

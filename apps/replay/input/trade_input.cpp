@@ -144,7 +144,7 @@ class InputReader {
     description_ = description;
     has_used_symbol_option_ |= !description.has_symbol_column;
     if (metadata_.key_column_names.empty()) metadata_.key_column_names = description.key_names;
-    spool_.begin_file(path, description.key_names);
+    spool_.begin_file(path, description.key_names, description.may_name_owners);
     if (!description.is_regular_file && !input_.expected_event_count && !schema_.trailer) {
       throw InputError(
           fmt::format("{} is a pipe, and a failure of its writer would look like the end of the input; pass "

@@ -194,7 +194,9 @@ class KeyJoin {
   void check_opposite_side(const Row& row, const std::optional<Row>& target, const std::optional<Row>& opposite) {
     if (!target || !opposite || opposite->action != RowAction::kBook) return;
     const bool has_times = target->time.has_value() && opposite->time.has_value();
-    if (has_times ? may_be_same_time(target->time, opposite->time) : target->file_index == opposite->file_index) return;
+    const bool may_be_one_day =
+        (has_date(target->time) && has_date(opposite->time)) || target->file_index == opposite->file_index;
+    if (may_be_one_day && (!has_times || may_be_same_time(target->time, opposite->time))) return;
     refuse_row(row, row.amendment.referenced_key, &*opposite,
                "the {row} refers to the key {key}, which another trade has on the opposite side ({earlier}); declare "
                "the key, with the date as a part of it if keys restart each day, and \"opposite_cancellations\" if "

@@ -230,7 +230,7 @@ void check_owner_group(const RowSpool& spool, ExternalSorter<ValueUse>& uses, Ea
     if (!row.key.empty() && row.key == first.key) continue;  // The key join decides.
     errors.report_error(row.index, [&] {
       return fmt::format(
-          "{}: the row repeats an event of the whole position ({}), and an ignored or kept column may name two owners; "
+          "{}: the row repeats an event of the whole position ({}), and a column may name two owners; "
           "pass that column as --account-column or remove one row, or pass --single-owner if both rows apply",
           spool.describe_row(row.source), spool.describe_row(first.source));
     });
@@ -334,7 +334,8 @@ void check_equal_rows(RowSpool& spool, EarliestError& errors) {
       files.size() > 1 &&
       (key_columns.size() > 1 || (has_keyless && spool.get_schema().duplicate_policy == DuplicatePolicy::kSkip));
   const Schema& schema = spool.get_schema();
-  if (!schema.has_single_owner && (schema.declares_role(Role::kIgnore) || schema.declares_role(Role::kKeep))) {
+  if (!schema.has_single_owner && (schema.declares_role(Role::kIgnore) || schema.declares_role(Role::kKeep) ||
+                                   std::ranges::any_of(files, &SpooledFile::may_name_owners))) {
     check_equal_groups(
         spool, TimeResolution::kNone, false,
         [](const Event& event, const EventTime&) { return depends_on_position(event); },

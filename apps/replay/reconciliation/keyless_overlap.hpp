@@ -14,7 +14,7 @@ void check_file_boundaries(const RowSpool& spool, EarliestError& errors);
 // - it has a time, and is a split, a dividend, a financing event or a close-out; or
 // - the files have different key columns; or
 // - files are expected to overlap, by DuplicatePolicy::kSkip.
-// If the schema ignores or keeps a column, and does not declare a single owner, it also reports an event that depends
+// If a column may name owners, and the schema does not declare a single one, it also reports an event that depends
 // on the position and equals an earlier one of its book, at any time and in any file.
 void check_equal_rows(RowSpool& spool, EarliestError& errors);
 

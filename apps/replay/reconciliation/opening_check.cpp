@@ -17,6 +17,20 @@
 namespace rankscan::replay {
 namespace {
 
+constexpr std::int64_t kMaxZoneOffsetNs = 14 * kHourNs;
+
+// Another delivery of a night may round its times, or add or omit their zone. Such times may be equal.
+TimeRelation compare_deliveries(const EventTime& first_time, const EventTime& opening_time) {
+  const TimeRelation relation = compare_times(first_time, opening_time);
+  if (relation != TimeRelation::kLater || first_time.is_date() || opening_time.is_date() || first_time.is_ambiguous() ||
+      opening_time.is_ambiguous()) {
+    return relation;
+  }
+  const std::int64_t tolerance_ns = std::max(first_time.precision_ns, opening_time.precision_ns) +
+                                    (first_time.base != opening_time.base ? kMaxZoneOffsetNs : 0);
+  return first_time.nanoseconds - tolerance_ns < opening_time.nanoseconds ? TimeRelation::kEqual : relation;
+}
+
 class OpeningChecker {
  public:
   OpeningChecker(std::span<const BookRow> opening, const InputMetadata& input, const Schema& schema,
@@ -100,7 +114,8 @@ class OpeningChecker {
                               .last_position_event_time = row->last_position_event_time};
     const bool has_dates = has_date(row->last_time) && has_date(history.times.first);
     const bool checks_order = has_dates && schema_.row_order != RowOrder::kFile;
-    const TimeRelation relation = has_dates ? compare_times(history.times.first, row->last_time) : TimeRelation::kLater;
+    const TimeRelation relation =
+        has_dates ? compare_deliveries(history.times.first, row->last_time) : TimeRelation::kLater;
     // An equal time may be that of the day's next batch, or of another delivery. The hashes of the last events can
     // reveal the latter if the times have one form, but cannot exclude it, so a next batch needs an option.
     const bool has_comparable_hashes = relation == TimeRelation::kEqual && read_batches_ && row->last_event_hash != 0 &&

@@ -39,9 +39,9 @@ RowSpool::RowSpool(const Schema& schema, const ReconciliationLimits& limits, std
       numbering_(schema.symbol_case),
       parsers_(parser_count) {}
 
-void RowSpool::begin_file(std::string path, std::vector<std::string> key_names) {
+void RowSpool::begin_file(std::string path, std::vector<std::string> key_names, bool may_name_owners) {
   files_.push_back({path, std::move(key_names), std::nullopt, static_cast<std::uint32_t>(source_files_.size()),
-                    batches_.size(), batches_.size()});
+                    batches_.size(), batches_.size(), may_name_owners});
   source_files_.push_back(std::move(path));
 }
 

@@ -28,7 +28,8 @@ struct SpooledFile {
   std::uint32_t first_source_file = 0;
   std::size_t first_batch = 0;
   std::size_t end_batch = 0;
-  bool is_complete = false;  // All its rows have been read.
+  bool may_name_owners = false;  // As in FileDescription.
+  bool is_complete = false;      // All its rows have been read.
 };
 
 struct SpooledBatch {
@@ -51,7 +52,7 @@ class RowSpool {
   // `schema` must outlive the spool. Parser indices are below `parser_count`.
   RowSpool(const Schema& schema, const ReconciliationLimits& limits, std::size_t parser_count);
 
-  void begin_file(std::string path, std::vector<std::string> key_names);
+  void begin_file(std::string path, std::vector<std::string> key_names, bool may_name_owners = false);
   // `parser_index` has no books yet, and gets `book_names`. Throws InputError.
   void begin_stored_file(std::string path, const InputMetadata& metadata, InputHistory history,
                          std::uint32_t parser_index);

@@ -20,7 +20,7 @@ bool has_ambiguous_point(std::string_view text) {
          std::ranges::all_of(digits, is_digit);
 }
 
-// Spreadsheets and data frames write the key 1102 as "'1102", "1102.0" or "1,102". Returns the new size.
+// Spreadsheets and data frames write the key 1102 as "'1102", "1102.0", "1102,0" or "1,102". Returns the new size.
 std::size_t normalize_part(std::span<char> part, const BoundColumn& column, std::optional<char> decimal_separator) {
   std::string_view text(part.data(), part.size());
   if (is_rounded_number(text) || text == "#N/A" || text.find(kKeySeparator) != std::string_view::npos) {
@@ -41,14 +41,19 @@ std::size_t normalize_part(std::span<char> part, const BoundColumn& column, std:
       point != std::string_view::npos && text.find_first_not_of('0', point + 1) == std::string_view::npos) {
     text = text.substr(0, point);
   }
+  // One or two zeros after a comma are no group of digits.
+  const bool has_decimal_comma = text.ends_with(",0") || text.ends_with(",00");
+  text = has_decimal_comma ? text.substr(0, text.rfind(',')) : text;
+  const char group_mark = has_decimal_comma ? '.' : ',';
+  const bool has_groups = text.find(group_mark) != std::string_view::npos;
   for (std::size_t index = 0; index < text.size(); ++index) {
-    const bool may_be_comma = index > 0 && (text.size() - index) % 4 == 0 && text.find(',') != std::string_view::npos;
-    if (may_be_comma ? text[index] != ',' : !is_digit(text[index])) {
+    const bool may_be_mark = has_groups && index > 0 && (text.size() - index) % 4 == 0;
+    if (may_be_mark ? text[index] != group_mark : !is_digit(text[index])) {
       return part.size();
     }
   }
   std::string digits(text);
-  std::erase(digits, ',');
+  std::erase(digits, group_mark);
   return digits.empty() ? part.size() : digits.copy(part.data(), digits.size());
 }
 

@@ -170,7 +170,7 @@ struct Schema {
   bool has_signed_quantities = false;        // The sign of the quantity is the side, and no side column is read.
   bool has_opposite_cancellations = false;   // A cancellation has the opposite side of its trade.
   bool reinstates_cancelled_trades = false;  // A trade or a correction with the key of a cancelled trade replaces it.
-  bool has_single_owner = false;             // No ignored or kept column names the owner of a position.
+  bool has_single_owner = false;             // Only an account column names the owner of a position.
   SymbolCase symbol_case = SymbolCase::kConsistent;
   RowOrder row_order = RowOrder::kAscending;
   DuplicatePolicy duplicate_policy = DuplicatePolicy::kRefuse;

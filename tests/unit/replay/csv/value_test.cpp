@@ -150,8 +150,10 @@ TEST(KeyValueTest, AKeyLosesOnlyTheFormatOfAnInteger) {
   const auto get_key = [](const std::string& key) {
     return parse_rows("id," + kEventHeader + '"' + key + "\",A,buy,1,2\n").at(0).key;
   };
-  for (const char* key : {"1102", "1102.0", "1,102", "'1102"}) EXPECT_EQ(get_key(key), "1102") << key;
-  for (const char* key : {"01102", "1102.10", "11,02", "a1102", "1E5", "1,1020", "T.0"}) EXPECT_EQ(get_key(key), key);
+  for (const char* key : {"1102", "1102.0", "1102,0", "1.102,00", "1,102", "'1102"})
+    EXPECT_EQ(get_key(key), "1102") << key;
+  for (const char* key : {"01102", "1102.10", "11,02", "T,0", "1.1,0", "a1102", "1E5", "1,1020", "T.0"})
+    EXPECT_EQ(get_key(key), key);
   for (const char* key : {"1.23457E+11", "1.102e+03"})
     expect_error("id," + kEventHeader + key + ",A,buy,1,2\n", "is rounded");
 }

@@ -127,6 +127,10 @@ TEST(KeyJoin, ASideDoesNotSelectAmongTradesOfTwoTimesWithOneUndeclaredKey) {
   expect_refusal(
       {kStatusHeader + "1,A,sell,10,5,Trade\n", kStatusHeader + "1,A,buy,10,5,Trade\n1,A,sell,10,5,Trade Cancel\n"},
       "/b: line 3: .*opposite side");
+  const std::string timed_header = "time," + kStatusHeader;
+  expect_refusal({timed_header + "10:00,1,A,sell,10,5,Trade\n",
+                  timed_header + "10:00,1,A,buy,10,5,Trade\n10:01,1,A,sell,10,5,Trade Cancel\n"},
+                 "/b: line 3: .*opposite side");
   EXPECT_THAT(convert_events({header + "2031-03-14,1,A,sell,10,5,Trade\n" + purchase + cancellation}),
               ElementsAre(make_whole_trade(10, 5)));
 }

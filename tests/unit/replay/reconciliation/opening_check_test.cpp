@@ -123,6 +123,24 @@ TEST(OpeningCheck, ABatchBeginsAtTheLastTimeOnlyOnRequestAndWithoutTheLastEvent)
               is_refused_with("applied twice"));
 }
 
+TEST(OpeningCheck, AnotherFormOfTheLastTimeIsNotLater) {
+  const auto open_at = [](const char* last_time, const char* first_time) {
+    const auto make_text = [](const char* time, int quantity) {
+      return fmt::format("time,{}2031-03-{},A,buy,{},1\n", kUntimedHeader, time, quantity);
+    };
+    return open_night(make_closing_rows({make_text(last_time, 1)}), {make_text(first_time, 2)});
+  };
+  for (const auto& [last_time, first_time] : {std::pair{"14 11:00:00", "14 11:00:00.250"},
+                                              {"14 11:00:00.750", "14 11:00:01"},
+                                              {"14 11:00:00", "14 15:00:00Z"},
+                                              {"14 11:00:00Z", "14 20:00:00"}}) {
+    EXPECT_THAT(open_at(last_time, first_time), is_refused_with("applied twice")) << first_time;
+  }
+  EXPECT_NO_THROW(open_at("14 11:00:00", "14 11:00:01")());
+  EXPECT_NO_THROW(open_at("14 11:00:00.250", "14 11:00:00.251")());
+  EXPECT_NO_THROW(open_at("14 16:00:00", "15 09:30:00Z")());
+}
+
 TEST(OpeningCheck, ABookKeepsItsCurrencyAndItsSpelling) {
   const std::vector<BookRow> closing = make_closing_rows({kHeader + "2031-03-14,A,buy,1,10,USD\n"});
   EXPECT_THAT(open_night(closing, {kHeader + "2031-03-15,A,buy,1,10,JPY\n"}), is_refused_with("JPY.*USD"));

@@ -162,6 +162,13 @@ TEST(BookValues, AnIgnoredColumnHidesNoSecondOwnerOfAnUndatedEvent) {
             4);
 }
 
+TEST(BookValues, AVenueOrAFilteredColumnHidesNoSecondOwner) {
+  const std::string rows = kUntimedHeader + "X,A,split,2,\nY,A,split,2,\n";
+  expect_refusal({"venue," + rows}, "line 3: .*--single-owner");
+  expect_refusal({"fund," + rows}, "line 3: .*--single-owner", {.filters = {{"fund", "X"}, {"fund", "Y"}}});
+  EXPECT_EQ(convert_events({"venue," + rows}, {.has_single_owner = true}).size(), 2);
+}
+
 TEST(BookValues, AFileWithoutTheIgnoredAccountColumnIsAnotherAccount) {
   Schema schema;
   schema.declare_column("account", Role::kIgnore).is_optional = true;

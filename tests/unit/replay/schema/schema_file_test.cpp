@@ -1,5 +1,8 @@
 #include "replay/schema/schema_file.hpp"
 
+#include <set>
+
+#include "base/field_codec.hpp"
 #include "replay/csv/schema_draft.hpp"
 #include "unit/replay/csv/parsed_rows.hpp"
 
