@@ -44,6 +44,25 @@ response counts as recent for 0.6 s. So the coordinator notes the number of its 
 poll count. That costs one round trip, which overlaps the exit of the ranks after a declaration. The history only ends the wait early.
 `spec/output_audit.pml` finds a counterexample if an earlier response counts, or that of a later launcher.
 
+### A copy names its file system
+The first version inspected no disk, so a job whose only disk was replaced under its launcher exited with 0. The program may move or delete its
+directory and that directory's parents, so no file can be the evidence.
+
+| Evidence | Result |
+|---|---|
+| The commit record at its path | Rejected. It fails a program that moves its output |
+| A marker beside the directory, or at the mount point | Rejected. The first goes with a temporary parent directory, and the second is seldom writable |
+| An open descriptor of the directory | Rejected. It makes `umount` fail, and keeps a lazily unmounted disk readable |
+| The process that deleted the files, from fanotify | Rejected. Without privileges it names only the listener itself |
+| A list of directories in each launcher | Rejected. That was the holder file, with its rules for loops that run again |
+| The file system's id in the copy set | Chosen. A host has no state of its own, and a later commit replaces the id with the set |
+
+The id is the device's number and a hash of `f_fsid` and the root's inode and birth time. A rank only names its mount. The agent computes the id from its
+own mount of that device, so a rank in a container needs no check of its own. The id is read before the commit's verification, which therefore proves that the files
+are on that disk. The audit's polls carry a number, and a host answers it only after it has found its disks again. Jobs on one machine now use the same registry.
+
+`rm -r` by someone else stays indistinguishable from the program's, as in release 0.3.
+
 ### A drain of the last copy stops the job
 The plan was that a drain waits for a further copy. The replica server runs in a rank, during its loop, because only ranks know the directory and its mounts. After the
 loop nobody can copy, and the program may have moved the directory. So the coordinator treats the last copy like the last shard: the job stops, with
@@ -66,7 +85,7 @@ lost, and 2 with output whose last copy was on a host that had drained or was cu
 | A lost host's output fails the job, also after later loops, omitted loops, a declaration or a stop | The same for a copy set |
 | A loop that runs again recomputes it; a shared directory survives; the program may move its output; a new job is independent | Unchanged |
 | A subgroup's loop returns only once a majority has its record, and that record outlives the majority | Unchanged |
-| A replaced disk fails the job | One replaced disk loses nothing. All disks of a set, under running launchers, are not noticed |
+| A replaced disk fails the job | One replaced disk loses nothing. All disks of a set fail the job |
 | A reboot with an empty disk fails the job | One loses nothing, and two fail it |
 | Intact output survives a restart of all launchers | Only if the loop runs again |
 | A host may leave once its ranks have exited with 0 | Only if each of its sets has another host |

@@ -34,7 +34,7 @@ protocol::JobSettings resolve_settings(const AgentOptions& options, const job::H
   return settings;
 }
 
-protocol::AgentCoreOptions make_core_options(const AgentOptions& options, const HostCores& cores) {
+protocol::AgentCoreOptions make_core_options(const AgentOptions& options, const HostCores& cores, DiskMonitor& disks) {
   const job::LaunchOptions& job = options.job;
   const HostNetwork& network = options.network;
   protocol::FormationOptions formation{
@@ -65,6 +65,8 @@ protocol::AgentCoreOptions make_core_options(const AgentOptions& options, const 
   formation.stop_recovery_timeout_ns = std::max(formation.stop_recovery_timeout_ns, job.grace_period_ns / 4 * 3);
   formation.store_state = options.store_state;
   formation.finish_store = options.finish_store;
+  formation.begin_disk_check = std::bind_front(&DiskMonitor::begin_check, &disks);
+  formation.finish_disk_check = std::bind_front(&DiskMonitor::finish_check, &disks);
   formation.retransmission_interval_ns += 2 * (job.link.delay_ns + job.link.jitter_ns);
   if (network.spans_machines) formation.start_timeout_ns += formation.get_scale() * kStartTimeoutPerHostNs;
   // On one machine fixed costs apply, so that `rankscan plan` predicts the plans.
@@ -101,16 +103,16 @@ Agent::Agent(AgentOptions options)
       socket_(options_, {[this](std::uint64_t epoch_id) { return find_receiver(epoch_id); },
                          [this](const auto& source, const auto& message) { on_control_message(source, message); }}),
       resources_{options_, server_, assign_host_cores(get_allowed_cores(), options_.local_rank_count)},
-      core_(make_core_options(options_, resources_.cores), *this) {
+      core_(make_core_options(options_, resources_.cores, disks_), *this) {
   options_.host_id = get_host_id();
   for (const int job_rank : options_.local_ranks) core_.add_rank(job_rank);
   if (job::get_process_variable(kLogRecoveriesVariable) == "1") timeline_.emplace();
 }
 
 void Agent::run_once(Nanoseconds deadline, int wake_descriptor) {
-  deadline =
-      std::min({deadline, socket_.get_next_deadline(), core_.get_next_deadline(), resolver_.get_next_deadline(),
-                resources_.overlays.get_next_deadline(), status_.get_next_deadline(), requests_.get_next_deadline()});
+  deadline = std::min({deadline, socket_.get_next_deadline(), core_.get_next_deadline(), resolver_.get_next_deadline(),
+                       resources_.overlays.get_next_deadline(), status_.get_next_deadline(),
+                       requests_.get_next_deadline(), disks_.get_next_deadline(get_monotonic_time())});
   for (const auto& [job_rank, rank] : disconnected_ranks_) deadline = std::min(deadline, rank.report_time);
   const timespec timeout = to_timespec(deadline - get_monotonic_time());
   std::array<pollfd, 3> sources = {
@@ -144,6 +146,11 @@ void Agent::on_tick() {
   status_.on_tick(now);
   for (const auto& [request, code] : requests_.take_replies(now))
     server_.send_reply(request.job_rank, {request.request_id, code});
+  for (const auto& [request, disk_id] : disks_.take_replies(now)) {
+    server_.send_reply(request.job_rank, {.request_id = request.request_id,
+                                          .code = disk_id ? StatusCode::kOk : StatusCode::kTimeout,
+                                          .storage_host = {.disk_id = disk_id.value_or(StorageHost::kNoDisk)}});
+  }
   report_long_wait(now);
   if (const auto line = timeline_ ? timeline_->observe_job(now, core_.get_job()) : std::nullopt)
     print_diagnostic(*line);
@@ -235,10 +242,13 @@ void Agent::on_message(int job_rank, const job::CompletionNotice& notice) {
   requests_.add_declaration(get_monotonic_time(), {job_rank, notice.request_id});
 }
 
-// Without --nodes no disk can leave a job that continues: it has one launcher, or its ranks cannot move.
 void Agent::on_message(int job_rank, const job::OutputNotice& notice) {
-  if (is_foreign() || options_.job.node_count == 0) return server_.send_reply(job_rank, {notice.request_id});
+  if (is_foreign()) return server_.send_reply(job_rank, {notice.request_id});
   requests_.add_output_report(get_monotonic_time(), {job_rank, notice.request_id}, notice.report, notice.timeout_ns);
+}
+
+void Agent::on_message(int job_rank, const job::DiskQuery& query) {
+  disks_.add_query(get_monotonic_time(), {job_rank, query.request_id}, query.mount, query.timeout_ns);
 }
 
 void Agent::on_disconnect(int job_rank, pid_t process) {
@@ -269,12 +279,14 @@ std::optional<std::vector<int>> Agent::take_rank_change() {
 void Agent::forget_rank(int job_rank) {
   server_.disconnect(job_rank);
   requests_.forget_rank(job_rank);
+  disks_.forget_rank(job_rank);
   disconnected_ranks_.erase(job_rank);
 }
 
 protocol::ConnectionState Agent::on_rank_exit(int job_rank, const std::string& description, bool is_failure) {
   server_.disconnect(job_rank);
   requests_.forget_rank(job_rank);
+  disks_.forget_rank(job_rank);
   const auto node = disconnected_ranks_.extract(job_rank);
   protocol::HostedCommunicator& job = core_.get_job();
   const bool has_closed = job.has_closed(job_rank);

@@ -4,6 +4,7 @@
 
 #include "agent/agent_socket.hpp"
 #include "agent/core_claims.hpp"
+#include "agent/disk_monitor.hpp"
 #include "agent/epoch_resources.hpp"
 #include "agent/recovery_timeline.hpp"
 #include "agent/rendezvous_resolver.hpp"
@@ -68,6 +69,7 @@ class Agent final : private protocol::AgentPlatform {
   void on_message(int job_rank, const job::CloseNotice& notice);
   void on_message(int job_rank, const job::CompletionNotice& notice);
   void on_message(int job_rank, const job::OutputNotice& notice);
+  void on_message(int job_rank, const job::DiskQuery& query);
   void on_control_message(const protocol::Address& source, const ControlMessage& message);
   void on_disconnect(int job_rank, pid_t process);
   void on_tick();
@@ -93,6 +95,7 @@ class Agent final : private protocol::AgentPlatform {
   CoreClaims core_claims_;
   HostResources resources_;
   RendezvousResolver resolver_{options_.job.rendezvous, options_.network.rendezvous_addresses};
+  DiskMonitor disks_;
   protocol::AgentCore core_;
   StatusService status_{options_, socket_, core_};
   protocol::CompletionRequests requests_{core_.get_job(),

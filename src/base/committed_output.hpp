@@ -10,16 +10,20 @@
 
 namespace rankscan {
 
-// The storage of a host, for the lifetime of one launcher. A later launcher may have an empty disk, so it is another
-// StorageHost, even with the same state directory.
+// One file system of a host, for the lifetime of one launcher. A later launcher may have an empty disk, so it is
+// another StorageHost, even with the same state directory.
 struct StorageHost {
   static constexpr std::uint64_t kNoLauncher = 0;
+  static constexpr std::uint64_t kNoDisk = 0;  // The launcher's mount namespace does not have the file system.
 
   int host_id = 0;
   std::uint64_t launcher_id = kNoLauncher;
+  std::uint64_t disk_id = kNoDisk;  // See read_disk_id.
 
   auto operator<=>(const StorageHost&) const = default;  // NOLINT(modernize-use-nullptr): a false positive.
-  static auto get_fields(auto& self) { return std::tie(self.host_id, self.launcher_id); }
+  static auto get_fields(auto& self) {
+    return std::tuple_cat(std::tie(self.host_id, self.launcher_id), std::tuple(mark_added_in<5>(self.disk_id)));
+  }
 };
 
 // The hosts that store one range of the output. The range is lost once all of them have left the job.
@@ -41,6 +45,7 @@ class CopyTable {
   // An index that is out of range, as in a malformed message, contributes no host to its set.
   [[nodiscard]] std::vector<CopySet> list_copy_sets() const;
   [[nodiscard]] bool has_launcher(std::uint64_t launcher_id) const;
+  [[nodiscard]] const std::vector<StorageHost>& get_hosts() const { return hosts_; }
   // The host's entries stay for messages, but match no launcher.
   void revoke_host(int host_id);
 

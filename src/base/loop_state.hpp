@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 
 #include "base/committed_output.hpp"
 #include "base/directory_keys.hpp"
@@ -14,6 +15,7 @@
 
 namespace rankscan {
 class Communicator;
+struct MountKey;
 }  // namespace rankscan
 
 namespace rankscan::detail {
@@ -39,9 +41,11 @@ struct LoopState {
   std::uint64_t job_id = 0;       // Random. It outlives the job's launchers.
   std::uint64_t member_hash = 0;  // Of a subgroup's job ranks.
   std::shared_ptr<LoopReporter> reporter = std::make_shared<LoopReporter>();
-  StorageHost storage_host{};  // This rank's. It has no launcher under a foreign one.
+  StorageHost storage_host{};  // This rank's, without a disk. It has no launcher under a foreign one.
   std::function<StatusCode(const OutputReport&, Nanoseconds timeout_ns)>
       send_output_report{};  // See job::OutputNotice.
+  // See job::DiskQuery. Returns nullopt after the timeout, and throws Error if the agent is lost.
+  std::function<std::optional<std::uint64_t>(const MountKey&, Nanoseconds timeout_ns)> query_disk_id{};
 };
 
 }  // namespace rankscan::detail

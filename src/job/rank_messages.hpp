@@ -10,6 +10,7 @@
 #include "base/committed_output.hpp"
 #include "protocol/decision.hpp"
 #include "rankscan/options.hpp"
+#include "system/mount_table.hpp"
 
 namespace rankscan::job {
 
@@ -77,8 +78,16 @@ struct OutputNotice {
   static auto get_fields(auto& self) { return std::tie(self.request_id, self.report, self.timeout_ns); }
 };
 
-using RankMessage =
-    std::variant<Hello, AttachRequest, CancelRequest, FailureNotice, CloseNotice, CompletionNotice, OutputNotice>;
+// The AttachReply has the disk id of a mount of the rank, or kTimeout if the rank should repeat the request. The agent
+// names the disk because it must find it again after the rank, and perhaps the rank's mount namespace, has ended.
+struct DiskQuery {
+  std::uint64_t request_id = 0;
+  MountKey mount;
+  Nanoseconds timeout_ns = 0;
+};
+
+using RankMessage = std::variant<Hello, AttachRequest, CancelRequest, FailureNotice, CloseNotice, CompletionNotice,
+                                 OutputNotice, DiskQuery>;
 
 inline constexpr std::uint64_t kAnyRequest = 0;  // In the reply by which the agent refuses a connection.
 // In a reply to the Hello, whose packet carries a descriptor for kill_on_hangup.

@@ -26,7 +26,7 @@ namespace fs = std::filesystem;
 
 // Increase it with each change to StoredState, or to the encoding of protocol::DurableState. All earlier
 // versions stay readable, so mark the changed fields with mark_added_in or RemovedField.
-constexpr std::uint64_t kFormatVersion = 4;
+constexpr std::uint64_t kFormatVersion = 5;
 // The agent of a killed launcher holds the lock until it has exited too.
 constexpr Nanoseconds kLockTimeoutNs = 1'000'000'000;
 constexpr std::chrono::milliseconds kLockRetryInterval(10);

@@ -9,7 +9,6 @@
 #include "base/loop_state.hpp"
 #include "loop/configuration_check.hpp"
 #include "loop/output_report.hpp"
-#include "storage/format/checksum.hpp"
 #include "system/diagnostic.hpp"
 
 namespace rankscan::loop {
@@ -48,7 +47,7 @@ bool LoopOutput::commit(const Snapshot& result, const RepeatSteps& repeat_steps)
   if (!context_.store) return true;
   if (machine_signal_ && wait_for_halt_request(result)) return false;
   while (true) {
-    const storage::StepRange steps = context_.store->commit({result.step, encode_checkpoint_state(result)});
+    const storage::StepRange steps = try_commit({result.step, encode_checkpoint_state(result)});
     context_.record_missing_output(context_.store->get_missing_output());
     if (steps.is_empty()) break;
     // An estimate, which takes the gaps to be spread evenly over `steps`.
@@ -61,7 +60,6 @@ bool LoopOutput::commit(const Snapshot& result, const RepeatSteps& repeat_steps)
     context_.update_repair = nullptr;
     if (!is_repeated) return false;
   }
-  report_copy_sets();
   record_saved_step_count(result.step);
   return true;
 }
@@ -86,12 +84,7 @@ bool LoopOutput::wait_for_halt_request(const Snapshot& result) {
   return state == kHalting;
 }
 
-bool LoopOutput::validate_commit() {
-  if (!context_.store) return true;
-  if (!context_.store->commit({}).is_empty()) return false;
-  report_copy_sets();
-  return true;
-}
+bool LoopOutput::validate_commit() { return !context_.store || try_commit({}).is_empty(); }
 
 void LoopOutput::save(const Snapshot& state) {
   if (!context_.store) return;
@@ -100,23 +93,13 @@ void LoopOutput::save(const Snapshot& state) {
   record_saved_step_count(is_saved ? state.step : context_.progress.saved_step_count);
 }
 
-// Until the job ends, it fails if all hosts of one set leave.
-void LoopOutput::report_copy_sets() {
-  const detail::LoopState& state = detail::get_loop_state(context_.communicator);
-  const std::array own{static_cast<std::uint64_t>(state.storage_host.host_id), state.storage_host.launcher_id};
-  const std::vector<std::uint64_t> hosts =
-      storage::make_rank_group(context_.communicator)
-          ->all_gather<std::uint64_t>(std::span(own).first(context_.store->is_node_leader() ? own.size() : 0));
-  // One identity may be written to two directories, and neither replaces the other.
-  const std::string path = context_.options.output.directory.string();
-  CommittedOutput output{.output_id = storage::compute_checksum(std::as_bytes(std::span(path)),
-                                                                context_.store->get_run_id() + state.member_hash),
-                         .name = path};
-  for (const std::vector<std::uint32_t>& nodes : context_.store->get_copy_sets()) {
-    CopySet& set = output.copy_sets.emplace_back();
-    for (const std::size_t node : nodes) set.push_back({static_cast<int>(hosts.at(2 * node)), hosts.at(2 * node + 1)});
-  }
-  report_committed_output(context_.communicator, output);
+// After the commit, the job fails at its end if it has lost all disks of one copy set.
+storage::StepRange LoopOutput::try_commit(storage::Checkpoint checkpoint) {
+  const std::optional<StorageHost> disk = identify_disk(context_.communicator, *context_.store);
+  const storage::StepRange steps = context_.store->commit(std::move(checkpoint));
+  if (steps.is_empty())
+    report_copy_sets(context_.communicator, *context_.store, context_.options.output.directory, disk);
+  return steps;
 }
 
 bool LoopOutput::report_disk_failure() {

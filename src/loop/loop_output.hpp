@@ -35,7 +35,7 @@ class LoopOutput {
 
  private:
   bool wait_for_halt_request(const Snapshot& result);
-  void report_copy_sets();
+  storage::StepRange try_commit(storage::Checkpoint checkpoint);
   void record_saved_step_count(std::uint64_t step_count);
 
   LoopContext& context_;

@@ -2,9 +2,12 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
 
+#include "base/lane.hpp"
 #include "base/loop_state.hpp"
 #include "rankscan/builtin_operators.hpp"
+#include "storage/format/checksum.hpp"
 
 namespace rankscan::loop {
 namespace {
@@ -23,8 +26,7 @@ const char* describe_failure(StatusCode code) {
   return "the job has ended, rank 0's agent is lost, or no majority has answered within --recover-timeout";
 }
 
-}  // namespace
-
+// Only rank 0's `output` counts.
 void report_committed_output(Communicator& communicator, const CommittedOutput& output) {
   const bool is_sender = communicator.rank() == 0;
   OutputReport report;
@@ -39,6 +41,55 @@ void report_committed_output(Communicator& communicator, const CommittedOutput& 
   if (code == StatusCode::kOk) return;
   throw Error(code, std::string("the step loop has saved its output, but the job has not recorded its copies: ") +
                         describe_failure(code));
+}
+
+// The virtual nodes of one machine may share a directory, which still is on that machine's disk.
+std::vector<CopySet> group_by_disk(std::span<const StorageHost> disks) {
+  std::map<std::uint64_t, CopySet> sets;
+  for (const StorageHost& disk : disks) {
+    if (disk.disk_id != StorageHost::kNoDisk) sets[disk.disk_id].push_back(disk);
+  }
+  std::vector<CopySet> copy_sets;
+  copy_sets.reserve(sets.size());
+  for (auto& [disk_id, copy_set] : sets) copy_sets.push_back(std::move(copy_set));
+  return copy_sets;
+}
+
+}  // namespace
+
+std::optional<StorageHost> identify_disk(Communicator& communicator, storage::OutputStore& store) {
+  const detail::LoopState& state = detail::get_loop_state(communicator);
+  const MountKey mount = store.find_local_mount();
+  std::optional<std::uint64_t> disk_id;
+  if (mount == MountKey() || state.storage_host.launcher_id == StorageHost::kNoLauncher) disk_id = StorageHost::kNoDisk;
+  do {
+    if (!disk_id) disk_id = state.query_disk_id(mount, get_reply_timeout(communicator));
+  } while (storage::make_rank_group(communicator)->reduce_max(disk_id ? 0 : 1) != 0);
+  if (!store.is_node_leader()) return std::nullopt;
+  return StorageHost{state.storage_host.host_id, state.storage_host.launcher_id, disk_id.value()};
+}
+
+void report_copy_sets(Communicator& communicator, const storage::OutputStore& store, const std::string& directory,
+                      const std::optional<StorageHost>& own_disk) {
+  const std::vector<std::byte> encoded_disks =
+      storage::make_rank_group(communicator)
+          ->all_gather_bytes(own_disk ? encode_fields(*own_disk) : std::vector<std::byte>());
+  std::vector<StorageHost> disks;  // By node.
+  FieldReader reader(encoded_disks);
+  for (StorageHost disk; reader.read(disk);) disks.push_back(disk);
+  // One identity may be written to two directories, and neither replaces the other.
+  const std::uint64_t seed = store.get_run_id() + detail::get_loop_state(communicator).member_hash;
+  CommittedOutput output{.output_id = storage::compute_checksum(std::as_bytes(std::span(directory)), seed),
+                         .name = directory};
+  if (detail::Lane(communicator).describe_host().job_machine_count == 1) {
+    output.copy_sets = group_by_disk(disks);
+  } else {
+    for (const std::vector<std::uint32_t>& nodes : store.get_copy_sets()) {
+      CopySet& copy_set = output.copy_sets.emplace_back();
+      for (const std::uint32_t node : nodes) copy_set.push_back(disks.at(node));
+    }
+  }
+  report_committed_output(communicator, output);
 }
 
 }  // namespace rankscan::loop

@@ -36,6 +36,7 @@ CommunicatorState::CommunicatorState(std::shared_ptr<Session> session, Communica
   loop_state_.is_subgroup = spec_.id != 0;
   loop_state_.member_hash = XXH3_64bits(spec_.job_ranks.data(), std::span(spec_.job_ranks).size_bytes());
   loop_state_.send_output_report = std::bind_front(&Session::send_output_report, session_.get());
+  loop_state_.query_disk_id = std::bind_front(&Session::query_disk_id, session_.get());
   loop_state_.job_id = epoch_->get_region().get_settings().job_id;
   ++loop_state_.history->connection_count;
   agreement_ = epoch_->get_region().get_settings().plan.agreement;

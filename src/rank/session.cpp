@@ -45,6 +45,7 @@ class AgentSession final : public Session {
   }
   void declare_job_complete() noexcept override;
   StatusCode send_output_report(const OutputReport& report, Nanoseconds timeout_ns) override;
+  std::optional<std::uint64_t> query_disk_id(const MountKey& mount, Nanoseconds timeout_ns) override;
   void close(std::uint64_t communicator_id) noexcept override { send_message(job::CloseNotice{communicator_id}); }
 
  private:
@@ -152,6 +153,15 @@ StatusCode AgentSession::send_output_report(const OutputReport& report, Nanoseco
   return wait_for_reply(request_id).message.code;
 } catch (const Error& error) {
   return error.status().code();
+}
+
+std::optional<std::uint64_t> AgentSession::query_disk_id(const MountKey& mount, Nanoseconds timeout_ns) {
+  const std::uint64_t request_id = ++request_count_;
+  send_message(job::DiskQuery{request_id, mount, timeout_ns});
+  const job::AttachReply reply = wait_for_reply(request_id).message;
+  if (reply.code == StatusCode::kTimeout) return std::nullopt;
+  if (reply.code != StatusCode::kOk) throw Error(reply.code, reply.message);
+  return reply.storage_host.disk_id;
 }
 
 AgentSession::Reply AgentSession::wait_for_reply(std::uint64_t request_id) {

@@ -11,6 +11,7 @@
 #include "rankscan/options.hpp"
 #include "rankscan/status.hpp"
 #include "system/file_descriptor.hpp"
+#include "system/mount_table.hpp"
 
 namespace rankscan::runtime {
 
@@ -51,6 +52,9 @@ class Session {
 
   // See job::OutputNotice. Returns the code of the reply, or that of the failed wait for it.
   virtual StatusCode send_output_report(const OutputReport& report, Nanoseconds timeout_ns) = 0;
+
+  // See LoopState::query_disk_id.
+  virtual std::optional<std::uint64_t> query_disk_id(const MountKey& mount, Nanoseconds timeout_ns) = 0;
 
   // After this, the exit of the process does not fail the communicator.
   virtual void close(std::uint64_t communicator_id) noexcept = 0;

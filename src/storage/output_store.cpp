@@ -253,6 +253,12 @@ StepRange OutputStore::commit(Checkpoint checkpoint) {
   return missing_count > 0 ? missing_output_.next_steps : StepRange{manifest_.step_count - 1, manifest_.step_count};
 }
 
+MountKey OutputStore::find_local_mount() {
+  return io_.run_task([files = files_, is_leader = is_node_leader()] {
+    return is_leader && !files->directory.is_on_network_file_system() ? files->directory.find_mount() : MountKey();
+  });
+}
+
 void OutputStore::write_commit_record() {
   const StorageLayout& layout = replicator_.get_layout();
   CommitRecord record{manifest_.run_id, manifest_.step_count,

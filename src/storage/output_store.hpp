@@ -22,6 +22,7 @@
 #include "storage/catalog/directory_validator.hpp"
 #include "storage/checkpointer.hpp"
 #include "storage/output_queue.hpp"
+#include "system/mount_table.hpp"
 
 namespace rankscan::storage {
 
@@ -96,6 +97,9 @@ class OutputStore {
   // Collective, after the last step: returns steps whose output has no intact copy. If there are none, all output is
   // saved and every directory has the commit record. Only the first call after open() reads `checkpoint`.
   StepRange commit(Checkpoint checkpoint);
+
+  // Collective. On a leader whose directory is not on a network file system, returns that directory's mount.
+  [[nodiscard]] MountKey find_local_mount();
 
   // What the latest open(), save() or commit() has found before its step.
   [[nodiscard]] const MissingOutput& get_missing_output() const noexcept { return missing_output_; }

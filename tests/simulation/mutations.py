@@ -183,6 +183,8 @@ TEST_MUTATIONS = [
               "is_member_recent || !has_epoch_ended_", "is_member_recent")),
     ("membership_tests", "CommittedOutput.ALossJustBeforeTheLastRankExitsFailsTheJob",
      Mutation("output-is-not-audited", "termination/outcome_selector.cpp", "!membership_.outputs.is_empty()", "false")),
+    ("membership_tests", "CommittedOutput.ReplacedDisksFailTheJobOnlyWithAWholeCopySet",
+     Mutation("missing-disk-counts", "termination/output_audit.cpp", "host.disk_id) == 0", "host.disk_id) >= 0")),
     ("membership_tests", "CommittedOutput.ADrainOfTheLastHostOfACopySetStopsTheJob",
      Mutation("drain-takes-the-last-copy", "policy/placement_policy.cpp", "keeps_all_output(membership_, survey)",
               "true")),

@@ -76,10 +76,12 @@ Outbox make_departure_queries(const HostedCommunicator& child, std::size_t check
 }
 
 // A membership does not list launchers, so this misses a host that has been replaced. OutputAudit does not.
-std::optional<LostOutput> find_removed_output(const Membership& membership) {
+// All virtual nodes have the launcher `own_launcher_id`.
+std::optional<LostOutput> find_removed_output(const Membership& membership, std::uint64_t own_launcher_id) {
   return membership.outputs.find_lost_output([&](const CopySet& copy_set) {
-    return std::ranges::none_of(copy_set,
-                                [&](const StorageHost& host) { return membership.find_listed_peer(host.host_id); });
+    return std::ranges::none_of(copy_set, [&](const StorageHost& host) {
+      return host.launcher_id == own_launcher_id || membership.find_listed_peer(host.host_id) != nullptr;
+    });
   });
 }
 
@@ -402,8 +404,8 @@ void AgentCore::observe_job_membership() {
   if (const auto description = previous ? describe_membership_change(*previous, *observed_membership_) : std::nullopt) {
     context_.platform.report_event(observed_membership_->version.id, *description);
   }
-  if (const auto lost = find_removed_output(*observed_membership_);
-      lost && previous && !find_removed_output(*previous)) {
+  if (const auto lost = find_removed_output(*observed_membership_, job_options_.launcher_id);
+      lost && previous && !find_removed_output(*previous, job_options_.launcher_id)) {
     context_.platform.report_event(
         ~observed_membership_->version.id,
         "warning: the job will fail at its end unless the loop runs again or a host returns: " + lost->describe_loss());

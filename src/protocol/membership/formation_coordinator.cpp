@@ -281,9 +281,8 @@ std::optional<Membership> FormationCoordinator::build_successor(Nanoseconds now,
 
 std::optional<EndedJob> FormationCoordinator::build_end(Nanoseconds now, const RecentResponses& responses,
                                                         Nanoseconds outcome_time) {
-  EndedJob job{membership_.job_id,
-               outcome_selector_.select_outcome(
-                   now, {summary_, responses.hosts, has_epoch_ended_, quorum_time_, outcome_time, poll_count_ + 1})};
+  EndedJob job{membership_.job_id, outcome_selector_.select_outcome(
+                                       now, {summary_, responses.hosts, has_epoch_ended_, quorum_time_, outcome_time})};
   if (outcome_selector_.take_poll_request()) poll_timer_.restart(now);
   if (!job.outcome) return std::nullopt;
   for (const HostEntries& host : hosts_) {
@@ -393,7 +392,10 @@ HostSurvey FormationCoordinator::make_survey(Nanoseconds now, const RecentRespon
 }
 
 Poll FormationCoordinator::make_poll(Nanoseconds now) {
-  Poll poll{.number = ++poll_count_, .summary = summary_, .proposal = proposal_};
+  Poll poll{.number = ++poll_count_,
+            .summary = summary_,
+            .proposal = proposal_,
+            .audit_number = outcome_selector_.get_audit_number()};
   for (int host = 0; host < std::ssize(hosts_); ++host) {
     const auto has_responded = [&](const std::optional<Entry>& entry) { return entry && is_recent(now, *entry); };
     if (has_responded(hosts_[host].member) || has_responded(hosts_[host].replacement)) {

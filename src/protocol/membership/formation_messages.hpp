@@ -144,11 +144,13 @@ struct Poll {
   HostBitmap responded_hosts;  // The coordinator has a recent response.
   HostBitmap completed_hosts;  // The member has reported a complete result under this membership.
   std::optional<MembershipUpdate> proposal;
+  std::uint32_t audit_number = 0;  // Counts the ballot's audits. See OutputAudit.
 
   [[nodiscard]] bool has_responded(int host) const { return has_host_bit(responded_hosts, host); }
   static auto get_fields(auto& self) {
-    return std::tuple_cat(std::tie(self.number, self.is_flooded, self.coordinator_address, self.summary, self.proposal),
-                          std::tuple(Packed(self.responded_hosts), Packed(self.completed_hosts)));
+    return std::tuple_cat(
+        std::tie(self.number, self.is_flooded, self.coordinator_address, self.summary, self.proposal),
+        std::tuple(Packed(self.responded_hosts), Packed(self.completed_hosts), OmittedIfDefault(self.audit_number)));
   }
 };
 

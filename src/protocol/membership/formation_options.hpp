@@ -33,7 +33,7 @@ struct FormationOptions {
     return std::make_shared<const Membership>(std::move(membership));
   };
 
-  // The next five apply to the job's communicator only.
+  // The next seven apply to the job's communicator only.
   DurableState durable_state;     // The last that an earlier agent of this host passed to store_state.
   std::uint64_t launcher_id = 0;  // Random, and equal for all agents that one launcher starts for this host.
   bool force_new_job = false;
@@ -43,6 +43,10 @@ struct FormationOptions {
   std::function<std::optional<bool>(const DurableState&)> store_state;
   // Returns the result of the store in the background, or nullopt if `should_wait` is false and it still runs.
   std::function<std::optional<bool>(bool should_wait)> finish_store;
+  // Begins to find out which of these disks of the host are gone. It abandons any earlier check.
+  std::function<void(Nanoseconds now, std::vector<std::uint64_t> disk_ids)> begin_disk_check;
+  // Returns those disks, once, or nullopt while the check runs.
+  std::function<std::optional<std::vector<std::uint64_t>>()> finish_disk_check;
 
   // --start-timeout: after this time the host votes for a start without the missing hosts.
   Nanoseconds missing_host_timeout_ns = kNever;

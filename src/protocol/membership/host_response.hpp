@@ -81,10 +81,12 @@ enum class HostRole : std::uint8_t {
 // Empty unless the membership has committed output.
 struct StorageResponse {
   std::uint64_t launcher_id = StorageHost::kNoLauncher;
-  std::uint32_t poll_number = 0;  // The latest poll of the message's ballot that the host has received.
+  // The latest audit of the message's ballot for which the host has checked its disks, or 0. See OutputAudit.
+  std::uint32_t audit_number = 0;
+  std::vector<std::uint64_t> missing_disk_ids;  // The result of that check.
 
   bool operator==(const StorageResponse&) const = default;
-  static auto get_fields(auto& self) { return std::tie(self.launcher_id, self.poll_number); }
+  static auto get_fields(auto& self) { return std::tie(self.launcher_id, self.audit_number, self.missing_disk_ids); }
 };
 
 struct HostResponse {

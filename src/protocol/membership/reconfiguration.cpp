@@ -52,6 +52,7 @@ void Reconfiguration::promise_ballot(const Ballot& ballot) {
   if (poll_ && poll_->proposal) earlier_proposal_ = {get_promise(), std::move(*poll_->proposal)};
   record_.set_promise(ballot);
   poll_.reset();
+  disk_audit_.reset();
   coordinator_.reset();
   relay_.reset();
 }
@@ -152,6 +153,7 @@ void Reconfiguration::report_response(Nanoseconds now) {
   const bool has_proposal = poll_ && poll_->proposal;
   const bool has_accepted = has_proposal && are_votes_stored;
   should_report_ |= has_accepted && !has_reported_acceptance_;
+  should_report_ |= disk_audit_.follow_poll(now, poll_ ? poll_->audit_number : 0);
   // With a fast disk, one response has both the state and the vote. A slow disk delays only the vote.
   // A replacement does not wait: its messages fail the epoch, and each recovery would be complete before its response.
   vote_time_ = !is_member_ || are_votes_stored || record_.is_flushed() ? kNever : std::min(vote_time_, now);
@@ -160,7 +162,7 @@ void Reconfiguration::report_response(Nanoseconds now) {
   HostResponse response = make_response_();
   response.peer.address = *own_address_;
   response.has_accepted = has_reported_acceptance_ = has_accepted;
-  if (!membership_.outputs.is_empty()) response.storage = {options_.launcher_id, poll_ ? poll_->number : 0};
+  if (!membership_.outputs.is_empty()) response.storage = disk_audit_.get_response();
   // The coordinator has no further use for these.
   if (has_proposal) {
     response.state.offer.reset();

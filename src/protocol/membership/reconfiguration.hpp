@@ -79,6 +79,7 @@ class Reconfiguration {
   NeighborTable neighbors_;
   IdleHostMonitor idle_hosts_;
   ResponseRelay relay_;
+  DiskAudit disk_audit_{options_, membership_};
   std::map<int, Nanoseconds> heartbeat_times_;
   bool has_idle_request_ = false;  // To enter or leave the idle hosts, or to stop the job.
 

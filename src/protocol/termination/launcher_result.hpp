@@ -13,7 +13,7 @@ struct LauncherResult {
   int termination_signal = 0;         // The first, or 0. A stop and a drain count as SIGTERM.
   bool has_local_failure = false;     // It fails this launcher even if the job is complete.
   bool is_drained = false;            // The job has agreed to continue without this host.
-  bool has_committed_output = false;  // A copy set of the job's membership has this launcher.
+  bool has_committed_output = false;  // The job has other launchers, and one of its copy sets has this one.
 
   // The job may be complete with a copy that only this host has, and status 143 would let an operator discard its disk.
   [[nodiscard]] bool has_unreleased_output() const {

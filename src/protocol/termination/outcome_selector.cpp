@@ -33,7 +33,7 @@ std::optional<JobOutcome> OutcomeSelector::select_outcome(Nanoseconds now, const
   std::optional<JobOutcome> outcome = derive_outcome(survey);
   if (outcome && outcome->kind != OutcomeKind::kFailed && !membership_.outputs.is_empty()) {
     if (std::exchange(audited_kind_, outcome->kind) != outcome->kind) {
-      audit_.emplace(now, options_, membership_, survey.next_poll_number);
+      audit_.emplace(now, options_, membership_, ++audit_count_);
       needs_poll_ = true;
     }
     outcome = audit_.value().check_outcome(now, *outcome, survey.outcome_time);

@@ -13,7 +13,6 @@ struct OutcomeSurvey {
   bool has_epoch_ended = false;
   Nanoseconds quorum_time = kNever;   // Since when a quorum has answered.
   Nanoseconds outcome_time = kNever;  // From then on, a failure or a declaration ends the job without further results.
-  std::uint32_t next_poll_number = 0;
 };
 
 class OutcomeSelector {
@@ -27,12 +26,15 @@ class OutcomeSelector {
   std::optional<JobOutcome> select_outcome(Nanoseconds now, const OutcomeSurvey& survey);
   // True once for each audit, which needs a new poll.
   bool take_poll_request() { return std::exchange(needs_poll_, false); }
+  // For each poll. 0 before the first audit.
+  [[nodiscard]] std::uint32_t get_audit_number() const { return audit_count_; }
 
  private:
   const FormationOptions& options_;
   const Membership& membership_;
   bool is_outcome_awaited_ = false;  // A host has reported a result.
   std::optional<OutputAudit> audit_;
+  std::uint32_t audit_count_ = 0;
   OutcomeKind audited_kind_ = OutcomeKind::kFailed;
   bool needs_poll_ = false;
 };

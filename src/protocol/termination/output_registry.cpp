@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "base/index_ranges.hpp"
 
@@ -13,7 +14,7 @@ std::string LostOutput::describe_loss() const {
   for (const StorageHost& host : copy_set) host_ids.push_back(host.host_id);
   return fmt::format(
       "the output of a finished step loop is incomplete: all copies of a part of '{}' were on {}, which left the job, "
-      "restarted or had a disk failure; run the job again with output.resume, and without omitting that loop",
+      "restarted or lost that disk; run the job again with output.resume, and without omitting that loop",
       name, format_index_list("host", normalize_indices(host_ids)));
 }
 
@@ -62,6 +63,16 @@ bool OutputRegistry::has_room_for(const OutputReport& report, int host_count) co
 
 bool OutputRegistry::has_launcher(std::uint64_t launcher_id) const {
   return std::ranges::any_of(groups_, [&](const Group& group) { return group.copies.has_launcher(launcher_id); });
+}
+
+std::vector<std::uint64_t> OutputRegistry::list_disks(std::uint64_t launcher_id) const {
+  std::set<std::uint64_t> disk_ids;
+  for (const Group& group : groups_) {
+    for (const StorageHost& host : group.copies.get_hosts()) {
+      if (host.launcher_id == launcher_id && host.disk_id != StorageHost::kNoDisk) disk_ids.insert(host.disk_id);
+    }
+  }
+  return {disk_ids.begin(), disk_ids.end()};
 }
 
 std::optional<LostOutput> OutputRegistry::find_lost_output(const std::function<bool(const CopySet&)>& is_lost) const {

@@ -35,6 +35,8 @@ class OutputRegistry {
   [[nodiscard]] bool contains(const OutputReport& report) const;
   [[nodiscard]] bool has_room_for(const OutputReport& report, int host_count) const;
   [[nodiscard]] bool has_launcher(std::uint64_t launcher_id) const;
+  // The distinct disk ids of the launcher's copies, without StorageHost::kNoDisk.
+  [[nodiscard]] std::vector<std::uint64_t> list_disks(std::uint64_t launcher_id) const;
   // Returns the first copy set for which `is_lost` holds.
   [[nodiscard]] std::optional<LostOutput> find_lost_output(const std::function<bool(const CopySet&)>& is_lost) const;
 

@@ -133,6 +133,15 @@ bool Directory::is_on_network_file_system() const {
                        [&](FileSystem& file_system) { return file_system.is_network_file_system(path_) ? 1 : 0; }) != 0;
 }
 
+MountKey Directory::find_mount() const {
+  MountKey mount;
+  run_operation("look up", path_, 0, [&](FileSystem& /*file_system*/) {
+    mount = rankscan::find_mount(path_);
+    return 0;
+  });
+  return mount;
+}
+
 void Directory::create() const {
   if (!path_.has_relative_path()) return;
   const Directory parent(*file_system_, path_.parent_path(), watchdog_);

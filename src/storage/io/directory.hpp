@@ -11,6 +11,7 @@
 
 #include "storage/io/file_system.hpp"
 #include "storage/io/io_watchdog.hpp"
+#include "system/mount_table.hpp"
 
 namespace rankscan::storage {
 
@@ -61,6 +62,7 @@ class Directory {
   [[nodiscard]] std::optional<std::vector<std::byte>> read_file(std::string_view name) const;
 
   [[nodiscard]] bool is_on_network_file_system() const;
+  [[nodiscard]] MountKey find_mount() const;
 
   // Creates the directory and its ancestors, durably.
   void create() const;

@@ -126,6 +126,11 @@ ProcessResult ClusterTest::run_client(const std::string& subcommand, const std::
   return Subprocess(make_remote_command(machine, make_rankscan_command(words, {"--key-file", key_file_}))).wait();
 }
 
+void ClusterTest::run_script(const std::string& script, const std::string& argument) const {
+  const ProcessResult result = Subprocess(make_remote_command(0, {"sh", "-c", script, argument})).wait();
+  ASSERT_EQ(result.exit_status, 0) << result;
+}
+
 nlohmann::json ClusterTest::read_status(int machine) const {
   return nlohmann::json::parse(run_client("status --json", machine).standard_output);
 }

@@ -52,6 +52,8 @@ class ClusterTest : public testing::Test {
   [[nodiscard]] ProcessResult run_client(const std::string& subcommand, int machine) const;
   [[nodiscard]] ProcessResult run_client(const std::string& subcommand, const std::string& rendezvous,
                                          int machine) const;
+  // In the mount namespace that all machines share. `script` gets `argument` as $0.
+  void run_script(const std::string& script, const std::string& argument) const;
   [[nodiscard]] nlohmann::json read_status(int machine) const;
 
   [[nodiscard]] Subprocess& get_launcher(int machine) const { return *launchers_.at(machine); }

@@ -1,5 +1,7 @@
 // Hosts leave, or lose their disks, after a loop has returned. See programs/finished_loop_rank.cpp. The simulator's
 // CommittedOutput tests have the cases that depend on timing.
+#include <fmt/core.h>
+
 #include <numeric>
 #include <rankscan/rankscan.hpp>
 #include <thread>
@@ -34,6 +36,12 @@ class ClusterFinishedLoop : public ClusterTest {
       crash_machine(machine);
       remove_all(get_disk(machine));
     }
+  }
+
+  // Mounts an empty file system in place of any earlier one.
+  void replace_disks(const std::vector<int>& machines) const {
+    for (const int machine : machines)
+      run_script(R"(mkdir -p "$0"; umount --lazy "$0"; mount -t tmpfs tmpfs "$0")", get_disk(machine));
   }
 
   // Each rank's record is its prefix, so the records count from 0.
@@ -76,6 +84,71 @@ TEST_F(ClusterFinishedLoop, ItsOutputSurvivesADiskThatIsReplacedUnderARunningHos
   expect_exit_status({0, 1, 2}, 0);
   expect_all_records({0, 1, 2}, "first", 6);
 }
+
+TEST_F(ClusterFinishedLoop, ReplacingAllDisksOfACopySetUnderRunningHostsFailsTheJob) {
+  replace_disks({0, 1, 2});
+  ASSERT_NO_FATAL_FAILURE(finish_loop(3, {"subgroup", "early", "declare"}));
+  replace_disks({1, 2});
+  open_gate();
+  expect_lost_output({0, 1, 2}, "hosts 1-2");
+}
+
+TEST_F(ClusterFinishedLoop, OneDiskOfACopySetMayBeReplacedAndTheOthersFilesDeleted) {
+  replace_disks({0, 1});
+  ASSERT_NO_FATAL_FAILURE(finish_loop(2, {}));
+  replace_disks({0});
+  run_script(R"(rm -r "$0"/first)", get_disk(1));
+  open_gate();
+  expect_exit_status({0, 1}, 0);
+}
+
+struct Launch {
+  const char* name;
+  const char* options;
+  const char* rank_wrapper;
+};
+
+void PrintTo(const Launch& launch, std::ostream* stream) { *stream << launch.name; }
+
+class FinishedLoopOnOneMachine : public testing::TestWithParam<Launch> {
+ protected:
+  // Runs the command `fault` once the loop has returned. The mount point, $disk, has a space.
+  static ProcessResult run_job(const std::string& fault) {
+    constexpr const char* kScript = R"sh(
+      cd "$0" && export XDG_STATE_HOME="$0/a b" && disk="$XDG_STATE_HOME-disk" && mkdir "$disk" &&
+      mount -t tmpfs tmpfs "$disk" && : >log || exit 2
+      "$1" run -n 4 {} -- {} "$2" "$0/gate" >log &
+      while [ "$(grep -c 'has returned' log)" != 4 ] && kill -0 $!; do sleep 0.01; done
+      {} || exit 2
+      mkdir gate; wait $!)sh";
+    const TemporaryDirectory directory;
+    return Subprocess({"unshare", "--map-root-user", "--mount", "sh", "-c",
+                       fmt::format(kScript, GetParam().options, GetParam().rank_wrapper, fault), directory.get_path(),
+                       make_rankscan_command("run").front(), get_program_path("finished_loop_rank")})
+        .wait();
+  }
+};
+
+TEST_P(FinishedLoopOnOneMachine, FailsIfItsDiskIsGone) {
+  for (const char* const fault : {R"(umount --lazy "$disk" && mount -t tmpfs tmpfs "$disk")",
+                                  R"(umount --lazy "$disk")", R"(mount -t tmpfs tmpfs "$disk")"}) {
+    const ProcessResult result = run_job(fault);
+    EXPECT_EQ(result.exit_status, 1) << fault << result;
+    EXPECT_THAT(result.standard_error, HasSubstr("all copies of a part of 'first' were on host")) << fault;
+  }
+}
+
+TEST_P(FinishedLoopOnOneMachine, SucceedsIfItsDirectoryIsDeletedOrItsDiskIsMountedAgain) {
+  for (const char* const fault :
+       {R"(rm -r "$disk/first")", R"(mkdir other && mount --bind "$disk" other && umount --lazy "$disk")"}) {
+    const ProcessResult result = run_job(fault);
+    EXPECT_EQ(result.exit_status, 0) << fault << result;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Launches, FinishedLoopOnOneMachine,
+                         testing::Values(Launch{"OneHost", "", ""}, Launch{"VirtualNodes", "--virtual-nodes 2", ""},
+                                         Launch{"OwnMountNamespaces", "", "unshare --mount"}));
 
 TEST_F(ClusterFinishedLoop, ItsOutputSurvivesAHostThatDiesInTheFinalBarrierBeforeADeclaration) {
   start_program(3, {"declare", "finish"}, "--timeout 2s");

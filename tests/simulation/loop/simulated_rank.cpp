@@ -31,6 +31,9 @@ class SimulatedSession final : public runtime::Session {
   StatusCode send_output_report(const OutputReport& /*report*/, Nanoseconds /*timeout_ns*/) override {
     return StatusCode::kOk;
   }
+  std::optional<std::uint64_t> query_disk_id(const MountKey& /*mount*/, Nanoseconds /*timeout_ns*/) override {
+    return StorageHost::kNoDisk;
+  }
   void close(std::uint64_t /*communicator_id*/) noexcept override {}
 
  private:

@@ -30,7 +30,7 @@ class OutputJob : public SimulatedJob {
     std::vector<CopySet> copy_sets;
     for (const HostIds& host_ids : host_sets) {
       CopySet& copy_set = copy_sets.emplace_back();
-      for (const int member : host_ids) copy_set.push_back({member, get_host(member).get_command().launcher_id});
+      for (const int member : host_ids) copy_set.push_back(get_host(member).get_storage_host());
     }
     get_host(host_id).report_output({output_id, "/output/" + std::to_string(output_id), CopyTable(copy_sets)});
   }
@@ -139,6 +139,49 @@ TEST(CommittedOutput, ARebootedOrReplacedHostHasNoCopies) {
   ASSERT_TRUE(job.run_until_step());
   job.start_host(2);
   job.expect_lost_output({0, 1, 2}, "hosts 1-2");
+}
+
+TEST(CommittedOutput, ReplacedDisksFailTheJobOnlyWithAWholeCopySet) {
+  for (const int second_id : {1, 2}) {
+    OutputJob job(4);
+    job.commit_output(0, 1, {{0, 1}, {2, 3}});
+    job.get_host(0).replace_disk();
+    job.get_host(second_id).replace_disk();
+    job.commit_output(0, 2, {{0, second_id}});
+    second_id == 1 ? job.expect_lost_output({0, 1, 2, 3}, "'/output/1' were on hosts 0-1")
+                   : job.expect_exit_status({0, 1, 2, 3}, 0);
+  }
+}
+
+TEST(CommittedOutput, ALoopThatCommitsAgainOnNewDisksReplacesItsCopies) {
+  OutputJob job(2);
+  job.commit_output(0, 1, {{0, 1}});
+  for (const int host_id : {0, 1}) job.get_host(host_id).replace_disk();
+  job.commit_output(0, 1, {{0, 1}});
+  job.expect_exit_status({0, 1}, 0);
+}
+
+TEST(CommittedOutput, ADiskThatIsReplacedAfterItsHostHasFinishedFailsTheJob) {
+  OutputJob job(3, false);
+  job.commit_output(0, 1, {{1, 2}});
+  job.get_host(0).pause_ranks();
+  for (const int host_id : {1, 2}) job.get_host(host_id).end_ranks(make_complete());
+  job.run_for(10 * kSecondNs);
+  for (const int host_id : {1, 2}) job.get_host(host_id).replace_disk();
+  job.get_host(0).end_ranks(make_complete());
+  job.expect_lost_output({0, 1, 2}, "hosts 1-2");
+}
+
+TEST(CommittedOutput, ABlockedDiskIsAwaitedOnlyIfItHasTheLastCopy) {
+  for (const Nanoseconds duration_ns : {5 * kSecondNs, kNever}) {
+    for (const bool has_other_copy : {true, false}) {
+      OutputJob job(3);
+      job.commit_output(0, 1, {{1, 2}});
+      job.get_host(1).set_disk_check_duration(duration_ns);
+      if (!has_other_copy) job.get_host(2).replace_disk();
+      job.expect_exit_status({0, 1, 2}, has_other_copy || duration_ns != kNever ? 0 : 1);
+    }
+  }
 }
 
 TEST(CommittedOutput, OutlivesEveryHostThatHasAcceptedItsReport) {

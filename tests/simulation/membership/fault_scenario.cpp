@@ -188,8 +188,7 @@ void keep_committing_output(SimulatedJob& job, const bool& is_varied, bool has_e
     keep_committing_output(job, is_varied, is_varied && !has_extra_set);
   });
   std::vector<CopySet> copy_sets(1);
-  for (const auto& [port, host] : job.get_hosts())
-    copy_sets[0].push_back({host->get_peer().host_id, host->get_command().launcher_id});
+  for (const auto& [port, host] : job.get_hosts()) copy_sets[0].push_back(host->get_storage_host());
   if (has_extra_set) copy_sets.emplace_back(copy_sets[0]).push_back({kFirstSpareHostId, 1});
   for (const auto& [port, host] : job.get_hosts()) {
     const Membership* const epoch = host->find_stepping_epoch();

@@ -68,7 +68,8 @@ void JobChecker::record_rank_completion(Nanoseconds now, std::uint64_t job_id, i
 bool JobChecker::has_outlived_work(const JobRecord& job, const CopyTable& copies) const {
   return std::ranges::all_of(copies.list_copy_sets(), [&](const CopySet& copy_set) {
     return std::ranges::any_of(copy_set, [&](const StorageHost& host) {
-      return running_times_.contains(host.launcher_id) && running_times_.at(host.launcher_id) >= job.completion_time;
+      const auto presence = presence_times_.find({host.launcher_id, host.disk_id});
+      return presence != presence_times_.end() && presence->second >= job.completion_time;
     });
   });
 }

@@ -48,7 +48,9 @@ class JobChecker {
   void record_store(const DurableState& state);
   void record_step(Nanoseconds now, const Membership& epoch);
   void record_rank_completion(Nanoseconds now, std::uint64_t job_id, int rank);
-  void record_running_launcher(Nanoseconds now, std::uint64_t launcher_id) { running_times_[launcher_id] = now; }
+  void record_present_disk(Nanoseconds now, const StorageHost& disk) {
+    presence_times_[{disk.launcher_id, disk.disk_id}] = now;
+  }
   // A loop has committed the copies of `report`, and returns once the job has accepted any such report.
   void record_stored_output(std::uint64_t job_id, const OutputReport& report) {
     jobs_.at(job_id).stored_outputs[report.output_id].push_back(report.copies);
@@ -69,7 +71,8 @@ class JobChecker {
   [[nodiscard]] bool has_outlived_work(const JobRecord& job, const CopyTable& copies) const;
 
   int rank_count_;
-  std::map<std::uint64_t, Nanoseconds> running_times_;  // By launcher: of its latest tick.
+  // By launcher and disk: of the latest tick at which that launcher had that disk.
+  std::map<std::pair<std::uint64_t, std::uint64_t>, Nanoseconds> presence_times_;
   std::map<std::uint64_t, JobRecord> jobs_;
   std::map<std::uint64_t, Nanoseconds> launch_times_;      // By launcher.
   std::map<std::uint64_t, std::uint64_t> loaded_job_ids_;  // By incarnation.

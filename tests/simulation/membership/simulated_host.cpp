@@ -212,7 +212,9 @@ AgentCoreOptions SimulatedHost::make_core_options() {
       .launcher_id = command_.launcher_id,
       .force_new_job = command_.force_new_job,
       .store_state = std::bind_front(&SimulatedHost::begin_store, this),
-      .finish_store = std::bind_front(&SimulatedHost::finish_store, this)};
+      .finish_store = std::bind_front(&SimulatedHost::finish_store, this),
+      .begin_disk_check = std::bind_front(&SimulatedHost::begin_disk_check, this),
+      .finish_disk_check = std::bind_front(&SimulatedHost::finish_disk_check, this)};
   formation.missing_host_timeout_ns = job.get_program().start_timeout_ns;
   for (int host_id = 1; command_.contact_port == 1 && host_id < job.get_program().rendezvous_count; ++host_id) {
     formation.contacts.push_back({.port = SimulatedJob::get_port(host_id)});
@@ -408,7 +410,7 @@ Nanoseconds SimulatedHost::on_tick() {
   Nanoseconds deadline = std::min(
       {overlay_deadline, termination_.get_next_deadline(), requests_.get_next_deadline(), core_.get_next_deadline()});
   for (const auto& [rank, state] : ranks_) deadline = std::min(deadline, state.wake_time);
-  return deadline;
+  return now < disk_check_end_time_ ? std::min(deadline, disk_check_end_time_) : deadline;
 }
 
 void SimulatedHost::kill_rank() {
@@ -448,6 +450,16 @@ void SimulatedHost::report_output(OutputReport report) {
   job_.wake_agent(command_.port);
 }
 
+void SimulatedHost::begin_disk_check(Nanoseconds now, std::vector<std::uint64_t> disk_ids) {
+  missing_disk_ids_ = std::move(disk_ids);
+  std::erase(missing_disk_ids_, memory_.disk_id);
+  disk_check_end_time_ = add_duration(now, disk_check_duration_ns_);
+}
+
+std::optional<std::vector<std::uint64_t>> SimulatedHost::finish_disk_check() {
+  return job_.get_time() >= disk_check_end_time_ ? std::optional(missing_disk_ids_) : std::nullopt;
+}
+
 void SimulatedHost::follow_requests() {
   for (const RankReply& reply : requests_.take_replies(job_.get_time())) {
     const OutputReport report = std::exchange(pending_report_, std::nullopt).value();
@@ -484,7 +496,7 @@ void SimulatedHost::end_ranks(const JobOutcome& result) {
 void SimulatedHost::report_to_checker() {
   JobChecker& checker = job_.get_checker();
   const Membership* const membership = get_membership();
-  checker.record_running_launcher(job_.get_time(), command_.launcher_id);
+  checker.record_present_disk(job_.get_time(), get_storage_host());
   if (membership != nullptr) {
     for (const int rank : std::exchange(completed_ranks_, {}))
       checker.record_rank_completion(job_.get_time(), membership->job_id, rank);

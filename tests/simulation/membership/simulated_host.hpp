@@ -21,6 +21,7 @@ struct LauncherMemory {
   std::set<int> succeeded_ranks;
   bool were_ranks_signalled = false;
   std::optional<std::string> declaration;
+  std::uint64_t disk_id = 1;  // Of the disk for output.
 };
 
 struct HostCommand {
@@ -51,6 +52,12 @@ class SimulatedHost final : public NetworkAgent, private AgentPlatform, private 
   void request_stop();
   // A rank raises LoopSignal::kDiskFailure, and calls recover().
   void fail_disk();
+  // The launcher keeps running, and gets an empty disk for output.
+  void replace_disk() { ++memory_.disk_id; }
+  void set_disk_check_duration(Nanoseconds duration_ns) { disk_check_duration_ns_ = duration_ns; }
+  [[nodiscard]] StorageHost get_storage_host() const {
+    return {get_peer().host_id, command_.launcher_id, memory_.disk_id};
+  }
   [[nodiscard]] AgentCore& get_core() { return core_; }
   // The ranks compute without a call until end_ranks.
   void pause_ranks();
@@ -124,6 +131,8 @@ class SimulatedHost final : public NetworkAgent, private AgentPlatform, private 
   void end_process(const RankExit& rank_exit);
   void kill_process(int rank, int signal);
   void assign_ranks(const std::vector<int>& ranks);
+  void begin_disk_check(Nanoseconds now, std::vector<std::uint64_t> disk_ids);
+  std::optional<std::vector<std::uint64_t>> finish_disk_check();
   void follow_requests();
   void report_to_checker();
   void exit_launcher(const HostExit& exit);
@@ -159,7 +168,10 @@ class SimulatedHost final : public NetworkAgent, private AgentPlatform, private 
   bool may_start_ranks_ = true;
   std::optional<OutputReport> pending_report_;
   bool has_failed_disk_ = false;
-  DurableState pending_state_;  // It is lost if the agent ends before store_end_time_.
+  Nanoseconds disk_check_duration_ns_ = 1'000'000;
+  Nanoseconds disk_check_end_time_ = kNever;
+  std::vector<std::uint64_t> missing_disk_ids_;  // When that check began.
+  DurableState pending_state_;                   // It is lost if the agent ends before store_end_time_.
   Nanoseconds store_end_time_ = 0;
   std::vector<LinkProbe> received_probes_;
   std::vector<int> completed_ranks_;  // Until the host has a job to report them for.

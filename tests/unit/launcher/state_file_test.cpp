@@ -79,11 +79,13 @@ protocol::DurableState make_version_3_state() {
   return state;
 }
 
-protocol::DurableState make_complete_state() {
+protocol::DurableState make_state_with_output(std::uint64_t disk_id) {
   protocol::DurableState state = make_version_3_state();
-  state.membership.value().outputs.add_report({34, "/output", CopyTable({{{0, 35}, {1, 30}}})});
+  state.membership.value().outputs.add_report({34, "/output", CopyTable({{{0, 35, disk_id}, {1, 30}}})});
   return state;
 }
+
+protocol::DurableState make_complete_state() { return make_state_with_output(36); }
 
 class StateFileTest : public testing::Test {
  public:
@@ -104,14 +106,22 @@ TEST_F(StateFileTest, TheNextLauncherLoadsTheLatestState) {
 }
 
 // If this fails, increase kFormatVersion and store a file of the new version.
-TEST_F(StateFileTest, AStoredFileOfFormatVersion4KeepsItsMeaning) {
+TEST_F(StateFileTest, AStoredFileOfFormatVersion5KeepsItsMeaning) {
   const StateFile file = open_file();
-  fs::copy_file(RANKSCAN_SOURCE_DIRECTORY "/tests/unit/launcher/stored/version-4.state", file.get_path());
+  fs::copy_file(RANKSCAN_SOURCE_DIRECTORY "/tests/unit/launcher/stored/version-5.state", file.get_path());
   protocol::DurableState expected = make_complete_state();
   const std::vector<std::byte> encoded = encode_fields(expected);
   EXPECT_THAT(test::read_file(file.get_path()),
               testing::EndsWith(std::string(reinterpret_cast<const char*>(encoded.data()), encoded.size())));
   expected.revoke_votes();  // The file is a copy.
+  EXPECT_EQ(encode_fields(file.load_state()), encode_fields(expected));
+}
+
+TEST_F(StateFileTest, AStoredFileOfFormatVersion4KeepsItsMeaning) {
+  const StateFile file = open_file();
+  fs::copy_file(RANKSCAN_SOURCE_DIRECTORY "/tests/unit/launcher/stored/version-4.state", file.get_path());
+  protocol::DurableState expected = make_state_with_output(StorageHost::kNoDisk);
+  expected.revoke_votes();
   EXPECT_EQ(encode_fields(file.load_state()), encode_fields(expected));
 }
 
