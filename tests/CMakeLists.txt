@@ -12,6 +12,7 @@ add_subdirectory(fuzz)
 add_subdirectory(bindings)
 add_subdirectory(history)
 add_subdirectory(process)
+add_subdirectory(parquet)
 
 # tests/unit mirrors src/ and apps/.
 # Each directory tests/unit/NAME becomes the executable NAME_tests, whose tests have the label NAME.

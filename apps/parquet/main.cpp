@@ -7,12 +7,18 @@
 #include <stdexcept>
 #include <string_view>
 
+#include "parquet/input_modes.hpp"
+
 namespace {
 
 void run_mode(std::span<char*> arguments) {
   const std::string_view mode = arguments.empty() ? "" : arguments.front();
   if (mode == "version") {
     std::cout << "Arrow " << arrow::GetBuildInfo().version_string;
+  } else if (mode == "describe") {
+    rankscan::parquet_helper::describe_input_file(arguments.subspan(1));
+  } else if (mode == "read") {
+    rankscan::parquet_helper::read_input_file(arguments.subspan(1));
   } else {
     throw std::invalid_argument("this program is started by the rankscan command of the same version");
   }

@@ -149,6 +149,23 @@ void add_default_date(const Schema& schema, FileLayout& layout) {
   }
 }
 
+void bind_file_columns(const std::string& path, const Schema& schema, FileLayout& layout) {
+  Row names = layout.shape.names;
+  for (PathSegment& segment : parse_path_segments(path)) {
+    // Some writers repeat the partition columns in their files.
+    if (find_columns(layout.shape.names, segment.name, false).empty()) {
+      names.push_back(std::move(segment.name));
+      layout.path_values.push_back(std::move(segment.value));
+    }
+  }
+  try {
+    layout.binding = bind_columns(names, schema);
+  } catch (const InputError& error) {
+    throw_line_error(layout.header_line, error.what());
+  }
+  add_default_date(schema, layout);
+}
+
 void add_sample_values(const std::vector<Row>& rows, ColumnBinding& binding) {
   for (const Row& row : rows) {
     for (std::size_t index = 0; index < row.size(); ++index) {
@@ -200,26 +217,30 @@ FileLayout detect_layout(std::string_view head, const std::string& path, const S
                      schema.comment_prefix, schema.trailer},
                     start.first_row_position.line,
                     has_header ? start.second_row_position : start.first_row_position};
-  Row names = layout.shape.names;
-  for (PathSegment& segment : parse_path_segments(path)) {
-    // Some writers repeat the partition columns in their files.
-    if (find_columns(layout.shape.names, segment.name, false).empty()) {
-      names.push_back(std::move(segment.name));
-      layout.path_values.push_back(std::move(segment.value));
-    }
-  }
-  try {
-    layout.binding = bind_columns(names, schema);
-  } catch (const InputError& error) {
-    throw_line_error(layout.header_line, error.what());
-  }
-  add_default_date(schema, layout);
+  bind_file_columns(path, schema, layout);
   if (schema.header_line.value_or(0) == 0) {
     check_titles(start, layout, schema);
   }
   const std::vector<Row> rows = read_sample_rows(head, layout);
   add_sample_values(rows, layout.binding);
   layout.numbers = detect_number_syntax(rows, layout, schema);
+  layout.times = detect_time_syntax(rows, layout.binding, schema);
+  return layout;
+}
+
+FileLayout make_typed_layout(std::vector<std::string> names, const std::vector<bool>& is_temporal,
+                             std::string_view sample_rows, const std::string& path, const Schema& schema) {
+  FileLayout layout{.dialect = {.counts_quoted_lines = false},
+                    .shape = {.names = std::move(names), .comment_prefix = schema.comment_prefix.value_or("")},
+                    .header_line = 1};
+  bind_file_columns(path, schema, layout);
+  for (std::size_t index = 0; index < is_temporal.size(); ++index) {
+    if (is_temporal[index]) layout.binding.columns[index].declaration.time_format.clear();
+  }
+  const std::vector<Row> rows = read_sample_rows(sample_rows, layout);
+  add_sample_values(rows, layout.binding);
+  // No sample of a text column may change the separator, under which typed numbers are written.
+  layout.numbers = {layout.dialect.delimiter, schema.decimal_separator, {}};
   layout.times = detect_time_syntax(rows, layout.binding, schema);
   return layout;
 }

@@ -28,4 +28,9 @@ struct FileLayout {
 // Columns may be unknown, and roles missing. Throws InputError, without the file's name.
 [[nodiscard]] FileLayout detect_layout(std::string_view head, const std::string& path, const Schema& schema);
 
+// The same for a file with typed columns, whose rows become text with commas and without a header, as `sample_rows`
+// are.
+[[nodiscard]] FileLayout make_typed_layout(std::vector<std::string> names, const std::vector<bool>& is_temporal,
+                                           std::string_view sample_rows, const std::string& path, const Schema& schema);
+
 }  // namespace rankscan::replay::csv

@@ -20,8 +20,8 @@ constexpr std::string_view kNullPartition = "__HIVE_DEFAULT_PARTITION__";
 bool is_marker(const fs::path& path) {
   const std::string name = path.filename().string();
   return name == kSuccessMarker || name == "lost+found" || name == ".DS_Store" || name == ".snapshot" ||
-         name.starts_with("_committed_") || name.starts_with("_started_") ||
-         (name.starts_with('.') && name.ends_with(".crc"));
+         name == "_metadata" || name == "_common_metadata" || name.starts_with("_committed_") ||
+         name.starts_with("_started_") || (name.starts_with('.') && name.ends_with(".crc"));
 }
 
 // Looks beside the file, and above its partition directories.

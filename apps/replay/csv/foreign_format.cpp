@@ -19,8 +19,7 @@ struct ForeignFormat {
 };
 
 constexpr std::string_view kIconvCommand = "iconv -f UTF-16 -t UTF-8 FILE";
-constexpr std::array<ForeignFormat, 10> kForeignFormats{{
-    {"a Parquet file", "PAR1\x15", R"sh(duckdb -csv -nullvalue '' -c "FROM read_parquet('FILE')")sh"},
+constexpr std::array<ForeignFormat, 9> kForeignFormats{{
     {"an Arrow file", "ARROW1",
      R"sh(python3 -c "import sys; from pyarrow import csv, ipc; csv.write_csv(ipc.open_file('FILE').read_all(), sys.stdout.buffer)")sh"},
     {"an Arrow stream", "\xFF\xFF\xFF\xFF",
@@ -48,6 +47,9 @@ bool is_spreadsheet(std::string_view start) {
 void check_is_text(std::string_view start) {
   if (is_spreadsheet(start)) {
     throw InputError("the file is a spreadsheet; save it as CSV in UTF-8");
+  }
+  if (is_parquet_file(start)) {
+    throw InputError("Parquet is read only as a trade file that is neither compressed as a whole nor a pipe");
   }
   const bool has_nul = start.find('\0') != std::string_view::npos;
   for (const ForeignFormat& format : kForeignFormats) {

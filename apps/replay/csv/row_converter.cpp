@@ -316,10 +316,8 @@ void RowConverter::note_unterminated_row(std::string_view row_text, std::size_t 
     return;
   }
   const BoundColumn& column = binding_.columns[field_count - 1];
-  const RoleSet roles = column.declaration.roles;
-  const bool is_unread = (roles.empty() || roles == RoleSet{Role::kIgnore}) && column.filters.empty() &&
-                         !column.declaration.allowed_values && binding_.netted_account_column != field_count - 1;
-  if (!is_unread) {
+  // A column without a name and a role is the empty one after a trailing delimiter.
+  if (binding_.is_column_read(field_count - 1) && (column.has_name || !column.declaration.roles.empty())) {
     summary.unterminated_column = column.name;
   }
 }

@@ -8,6 +8,8 @@
 
 #include "replay/csv/chunker.hpp"
 #include "replay/csv/file_layout.hpp"
+#include "replay/csv/foreign_format.hpp"
+#include "replay/csv/parquet_file.hpp"
 #include "replay/input/input_error.hpp"
 #include "replay/input/text.hpp"
 #include "replay/schema/code_reader.hpp"
@@ -61,14 +63,25 @@ void add_file(const InputFile& file, const Schema& syntax, Draft& draft) {
   if (head.empty() && file.may_be_empty) {
     return;
   }
-  const csv::FileLayout layout = csv::detect_layout(head, file.path, syntax);
+  std::optional<ParquetFile> parquet_file;
+  if (is_parquet_file(head) && !stream.is_compressed() && std::filesystem::is_regular_file(file.path)) {
+    parquet_file.emplace(stream.get_file());
+  }
+  const csv::FileLayout layout =
+      parquet_file ? parquet_file->detect_layout(file.path, syntax) : csv::detect_layout(head, file.path, syntax);
+  const std::unique_ptr<ParquetRowReader> parquet_rows =
+      parquet_file ? parquet_file->open_range({0, UINT64_MAX}, nullptr, '.') : nullptr;
+  const auto read_rows = [&](std::string& text) {
+    if (parquet_rows) return parquet_rows->read_rows(text);
+    csv::read_stream_rows(stream, kChunkBytes, layout.dialect.escape, text);
+  };
   const std::vector<std::size_t> indices = add_columns(layout.binding, draft);
   ++draft.file_count;
   draft.has_header = layout.shape.has_header;
   stream.skip_peeked_bytes(layout.data_start.offset);
   csv::ParseState state{layout.data_start.line};
   csv::Fields fields;
-  for (std::string text; csv::read_stream_rows(stream, kChunkBytes, layout.dialect.escape, text), !text.empty();) {
+  for (std::string text; read_rows(text), !text.empty();) {
     csv::Tokenizer tokenizer(text, layout.dialect, state.line);
     try {
       while (tokenizer.read_row(fields)) {

@@ -94,7 +94,7 @@ bool Tokenizer::read_row(Fields& fields) {
       quote_count != consumed_quote_count_) {
     unquote_fields(fields, quote_count - consumed_quote_count_);
     consumed_quote_count_ = quote_count;
-    next_line_ += has_quoted_line_end_ ? count_line_ends(row_text_) : 0;
+    next_line_ += has_quoted_line_end_ && dialect_.counts_quoted_lines ? count_line_ends(row_text_) : 0;
   }
   if (row_text_.size() > kMaxRowBytes) {
     throw InputError(fmt::format("the row is longer than {} bytes", kMaxRowBytes));

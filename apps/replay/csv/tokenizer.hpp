@@ -18,6 +18,7 @@ struct Dialect {
   Escape escape = Escape::kDouble;
   // With Escape::kNone. Unless that was declared, a field that begins with a quote disproves it.
   bool allows_leading_quote = false;
+  bool counts_quoted_lines = true;  // Otherwise a line is a row.
 };
 
 using Fields = std::vector<std::string_view>;

@@ -51,7 +51,7 @@ class Turnstile {
 
 struct Chunk {
   std::uint64_t index = 0;
-  csv::ByteRange bytes;  // If the file is divisible.
+  csv::ByteRange bytes;  // If it is read by its offsets.
   std::string_view text;
   std::exception_ptr error;  // Of reading. It is thrown in the chunk's turn, after any error of an earlier row.
 };
@@ -78,10 +78,16 @@ class TradeParser::Pipeline {
         file_index_(file_index),
         handlers_(handlers),
         unclaimed_(source.get_data_bytes(range)),
-        is_exhausted_(source.is_divisible() && unclaimed_.begin == unclaimed_.end),
+        is_exhausted_(source.parquet_file_ ? source.parquet_file_->count_rows(unclaimed_) == 0
+                                           : source.is_divisible() && unclaimed_.begin == unclaimed_.end),
         quote_state_(range.context.quote_state),
         state_(state),
-        is_line_estimated_(is_line_estimated) {}
+        is_line_estimated_(is_line_estimated && reads_offsets()) {
+    if (source.parquet_file_ && !is_exhausted_) {
+      parquet_rows_ = source.parquet_file_->open_range(unclaimed_, &layout_.binding,
+                                                       parser.schema_.decimal_separator.value_or('.'));
+    }
+  }
 
   // Returns the InputError of the file, or null. Passes on what a handler throws.
   std::exception_ptr run() {
@@ -97,6 +103,9 @@ class TradeParser::Pipeline {
   }
 
  private:
+  // Whether the threads read the chunks by their offsets, and not from one stream.
+  [[nodiscard]] bool reads_offsets() const noexcept { return source_.is_divisible() && !source_.parquet_file_; }
+
   // `start_workers` is called if the range has a second chunk, so that a small file starts no thread.
   void run_worker(std::uint32_t index, std::function<void()> start_workers) {
     Worker& worker = parser_.workers_[index];
@@ -105,7 +114,7 @@ class TradeParser::Pipeline {
       if (start_workers && !is_exhausted_) std::exchange(start_workers, {})();
       worker.batch.parser_index = index;
       worker.batch.file_index = file_index_;
-      if (source_.is_divisible()) read_range_rows(*chunk, worker);
+      if (reads_offsets()) read_range_rows(*chunk, worker);
       const std::optional<csv::ParseState> state = try_parse_alone(chunk->text, converter, worker.batch);
       const auto finish = [&] {
         try {
@@ -139,7 +148,7 @@ class TradeParser::Pipeline {
     if (is_exhausted_ || consumer_turnstile_.is_cancelled()) return std::nullopt;
     Chunk chunk{chunk_count_++};
     const std::size_t chunk_bytes = parser_.options_.chunk_bytes;
-    if (source_.is_divisible()) {
+    if (reads_offsets()) {
       const std::uint64_t end = std::min(unclaimed_.begin + chunk_bytes, unclaimed_.end);
       chunk.bytes = {std::exchange(unclaimed_.begin, end), end};
       is_exhausted_ = end == unclaimed_.end;
@@ -147,8 +156,13 @@ class TradeParser::Pipeline {
     }
     is_exhausted_ = true;
     chunk.error = capture_error([&] {
-      csv::read_stream_rows(*source_.stream_, chunk_bytes, layout_.dialect.escape, worker.stream_rows);
-      is_exhausted_ = source_.stream_->peek_text(1).empty();
+      if (parquet_rows_) {
+        parquet_rows_->read_rows(worker.stream_rows);
+        is_exhausted_ = worker.stream_rows.empty();
+      } else {
+        csv::read_stream_rows(*source_.stream_, chunk_bytes, layout_.dialect.escape, worker.stream_rows);
+        is_exhausted_ = source_.stream_->peek_text(1).empty();
+      }
       chunk.text = worker.stream_rows;
     });
     return chunk;
@@ -205,7 +219,8 @@ class TradeParser::Pipeline {
   std::uint32_t file_index_;
   const BatchHandlers& handlers_;
 
-  std::mutex source_mutex_;  // Guards the next three members, and the stream.
+  std::mutex source_mutex_;  // Guards the next four members, and the stream.
+  std::unique_ptr<ParquetRowReader> parquet_rows_;
   csv::ByteRange unclaimed_;
   bool is_exhausted_;
   std::uint64_t chunk_count_ = 0;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <filesystem>
 
+#include "replay/csv/foreign_format.hpp"
 #include "replay/csv/row_converter.hpp"
 #include "replay/input/input_error.hpp"
 #include "replay/input/text.hpp"
@@ -47,12 +48,16 @@ TradeSource::TradeSource(InputFile file, const Schema& schema,
 }
 
 void TradeSource::read_header(std::string_view head) {
-  layout_ = std::make_shared<const csv::FileLayout>(csv::detect_layout(head, file_.path, schema_));
+  if (is_parquet_file(head) && is_regular_file_ && !stream_->is_compressed())
+    parquet_file_.emplace(stream_->get_file());
+  layout_ = std::make_shared<const csv::FileLayout>(parquet_file_ ? parquet_file_->detect_layout(file_.path, schema_)
+                                                                  : csv::detect_layout(head, file_.path, schema_));
   try {
     check_binding(layout_->binding, schema_);
   } catch (const InputError& error) {
     csv::throw_line_error(layout_->header_line, error.what());
   }
+  if (parquet_file_) parquet_file_->check_column_types(layout_->binding);
   const std::uint64_t size = is_regular_file_ ? stream_->get_file().get_size() : 0;
   if (!stream_->is_compressed() && size >= head.size()) {
     size_ = size;
@@ -87,6 +92,7 @@ csv::ByteRange TradeSource::get_data_bytes(const FileRange& range) const {
 }
 
 RangeScan TradeSource::scan_range(const FileRange& range) const {
+  if (parquet_file_) return {.line_count = parquet_file_->count_rows(get_data_bytes(range))};
   RangeScan scan;
   csv::RangeReader reader;
   try {

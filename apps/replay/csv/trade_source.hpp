@@ -14,6 +14,7 @@
 #include "replay/csv/chunker.hpp"
 #include "replay/csv/file_layout.hpp"
 #include "replay/csv/file_list.hpp"
+#include "replay/csv/parquet_file.hpp"
 #include "replay/csv/parse_state.hpp"
 #include "replay/input/input_error.hpp"
 
@@ -112,6 +113,7 @@ class TradeSource {
   bool is_regular_file_ = false;
   std::unique_ptr<InputStream> stream_;
   std::optional<std::uint64_t> size_;  // If it is divisible.
+  std::optional<ParquetFile> parquet_file_;
   std::shared_ptr<const csv::FileLayout> layout_;
 };
 

@@ -148,6 +148,13 @@ bool BoundColumn::is_unknown() const noexcept {
          std::ranges::all_of(filters, &RowFilter::is_excluding);
 }
 
+bool ColumnBinding::is_column_read(std::size_t index) const noexcept {
+  const BoundColumn& column = columns[index];
+  return column.declaration.roles != RoleSet{Role::kIgnore} || !column.filters.empty() ||
+         column.declaration.allowed_values || index == netted_account_column ||
+         std::ranges::count(superseded_columns, index, &std::pair<std::size_t, Role>::first) > 0;
+}
+
 std::vector<std::size_t> find_columns(std::span<const std::string> names, std::string_view name, bool prefers_number) {
   const auto find_all = [&](const auto& matches) {
     std::vector<std::size_t> indices;

@@ -43,6 +43,8 @@ struct ColumnBinding {
   [[nodiscard]] std::size_t get_column(Role role) const noexcept {
     return get_columns(role).empty() ? kNoColumn : get_columns(role).front();
   }
+  // Whether a value of the column can change a result or fail a check.
+  [[nodiscard]] bool is_column_read(std::size_t index) const noexcept;
 };
 
 // The indices of the columns that `name` selects: those with exactly that name, or else with the same letters and

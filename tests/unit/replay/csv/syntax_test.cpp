@@ -96,7 +96,6 @@ TEST(SyntaxTest, EnforcesTheLimits) {
 TEST(SyntaxTest, RefusesFilesThatAreNoText) {
   expect_error("", "the file is empty");
   expect_error(std::string("\xFF\xFEs\0y\0", 6), "UTF-16");
-  expect_error(std::string("PAR1\x15\0", 6), "Parquet");
 }
 
 TEST(TitleTest, AnEventOrAnotherTableIsNoTitle) {

@@ -106,7 +106,6 @@ TEST(FileFormats, ReadsAZstdFrameWithALongWindow) {
 TEST(FileFormats, NamesAForeignFormatAndACommandThatPipesItIn) {
   const std::string rest(600, '\0');
   for (const auto& [start, name, command] : std::vector<std::array<std::string, 3>>{
-           {"PAR1\x15", "a Parquet file", "<(duckdb "},
            {"ARROW1", "an Arrow file", "ipc.open_file"},
            {"\xFF\xFF\xFF\xFF", "an Arrow stream", "ipc.open_stream"},
            {"PK\3\4", "a zip archive", "<(unzip -p FILE)"},
@@ -117,6 +116,7 @@ TEST(FileFormats, NamesAForeignFormatAndACommandThatPipesItIn) {
     expect_message(start + rest, name);
     expect_message(compress_gzip(start + rest), command);
   }
+  expect_message(compress_gzip("PAR1\x15" + rest), "Parquet is read only");
 }
 
 TEST(FileFormats, ARepeatedFileIsRefusedInEveryFormat) {

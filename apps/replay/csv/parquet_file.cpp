@@ -1,0 +1,115 @@
+#include "replay/csv/parquet_file.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <span>
+#include <system_error>
+
+#include "replay/input/input_error.hpp"
+#include "replay/input/text.hpp"
+
+namespace rankscan::replay {
+namespace {
+
+using parquet_input::ColumnType;
+using parquet_input::ColumnUse;
+using parquet_input::FrameKind;
+
+constexpr RoleSet kNumberRoles{Role::kQuantity, Role::kPrice,  Role::kMultiplier,
+                               Role::kFee,      Role::kAmount, Role::kCharge};
+
+std::unique_ptr<ParquetRowReader> start_helper(const std::vector<std::string>& arguments) {
+  try {
+    return std::make_unique<ParquetRowReader>(arguments);
+  } catch (const std::system_error&) {
+    check_parquet_helper();  // Its message says how to get the program.
+    throw;
+  }
+}
+
+}  // namespace
+
+std::optional<FrameKind> ParquetRowReader::read_frame(std::string& payload) {
+  parquet_input::FrameHeader header;
+  const std::size_t header_bytes = helper_.read_bytes(std::as_writable_bytes(std::span(&header, 1)));
+  payload.resize(header_bytes == sizeof(header) ? header.payload_bytes : 0);
+  if (header_bytes == 0) return std::nullopt;
+  if (header_bytes + helper_.read_bytes(std::as_writable_bytes(std::span(payload))) !=
+      sizeof(header) + payload.size()) {
+    throw std::runtime_error("the output of rankscan-parquet ends within a frame");
+  }
+  if (header.kind == FrameKind::kError) {
+    throw InputError(fmt::format("the Parquet file cannot be read, and may be truncated or corrupt: {}", payload));
+  }
+  return header.kind;
+}
+
+void ParquetRowReader::read_rows(std::string& rows) {
+  if (read_frame(rows).value_or(FrameKind::kRows) != FrameKind::kRows) {
+    throw std::runtime_error("rankscan-parquet has sent another frame in place of rows");
+  }
+}
+
+ParquetFile::ParquetFile(const File& file) : descriptor_path_(file.get_descriptor_path()), size_(file.get_size()) {
+  const std::unique_ptr<ParquetRowReader> reader = start_helper({"describe", descriptor_path_});
+  std::string payload;
+  while (const std::optional<FrameKind> kind = reader->read_frame(payload)) {
+    if (kind == FrameKind::kColumn) {
+      types_.push_back(static_cast<ColumnType>(payload.at(0)));
+      names_.emplace_back(trim_field(std::string_view(payload).substr(1)));
+    } else if (kind == FrameKind::kRowGroup) {
+      first_rows_.push_back(first_rows_.back() + load_short_text(payload));
+    } else {
+      sample_rows_ += payload;
+    }
+  }
+}
+
+csv::FileLayout ParquetFile::detect_layout(const std::string& path, const Schema& schema) const {
+  std::vector<bool> is_temporal;
+  for (const ColumnType type : types_) is_temporal.push_back(type == ColumnType::kTemporal);
+  return csv::make_typed_layout(names_, is_temporal, sample_rows_, path, schema);
+}
+
+void ParquetFile::check_column_types(const ColumnBinding& binding) const {
+  for (std::size_t index = 0; index < types_.size(); ++index) {
+    const std::string name = quote_value(binding.columns[index].name);
+    if (types_[index] == ColumnType::kUnsupported && binding.is_column_read(index)) {
+      throw InputError(fmt::format(
+          "column {} is a list, a map or of another type that has no text; cast it, or pass --ignore-column", name));
+    }
+    if (types_[index] == ColumnType::kShortFloat && binding.is_column_read(index) &&
+        binding.columns[index].declaration.roles != RoleSet{Role::kKeep}) {
+      throw InputError(fmt::format(
+          "column {} has 32-bit floats, which round a value to about 7 digits; write it as DECIMAL or DOUBLE", name));
+    }
+  }
+}
+
+std::size_t ParquetFile::find_row_group(std::uint64_t offset) const {
+  const auto begins_earlier = [&](std::uint64_t first_row) {
+    return __uint128_t{first_row} * size_ < __uint128_t{offset} * first_rows_.back();
+  };
+  const auto groups = std::span(first_rows_).first(first_rows_.size() - 1);
+  return std::ranges::partition_point(groups, begins_earlier) - groups.begin();
+}
+
+std::uint64_t ParquetFile::count_rows(csv::ByteRange range) const {
+  return first_rows_[find_row_group(range.end)] - first_rows_[find_row_group(range.begin)];
+}
+
+std::unique_ptr<ParquetRowReader> ParquetFile::open_range(csv::ByteRange range, const ColumnBinding* binding,
+                                                          char decimal_separator) const {
+  std::string uses;
+  for (std::size_t index = 0; index < types_.size(); ++index) {
+    const bool is_read =
+        types_[index] != ColumnType::kUnsupported && (binding == nullptr || binding->is_column_read(index));
+    const bool is_number = binding != nullptr && binding->columns[index].declaration.roles.intersects(kNumberRoles);
+    uses += static_cast<char>(!is_read ? ColumnUse::kUnread : is_number ? ColumnUse::kNumber : ColumnUse::kText);
+  }
+  return start_helper({"read", descriptor_path_, std::to_string(find_row_group(range.begin)),
+                       std::to_string(find_row_group(range.end)), uses, std::string(1, decimal_separator)});
+}
+
+}  // namespace rankscan::replay

@@ -1,0 +1,37 @@
+// What rankscan-parquet sends when it reads a trade file. Rows travel as CSV text, so that one parser defines their
+// meaning. The output is a sequence of frames, each a FrameHeader and its payload.
+//
+//   describe PATH                                 kColumn for each column, kRowGroup for each group, kRows for a sample
+//   read PATH FIRST_GROUP END_GROUP USES SEPARATOR   kRows. USES has a ColumnUse for each column.
+#pragma once
+
+#include <cstdint>
+
+namespace rankscan::replay::parquet_input {
+
+enum class FrameKind : std::uint32_t {
+  kColumn,    // A ColumnType, and the name.
+  kRowGroup,  // The row count, as a std::uint64_t.
+  kRows,      // Whole rows, with commas, doubled quotes and line feeds.
+  kError,     // Why the file cannot be read. It is the last frame.
+};
+
+struct FrameHeader {
+  FrameKind kind = FrameKind::kError;
+  std::uint32_t payload_bytes = 0;
+};
+
+enum class ColumnType : char {
+  kOther = 'o',
+  kTemporal = 't',     // Written as in ISO 8601.
+  kShortFloat = 'f',   // Of 32 bits.
+  kUnsupported = 'u',  // Such as a list. Its values are not read.
+};
+
+enum class ColumnUse : char {
+  kUnread = 'u',  // Each value is a dash.
+  kText = 't',
+  kNumber = 'n',  // A typed number has the separator, and a text that is exact or has too many decimals.
+};
+
+}  // namespace rankscan::replay::parquet_input
