@@ -20,7 +20,7 @@ BatchScanner::BatchScanner(Communicator& communicator, const BlockOperator& oper
       can_scan_blocks_(communicator.find_max_batch_count({.operation = view_, .concurrency = kMaxBatchesInFlight}) >
                        0) {
   // A leader that combined long dense vectors alone would lose the pipelining of ordinary calls.
-  if (operation.is_sparse() || (can_scan_blocks_ && lane_.get_geometry().max_rank_count > 1)) {
+  if (operation.has_variable_blocks() || (can_scan_blocks_ && lane_.get_geometry().max_rank_count > 1)) {
     scope_ = view_.is_exact ? BatchScope::kLane : BatchScope::kLedRanks;
   }
   max_batch_length_ = lane_.find_max_batch_count(make_batch(0, kMaxBatchesInFlight), scope_);
@@ -54,7 +54,8 @@ BatchScanner::BatchScanner(Communicator& communicator, const BlockOperator& oper
 }
 
 bool BatchScanner::should_chain(std::uint64_t step_count, int concurrency, detail::BatchPlanning planning) const {
-  return view_.is_exact && lane_.should_chain(make_batch(step_count, concurrency), scope_, planning);
+  return operation_.get_vector_operator().is_exact &&
+         lane_.should_chain(make_batch(step_count, concurrency), scope_, planning);
 }
 
 // The block operator, with checks of the budget in between.
@@ -99,9 +100,21 @@ void BatchScanner::scan_long_block(const InputWriter& write_input) {
   std::byte* const total = input + operation_.get_block_bytes();
   write_input({input, operation_.get_block_bytes()});
   BlockHeader& header = *new (total) BlockHeader(get_header(input));
-  if (!header.has_vector()) {
-    operation_.initialize_block(header.step, input);
+  if (!header.has_vector()) operation_.initialize_block(header.step, input);
+  if (operation_.has_tree_nodes()) {
+    scan_tree_nodes(communicator_, operation_, input, total);
+  } else {
+    scan_long_vector(input, total);
   }
+  const auto header_operator = make_operator("step-header", BlockHeader{}, &BlockOperator::combine_headers);
+  BlockHeader flags = header;
+  communicator_.all_reduce({&flags, 1}, {&flags, 1}, header_operator).throw_if_failed();
+  flags.form = header.form;
+  flags.sparse_count = header.sparse_count;
+  header = flags;
+}
+
+void BatchScanner::scan_long_vector(std::byte* input, std::byte* total) {
   OperatorView view = operation_.get_vector_operator();
   if (view.can_fail) {
     view.apply = &combine_segments;
@@ -121,8 +134,6 @@ void BatchScanner::scan_long_block(const InputWriter& write_input) {
               .operation = view})
         .throw_if_failed();
   }
-  const auto header_operator = make_operator("step-header", BlockHeader{}, &BlockOperator::combine_headers);
-  communicator_.all_reduce({&header, 1}, {&header, 1}, header_operator).throw_if_failed();
 }
 
 // A segment has no header, so an exception sets the flag of this rank's total. The scan continues with valid elements

@@ -52,6 +52,7 @@ class BatchScanner {
  private:
   [[nodiscard]] Batch make_batch(std::uint64_t step_count, int concurrency) const;
   void scan_long_block(const InputWriter& write_input);
+  void scan_long_vector(std::byte* input, std::byte* total);
   static void combine_blocks(const void* context, const void* lower, const void* upper, void* result,
                              std::size_t block_count);
   static void combine_segments(const void* context, const void* lower, const void* upper, void* result,

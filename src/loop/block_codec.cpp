@@ -110,9 +110,10 @@ std::size_t BlockCodec::encode_elements(const std::byte* blocks, std::size_t cou
 }
 
 bool BlockCodec::encode_block(const std::byte* block, std::span<std::byte>& output) const noexcept {
-  return remove_prefix(output, zero_codec_.encode_vector({block, sizeof(BlockHeader)}, output)) &&
+  return remove_prefix(output, zero_codec_.encode_vector({block, get_header_bytes()}, output)) &&
          (get_header(block).form != BlockForm::kSparse || encode_indices(operation_, block, output)) &&
-         remove_prefix(output, encoder_.encode_vector(get_stored_bytes(block), output));
+         visit_vectors(block,
+                       [&](Bytes vector) { return remove_prefix(output, encoder_.encode_vector(vector, output)); });
 }
 
 std::size_t BlockCodec::decode_elements(Bytes input, std::size_t count, std::byte* blocks) const {
@@ -133,13 +134,27 @@ std::size_t BlockCodec::decode_elements(Bytes input, std::size_t count, std::byt
   return input.size() - rest.size();
 }
 
+bool BlockCodec::is_header_valid(const std::byte* block) const noexcept {
+  const BlockHeader& header = get_header(block);
+  if (header.form > BlockForm::kNodes) return false;
+  if (!header.has_vector()) return true;
+  if ((header.form == BlockForm::kNodes) != operation_.has_tree_nodes()) return false;
+  if (!operation_.has_tree_nodes()) return operation_.get_stored_count(block) <= operation_.get_element_count();
+  const NodeRange range = get_node_range(block);
+  if (header.is_state || range.begin > range.end || range.end > operation_.get_tree_partition_count()) return false;
+  std::uint32_t node_count = 0;
+  for (std::uint32_t begin = range.begin; begin < range.end; begin += range.get_node_width(begin)) ++node_count;
+  return header.sparse_count == node_count;
+}
+
 bool BlockCodec::decode_block(Bytes& input, std::byte* block) const noexcept {
-  return remove_prefix(input, zero_codec_.decode_vector(input, {block, sizeof(BlockHeader)})) &&
-         get_header(block).form <= BlockForm::kHeaderOnly &&
-         operation_.get_stored_count(block) <= operation_.get_element_count() &&
+  return remove_prefix(input, zero_codec_.decode_vector(input, {block, get_header_bytes()})) &&
+         is_header_valid(block) &&
          (get_header(block).form != BlockForm::kSparse ||
           (operation_.is_sparse() && decode_indices(operation_, input, block))) &&
-         remove_prefix(input, decoder_.decode_vector(input, get_stored_bytes(block)));
+         visit_vectors(block, [&](std::span<std::byte> vector) {
+           return remove_prefix(input, decoder_.decode_vector(input, vector));
+         });
 }
 
 }  // namespace rankscan::loop

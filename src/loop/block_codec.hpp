@@ -27,6 +27,21 @@ class BlockCodec final : public ElementFormat {
   bool encode_block(const std::byte* block, std::span<std::byte>& output) const noexcept;
   bool decode_block(Bytes& input, std::byte* block) const noexcept;
 
+  [[nodiscard]] std::size_t get_header_bytes() const noexcept {
+    return sizeof(BlockHeader) + (operation_.has_tree_nodes() ? sizeof(NodeRange) : 0);
+  }
+  // Calls `visit` with each contiguous run of stored elements, for as long as it returns true.
+  template <typename Byte>
+  bool visit_vectors(Byte* block, const auto& visit) const noexcept {
+    if (get_header(block).form != BlockForm::kNodes) return visit(get_stored_bytes(block));
+    const std::size_t node_count = get_header(block).has_vector() ? get_header(block).sparse_count : 0;
+    for (std::size_t index = 0; index < node_count; ++index) {
+      if (!visit(std::span(operation_.get_node(block, index), operation_.get_vector_bytes()))) return false;
+    }
+    return true;
+  }
+  [[nodiscard]] bool is_header_valid(const std::byte* block) const noexcept;
+
   template <typename Byte>
   [[nodiscard]] std::span<Byte> get_stored_bytes(Byte* block) const noexcept {
     return {operation_.get_vector(block),

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <bit>
 #include <cstddef>
 #include <cstdint>
 
@@ -31,6 +32,7 @@ enum class BlockForm : std::uint8_t {
   kDense,       // All elements.
   kSparse,      // Some elements, with their indices. The others are the identity or, in a state, unknown.
   kHeaderOnly,  // The vector has been omitted, because the receiver does not need it.
+  kNodes,       // A vector for each maximal node of a NodeRange. In a state, the carry precedes them.
 };
 
 struct BlockHeader {
@@ -48,8 +50,9 @@ struct BlockHeader {
   // BlockOperator sets these three, and sparse_count.
   bool absorbs_identity : 1 = false;        // x·identity is x for each element x.
   bool has_neutral_identities : 1 = false;  // Only in a rank's input. See BlockOperator::mark_neutral_identities.
+  bool has_inputs : 1 = false;  // Only while PartitionRunner folds a block: its vector is a product of inputs.
   BlockForm form = BlockForm::kDense;
-  std::uint32_t sparse_count = 0;  // The elements of a sparse block.
+  std::uint32_t sparse_count = 0;  // The elements of a sparse block, or the vectors of a block of nodes.
   // Used in the first block of a batch. In an in-place rank's state with StepLayout::kSeparate, verification_sum is the
   // hash of the state that `apply` must leave.
   BatchSignals signals{};
@@ -66,6 +69,24 @@ static_assert(sizeof(BlockHeader) <= 64, "it takes one cache line of each block"
 }
 [[nodiscard]] inline BlockHeader& get_header(std::byte* block) noexcept {
   return *reinterpret_cast<BlockHeader*>(block);
+}
+
+// The partitions whose inputs a block of nodes combines. It follows the header.
+struct NodeRange {
+  std::uint32_t begin = 0;
+  std::uint32_t end = 0;
+
+  // Of the range's maximal node that begins at `partition`.
+  [[nodiscard]] std::uint32_t get_node_width(std::uint32_t partition) const noexcept {
+    return std::uint32_t{1} << std::countr_zero(partition | std::bit_floor(end - partition));
+  }
+};
+
+[[nodiscard]] inline const NodeRange& get_node_range(const std::byte* block) noexcept {
+  return *reinterpret_cast<const NodeRange*>(block + sizeof(BlockHeader));
+}
+[[nodiscard]] inline NodeRange& get_node_range(std::byte* block) noexcept {
+  return *reinterpret_cast<NodeRange*>(block + sizeof(BlockHeader));
 }
 
 [[nodiscard]] inline BatchSignals combine_signals(const BatchSignals& lower, const BatchSignals& upper) noexcept {

@@ -1,7 +1,9 @@
 #include "loop/block_operator.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <cstring>
+#include <numeric>
 
 #include "base/assert.hpp"
 #include "loop/exception_status.hpp"
@@ -28,14 +30,19 @@ OperatorView remove_promises(OperatorView operation, const ProgramTraits& traits
 }  // namespace
 
 BlockOperator::BlockOperator(const OperatorView& operation, std::size_t vector_bytes, bool is_sparse,
-                             const ProgramTraits& traits)
+                             const ProgramTraits& traits, std::uint32_t tree_partition_count)
     : operation_(operation.is_exact ? operation : remove_promises(operation, traits)),
       sequential_operation_(remove_promises(operation, traits)),
       element_count_(vector_bytes / operation.element_bytes),
       vector_bytes_(vector_bytes),
       alignment_(std::max(operators::kOperandAlignment, operation.element_alignment)),
-      vector_offset_(align_size(sizeof(BlockHeader), alignment_)),
-      index_offset_(vector_offset_ + align_size(vector_bytes, alignment_)),
+      tree_partition_count_(tree_partition_count),
+      // A range has at most two maximal nodes of each width. A state has one of each, and the carry.
+      max_node_count_(2 * std::bit_width(tree_partition_count)),
+      node_bytes_(align_size(vector_bytes, std::lcm(alignment_, operation.element_bytes))),
+      vector_offset_(align_size(sizeof(BlockHeader) + (has_tree_nodes() ? sizeof(NodeRange) : 0), alignment_)),
+      index_offset_(vector_offset_ +
+                    (has_tree_nodes() ? max_node_count_ * node_bytes_ : align_size(vector_bytes, alignment_))),
       index_bytes_(is_sparse ? align_size(element_count_ * sizeof(std::uint32_t), alignment_) : 0),
       block_bytes_(index_offset_ + 2 * index_bytes_) {
   sequential_operation_.identity = nullptr;
@@ -52,13 +59,20 @@ OperatorView BlockOperator::get_view() const noexcept {
           .element_bytes = block_bytes_,
           .element_alignment = alignment_,
           .can_fail = operation_.can_fail,
-          .is_exact = operation_.is_exact,
+          .is_exact = operation_.is_exact || has_tree_nodes(),
           .is_element_wise = true};
 }
 
 [[gnu::hot]] void BlockOperator::initialize_block(std::uint64_t step, std::byte* block) const noexcept {
-  new (block) BlockHeader{.step = step};
-  std::byte* const vector = get_vector(block);
+  new (block) BlockHeader{.step = step, .form = has_tree_nodes() ? BlockForm::kNodes : BlockForm::kDense};
+  if (has_tree_nodes()) {
+    get_node_range(block) = {};
+  } else {
+    fill_with_identity(get_vector(block));
+  }
+}
+
+[[gnu::hot]] void BlockOperator::fill_with_identity(std::byte* vector) const noexcept {
   const std::size_t element_bytes = operation_.element_bytes;
   const auto* const identity = static_cast<const std::byte*>(operation_.identity);
   if (identity == nullptr) {
@@ -107,6 +121,8 @@ OperatorView BlockOperator::get_view() const noexcept {
                                                                        get_header(upper).has_neutral_identities});
     } else if (lower_form == BlockForm::kHeaderOnly || upper_form == BlockForm::kHeaderOnly) {
       header->form = BlockForm::kHeaderOnly;
+    } else if (has_tree_nodes()) {
+      join_nodes(lower, upper, result);
     } else {
       merge_elements(lower, upper, result);
     }
@@ -141,7 +157,9 @@ OperatorView BlockOperator::get_view() const noexcept {
                                             const std::byte* input, std::byte* state) const {
   RANKSCAN_ASSERT(prefix == nullptr || has_elements(prefix));
   new (state) BlockHeader{.step = step, .is_state = true};
-  if (is_sparse() && input != nullptr && get_header(input).form == BlockForm::kSparse) {
+  if (has_tree_nodes()) {
+    seed_node_state(carry, prefix, state);
+  } else if (is_sparse() && input != nullptr && get_header(input).form == BlockForm::kSparse) {
     seed_sparse_state(carry, prefix, input, state);
   } else if (prefix != nullptr && get_header(prefix).is_state) {
     RANKSCAN_ASSERT(get_stored_count(prefix) == element_count_);
@@ -168,6 +186,8 @@ OperatorView BlockOperator::get_view() const noexcept {
   RANKSCAN_ASSERT(has_elements(total));
   if (get_header(total).form == BlockForm::kSparse) {
     advance_sparse_carry(carry, total);
+  } else if (has_tree_nodes()) {
+    advance_carry_by_nodes(carry, total);
   } else if (get_header(total).is_state) {
     std::copy_n(get_vector(total), vector_bytes_, carry);
   } else {

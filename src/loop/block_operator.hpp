@@ -1,7 +1,8 @@
 // A block is one step of a batch: a header, then the step's vector. A batch is a single scan whose elements are blocks.
 //
 // All blocks of a loop have one size. A sparse block has its elements at the start of the vector's memory, and their
-// indices and writers after that memory, so it never accesses most of its pages.
+// indices and writers after that memory, so it never accesses most of its pages. Neither does a block of nodes, which
+// has room for the most vectors that any range of partitions needs.
 #pragma once
 
 #include <algorithm>
@@ -37,20 +38,25 @@ inline constexpr std::uint32_t kNoWriter = 0;
 // Unless a method says otherwise, its result overlaps none of its arguments.
 class BlockOperator {
  public:
-  // With `is_sparse`, the programs that the methods receive must be SparseStepPrograms.
+  // With `is_sparse`, the programs that the methods receive must be SparseStepPrograms. Unless
+  // `tree_partition_count` is 0, all blocks hold nodes of the canonical tree of that many partitions.
   BlockOperator(const OperatorView& operation, std::size_t vector_bytes, bool is_sparse = false,
-                const ProgramTraits& traits = {});
+                const ProgramTraits& traits = {}, std::uint32_t tree_partition_count = 0);
   BlockOperator(const BlockOperator&) = delete;
   BlockOperator& operator=(const BlockOperator&) = delete;
 
   [[nodiscard]] OperatorView get_view() const noexcept;
   [[nodiscard]] const OperatorView& get_vector_operator() const noexcept { return operation_; }
   [[nodiscard]] bool is_sparse() const noexcept { return index_bytes_ != 0; }
+  [[nodiscard]] bool has_tree_nodes() const noexcept { return tree_partition_count_ != 0; }
+  [[nodiscard]] std::uint32_t get_tree_partition_count() const noexcept { return tree_partition_count_; }
+  // True if a block mostly uses a small part of its memory.
+  [[nodiscard]] bool has_variable_blocks() const noexcept { return is_sparse() || has_tree_nodes(); }
   [[nodiscard]] std::size_t get_element_count() const noexcept { return element_count_; }
   [[nodiscard]] std::size_t get_vector_bytes() const noexcept { return vector_bytes_; }
   [[nodiscard]] std::size_t get_block_bytes() const noexcept { return block_bytes_; }
 
-  // The stored elements, which are contiguous in every form, and their number.
+  // The stored elements, which are contiguous unless the block has nodes, and their number.
   template <typename Byte>
   [[nodiscard]] Byte* get_vector(Byte* block) const noexcept {
     return block + vector_offset_;
@@ -61,7 +67,12 @@ class BlockOperator {
   [[nodiscard]] std::size_t get_stored_count(const std::byte* block) const noexcept {
     const BlockHeader& header = get_header(block);
     if (!header.has_vector() || header.form == BlockForm::kHeaderOnly) return 0;
+    if (header.form == BlockForm::kNodes) return header.sparse_count * (node_bytes_ / operation_.element_bytes);
     return header.form == BlockForm::kDense ? element_count_ : header.sparse_count;
+  }
+  template <typename Byte>
+  [[nodiscard]] Byte* get_node(Byte* block, std::size_t index) const noexcept {
+    return get_vector(block) + (index + (get_header(block).is_state ? 1 : 0)) * node_bytes_;
   }
   // The indices of a sparse block's stored elements. They ascend, except between fold_block and seal_block.
   [[nodiscard]] std::span<std::uint32_t> get_indices(std::byte* block) const noexcept {
@@ -101,7 +112,8 @@ class BlockOperator {
     prefetch<false>(vector, std::min<std::uint64_t>(vector_bytes_, kMaxPrefetchBytes));
   }
 
-  // Writes the header of `step` and a dense vector of identity elements.
+  void fill_with_identity(std::byte* vector) const noexcept;
+  // Writes the header of `step`, and a dense vector of identity elements or an empty range of nodes.
   void initialize_block(std::uint64_t step, std::byte* block) const noexcept;
   // The same value in the loop's own form.
   void initialize_input(std::uint64_t step, std::byte* block) const noexcept;
@@ -174,6 +186,8 @@ class BlockOperator {
   // The same for dense blocks, where `previous_state` is carry·previous_prefix. It keeps a rounding operator's bits.
   void seed_next_state(const std::byte* carry, const std::byte* previous_prefix, const std::byte* previous_state,
                        const std::byte* prefix, std::byte* state) const;
+  // Extends the range of a block of nodes by the node of `width` partitions from `begin` on.
+  void append_node(std::byte* block, const std::byte* node, std::uint32_t begin, std::uint32_t width) const;
   // Replaces `carry` with carry·total or, if `total` is a state, with its elements. An exception leaves it unchanged.
   void advance_carry(std::byte* carry, const std::byte* total) const;
 
@@ -205,6 +219,12 @@ class BlockOperator {
                          std::byte* state) const;
   void advance_sparse_carry(std::byte* carry, const std::byte* total) const;
 
+  // tree_nodes.cpp defines these, and append_node.
+  void join_nodes(const std::byte* lower, const std::byte* upper, std::byte* result) const;
+  void append_nodes(std::byte* block, const std::byte* upper) const;
+  void seed_node_state(const std::byte* carry, const std::byte* prefix, std::byte* state) const;
+  void advance_carry_by_nodes(std::byte* carry, const std::byte* total) const;
+
   [[nodiscard]] std::byte* get_scratch_vector() const;
 
   OperatorView operation_;
@@ -212,6 +232,9 @@ class BlockOperator {
   std::size_t element_count_;
   std::size_t vector_bytes_;
   std::size_t alignment_;
+  std::uint32_t tree_partition_count_;
+  std::size_t max_node_count_;  // 0 without nodes.
+  std::size_t node_bytes_;      // From one node to the next: aligned, and a whole number of elements.
   std::size_t vector_offset_;
   std::size_t index_offset_;
   std::size_t index_bytes_;  // Of the indices, and of the writers after them. 0 if all blocks are dense.
@@ -221,6 +244,7 @@ class BlockOperator {
   mutable operators::SelectiveCombiner sequential_combiner_;
   mutable operators::PairCombiner pairs_;
   mutable AlignedBuffer scratch_vector_;
+  mutable AlignedBuffer scratch_block_;
   mutable std::vector<std::uint64_t> index_bitmap_;  // All zero between calls.
   mutable std::map<std::uint64_t, Status> errors_;   // By step.
 };

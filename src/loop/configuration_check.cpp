@@ -9,6 +9,7 @@
 #include "loop/broadcast_fields.hpp"
 #include "storage/format/checksum.hpp"
 #include "storage/format/manifest.hpp"
+#include "storage/format/part_format.hpp"
 
 namespace rankscan::loop {
 namespace {
@@ -32,7 +33,11 @@ std::string find_value(const std::vector<Setting>& settings, const std::string& 
 
 }  // namespace
 
-void check_loop_arguments(const OperatorView& operation, std::size_t carry_bytes) {
+void check_loop_arguments(const OperatorView& operation, std::size_t carry_bytes, const StepLoopOptions& options) {
+  if (options.partition_count > storage::kMaxPartitionCount) {
+    throw std::invalid_argument(fmt::format("partition_count is {}; expected at most {}", options.partition_count,
+                                            storage::kMaxPartitionCount));
+  }
   if (operation.apply == nullptr || operation.element_bytes == 0 || !std::has_single_bit(operation.element_alignment) ||
       operation.element_alignment > kMaxElementAlignment) {
     throw std::invalid_argument(fmt::format(
@@ -65,6 +70,7 @@ LoopConfiguration describe_configuration(const OperatorView& operation, std::siz
                 {"carry size in bytes", std::to_string(carry_bytes)},
                 {kOperatorName, std::string(operation.name)},
                 {"output directory", output.directory.empty() ? "not set" : "set"}});
+  if (options.partition_count != 0) add_settings({{"partition count", std::to_string(options.partition_count)}});
   add_settings(output.added_identity);
   configuration.result_hash = hash_settings(settings);
   add_settings({{"window", options.window == kAutoWindow ? "auto" : std::to_string(options.window)},

@@ -25,7 +25,7 @@ struct LoopConfiguration {
   bool has_identity = false;
 };
 
-void check_loop_arguments(const OperatorView& operation, std::size_t carry_bytes);
+void check_loop_arguments(const OperatorView& operation, std::size_t carry_bytes, const StepLoopOptions& options);
 
 // Returns `options` with what the program's form implies.
 [[nodiscard]] StepLoopOptions resolve_options(StepLoopOptions options, const ProgramTraits& traits);

@@ -143,8 +143,9 @@ Snapshot LaneLeader::run_steps() {
 
 [[gnu::hot]] std::uint32_t LaneLeader::find_memory_limit(const std::byte* blocks,
                                                          std::size_t block_count) const noexcept {
-  if (!context_.operation.is_sparse()) return UINT32_MAX;
-  return find_sparse_window_limit(context_.operation, lane_.get_geometry(), blocks, block_count);
+  if (!context_.operation.has_variable_blocks()) return UINT32_MAX;
+  return find_variable_window_limit(context_.operation, lane_.get_geometry(),
+                                    state_.partitions.get_map().get_memory_scale(), blocks, block_count);
 }
 
 [[gnu::hot]] void LaneLeader::finish_batch() {

@@ -328,7 +328,7 @@ void LaneScan::retain_result(std::uint64_t step) {
   // A rank's input stays in its block until the next rank's successor has been computed.
   const auto publish_state = [&](int index) {
     operation_.copy_block(get_scratch_block(index), get_rank_block(index));
-    if (!state_.is_in_place) return;
+    if (!state_.is_in_place || !state_.verifier.verifies_states()) return;
     get_header(get_rank_block(index)).signals.verification_sum =
         state_.verifier.hash_state(get_scratch_block(index + 1));
   };
@@ -343,8 +343,10 @@ void LaneScan::retain_result(std::uint64_t step) {
   }
   publish_state(rank_count_ - 1);
   const std::uint64_t step = get_header(scanned.total).step;
-  state_.verifier.record_start_state(step, get_rank_block(0));
-  state_.verifier.record_end_state(step, get_scratch_block(rank_count_));
+  if (state_.verifier.verifies_states()) {
+    state_.verifier.record_start_state(step, get_rank_block(0));
+    state_.verifier.record_end_state(step, get_scratch_block(rank_count_));
+  }
   accepted.state_count = rank_count_;
 }
 
@@ -354,7 +356,7 @@ void LaneScan::retain_result(std::uint64_t step) {
   std::byte* const state = memory_.get_block(accepted.slot);
   if (!seed_state(scanned, carry, state, accepted)) return;
   const std::uint64_t step = get_header(scanned.total).step;
-  state_.verifier.record_start_state(step, state);
+  if (state_.verifier.verifies_states()) state_.verifier.record_start_state(step, state);
   if (rank_count_ > 1) in_place_end_step_ = step + 1;
   accepted.state_count = rank_count_;
 }
@@ -368,7 +370,8 @@ void LaneScan::retain_result(std::uint64_t step) {
   for (; retired_step_count_ < end_step; ++retired_step_count_) {
     AcceptedStep& accepted = memory_.get_accepted_step(retired_step_count_);
     carries_.release_slot(accepted.carry_slot);
-    if (state_.is_in_place && accepted.layout != StepLayout::kSeparate && accepted.state_count == rank_count_) {
+    if (state_.is_in_place && state_.verifier.verifies_states() && accepted.layout != StepLayout::kSeparate &&
+        accepted.state_count == rank_count_) {
       state_.verifier.record_end_state(retired_step_count_, memory_.get_rank_block(accepted.layout, accepted.slot, 0));
     }
     if (accepted.layout == StepLayout::kDirect) {

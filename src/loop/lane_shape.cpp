@@ -19,7 +19,12 @@ constexpr std::uint64_t kTurnStateBytes = std::uint64_t{64} << 10U;
 constexpr std::uint64_t kTurnCarryBytes = std::uint64_t{4} << 20U;
 // The used bytes of a lane's sparse inputs in flight, for each of its ranks. A smaller lane counts as this many ranks.
 constexpr std::uint64_t kSparseWindowBytes = std::uint64_t{192} << 10U;
-constexpr int kMinSparseRankCount = 8;
+constexpr std::uint64_t kMinSparseRankCount = 8;
+
+// The ranks with one partition each whose memory the largest lane may use.
+std::uint64_t count_memory_shares(const detail::LaneGeometry& geometry, std::uint32_t memory_scale) {
+  return static_cast<std::uint64_t>(geometry.max_rank_count) * memory_scale;
+}
 
 }  // namespace
 
@@ -32,17 +37,18 @@ LaneShape choose_lane_shape(const BlockOperator& operation, const detail::LaneGe
     return settings.window == kAutoWindow ? limit : std::min(settings.window, limit);
   };
   const bool has_lane_inputs = settings.scope == detail::BatchScope::kLane;
-  const std::uint64_t scale = has_lane_inputs && settings.is_in_place
-                                  ? std::max<std::uint64_t>(geometry.max_rank_count / kInPlaceBlocksPerStep, 1)
-                                  : 1;
+  const std::uint64_t scale =
+      settings.is_in_place
+          ? std::max<std::uint64_t>(count_memory_shares(geometry, settings.memory_scale) / kInPlaceBlocksPerStep, 1)
+          : 1;
   const int rank_count = settings.scope == detail::BatchScope::kRanks ? 1 : geometry.rank_count;
   LaneShape shape{.rank_count = rank_count,
                   .max_window = find_window(scale * kMaxWindowBytes, /*is_power_of_two=*/scale == 1),
-                  .has_blocks = has_lane_inputs && (operation.is_sparse() || rank_count > 1),
+                  .has_blocks = has_lane_inputs && (operation.has_variable_blocks() || rank_count > 1),
                   .has_carries = rank_count > 1 || !settings.has_uniform_parameters};
-  // Sparse blocks mostly take address space, of which a lane has enough for 3/4 of two batches. Their memory is limited
-  // at run time.
-  if (shape.has_blocks && operation.is_sparse()) {
+  // Variable blocks mostly take address space, of which a lane has enough for 3/4 of two batches. Their memory is
+  // limited at run time.
+  if (shape.has_blocks && operation.has_variable_blocks()) {
     shape.max_window = find_window(settings.max_steps_in_flight * 3 / 4 * operation.get_block_bytes());
   }
   if (!shape.has_blocks) {
@@ -60,13 +66,15 @@ LaneShape choose_lane_shape(const BlockOperator& operation, const detail::LaneGe
   return shape;
 }
 
-std::uint32_t find_sparse_window_limit(const BlockOperator& operation, const detail::LaneGeometry& geometry,
-                                       const std::byte* blocks, std::size_t block_count) noexcept {
+std::uint32_t find_variable_window_limit(const BlockOperator& operation, const detail::LaneGeometry& geometry,
+                                         std::uint32_t memory_scale, const std::byte* blocks,
+                                         std::size_t block_count) noexcept {
   std::uint64_t used_bytes = 0;
   for (std::size_t index = 0; index < block_count; ++index) {
     used_bytes += operation.get_used_bytes(blocks + index * operation.get_block_bytes());
   }
-  const std::uint64_t window_bytes = kSparseWindowBytes * std::max(geometry.max_rank_count, kMinSparseRankCount);
+  const std::uint64_t window_bytes =
+      kSparseWindowBytes * std::max(count_memory_shares(geometry, memory_scale), kMinSparseRankCount);
   return static_cast<std::uint32_t>(
       std::clamp<std::uint64_t>(window_bytes * block_count / used_bytes, 1, kMaxStepsInFlight));
 }

@@ -23,15 +23,16 @@ struct LaneSettings {
   detail::BatchScope scope = detail::BatchScope::kRanks;
   bool is_in_place = false;
   bool has_uniform_parameters = false;
+  std::uint32_t memory_scale = 1;  // See PartitionMap.
 };
 
 // LaneShape::max_window is equal on all ranks. With BatchScope::kRanks, each rank is a lane of its own.
 [[nodiscard]] LaneShape choose_lane_shape(const BlockOperator& operation, const detail::LaneGeometry& geometry,
                                           const LaneSettings& settings);
 
-// The most steps in flight for which a lane has memory, if their sparse blocks are as full as the given ones.
-[[nodiscard]] std::uint32_t find_sparse_window_limit(const BlockOperator& operation,
-                                                     const detail::LaneGeometry& geometry, const std::byte* blocks,
-                                                     std::size_t block_count) noexcept;
+// The most steps in flight for which a lane has memory, if their variable blocks are as full as the given ones.
+[[nodiscard]] std::uint32_t find_variable_window_limit(const BlockOperator& operation,
+                                                       const detail::LaneGeometry& geometry, std::uint32_t memory_scale,
+                                                       const std::byte* blocks, std::size_t block_count) noexcept;
 
 }  // namespace rankscan::loop

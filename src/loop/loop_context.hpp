@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "loop/block_operator.hpp"
+#include "loop/partition_runner.hpp"
 #include "loop/snapshot.hpp"
 #include "loop/timeout_history.hpp"
 #include "loop/work_budget.hpp"
@@ -19,17 +20,13 @@ struct LoopContext {
   StepProgram& program;
   const StepLoopOptions& options;
   BlockOperator operation;
+  PartitionRunner partitions{program, operation, options, communicator.rank(), communicator.size()};
   std::unique_ptr<storage::OutputStore> store{};  // Null without an output directory.
   StepLoopProgress progress{};
   std::function<void()> update_repair{};  // If set, a repair of lost output runs it before each report of progress.
   SnapshotHistory history{};
   TimeoutHistory timeouts{};
   JobRequest halt_request = JobRequest::kNone;  // The greatest that this rank has seen and the loop has not answered.
-
-  // With a rounding operator, the promise has no effect.
-  [[nodiscard]] bool is_in_place() const noexcept {
-    return options.is_in_place && operation.get_vector_operator().is_exact;
-  }
 
   // Returns true if this rank asks all ranks to halt, for a drain or a stop.
   bool poll_halt_request() {
@@ -48,7 +45,8 @@ struct LoopContext {
     if (update_repair) update_repair();
     std::uint64_t step_count = progress.step_count;
     if (progress.missing_output_count > 0) {
-      step_count -= std::min(step_count, (progress.missing_output_count - 1) / communicator.size() + 1);
+      step_count -=
+          std::min(step_count, (progress.missing_output_count - 1) / partitions.get_map().partition_count + 1);
     }
     communicator.report_progress(step_count, options.step_count);
     if (options.on_progress) invoke_callback(options.on_progress, progress);

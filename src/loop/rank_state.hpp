@@ -4,6 +4,7 @@
 #include "loop/block_operator.hpp"
 #include "loop/lane_memory.hpp"
 #include "loop/parameter_function.hpp"
+#include "loop/partition_runner.hpp"
 #include "loop/verification/step_verifier.hpp"
 #include "loop/work_budget.hpp"
 #include "rankscan/step_program.hpp"
@@ -13,10 +14,11 @@ namespace rankscan::loop {
 struct RankState {
   StepProgram& program;
   BlockOperator& operation;
+  PartitionRunner& partitions;
   WorkBudget& budget;
   int rank = 0;
   int rank_index = 0;        // In the lane, whose leader has 0.
-  bool is_in_place = false;  // The program has set that option, and the operator is exact.
+  bool is_in_place = false;  // See PartitionRunner.
   ParameterFunction parameters;
   LaneMemory memory;
   StepVerifier verifier;

@@ -12,7 +12,8 @@ namespace {
 
 WorkBudget make_budget(const LoopContext& context) {
   // Even one step can be too long for ranks that work in rank order.
-  const bool has_turns = context.is_in_place() && detail::Lane(context.communicator).get_geometry().rank_count > 1;
+  const bool has_turns =
+      context.partitions.is_in_place() && detail::Lane(context.communicator).get_geometry().rank_count > 1;
   if (context.options.window == 1 && !has_turns) return {};
   return WorkBudget(context.communicator.size() == 1 ? kNoTimeout : context.communicator.get_timeout());
 }
@@ -24,8 +25,9 @@ RankState make_rank_state(LoopContext& context, WorkBudget& budget, BatchScanner
                                             {.window = context.options.window,
                                              .max_steps_in_flight = scanner.get_max_steps_in_flight(),
                                              .scope = scanner.get_scope(),
-                                             .is_in_place = context.is_in_place(),
-                                             .has_uniform_parameters = parameters.is_uniform()});
+                                             .is_in_place = context.partitions.is_in_place(),
+                                             .has_uniform_parameters = parameters.is_uniform(),
+                                             .memory_scale = context.partitions.get_map().get_memory_scale()});
   const int rank = context.communicator.rank();
   const int first_rank = rank - scanner.get_rank_index();
   const LanePosition lane{.first_rank = first_rank,
@@ -34,10 +36,11 @@ RankState make_rank_state(LoopContext& context, WorkBudget& budget, BatchScanner
                           .writer = static_cast<std::uint32_t>(geometry.lane_index) + 1};
   return {.program = context.program,
           .operation = context.operation,
+          .partitions = context.partitions,
           .budget = budget,
           .rank = rank,
           .rank_index = scanner.get_rank_index(),
-          .is_in_place = context.is_in_place(),
+          .is_in_place = context.partitions.is_in_place(),
           .parameters = parameters,
           .memory = {context.operation, shape, scanner.get_lane().get_memory()},
           .verifier = {context.operation, context.program.get_traits(), lane,

@@ -55,7 +55,8 @@ class SequentialStep {
       state_ = make_state(carry.data());
     }
     operation_.initialize_block(cause.step, block_.get());
-    fold_error_ = fold_onto(operation_.get_vector(block_.get()));
+    fold_error_ =
+        catch_exception([&] { rank_state_.partitions.fold_step(cause.step, parameters_.get(), block_.get()); });
     get_header(block_.get()).has_fold_failed = !fold_error_.ok();
   }
 
@@ -130,35 +131,36 @@ class SequentialStep {
     return terms;
   }
 
-  Status fold_onto(std::byte* vector) {
-    return catch_exception([&] {
-      rank_state_.program.fold({cause_.step, static_cast<std::uint64_t>(rank_), {}, true}, parameters_.get(),
-                               get_span(vector));
-    });
-  }
-
   // Replaces this rank's input with the state of the next rank.
   StepFailure compute_successor() {
     RANKSCAN_ASSERT(state_ != nullptr);
     std::byte* const vector = operation_.get_vector(block_.get());
     const std::byte* const state = operation_.get_vector(state_.get());
+    const bool has_input = get_header(block_.get()).has_vector();
     Status error = fold_error_;
-    if (error.ok()) {
+    if (has_input) {
       const AlignedBuffer input = operation_.copy_vector(vector);
       error = catch_exception([&] { operation_.advance_state(state, input.get(), vector); });
     }
+    get_header(block_.get()) = {.step = cause_.step, .is_state = true};
+    StepFailure failure;
     // Only `apply` can confirm such a result, so the step relies on the promise only where it would otherwise fail.
-    if (!error.ok() && rank_state_.is_in_place) {
+    if (rank_state_.is_in_place && (!has_input || !error.ok())) {
       std::copy_n(state, operation_.get_vector_bytes(), vector);
-      error = fold_onto(vector);
+      try {
+        rank_state_.partitions.advance_state(cause_.step, parameters_.get(), block_.get());
+      } catch (...) {
+        failure = rank_state_.partitions.describe_current_exception(cause_.step);
+      }
+    } else if (!error.ok()) {
+      failure = describe_failure(error);
     }
-    get_header(block_.get()) = {.step = cause_.step, .has_operator_failed = !error.ok(), .is_state = true};
-    return error.ok() ? StepFailure() : describe_failure(error);
+    get_header(block_.get()).has_operator_failed = failure.has_failed();
+    return failure;
   }
 
   // Names the phase of the documented loop that lacks a value because of `error`.
   [[nodiscard]] StepFailure describe_failure(const Status& error) const {
-    if (rank_state_.is_in_place) return make_step_failure(cause_.step, StepPhase::kInPlaceFold, rank_, error);
     if (!fold_error_.ok()) return make_step_failure(cause_.step, StepPhase::kFold, rank_, error);
     if (cause_.phase == StepPhase::kScan) return make_step_failure(cause_.step, StepPhase::kScan, rank_, error);
     if (rank_ == last_rank_) return make_step_failure(cause_.step, StepPhase::kCarry, rank_, error);
@@ -207,7 +209,8 @@ class SequentialStep {
 StepFailure describe_sums(const RankState& state, std::uint64_t step, const StepSums& sums) {
   if (!sums.parameters.is_zero()) return make_divergence_failure(step, step);
   if (sums.states.is_zero()) return {};
-  return make_verification_failure(step, state.operation.get_vector_operator().name, state.is_in_place);
+  return make_verification_failure(step, state.operation.get_vector_operator().name,
+                                   state.partitions.is_program_in_place(), state.partitions.get_naming());
 }
 
 SequentialResult run_sequential_step(const StepEnvironment& environment, const StepFailure& cause,

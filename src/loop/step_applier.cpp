@@ -37,24 +37,22 @@ namespace rankscan::loop {
       return BacklogCause::kLowerRank;
     }
     state = memory.get_rank_block(accepted.layout, accepted.slot, rank_index);
-    if (accepted.layout == StepLayout::kSeparate && state_.is_in_place) {
+    if (accepted.layout == StepLayout::kSeparate && state_.is_in_place && state_.verifier.verifies_states()) {
       successor_hash_ = get_header(state).signals.verification_sum;
     }
   }
   if (failure_ != nullptr && !follows_apply(*failure_, next_step_, state_.rank)) return BacklogCause::kFailure;
-  if (!state_.budget.try_reserve_apply(output_bytes_)) return BacklogCause::kBudget;
+  if (!state_.budget.try_reserve_apply(get_output_bytes())) return BacklogCause::kBudget;
   if (!state_.parameters.is_uniform() && !restore_true_parameters(accepted)) return BacklogCause::kFailure;
-  is_stored_ = store_ != nullptr && store_->needs_output(next_step_);
   try {
-    state_.operation.apply_block(state_.program, {next_step_, static_cast<std::uint64_t>(state_.rank)},
-                                 get_parameters(), state, *this);
+    state_.partitions.apply_step(next_step_, get_parameters(), state, *this);
   } catch (...) {
-    record_failure(next_step_, StepPhase::kApply, convert_current_exception(StatusCode::kOperatorFailed));
+    record_failure(state_.partitions.describe_current_exception(next_step_));
     return BacklogCause::kFailure;
   }
   // The leader verifies what the operator predicts for a rank with its own vector, so `apply` must agree with that.
   if (successor_hash_ && *std::exchange(successor_hash_, std::nullopt) != state_.verifier.hash_state(state)) {
-    record_failure(make_in_place_failure(next_step_, state_.rank));
+    record_failure(make_in_place_failure(next_step_, state_.rank, state_.partitions.get_naming()));
     return BacklogCause::kFailure;
   }
   if (store_ != nullptr) store_->end_step();
@@ -83,9 +81,14 @@ const void* StepApplier::get_parameters() const noexcept {
   return true_parameters_ != nullptr ? true_parameters_.get() : folder_.get_parameters(next_step_);
 }
 
+[[gnu::hot]] void StepApplier::select_partition(std::size_t index) {
+  partition_index_ = index;
+  is_stored_ = store_ != nullptr && store_->needs_output(next_step_, index);
+}
+
 [[gnu::hot]] void StepApplier::append_bytes(std::span<const std::byte> bytes) {
   if (is_stored_ && !bytes.empty()) {
-    std::ranges::copy(bytes, store_->append(bytes.size()).begin());
+    std::ranges::copy(bytes, store_->append(bytes.size(), partition_index_).begin());
     output_bytes_ += bytes.size();
   }
 }

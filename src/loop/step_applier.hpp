@@ -17,7 +17,7 @@
 
 namespace rankscan::loop {
 
-class StepApplier final : private StepOutput {
+class StepApplier final : private RangeOutput {
  public:
   // `store` is null without an output directory.
   StepApplier(RankState& state, const StepFolder& folder, storage::OutputStore* store, std::uint64_t first_step)
@@ -34,7 +34,8 @@ class StepApplier final : private StepOutput {
   [[nodiscard]] std::uint64_t get_applied_step_count() const noexcept { return next_step_; }
   // Both cover the steps that this object has applied.
   [[nodiscard]] std::uint64_t get_digest() const noexcept { return digest_; }
-  [[nodiscard]] std::uint64_t get_output_bytes() const noexcept { return output_bytes_; }
+  // In units of the rank's memory scale, because the limits on output are those of one partition.
+  [[nodiscard]] std::uint64_t get_output_bytes() const noexcept { return output_bytes_ / memory_scale_; }
 
   // Keeps the earliest failure. No `apply` that follows it in the sequential loop is called afterwards.
   void record_failure(const StepFailure& failure);
@@ -51,6 +52,7 @@ class StepApplier final : private StepOutput {
   [[nodiscard]] bool is_stored() const override { return is_stored_; }
   void append_bytes(std::span<const std::byte> bytes) override;
   void add_to_digest(std::uint64_t value) noexcept override { digest_ += value; }
+  void select_partition(std::size_t index) override;
 
   BacklogCause apply_next_step();
   bool restore_true_parameters(const AcceptedStep& accepted);
@@ -62,6 +64,8 @@ class StepApplier final : private StepOutput {
   BacklogCause backlog_cause_ = BacklogCause::kNone;
   StepPhase failed_phase_ = StepPhase::kScan;  // With kNoState.
   bool is_stored_ = false;
+  std::uint32_t memory_scale_ = state_.partitions.get_map().get_memory_scale();
+  std::size_t partition_index_ = 0;
   std::uint64_t next_step_;
   std::uint64_t digest_ = 0;
   std::uint64_t output_bytes_ = 0;

@@ -81,19 +81,18 @@ namespace rankscan::loop {
     return;
   }
   try {
-    state_.operation.fold_block(state_.program, {step, static_cast<std::uint64_t>(state_.rank), {}, true}, parameters,
-                                block);
+    state_.partitions.fold_step(step, parameters, block);
   } catch (...) {
-    Status error = convert_current_exception(StatusCode::kOperatorFailed);
+    const StepFailure failure = state_.partitions.describe_current_exception(step);
     // An in-place `fold` may yet succeed on the rank's state.
-    if (!state_.is_in_place) errors_.emplace(step, std::move(error));
+    if (!state_.partitions.is_program_in_place()) errors_.emplace(step, failure);
     get_header(block).has_fold_failed = true;
   }
 }
 
 StepFailure StepFolder::find_failure(std::uint64_t accepted_step_count) const {
   if (errors_.empty() || errors_.begin()->first >= accepted_step_count) return {};
-  return make_step_failure(errors_.begin()->first, StepPhase::kFold, state_.rank, errors_.begin()->second);
+  return errors_.begin()->second;
 }
 
 }  // namespace rankscan::loop

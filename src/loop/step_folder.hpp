@@ -43,7 +43,7 @@ class StepFolder {
   RankState& state_;
   std::vector<StepProgram::Parameters> parameters_;  // A ring, by step.
   std::optional<std::uint64_t> divergent_step_;
-  std::map<std::uint64_t, Status> errors_;  // Of each step's latest `fold`.
+  std::map<std::uint64_t, StepFailure> errors_;  // Of each step's latest `fold`.
 };
 
 }  // namespace rankscan::loop

@@ -37,18 +37,25 @@ struct SnapshotOffer {
   std::int64_t rank = 0;
 };
 
+BlockOperator make_block_operator(const OperatorView& operation, std::size_t carry_bytes, StepProgram& program,
+                                  const StepLoopOptions& options, int rank_count) {
+  const PartitionMap map = make_partition_map(options, rank_count);
+  const bool has_tree_nodes = !operation.is_exact && map.partition_count != map.rank_count;
+  return {operation, carry_bytes, can_use_sparse_blocks(operation, carry_bytes, program, options), program.get_traits(),
+          has_tree_nodes ? map.partition_count : 0};
+}
+
 // Runs the steps of another context without its callbacks and its store, and so cannot release unverified output.
 struct SilentContext {
   explicit SilentContext(const LoopContext& original)
       : options{.step_count = original.options.step_count,
+                .partition_count = original.options.partition_count,
                 .window = original.options.window,
                 .is_in_place = original.options.is_in_place,
                 .has_uniform_parameters = original.options.has_uniform_parameters},
-        context{original.communicator,
-                original.program,
-                options,
-                {original.operation.get_vector_operator(), original.operation.get_vector_bytes(),
-                 original.operation.is_sparse(), original.program.get_traits()}} {}
+        context{original.communicator, original.program, options,
+                make_block_operator(original.operation.get_vector_operator(), original.operation.get_vector_bytes(),
+                                    original.program, options, original.communicator.size())} {}
 
   StepLoopOptions options;
   LoopContext context;
@@ -72,11 +79,8 @@ class LoopRunner {
  public:
   LoopRunner(Communicator& communicator, const OperatorView& operation, StepProgram& program,
              std::span<const std::byte> initial, const StepLoopOptions& options)
-      : context_{communicator,
-                 program,
-                 options,
-                 {operation, initial.size(), can_use_sparse_blocks(operation, initial.size(), program, options),
-                  program.get_traits()}},
+      : context_{communicator, program, options,
+                 make_block_operator(operation, initial.size(), program, options, communicator.size())},
         entry_(communicator, describe_configuration(operation, initial.size(), options), initial),
         output_(context_, allocate_directory_key(communicator, options.output)),
         recovery_policy_(detail::get_loop_state(communicator).is_subgroup) {}
@@ -278,8 +282,8 @@ Status LoopRunner::explain_verification_error(const VerificationError& error) {
   }
   if (snapshot.step < step) return error.status();  // The job stops or drains.
   const StepFailure failure = find_false_promise(context_.communicator, context_.operation.get_vector_operator(),
-                                                 context_.program, context_.is_in_place(), step, snapshot.carry);
-  return failure.has_failed() ? convert_to_status(failure) : error.status();
+                                                 context_.program, context_.partitions, step, snapshot.carry);
+  return failure.has_failed() ? convert_to_status(failure, context_.partitions.get_naming()) : error.status();
 }
 
 }  // namespace
@@ -294,9 +298,7 @@ StepLoopSummary run_step_loop(Communicator& communicator, const OperatorView& op
     if (!runner) {
       if (scope.is_nested())
         throw std::invalid_argument("a step loop cannot run inside another one of its communicator; run it afterwards");
-      loop::check_loop_arguments(operation, carry.size());
-      if (options.partition_count != 0 && std::cmp_not_equal(options.partition_count, communicator.size()))
-        throw std::invalid_argument("a partition_count other than the rank count is not implemented");
+      loop::check_loop_arguments(operation, carry.size(), resolved_options);
       runner.emplace(communicator, operation, program, carry, resolved_options);
     }
     runner->run_attempt();

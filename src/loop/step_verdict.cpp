@@ -56,11 +56,12 @@ RankReport make_report(const StepApplier& applier, const TrueCarry* carry, const
           .failure = failure};
 }
 
-[[noreturn]] void throw_step_failure(const StepFailure& failure) {
+[[noreturn]] void throw_step_failure(const StepEnvironment& environment, const StepFailure& failure) {
+  const Status status = convert_to_status(failure, environment.state.partitions.get_naming());
   if (failure.phase == StepPhase::kVerification || failure.phase == StepPhase::kRankVerification) {
-    throw VerificationError(convert_to_status(failure), failure.step);
+    throw VerificationError(status, failure.step);
   }
-  throw Error(convert_to_status(failure));
+  throw Error(status);
 }
 
 // Throws Error for the first successful step whose sums are not zero, since a wrong state explains any later failure.
@@ -76,7 +77,7 @@ void verify_successful_steps(const StepEnvironment& environment, const RankRepor
   environment.communicator.all_reduce(words, words, make_sum_operator<std::uint64_t>()).throw_if_failed();
   for (std::size_t index = 0; index < sums.size(); ++index) {
     const StepFailure failure = describe_sums(environment.state, first_step + index, sums[index]);
-    if (failure.has_failed()) throw_step_failure(failure);
+    if (failure.has_failed()) throw_step_failure(environment, failure);
   }
 }
 
@@ -123,7 +124,8 @@ void complete_sequentially(const StepEnvironment& environment, const StepFailure
     if (!state.verifier.accept_sequential_step(cause.step, operation.get_vector(result.state.get()),
                                                state.memory.get_turn().sequential_end_hash, step_carry.get(),
                                                next_carry)) {
-      result.failure = make_verification_failure(cause.step, operation.get_vector_operator().name, state.is_in_place);
+      result.failure = make_verification_failure(cause.step, operation.get_vector_operator().name,
+                                                 state.partitions.is_program_in_place(), state.partitions.get_naming());
     }
     carry->complete_step(cause.step, next_carry);
   }
@@ -151,9 +153,9 @@ StepVerdict agree_on_verdict(const StepEnvironment& environment, StepApplier& ap
       if (total.min_next_step != total.max_next_step) throw_divergence(total.min_next_step);
       return {total.digest, sequential_step_count};
     }
-    if (!failure.is_provisional) throw_step_failure(failure);
+    if (!failure.is_provisional) throw_step_failure(environment, failure);
     if (!environment.state.verifier.verifies_states()) {
-      throw Error(convert_to_status(find_scan_failure(environment, failure.step)));
+      throw_step_failure(environment, find_scan_failure(environment, failure.step));
     }
     complete_sequentially(environment, failure, applier, carry);
     ++sequential_step_count;

@@ -15,51 +15,67 @@ constexpr std::chrono::milliseconds kMaxBlockAge{200};
 constexpr std::chrono::milliseconds kMaxSmallBlockAge{800};
 constexpr std::size_t kSmallBlockBytes = std::size_t{16} << 10U;
 
+// A rank with more partitions than its memory scale has smaller blocks.
+std::size_t choose_block_capacity(const PartitionMap& map) {
+  const std::size_t byte_count = kBlockCapacityBytes * map.get_memory_scale() / map.get_max_range_length();
+  return std::max(byte_count / kBlockAlignment * kBlockAlignment, kSmallBlockBytes);
+}
+
 }  // namespace
 
-OutputQueue::OutputQueue(IoThread& io_thread, std::shared_ptr<PartWriter> parts, std::uint32_t partition,
-                         std::uint32_t partition_count, std::chrono::nanoseconds max_blocking_time)
+OutputQueue::OutputQueue(IoThread& io_thread, std::shared_ptr<PartWriter> parts, PartitionMap map, std::uint32_t rank,
+                         std::chrono::nanoseconds max_blocking_time)
     : io_thread_(io_thread),
       parts_(std::move(parts)),
-      partition_(partition),
-      partition_count_(partition_count),
+      first_partition_(map.get_first_partition(rank)),
+      partition_count_(map.partition_count),
+      block_capacity_bytes_(choose_block_capacity(map)),
       max_blocking_time_(max_blocking_time),
       remaining_blocking_time_(max_blocking_time),
       turn_blocking_time_(max_blocking_time),
-      current_block_(std::make_shared<BlockBuffer>(kBlockCapacityBytes)) {}
-
-void OutputQueue::begin_steps(std::uint64_t first_step) {
-  close_block();
-  current_block_->reset(first_step);
-  block_start_time_ = Clock::now();
+      partitions_(map.count_partitions(rank)) {
+  for (Partition& partition : partitions_) partition.current_block = take_free_block();
 }
 
-[[gnu::hot]] std::span<std::byte> OutputQueue::append(std::size_t byte_count) {
-  if (!current_block_->has_capacity_for(byte_count)) [[unlikely]] {
-    close_full_block();
+void OutputQueue::begin_steps(std::uint64_t first_step) {
+  next_step_ = first_step;
+  for (Partition& partition : partitions_) {
+    close_block(partition);
+    partition.current_block->reset(first_step);
+    partition.block_start_time = Clock::now();
   }
-  return current_block_->extend_extent(byte_count);
+}
+
+[[gnu::hot]] std::span<std::byte> OutputQueue::append(std::size_t byte_count, std::size_t index) {
+  Partition& partition = partitions_[index];
+  if (!partition.current_block->has_capacity_for(byte_count)) [[unlikely]] {
+    close_full_block(partition);
+  }
+  return partition.current_block->extend_extent(byte_count);
 }
 
 [[gnu::hot]] void OutputQueue::end_step() {
-  const std::uint64_t step = get_next_step();
-  if (needs_output(step)) {
-    if (!current_block_->has_capacity_for(0)) close_full_block();
-    current_block_->close_extent();
-  } else {
-    close_block();
-    current_block_->reset(step + 1);
+  for (std::size_t index = 0; index < partitions_.size(); ++index) {
+    Partition& partition = partitions_[index];
+    if (needs_output(next_step_, index)) {
+      if (!partition.current_block->has_capacity_for(0)) close_full_block(partition);
+      partition.current_block->close_extent();
+    } else {
+      close_block(partition);
+      partition.current_block->reset(next_step_ + 1);
+    }
   }
+  ++next_step_;
 }
 
 [[gnu::hot]] void OutputQueue::set_verified_step_count(std::uint64_t step_count) {
   verified_step_count_ = step_count;
-  submit_verified_blocks();
+  for (Partition& partition : partitions_) submit_verified_blocks(partition);
 }
 
 void OutputQueue::discard_unverified_steps() {
   submit_steps();
-  unverified_blocks_.clear();
+  for (Partition& partition : partitions_) partition.unverified_blocks.clear();
   verified_step_count_ = UINT64_MAX;
 }
 
@@ -79,8 +95,11 @@ void OutputQueue::set_host_rank_count(std::uint32_t rank_count) noexcept {
     return is_congested_;
   }
   is_congested_ = false;
-  const bool is_small = current_block_->get_encoded_bytes() < kSmallBlockBytes;
-  if (Clock::now() - block_start_time_ >= (is_small ? kMaxSmallBlockAge : kMaxBlockAge)) close_block();
+  const Clock::time_point now = Clock::now();
+  for (Partition& partition : partitions_) {
+    const bool is_small = partition.current_block->get_encoded_bytes() < kSmallBlockBytes;
+    if (now - partition.block_start_time >= (is_small ? kMaxSmallBlockAge : kMaxBlockAge)) close_block(partition);
+  }
   return false;
 }
 
@@ -95,54 +114,59 @@ bool OutputQueue::wait_for_writes(std::chrono::nanoseconds timeout) {
 
 OutputQueue::Block OutputQueue::take_free_block() {
   wait_for_writes({});
-  if (free_blocks_.empty()) return std::make_shared<BlockBuffer>(kBlockCapacityBytes);
+  if (free_blocks_.empty()) return std::make_shared<BlockBuffer>(block_capacity_bytes_);
   Block block = std::move(free_blocks_.back());
   free_blocks_.pop_back();
   return block;
 }
 
-void OutputQueue::close_full_block() {
-  if (current_block_->get_steps().is_empty()) return;
+void OutputQueue::close_full_block(Partition& partition) {
+  if (partition.current_block->get_steps().is_empty()) return;
   if (!holds_unverified_steps()) {
     const Clock::time_point start_time = Clock::now();
     is_congested_ = !wait_for_writes(remaining_blocking_time_);
     remaining_blocking_time_ -= Clock::now() - start_time;
   }
-  close_block();
+  close_block(partition);
 }
 
-void OutputQueue::close_block() {
-  if (current_block_->get_steps().is_empty()) return;
-  const Block& block = unverified_blocks_.emplace_back(std::exchange(current_block_, take_free_block()));
+void OutputQueue::close_block(Partition& partition) {
+  Block& current_block = partition.current_block;
+  if (current_block->get_steps().is_empty()) return;
+  const Block& block = partition.unverified_blocks.emplace_back(std::exchange(current_block, take_free_block()));
   // The open extent moves to the next block.
   const std::span<const std::byte> open_extent = block->get_open_extent();
-  current_block_->reset(block->get_steps().end);
-  std::ranges::copy(open_extent, current_block_->extend_extent(open_extent.size()).begin());
-  block_start_time_ = Clock::now();
-  submit_verified_blocks();
+  current_block->reset(block->get_steps().end);
+  std::ranges::copy(open_extent, current_block->extend_extent(open_extent.size()).begin());
+  partition.block_start_time = Clock::now();
+  submit_verified_blocks(partition);
 }
 
-void OutputQueue::submit_block(Block block) {
-  const IoThread::Ticket ticket =
-      io_thread_.submit_task([parts = parts_, block, partition = partition_, count = partition_count_] {
-        parts->append_block(*block, partition, count);
-      });
+void OutputQueue::submit_block(const Partition& partition, Block block) {
+  const auto number = static_cast<std::uint32_t>(first_partition_ + (&partition - partitions_.data()));
+  const IoThread::Ticket ticket = io_thread_.submit_task(
+      [parts = parts_, block, number, count = partition_count_] { parts->append_block(*block, number, count); });
   submitted_blocks_.push_back({std::move(block), ticket});
 }
 
-void OutputQueue::submit_verified_blocks() {
-  while (!unverified_blocks_.empty() && unverified_blocks_.front()->get_steps().end <= verified_step_count_) {
-    submit_block(std::move(unverified_blocks_.front()));
-    unverified_blocks_.pop_front();
+void OutputQueue::submit_verified_blocks(Partition& partition) {
+  std::vector<Block>& blocks = partition.unverified_blocks;
+  auto block = blocks.begin();
+  for (; block != blocks.end() && (*block)->get_steps().end <= verified_step_count_; ++block) {
+    submit_block(partition, std::move(*block));
   }
+  blocks.erase(blocks.begin(), block);
 }
 
 void OutputQueue::submit_steps() {
-  close_block();
-  if (unverified_blocks_.empty() || unverified_blocks_.front()->get_steps().begin >= verified_step_count_) return;
-  Block block = std::exchange(unverified_blocks_.front(), take_free_block());
-  block->split_at(verified_step_count_, *unverified_blocks_.front());
-  submit_block(std::move(block));
+  for (Partition& partition : partitions_) {
+    close_block(partition);
+    std::vector<Block>& blocks = partition.unverified_blocks;
+    if (blocks.empty() || blocks.front()->get_steps().begin >= verified_step_count_) continue;
+    Block block = std::exchange(blocks.front(), take_free_block());
+    block->split_at(verified_step_count_, *blocks.front());
+    submit_block(partition, std::move(block));
+  }
 }
 
 }  // namespace rankscan::storage

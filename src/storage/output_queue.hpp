@@ -1,4 +1,5 @@
-// Collects a rank's output in blocks on the stepping thread, which fills one block while the I/O thread writes another.
+// Collects a rank's output on the stepping thread, which fills one block of each of its partitions while the I/O thread
+// writes others.
 #pragma once
 
 #include <chrono>
@@ -6,6 +7,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/partition_map.hpp"
 #include "storage/format/part_writer.hpp"
 #include "storage/io/io_thread.hpp"
 
@@ -16,16 +18,16 @@ class OutputQueue {
  public:
   // When the disk is behind, the stepping thread waits for at most max_blocking_time between two poll_congestion().
   // After that the queue grows.
-  OutputQueue(IoThread& io_thread, std::shared_ptr<PartWriter> parts, std::uint32_t partition,
-              std::uint32_t partition_count, std::chrono::nanoseconds max_blocking_time);
+  OutputQueue(IoThread& io_thread, std::shared_ptr<PartWriter> parts, PartitionMap map, std::uint32_t rank,
+              std::chrono::nanoseconds max_blocking_time);
 
   // The steps whose output is discarded, because it is stored already.
-  void set_stored_steps(StepSet steps) { stored_steps_ = std::move(steps); }
+  void set_stored_steps(StepSet steps, std::size_t index = 0) { partitions_[index].stored_steps = std::move(steps); }
   void begin_steps(std::uint64_t first_step);
-  [[nodiscard]] bool needs_output(std::uint64_t step) const noexcept {
-    return !stored_steps_.contains({step, step + 1});
+  [[nodiscard]] bool needs_output(std::uint64_t step, std::size_t index = 0) const noexcept {
+    return !partitions_[index].stored_steps.contains({step, step + 1});
   }
-  [[nodiscard]] std::span<std::byte> append(std::size_t byte_count);
+  [[nodiscard]] std::span<std::byte> append(std::size_t byte_count, std::size_t index = 0);
   void end_step();
   void set_verified_step_count(std::uint64_t step_count);
   // Submits the verified steps and discards the others. All later steps are verified, until the next count is set.
@@ -34,7 +36,7 @@ class OutputQueue {
   // time.
   void set_host_rank_count(std::uint32_t rank_count) noexcept;
 
-  [[nodiscard]] std::uint64_t get_next_step() const noexcept { return current_block_->get_steps().end; }
+  [[nodiscard]] std::uint64_t get_next_step() const noexcept { return next_step_; }
   [[nodiscard]] std::uint64_t get_verified_step_count() const noexcept { return verified_step_count_; }
 
   // Passes the verified steps that have ended to the I/O thread, without waiting.
@@ -56,17 +58,26 @@ class OutputQueue {
     IoThread::Ticket ticket = 0;
   };
 
+  // A block moves from current_block to unverified_blocks, submitted_blocks_ and free_blocks_.
+  struct Partition {
+    Block current_block;  // It ends at next_step_.
+    StepSet stored_steps;
+    Clock::time_point block_start_time;
+    std::vector<Block> unverified_blocks;
+  };
+
   [[nodiscard]] bool holds_unverified_steps() const noexcept { return verified_step_count_ != UINT64_MAX; }
   Block take_free_block();
-  void close_full_block();
-  void close_block();
-  void submit_block(Block block);
-  void submit_verified_blocks();
+  void close_full_block(Partition& partition);
+  void close_block(Partition& partition);
+  void submit_block(const Partition& partition, Block block);
+  void submit_verified_blocks(Partition& partition);
 
   IoThread& io_thread_;
   std::shared_ptr<PartWriter> parts_;
-  std::uint32_t partition_;
+  std::uint32_t first_partition_;
   std::uint32_t partition_count_;
+  std::size_t block_capacity_bytes_;
   std::chrono::nanoseconds max_blocking_time_;
   std::chrono::nanoseconds remaining_blocking_time_;
   std::chrono::nanoseconds turn_blocking_time_;
@@ -74,13 +85,9 @@ class OutputQueue {
   std::uint64_t verified_step_count_ = UINT64_MAX;
   IoThread::Ticket due_ticket_ =
       0;  // With unverified steps: the disk is behind unless this is complete at the next poll.
-  StepSet stored_steps_;
-
-  // A block moves through these in order. The current block ends at the step that end_step() will end.
+  std::uint64_t next_step_ = 0;
+  std::vector<Partition> partitions_;
   std::vector<Block> free_blocks_;
-  Block current_block_;
-  Clock::time_point block_start_time_;
-  std::deque<Block> unverified_blocks_;
   std::deque<SubmittedBlock> submitted_blocks_;
 };
 

@@ -51,7 +51,7 @@ std::optional<std::uint64_t> read_launch_id() {
 }
 
 OutputStore::OutputStore(Communicator& communicator, const OutputOptions& options, std::uint64_t step_count,
-                         std::uint64_t directory_key)
+                         std::uint32_t partition_count, std::uint64_t directory_key)
     : OutputStore({.group = make_rank_group(communicator),
                    .launch = read_launch(communicator, directory_key),
                    .max_blocking_time = get_max_blocking_time(communicator.get_timeout()),
@@ -60,14 +60,17 @@ OutputStore::OutputStore(Communicator& communicator, const OutputOptions& option
                    .can_ranks_move = !detail::get_loop_state(communicator).is_subgroup,
                    .reporter = detail::get_loop_state(communicator).reporter,
                    .is_job_stopping = [&communicator] { return communicator.poll_job_request() == JobRequest::kStop; }},
-                  options, step_count) {}
+                  options, step_count, partition_count) {}
 
-OutputStore::OutputStore(StoreEnvironment environment, const OutputOptions& options, std::uint64_t step_count)
+OutputStore::OutputStore(StoreEnvironment environment, const OutputOptions& options, std::uint64_t step_count,
+                         std::uint32_t partition_count)
     : environment_(std::move(environment)),
-      manifest_(make_manifest(options, step_count, static_cast<int>(environment_.group->get_rank_count()))),
+      map_{partition_count != 0 ? partition_count : environment_.group->get_rank_count(),
+           environment_.group->get_rank_count()},
+      manifest_(make_manifest(options, step_count, static_cast<int>(map_.partition_count))),
       files_(std::make_shared<RankFiles>(*environment_.file_system, options)),
       io_thread_(files_->watchdog, environment_.reporter),
-      queue_(io_thread_, {files_, &files_->parts}, environment_.group->get_rank(), environment_.group->get_rank_count(),
+      queue_(io_thread_, {files_, &files_->parts}, map_, environment_.group->get_rank(),
              environment_.max_blocking_time),
       io_{*environment_.group, io_thread_, environment_.max_blocking_time, environment_.is_job_stopping},
       validator_(io_, {files_, &files_->directory}, manifest_, options.resume, environment_.launch),
@@ -92,7 +95,7 @@ StepRange OutputStore::open() {
 
   const std::uint32_t rank = io_.group.get_rank();
   const std::vector<StorageNode>& nodes = opened.layout.get_nodes();
-  const std::uint32_t node_index = opened.layout.find_writer(rank);
+  const std::uint32_t node_index = opened.layout.find_node(rank);
   is_directory_shared_ = nodes[node_index].is_shared;
   queue_.set_host_rank_count(opened.layout.count_ranks(node_index));
   checkpointer_.begin_epoch(
@@ -140,12 +143,17 @@ void OutputStore::check_machine_count(bool is_commit) const {
 }
 
 void OutputStore::set_gaps(std::span<const StoredRange> gaps, std::uint64_t end_step) {
-  StepSet own_gaps;
+  const std::uint32_t first_partition = map_.get_first_partition(io_.group.get_rank());
+  const std::uint32_t end_partition = map_.get_first_partition(io_.group.get_rank() + 1);
+  std::vector<StepSet> own_gaps(end_partition - first_partition);
   for (const StoredRange& gap : gaps) {
-    if (gap.first_partition <= io_.group.get_rank() && io_.group.get_rank() < gap.end_partition)
-      own_gaps.insert(gap.steps);
+    for (std::uint32_t partition = std::max(gap.first_partition, first_partition);
+         partition < std::min(gap.end_partition, end_partition); ++partition) {
+      own_gaps[partition - first_partition].insert(gap.steps);
+    }
   }
-  queue_.set_stored_steps(own_gaps.get_complement(manifest_.step_count));
+  for (std::size_t index = 0; index < own_gaps.size(); ++index)
+    queue_.set_stored_steps(own_gaps[index].get_complement(manifest_.step_count), index);
   missing_output_ = summarize_gaps(gaps, end_step);
   std::vector<StoredRange> earlier_gaps;
   std::ranges::copy_if(gaps, std::back_inserter(earlier_gaps),
@@ -154,13 +162,14 @@ void OutputStore::set_gaps(std::span<const StoredRange> gaps, std::uint64_t end_
 }
 
 void OutputStore::report_missing_output(std::span<const StoredRange> gaps) const {
-  StepSet ranks;
-  for (const StoredRange& gap : gaps) ranks.insert({gap.first_partition, gap.end_partition});
-  if (ranks.get_hull().begin != io_.group.get_rank()) return;
-  const std::string description =
-      fmt::format("output of {} of {} ranks is missing or corrupt from step {} on; the lowest is rank {}, in {}",
-                  ranks.count_steps(), io_.group.get_rank_count(), missing_output_.next_steps.begin,
-                  io_.group.get_rank(), files_->directory.get_path());
+  StepSet partitions;
+  for (const StoredRange& gap : gaps) partitions.insert({gap.first_partition, gap.end_partition});
+  const std::uint64_t lowest_partition = partitions.get_hull().begin;
+  if (map_.find_rank(lowest_partition) != io_.group.get_rank()) return;
+  const std::string description = fmt::format(
+      "output of {0} of {1} {2}s is missing or corrupt from step {3} on; the lowest is {2} {4}, in {5}",
+      partitions.count_steps(), map_.partition_count, map_.partition_count == map_.rank_count ? "rank" : "partition",
+      missing_output_.next_steps.begin, lowest_partition, files_->directory.get_path());
   if (stalled_repair_count_ >= kMaxStalledRepairCount) {
     throw std::runtime_error(
         fmt::format("{}, although it was recomputed {} times", description, stalled_repair_count_));
@@ -262,7 +271,7 @@ MountKey OutputStore::find_local_mount() {
 void OutputStore::write_commit_record() {
   const StorageLayout& layout = replicator_.get_layout();
   CommitRecord record{manifest_.run_id, manifest_.step_count,
-                      layout.get_nodes()[layout.find_writer(io_.group.get_rank())].directory_index,
+                      layout.get_nodes()[layout.find_node(io_.group.get_rank())].directory_index,
                       replicator_.gather_committed_ranges()};
   if (!writes_checkpoints()) return io_.run_task([] {});
   std::ranges::sort(record.ranges);

@@ -47,11 +47,13 @@ struct StoreEnvironment {
 // It orders the work of its parts: DirectoryValidator, OutputQueue, Replicator and Checkpointer.
 class OutputStore {
  public:
-  // Does no I/O. The store outlives recoveries. The identity and the step count are equal on all ranks.
+  // Does no I/O. The store outlives recoveries. The identity and both counts are equal on all ranks.
   // directory_key differs between the loops of a program, but not between the processes that run one loop.
   OutputStore(Communicator& communicator, const OutputOptions& options, std::uint64_t step_count,
-              std::uint64_t directory_key);
-  OutputStore(StoreEnvironment environment, const OutputOptions& options, std::uint64_t step_count);
+              std::uint32_t partition_count, std::uint64_t directory_key);
+  // A partition_count of 0 is the rank count.
+  OutputStore(StoreEnvironment environment, const OutputOptions& options, std::uint64_t step_count,
+              std::uint32_t partition_count = 0);
 
   // Collective. The job may start at any step up to `begin`; `end` is the step count.
   StepRange open();
@@ -61,11 +63,16 @@ class OutputStore {
   // The next end_step() is that of first_step.
   void begin_steps(std::uint64_t first_step);
   [[nodiscard]] std::uint64_t get_next_step() const noexcept { return queue_.get_next_step(); }
-  // False if this rank's output of `step` is stored already. What is appended in such a step is discarded.
-  [[nodiscard]] bool needs_output(std::uint64_t step) const noexcept { return queue_.needs_output(step); }
+  // False if a partition's output of `step` is stored already. What is appended to it is then discarded. `index` is the
+  // partition's in this rank's range.
+  [[nodiscard]] bool needs_output(std::uint64_t step, std::size_t index = 0) const noexcept {
+    return queue_.needs_output(step, index);
+  }
   // Extends the current step's output. The caller fills the result, which is valid until the next call of any method.
-  [[nodiscard]] std::span<std::byte> append(std::size_t byte_count) { return queue_.append(byte_count); }
-  // Once for every step, in order, with or without output.
+  [[nodiscard]] std::span<std::byte> append(std::size_t byte_count, std::size_t index = 0) {
+    return queue_.append(byte_count, index);
+  }
+  // Once for every step, in order, with or without output. It ends the step of all partitions of the range.
   void end_step() { queue_.end_step(); }
   // The output of later steps stays in memory, and open() and the destructor discard it. After open() the count is
   // UINT64_MAX. It must reach a checkpoint's step before start_checkpoint(), save() or commit().
@@ -125,6 +132,7 @@ class OutputStore {
   void write_commit_record();
 
   StoreEnvironment environment_;
+  PartitionMap map_;
   Manifest manifest_;  // Without metadata. open() sets its ids.
   std::shared_ptr<RankFiles> files_;
   IoThread io_thread_;

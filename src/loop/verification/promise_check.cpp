@@ -18,11 +18,12 @@ namespace {
 
 class PromiseCheck {
  public:
-  PromiseCheck(Communicator& communicator, const OperatorView& operation, StepProgram& program, std::uint64_t step,
-               std::span<const std::byte> carry)
+  PromiseCheck(Communicator& communicator, const OperatorView& operation, StepProgram& program,
+               PartitionRunner& partitions, std::uint64_t step, std::span<const std::byte> carry)
       : communicator_(communicator),
         operation_(operation),
         program_(program),
+        partitions_(partitions),
         step_(step),
         byte_count_(carry.size()),
         element_count_(byte_count_ / operation.element_bytes),
@@ -30,22 +31,22 @@ class PromiseCheck {
         carry_(copy_vector(carry.data())),
         input_(make_identity_vector()) {}
 
-  StepFailure find_first_failure(bool is_in_place) {
+  StepFailure find_first_failure() {
     const Status fold_status = catch_exception([&] {
       parameters_ = program_.get_parameters(step_, get_span(carry_), nullptr);
-      program_.fold({step_, static_cast<std::uint64_t>(communicator_.rank()), {}, true}, parameters_.get(),
-                    get_span(input_));
+      fold_partitions();
     });
     if (reduce_or(!fold_status.ok())) return {};
     const AlignedBuffer prefix = scan_inputs();
     AlignedBuffer state = copy_vector(carry_.get());
-    const bool has_prefix = communicator_.rank() > 0;
+    const bool has_prefix = partitions_.get_map().get_first_partition(communicator_.rank()) > 0;
     const bool has_state =
         !has_prefix || catch_exception([&] { state = combine_vectors(carry_.get(), prefix.get()); }).ok();
     if (reduce_or(has_thrown_ || !has_state)) {
-      check_rank_after_rank(is_in_place);
+      check_rank_after_rank();
     } else {
-      std::ignore = catch_exception([&] { check_promises(state, has_prefix ? prefix.get() : nullptr, is_in_place); });
+      std::ignore = catch_exception(
+          [&] { check_partitions(std::move(state), has_prefix ? copy_vector(prefix.get()) : nullptr); });
     }
     const auto select_earlier = [](const StepFailure& lower, const StepFailure& upper) noexcept {
       return select_earlier_failure(lower, upper);
@@ -119,19 +120,54 @@ class PromiseCheck {
   }
 
   // For a step whose partial results throw. It takes two calls for each rank up to the first counterexample.
-  void check_rank_after_rank(bool is_in_place) {
+  void check_rank_after_rank() {
     AlignedBuffer state = copy_vector(carry_.get());
     for (int rank = 0; rank < communicator_.size(); ++rank) {
-      const bool has_successor = rank != communicator_.rank() ||
-                                 catch_exception([&] { state = check_promises(state, nullptr, is_in_place); }).ok();
+      const bool has_successor =
+          rank != communicator_.rank() ||
+          catch_exception([&] { state = check_partitions(copy_vector(state.get()), nullptr); }).ok();
       if (reduce_or(!has_successor || failure_.has_failed())) return;
       communicator_.broadcast(get_span(state), rank).throw_if_failed();
     }
   }
 
+  void fold_partition(std::uint32_t index) {
+    index_ = index;
+    input_ = make_identity_vector();
+    program_.fold(partitions_.make_context(step_, index, StepPhase::kFold), parameters_.get(), get_span(input_));
+  }
+
+  // Leaves the product of this rank's inputs in input_.
+  void fold_partitions() {
+    AlignedBuffer product = make_identity_vector();
+    for (std::uint32_t index = 0; index < partitions_.get_range_length(); ++index) {
+      fold_partition(index);
+      if (index == 0) {
+        product = std::move(input_);
+      } else if (!catch_exception([&] { product = combine_vectors(product.get(), input_.get()); }).ok()) {
+        has_thrown_ = true;
+      }
+    }
+    input_ = std::move(product);
+  }
+
+  // Returns the state after this rank's partitions. `prefix` is optional.
+  AlignedBuffer check_partitions(AlignedBuffer state, AlignedBuffer prefix) {
+    for (std::uint32_t index = 0; index < partitions_.get_range_length() && !failure_.has_failed(); ++index) {
+      if (index > 0 && prefix != nullptr) {
+        if (!catch_exception([&] { prefix = combine_vectors(prefix.get(), input_.get()); }).ok()) prefix = nullptr;
+      } else if (index == 1 && partitions_.get_map().get_first_partition(communicator_.rank()) == 0) {
+        prefix = copy_vector(input_.get());
+      }
+      fold_partition(index);
+      state = check_promises(state, prefix.get());
+    }
+    return state;
+  }
+
   // Returns state·input, and may overwrite `state`. `prefix` is optional. The operator's promises come first, because
   // the others are stated in terms of it.
-  AlignedBuffer check_promises(const AlignedBuffer& state, const std::byte* prefix, bool is_in_place) {
+  AlignedBuffer check_promises(const AlignedBuffer& state, const std::byte* prefix) {
     AlignedBuffer successor = combine_vectors(state.get(), input_.get());
     if (operation_.is_element_wise) check_element_wise(state.get(), successor.get());
     if (operation_.has_exact_identity && operation_.identity != nullptr) {
@@ -151,17 +187,25 @@ class PromiseCheck {
             "is_exact = true does not hold: (carry * prefix) * input differs from carry * (prefix * input)");
       });
     }
-    if (!is_in_place || failure_.has_failed()) return successor;
+    if (!partitions_.is_program_in_place() || failure_.has_failed()) return successor;
+    const bool has_step_function = partitions_.get_naming().has_step_function;
+    constexpr std::string_view kStepCause =
+        "what step makes of the state differs from state * (what it makes of the identity); a decision that depends on "
+        "the state belongs in get_parameters";
     const AlignedBuffer folded = copy_vector(state.get());
-    program_.fold({step_, static_cast<std::uint64_t>(communicator_.rank()), {}, true}, parameters_.get(),
+    program_.fold(partitions_.make_context(step_, index_, StepPhase::kInPlaceFold), parameters_.get(),
                   get_span(folded));
     compare_vectors(successor.get(), folded.get(),
-                    "is_in_place = true does not hold: what fold makes of the state differs from state * input");
+                    has_step_function
+                        ? kStepCause
+                        : "is_in_place = true does not hold: what fold makes of the state differs from state * input");
     DiscardedOutput output;
-    program_.apply({step_, static_cast<std::uint64_t>(communicator_.rank())}, parameters_.get(), get_span(state),
+    program_.apply(partitions_.make_context(step_, index_, StepPhase::kApply), parameters_.get(), get_span(state),
                    output);
     compare_vectors(successor.get(), state.get(),
-                    "is_in_place = true does not hold: the state that apply leaves differs from state * input");
+                    has_step_function
+                        ? kStepCause
+                        : "is_in_place = true does not hold: the state that apply leaves differs from state * input");
     return successor;
   }
 
@@ -186,19 +230,22 @@ class PromiseCheck {
       failure_ = make_step_failure(
           step_, StepPhase::kRankVerification, communicator_.rank(),
           {StatusCode::kInvalidArgument,
-           fmt::format("element {}: {}, where * is operator \"{}\"{}", index, cause, operation_.name, kPaddingHint)});
+           fmt::format("element {}: {}, where * is operator \"{}\"{}", index, cause, operation_.name, kPaddingHint)},
+          index_);
     }
   }
 
   Communicator& communicator_;
   const OperatorView& operation_;
   StepProgram& program_;
+  PartitionRunner& partitions_;
   std::uint64_t step_;
   std::size_t byte_count_;
   std::size_t element_count_;
   ElementHasher hasher_;
   AlignedBuffer carry_;
   AlignedBuffer input_;
+  std::uint32_t index_ = 0;  // Of the partition whose input that is.
   StepProgram::Parameters parameters_;
   mutable bool has_thrown_ = false;
   StepFailure failure_;
@@ -207,8 +254,8 @@ class PromiseCheck {
 }  // namespace
 
 StepFailure find_false_promise(Communicator& communicator, const OperatorView& operation, StepProgram& program,
-                               bool is_in_place, std::uint64_t step, std::span<const std::byte> carry) {
-  return PromiseCheck(communicator, operation, program, step, carry).find_first_failure(is_in_place);
+                               PartitionRunner& partitions, std::uint64_t step, std::span<const std::byte> carry) {
+  return PromiseCheck(communicator, operation, program, partitions, step, carry).find_first_failure();
 }
 
 }  // namespace rankscan::loop

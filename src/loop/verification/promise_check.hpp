@@ -1,20 +1,21 @@
-// Names the rank, the element and the option behind a failed verification, of which the sums know only the step.
+// Names the partition, the element and the option behind a failed verification, of which the sums know only the step.
 #pragma once
 
 #include <cstddef>
 #include <cstdint>
 #include <span>
 
+#include "loop/partition_runner.hpp"
 #include "loop/step_failure.hpp"
 #include "rankscan/step_program.hpp"
 
 namespace rankscan::loop {
 
-// Collective. Each rank tests the promises on its own state and input of `step`, whose true carry is `carry`. In place,
-// that calls `apply` and discards its output. Returns the lowest rank's counterexample. There may be none, because a
-// batch groups the operands differently, or because a function throws. Throws Error if a call fails.
+// Collective. Each rank tests the promises on its partitions' states and inputs of `step`, whose true carry is `carry`.
+// In place, that calls `apply` and discards its output. Returns the lowest partition's counterexample. There may be
+// none, because a batch groups the operands differently, or because a function throws. Throws Error if a call fails.
 [[nodiscard]] StepFailure find_false_promise(Communicator& communicator, const OperatorView& operation,
-                                             StepProgram& program, bool is_in_place, std::uint64_t step,
+                                             StepProgram& program, PartitionRunner& partitions, std::uint64_t step,
                                              std::span<const std::byte> carry);
 
 }  // namespace rankscan::loop

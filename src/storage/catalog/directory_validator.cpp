@@ -115,7 +115,7 @@ OpenedDirectories DirectoryValidator::open_directories() {
       .checkpoint_step = std::ranges::max(reports, {}, &LeaderReport::checkpoint_step).checkpoint_step,
       .version_1_parts = std::prev(std::ranges::upper_bound(reports, rank, {}, &LeaderReport::rank))->version_1_parts,
       .layout = find_layout(reports)};
-  is_directory_shared_ = result.layout.get_nodes()[result.layout.find_writer(rank)].is_shared;
+  is_directory_shared_ = result.layout.get_nodes()[result.layout.find_node(rank)].is_shared;
   return result;
 }
 
@@ -306,8 +306,10 @@ StorageLayout DirectoryValidator::find_layout(const std::vector<LeaderReport>& r
     first_ranks.push_back(report.rank);
     node_indices.push_back(node->second);
   }
-  return {find_shared_directories(io_, directory_, users), std::move(first_ranks), std::move(node_indices),
-          io_.group.get_rank_count()};
+  return {find_shared_directories(io_, directory_, users),
+          std::move(first_ranks),
+          std::move(node_indices),
+          {manifest_->partition_count, io_.group.get_rank_count()}};
 }
 
 }  // namespace rankscan::storage

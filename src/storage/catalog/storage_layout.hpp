@@ -4,6 +4,8 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/partition_map.hpp"
+
 namespace rankscan::storage {
 
 // The ranks of one host that use one directory. The lowest is its leader, which verifies and replicates the files.
@@ -15,16 +17,16 @@ struct StorageNode {
   bool is_leaving = false;            // Its host is draining.
 };
 
-// Equal on all ranks. A partition is a logical rank; today the rank with its index computes it.
+// Equal on all ranks.
 class StorageLayout {
  public:
   StorageLayout() = default;
   // `first_ranks` begins with 0 and ascends. The ranks from first_ranks[i] on belong to the node node_indices[i].
   StorageLayout(std::vector<StorageNode> nodes, std::vector<std::uint32_t> first_ranks,
-                std::vector<std::uint32_t> node_indices, std::uint32_t partition_count);
+                std::vector<std::uint32_t> node_indices, PartitionMap map);
 
   [[nodiscard]] const std::vector<StorageNode>& get_nodes() const noexcept { return nodes_; }
-  [[nodiscard]] std::uint32_t get_partition_count() const noexcept { return partition_count_; }
+  [[nodiscard]] std::uint32_t get_partition_count() const noexcept { return map_.partition_count; }
   [[nodiscard]] std::uint32_t get_machine_count() const noexcept {
     return static_cast<std::uint32_t>(machine_nodes_.size());
   }
@@ -36,7 +38,8 @@ class StorageLayout {
   [[nodiscard]] bool has_shared_directory() const noexcept;
   [[nodiscard]] std::uint32_t count_ranks(std::uint32_t node_index) const;
 
-  // The node that computes a partition.
+  [[nodiscard]] std::uint32_t find_node(std::uint32_t rank) const;
+  // The node that computes a partition, or the last partition if there are fewer.
   [[nodiscard]] std::uint32_t find_writer(std::uint32_t partition) const;
   // The one node that catalogs a directory's files with this partition in their names, for any partition count.
   [[nodiscard]] std::uint32_t find_owner(std::uint32_t directory_index, std::uint32_t partition) const;
@@ -47,7 +50,7 @@ class StorageLayout {
   std::vector<StorageNode> nodes_;
   std::vector<std::uint32_t> first_ranks_;
   std::vector<std::uint32_t> node_indices_;
-  std::uint32_t partition_count_ = 0;
+  PartitionMap map_;
   std::vector<std::uint32_t> machine_nodes_;
   std::vector<std::vector<std::uint32_t>> directory_nodes_;
 };

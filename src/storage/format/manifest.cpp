@@ -18,6 +18,8 @@ constexpr const char* kFormatName = "rankscan-output";
 constexpr std::uint32_t kMinManifestVersion = 2;
 constexpr std::uint32_t kManifestVersion = 4;
 constexpr const char* kStepCountName = "step count";
+// Stored ids depend on this name, which is that of the partition count's default.
+constexpr const char* kPartitionCountName = "rank count";
 
 // The JSON library copies and prints a value recursively. Returns a discarded value if `text` is nested deeper.
 constexpr int kMaxJsonDepth = 512;
@@ -54,6 +56,12 @@ std::string format_trailer(std::string_view text) {
 std::string find_value(const RunIdentity& identity, const std::string& name) {
   const auto parameter = std::ranges::find(identity, name, &RunIdentity::value_type::first);
   return parameter == identity.end() ? "unset" : parameter->second;
+}
+
+std::string_view get_parameter_hint(const std::string& name) {
+  if (name == kPartitionCountName)
+    return "; a loop whose partition_count is the stored value resumes on any number of ranks";
+  return name == kInitialChecksumName ? kPaddingHint : "";
 }
 
 Manifest parse_fields(const Json& object) {
@@ -103,7 +111,7 @@ bool Manifest::has_program_identity() const noexcept {
   return parameter != identity.end() && parameter->first != kStepCountName;
 }
 
-Manifest make_manifest(const OutputOptions& options, std::uint64_t step_count, int rank_count) {
+Manifest make_manifest(const OutputOptions& options, std::uint64_t step_count, int partition_count) {
   if (!options.metadata.empty() && parse_json(options.metadata, kMaxJsonDepth).is_discarded()) {
     throw std::invalid_argument(
         fmt::format("the output's metadata is not valid JSON of at most {} levels", kMaxJsonDepth));
@@ -112,11 +120,12 @@ Manifest make_manifest(const OutputOptions& options, std::uint64_t step_count, i
   if (!options.metadata.empty()) Json::sax_parse(options.metadata, &range_check);
   Manifest manifest{.identity = options.identity,
                     .step_count = step_count,
-                    .partition_count = static_cast<std::uint32_t>(rank_count),
+                    .partition_count = static_cast<std::uint32_t>(partition_count),
                     .needs_commit_record = true,
                     .metadata = options.metadata};
   manifest.identity.emplace_back(kStepCountName, std::to_string(step_count));
-  if (!options.allows_other_rank_count) manifest.identity.emplace_back("rank count", std::to_string(rank_count));
+  if (!options.allows_other_rank_count)
+    manifest.identity.emplace_back(kPartitionCountName, std::to_string(partition_count));
   manifest.identity_id = hash_identity(manifest.identity);
   manifest.identity.insert(manifest.identity.end(), options.added_identity.begin(), options.added_identity.end());
   manifest.added_identity = options.added_identity;
@@ -150,7 +159,7 @@ void check_same_identity(const RunIdentity& found, const RunIdentity& expected, 
       if (found_value != expected_value) {
         throw std::runtime_error(fmt::format("{} belongs to another run: its {} is {}, not {}{}", origin,
                                              parameter.first, found_value, expected_value,
-                                             parameter.first == kInitialChecksumName ? kPaddingHint : ""));
+                                             get_parameter_hint(parameter.first)));
       }
     }
   }

@@ -59,8 +59,8 @@ struct Manifest {
 // False if `identity` is empty, apart from what a binding has added.
 [[nodiscard]] bool has_program_parameter(const RunIdentity& identity) noexcept;
 
-// Adds the step count to the identity, and the rank count unless the options allow another.
-[[nodiscard]] Manifest make_manifest(const OutputOptions& options, std::uint64_t step_count, int rank_count);
+// Adds the step count to the identity, and the partition count unless the options allow another.
+[[nodiscard]] Manifest make_manifest(const OutputOptions& options, std::uint64_t step_count, int partition_count);
 // Returns the step count with which make_manifest gives `run_id` as its run_id or identity_id. `options` allows another
 // rank count, and its identity has the step count too, as `parameter_name`.
 [[nodiscard]] std::optional<std::uint64_t> find_step_count(const OutputOptions& options,

@@ -11,6 +11,8 @@ namespace {
 
 // A partition's new steps and its restored earlier steps arrive interleaved, and each sequence has its own file.
 constexpr std::size_t kMaxOpenPartCount = 4;
+// The files of further partitions are opened for each block.
+constexpr std::uint32_t kMaxOpenPartitionCount = 64;
 
 FileStatus read_part_status(const Directory& directory, const std::string& name) try {
   return directory.read_status(name).value_or(FileStatus());
@@ -24,12 +26,13 @@ FileStatus read_part_status(const Directory& directory, const std::string& name)
 void PartWriter::append_block(BlockBuffer& block, std::uint32_t partition, std::uint32_t partition_count) {
   RANKSCAN_ASSERT(!block.get_steps().is_empty() && partition < partition_count);
   OpenPart& part = select_part(parts_[{partition_count, partition}], partition, block.get_steps().begin);
-  if (settings_.uses_direct_io && (kind_ == PartKind::kReplica || part.status.byte_count == 0))
-    part.file->request_direct_io();
+  const bool keeps_file_open =
+      kind_ == PartKind::kOutput && partition - parts_.begin()->first.second < kMaxOpenPartitionCount;
+  if (settings_.uses_direct_io && (!keeps_file_open || part.status.byte_count == 0)) part.file->request_direct_io();
   const BlockHeader header{.run_id = settings_.run_id, .partition = partition, .partition_count = partition_count};
   const std::uint64_t byte_count = part.status.byte_count + block.get_encoded_bytes();
   part.file->append(block.encode_block(header, part.status.byte_count));
-  if (kind_ == PartKind::kReplica) part.file.reset();
+  if (!keeps_file_open) part.file.reset();
   part.status = read_part_status(directory_, part.name);
   part.status.byte_count = byte_count;
   part.end_step = block.get_steps().end;
@@ -62,7 +65,8 @@ PartWriter::OpenPart& PartWriter::select_part(OpenParts& parts, std::uint32_t pa
 PartWriter::OpenPart PartWriter::create_part(std::uint32_t partition) {
   OpenPart part;
   while (!part.file) {
-    const bool is_first = kind_ == PartKind::kOutput && std::exchange(settings_.is_new_run, false);
+    const bool is_first =
+        kind_ == PartKind::kOutput && settings_.is_new_run && created_partitions_.insert(partition).second;
     part.name = format_part_name({partition, is_first ? 0 : generate_part_generation(), kind_});
     part.file = directory_.create_file(part.name);
   }
@@ -76,7 +80,9 @@ bool PartWriter::check_part(const OpenPart& part) {
 }
 
 void PartWriter::sync_part(OpenPart& part) {
-  if (part.file && !std::exchange(part.is_synced, true)) part.file->sync();
+  if (kind_ != PartKind::kOutput || std::exchange(part.is_synced, true)) return;
+  if (part.file) return part.file->sync();
+  if (std::optional<File> file = directory_.reopen_file(part.name)) file->sync();
 }
 
 }  // namespace rankscan::storage

@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <map>
+#include <set>
 
 #include "storage/format/block_buffer.hpp"
 #include "storage/io/directory.hpp"
@@ -15,13 +16,17 @@ class PartWriter {
   struct Settings {
     std::uint64_t run_id = 0;
     bool uses_direct_io = false;
-    bool is_new_run = false;  // The next file of kOutput may then have generation 0.
+    bool is_new_run = false;  // The next file of kOutput of each partition may then have generation 0.
   };
 
-  // A writer of kReplica can have a file for each partition of the job, so it holds no descriptor between blocks.
+  // A writer of kReplica can have a file for each partition of the job, so it holds no descriptor between blocks. One
+  // of kOutput holds those of a limited number of partitions.
   PartWriter(const Directory& directory, PartKind kind) : directory_(directory), kind_(kind) {}
 
-  void configure(const Settings& settings) noexcept { settings_ = settings; }
+  void configure(const Settings& settings) noexcept {
+    settings_ = settings;
+    created_partitions_.clear();
+  }
   // The steps of a file ascend, so a block that precedes the end of the partition's files begins a new one.
   void append_block(BlockBuffer& block, std::uint32_t partition, std::uint32_t partition_count);
   // Makes the appended blocks of kOutput durable.
@@ -44,12 +49,13 @@ class PartWriter {
   OpenPart create_part(std::uint32_t partition);
   // Returns false if the file cannot take further blocks.
   bool check_part(const OpenPart& part);
-  static void sync_part(OpenPart& part);
+  void sync_part(OpenPart& part);
 
   const Directory& directory_;
   PartKind kind_;
   Settings settings_;
   std::map<std::pair<std::uint32_t, std::uint32_t>, OpenParts> parts_;  // By partition count and partition.
+  std::set<std::uint32_t> created_partitions_;                          // Those that have got a file since configure().
   std::atomic<bool> has_foreign_change_ = false;
 };
 

@@ -33,7 +33,7 @@ std::vector<StoredRange> Replicator::begin_epoch(const Manifest& manifest, Stora
                                                  const detail::HostDescription& host, std::uint64_t checkpoint_step) {
   step_count_ = manifest.step_count;
   layout_ = std::move(layout);
-  node_index_ = layout_.find_writer(io_.group.get_rank());
+  node_index_ = layout_.find_node(io_.group.get_rank());
   if (layout_.get_nodes()[node_index_].leader_rank != io_.group.get_rank()) {
     service_.reset();
   } else {

@@ -28,9 +28,11 @@ struct GeneratedJob {
   std::uint64_t kill_count = 0;
   std::string layout;
   generated::ProgramOptions options{};
+  std::optional<int> partition_count{};
+  int interrupted_group_size = 0;  // Unless it is 0, a job of this many ranks runs first, until its first rank dies.
 
   [[nodiscard]] std::vector<ExpectedLoop> generate_program(int group) const {
-    return generated::generate_program(seed * 2 + group, group_size, options);
+    return generated::generate_program(seed * 2 + group, partition_count.value_or(group_size), options);
   }
 };
 
@@ -71,6 +73,7 @@ class ProcessEnvironment final : public generated::RankEnvironment {
 
   [[nodiscard]] OutputOptions get_output_options(std::size_t loop_index) const override {
     return {.directory = job_.has_output ? get_output_directory(group_, loop_index) : "",
+            .resume = job_.interrupted_group_size > 0,
             .identity = {{"loop", std::to_string(loop_index)}},
             .checkpoint_interval = std::chrono::milliseconds(2)};
   }
@@ -99,9 +102,23 @@ std::uint64_t get_seed_count() {
   return text == nullptr ? 40 : std::stoull(text);
 }
 
+// It ends with its first fault, or with the program. Its ranks report no violation, but their output is checked later.
+void run_interrupted_job(GeneratedJob job) {
+  job.kill_count = 1;
+  run_processes(
+      fmt::format("-n {} --timeout 30s", job.interrupted_group_size),
+      [&] {
+        Communicator communicator = Communicator::connect();
+        ProcessEnvironment environment(job, communicator, 0);
+        generated::run_program(communicator, job.generate_program(0), environment);
+      },
+      make_failing_job_wrapper());
+}
+
 void run_and_check_job(const GeneratedJob& job) {
   std::optional<TemporaryDirectory> directory;
   if (!is_rank_process()) setenv(kDirectoryVariable, directory.emplace().get_path().c_str(), 1);
+  if (job.interrupted_group_size > 0) run_interrupted_job(job);
   const std::string launch =
       fmt::format("-n {} --max-restarts 10 --timeout 30s {}", job.group_count * job.group_size, job.layout);
   const Records records = run_on_ranks(launch, [&](Communicator& job_communicator) {
@@ -146,6 +163,15 @@ TEST_P(GeneratedProgram, HasThemAlsoWithoutUniformParameters) {
 TEST_P(GeneratedProgram, HasThemAlsoWithAFalsePromise) {
   GeneratedJob job = draw_job(GetParam());
   job.options = {.has_uniform_parameters = job.seed % 3 != 0, .has_false_promise = true};
+  run_and_check_job(job);
+}
+
+TEST_P(GeneratedProgram, HasThemAlsoWithAnyPartitionCountAndAfterAResumeOnOtherRanks) {
+  GeneratedJob job = draw_job(GetParam());
+  job.options = {
+      .has_uniform_parameters = job.seed % 4 != 0, .has_false_promise = job.seed % 7 == 0, .has_partitions = true};
+  job.partition_count = generated::draw_partition_count(job.seed, job.group_size);
+  if (job.has_output && job.group_count == 1) job.interrupted_group_size = 1 + static_cast<int>(job.seed % 5);
   run_and_check_job(job);
 }
 

@@ -28,8 +28,10 @@ struct SimulatedRank {
         fold(std::bind_front(&ModelRules::fold_input, rules)),
         apply(std::bind_front(&ModelRules::apply_state, rules)),
         operation(kOperation.get_view(), start.carry.size()),
+        partitions(program, operation, {}, rules.rank, rules.rank + 1),
         state{.program = program,
               .operation = operation,
+              .partitions = partitions,
               .budget = budget,
               .rank = rules.rank,
               .parameters = {program, /*has_uniform_parameters=*/true},
@@ -48,6 +50,7 @@ struct SimulatedRank {
   detail::TypedStepProgram<LoadedMap, decltype(predict), decltype(fold), decltype(apply)> program{predict, fold, apply};
   SpeculationStatistics statistics;
   loop::BlockOperator operation;
+  loop::PartitionRunner partitions;
   loop::WorkBudget budget;
   loop::RankState state;
   loop::StepFolder folder{state};

@@ -246,7 +246,9 @@ void run_with_faults(const Job& job, std::span<const ExpectedLoop> program, Tree
 }
 
 void simulate_program(const Job& job, std::uint64_t seed, generated::ProgramOptions options, Coverage& coverage) {
-  const std::vector<ExpectedLoop> program = generated::generate_program(seed, job.get_rank_count(), options);
+  const int partition_count =
+      options.has_partitions ? generated::draw_partition_count(seed, job.get_rank_count()) : job.get_rank_count();
+  const std::vector<ExpectedLoop> program = generated::generate_program(seed, partition_count, options);
   std::vector<ExpectedLoop> lockstep_program = program;
   for (ExpectedLoop& loop : lockstep_program) loop.spec.window = 1;
   TreeHashes tree_hashes;
@@ -258,7 +260,7 @@ void simulate_program(const Job& job, std::uint64_t seed, generated::ProgramOpti
   options.has_uniform_parameters = false;
   // A rank's own parameters can define another result than those of rank 0.
   if (options.has_false_promise) tree_hashes.clear();
-  run_with_faults(job, generated::generate_program(seed, job.get_rank_count(), options), tree_hashes, coverage, random,
+  run_with_faults(job, generated::generate_program(seed, partition_count, options), tree_hashes, coverage, random,
                   {random.draw_between<std::size_t>(0, 4), boundary_count});
 }
 
@@ -283,6 +285,14 @@ void simulate_false_promise_seed(std::uint64_t seed, Coverage& coverage) {
   const bool is_chained = seed % 4 >= 2 && job.config.endpoints.size() > 1;
   if (is_chained) force_chaining(job);
   simulate_program(job, seed, {.suits_chaining = is_chained, .has_false_promise = true}, coverage);
+}
+
+void simulate_partitioned_seed(std::uint64_t seed, Coverage& coverage) {
+  Job job = draw_loop_job(seed % 2 == 0 ? seed : kFirstSharedLaneSeed + seed);
+  const bool is_chained = seed % 8 >= 6 && job.config.endpoints.size() > 1;
+  if (is_chained) force_chaining(job);
+  simulate_program(
+      job, seed, {.suits_chaining = is_chained, .has_false_promise = seed % 5 == 0, .has_partitions = true}, coverage);
 }
 
 void simulate_loop_ending(std::uint64_t seed, Coverage& coverage) {

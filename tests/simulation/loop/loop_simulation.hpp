@@ -15,6 +15,8 @@ void simulate_loop_seed(std::uint64_t seed, Coverage& coverage);
 void simulate_chained_loop_seed(std::uint64_t seed, Coverage& coverage);
 // The same, for a program whose first loop has a false option of any kind.
 void simulate_false_promise_seed(std::uint64_t seed, Coverage& coverage);
+// The same, with a partition count that can differ from the rank count.
+void simulate_partitioned_seed(std::uint64_t seed, Coverage& coverage);
 // Runs the seed's program with one kill, pause or partition in its last calls, for each kind. Throws Violation.
 void simulate_loop_ending(std::uint64_t seed, Coverage& coverage);
 

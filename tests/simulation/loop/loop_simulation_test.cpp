@@ -29,6 +29,13 @@ TEST_P(LoopSimulation, AChainedLoopEqualsTheSequentialProgramOrFailsAlikeOnAllRa
   EXPECT_GT(coverage["chained steps"], 0);
 }
 
+TEST_P(LoopSimulation, AnyPartitionCountEqualsTheSequentialProgramOrFailsAlikeOnAllRanks) {
+  Coverage coverage;
+  for (std::uint64_t index = 0; index < kSeedsPerTest; index += 3)
+    simulate_partitioned_seed(GetParam() + index, coverage);
+  EXPECT_GT(coverage["completed loops"], 0);
+}
+
 constexpr std::uint64_t kPositionSeedsPerTest = 2 * kSeedsPerTest;
 
 using PositionSimulation = testing::TestWithParam<std::uint64_t>;

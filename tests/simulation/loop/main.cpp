@@ -13,11 +13,15 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
   bool has_false_promises = false;
   app.add_flag("--false-promises", has_false_promises, "Make one option of each program false")
       ->excludes("--chained", "--endings");
+  bool has_partitions = false;
+  app.add_flag("--partitions", has_partitions, "Give each program a partition count of its own")
+      ->excludes("--chained", "--endings", "--false-promises");
   bool checks_positions = false;
   app.add_flag("--positions", checks_positions, "Run plain calls and loops, with and without marks");
   CLI11_PARSE(app, argument_count, arguments);
   if (checks_positions) return sweep.run_seeds(rankscan::simulation::simulate_position_seed);
   if (has_false_promises) return sweep.run_seeds(rankscan::simulation::simulate_false_promise_seed);
+  if (has_partitions) return sweep.run_seeds(rankscan::simulation::simulate_partitioned_seed);
   if (is_ending_only) return sweep.run_seeds(rankscan::simulation::simulate_loop_ending);
   return sweep.run_seeds(forces_chaining ? rankscan::simulation::simulate_chained_loop_seed
                                          : rankscan::simulation::simulate_loop_seed);

@@ -22,7 +22,8 @@ StorageLayout make_layout(const std::vector<std::uint32_t>& machine_indices, std
     first_ranks.push_back(index * node_partition_count);
     node_indices.push_back(index);
   }
-  return {nodes, first_ranks, node_indices, static_cast<std::uint32_t>(nodes.size()) * node_partition_count};
+  const std::uint32_t count = static_cast<std::uint32_t>(nodes.size()) * node_partition_count;
+  return {nodes, first_ranks, node_indices, {count, count}};
 }
 
 std::set<std::uint32_t> find_nodes(std::span<const StoredRange> ranges, std::uint32_t partition, std::uint64_t step) {

@@ -56,7 +56,7 @@ class UnverifiedOutput : public testing::Test {
   Directory directory{file_system, "/output"};
   std::shared_ptr<PartWriter> parts = std::make_shared<PartWriter>(directory, PartKind::kOutput);
   IoThread io_thread{std::make_shared<IoWatchdog>(std::chrono::hours(1))};
-  OutputQueue queue{io_thread, parts, 0, 1, std::chrono::milliseconds(1)};
+  OutputQueue queue{io_thread, parts, PartitionMap(), 0, std::chrono::milliseconds(1)};
 };
 
 TEST_F(UnverifiedOutput, ACheckpointGetsExactlyTheVerifiedSteps) {

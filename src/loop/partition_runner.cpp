@@ -1,0 +1,245 @@
+#include "loop/partition_runner.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <bit>
+#include <stdexcept>
+
+#include "base/assert.hpp"
+#include "loop/exception_status.hpp"
+
+namespace rankscan::loop {
+namespace {
+
+// The indices of the scratch vectors. A chain keeps its latest two inputs and three products.
+constexpr std::size_t kFirstInputVector = 0;
+constexpr std::size_t kInputVectorCount = 2;
+constexpr std::size_t kStateVector = kFirstInputVector + kInputVectorCount;
+constexpr std::size_t kFirstProductVector = kStateVector + 1;
+constexpr std::size_t kChainVectorCount = 3;
+
+// Passes apply_range's selection to the runner too.
+class TrackedOutput final : public RangeOutput {
+ public:
+  TrackedOutput(RangeOutput& output, std::uint32_t& index, std::uint32_t range_length) noexcept
+      : output_(output), index_(index), range_length_(range_length) {}
+
+  [[nodiscard]] bool is_stored() const override { return output_.is_stored(); }
+  void append_bytes(std::span<const std::byte> bytes) override { output_.append_bytes(bytes); }
+  void add_to_digest(std::uint64_t value) noexcept override { output_.add_to_digest(value); }
+  void select_partition(std::size_t index) override {
+    if (index >= range_length_) {
+      throw std::out_of_range(fmt::format("index {} is out of range for {} partitions", index, range_length_));
+    }
+    index_ = static_cast<std::uint32_t>(index);
+    output_.select_partition(index);
+  }
+
+ private:
+  RangeOutput& output_;
+  std::uint32_t& index_;
+  std::uint32_t range_length_;
+};
+
+}  // namespace
+
+PartitionMap make_partition_map(const StepLoopOptions& options, int rank_count) noexcept {
+  const auto count = static_cast<std::uint32_t>(rank_count);
+  return {options.partition_count == 0 ? count : static_cast<std::uint32_t>(options.partition_count), count};
+}
+
+PartitionRunner::PartitionRunner(StepProgram& program, const BlockOperator& operation, const StepLoopOptions& options,
+                                 int rank, int rank_count)
+    : program_(program),
+      operation_(operation),
+      naming_{.map = make_partition_map(options, rank_count),
+              .names_partitions = options.partition_count != 0,
+              .has_step_function = program.get_traits().has_step_function},
+      rank_(rank),
+      first_partition_(naming_.map.get_first_partition(rank)),
+      range_length_(naming_.map.count_partitions(rank)),
+      is_program_in_place_(options.is_in_place && operation.get_vector_operator().is_exact),
+      has_range_functions_(is_program_in_place_ && range_length_ > 0 && program.get_traits().has_range_functions) {
+  if (operation.has_tree_nodes()) {
+    method_ = Method::kTree;
+  } else if (naming_.map.partition_count != naming_.map.rank_count && !is_program_in_place_) {
+    method_ = Method::kChain;
+  }
+}
+
+[[gnu::hot]] StepContext PartitionRunner::make_context(std::uint64_t step, std::uint32_t index, StepPhase phase) {
+  index_ = index;
+  phase_ = phase;
+  return {.step = step, .partition = first_partition_ + index, .is_prediction = phase != StepPhase::kApply};
+}
+
+std::span<const StepContext> PartitionRunner::list_contexts(std::uint64_t step, StepPhase phase) {
+  contexts_.clear();
+  for (std::uint32_t index = 0; index < range_length_; ++index) contexts_.push_back(make_context(step, index, phase));
+  index_ = 0;
+  return contexts_;
+}
+
+[[gnu::hot]] void PartitionRunner::fold_step(std::uint64_t step, const void* parameters, std::byte* block) {
+  if (method_ == Method::kChain) return fold_chain(step, parameters, block);
+  if (method_ == Method::kTree) return fold_tree(step, parameters, block);
+  if (!uses_range_functions(block)) return fold_directly(step, parameters, block, StepPhase::kFold);
+  program_.fold_range(list_contexts(step, StepPhase::kFold), parameters,
+                      {operation_.get_vector(block), operation_.get_vector_bytes()});
+}
+
+[[gnu::hot]] void PartitionRunner::fold_directly(std::uint64_t step, const void* parameters, std::byte* block,
+                                                 StepPhase phase) {
+  for (std::uint32_t index = 0; index < range_length_; ++index) {
+    operation_.fold_block(program_, make_context(step, index, phase), parameters, block);
+  }
+}
+
+[[gnu::hot]] void PartitionRunner::apply_step(std::uint64_t step, const void* parameters, std::byte* state,
+                                              RangeOutput& output) {
+  if (method_ == Method::kChain) return apply_chain(step, parameters, state, &output);
+  if (method_ == Method::kTree) return apply_tree(step, parameters, state, output);
+  if (uses_range_functions(state)) return apply_range(step, parameters, state, output);
+  for (std::uint32_t index = 0; index < range_length_; ++index) {
+    output.select_partition(index);
+    operation_.apply_block(program_, make_context(step, index, StepPhase::kApply), parameters, state, output);
+  }
+}
+
+void PartitionRunner::apply_range(std::uint64_t step, const void* parameters, std::byte* state, RangeOutput& output) {
+  const std::span<const StepContext> contexts = list_contexts(step, StepPhase::kApply);
+  TrackedOutput tracked_output(output, index_, range_length_);
+  tracked_output.select_partition(0);
+  program_.apply_range(contexts, parameters, {operation_.get_vector(state), operation_.get_vector_bytes()},
+                       tracked_output);
+}
+
+void PartitionRunner::advance_state(std::uint64_t step, const void* parameters, std::byte* state) {
+  RANKSCAN_ASSERT(is_in_place() && method_ != Method::kTree);
+  if (method_ == Method::kChain) return apply_chain(step, parameters, state, nullptr);
+  fold_directly(step, parameters, state, StepPhase::kInPlaceFold);
+}
+
+StepFailure PartitionRunner::describe_current_exception(std::uint64_t step) const {
+  return make_step_failure(step, phase_, rank_, convert_current_exception(StatusCode::kOperatorFailed), index_);
+}
+
+std::byte* PartitionRunner::get_scratch_vector(std::size_t index) {
+  while (scratch_vectors_.size() <= index) scratch_vectors_.push_back(operation_.allocate_vector());
+  return scratch_vectors_[index].get();
+}
+
+// The result is valid until the call for index + kInputVectorCount.
+const std::byte* PartitionRunner::fold_input(std::uint64_t step, const void* parameters, std::uint32_t index) {
+  std::byte* const input = get_scratch_vector(kFirstInputVector + index % kInputVectorCount);
+  operation_.fill_with_identity(input);
+  program_.fold(make_context(step, index, StepPhase::kFold), parameters, {input, operation_.get_vector_bytes()});
+  return input;
+}
+
+void PartitionRunner::apply_partition(std::uint64_t step, const void* parameters, std::uint32_t index, std::byte* state,
+                                      RangeOutput& output) {
+  output.select_partition(index);
+  program_.apply(make_context(step, index, StepPhase::kApply), parameters, {state, operation_.get_vector_bytes()},
+                 output);
+}
+
+// Returns product·input. `link_index` counts the chain's earlier calls, whose inputs came from fold_input in order.
+const std::byte* PartitionRunner::extend_chain(const std::byte* product, const std::byte* input,
+                                               std::uint32_t link_index) {
+  const auto get_product = [&](std::uint32_t index) {
+    return get_scratch_vector(kFirstProductVector + index % kChainVectorCount);
+  };
+  std::byte* const result = get_product(link_index);
+  if (link_index < 2) {
+    operation_.advance_state(product, input, result);
+  } else {
+    const std::byte* const first_input = get_scratch_vector(kFirstInputVector);
+    operation_.advance_state(product, input, result, get_product(link_index - 2),
+                             input == first_input ? get_scratch_vector(kFirstInputVector + 1) : first_input);
+  }
+  return result;
+}
+
+// An exception of any `fold` precedes the operator's, so the folds continue after the latter.
+void PartitionRunner::fold_chain(std::uint64_t step, const void* parameters, std::byte* block) {
+  BlockHeader& header = get_header(block);
+  std::byte* const vector = operation_.get_vector(block);
+  const std::byte* product = vector;
+  for (std::uint32_t index = 0, link_index = 0; index < range_length_; ++index) {
+    const std::byte* const input = fold_input(step, parameters, index);
+    if (!header.has_inputs) {
+      std::copy_n(input, operation_.get_vector_bytes(), vector);  // The identity need not be neutral.
+      header.has_inputs = true;
+    } else if (!header.has_operator_failed) {
+      header.has_operator_failed = !try_speculatively([&] { product = extend_chain(product, input, link_index++); });
+    }
+  }
+  if (product != vector) std::copy_n(product, operation_.get_vector_bytes(), vector);
+}
+
+// A null `output` omits `apply`.
+void PartitionRunner::apply_chain(std::uint64_t step, const void* parameters, std::byte* state, RangeOutput* output) {
+  std::byte* const vector = operation_.get_vector(state);
+  const std::byte* product = vector;
+  for (std::uint32_t index = 0; index < range_length_; ++index) {
+    const std::byte* const input = fold_input(step, parameters, index);
+    if (output != nullptr) {
+      std::byte* const copy = get_scratch_vector(kStateVector);
+      std::copy_n(product, operation_.get_vector_bytes(), copy);
+      apply_partition(step, parameters, index, copy, *output);
+    }
+    index_ = index + 1;
+    phase_ = first_partition_ + index_ == get_map().partition_count ? StepPhase::kCarry : StepPhase::kPrefix;
+    product = extend_chain(product, input, index);
+  }
+  if (product != vector) std::copy_n(product, operation_.get_vector_bytes(), vector);
+}
+
+void PartitionRunner::fold_tree(std::uint64_t step, const void* parameters, std::byte* block) {
+  BlockHeader& header = get_header(block);
+  for (std::uint32_t index = 0; index < range_length_; ++index) {
+    const std::byte* const input = fold_input(step, parameters, index);
+    if (header.has_operator_failed) continue;
+    try {
+      operation_.append_node(block, input, first_partition_ + index, 1);
+    } catch (...) {
+      header.has_operator_failed = true;
+      operation_.record_current_exception(step);
+    }
+  }
+}
+
+// A partition's prefix is the product, from left to right, of the nodes before it. Appending a node changes only the
+// last of those, so the earlier products remain valid.
+void PartitionRunner::apply_tree(std::uint64_t step, const void* parameters, std::byte* state, RangeOutput& output) {
+  const std::byte* const carry = operation_.get_vector(state);
+  const auto get_product = [&](std::size_t node_count) -> const std::byte* {
+    return node_count == 1 ? operation_.get_node(state, 0) : get_scratch_vector(kFirstProductVector + node_count - 2);
+  };
+  std::size_t known_count = 1;  // The products of up to this many nodes are valid.
+  for (std::uint32_t index = 0; index < range_length_; ++index) {
+    const std::uint32_t partition = first_partition_ + index;
+    const auto node_count = static_cast<std::size_t>(std::popcount(partition));
+    index_ = index;
+    phase_ = StepPhase::kPrefix;
+    if (index > 0) known_count = std::max<std::size_t>(node_count, 2) - 1;
+    for (; known_count < node_count; ++known_count) {
+      operation_.combine_vectors(get_product(known_count), operation_.get_node(state, known_count),
+                                 get_scratch_vector(kFirstProductVector + known_count - 1));
+    }
+    std::byte* const vector = get_scratch_vector(kStateVector);
+    if (partition == 0) {
+      std::copy_n(carry, operation_.get_vector_bytes(), vector);
+    } else {
+      operation_.combine_vectors(carry, get_product(node_count), vector);
+    }
+    apply_partition(step, parameters, index, vector, output);
+    const std::byte* const input = fold_input(step, parameters, index);
+    phase_ = StepPhase::kScan;
+    operation_.append_node(state, input, partition, 1);
+  }
+}
+
+}  // namespace rankscan::loop
