@@ -68,8 +68,21 @@ The plan was that a drain waits for a further copy. The replica server runs in a
 loop nobody can copy, and the program may have moved the directory. So the coordinator treats the last copy like the last shard: the job stops, with
 status 143, and no host is told that its disk is free.
 
-**Open.** A job of many loops with local output therefore fails when it has lost both hosts of a set, however far apart. A fix needs a server in the launcher, each
-host's path of each output, and a report that adds the new host to the sets. The registry and the audit need no change for it.
+A job of many loops with local output therefore fails when it has lost both hosts of a set, however far apart.
+
+### Later stages run inside the loop's call
+The replay verifies and exports after its loop. A host lost then left one copy, and two lost hosts failed a job that `on_finish` used to save.
+
+| Option | Result |
+|---|---|
+| A replica server in the launcher | Rejected. It cannot recompute, it lacks the ranks' mounts, and it would write into a directory that the program may be deleting |
+| The communicator keeps each finished loop's store | Rejected for the first and the last of those reasons. Each recovery would also open every earlier loop's directories |
+| The program calls the loop again after its last stage | Rejected. The new store reads all output again, and an export that needs a lost range waits before that call |
+| `run_later_stages`, called by `run` after the loop has logged its result | Chosen. The loop's functions and catalogs are alive, and the program knows that it must not move the output yet |
+
+`LoopEntry` asks each enclosing loop to restore its output if the epoch has changed. That is an ordinary attempt of that loop, which has no steps left, so
+there is no second path. The last commit is a logged stage of its own. The copy sets are reported at once, marked as maintained: a drain may then take
+a whole set, while an exit from within the callback is still audited. The restoration blocks the later stage instead of running beside it.
 
 ### The loss fails the job at its end
 The next loop used to throw. But the program may run the lost loop again, so only the outcome can decide. A membership that drops the last host of a set prints a warning.

@@ -33,6 +33,7 @@ struct CommittedOutput {
   std::uint64_t output_id = 0;     // Equal only for the same output, whose later commit replaces the earlier one.
   std::string name;                // For messages.
   std::vector<CopySet> copy_sets;  // Empty for a shared directory.
+  bool is_maintained = false;      // The program still replaces lost copies, and will commit again.
 };
 
 // A compact encoding of copy sets that depends neither on their order nor on repetitions.
@@ -64,9 +65,10 @@ struct OutputReport {
   std::uint64_t output_id = 0;
   std::string name;
   CopyTable copies;
+  bool is_maintained = false;
 
   bool operator==(const OutputReport&) const = default;
-  static auto get_fields(auto& self) { return std::tie(self.output_id, self.name, self.copies); }
+  static auto get_fields(auto& self) { return std::tie(self.output_id, self.name, self.copies, self.is_maintained); }
 };
 
 }  // namespace rankscan

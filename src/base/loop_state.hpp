@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "base/committed_output.hpp"
 #include "base/directory_keys.hpp"
@@ -16,6 +17,9 @@
 namespace rankscan {
 class Communicator;
 struct MountKey;
+namespace loop {
+class OutputKeeper;
+}  // namespace loop
 }  // namespace rankscan
 
 namespace rankscan::detail {
@@ -34,6 +38,7 @@ struct LoopState {
   std::shared_ptr<ConnectionHistory> history;
   bool is_subgroup = false;
   bool is_in_loop = false;
+  std::vector<loop::OutputKeeper*> output_keepers{};  // The outermost first.
   // Completes each recover() of the program, once a loop has ended on this communicator.
   Status (*finish_recovery)(Communicator&) = nullptr;
   int group_depth = 0;            // The open call groups.

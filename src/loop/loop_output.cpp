@@ -95,11 +95,13 @@ void LoopOutput::save(const Snapshot& state) {
 
 // After the commit, the job fails at its end if it has lost all disks of one copy set.
 storage::StepRange LoopOutput::try_commit(storage::Checkpoint checkpoint) {
+  committed_epoch_.reset();
   const std::optional<StorageHost> disk = identify_disk(context_.communicator, *context_.store);
   const storage::StepRange steps = context_.store->commit(std::move(checkpoint));
-  if (steps.is_empty())
-    report_copy_sets(context_.communicator, *context_.store, context_.options.output.directory, disk);
-  return steps;
+  if (!steps.is_empty()) return steps;
+  report_copy_sets(context_.communicator, *context_.store, context_.options.output.directory, disk, is_maintained_);
+  committed_epoch_ = context_.communicator.get_recovery_count();
+  return {};
 }
 
 bool LoopOutput::report_disk_failure() {

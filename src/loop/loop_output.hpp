@@ -8,7 +8,7 @@
 
 namespace rankscan::loop {
 
-// It owns context.store. All methods but report_disk_failure() are collective.
+// It owns context.store. Methods other than report_disk_failure() are collective, unless they say otherwise.
 class LoopOutput {
  public:
   // Runs `steps` again on all ranks, from the nearest earlier state. Returns false if the loop halts first.
@@ -26,6 +26,10 @@ class LoopOutput {
   bool commit(const Snapshot& result, const RepeatSteps& repeat_steps);
   // After commit(). Returns true if the committed output is still complete.
   bool validate_commit();
+  // Not collective. True if the latest commit() or validate_commit() was in this epoch, and has found all copies.
+  [[nodiscard]] bool is_committed() const { return committed_epoch_ == context_.communicator.get_recovery_count(); }
+  // Not collective. From the next commit on, the job no longer expects this loop to replace its copies.
+  void end_later_stages() { is_maintained_ = false; }
   // Saves the state of a loop that halts.
   void save(const Snapshot& state);
 
@@ -40,6 +44,8 @@ class LoopOutput {
 
   LoopContext& context_;
   std::uint64_t directory_key_;
+  bool is_maintained_ = static_cast<bool>(context_.options.run_later_stages);  // See OutputReport.
+  std::optional<std::uint64_t> committed_epoch_;                               // As a recovery count.
   std::optional<ScopedLoopSignal> disk_failure_signal_;
   std::optional<ScopedLoopSignal> machine_signal_;
 };

@@ -30,7 +30,9 @@ const char* describe_failure(StatusCode code) {
 void report_committed_output(Communicator& communicator, const CommittedOutput& output) {
   const bool is_sender = communicator.rank() == 0;
   OutputReport report;
-  if (is_sender) report = {output.output_id, output.name.substr(0, kMaxNameBytes), CopyTable(output.copy_sets)};
+  if (is_sender)
+    report = {output.output_id, output.name.substr(0, kMaxNameBytes), CopyTable(output.copy_sets),
+              output.is_maintained};
   StatusCode code = StatusCode::kTimeout;
   while (code == StatusCode::kTimeout) {
     const auto& send_report = detail::get_loop_state(communicator).send_output_report;
@@ -70,7 +72,7 @@ std::optional<StorageHost> identify_disk(Communicator& communicator, storage::Ou
 }
 
 void report_copy_sets(Communicator& communicator, const storage::OutputStore& store, const std::string& directory,
-                      const std::optional<StorageHost>& own_disk) {
+                      const std::optional<StorageHost>& own_disk, bool is_maintained) {
   const std::vector<std::byte> encoded_disks =
       storage::make_rank_group(communicator)
           ->all_gather_bytes(own_disk ? encode_fields(*own_disk) : std::vector<std::byte>());
@@ -80,7 +82,8 @@ void report_copy_sets(Communicator& communicator, const storage::OutputStore& st
   // One identity may be written to two directories, and neither replaces the other.
   const std::uint64_t seed = store.get_run_id() + detail::get_loop_state(communicator).member_hash;
   CommittedOutput output{.output_id = storage::compute_checksum(std::as_bytes(std::span(directory)), seed),
-                         .name = directory};
+                         .name = directory,
+                         .is_maintained = is_maintained};
   if (detail::Lane(communicator).describe_host().job_machine_count == 1) {
     output.copy_sets = group_by_disk(disks);
   } else {

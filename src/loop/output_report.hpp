@@ -15,6 +15,6 @@ namespace rankscan::loop {
 // membership has the copy sets. Throws Error, with kUnavailable if no majority of the job's hosts accepts them within
 // --recover-timeout.
 void report_copy_sets(Communicator& communicator, const storage::OutputStore& store, const std::string& directory,
-                      const std::optional<StorageHost>& own_disk);
+                      const std::optional<StorageHost>& own_disk, bool is_maintained);
 
 }  // namespace rankscan::loop

@@ -78,7 +78,7 @@ Outbox make_departure_queries(const HostedCommunicator& child, std::size_t check
 // A membership does not list launchers, so this misses a host that has been replaced. OutputAudit does not.
 // All virtual nodes have the launcher `own_launcher_id`.
 std::optional<LostOutput> find_removed_output(const Membership& membership, std::uint64_t own_launcher_id) {
-  return membership.outputs.find_lost_output([&](const CopySet& copy_set) {
+  return membership.outputs.find_irreplaceable_output([&](const CopySet& copy_set) {
     return std::ranges::none_of(copy_set, [&](const StorageHost& host) {
       return host.launcher_id == own_launcher_id || membership.find_listed_peer(host.host_id) != nullptr;
     });

@@ -97,7 +97,7 @@ bool keeps_all_output(const Membership& current, const HostSurvey& survey) {
       (response->state.condition.is_draining ? draining_ids : remaining_ids).insert(response->storage.launcher_id);
     }
   }
-  return draining_ids.empty() || !current.outputs.find_lost_output([&](const CopySet& copy_set) {
+  return draining_ids.empty() || !current.outputs.find_irreplaceable_output([&](const CopySet& copy_set) {
     return std::ranges::any_of(copy_set, [&](const auto& host) { return draining_ids.contains(host.launcher_id); }) &&
            std::ranges::none_of(copy_set, [&](const auto& host) { return remaining_ids.contains(host.launcher_id); });
   });

@@ -25,8 +25,9 @@ void OutputRegistry::add_report(const OutputReport& report) {
   std::erase_if(groups_, [](const Group& group) { return group.output_ids.empty() && !group.has_unlisted_outputs; });
   if (report.copies.is_empty()) return;
   drop_oldest_output_id();
-  auto group = std::ranges::find(groups_, report.copies, &Group::copies);
-  if (group == groups_.end()) group = groups_.insert(group, {.copies = report.copies});
+  auto group = std::ranges::find_if(groups_, [&](const Group& candidate) { return candidate.matches(report); });
+  if (group == groups_.end())
+    group = groups_.insert(group, {.copies = report.copies, .is_maintained = report.is_maintained});
   group->output_ids.push_back(report.output_id);
   group->name = report.name;
 }
@@ -52,7 +53,7 @@ const OutputRegistry::Group* OutputRegistry::find_group(std::uint64_t output_id)
 
 bool OutputRegistry::contains(const OutputReport& report) const {
   const Group* const group = find_group(report.output_id);
-  return group != nullptr ? group->copies == report.copies : report.copies.is_empty();
+  return group != nullptr ? group->matches(report) : report.copies.is_empty();
 }
 
 bool OutputRegistry::has_room_for(const OutputReport& report, int host_count) const {
@@ -75,8 +76,10 @@ std::vector<std::uint64_t> OutputRegistry::list_disks(std::uint64_t launcher_id)
   return {disk_ids.begin(), disk_ids.end()};
 }
 
-std::optional<LostOutput> OutputRegistry::find_lost_output(const std::function<bool(const CopySet&)>& is_lost) const {
+std::optional<LostOutput> OutputRegistry::find_copy_set(const CopySetPredicate& is_lost,
+                                                        bool includes_maintained) const {
   for (const Group& group : groups_) {
+    if (group.is_maintained && !includes_maintained) continue;
     for (CopySet& copy_set : group.copies.list_copy_sets()) {
       if (is_lost(copy_set)) return LostOutput{group.name, std::move(copy_set)};
     }

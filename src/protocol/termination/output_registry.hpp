@@ -19,6 +19,8 @@ struct LostOutput {
 
 class OutputRegistry {
  public:
+  using CopySetPredicate = std::function<bool(const CopySet&)>;
+
   // Older loops lose their identifiers. Their copy sets then stay, even if those loops commit again.
   static constexpr std::size_t kMaxOutputIdCount = 1024;
 
@@ -38,7 +40,13 @@ class OutputRegistry {
   // The distinct disk ids of the launcher's copies, without StorageHost::kNoDisk.
   [[nodiscard]] std::vector<std::uint64_t> list_disks(std::uint64_t launcher_id) const;
   // Returns the first copy set for which `is_lost` holds.
-  [[nodiscard]] std::optional<LostOutput> find_lost_output(const std::function<bool(const CopySet&)>& is_lost) const;
+  [[nodiscard]] std::optional<LostOutput> find_lost_output(const CopySetPredicate& is_lost) const {
+    return find_copy_set(is_lost, true);
+  }
+  // The same, without the output whose loop would restore it.
+  [[nodiscard]] std::optional<LostOutput> find_irreplaceable_output(const CopySetPredicate& is_lost) const {
+    return find_copy_set(is_lost, false);
+  }
 
   bool operator==(const OutputRegistry&) const = default;
   static auto get_fields(auto& self) { return std::tie(self.groups_, self.report_count_); }
@@ -50,14 +58,21 @@ class OutputRegistry {
     std::vector<std::uint64_t> output_ids;  // The newest last.
     bool has_unlisted_outputs = false;
     std::string name;  // Of the newest loop that has joined the group.
+    bool is_maintained = false;
 
+    [[nodiscard]] bool matches(const OutputReport& report) const {
+      return copies == report.copies && is_maintained == report.is_maintained;
+    }
     bool operator==(const Group&) const = default;
     static auto get_fields(auto& self) {
-      return std::tie(self.copies, self.output_ids, self.has_unlisted_outputs, self.name);
+      return std::tuple_cat(std::tie(self.copies, self.output_ids, self.has_unlisted_outputs, self.name),
+                            std::tuple(mark_added_in<5>(self.is_maintained)));
     }
   };
 
   [[nodiscard]] const Group* find_group(std::uint64_t output_id) const;
+  [[nodiscard]] std::optional<LostOutput> find_copy_set(const CopySetPredicate& is_lost,
+                                                        bool includes_maintained) const;
   void drop_oldest_output_id();
 
   std::vector<Group> groups_;

@@ -62,6 +62,9 @@ class ClusterTest : public testing::Test {
   // Both search the output of the machine's current launcher.
   [[nodiscard]] std::size_t count_matches(int machine, const std::string& pattern) const;
   [[nodiscard]] bool wait_for_log(int machine, const std::string& pattern, std::size_t count = 1) const;
+  [[nodiscard]] std::size_t count_matches_in_exited_logs(const std::string& pattern) const {
+    return find_matches(logs_, pattern).size();
+  }
   ProcessResult wait_for_exit(int machine);
   void expect_exit_status(const std::vector<int>& machines, int expected_status);
 

@@ -102,6 +102,76 @@ TEST_F(ClusterFinishedLoop, OneDiskOfACopySetMayBeReplacedAndTheOthersFilesDelet
   expect_exit_status({0, 1}, 0);
 }
 
+class ClusterLaterStages : public ClusterFinishedLoop {
+ protected:
+  void start_later_stage(int host_count) {
+    start_program(host_count, {"later"}, std::string(kTakeoverOptions) + " --max-restarts 5");
+    ASSERT_TRUE(wait_for_stage(host_count));
+  }
+
+  [[nodiscard]] bool wait_for_stage(int host_count) const {
+    return wait_for_log(0, fmt::format("the later stage runs on {} hosts", host_count));
+  }
+
+  void expect_success_with_two_copies(const std::vector<int>& machines, int rank_count) {
+    open_gate();
+    expect_exit_status(machines, 0);
+    for (const int missing_machine : machines) {
+      std::vector<int> others = machines;
+      std::erase(others, missing_machine);
+      expect_all_records(others, "first", rank_count);
+    }
+  }
+};
+
+TEST_F(ClusterLaterStages, CopiesAreReplacedAfterEachLoss) {
+  ASSERT_NO_FATAL_FAILURE(start_later_stage(4));
+  for (const int machine : {3, 2}) {
+    destroy_machines({machine});
+    ASSERT_TRUE(wait_for_stage(machine));
+  }
+  expect_success_with_two_copies({0, 1}, 8);
+  EXPECT_EQ(count_matches_in_exited_logs("will fail|recomputing"), 0U);
+}
+
+TEST_F(ClusterLaterStages, OutputWithoutACopyIsRecomputed) {
+  ASSERT_NO_FATAL_FAILURE(start_later_stage(5));
+  destroy_machines({3, 4});
+  ASSERT_TRUE(wait_for_stage(3));
+  expect_success_with_two_copies({0, 1, 2}, 10);
+  EXPECT_GT(count_matches_in_exited_logs("recomputing"), 0U);
+}
+
+TEST_F(ClusterLaterStages, ADrainOfAWholeCopySetCopiesItsOutputFirst) {
+  ASSERT_NO_FATAL_FAILURE(start_later_stage(5));
+  for (const int machine : {3, 4}) signal_launcher(machine, SIGTERM);
+  expect_exit_status({3, 4}, kSigtermStatus);
+  ASSERT_TRUE(wait_for_stage(3));
+  expect_success_with_two_copies({0, 1, 2}, 10);
+  EXPECT_EQ(count_matches_in_exited_logs("recomputing"), 0U);
+}
+
+TEST_F(ClusterLaterStages, AllHostsMayRebootInTurn) {
+  ASSERT_NO_FATAL_FAILURE(start_later_stage(3));
+  for (const int machine : {2, 1, 0}) {
+    crash_machine(machine);
+    start_machine(machine);
+    ASSERT_TRUE(wait_for_log(machine, "the later stage runs on 3 hosts"));
+  }
+  expect_success_with_two_copies({0, 1, 2}, 6);
+}
+
+TEST_F(ClusterLaterStages, TheLastCommitReplacesDeletedFiles) {
+  ASSERT_NO_FATAL_FAILURE(start_later_stage(3));
+  for (const int machine : {0, 1}) {
+    for (const auto& entry : std::filesystem::directory_iterator(get_disk(machine) / "first")) {
+      const std::string name = entry.path().filename();
+      if (name.starts_with("part-") || name.starts_with("replica-")) remove(entry.path());
+    }
+  }
+  expect_success_with_two_copies({0, 1, 2}, 6);
+}
+
 struct Launch {
   const char* name;
   const char* options;

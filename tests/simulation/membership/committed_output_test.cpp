@@ -291,6 +291,19 @@ TEST(CommittedOutput, ADrainOfTheLastHostOfACopySetStopsTheJob) {
   job.expect_exit_status({0, 1, 2, 3, 4}, kTerminatedStatus);
 }
 
+TEST(CommittedOutput, AMaintainedCopySetMayDrainButMustBeReplaced) {
+  for (const bool is_replaced : {true, false}) {
+    OutputJob job(5);
+    const CopyTable copies({{job.get_host(3).get_storage_host(), job.get_host(4).get_storage_host()}});
+    job.get_host(0).report_output({1, "/output/1", copies, true});
+    ASSERT_TRUE(job.wait_for_report(0));
+    for (const int host_id : {3, 4}) job.drain_host(host_id);
+    ASSERT_TRUE(job.run_until_step());
+    if (is_replaced) job.commit_output(0, 1, {{0, 1}});
+    job.expect_exit_status({0, 1, 2}, is_replaced ? 0 : 1);
+  }
+}
+
 TEST(CommittedOutput, ADrainOfAnIdleHostWithTheLastCopyStopsTheJob) {
   OutputJob job(5);
   job.commit_output(0, 1, {{4}});

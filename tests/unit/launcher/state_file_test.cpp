@@ -79,13 +79,13 @@ protocol::DurableState make_version_3_state() {
   return state;
 }
 
-protocol::DurableState make_state_with_output(std::uint64_t disk_id) {
+protocol::DurableState make_state_with_output(std::uint64_t disk_id, bool is_maintained) {
   protocol::DurableState state = make_version_3_state();
-  state.membership.value().outputs.add_report({34, "/output", CopyTable({{{0, 35, disk_id}, {1, 30}}})});
+  state.membership.value().outputs.add_report({34, "/output", CopyTable({{{0, 35, disk_id}, {1, 30}}}), is_maintained});
   return state;
 }
 
-protocol::DurableState make_complete_state() { return make_state_with_output(36); }
+protocol::DurableState make_complete_state() { return make_state_with_output(36, true); }
 
 class StateFileTest : public testing::Test {
  public:
@@ -120,7 +120,7 @@ TEST_F(StateFileTest, AStoredFileOfFormatVersion5KeepsItsMeaning) {
 TEST_F(StateFileTest, AStoredFileOfFormatVersion4KeepsItsMeaning) {
   const StateFile file = open_file();
   fs::copy_file(RANKSCAN_SOURCE_DIRECTORY "/tests/unit/launcher/stored/version-4.state", file.get_path());
-  protocol::DurableState expected = make_state_with_output(StorageHost::kNoDisk);
+  protocol::DurableState expected = make_state_with_output(StorageHost::kNoDisk, false);
   expected.revoke_votes();
   EXPECT_EQ(encode_fields(file.load_state()), encode_fields(expected));
 }

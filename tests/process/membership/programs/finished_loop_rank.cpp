@@ -1,11 +1,15 @@
 // Runs a step loop with output on its machine's own disk, and ends once the file GATE exists.
 // These files beside GATE modify that:
-//   calls     It waits for GATE in collective calls, and then runs a second loop on all ranks. A recovery omits the
-//   first. declare   It declares the job complete at its end. early     Only rank 0 waits for GATE. finish    Rank 0
-//   waits for GATE in on_finish too. hold      The subgroup waits in on_start until that file is gone. move      It
-//   renames its output directory after the loop. repeat    With "calls", it runs the first loop again after GATE.
-//   shared    All machines use one output directory.
-//   subgroup  Only the last four ranks run the first loop.
+// - calls: It waits for GATE in collective calls, and then runs a second loop on all ranks. A recovery omits the first.
+// - declare: It declares the job complete at its end.
+// - early: Only rank 0 waits for GATE.
+// - finish: Rank 0 waits for GATE in on_finish too.
+// - hold: The subgroup waits in on_start until that file is gone.
+// - later: It waits for GATE in a later stage of the loop.
+// - move: It renames its output directory after the loop.
+// - repeat: With "calls", it runs the first loop again after GATE.
+// - shared: All machines use one output directory.
+// - subgroup: Only the last four ranks run the first loop.
 //
 // Usage: finished_loop_rank GATE
 #include <fmt/core.h>
@@ -47,6 +51,16 @@ class Program {
     while (!exists(gate_)) ::usleep(kPollIntervalUs);
   }
 
+  void run_later_stage(rankscan::Communicator& communicator) const {
+    rankscan::StepLoopOptions options{.step_count = UINT32_MAX, .window = 1};
+    options.is_stop_requested = [&] { return ::usleep(kPollIntervalUs) == 0 && exists(gate_); };
+    options.on_start = [&](std::uint64_t /*step*/) {
+      fmt::print("the later stage runs on {} hosts\n", communicator.get_host_count());
+    };
+    rankscan::StepLoop(communicator, rankscan::make_sum_operator<int>(), options)
+        .run(std::vector{0}, [](auto& /*context*/, std::span<int> state, auto& /*output*/) { ++state[0]; });
+  }
+
   void run_loop(rankscan::Communicator& communicator, const std::string& name) const {
     rankscan::StepLoopOptions options{
         .step_count = 10,
@@ -62,9 +76,14 @@ class Program {
         if (communicator.rank() == 0) wait_for_gate();
       };
     }
+    if (has_option("later")) {
+      options.run_later_stages = [&](auto& /*summary*/, auto /*carry*/) { run_later_stage(communicator); };
+    }
+    // Only rank 0's initial carry counts.
     rankscan::StepLoop(communicator, rankscan::make_sum_operator<int>(), options)
         .run(
-            std::vector{0}, [](std::uint64_t /*step*/, std::span<const int> /*carry*/) { return 0; },
+            std::vector{communicator.rank() == 0 ? 0 : 7},
+            [](std::uint64_t /*step*/, std::span<const int> /*carry*/) { return 0; },
             [](std::uint64_t /*step*/, int /*parameters*/, std::span<int> input) { input[0] = 1; },
             [](std::uint64_t /*step*/, int /*parameters*/, std::span<int> state, rankscan::StepOutput& step_output) {
               step_output.append_record(state[0]);
