@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <utility>
+#include <variant>
 
 #include "replay/output/record_codec.hpp"
 
@@ -36,9 +37,6 @@ StepLoopSummary ReplayRules::run_loop_on(Communicator& communicator, StepLoopOpt
   // A map's coefficients have 64 bits, so a rank's map can overflow although its books do not.
   options.is_in_place = true;
   options.has_uniform_parameters = true;
-  const auto get_parameters = bind_constants([](const SurchargeRule& rule, std::uint64_t /*step*/,
-                                                std::span<const AffineMap> carry) { return rule.find_books(carry); },
-                                             make_surcharge_rule());
   auto fold = [&](std::uint64_t step, const SurchargedBooks& books, Maps maps) {
     input_handler.run_guarded(
         step, [&] { kernel_.fold_events(partition_.get_range(step, rank_), get_fee_rates(books), maps); });
@@ -47,8 +45,18 @@ StepLoopSummary ReplayRules::run_loop_on(Communicator& communicator, StepLoopOpt
     input_handler.run_guarded(step, [&] { apply_events(partition_.get_range(step, rank_), books, state, output); });
     input_handler.record_applied_step(step);
   };
-  return StepLoop(communicator, make_affine_operator(), std::move(options))
-      .run(std::move(initial), get_parameters, fold, apply);
+  StepLoop loop(communicator, make_affine_operator(), std::move(options));
+  const auto get_parameters = [rule = make_surcharge_rule()](std::uint64_t /*step*/, std::span<const AffineMap> carry) {
+    return rule.find_books(carry);
+  };
+  if (surcharge_.is_enabled()) return loop.run(std::move(initial), get_parameters, fold, apply);
+  // A sparse loop chains its batches only if the type of its parameters is empty.
+  return loop.run(
+      std::move(initial), [](std::uint64_t /*step*/, std::span<const AffineMap> /*carry*/) { return std::monostate(); },
+      [&](std::uint64_t step, std::monostate /*parameters*/, Maps maps) { fold(step, {}, maps); },
+      [&](std::uint64_t step, std::monostate /*parameters*/, Maps state, StepOutput& output) {
+        apply(step, {}, state, output);
+      });
 }
 
 [[gnu::hot]] ReplayRules::SurchargedBooks ReplayRules::SurchargeRule::find_books(

@@ -15,7 +15,7 @@ set(RANKSCAN_PYTHON ${Python_EXECUTABLE} CACHE INTERNAL "The interpreter of the 
 
 set(package_directory ${PROJECT_BINARY_DIR}/python/rankscan)
 pybind11_add_module(rankscan_python NO_EXTRAS src/array_call.cpp src/array_communicator.cpp src/array_operator.cpp
-                    src/array_program.cpp src/arrays.cpp src/interpreter.cpp src/module.cpp src/number_normalizer.cpp
+                    src/array_program.cpp src/arrays.cpp src/interpreter.cpp src/module.cpp
                     src/output_stream.cpp src/shutdown.cpp src/signal_handlers.cpp src/sparse_program.cpp
                     src/step_loop.cpp)
 target_link_libraries(rankscan_python PRIVATE rankscan)

@@ -1,9 +1,8 @@
-// What a step loop derives from the types of get_parameters and of its result. See "Uniform parameters" in
+// What a step loop derives from the type of its parameters. See "Uniform parameters" in
 // docs/step-loop.md.
 #pragma once
 
 #include <cstddef>
-#include <cstdint>
 #include <cstring>
 #include <span>
 #include <string>
@@ -12,8 +11,7 @@
 
 #include "rankscan/padding.hpp"
 
-namespace rankscan {
-namespace detail {
+namespace rankscan::detail {
 
 // Its bytes, without padding, are its value in any process: it has neither a pointer nor a union.
 template <typename T>
@@ -56,29 +54,4 @@ std::span<const std::byte> get_value_bytes(const T& value, std::vector<std::byte
   }
 }
 
-template <typename Function, typename Constants>
-struct BoundConstants {
-  Constants constants;
-
-  template <typename Carry>
-  auto operator()(std::uint64_t step, Carry carry) const {
-    return Function{}(constants, step, carry);
-  }
-};
-
-template <typename T>
-inline constexpr bool kHasBoundConstants = false;
-template <typename Function, typename Constants>
-inline constexpr bool kHasBoundConstants<BoundConstants<Function, Constants>> = true;
-
-}  // namespace detail
-
-// Returns a get_parameters that calls function(constants, step, carry). `function` is a lambda without captures, so
-// with has_uniform_parameters the loop can compare all that it reads among the ranks, and lets any rank call it.
-template <typename Function, detail::HasValueBytes Constants>
-detail::BoundConstants<Function, Constants> bind_constants(Function /*function*/, const Constants& constants) {
-  static_assert(std::is_empty_v<Function>, "the function must have no captures; pass them as the constants");
-  return {constants};
-}
-
-}  // namespace rankscan
+}  // namespace rankscan::detail

@@ -45,6 +45,9 @@ struct OutputOptions {
   // A step is saved once this many machines have its output, or a shared file system has. A job on one machine has one
   // copy. Otherwise the loop's own ranks must run on that many machines.
   int copy_count = 2;
+  // Set it if `identity` determines the operator and the initial carry. Only then does a run of release 0.2.0 resume,
+  // which stored neither.
+  bool has_complete_identity = false;
 };
 
 struct OutputReaderOptions {

@@ -100,17 +100,12 @@ class TypedParameters : public Base {
   }
 
   [[nodiscard]] ProgramTraits get_traits() final {
-    using Function = std::remove_cvref_t<GetParameters>;
     ProgramTraits traits{.has_step_function = has_step_function_,
                          .has_element_function = has_element_function_,
                          .may_have_unused_bytes = detail::may_contain_union<T>() || !can_clear_padding<T>(),
                          .has_parameter_bytes = HasValueBytes<Value>};
     if constexpr (has_value_comparison<T>()) traits.are_elements_equal = &is_equal<T>;
-    if constexpr (kHasBoundConstants<Function>) {
-      traits.parameter_constants = get_value_bytes(get_parameters_.constants, byte_buffer_);
-    } else if constexpr (std::is_empty_v<Function>) {
-      traits.parameter_constants.emplace();
-    }
+    traits.has_constant_parameters = std::is_empty_v<Value>;
     return traits;
   }
   std::span<const std::byte> get_parameter_bytes([[maybe_unused]] const void* parameters) final {

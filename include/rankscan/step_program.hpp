@@ -150,16 +150,14 @@ struct ProgramTraits {
   bool has_range_functions = false;
   // The operator's function sees one element at a time, so that is_element_wise is no promise.
   bool has_element_function = false;
-  // Optional. Two elements that it finds equal count as the same state, as 0.0 and -0.0 do.
+  // Optional. With may_have_unused_bytes, a byte that it ignores counts as unused.
   bool (*are_elements_equal)(const void* first, const void* second) = nullptr;
-  // Optional; an alternative to that. It gives a copy of an element the bytes that all equal ones get.
-  std::function<void(std::byte* element)> normalize_element{};
   // Equal elements can differ in bytes that OperatorView::value_mask keeps, such as those of a union.
   bool may_have_unused_bytes = false;
   // The program implements get_parameter_bytes.
   bool has_parameter_bytes = false;
-  // If set, get_parameters reads only its arguments and these bytes.
-  std::optional<std::span<const std::byte>> parameter_constants{};
+  // The parameters have only one possible value, such as that of an empty type.
+  bool has_constant_parameters = false;
 };
 
 class SparseStepProgram;

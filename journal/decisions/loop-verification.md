@@ -102,3 +102,5 @@ The change added 1,447 lines to the library, the bindings and the replay, and de
   through two timeouts without a fault in the first 1,000 seeds with false options. Those had an older cause: the work budget reads the clock
   for every fourth step, and two such overshoots in a row exceeded the timeout. It now reads the clock for each step after a long period.
 - Ten mutations each disable one part of the check. The simulator finds nine. None of 3,000 seeds finds the tenth, which omits the comparison of the leaders' carries, so it has a unit test.
+
+**Later.** The sign of a zero now counts, and `bind_constants` is gone; see [the remaining wrong results](remaining-wrong-results-of-calls.md).

@@ -77,6 +77,7 @@ protocol::EpochSettings make_epoch_settings(const protocol::Membership& membersh
   settings.plan = membership.settings.plan;
   settings.costs = membership.costs;
   settings.has_mapping_limit = membership.has_mapping_limit;
+  settings.has_new_process = membership.has_new_process;
   settings.link = link;
   return settings;
 }

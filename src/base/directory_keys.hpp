@@ -26,6 +26,11 @@ class DirectoryKeys {
     return !has_marks_ && use_counts_.contains(XXH3_64bits_withSeed(path.data(), path.size(), mark_hash_));
   }
 
+  [[nodiscard]] bool has_marks() {
+    const std::lock_guard lock(mutex_);
+    return has_marks_;
+  }
+
   void set_mark(std::uint64_t mark_hash) {
     const std::lock_guard lock(mutex_);
     mark_hash_ = mark_hash;

@@ -46,7 +46,20 @@ void PositionTracker::record_failure(std::uint64_t sequence, const Status& failu
   origin_.record_failure();
 }
 
-void PositionTracker::record_recovery(int rank) {
+void PositionTracker::record_first_call(std::optional<std::uint64_t> call_hash, int rank) {
+  if (!std::exchange(has_first_call_, true)) {
+    first_call_hash_ = call_hash;
+    return;
+  }
+  has_skipped_first_call_ |= !call_hash || call_hash != first_call_hash_;
+  if (!has_skipped_first_call_ || !has_met_new_process_ || permanent_failure_count_ != 0) return;
+  rank_salt_ = rank + 1;
+  position_.flags |= ProgramPosition::kAfterSkippedCall;
+  update_hash();
+}
+
+void PositionTracker::record_recovery(int rank, bool has_new_process) {
+  has_met_new_process_ |= has_new_process;
   // A rank that has left the epoch by itself may repeat its last call, while the others repeat the next one.
   // Only a successful call shows that they have not.
   if (call_count_ != position_.call_count) {
@@ -156,7 +169,7 @@ void PositionTracker::reset_counts() {
 
 void PositionTracker::record_agreement() {
   rank_salt_ = 0;
-  position_.flags &= ~ProgramPosition::kUnknown;
+  position_.flags &= ~(ProgramPosition::kUnknown | ProgramPosition::kAfterSkippedCall);
   update_hash();
   const std::lock_guard lock(mutex_);
   subgroup_origin_.position = get_initial_position();

@@ -42,6 +42,14 @@ class PositionTracker {
   // The position that the next call carries.
   [[nodiscard]] const ProgramPosition& get_position() const { return is_in_exchange_ ? exchange_position_ : position_; }
 
+  // A new process is at the same position as one whose calls have all failed. That is right only if the latter repeats
+  // its first call, so each epoch's first call must be passed to record_first_call() until a call succeeds.
+  [[nodiscard]] bool needs_first_call() const {
+    return started_sequence_ == 0 && call_count_ == 0 && !is_in_exchange_ && position_.loop_count == 0 &&
+           (position_.flags & ProgramPosition::kHasMark) == 0 && origin_.failure_flags.empty();
+  }
+  // `call_hash` covers the call's signature and input. It is nullopt if the input is unknown.
+  void record_first_call(std::optional<std::uint64_t> call_hash, int rank);
   void record_start(std::uint64_t sequence) {
     started_sequence_ = sequence;
     if (has_created_subgroup_.load(std::memory_order_relaxed))
@@ -57,7 +65,7 @@ class PositionTracker {
   void record_recovery_request() { has_requested_recovery_ = true; }
   void record_block_end() { ++block_count_; }
   // Requires the outcome of every call of the previous epoch.
-  void record_recovery(int rank);
+  void record_recovery(int rank, bool has_new_process = false);
   // The program has called recover(), and not a loop. It may therefore repeat earlier work.
   void record_program_recovery() { ++program_recovery_count_; }
   // The epoch's calls so far were part of its recovery.
@@ -117,6 +125,11 @@ class PositionTracker {
   std::atomic<bool> has_created_subgroup_ = false;
   bool has_failed_call_ = false;  // In this epoch, like the next flag.
   bool has_requested_recovery_ = false;
+
+  bool has_first_call_ = false;
+  std::optional<std::uint64_t> first_call_hash_;
+  bool has_skipped_first_call_ = false;
+  bool has_met_new_process_ = false;
 
   std::deque<PendingMark> pending_marks_;
   // A later call has succeeded, but without proof that all ranks had entered it.

@@ -10,6 +10,8 @@ constexpr const char* kAdvice =
     "each recover()";
 
 std::string describe_position(const ProgramPosition& position) {
+  if ((position.flags & ProgramPosition::kAfterSkippedCall) != 0)
+    return "the start + a failed call that it has not repeated with the same input";
   if ((position.flags & ProgramPosition::kUnknown) != 0) return "an unknown position after calls of subgroups";
   if ((position.flags & ProgramPosition::kInExchange) != 0) return "the entry of a step loop, or restore_mark()";
   std::string text =

@@ -18,6 +18,8 @@ struct ProgramPosition {
   static constexpr std::uint16_t kInExchange = 1U << 4;  // See detail::ExchangeScope.
   // A program does not repeat such a call, so it has advanced. The hash covers the number of these failures.
   static constexpr std::uint16_t kAfterPermanentFailure = 1U << 5;
+  // With kUnknown: the rank has not repeated its failed first call, and a new process has joined.
+  static constexpr std::uint16_t kAfterSkippedCall = 1U << 6;
 
   std::uint64_t hash = 0;              // Of the other fields, the mark's state and a subgroup's origin.
   std::uint64_t call_count = 0;        // Successful calls from the latest mark or step loop to the latest recovery.

@@ -61,7 +61,7 @@ class CallbackProgram : public Base {
   // `are_equal` may exist to ignore padding.
   [[nodiscard]] ProgramTraits get_traits() override {
     ProgramTraits traits{.has_parameter_bytes = loop_.are_equal == nullptr || loop_.get_parameters == nullptr};
-    if (loop_.get_parameters == nullptr) traits.parameter_constants.emplace();
+    traits.has_constant_parameters = loop_.get_parameters == nullptr;
     return traits;
   }
 

@@ -13,7 +13,7 @@ detail::BatchPlanning BatchPlanner::plan_batch(std::span<const std::uint64_t> st
   const bool is_consecutive = steps.back() + 1 == steps.front() + steps.size();
   // The ranks whose get_parameters counts need each step's carry. Only its owner has that and, if it is dense, rank 0.
   const bool can_check_parameters =
-      state_.operation.is_sparse() ? state_.parameters.is_closed() : state_.parameters.is_uniform();
+      state_.operation.is_sparse() ? state_.parameters.is_constant() : state_.parameters.is_uniform();
   if (!can_check_parameters || !is_consecutive || !policy_.may_chain(carry_.get_next_step(), window))
     return {.costs = costs_};
   const detail::BatchPlanning planning{

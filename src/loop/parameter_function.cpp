@@ -7,8 +7,7 @@ namespace rankscan::loop {
 ParameterFunction::ParameterFunction(StepProgram& program, bool has_uniform_parameters) : program_(program) {
   const ProgramTraits traits = program.get_traits();
   is_uniform_ = has_uniform_parameters && traits.has_parameter_bytes;
-  is_closed_ = is_uniform_ && traits.parameter_constants.has_value();
-  if (traits.parameter_constants) constant_hash_ = hash_with_position(hash_bytes(*traits.parameter_constants), 0, 0);
+  is_constant_ = is_uniform_ && traits.has_constant_parameters;
 }
 
 [[gnu::hot]] StepProgram::Parameters ParameterFunction::get_parameters(std::uint64_t step,
@@ -41,7 +40,7 @@ ParameterFunction::ParameterFunction(StepProgram& program, bool has_uniform_para
 }
 
 [[gnu::hot]] Hash128 ParameterFunction::compute_hash(const Parameters& parameters) {
-  return hash_bytes(program_.get_parameter_bytes(parameters.get())) + constant_hash_;
+  return hash_bytes(program_.get_parameter_bytes(parameters.get()));
 }
 
 }  // namespace rankscan::loop

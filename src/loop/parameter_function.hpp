@@ -23,14 +23,14 @@ class ParameterFunction {
 
   // If false, each rank derives each step's parameters from the true carry.
   [[nodiscard]] bool is_uniform() const noexcept { return is_uniform_; }
-  // True if any rank's value is rank 0's, because the function reads only its arguments and compared constants.
-  [[nodiscard]] bool is_closed() const noexcept { return is_closed_; }
+  // True if any rank's value is rank 0's, because the parameters have only one possible value.
+  [[nodiscard]] bool is_constant() const noexcept { return is_constant_; }
 
   // These throw what the program throws. The first returns `candidate` if that is not null and has the same value.
   [[nodiscard]] Parameters get_parameters(std::uint64_t step, std::span<const std::byte> carry,
                                           const Parameters& candidate);
   [[nodiscard]] bool are_equal(const Parameters& first, const Parameters& second);
-  // Requires is_uniform(). The hash also covers the constants.
+  // Requires is_uniform().
   [[nodiscard]] Hash128 hash_parameters(const Parameters& parameters);
 
  private:
@@ -38,8 +38,7 @@ class ParameterFunction {
 
   StepProgram& program_;
   bool is_uniform_;
-  bool is_closed_;
-  Hash128 constant_hash_;
+  bool is_constant_;
   Parameters cached_parameters_;
   Hash128 cached_hash_;  // Of cached_parameters_.
 };

@@ -66,6 +66,7 @@ struct EpochSettings {
   // The simulator lowers this, to shrink the shared memory. Production keeps it.
   std::uint64_t max_segment_bytes = kMaxSegmentBytes;
   bool has_mapping_limit = false;  // A host limits address space or file size. Equal on all hosts.
+  bool has_new_process = false;    // This is the first epoch of some rank's connection.
   // SharedRegion derives it: how many times a lane entry is larger than an entry of one rank. 0 without lane entries.
   std::uint64_t lane_entry_scale = 0;
 };

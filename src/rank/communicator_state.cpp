@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "protocol/engine/call_group.hpp"
+#include "rank/call_hash.hpp"
 #include "system/clock.hpp"
 
 namespace rankscan::runtime {
@@ -58,7 +59,7 @@ void CommunicatorState::attach() {
     loop_state_.reporter->set_shared_counts(&epoch->get_region().get_loop_signals());
     if (epoch_) {
       epoch_->get_engine().record_recovery();
-      loop_state_.position.record_recovery(rank_);
+      loop_state_.position.record_recovery(rank_, epoch->get_region().get_settings().has_new_process);
     }
     epoch_ = std::move(epoch);
   } catch (const std::exception& error) {
@@ -148,6 +149,10 @@ void CommunicatorState::report_disk_failure(bool has_failed) noexcept {
 
 [[gnu::hot]] void CommunicatorState::start_in_engine(protocol::PendingCall& pending, const Call& call,
                                                      protocol::BatchInput batch) {
+  if (loop_state_.position.needs_first_call() && loop_state_.history->may_restart && call.argument_error == nullptr)
+      [[unlikely]] {
+    loop_state_.position.record_first_call(batch.write_input == nullptr ? hash_call(call, rank_) : std::nullopt, rank_);
+  }
   pending.position = loop_state_.position.get_position();
   epoch_->get_engine().start(pending, call, batch);
   loop_state_.position.record_start(pending.sequence);

@@ -30,7 +30,8 @@ Launch read_launch(Communicator& communicator, std::uint64_t directory_key) {
   return {.id = id ? *id + directory_key : generate_unique_id(),
           .is_restarted =
               communicator.get_recovery_count() > 0 || (restart_count != nullptr && std::atoi(restart_count) > 0),
-          .job_id = id ? detail::get_loop_state(communicator).job_id + directory_key : 0};
+          .job_id = id ? detail::get_loop_state(communicator).job_id + directory_key : 0,
+          .has_mark = detail::get_loop_state(communicator).history->directory_keys->has_marks()};
 }
 
 std::uint32_t get_required_copy_count(const OutputOptions& options, const detail::HostDescription& host) {

@@ -12,20 +12,11 @@
 namespace rankscan::generated {
 namespace {
 
-// It stands for a result of bind_constants, which could not reach the test's hooks. Only such a function lets a sparse
-// loop chain its carry.
-struct ClosedParameterFunction : std::function<std::uint64_t(std::uint64_t, std::span<const RangeValue>)> {
-  std::uint64_t constants = 0;
+// An empty type, with which a sparse loop chains its carry.
+struct ZeroParameters {
+  bool operator==(const ZeroParameters&) const = default;
+  operator std::uint64_t() const { return 0; }
 };
-
-}  // namespace
-}  // namespace rankscan::generated
-
-template <>
-inline constexpr bool rankscan::detail::kHasBoundConstants<rankscan::generated::ClosedParameterFunction> = true;
-
-namespace rankscan::generated {
-namespace {
 
 class CheckedLoop {
  public:
@@ -72,9 +63,14 @@ class CheckedLoop {
     const auto run_sparse = [&](auto get_parameters) {
       return run_with(get_parameters, &CheckedLoop::fold_sparse_input, &CheckedLoop::apply_sparse_state);
     };
-    const bool is_closed = !spec_.false_promise || !spec_.false_promise->is_about_parameters();
+    const auto get_zero_parameters = [&](std::uint64_t step, std::span<const RangeValue> carry) {
+      if (get_parameters(step, carry) != 0) report_violation("its constant parameters have changed");
+      return ZeroParameters();
+    };
+    const bool is_constant =
+        spec_.change_percent == 0 && !(spec_.false_promise && spec_.false_promise->is_about_parameters());
     auto result = !spec_.is_sparse ? run_with(parameter_function, &CheckedLoop::fold_input, &CheckedLoop::apply_state)
-                  : is_closed      ? run_sparse(ClosedParameterFunction{{parameter_function}})
+                  : is_constant    ? run_sparse(get_zero_parameters)
                                    : run_sparse(parameter_function);
     if (expected_.failed_step) report_violation("it succeeded, although the sequential program fails");
     if (!wrong_steps_.empty()) report_violation("it succeeded, although a false promise gave apply a wrong state");

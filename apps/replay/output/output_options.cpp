@@ -144,7 +144,8 @@ OutputOptions make_output_options(const ReplayConfig& config, const EventSource&
           .checkpoint_interval = std::chrono::nanoseconds(config.checkpoint_interval_ns),
           .io_timeout = std::chrono::nanoseconds(config.io_timeout_ns),
           .added_identity = added_identity,
-          .copy_count = config.output_copy_count};
+          .copy_count = config.output_copy_count,
+          .has_complete_identity = true};
 }
 
 std::uint64_t get_event_count(const RunIdentity& identity) {

@@ -113,8 +113,7 @@ bool ArrayProgram::are_equal(const void* first_parameters, const void* second_pa
 
 ProgramTraits ArrayProgram::get_traits() {
   ProgramTraits traits{.has_parameter_bytes = true};
-  traits.normalize_element = normalize_element_;
-  if (get_parameters_.is_none()) traits.parameter_constants.emplace();
+  traits.has_constant_parameters = get_parameters_.is_none();
   return traits;
 }
 

@@ -11,7 +11,6 @@
 #include <string_view>
 
 #include "interpreter.hpp"
-#include "number_normalizer.hpp"
 #include "rankscan/step_program.hpp"
 
 namespace rankscan::python {
@@ -57,11 +56,6 @@ class ArrayProgram final : public StepProgram {
   bool clear_padding(std::span<std::byte> vector) noexcept override;
   [[nodiscard]] ProgramTraits get_traits() override;
   std::span<const std::byte> get_parameter_bytes(const void* parameters) override;
-
-  // Lets the verification equate 0.0 and -0.0, and all NaNs, in elements of `element_bytes`.
-  void equate_special_numbers(std::size_t element_bytes) {
-    normalize_element_ = make_number_normalizer(dtype_, element_bytes);
-  }
 
   [[nodiscard]] py::array copy_vector(std::span<const std::byte> bytes) const;
 
@@ -119,7 +113,6 @@ class ArrayProgram final : public StepProgram {
   py::dtype dtype_;
   std::vector<py::ssize_t> shape_;
   std::vector<std::byte> value_mask_;  // For one item of dtype_. It is zero for each byte that belongs to no field.
-  std::function<void(std::byte* element)> normalize_element_;
   py::array argument_;
   SignalHandlers signal_handlers_;
   py::object get_parameters_;

@@ -85,10 +85,6 @@ class LoopRun {
     options_.commit = py::bool_(loop.attr("deferred")) ? Commit::kDeferred : Commit::kBlocking;
     options_.is_in_place = is_sparse || py::bool_(loop.attr("is_in_place"));
     options_.has_uniform_parameters = get_parameters.is_none() || py::bool_(loop.attr("has_uniform_parameters"));
-    // Both options are promises about bits.
-    if (!options_.is_in_place && !view_.has_exact_identity && !view_.is_builtin) {
-      program_.equate_special_numbers(view_.element_bytes);
-    }
     if (is_sparse) {
       sparse_program_.emplace(program_, initial.dtype(), require_operator(operation_).get_element_shape(),
                               view_.element_bytes);

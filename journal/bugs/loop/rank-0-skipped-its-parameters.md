@@ -7,3 +7,5 @@ with status 0, for three of five such steps. A first test with one element passe
 
 **Fix.** In a dense batch rank 0 has every carry, and now always calls the function. In a sparse chained batch it lacks the carry. There, a function that reads a global variable which differs between
 ranks remains unchecked in the steps that other hosts own. The only complete check is not to chain sparse batches.
+
+**Later.** Sparse batches no longer chain with parameters; see [the remaining wrong results](../../decisions/remaining-wrong-results-of-calls.md).

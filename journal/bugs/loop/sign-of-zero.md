@@ -7,3 +7,5 @@ property. In Python, a composition of integer-valued lines failed verification, 
 
 **Fix.** `has_exact_identity` is a promise about bits, so with it the sign of a zero counts. Without it, and not in place, Python normalises zeros and NaNs in the fields that the dtype
 declares. C cannot say where its numbers are, so it compares bytes. Running the step rank after rank after a difference would satisfy both cases, but needs a rollback of output.
+
+**Later.** The sign now always counts; see [the remaining wrong results](../../decisions/remaining-wrong-results-of-calls.md).

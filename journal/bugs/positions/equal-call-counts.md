@@ -19,3 +19,5 @@ sees the calls of a program that repeats its only scan, which must work. Compari
 in two steps, and differ in a retry. The manual therefore requires the repetition, or marks.
 
 **Tests.** `EqualCallCounts.*` and `KnownIssueEqualCallCounts.*`.
+
+**Later.** The inputs are now compared; see [the remaining wrong results](../../decisions/remaining-wrong-results-of-calls.md).

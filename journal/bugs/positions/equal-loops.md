@@ -28,3 +28,5 @@ never joins a subgroup, so there only a second loop that resumes the same path i
 
 **What remains.** The refusal comes at the second loop. A program that fails in this way in every run without faults still gets the
 wrong result if the fault comes first. Recomputing a finished run without an identity would close the second form, but needs a new run id within one launch.
+
+**Later.** The second form is now recomputed; see [the remaining wrong results](../../decisions/remaining-wrong-results-of-calls.md).

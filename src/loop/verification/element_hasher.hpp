@@ -1,10 +1,8 @@
-// Hashes elements by their values. It omits padding and, if the element type has operator==, the sign of a
-// floating-point zero or a NaN, and the unused bytes of a union.
+// Hashes the bits of elements. It omits padding and, if the element type has operator==, the unused bytes of a union.
 #pragma once
 
 #include <cstddef>
 #include <cstdint>
-#include <functional>
 
 #include "base/aligned_buffer.hpp"
 #include "loop/verification/hash128.hpp"
@@ -22,14 +20,11 @@ class ElementHasher {
 
  private:
   void copy_canonical_element(const std::byte* element, std::byte* copy) const;
-  void clear_ignored_bits(const std::byte* element, std::byte* copy, std::size_t begin, std::size_t end) const;
+  void clear_unused_bytes(const std::byte* element, std::byte* copy) const;
 
   std::size_t element_bytes_;
   const std::byte* value_mask_;
-  bool (*are_equal_)(const void* first, const void* second);
-  std::function<void(std::byte* element)> normalize_;
-  bool equates_zeros_;  // has_exact_identity is a promise about bits, and a sum breaks it only in the sign of a zero.
-  bool may_have_unused_bytes_;
+  bool (*are_equal_)(const void* first, const void* second);  // Null unless the type can have unused bytes.
   std::size_t chunk_element_count_;
   AlignedBuffer chunk_;  // Of canonical elements, with room for one more Hash128.
 };

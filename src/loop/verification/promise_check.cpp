@@ -230,7 +230,8 @@ class PromiseCheck {
       failure_ = make_step_failure(
           step_, StepPhase::kRankVerification, communicator_.rank(),
           {StatusCode::kInvalidArgument,
-           fmt::format("element {}: {}, where * is operator \"{}\"{}", index, cause, operation_.name, kPaddingHint)},
+           fmt::format("element {}: {}, where * is operator \"{}\"; bits count, so -0.0 differs from 0.0{}", index,
+                       cause, operation_.name, kPaddingHint)},
           index_);
     }
   }

@@ -107,6 +107,7 @@ void AgentCore::add_rank(int job_rank) {
 
 void AgentCore::on_rank_connected(int job_rank, const JobSettings& settings, std::string program) {
   context_.programs[job_rank] = std::move(program);
+  get_job().on_connect(job_rank);
   if (!context_.settings) context_.settings = settings;
   if (const auto difference =
           describe_difference(*context_.settings, "an earlier rank", settings, fmt::format("rank {}", job_rank))) {

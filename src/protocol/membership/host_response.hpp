@@ -20,14 +20,16 @@ struct HostOffer {
   std::uint32_t max_payload_bytes = 0;  // Of a UDP datagram.
   std::uint64_t receive_buffer_bytes = 0;
   bool has_mapping_limit = false;  // See EpochSettings.
+  bool has_new_process = false;    // A rank has connected, and has not had an epoch since.
   std::string program;             // For the job's communicator: that of all the host's ranks. See job::name_program.
   // For a sub-communicator: that of the newest overlay that all its voters are known to have adopted, or 0.
   std::uint32_t overlay_count = 0;
 
   static auto get_fields(auto& self) {
     return std::tuple_cat(std::tie(self.endpoints, self.ports, self.lanes_per_core, self.cipher, self.max_payload_bytes,
-                                   self.receive_buffer_bytes, self.has_mapping_limit),
-                          std::tuple(OmittedIfDefault(self.program), OmittedIfDefault(self.overlay_count)));
+                                   self.receive_buffer_bytes),
+                          std::tuple(pack_flags(self.has_mapping_limit, self.has_new_process),
+                                     OmittedIfDefault(self.program), OmittedIfDefault(self.overlay_count)));
   }
 };
 

@@ -278,6 +278,7 @@ HostOffer HostedCommunicator::make_offer() {
   std::ranges::sort(ranks);
   HostOffer offer = driver_->make_offer(ranks);
   if (!is_job_communicator()) return offer;
+  offer.has_new_process = std::ranges::any_of(members_, [](const auto& entry) { return entry.second.is_new; });
   offer.program = context_.programs[ranks.front()];
   for (const int rank : ranks) {
     if (context_.programs[rank] == offer.program) continue;
@@ -391,6 +392,7 @@ void HostedCommunicator::attach_assigned_members() {
   for (auto& [job_rank, member] : members_) {
     if (member.state != MemberState::kAssigned) continue;
     member.state = MemberState::kAttached;
+    member.is_new = false;
     driver_->attach_rank(member.rank, member.request_id);
   }
 }

@@ -22,6 +22,9 @@ class HostedCommunicator {
   HostedCommunicator(HostContext& context, FormationOptions options, int member_count, std::vector<int> job_ranks = {});
 
   void add_member(int job_rank, int rank);
+  void on_connect(int job_rank) {
+    if (has_member(job_rank)) members_.at(job_rank).is_new = true;
+  }
   void on_attach(Nanoseconds now, int job_rank, std::uint64_t request_id);
   void on_close(Nanoseconds now, int job_rank);
   // Withdraws a member's pending request and, unless it has closed the communicator, fails the epoch.
@@ -106,6 +109,7 @@ class HostedCommunicator {
     MemberState state = MemberState::kAbsent;
     std::uint64_t request_id = 0;
     bool has_left_running_epoch = false;
+    bool is_new = true;  // Its connection has had no epoch.
   };
 
   void record_departure(Member& member, MemberState state);

@@ -76,6 +76,7 @@ struct Membership {
   Cipher cipher = Cipher::kChaCha20Poly1305;
   std::uint32_t max_payload_bytes = 0;
   bool has_mapping_limit = false;  // On any host of the latest epoch.
+  bool has_new_process = false;    // Likewise. See HostOffer.
   int proposer = 0;                // An index into `hosts`.
   int tie_breaker = 0;             // The index of the host with which exactly half of the voters are a majority.
   std::vector<Peer> hosts;         // Those with ranks, by ascending identifier. All are voters.
@@ -129,7 +130,8 @@ struct Membership {
         std::tuple(RemovedField<3, std::uint32_t>(), mark_added_in<3>(OmittedIfDefault(self.identity))),
         std::tie(self.version, self.job_epoch_id, self.epoch_count, self.key_salt, self.settings, self.costs,
                  self.cipher, self.max_payload_bytes, self.proposer, self.tie_breaker, self.placement_version),
-        std::tuple(RemovedField<2, std::uint8_t>(), mark_added_in<2>(self.has_mapping_limit), Packed(self.hosts),
+        std::tuple(RemovedField<2, std::uint8_t>(),
+                   mark_added_in<2>(pack_flags(self.has_mapping_limit, self.has_new_process)), Packed(self.hosts),
                    Packed(self.endpoints), Packed(self.ports), Packed(self.initial_rank_counts),
                    Packed(self.former_hosts), Packed(self.idle_hosts), OmittedIfDefault(self.superseded_job_ids),
                    mark_added_in<3>(OmittedIfDefault(self.witness_ids)),

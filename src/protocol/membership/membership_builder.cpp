@@ -12,6 +12,7 @@ void add_offers(const ResponseList& responses, Membership& membership) {
   membership.cipher = Cipher::kAes256Gcm;
   membership.max_payload_bytes = UINT32_MAX;
   membership.has_mapping_limit = false;
+  membership.has_new_process = false;
   membership.costs.lanes_per_core = 1;
   membership.costs.receive_buffer_bytes = UINT64_MAX;
   for (int host = 0; host < std::ssize(responses); ++host) {
@@ -19,6 +20,7 @@ void add_offers(const ResponseList& responses, Membership& membership) {
     membership.epoch_count = std::max(membership.epoch_count, responses[host]->epoch_count);
     membership.overlay_count = std::max(membership.overlay_count, offer.overlay_count);
     membership.has_mapping_limit |= offer.has_mapping_limit;
+    membership.has_new_process |= offer.has_new_process;
     membership.cipher = std::min(membership.cipher, offer.cipher);
     membership.max_payload_bytes = std::min(membership.max_payload_bytes, offer.max_payload_bytes);
     membership.costs.lanes_per_core = std::max(membership.costs.lanes_per_core, offer.lanes_per_core);

@@ -145,6 +145,7 @@ DirectoryValidator::Inspection DirectoryValidator::inspect_directory(const Direc
       return id - launch.id <= max_omitted_count || (launch.job_id != 0 && id - launch.job_id <= max_omitted_count);
     });
     check_same_run(*manifest, expected, directory.get_path());
+    check_resumable_run(*manifest, expected, directory.get_path());
     report.directory_key = manifest->directory_id | 1U;
     report.is_known_shared = directory.is_on_network_file_system() ? 1 : 0;
     report.run_start = manifest->get_start();
@@ -176,12 +177,29 @@ DirectoryValidator::Findings DirectoryValidator::inspect_directories(bool is_lea
   report.is_from_this_job =
       has_opened_directory_ || (may_have_created_directory_ && inspection.is_from_this_launch) ? 1 : 0;
   Findings findings{.reports = io_.group.all_gather<LeaderReport>({&report, is_leader ? 1U : 0U})};
+  if (may_supersede) reject_ambiguous_run(findings.reports);
   findings.run_start = select_run_start(findings.reports);
 
+  if (is_leader) report = *std::ranges::find(findings.reports, report.rank, &LeaderReport::rank);
   check_directory(inspection, findings.run_start, may_supersede);
   // A rank that has thrown fails this call, so the others create nothing.
   io_.group.reduce_max(0);
   return findings;
+}
+
+// Collective. New processes may omit a finished loop, and without an identity or a mark the next loop equals it. So if
+// no process remembers a finished run, it counts as an earlier job's, and a new run supersedes it.
+void DirectoryValidator::reject_ambiguous_run(std::vector<LeaderReport>& reports) {
+  const auto finished_report = std::ranges::find_if(reports, [this](const LeaderReport& report) {
+    return report.is_from_this_job != 0 && report.directory_key != 0 && report.checkpoint_step == manifest_->step_count;
+  });
+  if (manifest_->has_program_identity() || launch_.has_mark || finished_report == reports.end() ||
+      io_.group.reduce_max(run_start_.run_id) != 0) {
+    return;
+  }
+  is_resumed_ = true;
+  origin_offset_ = finished_report->run_start.run_id;
+  for (LeaderReport& report : reports) report.is_from_this_job = 0;
 }
 
 // Collective. Returns the run that some rank has joined already, or else a stored run that the job may continue.
@@ -264,7 +282,8 @@ void DirectoryValidator::create_directories(const Findings& findings, bool is_fi
   const bool is_resumed = can_join_other_job(findings);
   // A host that has left may have created its manifest in an earlier attempt, and may return with it.
   if (is_resumed && !findings.run_start) proposed_origin_id_ = io_.group.reduce_max(proposed_origin_id_);
-  if (!is_resumed || proposed_origin_id_ == 0) proposed_origin_id_ = findings.reports.front().launch_id;
+  if (!is_resumed || proposed_origin_id_ == 0)
+    proposed_origin_id_ = findings.reports.front().launch_id + origin_offset_;
   // Without an identity, the output of one job is no substitute for another's.
   const std::uint64_t new_run_id =
       manifest_->has_program_identity()

@@ -17,6 +17,7 @@ struct Launch {
   std::uint64_t id = 0;       // Equal for all processes that one launcher starts.
   bool is_restarted = false;  // An earlier process of this job may have created the directory.
   std::uint64_t job_id = 0;   // Like `id`, but equal for all launchers of the job, even later ones. 0 if there is none.
+  bool has_mark = false;      // A mark tells which loop of the program this is.
 };
 
 struct OpenedDirectories {
@@ -52,6 +53,7 @@ class DirectoryValidator {
   static Inspection inspect_directory(const Directory& directory, const Manifest& expected, const Launch& launch);
   [[nodiscard]] std::uint64_t get_location_key() const;
   Findings inspect_directories(bool is_leader, bool may_supersede);
+  void reject_ambiguous_run(std::vector<LeaderReport>& reports);
   [[nodiscard]] std::optional<RunStart> select_run_start(const std::vector<LeaderReport>& reports) const;
   [[nodiscard]] static bool is_known_run(const LeaderReport& report, std::optional<RunStart> start);
   [[nodiscard]] bool must_supersede(const LeaderReport& report, std::optional<RunStart> start) const;
@@ -71,6 +73,7 @@ class DirectoryValidator {
   bool is_directory_shared_ = false;      // A proof outlasts the hosts that gave it.
   RunStart run_start_;                    // Zero until the job is committed to a run.
   std::uint64_t proposed_origin_id_ = 0;  // Of the latest attempt to create directories.
+  std::uint64_t origin_offset_ = 0;       // Gives a run another id than the one of this launch that it supersedes.
 };
 
 }  // namespace rankscan::storage

@@ -129,6 +129,7 @@ Manifest make_manifest(const OutputOptions& options, std::uint64_t step_count, i
   manifest.identity_id = hash_identity(manifest.identity);
   manifest.identity.insert(manifest.identity.end(), options.added_identity.begin(), options.added_identity.end());
   manifest.added_identity = options.added_identity;
+  manifest.has_complete_identity = options.has_complete_identity;
   manifest.run_id = hash_identity(manifest.identity);
   return manifest;
 }
@@ -175,6 +176,20 @@ void check_same_run(const Manifest& found, const Manifest& expected, std::string
   }
   check_same_identity(found.identity, expected.identity, origin);
   throw std::runtime_error(fmt::format("{} belongs to another run", origin));
+}
+
+void check_resumable_run(const Manifest& found, const Manifest& expected, std::string_view origin) {
+  const auto has_checksum = [](const Manifest& manifest) {
+    return std::ranges::count(manifest.identity, kInitialChecksumName, &RunIdentity::value_type::first) > 0;
+  };
+  // A run without an identity is recomputed.
+  if (has_checksum(found) || !has_checksum(expected) || expected.has_complete_identity ||
+      !expected.has_program_identity())
+    return;
+  throw std::runtime_error(fmt::format(
+      "{} may belong to another run: release 0.2.0 started it, and stored neither its operator nor its initial carry. "
+      "Choose another output directory or, if both are unchanged, set OutputOptions::has_complete_identity",
+      origin));
 }
 
 void check_same_start(RunStart found, RunStart expected, const Manifest& run, std::string_view origin) {

@@ -47,7 +47,8 @@ struct Manifest {
   std::vector<std::uint64_t> launch_ids;
   std::uint64_t directory_id = 0;  // Random. Hosts with different ids do not share the directory.
   std::optional<Version1Parts> version_1_parts;
-  RunIdentity added_identity;  // Of the options that made this manifest. It is stored as a part of `identity`.
+  RunIdentity added_identity;          // Of the options that made this manifest. It is stored as a part of `identity`.
+  bool has_complete_identity = false;  // Likewise. It is not stored.
 
   [[nodiscard]] RunStart get_start() const noexcept { return {run_id, origin_id}; }
   // True if the program has named a parameter.
@@ -71,6 +72,8 @@ struct Manifest {
 // does not compare run_id and origin_id, which a job takes from the stored run.
 void check_same_identity(const RunIdentity& found, const RunIdentity& expected, std::string_view origin);
 void check_same_run(const Manifest& found, const Manifest& expected, std::string_view origin);
+// Throws if nothing shows that the run `found` has the operator and the initial carry of `expected`.
+void check_resumable_run(const Manifest& found, const Manifest& expected, std::string_view origin);
 // Throws unless the directories of two starts with the identity of `run` have the same output. If the program has named
 // no parameter, equal identities are no evidence of that.
 void check_same_start(RunStart found, RunStart expected, const Manifest& run, std::string_view origin);

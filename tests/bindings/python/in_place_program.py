@@ -220,13 +220,13 @@ def check_exact_identity():
 
 
 def check_equal_values():
-    # The sign of a zero product depends on the grouping.
+    # The sign of a zero product depends on the grouping, unless the operator adds 0.0.
     dtype = np.dtype([("flag", "i1"), ("scale", "f8"), ("offset", "f4")])
 
     def compose_lines(lower, upper):
         result = upper.copy()
         result["scale"] *= lower["scale"]
-        result["offset"] += upper["scale"] * lower["offset"]
+        result["offset"] += upper["scale"] * lower["offset"] + 0.0
         return result
 
     def fold_line(step, parameters, line):

@@ -39,11 +39,21 @@ struct ChainedProgram {
   std::uint64_t failure_period = 0;                 // If nonzero, the operator throws for one in this many results.
   std::uint64_t application_count = 0;
 
-  // Bound constants let a sparse loop chain its carry.
+  // A sparse loop chains its carry only with an empty type.
+  struct ZeroParameter {
+    bool operator==(const ZeroParameter&) const = default;
+    operator std::uint64_t() const { return 0; }
+  };
+
+  template <typename Parameter>
   [[nodiscard]] auto make_parameter_function() const {
-    return bind_constants([](std::uint64_t divisor, std::uint64_t /*step*/,
-                             std::span<const CountedMap> carry) { return carry[0].event_count / divisor; },
-                          events_per_parameter);
+    return [this](std::uint64_t /*step*/, [[maybe_unused]] std::span<const CountedMap> carry) {
+      if constexpr (std::is_empty_v<Parameter>) {
+        return Parameter();
+      } else {
+        return carry[0].event_count / events_per_parameter;
+      }
+    };
   }
 
   template <typename Vector>
@@ -58,7 +68,7 @@ struct ChainedProgram {
     return digest;
   }
 
-  template <typename Vector>
+  template <typename Vector, typename Parameter = std::uint64_t>
   SpeculationStatistics run_and_check(Communicator& communicator) {
     const auto combine = [this](const CountedMap& lower, const CountedMap& upper) {
       ++application_count;
@@ -71,7 +81,7 @@ struct ChainedProgram {
     const auto result =
         StepLoop(communicator, make_operator("counted", CountedMap{}, combine, {.is_exact = true}), options)
             .run(
-                carry, make_parameter_function(),
+                carry, make_parameter_function<Parameter>(),
                 [&](std::uint64_t step, std::uint64_t parameter, Vector input) {
                   add_events(step, rank, parameter, input);
                 },
@@ -80,7 +90,7 @@ struct ChainedProgram {
                 });
     std::uint64_t digest = 0;
     for (std::uint64_t step = 0; step < options.step_count; ++step) {
-      const std::uint64_t parameter = make_parameter_function()(step, std::span(carry));
+      const std::uint64_t parameter = make_parameter_function<Parameter>()(step, std::span(carry));
       for (int other = 0; other < communicator.size(); ++other)
         digest += add_events(step, other, parameter, std::span(carry));
     }
@@ -90,7 +100,10 @@ struct ChainedProgram {
   }
 
   std::array<SpeculationStatistics, 2> run_in_both_forms(Communicator& communicator) {
-    return {run_and_check<std::span<CountedMap>>(communicator), run_and_check<SparseView<CountedMap>>(communicator)};
+    using Sparse = SparseView<CountedMap>;
+    return {run_and_check<std::span<CountedMap>>(communicator), events_per_parameter == UINT64_MAX
+                                                                    ? run_and_check<Sparse, ZeroParameter>(communicator)
+                                                                    : run_and_check<Sparse>(communicator)};
   }
 };
 
@@ -107,11 +120,13 @@ using ChainedLoop = LayoutTest;
 TEST_P(ChainedLoop, RareChangesOfTheParametersInterruptTheChain) {
   run_chained(GetParam(), [](Communicator& communicator) {
     ChainedProgram program{.events_per_parameter = std::uint64_t{211} * communicator.size()};
-    for (const SpeculationStatistics& statistics : program.run_in_both_forms(communicator)) {
+    const auto [dense, sparse] = program.run_in_both_forms(communicator);
+    for (const SpeculationStatistics& statistics : {dense, sparse}) {
       EXPECT_EQ(statistics.parameter_change_count, 3U);
-      EXPECT_THAT(statistics.chained_step_count, testing::AllOf(testing::Gt(320U), testing::Lt(640U)));
       EXPECT_EQ(statistics.scanned_step_count, 640 + statistics.discarded_step_count);
     }
+    EXPECT_THAT(dense.chained_step_count, testing::AllOf(testing::Gt(320U), testing::Lt(640U)));
+    EXPECT_EQ(sparse.chained_step_count, 0U);
   });
 }
 
@@ -190,7 +205,7 @@ double count_sent_bytes(const char* algorithm, std::uint64_t rank_event_count) {
       fmt::format("-n 16 --virtual-nodes 8 --cores 1 --radix 8 --timeout 60s --algorithm {}", algorithm);
   const Records records = run_on_ranks(launch, [&](Communicator& communicator) {
     ChainedProgram{.options = make_chained_options(640, 128), .rank_event_count = rank_event_count}
-        .run_and_check<Vector>(communicator);
+        .run_and_check<Vector, ChainedProgram::ZeroParameter>(communicator);
     print_record(std::to_string(communicator.get_statistics().bytes));
   });
   double byte_count = 0;

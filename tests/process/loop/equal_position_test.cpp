@@ -150,17 +150,52 @@ TEST_F(EqualCallCounts, UnequalInitialStatesAreRefusedBeforeACallOfASubgroup) {
   });
 }
 
+// The new process makes the same call as the others, with the input of step 0.
+TEST_F(EqualCallCounts, ARestartIsRefusedIfTheOthersSkipTheirFirstCallAfterATransientFailure) {
+  for (const char* layout : {"", " --virtual-nodes 3"}) {
+    run_on_ranks(kLaunchWithRestarts + std::string(layout), [&](Communicator& job) {
+      if (job.get_recovery_count() == 0) {
+        if (job.rank() == 1) std::raise(SIGKILL);
+        EXPECT_EQ(sum_steps(job, 0).code(), StatusCode::kRankFailed);
+        job.recover().throw_if_failed();
+      }
+      expect_mismatch(sum_steps(job, job.rank() == 1 ? 0 : 1), "has not repeated with the same input");
+    });
+  }
+}
+
+TEST_F(EqualCallCounts, TheFirstCallMayBeSkippedIfNoRankRestarts) {
+  run_on_ranks(kLaunchWithRestarts, [&](Communicator& job) {
+    if (job.rank() != 1) {
+      EXPECT_EQ(sum_steps(job, 0).code(), StatusCode::kRankFailed);
+    }
+    job.recover().throw_if_failed();
+    EXPECT_TRUE(sum_steps(job, 1).ok());
+  });
+}
+
+// The program omits day 1 once its on_finish has run. Without a fault, the second loop is refused.
+TEST_F(EqualCallCounts, NewProcessesDoNotTakeAFinishedRunWithoutAnIdentityForTheNextLoop) {
+  run_on_ranks(kLaunchWithRestarts, [&](Communicator& job) {
+    const bool is_restarted = job.get_recovery_count() != 0;
+    DepositLoop loop{.deposit = is_restarted ? 2U : 1U};
+    loop.options.output.directory = directory / "output";
+    if (!is_restarted) loop.options.on_finish = [](const auto&... /*result*/) { std::raise(SIGKILL); };
+    loop.run_and_check(job);
+  });
+}
+
 using KnownIssueEqualCallCounts = EqualCallCounts;
 
-// The library gets the same calls as from a program that repeats its only scan after a restart.
-TEST_F(KnownIssueEqualCallCounts, ARestartIsRefusedIfTheOthersSkipTheirFirstCallAfterATransientFailure) {
+// The library gets the same calls and inputs as from a program that repeats its only scan after a restart.
+TEST_F(KnownIssueEqualCallCounts, ARestartIsRefusedIfTheOthersSkipTheirFirstCallAndMakeAnEqualOne) {
   const Records records = run_on_ranks(kLaunchWithRestarts, [&](Communicator& job) {
     kill_once(job, 1);
     if (job.get_recovery_count() == 0) {
       EXPECT_EQ(sum_steps(job, 0).code(), StatusCode::kRankFailed);
       job.recover().throw_if_failed();
     }
-    print_record(job.barrier().ok() ? "accepted" : "refused");
+    print_record(sum_steps(job, 0).ok() ? "accepted" : "refused");
   });
   if (is_rank_process()) return;
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(records.at(0).at(0), "refused"), "accepted");

@@ -218,17 +218,24 @@ TEST_P(FalsePromise, Rank0ChecksTheParametersOfAChainedStepEvenIfItsFunctionHasN
     const auto get_amount = [](Step step, Carry carry) {
       return step == deviating_step && std::cmp_equal(carry[0], step * kRankCount) ? 2 : 1;
     };
-    const auto fold = [](Step /*step*/, int amount, Vector input) { input[0] += amount; };
-    StepLoop loop(communicator, kSum, {.step_count = kStepCount, .window = 64, .has_uniform_parameters = true});
-    const std::vector<std::int64_t> initial(512);  // Other hosts own slices only of a long batch.
-    for (Step step = 10; step < kStepCount; step += 20) {
-      deviating_step = communicator.rank() == 0 ? step : kStepCount;
-      const Status status = catch_error([&] {
-        EXPECT_EQ(loop.run(initial, get_amount, fold, kIgnoreState).carry[0], (kStepCount + 1) * kRankCount);
-      });
-      EXPECT_THAT(status.code(), testing::AnyOf(StatusCode::kOk, StatusCode::kMismatch));
-      communicator.recover().throw_if_failed();
-    }
+    const auto run_loops = [&]<typename View>() {
+      const auto add_amount = [](Step /*step*/, int amount, View input) { input[0] += amount; };
+      const auto apply = [&](Step step, int amount, View state, StepOutput& /*output*/) {
+        add_amount(step, amount, state);
+      };
+      StepLoop loop(communicator, kSum, {.step_count = kStepCount, .window = 64, .has_uniform_parameters = true});
+      const std::vector<std::int64_t> initial(512);  // Other hosts own slices only of a long batch.
+      for (Step step = 10; step < kStepCount; step += 20) {
+        deviating_step = communicator.rank() == 0 ? step : kStepCount;
+        const Status status = catch_error([&] {
+          EXPECT_EQ(loop.run(initial, get_amount, add_amount, apply).carry[0], (kStepCount + 1) * kRankCount);
+        });
+        EXPECT_THAT(status.code(), testing::AnyOf(StatusCode::kOk, StatusCode::kMismatch));
+        communicator.recover().throw_if_failed();
+      }
+    };
+    run_loops.operator()<Vector>();
+    run_loops.operator()<SparseView<std::int64_t>>();
     print_record("done");
   });
 }
@@ -251,8 +258,6 @@ TEST_P(FalsePromise, UniformParametersAreThoseOfRank0OrFailTheLoop) {
                            rank == 0 ? 7 * kRankCount : 0),
                   testing::AnyOf(StatusCode::kOk, StatusCode::kMismatch));
     }
-    const auto get_zero = [](int /*constant*/, Step /*step*/, Carry /*carry*/) { return 0; };
-    EXPECT_EQ(run_loop(bind_constants(get_zero, communicator.rank() / 5), 0), StatusCode::kMismatch);
   });
 }
 
@@ -281,17 +286,30 @@ TEST_P(FalsePromise, UniformParametersAreReusedOnlyIfTheirBytesAreEqual) {
   });
 }
 
-// The scan adds 0.0 to -0.0, which `apply` leaves as it is, and each process fills an empty value with other bytes.
-TEST_P(FalsePromise, EqualStatesWithDifferentBytesAreNoFailure) {
+// The scan adds 0.0 to -0.0, which `apply` leaves as it is.
+TEST_P(FalsePromise, AStateThatDiffersOnlyInTheSignOfAZeroIsNotAccepted) {
   run_job([](Communicator& communicator) {
     const auto add = make_operator<double>("add", 0, std::plus<>(), {.is_exact = true});
-    const auto add_to_last = [](Step /*step*/, int /*parameters*/, std::span<double> vector, auto&... /*output*/) {
-      vector.back() += 1;
+    const auto fold = [](Step /*step*/, int /*parameters*/, std::span<double> input) { input.back() += 1; };
+    const auto apply = [](Step /*step*/, int /*parameters*/, std::span<double> state, StepOutput& output) {
+      output.add_to_digest(std::signbit(state[0]) ? 1 : 0);
+      state.back() += 1;
     };
-    const auto sums = StepLoop(communicator, add, {.step_count = 20, .is_in_place = true})
-                          .run({-0.0, -std::nan("1"), 0}, kGetNoParameters, add_to_last, add_to_last);
-    EXPECT_EQ(sums.carry.back(), 20 * kRankCount);
+    StepLoop loop(communicator, add, {.step_count = 20, .is_in_place = true});
+    EXPECT_EQ(loop.run({0.0, -std::nan("1"), 0}, kGetNoParameters, fold, apply).carry.back(), 20 * kRankCount);
+    const Status status = run_and_record(communicator, [&] {
+      const auto result = loop.run({-0.0, 0}, kGetNoParameters, fold, apply);
+      EXPECT_EQ(result.digest, 20U * kRankCount);
+      EXPECT_TRUE(std::signbit(result.carry[0]));
+    });
+    EXPECT_THAT(status.message(),
+                testing::AnyOf("", testing::AllOf(HasSubstr("is_in_place = true does not hold"), HasSubstr("-0.0"))));
+  });
+}
 
+// Each process fills an empty value with other bytes.
+TEST_P(FalsePromise, EqualStatesWithDifferentUnusedBytesAreNoFailure) {
+  run_job([](Communicator& communicator) {
     using Price = std::optional<std::int64_t>;
     const auto select_last = [garbage = std::make_shared<std::int64_t>(communicator.rank())](const Price& lower,
                                                                                              const Price& upper) {

@@ -5,6 +5,7 @@
 #include <cmath>
 #include <cstring>
 #include <limits>
+#include <optional>
 #include <vector>
 
 namespace rankscan::loop {
@@ -42,20 +43,29 @@ TEST(ElementHasher, EveryBitOfAValueCountsAndNoBitOfPadding) {
 }
 
 template <typename T>
-void expect_equal_special_numbers() {
-  EXPECT_EQ(hash_values<T>({-T{0}}), hash_values<T>({0}));
-  EXPECT_EQ(hash_values<T>({-static_cast<T>(std::nan("4000000000"))}),
+void expect_different_special_numbers() {
+  EXPECT_NE(hash_values<T>({-T{0}}), hash_values<T>({0}));
+  EXPECT_NE(hash_values<T>({static_cast<T>(std::nan("4000000000"))}),
             hash_values<T>({std::numeric_limits<T>::quiet_NaN()}));
-  EXPECT_NE(hash_values<T>({-std::numeric_limits<T>::infinity()}),
-            hash_values<T>({std::numeric_limits<T>::infinity()}));
-  EXPECT_NE(hash_values<T>({-std::numeric_limits<T>::denorm_min()}), hash_values<T>({0}));
 }
 
-TEST(ElementHasher, TheSignOfZeroAndThePayloadOfANanDoNotCount) {
-  expect_equal_special_numbers<float>();
-  expect_equal_special_numbers<double>();
-  EXPECT_EQ(hash_values<Sample>({{-0.0, -std::nanf(""), 3}}), hash_values<Sample>({{0, std::nanf(""), 3}}));
-  EXPECT_NE(hash_values<Sample>({{0, std::nanf(""), 3}}), hash_values<Sample>({{0, std::nanf(""), 4}}));
+TEST(ElementHasher, TheSignOfZeroAndThePayloadOfANanCount) {
+  expect_different_special_numbers<float>();
+  expect_different_special_numbers<double>();
+  EXPECT_NE(hash_values<Sample>({{0, -std::nanf(""), 3}}), hash_values<Sample>({{0, std::nanf(""), 3}}));
+}
+
+TEST(ElementHasher, OnlyTheUnusedBytesOfAUnionAreIgnored) {
+  using Price = std::optional<double>;
+  ElementHasher hasher({.element_bytes = sizeof(Price), .element_alignment = alignof(Price)},
+                       {.are_elements_equal = &detail::is_equal<Price>, .may_have_unused_bytes = true});
+  const auto hash_price = [&](const Price& price) {
+    return hasher.hash_elements(reinterpret_cast<const std::byte*>(&price), 1);
+  };
+  Price empty_price;
+  std::memset(static_cast<void*>(&empty_price), 0x80, sizeof(double));
+  EXPECT_EQ(hash_price(empty_price), hash_price(std::nullopt));
+  EXPECT_NE(hash_price(-0.0), hash_price(0.0));
 }
 
 TEST(ElementHasher, TheOrderAndTheIndexOfElementsCount) {

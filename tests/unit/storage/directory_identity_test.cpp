@@ -1,6 +1,5 @@
 // Which directories a job takes for those of its run, and for one and the same.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "unit/storage/model_job.hpp"
 
@@ -77,15 +76,17 @@ TEST(DirectoryIdentity, AResumeWithoutAnIdentityRecomputesTheRunAndKeepsTheEarli
 }
 
 // The loop passes both as added_identity. Version 0.2.0 had no such parameters.
-TEST(KnownIssueDirectoryIdentity, ARunThatStoredNoOperatorOrInitialCarryRefusesOtherValues) {
+TEST(DirectoryIdentity, ARunThatStoredNoOperatorOrInitialCarryResumesOnlyWithACompleteIdentity) {
   ModelJobConfig config = make_local_config();
   ASSERT_NO_FATAL_FAILURE(run_until_step(config, 4));
   config.resume = true;
   config.added_identity = {{"operator's name", "sum"}, {"initial carry's checksum", "1"}};
-  ASSERT_NO_FATAL_FAILURE(run_until_step(config, 8));
-  config.added_identity = {{"operator's name", "maximum"}, {"initial carry's checksum", "2"}};
-  const Status status = ModelJob(config).run();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(status.ok()), "status.ok()");
+  EXPECT_THAT(ModelJob(config).run().message(), HasSubstr("stored neither its operator nor its initial carry"));
+  config.has_complete_identity = true;
+  ModelJob job(config);
+  ASSERT_EQ(job.run().message(), "");
+  EXPECT_EQ(job.first_step, 4);
+  expect_committed_output(config);
 }
 
 TEST(DirectoryIdentity, ARunWithoutAnIdentityContinuesOnAnEmptySpare) {

@@ -163,7 +163,8 @@ void ModelJob::start_process(std::uint32_t rank) {
       .checkpoint_interval = config.checkpoint_interval,
       .io_timeout = config.io_timeout,
       .added_identity = config.added_identity,
-      .copy_count = config.copy_count};
+      .copy_count = config.copy_count,
+      .has_complete_identity = config.has_complete_identity};
   const auto describe_host = [this, host, host_count = static_cast<int>(config.disks.size())] {
     return detail::HostDescription{.ip = transport::get_loopback_address().ip,
                                    .job_machine_count = host_count,

@@ -24,6 +24,7 @@ struct ModelJobConfig {
   std::chrono::nanoseconds io_timeout = std::chrono::hours(1);
   bool has_identity = true;  // Otherwise the store is not told the seed.
   RunIdentity added_identity{};
+  bool has_complete_identity = false;
   int copy_count = 1;
 };
 
