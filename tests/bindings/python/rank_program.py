@@ -782,7 +782,7 @@ def check_restart(world):
         if world.rank == 1:
             os.kill(os.getpid(), signal.SIGKILL)
         with pytest.raises(rankscan.RankFailedError) as raised:
-            world.barrier()
+            world.exclusive_scan(make_input(world.rank), COMPOSE)
         assert raised.value.failed_ranks == (1,) and raised.value.is_transient
         world.recover()
     assert np.array_equal(world.exclusive_scan(make_input(world.rank), COMPOSE), fold_inputs(world.rank))
