@@ -83,11 +83,6 @@ struct StepLoopOptions {
   // A loop that is not stopped checks the copies of its output again after on_finish. If some are lost, it restores
   // them and repeats on_finish. Set it if on_finish reads the output.
   bool checks_output_after_finish = false;
-  // Called with the result of a complete loop, once in each process, a restarted one too. It may run stages and loops
-  // on the loop's communicator, and must not move the output. After a recovery, each of those first replaces the
-  // output's lost copies, for which on_start, on_progress and the steps may run again. The loop returns with all
-  // copies.
-  std::function<void(const StepLoopSummary&, std::span<const std::byte> carry)> run_later_stages{};
 };
 
 // The arguments of one call of `step`, `fold` or `apply`.

@@ -70,19 +70,19 @@ status 143, and no host is told that its disk is free.
 
 A job of many loops with local output therefore fails when it has lost both hosts of a set, however far apart.
 
-### Later stages run inside the loop's call
-The replay verifies and exports after its loop. A host lost then left one copy, and two lost hosts failed a job that `on_finish` used to save.
+### Later stages run inside the loop
+The replay verifies and exports after its last step. Had it done so after the loop's return, one lost host would leave one copy.
 
 | Option | Result |
 |---|---|
 | A replica server in the launcher | Rejected. It cannot recompute, it lacks the ranks' mounts, and it would write into a directory that the program may be deleting |
 | The communicator keeps each finished loop's store | Rejected for the first and the last of those reasons. Each recovery would also open every earlier loop's directories |
 | The program calls the loop again after its last stage | Rejected. The new store reads all output again, and an export that needs a lost range waits before that call |
-| `run_later_stages`, called by `run` after the loop has logged its result | Chosen. The loop's functions and catalogs are alive, and the program knows that it must not move the output yet |
+| A callback after the loop has logged its result, in which each stage's entry restores the output | Built in commit 2c04a0a4, and removed. It passed the same five tests and allowed nested loops, but took about 150 more lines. A finished stage was not repeated, so an export stayed without the files of a host that was lost later |
+| Stages in `on_finish`, with `checks_output_after_finish` | Chosen. Any recovery begins an ordinary attempt of the loop, which restores the output and repeats the callback |
 
-`LoopEntry` asks each enclosing loop to restore its output if the epoch has changed. That is an ordinary attempt of that loop, which has no steps left, so
-there is no second path. The last commit is a logged stage of its own. The copy sets are reported at once, marked as maintained: a drain may then take
-a whole set, while an exit from within the callback is still audited. The restoration blocks the later stage instead of running beside it.
+Until the check after the callback, the copy sets are marked as maintained. A drain may then take a whole set, while an exit from within the callback
+is still audited. The restoration precedes the callback instead of running beside it.
 
 ### The loss fails the job at its end
 The next loop used to throw. But the program may run the lost loop again, so only the outcome can decide. A membership that drops the last host of a set prints a warning.

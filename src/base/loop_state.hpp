@@ -5,7 +5,6 @@
 #include <functional>
 #include <memory>
 #include <optional>
-#include <vector>
 
 #include "base/committed_output.hpp"
 #include "base/directory_keys.hpp"
@@ -17,9 +16,6 @@
 namespace rankscan {
 class Communicator;
 struct MountKey;
-namespace loop {
-class OutputKeeper;
-}  // namespace loop
 }  // namespace rankscan
 
 namespace rankscan::detail {
@@ -38,7 +34,9 @@ struct LoopState {
   std::shared_ptr<ConnectionHistory> history;
   bool is_subgroup = false;
   bool is_in_loop = false;
-  std::vector<loop::OutputKeeper*> output_keepers{};  // The outermost first.
+  // Collective, and set during on_finish. A stage in that callback calls it before the recovery for a drain, so that
+  // the loop copies what the draining hosts store.
+  std::function<void()> copy_draining_output{};
   // Completes each recover() of the program, once a loop has ended on this communicator.
   Status (*finish_recovery)(Communicator&) = nullptr;
   int group_depth = 0;            // The open call groups.

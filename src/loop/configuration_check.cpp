@@ -76,17 +76,9 @@ LoopConfiguration describe_configuration(const OperatorView& operation, std::siz
   add_settings({{"window", options.window == kAutoWindow ? "auto" : std::to_string(options.window)},
                 {"output copy count", std::to_string(output.copy_count)},
                 {"commit mode", options.commit == Commit::kBlocking ? "blocking" : "deferred"},
-                {"run_later_stages option", options.run_later_stages ? "set" : "not set"},
                 {"is_in_place option", options.is_in_place ? "set" : "not set"},
                 {"has_uniform_parameters option", options.has_uniform_parameters ? "set" : "not set"}});
   configuration.settings_hash = hash_settings(settings);
-  return configuration;
-}
-
-LoopConfiguration describe_last_commit(LoopConfiguration configuration) {
-  configuration.settings.push_back({"stage", "the commit after the later stages"});
-  configuration.settings_hash = hash_settings(configuration.settings);
-  configuration.result_hash = ~configuration.result_hash;
   return configuration;
 }
 

@@ -33,9 +33,6 @@ void check_loop_arguments(const OperatorView& operation, std::size_t carry_bytes
 [[nodiscard]] LoopConfiguration describe_configuration(const OperatorView& operation, std::size_t carry_bytes,
                                                        const StepLoopOptions& options);
 
-// For the stage that follows run_later_stages of the loop with `configuration`.
-[[nodiscard]] LoopConfiguration describe_last_commit(LoopConfiguration configuration);
-
 // Returns `output` with the operator and the checksum of rank 0's initial carry as parts of the run's identity.
 [[nodiscard]] OutputOptions extend_identity(OutputOptions output, const OperatorView& operation,
                                             std::uint64_t initial_checksum);

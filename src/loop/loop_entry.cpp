@@ -2,17 +2,13 @@
 
 #include <fmt/core.h>
 
-#include <algorithm>
-#include <array>
 #include <stdexcept>
 #include <utility>
 
 #include "base/loop_state.hpp"
 #include "loop/broadcast_fields.hpp"
 #include "loop/loop_scope.hpp"
-#include "loop/output_keeper.hpp"
 #include "loop/recovery_policy.hpp"
-#include "rankscan/builtin_operators.hpp"
 
 namespace rankscan::loop {
 namespace {
@@ -72,30 +68,6 @@ LoopEntry::LoopEntry(Communicator& communicator, LoopConfiguration configuration
 }
 
 bool LoopEntry::enter_loop() {
-  const std::vector<OutputKeeper*>& keepers = detail::get_loop_state(communicator_).output_keepers;
-  while (join_other_ranks()) {
-    if (std::ranges::all_of(keepers, &OutputKeeper::restore_output)) return true;
-    prepare_drain();
-    communicator_.recover().throw_if_failed();
-  }
-  return false;
-}
-
-void LoopEntry::prepare_drain() {
-  for (OutputKeeper* keeper : detail::get_loop_state(communicator_).output_keepers) keeper->prepare_drain();
-}
-
-void LoopEntry::restore_initial_carry() {
-  // Rank 0's own carry is the right one if no rank has any other.
-  std::array sender{has_initial_carry_ ? communicator_.rank() : 0};
-  communicator_.all_reduce(sender, sender, make_max_operator<int>()).throw_if_failed();
-  std::vector<std::byte> carry = initial_carry_;
-  communicator_.broadcast(carry, sender[0]).throw_if_failed();
-  initial_carry_ = std::move(carry);
-  has_initial_carry_ = true;
-}
-
-bool LoopEntry::join_other_ranks() {
   detail::LoopState& state = detail::get_loop_state(communicator_);
   const detail::ExchangeScope scope(state.position);
   if (recovery_callback && communicator_.get_recovery_count() > recovery_count_) recovery_callback();

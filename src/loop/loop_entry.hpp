@@ -32,26 +32,20 @@ class LoopEntry {
 
   // Returns false if the loop has already ended on other ranks. Otherwise it passes records to the ranks that are in
   // earlier loops, and returns once all ranks have reached this loop with the same configuration. Throws Error on all
-  // ranks. The output of each enclosing loop then has its copies; see OutputKeeper.
+  // ranks.
   [[nodiscard]] bool enter_loop();
-  // Collective, before the recovery for a drain.
-  void prepare_drain();
-  // Collective, after the loop has ended: gives the initial carry to the processes that got its result from the log.
-  void restore_initial_carry();
   void record_last_step() { has_run_all_steps_ = true; }
   // `record` has the outcome of the last attempt, and needs no key. Returns the loop's outcome, or throws its failure.
   const LoopRecord& leave_loop(LoopRecord record);
 
   // Rank 0's, once enter_loop() has returned true.
   [[nodiscard]] const std::vector<std::byte>& get_initial_carry() const { return initial_carry_; }
-  [[nodiscard]] const LoopConfiguration& get_configuration() const { return configuration_; }
   [[nodiscard]] bool has_entered() const { return index_.has_value(); }
   [[nodiscard]] bool has_run_all_steps() const { return has_run_all_steps_; }
   // Another rank has called restore_mark(), so the loop must return its transient failure to the program.
   [[nodiscard]] bool must_rewind() const { return must_rewind_; }
 
  private:
-  bool join_other_ranks();
   PositionSummary offer_position();
   void transfer_records(const OfferRange<LoopEntryOffer>& range);
   void share_initial_carry(const OfferRange<LoopEntryOffer>& range);

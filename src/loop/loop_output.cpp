@@ -47,7 +47,8 @@ bool LoopOutput::commit(const Snapshot& result, const RepeatSteps& repeat_steps)
   if (!context_.store) return true;
   if (machine_signal_ && wait_for_halt_request(result)) return false;
   while (true) {
-    const storage::StepRange steps = try_commit({result.step, encode_checkpoint_state(result)});
+    const storage::StepRange steps =
+        try_commit({result.step, encode_checkpoint_state(result)}, !context_.options.checks_output_after_finish);
     context_.record_missing_output(context_.store->get_missing_output());
     if (steps.is_empty()) break;
     // An estimate, which takes the gaps to be spread evenly over `steps`.
@@ -84,7 +85,7 @@ bool LoopOutput::wait_for_halt_request(const Snapshot& result) {
   return state == kHalting;
 }
 
-bool LoopOutput::validate_commit() { return !context_.store || try_commit({}).is_empty(); }
+bool LoopOutput::validate_commit(bool is_final) { return !context_.store || try_commit({}, is_final).is_empty(); }
 
 void LoopOutput::save(const Snapshot& state) {
   if (!context_.store) return;
@@ -94,14 +95,12 @@ void LoopOutput::save(const Snapshot& state) {
 }
 
 // After the commit, the job fails at its end if it has lost all disks of one copy set.
-storage::StepRange LoopOutput::try_commit(storage::Checkpoint checkpoint) {
-  committed_epoch_.reset();
+storage::StepRange LoopOutput::try_commit(storage::Checkpoint checkpoint, bool is_final) {
   const std::optional<StorageHost> disk = identify_disk(context_.communicator, *context_.store);
   const storage::StepRange steps = context_.store->commit(std::move(checkpoint));
-  if (!steps.is_empty()) return steps;
-  report_copy_sets(context_.communicator, *context_.store, context_.options.output.directory, disk, is_maintained_);
-  committed_epoch_ = context_.communicator.get_recovery_count();
-  return {};
+  if (steps.is_empty())
+    report_copy_sets(context_.communicator, *context_.store, context_.options.output.directory, disk, !is_final);
+  return steps;
 }
 
 bool LoopOutput::report_disk_failure() {

@@ -8,7 +8,7 @@
 
 namespace rankscan::loop {
 
-// It owns context.store. Methods other than report_disk_failure() are collective, unless they say otherwise.
+// It owns context.store. All methods but report_disk_failure() are collective.
 class LoopOutput {
  public:
   // Runs `steps` again on all ranks, from the nearest earlier state. Returns false if the loop halts first.
@@ -24,12 +24,9 @@ class LoopOutput {
   // After the last step: recomputes the output that has no copy, and commits the run. Returns false if the loop halts
   // first.
   bool commit(const Snapshot& result, const RepeatSteps& repeat_steps);
-  // After commit(). Returns true if the committed output is still complete.
-  bool validate_commit();
-  // Not collective. True if the latest commit() or validate_commit() was in this epoch, and has found all copies.
-  [[nodiscard]] bool is_committed() const { return committed_epoch_ == context_.communicator.get_recovery_count(); }
-  // Not collective. From the next commit on, the job no longer expects this loop to replace its copies.
-  void end_later_stages() { is_maintained_ = false; }
+  // After commit(): replaces the copies that are lost or on draining hosts. Returns false if some output has none.
+  // Unless `is_final` is set, the job expects a further call, or another attempt.
+  bool validate_commit(bool is_final);
   // Saves the state of a loop that halts.
   void save(const Snapshot& state);
 
@@ -39,13 +36,11 @@ class LoopOutput {
 
  private:
   bool wait_for_halt_request(const Snapshot& result);
-  storage::StepRange try_commit(storage::Checkpoint checkpoint);
+  storage::StepRange try_commit(storage::Checkpoint checkpoint, bool is_final);
   void record_saved_step_count(std::uint64_t step_count);
 
   LoopContext& context_;
   std::uint64_t directory_key_;
-  bool is_maintained_ = static_cast<bool>(context_.options.run_later_stages);  // See OutputReport.
-  std::optional<std::uint64_t> committed_epoch_;                               // As a recovery count.
   std::optional<ScopedLoopSignal> disk_failure_signal_;
   std::optional<ScopedLoopSignal> machine_signal_;
 };

@@ -16,7 +16,6 @@
 #include "loop/loop_entry.hpp"
 #include "loop/loop_output.hpp"
 #include "loop/loop_scope.hpp"
-#include "loop/output_keeper.hpp"
 #include "loop/recovery_policy.hpp"
 #include "loop/step_failure.hpp"
 #include "loop/verification/promise_check.hpp"
@@ -76,7 +75,7 @@ std::uint64_t allocate_directory_key(Communicator& communicator, const OutputOpt
   return keys.allocate_key(output.directory.native());
 }
 
-class LoopRunner final : private OutputKeeper {
+class LoopRunner {
  public:
   LoopRunner(Communicator& communicator, const OperatorView& operation, StepProgram& program,
              std::span<const std::byte> initial, const StepLoopOptions& options)
@@ -95,16 +94,11 @@ class LoopRunner final : private OutputKeeper {
   }
   // `status` is that of the last attempt. Returns the loop's record, or throws its failure.
   const LoopRecord& record_outcome(const Status& status);
-  // Outside the loop's LoopScope, once it is complete.
-  void run_later_stages(const StepLoopSummary& summary, std::span<const std::byte> carry);
 
  private:
-  bool restore_output() override;
-  void prepare_drain() override;
-  void repeat_commit();
-  void poll_job_request();
   bool run_recoverable(bool (LoopRunner::*phase)());
-  bool audit_output() { return output_.validate_commit(); }
+  bool audit_output() { return output_.validate_commit(true); }
+  bool copy_draining_output() { return output_.validate_commit(false); }
   bool run_and_save_steps();
   [[nodiscard]] std::uint64_t hash_initial_carry() const;
   Snapshot select_snapshot(std::uint64_t max_step);
@@ -130,7 +124,11 @@ void LoopRunner::run_attempt() {
   Communicator& communicator = context_.communicator;
   pipeline_.reset();
   while (true) {
-    poll_job_request();
+    // A drain ends with its epoch. The poll also tells the agent that this epoch will answer a request.
+    const JobRequest request = communicator.poll_job_request();
+    if (context_.halt_request != JobRequest::kStop) {
+      context_.halt_request = request;
+    }
     if (!entry_.enter_loop()) return;
     if (agree_on_delivery()) {
       communicator.barrier().throw_if_failed();
@@ -141,59 +139,8 @@ void LoopRunner::run_attempt() {
       deliver_result(!is_complete);
       return;
     }
-    entry_.prepare_drain();
     communicator.recover().throw_if_failed();
   }
-}
-
-// A drain ends with its epoch. The poll also tells the agent that this epoch will answer a request.
-void LoopRunner::poll_job_request() {
-  const JobRequest request = context_.communicator.poll_job_request();
-  if (context_.halt_request != JobRequest::kStop) context_.halt_request = request;
-}
-
-void LoopRunner::run_later_stages(const StepLoopSummary& summary, std::span<const std::byte> carry) {
-  if (context_.options.output.directory.empty()) return context_.options.run_later_stages(summary, carry);
-  {
-    const ScopedOutputKeeper keeper(context_.communicator, *this);
-    context_.options.run_later_stages(summary, carry);
-  }
-  output_.end_later_stages();
-  repeat_commit();
-}
-
-// It is a stage of its own, so that restarted ranks join it, or find it in the log.
-void LoopRunner::repeat_commit() {
-  Communicator& communicator = context_.communicator;
-  const LoopScope scope(communicator);
-  LoopEntry entry(communicator, describe_last_commit(entry_.get_configuration()), {});
-  const auto run_attempt = [&] {
-    while (entry.enter_loop()) {
-      if (output_.is_committed()) run_recoverable(&LoopRunner::audit_output);
-      if (restore_output()) return communicator.barrier().throw_if_failed();
-      entry.prepare_drain();
-      communicator.recover().throw_if_failed();
-    }
-  };
-  const auto should_recover = [&](const Status& failure) { return !entry.must_rewind() && handle_failure(failure); };
-  LoopRecord record;
-  record.set_status(recovery_policy_.explain_failure(
-      run_attempts(communicator, run_attempt, should_recover, [](const Status& /*failure*/) { return true; }), true));
-  entry.leave_loop(std::move(record));
-}
-
-bool LoopRunner::restore_output() {
-  if (output_.is_committed()) return true;
-  pipeline_.reset();
-  poll_job_request();
-  entry_.restore_initial_carry();
-  if (run_recoverable(&LoopRunner::run_and_save_steps)) return true;
-  if (agree_on_halt_request() == JobRequest::kDrain) return false;
-  throw Error(StatusCode::kInterrupted, "the job was stopped while it restored the output of a finished step loop");
-}
-
-void LoopRunner::prepare_drain() {
-  if (output_.is_committed()) run_recoverable(&LoopRunner::audit_output);
 }
 
 // Returns the result of `phase`. A failure of this host's disk in it starts a recovery.
@@ -259,10 +206,14 @@ bool LoopRunner::agree_on_delivery() {
 void LoopRunner::deliver_result(bool is_stopped) {
   summary_ = {result_.step, is_stopped, result_.digest, result_.statistics};
   const std::uint64_t failed_epoch_hash = detail::Lane::get_failed_epoch_hash();
+  const bool must_audit = context_.options.checks_output_after_finish && !is_stopped;
   if (context_.options.on_finish) {
+    const auto clear_function = [](std::function<void()>* function) { *function = nullptr; };
+    const std::unique_ptr<std::function<void()>, decltype(clear_function)> on_drain(
+        &detail::get_loop_state(context_.communicator).copy_draining_output);
+    if (must_audit) *on_drain = [this] { run_recoverable(&LoopRunner::copy_draining_output); };
     context_.invoke_callback(context_.options.on_finish, summary_, result_.carry);
   }
-  const bool must_audit = context_.options.checks_output_after_finish && !is_stopped;
   if (must_audit && !run_recoverable(&LoopRunner::audit_output)) {
     throw RecoveryRequest("output was lost after the last step");
   }
@@ -345,12 +296,12 @@ Status LoopRunner::explain_verification_error(const VerificationError& error) {
 
 StepLoopSummary run_step_loop(Communicator& communicator, const OperatorView& operation, StepProgram& program,
                               std::span<std::byte> carry, const StepLoopOptions& options) {
-  std::optional<loop::LoopScope> scope(std::in_place, communicator);
+  const loop::LoopScope scope(communicator);
   const StepLoopOptions resolved_options = loop::resolve_options(options, program.get_traits());
   std::optional<loop::LoopRunner> runner;
   const auto run_attempt = [&] {
     if (!runner) {
-      if (scope->is_nested())
+      if (scope.is_nested())
         throw std::invalid_argument("a step loop cannot run inside another one of its communicator; run it afterwards");
       loop::check_loop_arguments(operation, carry.size(), resolved_options);
       runner.emplace(communicator, operation, program, carry, resolved_options);
@@ -366,10 +317,7 @@ StepLoopSummary run_step_loop(Communicator& communicator, const OperatorView& op
   const loop::LoopRecord& record = runner->record_outcome(status);
   RANKSCAN_ASSERT(record.carry.size() == carry.size());
   std::ranges::copy(record.carry, carry.begin());
-  const StepLoopSummary summary = record.summary;  // Later stages may evict the record.
-  scope.reset();
-  if (options.run_later_stages && !summary.is_stopped) runner->run_later_stages(summary, carry);
-  return summary;
+  return record.summary;
 }
 
 }  // namespace rankscan

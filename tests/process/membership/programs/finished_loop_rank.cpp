@@ -5,7 +5,7 @@
 // - early: Only rank 0 waits for GATE.
 // - finish: Rank 0 waits for GATE in on_finish too.
 // - hold: The subgroup waits in on_start until that file is gone.
-// - later: It waits for GATE in a later stage of the loop.
+// - later: It waits for GATE in collective calls in on_finish, and the loop then checks its output.
 // - move: It renames its output directory after the loop.
 // - repeat: With "calls", it runs the first loop again after GATE.
 // - shared: All machines use one output directory.
@@ -51,14 +51,15 @@ class Program {
     while (!exists(gate_)) ::usleep(kPollIntervalUs);
   }
 
-  void run_later_stage(rankscan::Communicator& communicator) const {
-    rankscan::StepLoopOptions options{.step_count = UINT32_MAX, .window = 1};
-    options.is_stop_requested = [&] { return ::usleep(kPollIntervalUs) == 0 && exists(gate_); };
-    options.on_start = [&](std::uint64_t /*step*/) {
-      fmt::print("the later stage runs on {} hosts\n", communicator.get_host_count());
-    };
-    rankscan::StepLoop(communicator, rankscan::make_sum_operator<int>(), options)
-        .run(std::vector{0}, [](auto& /*context*/, std::span<int> state, auto& /*output*/) { ++state[0]; });
+  void wait_in_calls(rankscan::Communicator& world) const {
+    fmt::print("waiting on {} hosts\n", world.get_host_count());
+    for (std::array is_open{0}; is_open[0] == 0; ::usleep(kPollIntervalUs)) {
+      const rankscan::JobRequest request = world.poll_job_request();
+      if (request == rankscan::JobRequest::kStop) throw std::runtime_error("the job is stopping");
+      if (request == rankscan::JobRequest::kDrain) throw rankscan::RecoveryRequest("drain");
+      is_open[0] = exists(gate_) ? 1 : 0;
+      world.all_reduce(is_open, is_open, rankscan::make_sum_operator<int>()).throw_if_failed();
+    }
   }
 
   void run_loop(rankscan::Communicator& communicator, const std::string& name) const {
@@ -77,7 +78,8 @@ class Program {
       };
     }
     if (has_option("later")) {
-      options.run_later_stages = [&](auto& /*summary*/, auto /*carry*/) { run_later_stage(communicator); };
+      options.on_finish = [&](auto& /*summary*/, auto /*carry*/) { wait_in_calls(communicator); };
+      options.checks_output_after_finish = true;
     }
     // Only rank 0's initial carry counts.
     rankscan::StepLoop(communicator, rankscan::make_sum_operator<int>(), options)
@@ -105,14 +107,7 @@ class Program {
     rankscan::set_mark(world, 1);
     world.barrier().throw_if_failed();
     if (stage == 0) fmt::print("the loop has returned\n");
-    fmt::print("waiting on {} hosts\n", world.get_host_count());
-    for (std::array is_open{0}; is_open[0] == 0; ::usleep(kPollIntervalUs)) {
-      const rankscan::JobRequest request = world.poll_job_request();
-      if (request == rankscan::JobRequest::kStop) throw std::runtime_error("the job is stopping");
-      if (request == rankscan::JobRequest::kDrain) throw rankscan::RecoveryRequest("drain");
-      is_open[0] = exists(gate_) ? 1 : 0;
-      world.all_reduce(is_open, is_open, rankscan::make_sum_operator<int>()).throw_if_failed();
-    }
+    wait_in_calls(world);
     if (has_option("repeat")) run_first_loop(world);
     run_loop(world, "second");
   }
