@@ -149,13 +149,18 @@ double CostModel::get_signal_ns() const {
 Duration CostModel::estimate_sliced(std::uint64_t slice_elements, const PatternNeeds& needs) const {
   const double share = std::min(1.0, static_cast<double>(slice_elements) / element_count_);
   double slice_application_ns = share * application_ns_;
-  if (is_costly_) {
+  if (is_costly_ && !is_batch_) {
     // Until slices and whole vectors have both been measured, the cost may be per call.
     slice_application_ns = sliced_application_ns_ > 0 ? share * sliced_application_ns_ : application_ns_;
   }
-  const double duration_ns =
+  double duration_ns =
       2 * get_signal_ns() + count_outputs(needs) * kRemoteByteNs * bytes_ +
       (size_.lane_count - 1) * (kPrefetchedReadNs + share * kRemoteByteNs * bytes_ + slice_application_ns);
+  if (needs.is_chained) {
+    // The summaries pass from owner to owner.
+    duration_ns +=
+        (1 + 2 * share) * network_application_ns_ + (get_signal_ns() + application_ns_ / element_count_) / share;
+  }
   return {duration_ns, duration_ns};
 }
 

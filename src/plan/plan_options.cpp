@@ -74,15 +74,17 @@ std::vector<int> list_slice_counts(const CallShape& shape, Algorithm algorithm, 
   return counts;
 }
 
-// Only the sliced tree has an owner for each slice. Summaries change the parenthesisation, so the operator is exact.
+// Only the sliced tree and, on one endpoint, the sliced lane shape have an owner for each slice. Summaries change the
+// parenthesisation, so the operator is exact.
 std::vector<PatternCounts> list_chained_patterns(const PlanSettings& settings, const CallShape& shape, const Plan& plan,
                                                  PatternGeometry& geometry) {
   constexpr Algorithm kAlgorithm = Algorithm::kSlicedTree;
   const int member_count = geometry.get_member_count();
-  if (member_count == 1 || !shape.is_exact || plan.payload != Payload::kCombined ||
+  if (!shape.is_exact || plan.payload != Payload::kCombined ||
       (settings.algorithm != Algorithm::kAuto && settings.algorithm != Algorithm::kChainedTree)) {
     return {};
   }
+  if (member_count == 1) return {count_pattern(kAlgorithm, geometry, 2, get_pattern_needs(plan), 1)};
   const EncodedSizes sizes = estimate_encoded_sizes(shape, member_count);
   const int round_bound = compute_round_bound(plan.collective, geometry.get_rank_count());
   std::vector<PatternCounts> patterns;
@@ -163,6 +165,13 @@ std::vector<PatternCounts> list_confirm_patterns(const PlanningContext& context,
 
 std::vector<LaneOption> list_lane_options(const PlanningContext& context, const CallShape& shape, const Plan& plan,
                                           int lane_count) {
+  if (plan.is_chained() && PatternGeometry(context.topology, plan).get_member_count() == 1) {
+    const LaneShape forced = context.settings.lane_shape;
+    if (!can_slice(context.topology, shape, plan) || plan.has_confirm ||
+        (forced != LaneShape::kAuto && forced != LaneShape::kSliced))
+      return {};
+    return {{.shape = LaneShape::kSliced, .slice_elements = (plan.segment_elements - 1) / lane_count + 1}};
+  }
   std::vector<LaneOption> options{{LaneShape::kFenwick}};
   if (plan.payload != Payload::kCanonical) {
     options = {{LaneShape::kCentral}, {LaneShape::kSklansky}, {LaneShape::kChain}};

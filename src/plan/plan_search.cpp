@@ -33,17 +33,22 @@ std::vector<ConfirmOption> list_confirm_options(const PlanningContext& context, 
   return options;
 }
 
-int count_lane_slots(LaneShape shape, int lane_count) {
-  if (shape == LaneShape::kSliced) return 2 * lane_count;
+int count_lane_slots(const Plan& plan, LaneShape shape, int lane_count) {
+  if (shape == LaneShape::kSliced) return (plan.is_chained() ? 1 : 2) * lane_count;
   return shape == LaneShape::kCentral ? lane_count : compute_ceil_log(2, lane_count) + 1;
 }
 
 // An upper bound on those of one lane in the scan between lanes, and to extend the endpoint's prefix.
 double count_lane_applications(const Plan& plan, LaneOption lanes, int lane_count, int rank_count) {
   switch (lanes.shape) {
-    case LaneShape::kSliced:
-      return (plan.payload == Payload::kCanonical ? 2 : 1) * (lane_count - 1) *
-             std::min(1.0, static_cast<double>(lanes.slice_elements) / static_cast<double>(plan.segment_elements));
+    case LaneShape::kSliced: {
+      const double share =
+          std::min(1.0, static_cast<double>(lanes.slice_elements) / static_cast<double>(plan.segment_elements));
+      // An owner resolves its slice and, unless that is the only one, extends the summary. Each lane extends the
+      // carries.
+      if (plan.is_chained()) return (lane_count + (share < 1 ? 2 : 0)) * share + 1;
+      return (plan.payload == Payload::kCanonical ? 2 : 1) * (lane_count - 1) * share;
+    }
     case LaneShape::kFenwick:
       return 3 * compute_ceil_log(2, rank_count);  // The nodes above the lane, its first prefix, and the total.
     case LaneShape::kButterfly:
@@ -69,7 +74,12 @@ Plan complete_plan(Plan plan, const PatternCounts& counts, LaneOption lanes, int
   plan.slice_elements = lanes.slice_elements;
   if (lanes.shape == LaneShape::kSliced) {
     plan.is_synchronizing = true;
-    plan.synchronizes_compute = false;
+    plan.synchronizes_compute = plan.is_chained();
+  }
+  if (lanes.shape == LaneShape::kSliced && plan.is_chained()) {
+    // Every slice needs a step, so the steps are divided evenly.
+    plan.endpoint_slice_count =
+        static_cast<int>((plan.segment_elements - 1) / std::exchange(plan.slice_elements, 0) + 1);
   }
   return plan;
 }
@@ -269,7 +279,7 @@ class PlanSearch {
     // The lane level exports the nodes of a lane and the prefixes of the endpoint, and a gateway those of its host.
     const int size_count = geometry_.is_canonical() ? compute_ceil_log(2, size_.lane_count * size_.ranks_per_lane) : 0;
     const int slot_count = counts.slots + (2 + counts.endpoints_per_member) * (size_count + 1) +
-                           count_lane_slots(lanes.shape, size_.lane_count) + kBaseSlotCount;
+                           count_lane_slots(plan, lanes.shape, size_.lane_count) + kBaseSlotCount;
     const std::uint64_t slot_bytes = compute_slot_bytes(shape_, plan.segment_elements);
     if (slot_count * slot_bytes <= kSpareLaneBytes) return true;
     // Slices fill little of their slots and of the mailbox, and can use what the lane's ranks leave of their two slots.

@@ -149,7 +149,7 @@ struct Plan {
   int radix = 2;
   LaneShape lane_shape = LaneShape::kCentral;
   int lane_radix = 2;
-  std::uint64_t slice_elements = 0;  // LaneShape::kSliced only.
+  std::uint64_t slice_elements = 0;  // LaneShape::kSliced only, unless it is chained.
   int endpoint_slice_count = 1;      // The slices, of nearly equal size, of the pattern between endpoints.
   Chaining chaining = Chaining::kNone;
   int summary_radix = 2;

@@ -9,6 +9,10 @@
 // commit means within one host, each can derive its outputs alone, and the copies may follow kPrepare. That makes the
 // second signals a confirm barrier. A plan without one prepares last, so that the lane's other ranks can rely on its
 // outputs.
+//
+// In a chained batch, lane j also owns slice j: it passes the summary of the slices up to its own to lane j + 1, and
+// then resolves its slice. After a third signal each lane combines the carries with its prefixes. A lane thus makes two
+// applications to a whole vector, where an unchained batch and its caller make three.
 #include "plan/generators/sliced.hpp"
 
 #include <algorithm>
@@ -79,6 +83,85 @@ ValueRef emit_output(LaneProgram& program, ValueRef output, int slice_count, int
   return output;
 }
 
+// These follow the slots of the left fold.
+struct ChainSlots {
+  explicit ChainSlots(int lane_count) : summary(kFirstScanSlot + lane_count - 1) {}
+
+  int summary;
+  int inclusive_summary = summary + 1;
+  int carries = summary + 2;
+  int reports = summary + 3;
+  int unrestricted_prefix = summary + 4;
+};
+
+// The only slice is the whole vector.
+Range select_slice(int slice, int slice_count) { return slice_count == 1 ? Range{} : Range{slice, slice + 1}; }
+
+void emit_slice_resolution(LaneProgram& program, int slice, int slice_count, int lane_count) {
+  const ChainSlots slots(lane_count);
+  const Range slices = select_slice(slice, slice_count);
+  const ValueRef totals = locate_prefix(slice, lane_count);
+  const ValueRef preceding =
+      slice == 0 ? ValueRef{} : ValueRef{slice - 1, slice == 1 ? slots.summary : slots.inclusive_summary};
+  const bool has_successor = slice + 1 < slice_count;
+  std::vector<Instruction>& instructions = program.instructions;
+  if (has_successor) {
+    instructions.push_back(
+        {.opcode = Opcode::kSummarize, .slices = slices, .result = {slice, slots.summary}, .lower = totals});
+  }
+  if (slice > 0) instructions.push_back({.opcode = Opcode::kAwait, .peer = slice - 1, .signal_count = 2});
+  if (slice > 0 && has_successor) {
+    instructions.push_back({.opcode = Opcode::kCombine,
+                            .slices = kSummarySlices,
+                            .result = {slice, slots.inclusive_summary},
+                            .lower = preceding,
+                            .upper = {slice, slots.summary}});
+  }
+  instructions.push_back({.opcode = Opcode::kSignal});
+  program.message_values.push_back({slice, slots.reports});
+  instructions.push_back({.opcode = Opcode::kResolve,
+                          .slices = slices,
+                          .result = {slice, slots.carries},
+                          .lower = preceding,
+                          .upper = totals,
+                          .value_count = 1});
+  instructions.push_back({.opcode = Opcode::kSignal});
+}
+
+LaneProgram build_chained_program(const Plan& plan, int lane_count, int lane) {
+  const int slice_count = count_slices(plan);
+  const ChainSlots slots(lane_count);
+  LaneProgram program{
+      .prefixes = {{lane, kPrefixSlot}}, .total = {lane, kTotalSlot}, .slot_count = slots.unrestricted_prefix + 1};
+  std::vector<Instruction>& instructions = program.instructions;
+  instructions.push_back({.opcode = Opcode::kSignal});
+  if (lane < slice_count) {
+    emit_awaits(program, lane, lane_count, 1);
+    emit_left_fold(program, lane, lane_count);
+    emit_slice_resolution(program, lane, slice_count, lane_count);
+  }
+  const bool is_restricted = plan.chaining == Chaining::kRestrictedPrefixes;
+  const ValueRef prefix{lane, is_restricted ? slots.unrestricted_prefix : kPrefixSlot};
+  // The slices are resolved in ascending order.
+  for (int slice = 0; slice < slice_count; ++slice) {
+    const Range slices{slice, slice + 1};
+    if (slice != lane) instructions.push_back({.opcode = Opcode::kAwait, .peer = slice, .signal_count = 3});
+    instructions.push_back({.opcode = lane == 0 ? Opcode::kCopy : Opcode::kCombine,
+                            .slices = slices,
+                            .result = prefix,
+                            .lower = {slice, slots.carries},
+                            .upper = lane == 0 ? ValueRef{} : locate_prefix(slice, lane)});
+    instructions.push_back(
+        {.opcode = Opcode::kCopy, .slices = slices, .result = program.total, .lower = {slice, slots.reports}});
+  }
+  if (is_restricted) {
+    instructions.push_back(
+        {.opcode = Opcode::kRestrict, .result = {lane, kPrefixSlot}, .lower = prefix, .upper = {lane, 0}});
+  }
+  instructions.push_back({.opcode = Opcode::kPrepare});
+  return program;
+}
+
 }  // namespace
 
 std::uint64_t choose_slice_elements(std::uint64_t element_count, std::uint64_t element_bytes, int lane_count) {
@@ -93,6 +176,7 @@ int count_slices(const Plan& plan) {
 }
 
 LaneProgram build_sliced_program(const Plan& plan, int lane_count, int lane) {
+  if (plan.is_chained()) return build_chained_program(plan, lane_count, lane);
   const int slice_count = count_slices(plan);
   LaneProgram program{.slot_count = kFirstScanSlot};
   if (lane < slice_count) {

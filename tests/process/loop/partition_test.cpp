@@ -96,7 +96,8 @@ TEST_P(StepApplications, StayNearTwoForEachLaneWithDefaultOptions) {
 }
 
 INSTANTIATE_TEST_SUITE_P(FourLanes, StepApplications,
-                         testing::Values("-n 12 --virtual-nodes 2 --cores 2", "-n 4 --virtual-nodes 4 --cores 1"),
+                         testing::Values("-n 4 --cores 4", "-n 12 --cores 4", "-n 12 --virtual-nodes 2 --cores 2",
+                                         "-n 4 --virtual-nodes 4 --cores 1"),
                          make_layout_name);
 
 using Partitions = LayoutTest;

@@ -289,7 +289,7 @@ void simulate_false_promise_seed(std::uint64_t seed, Coverage& coverage) {
 
 void simulate_partitioned_seed(std::uint64_t seed, Coverage& coverage) {
   Job job = draw_loop_job(seed % 2 == 0 ? seed : kFirstSharedLaneSeed + seed);
-  const bool is_chained = seed % 8 >= 6 && job.config.endpoints.size() > 1;
+  const bool is_chained = seed % 8 >= 6;
   if (is_chained) force_chaining(job);
   simulate_program(
       job, seed, {.suits_chaining = is_chained, .has_false_promise = seed % 5 == 0, .has_partitions = true}, coverage);
