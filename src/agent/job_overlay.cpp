@@ -42,6 +42,7 @@ std::vector<int> JobOverlay::find_job_hosts(const protocol::EpochConfig& config)
   std::map<int, int> indexes;
   for (int index = 0; index < std::ssize(voters_); ++index) indexes[voters_[index].host_id] = index;
   std::vector<int> job_hosts;
+  job_hosts.reserve(config.host_ids.size());
   for (const int host_id : config.host_ids) {
     job_hosts.push_back(indexes.contains(host_id) ? indexes.at(host_id) : protocol::kAbsentHost);
   }

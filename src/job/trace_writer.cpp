@@ -102,6 +102,14 @@ TraceWriter::TraceWriter(FileDescriptor file, int job_rank, std::uint64_t commun
   }
 }
 
+TraceWriter::~TraceWriter() {
+  try {
+    flush();
+  } catch (const std::exception&) {
+    write_buffer();  // Only the open spans are lost.
+  }
+}
+
 void TraceWriter::on_application(Nanoseconds start_time, Nanoseconds end_time) {
   if (start_time - applications_.end_time > kMaxApplicationGapNs) end_applications();
   if (applications_.count++ == 0) applications_.start_time = start_time;

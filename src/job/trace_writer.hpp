@@ -36,7 +36,7 @@ class TraceWriter final : public protocol::Observer {
   TraceWriter(FileDescriptor file, int job_rank, std::uint64_t communicator_id);
   TraceWriter(const TraceWriter&) = delete;
   TraceWriter& operator=(const TraceWriter&) = delete;
-  ~TraceWriter() override { flush(); }
+  ~TraceWriter() override;
 
   void on_application(Nanoseconds start_time, Nanoseconds end_time) override;
   void on_message(protocol::ExecutionIndex execution, int round) override;

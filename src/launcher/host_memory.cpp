@@ -39,6 +39,7 @@ std::vector<HostMemory> HostMemory::create(const job::LaunchOptions& options, st
       sizeof(Header) + rank_count * (sizeof(ProgramRecord) + sizeof(pid_t)) + 2 * slot_bytes, protocol::kPageBytes);
   const std::shared_ptr<std::byte> memory = map_inherited_memory(local_host_count * host_bytes);
   std::vector<HostMemory> hosts;
+  hosts.reserve(local_host_count);
   for (std::size_t index = 0; index < local_host_count; ++index) {
     hosts.push_back({{memory, memory.get() + index * host_bytes}, rank_count, slot_bytes});
   }

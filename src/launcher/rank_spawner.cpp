@@ -135,7 +135,7 @@ std::optional<std::string> find_executable(const std::string& program) {
   std::istringstream directories(search_path != nullptr ? search_path : "/usr/bin:/bin");
   for (std::string directory; std::getline(directories, directory, ':');) {
     const std::filesystem::path path = std::filesystem::path(directory) / program;
-    if (is_executable_file(path)) return path;
+    if (is_executable_file(path)) return path.string();
   }
   return std::nullopt;
 }

@@ -36,13 +36,11 @@ struct OrderedArithmetic {
         Register second;                                                                                        \
         std::memcpy(&first, lower + index, sizeof first);                                                       \
         std::memcpy(&second, upper + index, sizeof second);                                                     \
-        if constexpr (std::same_as<T, float>) {                                                                 \
-          if constexpr (kIsSum) asm(prefix "addps " operands : "+x"(first) : "x"(second));                      \
-          if constexpr (!kIsSum) asm(prefix "mulps " operands : "+x"(first) : "x"(second));                     \
-        } else {                                                                                                \
-          if constexpr (kIsSum) asm(prefix "addpd " operands : "+x"(first) : "x"(second));                      \
-          if constexpr (!kIsSum) asm(prefix "mulpd " operands : "+x"(first) : "x"(second));                     \
-        }                                                                                                       \
+        constexpr bool kIsSingle = std::same_as<T, float>;                                                      \
+        if constexpr (kIsSingle && kIsSum) asm(prefix "addps " operands : "+x"(first) : "x"(second));           \
+        if constexpr (kIsSingle && !kIsSum) asm(prefix "mulps " operands : "+x"(first) : "x"(second));          \
+        if constexpr (!kIsSingle && kIsSum) asm(prefix "addpd " operands : "+x"(first) : "x"(second));          \
+        if constexpr (!kIsSingle && !kIsSum) asm(prefix "mulpd " operands : "+x"(first) : "x"(second));         \
         std::memcpy(result + index, &first, sizeof first);                                                      \
       }                                                                                                         \
       return end;                                                                                               \

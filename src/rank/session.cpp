@@ -41,12 +41,12 @@ class AgentSession final : public Session {
     send_message(job::CancelRequest{communicator_id, StatusCode::kResourceExhausted, "cannot join: " + reason});
   }
   void notify_failure(std::uint64_t communicator_id, std::uint64_t epoch_id) noexcept override {
-    send_message(job::FailureNotice{communicator_id, epoch_id});
+    send_notice(job::FailureNotice{communicator_id, epoch_id});
   }
   void declare_job_complete() noexcept override;
   StatusCode send_output_report(const OutputReport& report, Nanoseconds timeout_ns) override;
   std::optional<std::uint64_t> query_disk_id(const MountKey& mount, Nanoseconds timeout_ns) override;
-  void close(std::uint64_t communicator_id) noexcept override { send_message(job::CloseNotice{communicator_id}); }
+  void close(std::uint64_t communicator_id) noexcept override { send_notice(job::CloseNotice{communicator_id}); }
 
  private:
   struct Reply {
@@ -58,6 +58,12 @@ class AgentSession final : public Session {
   bool send_message(const job::RankMessage& message) const {
     // A forked child of the rank shares the connection, and must not speak for it.
     return ::getpid() == process_ && send_packet(connection_.socket.get(), encode_fields(message));
+  }
+  // The agent must get a notice, so a process that cannot encode one ends.
+  void send_notice(const job::RankMessage& notice) const noexcept try {
+    send_message(notice);
+  } catch (const std::exception&) {
+    std::terminate();
   }
   Reply wait_for_reply(std::uint64_t request_id);
   std::optional<Reply> try_take_reply(std::uint64_t request_id, Nanoseconds deadline);

@@ -182,6 +182,7 @@ std::uint32_t MergedOutput::count_present_partitions(Layout& layout, bool verifi
 void MergedOutput::select_layout() {
   // All of a step comes from one layout. With only one candidate, its extents are checked as they are read.
   std::vector<std::uint32_t> candidates;
+  candidates.reserve(layouts_.size());
   for (const auto& entry : layouts_) candidates.push_back(entry.first);
   std::pair<std::uint32_t, std::uint32_t> furthest_gap{0, 0};  // A partition and its partition count.
   for (const bool verifies_extents : {false, true}) {

@@ -60,7 +60,7 @@ class CheckedLoop {
                         (this->*fold)(context, parameters, state);
                       });
     };
-    const auto run_sparse = [&](auto get_parameters) {
+    const auto run_sparse = [&](const auto& get_parameters) {
       return run_with(get_parameters, &CheckedLoop::fold_sparse_input, &CheckedLoop::apply_sparse_state);
     };
     const auto get_zero_parameters = [&](std::uint64_t step, std::span<const RangeValue> carry) {

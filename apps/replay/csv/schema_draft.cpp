@@ -129,6 +129,7 @@ std::pair<std::string, std::string> format_column(const DraftColumn& draft, bool
   }
   const bool has_codes = column.declaration.roles.intersects({Role::kSide, Role::kAction});
   std::vector<std::string> items;
+  items.reserve(draft.values.size());
   for (const std::string& value : draft.values) {
     items.push_back(has_codes ? format_code(value, column) : quote_json(value));
   }

@@ -274,6 +274,7 @@ void HostedCommunicator::update_host_state(Nanoseconds now) {
 
 HostOffer HostedCommunicator::make_offer() {
   std::vector<int> ranks;
+  ranks.reserve(members_.size());
   for (const auto& [job_rank, member] : members_) ranks.push_back(member.rank);
   std::ranges::sort(ranks);
   HostOffer offer = driver_->make_offer(ranks);
@@ -449,6 +450,7 @@ void HostedCommunicator::fail_waiting_members(const std::string& message, Status
 
 std::vector<int> HostedCommunicator::list_job_ranks() const {
   std::vector<int> job_ranks;
+  job_ranks.reserve(members_.size());
   for (const auto& [job_rank, member] : members_) job_ranks.push_back(job_rank);
   return job_ranks;
 }

@@ -266,6 +266,7 @@ std::optional<Membership> Rendezvous::build_membership(const ResponseList& respo
   }
   if (options_.host_count > 0) {
     std::vector<int> requested_counts;
+    requested_counts.reserve(membership.hosts.size());
     for (const Peer& peer : membership.hosts) {
       requested_counts.push_back(
           peer.is_missing() ? 0 : hosts_.at(peer.host_id).join.response.capacity.requested_rank_count);

@@ -105,6 +105,7 @@ bool SlownessEvidence::is_recurring() const {
 
 std::string SlownessEvidence::format_scores() const {
   std::vector<Nanoseconds> scores_ms;
+  scores_ms.reserve(levels_.size());
   for (const Level& level : levels_) scores_ms.push_back(level.score_ns / 1'000'000);
   return fmt::format("{}", fmt::join(scores_ms, "/"));
 }

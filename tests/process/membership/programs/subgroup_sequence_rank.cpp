@@ -24,7 +24,7 @@ std::uint64_t read_sent_byte_count() {
 
 }  // namespace
 
-int main(int /*argc*/, char** argv) {
+int main(int /*argc*/, char** argv) try {
   constexpr int kSubgroupCount = 300;
   constexpr useconds_t kCallIntervalUs = 5000;
   constexpr useconds_t kIdleIntervalUs = 700'000;
@@ -41,4 +41,7 @@ int main(int /*argc*/, char** argv) {
   ::usleep(kIdleIntervalUs);
   if (world.rank() == 0) fmt::print("sent_bytes={}\n", read_sent_byte_count() - initial_byte_count);
   world.barrier().throw_if_failed();
+} catch (const std::exception& error) {
+  fmt::print(stderr, "{}\n", error.what());
+  return 1;
 }

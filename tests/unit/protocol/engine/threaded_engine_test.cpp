@@ -85,6 +85,7 @@ class ThreadedEngineTest : public testing::TestWithParam<std::tuple<int, int, st
   std::vector<std::uint64_t> run_ranks(std::uint64_t iteration_count, const std::function<void()>& run_agent) {
     std::vector<std::uint64_t> success_counts(std::get<0>(GetParam()));
     std::vector<std::jthread> threads;
+    threads.reserve(success_counts.size());
     for (std::size_t rank = 0; rank < success_counts.size(); ++rank) {
       threads.emplace_back([&, rank] { success_counts[rank] = run_rank(static_cast<int>(rank), iteration_count); });
     }

@@ -165,6 +165,7 @@ class ViewChangeCluster {
     std::iota(job_hosts.begin(), job_hosts.begin() + host.later_overlays.back()->get_voter_count(), 0);
     if (communicator != kJob) job_hosts = subgroups_[communicator - 1];
     std::vector<OverlayNode*> nodes;
+    nodes.reserve(host.later_overlays.size());
     for (const auto& node : host.later_overlays) nodes.push_back(node.get());
     while (overlay < nodes.size() &&
            host.view_changes.at(communicator)->try_change_overlay(now, std::span(nodes).subspan(overlay), job_hosts)) {

@@ -28,6 +28,7 @@ TEST(Partition, CoversEachEventOnceInOrder) {
 TEST(Partition, HasIdleAndBusyRanksIfUneven) {
   const Partition partition{1600, 1, 16, true};
   std::vector<std::uint64_t> lengths;
+  lengths.reserve(16);
   for (std::uint64_t rank = 0; rank < 16; ++rank) {
     lengths.push_back(partition.get_range(0, rank).end - partition.get_range(0, rank).begin);
   }

@@ -169,6 +169,7 @@ TEST(KeyJoinProperty, AgreesWithASequentialOracle) {
     }
     const ConvertedFiles converted = convert_files(delivery.texts, schema, limits);
     std::vector<std::pair<int, int>> trades;
+    trades.reserve(converted.batch.events.size());
     for (const Event& event : converted.batch.events) {
       trades.emplace_back(converted.metadata.book_names[event.book][1] - '0', event.quantity / kQuantityScale);
     }

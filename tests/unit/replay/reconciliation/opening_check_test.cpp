@@ -17,6 +17,7 @@ const std::string kUntimedHeader = "symbol,side,quantity,price\n";
 std::vector<BookRow> make_closing_rows(const std::vector<std::string>& texts, const Schema& schema = {}) {
   const InputMetadata metadata = convert_files(texts, schema).metadata;
   std::vector<BookRow> rows;
+  rows.reserve(metadata.books.size());
   for (const BookMetadata& book : metadata.books) {
     rows.push_back({metadata.book_names[rows.size()],
                     {},
