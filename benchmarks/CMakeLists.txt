@@ -29,3 +29,6 @@ endforeach()
 
 add_executable(generate_trades trade_generator/generate_trades.cpp)
 target_link_libraries(generate_trades PRIVATE rankscan_system CLI11::CLI11 ${RANKSCAN_ZSTD_LIBRARY})
+
+add_executable(parser_benchmark parser_benchmark.cpp)
+target_link_libraries(parser_benchmark PRIVATE rankscan_replay_input rankscan_core CLI11::CLI11)
