@@ -1,5 +1,5 @@
 # The rankscan command. Each subcommand is a pair NAME_command.{hpp,cpp} that main.cpp registers.
-file(GLOB cli_sources CONFIGURE_DEPENDS *.cpp)
+file(GLOB cli_sources CONFIGURE_DEPENDS *.cpp migration/*.cpp)
 add_executable(rankscan_cli ${cli_sources})
 add_executable(rankscan::cli ALIAS rankscan_cli)
 set_target_properties(rankscan_cli PROPERTIES OUTPUT_NAME rankscan EXPORT_NAME cli)

@@ -9,58 +9,22 @@
 #include <string>
 
 #include "cli/integer_range.hpp"
-#include "replay/output/record_csv.hpp"
-#include "replay/output/record_reader.hpp"
+#include "cli/migration/legacy_output.hpp"
+#include "replay/export/record_printer.hpp"
 #include "storage/catalog/directory_check.hpp"
 #include "system/diagnostic.hpp"
+#include "system/process_info.hpp"
 
 namespace rankscan::cli {
 namespace {
 
 struct RecordsOptions {
   std::vector<std::string> directories;
-  std::vector<std::string> books;
-  std::vector<std::string> accounts;
-  std::uint64_t offset = 0;
-  std::uint64_t count = UINT64_MAX;
-  bool is_binary = false;
+  replay::PrintOptions printing{.thread_count = get_allowed_cores().size()};
   bool is_check = false;
   bool is_directory_check = false;
   bool allows_partial = false;
 };
-
-std::vector<std::size_t> find_books(const std::vector<std::string>& labels, const std::string& name) {
-  std::vector<std::size_t> books;
-  for (std::size_t book = 0; book < labels.size(); ++book) {
-    if (labels[book] == name) books.push_back(book);
-  }
-  return books;
-}
-
-// Returns whether each book passes --book and --account.
-std::vector<bool> select_books(const RecordsOptions& options, const replay::BookLabels& labels,
-                               std::size_t book_count) {
-  std::vector<bool> matches_book(book_count, options.books.empty());
-  for (const std::string& name : options.books) {
-    std::vector<std::size_t> books = find_books(labels.symbols, name);
-    for (std::size_t book = 0; book < book_count && books.empty(); ++book) {
-      if (name == std::to_string(book)) books.push_back(book);
-    }
-    if (books.empty()) {
-      throw std::invalid_argument(
-          fmt::format("--book '{}' is neither a stored symbol nor an index below {}", name, book_count));
-    }
-    for (const std::size_t book : books) matches_book.at(book) = true;
-  }
-  if (options.accounts.empty()) return matches_book;
-  std::vector<bool> matches_both(book_count);
-  for (const std::string& name : options.accounts) {
-    const std::vector<std::size_t> books = find_books(labels.accounts, name);
-    if (books.empty()) throw std::invalid_argument(fmt::format("--account '{}' is not the account of any book", name));
-    for (const std::size_t book : books) matches_both.at(book) = matches_book.at(book);
-  }
-  return matches_both;
-}
 
 // The other hosts' directories have a copy of what a missing one held.
 std::vector<std::filesystem::path> list_existing_directories(const std::vector<std::string>& names) {
@@ -87,78 +51,76 @@ void check_directories(const std::vector<std::string>& names) {
   }
 }
 
-void report_unfinished_run(const replay::RecordReader& reader) {
-  const std::uint64_t step = reader.get_snapshot().step;
-  if (step == reader.get_step_count()) return;
-  print_diagnostic(fmt::format("the run is unfinished; {} of its {} steps are saved", step, reader.get_step_count()));
+SavedOutput open_output(const RecordsOptions& options) {
+  const std::vector<std::filesystem::path> paths = list_existing_directories(options.directories);
+  // A check reads the devices instead of the page cache.
+  for (const storage::Directory& directory : storage::make_directories(paths)) {
+    if (options.is_check) storage::flush_stored_files(directory, true);
+  }
+  SavedOutput output = open_any_output(paths, options.allows_partial);
+  if (output.get_saved_step_count() < output.get_step_count()) {
+    print_diagnostic(fmt::format("the run is unfinished; {} of its {} steps are saved", output.get_saved_step_count(),
+                                 output.get_step_count()));
+  }
+  return output;
 }
 
-void print_records(const RecordsOptions& options, replay::RecordReader& reader) {
-  const std::vector<bool> is_selected = select_books(options, reader.get_labels(), reader.get_snapshot().books.size());
-  const replay::RecordCsvFormatter formatter(reader.get_labels());
-  std::string text = options.is_binary ? "" : formatter.get_header();
-  reader.skip_records(options.offset);
-  std::uint64_t remaining_count = options.count;
-  std::span<const replay::Record> records;
-  do {
-    const std::uint64_t first_offset = reader.get_offset();
-    records = reader.read_records(remaining_count);
-    for (std::size_t index = 0; index < records.size(); ++index) {
-      if (!is_selected.at(records[index].book)) continue;
-      --remaining_count;
-      if (options.is_binary) {
-        text.append(reinterpret_cast<const char*>(&records[index]), sizeof(replay::Record));
-      } else {
-        formatter.append_row(text, first_offset + index, records[index]);
-      }
-    }
-    std::fwrite(text.data(), 1, text.size(), stdout);
-    text.clear();
-  } while (!records.empty() && std::ferror(stdout) == 0);
+void print_records(const RecordsOptions& options) {
+  replay::PrintOptions printing = options.printing;
+  std::vector<std::string>& columns = printing.selection.columns;
+  if (columns.empty()) columns.emplace_back(replay::kSummaryColumns);
+  replay::print_records(open_output(options), printing, [](Bytes bytes) {
+    return bytes.empty() || std::fwrite(bytes.data(), 1, bytes.size(), stdout) == bytes.size();
+  });
 }
 
-void check_records(replay::RecordReader& reader) {
-  reader.verify_records();
-  const replay::Snapshot& snapshot = reader.get_snapshot();
-  fmt::print("{} records of {} of {} steps are intact, digest {:016x}\n", snapshot.record_count, snapshot.step,
-             reader.get_step_count(), snapshot.digest);
+void check_records(const RecordsOptions& options) {
+  const SavedOutput output = open_output(options);
+  const replay::RecordTotals totals = replay::check_records(output, options.printing.thread_count);
+  fmt::print("{} records of {} of {} steps are intact, digest {:016x}\n", totals.record_count,
+             output.get_saved_step_count(), output.get_step_count(), output.get_digest());
+}
+
+void add_selection_options(CLI::App& command, replay::PrintOptions& options) {
+  replay::RecordSelection& selection = options.selection;
+  command.add_option("--book", selection.books, "Only the books with this symbol, or else this index; repeatable")
+      ->allow_extra_args(false);
+  command.add_option("--account", selection.accounts, "Only the books of this account; repeatable")
+      ->allow_extra_args(false);
+  command.add_option("--columns", selection.columns, "Column names separated by commas, or 'all'")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+  command.add_flag("--local", options.is_local, "Only the records that these directories have, such as one host's");
+  command.add_option("--offset", selection.first_offset, "The first record")
+      ->transform(make_integer_range(std::uint64_t{0}));
+  command.add_option("--count", options.max_row_count, "The most records to print")
+      ->transform(make_integer_range(std::uint64_t{0}));
+  command.add_flag("--binary", options.is_binary, "Write binary records instead of CSV")->excludes("--columns");
 }
 
 }  // namespace
 
 void add_records_command(CLI::App& app) {
-  CLI::App* command = app.add_subcommand("records", "Print the saved records of a replay as CSV, or check them");
+  CLI::App* command = app.add_subcommand("records", "Print, export or check the saved records of a run");
   auto options = std::make_shared<RecordsOptions>();
-  command->add_option("DIRECTORY", options->directories, "The replay's --output; with local disks, that of every host")
+  command->add_option("DIRECTORY", options->directories, "The run's --output; with local disks, that of every host")
       ->required();
-  CLI::Option* check = command->add_flag("--check", options->is_check, "Only check all records against the digest");
+  add_selection_options(*command, options->printing);
   CLI::Option* partial =
       command->add_flag("--partial", options->allows_partial, "Read the saved steps of an unfinished run");
   command->add_flag("--expect-complete")->description("Refuse an unfinished run (the default)")->excludes(partial);
-  command->add_option("--book", options->books, "Print only the books with this symbol, or else this index; repeatable")
-      ->allow_extra_args(false)
-      ->excludes(check);
-  command->add_option("--account", options->accounts, "Print only the books of this account; repeatable")
-      ->allow_extra_args(false)
-      ->excludes(check);
-  command->add_option("--offset", options->offset, "The first record")
-      ->transform(make_integer_range(std::uint64_t{0}))
-      ->excludes(check);
-  command->add_option("--count", options->count, "The most records to print")
-      ->transform(make_integer_range(std::uint64_t{0}))
-      ->excludes(check);
-  command->add_flag("--binary", options->is_binary, "Write the 64-byte records instead of CSV")->excludes(check);
+  command->get_option("--local")->excludes(partial)->excludes("--offset");
+  CLI::Option* check = command->add_flag("--check", options->is_check, "Only check all records against the digest");
   CLI::Option* directory_check = command->add_flag("--check-directory", options->is_directory_check,
                                                    "Only check each directory by itself, against its commit record");
-  for (const char* name : {"--check", "--partial", "--book", "--account", "--offset", "--count", "--binary"})
+  for (const char* name : {"--book", "--account", "--columns", "--local", "--offset", "--count", "--binary"}) {
+    check->excludes(name);
     directory_check->excludes(name);
+  }
+  directory_check->excludes(check)->excludes(partial);
   command->callback([options] {
     if (options->is_directory_check) return check_directories(options->directories);
-    const std::vector<std::filesystem::path> directories = list_existing_directories(options->directories);
-    if (options->is_check) replay::flush_output_directories(directories);
-    replay::RecordReader reader(directories, options->allows_partial);
-    report_unfinished_run(reader);
-    options->is_check ? check_records(reader) : print_records(*options, reader);
+    options->is_check ? check_records(*options) : print_records(*options);
   });
 }
 

@@ -17,7 +17,8 @@ file(GLOB parquet_sources CONFIGURE_DEPENDS *.cpp)
 add_executable(rankscan_parquet ${parquet_sources})
 set_target_properties(rankscan_parquet PROPERTIES OUTPUT_NAME rankscan-parquet INSTALL_RPATH ${library_directory})
 # It shares only headers with the command, since Arrow brings its own versions of the compression libraries.
-target_include_directories(rankscan_parquet PRIVATE ${PROJECT_SOURCE_DIR}/apps ${PROJECT_SOURCE_DIR}/include)
+target_include_directories(rankscan_parquet PRIVATE ${PROJECT_SOURCE_DIR}/apps ${PROJECT_SOURCE_DIR}/include
+                                                    ${PROJECT_SOURCE_DIR}/src)
 target_include_directories(rankscan_parquet SYSTEM PRIVATE ${RANKSCAN_PARQUET_INCLUDE_DIRECTORY})
 target_link_libraries(rankscan_parquet PRIVATE ${RANKSCAN_PARQUET_LIBRARY} ${RANKSCAN_ARROW_LIBRARY})
 # A conda environment's Arrow needs the C++ library beside it, which can be later than the compiler's.

@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "parquet/input_modes.hpp"
+#include "parquet/table_writer.hpp"
 
 namespace {
 
@@ -19,6 +20,8 @@ void run_mode(std::span<char*> arguments) {
     rankscan::parquet_helper::describe_input_file(arguments.subspan(1));
   } else if (mode == "read") {
     rankscan::parquet_helper::read_input_file(arguments.subspan(1));
+  } else if (mode == "write" && arguments.size() == 2) {
+    rankscan::parquet_helper::serve_write_requests(arguments[1]);
   } else {
     throw std::invalid_argument("this program is started by the rankscan command of the same version");
   }

@@ -4,10 +4,13 @@
 #include <sys/resource.h>
 
 #include <algorithm>
+#include <numeric>
+#include <set>
 #include <stdexcept>
 #include <system_error>
 #include <utility>
 
+#include "base/assert.hpp"
 #include "storage/format/commit_record.hpp"
 
 namespace rankscan::storage {
@@ -23,7 +26,13 @@ std::size_t get_max_open_file_count() {
   return limit.rlim_cur / 2;
 }
 
-// Skips a directory whose disk has failed, unless all have.
+std::string describe_directories(std::span<const Directory> directories) {
+  return directories.size() == 1 ? directories.front().get_path()
+                                 : fmt::format("the {} directories", directories.size());
+}
+
+}  // namespace
+
 void visit_readable_directories(std::span<const Directory> directories,
                                 const std::function<void(const Directory&)>& visit) {
   std::size_t failure_count = 0;
@@ -35,13 +44,6 @@ void visit_readable_directories(std::span<const Directory> directories,
     }
   }
 }
-
-std::string describe_directories(std::span<const Directory> directories) {
-  return directories.size() == 1 ? directories.front().get_path()
-                                 : fmt::format("the {} directories", directories.size());
-}
-
-}  // namespace
 
 std::optional<SavedRun> read_saved_run(std::span<const Directory> directories) {
   std::optional<SavedRun> run;
@@ -85,20 +87,27 @@ std::optional<SavedRun> read_saved_run(std::span<const Directory> directories) {
   return run;
 }
 
-MergedOutput::MergedOutput(std::vector<Directory> directories, std::optional<SavedRun> run, bool allows_partial)
-    : directories_(std::move(directories)) {
+void check_readable_run(const std::optional<SavedRun>& run, std::span<const Directory> directories,
+                        bool allows_partial) {
   if (!run || !run->checkpoint) {
     throw std::runtime_error(fmt::format("there is no {} in {}, so no output is saved",
-                                         run ? "checkpoint" : kManifestName, describe_directories(directories_)));
+                                         run ? "checkpoint" : kManifestName, describe_directories(directories)));
   }
   if (!run->is_finished && !allows_partial) {
     const std::string reason =
         run->checkpoint->step < run->manifest.step_count
             ? fmt::format("the run is unfinished; {} of its {} steps are saved", run->checkpoint->step,
                           run->manifest.step_count)
-            : fmt::format("the run has no intact commit record in {}", describe_directories(directories_));
+            : fmt::format("the run has no intact commit record in {}", describe_directories(directories));
     throw std::runtime_error(reason + ". Resume it, or read the saved steps with allows_partial (--partial)");
   }
+}
+
+MergedOutput::MergedOutput(std::vector<Directory> directories, std::optional<SavedRun> run, bool allows_partial,
+                           std::vector<OutputRange> ranges)
+    : directories_(std::move(directories)), ranges_(std::move(ranges)) {
+  check_readable_run(run, directories_, allows_partial);
+  RANKSCAN_ASSERT(run && run->checkpoint);
   checkpoint_ = std::move(*run->checkpoint);
   manifest_ = std::move(run->manifest);
   // After the checkpoint was read, so that the files of a running job are at least as recent.
@@ -106,15 +115,24 @@ MergedOutput::MergedOutput(std::vector<Directory> directories, std::optional<Sav
 }
 
 void MergedOutput::open_parts() {
-  visit_readable_directories(directories_, [this](const Directory& directory) {
+  const bool selects_partitions = std::ranges::count(ranges_, 0U, &OutputRange::partition_count) == 0;
+  std::set<std::uint32_t> partitions;
+  for (const OutputRange& range : ranges_) partitions.insert(range.partitions.begin(), range.partitions.end());
+  visit_readable_directories(directories_, [&](const Directory& directory) {
     for (std::string& name : directory.list_files()) {
-      if (parse_part_name(name)) files_.emplace_back(std::move(name), &directory);
+      const std::optional<PartName> part = parse_part_name(name);
+      if (part &&
+          (!selects_partitions || part->kind == PartKind::kRecomputed || partitions.contains(part->partition))) {
+        files_.emplace_back(std::move(name), &directory);
+      }
     }
   });
   std::ranges::sort(files_);
   buffer_bytes_ =
       std::max(std::bit_floor(kTotalBufferBytes / std::max<std::size_t>(files_.size(), 1)), kBlockAlignment);
-  const std::size_t max_open_file_count = get_max_open_file_count();
+  // Many threads may each read a range.
+  const bool reads_to_end = ranges_.size() == 1 && !selects_partitions && ranges_.front().end_step == UINT64_MAX;
+  const std::size_t max_open_file_count = reads_to_end ? get_max_open_file_count() : 0;
   for (std::size_t index = 0; index < files_.size(); ++index) {
     if (parse_part_name(files_[index].first).value_or(PartName()).kind == PartKind::kRecomputed) {
       add_segments(index);
@@ -195,22 +213,45 @@ void MergedOutput::select_layout() {
   }
   if (candidates.empty()) throw_missing_extent(furthest_gap.second, furthest_gap.first);
   partition_count_ = candidates.front();
-  partition_ = layouts_[partition_count_].begin();
+  partitions_.resize(partition_count_);
+  std::iota(partitions_.begin(), partitions_.end(), 0);
+}
+
+bool MergedOutput::advance_to_next_step() {
+  for (step_ = next_step_; step_ >= selection_end_step_; step_ = selection_end_step_) {
+    next_step_ = step_;
+    if (step_ >= checkpoint_.step) return false;
+    selection_end_step_ = checkpoint_.step;
+    partitions_.clear();
+    for (const OutputRange& range : ranges_) {
+      if (range.end_step <= step_) continue;
+      selection_end_step_ = std::min(selection_end_step_, range.first_step > step_ ? range.first_step : range.end_step);
+      if (range.first_step > step_) continue;
+      partition_count_ = range.partition_count;
+      partitions_.insert(partitions_.end(), range.partitions.begin(), range.partitions.end());
+      if (partition_count_ != 0) continue;
+      select_layout();
+      selection_end_step_ = step_ + 1;
+      break;
+    }
+    if (!std::ranges::is_sorted(partitions_)) std::ranges::sort(partitions_);
+    if (!partitions_.empty()) break;
+  }
+  next_step_ = step_ + 1;
+  next_partition_index_ = 0;
+  return true;
 }
 
 bool MergedOutput::advance_to_unread_bytes() {
   while (unread_.extent.byte_count == 0) {
-    std::uint32_t partition = 0;
-    if (partition_count_ != 0 && partition_->first + 1 < partition_count_) {
-      partition = (partition_++)->first + 1;
-    } else {
-      if (std::exchange(partition_count_, 0) != 0) ++step_;
-      if (step_ == checkpoint_.step) return false;
-      select_layout();
-    }
-    const bool has_parts = partition_ != layouts_[partition_count_].end() && partition_->first == partition;
-    unread_ = has_parts ? find_current_extent(partition_->second, false) : FoundExtent();
-    if (unread_.reader == nullptr) throw_missing_extent(partition_count_, partition);
+    if (next_partition_index_ >= partitions_.size() && !advance_to_next_step()) return false;
+    partition_ = partitions_[next_partition_index_++];
+    Layout& layout = layouts_[partition_count_];
+    const auto files = layout.find(partition_);
+    if (files == layout.end()) throw_missing_extent(partition_count_, partition_);
+    partition_files_ = &files->second;
+    unread_ = find_current_extent(*partition_files_, false);
+    if (unread_.reader == nullptr) throw_missing_extent(partition_count_, partition_);
     is_extent_verified_ = false;
     is_extent_begun_ = false;
   }
@@ -219,9 +260,9 @@ bool MergedOutput::advance_to_unread_bytes() {
 
 void MergedOutput::verify_extent() {
   const std::uint64_t unread_bytes = unread_.extent.byte_count;
-  unread_ = find_current_extent(partition_->second, true);
+  unread_ = find_current_extent(*partition_files_, true);
   if (unread_.reader == nullptr || (is_extent_begun_ && unread_.extent.byte_count < unread_bytes))
-    throw_missing_extent(partition_count_, partition_->first);
+    throw_missing_extent(partition_count_, partition_);
   if (is_extent_begun_) {
     unread_.extent.file_offset += unread_.extent.byte_count - unread_bytes;
     unread_.extent.byte_count = unread_bytes;
@@ -236,7 +277,7 @@ std::size_t MergedOutput::read(std::span<std::byte> buffer) {
     Extent request{unread_.extent.file_offset,
                    std::min<std::uint64_t>(unread_.extent.byte_count, buffer.size() - read_bytes)};
     const std::span<const std::byte> chunk = unread_.reader->read_chunk(request);
-    if (chunk.empty()) throw_missing_extent(partition_count_, partition_->first);
+    if (chunk.empty()) throw_missing_extent(partition_count_, partition_);
     std::copy_n(chunk.data(), chunk.size(), buffer.subspan(read_bytes).data());
     unread_.extent.file_offset += chunk.size();
     unread_.extent.byte_count -= chunk.size();
@@ -245,19 +286,12 @@ std::size_t MergedOutput::read(std::span<std::byte> buffer) {
   return read_bytes;
 }
 
-std::span<const std::byte> MergedOutput::read_extent() {
-  if (!advance_to_unread_bytes()) return {};
+std::optional<OutputExtent> MergedOutput::read_extent() {
+  if (!advance_to_unread_bytes()) return std::nullopt;
   if (!is_extent_verified_) verify_extent();
   extent_buffer_.resize(unread_.extent.byte_count);
-  return std::span(extent_buffer_).first(read(extent_buffer_));
-}
-
-std::uint64_t MergedOutput::skip_extents(std::uint64_t max_bytes) {
-  std::uint64_t skipped_bytes = 0;
-  while (advance_to_unread_bytes() && unread_.extent.byte_count <= max_bytes - skipped_bytes) {
-    skipped_bytes += std::exchange(unread_.extent.byte_count, 0);
-  }
-  return skipped_bytes;
+  read(extent_buffer_);
+  return OutputExtent{step_, partition_, extent_buffer_};
 }
 
 std::uint64_t MergedOutput::skip(std::uint64_t byte_count) {

@@ -1,10 +1,12 @@
 // Merges the part files of one or more directories into a run's output, in step order and then partition order.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <vector>
 
+#include "rankscan/saved_output.hpp"
 #include "storage/format/checkpoint_file.hpp"
 #include "storage/format/part_cursor.hpp"
 
@@ -20,11 +22,20 @@ struct SavedRun {
 // or of the latest checkpoint is corrupt.
 [[nodiscard]] std::optional<SavedRun> read_saved_run(std::span<const Directory> directories);
 
+// Throws unless there is a run with a checkpoint. Without allows_partial, the run must be finished.
+void check_readable_run(const std::optional<SavedRun>& run, std::span<const Directory> directories,
+                        bool allows_partial);
+
+// Skips a directory whose disk has failed, unless all have.
+void visit_readable_directories(std::span<const Directory> directories,
+                                const std::function<void(const Directory&)>& visit);
+
 // It returns only bytes whose checksum it has verified, and throws std::runtime_error if no file has intact ones.
 class MergedOutput {
  public:
-  // Throws unless there is a run with a checkpoint. Without allows_partial, the run must be finished.
-  MergedOutput(std::vector<Directory> directories, std::optional<SavedRun> run, bool allows_partial);
+  // Throws as check_readable_run does. It reads only the `ranges`, which are disjoint.
+  MergedOutput(std::vector<Directory> directories, std::optional<SavedRun> run, bool allows_partial,
+               std::vector<OutputRange> ranges = {{}});
   MergedOutput(const std::vector<Directory>& directories, bool allows_partial)
       : MergedOutput(directories, read_saved_run(directories), allows_partial) {}
   MergedOutput(const MergedOutput&) = delete;
@@ -36,11 +47,9 @@ class MergedOutput {
   // Both return the byte count, which is less than requested only at the checkpoint's step.
   std::size_t read(std::span<std::byte> buffer);
   std::uint64_t skip(std::uint64_t byte_count);
-  // Returns the rest of the current extent, or else the next one that is not empty: one partition's output of one step.
-  // It is valid until the next call, and empty only at the checkpoint's step.
-  std::span<const std::byte> read_extent();
-  // Skips whole extents of at most `max_bytes` together, without reading them. Returns their byte count.
-  std::uint64_t skip_extents(std::uint64_t max_bytes);
+  // Returns the rest of the current extent, or else the next one that is not empty. Its bytes are valid until the next
+  // call.
+  std::optional<OutputExtent> read_extent();
 
  private:
   // Adjacent blocks of one partition in a file of recomputed output, with ascending steps.
@@ -67,6 +76,8 @@ class MergedOutput {
   // The number of leading partitions whose extents of the current step exist.
   std::uint32_t count_present_partitions(Layout& layout, bool verifies_extents);
   void select_layout();
+  // Moves to the next step that has a selected partition. Returns false at the end.
+  bool advance_to_next_step();
   // Moves to the next extent, unless the current one has unread bytes. Returns false at the end.
   bool advance_to_unread_bytes();
   // Takes the unread bytes from a copy of the extent that is intact.
@@ -76,13 +87,19 @@ class MergedOutput {
   std::vector<Directory> directories_;
   Manifest manifest_;
   Checkpoint checkpoint_;
+  std::vector<OutputRange> ranges_;
   std::vector<std::pair<std::string, const Directory*>> files_;
   std::size_t buffer_bytes_ = 0;             // Of each file.
   std::map<std::uint32_t, Layout> layouts_;  // By partition count.
 
   std::uint64_t step_ = 0;
-  std::uint32_t partition_count_ = 0;  // Of the current step's layout. 0 before that is selected.
-  Layout::iterator partition_;
+  std::uint64_t next_step_ = 0;
+  std::uint64_t selection_end_step_ = 0;   // The steps before it have the same partitions_.
+  std::uint32_t partition_count_ = 0;      // Of the current step's layout.
+  std::vector<std::uint32_t> partitions_;  // The selected ones of the current step, ascending.
+  std::size_t next_partition_index_ = 0;
+  std::uint32_t partition_ = 0;
+  PartitionFiles* partition_files_ = nullptr;
   FoundExtent unread_;  // The rest of the current extent.
   bool is_extent_verified_ = false;
   bool is_extent_begun_ = false;  // Some of its bytes were read or skipped.

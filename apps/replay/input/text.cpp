@@ -23,7 +23,7 @@ std::string map_unicode(decltype(&utf8proc_NFC) mapping, const std::string& text
 bool is_visible_ascii(char character) { return character > ' ' && character <= '~'; }
 
 // The apostrophe is among these, so that escaping is reversible.
-bool needs_apostrophe(std::string_view text) { return text.find_first_of("=+-@'") == 0; }
+bool needs_apostrophe(std::string_view text) { return text.find_first_of("=+-@'\t\r") == 0; }
 
 // For the text after a semicolon, at which a spreadsheet in another locale begins a cell even within quotes.
 bool needs_inner_apostrophe(std::string_view text) { return needs_apostrophe(text) || text.starts_with('"'); }
@@ -80,7 +80,7 @@ std::string format_csv_text(std::string_view text) {
     field.append(text[index] == '"' ? 2 : 1, text[index]);
     field.append(text[index] == ';' && needs_inner_apostrophe(text.substr(index + 1)) ? "'" : "");
   }
-  return text.find_first_of(",;\"") == std::string_view::npos ? field : fmt::format("\"{}\"", field);
+  return text.find_first_of(",;\"\r\n") == std::string_view::npos ? field : fmt::format("\"{}\"", field);
 }
 
 std::string unescape_csv_text(std::string_view field) {

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
-#include "replay/input/input_error.hpp"
 #include "replay/record.hpp"
 
 namespace rankscan::replay {
@@ -12,6 +11,7 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 constexpr const char* kProgramName = "rankscan replay";
+constexpr const char* kRecordEncoding = "runs-1";
 
 // Of `rankscan records --binary`. It is an argument of numpy.dtype, which has no 128-bit integer.
 Json describe_record_type() {
@@ -24,30 +24,33 @@ Json describe_record_type() {
 
 }  // namespace
 
-std::string encode_metadata(const EventSource& source) {
-  BookLabels labels;
-  for (std::size_t book = 0; book < source.get_book_count(); ++book) {
-    labels.symbols.push_back(source.get_symbol(book));
-    labels.accounts.push_back(source.get_account(book));
-  }
+std::string encode_metadata(BookLabels labels, const InputMetadata& input) {
   if (std::ranges::count(labels.accounts, "") == std::ssize(labels.accounts)) labels.accounts.clear();
   const Json metadata{
       {"program", kProgramName},
       {"record_type", describe_record_type()},
-      {"record_encoding", "runs-1"},
+      {"record_encoding", kRecordEncoding},
       {"decimals", {{"position", kQuantityDecimals}, {"cash", kMoneyDecimals}, {"fees", kMoneyDecimals}}},
       {"kinds", kRecordKindNames},
       {"symbols", labels.symbols},
-      {"accounts", labels.accounts}};
+      {"accounts", labels.accounts},
+      {"has_times", std::ranges::any_of(input.books, &EventTime::has_value, &BookMetadata::first_time)},
+      {"source_files", input.source_files},
+      {"key_columns", input.key_column_names},
+      {"kept_columns", input.kept_column_names}};
   return metadata.dump(-1, ' ', false, Json::error_handler_t::replace);
 }
 
-BookLabels decode_metadata(std::string_view metadata) {
+std::optional<ReplayMetadata> decode_metadata(std::string_view metadata) {
   const Json object = Json::parse(metadata, nullptr, false);
-  if (!object.contains("program") || object["program"] != kProgramName) {
-    throw InputError("the output directory was not written by `rankscan replay`; read it with rankscan::OutputReader");
-  }
-  return {object.at("symbols"), object.at("accounts")};
+  if (!object.contains("program") || object["program"] != kProgramName) return std::nullopt;
+  const auto get_names = [&](const char* key) { return object.value(key, std::vector<std::string>()); };
+  return ReplayMetadata{{get_names("symbols"), get_names("accounts")},
+                        object.value("record_encoding", "") == kRecordEncoding,
+                        object.value("has_times", false),
+                        get_names("source_files"),
+                        get_names("key_columns"),
+                        get_names("kept_columns")};
 }
 
 }  // namespace rankscan::replay

@@ -1,12 +1,13 @@
-// The replay's part of an output directory's manifest: the layout of a record, and the names of the books.
+// The replay's part of an output directory's manifest: the layout of a record, and the names that it refers to.
 #pragma once
 
 #include <array>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
-#include "replay/event_source.hpp"
+#include "replay/input/event_batch.hpp"
 
 namespace rankscan::replay {
 
@@ -20,8 +21,19 @@ struct BookLabels {
   std::vector<std::string> accounts;
 };
 
-[[nodiscard]] std::string encode_metadata(const EventSource& source);
-// Throws InputError if the metadata is not that of a replay.
-[[nodiscard]] BookLabels decode_metadata(std::string_view metadata);
+// Versions 0.3.0 and earlier stored only the labels.
+struct ReplayMetadata {
+  BookLabels labels;
+  bool has_events = false;  // Whether the run began with extents that have their events.
+  bool has_times = false;
+  std::vector<std::string> source_files{};  // As in InputMetadata, like the next two.
+  std::vector<std::string> key_column_names{};
+  std::vector<std::string> kept_column_names{};
+};
+
+// `labels` has an account for each book, which may be empty. Generated events have a default `input`.
+[[nodiscard]] std::string encode_metadata(BookLabels labels, const InputMetadata& input);
+// Returns nullopt if the metadata is not that of a replay.
+[[nodiscard]] std::optional<ReplayMetadata> decode_metadata(std::string_view metadata);
 
 }  // namespace rankscan::replay

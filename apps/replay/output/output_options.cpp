@@ -136,11 +136,16 @@ OutputOptions make_output_options(const ReplayConfig& config, const EventSource&
   const RunIdentity added_identity{describe_step_division(source.is_generated()),
                                    {kInputBookCountName, std::to_string(source.get_input_book_names().size())}};
   if (config.output_directory.empty()) return {.identity = identity, .added_identity = added_identity};
+  BookLabels labels;
+  for (std::size_t book = 0; book < source.get_book_count(); ++book) {
+    labels.symbols.push_back(source.get_symbol(book));
+    labels.accounts.push_back(source.get_account(book));
+  }
   return {.directory = config.output_directory,
           .resume = config.is_resumed,
           .identity = identity,
           .allows_other_rank_count = true,
-          .metadata = encode_metadata(source),
+          .metadata = encode_metadata(std::move(labels), {}),
           .checkpoint_interval = std::chrono::nanoseconds(config.checkpoint_interval_ns),
           .io_timeout = std::chrono::nanoseconds(config.io_timeout_ns),
           .added_identity = added_identity,

@@ -161,14 +161,14 @@ TEST_F(ReplayOutput, RecomputesTheFilesOfALostDisk) {
 }
 
 TEST_F(ReplayOutput, RecomputesTwoCorruptFilesInOneResume) {
-  corrupt_file(output_directory / "part-00001", 100'000);
+  corrupt_file(output_directory / "part-00001", file_size(output_directory / "part-00001") / 2);
   resize_file(output_directory / "part-00002", file_size(output_directory / "part-00002") / 2 + 1);
   expect_refusal("records --check", "is truncated or corrupt");
   expect_resume_to_restore_records();
 }
 
 TEST_F(ReplayOutput, DetectsAndRecomputesCorruptRecords) {
-  corrupt_file(output_directory / "part-00001", 100'000);
+  corrupt_file(output_directory / "part-00001", file_size(output_directory / "part-00001") / 2);
   expect_refusal("records --check", "part-00001 is truncated or corrupt");
   expect_resume_to_restore_records();
   resize_file(output_directory / "part-00002", file_size(output_directory / "part-00002") / 2 + 1);

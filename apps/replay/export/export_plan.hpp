@@ -1,0 +1,73 @@
+// The division of an export into files, and the marker that lists them. docs/export.md specifies the marker.
+#pragma once
+
+#include <map>
+
+#include "replay/export/record_source.hpp"
+
+namespace rankscan::replay {
+
+enum class ExportFormat : std::uint8_t { kParquet, kCsv };
+
+// All that a user chooses about the files' content.
+struct ExportContent {
+  ExportFormat format = ExportFormat::kParquet;
+  RecordSelection selection{};
+  bool is_local = false;  // Only the ranges that the given directories have.
+
+  static auto get_fields(auto& self) { return std::tie(self.format, self.selection, self.is_local); }
+};
+
+struct PlannedFile {
+  OutputRange range;
+  std::uint64_t copy_count = 1;
+  std::optional<std::uint64_t> first_offset{};  // If it was counted. The range then has whole steps.
+
+  static auto get_fields(auto& self) {
+    return std::tie(self.range.first_step, self.range.end_step, self.range.partition_count, self.range.partitions,
+                    self.copy_count, self.first_offset);
+  }
+};
+
+// One host makes it for all.
+struct ExportPlan {
+  RunDescription run;
+  std::string encoder_version;
+  std::vector<PlannedFile> files{};
+  std::uint64_t export_id = 0;  // Determines the rows.
+  std::uint64_t plan_id = 0;    // Determines the names and the bytes of the files.
+  std::uint64_t job_id = 0;     // Random.
+
+  static auto get_fields(auto& self) {
+    return std::tie(self.run, self.encoder_version, self.files, self.export_id, self.plan_id, self.job_id);
+  }
+};
+
+// Throws if the format's encoder is missing.
+[[nodiscard]] std::string get_encoder_version(ExportFormat format);
+// Each file has about `range_bytes` of stored output.
+[[nodiscard]] ExportPlan make_export_plan(const SavedOutput& output, const ExportContent& content,
+                                          std::uint64_t range_bytes);
+[[nodiscard]] std::string format_file_name(const ExportPlan& plan, ExportFormat format, std::size_t file_index);
+
+struct ExportedFile {
+  std::string host;
+  std::string directory;
+  std::uint64_t directory_id = 0;
+  std::uint64_t row_count = 0;
+  std::uint64_t byte_count = 0;
+  std::uint64_t checksum = 0;
+  RecordTotals totals{};
+
+  static auto get_fields(auto& self) {
+    return std::tie(self.host, self.directory, self.directory_id, self.row_count, self.byte_count, self.checksum,
+                    self.totals);
+  }
+};
+
+[[nodiscard]] std::string format_marker(const ExportPlan& plan, const ExportContent& content,
+                                        std::span<const ExportedFile> files);
+// Returns the counts and checksums of its files by name, or none if the marker is malformed.
+[[nodiscard]] std::map<std::string, ExportedFile> parse_marker_files(std::string_view marker);
+
+}  // namespace rankscan::replay

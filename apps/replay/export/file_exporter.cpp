@@ -1,0 +1,89 @@
+#include "replay/export/file_exporter.hpp"
+
+#include "rankscan/status.hpp"
+#include "replay/hash.hpp"
+#include "replay/input/file.hpp"
+
+namespace rankscan::replay {
+namespace {
+
+class FileChecksum {
+ public:
+  FileChecksum() { XXH3_64bits_reset(&state_); }
+
+  void add_bytes(Bytes bytes) {
+    XXH3_64bits_update(&state_, bytes.data(), bytes.size());
+    byte_count_ += bytes.size();
+  }
+  [[nodiscard]] std::uint64_t get_byte_count() const { return byte_count_; }
+  [[nodiscard]] std::uint64_t get_checksum() const { return XXH3_64bits_digest(&state_); }
+
+ private:
+  XXH3_state_t state_{};
+  std::uint64_t byte_count_ = 0;
+};
+
+template <typename Operation>
+auto read_output(const Operation& operation) try {
+  return operation();
+} catch (const Error& error) {
+  throw UnreadableOutput(error.what());
+}
+
+}  // namespace
+
+FileExporter::FileExporter(const ExportPlan& plan, const ExportContent& content)
+    : source_(make_record_source(plan.run, content.selection)),
+      encoder_(content.format == ExportFormat::kParquet ? make_parquet_encoder(source_->get_schema())
+                                                        : make_csv_encoder(source_->get_schema(), true)),
+      batch_{std::vector<ColumnValues>(source_->get_schema().size())} {}
+
+ExportedFile FileExporter::write_file(const SavedOutput& output, const PlannedFile& planned,
+                                      const std::filesystem::path& path, const std::stop_token& stop_token) {
+  File file = File::create_new(path);
+  FileChecksum checksum;
+  // The disk writes while the next batches are encoded, so that little remains for the final synchronisation.
+  const auto append_bytes = [&](Bytes bytes) {
+    if (bytes.empty()) return;
+    file.write_next(bytes);
+    file.start_writeback(checksum.get_byte_count(), bytes.size());
+    checksum.add_bytes(bytes);
+  };
+  std::uint64_t row_count = 0;
+  const auto flush_batch = [&] {
+    append_bytes(encoder_->encode_batch(batch_));
+    row_count += batch_.row_count;
+    batch_.clear();
+  };
+  std::optional<std::uint64_t> offset = planned.first_offset;
+  OutputCursor cursor = read_output([&] { return output.make_cursor({planned.range}); });
+  while (const std::optional<OutputExtent> extent = read_output([&] { return cursor.read_extent(); })) {
+    const std::uint64_t record_count = source_->begin_extent(*extent, offset).record_count;
+    if (offset) *offset += record_count;
+    while (source_->select_next_records(UINT64_MAX)) {
+      if (stop_token.stop_requested()) throw Error(StatusCode::kInterrupted, "the export was stopped");
+      source_->append_rows(batch_);
+      if (batch_.count_bytes() >= kBatchBytes) flush_batch();
+    }
+  }
+  flush_batch();
+  append_bytes(encoder_->finish_file());
+  file.sync();
+  return {.row_count = row_count,
+          .byte_count = checksum.get_byte_count(),
+          .checksum = checksum.get_checksum(),
+          .totals = source_->take_totals()};
+}
+
+bool is_file_intact(const std::filesystem::path& path, const ExportedFile& expected) try {
+  File file = File::open_for_reading(path);
+  FileChecksum checksum;
+  std::vector<std::byte> buffer(kBatchBytes);
+  while (const std::size_t byte_count = file.read_next(buffer)) checksum.add_bytes(Bytes(buffer).first(byte_count));
+  file.sync();
+  return checksum.get_byte_count() == expected.byte_count && checksum.get_checksum() == expected.checksum;
+} catch (const std::system_error&) {
+  return false;
+}
+
+}  // namespace rankscan::replay

@@ -1,0 +1,37 @@
+// Writes the files of an export on one thread.
+#pragma once
+
+#include <filesystem>
+#include <stdexcept>
+#include <stop_token>
+
+#include "replay/export/export_plan.hpp"
+#include "replay/export/table_encoder.hpp"
+
+namespace rankscan::replay {
+
+// This host's copy of the output is missing or corrupt.
+class UnreadableOutput : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+// After an exception it must not be used again.
+class FileExporter {
+ public:
+  FileExporter(const ExportPlan& plan, const ExportContent& content);
+
+  // Creates and synchronises the file, and returns its counts and its checksum.
+  [[nodiscard]] ExportedFile write_file(const SavedOutput& output, const PlannedFile& planned,
+                                        const std::filesystem::path& path, const std::stop_token& stop_token);
+
+ private:
+  std::unique_ptr<RecordSource> source_;
+  std::unique_ptr<TableEncoder> encoder_;
+  TableBatch batch_;
+};
+
+// Whether the file has the size and the checksum of `expected`. It also synchronises the file, which may be a copy.
+[[nodiscard]] bool is_file_intact(const std::filesystem::path& path, const ExportedFile& expected);
+
+}  // namespace rankscan::replay

@@ -1,0 +1,99 @@
+// Reads ranges of a step loop's saved output, on many threads or hosts. docs/output-directory.md has an example.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "rankscan/export.h"
+#include "rankscan/output.hpp"
+
+namespace rankscan {
+
+namespace detail {
+struct SavedOutputState;
+}  // namespace detail
+
+// The output of some partitions in the steps [first_step, end_step). The default is all output.
+struct OutputRange {
+  std::uint64_t first_step = 0;
+  std::uint64_t end_step = UINT64_MAX;
+  // That with which these steps are stored, since a resume can change it. 0 selects all partitions.
+  std::uint32_t partition_count = 0;
+  std::vector<std::uint32_t> partitions{};  // Ascending.
+
+  friend bool operator==(const OutputRange&, const OutputRange&) = default;
+};
+
+struct StoredOutputRange {
+  OutputRange range;
+  std::size_t copy_count = 1;  // The number of directories that had it at the commit.
+};
+
+// What one partition has appended in one step.
+struct OutputExtent {
+  std::uint64_t step = 0;
+  std::uint32_t partition = 0;
+  std::span<const std::byte> bytes;
+};
+
+// For one thread at a time.
+class RANKSCAN_EXPORT OutputCursor {
+ public:
+  OutputCursor(OutputCursor&&) noexcept;
+  OutputCursor& operator=(OutputCursor&&) noexcept;
+  ~OutputCursor();
+
+  // Returns the next extent that is not empty, by step and then by partition, or nullopt at the end. Its bytes are
+  // verified, and valid until the next call. Throws Error(kUnavailable) if no directory has an intact copy, and from
+  // then on.
+  [[nodiscard]] std::optional<OutputExtent> read_extent();
+
+ private:
+  friend class SavedOutput;
+  struct State;
+  explicit OutputCursor(std::unique_ptr<State> state) noexcept;
+
+  std::unique_ptr<State> state_;
+};
+
+// A shared handle to a run in some of its directories, such as one host's. All methods are thread-safe.
+class RANKSCAN_EXPORT SavedOutput {
+ public:
+  // Throws Error(kUnavailable) if the directories have no run, different runs, or an unfinished one without
+  // allows_partial.
+  explicit SavedOutput(std::span<const std::filesystem::path> directories, OutputReaderOptions options = {});
+  explicit SavedOutput(std::shared_ptr<const detail::SavedOutputState> state) noexcept;
+
+  // As in manifest.json.
+  [[nodiscard]] std::uint64_t get_run_id() const noexcept;
+  [[nodiscard]] const RunIdentity& get_identity() const noexcept;
+  [[nodiscard]] const std::string& get_metadata() const noexcept;
+  [[nodiscard]] std::uint64_t get_step_count() const noexcept;
+  // The steps before the latest checkpoint, which are those that a cursor reads.
+  [[nodiscard]] std::uint64_t get_saved_step_count() const noexcept;
+  // The loop's digest and carry after those steps. The carry is not aligned.
+  [[nodiscard]] std::uint64_t get_digest() const noexcept;
+  [[nodiscard]] std::span<const std::byte> get_carry() const noexcept;
+
+  // False for an unfinished run, and for one that version 0.3.0 or an earlier one has finished.
+  [[nodiscard]] bool has_commit_record() const noexcept;
+  // Divides all output, also that of other directories, into disjoint ranges of roughly up to `range_bytes`. Each
+  // directory that the commit record names for a part of a range has all of it. Requires has_commit_record().
+  [[nodiscard]] std::vector<StoredOutputRange> divide_output(std::uint64_t range_bytes) const;
+  // Whether these directories have the files that the commit record lists for `range`, which names its partitions.
+  [[nodiscard]] bool contains_range(const OutputRange& range) const;
+
+  // The ranges are disjoint, and those that share a step have the same partition count.
+  [[nodiscard]] OutputCursor make_cursor(std::vector<OutputRange> ranges = {{}}) const;
+
+ private:
+  std::shared_ptr<const detail::SavedOutputState> state_;
+};
+
+}  // namespace rankscan

@@ -1,0 +1,17 @@
+// Which ranges of a committed run are stored together.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "rankscan/saved_output.hpp"
+#include "storage/format/commit_record.hpp"
+
+namespace rankscan::storage {
+
+// Disjoint ranges that cover the record's steps, each stored in one set of directories. They have up to about
+// `extent_count` extents. Throws std::runtime_error if the record lacks an extent.
+[[nodiscard]] std::vector<StoredOutputRange> divide_committed_output(const CommitRecord& record,
+                                                                     std::uint64_t extent_count);
+
+}  // namespace rankscan::storage
