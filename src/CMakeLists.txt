@@ -8,11 +8,13 @@ add_layer(protocol rankscan_plan rankscan_operators)
 add_layer(transport rankscan_protocol rankscan_system PkgConfig::sodium)
 add_layer(job rankscan_transport nlohmann_json::nlohmann_json)
 add_layer(rank rankscan_job)
-# These three see only the public headers of the layers that implement them.
+# These see only the public headers of the layers that implement them.
 add_layer(storage rankscan_transport nlohmann_json::nlohmann_json)
 target_link_libraries(rankscan_storage INTERFACE $<LINK_ONLY:rankscan_rank>)
-add_layer(loop rankscan_storage rankscan_operators rankscan_system nlohmann_json::nlohmann_json)
+add_layer(input rankscan_storage)
+add_layer(loop rankscan_input rankscan_operators rankscan_system nlohmann_json::nlohmann_json)
 target_link_libraries(rankscan_loop INTERFACE $<LINK_ONLY:rankscan_rank>)
+add_layer(stage rankscan_loop)
 add_layer(c_api)
 add_layer(agent rankscan_job)
 add_layer(launcher rankscan_agent ${RANKSCAN_EVENT_LIBRARY})
@@ -24,7 +26,7 @@ endif()
 
 # All C++ layers with their internal symbols, for the command and the tests.
 add_library(rankscan_core INTERFACE)
-target_link_libraries(rankscan_core INTERFACE rankscan_launcher rankscan_loop rankscan_rank)
+target_link_libraries(rankscan_core INTERFACE rankscan_launcher rankscan_stage rankscan_rank)
 
 # What the applications' ranks link: the public API, and utilities that have no state of a job, a loop or its storage.
 add_header_subset(rankscan_support
@@ -34,15 +36,15 @@ add_header_subset(rankscan_support
   system/probe_process.hpp system/process_info.hpp system/shared_memory.hpp system/system_call.hpp
   system/system_error.hpp)
 target_link_libraries(rankscan_support INTERFACE fmt::fmt PkgConfig::xxhash nlohmann_json::nlohmann_json Threads::Threads
-                                                 $<LINK_ONLY:rankscan_loop>)
+                                                 $<LINK_ONLY:rankscan_stage>)
 
 # What users link. It exports the public API only, and contains neither the agent nor the launcher.
 add_library(rankscan SHARED)
 add_library(rankscan::rankscan ALIAS rankscan)
-foreach(layer IN ITEMS base operators rank storage loop c_api)
+foreach(layer IN ITEMS base operators rank storage input loop stage c_api)
   target_sources(rankscan PRIVATE $<TARGET_OBJECTS:rankscan_${layer}>)
 endforeach()
-target_link_libraries(rankscan PRIVATE $<BUILD_INTERFACE:rankscan_loop>)
+target_link_libraries(rankscan PRIVATE $<BUILD_INTERFACE:rankscan_stage>)
 target_include_directories(rankscan PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
                                            $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>)
 target_link_options(rankscan PRIVATE LINKER:--exclude-libs,ALL,--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)

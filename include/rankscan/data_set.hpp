@@ -40,7 +40,8 @@ struct DataSetOptions : TaskOptions {
   // The handle keeps the task function and the callbacks, so all that they refer to must outlive it, or its remove().
   // Cells that lose all their copies are then written again, before any later stage or loop continues.
   bool is_recomputable = false;
-  std::string metadata{};                                          // Opaque to the library.
+  bool replaces_other_set = false;  // Another durable set in the directory is removed first, instead of refused.
+  std::string metadata{};           // Opaque to the library.
   std::chrono::nanoseconds io_timeout = std::chrono::seconds(60);  // As in OutputOptions.
 };
 

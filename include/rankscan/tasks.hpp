@@ -35,7 +35,8 @@ struct TaskContext {
 
 struct TaskResult {
   std::vector<std::byte> summary;
-  int host_index = 0;  // Of the host that ran the task, as get_host_index() returned it when the stage ended.
+  int host_index =
+      0;  // Of the host that ran the task, as get_host_index() returned it at the stage's end; -1 if it had left.
 };
 
 // Equal on all ranks.
@@ -47,9 +48,9 @@ struct StageProgress {
   std::uint64_t total_cost = 0;
 };
 
-// A stage is one collective call of run_tasks or write_data_set. A restarted rank recognises it by `stage`, `identity`
-// and the tasks' names, as it recognises a step loop, so no two stages of a program may be equal in all three.
-// Callbacks are optional, and an exception in one fails the stage on all ranks.
+// A stage is one collective call of run_tasks, write_data_set or run_stage. A restarted rank recognises it by `stage`,
+// `identity` and the tasks' names, as it recognises a step loop, so no two stages of a program may be equal in all
+// three. Callbacks are optional, and an exception in one fails the stage on all ranks.
 struct TaskOptions {
   std::string stage{};     // Shown by `rankscan status`, the metrics and on_progress.
   RunIdentity identity{};  // All that determines the result.
@@ -70,10 +71,20 @@ using TaskFunction = std::function<std::vector<std::byte>(const TaskContext&)>;
 
 // Collective. One process of each host runs tasks on its threads, while the other ranks sleep. Each task runs at least
 // once, on a host where it is available, and may take any time. It must not use the communicator.
-// The call recovers from transient failures. If no host has a task, it waits for one up to the recover timeout, and
-// then throws Error(kUnavailable). If tasks throw, all ranks throw the Error of the lowest failing index, with
-// kInvalidArgument and what() for an exception of another type. No task is running when it returns or throws.
+// The call recovers from transient failures. If no host has a task while one is absent, it waits up to the recover
+// timeout, and then throws Error(kUnavailable). If tasks throw, all ranks throw the Error of the lowest failing index,
+// with kInvalidArgument and what() for an exception of another type. No task is running when it returns or throws.
 RANKSCAN_EXPORT std::vector<TaskResult> run_tasks(Communicator& communicator, std::span<const Task> tasks,
                                                   const TaskFunction& run_task, const TaskOptions& options);
+
+struct StageOptions {
+  std::string stage{};
+  RunIdentity identity{};
+};
+
+// Collective: a stage of the program's own calls. It calls `attempt` on all ranks, and again after each recovery, and
+// returns rank 0's result on all of them. A rank that is restarted later gets that result without the call.
+RANKSCAN_EXPORT std::vector<std::byte> run_stage(Communicator& communicator, const StageOptions& options,
+                                                 const std::function<std::vector<std::byte>()>& attempt);
 
 }  // namespace rankscan

@@ -51,6 +51,14 @@ protocol::EpochConfig EpochResources::make_config(const protocol::Membership& me
   if (options.network.spans_machines)
     config.settings.job_machine_count = options.host_count > 0 ? options.host_count : options.job.rank_count;
   config.is_subgroup = !is_job_communicator_;
+  detail::HostResources& resources = config.settings.resources;
+  for (const int core : host_.cores.cores) {
+    if (std::cmp_less(core, resources.cores.size())) resources.cores.set(core);
+  }
+  resources.recover_timeout_ns = job::get_recover_timeout(options.job, options.network.spans_machines);
+  resources.has_absent_hosts =
+      is_job_communicator_ && options.network.spans_machines &&
+      std::ranges::count_if(config.host_ids, [&](int id) { return id < options.host_count; }) < options.host_count;
   return config;
 }
 

@@ -30,6 +30,9 @@ concept ResizableSequence = requires(Value& value) {
   value.resize(0);
 };
 
+template <typename Value>
+concept ByteSequence = std::is_same_v<Value, std::string> || std::is_same_v<Value, std::vector<std::byte>>;
+
 // In get_fields, selects pack_columns for a vector whose elements all have the same encoded size.
 template <typename Rows>
 struct Packed {
@@ -77,6 +80,9 @@ class FieldWriter {
   void write(const Value& value) {
     if constexpr (HasFields<Value>) {
       std::apply([this](const auto&... fields) { (this->write(fields), ...); }, Value::get_fields(value));
+    } else if constexpr (ByteSequence<Value>) {
+      write(static_cast<std::uint32_t>(value.size()));
+      append_bytes(std::as_bytes(std::span(value)));
     } else if constexpr (ResizableSequence<Value>) {
       write(static_cast<std::uint32_t>(value.size()));
       for (const auto& element : value) write(element);
@@ -138,8 +144,15 @@ class FieldReader {
     } else if constexpr (ResizableSequence<Value>) {
       std::uint32_t count = 0;
       if (!read(count) || count > bytes_.size()) return false;
-      value.resize(count);
-      return std::ranges::all_of(value, [this](auto& element) { return this->read(element); });
+      if constexpr (ByteSequence<Value>) {
+        const auto* const first = reinterpret_cast<const typename Value::value_type*>(bytes_.data());
+        value.assign(first, first + count);
+        bytes_ = bytes_.subspan(count);
+        return true;
+      } else {
+        value.resize(count);
+        return std::ranges::all_of(value, [this](auto& element) { return this->read(element); });
+      }
     } else {
       if (bytes_.size() < sizeof value) return false;
       std::memcpy(&value, bytes_.data(), sizeof value);

@@ -1,10 +1,20 @@
-// What the storage layer needs to know about a rank's host in the current epoch.
+// What the storage and input layers need to know about a rank's host in the current epoch.
 #pragma once
 
 #include <array>
+#include <bitset>
 #include <cstdint>
 
+#include "base/time.hpp"
+
 namespace rankscan::detail {
+
+// What the agent knows, and a stage of tasks needs.
+struct HostResources {
+  std::bitset<1024> cores;  // Those that this host may use, if their indices fit. A rank can be bound to one of them.
+  Nanoseconds recover_timeout_ns = kNever;
+  bool has_absent_hosts = false;  // A machine with a node rank has no ranks in this epoch.
+};
 
 struct HostDescription {
   // Those of the rank's UDP endpoint, as in protocol::Address.
@@ -14,6 +24,9 @@ struct HostDescription {
   int job_machine_count = 1;      // With which the job was started. Virtual nodes are one machine.
   bool has_shared_cores = false;  // The host has more ranks than the job may use cores.
   bool is_draining = false;
+  std::uint16_t agent_port = 0;
+  std::uint64_t epoch_id = 0;
+  HostResources resources{};
 };
 
 }  // namespace rankscan::detail

@@ -25,7 +25,9 @@ namespace rankscan::detail {
 struct ConnectionHistory {
   bool may_restart = false;  // A new process can take the place of a rank of the job.
   std::uint32_t connection_count = 0;
-  std::shared_ptr<void> result_log{};                                                 // A loop::ResultLog, or null.
+  std::shared_ptr<void> result_log{};    // A loop::ResultLog, or null.
+  std::shared_ptr<void> host_network{};  // An input::HostNetwork, or null.
+  std::shared_ptr<void> task_logs{};     // The logs of stage/task_log.hpp, or null.
   std::shared_ptr<DirectoryKeys> directory_keys = std::make_shared<DirectoryKeys>();  // Subgroups share the job's.
 };
 

@@ -15,7 +15,7 @@
 namespace rankscan::job {
 
 // Covers these packets and the layout of the shared memory.
-inline constexpr std::uint32_t kAgentProtocolVersion = 7;
+inline constexpr std::uint32_t kAgentProtocolVersion = 8;
 
 // The first packet of a connection. Its first fields are the same in every version.
 struct Hello {

@@ -16,11 +16,6 @@ namespace {
 
 // These names and the formats of their values are stored in manifests.
 constexpr const char* kOperatorName = "operator's name";
-// Like check_same_settings, it ignores the order of different names.
-std::uint64_t hash_settings(std::vector<Setting> settings) {
-  std::ranges::stable_sort(settings, {}, &Setting::name);
-  return storage::compute_checksum(encode_fields(settings));
-}
 
 std::string find_value(const std::vector<Setting>& settings, const std::string& name) {
   // A program's identity may use the name of one of the loop's own settings.
@@ -32,6 +27,11 @@ std::string find_value(const std::vector<Setting>& settings, const std::string& 
 }
 
 }  // namespace
+
+std::uint64_t hash_settings(std::vector<Setting> settings) {
+  std::ranges::stable_sort(settings, {}, &Setting::name);
+  return storage::compute_checksum(encode_fields(settings));
+}
 
 void check_loop_arguments(const OperatorView& operation, std::size_t carry_bytes, const StepLoopOptions& options) {
   if (options.partition_count > storage::kMaxPartitionCount) {

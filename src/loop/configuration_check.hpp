@@ -25,6 +25,9 @@ struct LoopConfiguration {
   bool has_identity = false;
 };
 
+// Like check_same_settings, it ignores the order of different names.
+[[nodiscard]] std::uint64_t hash_settings(std::vector<Setting> settings);
+
 void check_loop_arguments(const OperatorView& operation, std::size_t carry_bytes, const StepLoopOptions& options);
 
 // Returns `options` with what the program's form implies.

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/host_description.hpp"
 #include "plan/planner.hpp"
 #include "protocol/decision.hpp"
 
@@ -60,6 +61,7 @@ struct EpochSettings {
   bool is_oversubscribed = false;           // This host has more ranks than cores.
   int job_machine_count = 1;                // See detail::HostDescription.
   std::uint32_t link_local_interface = 0;   // See transport::get_link_local_interface.
+  detail::HostResources resources{};
   plan::PlanSettings plan;
   plan::CostParameters costs;
   LinkEmulation link;

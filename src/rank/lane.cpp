@@ -43,7 +43,10 @@ HostDescription Lane::describe_host() const {
           settings.link_local_interface,
           settings.job_machine_count,
           settings.is_oversubscribed,
-          region.get_job_request().is_host_draining.load()};
+          region.get_job_request().is_host_draining.load(),
+          region.get_agent_address(settings.host).port,
+          settings.epoch_id,
+          settings.resources};
 }
 
 bool Lane::has_last_call_succeeded() const {

@@ -93,6 +93,19 @@ FileDescriptor listen_for_streams(const protocol::Address& local) {
   return listener;
 }
 
+FileDescriptor listen_on_any_port(const protocol::Address& preferred) {
+  // The address that other hosts use can be link-local or translated, and then cannot be bound as it is.
+  protocol::Address local =
+      protocol::is_loopback(preferred) ? preferred : get_wildcard_address(preferred, preferred.port);
+  for (;; local.port = 0) {
+    try {
+      return listen_for_streams(local);
+    } catch (const StreamError&) {
+      if (local.port == 0) throw;
+    }
+  }
+}
+
 bool has_authentic_greeting(int socket, const protocol::Key& key) {
   Greeting peer;
   return ::recv(socket, &peer, sizeof peer, MSG_PEEK | MSG_DONTWAIT) == sizeof peer &&

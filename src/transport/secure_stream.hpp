@@ -36,6 +36,8 @@ protocol::Key derive_stream_key(const protocol::Key& job_key);
 
 // Returns a non-blocking listener. Throws StreamError.
 FileDescriptor listen_for_streams(const protocol::Address& local);
+// The same for the address by which other hosts know this one. If its port is taken, the kernel chooses another.
+FileDescriptor listen_on_any_port(const protocol::Address& preferred);
 
 inline constexpr int kStreamGreetingBytes = 32;  // A client sends them first, without waiting for the server.
 

@@ -33,3 +33,4 @@ set_property(DIRECTORY APPEND PROPERTY TEST_INCLUDE_FILES ${CMAKE_CURRENT_SOURCE
 target_sources(loop_process_tests PRIVATE collectives/rank_job.cpp)
 target_sources(examples_process_tests PRIVATE replay/replay_job.cpp)
 target_sources(membership_process_tests PRIVATE replay/replay_job.cpp)
+target_sources(data_set_process_tests PRIVATE replay/replay_job.cpp)

@@ -78,7 +78,7 @@ void File::append(std::span<const std::byte> bytes) {
       is_direct_ = false;
     }
   }
-  if (!is_direct_ && appended_bytes_ - writeback_offset_ >= kWritebackBytes) {
+  if (!is_direct_ && appended_bytes_ >= kWritebackBytes && appended_bytes_ - kWritebackBytes >= writeback_offset_) {
     directory_->run_operation("write", path_, ENOSYS, [&](FileSystem& file_system) {
       return file_system.start_writeback(descriptor_, writeback_offset_, appended_bytes_ - writeback_offset_);
     });

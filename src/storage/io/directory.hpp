@@ -33,6 +33,8 @@ class File {
   // Lets later operations bypass the page cache. Returns false if the file system cannot. A read must then be aligned,
   // whereas an append falls back to the page cache.
   bool request_direct_io();
+  // For a file that is never synchronised, and may be removed before it reaches the disk.
+  void disable_writeback() noexcept { writeback_offset_ = UINT64_MAX; }
   void append(std::span<const std::byte> bytes);
   void sync() const;
 

@@ -5,7 +5,6 @@
 #include <cstring>
 #include <future>
 
-#include "transport/address.hpp"
 #include "transport/keys.hpp"
 #include "transport/udp_socket.hpp"
 
@@ -14,18 +13,10 @@ namespace {
 
 constexpr std::chrono::milliseconds kClosePollInterval{10};
 
-FileDescriptor listen_on_any_port(const protocol::Address& preferred) {
-  // The address that other hosts use can be link-local or translated, and then cannot be bound as it is.
-  protocol::Address local =
-      protocol::is_loopback(preferred) ? preferred : transport::get_wildcard_address(preferred, preferred.port);
-  for (;; local.port = 0) {
-    try {
-      return transport::listen_for_streams(local);
-    } catch (const transport::StreamError& error) {
-      if (local.port == 0)
-        throw std::runtime_error(fmt::format("cannot listen for copies of the output: {}", error.what()));
-    }
-  }
+FileDescriptor open_listener(const protocol::Address& preferred) try {
+  return transport::listen_on_any_port(preferred);
+} catch (const transport::StreamError& error) {
+  throw std::runtime_error(fmt::format("cannot listen for copies of the output: {}", error.what()));
 }
 
 }  // namespace
@@ -41,7 +32,7 @@ ServerAddress ReplicaServer::listen(const protocol::Address& preferred, const Ma
   io_thread_.submit_task([files = files_, run_id = run_id_, uses_direct_io] {
     files->writer.configure({run_id, uses_direct_io});
   });
-  FileDescriptor listener = listen_on_any_port(preferred);
+  FileDescriptor listener = open_listener(preferred);
   const ServerAddress address{{preferred.ip, transport::get_bound_address(listener.get()).port},
                               transport::generate_key()};
   const auto handle_request = [this](Bytes request) {

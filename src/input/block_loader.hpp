@@ -1,0 +1,79 @@
+// Reads one partition's cells for a block of consecutive steps, from this host's files or from other hosts.
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "input/data_set_state.hpp"
+
+namespace rankscan::input {
+
+struct CellBlock {
+  struct Cell {
+    std::uint64_t step = 0;
+    std::uint64_t end_offset = 0;
+  };
+
+  std::vector<Cell> cells;  // Those that are not empty, ascending.
+  std::vector<std::byte> bytes;
+  bool was_slow = false;  // It came from a device or from another host.
+
+  [[nodiscard]] Bytes find_cell(std::uint64_t step) const noexcept;
+};
+
+// Divides the steps into blocks. A block has about `block_bytes` of each partition, but at least as many as the chunks
+// that continue in the next one, because those are read again.
+class BlockPlan {
+ public:
+  BlockPlan(const SetRecord& record, std::uint64_t block_bytes);
+
+  [[nodiscard]] std::size_t get_block_count() const noexcept { return end_steps_.size(); }
+  [[nodiscard]] std::size_t find_block(std::uint64_t step) const noexcept;
+  [[nodiscard]] StepRange get_steps(std::size_t block) const noexcept {
+    return {block == 0 ? 0 : end_steps_[block - 1], end_steps_[block]};
+  }
+  // The indices of the chunks that overlap it, ascending.
+  [[nodiscard]] std::span<const std::uint32_t> get_chunks(std::size_t block) const noexcept { return chunks_[block]; }
+
+ private:
+  std::vector<std::uint64_t> end_steps_;
+  std::vector<std::vector<std::uint32_t>> chunks_;
+};
+
+// Buffers that one thread reuses.
+struct LoadBuffers {
+  PieceReadState read_state;
+  std::vector<std::byte> pieces;
+};
+
+// Thread-safe. It does not keep the set open.
+class BlockLoader {
+ public:
+  BlockLoader(const DataSetState& set, std::uint64_t block_bytes);
+
+  [[nodiscard]] const BlockPlan& get_plan() const noexcept { return plan_; }
+  // Returns nullopt unless this host has all pieces.
+  [[nodiscard]] std::optional<CellBlock> load_locally(std::uint64_t partition, std::size_t block,
+                                                      LoadBuffers& buffers) const;
+  // It waits for hosts that do not answer while `is_needed`. Returns nullopt if it is not, or after a stop request.
+  // Throws what DataSetReader::read does, or RecoveryRequest if a recovery can recompute the cells.
+  [[nodiscard]] std::optional<CellBlock> load_from_any_host(std::uint64_t partition, std::size_t block,
+                                                            const std::atomic<bool>& is_needed,
+                                                            const std::stop_token& stop_token) const;
+
+ private:
+  class Pieces;
+
+  [[nodiscard]] std::string describe_missing_partition(std::uint64_t partition, const std::string& local_fault,
+                                                       const PieceFetch* fetch, bool is_final) const;
+
+  std::shared_ptr<const SetRecord> record_;
+  std::shared_ptr<SetFiles> files_;
+  std::shared_ptr<RemoteCopies> remote_;
+  bool is_recomputable_;
+  BlockPlan plan_;
+};
+
+}  // namespace rankscan::input

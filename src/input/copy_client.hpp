@@ -1,0 +1,67 @@
+// One process's connections to the servers of other hosts, and the transfers that wait for such a host.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <mutex>
+#include <optional>
+#include <string>
+
+#include "input/copy_protocol.hpp"
+#include "input/host_layout.hpp"
+#include "transport/secure_stream.hpp"
+
+namespace rankscan::input {
+
+// Thread-safe.
+class CopyClient {
+ public:
+  // `request` ends with a RequestTrailer. Throws transport::StreamError or transport::RequestRefusal.
+  std::vector<std::byte> send_request(const ServerAddress& server, std::uint32_t link_local_interface, Bytes request,
+                                      const transport::WaitLimit& limit);
+  // True if the server's latest request has failed, and not long ago.
+  [[nodiscard]] bool is_suspected(const ServerAddress& server) const;
+
+  // The description of any BlockedTransfer, or an empty string.
+  [[nodiscard]] std::string describe_blocked_transfer() const;
+
+ private:
+  friend class BlockedTransfer;
+
+  struct IdleStream {
+    protocol::Key key;  // It identifies the server.
+    transport::SecureStream stream;
+  };
+
+  [[nodiscard]] std::optional<transport::SecureStream> take_idle_stream(const protocol::Key& key);
+  std::vector<std::byte> exchange_messages(transport::SecureStream stream, const protocol::Key& key, Bytes request,
+                                           const transport::WaitLimit& limit);
+
+  mutable std::mutex mutex_;
+  std::deque<IdleStream> idle_streams_;  // The oldest first.
+  std::map<protocol::Key, Nanoseconds> failure_times_;
+  std::map<const void*, std::string> blocked_transfers_;
+};
+
+// A transfer for which no host answers. The ranks' next round reports it, unless its description is empty.
+class BlockedTransfer {
+ public:
+  explicit BlockedTransfer(CopyClient& client) : client_(client) {}
+  BlockedTransfer(const BlockedTransfer&) = delete;
+  BlockedTransfer& operator=(const BlockedTransfer&) = delete;
+  ~BlockedTransfer();
+
+  // Sleeps before the next attempt. Throws Error(kUnavailable) once `timeout_ns` has passed since the first call.
+  void wait(const std::string& description, Nanoseconds timeout_ns, const std::stop_token& stop_token);
+
+ private:
+  CopyClient& client_;
+  std::optional<Nanoseconds> start_time_;
+  std::chrono::milliseconds pause_{5};
+};
+
+void append_request_trailer(std::vector<std::byte>& body, std::uint64_t set_id, RequestKind kind);
+// The message of a wait that has exceeded the recover timeout.
+[[nodiscard]] Status make_wait_failure(const std::string& description, Nanoseconds timeout_ns);
+
+}  // namespace rankscan::input

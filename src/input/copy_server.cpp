@@ -1,0 +1,117 @@
+#include "input/copy_server.hpp"
+
+#include <fmt/core.h>
+
+#include <map>
+#include <mutex>
+
+#include "base/field_codec.hpp"
+#include "input/copy_protocol.hpp"
+#include "input/host_thread.hpp"
+#include "transport/keys.hpp"
+#include "transport/request_server.hpp"
+#include "transport/udp_socket.hpp"
+
+namespace rankscan::input {
+namespace {
+
+using transport::RequestRefusal;
+
+constexpr std::chrono::seconds kCloseTimeout{1};
+
+void store_fragments(SetFiles& files, Bytes fragments, const std::stop_token& stop_token) {
+  if (!split_fragments(fragments)) throw RequestRefusal("the request has an invalid fragment");
+  const std::shared_ptr<FragmentStore> store = files.find_store();
+  if (!store) throw RequestRefusal("it is not writing the data set");
+  try {
+    if (store->append_fragments({fragments.begin(), fragments.end()}, stop_token)) return;
+  } catch (const std::exception& error) {
+    throw RequestRefusal(error.what());
+  }
+  throw RequestRefusal("it is closing");
+}
+
+std::vector<std::byte> read_fragments(SetFiles& files, Bytes ranges) {
+  const std::shared_ptr<const FragmentCatalog> catalog = files.get_catalog();
+  ReadReplyHeader header;
+  PieceReadState state;
+  std::vector<std::byte> fragments;
+  const auto append_pieces = [&](const ChunkRange& range, std::span<const Piece> pieces) {
+    append_fragment(range, pieces, fragments);
+  };
+  FieldReader reader(ranges);
+  for (ChunkRange range; fragments.size() < kReadReplyBytes && reader.read(range); ++header.range_count) {
+    catalog->read_pieces(range, state, append_pieces);
+  }
+  if (!state.fault.empty()) files.warn_of_fault(state.fault);
+  header.fault = state.fault.empty() ? catalog->get_fault() : state.fault;
+  std::vector<std::byte> reply = encode_fields(header);
+  reply.reserve(reply.size() + fragments.size() + 1);
+  reply.insert(reply.end(), fragments.begin(), fragments.end());
+  return reply;
+}
+
+}  // namespace
+
+std::vector<std::byte> handle_copy_request(Bytes request,
+                                           const std::function<std::shared_ptr<SetFiles>(std::uint64_t)>& find_files,
+                                           const std::stop_token& stop_token) {
+  RequestTrailer trailer;
+  if (request.size() < sizeof trailer) throw RequestRefusal("the request is truncated");
+  FieldReader(request.last(sizeof trailer)).read(trailer);
+  const Bytes body = request.first(request.size() - sizeof trailer);
+  const std::shared_ptr<SetFiles> files = find_files(trailer.set_id);
+  if (!files) throw RequestRefusal("it has closed the data set");
+  if (trailer.kind == RequestKind::kRead) return read_fragments(*files, body);
+  if (trailer.kind != RequestKind::kStore) throw RequestRefusal("the request has an unknown kind");
+  store_fragments(*files, body, stop_token);
+  return {};
+}
+
+struct CopyServer::State {
+  std::shared_ptr<SetFiles> find_files(std::uint64_t set_id) {
+    const std::scoped_lock lock(mutex);
+    const auto entry = sets.find(set_id);
+    return entry == sets.end() ? nullptr : entry->second.lock();
+  }
+
+  std::mutex mutex;
+  std::map<std::uint64_t, std::weak_ptr<SetFiles>> sets;
+  std::stop_source stop_source;
+  std::optional<transport::RequestServer> server;
+};
+
+CopyServer::CopyServer(const detail::HostDescription& host)
+    : state_(std::make_shared<State>()), thread_(std::make_shared<storage::IoWatchdog>(kCloseTimeout)) {
+  FileDescriptor listener;
+  try {
+    listener = transport::listen_on_any_port({host.ip, host.agent_port});
+  } catch (const transport::StreamError& error) {
+    throw std::runtime_error(fmt::format("cannot listen for requests for data sets: {}", error.what()));
+  }
+  address_ = {{host.ip, transport::get_bound_address(listener.get()).port}, transport::generate_key()};
+  // The server's threads inherit the signal mask and the cores.
+  const storage::IoThread::Ticket ticket = thread_.submit_task([&] {
+    enter_host_thread(host.resources);
+    const auto handle_request = [state = state_.get()](Bytes request) {
+      return handle_copy_request(request, std::bind_front(&State::find_files, state), state->stop_source.get_token());
+    };
+    state_->server.emplace(std::move(listener), address_.key, handle_request,
+                           transport::RequestServer::kMaxConnectionCount, kMaxMessageBytes);
+  });
+  while (!thread_.wait_for_task(ticket, kCloseTimeout)) {
+  }
+}
+
+CopyServer::~CopyServer() {
+  state_->stop_source.request_stop();
+  thread_.try_wait_for_task(thread_.submit_task([state = state_] { state->server.reset(); }), kCloseTimeout);
+}
+
+void CopyServer::add_set(std::uint64_t set_id, std::weak_ptr<SetFiles> files) {
+  const std::scoped_lock lock(state_->mutex);
+  std::erase_if(state_->sets, [](const auto& entry) { return entry.second.expired(); });
+  state_->sets[set_id] = std::move(files);
+}
+
+}  // namespace rankscan::input

@@ -1,0 +1,178 @@
+#include "input/data_set_state.hpp"
+
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <numeric>
+
+#include "input/host_network.hpp"
+#include "system/diagnostic.hpp"
+
+namespace rankscan::input {
+namespace {
+
+// A longer removal continues in the background.
+constexpr std::chrono::milliseconds kRemovalWaitTime{200};
+// Copies that the job can do without leave room for its output.
+constexpr std::uint64_t kFreeSpaceDivisor = 4;
+
+void check_free_space(const storage::Directory& directory, const SetRecord& record,
+                      std::span<const ChunkRange> missing) {
+  std::map<std::uint64_t, std::uint64_t> piece_bytes;
+  for (const ChunkDescriptor& chunk : record.chunks) {
+    piece_bytes[chunk.id] = chunk.byte_count / chunk.partitions.get_length() + sizeof(PieceEntry);
+  }
+  std::uint64_t byte_count = 0;
+  for (const ChunkRange& range : missing) byte_count += piece_bytes[range.chunk_id] * range.partitions.get_length();
+  if (byte_count > std::filesystem::space(directory.get_path()).available / kFreeSpaceDivisor) {
+    throw std::runtime_error(fmt::format("their {} bytes exceed a quarter of the free space", byte_count));
+  }
+}
+
+}  // namespace
+
+DataSetState::DataSetState(SetOptions options, std::shared_ptr<HostNetwork> network)
+    : options_(std::move(options)),
+      network_(std::move(network)),
+      files_(std::make_shared<SetFiles>(options_.directories, options_.key)),
+      remote_(std::make_shared<RemoteCopies>(network_ ? network_->get_client() : std::make_shared<CopyClient>(),
+                                             options_.set_id)) {}
+
+DataSetState::~DataSetState() {
+  remote_->outdate_placement();
+  recompute_cells = nullptr;
+}
+
+DirectoryWorker& DataSetState::get_worker(const detail::HostResources& resources) {
+  if (!worker_) worker_.emplace(files_->get_path(), options_.io_timeout, resources);
+  return *worker_;
+}
+
+StoreOptions DataSetState::make_store_options(const detail::HostResources& resources) const {
+  return {files_->get_path(), options_.key, options_.is_durable, options_.io_timeout, resources};
+}
+
+void DataSetState::set_record(std::shared_ptr<const SetRecord> record) {
+  record_ = std::move(record);
+  identity_ = record_->definition.get_identity();
+  fingerprint_ = record_->compute_fingerprint();
+}
+
+bool DataSetState::is_local(std::uint64_t partition) const {
+  const std::shared_ptr<const FragmentCatalog> catalog = files_->get_catalog();
+  const std::scoped_lock lock(mutex_);
+  if (local_catalog_.lock() != catalog) {
+    local_partitions_ = catalog->find_complete_partitions(record_->chunks, record_->definition.partition_count);
+    local_catalog_ = catalog;
+  }
+  return partition < record_->definition.partition_count && local_partitions_.contains({partition, partition + 1});
+}
+
+std::future<CopyReport> DataSetState::start_inspection(const detail::HostResources& resources,
+                                                       std::shared_ptr<const SetRecord> record) {
+  return get_worker(resources).submit_job(
+      [files = files_, record = std::move(record), set_id = options_.set_id](const storage::Directory& directory) {
+        const std::shared_ptr<const FragmentCatalog> catalog = files->reload_catalog(directory, {});
+        CopyReport report{.set_id = set_id, .held = list_ranges(catalog->get_held_partitions())};
+        if (record) {
+          report.complete =
+              list_ranges(catalog->find_complete_partitions(record->chunks, record->definition.partition_count));
+        }
+        return report;
+      });
+}
+
+std::future<bool> DataSetState::start_restoration(std::size_t copy_count) {
+  const std::shared_ptr<const SetPlacement> placement = remote_->get_placement();
+  const HostLayout& layout = *placement->layout;
+  const std::uint64_t partition_count = record_->definition.partition_count;
+  PartitionSet available;
+  for (const HostCopies& host : placement->copies) available.insert(host.complete);
+  const PartitionSet planned =
+      plan_copies(layout, placement->copies, partition_count, copy_count, false)[layout.own_index];
+  PartitionSet partitions = subtract_partitions(planned, placement->copies[layout.own_index].complete);
+  partitions = subtract_partitions(partitions, available.get_complement(partition_count));
+  if (partitions.get_ranges().empty()) return {};
+  const detail::HostResources& resources = layout.own_host.resources;
+  return get_worker(resources).submit_job(
+      [files = files_, remote = remote_, record = record_, placement, partitions,
+       options = make_store_options(resources)](const storage::Directory& directory) {
+        try {
+          std::vector<ChunkRange> missing = files->get_catalog()->list_missing_pieces(record->chunks, partitions);
+          // Files without the record would count as the remains of a failed job.
+          options.must_synchronise ? publish_set_record(directory, *record) : directory.create();
+          check_free_space(directory, *record, missing);
+          FragmentStore store(options);
+          missing = copy_pieces(*remote, placement, store, std::move(missing), false);
+          store.flush({});
+          files->reload_catalog(directory, {});
+          return missing.empty();
+        } catch (const std::exception& error) {
+          print_diagnostic(
+              fmt::format("warning: cannot replace lost copies in {}: {}", directory.get_path(), error.what()));
+          return false;
+        }
+      });
+}
+
+void DataSetState::remove() {
+  if (is_removed_.exchange(true)) return;
+  remote_->outdate_placement();
+  recompute_cells = nullptr;
+  files_->close_store();
+  // A restarted rank has no placement. It may have been the leader.
+  const std::shared_ptr<const SetPlacement> placement = remote_->get_placement();
+  if (placement && !placement->layout->is_leader) return files_->clear_catalog();
+  const auto remove_files = [files = files_, paths = options_.directories](const storage::Directory& /*first*/) {
+    for (const storage::Directory& directory : storage::make_directories(paths)) {
+      try {
+        remove_set_files(directory, files->get_key());
+        ::rmdir(directory.get_path().c_str());
+      } catch (const std::system_error& error) {
+        // Another host of a shared directory may have removed it meanwhile.
+        if (error.code().value() != ENOENT) print_diagnostic(fmt::format("warning: {}", error.what()));
+      }
+    }
+    files->clear_catalog();
+  };
+  const std::future<void> removal = get_worker({}).submit_job(remove_files);
+  if (placement && placement->layout->rank_count > 1) {
+    removal.wait_for(kRemovalWaitTime);
+  } else {
+    removal.wait_for(options_.io_timeout);
+  }
+}
+
+std::vector<ChunkRange> copy_pieces(const RemoteCopies& remote, const std::shared_ptr<const SetPlacement>& placement,
+                                    FragmentStore& store, std::vector<ChunkRange> missing, bool is_awaited) {
+  const std::stop_token& stop_token = placement->replacement_token;
+  const auto store_fragment = [&](const FragmentView& fragment) {
+    store.append_fragments({fragment.bytes.begin(), fragment.bytes.end()}, stop_token);
+  };
+  PieceFetch fetch(remote, placement);
+  BlockedTransfer blocked(remote.get_client());
+  while (!fetch.ask_hosts(missing, false, store_fragment, stop_token) && !stop_token.stop_requested()) {
+    if (!is_awaited) {
+      blocked.wait({}, kNever, stop_token);
+      continue;
+    }
+    const HostLayout& layout = *placement->layout;
+    blocked.wait(
+        fmt::format("host {} cannot fetch its copy of partition {}{}", layout.leaders[layout.own_index].host_id,
+                    missing.front().partitions.begin, fetch.describe_errors()),
+        layout.own_host.resources.recover_timeout_ns, stop_token);
+  }
+  return missing;
+}
+
+void publish_set_record(const storage::Directory& directory, const SetRecord& record) {
+  const std::string name = format_record_name(record.definition.compute_key());
+  if (const std::optional<std::vector<std::byte>> bytes = directory.read_file(name)) {
+    if (decode_set_record(*bytes)) return directory.sync();
+    directory.remove_file(name);
+  }
+  directory.create();
+  directory.publish_file(name, encode_set_record(record));
+}
+
+}  // namespace rankscan::input

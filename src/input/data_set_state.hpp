@@ -1,0 +1,102 @@
+// What one process knows of a data set. The public handle shares it.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "input/host_rounds.hpp"
+#include "input/remote_copies.hpp"
+#include "input/set_files.hpp"
+#include "input/set_record.hpp"
+
+namespace rankscan::input {
+
+class HostNetwork;
+
+struct SetOptions {
+  std::vector<std::filesystem::path> directories;
+  std::uint64_t key = 0;
+  std::uint64_t set_id = 0;  // Equal on all ranks. Two sets with one key have different ones.
+  bool is_durable = true;
+  bool is_recomputable = false;
+  std::chrono::nanoseconds io_timeout = std::chrono::seconds(60);
+};
+
+// What a host's leader reports of its copies.
+struct CopyReport {
+  std::uint64_t set_id = 0;
+  ServerAddress server{};
+  std::vector<PartitionRange> held{};
+  std::vector<PartitionRange> complete{};
+  std::uint64_t recomputable_partition_count = 0;  // 0 unless the set is recomputable.
+
+  [[nodiscard]] HostCopies get_copies() const {
+    return {server, make_partition_set(held), make_partition_set(complete)};
+  }
+  static auto get_fields(auto& self) {
+    return std::tie(self.set_id, self.server, self.held, self.complete, self.recomputable_partition_count);
+  }
+};
+
+// Only the communicator's thread calls the methods that are not const, and remove().
+class DataSetState {
+ public:
+  // `network` is null without a job.
+  DataSetState(SetOptions options, std::shared_ptr<HostNetwork> network);
+  DataSetState(const DataSetState&) = delete;
+  DataSetState& operator=(const DataSetState&) = delete;
+  ~DataSetState();
+
+  [[nodiscard]] const SetOptions& get_options() const noexcept { return options_; }
+  [[nodiscard]] const std::shared_ptr<SetFiles>& get_files() const noexcept { return files_; }
+  [[nodiscard]] const std::shared_ptr<RemoteCopies>& get_remote() const noexcept { return remote_; }
+  [[nodiscard]] DirectoryWorker& get_worker(const detail::HostResources& resources);
+  [[nodiscard]] StoreOptions make_store_options(const detail::HostResources& resources) const;
+
+  // Once, before there is a handle.
+  void set_record(std::shared_ptr<const SetRecord> record);
+  [[nodiscard]] const std::shared_ptr<const SetRecord>& get_record() const noexcept { return record_; }
+  [[nodiscard]] const RunIdentity& get_identity() const noexcept { return identity_; }
+  [[nodiscard]] std::uint64_t get_fingerprint() const noexcept { return fingerprint_; }
+  [[nodiscard]] bool is_local(std::uint64_t partition) const;
+
+  // On a leader: reads the directory again, after all earlier jobs. Without `record` no partition is complete.
+  [[nodiscard]] std::future<CopyReport> start_inspection(const detail::HostResources& resources,
+                                                         std::shared_ptr<const SetRecord> record);
+  // On a leader: fetches the copies that the current placement lacks for `copy_count`, and that belong on this host.
+  // The result is invalid if there are none. A fault only causes a warning.
+  std::future<bool> start_restoration(std::size_t copy_count);
+
+  void remove();
+  [[nodiscard]] bool is_removed() const noexcept { return is_removed_; }
+
+  // Collective: writes the cells again that no host has. It is set if the set is recomputable.
+  std::function<void(HostRounds&, const std::shared_ptr<const HostLayout>&)> recompute_cells;
+
+ private:
+  SetOptions options_;
+  std::shared_ptr<HostNetwork> network_;
+  std::shared_ptr<SetFiles> files_;
+  std::shared_ptr<RemoteCopies> remote_;
+  std::shared_ptr<const SetRecord> record_;
+  RunIdentity identity_;
+  std::uint64_t fingerprint_ = 0;
+  std::atomic<bool> is_removed_ = false;
+  std::optional<DirectoryWorker> worker_;
+
+  mutable std::mutex mutex_;  // Guards the next two.
+  mutable std::weak_ptr<const FragmentCatalog> local_catalog_;
+  mutable PartitionSet local_partitions_;
+};
+
+// Stores the `missing` pieces that other hosts have, and returns the rest. It waits for hosts that do not answer, until
+// the placement is outdated. With `is_awaited` the job shows that wait, which then ends with the recover timeout.
+std::vector<ChunkRange> copy_pieces(const RemoteCopies& remote, const std::shared_ptr<const SetPlacement>& placement,
+                                    FragmentStore& store, std::vector<ChunkRange> missing, bool is_awaited);
+
+// Durably creates the commit record, or replaces a damaged one.
+void publish_set_record(const storage::Directory& directory, const SetRecord& record);
+
+}  // namespace rankscan::input

@@ -1,0 +1,28 @@
+// An index file lists the fragments of the cell file with the same stem. It grows by batches, and a batch is appended
+// only once its fragments are stored, so that no reader ever scans a cell file.
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "input/fragment.hpp"
+
+namespace rankscan::input {
+
+inline constexpr std::string_view kCellFileSuffix = ".cells";
+inline constexpr std::string_view kIndexFileSuffix = ".index";
+
+struct IndexEntry {
+  FragmentHeader header;
+  std::uint64_t offset = 0;  // Of the header, in the cell file.
+};
+
+[[nodiscard]] std::string format_file_stem(std::uint64_t key, std::uint64_t file_id);
+
+// Fragments that are not synchronised count only until the machine restarts.
+[[nodiscard]] std::vector<std::byte> encode_index_batch(std::span<const IndexEntry> entries, bool is_synchronised);
+// Returns the entries that count, up to the first incomplete or damaged batch.
+[[nodiscard]] std::vector<IndexEntry> decode_index(Bytes bytes);
+
+}  // namespace rankscan::input

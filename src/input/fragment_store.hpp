@@ -1,0 +1,48 @@
+// Appends fragments to a cell file of this process, and lists them in its index file once they are stored.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <stop_token>
+#include <vector>
+
+#include "base/host_description.hpp"
+#include "input/fragment_index.hpp"
+#include "storage/io/directory.hpp"
+#include "storage/io/io_thread.hpp"
+
+namespace rankscan::input {
+
+struct StoreOptions {
+  std::filesystem::path directory;
+  std::uint64_t key = 0;
+  bool must_synchronise = true;
+  std::chrono::nanoseconds io_timeout{};
+  detail::HostResources resources{};
+};
+
+// It also creates the directory, with `is_durable` durably. `name` is random. Throws std::system_error.
+storage::File create_unique_file(const storage::Directory& directory, const std::string& name, bool is_durable);
+
+// Thread-safe. Once a file operation has failed or timed out, every method that waits throws its exception.
+class FragmentStore {
+ public:
+  explicit FragmentStore(const StoreOptions& options);
+
+  // Waits while the disk is behind. Returns false if a stop is requested first. The fragments have valid headers.
+  bool append_fragments(std::vector<std::byte> fragments, const std::stop_token& stop_token);
+  // Call it periodically. It bounds the work that the death of this process loses. It does not wait.
+  void poll();
+  // Returns once the index lists all earlier fragments, or a stop is requested.
+  void flush(const std::stop_token& stop_token);
+
+ private:
+  class Files;
+
+  bool wait_for_task(storage::IoThread::Ticket ticket, const std::stop_token& stop_token);
+
+  std::shared_ptr<Files> files_;
+  storage::IoThread thread_;
+};
+
+}  // namespace rankscan::input

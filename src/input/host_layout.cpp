@@ -1,0 +1,89 @@
+#include "input/host_layout.hpp"
+
+#include <algorithm>
+
+#include "base/copy_placement.hpp"
+#include "base/partition_map.hpp"
+
+namespace rankscan::input {
+namespace {
+
+// By host index.
+std::vector<PartitionSet> list_running_partitions(const HostLayout& layout, std::uint64_t partition_count) {
+  std::vector<PartitionSet> partitions(layout.leaders.size());
+  const PartitionMap map{static_cast<std::uint32_t>(partition_count), static_cast<std::uint32_t>(layout.rank_count)};
+  const auto get_first_partition = [&](std::size_t run_index) {
+    const int rank = run_index < layout.rank_runs.size() ? layout.rank_runs[run_index].first_rank : layout.rank_count;
+    return map.get_first_partition(rank);
+  };
+  for (std::size_t index = 0; index < layout.rank_runs.size(); ++index) {
+    partitions[layout.rank_runs[index].host_index].insert({get_first_partition(index), get_first_partition(index + 1)});
+  }
+  return partitions;
+}
+
+// The hosts that have the partitions of `range`, in a range in which no host's copies begin or end.
+std::vector<int> list_hosts(std::span<const HostCopies> copies, PartitionSet HostCopies::*member,
+                            PartitionRange range) {
+  std::vector<int> hosts;
+  for (std::size_t host = 0; host < copies.size(); ++host) {
+    if ((copies[host].*member).contains(range)) hosts.push_back(static_cast<int>(host));
+  }
+  return hosts;
+}
+
+std::vector<std::uint64_t> list_boundaries(std::span<const HostCopies> copies) {
+  std::vector<std::uint64_t> boundaries{UINT64_MAX};
+  for (const HostCopies& host : copies) {
+    for (const PartitionSet* const partitions : {&host.held, &host.complete}) {
+      for (const PartitionRange range : partitions->get_ranges()) {
+        boundaries.insert(boundaries.end(), {range.begin, range.end});
+      }
+    }
+  }
+  std::ranges::sort(boundaries);
+  return boundaries;
+}
+
+}  // namespace
+
+std::vector<PartitionSet> plan_copies(const HostLayout& layout, std::span<const HostCopies> copies,
+                                      std::uint64_t partition_count, std::size_t copy_count, bool needs_running_host) {
+  const auto host_count = static_cast<int>(layout.leaders.size());
+  const auto draining_count = static_cast<int>(std::ranges::count(layout.leaders, true, &HostLeader::is_draining));
+  const int candidate_count = static_cast<int>(std::min<std::size_t>(copy_count, host_count)) + draining_count;
+  const std::vector<PartitionSet> running = list_running_partitions(layout, partition_count);
+  const std::vector<std::uint64_t> boundaries = list_boundaries(copies);
+  std::vector<PartitionSet> plan(host_count);
+  std::vector<int> chosen;
+  const auto choose_hosts = [&](std::span<const int> hosts) {
+    for (const int host : hosts) {
+      const bool is_leaving = layout.leaders[host].is_draining && draining_count < host_count;
+      if (chosen.size() < copy_count && !is_leaving && std::ranges::count(chosen, host) == 0) chosen.push_back(host);
+    }
+  };
+  for (int home = 0; home < host_count; ++home) {
+    const auto local_count = static_cast<int>(running[home].count_steps());
+    int local_index = 0;
+    for (PartitionRange range : running[home].get_ranges()) {
+      while (!range.is_empty()) {
+        const PartitionRange part = range.intersect({0, *std::ranges::upper_bound(boundaries, range.begin)});
+        const std::vector<int> complete_hosts = list_hosts(copies, &HostCopies::complete, part);
+        const std::vector<int> holding_hosts = list_hosts(copies, &HostCopies::held, part);
+        const bool is_home_first = needs_running_host || copies[home].complete.contains(part);
+        for (; range.begin < part.end; ++range.begin) {
+          chosen.clear();
+          if (is_home_first) choose_hosts({&home, 1});
+          choose_hosts(complete_hosts);
+          if (!needs_running_host) choose_hosts({&home, 1});
+          choose_hosts(holding_hosts);
+          choose_hosts(list_copy_hosts(host_count, home, local_count, local_index++, candidate_count));
+          for (const int host : chosen) plan[host].insert({range.begin, range.begin + 1});
+        }
+      }
+    }
+  }
+  return plan;
+}
+
+}  // namespace rankscan::input

@@ -1,0 +1,86 @@
+#include "input/set_files.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "input/set_record.hpp"
+#include "system/clock.hpp"
+#include "system/diagnostic.hpp"
+
+namespace rankscan::input {
+
+SetFiles::SetFiles(std::span<const std::filesystem::path> directories, std::uint64_t key)
+    : directories_(storage::make_directories(directories)), key_(key) {}
+
+std::shared_ptr<const FragmentCatalog> SetFiles::load_catalog(std::span<const storage::Directory> directories) {
+  const Nanoseconds start_time = get_monotonic_time();
+  auto catalog = std::make_shared<const FragmentCatalog>(directories, key_);
+  if (!catalog->get_fault().empty()) warn_of_fault(catalog->get_fault());
+  const std::scoped_lock lock(mutex_);
+  if (start_time >= catalog_time_) {
+    catalog_ = std::move(catalog);
+    catalog_time_ = start_time;
+  }
+  return catalog_;
+}
+
+std::shared_ptr<const FragmentCatalog> SetFiles::get_catalog(Nanoseconds min_time) {
+  if (const std::scoped_lock lock(mutex_); catalog_ && catalog_time_ >= min_time) return catalog_;
+  try {
+    return load_catalog(directories_);
+  } catch (const std::system_error& error) {
+    warn_of_fault(error.what());
+    return load_catalog({});
+  }
+}
+
+std::shared_ptr<const FragmentCatalog> SetFiles::reload_catalog(const storage::Directory& directory,
+                                                                const std::stop_token& stop_token) {
+  if (const std::shared_ptr<FragmentStore> store = find_store()) store->flush(stop_token);
+  return load_catalog({&directory, 1});
+}
+
+std::shared_ptr<FragmentStore> SetFiles::open_store(const StoreOptions& options) {
+  const std::scoped_lock lock(mutex_);
+  if (!store_) store_ = std::make_shared<FragmentStore>(options);
+  return store_;
+}
+
+std::shared_ptr<FragmentStore> SetFiles::find_store() const {
+  const std::scoped_lock lock(mutex_);
+  return store_;
+}
+
+void SetFiles::close_store() {
+  std::shared_ptr<FragmentStore> store;
+  const std::scoped_lock lock(mutex_);
+  store.swap(store_);
+}
+
+void SetFiles::warn_of_fault(const std::string& fault) {
+  if (const std::scoped_lock lock(mutex_); std::exchange(has_warned_, true)) return;
+  print_diagnostic(fmt::format("warning: {}; looking for another copy", fault));
+}
+
+void remove_set_files(const storage::Directory& directory, std::uint64_t key) {
+  if (directory.read_status(format_record_name(key))) {
+    directory.remove_file(format_record_name(key));
+    directory.sync();
+  }
+  for (const std::string& name : directory.list_files()) {
+    if (parse_file_key(name) == key) directory.remove_file(name);
+  }
+}
+
+void remove_uncommitted_files(const storage::Directory& directory, std::string_view kept_name) {
+  const std::vector<std::string> names = directory.list_files();
+  for (const std::string& name : names) {
+    const std::optional<std::uint64_t> key = parse_file_key(name);
+    if (key && name != kept_name && std::ranges::find(names, format_record_name(*key)) == names.end())
+      directory.remove_file(name);
+  }
+}
+
+}  // namespace rankscan::input

@@ -1,0 +1,74 @@
+// The commit record of a data set. It lists the chunks that make up the cells, but not where they are stored.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <tuple>
+#include <vector>
+
+#include "input/fragment.hpp"
+#include "storage/io/directory.hpp"
+
+namespace rankscan::input {
+
+struct IdentityEntry {
+  std::string name;
+  std::string value;
+
+  static auto get_fields(auto& self) { return std::tie(self.name, self.value); }
+};
+
+// What is known before any task has run.
+struct SetDefinition {
+  std::vector<IdentityEntry> identity{};
+  std::uint64_t step_count = 0;
+  std::uint64_t partition_count = 0;
+  std::uint64_t task_count = 0;
+  std::uint64_t task_name_hash = 0;
+  std::string metadata{};
+
+  // The names of the set's files begin with it.
+  [[nodiscard]] std::uint64_t compute_key() const;
+  [[nodiscard]] RunIdentity get_identity() const;
+  // All of it as names and values, for comparisons and messages.
+  [[nodiscard]] RunIdentity list_settings() const;
+
+  static auto get_fields(auto& self) {
+    return std::tie(self.identity, self.step_count, self.partition_count, self.task_count, self.task_name_hash,
+                    self.metadata);
+  }
+};
+
+struct SetRecord {
+  SetDefinition definition{};
+  std::uint64_t copy_count = 1;                     // That the set had at its commit. Lost copies are replaced.
+  std::vector<ChunkDescriptor> chunks{};            // In the order of the cells' bytes.
+  std::vector<std::uint32_t> chunk_counts{};        // By task.
+  std::vector<std::vector<std::byte>> summaries{};  // By task.
+
+  [[nodiscard]] std::uint64_t compute_fingerprint() const;
+  // It also covers the definition and the summaries.
+  [[nodiscard]] std::uint64_t compute_content_hash() const;
+
+  static auto get_fields(auto& self) {
+    return std::tie(self.definition, self.copy_count, self.chunks, self.chunk_counts, self.summaries);
+  }
+};
+
+[[nodiscard]] std::vector<std::byte> encode_set_record(const SetRecord& record);
+// Returns nullopt if `bytes` are damaged. Throws Error(kInvalidArgument) for an intact record of another version.
+[[nodiscard]] std::optional<SetRecord> decode_set_record(Bytes bytes);
+
+[[nodiscard]] std::string format_record_name(std::uint64_t key);
+// The key with which the name of any file of a set begins, or nullopt for another name.
+[[nodiscard]] std::optional<std::uint64_t> parse_file_key(std::string_view name);
+// Returns the directory's intact records. A damaged one causes a warning.
+[[nodiscard]] std::vector<SetRecord> read_set_records(const storage::Directory& directory);
+
+// "the NAME is A, but B was expected", for the first name whose values differ. Empty if only their order does.
+[[nodiscard]] std::string describe_difference(const RunIdentity& found, const RunIdentity& expected);
+// For two sets with these settings, which differ in them or in their cells.
+[[nodiscard]] std::string describe_different_sets(std::string_view location, const RunIdentity& found,
+                                                  const RunIdentity& expected);
+
+}  // namespace rankscan::input

@@ -1,0 +1,61 @@
+#include "stage/record_search.hpp"
+
+#include <fmt/core.h>
+
+#include "loop/broadcast_fields.hpp"
+
+namespace rankscan::stage {
+
+RunIdentity RecordSummary::list_settings() const { return input::SetDefinition{settings}.get_identity(); }
+
+std::vector<RecordSummary> summarize_records(std::span<const input::SetRecord> records) {
+  std::vector<RecordSummary> summaries;
+  for (const input::SetRecord& record : records) {
+    RecordSummary& summary = summaries.emplace_back(record.definition.compute_key(), record.compute_content_hash());
+    for (const auto& [name, value] : record.definition.list_settings()) summary.settings.push_back({name, value});
+    summary.identity_count = record.definition.identity.size();
+  }
+  return summaries;
+}
+
+std::shared_ptr<const input::SetRecord> select_record(const StageContext& context, const std::string& path,
+                                                      std::span<const std::vector<RecordSummary>> summaries,
+                                                      std::span<const input::SetRecord> own_records,
+                                                      const std::function<bool(const RecordSummary&)>& is_selected) {
+  const RecordSummary* selected = nullptr;
+  std::size_t selected_host = 0;
+  for (std::size_t host = 0; host < summaries.size(); ++host) {
+    for (const RecordSummary& summary : summaries[host]) {
+      if (!is_selected(summary)) continue;
+      if (selected == nullptr) {
+        selected = &summary;
+        selected_host = host;
+      } else if (summary.content_hash != selected->content_hash) {
+        throw input::AgreedError(StatusCode::kMismatch,
+                                 input::describe_different_sets(describe_location(*context.layout, path, host),
+                                                                summary.list_settings(), selected->list_settings()));
+      }
+    }
+  }
+  if (selected == nullptr) return nullptr;
+  const int root = context.layout->leaders[selected_host].rank;
+  Communicator& communicator = context.get_communicator();
+  const input::SetRecord empty_record;
+  const input::SetRecord& record =
+      communicator.rank() == root ? own_records[selected - summaries[selected_host].data()] : empty_record;
+  return std::make_shared<const input::SetRecord>(loop::broadcast_fields(communicator, record, root));
+}
+
+std::string describe_location(const input::HostLayout& layout, const std::string& path, std::size_t host) {
+  return layout.leaders.size() == 1 ? path : fmt::format("{} on host {}", path, layout.leaders[host].host_id);
+}
+
+DataSet adopt_set(Communicator& communicator, std::shared_ptr<input::DataSetState> state, input::SetRecord record) {
+  state->set_record(std::make_shared<const input::SetRecord>(std::move(record)));
+  input::get_host_network(communicator)->add_set(state);
+  const std::shared_ptr<const input::SetPlacement> placement = state->get_remote()->get_placement();
+  if (placement && placement->layout->is_leader) state->start_restoration(state->get_record()->copy_count);
+  return DataSet(std::move(state));
+}
+
+}  // namespace rankscan::stage

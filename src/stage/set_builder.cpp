@@ -1,0 +1,380 @@
+#include "stage/set_builder.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "base/loop_state.hpp"
+#include "rankscan/recovery.hpp"
+#include "system/diagnostic.hpp"
+
+namespace rankscan::stage {
+namespace {
+
+// Ends a job whose files are removed as fast as it writes them.
+constexpr int kMaxRepairCount = 8;
+
+// A host proves that it shares the first host's directory by seeing the file that this host has just created.
+std::string format_probe_name(std::uint64_t key, std::uint64_t probe_id) {
+  return input::format_file_stem(key, probe_id) + ".probe";
+}
+
+// Returns 0 if the directory is read-only.
+std::uint64_t create_probe(const storage::Directory& directory, std::uint64_t key, bool is_durable) try {
+  const std::uint64_t probe_id = storage::generate_unique_id() | 1U;
+  input::create_unique_file(directory, format_probe_name(key, probe_id), is_durable);
+  return probe_id;
+} catch (const std::system_error& error) {
+  if (!storage::is_write_forbidden(error)) throw;
+  return 0;
+}
+
+// A process that was killed may have appended to an index file without synchronising it.
+void synchronise_index_files(const storage::Directory& directory, std::uint64_t key) {
+  for (const std::string& name : directory.list_files()) {
+    if (input::parse_file_key(name) == key && name.ends_with(input::kIndexFileSuffix) && !directory.flush_file(name)) {
+      throw std::runtime_error(fmt::format("cannot synchronise {}", directory.get_path(name)));
+    }
+  }
+}
+
+std::vector<std::uint64_t> list_tasks(const input::SetRecord& record, std::span<const input::ChunkRange> pieces) {
+  std::set<std::uint64_t> chunk_ids;
+  for (const input::ChunkRange& range : pieces) chunk_ids.insert(range.chunk_id);
+  std::vector<std::uint64_t> task_indices;
+  std::span<const input::ChunkDescriptor> chunks = record.chunks;
+  for (std::size_t index = 0; index < record.chunk_counts.size(); ++index) {
+    const auto has_piece = [&](const input::ChunkDescriptor& chunk) { return chunk_ids.contains(chunk.id); };
+    if (std::ranges::any_of(chunks.first(record.chunk_counts[index]), has_piece)) task_indices.push_back(index);
+    chunks = chunks.subspan(record.chunk_counts[index]);
+  }
+  return task_indices;
+}
+
+struct SharingReport {
+  bool is_shared = false;
+
+  static auto get_fields(auto& self) { return std::tie(self.is_shared); }
+};
+
+}  // namespace
+
+struct SetBuilder::DirectoryReport {
+  std::vector<RecordSummary> records{};
+  std::uint64_t probe_id = 0;
+  bool has_started = false;
+
+  static auto get_fields(auto& self) { return std::tie(self.records, self.probe_id, self.has_started); }
+};
+
+SetBuilder::SetBuilder(input::DataSetState& state, input::SetDefinition definition, std::span<const Task> tasks,
+                       std::function<void(DataSetWriter&)> write_task, DataSetOptions options,
+                       std::shared_ptr<TaskLog> log)
+    : state_(state),
+      definition_(std::move(definition)),
+      tasks_(tasks.begin(), tasks.end()),
+      write_task_(std::move(write_task)),
+      options_(std::move(options)),
+      log_(std::move(log)),
+      runner_(tasks_, options_, std::bind_front(&SetBuilder::run_task, this), *log_, true) {}
+
+std::vector<std::byte> SetBuilder::run_task(const TaskContext& context) {
+  std::unique_lock lock(mutex_);
+  input::ChunkBuilder& builder =
+      chunk_builders_.try_emplace(context.thread_index, definition_.partition_count).first->second;
+  lock.unlock();
+  TaskWriter writer(context, definition_.step_count, definition_.partition_count, builder, sender_.value());
+  write_task_(writer);
+  return encode_fields(writer.finish_task());
+}
+
+// The first failure of a host's own disk starts a recovery, in which the job can move the host's ranks.
+void SetBuilder::run_disk_check(const StageContext& context, const std::function<void()>& check) {
+  try {
+    check();
+  } catch (const Error& error) {
+    context.rounds.announce_failure(error.status());
+  } catch (const std::runtime_error& error) {
+    const detail::LoopState& state = detail::get_loop_state(context.get_communicator());
+    if (!has_started_ || disk_failure_signal_ || is_shared_ || state.is_subgroup || context.layout->leaders.size() == 1)
+      throw;
+    disk_failure_signal_.emplace(state.reporter, LoopSignal::kDiskFailure);
+    print_diagnostic(fmt::format("warning: {}", error.what()));
+    throw RecoveryRequest(error.what());
+  }
+}
+
+void SetBuilder::check_transfers(const StageContext& context) {
+  if (const Status status = sender_ ? sender_->get_status() : Status(); !status.ok())
+    context.rounds.announce_failure(status);
+  const std::shared_ptr<input::FragmentStore> store = state_.get_files()->find_store();
+  if (store) run_disk_check(context, [&] { store->poll(); });
+}
+
+template <typename Result>
+std::optional<Result> SetBuilder::poll_job(const StageContext& context, std::future<Result>& result) {
+  std::optional<Result> value;
+  run_disk_check(context, [&] {
+    value =
+        input::poll_job(state_.get_worker(context.layout->own_host.resources), result, context.rounds.get_interval());
+  });
+  return value;
+}
+
+// Collective: each leader runs `job` on its directory.
+template <typename Job>
+auto SetBuilder::gather_job_results(const StageContext& context, Job job) {
+  using Result = std::invoke_result_t<Job&, const storage::Directory&>;
+  std::future<Result> result;
+  if (context.layout->is_leader)
+    result = state_.get_worker(context.layout->own_host.resources).submit_job(std::move(job));
+  return context.gather_reports<Result>([&] { return poll_job(context, result); });
+}
+
+std::shared_ptr<const input::SetRecord> SetBuilder::find_record(const StageContext& context,
+                                                                std::span<const DirectoryReport> reports,
+                                                                std::span<const input::SetRecord> own_records,
+                                                                bool is_new) const {
+  std::vector<std::vector<RecordSummary>> summaries;
+  for (const DirectoryReport& report : reports) summaries.push_back(report.records);
+  const std::string path = options_.directory;
+  std::shared_ptr<const input::SetRecord> record =
+      select_record(context, path, summaries, own_records,
+                    [this](const RecordSummary& summary) { return summary.key == state_.get_options().key; });
+  // A host that joins later with an old directory keeps that set beside this one.
+  for (std::size_t host = 0; host < summaries.size() && is_new && !record && !options_.replaces_other_set; ++host) {
+    if (summaries[host].empty()) continue;
+    throw input::AgreedError(
+        StatusCode::kInvalidArgument,
+        input::describe_different_sets(describe_location(*context.layout, path, host),
+                                       summaries[host].front().list_settings(), definition_.list_settings()));
+  }
+  return record;
+}
+
+bool SetBuilder::adopt_record(const input::SetRecord& record) {
+  auto chunk = record.chunks.begin();
+  bool is_equal = true;
+  for (std::size_t index = 0; index < tasks_.size(); ++index) {
+    const TaskOutput output{{chunk, chunk + record.chunk_counts[index]}, record.summaries[index]};
+    chunk += record.chunk_counts[index];
+    is_equal = log_->record_outcome({.task_index = index, .result = encode_fields(output)}, 0) && is_equal;
+  }
+  is_committed_ = true;
+  return is_equal;
+}
+
+bool SetBuilder::open_directories(const StageContext& context) {
+  const input::HostLayout& layout = *context.layout;
+  const std::uint64_t key = state_.get_options().key;
+  const auto records = std::make_shared<std::vector<input::SetRecord>>();
+  const bool is_durable = options_.is_durable;
+  const std::vector<DirectoryReport> reports = gather_job_results(
+      context, [records, key, is_durable, needs_probe = layout.own_index == 0 && layout.leaders.size() > 1,
+                has_started = has_started_](const storage::Directory& directory) {
+        if (is_durable) *records = input::read_set_records(directory);
+        return DirectoryReport{summarize_records(*records), needs_probe ? create_probe(directory, key, is_durable) : 0,
+                               has_started};
+      });
+  const bool has_started = std::ranges::any_of(reports, &DirectoryReport::has_started);
+  const bool is_new = !has_started && log_->is_empty();
+  const std::shared_ptr<const input::SetRecord> record = find_record(context, reports, *records, is_new);
+  if (record && !adopt_record(*record)) {
+    throw input::AgreedError(StatusCode::kMismatch,
+                             input::describe_different_sets(options_.directory.native(), {}, {}));
+  }
+  const std::string probe_name = format_probe_name(key, reports.front().probe_id);
+  std::vector<std::uint64_t> replaced_keys;
+  for (const RecordSummary& summary : reports[layout.own_index].records) {
+    if (options_.replaces_other_set && summary.key != key) replaced_keys.push_back(summary.key);
+  }
+  const std::vector<SharingReport> sharing_reports = gather_job_results(
+      context, [probe_name, replaced_keys, must_clean = is_new && !record, is_only_host = layout.leaders.size() == 1,
+                is_only_machine = layout.own_host.job_machine_count == 1](const storage::Directory& directory) {
+        for (const std::uint64_t replaced_key : replaced_keys) input::remove_set_files(directory, replaced_key);
+        if (must_clean) input::remove_uncommitted_files(directory, probe_name);
+        if (!is_only_host) return SharingReport{directory.read_status(probe_name).has_value()};
+        if (is_only_machine) return SharingReport();
+        directory.create();
+        return SharingReport{directory.is_on_network_file_system()};
+      });
+  is_shared_ = std::ranges::all_of(sharing_reports, &SharingReport::is_shared);
+  if (layout.is_leader && layout.own_index == 0 && reports.front().probe_id != 0) {
+    state_.get_worker(layout.own_host.resources).submit_job([probe_name](const storage::Directory& directory) {
+      directory.remove_file(probe_name);
+    });
+  }
+  return has_started;
+}
+
+void SetBuilder::open_store(const input::HostLayout& layout) {
+  input::StoreOptions options = state_.make_store_options(layout.own_host.resources);
+  // Other machines see a file's bytes on a shared file system only after that.
+  options.must_synchronise = options.must_synchronise || (is_shared_ && layout.own_host.job_machine_count > 1);
+  state_.get_files()->open_store(options);
+  if (!sender_) sender_.emplace(state_.get_files(), state_.get_remote());
+}
+
+std::size_t SetBuilder::count_required_copies(const input::HostLayout& layout) const {
+  const detail::HostDescription& host = layout.own_host;
+  const int machine_count = host.resources.has_absent_hosts
+                                ? host.job_machine_count
+                                : std::min(host.job_machine_count, static_cast<int>(layout.leaders.size()));
+  return std::min({options_.copy_count, machine_count, layout.rank_count});
+}
+
+std::shared_ptr<const input::SetRecord> SetBuilder::make_record(const input::HostLayout& layout) const {
+  if (!log_->has_all_results()) return nullptr;
+  input::SetRecord record{definition_, count_required_copies(layout)};
+  for (const TaskEntry& entry : log_->get_entries()) {
+    auto output = input::HostRounds::decode_message<TaskOutput>(entry.result);
+    record.chunks.insert(record.chunks.end(), output.chunks.begin(), output.chunks.end());
+    record.chunk_counts.push_back(static_cast<std::uint32_t>(output.chunks.size()));
+    record.summaries.push_back(std::move(output.summary));
+  }
+  return std::make_shared<const input::SetRecord>(std::move(record));
+}
+
+void SetBuilder::locate_copies(const StageContext& context) {
+  const input::HostLayout& layout = *context.layout;
+  record_ = make_record(layout);
+  std::future<input::CopyReport> result;
+  if (layout.is_leader) result = state_.start_inspection(layout.own_host.resources, record_);
+  std::vector<input::HostCopies> copies;
+  for (const input::CopyReport& report : context.gather_reports<input::CopyReport>([&] {
+         std::optional<input::CopyReport> own = poll_job(context, result);
+         if (own) own->server = server_;
+         return own;
+       })) {
+    copies.push_back(report.get_copies());
+  }
+  missing_ = input::plan_copies(layout, copies, definition_.partition_count,
+                                is_shared_ ? 1 : count_required_copies(layout), !is_committed_);
+  for (std::size_t host = 0; host < copies.size(); ++host) {
+    missing_[host] = input::subtract_partitions(missing_[host], copies[host].complete);
+  }
+  std::vector<input::PartitionSet> targets = missing_;
+  if (is_shared_) {
+    targets.assign(copies.size(), {});
+    for (const input::PartitionSet& partitions : missing_) targets[layout.own_index].insert(partitions);
+  }
+  state_.get_remote()->set_placement(context.layout, std::move(copies), definition_.partition_count);
+  if (sender_) sender_->set_targets(context.layout, std::move(targets));
+}
+
+void SetBuilder::run_missing_tasks(const StageContext& context) {
+  has_started_ = true;
+  runner_.run_tasks(context, [&] { check_transfers(context); });
+  chunk_builders_.clear();
+  // The inspection flushes each store, but on a shared file system another host's inspection may precede that.
+  std::future<bool> flush;
+  context.gather_reports<bool>([&]() -> std::optional<bool> {
+    check_transfers(context);
+    if (!sender_.value().wait_until_idle(context.rounds.get_interval())) return std::nullopt;
+    if (!is_shared_) return true;
+    if (!flush.valid()) {
+      flush = state_.get_worker(context.layout->own_host.resources)
+                  .submit_job([store = state_.get_files()->find_store()](const storage::Directory& /*directory*/) {
+                    store->flush({});
+                    return true;
+                  });
+    }
+    return poll_job(context, flush);
+  });
+}
+
+bool SetBuilder::has_all_copies() const {
+  return std::ranges::all_of(missing_,
+                             [](const input::PartitionSet& partitions) { return partitions.get_ranges().empty(); });
+}
+
+void SetBuilder::fetch_missing_pieces(const StageContext& context) {
+  has_started_ = true;
+  const auto fetch_pieces = [files = state_.get_files(), remote = state_.get_remote(), record = record_,
+                             placement = state_.get_remote()->get_placement(), store = state_.get_files()->find_store(),
+                             partitions =
+                                 missing_[context.layout->own_index]](const storage::Directory& /*directory*/) {
+    const std::vector<input::ChunkRange> lost = input::copy_pieces(
+        *remote, placement, *store, files->get_catalog()->list_missing_pieces(record->chunks, partitions), true);
+    store->flush({});
+    return list_tasks(*record, lost);
+  };
+  for (const std::vector<std::uint64_t>& task_indices : gather_job_results(context, fetch_pieces)) {
+    for (const std::uint64_t index : task_indices) log_->revoke_task(index, TaskState::kLost);
+  }
+}
+
+void SetBuilder::wait_for_machines(const StageContext& context) {
+  const input::HostLayout& layout = *context.layout;
+  const bool is_subgroup = detail::get_loop_state(context.get_communicator()).is_subgroup;
+  // A subgroup cannot gain a machine, although its job has more.
+  const std::size_t copy_count =
+      is_subgroup ? std::min(options_.copy_count, layout.own_host.job_machine_count) : count_required_copies(layout);
+  if (is_shared_ || is_committed_ || !options_.is_durable || layout.leaders.size() >= copy_count) return;
+  const std::string description = fmt::format(
+      "the data set in {} needs copies on {} machines, but its ranks run on {}; use more, or a lower copy_count",
+      options_.directory.native(), copy_count, layout.leaders.size());
+  // Only a recovery brings a further host.
+  while (true) {
+    if (layout.is_leader) {
+      context.rounds.set_wait(description);
+      is_subgroup ? context.rounds.announce_failure({StatusCode::kInvalidArgument, description})
+                  : context.rounds.limit_wait(wait_deadline_);
+    }
+    context.rounds.exchange_messages({});
+    std::this_thread::sleep_for(context.rounds.get_interval());
+  }
+}
+
+void SetBuilder::commit_set(const StageContext& context) {
+  is_committed_ = true;
+  if (!options_.is_durable) return;
+  const bool is_writer = !is_shared_ || context.layout->own_index == 0;
+  gather_job_results(
+      context, [record = record_, key = state_.get_options().key, is_writer](const storage::Directory& directory) {
+        if (is_writer) {
+          synchronise_index_files(directory, key);
+          input::publish_set_record(directory, *record);
+        }
+        return true;
+      });
+}
+
+std::shared_ptr<const input::SetRecord> SetBuilder::build_set(const StageContext& context) {
+  const input::HostLayout& layout = *context.layout;
+  state_.get_remote()->outdate_placement();
+  log_->synchronize(context.get_communicator());
+  bool has_running_tasks = open_directories(context);
+  if (layout.is_leader) {
+    open_store(layout);
+    server_ = input::get_host_network(context.get_communicator())->serve_set(state_, layout);
+  }
+  locate_copies(context);
+  for (int repair_count = 0;; ++repair_count) {
+    if (std::exchange(has_running_tasks, false) || log_->needs_any_task() || !record_) {
+      run_missing_tasks(context);
+      locate_copies(context);
+    }
+    if (has_all_copies()) break;
+    if (repair_count == kMaxRepairCount) {
+      throw input::AgreedError(StatusCode::kInvalidArgument,
+                               fmt::format("the files of the stage \"{}\" keep disappearing", options_.stage));
+    }
+    fetch_missing_pieces(context);
+    locate_copies(context);
+  }
+  wait_for_machines(context);
+  commit_set(context);
+  return record_;
+}
+
+void SetBuilder::finish_stage(const input::SetRecord& record) {
+  if (options_.is_recomputable) adopt_record(record);
+  has_started_ = false;
+  record_.reset();
+  sender_.reset();
+  state_.get_files()->close_store();
+}
+
+}  // namespace rankscan::stage

@@ -1,0 +1,81 @@
+// Writes a data set. Tasks send their chunks without any guarantee. One check then decides the rest: each host compares
+// its index files with the chunks in the task log, and fetches what it lacks. A task whose pieces no host has runs
+// again. The same check completes a set after a failure, after a resume, and after the loss of a recomputable set's
+// cells.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "stage/record_search.hpp"
+#include "stage/task_runner.hpp"
+#include "stage/task_writer.hpp"
+
+namespace rankscan::stage {
+
+// It lasts through the attempts of a stage, and as long as a recomputable set does.
+class SetBuilder {
+ public:
+  // `state` must outlive it.
+  SetBuilder(input::DataSetState& state, input::SetDefinition definition, std::span<const Task> tasks,
+             std::function<void(DataSetWriter&)> write_task, DataSetOptions options, std::shared_ptr<TaskLog> log);
+
+  // Collective. Returns the record once it is committed.
+  std::shared_ptr<const input::SetRecord> build_set(const StageContext& context);
+  // After the stage has returned. A restarted rank has no other source for its log.
+  void finish_stage(const input::SetRecord& record);
+  [[nodiscard]] bool has_uncommitted_files() const noexcept { return !is_committed_ && !missing_.empty(); }
+
+ private:
+  struct DirectoryReport;
+
+  template <typename Result>
+  std::optional<Result> poll_job(const StageContext& context, std::future<Result>& result);
+  template <typename Job>
+  auto gather_job_results(const StageContext& context, Job job);
+  void run_disk_check(const StageContext& context, const std::function<void()>& check);
+  void check_transfers(const StageContext& context);
+
+  // Returns true if any host has started a task.
+  bool open_directories(const StageContext& context);
+  std::shared_ptr<const input::SetRecord> find_record(const StageContext& context,
+                                                      std::span<const DirectoryReport> reports,
+                                                      std::span<const input::SetRecord> own_records, bool is_new) const;
+  // Returns false if the log has another result for a task.
+  bool adopt_record(const input::SetRecord& record);
+  void open_store(const input::HostLayout& layout);
+  void locate_copies(const StageContext& context);
+  void run_missing_tasks(const StageContext& context);
+  [[nodiscard]] bool has_all_copies() const;
+  void fetch_missing_pieces(const StageContext& context);
+  void wait_for_machines(const StageContext& context);
+  void commit_set(const StageContext& context);
+
+  [[nodiscard]] std::size_t count_required_copies(const input::HostLayout& layout) const;
+  [[nodiscard]] std::shared_ptr<const input::SetRecord> make_record(const input::HostLayout& layout) const;
+  std::vector<std::byte> run_task(const TaskContext& context);
+
+  input::DataSetState& state_;
+  input::SetDefinition definition_;
+  std::vector<Task> tasks_;
+  std::function<void(DataSetWriter&)> write_task_;
+  DataSetOptions options_;
+  std::shared_ptr<TaskLog> log_;
+
+  std::shared_ptr<const input::SetRecord> record_;  // Of the latest inspection, if the log then had all results.
+  std::vector<input::PartitionSet> missing_;        // By host: what it should have, and did not have completely.
+  input::ServerAddress server_;
+  bool is_shared_ = false;     // All hosts use one directory, which needs no further copy.
+  bool is_committed_ = false;  // Some directory may have the record.
+  bool has_started_ = false;   // This process has been given tasks.
+  std::optional<Nanoseconds> wait_deadline_;
+  std::optional<ScopedLoopSignal> disk_failure_signal_;
+
+  // The tasks use these three.
+  std::mutex mutex_;
+  std::map<std::size_t, input::ChunkBuilder> chunk_builders_;  // By thread.
+  std::optional<ChunkSender> sender_;
+  TaskRunner runner_;
+};
+
+}  // namespace rankscan::stage

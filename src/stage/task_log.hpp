@@ -1,0 +1,94 @@
+// The outcomes of a stage's tasks. Every rank has them, and applies the same changes in the same rounds.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <tuple>
+#include <vector>
+
+#include "rankscan/communicator.hpp"
+
+namespace rankscan::stage {
+
+struct TaskOutcome {
+  std::uint64_t task_index = 0;
+  StatusCode code = StatusCode::kOk;
+  std::string message{};
+  std::vector<std::byte> result{};
+
+  static auto get_fields(auto& self) { return std::tie(self.task_index, self.code, self.message, self.result); }
+};
+
+// A lost task must run again, and keeps its result for the comparison.
+enum class TaskState : std::uint8_t { kPending, kFinished, kLost };
+
+struct TaskEntry {
+  TaskState state = TaskState::kPending;
+  std::uint64_t process_id = 0;  // Of the leader that has run it.
+  std::vector<std::byte> result{};
+
+  static auto get_fields(auto& self) { return std::tie(self.state, self.process_id, self.result); }
+};
+
+class TaskLog {
+ public:
+  explicit TaskLog(std::size_t task_count = 0) : entries_(task_count) {}
+
+  // Collective: after a recovery, gives all ranks the latest log of any. The changes of an epoch must follow it.
+  void synchronize(Communicator& communicator);
+
+  // The first outcome of a task counts. Returns false if an earlier one has another result.
+  [[nodiscard]] bool record_outcome(TaskOutcome outcome, std::uint64_t process_id);
+  // The task must run again. `state` is not kFinished.
+  void revoke_task(std::size_t task_index, TaskState state);
+
+  [[nodiscard]] const std::vector<TaskEntry>& get_entries() const noexcept { return entries_; }
+  [[nodiscard]] bool is_empty() const noexcept { return version_.change_count == 0; }
+  [[nodiscard]] bool has_all_results() const;
+  // The failure with the lowest index. Its code is kOk if there is none.
+  [[nodiscard]] const TaskOutcome& get_failure() const noexcept { return failure_; }
+  // The index of that failure, or the task count. Later tasks do not affect the stage's outcome.
+  [[nodiscard]] std::size_t get_end_index() const noexcept;
+  [[nodiscard]] bool needs_task(std::size_t task_index) const noexcept {
+    return task_index < get_end_index() && entries_[task_index].state != TaskState::kFinished;
+  }
+  [[nodiscard]] bool needs_any_task() const;
+
+  static auto get_fields(auto& self) { return std::tie(self.version_, self.entries_, self.failure_); }
+
+ private:
+  struct Version {
+    std::uint64_t recovery_count = 0;  // Of the latest change.
+    std::uint64_t change_count = 0;
+  };
+
+  void count_change() { version_ = {recovery_count_, version_.change_count + 1}; }
+
+  std::uint64_t recovery_count_ = 0;
+  Version version_;
+  std::vector<TaskEntry> entries_;
+  TaskOutcome failure_;
+};
+
+// One call's log. A program can call a stage again after a recovery, from a mark or from a loop's callback. Such a call
+// continues the log of the earlier one.
+class RetainedTaskLog {
+ public:
+  // Construct it before the stage's first attempt.
+  RetainedTaskLog(Communicator& communicator, std::uint64_t stage_key, std::size_t task_count);
+  RetainedTaskLog(const RetainedTaskLog&) = delete;
+  RetainedTaskLog& operator=(const RetainedTaskLog&) = delete;
+  ~RetainedTaskLog();
+
+  [[nodiscard]] const std::shared_ptr<TaskLog>& get_log() const noexcept { return log_; }
+
+ private:
+  Communicator& communicator_;
+  std::uint64_t stage_key_;
+  std::uint64_t position_hash_;
+  bool is_retained_;
+  std::shared_ptr<TaskLog> log_;
+};
+
+}  // namespace rankscan::stage

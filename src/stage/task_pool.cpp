@@ -1,0 +1,148 @@
+#include "stage/task_pool.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "input/host_thread.hpp"
+#include "loop/exception_status.hpp"
+#include "rankscan/recovery.hpp"
+
+namespace rankscan::stage {
+namespace {
+
+// A task that waits longer in a queue may have an idle host elsewhere.
+constexpr std::chrono::seconds kMaxQueueTime{1};
+// A thread whose tasks are this much longer than the horizon loses little by waiting for a round.
+constexpr int kLongTaskFactor = 4;
+constexpr std::uint64_t kMaxLookaheadCount = std::uint64_t{1} << 16U;
+
+}  // namespace
+
+TaskPool::TaskPool(TaskFunction run_task, std::size_t thread_count, const detail::HostResources& resources)
+    : run_task_(std::move(run_task)), thread_count_(thread_count), resources_(resources) {}
+
+TaskPool::~TaskPool() {
+  cancel_tasks_from(0);
+  std::unique_lock lock(mutex_);
+  is_closing_ = true;
+  lock.unlock();
+  task_added_.notify_all();
+}
+
+std::vector<std::uint64_t> TaskPool::begin_attempt() {
+  const std::scoped_lock lock(mutex_);
+  ++attempt_count_;
+  queue_.clear();
+  returned_tasks_.clear();
+  recovery_request_.reset();
+  std::vector<std::uint64_t> task_indices;
+  for (const auto& [task_index, stop_source] : running_tasks_) task_indices.push_back(task_index);
+  for (const TaskOutcome& outcome : outcomes_) task_indices.push_back(outcome.task_index);
+  return task_indices;
+}
+
+void TaskPool::add_tasks(std::span<const std::size_t> task_indices) {
+  std::unique_lock lock(mutex_);
+  for (const std::size_t task_index : task_indices) queue_.push_back({task_index, Clock::now()});
+  const std::size_t thread_count = std::min(thread_count_, queue_.size() + running_tasks_.size());
+  lock.unlock();
+  while (threads_.size() < thread_count) threads_.emplace_back(&TaskPool::run_thread, this, threads_.size());
+  task_added_.notify_all();
+}
+
+void TaskPool::cancel_tasks_from(std::size_t task_index) {
+  std::vector<std::stop_source> stop_sources;
+  std::unique_lock lock(mutex_);
+  std::erase_if(queue_, [&](const QueuedTask& task) { return task.task_index >= task_index; });
+  for (auto entry = running_tasks_.lower_bound(task_index); entry != running_tasks_.end(); ++entry) {
+    stop_sources.push_back(entry->second);
+  }
+  lock.unlock();
+  for (std::stop_source& stop_source : stop_sources) stop_source.request_stop();
+}
+
+void TaskPool::wait_for_tasks(std::chrono::nanoseconds timeout) {
+  std::unique_lock lock(mutex_);
+  task_ended_.wait_for(lock, timeout,
+                       [this] { return has_new_failure_ || (queue_.empty() && running_tasks_.empty()); });
+  has_new_failure_ = false;
+}
+
+PoolReport TaskPool::make_report(std::optional<std::chrono::nanoseconds> horizon, std::size_t max_bytes) {
+  const std::scoped_lock lock(mutex_);
+  if (recovery_request_) throw RecoveryRequest(*recovery_request_);
+  PoolReport report{.returned_tasks = std::exchange(returned_tasks_, {})};
+  for (std::size_t byte_count = 0; report.outcomes.size() < outcomes_.size() && byte_count < max_bytes;) {
+    const TaskOutcome& outcome = report.outcomes.emplace_back(outcomes_[report.outcomes.size()]);
+    byte_count += sizeof outcome + outcome.message.size() + outcome.result.size();
+  }
+  const bool is_blocked = horizon && !queue_.empty() && Clock::now() - queue_.front().time > kMaxQueueTime &&
+                          running_tasks_.size() == thread_count_;
+  if (is_blocked) {
+    for (const QueuedTask& task : std::exchange(queue_, {})) report.returned_tasks.push_back(task.task_index);
+    mean_duration_.reset();
+  }
+  const std::size_t task_count = queue_.size() + running_tasks_.size();
+  report.busy_count = task_count + outcomes_.size() - report.outcomes.size();
+  report.demand.idle_count = horizon ? thread_count_ - std::min(thread_count_, task_count) : UINT64_MAX;
+  if (horizon && mean_duration_ && *mean_duration_ < kLongTaskFactor * *horizon) {
+    const std::uint64_t queue_length =
+        std::min<std::uint64_t>(thread_count_ * *horizon / *mean_duration_ + 1, kMaxLookaheadCount);
+    report.demand.lookahead_count =
+        queue_length - std::min(queue_length, task_count - std::min(task_count, thread_count_));
+  }
+  return report;
+}
+
+void TaskPool::acknowledge_outcomes(std::size_t count) {
+  const std::scoped_lock lock(mutex_);
+  outcomes_.erase(outcomes_.begin(), outcomes_.begin() + static_cast<std::ptrdiff_t>(count));
+}
+
+void TaskPool::run_thread(std::size_t thread_index) {
+  input::enter_host_thread(resources_);
+  std::unique_lock lock(mutex_);
+  while (true) {
+    task_added_.wait(lock, [this] { return is_closing_ || !queue_.empty(); });
+    if (is_closing_) return;
+    run_next_task(lock, thread_index);
+    if (has_new_failure_ || (queue_.empty() && running_tasks_.empty())) task_ended_.notify_one();
+  }
+}
+
+void TaskPool::run_next_task(std::unique_lock<std::mutex>& lock, std::size_t thread_index) {
+  const std::size_t task_index = queue_.front().task_index;
+  queue_.pop_front();
+  const std::stop_token stop_token = running_tasks_[task_index].get_token();
+  const std::uint64_t attempt_count = attempt_count_;
+  lock.unlock();
+  const Clock::time_point start_time = Clock::now();
+  TaskOutcome outcome{task_index};
+  Status failure;
+  try {
+    outcome.result = run_task_({task_index, thread_index, thread_count_, stop_token});
+  } catch (const RecoveryRequest& request) {
+    failure = {StatusCode::kTimeout, request.what()};
+  } catch (const Error& error) {
+    failure = error.status().ok() ? Status(StatusCode::kInvalidArgument, error.what()) : error.status();
+  } catch (...) {
+    failure = loop::convert_current_exception(StatusCode::kInvalidArgument);
+  }
+  const std::chrono::nanoseconds duration =
+      std::max<std::chrono::nanoseconds>(Clock::now() - start_time, std::chrono::microseconds(1));
+  lock.lock();
+  running_tasks_.erase(task_index);
+  if (stop_token.stop_requested() || failure.is_transient()) {
+    returned_tasks_.push_back(task_index);
+    // The recovery that has begun this attempt may have removed the cause.
+    if (!stop_token.stop_requested() && attempt_count == attempt_count_) recovery_request_ = failure.message();
+  } else {
+    outcome.code = failure.code();
+    outcome.message = failure.message();
+    outcomes_.push_back(std::move(outcome));
+    mean_duration_ = mean_duration_ ? (3 * *mean_duration_ + duration) / 4 : duration;
+  }
+  has_new_failure_ = has_new_failure_ || !failure.ok();
+}
+
+}  // namespace rankscan::stage

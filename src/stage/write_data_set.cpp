@@ -1,0 +1,91 @@
+#include <fmt/core.h>
+
+#include "stage/set_builder.hpp"
+
+namespace rankscan {
+namespace {
+
+input::SetDefinition define_set(const Communicator& communicator, std::span<const Task> tasks,
+                                const DataSetOptions& options) {
+  input::SetDefinition definition{.step_count = options.step_count,
+                                  .partition_count = options.partition_count > 0
+                                                         ? options.partition_count
+                                                         : static_cast<std::uint64_t>(communicator.size()),
+                                  .task_count = tasks.size(),
+                                  .task_name_hash = stage::hash_task_names(tasks),
+                                  .metadata = options.metadata};
+  for (const auto& [name, value] : options.identity) definition.identity.push_back({name, value});
+  return definition;
+}
+
+void check_options(const input::SetDefinition& definition, const DataSetOptions& options) {
+  if (options.directory.empty()) throw std::invalid_argument("the data set's directory is an empty path");
+  if (definition.step_count > input::kMaxStepCount || definition.partition_count > kMaxDataSetPartitionCount) {
+    throw std::invalid_argument(fmt::format("the data set has {} steps and {} partitions; the limits are {} and {}",
+                                            definition.step_count, definition.partition_count, input::kMaxStepCount,
+                                            kMaxDataSetPartitionCount));
+  }
+  if (options.copy_count < 1) {
+    throw std::invalid_argument(
+        fmt::format("the data set's copy_count is {}; expected at least 1", options.copy_count));
+  }
+  if (options.io_timeout < std::chrono::milliseconds(1)) throw std::invalid_argument("io_timeout is less than 1 ms");
+}
+
+}  // namespace
+
+DataSet write_data_set(Communicator& communicator, std::span<const Task> tasks,
+                       const std::function<void(DataSetWriter&)>& write_task, const DataSetOptions& options) {
+  const input::SetDefinition definition = define_set(communicator, tasks, options);
+  const auto format_flag = [](bool is_set) { return is_set ? "set" : "not set"; };
+  const stage::StageDescription description{options.stage,
+                                            definition.list_settings(),
+                                            {{"copy count", std::to_string(options.copy_count)},
+                                             {"is_durable option", format_flag(options.is_durable)},
+                                             {"replaces_other_set option", format_flag(options.replaces_other_set)},
+                                             {"is_recomputable option", format_flag(options.is_recomputable)}},
+                                            options.is_stop_requested};
+  const std::uint64_t stage_key = description.compute_key();
+  // Only a durable set must find its files under another stage name.
+  const std::uint64_t key = options.is_durable ? definition.compute_key() : stage_key;
+  const auto state =
+      std::make_shared<input::DataSetState>(input::SetOptions{{options.directory.empty() ? "." : options.directory},
+                                                              key,
+                                                              key + stage_key,
+                                                              options.is_durable,
+                                                              options.is_recomputable,
+                                                              options.io_timeout},
+                                            input::get_host_network(communicator));
+  const stage::RetainedTaskLog log(communicator, stage_key, tasks.size());
+  auto builder = std::make_shared<stage::SetBuilder>(*state, definition, tasks, write_task, options, log.get_log());
+  bool must_remove_files = false;
+  const auto run_attempt = [&](const stage::StageContext& context) {
+    check_options(definition, options);
+    try {
+      return encode_fields(*builder->build_set(context));
+    } catch (const input::AgreedError&) {
+      // After any other failure, the other hosts may continue with the files of a shared directory.
+      must_remove_files = context.layout->is_leader && builder->has_uncommitted_files();
+      throw;
+    }
+  };
+  std::vector<std::byte> bytes;
+  try {
+    bytes = stage::run_stage_attempts(communicator, description, run_attempt);
+  } catch (const Error&) {
+    builder.reset();
+    if (must_remove_files) state->remove();
+    throw;
+  }
+  auto record = input::HostRounds::decode_message<input::SetRecord>(bytes);
+  builder->finish_stage(record);
+  if (options.is_recomputable) {
+    state->recompute_cells = [builder](input::HostRounds& rounds,
+                                       const std::shared_ptr<const input::HostLayout>& layout) {
+      builder->finish_stage(*builder->build_set({rounds, layout}));
+    };
+  }
+  return stage::adopt_set(communicator, state, std::move(record));
+}
+
+}  // namespace rankscan

@@ -1,0 +1,191 @@
+// A chain of stages on the public API: an optional shuffle, a durable set, and two stages that compare every cell with
+// the expected bytes. Its settings are the environment variables SET_NAME, so that they can differ between hosts.
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstdio>
+#include <cstdlib>
+#include <cstring>
+#include <thread>
+
+#include "rankscan/rankscan.hpp"
+
+namespace {
+
+using rankscan::DataSet;
+using rankscan::TaskLocality;
+using Cell = std::vector<std::byte>;
+
+std::string get_text(const std::string& name, const std::string& default_text = "") {
+  const char* const text = std::getenv(("SET_" + name).c_str());
+  return text != nullptr ? text : default_text;
+}
+
+std::uint64_t get_number(const std::string& name, std::uint64_t default_value) {
+  return std::stoull(get_text(name, std::to_string(default_value)));
+}
+
+const std::filesystem::path kDirectory = get_text("DIRECTORY");
+const std::filesystem::path kControlDirectory = get_text("CONTROL");  // All hosts share it.
+const std::uint64_t kTaskCount = get_number("TASKS", 24);
+const std::uint64_t kPartitionCount = get_number("PARTITIONS", 13);
+const std::uint64_t kMaxRunBytes = get_number("BYTES", 900);
+const std::uint64_t kStepsPerTask = get_number("STEPS", 7);  // A task also appends to the first step of the next one.
+const std::uint64_t kStepCount = kTaskCount * kStepsPerTask + 1;
+
+void append_run(std::uint64_t task, std::uint64_t step, std::uint64_t partition, std::uint64_t salt, Cell& cell) {
+  std::uint64_t word = ((task * 1'000'003 + step) * 1'000'033 + partition + salt) * 0x9E3779B97F4A7C15U;
+  const std::size_t offset = cell.size();
+  const std::size_t byte_count = word % 7 == 0 ? 0 : (word >> 20U) % kMaxRunBytes;
+  cell.resize(offset + byte_count + sizeof word);
+  for (std::size_t index = 0; index < byte_count; index += sizeof word) {
+    word = word * 6364136223846793005U + 1;
+    std::memcpy(&cell[offset + index], &word, sizeof word);
+  }
+  cell.resize(offset + byte_count);
+}
+
+void check_cell(rankscan::DataSetReader& reader, std::uint64_t step, std::uint64_t partition) {
+  Cell expected;
+  const std::uint64_t task = step / kStepsPerTask;
+  if (step % kStepsPerTask == 0 && task > 0) append_run(task - 1, step, partition, 0, expected);
+  if (task < kTaskCount) append_run(task, step, partition, 0, expected);
+  if (!std::ranges::equal(reader.read(step, partition), expected)) {
+    throw std::runtime_error("WRONG cell at step " + std::to_string(step) + " of partition " +
+                             std::to_string(partition));
+  }
+}
+
+// Logs the task's start. From the task SET_GATE_TASK on, the tasks of the stage SET_GATE wait for the file "gate".
+void begin_task(const std::string& stage, const rankscan::TaskContext& context) {
+  const int log = ::open((kControlDirectory / "tasks").c_str(), O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, 0600);
+  ::dprintf(log, "%s %zu host=%s pid=%d\n", stage.c_str(), context.task_index, get_text("HOST", "0").c_str(),
+            ::getpid());
+  ::close(log);
+  std::this_thread::sleep_for(std::chrono::milliseconds(get_number("TASK_MS", 0)));
+  while (stage == get_text("GATE") && context.task_index >= get_number("GATE_TASK", 0) &&
+         !std::filesystem::exists(kControlDirectory / "gate") && !context.stop_token.stop_requested()) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(5));
+  }
+}
+
+std::vector<rankscan::Task> list_tasks(const std::string& prefix, std::uint64_t count) {
+  std::vector<rankscan::Task> tasks(count);
+  for (std::size_t index = 0; index < count; ++index) tasks[index].name = prefix + std::to_string(index);
+  return tasks;
+}
+
+void parse_file(rankscan::DataSetWriter& writer) {
+  const std::uint64_t task = writer.get_context().task_index;
+  begin_task("parse", writer.get_context());
+  if (task >= get_number("FIRST_BAD_TASK", kTaskCount)) {
+    // The lowest bad task fails last.
+    if (task == get_number("FIRST_BAD_TASK", 0)) std::this_thread::sleep_for(std::chrono::milliseconds(300));
+    throw std::runtime_error("bad row in file-" + std::to_string(task));
+  }
+  const std::uint64_t salt = std::filesystem::exists(kControlDirectory / "changed") ? 1 : 0;
+  Cell run;
+  for (std::uint64_t step = task * kStepsPerTask; step <= (task + 1) * kStepsPerTask; ++step) {
+    for (std::uint64_t partition = 0; partition < kPartitionCount; ++partition) {
+      run.clear();
+      append_run(task, step, partition, salt, run);
+      writer.append(step, partition, run);
+    }
+  }
+  writer.set_summary(std::as_bytes(std::span(&task, 1)));
+}
+
+rankscan::DataSetOptions make_options(const std::string& stage) {
+  rankscan::DataSetOptions options;
+  options.stage = stage;
+  options.identity = {{"input", get_text("INPUT", "monday")}};
+  options.directory = kDirectory;
+  options.step_count = kStepCount;
+  options.partition_count = kPartitionCount;
+  options.copy_count = static_cast<int>(get_number("COPIES", 2));
+  options.thread_count = get_number("THREADS", 2);
+  options.replaces_other_set = get_number("REPLACE", 0) != 0;
+  return options;
+}
+
+// With SET_FILE_HOSTS, file i is only on the host i modulo that number.
+TaskLocality locate_file(std::size_t task) {
+  const std::uint64_t host_count = get_number("FILE_HOSTS", 0);
+  return host_count == 0 || task % host_count == get_number("HOST", 0) ? TaskLocality::kAvailable
+                                                                       : TaskLocality::kUnavailable;
+}
+
+DataSet write_set(rankscan::Communicator& job) {
+  rankscan::DataSetOptions options = make_options("parse");
+  options.get_locality = &locate_file;
+  if (get_number("SHUFFLE", 0) == 0) return write_data_set(job, list_tasks("file-", kTaskCount), &parse_file, options);
+  options.directory += "-shuffle";
+  options.copy_count = 1;
+  options.is_durable = false;
+  options.is_recomputable = true;
+  const DataSet shuffle = write_data_set(job, list_tasks("file-", kTaskCount), &parse_file, options);
+  options = make_options("pack");
+  options.get_locality = [&](std::size_t partition) {
+    return shuffle.is_local(partition) ? TaskLocality::kAvailable : TaskLocality::kUnavailable;
+  };
+  const auto pack_partition = [&](rankscan::DataSetWriter& writer) {
+    const rankscan::TaskContext& context = writer.get_context();
+    begin_task("pack", context);
+    rankscan::DataSetReader reader = shuffle.make_reader({.stop_token = context.stop_token});
+    for (std::uint64_t step = 0; step < kStepCount; ++step) {
+      writer.append(step, context.task_index, reader.read(step, context.task_index));
+    }
+  };
+  DataSet set = write_data_set(job, list_tasks("partition-", kPartitionCount), pack_partition, options);
+  shuffle.remove();
+  return set;
+}
+
+void run_stages(rankscan::Communicator& job) {
+  const DataSet set = get_number("OPEN", 0) == 0
+                          ? write_set(job)
+                          : open_data_set(job, kDirectory, {.waits_for_partitions = true}).value();
+  const auto check_partition = [&](const rankscan::TaskContext& context) {
+    begin_task("check", context);
+    rankscan::DataSetReader reader = set.make_reader({.stop_token = context.stop_token});
+    for (std::uint64_t step = 0; step < kStepCount; ++step) check_cell(reader, step, context.task_index);
+    return Cell(context.task_index);
+  };
+  const std::vector<rankscan::TaskResult> results =
+      run_tasks(job, list_tasks("partition-", kPartitionCount), check_partition,
+                {.stage = "check",
+                 .has_local_effects = get_number("LOCAL_EFFECTS", 0) != 0,
+                 .thread_count = get_number("THREADS", 2)});
+  for (std::size_t index = 0; index < kPartitionCount; ++index) {
+    if (results.at(index).summary.size() != index) throw std::runtime_error("WRONG summary");
+  }
+  // Every rank reads, and not only those that run tasks.
+  run_stage(job, {.stage = "sample"}, [&] {
+    rankscan::DataSetReader reader = set.make_reader();
+    const std::uint64_t partition = job.rank() * kPartitionCount / job.size();
+    for (std::uint64_t step = std::min<std::uint64_t>(kStepCount, 200); step-- > 0;)
+      check_cell(reader, step, partition);
+    return Cell();
+  });
+  if (job.rank() == 0) std::printf("fingerprint %016lx\n", set.get_fingerprint());
+}
+
+}  // namespace
+
+int main() try {
+  rankscan::Communicator job = rankscan::Communicator::connect();
+  if (get_number("MARKS", 0) == 0) {
+    run_stages(job);
+  } else {
+    run_with_recovery(job, [&] {
+      restore_mark(job);
+      run_stages(job);
+    }).throw_if_failed();
+  }
+  std::fflush(stdout);
+  job.declare_job_complete();
+} catch (const rankscan::Error& error) {
+  std::printf("failed with %s: %s\n", get_code_name(error.status().code()).data(), error.what());
+  return EXIT_FAILURE;
+}
