@@ -37,6 +37,11 @@ No protocol can tell a restored backup from a reboot. The file therefore contain
 rename and a reboot preserve and a copy does not. The inode number alone is not enough, because file systems reuse it. The device
 number is left out, because it can change at a reboot. A snapshot of a whole block device stays undetectable.
 
+sshfs numbers its files again in each mount and has no birth times, so every file looked like a copy after a reboot. SFTP has one time, in seconds, which sshfs also
+reports as the change time. Where a FUSE file system's change time follows a modification time that the launcher has set, that time is now the identity, and a random
+token in the lock file is that file's. `cp` is still recognised, and so is `cp -p` of a state file from an earlier second. `cp -a` of the directory is not: nothing that sshfs shows differs.
+Treating all FUSE file systems so was rejected, because bindfs and others have real inode numbers and change times.
+
 ## A write that fails
 
 Voting on with a newer state in memory and an older one on disk is the same as restoring a backup at the next reboot. So a

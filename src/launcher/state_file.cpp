@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "base/duration.hpp"
+#include "launcher/file_identity.hpp"
 #include "launcher/signal_source.hpp"
 #include "system/clock.hpp"
 #include "system/diagnostic.hpp"
@@ -40,14 +41,6 @@ struct FileHeader {
   std::uint64_t checksum = 0;  // Of the rest of the file, with `version` as the seed.
 };
 
-// A rename and a reboot preserve it, and a copy does not.
-struct FileIdentity {
-  std::uint64_t inode = 0;
-  std::int64_t birth_time_ns = 0;  // 0 if the file system has none.
-
-  bool operator==(const FileIdentity&) const = default;
-};
-
 struct StoredState {
   FileIdentity identity;
   FileIdentity lock_identity;  // If the lock file was deleted, the writer may still be running.
@@ -55,12 +48,6 @@ struct StoredState {
 
   static auto get_fields(auto& self) { return std::tie(self.identity, self.lock_identity, self.state); }
 };
-
-int check_result(file_io::Result result, std::string_view operation, const fs::path& path) {
-  if (result >= 0) return static_cast<int>(result);
-  throw std::system_error(static_cast<int>(-result), std::generic_category(),
-                          fmt::format("cannot {} '{}'", operation, path.string()));
-}
 
 // If `directory` is given, it is the parent of `path`.
 FileDescriptor open_file(const fs::path& path, int flags, int directory = AT_FDCWD) {
@@ -94,23 +81,6 @@ void check_directory_responds(const fs::path& directory, Nanoseconds timeout_ns)
                                    : fmt::format("for {} (--recover-timeout)", format_duration(timeout_ns));
   throw Error(StatusCode::kUnavailable,
               fmt::format("the state directory '{}' has blocked {}", directory.string(), duration));
-}
-
-FileIdentity read_identity(const FileDescriptor& file, const fs::path& path) {
-  struct statx status {};
-  if (::statx(file.get(), "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &status) != 0)
-    check_result(-errno, "examine", path);
-  const bool has_birth_time = (status.stx_mask & STATX_BTIME) != 0;
-  return {status.stx_ino, has_birth_time ? status.stx_btime.tv_sec * 1'000'000'000 + status.stx_btime.tv_nsec : 0};
-}
-
-// A backup of hard links preserves the identity of a state file that has since been replaced. It shares the lock file,
-// which holds the birth time of the latest state file. After a crash that time can be an earlier one, or absent.
-bool is_superseded(const FileIdentity& identity, const FileDescriptor& lock) {
-  std::array<std::int64_t, 1> latest_birth_time_ns{};
-  return file_io::read_at(lock.get(), 0, std::as_writable_bytes(std::span(latest_birth_time_ns))) ==
-             sizeof latest_birth_time_ns &&
-         identity.birth_time_ns < latest_birth_time_ns[0];
 }
 
 // A keyed hash, which reveals nothing about the key.
@@ -281,14 +251,15 @@ protocol::DurableState StateFile::load_state() const {
     return {};
   }
   const bool is_copy =
-      stored->identity != read_identity(open_file(path_, O_RDONLY), path_) || is_superseded(stored->identity, lock_);
+      !has_identity(open_file(path_, O_RDONLY), stored->identity, path_) || is_superseded(stored->identity, lock_);
   if (is_copy) {
     print_diagnostic(
         fmt::format("warning: the state file '{}' is a copy, so this host has no vote until a majority of "
                     "the job's hosts admits it",
                     path_.string()));
   }
-  if (is_copy || !lock_.is_open() || stored->lock_identity != read_identity(lock_, path_)) stored->state.revoke_votes();
+  if (is_copy || !lock_.is_open() || stored->lock_identity != read_lock_identity(lock_, stored->identity, path_))
+    stored->state.revoke_votes();
   return std::move(stored->state);
 }
 
@@ -308,8 +279,8 @@ void StateFile::replace_file(Bytes encoded_state) const {
   const int directory = directory_.get();
   ::unlinkat(directory, temporary_path.filename().c_str(), 0);
   const FileDescriptor file = open_file(temporary_path, O_WRONLY | O_CREAT | O_EXCL, directory);
-  const FileIdentity identity = read_identity(file, temporary_path);
-  std::vector<std::byte> body = encode_fields(std::array{identity, read_identity(lock_, path_)});
+  const FileIdentity identity = assign_identity(file, temporary_path);
+  std::vector<std::byte> body = encode_fields(std::array{identity, read_lock_identity(lock_, identity, path_)});
   body.insert(body.end(), encoded_state.begin(), encoded_state.end());
   std::vector<std::byte> contents =
       encode_fields(FileHeader{.checksum = XXH3_64bits_withSeed(body.data(), body.size(), kFormatVersion)});
@@ -318,12 +289,12 @@ void StateFile::replace_file(Bytes encoded_state) const {
     remaining = remaining.subspan(check_result(file_io::write_next(file.get(), remaining), "write", temporary_path));
   }
   check_result(file_io::sync_file(file.get()), "synchronize", temporary_path);
+  restore_identity(file, identity);
   if (::renameat(directory, temporary_path.filename().c_str(), directory, path_.filename().c_str()) != 0) {
     check_result(-errno, "replace", path_);
   }
   check_result(file_io::sync_file(directory), "synchronize", path_.parent_path());
-  // The state is stored even if this write fails. See is_superseded.
-  std::ignore = file_io::write_at(lock_.get(), 0, std::as_bytes(std::span(&identity.birth_time_ns, 1)));
+  record_latest_identity(lock_, identity);
 }
 
 bool StateFile::remove_file() const {

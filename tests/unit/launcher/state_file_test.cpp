@@ -2,6 +2,10 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
+#include <linux/magic.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <sys/vfs.h>
 #include <xxhash.h>
 
 #include <fstream>
@@ -9,6 +13,29 @@
 
 #include "harness/subprocess.hpp"
 #include "transport/keys.hpp"
+
+namespace {
+
+// While it is positive, all files have the attributes that sshfs reports, with other inode numbers for each value.
+thread_local int sshfs_mount_number = 0;
+
+}  // namespace
+
+extern "C" int statx(int dirfd, const char* path, int flags, unsigned mask, struct statx* buf) noexcept {
+  const auto result = static_cast<int>(::syscall(SYS_statx, dirfd, path, flags, mask, buf));
+  if (result != 0 || sshfs_mount_number == 0) return result;
+  buf->stx_mask &= ~STATX_BTIME;
+  buf->stx_ino += sshfs_mount_number;
+  buf->stx_mtime.tv_nsec = 0;
+  buf->stx_ctime = buf->stx_mtime;
+  return 0;
+}
+
+extern "C" int fstatfs(int fildes, struct statfs* buf) noexcept {
+  const auto result = static_cast<int>(::syscall(SYS_fstatfs, fildes, buf));
+  if (result == 0 && sshfs_mount_number > 0) buf->f_type = FUSE_SUPER_MAGIC;
+  return result;
+}
 
 namespace rankscan::launcher {
 namespace {
@@ -103,6 +130,46 @@ TEST_F(StateFileTest, TheNextLauncherLoadsTheLatestState) {
   EXPECT_EQ(encode_fields(open_file().load_state()), encode_state(42));
   EXPECT_EQ(fs::status(directory).permissions(), fs::perms::owner_all);
   EXPECT_EQ(fs::status(open_file().get_path()).permissions(), fs::perms::owner_read | fs::perms::owner_write);
+}
+
+class StateFileOnSshfs : public StateFileTest {
+ protected:
+  void SetUp() override {
+    sshfs_mount_number = 1;
+    ASSERT_TRUE(open_file().store_state(encode_state(42)));
+    path = open_file().get_path();
+  }
+  void TearDown() override { sshfs_mount_number = 0; }
+
+  [[nodiscard]] bool has_vote_in_next_mount() const {
+    ++sshfs_mount_number;
+    const protocol::DurableState state = open_file().load_state();
+    EXPECT_EQ(state.job_id, 42U);
+    return !state.incarnations.empty();
+  }
+
+  fs::path path;
+};
+
+TEST_F(StateFileOnSshfs, KeepsItsVotesInEachMountUntilItsLockIsDeleted) {
+  EXPECT_TRUE(has_vote_in_next_mount());
+  EXPECT_TRUE(has_vote_in_next_mount());
+  fs::remove(fs::path(path).replace_extension("lock"));
+  EXPECT_FALSE(has_vote_in_next_mount());
+}
+
+TEST_F(StateFileOnSshfs, ACopyHasNoVotes) {
+  fs::copy_file(path, directory / "backup");
+  fs::rename(directory / "backup", path);
+  EXPECT_FALSE(has_vote_in_next_mount());
+}
+
+TEST_F(StateFileOnSshfs, ASupersededFileWithItsOwnTimeHasNoVotes) {
+  fs::create_hard_link(path, directory / "backup");
+  std::this_thread::sleep_for(std::chrono::milliseconds(1100));
+  ASSERT_TRUE(open_file().store_state(encode_state(43)));
+  fs::rename(directory / "backup", path);
+  EXPECT_FALSE(has_vote_in_next_mount());
 }
 
 // If this fails, increase kFormatVersion and store a file of the new version.
