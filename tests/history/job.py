@@ -88,8 +88,11 @@ class Job:
     def terminate(self) -> None:
         self._launcher.terminate()
 
+    def get_process(self) -> Process:
+        return Process(self._launcher.pid, os.getpid())
+
     def list_agents(self) -> list[Process]:
-        children = Process(self._launcher.pid, os.getpid()).list_children() if self.is_running() else []
+        children = self.get_process().list_children() if self.is_running() else []
         return [child for child in children if read_process_file(child.pid, "comm") == "rankscan-agent\n"]
 
     def list_ranks(self) -> list[Process]:

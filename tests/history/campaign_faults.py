@@ -1,0 +1,147 @@
+"""The faults of the replay campaign. Each leaves a majority of the hosts, and a copy of all input."""
+
+import random
+import shutil
+import signal
+import time
+
+from campaign_job import DISK_NAMES, CampaignJob
+from job import Process, wait_until
+
+FAULTS = ("kill-rank kill-agent kill-launcher reboot replace replace power-loss old-disk pause-host pause-rank "
+          "pause-agent partition one-way drain stop-all kill-all").split()
+# These hit the job's end, and no host starts afterwards: it could miss the job, and begin another.
+FINAL_FAULTS = "destroy destroy destroy-silently crash drain kill-rank kill-agent pause-host partition".split()
+DURATIONS_S = (0.2, 1.5, 2, 2.3, 3, 5)
+MAX_FINAL_DURATION_S = 3  # The others wait 5 s for a voter that has not received the outcome.
+EXIT_TIMEOUT_S = 40
+MACHINE_WITHOUT_INPUT = 1  # After its replacement.
+
+
+class FaultDriver:
+    def __init__(self, job: CampaignJob, generator: random.Random) -> None:
+        self._job = job
+        self._random = generator
+
+    def is_job_ending(self) -> bool:
+        return self._job.has_ended() or self._job.has_result()
+
+    def inject_fault(self) -> None:
+        job = self._job
+        machine, fault = self._random.choice(job.machines), self._random.choice(FAULTS)
+        duration_s = self._random.choice(DURATIONS_S)
+        job.record_event(f"{fault} {machine} {duration_s}")
+        if fault.endswith("-all"):
+            self._restart_job(fault)
+        elif not self._disturb_machine(fault, machine, duration_s):
+            self._restart_machine(fault, machine, duration_s)
+        time.sleep(self._random.uniform(0, 1.5))
+        for other, exit_status in enumerate(job.get_exit_statuses()):
+            if exit_status == 143 and not self.is_job_ending():
+                job.start_machine(other)
+
+    def inject_final_fault(self) -> None:
+        """Hits the last checkpoint, the commit, the work after it, or the agreement on the outcome."""
+        job = self._job
+        triggers = {"last steps": lambda: (progress := job.read_progress())[0] == "steps" and progress[1] > 0.9,
+                    "commit": job.has_commit_record, "result": job.has_result}
+        trigger = self._random.choice(sorted(triggers))
+        wait_until(lambda: triggers[trigger]() or (trigger == "last steps" and job.has_commit_record())
+                   or job.has_ended(), 70)
+        time.sleep(self._random.choice([0, self._random.uniform(0, 0.02), self._random.uniform(0, 0.3)]))
+        machine, fault = self._random.choice(job.machines), self._random.choice(FINAL_FAULTS)
+        duration_s = min(self._random.choice(DURATIONS_S), MAX_FINAL_DURATION_S)
+        if job.has_ended() or not all(launcher.is_running() for launcher in job.launchers.values()):
+            return
+        job.record_event(f"at {trigger}: {fault} {machine} {duration_s}")
+        if self._disturb_machine(fault, machine, duration_s):
+            return
+        self._end_launcher(fault, machine)
+        if fault.startswith("destroy"):
+            job.erase_disk(machine)
+
+    def _list_processes(self, machine: int, role: str) -> list[Process]:
+        launcher = self._job.launchers[machine]
+        if role == "host":
+            return [launcher.get_process(), *launcher.list_agents(), *launcher.list_ranks()]
+        return launcher.list_agents() if role == "agent" else launcher.list_ranks()[-1:]
+
+    def _cut_off_machines(self, machines: list[int], is_one_way: bool = False) -> None:
+        others = [machine for machine in self._job.machines if machine not in machines]
+        self._job.network.block_links(machines, others)
+        if not is_one_way:
+            self._job.network.block_links(others, machines)
+
+    def _disturb_machine(self, fault: str, machine: int, duration_s: float) -> bool:
+        """Returns False if `fault` ends a launcher."""
+        verb, _, role = fault.partition("-")
+        if fault in ("kill-rank", "kill-agent"):
+            for process in self._list_processes(machine, role):
+                process.send_signal(signal.SIGKILL)
+        elif verb == "pause":
+            processes = self._list_processes(machine, role)
+            for number, delay_s in ((signal.SIGSTOP, duration_s), (signal.SIGCONT, 0)):
+                for process in processes:
+                    process.send_signal(number)
+                time.sleep(delay_s)
+        elif fault in ("partition", "one-way"):
+            machines = self._random.sample(self._job.machines, self._random.randint(1, len(self._job.machines) // 2))
+            self._job.record_event(f"cut off {machines}")
+            self._cut_off_machines(machines, fault == "one-way")
+            time.sleep(duration_s)
+            self._job.network.heal_links()
+        else:
+            return False
+        return True
+
+    def _end_launcher(self, fault: str, machine: int) -> None:
+        job = self._job
+        if fault in ("drain", "kill-launcher"):
+            job.record_loss(machine)
+            job.launchers[machine].get_process().send_signal(signal.SIGTERM if fault == "drain" else signal.SIGKILL)
+            job.wait_for_exits([machine], EXIT_TIMEOUT_S)
+            return
+        if fault in ("power-loss", "destroy-silently"):
+            job.record_loss(machine)
+            self._cut_off_machines([machine])
+            job.launchers[machine].kill()
+        else:
+            job.kill_machine(machine)
+
+    def _restart_machine(self, fault: str, machine: int, duration_s: float) -> None:
+        job = self._job
+        directory = job.get_directory(machine)
+        backup = directory / "backup"
+        if fault == "old-disk":
+            self._copy_disk(machine)
+            time.sleep(1)
+        self._end_launcher(fault, machine)
+        time.sleep(duration_s)
+        job.network.heal_links()
+        if self.is_job_ending():
+            return
+        if fault in ("replace", "old-disk"):
+            job.erase_disk(machine)
+        for path in list(backup.iterdir()) if fault == "old-disk" else []:
+            path.rename(directory / path.name)
+        job.start_machine(machine, has_input=fault != "replace" or machine != MACHINE_WITHOUT_INPUT)
+        time.sleep(0 if fault == "kill-launcher" else 0.7)
+
+    def _copy_disk(self, machine: int) -> None:
+        directory = self._job.get_directory(machine)
+        (directory / "backup").mkdir(exist_ok=True)
+        for name in DISK_NAMES:
+            try:
+                shutil.copytree(directory / name, directory / "backup" / name, dirs_exist_ok=True)
+            except OSError:
+                continue  # The job creates and deletes files meanwhile.
+
+    def _restart_job(self, fault: str) -> None:
+        job = self._job
+        for launcher in job.launchers.values():
+            launcher.kill() if fault == "kill-all" else launcher.terminate()
+        job.wait_for_exits(job.machines, EXIT_TIMEOUT_S)
+        if not job.has_ended():
+            for machine in job.machines:
+                job.start_machine(machine)
+            time.sleep(1)

@@ -1,0 +1,136 @@
+"""A replay on machines in network namespaces, each with its own files, and the check of its result."""
+
+import json
+import re
+import shutil
+import subprocess
+import time
+from pathlib import Path
+from typing import Any, Optional
+
+from campaign_input import ReplayInput
+from cluster import Network, make_rendezvous_options
+from job import Job, wait_until
+
+RENDEZVOUS_MACHINES = (0, 1, 2)
+DISK_NAMES = ("output", "export", "state")
+
+
+class CampaignJob:
+    def __init__(self, program: str, replay_input: ReplayInput, network: Network, directory: Path) -> None:
+        self.machines = list(range(replay_input.host_count))
+        self.network = network
+        self.launchers: dict[int, Job] = {}  # Each machine's latest.
+        self.events: list[str] = []
+        self._program = program
+        self._input = replay_input
+        self._directory = directory
+        self._start_time = time.monotonic()
+        self._key_options = ["--key-file", str(directory / "job.key")]
+        self._losses: dict[int, tuple[int, bool]] = {}  # By machine: the recovery count, and whether it was erased.
+        subprocess.run([program, "keygen", directory / "job.key"], check=True, capture_output=True)
+
+    def __enter__(self) -> "CampaignJob":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        for launcher in self.launchers.values():
+            launcher.kill()
+
+    def get_directory(self, machine: int) -> Path:
+        return self._directory / f"machine-{machine}"
+
+    def record_event(self, text: str) -> None:
+        """Each machine's log gets it too, between the launcher's lines."""
+        self.events.append(f"{time.monotonic() - self._start_time:.2f} {text}")
+        for launcher in self.launchers.values():
+            with launcher.error_path.open("a") as log:
+                log.write(f"== {self.events[-1]}\n")
+
+    def start_machine(self, machine: int, has_input: bool = True) -> None:
+        if machine in self.launchers and self.launchers[machine].is_running():
+            return
+        directory = self.get_directory(machine)
+        directory.mkdir(exist_ok=True)
+        self._losses.pop(machine, None)
+        self.record_event(f"start {machine}")
+        self.launchers[machine] = Job(
+            [*self.network.get_command_prefix(machine), "env", "-C", str(directory), "RANKSCAN_LOG_RECOVERIES=1",
+             self._program, "replay", "-n", str(self._input.rank_count), "--nodes", str(len(self.machines)),
+             "--node-rank", str(machine), *make_rendezvous_options(*RENDEZVOUS_MACHINES), *self._key_options,
+             "--state-directory", "state", "--output", "output", "--resume", "--json", "--cores", "1", "--no-pin",
+             "--log-format", "text", *self._input.install_input(machine, directory, has_input)], directory)
+
+    def record_loss(self, machine: int) -> None:
+        """Precedes the end of the machine's launcher."""
+        self._losses[machine] = (self._count_recoveries(), False)
+
+    def kill_machine(self, machine: int) -> None:
+        self.record_loss(machine)
+        self.launchers[machine].kill()
+
+    def erase_disk(self, machine: int) -> None:
+        self._losses[machine] = (self._losses[machine][0], True)
+        for name in DISK_NAMES:
+            shutil.rmtree(self.get_directory(machine) / name, ignore_errors=True)
+
+    def get_exit_statuses(self) -> list[Optional[int]]:
+        return [self.launchers[machine].wait_for_exit(0) for machine in self.machines]
+
+    def wait_for_exits(self, machines: list[int], timeout_s: float) -> None:
+        wait_until(lambda: not any(self.launchers[machine].is_running() for machine in machines), timeout_s)
+
+    def has_ended(self) -> bool:
+        return not {0, 1}.isdisjoint(self.get_exit_statuses())
+
+    def has_commit_record(self) -> bool:
+        return any(self._directory.glob("machine-*/output/commit-*"))
+
+    def has_result(self) -> bool:
+        return any(launcher.output_path.stat().st_size > 0 for launcher in self.launchers.values())
+
+    def read_progress(self) -> tuple[str, float]:
+        """Returns the stage and its completed fraction."""
+        for machine in (machine for machine in self.machines if self.launchers[machine].is_running()):
+            result = subprocess.run([*self.network.get_command_prefix(machine), self._program, "status", "--json",
+                                     "--timeout", "300ms", *make_rendezvous_options(machine), *self._key_options],
+                                    capture_output=True, check=False)
+            if result.returncode == 0:
+                status = json.loads(result.stdout)
+                return status["stage"] or "", status["completed_step_count"] / max(status["step_count"], 1)
+        return "", 0
+
+    def _count_recoveries(self) -> int:
+        return sum(len(re.findall(r"recovery \d+ on host", launcher.error_path.read_text(errors="replace")))
+                   for launcher in self.launchers.values())
+
+    def _read_result(self, machine: int) -> Optional[dict[str, Any]]:
+        text = self.launchers[machine].output_path.read_text()
+        result: Optional[dict[str, Any]] = json.loads(text[text.rfind("\n{") + 1:]) if text else None
+        return result
+
+    def check_result(self, deletion_index: int) -> list[str]:
+        """Returns the violations. The output must survive the loss of one directory after the job's last call.
+
+        That is the directory of a machine that was erased without any later recovery, or else one that this function
+        omits. A drained machine's disk is never used, nor that of a machine whose loss a recovery has followed.
+        """
+        statuses = self.get_exit_statuses()
+        violations = [] if 0 in statuses and 1 not in statuses else ["no status 0, or a status 1"]
+        if 0 not in statuses:
+            return violations
+        results = {machine: result for machine in self.machines
+                   if statuses[machine] == 0 and (result := self._read_result(machine))}
+        violations += [f"wrong digest on machine {machine}" for machine, result in results.items()
+                       if result["digest"] != self._input.digest]
+        recovery_count = self._count_recoveries()
+        late_losses = {machine: is_erased for machine, (count, is_erased) in self._losses.items()
+                       if count == recovery_count and statuses[machine] != 143}
+        machines = sorted({*results, *(machine for machine, is_erased in late_losses.items() if not is_erased)})
+        violations += self._input.check_derived_files([self.get_directory(machine) for machine in sorted(results)],
+                                                      is_export_complete=not late_losses)
+        if machines and not any(late_losses.values()):
+            self.record_event(f"omit {machines.pop(deletion_index % len(machines))}")
+        if error := self._input.check_records([self.get_directory(machine) / "output" for machine in machines]):
+            violations.append(f"the records of machines {machines} are wrong or missing: {error}")
+        return violations

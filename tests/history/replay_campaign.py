@@ -1,0 +1,78 @@
+#!/usr/bin/env python3
+"""Runs replays with default options under random faults, and compares all records without one host's directory.
+
+It prints one JSON object for each job, and keeps the directory of a job with a violation.
+"""
+
+import argparse
+import concurrent.futures
+import functools
+import json
+import random
+import shutil
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+from campaign_faults import FaultDriver
+from campaign_input import ReplayInput, ShardInput
+from campaign_job import CampaignJob
+from cluster import create_network
+from job import wait_until
+
+# The counts of books, steps, ranks and hosts.
+SHARD_INPUTS = [(8, 200_000, 64, 8), (64, 60_000, 50, 5), (8, 200_000, 24, 3), (512, 4_000, 32, 4)]
+MAX_FAULT_COUNT = 7
+END_TIMEOUT_S = 70
+
+
+def run_job(program: str, inputs: list[ReplayInput], root: Path, seed: int) -> bool:
+    generator = random.Random(seed)
+    replay_input = generator.choice(inputs)
+    directory = Path(tempfile.mkdtemp(prefix=f"job-{seed}-", dir=root))
+    with create_network(replay_input.host_count) as network, CampaignJob(program, replay_input, network,
+                                                                         directory) as job:
+        for machine in job.machines:
+            job.start_machine(machine)
+        if seed % 2:
+            time.sleep(generator.uniform(0, 0.3))
+        else:
+            wait_until(lambda: job.read_progress()[1] > 0, 30)
+        driver = FaultDriver(job, generator)
+        # Most jobs end within the greatest count, so two in five stop early, and are sure to get their final fault.
+        for _ in range(generator.choice([0, 1, MAX_FAULT_COUNT, MAX_FAULT_COUNT, MAX_FAULT_COUNT])):
+            if not driver.is_job_ending():
+                driver.inject_fault()
+        driver.inject_final_fault()
+        wait_until(job.has_ended, END_TIMEOUT_S)
+        job.wait_for_exits(job.machines, 10)
+        statuses = job.get_exit_statuses()
+        violations = job.check_result(generator.randrange(1 << 20))
+    print(json.dumps({"seed": seed, "input": replay_input.name, "statuses": statuses, "violations": violations,
+                      "events": job.events[replay_input.host_count:]}), flush=True)
+    if not violations:
+        shutil.rmtree(directory)
+    return not violations
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("directory", type=Path, help="for the inputs, which later campaigns reuse, and the jobs")
+    parser.add_argument("--jobs", type=int, default=500, help="the number of jobs")
+    parser.add_argument("--seed", type=int, default=1, help="of the first job")
+    parser.add_argument("--parallel", type=int, default=4, help="the number of jobs that run at once")
+    parser.add_argument("--binary-directory", type=Path, default=Path(__file__).parents[2] / "build/release/bin")
+    arguments = parser.parse_args()
+    program = str(arguments.binary_directory.resolve() / "rankscan")
+    root = arguments.directory.resolve()
+    inputs: list[ReplayInput] = [ShardInput(program, root, *counts) for counts in SHARD_INPUTS]
+    with concurrent.futures.ProcessPoolExecutor(arguments.parallel) as executor:
+        results = list(executor.map(functools.partial(run_job, program, inputs, root),
+                                    range(arguments.seed, arguments.seed + arguments.jobs)))
+    print(f"{sum(results)} of {len(results)} jobs passed", file=sys.stderr)
+    return 0 if all(results) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())
