@@ -5,6 +5,6 @@
 
 namespace rankscan::cli {
 
-void add_convert_command(CLI::App& app);
+void add_convert_command(CLI::App& app, int& exit_status);
 
 }  // namespace rankscan::cli

@@ -9,6 +9,7 @@
 #include <string_view>
 #include <system_error>
 
+#include "agent/standalone_agent.hpp"
 #include "cli/bench_command.hpp"
 #include "cli/convert_command.hpp"
 #include "cli/error_report.hpp"
@@ -20,10 +21,12 @@
 #include "cli/replay_worker_command.hpp"
 #include "cli/run_command.hpp"
 #include "cli/schema_command.hpp"
+#include "cli/shard_conversion.hpp"
 #include "cli/status_command.hpp"
 #include "cli/stop_command.hpp"
 #include "job/rank_messages.hpp"
 #include "launcher/signal_source.hpp"
+#include "rank/agent_spawner.hpp"
 #include "system/error_stream.hpp"
 #include "system/file_descriptor.hpp"
 #include "system/process_info.hpp"
@@ -74,6 +77,8 @@ int run_command(int argc, char** argv) {
   // The other commands' options would take half of each rank's private memory.
   if (argc > 1 && std::string_view(argv[1]) == kReplayWorkerCommandName) {
     add_replay_worker_command(app, exit_status);
+  } else if (argc > 1 && std::string_view(argv[1]) == kConvertWorkerCommandName) {
+    add_convert_worker_command(app, exit_status);
   } else {
     add_run_command(app, exit_status);
     add_bench_command(app, exit_status);
@@ -81,7 +86,7 @@ int run_command(int argc, char** argv) {
     add_status_command(app);
     add_stop_command(app);
     add_schema_command(app);
-    add_convert_command(app);
+    add_convert_command(app, exit_status);
     add_records_command(app);
     add_plan_command(app);
     add_keygen_command(app);
@@ -101,6 +106,11 @@ int run_command(int argc, char** argv) {
 }  // namespace rankscan::cli
 
 int main(int argc, char** argv) {
+  // A conversion in this process is a job of one rank, and the command is one self-contained file.
+  if (argc > 0 && std::string_view(argv[0]) == rankscan::runtime::kEmbeddedAgentName) {
+    return rankscan::agent::run_standalone_agent();
+  }
+  rankscan::runtime::use_embedded_agent();
   rankscan::cli::handle_termination_as_init();
   int exit_status = EXIT_FAILURE;
   try {

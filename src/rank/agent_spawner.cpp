@@ -22,6 +22,8 @@
 namespace rankscan::runtime {
 namespace {
 
+constinit bool has_embedded_agent = false;
+
 // The kernel's path is absolute, whereas dladdr's can be relative to an earlier working directory.
 std::filesystem::path find_library_directory() {
   const auto address = reinterpret_cast<std::uintptr_t>(&find_library_directory);
@@ -39,6 +41,7 @@ std::filesystem::path find_library_directory() {
 
 // It is installed beside the shared library. A program in bin/ that contains the library finds it in lib/.
 std::string find_agent_executable() {
+  if (has_embedded_agent) return "/proc/self/exe";
   const std::filesystem::path directory = find_library_directory();
   for (const char* const relative_path : {"rankscan-agent", "../lib/rankscan-agent"}) {
     if (::access((directory / relative_path).c_str(), F_OK) == 0) return directory / relative_path;
@@ -71,7 +74,8 @@ pid_t spawn_process(const std::string& executable, int start_socket) {
     if (!std::string_view(*entry).starts_with("LD_PRELOAD=")) environment.push_back(*entry);
   }
   environment.push_back(nullptr);
-  const std::array<char*, 2> arguments = {const_cast<char*>(executable.c_str()), nullptr};
+  const std::array<char*, 2> arguments = {
+      const_cast<char*>(has_embedded_agent ? kEmbeddedAgentName : executable.c_str()), nullptr};
   pid_t process = 0;
   const int error_number =
       ::posix_spawn(&process, executable.c_str(), &actions, &attributes, arguments.data(), environment.data());
@@ -82,6 +86,8 @@ pid_t spawn_process(const std::string& executable, int start_socket) {
 }
 
 }  // namespace
+
+void use_embedded_agent() noexcept { has_embedded_agent = true; }
 
 void spawn_agent(const job::ForeignJob& job, int listener, const ConnectOptions& options) {
   std::array<int, 2> ends{};

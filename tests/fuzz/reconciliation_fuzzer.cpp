@@ -1,5 +1,5 @@
-// The outcome of a conversion, whether events or an error, does not depend on its threads, batches, memory or hash
-// collisions. A stored history is refused with InputError or can be checked against opening books.
+// The outcome of a conversion, whether events or an error, does not depend on its threads, tasks, batches, memory or
+// hash collisions. A stored history is refused with InputError or can be checked against opening books.
 #include <fmt/format.h>
 
 #include <cstdint>
@@ -89,8 +89,14 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   }
   replay::InputMetadata metadata;
   const std::string expected = replay::describe_conversion(trades, metadata);
-  trades.limits = {
-      .thread_count = 2, .chunk_bytes = 1 + size % 150, .sort_run_length = 2, .merge_fan_in = 2, .hash_mask = 1};
+  trades.limits = {.thread_count = 2,
+                   .chunk_bytes = 1 + size % 150,
+                   .block_row_count = 1 + size % 7,
+                   .range_bytes = 100 + size % 300,
+                   .partition_bytes = 500,
+                   .sort_run_length = 2,
+                   .merge_fan_in = 2,
+                   .hash_mask = 1};
   const std::string actual = replay::describe_conversion(trades, metadata);
   if (actual != expected) fmt::print(stderr, "expected: {}\nactual: {}\n", expected, actual);
   rankscan::fuzz::check_property(actual == expected, "the outcome does not depend on the limits");

@@ -24,18 +24,6 @@ bool is_marker(const fs::path& path) {
          name.starts_with("_started_") || (name.starts_with('.') && name.ends_with(".crc"));
 }
 
-// Looks beside the file, and above its partition directories.
-bool has_success_marker(const fs::path& file) {
-  for (fs::path directory = file.parent_path();; directory = directory.parent_path()) {
-    if (std::error_code error; fs::exists(directory / kSuccessMarker, error)) {
-      return true;
-    }
-    if (directory.filename().string().find('=') == std::string::npos) {
-      return false;
-    }
-  }
-}
-
 void append_files(const fs::path& path, const std::function<bool(const fs::path&)>& is_stored_directory,
                   std::vector<InputFile>& files) {
   if (std::error_code error; !fs::is_directory(path, error) || is_stored_directory(path)) {
@@ -84,6 +72,17 @@ std::string decode_percent_escapes(std::string_view text) {
 }
 
 }  // namespace
+
+bool has_success_marker(const fs::path& file) {
+  for (fs::path directory = file.parent_path();; directory = directory.parent_path()) {
+    if (std::error_code error; fs::exists(directory / kSuccessMarker, error)) {
+      return true;
+    }
+    if (directory.filename().string().find('=') == std::string::npos) {
+      return false;
+    }
+  }
+}
 
 std::vector<InputFile> list_input_files(std::span<const std::string> paths,
                                         const std::function<bool(const fs::path&)>& is_stored_directory) {

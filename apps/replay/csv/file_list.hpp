@@ -24,6 +24,9 @@ struct InputFile {
 [[nodiscard]] std::vector<InputFile> list_input_files(
     std::span<const std::string> paths, const std::function<bool(const std::filesystem::path&)>& is_stored_directory);
 
+// For InputFile::may_be_empty. It looks beside the file, and above its partition directories.
+[[nodiscard]] bool has_success_marker(const std::filesystem::path& file);
+
 // Compares runs of digits by value, so that "part-2" precedes "part-10".
 [[nodiscard]] bool is_natural_less(std::string_view left, std::string_view right) noexcept;
 

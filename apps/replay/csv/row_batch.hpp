@@ -62,6 +62,8 @@ struct StatedPayment {
 struct PositionPayment {
   std::uint32_t row = 0;  // Index in the batch.
   StatedPayment payment;
+
+  static auto get_fields(auto& self) { return std::tie(self.row, self.payment); }
 };
 
 struct RowBatch {

@@ -19,11 +19,12 @@ namespace rankscan::replay {
 struct IngestOptions {
   // Its paths are the job's complete list of files, and are equal on all hosts. A host may lack any of the files.
   TradeInput input;
-  std::filesystem::path directory;  // Of the events.
+  std::filesystem::path directory{};  // Of the events.
   // Of the intermediate data sets, which are removed once the events are committed. It is not within `directory`.
-  std::filesystem::path scratch_directory;
+  std::filesystem::path scratch_directory{};
   std::uint64_t partition_count = 1;
   int copy_count = 2;
+  bool replaces_other_set = false;  // In `directory`. Otherwise the events of other files or options are an error.
   // Called on all ranks. By default, the standard step count.
   std::function<std::uint64_t(std::uint64_t event_count, std::uint64_t book_count)> choose_step_count{};
   std::function<bool()> is_stop_requested{};

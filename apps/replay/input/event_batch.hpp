@@ -95,6 +95,10 @@ struct BookMetadata {
   EventTime last_position_event_time{};  // As in BookRow.
   std::uint64_t last_event_hash = 0;     // Likewise.
 
+  [[nodiscard]] bool has_valid_times() const noexcept {
+    return first_time.base <= kLastTimeBase && last_time.base <= kLastTimeBase &&
+           last_position_event_time.base <= kLastTimeBase;
+  }
   static auto get_fields(auto& self) {
     return std::tie(self.currency, self.first_time, self.last_time, self.last_position_event_time,
                     self.last_event_hash);

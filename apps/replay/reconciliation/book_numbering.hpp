@@ -22,6 +22,10 @@ class BookNumbering {
   // stored.
   [[nodiscard]] std::vector<std::uint32_t> add_stored_books(std::span<const std::string> names);
 
+  [[nodiscard]] std::optional<std::uint32_t> find_book(const std::string& name) const {
+    const auto entry = books_.find(name);
+    return entry == books_.end() ? std::nullopt : std::optional(entry->second);
+  }
   [[nodiscard]] const std::vector<std::string>& get_names() const noexcept { return names_; }
 
  private:

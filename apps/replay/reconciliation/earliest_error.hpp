@@ -1,39 +1,58 @@
-// Selects the error of the earliest row among those that parallel stages find.
+// Selects the error that a sequential reader would meet first, among those that tasks find in any order.
 #pragma once
 
-#include <atomic>
+#include <compare>
 #include <cstdint>
-#include <mutex>
 #include <string>
+#include <tuple>
 #include <utility>
-
-#include "replay/input/input_error.hpp"
 
 namespace rankscan::replay {
 
+struct ErrorPosition {
+  // The order of the checks at one row index. Those of whole files precede the row.
+  enum class Check : std::uint8_t { kFile, kJoin, kHistory, kRead };
+
+  std::uint64_t row_index = UINT64_MAX;
+  Check check = Check::kRead;
+  std::uint64_t order = UINT64_MAX;  // Among equal checks.
+
+  static auto get_fields(auto& self) { return std::tie(self.row_index, self.check, self.order); }
+  friend auto operator<=>(const ErrorPosition&, const ErrorPosition&) = default;
+};
+
+// Of the error that has ended the reading. The rows before it may have an earlier one.
+inline constexpr ErrorPosition kReadErrorPosition{.order = 0};
+
 class EarliestError {
  public:
-  // Thread-safe. Calls make_message() unless an earlier row has an error. For one row, the least message counts.
+  // Calls make_message() unless an earlier error is known. For one position, the least message counts.
   template <typename MessageMaker>
-  void report_error(std::uint64_t row_index, const MessageMaker& make_message) {
-    if (row_index > row_index_) return;
+  void report_error(const ErrorPosition& position, const MessageMaker& make_message) {
+    if (position > position_) return;
     std::string message = make_message();
-    const std::scoped_lock lock(mutex_);
-    if (row_index < row_index_ || (row_index == row_index_ && message < message_)) {
-      row_index_ = row_index;
+    if (position < position_ || message < message_) {
+      position_ = position;
       message_ = std::move(message);
     }
   }
-
-  [[nodiscard]] bool has_error() const noexcept { return row_index_ != UINT64_MAX; }
-  // Throws InputError if a row below `end_row_index` has an error.
-  void check_rows(std::uint64_t end_row_index) const {
-    if (row_index_ < end_row_index) throw InputError(message_);
+  // For an error that a comparison of rows has found.
+  template <typename MessageMaker>
+  void report_error(std::uint64_t row_index, const MessageMaker& make_message) {
+    report_error({row_index, ErrorPosition::Check::kJoin, 0}, make_message);
+  }
+  void add_error(const EarliestError& other) {
+    if (other.has_error()) report_error(other.position_, [&] { return other.message_; });
   }
 
+  [[nodiscard]] bool has_error() const noexcept { return position_ != ErrorPosition(); }
+  [[nodiscard]] const ErrorPosition& get_position() const noexcept { return position_; }
+  [[nodiscard]] const std::string& get_message() const noexcept { return message_; }
+
+  static auto get_fields(auto& self) { return std::tie(self.position_, self.message_); }
+
  private:
-  std::mutex mutex_;
-  std::atomic<std::uint64_t> row_index_ = UINT64_MAX;
+  ErrorPosition position_;
   std::string message_;
 };
 

@@ -4,16 +4,12 @@
 #include <algorithm>
 #include <cstddef>
 #include <deque>
-#include <mutex>
 #include <numeric>
-#include <optional>
-#include <system_error>
 #include <utility>
 #include <vector>
 
-#include "base/field_codec.hpp"
+#include "replay/reconciliation/intermediate_codec.hpp"
 #include "replay/reconciliation/limits.hpp"
-#include "replay/reconciliation/ordered_tasks.hpp"
 #include "replay/reconciliation/spill_store.hpp"
 
 namespace rankscan::replay {
@@ -22,25 +18,19 @@ namespace rankscan::replay {
 template <typename Record>
 class ExternalSorter {
  public:
-  ExternalSorter(SpillStore& store, std::size_t run_length, std::size_t fan_in)
-      : store_(store),
-        run_length_(run_length),
-        block_length_(std::max<std::size_t>(1, run_length / 16)),
-        fan_in_(fan_in) {}
+  explicit ExternalSorter(const ReconciliationLimits& limits)
+      : store_(limits.spill_memory_bytes),
+        run_length_(limits.sort_run_length),
+        block_length_(std::max<std::size_t>(1, run_length_ / limits.merge_fan_in)),
+        fan_in_(limits.merge_fan_in) {}
 
-  // Thread-safe.
   void add_record(Record&& record) {
-    std::unique_lock lock(mutex_);
     buffer_.push_back(std::move(record));
     if (buffer_.size() < run_length_) return;
-    std::vector<Record> records = std::exchange(buffer_, {});
-    buffer_.reserve(run_length_);
-    lock.unlock();
     Merger merger;
-    add_to_merger(merger, make_memory_run(std::move(records)));
-    Run run = write_run(merger);
-    lock.lock();
-    runs_.push_back(std::move(run));
+    add_to_merger(merger, make_memory_run(std::exchange(buffer_, {})));
+    buffer_.reserve(run_length_);
+    runs_.push_back(write_run(merger));
   }
 
   // Ends the additions.
@@ -85,15 +75,8 @@ class ExternalSorter {
   void add_to_merger(Merger& merger, Run run) const {
     if (run.records.empty()) {
       if (run.blocks.empty()) return;
-      std::vector<std::byte> bytes(run.blocks.back().byte_count);
-      store_.read_bytes(run.blocks.back(), 0, bytes);
+      run.records = decode_intermediate<std::vector<Record>>(store_.read_block(run.blocks.back()));
       run.blocks.pop_back();
-      std::optional<std::vector<Record>> records = decode_fields<std::vector<Record>>(bytes);
-      if (!records || records->empty()) {
-        throw std::system_error(std::make_error_code(std::errc::io_error),
-                                "a temporary file of sorted rows is corrupt");
-      }
-      run.records = std::move(*records);
     }
     merger.push_back(std::move(run));
     std::ranges::push_heap(merger, begins_later);
@@ -109,7 +92,7 @@ class ExternalSorter {
     return record;
   }
 
-  Run write_run(Merger& merger) const {
+  Run write_run(Merger& merger) {
     Run run;
     std::vector<Record> block;
     while (!merger.empty()) {
@@ -124,46 +107,13 @@ class ExternalSorter {
     return run;
   }
 
-  SpillStore& store_;
+  SpillStore store_;
   std::size_t run_length_;
   std::size_t block_length_;
   std::size_t fan_in_;
-  std::mutex mutex_;  // Guards buffer_ and runs_ until finish_input().
   std::vector<Record> buffer_;
   std::deque<Run> runs_;
   Merger output_;
-};
-
-// Groups records by Record::get_partition_key(), and sorts each partition.
-template <typename Record>
-class PartitionedSorter {
- public:
-  PartitionedSorter(SpillStore& store, const ReconciliationLimits& limits) : thread_count_(limits.thread_count) {
-    while (partitions_.size() < kPartitionCount) {
-      partitions_.emplace_back(store, limits.sort_run_length, limits.merge_fan_in);
-    }
-  }
-
-  // Thread-safe.
-  void add_record(Record&& record) {
-    ExternalSorter<Record>& partition = partitions_[record.get_partition_key() % kPartitionCount];
-    partition.add_record(std::move(record));
-  }
-
-  // Ends the additions, and calls visit(ExternalSorter<Record>&) for all partitions in parallel.
-  template <typename Visitor>
-  void visit_partitions(const Visitor& visit) {
-    visit_in_parallel(kPartitionCount, thread_count_, [&](std::size_t index) {
-      partitions_[index].finish_input();
-      visit(partitions_[index]);
-    });
-  }
-
- private:
-  static constexpr std::size_t kPartitionCount = 31;  // A prime, because row indices may have a stride.
-
-  std::size_t thread_count_;
-  std::deque<ExternalSorter<Record>> partitions_;
 };
 
 }  // namespace rankscan::replay

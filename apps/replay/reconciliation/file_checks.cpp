@@ -3,9 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <filesystem>
-#include <set>
 
+#include "replay/csv/file_list.hpp"
 #include "replay/input/input_error.hpp"
 #include "replay/input/text.hpp"
 
@@ -24,18 +23,6 @@ bool has_decreasing_number(std::string_view earlier, std::string_view later) {
 
 }  // namespace
 
-void check_distinct_paths(std::span<const InputFile> files) {
-  std::set<std::filesystem::path> canonical_paths;
-  for (const InputFile& file : files) {
-    std::error_code error;  // A pipe has no canonical path, and the reader reports a missing file.
-    std::filesystem::path canonical_path = std::filesystem::canonical(file.path, error);
-    if (!error && !canonical_paths.insert(std::move(canonical_path)).second) {
-      throw InputError(
-          fmt::format("{} is given twice, so its events would be applied twice; give each file once", file.path));
-    }
-  }
-}
-
 void FileHistory::append_range(const FileHistory& later) noexcept {
   row_times.add_times(later.row_times);
   least_sequence_number = std::min(least_sequence_number, later.least_sequence_number);
@@ -50,13 +37,13 @@ void FileHistory::append_range(const FileHistory& later) noexcept {
 
 void FileChecker::check_next_file(FileHistory history) {
   const std::size_t file = histories_.size();
-  const SpooledFile& spooled = spool_.get_files()[file];
-  if (spooled.stored_history) history.row_times = spooled.stored_history->row_times;
+  const LayoutFile& entry = layout_.files[file];
+  if (entry.stored_history) history.row_times = entry.stored_history->row_times;
   histories_.push_back(history);
-  if (spooled.first_batch == spooled.end_batch && history.row_times.span.empty()) return;
-  const Schema& schema = spool_.get_schema();
+  if (!entry.has_rows() && history.row_times.span.empty()) return;
+  const Schema& schema = layout_.schema;
   if (schema.row_order != RowOrder::kFile) {
-    if (!spooled.stored_history) check_direction(file);
+    if (!entry.stored_history) check_direction(file);
     if (!nonempty_files_.empty()) check_name_order(nonempty_files_.back(), file);
   }
   if (schema.duplicate_policy != DuplicatePolicy::kKeep) {
@@ -66,16 +53,32 @@ void FileChecker::check_next_file(FileHistory history) {
   nonempty_files_.push_back(file);
 }
 
+InputHistory FileChecker::summarize_files() const {
+  InputHistory history{.reveals_repetitions = true, .has_declared_columns = true};
+  const std::vector<LayoutFile>& files = layout_.files;
+  for (std::size_t index = 0; index < histories_.size(); ++index) {
+    const FileHistory& file = histories_[index];
+    const std::optional<InputHistory>& stored = files[index].stored_history;
+    history.row_times.add_times(file.row_times);
+    history.has_declared_columns &= !stored || stored->has_declared_columns;
+    // Without keys, a repetition shows only in a whole file and at its ends.
+    const bool is_comparable =
+        files.size() == 1 || (!file.has_keyless_event && files[index].key_names == files[0].key_names);
+    history.reveals_repetitions &= is_comparable && (!stored || stored->reveals_repetitions);
+  }
+  return history;
+}
+
 // If each book has one time, only the rows of different books show that the newest row is first.
 void FileChecker::check_direction(std::size_t file) const {
   const FileHistory& history = histories_[file];
   if (history.has_other_event && !history.has_time_increase && history.first_event_time.has_value() &&
       compare_times(history.first_event_time, history.last_event_time) == TimeRelation::kLater) {
-    const bool is_reversed = spool_.get_schema().row_order == RowOrder::kReverse;
+    const bool is_reversed = layout_.schema.row_order == RowOrder::kReverse;
     throw InputError(fmt::format(
         "{}: the times only {}, and the order of events with one time matters; {} if the {} row is first, or pass "
         "--row-order file if the events of each book are in order",
-        spool_.get_files()[file].path, is_reversed ? "increase" : "decrease",
+        layout_.files[file].path, is_reversed ? "increase" : "decrease",
         is_reversed ? "omit --row-order reverse" : "pass --row-order reverse", is_reversed ? "oldest" : "newest"));
   }
 }
@@ -83,8 +86,8 @@ void FileChecker::check_direction(std::size_t file) const {
 void FileChecker::check_name_order(std::size_t earlier_file, std::size_t file) const {
   const FileHistory& earlier = histories_[earlier_file];
   const FileHistory& later = histories_[file];
-  const std::string& earlier_path = spool_.get_files()[earlier_file].path;
-  const std::string& path = spool_.get_files()[file].path;
+  const std::string& earlier_path = layout_.files[earlier_file].path;
+  const std::string& path = layout_.files[file].path;
   const bool has_later_sequence_numbers =
       std::min(earlier.greatest_sequence_number, later.greatest_sequence_number) >= 0 &&
       earlier.greatest_sequence_number < later.least_sequence_number;
@@ -98,11 +101,11 @@ void FileChecker::check_name_order(std::size_t earlier_file, std::size_t file) c
 }
 
 void FileChecker::check_stored_overlap(std::size_t file) {
-  const std::vector<SpooledFile>& files = spool_.get_files();
+  const std::vector<LayoutFile>& files = layout_.files;
   const std::optional<InputHistory>& stored = files[file].stored_history;
   const bool is_opaque = stored && !stored->reveals_repetitions;
   for (const std::size_t earlier_file : is_opaque ? nonempty_files_ : opaque_files_) {
-    const SpooledFile& opaque_file = files[is_opaque ? file : earlier_file];
+    const LayoutFile& opaque_file = files[is_opaque ? file : earlier_file];
     if (opaque_file.stored_history && !opaque_file.stored_history->has_declared_columns) {
       throw InputError(fmt::format(
           "{} was generated or converted by an earlier release, so its rows cannot be compared with those of {}; "
@@ -124,7 +127,7 @@ void FileChecker::check_stored_overlap(std::size_t file) {
 
 // Different keys distinguish two files, unless they also have the same times of day: a copy may have altered its keys.
 void FileChecker::check_repeated_events(std::size_t file) {
-  const std::vector<SpooledFile>& files = spool_.get_files();
+  const std::vector<LayoutFile>& files = layout_.files;
   const FileHistory& later = histories_[file];
   if (later.event_count == 0) return;
   for (auto [entry, end] = files_by_event_hash_.equal_range(later.event_hash); entry != end; ++entry) {

@@ -2,18 +2,13 @@
 #pragma once
 
 #include <cstdint>
-#include <span>
 #include <string>
 #include <unordered_map>
 #include <vector>
 
-#include "replay/csv/file_list.hpp"
-#include "replay/reconciliation/row_spool.hpp"
+#include "replay/reconciliation/input_layout.hpp"
 
 namespace rankscan::replay {
-
-// Throws InputError if two of `files` lead to one file or directory.
-void check_distinct_paths(std::span<const InputFile> files);
 
 // The summary of consecutive rows of one file. Summaries combine associatively.
 struct FileHistory {
@@ -39,17 +34,29 @@ struct FileHistory {
     }
     last_event_time = last;
   }
+  void add_sequence_number(std::int64_t number) noexcept {
+    if (number == kNoSequenceNumber) return;
+    least_sequence_number = std::min(least_sequence_number, number);
+    greatest_sequence_number = std::max(greatest_sequence_number, number);
+  }
   void append_range(const FileHistory& later) noexcept;
+
+  static auto get_fields(auto& self) {
+    return std::tie(self.row_times, self.least_sequence_number, self.greatest_sequence_number, self.event_count,
+                    self.event_hash, self.first_event_time, self.last_event_time, self.has_time_increase,
+                    self.has_keyless_event, self.has_other_event);
+  }
 };
 
 class FileChecker {
  public:
-  explicit FileChecker(const RowSpool& spool) : spool_(spool) {}
+  explicit FileChecker(const InputLayout& layout) : layout_(layout) {}
 
-  // Takes each file of the spool in turn. Throws InputError.
+  // Takes each file of the layout in turn. Throws InputError.
   void check_next_file(FileHistory history);
 
-  [[nodiscard]] const std::vector<FileHistory>& get_histories() const noexcept { return histories_; }
+  // Of the files so far, without their books.
+  [[nodiscard]] InputHistory summarize_files() const;
 
  private:
   void check_direction(std::size_t file) const;
@@ -57,7 +64,7 @@ class FileChecker {
   void check_stored_overlap(std::size_t file);
   void check_repeated_events(std::size_t file);
 
-  const RowSpool& spool_;
+  const InputLayout& layout_;
   std::vector<FileHistory> histories_;
   std::vector<std::size_t> nonempty_files_;
   std::vector<std::size_t> opaque_files_;  // Stored inputs that do not reveal repetitions.

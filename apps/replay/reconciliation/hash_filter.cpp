@@ -2,135 +2,153 @@
 
 #include <algorithm>
 #include <bit>
-#include <memory>
-#include <numeric>
-#include <span>
+#include <cstring>
 #include <utility>
 
-#include "base/assert.hpp"
+#include "replay/reconciliation/intermediate_codec.hpp"
 
 namespace rankscan::replay {
 namespace {
 
-// The low bits of a hash select its partition. An entry has its high bits, and the offset of its row within the run.
-constexpr std::size_t kPartitionCount = 1024;
-constexpr unsigned kRowBits = 24;
-constexpr std::uint64_t kRowMask = (std::uint64_t{1} << kRowBits) - 1;
-constexpr std::size_t kMaxWriterCount = 2;
+// A run is a header with its block's id and its entry count, and the entries.
+constexpr unsigned kCountBits = 16;
+constexpr std::size_t kMaxRunEntryCount = 639;
+constexpr std::uint64_t kRowMask = (std::uint64_t{1} << kBlockRowBits) - 1;
+constexpr std::uint64_t kMixer = 0x9e37'79b9'7f4a'7c15;
+
+// Two Bloom filters in one array: of the coarse hashes that occur, and of those that occur again.
+class RepetitionFilter {
+ public:
+  explicit RepetitionFilter(std::uint64_t expected_count) : words_(expected_count / 6 + 1) {}
+
+  void add_hash(std::uint64_t hash) noexcept {
+    const auto [word, bits] = locate_bits(hash);
+    word.repeated |= (word.seen & bits) == bits ? bits : 0;
+    word.seen |= bits;
+  }
+  [[nodiscard]] bool may_be_repeated(std::uint64_t hash) noexcept {
+    const auto [word, bits] = locate_bits(hash);
+    return (word.repeated & bits) == bits;
+  }
+
+ private:
+  struct Word {
+    std::uint64_t seen = 0;
+    std::uint64_t repeated = 0;
+  };
+
+  std::pair<Word&, std::uint64_t> locate_bits(std::uint64_t hash) noexcept {
+    const std::uint64_t mixed = hash * kMixer;
+    return {words_[hash * words_.size() >> (64 - HashWriter::kCoarseShift)],
+            std::uint64_t{1} << (mixed >> 58U) | std::uint64_t{1} << (mixed >> 52U & 63U) |
+                std::uint64_t{1} << (mixed >> 46U & 63U)};
+  }
+
+  std::vector<Word> words_;
+};
 
 // An open-addressing table of the first row of each hash.
 class FirstRowTable {
  public:
-  explicit FirstRowTable(std::size_t expected_count) : slots_(std::bit_ceil(2 * expected_count + 2)) {}
+  FirstRowTable(const HashSearch& search, HashRelation relation) : search_(search), relation_(relation) {}
 
-  void add_entry(std::uint64_t hash, std::uint64_t row, const std::function<void(std::uint64_t)>& on_row) {
+  void add_entry(std::uint64_t hash, std::uint32_t block, std::uint32_t row) {
     Slot& slot = find_slot(hash + 1);
-    if (slot.tag == 0) [[likely]] {
-      slot = {hash + 1, row};
-      if (4 * ++used_count_ > 3 * slots_.size()) grow_table();
+    if (slot.key == 0) {
+      slot = {hash + 1, block, row};
+      if (2 * ++used_count_ > slots_.size()) grow_table();
       return;
     }
-    if (slot.row != kReported) on_row(std::exchange(slot.row, kReported));
-    on_row(row);
+    if (slot.row != kReported) search_.report_row(slot.block, std::exchange(slot.row, kReported), relation_);
+    search_.report_row(block, row, relation_);
   }
 
  private:
-  static constexpr std::uint64_t kReported = UINT64_MAX;
+  static constexpr std::uint32_t kReported = UINT32_MAX;
   struct Slot {
-    std::uint64_t tag = 0;  // The hash plus 1, or 0 in a free slot.
-    std::uint64_t row = 0;
+    std::uint64_t key = 0;  // The hash plus 1, or 0 in a free slot.
+    std::uint32_t block = 0;
+    std::uint32_t row = 0;
   };
 
-  Slot& find_slot(std::uint64_t tag) {
+  Slot& find_slot(std::uint64_t key) {
     const std::size_t mask = slots_.size() - 1;
-    std::size_t index = tag & mask;
-    while (slots_[index].tag != 0 && slots_[index].tag != tag) index = (index + 1) & mask;
+    std::size_t index = (key * kMixer >> 32U) & mask;
+    while (slots_[index].key != 0 && slots_[index].key != key) index = (index + 1) & mask;
     return slots_[index];
   }
 
   void grow_table() {
     for (const Slot& slot : std::exchange(slots_, std::vector<Slot>(2 * slots_.size()))) {
-      if (slot.tag != 0) find_slot(slot.tag) = slot;
+      if (slot.key != 0) find_slot(slot.key) = slot;
     }
   }
 
-  std::vector<Slot> slots_;
+  const HashSearch& search_;
+  HashRelation relation_;
+  std::vector<Slot> slots_{64};
   std::size_t used_count_ = 0;
 };
 
-}  // namespace
-
-HashFilter::HashFilter(SpillStore& store, const ReconciliationLimits& limits)
-    : store_(store), limits_(limits), writers_(kMaxWriterCount, [this](Run run) { runs_.push_back(std::move(run)); }) {}
-
-void HashFilter::add_hashes(std::uint64_t first_row, std::vector<RowHash> hashes) {
-  if (hashes.empty()) return;
-  RANKSCAN_ASSERT(hashes.back().row <= kRowMask / 2);
-  if (pending_count_ >= limits_.hash_run_length ||
-      (pending_count_ > 0 && first_row - pending_batches_.front().first_row > kRowMask / 2)) {
-    submit_pending_hashes();
-  }
-  pending_count_ += hashes.size();
-  pending_batches_.push_back({first_row, std::move(hashes)});
-}
-
-void HashFilter::submit_pending_hashes() {
-  if (std::exchange(pending_count_, 0) == 0) return;
-  writers_.submit_task([this, batches = std::exchange(pending_batches_, {})]() mutable {
-    return write_run(std::exchange(batches, {}));
+template <typename Visitor>
+void visit_entries(const HashSearch& search, const Visitor& visit) {
+  search.visit_runs([&](Bytes runs) {
+    while (!runs.empty()) {
+      const auto header = take_intermediate<std::uint64_t>(runs);
+      const std::size_t byte_count = (header & ((1U << kCountBits) - 1)) * sizeof(std::uint64_t);
+      if (byte_count > runs.size()) throw_corrupt_intermediate();
+      const std::optional<std::uint32_t> block = search.find_block(header >> kCountBits);
+      for (std::size_t offset = 0; block && offset < byte_count; offset += sizeof(std::uint64_t)) {
+        std::uint64_t entry = 0;
+        std::memcpy(&entry, runs.data() + offset, sizeof entry);
+        visit(*block, entry);
+      }
+      runs = runs.subspan(byte_count);
+    }
   });
 }
 
-HashFilter::Run HashFilter::write_run(const std::vector<Batch>& batches) const {
-  Run run{batches.front().first_row, {}, std::vector<std::uint32_t>(kPartitionCount + 1)};
-  std::vector<std::uint32_t>& offsets = run.partition_offsets;
-  for (const Batch& batch : batches) {
-    for (const RowHash& entry : batch.hashes) ++offsets[entry.hash % kPartitionCount];
-  }
-  std::inclusive_scan(offsets.begin(), offsets.end(), offsets.begin());
-  const std::size_t entry_count = offsets.back();
-  const auto entries = std::make_unique_for_overwrite<std::uint64_t[]>(entry_count);
-  for (const Batch& batch : batches) {
-    for (const auto& [hash, row] : batch.hashes) {
-      entries[--offsets[hash % kPartitionCount]] = (hash & ~kRowMask) | (batch.first_row - run.first_row + row);
-    }
-  }
-  run.entries = store_.append_block(std::as_bytes(std::span(entries.get(), entry_count)));
-  return run;
+}  // namespace
+
+HashWriter::HashWriter(std::size_t partition_count, WriteFunction write_run)
+    : write_run_(std::move(write_run)), entry_counts_(partition_count) {}
+
+void HashWriter::begin_block(std::uint64_t block_id, std::size_t row_count) {
+  block_id_ = block_id;
+  run_capacity_ = std::min(kMaxRunEntryCount, 2 * row_count / entry_counts_.size() + 6);
+  runs_.resize(std::max(runs_.size(), entry_counts_.size() * (run_capacity_ + 1)));
 }
 
-void HashFilter::find_repeated_hashes(const std::function<void(std::uint64_t row)>& on_row) {
-  submit_pending_hashes();
-  writers_.consume_all_results();
-  visit_in_parallel(runs_.empty() ? 0 : kPartitionCount, limits_.thread_count,
-                    [&](std::size_t partition) { search_partition(partition, on_row); });
+void HashWriter::flush_run(std::size_t partition) {
+  const std::size_t entry_count = std::exchange(entry_counts_[partition], 0);
+  const std::span run = std::span(runs_).subspan(partition * (run_capacity_ + 1), entry_count + 1);
+  run[0] = block_id_ << kCountBits | entry_count;
+  write_run_(partition, std::as_bytes(run));
 }
 
-// A partition that exceeds the table is read once for each slice of its hashes.
-void HashFilter::search_partition(std::size_t partition, const std::function<void(std::uint64_t row)>& on_row) const {
-  const auto count_entries = [&](const Run& run) -> std::size_t {
-    return run.partition_offsets[partition + 1] - run.partition_offsets[partition];
-  };
-  // The mean size counts, and not this partition's: one that is much larger has few distinct hashes.
-  const std::size_t mean_count = std::transform_reduce(runs_.begin(), runs_.end(), std::size_t{0}, std::plus(),
-                                                       [](const Run& run) { return run.partition_offsets.back(); }) /
-                                 kPartitionCount;
-  const std::size_t slice_count = mean_count / limits_.hash_table_length + 1;
-  std::vector<std::uint64_t> entries;
-  for (std::size_t slice = 0; slice < slice_count; ++slice) {
-    FirstRowTable table(mean_count / slice_count);
-    for (const Run& run : runs_) {
-      entries.resize(count_entries(run));
-      if (entries.empty()) continue;
-      store_.read_bytes(run.entries, run.partition_offsets[partition] * sizeof(std::uint64_t),
-                        std::as_writable_bytes(std::span(entries)));
-      for (const std::uint64_t entry : entries) {
-        if (((entry >> 48U) * slice_count) >> 16U == slice) {
-          table.add_entry(entry >> kRowBits, run.first_row + (entry & kRowMask), on_row);
-        }
-      }
-    }
+void HashWriter::finish_block() {
+  for (std::size_t partition = 0; partition < entry_counts_.size(); ++partition) {
+    if (entry_counts_[partition] > 0) flush_run(partition);
   }
+}
+
+void find_repeated_hashes(const HashSearch& search) {
+  RepetitionFilter filter(search.expected_entry_count);
+  visit_entries(search,
+                [&](std::uint32_t, std::uint64_t entry) { filter.add_hash(entry >> HashWriter::kCoarseShift); });
+  FirstRowTable matching_rows(search, HashRelation::kMatching);
+  FirstRowTable similar_rows(search, HashRelation::kSimilar);
+  visit_entries(search, [&](std::uint32_t block, std::uint64_t entry) {
+    const std::uint64_t coarse_hash = entry >> HashWriter::kCoarseShift;
+    if (!filter.may_be_repeated(coarse_hash)) [[likely]]
+      return;
+    const auto row = static_cast<std::uint32_t>(entry & kRowMask);
+    matching_rows.add_entry(coarse_hash << kTagBits | (entry >> kBlockRowBits & kTagMask), block, row);
+    const std::uint64_t second_tag = entry >> (kBlockRowBits + kTagBits) & kTagMask;
+    if (search.finds_similar_rows && second_tag != 0) {
+      similar_rows.add_entry(coarse_hash << kTagBits | second_tag, block, row);
+    }
+  });
 }
 
 }  // namespace rankscan::replay

@@ -1,54 +1,77 @@
-// The first pass of a join: finds the rows whose hash also occurs elsewhere in the input. A hash and its row take eight
-// bytes, and go to the partition that the hash selects. Only 50 bits are compared, so the result is a superset of the
-// rows with equal keys.
+// The first pass of a join: finds the rows that may be equal to another row of the input, from eight bytes for each.
+//
+// A row has a coarse hash, which selects its partition, and two tags. Two rows match if their coarse hashes and their
+// first tags are equal, and are similar if their coarse hashes and their second tags are equal and the latter are not
+// 0. One entry thus serves two comparisons. Only some bits are stored, so either result is a superset.
 #pragma once
 
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <optional>
+#include <span>
 #include <vector>
 
-#include "replay/reconciliation/limits.hpp"
-#include "replay/reconciliation/ordered_tasks.hpp"
-#include "replay/reconciliation/spill_store.hpp"
+#include "base/bytes.hpp"
+#include "replay/reconciliation/row_block.hpp"
 
 namespace rankscan::replay {
 
+inline constexpr unsigned kTagBits = 6;
+inline constexpr std::uint64_t kTagMask = (std::uint64_t{1} << kTagBits) - 1;
+
 struct RowHash {
-  std::uint64_t hash;
-  std::uint64_t row;  // Within its batch.
+  std::uint64_t coarse_hash = 0;
+  std::uint64_t first_tag = 0;  // Both are at most kTagMask.
+  std::uint64_t second_tag = 0;
 };
 
-class HashFilter {
+// Divides the entries of one block among the partitions.
+class HashWriter {
  public:
-  HashFilter(SpillStore& store, const ReconciliationLimits& limits);
+  using WriteFunction = std::function<void(std::size_t partition, Bytes run)>;
 
-  // Takes the hashes of one batch. The batches ascend, and each has fewer than 2^23 rows.
-  void add_hashes(std::uint64_t first_row, std::vector<RowHash> hashes);
-  // Ends the additions. Calls `on_row` from several threads, in any order, once for each entry with a repeated hash.
-  void find_repeated_hashes(const std::function<void(std::uint64_t row)>& on_row);
+  HashWriter(std::size_t partition_count, WriteFunction write_run);
+
+  // `block_id` is less than 2^48, and `row_count` is an estimate.
+  void begin_block(std::uint64_t block_id, std::size_t row_count);
+  void add_hash(const RowHash& hash, std::uint32_t row) {
+    const std::size_t partition = (hash.coarse_hash & UINT32_MAX) * entry_counts_.size() >> 32U;
+    std::uint32_t& entry_count = entry_counts_[partition];
+    runs_[partition * (run_capacity_ + 1) + ++entry_count] = (hash.coarse_hash >> kCoarseShift << kCoarseShift) |
+                                                             hash.second_tag << (kBlockRowBits + kTagBits) |
+                                                             hash.first_tag << kBlockRowBits | row;
+    if (entry_count == run_capacity_) [[unlikely]]
+      flush_run(partition);
+  }
+  void finish_block();
+
+  static constexpr unsigned kCoarseShift = kBlockRowBits + 2 * kTagBits;
 
  private:
-  struct Batch {
-    std::uint64_t first_row = 0;
-    std::vector<RowHash> hashes;
-  };
-  struct Run {
-    std::uint64_t first_row = 0;
-    SpilledBlock entries;
-    std::vector<std::uint32_t> partition_offsets;  // Of each partition's entries, and of their end.
-  };
+  void flush_run(std::size_t partition);
 
-  void submit_pending_hashes();
-  [[nodiscard]] Run write_run(const std::vector<Batch>& batches) const;
-  void search_partition(std::size_t partition, const std::function<void(std::uint64_t row)>& on_row) const;
-
-  SpillStore& store_;
-  ReconciliationLimits limits_;
-  std::vector<Batch> pending_batches_;  // None is empty.
-  std::size_t pending_count_ = 0;
-  std::vector<Run> runs_;
-  OrderedTasks<Run> writers_;
+  WriteFunction write_run_;
+  std::uint64_t block_id_ = 0;
+  std::size_t run_capacity_ = 0;
+  std::vector<std::uint32_t> entry_counts_;  // By partition.
+  std::vector<std::uint64_t> runs_;          // For each partition, a header and run_capacity_ entries.
 };
+
+enum class HashRelation : std::uint8_t { kMatching, kSimilar };
+
+struct HashSearch {
+  // Passes all bytes of the partition, as whole runs. It is called twice.
+  std::function<void(const std::function<void(Bytes runs)>&)> visit_runs;
+  // Translates a block's id to the number that `report_row` gets, or to nullopt to omit the block.
+  std::function<std::optional<std::uint32_t>(std::uint64_t block_id)> find_block;
+  // Called once for each entry and relation, in an order that depends only on the runs.
+  std::function<void(std::uint32_t block, std::uint32_t row, HashRelation)> report_row;
+  std::uint64_t expected_entry_count = 0;
+  bool finds_similar_rows = false;
+};
+
+// Its memory is about three bytes for each expected entry, plus a table of the hashes that repeat.
+void find_repeated_hashes(const HashSearch& search);
 
 }  // namespace rankscan::replay

@@ -1,16 +1,10 @@
-// Three partitioned sorts, of only the rows that the hash filter has selected:
-// 1. By key. The first row with a key defines it, and each amendment gets the row that defines its reference.
-// 2. By that row, if it is a correction with a key of its own. Pointer jumping finds the trade at the start of such a
-//    chain in a logarithmic number of rounds.
-// 3. By trade. Its amendments apply in order.
 #include "replay/reconciliation/key_join.hpp"
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <array>
-#include <atomic>
 #include <cstdlib>
-#include <memory>
 #include <set>
 #include <tuple>
 
@@ -25,49 +19,6 @@ constexpr const char* kAmbiguousKeyMessage =
     "the {row} refers to the key {key}, which several rows have (the first is {earlier})";
 constexpr const char* kReinstatementAdvice =
     R"(. If the feed amends a trade by cancelling it and reporting it again, declare "reinstate_cancelled": true)";
-
-struct KeyUse {
-  std::uint64_t hash = 0;
-  std::string scoped_key;
-  bool is_reference = false;
-  Row row;
-
-  [[nodiscard]] std::uint64_t get_partition_key() const noexcept { return hash; }
-  static auto get_fields(auto& self) { return std::tie(self.hash, self.scoped_key, self.is_reference, self.row); }
-  friend bool operator<(const KeyUse& left, const KeyUse& right) {
-    return std::tie(left.hash, left.scoped_key, left.row.index) <
-           std::tie(right.hash, right.scoped_key, right.row.index);
-  }
-};
-
-// Either the correction `correction_index` and how far its chain has been followed, or a row that refers to it.
-struct ChainLink {
-  std::uint64_t correction_index = 0;
-  std::optional<Row> referring_row;
-  std::uint64_t target_index = 0;
-  bool is_target_trade = false;
-
-  [[nodiscard]] std::uint64_t get_partition_key() const noexcept { return correction_index; }
-  static auto get_fields(auto& self) {
-    return std::tie(self.correction_index, self.referring_row, self.target_index, self.is_target_trade);
-  }
-  friend bool operator<(const ChainLink& left, const ChainLink& right) {
-    return std::pair(left.correction_index, left.referring_row.has_value()) <
-           std::pair(right.correction_index, right.referring_row.has_value());
-  }
-};
-
-// A trade itself, an amendment of it, or a repetition.
-struct TradeRow {
-  std::uint64_t trade_index = 0;
-  Row row;
-
-  [[nodiscard]] std::uint64_t get_partition_key() const noexcept { return trade_index; }
-  static auto get_fields(auto& self) { return std::tie(self.trade_index, self.row); }
-  friend bool operator<(const TradeRow& left, const TradeRow& right) {
-    return std::tie(left.trade_index, left.row.index) < std::tie(right.trade_index, right.row.index);
-  }
-};
 
 // A correction or a cancellation has a key of its own if that differs from its reference.
 bool defines_key(const Row& row) { return !row.key.empty() && row.key != row.amendment.referenced_key; }
@@ -97,34 +48,57 @@ const char* find_different_value(const Row& cancellation, const Event& trade) {
   return stated.has_price && event.price != trade.price ? "price" : nullptr;
 }
 
+// Gives rows in memory the interface of a sorter.
+class SortedTradeRows {
+ public:
+  explicit SortedTradeRows(std::vector<TradeRow>& rows) : rows_(rows) {
+    if (!std::is_sorted(rows.begin(), rows.end())) std::sort(rows.begin(), rows.end());
+  }
+
+  [[nodiscard]] const TradeRow* peek_record() const { return rows_.empty() ? nullptr : rows_.data(); }
+  [[nodiscard]] TradeRow take_record() { return std::move(std::exchange(rows_, rows_.subspan(1)).front()); }
+
+ private:
+  std::span<TradeRow> rows_;
+};
+
 class KeyJoin {
  public:
-  KeyJoin(RowSpool& spool, ExternalSorter<RowEdit>& edits, EarliestError& errors)
-      : spool_(spool),
-        edits_(edits),
-        errors_(errors),
-        policy_(spool.get_schema().duplicate_policy),
-        reinstates_(spool.get_schema().reinstates_cancelled_trades),
-        has_global_keys_(spool.get_schema().has_global_keys()),
-        chain_links_(make_sorter<ChainLink>()),
-        trade_rows_(make_sorter<TradeRow>()) {}
+  KeyJoin(const InputLayout& layout, const JoinOutput& output)
+      : layout_(layout),
+        output_(output),
+        policy_(layout.schema.duplicate_policy),
+        reinstates_(layout.schema.reinstates_cancelled_trades),
+        has_global_keys_(layout.schema.has_global_keys()) {}
 
-  JoinCounts join_rows() {
-    auto key_uses = make_sorter<KeyUse>();
-    spool_.fetch_rows(spool_.find_join_candidates(), [&](const Row& row) { add_key_uses(row, *key_uses); });
-    std::exchange(key_uses, {})->visit_partitions([&](ExternalSorter<KeyUse>& uses) {
-      while (uses.peek_record() != nullptr) resolve_next_key(uses);
-    });
-    while (has_unresolved_link_.exchange(false)) {
-      std::exchange(chain_links_, make_sorter<ChainLink>())->visit_partitions([&](ExternalSorter<ChainLink>& links) {
-        follow_links(links);
-      });
+  JoinSummary resolve_keys(ExternalSorter<KeyUse>& uses) {
+    while (uses.peek_record() != nullptr) {
+      keeps_trade_rows_ = true;
+      resolve_next_key(uses);
+      for (SortedTradeRows rows(kept_trade_rows_); rows.peek_record() != nullptr;) amend_next_trade(rows);
+      kept_trade_rows_.clear();
     }
-    chain_links_.reset();
-    trade_rows_->visit_partitions([&](ExternalSorter<TradeRow>& rows) {
-      while (rows.peek_record() != nullptr) amend_next_trade(rows);
-    });
-    return {cancellation_count_, correction_count_, reversal_count_, duplicate_count_};
+    return std::move(summary_);
+  }
+
+  // A row whose correction is missing is dropped: that correction has been refused, and is earlier.
+  JoinSummary follow_links(ExternalSorter<ChainLink>& links) {
+    std::optional<ChainLink> correction;
+    while (links.peek_record() != nullptr) {
+      ChainLink link = links.take_record();
+      if (!link.referring_row) {
+        if (link.is_target_trade) output_.add_link(link);
+        correction = std::move(link);
+      } else if (correction && correction->correction_index == link.correction_index) {
+        add_link(std::move(*link.referring_row), correction->target_index, correction->is_target_trade);
+      }
+    }
+    return std::move(summary_);
+  }
+
+  JoinSummary amend_trades(ExternalSorter<TradeRow>& rows) {
+    while (rows.peek_record() != nullptr) amend_next_trade(rows);
+    return std::move(summary_);
   }
 
  private:
@@ -133,48 +107,48 @@ class KeyJoin {
     std::optional<Row> definition;  // Or a reversal that refers to the key.
     bool is_reversed = false;
     bool is_ambiguous = false;
-    bool has_trade_row = false;  // trade_rows_ has the definition.
+    bool has_trade_row = false;  // add_trade_row has got the definition.
   };
-
-  template <typename Record>
-  std::unique_ptr<PartitionedSorter<Record>> make_sorter() {
-    return std::make_unique<PartitionedSorter<Record>>(spool_.get_store(), spool_.get_limits());
-  }
 
   template <typename... Arguments>
   void refuse_row(const Row& row, const std::string& key, const Row* earlier_row, std::string_view format,
                   const Arguments&... arguments) {
-    errors_.report_error(row.index, [&] {
-      return fmt::format("{}: {}", spool_.describe_row(row.source),
-                         fmt::format(fmt::runtime(format), arguments..., fmt::arg("key", quote_key(key)),
-                                     fmt::arg("row", row.action == RowAction::kCorrect ? "correction" : "cancellation"),
-                                     fmt::arg("earlier", earlier_row ? spool_.describe_row(earlier_row->source) : "")));
+    summary_.error.report_error(row.index, [&] {
+      return fmt::format(
+          "{}: {}", layout_.describe_row(row.source),
+          fmt::format(fmt::runtime(format), arguments..., fmt::arg("key", quote_key(key)),
+                      fmt::arg("row", row.action == RowAction::kCorrect ? "correction" : "cancellation"),
+                      fmt::arg("earlier", earlier_row ? layout_.describe_row(earlier_row->source) : "")));
     });
   }
 
   void add_edit(const Row& row, RowEdit::Kind kind) {
-    edits_.add_record({row.index, kind});
-    if (kind == RowEdit::Kind::kReverse) ++reversal_count_;
+    output_.add_edit({row.index, kind});
+    if (kind == RowEdit::Kind::kReverse) ++summary_.counts.reversal_count;
   }
 
-  void add_key_uses(const Row& row, PartitionedSorter<KeyUse>& uses) {
-    const auto add_use = [&](std::string key, bool is_reference) {
-      if (!has_global_keys_) key += fmt::format("{}{}", kKeySeparator, row.event.book);
-      const std::uint64_t hash = hash_bytes(std::as_bytes(std::span(key))) & spool_.get_limits().hash_mask;
-      uses.add_record({hash, std::move(key), is_reference, row});
-    };
-    if (defines_key(row)) add_use(row.key, false);
-    if (!row.amendment.referenced_key.empty()) {
-      add_use(row.amendment.referenced_key, true);
-    } else if (row.action == RowAction::kReverse) {
-      add_edit(row, RowEdit::Kind::kReverse);
-    }
+  void add_trade_row(TradeRow&& row) {
+    kept_trade_rows_.push_back(std::move(row));
+    if (!keeps_trade_rows_ || kept_trade_rows_.size() > layout_.limits.sort_run_length) release_trade_rows();
+  }
+
+  void release_trade_rows() {
+    keeps_trade_rows_ = false;
+    summary_.trade_row_count += kept_trade_rows_.size();
+    for (const TradeRow& row : kept_trade_rows_) output_.add_trade_row(row);
+    kept_trade_rows_.clear();
   }
 
   void resolve_next_key(ExternalSorter<KeyUse>& uses) {
-    const std::string scoped_key = uses.peek_record()->scoped_key;
+    const std::string key = uses.peek_record()->get_key();
+    const std::uint32_t scope = uses.peek_record()->scope;
+    if (key.empty()) {
+      add_edit(uses.take_record().row, RowEdit::Kind::kReverse);
+      return;
+    }
     std::array<KeyState, 2> states;  // An undeclared key has one for each side.
-    while (uses.peek_record() != nullptr && uses.peek_record()->scoped_key == scoped_key) {
+    while (uses.peek_record() != nullptr && uses.peek_record()->scope == scope &&
+           uses.peek_record()->get_key() == key) {
       KeyUse use = uses.take_record();
       const std::size_t side_index = !has_global_keys_ && use.row.event.quantity < 0 ? 1 : 0;
       KeyState& state = states[side_index];
@@ -204,7 +178,7 @@ class KeyJoin {
   }
 
   void add_to_trade(Row&& row, const Row& trade, KeyState& state) {
-    if (!std::exchange(state.has_trade_row, true)) trade_rows_->add_record({trade.index, trade});
+    if (!std::exchange(state.has_trade_row, true)) add_trade_row({trade.index, trade});
     add_link(std::move(row), trade.index, true);
   }
 
@@ -264,7 +238,7 @@ class KeyJoin {
     const Row& target = *state.definition;
     if (state.is_reversed && policy_ == DuplicatePolicy::kSkip && row.key == target.key &&
         has_equal_values(row, target)) {
-      ++duplicate_count_;
+      ++summary_.counts.duplicate_count;
     } else if (state.is_reversed) {
       refuse_row(row, key, &target, "the {row} refers to the key {key}, whose trade is already reversed ({earlier})");
     } else if (state.is_ambiguous) {
@@ -280,27 +254,14 @@ class KeyJoin {
 
   void add_link(Row&& row, std::uint64_t target_index, bool is_target_trade) {
     if (row.action == RowAction::kCorrect && defines_key(row)) {
-      chain_links_->add_record({row.index, std::nullopt, target_index, is_target_trade});
+      release_trade_rows();
+      output_.add_link({row.index, std::nullopt, target_index, is_target_trade});
     }
     if (is_target_trade) {
-      trade_rows_->add_record({target_index, std::move(row)});
+      add_trade_row({target_index, std::move(row)});
     } else {
-      has_unresolved_link_ = true;
-      chain_links_->add_record({target_index, std::move(row)});
-    }
-  }
-
-  // A row whose correction is missing is dropped: that correction has been refused, and is earlier.
-  void follow_links(ExternalSorter<ChainLink>& links) {
-    std::optional<ChainLink> correction;
-    while (links.peek_record() != nullptr) {
-      ChainLink link = links.take_record();
-      if (!link.referring_row) {
-        if (link.is_target_trade) chain_links_->add_record(ChainLink(link));
-        correction = std::move(link);
-      } else if (correction && correction->correction_index == link.correction_index) {
-        add_link(std::move(*link.referring_row), correction->target_index, correction->is_target_trade);
-      }
+      summary_.has_unresolved_link = true;
+      output_.add_link({target_index, std::move(row)});
     }
   }
 
@@ -320,7 +281,8 @@ class KeyJoin {
     }
   };
 
-  void amend_next_trade(ExternalSorter<TradeRow>& rows) {
+  template <typename TradeRows>
+  void amend_next_trade(TradeRows& rows) {
     const Row first = rows.take_record().row;
     TradeState state{first};
     auto latest_identity = get_identity(first);
@@ -333,7 +295,7 @@ class KeyJoin {
       outdated_repetition.reset();
       if (policy_ == DuplicatePolicy::kSkip &&
           (repeats_trade || has_equal_values(row, first) || !applied_rows.insert(identity).second)) {
-        ++duplicate_count_;
+        ++summary_.counts.duplicate_count;
         if (row.action == RowAction::kBook) add_edit(row, RowEdit::Kind::kRemove);
         if (repeats_trade ? state.latest.index != state.trade.index : identity != latest_identity) {
           outdated_repetition = std::move(row);
@@ -349,7 +311,7 @@ class KeyJoin {
       }
     }
     // An overlap that repeats a row also repeats the later ones. Without them, the row may book the trade again.
-    if (outdated_repetition && spool_.get_files().back().is_complete) {
+    if (outdated_repetition && layout_.files.back().is_complete) {
       refuse_row(
           *outdated_repetition, first.key, &state.latest,
           "the row repeats an earlier one of the trade {key}, but that trade's last amendment ({earlier}) is not "
@@ -360,8 +322,8 @@ class KeyJoin {
   }
 
   void apply_amendment(Row&& row, TradeState& state) {
-    if (state.is_cancelled()) --cancellation_count_;
-    ++(row.action == RowAction::kCorrect ? correction_count_ : cancellation_count_);
+    if (state.is_cancelled()) --summary_.counts.cancellation_count;
+    ++(row.action == RowAction::kCorrect ? summary_.counts.correction_count : summary_.counts.cancellation_count);
     if (defines_key(row)) state.correction_keys.insert(row.key);
     state.latest = std::move(row);
   }
@@ -389,7 +351,7 @@ class KeyJoin {
 
   void finish_trade(TradeState&& state) {
     if (state.latest.action == RowAction::kCorrect) {
-      edits_.add_record({state.trade.index, RowEdit::Kind::kReplace, std::move(state.latest)});
+      output_.add_edit({state.trade.index, RowEdit::Kind::kReplace, {std::move(state.latest)}});
     } else if (state.is_cancelled()) {
       add_edit(state.trade, RowEdit::Kind::kRemove);
     }
@@ -435,25 +397,49 @@ class KeyJoin {
     return value_name == nullptr;
   }
 
-  RowSpool& spool_;
-  ExternalSorter<RowEdit>& edits_;
-  EarliestError& errors_;
+  const InputLayout& layout_;
+  const JoinOutput& output_;
   DuplicatePolicy policy_;
   bool reinstates_;
   bool has_global_keys_;
-  std::unique_ptr<PartitionedSorter<ChainLink>> chain_links_;  // For the next round.
-  std::unique_ptr<PartitionedSorter<TradeRow>> trade_rows_;
-  std::atomic<bool> has_unresolved_link_ = false;
-  std::atomic<std::uint64_t> cancellation_count_ = 0;
-  std::atomic<std::uint64_t> correction_count_ = 0;
-  std::atomic<std::uint64_t> reversal_count_ = 0;
-  std::atomic<std::uint64_t> duplicate_count_ = 0;
+  JoinSummary summary_;
+  // The rows of the current key's trades, while no other key can add to them and they are few.
+  bool keeps_trade_rows_ = false;
+  std::vector<TradeRow> kept_trade_rows_;
 };
 
 }  // namespace
 
-JoinCounts join_keys(RowSpool& spool, ExternalSorter<RowEdit>& edits, EarliestError& errors) {
-  return KeyJoin(spool, edits, errors).join_rows();
+void JoinSummary::add_summary(const JoinSummary& other) {
+  counts.add_counts(other.counts);
+  trade_row_count += other.trade_row_count;
+  has_unresolved_link |= other.has_unresolved_link;
+  error.add_error(other.error);
+}
+
+void add_key_uses(const InputLayout& layout, const Row& row, const std::function<void(const KeyUse&)>& add_use) {
+  KeyUse use{.scope = layout.schema.has_global_keys() ? 0 : row.event.book, .row = row};
+  const auto add_key = [&](bool is_reference) {
+    use.is_reference = is_reference;
+    // A reversal without a key meets no other row, and may go to any partition.
+    const std::uint64_t seed = use.get_key().empty() ? row.index : use.scope;
+    use.hash = hash_bytes(std::as_bytes(std::span(use.get_key())), seed) & layout.limits.hash_mask;
+    add_use(use);
+  };
+  if (defines_key(row)) add_key(false);
+  if (!row.amendment.referenced_key.empty() || row.action == RowAction::kReverse) add_key(true);
+}
+
+JoinSummary resolve_keys(const InputLayout& layout, ExternalSorter<KeyUse>& uses, const JoinOutput& output) {
+  return KeyJoin(layout, output).resolve_keys(uses);
+}
+
+JoinSummary follow_links(const InputLayout& layout, ExternalSorter<ChainLink>& links, const JoinOutput& output) {
+  return KeyJoin(layout, output).follow_links(links);
+}
+
+JoinSummary amend_trades(const InputLayout& layout, ExternalSorter<TradeRow>& rows, const JoinOutput& output) {
+  return KeyJoin(layout, output).amend_trades(rows);
 }
 
 }  // namespace rankscan::replay

@@ -1,23 +1,115 @@
 // The join of rows by their keys, which matches each cancellation, correction and repetition with its trade at any
 // distance. It compares the bytes of the keys, so a collision of their hashes changes nothing.
+//
+// It has three partitioned sorts, of only the rows that the hash filter has selected:
+// 1. By key. The first row with a key defines it, and each amendment gets the row that defines its reference.
+// 2. By that row, if it is a correction with a key of its own. Pointer jumping finds the trade at the start of such a
+//    chain in a logarithmic number of rounds.
+// 3. By trade. Its amendments apply in order. For a trade without such a chain, that is a part of the first sort.
 #pragma once
 
 #include <cstdint>
+#include <functional>
+#include <optional>
+#include <string>
+#include <tuple>
+#include <utility>
 
 #include "replay/reconciliation/earliest_error.hpp"
 #include "replay/reconciliation/external_sorter.hpp"
-#include "replay/reconciliation/row_spool.hpp"
+#include "replay/reconciliation/input_layout.hpp"
 
 namespace rankscan::replay {
+
+struct KeyUse {
+  std::uint64_t hash = 0;
+  bool is_reference = false;
+  std::uint32_t scope = 0;  // The book of an undeclared key.
+  Row row;
+
+  [[nodiscard]] const std::string& get_key() const noexcept {
+    return is_reference ? row.amendment.referenced_key : row.key;
+  }
+  [[nodiscard]] std::uint64_t get_partition_key() const noexcept { return hash; }
+  static auto get_fields(auto& self) { return std::tie(self.hash, self.is_reference, self.scope, self.row); }
+  friend bool operator<(const KeyUse& left, const KeyUse& right) {
+    return std::tie(left.hash, left.scope, left.get_key(), left.row.index) <
+           std::tie(right.hash, right.scope, right.get_key(), right.row.index);
+  }
+};
+
+// Either the correction `correction_index` and how far its chain has been followed, or a row that refers to it.
+struct ChainLink {
+  std::uint64_t correction_index = 0;
+  std::optional<Row> referring_row;
+  std::uint64_t target_index = 0;
+  bool is_target_trade = false;
+
+  [[nodiscard]] std::uint64_t get_partition_key() const noexcept { return hash_object(correction_index); }
+  static auto get_fields(auto& self) {
+    return std::tie(self.correction_index, self.referring_row, self.target_index, self.is_target_trade);
+  }
+  friend bool operator<(const ChainLink& left, const ChainLink& right) {
+    return std::pair(left.correction_index, left.referring_row.has_value()) <
+           std::pair(right.correction_index, right.referring_row.has_value());
+  }
+};
+
+// A trade itself, an amendment of it, or a repetition.
+struct TradeRow {
+  std::uint64_t trade_index = 0;
+  Row row;
+
+  [[nodiscard]] std::uint64_t get_partition_key() const noexcept { return hash_object(trade_index); }
+  static auto get_fields(auto& self) { return std::tie(self.trade_index, self.row); }
+  friend bool operator<(const TradeRow& left, const TradeRow& right) {
+    return std::tie(left.trade_index, left.row.index) < std::tie(right.trade_index, right.row.index);
+  }
+};
 
 struct JoinCounts {
   std::uint64_t cancellation_count = 0;
   std::uint64_t correction_count = 0;
   std::uint64_t reversal_count = 0;
   std::uint64_t duplicate_count = 0;  // Of skipped rows.
+
+  void add_counts(const JoinCounts& other) noexcept {
+    cancellation_count += other.cancellation_count;
+    correction_count += other.correction_count;
+    reversal_count += other.reversal_count;
+    duplicate_count += other.duplicate_count;
+  }
 };
 
-// Adds at most one edit for each row to `edits`, and reports the rows that are refused.
-[[nodiscard]] JoinCounts join_keys(RowSpool& spool, ExternalSorter<RowEdit>& edits, EarliestError& errors);
+// What one partition of a sort has found.
+struct JoinSummary {
+  JoinCounts counts;
+  std::uint64_t trade_row_count = 0;
+  bool has_unresolved_link = false;  // The links need another round.
+  EarliestError error;
+
+  void add_summary(const JoinSummary& other);
+  static auto get_fields(auto& self) {
+    return std::tie(self.counts, self.trade_row_count, self.has_unresolved_link, self.error);
+  }
+};
+
+// All sorts together give a row at most one edit.
+struct JoinOutput {
+  std::function<void(const RowEdit&)> add_edit;
+  std::function<void(const ChainLink&)> add_link;
+  std::function<void(const TradeRow&)> add_trade_row;
+};
+
+// The input of the first sort, for a row that amends a trade or that the filter has selected.
+void add_key_uses(const InputLayout& layout, const Row& row, const std::function<void(const KeyUse&)>& add_use);
+
+// Each takes all records of one partition.
+[[nodiscard]] JoinSummary resolve_keys(const InputLayout& layout, ExternalSorter<KeyUse>& uses,
+                                       const JoinOutput& output);
+[[nodiscard]] JoinSummary follow_links(const InputLayout& layout, ExternalSorter<ChainLink>& links,
+                                       const JoinOutput& output);
+[[nodiscard]] JoinSummary amend_trades(const InputLayout& layout, ExternalSorter<TradeRow>& rows,
+                                       const JoinOutput& output);
 
 }  // namespace rankscan::replay

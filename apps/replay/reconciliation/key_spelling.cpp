@@ -9,7 +9,6 @@
 
 #include "replay/hash.hpp"
 #include "replay/input/text.hpp"
-#include "replay/reconciliation/repeated_rows.hpp"
 #include "replay/schema/time_relation.hpp"
 
 namespace rankscan::replay {
@@ -49,13 +48,6 @@ std::uint64_t hash_folded_part(std::string_view part, std::uint64_t seed = 0) {
   return hash_object(hash, seed);
 }
 
-// Of the event, and of the first `part_count` parts of the key, which precede its scope.
-std::uint64_t hash_spellings(const Event& event, std::string_view key, std::size_t part_count) {
-  std::uint64_t hash = hash_event(event, std::uint64_t{event.book} << 8U);
-  for (std::size_t index = 0; index < part_count; ++index) hash = hash_folded_part(take_part(key), hash);
-  return hash;
-}
-
 bool is_other_spelling(const Row& earlier, const Row& row) {
   if (earlier.key == row.key || earlier.event != row.event || !may_be_same_time(earlier.time, row.time)) return false;
   for (std::string_view left = earlier.key, right = row.key; !left.empty() && !right.empty();) {
@@ -69,19 +61,8 @@ bool is_other_spelling(const Row& earlier, const Row& row) {
   return true;
 }
 
-struct SpellingUse {
-  std::uint64_t hash = 0;
-  Row row;
-
-  [[nodiscard]] std::uint64_t get_partition_key() const noexcept { return hash; }
-  static auto get_fields(auto& self) { return std::tie(self.hash, self.row); }
-  friend bool operator<(const SpellingUse& left, const SpellingUse& right) {
-    return std::pair(left.hash, left.row.index) < std::pair(right.hash, right.row.index);
-  }
-};
-
 // The rows of `uses` with the hash of its next one. The key join compares those with equal keys.
-void check_next_group(const RowSpool& spool, ExternalSorter<SpellingUse>& uses, EarliestError& errors) {
+void check_next_group(const InputLayout& layout, ExternalSorter<HashedRow>& uses, EarliestError& errors) {
   const std::uint64_t hash = uses.peek_record()->hash;
   std::map<std::string, Row> first_rows;  // By key.
   while (uses.peek_record() != nullptr && uses.peek_record()->hash == hash) {
@@ -93,7 +74,7 @@ void check_next_group(const RowSpool& spool, ExternalSorter<SpellingUse>& uses, 
         return fmt::format(
             "{}: the row equals an earlier one ({}), and the keys {} and {} may be two spellings of one; write them "
             "alike, or pass --duplicates keep if both rows apply",
-            spool.describe_row(row.source), spool.describe_row(entry.second.source), quote_key(row.key),
+            layout.describe_row(row.source), layout.describe_row(entry.second.source), quote_key(row.key),
             quote_key(entry.first));
       });
     }
@@ -102,28 +83,31 @@ void check_next_group(const RowSpool& spool, ExternalSorter<SpellingUse>& uses, 
 
 }  // namespace
 
-void check_key_spellings(RowSpool& spool, EarliestError& errors) {
+std::size_t count_key_parts(const Schema& schema) {
   const auto is_key = [](const ColumnDeclaration& column) { return column.roles.contains(Role::kKey); };
-  const auto part_count = std::max<std::size_t>(1, std::ranges::count_if(spool.get_schema().columns, is_key));
+  return std::max<std::size_t>(1, std::ranges::count_if(schema.columns, is_key));
+}
+
+std::uint64_t hash_folded_key(std::string_view key, std::size_t part_count, std::uint64_t seed) noexcept {
+  for (std::size_t index = 0; index < part_count; ++index) seed = hash_folded_part(take_part(key), seed);
+  return seed;
+}
+
+bool needs_spelling_check(const InputLayout& layout) {
+  const std::size_t part_count = count_key_parts(layout.schema);
   std::size_t comparable_count = 0;  // A file with a key scope is also compared with itself.
-  for (const SpooledFile& file : spool.get_files()) {
+  for (const LayoutFile& file : layout.files) {
     comparable_count += file.key_names.empty() ? 0 : file.key_names.size() > part_count ? 2 : 1;
   }
-  if (comparable_count < 2) return;
-  const auto hash_row = [&](const Event& event, const PackedBatch& rows, std::size_t row) {
-    const std::string_view key = rows.get_key(row);
-    return key.empty() ? std::nullopt : std::optional(hash_spellings(event, key, part_count));
-  };
-  RowIndexSorter candidates = make_row_index_sorter(spool.get_store(), spool.get_limits());
-  find_repeated_rows(
-      spool, [](const SpooledBatch&) { return true; }, hash_row, candidates);
-  PartitionedSorter<SpellingUse> uses(spool.get_store(), spool.get_limits());
-  spool.fetch_rows(candidates, [&](Row row) {
-    uses.add_record({hash_spellings(row.event, row.key, part_count), std::move(row)});
-  });
-  uses.visit_partitions([&](ExternalSorter<SpellingUse>& partition) {
-    while (partition.peek_record() != nullptr) check_next_group(spool, partition, errors);
-  });
+  return comparable_count >= 2 && layout.schema.duplicate_policy != DuplicatePolicy::kKeep;
+}
+
+std::uint64_t hash_spellings(const Row& row, std::size_t part_count) {
+  return hash_folded_key(row.key, part_count, hash_event(row.event, std::uint64_t{row.event.book} << 8U));
+}
+
+void check_key_spellings(const InputLayout& layout, ExternalSorter<HashedRow>& rows, EarliestError& errors) {
+  while (rows.peek_record() != nullptr) check_next_group(layout, rows, errors);
 }
 
 }  // namespace rankscan::replay

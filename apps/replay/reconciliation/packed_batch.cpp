@@ -2,18 +2,17 @@
 
 #include <algorithm>
 #include <functional>
-#include <system_error>
 
-#include "base/field_codec.hpp"
+#include "replay/reconciliation/intermediate_codec.hpp"
 
 namespace rankscan::replay {
 namespace {
 
 class ColumnWriter {
  public:
-  ColumnWriter(std::size_t row_count, bool is_reversed) : values_(row_count), is_reversed_(is_reversed) {
-    bytes_.reserve(48 * row_count);
-  }
+  // `values` has an element for each row.
+  ColumnWriter(std::vector<std::uint64_t>& values, bool is_reversed, std::vector<std::byte>& bytes)
+      : values_(values), is_reversed_(is_reversed), bytes_(bytes) {}
 
   // An empty `column` stands for `absent_value` in each row.
   template <typename Values, typename Projection>
@@ -73,9 +72,9 @@ class ColumnWriter {
             static_cast<std::uint16_t>(shift)};
   }
 
-  std::vector<std::uint64_t> values_;
+  std::vector<std::uint64_t>& values_;
   bool is_reversed_;
-  std::vector<std::byte> bytes_;
+  std::vector<std::byte>& bytes_;
 };
 
 std::uint64_t encode_time_form(const EventTime& time) noexcept {
@@ -97,9 +96,10 @@ const Entry* find_entry(const std::vector<Entry>& entries, std::size_t row) noex
 
 }  // namespace
 
-SpilledBlock pack_batch(const RowBatch& batch, std::span<const SourceRow> source_rows, bool is_reversed,
-                        SpillStore& store) {
-  ColumnWriter writer(batch.get_row_count(), is_reversed);
+Bytes BatchPacker::pack_batch(const RowBatch& batch, std::span<const SourceRow> source_rows, bool is_reversed) {
+  values_.resize(batch.get_row_count());
+  bytes_.clear();
+  ColumnWriter writer(values_, is_reversed, bytes_);
   PackedBatch::Header header{{}, {}, batch.amendments, batch.position_payments};
   PackedBatch::Columns& columns = header.columns;
   columns.quantities = writer.write_column(batch.events, [](const Event& event) { return event.quantity; });
@@ -113,6 +113,7 @@ SpilledBlock pack_batch(const RowBatch& batch, std::span<const SourceRow> source
   columns.files = writer.write_column(source_rows, &SourceRow::file_index);
   columns.lines = source_rows.empty() ? writer.write_column(batch.line_offsets, std::identity())
                                       : writer.write_column(source_rows, &SourceRow::line);
+  if (source_rows.empty()) columns.lines.base += batch.first_line;
   columns.nanoseconds = writer.write_column(batch.times, [](const EventTime& time) { return time.nanoseconds; });
   columns.precisions = writer.write_column(
       batch.times, [](const EventTime& time) { return time.precision_ns; }, 1);
@@ -129,19 +130,18 @@ SpilledBlock pack_batch(const RowBatch& batch, std::span<const SourceRow> source
   const std::uint64_t header_offset = writer.get_bytes().size();
   writer.append_bytes(encode_fields(header));
   writer.append_bytes(std::as_bytes(std::span(&header_offset, 1)));
-  return store.append_block(writer.get_bytes());
+  return writer.get_bytes();
 }
 
-PackedBatch::PackedBatch(const SpillStore& store, const SpilledBlock& block)
-    : bytes_(std::make_unique_for_overwrite<char[]>(block.byte_count)) {
-  const std::span<std::byte> bytes = std::as_writable_bytes(std::span(bytes_.get(), block.byte_count));
-  store.read_bytes(block, 0, bytes);
+PackedBatch::PackedBatch(std::size_t byte_count, const std::function<void(std::span<std::byte>)>& read_bytes)
+    : bytes_(std::make_unique_for_overwrite<char[]>(byte_count)) {
+  const std::span<std::byte> bytes = std::as_writable_bytes(std::span(bytes_.get(), byte_count));
+  read_bytes(bytes);
   std::uint64_t header_offset = 0;
   const std::size_t header_end = bytes.size() - sizeof header_offset;
   std::memcpy(&header_offset, &bytes[header_end], sizeof header_offset);
-  if (header_offset > header_end || !FieldReader(bytes.first(header_end).subspan(header_offset)).read(header_)) {
-    throw std::system_error(std::make_error_code(std::errc::io_error), "a temporary file of parsed rows is corrupt");
-  }
+  if (header_offset > header_end) throw_corrupt_intermediate();
+  header_ = decode_intermediate<Header>(bytes.first(header_end).subspan(header_offset));
 }
 
 const Amendment* PackedBatch::find_amendment(std::size_t row) const noexcept {

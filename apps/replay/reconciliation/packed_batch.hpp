@@ -6,22 +6,30 @@
 #include <cstddef>
 #include <cstdint>
 #include <cstring>
+#include <functional>
 #include <memory>
 #include <span>
 #include <string_view>
 #include <tuple>
 #include <vector>
 
+#include "base/bytes.hpp"
 #include "replay/csv/row_batch.hpp"
-#include "replay/reconciliation/spill_store.hpp"
 
 namespace rankscan::replay {
 
-// `source_rows` is empty, or replaces batch.line_offsets. If `is_reversed`, the last row becomes the first.
-[[nodiscard]] SpilledBlock pack_batch(const RowBatch& batch, std::span<const SourceRow> source_rows, bool is_reversed,
-                                      SpillStore& store);
+class BatchPacker {
+ public:
+  // `source_rows` is empty, or replaces the batch's lines. If `is_reversed`, the last row becomes the first. The result
+  // is valid until the next call.
+  [[nodiscard]] Bytes pack_batch(const RowBatch& batch, std::span<const SourceRow> source_rows, bool is_reversed);
 
-// The values are those of the RowBatch, so books are a parser's, and lines count from the batch's first.
+ private:
+  std::vector<std::uint64_t> values_;
+  std::vector<std::byte> bytes_;
+};
+
+// The values are those of the RowBatch.
 class PackedBatch {
  public:
   // Value i is base + (the integer at offset + i * width) << shift.
@@ -52,7 +60,7 @@ class PackedBatch {
     }
   };
 
-  PackedBatch(const SpillStore& store, const SpilledBlock& block);
+  PackedBatch(std::size_t byte_count, const std::function<void(std::span<std::byte>)>& read_bytes);
 
   [[nodiscard]] Event get_event(std::size_t row) const noexcept {
     const std::uint64_t kinds = get_value(header_.columns.kinds, row);

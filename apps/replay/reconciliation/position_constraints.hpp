@@ -30,6 +30,7 @@ class PositionConstraints {
 
   // Without the effect of the events on the position, which a reader of a stored input derives from them again.
   static auto get_fields(auto& self) { return std::tie(self.constraints_); }
+  static auto get_effect_fields(auto& self) { return std::tie(self.factor_, self.offset_); }
 
  private:
   struct Interval {

@@ -3,7 +3,6 @@
 
 #include <algorithm>
 #include <cstdint>
-#include <optional>
 #include <string>
 #include <tuple>
 #include <vector>
@@ -26,8 +25,22 @@ struct Row {
   std::vector<std::string> kept_values;
 
   static auto get_fields(auto& self) {
-    return std::tie(self.index, self.file_index, self.source, self.event, self.action, self.time, self.currency,
-                    self.key, self.amendment, self.kept_values);
+    auto& event = self.event;  // It has padding.
+    return std::tie(self.index, self.file_index, self.source, event.quantity, event.price, event.book, event.kind,
+                    event.fee_kind, event.declared_fee, self.action, self.time, self.currency, self.key, self.amendment,
+                    self.kept_values);
+  }
+};
+
+// Sorts into groups of equal hashes.
+struct HashedRow {
+  std::uint64_t hash = 0;
+  Row row;
+
+  [[nodiscard]] std::uint64_t get_partition_key() const noexcept { return hash; }
+  static auto get_fields(auto& self) { return std::tie(self.hash, self.row); }
+  friend bool operator<(const HashedRow& left, const HashedRow& right) {
+    return std::tie(left.hash, left.row.index) < std::tie(right.hash, right.row.index);
   }
 };
 
@@ -46,7 +59,7 @@ struct RowEdit {
 
   std::uint64_t row_index = 0;
   Kind kind = Kind::kRemove;
-  std::optional<Row> replacement{};
+  std::vector<Row> replacement{};  // One for kReplace. An optional would enlarge every edit.
 
   static auto get_fields(auto& self) { return std::tie(self.row_index, self.kind, self.replacement); }
   friend bool operator<(const RowEdit& left, const RowEdit& right) { return left.row_index < right.row_index; }

@@ -33,10 +33,6 @@ struct MetadataTable {
   }
 };
 
-bool has_valid_times(const BookMetadata& book) {
-  return std::max({book.first_time.base, book.last_time.base, book.last_position_event_time.base}) <= kLastTimeBase;
-}
-
 class MetadataSection final : public StoredMetadata {
  public:
   MetadataSection(std::shared_ptr<File> file, const FileSection& section, std::size_t book_count)
@@ -44,7 +40,8 @@ class MetadataSection final : public StoredMetadata {
 
   [[nodiscard]] InputMetadata read_metadata() const override {
     std::optional<MetadataTable> table = decode_fields<MetadataTable>(read_section(*file_, section_));
-    if (!table || table->books.size() > book_count_ || !std::ranges::all_of(table->books, has_valid_times)) {
+    if (!table || table->books.size() > book_count_ ||
+        !std::ranges::all_of(table->books, &BookMetadata::has_valid_times)) {
       throw_corrupt(*file_, "the metadata is invalid");
     }
     InputMetadata metadata{{},

@@ -86,11 +86,16 @@ inline auto is_refused_with(const std::string& pattern) {
   return testing::ThrowsMessage<InputError>(testing::ContainsRegex(pattern));
 }
 
-// Also with a batch for each row, so that the rows are compared by their summaries.
+// Also with a batch for each row, and with a block for each, so that the rows are compared by their summaries.
 inline void expect_refusal(const std::vector<std::string>& texts, const std::string& pattern,
                            const Schema& schema = {}) {
-  for (const std::size_t chunk_bytes : {1 << 16, 1}) {
-    const ReconciliationLimits limits{.thread_count = 2, .chunk_bytes = chunk_bytes};
+  const std::size_t byte_count = texts.back().size();
+  for (const ReconciliationLimits& limits : {ReconciliationLimits{.thread_count = 2, .chunk_bytes = 1 << 16},
+                                             {.thread_count = 2, .chunk_bytes = 1},
+                                             {.thread_count = 2,
+                                             .chunk_bytes = 1,
+                                             .block_row_count = 1 + byte_count / 1000,
+                                             .range_bytes = 20 + byte_count / 8}}) {
     EXPECT_THAT([&] { convert_files(texts, schema, limits); }, is_refused_with(pattern)) << texts.back().substr(0, 300);
   }
 }

@@ -141,8 +141,10 @@ ReconciliationLimits draw_limits(std::mt19937& random) {
   };
   return {.thread_count = choose({1, 2, 5}),
           .chunk_bytes = choose({1, 300, 1 << 16}),
+          .block_row_count = choose({5, 30, 0}),
+          .range_bytes = choose({400, 0}),
+          .partition_bytes = choose({2000, 1 << 20}),
           .spill_memory_bytes = choose({0, 2000, 1 << 20}),
-          .hash_run_length = choose({1, 40, 1 << 16}),
           .sort_run_length = choose({1, 3, 1024}),
           .merge_fan_in = choose({2, 64}),
           .hash_mask = choose({0, 3, 0xf000'0000'0000'0003, UINT64_MAX})};

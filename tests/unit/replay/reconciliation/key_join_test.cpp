@@ -18,7 +18,7 @@ TEST(KeyJoin, CancelsAndCorrectsAtAnyDistance) {
   constexpr int kTradeCount = 100'000;
   for (int index = 0; index < kTradeCount; ++index) text += fmt::format("T{},,N,A,buy,{},1\n", index, index + 1);
   const ReconciliationLimits limits{
-      .thread_count = 3, .spill_memory_bytes = 0, .hash_run_length = 20'000, .hash_table_length = 40};
+      .thread_count = 3, .block_row_count = 20'000, .partition_bytes = 10'000, .spill_memory_bytes = 0};
   const std::vector<Event> events =
       convert_files({text, kHeader + "X1,T0,X,A,buy,1,1\nC1,T1,C,A,sell,7,2\n"}, kSchema, limits).batch.events;
   ASSERT_EQ(events.size(), kTradeCount - 1);

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <random>
 
 namespace rankscan::replay {
@@ -37,11 +38,13 @@ RowBatch make_random_batch(std::mt19937_64& random) {
 
 TEST(PackedBatch, ReturnsEveryValueInEitherDirection) {
   std::mt19937_64 random(1);
-  SpillStore store(20'000);
+  BatchPacker packer;
   for (int iteration = 0; iteration < 1000; ++iteration) {
     const RowBatch batch = make_random_batch(random);
     const bool is_reversed = iteration % 2 == 0;
-    const PackedBatch packed(store, pack_batch(batch, {}, is_reversed, store));
+    const Bytes bytes = packer.pack_batch(batch, {}, is_reversed);
+    const PackedBatch packed(bytes.size(),
+                             [&](std::span<std::byte> buffer) { std::ranges::copy(bytes, buffer.begin()); });
     for (std::size_t row = 0; row < batch.get_row_count(); ++row) {
       const std::size_t index = is_reversed ? batch.get_row_count() - 1 - row : row;
       ASSERT_EQ(packed.get_event(index), batch.events[row]);

@@ -1,0 +1,137 @@
+#include "cli/shard_conversion.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cstdlib>
+#include <filesystem>
+#include <memory>
+
+#include "base/field_codec.hpp"
+#include "cli/worker_job.hpp"
+#include "replay/event_source.hpp"
+#include "replay/ingest/ingest.hpp"
+#include "replay/ingest/local_ingest.hpp"
+#include "replay/input/input_error.hpp"
+#include "replay/input/resolved_input.hpp"
+#include "replay/input/work_directory.hpp"
+#include "replay/reconciliation/intermediate_codec.hpp"
+#include "system/diagnostic.hpp"
+
+namespace rankscan::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+// What a launcher passes to its ranks.
+struct WorkerOptions {
+  std::vector<std::byte> input;
+  ShardOptions shards;
+  std::string scratch_directory;
+  bool has_other_launchers = false;
+
+  static auto get_fields(auto& self) {
+    return std::tie(self.input, self.shards, self.scratch_directory, self.has_other_launchers);
+  }
+};
+
+// Empty if there is no such directory.
+std::vector<fs::path> list_entries(const fs::path& directory) {
+  std::vector<fs::path> paths;
+  if (!fs::exists(directory)) return paths;
+  for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
+    if (entry.path().filename() != "lost+found") paths.push_back(entry.path());
+  }
+  return paths;
+}
+
+[[noreturn]] void throw_not_empty(const std::string& directory) {
+  throw replay::InputError(fmt::format("{} is not empty; remove it, or give another output directory", directory));
+}
+
+replay::EventSummary write_shards(Communicator& communicator, const replay::TradeInput& input,
+                                  const ShardOptions& shards, const fs::path& scratch_directory) {
+  replay::IngestOptions options{.input = input,
+                                .directory = shards.directory,
+                                .scratch_directory = scratch_directory,
+                                .partition_count = shards.partition_count,
+                                .copy_count = shards.copy_count};
+  if (shards.step_count != 0)
+    options.choose_step_count = [&](std::uint64_t, std::uint64_t) { return shards.step_count; };
+  if (!shards.generated) return replay::ingest_trades(communicator, options).summary;
+  const replay::InputConfig config{.event_count = shards.generated->event_count,
+                                   .seed = shards.generated->seed,
+                                   .book_count = static_cast<std::uint32_t>(shards.generated->book_count)};
+  return replay::ingest_events(communicator, std::bind_front(replay::open_event_reader, config), options).summary;
+}
+
+protocol::JobIdentity make_job_identity(const replay::TradeInput& input, const ShardOptions& shards) {
+  protocol::JobIdentity identity;
+  if (const std::optional<GeneratedEvents>& events = shards.generated) {
+    identity.parameters.push_back({"--generate", fmt::format("{} with --seed {} and --books {}", events->event_count,
+                                                             events->seed, events->book_count)});
+  } else {
+    for (const auto& [name, value] : replay::describe_trade_input(input)) {
+      identity.parameters.push_back({"the " + name, protocol::abbreviate_value(value)});
+    }
+  }
+  identity.parameters.insert(identity.parameters.end(), {{"--ranks", std::to_string(shards.partition_count)},
+                                                         {"--steps", std::to_string(shards.step_count)},
+                                                         {"--copies", std::to_string(shards.copy_count)}});
+  return identity;
+}
+
+int run_worker(const std::string& options_path) {
+  const replay::File file = replay::File::open_for_reading(options_path);
+  std::vector<std::byte> bytes(file.get_size());
+  const auto options = replay::decode_intermediate<WorkerOptions>(std::span(bytes).first(file.read_at(0, bytes)));
+  replay::TradeInput input = replay::decode_trade_input(options.input);
+  Communicator communicator = Communicator::connect();
+  if (options.has_other_launchers || communicator.rank() == 0) {
+    input.on_notice = [](std::string_view notice) { print_diagnostic(notice); };
+  }
+  write_shards(communicator, input, options.shards, options.scratch_directory);
+  communicator.declare_job_complete();
+  return EXIT_SUCCESS;
+}
+
+}  // namespace
+
+replay::EventSummary convert_to_shards(const replay::TradeInput& input, const ShardOptions& options) {
+  if (!list_entries(options.directory).empty()) throw_not_empty(options.directory);
+  const bool is_new = !fs::exists(options.directory);
+  const replay::WorkDirectory work_directory;
+  try {
+    Communicator communicator = replay::connect_local_job();
+    return write_shards(communicator, input, options, work_directory.get_path() / "scratch");
+  } catch (...) {
+    std::error_code ignored;
+    for (const fs::path& path : list_entries(options.directory)) fs::remove_all(path, ignored);
+    if (is_new) fs::remove(options.directory, ignored);
+    throw;
+  }
+}
+
+int launch_conversion(const replay::TradeInput& input, const ShardOptions& options, job::LaunchOptions launch) {
+  // Another host or an earlier launcher of this conversion may have written files.
+  const auto is_set_file = [](const fs::path& path) { return path.filename().native().starts_with("set-"); };
+  if (!std::ranges::all_of(list_entries(options.directory), is_set_file)) throw_not_empty(options.directory);
+  const replay::ResolvedInput resolved(input);
+  const replay::WorkDirectory work_directory;
+  replay::File file = replay::File::create_unnamed(work_directory.get_path());
+  file.write_at(0, encode_fields(WorkerOptions{replay::encode_trade_input(resolved.get_input()), options,
+                                               work_directory.get_path() / "scratch", launch.node_count > 0}));
+  launch.rank_count = launch.get_host_count();
+  launch.identity = make_job_identity(resolved.get_input(), options);
+  launch.may_reuse_identity = false;  // It does not cover the contents of the files.
+  return launch_workers(launch, kConvertWorkerCommandName, {"--options=" + file.get_descriptor_path().string()});
+}
+
+void add_convert_worker_command(CLI::App& app, int& exit_status) {
+  auto options_path = std::make_shared<std::string>();
+  add_worker_command(app, kConvertWorkerCommandName, exit_status, [options_path] {
+    return run_worker(*options_path);
+  })->add_option("--options", *options_path);
+}
+
+}  // namespace rankscan::cli

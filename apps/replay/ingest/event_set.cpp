@@ -1,0 +1,103 @@
+#include "replay/ingest/event_set.hpp"
+
+#include <algorithm>
+#include <tuple>
+
+#include "base/field_codec.hpp"
+#include "replay/input/binary/event_run.hpp"
+#include "replay/input/book_name.hpp"
+#include "replay/input/input_error.hpp"
+
+namespace rankscan::replay {
+namespace {
+
+// A change of the fields or of the runs needs another version.
+constexpr std::string_view kFormatPrefix = "rankscan events ";
+constexpr std::string_view kFormatVersion = "1\n";
+
+struct Attachment {
+  std::string name;
+  std::vector<std::vector<std::byte>> blocks{};
+
+  static auto get_fields(auto& self) { return std::tie(self.name, self.blocks); }
+};
+
+struct StoredDescription {
+  std::uint64_t event_count = 0;
+  std::uint64_t fingerprint = 0;
+  std::string book_names;  // As encode_book_names returns them.
+  std::vector<BookMetadata> books;
+  std::vector<std::string> source_files;
+  std::vector<std::string> key_column_names;
+  std::vector<std::string> kept_column_names;
+  std::vector<Attachment> attachments{};
+
+  static auto get_fields(auto& self) {
+    return std::tie(self.event_count, self.fingerprint, self.book_names, self.books, self.source_files,
+                    self.key_column_names, self.kept_column_names, self.attachments);
+  }
+};
+
+}  // namespace
+
+std::string encode_input_description(const InputDescription& description) {
+  const auto& [summary, metadata] = description;
+  StoredDescription stored{summary.event_count,
+                           summary.fingerprint,
+                           encode_book_names(summary.book_names),
+                           metadata.books,
+                           metadata.source_files,
+                           metadata.key_column_names,
+                           metadata.kept_column_names};
+  for (auto [name, blocks] : metadata.attachments) {
+    Attachment& attachment = stored.attachments.emplace_back(Attachment{name});
+    while (blocks.has_next_block()) attachment.blocks.push_back(blocks.read_next_block());
+  }
+  const std::vector<std::byte> bytes = encode_fields(stored);
+  return std::string(kFormatPrefix)
+      .append(kFormatVersion)
+      .append(reinterpret_cast<const char*>(bytes.data()), bytes.size());
+}
+
+InputDescription decode_input_description(std::string_view text) {
+  if (!text.starts_with(kFormatPrefix)) throw InputError("the data set has no events of `rankscan convert`");
+  text.remove_prefix(kFormatPrefix.size());
+  if (!text.starts_with(kFormatVersion)) {
+    throw InputError("the events have a format version that this release cannot read; convert the input again");
+  }
+  std::optional<StoredDescription> stored =
+      decode_fields<StoredDescription>(std::as_bytes(std::span(text.substr(kFormatVersion.size()))));
+  std::vector<std::string> names;
+  if (!stored || stored->event_count > kMaxEventCount || !decode_book_names(stored->book_names, names) ||
+      stored->books.size() > names.size() || !std::ranges::all_of(stored->books, &BookMetadata::has_valid_times)) {
+    throw InputError("the metadata of the events is corrupt; convert the input again");
+  }
+  InputDescription description{{stored->event_count, stored->fingerprint, names},
+                               {names, std::move(stored->books), std::move(stored->source_files),
+                                std::move(stored->key_column_names), std::move(stored->kept_column_names)}};
+  for (const auto& [name, blocks] : stored->attachments) {
+    BlockList& list = description.metadata.attachments[name];
+    for (const std::vector<std::byte>& block : blocks) list.append_block(block);
+  }
+  return description;
+}
+
+void CellPacker::append_batch(const EventBatch& batch) {
+  const std::uint64_t end_index = batch.first_index + batch.events.size();
+  for (std::uint64_t index = batch.first_index; index < end_index;) {
+    const std::uint64_t step = partition_.find_step(index);
+    const std::uint64_t step_begin = partition_.get_step_begin(step);
+    // The ranks divide a step as the steps divide the input.
+    const Partition ranks{partition_.get_step_begin(step + 1) - step_begin, partition_.rank_count};
+    while (index < std::min(end_index, step_begin + ranks.event_count)) {
+      const std::uint64_t rank = ranks.find_step(index - step_begin);
+      const std::uint64_t cell_end = std::min(end_index, step_begin + ranks.get_step_begin(rank + 1));
+      runs_.clear();
+      append_event_run(batch, {index - batch.first_index, cell_end - batch.first_index}, runs_);
+      writer_.append(step, rank, runs_);
+      index = cell_end;
+    }
+  }
+}
+
+}  // namespace rankscan::replay

@@ -1,0 +1,38 @@
+// The metadata and the cells of a data set of events. docs/binary-format.md specifies them.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "rankscan/data_set.hpp"
+#include "replay/input/event_batch.hpp"
+#include "replay/input/event_stream.hpp"
+
+namespace rankscan::replay {
+
+struct InputDescription {
+  EventSummary summary;
+  InputMetadata metadata;
+};
+
+[[nodiscard]] std::string encode_input_description(const InputDescription& description);
+// Throws InputError.
+[[nodiscard]] InputDescription decode_input_description(std::string_view text);
+
+// Appends events to the cells to which a partition assigns them.
+class CellPacker {
+ public:
+  CellPacker(const Partition& partition, DataSetWriter& writer) : partition_(partition), writer_(writer) {}
+
+  void append_batch(const EventBatch& batch);
+
+ private:
+  Partition partition_;
+  DataSetWriter& writer_;
+  std::vector<std::byte> runs_;
+};
+
+}  // namespace rankscan::replay

@@ -1,0 +1,62 @@
+#include "replay/ingest/file_version.hpp"
+
+#include <fmt/format.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <array>
+#include <cerrno>
+#include <system_error>
+
+#include "replay/hash.hpp"
+#include "replay/input/file.hpp"
+#include "replay/input/input_error.hpp"
+
+namespace rankscan::replay {
+
+std::uint64_t read_file_signature(const std::filesystem::path& path, bool has_hashes) {
+  struct stat status {};
+  if (::stat(path.c_str(), &status) != 0) {
+    throw std::system_error(errno, std::generic_category(), "cannot open " + path.string());
+  }
+  const timespec change_time = has_hashes ? status.st_ctim : timespec();
+  return hash_object(std::array<std::int64_t, 6>{status.st_size, static_cast<std::int64_t>(status.st_ino),
+                                                 status.st_mtim.tv_sec, status.st_mtim.tv_nsec, change_time.tv_sec,
+                                                 change_time.tv_nsec});
+}
+
+std::uint64_t hash_file_range(const std::filesystem::path& path, std::uint64_t begin, std::uint64_t end) {
+  constexpr std::uint64_t kBufferBytes = 256 << 10;
+  const File file = File::open_for_reading(path);
+  std::vector<std::byte> buffer(std::min(kBufferBytes, end - begin));
+  std::uint64_t hash = 0;
+  for (; begin < end; begin += kBufferBytes) {
+    const std::span<std::byte> bytes = std::span(buffer).first(std::min(kBufferBytes, end - begin));
+    hash = hash_object(hash_bytes(bytes.first(file.read_at(begin, bytes))), hash);
+  }
+  return hash;
+}
+
+void throw_changed_file(const std::string& name) {
+  throw InputError(fmt::format(
+      "{} has changed while it was read, or its copies on two hosts differ; run the command again once all its copies "
+      "are complete and equal",
+      name));
+}
+
+void CopyVerifier::verify_copy(const std::string& name, const std::filesystem::path& path, const FileVersion& version,
+                               bool has_hashes) {
+  const std::scoped_lock lock(mutex_);
+  const std::uint64_t signature = read_file_signature(path, has_hashes);
+  if (signature == verified_signature_) return;
+  const auto is_equal = [&](const RangeVersion& range) {
+    return range.signature == signature || (has_hashes && hash_file_range(path, range.begin, range.end) == range.hash);
+  };
+  if (std::filesystem::file_size(path) != version.size || !std::ranges::all_of(version.ranges, is_equal) ||
+      read_file_signature(path, has_hashes) != signature) {
+    throw_changed_file(name);
+  }
+  verified_signature_ = signature;
+}
+
+}  // namespace rankscan::replay

@@ -1,0 +1,50 @@
+// Identifies the contents of a trade file, so that no two tasks read different contents under one name: neither the
+// copies of two hosts, nor a file before and after a change.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <mutex>
+#include <string>
+#include <tuple>
+#include <vector>
+
+namespace rankscan::replay {
+
+// A hash of the file's size, inode and times. Two equal signatures show one file that has not changed. The time of the
+// last change of its attributes counts only if `has_hashes`, which can then show that the contents are the same.
+[[nodiscard]] std::uint64_t read_file_signature(const std::filesystem::path& path, bool has_hashes);
+[[nodiscard]] std::uint64_t hash_file_range(const std::filesystem::path& path, std::uint64_t begin, std::uint64_t end);
+// Throws InputError.
+[[noreturn]] void throw_changed_file(const std::string& name);
+
+struct RangeVersion {
+  std::uint64_t begin = 0;
+  std::uint64_t end = 0;
+  std::uint64_t hash = 0;       // 0 without hashes.
+  std::uint64_t signature = 0;  // Of the copy from which the range was read.
+
+  static auto get_fields(auto& self) { return std::tie(self.begin, self.end, self.hash, self.signature); }
+};
+
+struct FileVersion {
+  std::uint64_t size = 0;
+  std::vector<RangeVersion> ranges;  // They cover the file.
+
+  static auto get_fields(auto& self) { return std::tie(self.size, self.ranges); }
+};
+
+// This host's copy of a file. Thread-safe.
+class CopyVerifier {
+ public:
+  // Throws InputError unless the whole copy has `version`. It reads the ranges that are from another copy, but only
+  // once for each signature.
+  void verify_copy(const std::string& name, const std::filesystem::path& path, const FileVersion& version,
+                   bool has_hashes);
+
+ private:
+  std::mutex mutex_;
+  std::uint64_t verified_signature_ = 0;
+};
+
+}  // namespace rankscan::replay

@@ -1,0 +1,119 @@
+#include "replay/ingest/ingest.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <optional>
+
+#include "replay/ingest/reconciled_input.hpp"
+#include "replay/input/resolved_input.hpp"
+
+namespace rankscan::replay {
+namespace {
+
+constexpr std::uint64_t kMinTaskEventCount = 1 << 18;
+constexpr std::uint64_t kMaxCopyTaskCount = 4096;
+
+Partition choose_partition(const IngestOptions& options, const EventSummary& summary) {
+  return {summary.event_count,
+          options.choose_step_count ? options.choose_step_count(summary.event_count, summary.book_names.size())
+                                    : get_standard_step_count(summary.event_count),
+          options.partition_count};
+}
+
+// Returns the committed set with the runner's identity, if it has the step count that the options choose.
+std::optional<IngestedInput> open_events(StageRunner& stages) {
+  std::optional<DataSet> events = stages.open_result_set();
+  if (!events) return std::nullopt;
+  IngestedInput input = describe_event_set(std::move(*events));
+  if (input.events.get_step_count() != choose_partition(stages.get_options(), input.summary).step_count) {
+    return std::nullopt;
+  }
+  check_event_count(input.summary.event_count, stages.get_options().input.expected_event_count);
+  return input;
+}
+
+IngestedInput write_events(StageRunner& stages, const Stage& stage, const InputDescription& description,
+                           const std::function<void(const TaskContext&, CellPacker&)>& pack_events) {
+  const Partition partition = choose_partition(stages.get_options(), description.summary);
+  const auto write_task = [&](DataSetWriter& writer) {
+    CellPacker packer(partition, writer);
+    pack_events(writer.get_context(), packer);
+  };
+  return {stages.write_result_set(stage, partition.step_count, encode_input_description(description), write_task),
+          description.summary, description.metadata};
+}
+
+IngestedInput run_stages(Communicator& communicator, const IngestOptions& options) {
+  StageRunner stages(communicator, options);
+  const InputPlan plan = plan_input(stages, true);
+  if (std::optional<IngestedInput> committed = open_events(stages)) return std::move(*committed);
+  const ReconciledInput input(stages, plan);
+  const FinalBlocks& blocks = input.get_blocks();
+  const auto pack_block = [&](const TaskContext& context, CellPacker& packer) {
+    const EditedBlock block = blocks.open_block(context.task_index, context);
+    EventBatch events{.first_index = input.get_first_event_index(context.task_index)};
+    for (const BlockIndex::Batch& batch : block.rows.get_batches()) {
+      unpack_final_events(block, batch, events);
+      packer.append_batch(events);
+      events.first_index += events.events.size();
+    }
+  };
+  const Stage stage = blocks.make_stage("pack", blocks.layout.list_block_indices());
+  return write_events(stages, stage, input.get_description(), pack_block);
+}
+
+}  // namespace
+
+IngestedInput ingest_trades(Communicator& communicator, const IngestOptions& options) {
+  const ResolvedInput input(options.input);
+  IngestOptions resolved_options = options;
+  resolved_options.input = input.get_input();
+  // After any other failure, the spool spares the next attempt the parsing.
+  const auto remove_scratch_directory = [&] {
+    std::error_code ignored;  // The other ranks remove it too.
+    std::filesystem::remove_all(options.scratch_directory, ignored);
+  };
+  try {
+    IngestedInput result = run_stages(communicator, resolved_options);
+    remove_scratch_directory();
+    return result;
+  } catch (const InputError&) {
+    remove_scratch_directory();
+    throw;
+  }
+}
+
+IngestedInput ingest_events(Communicator& communicator,
+                            const std::function<std::unique_ptr<EventReader>()>& open_reader,
+                            const IngestOptions& options) {
+  const std::unique_ptr<EventReader> first_reader = open_reader();
+  const InputDescription description{first_reader->get_summary(), first_reader->read_metadata()};
+  const std::uint64_t event_count = description.summary.event_count;
+  const std::uint64_t input_id = get_input_id(description.summary);
+  check_event_count(event_count, options.input.expected_event_count);
+  StageRunner stages(communicator, options);
+  stages.set_identity({{"events", fmt::format("{} with the id {:016x}", event_count, input_id)}});
+  if (std::optional<IngestedInput> committed = open_events(stages)) return std::move(*committed);
+  const Partition tasks{event_count, std::clamp<std::uint64_t>(event_count / kMinTaskEventCount, 1, kMaxCopyTaskCount)};
+  Stage stage{"pack", {}};
+  for (std::uint64_t task = 0; task < tasks.step_count; ++task) {
+    stage.tasks.push_back({fmt::format("the events from {}", tasks.get_step_begin(task))});
+  }
+  return write_events(stages, stage, description, [&](const TaskContext& context, CellPacker& packer) {
+    const std::unique_ptr<EventReader> reader = open_reader();
+    check_same_input("the input", reader->get_summary(), input_id);
+    reader->copy_batches(tasks.get_range(context.task_index, 0), [&](const EventBatch& batch) {
+      check_stop_request(context);
+      packer.append_batch(batch);
+    });
+  });
+}
+
+IngestedInput describe_event_set(DataSet events) {
+  auto [summary, metadata] = decode_input_description(events.get_metadata());
+  if (events.get_step_count() > kMaxStepCount) throw InputError("the step count of the events is out of range");
+  return {std::move(events), std::move(summary), std::move(metadata)};
+}
+
+}  // namespace rankscan::replay

@@ -1,0 +1,284 @@
+#include "replay/ingest/input_plan.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <unordered_set>
+
+#include "replay/hash.hpp"
+#include "replay/ingest/stored_source.hpp"
+#include "replay/input/text.hpp"
+
+namespace rankscan::replay {
+namespace {
+
+namespace fs = std::filesystem;
+
+// A job of any size has enough blocks for balance, and no more than its ranks can afford to list.
+constexpr std::uint64_t kTargetBlockCount = 512;
+constexpr std::uint64_t kMinBlockRowCount = 1 << 17;
+constexpr std::uint64_t kMaxBlockRowCount = 3 << 19;
+constexpr std::uint64_t kPlainRowBytes = 64;
+constexpr std::uint64_t kCompressedRowBytes = 16;
+
+struct FileSurvey {
+  std::string error;
+  SourceKind kind = SourceKind::kEmpty;
+  bool is_divisible = false;
+  std::uint64_t path_id = 0;  // A hash of the canonical path, or 0 if it has none.
+  FileDescription description;
+  std::string stored_description;
+  FileVersion version;  // The range of a file that may be divided has only its head.
+
+  [[nodiscard]] std::uint64_t get_row_bytes() const noexcept {
+    return description.is_compressed ? kCompressedRowBytes : kPlainRowBytes;
+  }
+  static auto get_fields(auto& self) {
+    return std::tie(self.error, self.kind, self.is_divisible, self.path_id, self.description, self.stored_description,
+                    self.version);
+  }
+};
+
+struct ScannedRange {
+  RangeScan scan;
+  RangeVersion version;
+
+  static auto get_fields(auto& self) { return std::tie(self.scan, self.version); }
+};
+
+std::uint64_t hash_text(std::string_view text) { return hash_bytes(std::as_bytes(std::span(text))); }
+
+class InputPlanner {
+ public:
+  InputPlanner(StageRunner& stages, bool has_hashes)
+      : stages_(stages), input_(stages.get_options().input), plan_{input_.schema, input_.limits, has_hashes} {
+    for (const std::string& path : input_.paths) {
+      const auto copy = input_.pipe_copies.find(path);
+      files_.push_back({.path = path, .data_path = copy != input_.pipe_copies.end() ? copy->second : ""});
+    }
+    plan_.kept_column_names = input_.schema.get_kept_names();
+  }
+
+  InputPlan make_plan() {
+    plan_.identity = describe_trade_input(input_);
+    stages_.set_identity(plan_.identity);
+    Stage stage{"survey", {}, [this](std::size_t file) { return get_locality(files_[file]); }};
+    for (const InputFile& file : files_) stage.tasks.push_back({file.path});
+    std::vector<FileSurvey> surveys =
+        stages_.run_stage(stage, [&](const TaskContext& context) { return survey_file(files_[context.task_index]); });
+    if (input_.schema.duplicate_policy != DuplicatePolicy::kKeep) check_distinct_paths(surveys);
+    for (std::size_t file = 0; file < files_.size() && plan_.error.empty(); ++file) {
+      add_file(files_[file], std::move(surveys[file]));
+    }
+    if (plan_.limits.block_row_count == 0) {
+      plan_.limits.block_row_count =
+          std::clamp(plan_.estimated_row_count / kTargetBlockCount, kMinBlockRowCount, kMaxBlockRowCount);
+    }
+    for (const auto& [file, row_bytes] : divisible_files_) divide_file(plan_.files[file], row_bytes);
+    scan_ranges();
+    plan_.identity.emplace_back("contents of the trade files", fmt::format("{:016x}", hash_contents()));
+    stages_.set_identity(plan_.identity);
+    return std::move(plan_);
+  }
+
+ private:
+  [[nodiscard]] TaskLocality get_locality(const InputFile& file) const {
+    return is_file_available(file, stages_.has_one_host()) ? TaskLocality::kAvailable : TaskLocality::kUnavailable;
+  }
+
+  [[nodiscard]] std::uint64_t get_range_bytes(std::uint64_t block_row_count, std::uint64_t row_bytes) const {
+    return plan_.limits.range_bytes != 0 ? plan_.limits.range_bytes : block_row_count * row_bytes;
+  }
+
+  // Reads `range` with `read_range`, and identifies what that has read.
+  template <typename Function>
+  RangeVersion identify_range(const InputFile& file, const Function& read_range) const {
+    const std::uint64_t signature = read_file_signature(file.get_data_path(), plan_.has_hashes);
+    RangeVersion range = read_range();
+    range.hash = plan_.has_hashes ? hash_file_range(file.get_data_path(), range.begin, range.end) : 0;
+    range.signature = read_file_signature(file.get_data_path(), plan_.has_hashes);
+    if (range.signature != signature) throw_changed_file(file.path);
+    return range;
+  }
+
+  [[nodiscard]] FileSurvey survey_file(InputFile file) const {
+    FileSurvey survey;
+    std::error_code error;  // Reading the file reports it.
+    if (const fs::path path = fs::canonical(file.path, error); !error) survey.path_id = hash_text(path.native());
+    file.may_be_empty = has_success_marker(file.path);
+    if (fs::is_directory(file.get_data_path(), error)) {
+      read_header(file, survey);
+      return survey;
+    }
+    survey.version.ranges.push_back(identify_range(file, [&] {
+      read_header(file, survey);
+      survey.version.size = fs::file_size(file.get_data_path(), error);
+      const std::uint64_t size = survey.version.size;
+      const std::uint64_t block_row_count = std::max(kMinBlockRowCount, plan_.limits.block_row_count);
+      const bool is_stored = survey.kind == SourceKind::kOtherFormat;
+      survey.is_divisible &= is_stored || size > get_range_bytes(block_row_count, survey.get_row_bytes());
+      // The header of a stored file has a hash of its contents.
+      const bool needs_only_head = survey.is_divisible || !survey.error.empty();
+      return RangeVersion{0, needs_only_head ? std::min<std::uint64_t>(size, csv::kHeadBytes) : size};
+    }));
+    return survey;
+  }
+
+  void read_header(const InputFile& file, FileSurvey& survey) const {
+    try {
+      TradeSource source(file, input_.schema, is_stored_format);
+      survey.kind = source.get_kind();
+      if (survey.kind == SourceKind::kOtherFormat) read_stored_header(file, source, survey);
+      if (survey.kind != SourceKind::kRows) return;
+      survey.description = source.describe_file();
+      survey.is_divisible = source.is_divisible();
+      if (!file.data_path.empty() && needs_event_count(input_)) {
+        throw InputError(
+            fmt::format("{} is a pipe, and a failure of its writer would look like the end of the input; pass "
+                        "--expect-events with the event count, or save the data in a file",
+                        file.path));
+      }
+    } catch (const InputError& error) {
+      survey.error = error.what();
+    }
+  }
+
+  void read_stored_header(const InputFile& file, TradeSource& source, FileSurvey& survey) const {
+    try {
+      check_no_csv_option(input_.schema, files_.size() == 1);
+      StoredSource stored(source, file.get_data_path());
+      stored.get_reader().check_fingerprint();
+      check_stored_accounts(stored.get_reader().get_summary().book_names, input_.schema);
+      survey.stored_description = encode_input_description(stored.describe_input());
+      survey.is_divisible = stored.is_divisible();
+    } catch (const InputError& error) {
+      throw InputError(fmt::format("{}: {}", file.path, error.what()));
+    }
+  }
+
+  void check_distinct_paths(std::span<const FileSurvey> surveys) const {
+    std::unordered_set<std::uint64_t> path_ids;
+    std::unordered_set<std::string_view> paths;
+    for (std::size_t file = 0; file < files_.size(); ++file) {
+      const std::uint64_t path_id = surveys[file].path_id;
+      if (path_id != 0 && (!path_ids.insert(path_id).second || !paths.insert(files_[file].path).second)) {
+        throw InputError(fmt::format("{} is given twice, so its events would be applied twice; give each file once",
+                                     files_[file].path));
+      }
+    }
+  }
+
+  void add_file(const InputFile& input, FileSurvey survey) {
+    plan_.error = std::move(survey.error);
+    if (!plan_.error.empty() && !survey.description.column_summary.empty()) {
+      plan_.error_notice = fmt::format("{}: {}", input.path, survey.description.column_summary);
+    }
+    if (!plan_.error.empty() || survey.kind == SourceKind::kEmpty) return;
+    const bool is_stored = survey.kind == SourceKind::kOtherFormat;
+    if (survey.is_divisible) divisible_files_.emplace_back(plan_.files.size(), survey.get_row_bytes());
+    PlannedFile& file = plan_.files.emplace_back(PlannedFile{input});
+    file.estimated_row_count = survey.version.size / survey.get_row_bytes();
+    file.description = std::move(survey.description);
+    file.version = std::move(survey.version);
+    file.ranges.emplace_back();
+    if (is_stored) add_stored_description(survey.stored_description, file);
+    plan_.estimated_row_count += file.estimated_row_count;
+  }
+
+  void add_stored_description(std::string_view text, PlannedFile& file) {
+    StoredFile& stored = file.stored.emplace(StoredFile{decode_input_description(text), hash_text(text)});
+    InputMetadata& metadata = stored.description.metadata;
+    file.ranges[0].end = file.estimated_row_count = stored.description.summary.event_count;
+    file.description.key_names = metadata.key_column_names;
+    for (std::string& name : metadata.book_names) {
+      if (plan_.schema.symbol_case == SymbolCase::kUpper) std::ranges::transform(name, name.begin(), to_upper);
+    }
+    std::vector<std::string>& kept_names = plan_.kept_column_names;
+    for (const std::string& name : metadata.kept_column_names) {
+      stored.kept_indices.push_back(std::ranges::find(kept_names, name) - kept_names.begin());
+      if (stored.kept_indices.back() == kept_names.size()) kept_names.push_back(name);
+    }
+    stored.kept_column_count = kept_names.size();
+    if (files_.size() == 1) {  // Its conversion has made the checks, or has been told not to.
+      plan_.schema.duplicate_policy = DuplicatePolicy::kKeep;
+      plan_.schema.row_order = RowOrder::kFile;
+    }
+  }
+
+  void divide_file(PlannedFile& file, std::uint64_t row_bytes) const {
+    const std::uint64_t block_row_count = plan_.limits.block_row_count;
+    const std::uint64_t size = file.stored ? file.estimated_row_count : file.version.size;
+    const std::uint64_t length = file.stored ? block_row_count : get_range_bytes(block_row_count, row_bytes);
+    const Partition ranges{size, std::max<std::uint64_t>(1, (size + length - 1) / length)};
+    file.ranges.clear();
+    for (std::uint64_t range = 0; range < ranges.step_count; ++range) {
+      file.ranges.push_back({ranges.get_step_begin(range), ranges.get_step_begin(range + 1)});
+    }
+  }
+
+  // The context of a range is a prefix scan of the earlier ones.
+  void scan_ranges() {
+    std::vector<std::pair<PlannedFile*, std::size_t>> ranges;
+    Stage stage{"scan", {}, [&](std::size_t task) { return get_locality(ranges[task].first->input); }};
+    for (const auto& [file_index, row_bytes] : divisible_files_) {
+      PlannedFile& file = plan_.files[file_index];
+      for (std::size_t range = 0; !file.stored && range + (plan_.has_hashes ? 0 : 1) < file.ranges.size(); ++range) {
+        ranges.emplace_back(&file, range);
+        stage.tasks.push_back({file.input.path, file.ranges[range].end - file.ranges[range].begin});
+      }
+    }
+    const std::vector<ScannedRange> results = stages_.run_stage(stage, [&](const TaskContext& context) {
+      const auto& [file, range] = ranges[context.task_index];
+      return scan_range(*file, range);
+    });
+    for (std::size_t task = 0; task < results.size(); ++task) {
+      const auto& [file, range] = ranges[task];
+      file->version.ranges.push_back(results[task].version);
+      if (range + 1 == file->ranges.size()) continue;
+      RangeContext& context = file->ranges[range + 1].context = file->ranges[range].context;
+      context.append_range(results[task].scan);
+    }
+  }
+
+  [[nodiscard]] ScannedRange scan_range(const PlannedFile& file, std::size_t range_index) const {
+    const FileRange& range = file.ranges[range_index];
+    ScannedRange result;
+    result.version = identify_range(file.input, [&] {
+      // The scan also depends on the header.
+      CopyVerifier().verify_copy(file.input.path, file.input.get_data_path(), file.version, plan_.has_hashes);
+      if (range_index + 1 < file.ranges.size()) result.scan = TradeSource(file.input, input_.schema).scan_range(range);
+      return RangeVersion{range.begin, range.end};
+    });
+    return result;
+  }
+
+  [[nodiscard]] std::uint64_t hash_contents() const {
+    std::uint64_t hash = hash_bytes(encode_fields(plan_.limits), hash_text(plan_.error));
+    for (const PlannedFile& file : plan_.files) {
+      const std::uint64_t description_hash = file.stored ? file.stored->description_hash : 0;
+      hash = hash_object(std::array{hash_text(file.input.path), file.version.size, description_hash}, hash);
+      for (const RangeVersion& range : file.version.ranges) hash = hash_object(range.hash, hash);
+    }
+    return hash;
+  }
+
+  StageRunner& stages_;
+  const TradeInput& input_;
+  std::vector<InputFile> files_;
+  InputPlan plan_;
+  std::vector<std::pair<std::size_t, std::uint64_t>> divisible_files_;  // Indices in the plan, and bytes of a row.
+};
+
+}  // namespace
+
+InputPlan plan_input(StageRunner& stages, bool has_hashes) {
+  check_schema(stages.get_options().input.schema);
+  return InputPlanner(stages, has_hashes).make_plan();
+}
+
+bool is_file_available(const InputFile& file, bool has_one_host) {
+  std::error_code ignored;
+  return has_one_host || fs::exists(file.get_data_path(), ignored);
+}
+
+}  // namespace rankscan::replay

@@ -1,0 +1,53 @@
+// The first stages: they read the header of each file, identify its contents and divide it into ranges.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "replay/csv/trade_source.hpp"
+#include "replay/ingest/event_set.hpp"
+#include "replay/ingest/file_version.hpp"
+#include "replay/ingest/stage_runner.hpp"
+
+namespace rankscan::replay {
+
+struct StoredFile {
+  InputDescription description;  // Its metadata has the names that the schema makes of the stored ones.
+  std::uint64_t description_hash = 0;
+  std::vector<std::size_t> kept_indices{};  // The index in the input of each of its kept columns.
+  std::size_t kept_column_count = 0;        // Of the input up to this file.
+};
+
+struct PlannedFile {
+  InputFile input;
+  FileDescription description{};
+  std::optional<StoredFile> stored{};
+  FileVersion version{};  // Without ranges for a directory.
+  // Of the bytes, or of the events of a stored file. They follow each other.
+  std::vector<FileRange> ranges{};
+  std::uint64_t estimated_row_count = 0;
+};
+
+struct InputPlan {
+  Schema schema;                // With which the rows are reconciled.
+  ReconciliationLimits limits;  // With a block_row_count.
+  // Whether the versions have hashes of the contents. Otherwise the job has one host, and its result is not reused.
+  bool has_hashes = false;
+  std::vector<PlannedFile> files{};  // Without those that are empty, and may be.
+  std::string error{};               // Of the file after them, if it is not empty.
+  std::string error_notice{};        // For the columns of that file, if they are known.
+  std::vector<std::string> kept_column_names{};
+  std::uint64_t estimated_row_count = 0;
+  RunIdentity identity{};  // Of the options and the contents.
+};
+
+// Throws InputError for a list of files that is invalid as a whole.
+[[nodiscard]] InputPlan plan_input(StageRunner& stages, bool has_hashes);
+
+// A job of one host must not wait for a missing file, so all its files count as available.
+[[nodiscard]] bool is_file_available(const InputFile& file, bool has_one_host);
+
+}  // namespace rankscan::replay

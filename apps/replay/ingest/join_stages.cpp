@@ -1,0 +1,214 @@
+#include "replay/ingest/join_stages.hpp"
+
+#include <algorithm>
+#include <span>
+#include <utility>
+
+#include "replay/reconciliation/file_boundaries.hpp"
+#include "replay/reconciliation/key_spelling.hpp"
+
+namespace rankscan::replay {
+namespace {
+
+// The channels of what each sort of the join writes. The edits have a partition for each block.
+constexpr std::size_t kEditChannel = 0;
+constexpr std::size_t kLinkChannel = 1;
+constexpr std::size_t kTradeChannel = 2;
+
+constexpr std::uint64_t kEncodedRowBytes = 192;
+
+// Passes the sorted records of the task's partition of all `shuffles` to `consume`.
+template <typename Record, typename Consumer>
+auto sort_partition(std::span<const Shuffle> shuffles, std::size_t channel, const InputLayout& layout,
+                    const TaskContext& context, const Consumer& consume) {
+  ExternalSorter<Record> sorter(layout.limits);
+  for (const Shuffle& shuffle : shuffles) {
+    shuffle.visit_records<Record>(channel, context.task_index, context,
+                                  [&](Record&& record) { sorter.add_record(std::move(record)); });
+  }
+  sorter.finish_input();
+  return consume(sorter);
+}
+
+// The channel of a row is its comparison.
+void send_row(const InputLayout& layout, const Candidates& candidates, std::uint32_t comparison, Row row,
+              ShuffleWriter& writer) {
+  if (comparison == kKeyComparison) {
+    add_key_uses(layout, row, [&](const KeyUse& use) { writer.send_record(comparison, use); });
+  } else if (comparison == kSpellingComparison) {
+    const std::uint64_t hash = hash_spellings(row, count_key_parts(layout.schema));
+    writer.send_record(comparison, HashedRow{hash, std::move(row)});
+  } else {
+    const ValueComparison& values = candidates.value_comparisons[comparison - kFirstValueComparison];
+    writer.send_record(comparison, ValueUse(values, std::move(row)));
+  }
+}
+
+void send_candidate_rows(ParsedInput& input, const Candidates& candidates, ShuffleWriter& writer) {
+  const InputLayout& layout = input.get_layout();
+  const std::size_t block_index = writer.get_task_index();
+  std::vector<Candidate> selected;
+  if (candidates.shuffle) {
+    candidates.shuffle->visit_records<Candidate>(0, block_index, writer.get_context(),
+                                                 [&](Candidate candidate) { selected.push_back(candidate); });
+  }
+  const bool has_amendments = layout.blocks[block_index].summary.amendment_count > 0;
+  if (selected.empty() && !has_amendments) return;
+  std::ranges::sort(selected);
+  const NumberedBlock block(layout, block_index, input.open_block(block_index, writer.get_context()));
+  auto next = selected.begin();
+  for (const BlockIndex::Batch& batch : block.get_batches()) {
+    const auto end = std::lower_bound(next, selected.end(), Candidate{batch.first_row + batch.row_count});
+    std::vector<Candidate> batch_candidates(std::exchange(next, end), end);
+    if (batch_candidates.empty() && batch.amendment_count == 0) continue;
+    const PackedBatch rows = block.load_batch(batch);
+    for (const Amendment& amendment : rows.get_amendments()) {
+      if (amendment.row < batch.row_count)
+        batch_candidates.push_back({batch.first_row + amendment.row, kKeyComparison});
+    }
+    std::ranges::sort(batch_candidates);
+    batch_candidates.erase(std::unique(batch_candidates.begin(), batch_candidates.end()), batch_candidates.end());
+    for (const auto [row, comparison] : batch_candidates) {
+      send_row(layout, candidates, comparison, block.get_row(batch, rows, row - batch.first_row), writer);
+    }
+  }
+}
+
+EarliestError compare_rows(const InputLayout& layout, const Candidates& candidates, const Shuffle& rows,
+                           const TaskContext& context) {
+  EarliestError error;
+  sort_partition<HashedRow>({&rows, 1}, kSpellingComparison, layout, context,
+                            [&](ExternalSorter<HashedRow>& sorter) { check_key_spellings(layout, sorter, error); });
+  for (std::size_t index = 0; index < candidates.value_comparisons.size(); ++index) {
+    sort_partition<ValueUse>({&rows, 1}, kFirstValueComparison + index, layout, context,
+                             [&](ExternalSorter<ValueUse>& sorter) {
+                               check_equal_rows(layout, candidates.value_comparisons[index], sorter, error);
+                             });
+  }
+  return error;
+}
+
+// Runs one sort of the join, and returns its summary.
+template <typename Function>
+JoinSummary run_sort(StageRunner& stages, const InputLayout& layout, const Stage& stage, const Function& sort_rows,
+                     JoinedRows& result) {
+  const std::size_t partition_count = stage.tasks.size();
+  auto [summaries, shuffle] = stages.write_shuffle(
+      stage, {layout.blocks.size(), partition_count, partition_count}, ShuffleRetention::kReplicated,
+      [&](ShuffleWriter& writer) {
+        const auto add_edit = [&](const RowEdit& edit) {
+          const auto block = std::ranges::upper_bound(layout.blocks, edit.row_index, {},
+                                                      [](const LayoutBlock& entry) { return entry.rows.end; });
+          writer.append_record(kEditChannel, block - layout.blocks.begin(), edit);
+        };
+        return sort_rows(writer.get_context(),
+                         JoinOutput{add_edit, [&](const ChainLink& link) { writer.send_record(kLinkChannel, link); },
+                                    [&](const TradeRow& row) { writer.send_record(kTradeChannel, row); }});
+      });
+  JoinSummary total;
+  for (const JoinSummary& summary : summaries) total.add_summary(summary);
+  result.summary.add_summary(total);
+  result.shuffles.push_back(std::move(shuffle));
+  return total;
+}
+
+JoinSummary join_by_key(StageRunner& stages, ParsedInput& input, Candidates candidates, std::uint64_t row_count,
+                        JoinedRows& result) {
+  const InputLayout& layout = input.get_layout();
+  const std::vector partition_counts(kFirstValueComparison + candidates.value_comparisons.size(),
+                                     count_partitions(row_count * kEncodedRowBytes, layout.limits.partition_bytes));
+  const Shuffle rows = std::move(stages
+                                     .write_shuffle(input.make_block_stage("fetch", layout.list_block_indices()),
+                                                    partition_counts, ShuffleRetention::kRecomputed,
+                                                    [&](ShuffleWriter& writer) {
+                                                      send_candidate_rows(input, candidates, writer);
+                                                      return false;
+                                                    })
+                                     .shuffle);
+  const auto sort_rows = [&](const TaskContext& context, const JoinOutput& output) {
+    JoinSummary summary = sort_partition<KeyUse>({&rows, 1}, kKeyComparison, layout, context,
+                                                 [&](auto& uses) { return resolve_keys(layout, uses, output); });
+    summary.error.add_error(compare_rows(layout, candidates, rows, context));
+    return summary;
+  };
+  return run_sort(stages, layout, make_partition_stage("join", rows, kKeyComparison), sort_rows, result);
+}
+
+}  // namespace
+
+std::vector<RowEdit> JoinedRows::read_edits(std::size_t block_index, const TaskContext& context) const {
+  std::vector<RowEdit> edits;
+  for (const Shuffle& shuffle : shuffles) {
+    shuffle.visit_records<RowEdit>(kEditChannel, block_index, context,
+                                   [&](RowEdit&& edit) { edits.push_back(std::move(edit)); });
+  }
+  std::sort(edits.begin(), edits.end());
+  return edits;
+}
+
+JoinedRows join_rows(StageRunner& stages, ParsedInput& input, Candidates candidates) {
+  const InputLayout& layout = input.get_layout();
+  JoinedRows result;
+  std::uint64_t row_count = candidates.candidate_count;
+  for (const LayoutBlock& block : layout.blocks) row_count += block.summary.amendment_count;
+  if (row_count == 0 || layout.blocks.empty()) return result;
+  JoinSummary latest = join_by_key(stages, input, std::move(candidates), row_count, result);
+  const auto sort_links = [&](const TaskContext& context, const JoinOutput& output) {
+    return sort_partition<ChainLink>({&result.shuffles.back(), 1}, kLinkChannel, layout, context,
+                                     [&](auto& links) { return follow_links(layout, links, output); });
+  };
+  while (latest.has_unresolved_link) {
+    const Stage stage = make_partition_stage("follow corrections", result.shuffles.back(), kLinkChannel);
+    latest = run_sort(stages, layout, stage, sort_links, result);
+  }
+  const auto sort_trades = [&](const TaskContext& context, const JoinOutput& output) {
+    return sort_partition<TradeRow>(result.shuffles, kTradeChannel, layout, context,
+                                    [&](auto& rows) { return amend_trades(layout, rows, output); });
+  };
+  if (result.summary.trade_row_count > 0) {
+    run_sort(stages, layout, make_partition_stage("amend", result.shuffles.front(), kTradeChannel), sort_trades,
+             result);
+  }
+  return result;
+}
+
+// The two files of a boundary may be on different hosts, so their blocks pass through a shuffle.
+EarliestError compare_file_boundaries(StageRunner& stages, ParsedInput& input) {
+  const InputLayout& layout = input.get_layout();
+  const std::vector<FileBoundary> boundaries = list_keyless_boundaries(layout);
+  if (boundaries.empty()) return {};
+  std::vector<std::size_t> blocks;
+  Stage stage{"compare files", {}};
+  for (const auto& [earlier, later] : boundaries) {
+    const std::size_t first_block = std::max(earlier->first_block, blocks.empty() ? 0 : blocks.back() + 1);
+    for (std::size_t block = first_block; block < later->end_block; ++block) blocks.push_back(block);
+    stage.tasks.push_back({later->path, later->rows.end - earlier->rows.begin});
+  }
+  const auto send_block = [&](ShuffleWriter& writer) {
+    const std::size_t block = blocks[writer.get_task_index()];
+    writer.append_bytes(0, block, input.open_block(block, writer.get_context()).read_image());
+    return false;
+  };
+  const Shuffle images = std::move(stages
+                                       .write_shuffle(input.make_block_stage("send files", blocks),
+                                                      {layout.blocks.size()}, ShuffleRetention::kRecomputed, send_block)
+                                       .shuffle);
+  stage.get_locality = [&, get_block_locality = images.make_locality(0)](std::size_t task) {
+    return get_block_locality(boundaries[task].later->first_block);
+  };
+  const auto compare_files = [&](const TaskContext& context) {
+    const auto load_block = [&](std::size_t block) {
+      std::vector<std::byte> image;
+      images.visit_bytes(0, block, context, [&](Bytes bytes) { image.assign(bytes.begin(), bytes.end()); });
+      return NumberedBlock(layout, block, open_block_image(layout.blocks[block].summary, std::move(image)));
+    };
+    EarliestError error;
+    check_file_boundary(layout, boundaries[context.task_index], load_block, error);
+    return error;
+  };
+  EarliestError error;
+  for (const EarliestError& found : stages.run_stage(stage, compare_files)) error.add_error(found);
+  return error;
+}
+
+}  // namespace rankscan::replay

@@ -1,0 +1,38 @@
+// The stage in which the owners of hashes find the rows that may equal others, and the owners of names find the first
+// row of each book. The books are then numbered.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "replay/ingest/parsed_input.hpp"
+#include "replay/reconciliation/equal_rows.hpp"
+
+namespace rankscan::replay {
+
+// The comparisons for which a row can be a candidate. Those of values follow, as in Candidates::value_comparisons.
+inline constexpr std::uint32_t kKeyComparison = 0;
+inline constexpr std::uint32_t kSpellingComparison = 1;
+inline constexpr std::uint32_t kFirstValueComparison = 2;
+
+struct Candidate {
+  std::uint32_t row = 0;  // In its block.
+  std::uint32_t comparison = 0;
+
+  friend auto operator<=>(const Candidate&, const Candidate&) = default;
+};
+
+struct Candidates {
+  std::vector<ValueComparison> value_comparisons;
+  std::uint64_t candidate_count = 0;
+  // Its only channel has a partition for each block. It is absent without candidates.
+  std::optional<Shuffle> shuffle{};
+};
+
+// Collective. It removes the shuffles of `input`, and gives its layout the books and the stored histories. If a book is
+// refused, it truncates the layout and reports that error.
+[[nodiscard]] Candidates match_rows(StageRunner& stages, ParsedInput& input, EarliestError& error);
+
+}  // namespace rankscan::replay

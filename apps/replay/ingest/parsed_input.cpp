@@ -1,0 +1,226 @@
+// The ranges of a file are parsed speculatively, as if nothing preceded them. A range whose state cannot be appended to
+// that of the earlier ones is parsed again in another round, from that state, which gives the file's first error. A
+// last round makes the checks at the end of each divided file.
+#include "replay/ingest/parsed_input.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "replay/reconciliation/key_hashes.hpp"
+
+namespace rankscan::replay {
+namespace {
+
+constexpr unsigned kBlockNumberBits = 24;  // Of a block's id. The others are its part's id.
+
+// Finds the first row of each book.
+class NameCollector {
+ public:
+  explicit NameCollector(const RowBlock& block) : block_(block), is_used_(block.get_book_names().size()) {}
+
+  void send_names(std::uint64_t block_id, const BlockIndex::Batch& batch, const PackedBatch& rows,
+                  ShuffleWriter& writer) {
+    for (std::uint32_t row = 0; row < batch.row_count && used_count_ < is_used_.size(); ++row) {
+      const std::uint32_t book = rows.get_event(row).book;
+      if (is_used_[book] || (rows.get_action(row) != RowAction::kBook && !rows.find_amendment(row)->has_book)) continue;
+      is_used_[book] = true;
+      ++used_count_;
+      writer.send_record(kNameChannel, NameUse{block_.get_book_names()[book], block_id, batch.first_row + row,
+                                               rows.get_source_row(row).line});
+    }
+  }
+
+ private:
+  const RowBlock& block_;
+  std::vector<bool> is_used_;
+  std::size_t used_count_ = 0;
+};
+
+}  // namespace
+
+struct ParsedInput::FileProgress {
+  std::vector<std::size_t> part_ids;
+  std::size_t appended_count = 0;
+  std::optional<csv::ParseState> state;  // After those parts.
+  std::string error;                     // Of the last of them.
+};
+
+ParsedInput::ParsedInput(StageRunner& stages, const InputPlan& plan)
+    : stages_(stages),
+      plan_(plan),
+      input_(stages.get_options().input),
+      spool_(plan, input_.schema, stages.get_options().scratch_directory / "rows", stages.has_one_host()),
+      layout_{.schema = plan.schema, .limits = plan.limits, .kept_column_count = plan.kept_column_names.size()} {
+  std::vector<FileProgress> files(plan.files.size());
+  std::vector<std::size_t> pending_ids;
+  for (std::uint32_t file = 0; file < files.size(); ++file) {
+    const std::vector<FileRange>& ranges = plan.files[file].ranges;
+    for (const FileRange& range : ranges) {
+      const bool is_first = &range == ranges.data() || plan.files[file].stored;
+      const bool is_last = is_first && (&range == &ranges.back());
+      pending_ids.push_back(spool_.add_part({file, range, std::nullopt, is_first, is_last}));
+      files[file].part_ids.push_back(pending_ids.back());
+    }
+  }
+  while (!pending_ids.empty()) {
+    parse_parts(std::exchange(pending_ids, {}));
+    for (std::size_t file = 0; file < files.size(); ++file) {
+      if (const std::optional<std::size_t> part_id = append_parts(files[file])) pending_ids.push_back(*part_id);
+      if (!files[file].error.empty()) files.resize(file + 1);
+    }
+  }
+  part_blocks_.resize(summaries_.size());
+  std::string error;
+  for (std::size_t file = 0; file < files.size() && error.empty(); ++file) error = add_file(file, files[file]);
+  if (error.empty() && !plan.error_notice.empty()) input_.on_notice(plan.error_notice);
+  if (error.empty()) error = plan.error;
+  if (!error.empty()) error_.report_error(kReadErrorPosition, [&] { return error; });
+  summaries_ = {};
+}
+
+void ParsedInput::parse_parts(const std::vector<std::size_t>& part_ids) {
+  Stage stage{"parse", {}, [this, part_ids](std::size_t task) { return spool_.get_locality(part_ids[task]); }};
+  for (const std::size_t part_id : part_ids) {
+    const std::string& path = plan_.files[spool_.get_part(part_id).file_index].input.path;
+    stage.tasks.push_back({path, spool_.estimate_row_count(part_id) + 1});
+  }
+  const std::size_t partition_count =
+      count_partitions(plan_.estimated_row_count * sizeof(std::uint64_t), plan_.limits.partition_bytes);
+  auto [summaries, shuffle] = stages_.write_shuffle(
+      stage, {partition_count, partition_count}, ShuffleRetention::kRecomputed,
+      [this, part_ids](ShuffleWriter& writer) { return parse_and_send(part_ids[writer.get_task_index()], writer); });
+  std::ranges::move(summaries, std::back_inserter(summaries_));
+  shuffles_.push_back(std::move(shuffle));
+}
+
+PartSummary ParsedInput::parse_and_send(std::size_t part_id, ShuffleWriter& writer) {
+  PartSummary summary = spool_.load_part(part_id, writer.get_context());
+  const bool is_stored = plan_.files[spool_.get_part(part_id).file_index].stored.has_value();
+  if (is_stored && input_.paths.size() == 1) return summary;  // It has no amendment, and keeps its duplicates.
+  const KeyHasher hasher(plan_.schema, plan_.limits.hash_mask);
+  HashWriter hashes(writer.get_partition_count(kHashChannel),
+                    std::bind_front(&ShuffleWriter::append_bytes, &writer, kHashChannel));
+  for (std::size_t number = 0; number < summary.blocks.size(); ++number) {
+    const RowBlock block = spool_.open_block(part_id, number, summary.blocks[number], writer.get_context());
+    const std::uint64_t block_id = part_id << kBlockNumberBits | number;
+    NameCollector names(block);
+    hashes.begin_block(block_id, summary.blocks[number].row_count);
+    for (const BlockIndex::Batch& batch : block.get_batches()) {
+      const PackedBatch rows = block.load_batch(batch);
+      hasher.add_key_hashes(block, batch, rows, hashes);
+      if (!is_stored) names.send_names(block_id, batch, rows, writer);
+    }
+    hashes.finish_block();
+  }
+  return summary;
+}
+
+// Returns the part that the file needs next, if any.
+std::optional<std::size_t> ParsedInput::append_parts(FileProgress& file) {
+  for (; file.appended_count < file.part_ids.size() && file.error.empty(); ++file.appended_count) {
+    std::size_t& part_id = file.part_ids[file.appended_count];
+    Part part = spool_.get_part(part_id);
+    const PartSummary& summary = summaries_[part_id];
+    if (!part.is_speculative()) {
+      file.state = summary.end_state;
+      file.error = summary.error;
+    } else if (!file.state || !summary.end_state || !file.state->try_append(*summary.end_state)) {
+      part.start_state = file.state;
+      return part_id = spool_.add_part(std::move(part));
+    }
+  }
+  if (!file.state) return std::nullopt;
+  const Part& last = spool_.get_part(file.part_ids.back());
+  return file.part_ids.emplace_back(
+      spool_.add_part({last.file_index, {last.range.end, last.range.end}, file.state, false, true}));
+}
+
+// Returns the file's error, if any.
+std::string ParsedInput::add_file(std::size_t file_index, const FileProgress& progress) {
+  const PlannedFile& planned = plan_.files[file_index];
+  const std::string& path = planned.input.path;
+  // Files with the same columns get one notice.
+  if (!planned.stored && planned.description.column_summary != column_summary_) {
+    column_summary_ = planned.description.column_summary;
+    input_.on_notice(fmt::format("{}: {}", path, column_summary_));
+  }
+  const std::span<const std::size_t> part_ids = std::span(progress.part_ids).first(progress.appended_count);
+  std::string error = progress.error;
+  if (error.empty() && !planned.stored) error = finish_file(path, summaries_[part_ids.back()].file);
+
+  std::vector<BlockSource> sources;
+  for (const std::size_t part_id : part_ids) {
+    for (std::size_t number = 0; number < summaries_[part_id].blocks.size(); ++number)
+      sources.push_back({part_id, number});
+  }
+  if (plan_.schema.row_order == RowOrder::kReverse) {
+    if (!error.empty()) sources.clear();  // The first row of a reversed file is known only at its end.
+    std::ranges::reverse(sources);
+  }
+  LayoutFile& file = layout_.files.emplace_back(
+      LayoutFile{.path = path,
+                 .key_names = planned.description.key_names,
+                 .first_source_file = static_cast<std::uint32_t>(layout_.source_files.size()),
+                 .first_block = layout_.blocks.size(),
+                 .end_block = layout_.blocks.size() + sources.size(),
+                 .rows = {layout_.get_row_count(), layout_.get_row_count()},
+                 .may_name_owners = planned.description.may_name_owners,
+                 .is_complete = error.empty()});
+  for (const BlockSource& source : sources) {
+    const std::vector<BlockSummary>& blocks = summaries_[source.part_id].blocks;
+    part_blocks_[source.part_id].resize(blocks.size());
+    part_blocks_[source.part_id][source.block_number] = static_cast<std::uint32_t>(layout_.blocks.size());
+    const BlockSummary& block = blocks[source.block_number];
+    layout_.blocks.push_back(
+        {block, {file.rows.end, file.rows.end + block.row_count}, static_cast<std::uint32_t>(file_index)});
+    block_sources_.push_back(source);
+    file.rows.end += block.row_count;
+  }
+  if (planned.stored)
+    std::ranges::copy(planned.stored->description.metadata.source_files, std::back_inserter(layout_.source_files));
+  if (layout_.source_files.size() == file.first_source_file) layout_.source_files.push_back(path);
+  return error;
+}
+
+// Returns the file's error, if any.
+std::string ParsedInput::finish_file(const std::string& path, const FileSummary& summary) {
+  try {
+    if (summary.netted_account) record_netted_account(*summary.netted_account, netted_account_);
+  } catch (const InputError& error) {
+    return fmt::format("{}: {}", path, error.what());
+  }
+  skipped_row_count_ += summary.skipped_row_count;
+  if (summary.footer_line != 0) {
+    input_.on_notice(fmt::format("{}: the text from line {} on is skipped as a footer", path, summary.footer_line));
+  }
+  if (!plan_.schema.filters.empty() || summary.skipped_row_count > 0) {
+    input_.on_notice(fmt::format("{}: rows skipped by the filters: {}", path, summary.skipped_row_count));
+  }
+  return {};
+}
+
+std::optional<std::uint32_t> ParsedInput::find_block(std::uint64_t block_id) const {
+  const std::vector<std::uint32_t>& blocks = part_blocks_.at(block_id >> kBlockNumberBits);
+  return blocks.empty() ? std::nullopt : std::optional(blocks.at(block_id & ((1U << kBlockNumberBits) - 1)));
+}
+
+Stage ParsedInput::make_block_stage(std::string name, std::vector<std::size_t> block_indices) {
+  Stage stage{std::move(name), {}};
+  for (const std::size_t index : block_indices) {
+    const LayoutBlock& block = layout_.blocks[index];
+    stage.tasks.push_back({layout_.files[block.file_index].path, block.summary.row_count});
+  }
+  stage.get_locality = [this, indices = std::move(block_indices)](std::size_t task) {
+    return spool_.get_locality(block_sources_[indices[task]].part_id);
+  };
+  return stage;
+}
+
+RowBlock ParsedInput::open_block(std::size_t block_index, const TaskContext& context) {
+  const auto [part_id, number] = block_sources_[block_index];
+  return spool_.open_block(part_id, number, layout_.blocks[block_index].summary, context);
+}
+
+}  // namespace rankscan::replay

@@ -1,0 +1,83 @@
+#include "replay/ingest/reconciled_input.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "replay/migration/legacy_amounts.hpp"
+
+namespace rankscan::replay {
+namespace {
+
+void report_counts(const TradeInput& input, DuplicatePolicy policy, const JoinCounts& counts) {
+  const auto report_count = [&](const char* label, std::uint64_t count) {
+    if (count > 0) input.on_notice(fmt::format("{}: {}", label, count));
+  };
+  report_count("trades removed by a cancellation", counts.cancellation_count);
+  report_count("corrections applied", counts.correction_count);
+  report_count("trades of earlier nights reversed", counts.reversal_count);
+  if (policy == DuplicatePolicy::kSkip) {
+    input.on_notice(fmt::format("rows skipped as duplicates: {}", counts.duplicate_count));
+  }
+}
+
+}  // namespace
+
+ReconciledInput::ReconciledInput(StageRunner& stages, const InputPlan& plan)
+    : parsed_(stages, plan),
+      error_(parsed_.get_error()),
+      joined_(join_rows(stages, parsed_, match_rows(stages, parsed_, error_))),
+      blocks_{parsed_.get_layout(), std::bind_front(&ParsedInput::make_block_stage, &parsed_),
+              [this](std::size_t block, const TaskContext& context) {
+                return EditedBlock{{parsed_.get_layout(), block, parsed_.open_block(block, context)},
+                                   joined_.read_edits(block, context)};
+              }} {
+  error_.add_error(joined_.summary.error);
+  error_.add_error(compare_file_boundaries(stages, parsed_));
+  CheckedEvents events = check_histories(stages, blocks_, error_);
+  if (error_.has_error()) throw InputError(error_.get_message());
+  const TradeInput& input = stages.get_options().input;
+  report_counts(input, plan.schema.duplicate_policy, joined_.summary.counts);
+  check_totals(input, events.fingerprinter.get_event_count());
+  describe_input(std::move(events));
+}
+
+void ReconciledInput::check_totals(const TradeInput& input, std::uint64_t event_count) const {
+  const auto needs_symbol = [](const PlannedFile& file) { return !file.stored && !file.description.has_symbol_column; };
+  check_symbol_option(input.schema, std::ranges::any_of(parsed_.get_plan().files, needs_symbol));
+  if (event_count == 0 && parsed_.get_skipped_row_count() > 0 && !input.schema.filters.empty()) {
+    throw InputError(fmt::format("--where and --where-not leave none of the {} rows", parsed_.get_skipped_row_count()));
+  }
+  check_event_count(event_count, input.expected_event_count);
+}
+
+void ReconciledInput::describe_input(CheckedEvents events) {
+  const InputPlan& plan = parsed_.get_plan();
+  const InputLayout& layout = blocks_.layout;
+  InputMetadata& metadata = description_.metadata;
+  metadata = {.book_names = layout.books.get_names(),
+              .source_files = layout.source_files,
+              .kept_column_names = plan.kept_column_names};
+  for (const LayoutFile& file : layout.files) {
+    if (metadata.key_column_names.empty()) metadata.key_column_names = file.key_names;
+  }
+  const JoinCounts& counts = joined_.summary.counts;
+  events.history.reveals_repetitions &=
+      counts.cancellation_count + counts.correction_count + counts.reversal_count == 0;
+  store_input_history(events.history, metadata);
+  if (const std::optional<StoredFile>& first = plan.files.empty() ? std::nullopt : plan.files[0].stored) {
+    const auto& [stored_summary, stored_metadata] = first->description;
+    const auto amounts = stored_metadata.attachments.find(kLegacyAmountsAttachment);
+    if (amounts != stored_metadata.attachments.end()) metadata.attachments.insert(*amounts);
+    if (plan.files.size() == 1 && stored_summary.book_names == metadata.book_names) {
+      metadata.stored_fingerprint = stored_summary.fingerprint;
+    }
+  }
+  description_.summary = {events.fingerprinter.get_event_count(),
+                          metadata.stored_fingerprint.value_or(events.fingerprinter.finish_events(metadata.book_names)),
+                          metadata.book_names};
+  first_event_indices_ = std::move(events.first_event_indices);
+}
+
+}  // namespace rankscan::replay

@@ -1,0 +1,206 @@
+#include "replay/ingest/row_spool.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <memory>
+#include <random>
+#include <shared_mutex>
+#include <system_error>
+#include <utility>
+
+#include "replay/hash.hpp"
+#include "replay/ingest/part_parser.hpp"
+
+namespace rankscan::replay {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Changes with the encoding of blocks and summaries, so that another release does not use these files.
+constexpr std::uint64_t kSpoolVersion = 1;
+constexpr std::uint64_t kMaxBlockBytes = std::uint64_t{256} << 20U;
+
+// A file that gets its name once it is complete. Several hosts may write the same one on a shared file system.
+class PendingFile {
+ public:
+  explicit PendingFile(fs::path path)
+      : path_(std::move(path)),
+        file_(File::create_new(fmt::format("{}.{:08x}.tmp", path_.native(), std::random_device()()))) {}
+
+  void append_bytes(Bytes bytes) {
+    file_.write_next(bytes);
+    byte_count_ += bytes.size();
+  }
+  [[nodiscard]] std::uint64_t get_byte_count() const noexcept { return byte_count_; }
+  void publish_file() const { fs::rename(file_.get_name(), path_); }
+
+ private:
+  fs::path path_;
+  File file_;
+  std::uint64_t byte_count_ = 0;
+};
+
+std::optional<PartSummary> read_summary(const fs::path& path) {
+  if (std::error_code ignored; !fs::exists(path, ignored)) return std::nullopt;
+  const File file = File::open_for_reading(path);
+  std::vector<std::byte> buffer(file.get_size());
+  Bytes bytes = std::span(buffer).first(file.read_at(0, buffer));
+  if (bytes.size() < sizeof(std::uint64_t)) return std::nullopt;
+  const auto checksum = take_intermediate<std::uint64_t>(bytes);
+  return checksum == hash_bytes(bytes) ? decode_fields<PartSummary>(bytes) : std::nullopt;
+}
+
+void write_summary(const fs::path& path, const PartSummary& summary) {
+  const std::vector<std::byte> bytes = encode_fields(summary);
+  PendingFile file(path);
+  file.append_bytes(encode_fields(hash_bytes(bytes)));
+  file.append_bytes(bytes);
+  file.publish_file();
+}
+
+}  // namespace
+
+class RowSpool::BlockReader {
+ public:
+  BlockReader(RowSpool& spool, std::size_t part_id, std::size_t block_number, TaskContext context)
+      : spool_(spool),
+        part_id_(part_id),
+        path_(spool.get_block_path(spool.parts_[part_id], block_number)),
+        context_(std::move(context)) {}
+
+  void read_extent(const BlockExtent& extent, std::span<std::byte> buffer) {
+    check_stop_request(context_);
+    if (try_read(extent, buffer)) return;
+    PartState& state = spool_.parts_[part_id_];
+    const std::scoped_lock lock(state.mutex);
+    if (open_file() && try_read(extent, buffer)) return;  // Another task may have parsed the part meanwhile.
+    spool_.parse_and_store(part_id_, context_);
+    if (!open_file() || !try_read(extent, buffer)) throw_corrupt_intermediate();
+  }
+
+  bool open_file() {
+    const std::scoped_lock lock(mutex_);
+    std::error_code ignored;
+    file_ = fs::exists(path_, ignored) ? std::optional(File::open_for_reading(path_)) : std::nullopt;
+    return file_.has_value();
+  }
+
+ private:
+  bool try_read(const BlockExtent& extent, std::span<std::byte> buffer) {
+    const std::shared_lock lock(mutex_);
+    return file_ && file_->read_at(extent.offset, buffer) == buffer.size() && hash_bytes(buffer) == extent.checksum;
+  }
+
+  RowSpool& spool_;
+  std::size_t part_id_;
+  fs::path path_;
+  TaskContext context_;
+  std::shared_mutex mutex_;
+  std::optional<File> file_;
+};
+
+RowSpool::RowSpool(const InputPlan& plan, const Schema& schema, fs::path directory, bool has_one_host)
+    : plan_(plan),
+      schema_(schema),
+      directory_(std::move(directory)),
+      has_one_host_(has_one_host),
+      identity_hash_(kSpoolVersion),
+      verifiers_(plan.files.size()),
+      available_files_(plan.files.size()) {
+  for (const auto& [name, value] : plan.identity) {
+    identity_hash_ = hash_bytes(std::as_bytes(std::span(value)), identity_hash_);
+  }
+}
+
+std::size_t RowSpool::add_part(Part part) {
+  PartState& state = parts_.emplace_back();
+  state.name = fmt::format("{:016x}", hash_bytes(encode_fields(part), identity_hash_));
+  state.part = std::move(part);
+  return parts_.size() - 1;
+}
+
+std::uint64_t RowSpool::estimate_row_count(std::size_t part_id) const {
+  const Part& part = get_part(part_id);
+  const PlannedFile& file = plan_.files[part.file_index];
+  return part.range.begin == part.range.end ? 0 : file.estimated_row_count / file.ranges.size();
+}
+
+TaskLocality RowSpool::get_locality(std::size_t part_id) {
+  if (has_one_host_) return TaskLocality::kAvailable;
+  const std::scoped_lock lock(locality_mutex_);
+  if (!stored_names_) {
+    std::unordered_set<std::string>& names = stored_names_.emplace();
+    std::error_code ignored;
+    for (const fs::directory_entry& entry : fs::directory_iterator(directory_, ignored)) {
+      names.insert(entry.path().filename());
+    }
+  }
+  if (stored_names_->contains(parts_[part_id].name)) return TaskLocality::kPreferred;
+  const std::size_t file = get_part(part_id).file_index;
+  available_files_[file] = available_files_[file] || is_file_available(plan_.files[file].input, false);
+  return available_files_[file] ? TaskLocality::kAvailable : TaskLocality::kUnavailable;
+}
+
+fs::path RowSpool::get_block_path(const PartState& state, std::size_t block_number) const {
+  return directory_ / fmt::format("{}-{}", state.name, block_number);
+}
+
+PartSummary RowSpool::load_part(std::size_t part_id, const TaskContext& context) {
+  PartState& state = parts_[part_id];
+  const std::scoped_lock lock(state.mutex);
+  std::optional<PartSummary> summary = read_summary(directory_ / state.name);
+  return summary ? std::move(*summary) : parse_and_store(part_id, context);
+}
+
+RowBlock RowSpool::open_block(std::size_t part_id, std::size_t block_number, const BlockSummary& summary,
+                              const TaskContext& context) {
+  const auto reader = std::make_shared<BlockReader>(*this, part_id, block_number, context);
+  reader->open_file();
+  return {summary, std::bind_front(&BlockReader::read_extent, reader)};
+}
+
+PartSummary RowSpool::parse_and_store(std::size_t part_id, const TaskContext& context) {
+  const PartState& state = parts_[part_id];
+  const PlannedFile& file = plan_.files[state.part.file_index];
+  const auto verify_file = [&] {
+    if (file.version.ranges.empty()) return;
+    verifiers_[state.part.file_index].verify_copy(file.input.path, file.input.get_data_path(), file.version,
+                                                  plan_.has_hashes);
+  };
+  verify_file();
+  fs::create_directories(directory_);
+  std::vector<BlockSummary> blocks;
+  std::unique_ptr<PendingFile> output;
+  BlockBuilder builder(schema_.row_order == RowOrder::kReverse, [&](Bytes bytes) {
+    if (!output) output = std::make_unique<PendingFile>(get_block_path(state, blocks.size()));
+    output->append_bytes(bytes);
+  });
+  // A block of changed contents may be stored, but no summary has its checksum.
+  const auto finish_block = [&] {
+    blocks.push_back(builder.finish_block());
+    std::exchange(output, nullptr)->publish_file();
+  };
+  const auto append_batch = [&](RowBatch& batch, std::span<const SourceRow> source_rows) {
+    check_stop_request(context);
+    builder.append_batch(batch, source_rows);
+    if (output &&
+        (builder.get_row_count() >= plan_.limits.block_row_count || output->get_byte_count() >= kMaxBlockBytes)) {
+      finish_block();
+    }
+  };
+  // A part that is a large share of the input gets that share of the threads.
+  const std::uint64_t thread_count = (context.thread_count * estimate_row_count(part_id) + plan_.estimated_row_count) /
+                                     (plan_.estimated_row_count + 1);
+  const ReaderOptions options{std::max<std::size_t>(1, thread_count), plan_.limits.chunk_bytes};
+  PartSummary summary = parse_part(file, state.part, schema_, options, append_batch);
+  if (output) finish_block();
+  verify_file();
+  if (file.stored || !state.part.is_speculative() || summary.end_state) summary.blocks = std::move(blocks);
+  write_summary(directory_ / state.name, summary);
+  const std::scoped_lock lock(locality_mutex_);
+  if (stored_names_) stored_names_->insert(state.name);
+  return summary;
+}
+
+}  // namespace rankscan::replay

@@ -1,0 +1,88 @@
+// This host's parsed rows, in files of the scratch directory. They are only a cache: the blocks of a part are a pure
+// function of its file's contents, so a block that is missing or damaged is parsed again.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <deque>
+#include <filesystem>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <tuple>
+#include <unordered_set>
+#include <vector>
+
+#include "replay/ingest/input_plan.hpp"
+#include "replay/reconciliation/row_block.hpp"
+
+namespace rankscan::replay {
+
+// What one task parses.
+struct Part {
+  std::uint32_t file_index = 0;
+  FileRange range;
+  // The state before it. The first part of a file needs none, and any other is parsed speculatively without it.
+  std::optional<csv::ParseState> start_state{};
+  bool is_first = false;
+  bool is_last = false;  // It makes the checks of the whole file, and is not speculative.
+
+  [[nodiscard]] bool is_speculative() const noexcept { return !is_first && !start_state; }
+  static auto get_fields(auto& self) {
+    return std::tie(self.file_index, self.range, self.start_state, self.is_first, self.is_last);
+  }
+};
+
+struct PartSummary {
+  std::vector<BlockSummary> blocks;          // In the order of the file.
+  std::string error;                         // After their rows. A speculative part has neither an error nor a state.
+  std::optional<csv::ParseState> end_state;  // Unless the part is the last, or of a stored file.
+  FileSummary file;                          // Of the last part.
+
+  static auto get_fields(auto& self) { return std::tie(self.blocks, self.error, self.end_state, self.file); }
+};
+
+// Only add_part is not thread-safe.
+class RowSpool {
+ public:
+  // `plan` and `schema`, with which the files are parsed, outlive the spool.
+  RowSpool(const InputPlan& plan, const Schema& schema, std::filesystem::path directory, bool has_one_host);
+
+  // Returns its id. Ids count from 0.
+  std::size_t add_part(Part part);
+  [[nodiscard]] const Part& get_part(std::size_t part_id) const { return parts_[part_id].part; }
+  [[nodiscard]] std::uint64_t estimate_row_count(std::size_t part_id) const;
+  [[nodiscard]] TaskLocality get_locality(std::size_t part_id);
+
+  // Both throw InputError if the file has changed. The block refers to the spool.
+  [[nodiscard]] PartSummary load_part(std::size_t part_id, const TaskContext& context);
+  [[nodiscard]] RowBlock open_block(std::size_t part_id, std::size_t block_number, const BlockSummary& summary,
+                                    const TaskContext& context);
+
+ private:
+  struct PartState {
+    Part part;
+    std::string name;    // Of the file with its summary. Those of its blocks add a number.
+    std::mutex mutex{};  // Held while it is parsed.
+  };
+  class BlockReader;
+
+  [[nodiscard]] std::filesystem::path get_block_path(const PartState& state, std::size_t block_number) const;
+  // The caller holds the part's mutex.
+  PartSummary parse_and_store(std::size_t part_id, const TaskContext& context);
+
+  const InputPlan& plan_;
+  const Schema& schema_;
+  std::filesystem::path directory_;
+  bool has_one_host_;
+  std::uint64_t identity_hash_;
+  std::deque<PartState> parts_;
+  std::vector<CopyVerifier> verifiers_;  // By file.
+
+  // They save a request to a shared file system for each task of each stage.
+  std::mutex locality_mutex_;
+  std::optional<std::unordered_set<std::string>> stored_names_;
+  std::vector<bool> available_files_;
+};
+
+}  // namespace rankscan::replay

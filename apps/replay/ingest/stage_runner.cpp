@@ -1,0 +1,132 @@
+#include "replay/ingest/stage_runner.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+#include <memory>
+#include <mutex>
+
+#include "replay/input/input_error.hpp"
+
+namespace rankscan::replay {
+namespace {
+
+constexpr std::uint64_t kMaxPartitionCount = 2048;
+constexpr int kMinReplicatedCopyCount = 3;
+
+}  // namespace
+
+// The library reports an exception only by its message.
+class StageRunner::TaskErrors {
+ public:
+  template <typename Function>
+  auto call_task(const TaskContext& context, const Function& function) {
+    try {
+      return function();
+    } catch (...) {
+      const std::scoped_lock lock(mutex_);
+      if (!context.stop_token.stop_requested()) errors_[context.task_index] = std::current_exception();
+      throw;
+    }
+  }
+
+  template <typename Function>
+  auto call_stage(const Communicator& communicator, const Function& function) {
+    try {
+      return function();
+    } catch (const Error& error) {
+      const std::scoped_lock lock(mutex_);
+      if (communicator.size() == 1 && !errors_.empty()) std::rethrow_exception(errors_.begin()->second);
+      if (error.status().code() == StatusCode::kInvalidArgument) throw InputError(error.status().message());
+      throw;
+    }
+  }
+
+ private:
+  std::mutex mutex_;
+  std::map<std::size_t, std::exception_ptr> errors_;  // By task.
+};
+
+Stage make_partition_stage(std::string name, const Shuffle& input, std::size_t channel) {
+  Stage stage{std::move(name), {}, input.make_locality(channel)};
+  for (std::size_t partition = 0; partition < input.get_partition_count(channel); ++partition) {
+    stage.tasks.push_back({fmt::format("partition {}", partition)});
+  }
+  return stage;
+}
+
+StageRunner::StageRunner(Communicator& communicator, const IngestOptions& options)
+    : communicator_(communicator), options_(options), has_one_host_(communicator.get_host_count() == 1) {}
+
+TaskOptions StageRunner::make_task_options(const Stage& stage) {
+  TaskOptions options{.stage = stage.name,
+                      .identity = identity_,
+                      .get_locality = stage.get_locality,
+                      .is_stop_requested = options_.is_stop_requested,
+                      .on_progress = options_.on_progress,
+                      .thread_count = options_.input.limits.thread_count};
+  options.identity.emplace_back("stage number", std::to_string(++stage_count_));
+  return options;
+}
+
+std::vector<TaskResult> StageRunner::run_encoded_stage(const Stage& stage, const TaskFunction& run_task) {
+  if (stage.tasks.empty()) return {};
+  TaskErrors errors;
+  const auto run_and_record = [&](const TaskContext& context) {
+    return errors.call_task(context, [&] { return run_task(context); });
+  };
+  return errors.call_stage(
+      communicator_, [&] { return run_tasks(communicator_, stage.tasks, run_and_record, make_task_options(stage)); });
+}
+
+DataSet StageRunner::write_set(const Stage& stage, const DataSetOptions& options,
+                               std::function<void(DataSetWriter&)> write_task) {
+  const auto errors = std::make_shared<TaskErrors>();
+  const auto write_and_record = [errors, write_task = std::move(write_task)](DataSetWriter& writer) {
+    errors->call_task(writer.get_context(), [&] { write_task(writer); });
+  };
+  return errors->call_stage(communicator_,
+                            [&] { return write_data_set(communicator_, stage.tasks, write_and_record, options); });
+}
+
+DataSet StageRunner::write_temporary_set(const Stage& stage, const ShuffleShape& shape, ShuffleRetention retention,
+                                         std::function<void(DataSetWriter&)> write_task) {
+  DataSetOptions options{make_task_options(stage)};
+  options.directory = options_.scratch_directory / fmt::format("stage-{}", stage_count_);
+  options.step_count = shape.get_step_count();
+  options.partition_count = shape.get_set_partition_count();
+  options.is_durable = false;
+  options.is_recomputable = retention == ShuffleRetention::kRecomputed;
+  options.copy_count = options.is_recomputable ? 1 : std::max(kMinReplicatedCopyCount, options_.copy_count);
+  return write_set(stage, options, std::move(write_task));
+}
+
+std::optional<DataSet> StageRunner::open_result_set() {
+  return open_data_set(
+      communicator_, options_.directory,
+      {.identity = identity_, .stage = "open events", .is_stop_requested = options_.is_stop_requested});
+}
+
+DataSet StageRunner::write_result_set(const Stage& stage, std::uint64_t step_count, std::string metadata,
+                                      const std::function<void(DataSetWriter&)>& write_task) {
+  DataSetOptions options{make_task_options(stage)};
+  options.identity = identity_;
+  options.directory = options_.directory;
+  options.step_count = step_count;
+  options.partition_count = options_.partition_count;
+  options.copy_count = options_.copy_count;
+  options.metadata = std::move(metadata);
+  options.replaces_other_set = options_.replaces_other_set;
+  return write_set(stage, options, write_task);
+}
+
+std::size_t count_partitions(std::uint64_t byte_count, std::uint64_t partition_bytes) noexcept {
+  return std::clamp<std::uint64_t>(byte_count / partition_bytes, 1, kMaxPartitionCount);
+}
+
+void check_stop_request(const TaskContext& context) {
+  if (context.stop_token.stop_requested()) throw Error(StatusCode::kInterrupted, "the task was stopped");
+}
+
+}  // namespace rankscan::replay

@@ -1,0 +1,109 @@
+// Typed stages and shuffles on top of the library's tasks and data sets. A stage is collective. Whatever a rank does
+// between stages depends only on their results, so all ranks do the same, and so does a restarted one.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <exception>
+#include <filesystem>
+#include <functional>
+#include <optional>
+#include <span>
+#include <string>
+#include <type_traits>
+#include <utility>
+#include <vector>
+
+#include "rankscan/data_set.hpp"
+#include "replay/ingest/ingest.hpp"
+#include "replay/ingest/shuffle.hpp"
+#include "replay/reconciliation/intermediate_codec.hpp"
+
+namespace rankscan::replay {
+
+struct Stage {
+  std::string name;
+  std::vector<Task> tasks;
+  std::function<TaskLocality(std::size_t task_index)> get_locality{};
+};
+
+// A stage with a task for each partition of a channel, which prefers the hosts that have it.
+[[nodiscard]] Stage make_partition_stage(std::string name, const Shuffle& input, std::size_t channel);
+
+enum class ShuffleRetention : std::uint8_t {
+  kRecomputed,  // It has one copy. All that its tasks read outlives it.
+  kReplicated,  // It outlives its input.
+};
+
+template <typename Result>
+struct ShuffleResult {
+  std::vector<Result> results;  // By task.
+  Shuffle shuffle;
+};
+
+// The exception of a task is rethrown as it is in a job of one rank, and otherwise as an InputError.
+class StageRunner {
+ public:
+  // Both outlive the runner.
+  StageRunner(Communicator& communicator, const IngestOptions& options);
+
+  [[nodiscard]] const IngestOptions& get_options() const noexcept { return options_; }
+  [[nodiscard]] bool has_one_host() const noexcept { return has_one_host_; }
+  // Of what determines the results of all later stages.
+  void set_identity(RunIdentity identity) { identity_ = std::move(identity); }
+
+  template <typename Function, typename Result = std::invoke_result_t<Function, const TaskContext&>>
+  [[nodiscard]] std::vector<Result> run_stage(const Stage& stage, const Function& run_task) {
+    std::vector<Result> results;
+    for (const TaskResult& result :
+         run_encoded_stage(stage, [&](const TaskContext& context) { return encode_fields(run_task(context)); })) {
+      results.push_back(decode_intermediate<Result>(result.summary));
+    }
+    return results;
+  }
+
+  // `write_task` is deterministic. The shuffle keeps a copy of it.
+  template <typename Function, typename Result = std::invoke_result_t<Function, ShuffleWriter&>>
+  [[nodiscard]] ShuffleResult<Result> write_shuffle(const Stage& stage, std::vector<std::size_t> partition_counts,
+                                                    ShuffleRetention retention, const Function& write_task) {
+    const ShuffleShape shape(std::move(partition_counts), stage.tasks.size());
+    DataSet data = write_temporary_set(stage, shape, retention, [shape, write_task](DataSetWriter& set_writer) {
+      ShuffleWriter writer(shape, set_writer);
+      set_writer.set_summary(encode_fields(write_task(writer)));
+    });
+    std::vector<Result> results;
+    for (const std::vector<std::byte>& summary : data.get_summaries()) {
+      results.push_back(decode_intermediate<Result>(summary));
+    }
+    return {std::move(results), Shuffle(shape, std::move(data))};
+  }
+
+  // Both use IngestOptions::directory, and the identity without the stage's number.
+  [[nodiscard]] std::optional<DataSet> open_result_set();
+  [[nodiscard]] DataSet write_result_set(const Stage& stage, std::uint64_t step_count, std::string metadata,
+                                         const std::function<void(DataSetWriter&)>& write_task);
+
+ private:
+  class TaskErrors;
+
+  [[nodiscard]] TaskOptions make_task_options(const Stage& stage);
+  [[nodiscard]] std::vector<TaskResult> run_encoded_stage(const Stage& stage, const TaskFunction& run_task);
+  [[nodiscard]] DataSet write_temporary_set(const Stage& stage, const ShuffleShape& shape, ShuffleRetention retention,
+                                            std::function<void(DataSetWriter&)> write_task);
+  [[nodiscard]] DataSet write_set(const Stage& stage, const DataSetOptions& options,
+                                  std::function<void(DataSetWriter&)> write_task);
+
+  Communicator& communicator_;
+  const IngestOptions& options_;
+  bool has_one_host_;
+  RunIdentity identity_;
+  std::size_t stage_count_ = 0;
+};
+
+// A partition count with which each task reads at least `partition_bytes`.
+[[nodiscard]] std::size_t count_partitions(std::uint64_t byte_count, std::uint64_t partition_bytes) noexcept;
+
+// Ends a task whose result is no longer needed.
+void check_stop_request(const TaskContext& context);
+
+}  // namespace rankscan::replay

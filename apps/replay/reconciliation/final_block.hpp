@@ -1,0 +1,34 @@
+// Turns the rows of a block and their edits into final events, and summarises them. It depends on no other block.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "replay/input/binary/fingerprint.hpp"
+#include "replay/reconciliation/earliest_error.hpp"
+#include "replay/reconciliation/file_checks.hpp"
+#include "replay/reconciliation/input_layout.hpp"
+
+namespace rankscan::replay {
+
+struct EditedBlock {
+  NumberedBlock rows;
+  std::vector<RowEdit> edits;  // By ascending row.
+};
+
+struct BlockHistory {
+  std::vector<IndexedHistory> books;
+  FileHistory file;
+  Fingerprinter fingerprinter;
+  EarliestError error;  // The other members are then incomplete.
+};
+
+// If `earlier_books` is not empty, each history continues the one there, which locates a conflict with earlier blocks.
+[[nodiscard]] BlockHistory summarize_block(const EditedBlock& block, std::span<const BookHistory> earlier_books = {});
+
+// Replaces the events and annotations of `result` by those of one batch of `block`.
+void unpack_final_events(const EditedBlock& block, const BlockIndex::Batch& batch, EventBatch& result);
+
+}  // namespace rankscan::replay

@@ -1,0 +1,75 @@
+#include "replay/reconciliation/input_layout.hpp"
+
+#include <algorithm>
+#include <numeric>
+#include <utility>
+
+namespace rankscan::replay {
+
+std::vector<std::size_t> InputLayout::list_block_indices() const {
+  std::vector<std::size_t> indices(blocks.size());
+  std::iota(indices.begin(), indices.end(), 0);
+  return indices;
+}
+
+std::vector<const LayoutFile*> InputLayout::list_nonempty_files() const {
+  std::vector<const LayoutFile*> nonempty_files;
+  for (const LayoutFile& file : files) {
+    if (file.has_rows()) nonempty_files.push_back(&file);
+  }
+  return nonempty_files;
+}
+
+void InputLayout::truncate_input(std::size_t file_count, std::uint64_t row_index) {
+  files.resize(file_count);
+  while (!blocks.empty() && blocks.back().rows.begin >= row_index) blocks.pop_back();
+  if (!blocks.empty()) blocks.back().rows.end = std::min(blocks.back().rows.end, row_index);
+  if (!files.empty() && files.back().rows.end > row_index) {
+    files.back().rows.end = row_index;
+    files.back().end_block = blocks.size();
+    files.back().is_complete = false;
+  }
+}
+
+NumberedBlock::NumberedBlock(const InputLayout& layout, std::size_t block_index, RowBlock block)
+    : layout_(layout),
+      entry_(layout.blocks[block_index]),
+      first_source_file_(layout.files[entry_.file_index].first_source_file),
+      block_(std::move(block)),
+      books_(block_.get_name_hashes().size()) {
+  const auto row_count = static_cast<std::uint32_t>(entry_.rows.end - entry_.rows.begin);
+  for (BlockIndex::Batch batch : block_.get_batches()) {
+    if (batch.first_row >= row_count) break;
+    batch.row_count = std::min(batch.row_count, row_count - batch.first_row);
+    batches_.push_back(batch);
+  }
+  // A name without a book occurs only in dropped rows.
+  std::ranges::transform(block_.get_book_names(), books_.begin(),
+                         [&](const std::string& name) { return layout.books.find_book(name).value_or(0); });
+}
+
+std::uint64_t NumberedBlock::hash_values(const PackedBatch& rows, std::size_t row) const noexcept {
+  const Event event = rows.get_event(row);
+  const bool has_book = rows.get_action(row) == RowAction::kBook || rows.find_amendment(row)->has_book;
+  return hash_event(event, has_book ? block_.get_name_hashes()[event.book] : 0) +
+         hash_object(rows.get_time(row).nanoseconds);
+}
+
+Row NumberedBlock::get_row(const BlockIndex::Batch& batch, const PackedBatch& rows, std::size_t row) const {
+  Row result{.index = entry_.rows.begin + batch.first_row + row,
+             .file_index = entry_.file_index,
+             .source = get_source_row(rows, row),
+             .event = get_event(rows, row),
+             .action = rows.get_action(row),
+             .time = rows.get_time(row),
+             .currency = rows.get_currency(row),
+             .key = std::string(rows.get_key(row))};
+  if (const Amendment* const amendment = rows.find_amendment(row)) result.amendment = *amendment;
+  if (!result.amendment.has_book) result.event.book = 0;
+  for (std::size_t column = 0; column < rows.get_kept_column_count(); ++column) {
+    result.kept_values.emplace_back(rows.get_kept_value(column, row));
+  }
+  return result;
+}
+
+}  // namespace rankscan::replay

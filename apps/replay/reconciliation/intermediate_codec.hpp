@@ -1,0 +1,32 @@
+// Decodes what another task of the same conversion has encoded. Malformed bytes are a fault of the storage, and not of
+// the input, so they are a std::system_error.
+#pragma once
+
+#include <system_error>
+
+#include "base/field_codec.hpp"
+
+namespace rankscan::replay {
+
+[[noreturn]] inline void throw_corrupt_intermediate() {
+  throw std::system_error(std::make_error_code(std::errc::io_error), "temporary data of the conversion is corrupt");
+}
+
+// Removes the value from the start of `bytes`.
+template <typename Value>
+[[nodiscard]] Value take_intermediate(Bytes& bytes) {
+  FieldReader reader(bytes);
+  Value value{};
+  if (!reader.read(value)) throw_corrupt_intermediate();
+  bytes = reader.get_remaining_bytes();
+  return value;
+}
+
+template <typename Value>
+[[nodiscard]] Value decode_intermediate(Bytes bytes) {
+  auto value = take_intermediate<Value>(bytes);
+  if (!bytes.empty()) throw_corrupt_intermediate();
+  return value;
+}
+
+}  // namespace rankscan::replay

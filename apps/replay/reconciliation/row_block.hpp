@@ -1,0 +1,125 @@
+// A block is a sequence of packed batches with consecutive rows of one file, and an index. It is the unit of work of
+// all stages after the parse. Its bytes depend only on its rows, so any host that has the file can reproduce them.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <span>
+#include <string>
+#include <tuple>
+#include <unordered_map>
+#include <vector>
+
+#include "replay/reconciliation/packed_batch.hpp"
+
+namespace rankscan::replay {
+
+inline constexpr unsigned kBlockRowBits = 22;  // Of a row's index in its block.
+
+// The part of its time that a row states.
+enum class TimeResolution : std::uint8_t { kNone, kDay, kExact };
+
+struct BlockExtent {
+  std::uint64_t offset = 0;
+  std::uint64_t byte_count = 0;
+  std::uint64_t checksum = 0;
+};
+
+// What all hosts know of a block.
+struct BlockSummary {
+  BlockExtent index;  // It ends the block, and has the checksums of the batches.
+  std::uint32_t row_count = 0;
+  std::uint32_t amendment_count = 0;
+  std::uint32_t book_count = 0;
+  bool has_keyless_row = false;
+  bool has_other_event = false;  // One that is no trade.
+  // Of the row that applies first.
+  bool begins_with_sequence_number = false;
+  TimeResolution first_time_resolution = TimeResolution::kNone;
+
+  [[nodiscard]] std::uint64_t get_byte_count() const noexcept { return index.offset + index.byte_count; }
+  static auto get_fields(auto& self) {
+    return std::tie(self.index, self.row_count, self.amendment_count, self.book_count, self.has_keyless_row,
+                    self.has_other_event, self.begins_with_sequence_number, self.first_time_resolution);
+  }
+};
+
+struct BlockIndex {
+  struct Batch {
+    BlockExtent extent;
+    std::uint32_t first_row = 0;  // In the block.
+    std::uint32_t row_count = 0;
+    std::uint64_t amendment_count = 0;
+  };
+
+  std::vector<Batch> batches;           // In the order in which they apply. None is empty.
+  std::vector<std::string> book_names;  // Distinct. The events of the batches refer to these.
+
+  static auto get_fields(auto& self) { return std::tie(self.batches, self.book_names); }
+};
+
+// Makes blocks of the batches of one parser, which may have several threads.
+class BlockBuilder {
+ public:
+  // `write_bytes` appends to the current block. If `is_reversed`, a block's last row applies first.
+  BlockBuilder(bool is_reversed, std::function<void(Bytes)> write_bytes)
+      : is_reversed_(is_reversed), write_bytes_(std::move(write_bytes)) {}
+
+  // Renumbers the books of `batch`. `source_rows` is as in BatchPacker::pack_batch.
+  void append_batch(RowBatch& batch, std::span<const SourceRow> source_rows = {});
+  [[nodiscard]] std::uint32_t get_row_count() const noexcept { return summary_.row_count; }
+  // The block must have a row. The next batch begins another.
+  [[nodiscard]] BlockSummary finish_block();
+
+ private:
+  static constexpr std::uint32_t kUnnumbered = UINT32_MAX;
+  struct ParserBooks {
+    std::vector<std::string> names;
+    std::vector<std::uint32_t> block_books;  // For each name.
+  };
+
+  void renumber_books(RowBatch& batch);
+  void summarize_batch(const RowBatch& batch);
+  BlockExtent write_extent(Bytes bytes);
+
+  bool is_reversed_;
+  std::function<void(Bytes)> write_bytes_;
+  BatchPacker packer_;
+  std::vector<ParserBooks> parsers_;  // By RowBatch::parser_index.
+  // Of the current block.
+  BlockSummary summary_;
+  BlockIndex index_;
+  std::unordered_map<std::string, std::uint32_t> books_by_name_;
+  std::uint64_t byte_count_ = 0;
+};
+
+class RowBlock {
+ public:
+  // Fills the buffer with the bytes of the extent, which have its checksum.
+  using ReadFunction = std::function<void(const BlockExtent&, std::span<std::byte>)>;
+
+  // The const methods are as thread-safe as `read_extent` is.
+  RowBlock(const BlockSummary& summary, ReadFunction read_extent);
+
+  [[nodiscard]] const std::vector<BlockIndex::Batch>& get_batches() const noexcept { return index_.batches; }
+  [[nodiscard]] const std::vector<std::string>& get_book_names() const noexcept { return index_.book_names; }
+  // A hash of each name. The book of an amendment that has none is 0, so there is always an element.
+  [[nodiscard]] const std::vector<std::uint64_t>& get_name_hashes() const noexcept { return name_hashes_; }
+  [[nodiscard]] PackedBatch load_batch(const BlockIndex::Batch& batch) const;
+  // All bytes of the block.
+  [[nodiscard]] std::vector<std::byte> read_image() const;
+
+ private:
+  BlockExtent index_extent_;
+  ReadFunction read_extent_;
+  BlockIndex index_;
+  std::vector<std::uint64_t> name_hashes_;
+};
+
+// For the result of read_image(), which has been verified since.
+[[nodiscard]] RowBlock open_block_image(const BlockSummary& summary, std::vector<std::byte> image);
+
+[[nodiscard]] std::uint64_t hash_book_name(std::string_view name) noexcept;
+
+}  // namespace rankscan::replay
