@@ -11,7 +11,8 @@ namespace rankscan::loop {
 
 using detail::BatchScope;
 
-BatchScanner::BatchScanner(Communicator& communicator, const BlockOperator& operation, WorkBudget& budget)
+BatchScanner::BatchScanner(Communicator& communicator, const BlockOperator& operation, WorkBudget& budget,
+                           const PartitionMap& map)
     : communicator_(communicator),
       operation_(operation),
       budget_(budget),
@@ -20,7 +21,8 @@ BatchScanner::BatchScanner(Communicator& communicator, const BlockOperator& oper
       can_scan_blocks_(communicator.find_max_batch_count({.operation = view_, .concurrency = kMaxBatchesInFlight}) >
                        0) {
   // A leader that combined long dense vectors alone would lose the pipelining of ordinary calls.
-  if (operation.has_variable_blocks() || (can_scan_blocks_ && lane_.get_geometry().max_rank_count > 1)) {
+  if (operation.has_variable_blocks() ||
+      (can_scan_blocks_ && (lane_.get_geometry().max_rank_count > 1 || map.get_max_range_length() > 1))) {
     scope_ = view_.is_exact ? BatchScope::kLane : BatchScope::kLedRanks;
   }
   max_batch_length_ = lane_.find_max_batch_count(make_batch(0, kMaxBatchesInFlight), scope_);

@@ -20,7 +20,7 @@ namespace rankscan::loop {
 class BatchScanner {
  public:
   // It is valid until the next recovery.
-  BatchScanner(Communicator& communicator, const BlockOperator& operation, WorkBudget& budget);
+  BatchScanner(Communicator& communicator, const BlockOperator& operation, WorkBudget& budget, const PartitionMap& map);
   BatchScanner(const BatchScanner&) = delete;
   BatchScanner& operator=(const BatchScanner&) = delete;
 

@@ -48,9 +48,7 @@ LaneLeader::LaneLeader(LoopContext& context, RankWorker& worker, const Snapshot&
       statistics_(start.statistics),
       layout_policy_(state_.memory.get_shape(), state_.is_in_place),
       carry_(context.operation, worker.get_applier(), start),
-      scan_(
-          state_, worker.get_applier(), start.step, [this] { lane_.advance_calls(); },
-          [this] { run_turn(TurnKind::kApplyOnly); }),
+      scan_(state_, worker.get_applier(), start.step, [this] { run_turn(TurnKind::kApplyOnly); }),
       speculator_(state_, worker.get_applier(), carry_, scan_, statistics_, end_step),
       policy_(get_window_limits(context, start, state_.memory.get_shape().max_window)),
       planner_(state_, worker.get_scanner(), worker.get_applier(), speculator_, carry_) {}

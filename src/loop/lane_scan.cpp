@@ -13,8 +13,6 @@
 namespace rankscan::loop {
 namespace {
 
-constexpr std::chrono::microseconds kAdvanceInterval{200};
-constexpr std::uint32_t kMaxOperationsPerClockRead = 16;
 // Below either, the unused part of a huge page would be much of the ranks' memory.
 constexpr int kMinHugePageRankCount = 8;
 constexpr std::ptrdiff_t kMinHugePageBlockBytes = 512 << 10U;
@@ -23,7 +21,7 @@ constexpr int kScratchBlockCount = 3;
 }  // namespace
 
 LaneScan::LaneScan(RankState& state, StepApplier& applier, std::uint64_t first_step,
-                   std::function<void()> advance_calls, std::function<void()> run_apply_turn)
+                   std::function<void()> run_apply_turn)
     : state_(state),
       operation_(state.operation),
       memory_(state.memory),
@@ -34,7 +32,6 @@ LaneScan::LaneScan(RankState& state, StepApplier& applier, std::uint64_t first_s
       blocks_(memory_.get_shape().get_block_count()),
       frames_(memory_.get_shape().frame_count),
       carries_(memory_.get_shape().get_carry_count()),
-      advance_calls_(std::move(advance_calls)),
       run_apply_turn_(std::move(run_apply_turn)) {
   RANKSCAN_ASSERT(state.rank_index == 0);
   memory_.get_turn() = {};
@@ -181,15 +178,7 @@ void LaneScan::retain_result(std::uint64_t step) {
 
 [[gnu::hot, gnu::noinline]] void LaneScan::count_operation() {
   state_.budget.count_operations();
-  if (++operation_count_ < operations_per_clock_read_) return;
-  operation_count_ = 0;
-  // One application of a costly operator can exceed the interval.
-  const bool is_due = std::chrono::steady_clock::now() >= advance_time_;
-  operations_per_clock_read_ = is_due ? 1 : std::min(2 * operations_per_clock_read_, kMaxOperationsPerClockRead);
-  if (is_due) {
-    advance_calls_();
-    advance_time_ = std::chrono::steady_clock::now() + kAdvanceInterval;
-  }
+  state_.poller.poll();
 }
 
 [[gnu::hot]] void LaneScan::combine_blocks(const std::byte* lower, const std::byte* upper, std::byte* result) {

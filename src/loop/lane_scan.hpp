@@ -2,7 +2,6 @@
 // turns the carry and the lane's prefix into the ranks' states, and passes the lane's first and last to the verifier.
 #pragma once
 
-#include <chrono>
 #include <cstddef>
 #include <cstdint>
 #include <functional>
@@ -25,10 +24,8 @@ struct BatchResult {
 
 class LaneScan {
  public:
-  // `advance_calls` is called during long computations, because other lanes wait for this one's messages.
   // `run_apply_turn` lets the ranks apply the accepted steps, once there are LaneShape::max_turn_step_count.
-  LaneScan(RankState& state, StepApplier& applier, std::uint64_t first_step, std::function<void()> advance_calls,
-           std::function<void()> run_apply_turn = {});
+  LaneScan(RankState& state, StepApplier& applier, std::uint64_t first_step, std::function<void()> run_apply_turn = {});
 
   // The step's parameters follow from `carry`, or from the same carry as those of other_step.
   void set_parameter_carry(std::uint64_t step, std::span<const std::byte> carry);
@@ -100,8 +97,6 @@ class LaneScan {
   const LaneMemory& memory_;
   StepApplier& applier_;
   int rank_count_;
-  std::uint32_t operation_count_ = 0;  // Since the latest clock read.
-  std::uint32_t operations_per_clock_read_ = 1;
   std::uint64_t retired_step_count_;
   std::uint64_t in_place_end_step_ = 0;
   std::byte* huge_page_end_ = memory_.get_block(0);
@@ -112,8 +107,6 @@ class LaneScan {
   SlotPool carries_;
   AlignedBuffer scratch_blocks_;
   std::vector<AlignedBuffer> free_retained_blocks_;
-  std::chrono::steady_clock::time_point advance_time_;
-  std::function<void()> advance_calls_;
   std::function<void()> run_apply_turn_;
 };
 

@@ -42,10 +42,11 @@ LaneShape choose_lane_shape(const BlockOperator& operation, const detail::LaneGe
           ? std::max<std::uint64_t>(count_memory_shares(geometry, settings.memory_scale) / kInPlaceBlocksPerStep, 1)
           : 1;
   const int rank_count = settings.scope == detail::BatchScope::kRanks ? 1 : geometry.rank_count;
-  LaneShape shape{.rank_count = rank_count,
-                  .max_window = find_window(scale * kMaxWindowBytes, /*is_power_of_two=*/scale == 1),
-                  .has_blocks = has_lane_inputs && (operation.has_variable_blocks() || rank_count > 1),
-                  .has_carries = rank_count > 1 || !settings.has_uniform_parameters};
+  LaneShape shape{
+      .rank_count = rank_count,
+      .max_window = find_window(scale * kMaxWindowBytes, /*is_power_of_two=*/scale == 1),
+      .has_blocks = has_lane_inputs && (operation.has_variable_blocks() || rank_count > 1 || settings.memory_scale > 1),
+      .has_carries = rank_count > 1 || !settings.has_uniform_parameters};
   // Variable blocks mostly take address space, of which a lane has enough for 3/4 of two batches. Their memory is
   // limited at run time.
   if (shape.has_blocks && operation.has_variable_blocks()) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "loop/block_operator.hpp"
+#include "loop/call_poller.hpp"
 #include "loop/lane_memory.hpp"
 #include "loop/parameter_function.hpp"
 #include "loop/partition_runner.hpp"
@@ -22,6 +23,13 @@ struct RankState {
   ParameterFunction parameters;
   LaneMemory memory;
   StepVerifier verifier;
+  CallPoller poller{};
+
+  // Call it between two steps. A leader with several partitions works for as long as a lane of ranks does, during which
+  // their leader would advance the calls.
+  void poll_between_steps() {
+    if (rank_index == 0 && partitions.get_range_length() > 1) poller.poll();
+  }
 
   [[nodiscard]] int get_lane_rank_count() const noexcept { return memory.get_shape().rank_count; }
 };

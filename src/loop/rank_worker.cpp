@@ -44,7 +44,8 @@ RankState make_rank_state(LoopContext& context, WorkBudget& budget, BatchScanner
           .parameters = parameters,
           .memory = {context.operation, shape, scanner.get_lane().get_memory()},
           .verifier = {context.operation, context.program.get_traits(), lane,
-                       context.operation.is_sparse() && shape.has_blocks, first_step}};
+                       context.operation.is_sparse() && shape.has_blocks, first_step},
+          .poller = CallPoller([&scanner] { scanner.get_lane().advance_calls(); })};
 }
 
 }  // namespace
@@ -52,7 +53,7 @@ RankState make_rank_state(LoopContext& context, WorkBudget& budget, BatchScanner
 RankWorker::RankWorker(LoopContext& context, const Snapshot& start)
     : context_(context),
       budget_(make_budget(context)),
-      scanner_(context.communicator, context.operation, budget_),
+      scanner_(context.communicator, context.operation, budget_, context.partitions.get_map()),
       state_(make_rank_state(context, budget_, scanner_, start.step)),
       folder_(state_),
       applier_(state_, folder_, context.store.get(), start.step) {

@@ -18,6 +18,7 @@ namespace rankscan::loop {
         state_.operation.prefetch_block(state_.memory.get_rank_block(next.layout, next.slot, state_.rank_index));
     }
     backlog_cause_ = apply_next_step();
+    state_.poll_between_steps();
   }
   state_.memory.get_reports()[state_.rank_index].applied_step_count = next_step_;
 }

@@ -40,6 +40,7 @@ namespace rankscan::loop {
       state_.operation.initialize_input(order.step, block);
     }
     fold_step(order.step, block);
+    if (layout != StepLayout::kDirect) state_.poll_between_steps();
     if (layout == StepLayout::kDirect && !memory.get_turn().is_lockstep) state_.operation.mark_absorbed_identity(block);
   }
   memory.get_reports()[state_.rank_index].fold_count = index;

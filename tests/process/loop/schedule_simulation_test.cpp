@@ -39,7 +39,7 @@ struct SimulatedRank {
               .verifier = {operation, {}, {}, /*has_sparse_blocks=*/false, start.step}},
         applier(state, folder, nullptr, start.step),
         carry(operation, applier, start),
-        lane(state, applier, start.step, [] {}),
+        lane(state, applier, start.step),
         speculator(state, applier, carry, lane, statistics, rules.program.step_count) {}
 
   [[nodiscard]] bool has_ended() const { return speculator.is_finished() || speculator.is_blocked(); }
