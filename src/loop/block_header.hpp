@@ -80,6 +80,10 @@ struct NodeRange {
   [[nodiscard]] std::uint32_t get_node_width(std::uint32_t partition) const noexcept {
     return std::uint32_t{1} << std::countr_zero(partition | std::bit_floor(end - partition));
   }
+  // Of its last maximal node. The range is not empty.
+  [[nodiscard]] std::uint32_t get_last_width() const noexcept {
+    return std::uint32_t{1} << std::countr_zero(end | std::bit_floor(end - begin));
+  }
 };
 
 [[nodiscard]] inline const NodeRange& get_node_range(const std::byte* block) noexcept {

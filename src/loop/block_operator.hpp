@@ -54,6 +54,7 @@ class BlockOperator {
   [[nodiscard]] bool has_variable_blocks() const noexcept { return is_sparse() || has_tree_nodes(); }
   [[nodiscard]] std::size_t get_element_count() const noexcept { return element_count_; }
   [[nodiscard]] std::size_t get_vector_bytes() const noexcept { return vector_bytes_; }
+  [[nodiscard]] std::size_t get_node_bytes() const noexcept { return node_bytes_; }
   [[nodiscard]] std::size_t get_block_bytes() const noexcept { return block_bytes_; }
 
   // The stored elements, which are contiguous unless the block has nodes, and their number.
@@ -162,8 +163,10 @@ class BlockOperator {
   // The following methods require blocks that have their vectors, and throw what the user's operator throws.
   // A carry is a dense vector without a header.
 
-  void combine_vectors(const std::byte* lower, const std::byte* upper, std::byte* result) const {
-    combiner_.combine_vectors(operation_, {lower, upper, result, element_count_});
+  // Unless it is null, `previous_result` is lower·previous_upper, and its elements are reused where possible.
+  void combine_vectors(const std::byte* lower, const std::byte* upper, std::byte* result,
+                       const std::byte* previous_upper = nullptr, const std::byte* previous_result = nullptr) const {
+    combiner_.combine_vectors(operation_, {lower, upper, result, element_count_, previous_upper, previous_result});
   }
   // Writes the dense vector state·input as the sequential program computes it. If `previous_state` is not null, `state`
   // is previous_state·previous_input, and an element whose operands are those of that product is not computed again.
@@ -186,7 +189,8 @@ class BlockOperator {
   // The same for dense blocks, where `previous_state` is carry·previous_prefix. It keeps a rounding operator's bits.
   void seed_next_state(const std::byte* carry, const std::byte* previous_prefix, const std::byte* previous_state,
                        const std::byte* prefix, std::byte* state) const;
-  // Extends the range of a block of nodes by the node of `width` partitions from `begin` on.
+  // Extends the range of a block of nodes by the node of `width` partitions from `begin` on. The node replaces those of
+  // the block that it contains.
   void append_node(std::byte* block, const std::byte* node, std::uint32_t begin, std::uint32_t width) const;
   // Replaces `carry` with carry·total or, if `total` is a state, with its elements. An exception leaves it unchanged.
   void advance_carry(std::byte* carry, const std::byte* total) const;

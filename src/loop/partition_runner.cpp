@@ -16,8 +16,12 @@ namespace {
 constexpr std::size_t kFirstInputVector = 0;
 constexpr std::size_t kInputVectorCount = 2;
 constexpr std::size_t kStateVector = kFirstInputVector + kInputVectorCount;
-constexpr std::size_t kFirstProductVector = kStateVector + 1;
+constexpr std::size_t kPreviousPrefixVector = kStateVector + 1;
+constexpr std::size_t kPreviousStateVector = kPreviousPrefixVector + 1;
+constexpr std::size_t kFirstProductVector = kPreviousStateVector + 1;
 constexpr std::size_t kChainVectorCount = 3;
+// For each unit of the memory scale. A rank with one partition has as much for its inputs and states in flight.
+constexpr std::size_t kNodeCacheBytes = std::size_t{1} << 20U;
 
 // Passes apply_range's selection to the runner too.
 class TrackedOutput final : public RangeOutput {
@@ -63,6 +67,9 @@ PartitionRunner::PartitionRunner(StepProgram& program, const BlockOperator& oper
       has_range_functions_(is_program_in_place_ && range_length_ > 0 && program.get_traits().has_range_functions) {
   if (operation.has_tree_nodes()) {
     method_ = Method::kTree;
+    const std::size_t entry_bytes = std::max(range_length_, 1U) * operation.get_node_bytes();
+    node_cache_ = {entry_bytes, operation.get_view().element_alignment,
+                   kNodeCacheBytes * get_map().get_memory_scale() / entry_bytes};
   } else if (naming_.map.partition_count != naming_.map.rank_count && !is_program_in_place_) {
     method_ = Method::kChain;
   }
@@ -199,6 +206,7 @@ void PartitionRunner::apply_chain(std::uint64_t step, const void* parameters, st
 
 void PartitionRunner::fold_tree(std::uint64_t step, const void* parameters, std::byte* block) {
   BlockHeader& header = get_header(block);
+  std::byte* const cached_nodes = node_cache_.begin_fold(step);
   for (std::uint32_t index = 0; index < range_length_; ++index) {
     const std::byte* const input = fold_input(step, parameters, index);
     if (header.has_operator_failed) continue;
@@ -208,7 +216,11 @@ void PartitionRunner::fold_tree(std::uint64_t step, const void* parameters, std:
       header.has_operator_failed = true;
       operation_.record_current_exception(step);
     }
+    if (cached_nodes == nullptr || header.has_operator_failed) continue;
+    std::copy_n(operation_.get_node(block, header.sparse_count - 1), operation_.get_vector_bytes(),
+                cached_nodes + index * operation_.get_node_bytes());
   }
+  if (cached_nodes != nullptr && !header.has_operator_failed) node_cache_.end_fold(step, get_node_range(block).begin);
 }
 
 // A partition's prefix is the product, from left to right, of the nodes before it. Appending a node changes only the
@@ -218,6 +230,11 @@ void PartitionRunner::apply_tree(std::uint64_t step, const void* parameters, std
   const auto get_product = [&](std::size_t node_count) -> const std::byte* {
     return node_count == 1 ? operation_.get_node(state, 0) : get_scratch_vector(kFirstProductVector + node_count - 2);
   };
+  const std::size_t vector_bytes = operation_.get_vector_bytes();
+  const NodeCache::Entry* const cached = node_cache_.find_entry(step);
+  std::byte* const previous_prefix = get_scratch_vector(kPreviousPrefixVector);
+  std::byte* const previous_state = get_scratch_vector(kPreviousStateVector);
+  bool has_previous_state = false;
   std::size_t known_count = 1;  // The products of up to this many nodes are valid.
   for (std::uint32_t index = 0; index < range_length_; ++index) {
     const std::uint32_t partition = first_partition_ + index;
@@ -231,15 +248,22 @@ void PartitionRunner::apply_tree(std::uint64_t step, const void* parameters, std
     }
     std::byte* const vector = get_scratch_vector(kStateVector);
     if (partition == 0) {
-      std::copy_n(carry, operation_.get_vector_bytes(), vector);
+      std::copy_n(carry, vector_bytes, vector);
     } else {
-      operation_.combine_vectors(carry, get_product(node_count), vector);
+      operation_.combine_vectors(carry, get_product(node_count), vector, has_previous_state ? previous_prefix : nullptr,
+                                 has_previous_state ? previous_state : nullptr);
+      std::copy_n(get_product(node_count), vector_bytes, previous_prefix);
+      std::copy_n(vector, vector_bytes, previous_state);
+      has_previous_state = true;
     }
     apply_partition(step, parameters, index, vector, output);
-    const std::byte* const input = fold_input(step, parameters, index);
+    const std::uint32_t width = cached != nullptr ? NodeRange{cached->range_begin, partition + 1}.get_last_width() : 1;
+    const std::byte* const node = cached != nullptr ? cached->nodes.get() + index * operation_.get_node_bytes()
+                                                    : fold_input(step, parameters, index);
     phase_ = StepPhase::kScan;
-    operation_.append_node(state, input, partition, 1);
+    operation_.append_node(state, node, partition + 1 - width, width);
   }
+  node_cache_.release_steps_before(step + 1);
 }
 
 }  // namespace rankscan::loop

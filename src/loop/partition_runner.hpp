@@ -2,8 +2,8 @@
 // one `apply` for each rank and step.
 //
 // Unless every rank has exactly one partition, those two are in place, whatever the program's form: `fold` appends the
-// range's inputs to a block, and `apply` advances a state over the range. No partition's input outlives the call, so
-// memory does not grow with the range, and `apply` folds each input again unless the program itself is in place.
+// range's inputs to a block, and `apply` advances a state over the range. Memory must not grow with the range, so
+// `apply` folds each input again, unless the program itself is in place or the NodeCache has the step.
 #pragma once
 
 #include <cstddef>
@@ -12,6 +12,7 @@
 
 #include "base/partition_map.hpp"
 #include "loop/block_operator.hpp"
+#include "loop/node_cache.hpp"
 #include "loop/step_failure.hpp"
 #include "rankscan/step_program.hpp"
 
@@ -42,6 +43,9 @@ class PartitionRunner {
   void advance_state(std::uint64_t step, const void* parameters, std::byte* state);
   // Call it in a catch block.
   [[nodiscard]] StepFailure describe_current_exception(std::uint64_t step) const;
+
+  // No step that has been folded so far will be applied.
+  void forget_steps() { node_cache_.release_steps_before(UINT64_MAX); }
 
   // `index` is that of a partition in this rank's range.
   [[nodiscard]] StepContext make_context(std::uint64_t step, std::uint32_t index, StepPhase phase);
@@ -83,6 +87,7 @@ class PartitionRunner {
   std::uint32_t index_ = 0;
   std::vector<StepContext> contexts_;
   std::vector<AlignedBuffer> scratch_vectors_;
+  NodeCache node_cache_;
 };
 
 }  // namespace rankscan::loop

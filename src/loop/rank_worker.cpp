@@ -57,6 +57,7 @@ RankWorker::RankWorker(LoopContext& context, const Snapshot& start)
       state_(make_rank_state(context, budget_, scanner_, start.step)),
       folder_(state_),
       applier_(state_, folder_, context.store.get(), start.step) {
+  context.partitions.forget_steps();
   set_verified_step_count(start.step);
 }
 

@@ -4,6 +4,7 @@
 // A block holds the maximal nodes of its range. Joining two blocks only combines siblings, so it gives the same bits
 // for every division of the partitions: the join is exactly associative although the operator rounds.
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 #include "base/assert.hpp"
@@ -16,9 +17,9 @@ namespace rankscan::loop {
   BlockHeader& header = get_header(block);
   NodeRange& range = get_node_range(block);
   if (range.begin == range.end) range = {begin, begin};
-  RANKSCAN_ASSERT(header.form == BlockForm::kNodes && range.end == begin && begin % width == 0);
-  range.end += width;
-  std::size_t index = header.sparse_count - (header.is_state ? 1 : 0);
+  RANKSCAN_ASSERT(header.form == BlockForm::kNodes && range.end - begin < width && begin % width == 0);
+  std::size_t index = header.sparse_count - (header.is_state ? 1 : 0) - std::popcount(range.end - begin);
+  range.end = begin + width;
   // A result overlaps no operand, so it alternates between a scratch vector and the memory of a removed node.
   for (; (begin & width) != 0 && begin - width >= range.begin; begin -= std::exchange(width, 2 * width)) {
     std::byte* const result = node == get_scratch_vector() ? get_node(block, index) : get_scratch_vector();
