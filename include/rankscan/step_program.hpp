@@ -11,6 +11,7 @@
 #include <string_view>
 
 #include "rankscan/communicator.hpp"
+#include "rankscan/data_set.hpp"
 #include "rankscan/export.h"
 #include "rankscan/output.hpp"
 
@@ -48,14 +49,17 @@ struct StepLoopSummary {
   SpeculationStatistics statistics{};
 };
 
-// step_count, partition_count, window, commit, is_in_place, has_uniform_parameters, output.identity and whether
+// step_count, partition_count, input, window, commit, is_in_place, has_uniform_parameters, output.identity and whether
 // output.directory is empty must be equal on all ranks. Callbacks are optional, and run on the loop's thread. An
 // exception in one fails the loop on all ranks.
 struct StepLoopOptions {
-  std::uint64_t step_count = 0;
+  std::uint64_t step_count = 0;  // With `input`, 0 means all of its steps.
   // The result depends on it, and not on the rank count p. Rank r runs the partitions from partition_count·r/p up to
-  // partition_count·(r + 1)/p, both rounded down. 0 means p.
+  // partition_count·(r + 1)/p, both rounded down. 0 means that of `input`, or else p.
   std::uint64_t partition_count = 0;
+  // The loop passes each cell to the functions of its step and partition, and waits for cells that are unreachable. The
+  // set's fingerprint is a part of the run's identity. The job then restarts and moves ranks without a launch option.
+  std::optional<DataSet> input{};
   // The most steps in flight; 1 is lockstep. Memory and the timeout can lower it. kAutoWindow also adapts it to the
   // mispredictions.
   std::uint64_t window = kAutoWindow;
@@ -173,8 +177,9 @@ class StepProgram {
   virtual void apply(const StepContext& context, const void* parameters, std::span<std::byte> state,
                      StepOutput& output) = 0;
   // Each has the effect of calling `fold`, or `apply`, for `contexts` in order on one vector. Those are all of this
-  // rank's partitions in one step, and at least one. With ProgramTraits::has_range_functions, a loop that is in place
-  // and has an exact operator calls these for dense vectors, except while it explains a failure.
+  // rank's partitions in one step, and at least one. Their inputs are adjacent in memory. With
+  // ProgramTraits::has_range_functions, a loop that is in place and has an exact operator calls these for dense
+  // vectors, except while it explains a failure.
   virtual void fold_range(std::span<const StepContext> /*contexts*/, const void* /*parameters*/,
                           std::span<std::byte> /*input*/) {}
   virtual void apply_range(std::span<const StepContext> /*contexts*/, const void* /*parameters*/,

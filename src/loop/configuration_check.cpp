@@ -16,6 +16,9 @@ namespace {
 
 // These names and the formats of their values are stored in manifests.
 constexpr const char* kOperatorName = "operator's name";
+constexpr const char* kInputName = "input data set's fingerprint";
+
+std::string format_fingerprint(const DataSet& input) { return fmt::format("{:016x}", input.get_fingerprint()); }
 
 std::string find_value(const std::vector<Setting>& settings, const std::string& name) {
   // A program's identity may use the name of one of the loop's own settings.
@@ -38,6 +41,13 @@ void check_loop_arguments(const OperatorView& operation, std::size_t carry_bytes
     throw std::invalid_argument(fmt::format("partition_count is {}; expected at most {}", options.partition_count,
                                             storage::kMaxPartitionCount));
   }
+  if (const std::optional<DataSet>& input = options.input;
+      input &&
+      (options.step_count > input->get_step_count() || options.partition_count != input->get_partition_count())) {
+    throw std::invalid_argument(fmt::format(
+        "step_count is {} and partition_count is {}, but the input has {} steps and {} partitions", options.step_count,
+        options.partition_count, input->get_step_count(), input->get_partition_count()));
+  }
   if (operation.apply == nullptr || operation.element_bytes == 0 || !std::has_single_bit(operation.element_alignment) ||
       operation.element_alignment > kMaxElementAlignment) {
     throw std::invalid_argument(fmt::format(
@@ -53,6 +63,17 @@ void check_loop_arguments(const OperatorView& operation, std::size_t carry_bytes
 StepLoopOptions resolve_options(StepLoopOptions options, const ProgramTraits& traits) {
   options.is_in_place = options.is_in_place || traits.has_step_function;
   options.has_uniform_parameters = options.has_uniform_parameters || traits.has_step_function;
+  if (!options.input) return options;
+  if (options.step_count == 0) options.step_count = options.input->get_step_count();
+  if (options.partition_count == 0) options.partition_count = options.input->get_partition_count();
+  // A run that has an identity of its own may have begun without a data set. If it allows another partition count, it
+  // also allows another set, and its identity names the input.
+  OutputOptions& output = options.output;
+  if (!storage::has_program_parameter(output.identity)) {
+    output.identity.emplace_back(kInputName, format_fingerprint(*options.input));
+  } else if (!output.allows_other_rank_count) {
+    output.added_identity.emplace_back(kInputName, format_fingerprint(*options.input));
+  }
   return options;
 }
 
@@ -71,6 +92,7 @@ LoopConfiguration describe_configuration(const OperatorView& operation, std::siz
                 {kOperatorName, std::string(operation.name)},
                 {"output directory", output.directory.empty() ? "not set" : "set"}});
   if (options.partition_count != 0) add_settings({{"partition count", std::to_string(options.partition_count)}});
+  if (options.input) add_settings({{"input data set", format_fingerprint(*options.input)}});
   add_settings(output.added_identity);
   configuration.result_hash = hash_settings(settings);
   add_settings({{"window", options.window == kAutoWindow ? "auto" : std::to_string(options.window)},

@@ -30,7 +30,7 @@ struct LoopConfiguration {
 
 void check_loop_arguments(const OperatorView& operation, std::size_t carry_bytes, const StepLoopOptions& options);
 
-// Returns `options` with what the program's form implies.
+// Returns `options` with what the program's form and the input imply.
 [[nodiscard]] StepLoopOptions resolve_options(StepLoopOptions options, const ProgramTraits& traits);
 
 [[nodiscard]] LoopConfiguration describe_configuration(const OperatorView& operation, std::size_t carry_bytes,

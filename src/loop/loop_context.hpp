@@ -20,7 +20,8 @@ struct LoopContext {
   StepProgram& program;
   const StepLoopOptions& options;
   BlockOperator operation;
-  PartitionRunner partitions{program, operation, options, communicator.rank(), communicator.size()};
+  PartitionRunner partitions{
+      program, operation, options, communicator.rank(), communicator.size(), communicator.get_timeout()};
   std::unique_ptr<storage::OutputStore> store{};  // Null without an output directory.
   StepLoopProgress progress{};
   std::function<void()> update_repair{};  // If set, a repair of lost output runs it before each report of progress.

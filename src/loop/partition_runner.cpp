@@ -54,7 +54,7 @@ PartitionMap make_partition_map(const StepLoopOptions& options, int rank_count) 
 }
 
 PartitionRunner::PartitionRunner(StepProgram& program, const BlockOperator& operation, const StepLoopOptions& options,
-                                 int rank, int rank_count)
+                                 int rank, int rank_count, std::chrono::nanoseconds timeout)
     : program_(program),
       operation_(operation),
       naming_{.map = make_partition_map(options, rank_count),
@@ -65,6 +65,7 @@ PartitionRunner::PartitionRunner(StepProgram& program, const BlockOperator& oper
       range_length_(naming_.map.count_partitions(rank)),
       is_program_in_place_(options.is_in_place && operation.get_vector_operator().is_exact),
       has_range_functions_(is_program_in_place_ && range_length_ > 0 && program.get_traits().has_range_functions) {
+  if (options.input && range_length_ > 0) input_.emplace(*options.input, range_length_, timeout);
   if (operation.has_tree_nodes()) {
     method_ = Method::kTree;
     const std::size_t entry_bytes = std::max(range_length_, 1U) * operation.get_node_bytes();
@@ -77,18 +78,32 @@ PartitionRunner::PartitionRunner(StepProgram& program, const BlockOperator& oper
 
 [[gnu::hot]] StepContext PartitionRunner::make_context(std::uint64_t step, std::uint32_t index, StepPhase phase) {
   index_ = index;
+  phase_ = StepPhase::kInput;
+  StepContext context{.step = step, .partition = first_partition_ + index, .is_prediction = phase != StepPhase::kApply};
+  if (input_) context.input = input_->read_cell(step, context.partition);
   phase_ = phase;
-  return {.step = step, .partition = first_partition_ + index, .is_prediction = phase != StepPhase::kApply};
+  return context;
 }
 
 std::span<const StepContext> PartitionRunner::list_contexts(std::uint64_t step, StepPhase phase) {
   contexts_.clear();
-  for (std::uint32_t index = 0; index < range_length_; ++index) contexts_.push_back(make_context(step, index, phase));
+  cells_.clear();
+  for (std::uint32_t index = 0; index < range_length_; ++index) {
+    const StepContext& context = contexts_.emplace_back(make_context(step, index, phase));
+    cells_.insert(cells_.end(), context.input.begin(), context.input.end());
+  }
+  const std::byte* cell = cells_.data();
+  for (StepContext& context : contexts_) {
+    context.input = {cell, context.input.size()};
+    cell += context.input.size();
+  }
   index_ = 0;
   return contexts_;
 }
 
-[[gnu::hot]] void PartitionRunner::fold_step(std::uint64_t step, const void* parameters, std::byte* block) {
+[[gnu::hot]] void PartitionRunner::fold_step(std::uint64_t step, const void* parameters, std::byte* block,
+                                             bool may_skip) {
+  if (input_) input_->begin_step(may_skip);
   if (method_ == Method::kChain) return fold_chain(step, parameters, block);
   if (method_ == Method::kTree) return fold_tree(step, parameters, block);
   if (!uses_range_functions(block)) return fold_directly(step, parameters, block, StepPhase::kFold);
@@ -105,6 +120,10 @@ std::span<const StepContext> PartitionRunner::list_contexts(std::uint64_t step, 
 
 [[gnu::hot]] void PartitionRunner::apply_step(std::uint64_t step, const void* parameters, std::byte* state,
                                               RangeOutput& output) {
+  if (input_) {
+    input_->release_steps_before(step);
+    input_->begin_step(/*may_skip=*/false);
+  }
   if (method_ == Method::kChain) return apply_chain(step, parameters, state, &output);
   if (method_ == Method::kTree) return apply_tree(step, parameters, state, output);
   if (uses_range_functions(state)) return apply_range(step, parameters, state, output);
@@ -124,12 +143,14 @@ void PartitionRunner::apply_range(std::uint64_t step, const void* parameters, st
 
 void PartitionRunner::advance_state(std::uint64_t step, const void* parameters, std::byte* state) {
   RANKSCAN_ASSERT(is_in_place() && method_ != Method::kTree);
+  if (input_) input_->begin_step(/*may_skip=*/false);
   if (method_ == Method::kChain) return apply_chain(step, parameters, state, nullptr);
   fold_directly(step, parameters, state, StepPhase::kInPlaceFold);
 }
 
 StepFailure PartitionRunner::describe_current_exception(std::uint64_t step) const {
-  return make_step_failure(step, phase_, rank_, convert_current_exception(StatusCode::kOperatorFailed), index_);
+  const StatusCode code = phase_ == StepPhase::kInput ? StatusCode::kInvalidArgument : StatusCode::kOperatorFailed;
+  return make_step_failure(step, phase_, rank_, convert_current_exception(code), index_);
 }
 
 std::byte* PartitionRunner::get_scratch_vector(std::size_t index) {

@@ -8,12 +8,14 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "base/partition_map.hpp"
 #include "loop/block_operator.hpp"
 #include "loop/node_cache.hpp"
 #include "loop/step_failure.hpp"
+#include "loop/step_input.hpp"
 #include "rankscan/step_program.hpp"
 
 namespace rankscan::loop {
@@ -24,7 +26,7 @@ namespace rankscan::loop {
 class PartitionRunner {
  public:
   PartitionRunner(StepProgram& program, const BlockOperator& operation, const StepLoopOptions& options, int rank,
-                  int rank_count);
+                  int rank_count, std::chrono::nanoseconds timeout = kNoTimeout);
 
   [[nodiscard]] const PartitionMap& get_map() const noexcept { return naming_.map; }
   [[nodiscard]] const FailureNaming& get_naming() const noexcept { return naming_; }
@@ -34,10 +36,11 @@ class PartitionRunner {
   // fold_step and apply_step both replace any block b with b·input.
   [[nodiscard]] bool is_in_place() const noexcept { return is_program_in_place_ || method_ != Method::kDirect; }
 
-  // These three throw what the program throws. describe_current_exception then tells where.
+  // These three throw what the program or StepInput throws. describe_current_exception then tells where.
 
   // `block` has been initialized, and only folded since. The operator's exception sets its has_operator_failed.
-  void fold_step(std::uint64_t step, const void* parameters, std::byte* block);
+  // Only with `may_skip` it can throw InputPending.
+  void fold_step(std::uint64_t step, const void* parameters, std::byte* block, bool may_skip = false);
   void apply_step(std::uint64_t step, const void* parameters, std::byte* state, RangeOutput& output);
   // Requires is_in_place() and an exact operator. Replaces the dense state with its successor, without `apply`.
   void advance_state(std::uint64_t step, const void* parameters, std::byte* state);
@@ -47,7 +50,7 @@ class PartitionRunner {
   // No step that has been folded so far will be applied.
   void forget_steps() { node_cache_.release_steps_before(UINT64_MAX); }
 
-  // `index` is that of a partition in this rank's range.
+  // `index` is that of a partition in this rank's range. The context's input is valid until the next call.
   [[nodiscard]] StepContext make_context(std::uint64_t step, std::uint32_t index, StepPhase phase);
 
  private:
@@ -85,7 +88,9 @@ class PartitionRunner {
   // Of the latest call of the program or the operator.
   StepPhase phase_ = StepPhase::kFold;
   std::uint32_t index_ = 0;
+  std::optional<StepInput> input_;
   std::vector<StepContext> contexts_;
+  std::vector<std::byte> cells_;  // The inputs of contexts_.
   std::vector<AlignedBuffer> scratch_vectors_;
   NodeCache node_cache_;
 };

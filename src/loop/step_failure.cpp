@@ -93,6 +93,7 @@ bool follows_apply(const StepFailure& failure, std::uint64_t step, int rank) noe
 Status convert_to_status(const StepFailure& failure, const FailureNaming& naming) {
   RANKSCAN_ASSERT(failure.has_failed() && !failure.is_provisional);
   constexpr std::array kPhaseNames{"get_parameters",
+                                   "reading the input",
                                    "fold",
                                    "the operator of the scan",
                                    "the operator on carry and prefix",
@@ -110,7 +111,7 @@ Status convert_to_status(const StepFailure& failure, const FailureNaming& naming
   std::string location;
   std::vector<int> failed_ranks;
   // The other phases fail on all ranks, or on a rank that depends on the plan.
-  if (failure.phase == StepPhase::kFold || is_ordered_by_rank(failure.phase)) {
+  if (failure.phase == StepPhase::kInput || failure.phase == StepPhase::kFold || is_ordered_by_rank(failure.phase)) {
     const PartitionMap& map = naming.map;
     const std::uint32_t partition =
         std::min(map.get_first_partition(failure.rank) + failure.partition_index, map.partition_count - 1);

@@ -18,6 +18,7 @@ namespace rankscan::loop {
 // kRankVerification compares the vectors of one rank, and kVerification the states of all ranks.
 enum class StepPhase : std::uint8_t {
   kGetParameters,
+  kInput,
   kFold,
   kScan,
   kPrefix,

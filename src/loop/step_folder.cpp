@@ -39,7 +39,7 @@ namespace rankscan::loop {
     } else if (layout == StepLayout::kSeparate || state_.rank_index == 0) {
       state_.operation.initialize_input(order.step, block);
     }
-    fold_step(order.step, block);
+    if (!fold_step(order.step, block)) break;
     if (layout != StepLayout::kDirect) state_.poll_between_steps();
     if (layout == StepLayout::kDirect && !memory.get_turn().is_lockstep) state_.operation.mark_absorbed_identity(block);
   }
@@ -73,22 +73,25 @@ namespace rankscan::loop {
   }
 }
 
-[[gnu::always_inline]] inline void StepFolder::fold_step(std::uint64_t step, std::byte* block) {
+[[gnu::always_inline]] inline bool StepFolder::fold_step(std::uint64_t step, std::byte* block) {
   state_.operation.clear_error(step);
   if (!errors_.empty()) errors_.erase(step);
   const void* const parameters = get_parameters(step);
   if (parameters == nullptr || get_header(block).has_fold_failed) [[unlikely]] {
     get_header(block).has_fold_failed = true;
-    return;
+    return true;
   }
   try {
-    state_.partitions.fold_step(step, parameters, block);
+    state_.partitions.fold_step(step, parameters, block, /*may_skip=*/true);
+  } catch (const InputPending&) {
+    return false;
   } catch (...) {
     const StepFailure failure = state_.partitions.describe_current_exception(step);
     // An in-place `fold` may yet succeed on the rank's state.
-    if (!state_.partitions.is_program_in_place()) errors_.emplace(step, failure);
+    if (!state_.partitions.is_program_in_place() || failure.phase == StepPhase::kInput) errors_.emplace(step, failure);
     get_header(block).has_fold_failed = true;
   }
+  return true;
 }
 
 StepFailure StepFolder::find_failure(std::uint64_t accepted_step_count) const {

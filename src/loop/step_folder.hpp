@@ -38,7 +38,8 @@ class StepFolder {
     return parameters_[step & (parameters_.size() - 1)];
   }
   void restore_parameters(std::span<const FoldOrder> orders, std::size_t index);
-  void fold_step(std::uint64_t step, std::byte* block);
+  // Returns false if the step's input has not arrived.
+  bool fold_step(std::uint64_t step, std::byte* block);
 
   RankState& state_;
   std::vector<StepProgram::Parameters> parameters_;  // A ring, by step.

@@ -10,6 +10,8 @@
 #include "base/assert.hpp"
 #include "base/lane.hpp"
 #include "base/loop_state.hpp"
+#include "base/relocatable_scope.hpp"
+#include "input/host_network.hpp"
 #include "loop/attempts.hpp"
 #include "loop/batch_pipeline.hpp"
 #include "loop/configuration_check.hpp"
@@ -50,6 +52,7 @@ struct SilentContext {
   explicit SilentContext(const LoopContext& original)
       : options{.step_count = original.options.step_count,
                 .partition_count = original.options.partition_count,
+                .input = original.options.input,
                 .window = original.options.window,
                 .is_in_place = original.options.is_in_place,
                 .has_uniform_parameters = original.options.has_uniform_parameters},
@@ -139,6 +142,7 @@ void LoopRunner::run_attempt() {
       deliver_result(!is_complete);
       return;
     }
+    if (context_.options.input) input::prepare_drain(communicator);
     communicator.recover().throw_if_failed();
   }
 }
@@ -161,6 +165,9 @@ bool LoopRunner::run_recoverable(bool (LoopRunner::*phase)()) {
 // Runs steps until the loop is complete or halts, and saves the state after them. Returns true if it is complete.
 bool LoopRunner::run_and_save_steps() {
   const StepLoopOptions& options = context_.options;
+  // A request of the job ends the wait for unreachable input, and no step can run then.
+  const JobRequest request = options.input ? input::synchronize_data_sets(context_.communicator) : JobRequest::kNone;
+  context_.halt_request = std::max(context_.halt_request, request);
   Snapshot start = restore_state(output_.open(options.output.directory.empty() ? 0 : hash_initial_carry()));
   context_.progress.step_count = start.step;
   recovery_policy_.record_start(start.step);
@@ -168,14 +175,16 @@ bool LoopRunner::run_and_save_steps() {
     context_.invoke_callback(options.on_start, start.step);
   }
   recovery_policy_.record_missing_output(context_.progress.missing_output_count);
-  result_ = run_steps(std::move(start), options.step_count);
+  const std::uint64_t end_step = request == JobRequest::kNone ? options.step_count : start.step;
+  result_ = run_steps(std::move(start), end_step);
   context_.history.add_snapshot(result_);
   if (result_.step == options.step_count) entry_.record_last_step();
 
   const auto repeat_steps = [this](storage::StepRange steps) {
     return run_steps(restore_state(steps.begin), steps.end).step == steps.end;
   };
-  const bool is_complete = result_.step == options.step_count && output_.commit(result_, repeat_steps);
+  const bool is_complete =
+      request == JobRequest::kNone && result_.step == options.step_count && output_.commit(result_, repeat_steps);
   if (!is_complete) output_.save(result_);
   return is_complete;
 }
@@ -297,6 +306,8 @@ Status LoopRunner::explain_verification_error(const VerificationError& error) {
 StepLoopSummary run_step_loop(Communicator& communicator, const OperatorView& operation, StepProgram& program,
                               std::span<std::byte> carry, const StepLoopOptions& options) {
   const loop::LoopScope scope(communicator);
+  std::optional<detail::RelocatableScope> relocatable_scope;
+  if (options.input) relocatable_scope.emplace(communicator);
   const StepLoopOptions resolved_options = loop::resolve_options(options, program.get_traits());
   std::optional<loop::LoopRunner> runner;
   const auto run_attempt = [&] {
