@@ -23,6 +23,13 @@ constexpr std::size_t kChainVectorCount = 3;
 // For each unit of the memory scale. A rank with one partition has as much for its inputs and states in flight.
 constexpr std::size_t kNodeCacheBytes = std::size_t{1} << 20U;
 
+// Call it in a catch block. Unlike the program's exceptions, the reader's keep their codes.
+Status convert_input_exception() try { throw; } catch (const Error& error) {
+  return convert_current_exception(error.status().code());
+} catch (...) {
+  return convert_current_exception(StatusCode::kInvalidArgument);
+}
+
 // Passes apply_range's selection to the runner too.
 class TrackedOutput final : public RangeOutput {
  public:
@@ -149,8 +156,9 @@ void PartitionRunner::advance_state(std::uint64_t step, const void* parameters, 
 }
 
 StepFailure PartitionRunner::describe_current_exception(std::uint64_t step) const {
-  const StatusCode code = phase_ == StepPhase::kInput ? StatusCode::kInvalidArgument : StatusCode::kOperatorFailed;
-  return make_step_failure(step, phase_, rank_, convert_current_exception(code), index_);
+  const Status cause =
+      phase_ == StepPhase::kInput ? convert_input_exception() : convert_current_exception(StatusCode::kOperatorFailed);
+  return make_step_failure(step, phase_, rank_, cause, index_);
 }
 
 std::byte* PartitionRunner::get_scratch_vector(std::size_t index) {

@@ -1,4 +1,4 @@
-// Runs programs/data_set_rank.cpp under launchers that each have their own directory.
+// Runs one of the programs in programs/ under launchers that each have their own directory.
 #pragma once
 
 #include <fmt/core.h>
@@ -47,7 +47,7 @@ class DataSetJob : public testing::Test {
 
   void start_machine(const std::string& options) {
     hosts_[0] = std::make_unique<Subprocess>(
-        make_rankscan_command("run " + options + " --", {get_program_path("data_set_rank")}), make_environment(0));
+        make_rankscan_command("run " + options + " --", {get_program_path(program_)}), make_environment(0));
   }
 
   // A host beyond the job's count is a spare.
@@ -57,8 +57,8 @@ class DataSetJob : public testing::Test {
         fmt::format("run -n {} --nodes {} {} --rendezvous {} --max-restarts 9 --timeout 1s --takeover-after 1s {}",
                     2 * host_count_, host_count_, role, make_rendezvous(9000 + 100 * job_count_), options_);
     hosts_[host] = std::make_unique<Subprocess>(
-        make_rankscan_command(words, {"--key-file", key_file_, "--state-directory", get_path("state"), "--",
-                                      get_program_path("data_set_rank")}),
+        make_rankscan_command(
+            words, {"--key-file", key_file_, "--state-directory", get_path("state"), "--", get_program_path(program_)}),
         make_environment(host));
   }
 
@@ -165,6 +165,7 @@ class DataSetJob : public testing::Test {
   TemporaryDirectory directory_;
   std::string key_file_ = create_key_file(directory_);
   std::map<std::string, std::string> settings_;
+  std::string program_ = "data_set_rank";
   std::string options_;
   bool is_directory_shared_ = false;
   int host_count_ = 0;
