@@ -13,6 +13,8 @@
 namespace rankscan::replay::csv {
 namespace {
 
+constexpr std::size_t kMinBlockRowCount = 8;
+
 // As that of a column named "Time (UTC)".
 std::string_view get_named_zone(const ColumnBinding& binding) {
   for (const Role role : {Role::kTime, Role::kDate}) {
@@ -68,7 +70,8 @@ RowConverter::RowConverter(const FileLayout& layout, const Schema& schema, BookD
       default_zone_(get_named_zone(binding_)),
       nets_accounts_(has_netted_accounts(binding_, schema)),
       needs_event_check_(!binding_.get_columns(Role::kReference).empty() || binding_.get_columns(Role::kSide).empty() ||
-                         !binding_.superseded_columns.empty()) {
+                         !binding_.superseded_columns.empty()),
+      columns_(layout, schema, codes_, books, default_zone_) {
   if (has_undeclared_time_beside_date(binding_, schema)) {
     dates_.emplace(layout.times);
   }
@@ -78,11 +81,79 @@ void RowConverter::convert_chunk(std::string_view text, ParseState& state, RowBa
   batch.clear_rows();
   batch.kept_columns.resize(binding_.kept_columns.size());
   batch.first_line = state.line;
+  // Both counts follow the share of accepted rows, so that a file that has few wastes little on the blocks.
+  std::size_t block_row_count = kMinBlockRowCount;
+  std::size_t single_row_count = 1;
+  while (!text.empty()) {
+    const std::uint64_t first_line = state.line;
+    const std::uint64_t earlier_count = accepted_row_count_;
+    convert_block(text, block_row_count, state, batch);
+    const std::uint64_t accepted_count = accepted_row_count_ - earlier_count;
+    if (accepted_count == 0 || state.line - first_line < block_row_count) {
+      convert_rows(text, single_row_count, state, batch);
+    }
+    single_row_count = accepted_count == 0 ? std::min(2 * single_row_count, kMaxBlockRowCount) : 1;
+    block_row_count = std::clamp<std::size_t>(4 * accepted_count, kMinBlockRowCount, kMaxBlockRowCount);
+  }
+  state.summary.row_count += batch.get_row_count();
+}
+
+void RowConverter::convert_block(std::string_view& text, std::size_t max_row_count, ParseState& state,
+                                 RowBatch& batch) {
+  const std::size_t row_count = columns_.convert_block(text, max_row_count, state);
+  const BlockValues<bool>& is_rejected = columns_.get_block().is_rejected;
+  const bool is_incomplete =
+      columns_.omits_values() || needs_event_check_ || dates_ || !binding_.get_columns(Role::kSequence).empty();
+  for (std::size_t row = 0; row < row_count; ++row) {
+    const std::size_t first_row = row;
+    const std::uint64_t first_line = state.line;
+    if (TableShape::expects_data_row(state)) {
+      for (; row < row_count && !is_rejected[row] && (!is_incomplete || complete_block_row(row, state)); ++row)
+        ++state.line;
+    }
+    if (row > first_row) columns_.append_rows(first_row, row, first_line, batch);
+    accepted_row_count_ += row - first_row;
+    if (row < row_count) {
+      const std::size_t offset = columns_.get_row_offset(row);
+      std::string_view row_text = text.substr(offset, columns_.get_row_offset(row + 1) - offset);
+      convert_rows(row_text, 1, state, batch);
+    }
+  }
+  text.remove_prefix(row_count == 0 ? 0 : columns_.get_row_offset(row_count));
+}
+
+bool RowConverter::complete_block_row(std::size_t row, ParseState& state) try {
+  const FieldBlock& block = columns_.get_block();
+  BlockResults& results = columns_.get_results();
+  fields_.resize(block.columns.size());
+  for (std::size_t column = 0; column < fields_.size(); ++column) fields_[column] = block.columns[column][row];
+  if (columns_.omits_values()) {
+    RowMeaning meaning;
+    if (results.side_signs[row] != 0) meaning.side = {EventKind::kTrade, results.side_signs[row] < 0};
+    RowValues values;
+    ValueReader(fields_, layout_, schema_, state, values).read_values(meaning);
+    values.event.book = results.books[row];
+    results.events[row] = values.event;
+    results.currencies[row] = values.currency;
+  }
+  results.sequence_numbers[row] = read_sequence_number();
+  check_booked_row(results.times[row], results.keys.get_key(row));
+  return true;
+} catch (const InputError&) {
+  return false;
+}
+
+void RowConverter::check_booked_row(const EventTime& time, std::string_view key) {
+  if (dates_) check_date(time);
+  if (needs_event_check_) check_new_event(key);
+}
+
+void RowConverter::convert_rows(std::string_view& text, std::size_t max_row_count, ParseState& state, RowBatch& batch) {
   Tokenizer tokenizer(text, layout_.dialect, state.line);
   bool is_data_row = false;
   std::size_t field_count = 0;  // As written.
   try {
-    while (tokenizer.read_row(fields_)) {
+    for (; max_row_count > 0 && tokenizer.read_row(fields_); --max_row_count) {
       state.line = tokenizer.get_line();
       is_data_row = layout_.shape.is_data_row(fields_, tokenizer.get_row_text(), state);
       if (is_data_row) {
@@ -93,11 +164,11 @@ void RowConverter::convert_chunk(std::string_view text, ParseState& state, RowBa
   } catch (const InputError& error) {
     throw_line_error(tokenizer.get_line(), error.what());
   }
-  if (is_data_row && text.back() != '\n' && text.back() != '\r') {
+  if (is_data_row && tokenizer.get_offset() > text.size()) {
     note_unterminated_row(tokenizer.get_row_text(), field_count, state.summary);
   }
   state.line = tokenizer.get_next_line();
-  state.summary.row_count += batch.get_row_count();
+  text.remove_prefix(std::min(tokenizer.get_offset(), text.size()));
 }
 
 inline void RowConverter::convert_or_skip_row(std::string_view row_text, ParseState& state, RowBatch& batch) {
@@ -143,12 +214,7 @@ bool RowConverter::convert_row(std::string_view row_text, ParseState& state, Row
   const std::string_view key = meaning.is_omitted ? std::string_view() : keys_.read_key(fields_, Role::kKey);
   const auto row = static_cast<std::uint32_t>(batch.get_row_count());
   if (meaning.action == RowAction::kBook) {
-    if (dates_) {
-      check_date(time);
-    }
-    if (needs_event_check_) {
-      check_new_event(key);
-    }
+    check_booked_row(time, key);
     if (nets_accounts_ && depends_on_position(values.event)) [[unlikely]] {
       const std::size_t column = binding_.netted_account_column;
       const std::string_view account = column == kNoColumn ? "" : fields_[column];

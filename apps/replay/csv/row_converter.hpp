@@ -1,8 +1,10 @@
-// Converts chunks of one file into row batches. It has caches, so each thread has its own.
+// Converts chunks of one file into row batches: the usual rows by column, and all others one at a time.
+// It has caches, so each thread has its own.
 #pragma once
 
 #include <string_view>
 
+#include "replay/csv/column_converter.hpp"
 #include "replay/csv/file_layout.hpp"
 #include "replay/csv/row_batch.hpp"
 #include "replay/csv/value_reader.hpp"
@@ -20,8 +22,17 @@ class RowConverter {
   // Replaces the rows of `batch` by those of `text`, which has whole rows, and advances `state`. Throws InputError for
   // the first invalid row, and leaves the rows before it in `batch`.
   void convert_chunk(std::string_view text, ParseState& state, RowBatch& batch);
+  // Of all chunks: the rows that ColumnConverter has accepted.
+  [[nodiscard]] std::uint64_t get_accepted_row_count() const noexcept { return accepted_row_count_; }
 
  private:
+  // Each converts at most `max_row_count` rows, and removes them from `text`.
+  void convert_block(std::string_view& text, std::size_t max_row_count, ParseState& state, RowBatch& batch);
+  void convert_rows(std::string_view& text, std::size_t max_row_count, ParseState& state, RowBatch& batch);
+  // Reads and checks what ColumnConverter omits of a row that it has accepted. Returns false in place of an error.
+  [[nodiscard]] bool complete_block_row(std::size_t row, ParseState& state);
+  void check_booked_row(const EventTime& time, std::string_view key);
+
   void convert_or_skip_row(std::string_view row_text, ParseState& state, RowBatch& batch);
   // Returns false if the row is skipped.
   [[nodiscard]] bool convert_row(std::string_view row_text, ParseState& state, RowBatch& batch);
@@ -47,6 +58,8 @@ class RowConverter {
   bool nets_accounts_;
   bool needs_event_check_;  // Whether check_new_event() can fail.
   Fields fields_;           // Of the current row, and then the values of the path.
+  ColumnConverter columns_;
+  std::uint64_t accepted_row_count_ = 0;
 };
 
 // The state before the first chunk.

@@ -45,6 +45,24 @@ bool resembles_event(std::string_view line) {
                            : has_side_after_symbol && word_count == 2 && number_count == 1;
 }
 
+void TableShape::reject_special_rows(FieldBlock& block, const ParseState& state) const noexcept {
+  const std::span<const std::string_view> fields = block.get_fields(0);
+  const auto reject_rows = [&](const auto& is_rejected) {
+    for (std::size_t row = 0; row < fields.size(); ++row) block.is_rejected[row] |= is_rejected(fields[row]);
+  };
+  if (!comment_prefix) {
+    const bool is_first = state.get_line(Convention::kNoCommentMark) == 0;
+    reject_rows(
+        [&](std::string_view field) { return !field.empty() && (is_first || field[0] == '#' || field[0] == '/'); });
+  } else if (const std::string_view prefix = *comment_prefix; !prefix.empty()) {
+    reject_rows([&](std::string_view field) { return field.starts_with(prefix); });
+  }
+  if (trailer) reject_rows([&](std::string_view field) { return field == trailer->first_field; });
+  if (const std::string_view name = names.front(); has_header) {
+    reject_rows([&](std::string_view field) { return equals_ignoring_case(field, name); });
+  }
+}
+
 bool TableShape::classify_row(const Fields& fields, std::string_view row_text, ParseState& state) const {
   const auto first_value = std::ranges::find_if_not(fields, &std::string_view::empty);
   if (first_value == fields.end()) {

@@ -10,6 +10,7 @@
 #include "replay/csv/parse_state.hpp"
 #include "replay/csv/tokenizer.hpp"
 #include "replay/input/text.hpp"
+#include "replay/schema/field_block.hpp"
 
 namespace rankscan::replay::csv {
 
@@ -20,9 +21,17 @@ struct TableShape {
   std::optional<std::string> comment_prefix;
   std::optional<Trailer> trailer;
 
+  // Whether no earlier row changes the meaning of the next one.
+  [[nodiscard]] static bool expects_data_row(const ParseState& state) noexcept {
+    return !state.follows_empty_row && state.summary.footer_line == 0 && state.trailer_line == 0;
+  }
+  // Rejects each row whose first field is of interest to is_data_row() or check_data_row(). If expects_data_row(), they
+  // accept any other row that has a value, and leave `state` unchanged.
+  void reject_special_rows(FieldBlock& block, const ParseState& state) const noexcept;
+
   [[nodiscard]] bool is_data_row(const Fields& fields, std::string_view row_text, ParseState& state) const {
-    const bool is_ordinary = !state.follows_empty_row && state.summary.footer_line == 0 && !trailer &&
-                             !comment_prefix && !fields.front().empty() && !may_be_header(fields);
+    const bool is_ordinary =
+        expects_data_row(state) && !trailer && !comment_prefix && !fields.front().empty() && !may_be_header(fields);
     return is_ordinary || classify_row(fields, row_text, state);
   }
   // For a data row that is not skipped. Gives `fields` the size of `names`.

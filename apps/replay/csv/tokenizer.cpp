@@ -11,13 +11,6 @@
 namespace rankscan::replay::csv {
 namespace {
 
-constexpr bool is_visible_ascii(char character) { return static_cast<signed char>(character) > ' '; }
-
-std::string_view trim_padding(std::string_view field) {
-  return field.empty() || (is_visible_ascii(field.front()) && is_visible_ascii(field.back())) ? field
-                                                                                              : trim_field(field);
-}
-
 bool is_quoted(std::string_view field) { return field.size() >= 2 && field.front() == '"' && field.back() == '"'; }
 
 std::size_t count_line_ends(std::string_view text) {

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "replay/csv/quote_scanner.hpp"
+#include "replay/input/text.hpp"
 
 namespace rankscan::replay::csv {
 
@@ -22,6 +23,12 @@ struct Dialect {
 };
 
 using Fields = std::vector<std::string_view>;
+
+// As trim_field(), without a call for the usual field.
+[[nodiscard]] inline std::string_view trim_padding(std::string_view field) noexcept {
+  const auto is_visible = [](char character) { return static_cast<signed char>(character) > ' '; };
+  return field.empty() || (is_visible(field.front()) && is_visible(field.back())) ? field : trim_field(field);
+}
 
 class Tokenizer {
  public:
@@ -38,7 +45,7 @@ class Tokenizer {
   [[nodiscard]] std::uint64_t get_next_line() const noexcept { return next_line_; }
   // The last row as it is written, without its line end.
   [[nodiscard]] std::string_view get_row_text() const noexcept { return row_text_; }
-  // Of the next row, or of the row that has failed.
+  // Of the next row, or of the row that has failed. It exceeds the size of the text after a row without a line end.
   [[nodiscard]] std::size_t get_offset() const noexcept { return offset_; }
 
  private:

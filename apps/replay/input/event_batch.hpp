@@ -6,6 +6,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <tuple>
@@ -25,6 +26,15 @@ class TextColumn {
     if (value.size() > UINT32_MAX - bytes_.size()) throw_too_long();
     bytes_.append(value);
     end_offsets_.push_back(static_cast<std::uint32_t>(bytes_.size()));
+  }
+  // Appends the values bytes[offsets[i], offsets[i + 1]).
+  void append_values(std::string_view bytes, std::span<const std::uint32_t> offsets) {
+    bytes = bytes.substr(offsets.front(), offsets.back() - offsets.front());
+    if (bytes.size() > UINT32_MAX - bytes_.size()) throw_too_long();
+    const std::uint32_t shift = static_cast<std::uint32_t>(bytes_.size()) - offsets.front();
+    bytes_.append(bytes);
+    const auto first = end_offsets_.insert(end_offsets_.end(), offsets.begin() + 1, offsets.end());
+    for (std::uint32_t& offset : std::span(first, end_offsets_.end())) offset += shift;
   }
   [[nodiscard]] std::string_view operator[](std::size_t index) const noexcept {
     const std::uint32_t begin = index == 0 ? 0 : end_offsets_[index - 1];

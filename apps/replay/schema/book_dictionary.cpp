@@ -15,6 +15,16 @@ namespace {
 
 enum PartKind : std::uint32_t { kAccountPart, kSymbolPart, kLastPart, kPartKindCount };
 
+// Passes the column and the kind of each part of a book's name. kNoColumn stands for Schema::symbol.
+template <typename Visitor>
+void visit_parts(const ColumnBinding& binding, const Visitor& visit_part) {
+  const std::vector<std::size_t>& symbol_columns = binding.get_columns(Role::kSymbol);
+  for (const std::size_t column : binding.get_columns(Role::kAccount)) visit_part(column, kAccountPart);
+  for (std::size_t index = 0; index + 1 < symbol_columns.size(); ++index)
+    visit_part(symbol_columns[index], kSymbolPart);
+  visit_part(symbol_columns.empty() ? kNoColumn : symbol_columns.back(), kLastPart);
+}
+
 constexpr auto kSpreadsheetErrors =
     std::to_array<std::string_view>({"#N/A", "#REF!", "#VALUE!", "#NAME?", "#NULL!", "#NUM!", "#DIV/0!", "#ERROR!"});
 
@@ -64,22 +74,29 @@ std::string BookDictionary::join_parts(std::span<const std::string_view> fields,
 std::uint32_t BookDictionary::read_book(std::span<const std::string_view> fields, const ColumnBinding& binding,
                                         std::vector<std::string>& new_names) {
   std::uint32_t prefix = 0;
-  const std::vector<std::size_t>& symbol_columns = binding.get_columns(Role::kSymbol);
-  const auto extend_prefix = [&](std::string_view part, PartKind kind) __attribute__((always_inline)) {
+  visit_parts(binding, [&](std::size_t column, PartKind kind) {
+    const std::string_view part = column == kNoColumn ? schema_.symbol : fields[column];
     const std::uint32_t tag = prefix * kPartKindCount + kind;
     if (prefix = parts_.find(part, tag); prefix == TextIndex::kAbsent) [[unlikely]] {
       prefix = kind == kLastPart ? add_book(fields, binding, new_names) : ++prefix_count_;
       parts_.insert(part, tag, prefix);
     }
-  };
-  for (const std::size_t column : binding.get_columns(Role::kAccount)) {
-    extend_prefix(fields[column], kAccountPart);
-  }
-  for (std::size_t index = 0; index + 1 < symbol_columns.size(); ++index) {
-    extend_prefix(fields[symbol_columns[index]], kSymbolPart);
-  }
-  extend_prefix(symbol_columns.empty() ? std::string_view(schema_.symbol) : fields[symbol_columns.back()], kLastPart);
+  });
   return prefix;
+}
+
+void BookDictionary::find_books(FieldBlock& block, const ColumnBinding& binding,
+                                BlockValues<std::uint32_t>& books) const noexcept {
+  const std::size_t row_count = block.row_count;
+  std::fill_n(books.begin(), row_count, 0);
+  visit_parts(binding, [&](std::size_t column, PartKind kind) {
+    for (std::size_t row = 0; row < row_count; ++row) {
+      const std::uint32_t tag = books[row] * kPartKindCount + kind;
+      books[row] = column == kNoColumn ? parts_.find(schema_.symbol, tag)
+                                       : parts_.find<Padding::kPresent>(block.columns[column][row], tag);
+      block.is_rejected[row] |= books[row] == TextIndex::kAbsent;
+    }
+  });
 }
 
 std::uint32_t BookDictionary::add_book(std::span<const std::string_view> fields, const ColumnBinding& binding,

@@ -249,6 +249,22 @@ void CodeReader::read_meaning(std::span<const std::string_view> fields, RowMeani
   }
 }
 
+void CodeReader::read_trade_sides(FieldBlock& block, BlockValues<std::int8_t>& signs) const noexcept {
+  constexpr std::uint32_t kPurchaseFlag = 1;
+  constexpr std::uint32_t kSaleFlag = 1 << kSaleBit;
+  static_assert(TextIndex::kAbsent == UINT32_MAX, "an absent value has all flags");
+  BlockValues<std::uint32_t> flags{};
+  for (const CodedColumn& column : columns_) {
+    const std::span<const std::string_view> fields = block.get_fields(column.index);
+    for (std::size_t row = 0; row < fields.size(); ++row)
+      flags[row] |= column.flags.find<Padding::kPresent>(fields[row]);
+  }
+  for (std::size_t row = 0, row_count = block.row_count; row < row_count; ++row) {
+    signs[row] = static_cast<std::int8_t>(int{flags[row] == kPurchaseFlag} - int{flags[row] == kSaleFlag});
+    block.is_rejected[row] |= (flags[row] > kPurchaseFlag) & (flags[row] != kSaleFlag);
+  }
+}
+
 // The row is filtered, or has an unknown or contradictory value. An excluded row may have any values. Any other row
 // needs known actions, because an unknown one may cancel a trade.
 RowMeaning CodeReader::resolve_skipped_row(std::span<const std::string_view> fields) const {

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "replay/schema/column_binding.hpp"
+#include "replay/schema/field_block.hpp"
 #include "replay/schema/text_index.hpp"
 
 namespace rankscan::replay {
@@ -36,6 +37,9 @@ class CodeReader {
   [[nodiscard]] bool is_excluded(std::span<const std::string_view> fields, bool is_complete) const;
   // A row that a filter omits has the action kSkip. Throws InputError for an unknown or contradictory code.
   void read_meaning(std::span<const std::string_view> fields, RowMeaning& meaning);
+  // Gives 1 for a purchase, -1 for a sale, and 0 for a row without a side. Rejects each row that books no trade, or
+  // that has a value which read_meaning() has not met.
+  void read_trade_sides(FieldBlock& block, BlockValues<std::int8_t>& signs) const noexcept;
 
  private:
   enum class Selection : std::uint8_t { kSelected, kNotSelected, kExcluded };

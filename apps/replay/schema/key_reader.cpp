@@ -59,49 +59,76 @@ std::size_t normalize_part(std::span<char> part, const BoundColumn& column, std:
 
 }  // namespace
 
-// Most parts are copied a word at a time. Those with a byte that a number format or an error has are examined.
-[[gnu::always_inline]] inline bool KeyReader::append_part(std::string_view value, std::size_t column) {
-  if (buffer_.size() <= size_ + value.size() + kWordBytes) [[unlikely]] {
-    buffer_.resize(2 * (size_ + value.size() + kWordBytes));
+// Only a part with a byte that a number format or an error has is examined.
+template <Padding kPadding>
+[[gnu::always_inline]] inline std::size_t KeyReader::write_part(std::string_view value, std::size_t column,
+                                                                char* destination) const {
+  if (is_null_name(value, schema_.null_markers)) return 0;
+  const char* source = value.data();
+  if constexpr (kPadding == Padding::kAbsent) {
+    value.copy(destination, value.size());
+    source = destination;
   }
-  char* const part = buffer_.data() + size_;
-  std::uint64_t marks = 0;
-  const auto copy_word = [&](std::uint64_t word, std::size_t offset) {
-    std::memcpy(part + offset, &word, kWordBytes);
-    marks |= find_bytes_below(word, '-') | find_equal_bytes(word, '.');
-  };
-  std::size_t size = value.size();
-  if (size < kWordBytes) {
-    copy_word(load_short_text(value) | repeat_byte('0') << 8 * size, 0);
-  } else {
-    for (std::size_t offset = 0; offset + kWordBytes < size; offset += kWordBytes) {
-      copy_word(load_word(value.data() + offset), offset);
+  ByteVector marks{};
+  for (std::size_t offset = 0; offset < value.size(); offset += sizeof(ByteVector)) {
+    const ByteVector bytes = load_vector(source + offset);
+    std::memcpy(destination + offset, &bytes, sizeof(bytes));
+    marks |= ByteVector((bytes <= '.') & (bytes != '-')) &
+             load_vector(get_prefix_mask(std::min(value.size() - offset, sizeof(bytes))));
+  }
+  return is_zero_vector(marks)
+             ? value.size()
+             : normalize_part({destination, value.size()}, binding_.columns[column], schema_.decimal_separator);
+}
+
+template <Padding kPadding, typename FieldGetter>
+[[gnu::always_inline]] inline std::size_t KeyReader::write_key(Role role, const FieldGetter& get_field,
+                                                               char* destination) const {
+  char* end = destination;
+  const auto append_parts = [&](const std::vector<std::size_t>& columns) __attribute__((always_inline)) {
+    for (const std::size_t column : columns) {
+      end += write_part<kPadding>(get_field(column), column, end);
+      *end++ = kKeySeparator;
     }
-    copy_word(load_word(value.end() - kWordBytes), size - kWordBytes);
-  }
-  if (is_null_name(value, schema_.null_markers)) {
-    size = 0;
-  } else if (marks != 0) {
-    size = normalize_part({part, size}, binding_.columns[column], schema_.decimal_separator);
-  }
-  part[size] = kKeySeparator;
-  size_ += size + 1;
-  return size != 0;
+  };
+  append_parts(binding_.get_columns(role));
+  if (end == destination + binding_.get_columns(role).size()) return 0;
+  append_parts(binding_.get_columns(Role::kKeyScope));
+  return end - destination - 1;
 }
 
 std::string_view KeyReader::read_key(std::span<const std::string_view> fields, Role role) {
-  size_ = 0;
-  bool has_value = false;
-  for (const std::size_t column : binding_.get_columns(role)) {
-    has_value = append_part(fields[column], column) || has_value;
+  std::size_t capacity = kPaddingBytes;
+  for (const Role part_role : {role, Role::kKeyScope}) {
+    for (const std::size_t column : binding_.get_columns(part_role)) capacity += fields[column].size() + 1;
   }
-  if (!has_value) {
-    return {};
+  if (buffer_.size() < capacity) buffer_.resize(capacity);
+  return {buffer_.data(), write_key<Padding::kAbsent>(
+                              role, [&](std::size_t column) { return fields[column]; }, buffer_.data())};
+}
+
+void KeyReader::read_keys(FieldBlock& block, KeyColumn& keys) const {
+  std::size_t capacity = kPaddingBytes;
+  for (const Role role : {Role::kKey, Role::kKeyScope}) {
+    for (const std::size_t column : binding_.get_columns(role)) {
+      for (const std::string_view field : block.get_fields(column)) capacity += field.size() + 1;
+    }
   }
-  for (const std::size_t column : binding_.get_columns(Role::kKeyScope)) {
-    append_part(fields[column], column);
+  if (keys.bytes.size() < capacity) keys.bytes.resize(capacity);
+  char* const bytes = keys.bytes.data();
+  const BlockValues<std::string_view>* const columns = block.columns.data();
+  std::size_t row = 0;
+  try {
+    for (std::size_t size = 0, row_count = block.row_count; row < row_count; ++row) {
+      if (!block.is_rejected[row]) {
+        size += write_key<Padding::kPresent>(
+            Role::kKey, [&](std::size_t column) { return columns[column][row]; }, bytes + size);
+      }
+      keys.offsets[row + 1] = static_cast<std::uint32_t>(size);
+    }
+  } catch (const InputError&) {
+    std::ranges::fill(std::span(block.is_rejected).subspan(row), true);
   }
-  return {buffer_.data(), size_ - 1};
 }
 
 }  // namespace rankscan::replay

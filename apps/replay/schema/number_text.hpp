@@ -38,6 +38,7 @@ inline constexpr std::int64_t kNoPlainNumber = INT64_MIN;
 
 // The usual spelling alone: an optional minus, up to 8 digits, and up to 8 more after `separator`. Returns the value
 // with 8 decimals, or kNoPlainNumber. With a separator of '\0' it accepts only integers.
+template <Padding kPadding = Padding::kAbsent>
 [[nodiscard, gnu::always_inline]] inline std::int64_t parse_plain_number(std::string_view text,
                                                                          char separator) noexcept {
   static_assert(kQuantityDecimals == kWordBytes && kPriceDecimals == kWordBytes && kDeclaredFeeDecimals == kWordBytes);
@@ -46,7 +47,7 @@ inline constexpr std::int64_t kNoPlainNumber = INT64_MIN;
   }
   const std::size_t sign_bytes = text.front() == '-' ? 1 : 0;
   text.remove_prefix(sign_bytes);
-  const std::uint64_t head = text.size() >= kWordBytes ? load_word(text.data()) : load_short_text(text);
+  const std::uint64_t head = load_first_word<kPadding>(text);
   const auto digit_count =
       static_cast<std::size_t>(std::countr_zero(~find_bytes_below(head ^ repeat_byte('0'), 10) & repeat_byte(0x80))) /
       8;
@@ -59,8 +60,8 @@ inline constexpr std::int64_t kNoPlainNumber = INT64_MIN;
     const std::string_view decimals(text.data() + digit_count + 1, text.size() - digit_count - 1);
     // Zeros pad the decimals to a word.
     if (text[digit_count] != separator || separator == '\0' || decimals.empty() || decimals.size() > kWordBytes ||
-        !parse_digit_word(load_short_text(decimals) | repeat_byte('0') << 8 << 8 * (decimals.size() - 1), kWordBytes,
-                          fraction)) {
+        !parse_digit_word(load_first_word<kPadding>(decimals) | repeat_byte('0') << 8 << 8 * (decimals.size() - 1),
+                          kWordBytes, fraction)) {
       return kNoPlainNumber;
     }
   }

@@ -1,6 +1,8 @@
 // Operations on texts of a few bytes as on integers, without a library call or a branch for each byte.
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <bit>
 #include <cstddef>
 #include <cstdint>
@@ -30,6 +32,39 @@ template <typename Word = std::uint64_t>
   }
   const auto load_byte = [&](std::size_t index) { return load_word<std::uint8_t>(text.data() + index) << 8 * index; };
   return size == 0 ? 0 : load_byte(0) | load_byte(size / 2) | load_byte(size - 1);
+}
+
+// A text is padded if this many bytes after its end can be read. Its size then decides no branch.
+inline constexpr std::size_t kPaddingBytes = 64;
+enum class Padding : std::uint8_t { kAbsent, kPresent };
+
+using ByteVector = std::uint8_t __attribute__((vector_size(16)));
+
+[[nodiscard]] inline ByteVector load_vector(const char* bytes) noexcept {
+  ByteVector vector;
+  std::memcpy(&vector, bytes, sizeof(vector));
+  return vector;
+}
+
+[[nodiscard]] inline bool is_zero_vector(ByteVector vector) noexcept {
+  const auto words = std::bit_cast<std::array<std::uint64_t, 2>>(vector);
+  return (words[0] | words[1]) == 0;
+}
+
+// 16 bytes, of which the first `count` have all bits set, and the others none. `count` is at most 16.
+[[nodiscard]] inline const char* get_prefix_mask(std::size_t count) noexcept {
+  static constexpr std::array<std::uint64_t, 4> kMasks{UINT64_MAX, UINT64_MAX, 0, 0};
+  return reinterpret_cast<const char*>(kMasks.data()) + sizeof(ByteVector) - count;
+}
+
+// The first kWordBytes bytes of `text`, padded with zeros.
+template <Padding kPadding>
+[[nodiscard]] std::uint64_t load_first_word(std::string_view text) noexcept {
+  if constexpr (kPadding == Padding::kPresent) {
+    return load_word(text.data()) & load_word(get_prefix_mask(std::min(text.size(), kWordBytes)));
+  } else {
+    return text.size() >= kWordBytes ? load_word(text.data()) : load_short_text(text);
+  }
 }
 
 [[nodiscard]] inline bool is_same_text(std::string_view left, std::string_view right) noexcept {

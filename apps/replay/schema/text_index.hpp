@@ -18,8 +18,9 @@ class TextIndex {
 
   [[nodiscard]] std::size_t size() const noexcept { return entry_count_; }
 
+  template <Padding kPadding = Padding::kAbsent>
   [[nodiscard]] std::uint32_t find(std::string_view text, std::uint32_t tag = 0) const noexcept {
-    const Key key = make_key(text, tag);
+    const Key key = make_key<kPadding>(text, tag);
     for (std::size_t index = get_first_index(key);; index = (index + 1) & (slots_.size() - 1)) {
       const Slot& slot = slots_[index];
       const bool is_equal = ((slot.key.low ^ key.low) | (slot.key.high ^ key.high) | (slot.key.shape ^ key.shape)) == 0;
@@ -49,13 +50,20 @@ class TextIndex {
     std::uint32_t long_text_index = 0;
   };
 
+  template <Padding kPadding = Padding::kAbsent>
   [[nodiscard]] static Key make_key(std::string_view text, std::uint32_t tag) noexcept {
     const std::uint64_t shape = text.size() << 32 | tag;
-    if (text.size() <= kWordBytes) {
-      return {load_short_text(text), 0, shape};
+    if (text.size() > kMaxInlineBytes) [[unlikely]] {
+      return {load_word(text.data()), hash_text(text), shape};
     }
-    return {load_word(text.data()),
-            text.size() <= kMaxInlineBytes ? load_word(text.end() - kWordBytes) : hash_text(text), shape};
+    if constexpr (kPadding == Padding::kPresent) {
+      const char* const mask = get_prefix_mask(text.size());
+      return {load_word(text.data()) & load_word(mask),
+              load_word(text.data() + kWordBytes) & load_word(mask + kWordBytes), shape};
+    } else {
+      return {load_first_word<kPadding>(text), text.size() > kWordBytes ? load_short_text(text.substr(kWordBytes)) : 0,
+              shape};
+    }
   }
   [[nodiscard]] static std::uint64_t hash_text(std::string_view text) noexcept;
 

@@ -56,6 +56,11 @@ inline void consume_fraction(std::string_view& text, Clock& clock) noexcept {
   text.remove_prefix(count);
 }
 
+// Of "MM:SS".
+[[nodiscard]] inline int count_seconds(const char* text) noexcept {
+  return (text[0] - '0') * 600 + (text[1] - '0') * 60 + (text[3] - '0') * 10 + (text[4] - '0');
+}
+
 // Consumes "MM:SS" and any decimals, as a time after the hour. Returns false, without a change, for other text.
 [[nodiscard]] inline bool consume_minutes(std::string_view& text, Clock& clock) noexcept {
   const auto is_sexagesimal = [&](std::size_t index) {
@@ -64,8 +69,7 @@ inline void consume_fraction(std::string_view& text, Clock& clock) noexcept {
   if (text.size() < 5 || text[2] != ':' || !is_sexagesimal(0) || !is_sexagesimal(3)) {
     return false;
   }
-  const int seconds = (text[0] - '0') * 600 + (text[1] - '0') * 60 + (text[3] - '0') * 10 + (text[4] - '0');
-  clock = {seconds * kSecondNs, kSecondNs};
+  clock = {count_seconds(text.data()) * kSecondNs, kSecondNs};
   text.remove_prefix(5);
   if (text.size() > 1 && (text[0] == '.' || text[0] == ',' || text[0] == ':') && is_digit(text[1])) {
     text.remove_prefix(1);

@@ -56,7 +56,7 @@ Clock scale_count(const Count& count, std::int64_t unit_ns) {
 
 EventTime make_time(const Clock& clock, TimeBase base) { return {clock.nanoseconds, clock.precision_ns, base}; }
 
-// A Unix timestamp from 1989 to 2099, whose size shows its unit.
+// A Unix timestamp from 1989 to 2099, whose size shows its unit. Its last 8 digits decide neither.
 std::optional<EventTime> convert_unix_count(const Count& count) {
   for (const auto& [name, unit_ns] : kUnits) {
     const std::int64_t rate = kSecondNs / unit_ns;
@@ -90,6 +90,7 @@ struct ParsedField {
   Zone zone{};
   std::size_t minutes_begin = 0;
   std::size_t minutes_end = 0;
+  bool is_unix_count = false;  // Within the limits of convert_unix_count().
 };
 
 std::optional<ParsedField> convert_parts(const std::optional<TimeParts>& parts, std::uint8_t file_layouts) {
@@ -154,13 +155,14 @@ std::optional<ParsedField> parse_field(std::string_view text, std::string_view f
       return std::nullopt;
     }
     const Clock clock = scale_count(*count, unit_ns);
-    return ParsedField{make_time(clock, clock.nanoseconds < 2 * kDayNs ? TimeBase::kTimeOfDay : TimeBase::kUtc)};
+    const EventTime time = make_time(clock, clock.nanoseconds < 2 * kDayNs ? TimeBase::kTimeOfDay : TimeBase::kUtc);
+    return ParsedField{.time = time, .is_unix_count = convert_unix_count(*count) == time};
   }
   if (!format.empty() || !count) {
     return convert_parts(format.empty() ? scan_time(text) : scan_formatted_time(text, format), layouts);
   }
   if (const std::optional<EventTime> time = convert_unix_count(*count)) {
-    return ParsedField{*time};
+    return ParsedField{.time = *time, .is_unix_count = true};
   }
   if (const std::optional<ParsedField> field = convert_parts(scan_compact_field(text, *count, kind), layouts)) {
     return field;
@@ -258,6 +260,18 @@ bool is_time_format(std::string_view format) { return find_unit_ns(format) != 0 
   return true;
 }
 
+VariableDigits TimeParser::find_variable_digits(std::string_view text) const noexcept {
+  constexpr std::size_t kMinutesBytes = 5;
+  constexpr std::size_t kMaxDecimalCount = 9;
+  if (cache_.is_unix_integer) return {.ticks_offset = text.size() - kWordBytes, .tick_digit_count = kWordBytes};
+  // The cache has the text around the minutes, and parse_like_previous() accepts any minutes between them.
+  const std::size_t offset = cache_.prefix.size();
+  std::string_view rest = text.substr(offset);
+  if (Clock clock; !cache_.has_minutes || !consume_minutes(rest, clock) || rest != cache_.suffix) return {};
+  const std::size_t fraction_bytes = text.size() - rest.size() - offset - kMinutesBytes;
+  return {offset, offset + kMinutesBytes + 1, fraction_bytes == 0 ? 0 : std::min(fraction_bytes - 1, kMaxDecimalCount)};
+}
+
 std::optional<EventTime> TimeParser::parse_fields(const TimeFields& fields) {
   if (EventTime time; parse_like_previous(fields, time)) {
     return time;
@@ -287,6 +301,8 @@ std::optional<EventTime> TimeParser::parse_fields(const TimeFields& fields) {
   std::string_view minutes = text.substr(field->minutes_begin, field->minutes_end - field->minutes_begin);
   cache_.is_valid = true;
   cache_.has_minutes = !minutes.empty();
+  cache_.is_unix_integer =
+      field->is_unix_count && (is_time_empty_ || fields.date.empty()) && std::ranges::all_of(text, is_digit);
   cache_.other_text = is_time_empty_ ? fields.time : fields.date;
   cache_.zone = fields.zone;
   cache_.prefix = text.substr(0, field->minutes_begin);

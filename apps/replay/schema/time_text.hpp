@@ -36,6 +36,13 @@ struct TimeFields {
   std::string_view zone;  // Of a time that states none.
 };
 
+// The digits of a time's text that only add to its value.
+struct VariableDigits {
+  std::optional<std::size_t> minutes_offset;  // Of "MM:SS".
+  std::size_t ticks_offset = 0;               // Of a count in the unit EventTime::precision_ns.
+  std::size_t tick_digit_count = 0;           // At most 9.
+};
+
 // Reads the times of consecutive rows. A time in the same hour and notation as the previous one costs a comparison.
 class TimeParser {
  public:
@@ -44,12 +51,15 @@ class TimeParser {
   [[nodiscard]] std::optional<EventTime> parse_fields(const TimeFields& fields);
   // The fast path of parse_fields() alone. Returns false if it does not apply.
   [[nodiscard]] bool parse_like_previous(const TimeFields& fields, EventTime& time) const noexcept;
+  // `text` is the time that parse_fields() has just accepted, or the date if there was no time. It is not empty.
+  [[nodiscard]] VariableDigits find_variable_digits(std::string_view text) const noexcept;
 
  private:
   // The previous fields. The one with the time of day is split around its minutes, if it has them.
   struct Cache {
     bool is_valid = false;
     bool has_minutes = false;
+    bool is_unix_integer = false;  // Without a date beside it.
     std::string other_text;
     std::string zone;
     std::string prefix;
