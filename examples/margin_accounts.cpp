@@ -10,7 +10,7 @@
 #include <string>
 
 constexpr std::size_t kAccountCount = 4;
-constexpr std::uint64_t kTradesPerRank = 5;
+constexpr std::uint64_t kTradesPerPartition = 5;
 
 // What a sequence of events does to an account: cash becomes growth * cash + this cash, and the others are added.
 // With a growth of 0 the earlier cash has no effect, so the same type holds an account's state.
@@ -48,46 +48,41 @@ Parameters get_parameters(std::uint64_t step, std::span<const Change> accounts) 
   return parameters;
 }
 
-// Calls visit(account, kind, change) for this rank's events in a step. A real program would read its trades from a
+// Calls visit(account, kind, change) for one partition's events in a step. A real program would read its trades from a
 // file.
 template <typename Visitor>
-void visit_events(std::uint64_t step, std::uint64_t rank, const Parameters& parameters, Visitor visit) {
+void visit_events(const rankscan::StepContext& context, const Parameters& parameters, Visitor visit) {
   const auto visit_trade = [&](std::size_t account, const char* kind, double quantity) {
-    const double notional = quantity * get_price(step);
+    const double notional = quantity * get_price(context.step);
     const double fee = std::abs(notional) * parameters[account].fee_rate;
     visit(account, kind, Change{1, -notional - fee, quantity, std::abs(notional)});
   };
-  for (std::size_t account = 0; rank == 0 && account < kAccountCount; ++account) {
+  for (std::size_t account = 0; context.partition == 0 && account < kAccountCount; ++account) {
     visit(account, "interest", Change{.growth = 1.00001});
     if (const double quantity = parameters[account].close_out_quantity; quantity != 0) {
       visit_trade(account, "close-out", quantity);
     }
   }
-  for (std::uint64_t index = 0; index < kTradesPerRank; ++index) {
-    const std::uint64_t key = (step * 7919 + rank * kTradesPerRank + index) * 48'271 % 2'147'483'647;
+  for (std::uint64_t index = 0; index < kTradesPerPartition; ++index) {
+    const std::uint64_t key =
+        (context.step * 7919 + context.partition * kTradesPerPartition + index) * 48'271 % 2'147'483'647;
     const std::uint64_t random = key * key % 2'147'483'647;
     visit_trade(random % kAccountCount, "trade", static_cast<double>(random % 41) - 20);
   }
 }
 
+void run_step(const rankscan::StepContext& context, const Parameters& parameters, std::span<Change> accounts,
+              rankscan::StepOutput& output) {
+  visit_events(context, parameters, [&](std::size_t account, const char* kind, const Change& change) {
+    accounts[account] = combine_changes(accounts[account], change);
+    if (!output.is_stored()) return;
+    output.append_text(std::to_string(context.step) + ',' + std::to_string(account) + ',' + kind + ',' +
+                       std::to_string(accounts[account].cash) + '\n');
+  });
+}
+
 void run_replay(const char* directory, std::uint64_t step_count) {
   auto communicator = rankscan::Communicator::connect();
-  const auto rank = static_cast<std::uint64_t>(communicator.rank());
-
-  const auto fold = [&](std::uint64_t step, const Parameters& parameters, std::span<Change> input) {
-    visit_events(step, rank, parameters, [&](std::size_t account, const char* /*kind*/, const Change& change) {
-      input[account] = combine_changes(input[account], change);
-    });
-  };
-  const auto apply = [&](std::uint64_t step, const Parameters& parameters, std::span<Change> accounts,
-                         rankscan::StepOutput& output) {
-    visit_events(step, rank, parameters, [&](std::size_t account, const char* kind, const Change& change) {
-      accounts[account] = combine_changes(accounts[account], change);
-      output.append_text(std::to_string(step) + ',' + std::to_string(account) + ',' + kind + ',' +
-                         std::to_string(accounts[account].cash) + '\n');
-    });
-  };
-
   const rankscan::OutputOptions output_options{.directory = directory,
                                                .resume = true,
                                                .identity = {{"input", "generated"}},
@@ -95,8 +90,8 @@ void run_replay(const char* directory, std::uint64_t step_count) {
   rankscan::StepLoop loop(communicator, rankscan::make_operator("change", Change{}, &combine_changes),
                           {.step_count = step_count, .output = output_options});
   const auto result =
-      loop.run(std::vector(kAccountCount, Change{.growth = 0, .cash = 10'000}), get_parameters, fold, apply);
-  if (rank != 0) return;
+      loop.run(std::vector(kAccountCount, Change{.growth = 0, .cash = 10'000}), get_parameters, run_step);
+  if (communicator.rank() != 0) return;
   std::cout << "cash of account 0: " << std::to_string(result.carry[0].cash) << '\n';
   // The result has left this process, so a rank that is killed now need not fail the job.
   if (std::cout.flush()) communicator.declare_job_complete();

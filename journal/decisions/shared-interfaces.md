@@ -4,8 +4,8 @@ Three redesigns ran side by side, and later work builds on all of them. These co
 once. A paragraph marked *planned* describes no code yet.
 
 ## Partitions
-A **partition** is a logical rank. Output and shards are addressed by (step, partition), and their manifests store the partition count. Today it equals the rank
-count. *Planned:* a loop takes `partition_count`, process r of p runs the partitions from ⌊P·r/p⌋ up to ⌊P·(r+1)/p⌋, and the canonical tree is that of P. Addressing by rank would
+A **partition** is a logical rank. Output and shards are addressed by (step, partition), and their manifests store the partition count.
+A loop [takes](partitions.md) `partition_count`, process r of p runs the partitions from ⌊P·r/p⌋ up to ⌊P·(r+1)/p⌋, and the canonical tree is that of P. Addressing by rank would
 have needed a second migration; addressing by event offset would exclude programs whose records have no offset.
 
 ## The data set

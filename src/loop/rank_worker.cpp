@@ -1,14 +1,29 @@
 #include "loop/rank_worker.hpp"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <utility>
 
 #include "base/assert.hpp"
 #include "loop/lane_shape.hpp"
 #include "loop/step_verdict.hpp"
+#include "system/diagnostic.hpp"
 
 namespace rankscan::loop {
 namespace {
+
+// Such a step takes many calls, so a `step` that checks the identity as it checks a state makes the loop very slow.
+void report_sequential_steps(const RankState& state, std::uint64_t previous_count, std::uint64_t count) {
+  constexpr std::uint64_t kReportedCount = 16;
+  if (state.rank != 0 || !state.partitions.get_naming().has_step_function || previous_count >= kReportedCount ||
+      count < kReportedCount)
+    return;
+  print_diagnostic(
+      fmt::format("warning: {} steps have run rank after rank, because step or the operator threw in a prediction; "
+                  "skip checks of the state if context.is_prediction is set",
+                  count));
+}
 
 WorkBudget make_budget(const LoopContext& context) {
   // Even one step can be too long for ranks that work in rank order.
@@ -212,7 +227,9 @@ Snapshot RankWorker::settle_steps(TrueCarry* carry, bool waits_for_disks, const 
   set_verified_step_count(snapshot->step);
   commit_batches(started_count_);
   snapshot->digest += verdict.digest;
-  snapshot->statistics.sequential_step_count += verdict.sequential_step_count;
+  std::uint64_t& sequential_count = snapshot->statistics.sequential_step_count;
+  sequential_count += verdict.sequential_step_count;
+  report_sequential_steps(state_, sequential_count - verdict.sequential_step_count, sequential_count);
   return *std::move(snapshot);
 }
 

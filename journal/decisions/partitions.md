@@ -1,0 +1,72 @@
+# A loop's result depends on its partitions, not on its processes
+
+## The problem
+A loop had one partition for each rank. With a rounding operator, 3,000 and 4,096 ranks gave different money. A run could resume on another rank
+count only if the program promised that this changed nothing, and the night needed 32 processes on each core.
+
+## The decision
+**One class, `PartitionRunner`, turns a rank's range of partitions into one in-place `fold` and one in-place `apply`.** Speculation, lanes, verification and recovery
+still see one input for each rank and step. With one partition for each rank it calls the program directly, so that case keeps its plans and its bits.
+
+| Program | `fold` of a range | `apply` of a range |
+|---|---|---|
+| `step`, or in place | Each partition on the same vector | The same |
+| Three functions, exact | The product of the inputs | For each partition: `fold` again, `apply` on a copy, state·input |
+| Rounding | The range's maximal nodes of the canonical tree | For each partition: the prefix from the nodes so far, carry·prefix, `apply`, append its node |
+
+## Rounding operators
+The prefix of partition k is the product of the aligned blocks that the bits of k give. If a range does not begin at a multiple of its length, some of those blocks lie
+partly on lower ranks, so a rank needs the lower ranks' nodes, and not only their product.
+
+| Option | Result |
+|---|---|
+| Treat a range as the plan treats a lane's ranks | Rejected, unbuilt. The plan's ranks own slots in shared memory, which the agent sizes when the epoch forms, before any loop names its count. It needs a vector for each partition and step in flight: 2 GiB for 4,096 partitions of 8 KiB on one rank at a window of 64. A rank without a partition has no place in a topology |
+| Round the ranges to aligned blocks | Rejected. With 3 ranks one would have half of the partitions |
+| Wrap the operator and the program outside the loop, with a vector of 2·log₂ P nodes | Rejected, unbuilt. Every block would be copied, hashed and encoded whole, 26 times the vector at P = 4,096 |
+| **A block holds the maximal nodes of its range** | Chosen. Joining two blocks only combines siblings, so the join is exactly associative, and any plan for an exact operator serves. Like a sparse block it reserves address space, and copies and sends only what it uses. An empty range is an empty block |
+
+A message has the nodes that the canonical plan would send for P ranks in the same layout. A vector too long for any batch takes one call for each level of the tree.
+
+`user_loop --rounding --partitions 128`, on 4 cores of a loaded machine. Each cell is one run; applications are for each partition, step and element.
+
+| Ranks | Cheap: applications | CPU seconds | 1.6 µs: applications | CPU seconds |
+|---|---|---|---|---|
+| 128, which has no blocks of nodes | 2.95 | 3.8 | 1.95 | 7.5 |
+| 4, first version | 3.94 | 3.7 | 3.24 | 11.0 |
+| 4, with both changes below | 2.98 | 3.2 | 1.97 | 7.0 |
+| 3 | 3.06 | 3.1 | 2.04 | 7.2 |
+| 100 | 4.29 | 4.9 | 3.62 | 13.3 |
+
+The first version folded each input again in `apply`, to keep memory independent of the range. The nodes of the steps in flight are now cached, in up to 1 MiB for each of 32 partitions;
+beyond that, it still folds again. A state also reuses the previous state's elements where the prefix has not changed. That has no effect on a cheap operator, so the first column shows the cache alone.
+The last row is the worst case: each rank multiplies up to seven nodes for the first prefix of one or two partitions.
+
+## Output
+Each partition has its own files, as a rank had, so the format is unchanged and every earlier directory resumes. One extent for each rank and step would have needed fewer writes, but
+a resume on another rank count would then mix layouts in every run, and readers could not find a partition. A rank keeps 64 files open, and opens any others for each block. Beyond 32
+partitions, its blocks shrink.
+
+`allows_other_rank_count` stays. It lets a program that selects its events by its rank change the *partition* count, and released directories have steps in several counts, which the
+coverage and the readers must handle anyway. The manifest's identity keeps the name "rank count", because stored ids are hashes of it.
+
+## One function
+`step` is the in-place form with uniform parameters, which verification had already made safe for exact operators. A `step` that throws on the identity runs rank after rank, which is right
+but slow, so the context has `is_prediction`, and the loop warns.
+
+With a rounding operator, a `step` whose change depends on its state cannot be told from rounding. Comparing which elements it changes was rejected: +x and −x leave the identity
+unchanged, and change a state. The manual says so beside the rule.
+
+## Two applications on one host
+An unchained lane makes 3 − 2/L applications: its share of the scan, its state and its own copy of the carry. Only jobs of several hosts chained. Letting lane 0 own all steps would give 2 on
+average, but serially. Now each lane owns a slice of the batch's steps, as hosts do. On 4 lanes that is 1.94 instead of 2.50.
+
+A rank with 32 partitions works as long as a lane of 32 ranks, but nobody advanced its calls meanwhile. It now folds into lane memory, and polls between steps. On 4 cores with a cheap operator, two
+runs took 1.16 and 1.43 s instead of 1.88 and 1.90; with a costly one the difference was within the noise.
+
+## Input
+A cell that is late makes its rank skip the fold, as a spent budget does, so a slow link causes no timeout. An unreachable one requests a recovery, and the next attempt waits for it, where hosts can join.
+The fingerprint is no part of the identity if the program has its own and allows another partition count, because another count needs another set.
+
+## What the tests found
+The generated programs now check every state against an independent canonical tree. Their first runs timed out in 4 of about 1,100 seeds: a costly call takes a tenth of the timeout, and a
+rank made one for each partition. One step of a whole range must fit the timeout, so the generator gives each rank one costly partition.
