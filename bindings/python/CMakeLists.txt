@@ -14,18 +14,16 @@ endif()
 set(RANKSCAN_PYTHON ${Python_EXECUTABLE} CACHE INTERNAL "The interpreter of the Python package")
 
 set(package_directory ${PROJECT_BINARY_DIR}/python/rankscan)
-pybind11_add_module(rankscan_python NO_EXTRAS src/array_call.cpp src/array_communicator.cpp src/array_operator.cpp
-                    src/array_program.cpp src/arrays.cpp src/interpreter.cpp src/module.cpp
-                    src/output_stream.cpp src/shutdown.cpp src/signal_handlers.cpp src/sparse_program.cpp
-                    src/step_loop.cpp)
+file(GLOB module_sources CONFIGURE_DEPENDS src/*.cpp)
+pybind11_add_module(rankscan_python NO_EXTRAS ${module_sources})
 target_link_libraries(rankscan_python PRIVATE rankscan)
 target_compile_definitions(rankscan_python PRIVATE RANKSCAN_VERSION="${PROJECT_VERSION}")
 # The first search path is the wheel's, the second that of an installation with the library.
 set_target_properties(rankscan_python PROPERTIES OUTPUT_NAME _core LIBRARY_OUTPUT_DIRECTORY ${package_directory}
                                                  INSTALL_RPATH "$ORIGIN/lib;$ORIGIN/../../..")
 
-set(package_files __init__.py __main__.py _core.pyi _dtypes.py _errors.py _output.py _parameter_copy.py
-                  _parameters.py _step_loop.py affine.py py.typed)
+set(package_files __init__.py __main__.py _core.pyi _data_set.py _dtypes.py _errors.py _output.py
+                  _parameter_copy.py _parameters.py _step_loop.py affine.py py.typed)
 list(TRANSFORM package_files PREPEND rankscan/)
 foreach(file IN LISTS package_files)
   configure_file(${file} ${PROJECT_BINARY_DIR}/python/${file} COPYONLY)

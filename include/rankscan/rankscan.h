@@ -13,6 +13,9 @@ extern "C" {
 #endif
 
 typedef struct rankscan_communicator rankscan_communicator;
+typedef struct rankscan_data_set rankscan_data_set;
+typedef struct rankscan_data_set_reader rankscan_data_set_reader;
+typedef struct rankscan_data_set_writer rankscan_data_set_writer;
 typedef struct rankscan_operator rankscan_operator;
 typedef struct rankscan_output_reader rankscan_output_reader;
 typedef struct rankscan_request rankscan_request;
@@ -231,12 +234,64 @@ RANKSCAN_EXPORT void rankscan_destroy_request(rankscan_request* request);
 RANKSCAN_EXPORT rankscan_code rankscan_begin_group(rankscan_communicator* communicator);
 RANKSCAN_EXPORT rankscan_code rankscan_end_group(rankscan_communicator* communicator);
 
-/* The step loop: a chain of dependent scans, with speculation, recovery, checkpoints and ordered output */
+/* Data sets: a job's replicated input, which maps a step and a partition to a cell of bytes */
 
 typedef struct rankscan_identity_entry {
   const char* name;
   const char* value;
 } rankscan_identity_entry;
+
+/* The fields are those of rankscan::DataSetOptions in data_set.hpp. Zero selects the default. */
+typedef struct rankscan_data_set_options {
+  size_t struct_size; /* sizeof(rankscan_data_set_options) */
+  const char* directory;
+  const rankscan_identity_entry* identity;
+  size_t identity_count;
+  uint64_t step_count;
+  uint64_t partition_count;
+  int32_t copy_count;
+  const char* metadata;
+  int64_t io_timeout_ns;
+  size_t thread_count;
+  const char* const* task_names; /* Such as the paths of files. */
+  size_t task_count;
+  void* context;
+  /* Both run on threads of the library, in one process of each host. write_task runs concurrently for different tasks,
+   * and must append the same bytes whenever it is repeated. It returns NULL or an error message. */
+  const char* (*write_task)(void* context, size_t task_index, rankscan_data_set_writer* writer);
+  int (*is_task_available)(void* context, size_t task_index); /* Without it, any host can run any task. */
+} rankscan_data_set_options;
+
+/* `metadata` is valid until the set is closed. */
+typedef struct rankscan_data_set_description {
+  size_t struct_size; /* sizeof(rankscan_data_set_description), set by the caller. */
+  uint64_t step_count, partition_count, byte_count, fingerprint;
+  const char* metadata;
+} rankscan_data_set_description;
+
+/* Collective, and recovers from transient failures. It runs no task if the directories have this set already. */
+RANKSCAN_EXPORT rankscan_code rankscan_write_data_set(rankscan_communicator* communicator,
+                                                      const rankscan_data_set_options* options,
+                                                      rankscan_data_set** data_set);
+/* For write_task. A cell is what the tasks have appended to it, in task order. A failed append fails the task. */
+RANKSCAN_EXPORT rankscan_code rankscan_append_to_cell(rankscan_data_set_writer* writer, uint64_t step,
+                                                      uint64_t partition, const void* bytes, size_t byte_count);
+/* Collective. Sets *data_set to NULL unless the hosts' directories together have a whole, committed set. */
+RANKSCAN_EXPORT rankscan_code rankscan_open_data_set(rankscan_communicator* communicator, const char* directory,
+                                                     rankscan_data_set** data_set);
+RANKSCAN_EXPORT rankscan_code rankscan_get_data_set_description(const rankscan_data_set* data_set,
+                                                                rankscan_data_set_description* description);
+/* This host serves its copies to the others until then. */
+RANKSCAN_EXPORT void rankscan_close_data_set(rankscan_data_set* data_set);
+
+/* A reader is for one thread at a time. A cell is valid until the reader's next call. */
+RANKSCAN_EXPORT rankscan_code rankscan_create_data_set_reader(const rankscan_data_set* data_set,
+                                                              rankscan_data_set_reader** reader);
+RANKSCAN_EXPORT rankscan_code rankscan_read_cell(rankscan_data_set_reader* reader, uint64_t step, uint64_t partition,
+                                                 const void** bytes, size_t* byte_count);
+RANKSCAN_EXPORT void rankscan_destroy_data_set_reader(rankscan_data_set_reader* reader);
+
+/* The step loop: a chain of dependent scans, with speculation, recovery, checkpoints and ordered output */
 
 /* The fields are those of rankscan::OutputOptions in output.hpp. Zero selects the default. */
 typedef struct rankscan_output_options {
@@ -263,9 +318,17 @@ typedef struct rankscan_step_loop_summary {
   uint64_t chained_step_count;
 } rankscan_step_loop_summary;
 
-/* Only `operation`, and `fold` or `fold_sparse`, are required. A callback that returns a string returns NULL or an
- * error message, which is copied at once. Vectors and parameters are aligned to 64 bytes, and are valid until the
- * callback returns. */
+typedef struct rankscan_step_context {
+  uint64_t step;
+  uint64_t partition;
+  const void* input; /* The cell of the loop's `input`. It is valid during the call, and may have any alignment. */
+  size_t input_bytes;
+  int32_t is_prediction; /* The vector is not the partition's state, and the output is discarded. */
+} rankscan_step_context;
+
+/* Only `operation`, and one of `step`, `step_sparse`, `fold` and `fold_sparse`, are required. A callback that returns a
+ * string returns NULL or an error message, which is copied at once. Vectors and parameters are aligned to 64 bytes, and
+ * are valid until the callback returns. */
 typedef struct rankscan_step_loop {
   size_t struct_size; /* sizeof(rankscan_step_loop) */
   uint64_t step_count;
@@ -304,6 +367,17 @@ typedef struct rankscan_step_loop {
   /* Nonzero gives all ranks the parameters of rank 0. Ranks then reuse parameters, and compare their bytes, so those
    * must hold no address. It has no effect with `are_equal`. */
   int32_t has_uniform_parameters;
+
+  /* Instead of `fold` and `apply`. Pure. It updates `state` with the partition's events, and appends their output. The
+   * loop also runs it on the identity, to predict the states. Both imply is_in_place and has_uniform_parameters. */
+  const char* (*step)(void* context, const rankscan_step_context* step, const void* parameters, void* state,
+                      rankscan_step_output* output);
+  const char* (*step_sparse)(void* context, const rankscan_step_context* step, const void* parameters,
+                             rankscan_sparse_vector* state, rankscan_step_output* output);
+  /* These two need `step` or `step_sparse`. The result depends on partition_count, and not on the rank count. With
+   * `input`, a step_count or partition_count of 0 is that of the data set. Otherwise each rank has one partition. */
+  uint64_t partition_count;
+  const rankscan_data_set* input;
 } rankscan_step_loop;
 
 /* Collective. `carry` holds `count` initial elements, of which rank 0's count, and receives the final ones on success.
@@ -316,14 +390,15 @@ RANKSCAN_EXPORT rankscan_code rankscan_run_step_loop(rankscan_communicator* comm
  * if `index` is out of range. It can do so too if `apply_sparse` touches an element that `fold_sparse` has not. */
 RANKSCAN_EXPORT void* rankscan_touch_element(rankscan_sparse_vector* vector, size_t index);
 
-/* For `apply`. Bytes and digest values count exactly once in spite of recoveries. A failed append fails the step. */
+/* For `step` and `apply`. Bytes and digest values count exactly once in spite of recoveries. A failed append fails the
+ * step. */
 RANKSCAN_EXPORT rankscan_code rankscan_append_output(rankscan_step_output* output, const void* bytes,
                                                      size_t byte_count);
 RANKSCAN_EXPORT void rankscan_add_to_digest(rankscan_step_output* output, uint64_t value);
 /* Zero if appended bytes would be discarded. */
 RANKSCAN_EXPORT int rankscan_is_output_stored(const rankscan_step_output* output);
 
-/* Reading a loop's saved output as one stream of verified bytes: step by step, and within a step in rank order */
+/* Reading a loop's saved output as one stream of verified bytes: step by step, and within a step by partition */
 
 /* The pointers are valid until the reader is closed. */
 typedef struct rankscan_output_description {

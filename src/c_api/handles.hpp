@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "rankscan/communicator.hpp"
+#include "rankscan/data_set.hpp"
 #include "rankscan/rankscan.h"
 
 namespace rankscan::c_api {
@@ -23,6 +24,11 @@ struct rankscan_communicator {
 
 struct rankscan_request {
   rankscan::Request request;
+  unsigned fork_depth = rankscan::c_api::get_fork_depth();
+};
+
+struct rankscan_data_set {
+  rankscan::DataSet data_set;
   unsigned fork_depth = rankscan::c_api::get_fork_depth();
 };
 

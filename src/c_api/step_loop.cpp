@@ -5,6 +5,7 @@
 #include <memory>
 #include <stdexcept>
 
+#include "c_api/arguments.hpp"
 #include "c_api/handles.hpp"
 #include "rankscan/sparse_view.hpp"
 
@@ -25,16 +26,14 @@ std::unique_ptr<CacheLine[]> allocate_aligned(std::size_t byte_count) {
   return std::make_unique<CacheLine[]>(byte_count / sizeof(CacheLine) + 1);
 }
 
-void throw_if_error(const char* error_message) {
-  if (error_message != nullptr) throw std::runtime_error(error_message);
-}
-
 // The loop recovers from the transient failure of a callback's collective call only if it gets that call's status.
 void throw_if_collective_error(const char* error_message) {
   const Status& failure = get_latest_failure();
   if (failure.is_transient() && error_message == failure.message().c_str()) throw Error(failure);
   throw_if_error(error_message);
 }
+
+bool has_step_function(const rankscan_step_loop& loop) { return loop.step != nullptr || loop.step_sparse != nullptr; }
 
 // The methods of `Base`, which is StepProgram or SparseStepProgram, that are the same for both.
 template <typename Base>
@@ -60,7 +59,8 @@ class CallbackProgram : public Base {
 
   // `are_equal` may exist to ignore padding.
   [[nodiscard]] ProgramTraits get_traits() override {
-    ProgramTraits traits{.has_parameter_bytes = loop_.are_equal == nullptr || loop_.get_parameters == nullptr};
+    ProgramTraits traits{.has_step_function = has_step_function(loop_),
+                         .has_parameter_bytes = loop_.are_equal == nullptr || loop_.get_parameters == nullptr};
     traits.has_constant_parameters = loop_.get_parameters == nullptr;
     return traits;
   }
@@ -83,12 +83,18 @@ class CallbackProgram : public Base {
 
   [[nodiscard]] const rankscan_step_loop& get_loop() const noexcept { return loop_; }
 
-  void call_apply(auto apply_function, std::uint64_t step, const void* parameters, auto* state,
-                  StepOutput& output) const {
+  void call_apply(auto apply_function, auto step, const void* parameters, auto* state, StepOutput& output) const {
     rankscan_step_output handle{output, nullptr};
     const char* error_message = apply_function(loop_.context, step, parameters, state, &handle);
     if (handle.append_error) std::rethrow_exception(handle.append_error);
     throw_if_error(error_message);
+  }
+
+  void call_step(auto step_function, const StepContext& context, const void* parameters, auto* state,
+                 StepOutput& output) const {
+    const rankscan_step_context step{context.step, context.partition, context.input.data(), context.input.size(),
+                                     context.is_prediction ? 1 : 0};
+    call_apply(step_function, &step, parameters, state, output);
   }
 
  private:
@@ -101,12 +107,16 @@ class DenseProgram final : public CallbackProgram<StepProgram> {
   explicit DenseProgram(const rankscan_step_loop& loop) : CallbackProgram(loop) {}
 
   void fold(const StepContext& context, const void* parameters, std::span<std::byte> input) override {
+    DiscardedOutput output;
+    if (get_loop().step != nullptr) return apply(context, parameters, input, output);
     throw_if_error(get_loop().fold(get_loop().context, context.step, parameters, input.data()));
   }
 
   void apply(const StepContext& context, const void* parameters, std::span<std::byte> state,
              StepOutput& output) override {
-    if (get_loop().apply != nullptr) {
+    if (get_loop().step != nullptr) {
+      call_step(get_loop().step, context, parameters, state.data(), output);
+    } else if (get_loop().apply != nullptr) {
       call_apply(get_loop().apply, context.step, parameters, state.data(), output);
     } else if (get_loop().is_in_place != 0) {
       fold(context, parameters, state);
@@ -119,6 +129,8 @@ class SparseProgram final : public CallbackProgram<SparseStepProgram> {
   explicit SparseProgram(const rankscan_step_loop& loop) : CallbackProgram(loop, loop.operation->view.element_bytes) {}
 
   void fold_sparse(const StepContext& context, const void* parameters, SparseVector& input) override {
+    DiscardedOutput output;
+    if (get_loop().step_sparse != nullptr) return apply_sparse(context, parameters, input, output);
     call_with_handle(input, [&](rankscan_sparse_vector* handle) {
       throw_if_error(get_loop().fold_sparse(get_loop().context, context.step, parameters, handle));
     });
@@ -126,8 +138,10 @@ class SparseProgram final : public CallbackProgram<SparseStepProgram> {
 
   void apply_sparse(const StepContext& context, const void* parameters, SparseVector& state,
                     StepOutput& output) override {
-    if (get_loop().apply_sparse == nullptr) return fold_sparse(context, parameters, state);
+    const auto step_function = get_loop().step_sparse;
+    if (step_function == nullptr && get_loop().apply_sparse == nullptr) return fold_sparse(context, parameters, state);
     call_with_handle(state, [&](rankscan_sparse_vector* handle) {
+      if (step_function != nullptr) return call_step(step_function, context, parameters, handle, output);
       call_apply(get_loop().apply_sparse, context.step, parameters, handle, output);
     });
   }
@@ -144,30 +158,15 @@ class SparseProgram final : public CallbackProgram<SparseStepProgram> {
   }
 };
 
-void require_pointer(bool is_present, const char* parameter_name) {
-  if (!is_present) throw Error(StatusCode::kInvalidArgument, fmt::format("{} is NULL", parameter_name));
-}
-
-void assign_duration(std::chrono::nanoseconds& duration, std::int64_t value_ns, const char* field_name) {
-  if (value_ns < 0) {
-    throw Error(StatusCode::kInvalidArgument, fmt::format("loop->output->{} is negative: {}", field_name, value_ns));
-  }
-  if (value_ns > 0) duration = std::chrono::nanoseconds(value_ns);
-}
-
 OutputOptions convert_output_options(const rankscan_output_options& options) {
   check_struct_size(options.struct_size, sizeof(options), "loop->output");
   OutputOptions result{.directory = options.directory == nullptr ? "" : options.directory,
                        .resume = options.resume != 0,
                        .allows_other_rank_count = options.allows_other_rank_count != 0,
                        .metadata = options.metadata == nullptr ? "" : options.metadata};
-  require_pointer(options.identity != nullptr || options.identity_count == 0, "loop->output->identity");
-  for (const rankscan_identity_entry& entry : std::span(options.identity, options.identity_count)) {
-    require_pointer(entry.name != nullptr && entry.value != nullptr, "a name or value of loop->output->identity");
-    result.identity.emplace_back(entry.name, entry.value);
-  }
-  assign_duration(result.checkpoint_interval, options.checkpoint_interval_ns, "checkpoint_interval_ns");
-  assign_duration(result.io_timeout, options.io_timeout_ns, "io_timeout_ns");
+  result.identity = convert_identity(options.identity, options.identity_count, "loop->output->identity");
+  assign_duration(result.checkpoint_interval, options.checkpoint_interval_ns, "loop->output->checkpoint_interval_ns");
+  assign_duration(result.io_timeout, options.io_timeout_ns, "loop->output->io_timeout_ns");
   if (options.copy_count != 0) result.copy_count = options.copy_count;
   return result;
 }
@@ -189,10 +188,12 @@ rankscan_step_loop_summary convert_summary(const StepLoopSummary& summary) {
 // The result refers to `loop`.
 StepLoopOptions convert_loop_options(const rankscan_step_loop& loop) {
   StepLoopOptions options{.step_count = loop.step_count,
+                          .partition_count = loop.partition_count,
                           .window = loop.window,
                           .commit = loop.has_blocking_commit != 0 ? Commit::kBlocking : Commit::kDeferred,
                           .is_in_place = loop.is_in_place != 0 || loop.fold_sparse != nullptr};
   options.has_uniform_parameters = loop.has_uniform_parameters != 0 || loop.get_parameters == nullptr;
+  if (loop.input != nullptr) options.input = dereference_handle(loop.input, "loop->input").data_set;
   if (loop.output != nullptr) options.output = convert_output_options(*loop.output);
   if (loop.is_stop_requested != nullptr) {
     options.is_stop_requested = [&loop] { return loop.is_stop_requested(loop.context) != 0; };
@@ -217,6 +218,23 @@ StepLoopOptions convert_loop_options(const rankscan_step_loop& loop) {
   return options;
 }
 
+void check_loop_functions(const rankscan_step_loop& loop) {
+  require_pointer(has_step_function(loop) || loop.fold != nullptr || loop.fold_sparse != nullptr, "loop->fold");
+  const bool has_dense_pair = loop.fold != nullptr || loop.apply != nullptr;
+  const bool has_sparse_pair = loop.fold_sparse != nullptr || loop.apply_sparse != nullptr;
+  if (has_dense_pair && has_sparse_pair) {
+    throw Error(StatusCode::kInvalidArgument, "loop sets fold or apply, and also fold_sparse or apply_sparse");
+  }
+  if (has_step_function(loop) &&
+      (has_dense_pair || has_sparse_pair || (loop.step != nullptr && loop.step_sparse != nullptr))) {
+    throw Error(StatusCode::kInvalidArgument, "loop sets step or step_sparse, and also another function of a step");
+  }
+  // fold and apply could not tell the partitions apart.
+  if (!has_step_function(loop) && (loop.partition_count != 0 || loop.input != nullptr)) {
+    throw Error(StatusCode::kInvalidArgument, "loop->partition_count and loop->input need step or step_sparse");
+  }
+}
+
 void check_loop_arguments(const rankscan_step_loop* loop, const void* carry, std::size_t count,
                           const rankscan_step_loop_summary* summary) {
   require_pointer(loop != nullptr, "loop");
@@ -224,11 +242,7 @@ void check_loop_arguments(const rankscan_step_loop* loop, const void* carry, std
   if (summary != nullptr) check_struct_size(summary->struct_size, sizeof(*summary), "summary");
   require_pointer(loop->operation != nullptr, "loop->operation");
   require_pointer(loop->get_parameters != nullptr || loop->parameter_bytes == 0, "loop->get_parameters");
-  require_pointer(loop->fold != nullptr || loop->fold_sparse != nullptr, "loop->fold");
-  if ((loop->fold != nullptr || loop->apply != nullptr) &&
-      (loop->fold_sparse != nullptr || loop->apply_sparse != nullptr)) {
-    throw Error(StatusCode::kInvalidArgument, "loop sets fold or apply, and also fold_sparse or apply_sparse");
-  }
+  check_loop_functions(*loop);
   require_pointer(carry != nullptr, "carry");
   if (loop->get_parameters != nullptr && loop->parameter_bytes == 0) {
     throw Error(StatusCode::kInvalidArgument, "loop->parameter_bytes is 0, but loop->get_parameters is set");
@@ -257,7 +271,8 @@ rankscan_code rankscan_run_step_loop(rankscan_communicator* communicator, const 
     }
     DenseProgram dense_program(*loop);
     SparseProgram sparse_program(*loop);
-    StepProgram& program = loop->fold != nullptr ? static_cast<StepProgram&>(dense_program) : sparse_program;
+    const bool is_dense = loop->fold != nullptr || loop->step != nullptr;
+    StepProgram& program = is_dense ? static_cast<StepProgram&>(dense_program) : sparse_program;
     const OperatorView& operation = loop->operation->view;
     const std::span carry_bytes(static_cast<std::byte*>(carry), count * operation.element_bytes);
     const StepLoopSummary result = run_step_loop(target, operation, program, carry_bytes, options);
@@ -271,17 +286,8 @@ void* rankscan_touch_element(rankscan_sparse_vector* vector, size_t index) {
 }
 
 rankscan_code rankscan_append_output(rankscan_step_output* output, const void* bytes, size_t byte_count) {
-  return invoke_guarded([&] {
-    rankscan_step_output& target = dereference_argument(output, "output");
-    try {
-      require_pointer(bytes != nullptr || byte_count == 0, "bytes");
-      target.output.append_bytes({static_cast<const std::byte*>(bytes), byte_count});
-    } catch (...) {
-      target.append_error = std::current_exception();
-      throw;
-    }
-    return Status();
-  });
+  return append_guarded(output, "output", bytes, byte_count,
+                        [&](std::span<const std::byte> extent) { output->output.append_bytes(extent); });
 }
 
 void rankscan_add_to_digest(rankscan_step_output* output, uint64_t value) { output->output.add_to_digest(value); }

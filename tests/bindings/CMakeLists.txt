@@ -4,12 +4,13 @@ include(${PROJECT_SOURCE_DIR}/cmake/binding_tests.cmake)
 add_executable(c_api_test c/c_api_test.c)
 add_executable(c_step_loop_test c/step_loop_test.c)
 add_executable(c_completion_test c/completion_test.c)
+add_executable(c_data_set_test c/data_set_test.c)
 add_executable(c_exit_handler_test c/exit_handler_test.c)
 add_executable(c_in_place_test c/in_place_test.c)
 add_executable(c_marks_test c/marks_test.c)
 add_executable(c_omitted_loop_test c/omitted_loop_test.c)
 foreach(program IN ITEMS c_api_test c_completion_test c_exit_handler_test c_in_place_test c_marks_test
-                         c_omitted_loop_test c_step_loop_test)
+                         c_data_set_test c_omitted_loop_test c_step_loop_test)
   set_target_properties(${program} PROPERTIES C_STANDARD 99 C_EXTENSIONS OFF)
   target_link_libraries(${program} PRIVATE rankscan::rankscan)
 endforeach()
@@ -24,6 +25,10 @@ add_binding_test(c_api.chained_loop COMMAND $<TARGET_FILE:rankscan_cli> run -n 5
                  --algorithm chained-tree -- $<TARGET_FILE:c_step_loop_test> chained)
 add_binding_test(c_api.in_place COMMAND $<TARGET_FILE:rankscan_cli> run -n 7 --timeout 30s --virtual-nodes 2 --cores 1
                  -- $<TARGET_FILE:c_in_place_test>)
+# No option permits the restart.
+add_binding_test(c_api.data_set COMMAND sh -c [[set -- "$@" "$(mktemp -d)" && trap 'rm -r "$3"' EXIT &&
+                   "$1" run -n 3 --timeout 30s --virtual-nodes 2 -- "$2" "$3/input"]]
+                 sh $<TARGET_FILE:rankscan_cli> $<TARGET_FILE:c_data_set_test>)
 foreach(name IN ITEMS marks omitted_loop)
   add_binding_test(c_api.${name} COMMAND $<TARGET_FILE:rankscan_cli> run -n 3 --timeout 30s --max-restarts 1
                    -- $<TARGET_FILE:c_${name}_test>)

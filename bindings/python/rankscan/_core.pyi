@@ -1,6 +1,7 @@
 from __future__ import annotations
 
-from collections.abc import Callable
+import os
+from collections.abc import Callable, Mapping
 from typing import Any, Generic, Literal, NoReturn, SupportsIndex, TypeVar
 
 from numpy.typing import ArrayLike, NDArray
@@ -127,12 +128,45 @@ class StepOutput:
     def is_stored(self) -> bool: ...
     def append_bytes(self, data: bytes | bytearray | memoryview | _Array) -> None: ...
     def append_text(self, text: str) -> None: ...
+    def append_partitions(self, data: bytes | bytearray | memoryview | _Array, offsets: ArrayLike) -> None: ...
     def add_to_digest(self, value: SupportsIndex) -> None: ...
 
 
 class SparseView:
     def __len__(self) -> int: ...
     def touch_elements(self, indices: ArrayLike) -> _Array: ...
+
+
+class DataSet:
+    @property
+    def step_count(self) -> int: ...
+    @property
+    def partition_count(self) -> int: ...
+    @property
+    def byte_count(self) -> int: ...
+    @property
+    def fingerprint(self) -> int: ...
+    @property
+    def metadata(self) -> Any: ...
+    def read(self, step: int, partition: int) -> bytes: ...
+
+
+class DataSetWriter:
+    def append(self, step: int, partition: int, data: bytes | bytearray | memoryview | _Array) -> None: ...
+
+    def append_partitions(
+        self, step: int, data: bytes | bytearray | memoryview | _Array, offsets: ArrayLike, first_partition: int = 0,
+    ) -> None: ...
+
+
+def write_data_set(
+    communicator: Communicator, tasks: object, write_task: Callable[[int, DataSetWriter], object], **options: object,
+) -> DataSet: ...
+
+
+def open_data_set(
+    communicator: Communicator, directory: str | os.PathLike[str], *, identity: Mapping[str, str] | None = None,
+) -> DataSet | None: ...
 
 
 class OutputStream:
@@ -146,8 +180,9 @@ class OutputStream:
 
 
 def run_step_loop(
-    loop: StepLoop, initial: ArrayLike, get_parameters: Callable[..., object] | None, fold: Callable[..., object],
-    apply: Callable[..., object], is_sparse: bool,
+    loop: StepLoop, initial: ArrayLike, get_parameters: Callable[..., object] | None,
+    fold: Callable[..., object] | None, apply: Callable[..., object], is_sparse: bool, has_step: bool,
+    is_vectorized: bool,
 ) -> StepLoopResult: ...
 
 

@@ -2,14 +2,34 @@
 
 import dataclasses
 from collections.abc import Callable
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
+import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from ._core import Communicator, Operator, SparseView, StepOutput, run_step_loop
+from ._core import Communicator, DataSet, Operator, SparseView, StepOutput, run_step_loop
 from ._output import OutputOptions
 
 _Parameters = TypeVar("_Parameters")
+
+
+class StepContext(NamedTuple):
+    """input is the partition's cell. If is_prediction, the vector is not its state, and the output is discarded."""
+
+    step: int
+    partition: int
+    input: bytes
+    is_prediction: bool
+
+
+class RangeContext(NamedTuple):
+    """Consecutive partitions of one step. input[offsets[i]:offsets[i + 1]] is the cell of partitions[i]."""
+
+    step: int
+    partitions: range
+    input: bytes
+    offsets: NDArray[np.int64]
+    is_prediction: bool
 
 
 @dataclasses.dataclass(frozen=True, eq=False)
@@ -27,6 +47,9 @@ class StepLoopResult:
 class StepLoop:
     """The options of a loop. window is the most steps in flight: None adapts it, and 1 is lockstep.
 
+    The result depends on partition_count, and not on the rank count. Both counts default to those of input, and
+    partition_count otherwise to the rank count. partition_count and input need run_steps.
+
     on_start(first_step) and on_finish(result) may make collective calls, and a recovery calls them again.
     is_stop_requested() and on_progress(step_count, saved_step_count) are called once for each batch.
 
@@ -39,8 +62,10 @@ class StepLoop:
 
     communicator: Communicator
     operator: Operator
-    step_count: int
+    step_count: int | None = None
     _: dataclasses.KW_ONLY
+    partition_count: int | None = None
+    input: DataSet | None = None
     window: int | None = None
     output: OutputOptions | None = None
     deferred: bool = True
@@ -51,10 +76,27 @@ class StepLoop:
     on_progress: Callable[[int, int], object] | None = None
     on_finish: Callable[[StepLoopResult], object] | None = None
 
+    def run_steps(self, initial: ArrayLike, step: Callable[..., "ArrayLike | None"], *,
+                  get_parameters: Callable[[int, NDArray[Any]], object] | None = None, sparse: bool = False,
+                  vectorized: bool = False) -> StepLoopResult:
+        """Run the loop on all ranks, and recover from transient failures. Rank 0's initial value counts.
+
+        step(context, state, output) modifies state or returns the new one, and appends the partition's output. It must
+        be pure, because the loop also runs it on the identity. With get_parameters(step, carry), which returns all that
+        a step takes from the carry, the call is step(context, parameters, state, output).
+        With sparse, state is a SparseView. With vectorized, context is a RangeContext, and step processes its
+        partitions in order and calls output.append_partitions.
+        """
+        def call_without_parameters(context: object, _: None, state: object, output: StepOutput) -> "ArrayLike | None":
+            return step(context, state, output)
+
+        function = call_without_parameters if get_parameters is None else step
+        return run_step_loop(self, initial, get_parameters, None, function, sparse, True, vectorized)
+
     def run(self, initial: ArrayLike, get_parameters: Callable[[int, NDArray[Any]], _Parameters] | None,
             fold: Callable[[int, _Parameters, NDArray[Any]], "ArrayLike | None"],
             apply: Callable[[int, _Parameters, NDArray[Any], StepOutput], object]) -> StepLoopResult:
-        """Run the loop on all ranks, and recover from transient failures. Rank 0's initial value counts.
+        """Like run_steps, with separate functions for the scan's input and for the output.
 
         get_parameters(step, carry) returns all that the step takes from earlier steps. If it is None, so are the
         parameters.
@@ -62,7 +104,7 @@ class StepLoop:
         apply(step, parameters, state, output) gets the carry combined with the inputs of all lower ranks.
         The first two must be pure, because they are also called with predicted arguments.
         """
-        return run_step_loop(self, initial, get_parameters, fold, apply, False)
+        return run_step_loop(self, initial, get_parameters, fold, apply, False, False, False)
 
     def run_sparse(self, initial: ArrayLike, get_parameters: Callable[[int, NDArray[Any]], _Parameters] | None,
                    fold: Callable[[int, _Parameters, SparseView], None],
@@ -72,4 +114,4 @@ class StepLoop:
         fold and apply modify the arrays that their SparseView's touch_elements returns. apply may touch only the
         elements that this rank's fold has touched in the same step.
         """
-        return run_step_loop(self, initial, get_parameters, fold, apply, True)
+        return run_step_loop(self, initial, get_parameters, fold, apply, True, False, False)

@@ -189,11 +189,16 @@ StepLoopSummary ArrayCommunicator::run_loop(const OperatorView& operation, StepP
   get_communicator();
   const ScopedAssignment scope(loop_thread_, std::optional(std::this_thread::get_id()));
   StepLoopSummary summary;
+  run_stage(
+      [&](Communicator& communicator) { summary = run_step_loop(communicator, operation, program, carry, options); });
+  return summary;
+}
+
+void ArrayCommunicator::run_stage(const std::function<void(Communicator&)>& function) {
   run_exclusively([&](Communicator& communicator) {
-    summary = run_step_loop(communicator, operation, program, carry, options);
+    function(communicator);
     return Status();
   });
-  return summary;
 }
 
 void ArrayCommunicator::run_loop_callback(const std::function<void()>& callback) {

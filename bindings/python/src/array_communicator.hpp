@@ -51,6 +51,8 @@ class ArrayCommunicator : public std::enable_shared_from_this<ArrayCommunicator>
   [[noreturn]] void fail_call(const std::string& message, bool is_resource_exhausted = false);
   StepLoopSummary run_loop(const OperatorView& operation, StepProgram& program, std::span<std::byte> carry,
                            const StepLoopOptions& options);
+  // Runs a collective function of the library, which throws Error, without the GIL.
+  void run_stage(const std::function<void(Communicator&)>& function);
   // Inside run_loop: lets `callback` make collective calls. If one of them has a transient failure, throws that as an
   // Error, from which the loop recovers.
   void run_loop_callback(const std::function<void()>& callback);

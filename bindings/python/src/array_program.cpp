@@ -22,46 +22,13 @@ bool has_other_references(py::handle object) {
 
 }  // namespace
 
-void BufferedStepOutput::open(const StepOutput& target) {
-  bytes_.clear();
-  digest_ = 0;
-  is_stored_ = target.is_stored();
-  is_open_ = true;
-}
-
-void BufferedStepOutput::flush(StepOutput& target) const {
-  if (!bytes_.empty()) target.append_text(bytes_);
-  target.add_to_digest(digest_);
-}
-
-bool BufferedStepOutput::is_stored() const {
-  check_open();
-  return is_stored_;
-}
-
-void BufferedStepOutput::append_bytes(std::string_view bytes) {
-  if (is_stored()) bytes_ += bytes;
-}
-
-void BufferedStepOutput::add_to_digest(std::uint64_t value) {
-  check_open();
-  digest_ += value;
-}
-
-void BufferedStepOutput::check_open() const {
-  if (!is_open_) throw std::runtime_error("a StepOutput can be used only during the call of apply that received it");
-}
-
-ArrayProgram::ArrayProgram(const py::array& initial, py::object parameter_function, py::object fold_function,
-                           py::object apply_function, bool is_in_place)
+ArrayProgram::ArrayProgram(const py::array& initial, ProgramFunctions functions, bool is_in_place)
     : dtype_(initial.dtype()),
       shape_(initial.shape(), initial.shape() + initial.ndim()),
       value_mask_(make_value_mask(dtype_, 1)),
       argument_(make_array(dtype_, shape_)),
-      get_parameters_(std::move(parameter_function)),
-      fold_(std::move(fold_function)),
-      apply_(std::move(apply_function)),
-      is_in_place_(is_in_place) {}
+      functions_(std::move(functions)),
+      is_in_place_(is_in_place || functions_.has_step) {}
 
 // The loop discards the exceptions of speculated steps, but an interrupt must end it.
 void ArrayProgram::check_not_interrupted() const {
@@ -84,19 +51,19 @@ bool ArrayProgram::clear_padding(std::span<std::byte> vector) noexcept {
 StepProgram::Parameters ArrayProgram::get_parameters(std::uint64_t step, std::span<const std::byte> carry,
                                                      const Parameters& candidate) {
   // None outlives the loop, so the pointer needs no owner.
-  if (get_parameters_.is_none()) return {Parameters(), Py_None};
+  if (functions_.get_parameters.is_none()) return {Parameters(), Py_None};
   return defer_interrupt([&] { return compute_parameters(step, carry, candidate); });
 }
 
 StepProgram::Parameters ArrayProgram::compute_parameters(std::uint64_t step, std::span<const std::byte> carry,
                                                          const Parameters& candidate) {
   return run_with_gil(step, [&]() -> Parameters {
-    const py::object value = call_python(get_parameters_, py::int_(step), make_argument(carry));
+    const py::object value = call_python(functions_.get_parameters, py::int_(step), make_argument(carry));
     if (candidate != nullptr && are_values_equal(get_object(candidate.get()), value)) return candidate;
     // The function may return an object that its next call overwrites.
     py::object copy = call_python(copy_parameters_, value);
     if (is_identity_copy(copy)) {
-      call_python(copy.attr("find_constants"), get_parameters_, py::int_(step), copy_vector(carry));
+      call_python(copy.attr("find_constants"), functions_.get_parameters, py::int_(step), copy_vector(carry));
       if (candidate != nullptr && are_values_equal(get_object(candidate.get()), copy)) return candidate;
     }
     return {copy.release().ptr(), &release_object};
@@ -112,13 +79,15 @@ bool ArrayProgram::are_equal(const void* first_parameters, const void* second_pa
 }
 
 ProgramTraits ArrayProgram::get_traits() {
-  ProgramTraits traits{.has_parameter_bytes = true};
-  traits.has_constant_parameters = get_parameters_.is_none();
+  ProgramTraits traits{.has_step_function = functions_.has_step,
+                       .has_range_functions = functions_.is_vectorized,
+                       .has_parameter_bytes = true};
+  traits.has_constant_parameters = functions_.get_parameters.is_none();
   return traits;
 }
 
 std::span<const std::byte> ArrayProgram::get_parameter_bytes(const void* parameters) {
-  if (get_parameters_.is_none()) return {};
+  if (functions_.get_parameters.is_none()) return {};
   parameter_bytes_ = defer_interrupt([&] {
     return run_with_gil(
         kNoStep, [&] { return call_python(encode_parameters_, restore_parameters(parameters)).cast<std::string>(); });
@@ -127,7 +96,12 @@ std::span<const std::byte> ArrayProgram::get_parameter_bytes(const void* paramet
 }
 
 void ArrayProgram::fold(const StepContext& context, const void* parameters, std::span<std::byte> input) {
-  run_fold(context.step, parameters, [&](const auto& call_function) {
+  fold_range({&context, 1}, parameters, input);
+}
+
+void ArrayProgram::fold_range(std::span<const StepContext> contexts, const void* parameters,
+                              std::span<std::byte> input) {
+  run_fold(contexts, parameters, [&](const auto& call_function) {
     const py::object argument = make_argument(input);
     store_vector(call_function(argument), argument, input);
   });
@@ -135,19 +109,57 @@ void ArrayProgram::fold(const StepContext& context, const void* parameters, std:
 
 void ArrayProgram::apply(const StepContext& context, const void* parameters, std::span<std::byte> state,
                          StepOutput& output) {
-  run_apply(context.step, parameters, output, [&](const auto& call_function) {
+  apply_to_vector({&context, 1}, parameters, state, output.is_stored());
+  output_.flush(output);
+}
+
+void ArrayProgram::apply_range(std::span<const StepContext> contexts, const void* parameters,
+                               std::span<std::byte> state, RangeOutput& output) {
+  bool is_stored = false;
+  for (std::size_t index = contexts.size(); index-- > 0;) {
+    output.select_partition(index);
+    is_stored |= output.is_stored();
+  }
+  apply_to_vector(contexts, parameters, state, is_stored);
+  output_.flush_range(output);
+}
+
+void ArrayProgram::apply_to_vector(std::span<const StepContext> contexts, const void* parameters,
+                                   std::span<std::byte> state, bool is_stored) {
+  run_apply(contexts, parameters, is_stored, [&](const auto& call_function) {
     const py::object argument = make_argument(state);
     const py::object returned = call_function(argument);
     if (is_in_place_) store_vector(returned, argument, state);
   });
 }
 
-py::object ArrayProgram::call_apply(std::uint64_t step, const void* parameters, py::handle state,
-                                    const StepOutput& output) {
-  exceptions_.erase(exceptions_.begin(), exceptions_.lower_bound(step));
-  output_.open(output);
+py::object ArrayProgram::make_context(std::span<const StepContext> contexts) const {
+  const StepContext& first = contexts[0];
+  py::int_ step(first.step);
+  if (!functions_.has_step) return std::move(step);
+  std::string input;
+  std::vector<std::int64_t> offsets{0};
+  for (const StepContext& context : contexts) {
+    input.append(reinterpret_cast<const char*>(context.input.data()), context.input.size());
+    offsets.push_back(std::ssize(input));
+  }
+  const py::bool_ is_prediction(first.is_prediction);
+  if (!functions_.is_vectorized) {
+    return call_python(context_type_, step, py::int_(first.partition), py::bytes(input), is_prediction);
+  }
+  const py::handle range_type(reinterpret_cast<PyObject*>(&PyRange_Type));
+  return call_python(context_type_, step, range_type(first.partition, first.partition + contexts.size()),
+                     py::bytes(input), make_array(py::dtype("int64"), std::array{std::ssize(offsets)}, offsets.data()),
+                     is_prediction);
+}
+
+py::object ArrayProgram::call_apply(std::span<const StepContext> contexts, const void* parameters, py::handle state,
+                                    bool is_stored) {
+  if (!contexts[0].is_prediction) exceptions_.erase(exceptions_.begin(), exceptions_.lower_bound(contexts[0].step));
+  output_.open(contexts.size(), functions_.is_vectorized, is_stored);
   try {
-    py::object returned = call_python(apply_, py::int_(step), restore_parameters(parameters), state, output_object_);
+    py::object returned =
+        call_python(functions_.apply, make_context(contexts), restore_parameters(parameters), state, output_object_);
     output_.close();
     return returned;
   } catch (...) {

@@ -1,4 +1,4 @@
-// The three functions of a step loop as Python callables on NumPy arrays.
+// The functions of a step loop as Python callables on NumPy arrays.
 #pragma once
 
 #include <pybind11/numpy.h>
@@ -8,8 +8,8 @@
 #include <map>
 #include <stdexcept>
 #include <string>
-#include <string_view>
 
+#include "buffered_output.hpp"
 #include "interpreter.hpp"
 #include "rankscan/step_program.hpp"
 
@@ -18,26 +18,12 @@ namespace rankscan::python {
 // The step of an exception in a callback that belongs to no step.
 inline constexpr std::uint64_t kNoStep = UINT64_MAX;
 
-// rankscan.StepOutput. It collects a step's output, so that the loop's own may wait for the disk without the GIL.
-class BufferedStepOutput {
- public:
-  void open(const StepOutput& target);
-  void close() noexcept { is_open_ = false; }
-  // Does not require the GIL.
-  void flush(StepOutput& target) const;
-
-  // These throw outside `apply`.
-  [[nodiscard]] bool is_stored() const;
-  void append_bytes(std::string_view bytes);
-  void add_to_digest(std::uint64_t value);
-
- private:
-  void check_open() const;
-
-  std::string bytes_;
-  std::uint64_t digest_ = 0;
-  bool is_stored_ = false;
-  bool is_open_ = false;
+struct ProgramFunctions {
+  py::object get_parameters;
+  py::object fold;
+  py::object apply;
+  bool has_step = false;  // `apply` is the program's `step`, and also serves as its `fold`.
+  bool is_vectorized = false;  // `step` takes a range of partitions.
 };
 
 // The loop calls the overrides without the GIL; everything else requires it. The callables get copies of the vectors,
@@ -45,14 +31,16 @@ class BufferedStepOutput {
 class ArrayProgram final : public StepProgram {
  public:
   // All vectors have the dtype and the shape of `initial`.
-  ArrayProgram(const py::array& initial, py::object parameter_function, py::object fold_function,
-               py::object apply_function, bool is_in_place);
+  ArrayProgram(const py::array& initial, ProgramFunctions functions, bool is_in_place);
 
   Parameters get_parameters(std::uint64_t step, std::span<const std::byte> carry, const Parameters& candidate) override;
   bool are_equal(const void* first_parameters, const void* second_parameters) override;
   void fold(const StepContext& context, const void* parameters, std::span<std::byte> input) override;
   void apply(const StepContext& context, const void* parameters, std::span<std::byte> state,
              StepOutput& output) override;
+  void fold_range(std::span<const StepContext> contexts, const void* parameters, std::span<std::byte> input) override;
+  void apply_range(std::span<const StepContext> contexts, const void* parameters, std::span<std::byte> state,
+                   RangeOutput& output) override;
   bool clear_padding(std::span<std::byte> vector) noexcept override;
   [[nodiscard]] ProgramTraits get_traits() override;
   std::span<const std::byte> get_parameter_bytes(const void* parameters) override;
@@ -61,19 +49,24 @@ class ArrayProgram final : public StepProgram {
 
   // `fold` and `apply` for any form of the vector. `pass_vector` runs with the GIL, and gets a function that calls the
   // user's with a given Python object as the vector.
-  void run_fold(std::uint64_t step, const void* parameters, const auto& pass_vector) {
+  void run_fold(std::span<const StepContext> contexts, const void* parameters, const auto& pass_vector) {
+    if (functions_.has_step) return run_apply(contexts, parameters, false, pass_vector);
     check_not_interrupted();
-    run_with_gil(step, [&] {
-      pass_vector(
-          [&](py::handle input) { return call_python(fold_, py::int_(step), restore_parameters(parameters), input); });
+    run_with_gil(contexts[0].step, [&] {
+      pass_vector([&](py::handle input) {
+        return call_python(functions_.fold, make_context(contexts), restore_parameters(parameters), input);
+      });
     });
   }
-  void run_apply(std::uint64_t step, const void* parameters, StepOutput& output, const auto& pass_vector) {
+  // Leaves the output in get_output().
+  void run_apply(std::span<const StepContext> contexts, const void* parameters, bool is_stored,
+                 const auto& pass_vector) {
     check_not_interrupted();
-    run_with_gil(step,
-                 [&] { pass_vector([&](py::handle state) { return call_apply(step, parameters, state, output); }); });
-    output_.flush(output);
+    run_with_gil(contexts[0].step, [&] {
+      pass_vector([&](py::handle state) { return call_apply(contexts, parameters, state, is_stored); });
+    });
   }
+  [[nodiscard]] const BufferedStepOutput& get_output() const noexcept { return output_; }
 
   // Takes the GIL for `function`, and turns a Python exception into one that the loop can report to all ranks.
   template <typename Function>
@@ -100,7 +93,12 @@ class ArrayProgram final : public StepProgram {
   py::object restore_parameters(const void* parameters) const;
   void check_not_interrupted() const;
 
-  py::object call_apply(std::uint64_t step, const void* parameters, py::handle state, const StepOutput& output);
+  // The first argument of the user's function.
+  [[nodiscard]] py::object make_context(std::span<const StepContext> contexts) const;
+  void apply_to_vector(std::span<const StepContext> contexts, const void* parameters, std::span<std::byte> state,
+                       bool is_stored);
+  py::object call_apply(std::span<const StepContext> contexts, const void* parameters, py::handle state,
+                        bool is_stored);
   // Like copy_vector, but it reuses the previous result unless a function has kept that or changed its type.
   [[nodiscard]] py::object make_argument(std::span<const std::byte> bytes);
   [[nodiscard]] bool has_vector_layout(const py::array& array) const;
@@ -115,10 +113,10 @@ class ArrayProgram final : public StepProgram {
   std::vector<std::byte> value_mask_;  // For one item of dtype_. It is zero for each byte that belongs to no field.
   py::array argument_;
   SignalHandlers signal_handlers_;
-  py::object get_parameters_;
-  py::object fold_;
-  py::object apply_;
+  ProgramFunctions functions_;
   bool is_in_place_;
+  py::object context_type_ =
+      py::module_::import("rankscan._step_loop").attr(functions_.is_vectorized ? "RangeContext" : "StepContext");
   py::object are_equal_ = py::module_::import("rankscan._parameter_copy").attr("are_parameters_equal");
   py::object encode_parameters_ = py::module_::import("rankscan._parameters").attr("encode_parameters");
   std::string parameter_bytes_;  // The latest result of get_parameter_bytes.

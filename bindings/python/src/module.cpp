@@ -9,6 +9,7 @@
 #include "array_communicator.hpp"
 #include "array_operator.hpp"
 #include "arrays.hpp"
+#include "data_set.hpp"
 #include "output_stream.hpp"
 #include "rankscan/affine.hpp"
 #include "step_loop.hpp"
@@ -246,6 +247,7 @@ PYBIND11_MODULE(_core, module) {
   rankscan::python::initialize_arrays();
   rankscan::python::define_operators(module);
   rankscan::python::define_communicator(module);
+  rankscan::python::define_data_set(module);
   rankscan::python::define_step_loop(module);
   rankscan::python::define_output_stream(module);
 }

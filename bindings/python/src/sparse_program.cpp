@@ -119,13 +119,14 @@ void SparseArrayProgram::pass_view(SparseVector& vector, const Function& call_fu
 }
 
 void SparseArrayProgram::fold_sparse(const StepContext& context, const void* parameters, SparseVector& input) {
-  functions_.run_fold(context.step, parameters, [&](const auto& call_function) { pass_view(input, call_function); });
+  functions_.run_fold({&context, 1}, parameters, [&](const auto& call_function) { pass_view(input, call_function); });
 }
 
 void SparseArrayProgram::apply_sparse(const StepContext& context, const void* parameters, SparseVector& state,
                                       StepOutput& output) {
-  functions_.run_apply(context.step, parameters, output,
+  functions_.run_apply({&context, 1}, parameters, output.is_stored(),
                        [&](const auto& call_function) { pass_view(state, call_function); });
+  functions_.get_output().flush(output);
 }
 
 }  // namespace rankscan::python

@@ -5,10 +5,12 @@
 #include <string>
 #include <vector>
 
+#include "arguments.hpp"
 #include "array_communicator.hpp"
 #include "array_operator.hpp"
 #include "array_program.hpp"
 #include "arrays.hpp"
+#include "data_set.hpp"
 #include "rankscan/builtin_operators.hpp"
 #include "sparse_program.hpp"
 
@@ -17,37 +19,18 @@ namespace {
 
 using namespace pybind11::literals;
 
-std::uint64_t convert_count(py::handle value, std::uint64_t min_value, const char* parameter_name) {
-  if (PyIndex_Check(value.ptr()) == 0 || value < py::int_(min_value) || value > py::int_(UINT64_MAX)) {
-    throw_invalid_argument("{} is {!r}; expected a 64-bit integer of at least {}", parameter_name, value, min_value);
-  }
-  return value.cast<std::uint64_t>();
-}
-
 OutputOptions convert_output_options(const py::object& options) {
   if (!py::isinstance(options, py::module_::import("rankscan._output").attr("OutputOptions"))) {
     throw_invalid_argument("output is {!r}; expected rankscan.OutputOptions or None", options);
   }
   OutputOptions result;
-  result.directory = py::module_::import("os").attr("fsencode")(options.attr("directory")).cast<std::string>();
+  result.directory = convert_path(options.attr("directory"));
   result.resume = py::bool_(options.attr("resume"));
   result.allows_other_rank_count = py::bool_(options.attr("allows_other_rank_count"));
-  for (const auto& [name, value] : py::dict(options.attr("identity"))) {
-    if (!py::isinstance<py::str>(name) || !py::isinstance<py::str>(value)) {
-      throw_invalid_argument("identity has the item {!r}: {!r}; expected two strings", name, value);
-    }
-    result.identity.emplace_back(py::str(name), py::str(value));
-  }
-  if (const py::object metadata = options.attr("metadata"); !metadata.is_none()) {
-    result.metadata = py::str(py::module_::import("json").attr("dumps")(metadata, "allow_nan"_a = false));
-  }
-  const auto assign_duration = [&](std::chrono::nanoseconds& duration, const char* name) {
-    if (const py::object value = options.attr(name); !value.is_none()) {
-      duration = convert_duration(py::float_(value), name);
-    }
-  };
-  assign_duration(result.checkpoint_interval, "checkpoint_interval");
-  assign_duration(result.io_timeout, "io_timeout");
+  result.identity = convert_identity(options.attr("identity"));
+  result.metadata = convert_metadata(options.attr("metadata"));
+  assign_duration(result.checkpoint_interval, options.attr("checkpoint_interval"), "checkpoint_interval");
+  assign_duration(result.io_timeout, options.attr("io_timeout"), "io_timeout");
   result.copy_count = options.attr("copy_count").cast<int>();
   return result;
 }
@@ -67,9 +50,9 @@ class LoopRun {
  public:
   // Throws for invalid arguments.
   LoopRun(ArrayCommunicator& communicator, const py::object& loop, const py::array& initial,
-          const py::object& get_parameters, const py::object& fold, const py::object& apply, bool is_sparse)
+          const ProgramFunctions& functions, bool is_sparse)
       : communicator_(communicator),
-        program_(initial, get_parameters, fold, apply, py::bool_(loop.attr("is_in_place"))),
+        program_(initial, functions, py::bool_(loop.attr("is_in_place"))),
         operation_(loop.attr("operator")),
         is_stop_requested_(loop.attr("is_stop_requested")),
         on_start_(loop.attr("on_start")),
@@ -77,14 +60,15 @@ class LoopRun {
         on_finish_(loop.attr("on_finish")),
         view_(require_operator(operation_).get_loop_view(initial)),
         carry_(make_array(initial.dtype(), get_shape(initial), initial.data())) {
-    options_.step_count = convert_count(loop.attr("step_count"), 0, "step_count");
+    read_input_options(loop, functions);
     if (!loop.attr("window").is_none()) options_.window = convert_count(loop.attr("window"), 1, "window");
     if (!loop.attr("output").is_none()) options_.output = convert_output_options(loop.attr("output"));
     // The loop itself compares only the carry's byte count, among the ranks and with a checkpoint.
     options_.output.identity.emplace_back(detail::kCarryTypeName, describe_array(initial));
     options_.commit = py::bool_(loop.attr("deferred")) ? Commit::kDeferred : Commit::kBlocking;
-    options_.is_in_place = is_sparse || py::bool_(loop.attr("is_in_place"));
-    options_.has_uniform_parameters = get_parameters.is_none() || py::bool_(loop.attr("has_uniform_parameters"));
+    options_.is_in_place = is_sparse || functions.has_step || py::bool_(loop.attr("is_in_place"));
+    options_.has_uniform_parameters =
+        functions.get_parameters.is_none() || py::bool_(loop.attr("has_uniform_parameters"));
     if (is_sparse) {
       sparse_program_.emplace(program_, initial.dtype(), require_operator(operation_).get_element_shape(),
                               view_.element_bytes);
@@ -114,6 +98,19 @@ class LoopRun {
   }
 
  private:
+  void read_input_options(const py::object& loop, const ProgramFunctions& functions) {
+    const py::object step_count = loop.attr("step_count");
+    const py::object partition_count = loop.attr("partition_count");
+    const py::object input = loop.attr("input");
+    // fold and apply could not tell the partitions apart.
+    if (!functions.has_step && !(partition_count.is_none() && input.is_none())) {
+      throw std::invalid_argument("partition_count and input need StepLoop.run_steps");
+    }
+    if (!input.is_none()) options_.input = require_data_set(input);
+    if (input.is_none() || !step_count.is_none()) options_.step_count = convert_count(step_count, 0, "step_count");
+    if (!partition_count.is_none()) options_.partition_count = convert_count(partition_count, 1, "partition_count");
+  }
+
   // The loop may copy a callback without the GIL, so none captures a Python object.
   void bind_callbacks() {
     options_.is_stop_requested = [this] {
@@ -169,31 +166,30 @@ class LoopRun {
 };
 
 py::object run_loop(const py::object& loop, const py::object& initial, const py::object& get_parameters,
-                    const py::object& fold, const py::object& apply, bool is_sparse) {
+                    const py::object& fold, const py::object& apply, bool is_sparse, bool has_step, bool is_vectorized) {
   const py::object communicator_object = loop.attr("communicator");
-  if (!py::isinstance<ArrayCommunicator>(communicator_object)) {
-    throw py::type_error("communicator must be a rankscan.Communicator");
-  }
-  auto& communicator = communicator_object.cast<ArrayCommunicator&>();
+  ArrayCommunicator& communicator = require_communicator(communicator_object);
   std::optional<LoopRun> run;
-  try {
-    run.emplace(communicator, loop, convert_to_array(initial, "initial"), get_parameters, fold, apply, is_sparse);
-  } catch (const py::error_already_set& error) {
-    communicator.fail_call(record_python_error(error));
-  } catch (const std::exception& error) {
-    communicator.fail_call(error.what());
-  }
+  convert_collective_arguments(communicator, [&] {
+    if (is_sparse && is_vectorized) throw std::invalid_argument("sparse and vectorized exclude each other");
+    const ProgramFunctions functions{get_parameters, fold, apply, has_step, is_vectorized};
+    run.emplace(communicator, loop, convert_to_array(initial, "initial"), functions, is_sparse);
+  });
   return run->run_steps();
 }
 
-void append_buffer(BufferedStepOutput& output, const py::object& value) {
-  if (PyBytes_Check(value.ptr())) return output.append_bytes(value.cast<std::string_view>());
-  // NumPy arrays of some dtypes, such as datetime64, lack the buffer protocol.
-  if (!py::isinstance<py::array>(value) && PyObject_CheckBuffer(value.ptr()) == 0) {
-    throw py::type_error("data must be an array or a bytes-like object");
-  }
-  const py::array array = convert_to_array(value, "data");
-  output.append_bytes({static_cast<const char*>(array.data()), get_byte_count(array)});
+void append_buffer(BufferedStepOutput& output, const py::object& data) {
+  output.append_bytes(DataArgument(data).get_bytes());
+}
+
+void append_partitions(BufferedStepOutput& output, const py::object& data, py::handle offsets) {
+  const DataArgument argument(data);
+  output.append_partitions(argument.get_bytes(), argument.convert_offsets(offsets));
+}
+
+void append_text(BufferedStepOutput& output, const py::str& text) {
+  const std::string utf8 = text;
+  output.append_bytes(std::as_bytes(std::span(utf8)));
 }
 
 void add_to_digest(BufferedStepOutput& output, const py::object& value) {
@@ -205,12 +201,12 @@ void add_to_digest(BufferedStepOutput& output, const py::object& value) {
 }  // namespace
 
 void define_step_loop(py::module_& module) {
-  py::class_<BufferedStepOutput>(module, "StepOutput", "Collects what apply produces in one step on one rank.")
+  py::class_<BufferedStepOutput>(module, "StepOutput", "Collects what one call of step or apply produces.")
       .def("is_stored", &BufferedStepOutput::is_stored, "Return False if appended bytes would be discarded.")
       .def("append_bytes", &append_buffer, "data"_a, "Append a bytes-like object, or an array in C order.")
-      .def(
-          "append_text", [](BufferedStepOutput& self, const py::str& text) { self.append_bytes(std::string(text)); },
-          "text"_a, "Append text as UTF-8.")
+      .def("append_text", &append_text, "text"_a, "Append text as UTF-8.")
+      .def("append_partitions", &append_partitions, "data"_a, "offsets"_a,
+           "Append data[offsets[i]:offsets[i + 1]] to the output of the call's partition i.")
       .def("add_to_digest", &add_to_digest, "value"_a, "Add an integer to the result's digest, modulo 2**64.");
   py::class_<SparseArrayView>(module, "SparseView", "The vector of one call of fold or apply in StepLoop.run_sparse.")
       .def("__len__", &SparseArrayView::get_size)

@@ -1,0 +1,148 @@
+#include <exception>
+#include <optional>
+#include <vector>
+
+#include "c_api/arguments.hpp"
+#include "c_api/handles.hpp"
+
+struct rankscan_data_set_writer {
+  rankscan::DataSetWriter& writer;
+  // Fails the task even if it ignores the code of rankscan_append_to_cell.
+  std::exception_ptr append_error;
+};
+
+struct rankscan_data_set_reader {
+  rankscan::DataSetReader reader;
+  unsigned fork_depth = rankscan::c_api::get_fork_depth();
+};
+
+namespace rankscan::c_api {
+namespace {
+
+// The result refers to `options`.
+DataSetOptions convert_data_set_options(const rankscan_data_set_options& options) {
+  check_struct_size(options.struct_size, sizeof(options), "options");
+  require_pointer(options.directory != nullptr, "options->directory");
+  require_pointer(options.write_task != nullptr, "options->write_task");
+  DataSetOptions result;
+  result.stage = "input";
+  result.identity = convert_identity(options.identity, options.identity_count, "options->identity");
+  result.thread_count = options.thread_count;
+  result.directory = options.directory;
+  result.partition_count = options.partition_count;
+  if (options.step_count != 0) result.step_count = options.step_count;
+  if (options.copy_count != 0) result.copy_count = options.copy_count;
+  if (options.metadata != nullptr) result.metadata = options.metadata;
+  assign_duration(result.io_timeout, options.io_timeout_ns, "options->io_timeout_ns");
+  if (options.is_task_available != nullptr) {
+    result.get_locality = [&options](std::size_t task_index) {
+      const bool is_available = options.is_task_available(options.context, task_index) != 0;
+      return is_available ? TaskLocality::kAvailable : TaskLocality::kUnavailable;
+    };
+  }
+  return result;
+}
+
+std::vector<Task> convert_tasks(const rankscan_data_set_options& options) {
+  require_pointer(options.task_names != nullptr || options.task_count == 0, "options->task_names");
+  std::vector<Task> tasks;
+  for (const char* name : std::span(options.task_names, options.task_count)) {
+    tasks.push_back({&dereference_argument(name, "an element of options->task_names")});
+  }
+  return tasks;
+}
+
+}  // namespace
+}  // namespace rankscan::c_api
+
+using namespace rankscan;
+using namespace rankscan::c_api;
+
+rankscan_code rankscan_write_data_set(rankscan_communicator* communicator, const rankscan_data_set_options* options,
+                                      rankscan_data_set** data_set) {
+  return invoke_guarded([&] {
+    Communicator& target = dereference_handle(communicator, "communicator").communicator;
+    DataSetOptions converted_options;
+    std::vector<Task> tasks;
+    try {
+      dereference_argument(data_set, "data_set") = nullptr;
+      converted_options = convert_data_set_options(dereference_argument(options, "options"));
+      tasks = convert_tasks(*options);
+    } catch (const Error& error) {
+      return target.fail_call(error.status());
+    }
+    const auto write_task = [options](DataSetWriter& writer) {
+      rankscan_data_set_writer handle{writer, nullptr};
+      const char* error_message = options->write_task(options->context, writer.get_context().task_index, &handle);
+      if (handle.append_error) std::rethrow_exception(handle.append_error);
+      throw_if_error(error_message);
+    };
+    *data_set = new rankscan_data_set{write_data_set(target, tasks, write_task, converted_options)};
+    return Status();
+  });
+}
+
+rankscan_code rankscan_append_to_cell(rankscan_data_set_writer* writer, uint64_t step, uint64_t partition,
+                                      const void* bytes, size_t byte_count) {
+  return append_guarded(writer, "writer", bytes, byte_count,
+                        [&](std::span<const std::byte> cell) { writer->writer.append(step, partition, cell); });
+}
+
+rankscan_code rankscan_open_data_set(rankscan_communicator* communicator, const char* directory,
+                                     rankscan_data_set** data_set) {
+  return invoke_guarded([&] {
+    Communicator& target = dereference_handle(communicator, "communicator").communicator;
+    if (directory == nullptr || data_set == nullptr) {
+      return target.fail_call({StatusCode::kInvalidArgument, "directory or data_set is NULL"});
+    }
+    *data_set = nullptr;
+    if (std::optional<DataSet> opened = open_data_set(target, directory)) {
+      *data_set = new rankscan_data_set{*std::move(opened)};
+    }
+    return Status();
+  });
+}
+
+rankscan_code rankscan_get_data_set_description(const rankscan_data_set* data_set,
+                                                rankscan_data_set_description* description) {
+  return invoke_guarded([&] {
+    const DataSet& source = dereference_handle(data_set, "data_set").data_set;
+    check_struct_size(dereference_argument(description, "description").struct_size, sizeof(*description),
+                      "description");
+    *description = {.struct_size = sizeof(*description),
+                    .step_count = source.get_step_count(),
+                    .partition_count = source.get_partition_count(),
+                    .byte_count = source.get_byte_count(),
+                    .fingerprint = source.get_fingerprint(),
+                    .metadata = source.get_metadata().c_str()};
+    return Status();
+  });
+}
+
+void rankscan_close_data_set(rankscan_data_set* data_set) {
+  if (!is_inherited(data_set)) delete data_set;
+}
+
+rankscan_code rankscan_create_data_set_reader(const rankscan_data_set* data_set, rankscan_data_set_reader** reader) {
+  return invoke_guarded([&] {
+    dereference_argument(reader, "reader") = nullptr;
+    *reader = new rankscan_data_set_reader{dereference_handle(data_set, "data_set").data_set.make_reader()};
+    return Status();
+  });
+}
+
+rankscan_code rankscan_read_cell(rankscan_data_set_reader* reader, uint64_t step, uint64_t partition,
+                                 const void** bytes, size_t* byte_count) {
+  return invoke_guarded([&] {
+    dereference_argument(bytes, "bytes") = nullptr;
+    dereference_argument(byte_count, "byte_count") = 0;
+    const std::span<const std::byte> cell = dereference_handle(reader, "reader").reader.read(step, partition);
+    *bytes = cell.data();
+    *byte_count = cell.size();
+    return Status();
+  });
+}
+
+void rankscan_destroy_data_set_reader(rankscan_data_set_reader* reader) {
+  if (!is_inherited(reader)) delete reader;
+}
