@@ -136,7 +136,7 @@ void ArrayProgram::apply_to_vector(std::span<const StepContext> contexts, const 
 py::object ArrayProgram::make_context(std::span<const StepContext> contexts) const {
   const StepContext& first = contexts[0];
   py::int_ step(first.step);
-  if (!functions_.has_step) return std::move(step);
+  if (!functions_.has_step) return step;
   std::string input;
   std::vector<std::int64_t> offsets{0};
   for (const StepContext& context : contexts) {

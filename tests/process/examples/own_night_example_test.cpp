@@ -42,13 +42,16 @@ class OwnNightExample : public testing::Test {
 
   [[nodiscard]] std::string get_path(const std::string& name) const { return directory_.get_path() / name; }
 
-  // Each host runs one command in its own working directory.
+  // Each host runs one command in its own working directory. Host 2 writes its output too slowly to finish.
   std::unique_ptr<Subprocess> start_launcher(const std::string& name, const std::string& options) const {
     std::filesystem::create_directory(get_path(name));
     std::vector<std::string> arguments{get_program_path("example_own_night"), "night"};
     arguments.insert(arguments.end(), paths_.begin(), paths_.end());
     std::vector<std::string> command = make_rankscan_command("run " + options + " --", arguments);
     command.insert(command.begin(), {"/usr/bin/env", "--chdir", get_path(name)});
+    if (name == "2") {
+      command.insert(command.begin(), {get_program_path("throttle_writes"), "2000", get_path("2/night/output")});
+    }
     return std::make_unique<Subprocess>(command);
   }
 
@@ -64,10 +67,10 @@ class OwnNightExample : public testing::Test {
     std::istringstream stream(text);
     std::string line;
     std::getline(stream, line);
-    ASSERT_EQ(line, "account,position,cash");
+    ASSERT_EQ(line, "_step,_partition,_index,account,position,cash");
     for (const Record& expected : expected_records_) {
       ASSERT_TRUE(std::getline(stream, line));
-      ASSERT_THAT(line, testing::StartsWith(fmt::format("{},{},", expected.account, expected.position)));
+      ASSERT_THAT(line, testing::ContainsRegex(fmt::format(",{},{},[^,]+$", expected.account, expected.position)));
       ASSERT_NEAR(std::stod(line.substr(line.rfind(',') + 1)), expected.cash, 1) << line;
     }
     EXPECT_FALSE(std::getline(stream, line));
@@ -85,7 +88,7 @@ TEST_F(OwnNightExample, AHostThatIsLostWithItsDiskChangesNoRecord) {
   expect_sequential_records(expected_text);
 
   const std::string options =
-      fmt::format("-n 11 --nodes {} --rendezvous {} --key-file {} --state-directory {} --link-delay 20ms", kHostCount,
+      fmt::format("-n 11 --nodes {} --rendezvous {} --key-file {} --state-directory {}", kHostCount,
                   make_rendezvous(9000), create_key_file(directory_), get_path("state"));
   std::vector<std::unique_ptr<Subprocess>> hosts(kHostCount);
   for (int host = 0; host < kHostCount; ++host) {
