@@ -22,7 +22,7 @@ struct ProgramFunctions {
   py::object get_parameters;
   py::object fold;
   py::object apply;
-  bool has_step = false;  // `apply` is the program's `step`, and also serves as its `fold`.
+  bool has_step = false;       // `apply` is the program's `step`, and also serves as its `fold`.
   bool is_vectorized = false;  // `step` takes a range of partitions.
 };
 

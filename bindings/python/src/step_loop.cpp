@@ -166,7 +166,8 @@ class LoopRun {
 };
 
 py::object run_loop(const py::object& loop, const py::object& initial, const py::object& get_parameters,
-                    const py::object& fold, const py::object& apply, bool is_sparse, bool has_step, bool is_vectorized) {
+                    const py::object& fold, const py::object& apply, bool is_sparse, bool has_step,
+                    bool is_vectorized) {
   const py::object communicator_object = loop.attr("communicator");
   ArrayCommunicator& communicator = require_communicator(communicator_object);
   std::optional<LoopRun> run;

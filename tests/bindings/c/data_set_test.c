@@ -115,7 +115,8 @@ int main(int argument_count, char** arguments) {
   const DigitMap identity = {1, 0};
   const uint32_t flags = RANKSCAN_OPERATOR_EXACT | RANKSCAN_OPERATOR_ELEMENT_WISE;
   rankscan_operator* compose = NULL;
-  CHECK(rankscan_create_operator("digits", compose_elements, NULL, &identity, sizeof(identity), flags, &compose) == RANKSCAN_OK);
+  CHECK(rankscan_create_operator("digits", compose_elements, NULL, &identity, sizeof(identity), flags, &compose) ==
+        RANKSCAN_OK);
   rankscan_step_loop loop = {.struct_size = sizeof(loop), .operation = compose, .input = data_set};
   loop.step = run_dense_step;
   check_loop(loop, "dense");
