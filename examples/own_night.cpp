@@ -88,7 +88,7 @@ int main(int argument_count, char** arguments) try {
 
   rankscan::StepLoop loop(job, rankscan::make_operator("map", kIdentity, &compose_maps), options);
   const auto result = loop.run(std::vector(kAccountCount, kIdentity), run_step);
-  if (job.rank() == 0) std::cout << "account 0 has " << result.carry[0][0][3] / kOne << " units" << std::endl;
+  if (job.rank() == 0) std::cout << "account 0 has " << result.carry[0][0][3] / kOne << " units\n" << std::flush;
   job.declare_job_complete();
 } catch (const std::exception& error) {
   std::cerr << error.what() << '\n';

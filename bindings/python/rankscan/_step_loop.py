@@ -90,7 +90,9 @@ class StepLoop:
         def call_without_parameters(context: object, _: None, state: object, output: StepOutput) -> "ArrayLike | None":
             return step(context, state, output)
 
-        function = call_without_parameters if get_parameters is None else step
+        function: Callable[..., object] = step
+        if get_parameters is None:
+            function = call_without_parameters
         return run_step_loop(self, initial, get_parameters, None, function, sparse, True, vectorized)
 
     def run(self, initial: ArrayLike, get_parameters: Callable[[int, NDArray[Any]], _Parameters] | None,

@@ -56,7 +56,7 @@ class OwnNightExample : public testing::Test {
   }
 
   std::string print_records(std::vector<std::string> names) const {
-    for (std::string& name : names) name = get_path(name + "/night/output");
+    for (std::string& name : names) name = get_path(name.append("/night/output"));
     const ProcessResult result = Subprocess(make_rankscan_command("records", names)).wait();
     EXPECT_EQ(result.exit_status, 0) << result.standard_error;
     return result.standard_output;
