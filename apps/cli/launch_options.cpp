@@ -33,6 +33,13 @@ void add_timeout_option(CLI::App& command, const std::string& name, Nanoseconds&
   });
 }
 
+// `stage_value` is that of job::apply_relocation_defaults.
+std::string describe_default(const LaunchOptions& options, std::string_view plain_value, std::string_view stage_value) {
+  return options.is_idempotent
+             ? fmt::format(" (default: {})", stage_value)
+             : fmt::format(" (default: {} for a program of stages, otherwise {})", stage_value, plain_value);
+}
+
 // Options that are added to `command` from now on appear under `title` in the help text.
 void begin_help_section(CLI::App& command, const std::string& title) { command.option_defaults()->group(title); }
 
@@ -90,12 +97,10 @@ CLI::Option* add_real_node_options(CLI::App& command, LaunchOptions& options) {
                   "Where this machine keeps its membership state (default: ~/.local/state/rankscan)")
       ->type_name("DIRECTORY")
       ->needs(nodes);
-  add_parsed_option(
-      command, "--start-timeout", "a duration with a unit, such as 30s, or never",
-      fmt::format(
-          "Time that a majority of the machines waits before it starts without the others, or never (default: {})",
-          options.is_idempotent ? "30s" : "never"),
-      parse_duration, [&options](Nanoseconds value) { options.start_timeout_ns = value; })
+  add_parsed_option(command, "--start-timeout", "a duration with a unit, such as 30s, or never",
+                    "Time that a majority of the machines waits before it starts without the others, or never" +
+                        describe_default(options, "never", "30s"),
+                    parse_duration, [&options](Nanoseconds value) { options.start_timeout_ns = value; })
       ->type_name("DURATION");
   command
       .add_flag("--force-new-job", options.is_new_job_forced,
@@ -168,19 +173,22 @@ void add_launch_options(CLI::App& command, LaunchOptions& options) {
           "--log-format", [](const std::string& format) { ::setenv(kLogFormatVariable, format.c_str(), 1); },
           "Print rankscan's own messages with timestamps")
       ->check(CLI::IsMember({"text", "json"}));
-  command.add_option("--max-restarts", options.max_restarts, "Restarts of each rank after a signal or a crash")
+  const LaunchOptions stage_defaults = job::apply_relocation_defaults({});
+  command
+      .add_option("--max-restarts", options.max_restarts,
+                  "Restarts of each rank after a signal or a crash" +
+                      describe_default(options, "0", std::to_string(stage_defaults.max_restarts)))
       ->transform(make_integer_range(0))
-      ->capture_default_str();
-  add_timeout_option(command, "--kill-after", options.kill_after_ns,
-                     fmt::format("Time until a hung rank or agent is killed and restarted, or never (default: {})",
-                                 options.kill_after_ns == 0 ? "shortly before --recover-timeout"
-                                                            : format_duration(options.kill_after_ns)));
-  if (options.max_restarts == 0) command.get_option("--kill-after")->needs("--max-restarts");
+      ->each([&options](const std::string&) { options.has_max_restarts = true; });
+  add_timeout_option(
+      command, "--kill-after", options.kill_after_ns,
+      "Time until a hung rank or agent is killed and restarted, if restarts are allowed, or never" +
+          describe_default(options, "shortly before --recover-timeout", format_duration(stage_defaults.kill_after_ns)));
   add_duration_option(
       command, "--takeover-after", options.takeover_after_ns,
-      fmt::format("Time for which a host must be silent before the surviving hosts take its ranks in a recovery, or "
-                  "never (default: {})",
-                  options.takeover_after_ns == kNever ? "never" : format_duration(options.takeover_after_ns)));
+      "Time for which a host must be silent before the surviving hosts take its ranks in a recovery, or never" +
+          describe_default(options, "never", format_duration(stage_defaults.takeover_after_ns)))
+      ->each([&options](const std::string&) { options.has_takeover_after = true; });
   command
       .add_option_function<std::string>(
           "--evict-slow-hosts",

@@ -22,15 +22,8 @@
 namespace rankscan::cli {
 namespace {
 
-constexpr Nanoseconds kDefaultKillAfterNs = 10'000'000'000;
-constexpr Nanoseconds kDefaultTakeoverAfterNs = 2'000'000'000;
-constexpr int kDefaultMaxRestarts = 100;
-
 struct ReplayOptions {
-  LaunchOptions launch{.max_restarts = kDefaultMaxRestarts,
-                       .kill_after_ns = kDefaultKillAfterNs,
-                       .takeover_after_ns = kDefaultTakeoverAfterNs,
-                       .is_idempotent = true};
+  LaunchOptions launch = job::apply_relocation_defaults({});
   replay::ReplayConfig config{.step_count = 0};  // A step count of 0 is chosen from the event count.
   ReplayInputOptions input;
   std::string commit = "deferred";

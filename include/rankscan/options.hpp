@@ -67,6 +67,9 @@ struct ConnectOptions {
   std::chrono::nanoseconds idle_interval = std::chrono::milliseconds(20);
   // A default, like `agreement`.
   Parenthesisation parenthesisation = Parenthesisation::kAuto;
+  // States that the program begins with tasks or a data set, so that its job may start without a missing host. That is
+  // implied if the executable itself calls one of their functions in the shared library.
+  bool has_stages = false;
 };
 
 }  // namespace rankscan

@@ -27,6 +27,7 @@ protocol::JobSettings resolve_settings(const AgentOptions& options, const job::H
   protocol::JobSettings settings{job.rank_count, options.host_count,    job.plan.settings,          job.plan.is_flat,
                                  job.timeout_ns, job.takeover_after_ns, job.should_evict_slow_hosts};
   settings.needs_node_majority = !job.is_idempotent && job::get_start_timeout(job) != kNever;
+  settings.has_default_takeover = options.host_count > 0 && !job.has_takeover_after;
   if (job.timeout_ns == 0) settings.timeout_ns = hello.timeout_ns.value_or(job::kDefaultTimeoutNs);
   if (!job.has_agreement && hello.agreement) settings.plan.agreement = *hello.agreement;
   if (settings.plan.parenthesisation == Parenthesisation::kAuto)
@@ -73,7 +74,8 @@ protocol::AgentCoreOptions make_core_options(const AgentOptions& options, const 
   if (!network.spans_machines && job.link.delay_ns == 0) {
     formation.costs = cores.is_oversubscribed ? plan::CostParameters{} : plan::kLoopbackCosts;
   }
-  return {std::move(formation), options.local_rank_count, job::get_recover_timeout(job, network.spans_machines)};
+  return {std::move(formation), options.local_rank_count, job::get_recover_timeout(job, network.spans_machines),
+          options.host_count > 0 ? job::get_start_timeout(job::apply_relocation_defaults(job)) : kNever};
 }
 
 }  // namespace
@@ -249,6 +251,10 @@ void Agent::on_message(int job_rank, const job::OutputNotice& notice) {
 
 void Agent::on_message(int job_rank, const job::DiskQuery& query) {
   disks_.add_query(get_monotonic_time(), {job_rank, query.request_id}, query.mount, query.timeout_ns);
+}
+
+void Agent::on_message(int /*job_rank*/, const job::RelocationNotice& notice) {
+  if (!is_foreign()) core_.record_relocation(get_monotonic_time(), notice.relocation);
 }
 
 void Agent::on_disconnect(int job_rank, pid_t process) {

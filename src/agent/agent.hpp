@@ -69,6 +69,7 @@ class Agent final : private protocol::AgentPlatform {
   void on_message(int job_rank, const job::CloseNotice& notice);
   void on_message(int job_rank, const job::CompletionNotice& notice);
   void on_message(int job_rank, const job::OutputNotice& notice);
+  void on_message(int job_rank, const job::RelocationNotice& notice);
   void on_message(int job_rank, const job::DiskQuery& query);
   void on_control_message(const protocol::Address& source, const ControlMessage& message);
   void on_disconnect(int job_rank, pid_t process);

@@ -1,6 +1,7 @@
 // What a communicator holds for the step loops that run on it.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -10,6 +11,7 @@
 #include "base/directory_keys.hpp"
 #include "base/loop_reporter.hpp"
 #include "base/position_tracker.hpp"
+#include "base/relocation.hpp"
 #include "base/time.hpp"
 #include "rankscan/status.hpp"
 
@@ -23,7 +25,14 @@ namespace rankscan::detail {
 // Under `rankscan run`, the first connect() of a restarted rank pairs with any connect() of the others. So the job's
 // communicators of a process, of which one is open at a time, share one history. Any other communicator has its own.
 struct ConnectionHistory {
-  bool may_restart = false;  // A new process can take the place of a rank of the job.
+  // A new process can take the place of a rank of the job.
+  [[nodiscard]] bool may_restart() const {
+    return has_restart_option || (has_restart_default && relocation == Relocation::kAllowed);
+  }
+
+  bool has_restart_option = false;
+  bool has_restart_default = false;  // No launch option overrides the defaults of Relocation::kAllowed.
+  std::atomic<Relocation> relocation = Relocation::kUnknown;
   std::uint32_t connection_count = 0;
   std::shared_ptr<void> result_log{};    // A loop::ResultLog, or null.
   std::shared_ptr<void> host_network{};  // An input::HostNetwork, or null.
@@ -41,12 +50,13 @@ struct LoopState {
   std::function<void()> copy_draining_output{};
   // Completes each recover() of the program, once a loop has ended on this communicator.
   Status (*finish_recovery)(Communicator&) = nullptr;
-  int group_depth = 0;            // The open call groups.
-  int relocatable_depth = 0;      // See RelocatableScope.
-  std::uint64_t job_id = 0;       // Random. It outlives the job's launchers.
-  std::uint64_t member_hash = 0;  // Of a subgroup's job ranks.
+  int group_depth = 0;                     // The open call groups.
+  std::atomic<int> relocatable_depth = 0;  // See RelocatableScope.
+  std::uint64_t job_id = 0;                // Random. It outlives the job's launchers.
+  std::uint64_t member_hash = 0;           // Of a subgroup's job ranks.
   std::shared_ptr<LoopReporter> reporter = std::make_shared<LoopReporter>();
   StorageHost storage_host{};  // This rank's, without a disk. It has no launcher under a foreign one.
+  std::function<void()> allow_relocation{};
   std::function<StatusCode(const OutputReport&, Nanoseconds timeout_ns)>
       send_output_report{};  // See job::OutputNotice.
   // See job::DiskQuery. Returns nullopt after the timeout, and throws Error if the agent is lost.

@@ -44,9 +44,10 @@ class PositionTracker {
 
   // A new process is at the same position as one whose calls have all failed. That is right only if the latter repeats
   // its first call, so each epoch's first call must be passed to record_first_call() until a call succeeds.
-  [[nodiscard]] bool needs_first_call() const {
-    return started_sequence_ == 0 && call_count_ == 0 && !is_in_exchange_ && position_.loop_count == 0 &&
-           (position_.flags & ProgramPosition::kHasMark) == 0 && origin_.failure_flags.empty();
+  [[nodiscard]] bool needs_first_call(bool may_restart) const {
+    return (may_restart || has_first_call_) && started_sequence_ == 0 && call_count_ == 0 && !is_in_exchange_ &&
+           position_.loop_count == 0 && (position_.flags & ProgramPosition::kHasMark) == 0 &&
+           origin_.failure_flags.empty();
   }
   // `call_hash` covers the call's signature and input. It is nullopt if the input is unknown.
   void record_first_call(std::optional<std::uint64_t> call_hash, int rank);
@@ -71,6 +72,7 @@ class PositionTracker {
   // The epoch's calls so far were part of its recovery.
   void record_end_of_recovery() { recovery_sequence_ = started_sequence_; }
 
+  [[nodiscard]] bool is_in_exchange() const { return is_in_exchange_; }
   [[nodiscard]] std::uint64_t get_started_sequence() const { return started_sequence_; }
   [[nodiscard]] bool has_started_call() const { return started_sequence_ != recovery_sequence_; }
   // After a recovery: no mark covers the latest loop, and no successful call proves that all ranks have left it.

@@ -13,6 +13,7 @@ class RelocatableScope {
  public:
   explicit RelocatableScope(Communicator& communicator) : state_(get_loop_state(communicator)) {
     ++state_.relocatable_depth;
+    state_.allow_relocation();
   }
   RelocatableScope(const RelocatableScope&) = delete;
   RelocatableScope& operator=(const RelocatableScope&) = delete;

@@ -1,8 +1,22 @@
 #include "job/job_options.hpp"
 
 #include <algorithm>
+#include <utility>
+
+#include "protocol/membership/job_settings.hpp"
 
 namespace rankscan::job {
+
+LaunchOptions apply_relocation_defaults(LaunchOptions options) {
+  constexpr int kDefaultMaxRestarts = 100;
+  constexpr Nanoseconds kDefaultKillAfterNs = 10'000'000'000;
+  if (!std::exchange(options.has_max_restarts, true)) options.max_restarts = kDefaultMaxRestarts;
+  if (options.kill_after_ns == 0) options.kill_after_ns = kDefaultKillAfterNs;
+  if (!std::exchange(options.has_takeover_after, true)) options.takeover_after_ns = protocol::kDefaultTakeoverAfterNs;
+  // Such a program writes the same bytes in each run. A start without a host moves that host's ranks.
+  options.is_idempotent = options.takeover_after_ns != kNever;
+  return options;
+}
 
 Nanoseconds get_recover_timeout(const LaunchOptions& options, bool spans_machines) {
   constexpr Nanoseconds kMinuteNs = 60'000'000'000;

@@ -8,6 +8,7 @@
 
 #include "base/copy_placement.hpp"
 #include "base/duration.hpp"
+#include "base/relocation.hpp"
 #include "plan/planner.hpp"
 #include "protocol/epoch_config.hpp"
 #include "protocol/membership/job_identity.hpp"
@@ -32,6 +33,8 @@ struct LaunchOptions {
   Nanoseconds kill_after_ns = 0;  // 0 waits for a hung process until the recovery would otherwise fail.
   Nanoseconds grace_period_ns = 25'000'000'000;  // From SIGTERM or a stop to SIGKILL.
   Nanoseconds takeover_after_ns = kNever;        // From a host's first missed heartbeat until it loses its ranks.
+  bool has_max_restarts = false;  // These two are true if the option is given. See apply_relocation_defaults.
+  bool has_takeover_after = false;
   bool should_evict_slow_hosts = true;
   std::optional<Nanoseconds> start_timeout_ns;  // Absent unless --start-timeout is given.
   bool is_idempotent = false;  // A second copy of the job is harmless, because it writes the same bytes.
@@ -67,6 +70,9 @@ struct LaunchOptions {
 };
 
 inline constexpr Nanoseconds kDefaultTimeoutNs = 2'000'000'000;
+
+// The options that apply while the program has Relocation::kAllowed: those that are not given get other defaults.
+LaunchOptions apply_relocation_defaults(LaunchOptions options);
 
 Nanoseconds get_recover_timeout(const LaunchOptions& options, bool spans_machines);
 // kNever without --nodes. The default of an idempotent job is 30 s, or half the recover timeout if that is less.

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/committed_output.hpp"
+#include "base/relocation.hpp"
 #include "protocol/decision.hpp"
 #include "rankscan/options.hpp"
 #include "system/mount_table.hpp"
@@ -86,8 +87,13 @@ struct DiskQuery {
   Nanoseconds timeout_ns = 0;
 };
 
+// The rank's Relocation has increased.
+struct RelocationNotice {
+  Relocation relocation = Relocation::kUnknown;
+};
+
 using RankMessage = std::variant<Hello, AttachRequest, CancelRequest, FailureNotice, CloseNotice, CompletionNotice,
-                                 OutputNotice, DiskQuery>;
+                                 OutputNotice, DiskQuery, RelocationNotice>;
 
 inline constexpr std::uint64_t kAnyRequest = 0;  // In the reply by which the agent refuses a connection.
 // In a reply to the Hello, whose packet carries a descriptor for kill_on_hangup.

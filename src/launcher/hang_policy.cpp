@@ -18,12 +18,24 @@ static_assert(kMaxBlockedExitTimeNs < kRestartTimeNs);
 
 }  // namespace
 
-HangPolicy::HangPolicy(const job::LaunchOptions& options)
-    : should_restart_(options.max_restarts > 0 && options.kill_after_ns != kNever),
-      recover_timeout_ns_(job::get_recover_timeout(options, options.node_count > 0)) {
-  if (!should_restart_) return;
-  if (limit_ns_ != kNever) limit_ns_ -= std::min(kRestartTimeNs, limit_ns_ / 2);
-  if (options.kill_after_ns != 0) limit_ns_ = std::min(limit_ns_, options.kill_after_ns);
+HangPolicy::HangPolicy(const job::LaunchOptions& options, const std::atomic<Relocation>& relocation)
+    : relocation_(relocation),
+      recover_timeout_ns_(job::get_recover_timeout(options, options.node_count > 0)),
+      limits_(compute_limits(options)),
+      relocatable_limits_(compute_limits(job::apply_relocation_defaults(options))) {}
+
+HangPolicy::Limits HangPolicy::compute_limits(const job::LaunchOptions& options) const {
+  Limits limits{{options.max_restarts, options.max_restarts > 0 && options.kill_after_ns != kNever},
+                recover_timeout_ns_};
+  if (!limits.restart_policy.should_restart_hung_processes) return limits;
+  if (limits.hang_ns != kNever) limits.hang_ns -= std::min(kRestartTimeNs, limits.hang_ns / 2);
+  if (options.kill_after_ns != 0) limits.hang_ns = std::min(limits.hang_ns, options.kill_after_ns);
+  return limits;
+}
+
+Nanoseconds HangPolicy::get_store_timeout() const {
+  const Nanoseconds hang_ns = get_limits().hang_ns;
+  return hang_ns == kNever ? kNever : hang_ns / 2;
 }
 
 bool HangPolicy::begin_sample(Nanoseconds now) {
@@ -33,7 +45,7 @@ bool HangPolicy::begin_sample(Nanoseconds now) {
 }
 
 bool HangPolicy::should_kill(int hung_sample_count) const {
-  return (hung_sample_count - 1) * kSampleIntervalNs >= limit_ns_;
+  return (hung_sample_count - 1) * kSampleIntervalNs >= get_limits().hang_ns;
 }
 
 Nanoseconds HangPolicy::get_reap_timeout(bool is_job_ending) const {
@@ -46,12 +58,13 @@ bool HangPolicy::should_abandon(int exiting_sample_count, bool is_job_ending) co
 
 bool HangPolicy::is_exit_blocked(int idle_sample_count, bool is_job_stopping) const {
   return idle_sample_count * kSampleIntervalNs >=
-         (is_job_stopping ? kFinalReapTimeoutNs : std::clamp(limit_ns_, kMinBlockedTimeNs, kMaxBlockedExitTimeNs));
+         (is_job_stopping ? kFinalReapTimeoutNs
+                          : std::clamp(get_limits().hang_ns, kMinBlockedTimeNs, kMaxBlockedExitTimeNs));
 }
 
 std::string HangPolicy::describe_kill() const {
-  return fmt::format("was stopped or hung for {} ({}), and was killed", format_duration(limit_ns_),
-                     should_restart_ ? "--kill-after" : "--recover-timeout");
+  return fmt::format("was stopped or hung for {} ({}), and was killed", format_duration(get_limits().hang_ns),
+                     should_restart() ? "--kill-after" : "--recover-timeout");
 }
 
 }  // namespace rankscan::launcher

@@ -1,9 +1,11 @@
 // When a rank or an agent counts as hung, and what then happens to it. journal/hung-processes.md has the reasons.
 #pragma once
 
+#include <atomic>
 #include <string>
 
 #include "job/job_options.hpp"
+#include "protocol/termination/restart_rule.hpp"
 
 namespace rankscan::launcher {
 
@@ -13,7 +15,8 @@ inline constexpr const char* kBlockedExitText = "has ended, but is still blocked
 // Hung time is counted in consecutive samples and not by the clock, so a pause of the whole machine counts as one.
 class HangPolicy {
  public:
-  explicit HangPolicy(const job::LaunchOptions& options);
+  // The limits follow `relocation`, which outlives this object.
+  HangPolicy(const job::LaunchOptions& options, const std::atomic<Relocation>& relocation);
 
   // Returns true once in each sample interval.
   bool begin_sample(Nanoseconds now);
@@ -21,7 +24,8 @@ class HangPolicy {
 
   [[nodiscard]] bool should_kill(int hung_sample_count) const;
   // If false, killing a hung process ends the job.
-  [[nodiscard]] bool should_restart() const { return should_restart_; }
+  [[nodiscard]] bool should_restart() const { return get_restart_policy().should_restart_hung_processes; }
+  [[nodiscard]] const protocol::RestartPolicy& get_restart_policy() const { return get_limits().restart_policy; }
   // For a process that has exited or been killed, and cannot be reaped. A write of it may still be in progress, so a
   // successor must not start early; `is_job_ending` means that there is none.
   [[nodiscard]] Nanoseconds get_reap_timeout(bool is_job_ending) const;
@@ -30,14 +34,25 @@ class HangPolicy {
   // because the eviction of its host must fit into --grace-period.
   [[nodiscard]] bool is_exit_blocked(int idle_sample_count, bool is_job_stopping) const;
   // For a write of the state file. It expires before an agent that waits for the write counts as hung.
-  [[nodiscard]] Nanoseconds get_store_timeout() const { return limit_ns_ == kNever ? kNever : limit_ns_ / 2; }
+  [[nodiscard]] Nanoseconds get_store_timeout() const;
   // Follows the name of the process.
   [[nodiscard]] std::string describe_kill() const;
 
  private:
-  bool should_restart_;
+  struct Limits {
+    protocol::RestartPolicy restart_policy;
+    Nanoseconds hang_ns = 0;
+  };
+
+  [[nodiscard]] Limits compute_limits(const job::LaunchOptions& options) const;
+  [[nodiscard]] const Limits& get_limits() const {
+    return relocation_ == Relocation::kAllowed ? relocatable_limits_ : limits_;
+  }
+
+  const std::atomic<Relocation>& relocation_;
   Nanoseconds recover_timeout_ns_;
-  Nanoseconds limit_ns_ = recover_timeout_ns_;
+  Limits limits_;
+  Limits relocatable_limits_;
   Nanoseconds next_sample_time_ = 0;
 };
 

@@ -60,6 +60,12 @@ AgentActivity JobStatus::take_agent_activity(int agent_index) {
   return activity;
 }
 
+void JobStatus::record_relocation(Relocation relocation) {
+  Relocation current = relocation_;
+  while (current < relocation && !relocation_.compare_exchange_weak(current, relocation)) {
+  }
+}
+
 void JobStatus::record_drain() {
   is_drained_ = true;
   record_termination_signal(SIGTERM);

@@ -51,6 +51,10 @@ class JobStatus {
   void dismiss_agent(int agent_index) { dismissed_agents_.at(agent_index) = true; }
   [[nodiscard]] bool is_agent_dismissed(std::size_t agent_index) const { return dismissed_agents_.at(agent_index); }
 
+  // Keeps the greatest of all agents, also across their restarts.
+  void record_relocation(Relocation relocation);
+  [[nodiscard]] const std::atomic<Relocation>& get_relocation() const { return relocation_; }
+
   [[nodiscard]] bool has_failure() const { return failure_status_ != 0; }
   [[nodiscard]] bool has_agreed_outcome() const { return agreed_status_ != kNoOutcome; }
   // The first that was recorded, or 0.
@@ -64,6 +68,7 @@ class JobStatus {
   std::array<std::atomic<AgentActivity>, job::kMaxHostCount> agent_activities_{};
   std::array<std::atomic<bool>, job::kMaxHostCount> dismissed_agents_{};
   std::array<std::atomic<bool>, job::kMaxHostCount> finished_agents_{};
+  std::atomic<Relocation> relocation_ = Relocation::kUnknown;
   std::atomic<int> agreed_status_ = kNoOutcome;
   std::atomic<int> failure_status_ = 0;
   std::atomic<int> termination_signal_ = 0;

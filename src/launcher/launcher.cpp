@@ -137,7 +137,6 @@ class Launcher {
   void signal_agents(int signal) const;
 
   job::LaunchOptions options_;
-  HangPolicy hang_policy_{options_};
   RankCommand command_;
   JobExtensions extensions_;
   HostService* service_ = extensions_.service;  // May be null.
@@ -150,6 +149,7 @@ class Launcher {
   std::optional<StateFile> state_file_;  // Only with --nodes.
   std::vector<HostMemory> memories_ = HostMemory::create(options_, std::max(options_.virtual_node_count, 1));
   std::shared_ptr<JobStatus> job_status_ = JobStatus::create();
+  HangPolicy hang_policy_{options_, job_status_->get_relocation()};
   std::optional<job::TraceFile> trace_;
   FileDescriptor metrics_listener_;
   SignalSource signals_;
@@ -179,8 +179,11 @@ Launcher::Launcher(job::LaunchOptions options, RankCommand command, JobExtension
   bind_networks();
   if (!options_.metrics_address.empty()) metrics_listener_ = listen_for_metrics(options_.metrics_address);
   command_.environment.push_back(fmt::format("RANKSCAN_LAUNCH_ID={:016x}", launcher_id_));
-  if (options_.max_restarts > 0 || options_.node_count > 0 || options_.takeover_after_ns != kNever)
+  if (options_.max_restarts > 0 || options_.node_count > 0 || options_.takeover_after_ns != kNever) {
     command_.environment.emplace_back("RANKSCAN_MAY_RESTART=1");
+  } else if (!options_.has_max_restarts || (options_.virtual_node_count > 0 && !options_.has_takeover_after)) {
+    command_.environment.emplace_back("RANKSCAN_MAY_RESTART=stages");
+  }
   if (!options_.trace_file.empty()) {
     // Machines have their own clocks and may share a file system, so each writes its own file.
     const std::string suffix = options_.node_rank == 0 ? "" : fmt::format(".{}", options_.node_rank);
@@ -287,7 +290,8 @@ void Launcher::run_agent(std::size_t index, pid_t launcher) {
        "RANKSCAN_AGENT=" + socket_name,
        "RANKSCAN_RECOVER_TIMEOUT=" + format_duration(job::get_recover_timeout(options_, host.network.spans_machines))});
 
-  StateWriter writer(state_file_ ? &*state_file_ : nullptr, memories_[index], hang_policy_.get_store_timeout());
+  StateWriter writer(state_file_ ? &*state_file_ : nullptr, memories_[index],
+                     [this] { return hang_policy_.get_store_timeout(); });
   Supervisor supervisor(
       {.job = options_,
        .host_id = host.host_id,
@@ -471,12 +475,11 @@ void Launcher::on_agent_exit(std::size_t index, ProcessExit exit) {
   record_lost_output(index, message);
   if (job_status_->get_termination_signal() != 0 || host.termination || job_status_->has_agreed_outcome()) return;
   host.completed_ranks = memories_[index].collect_completed_ranks();
-  if (!protocol::may_host_continue({options_.max_restarts, hang_policy_.should_restart()},
-                                   {.is_signal = exit.is_signal,
-                                    .was_hung = was_hung,
-                                    .restart_count = host.restart_count,
-                                    .is_result_final = is_final,
-                                    .has_job_failed = job_status_->has_failure()})) {
+  if (!protocol::may_host_continue(hang_policy_.get_restart_policy(), {.is_signal = exit.is_signal,
+                                                                       .was_hung = was_hung,
+                                                                       .restart_count = host.restart_count,
+                                                                       .is_result_final = is_final,
+                                                                       .has_job_failed = job_status_->has_failure()})) {
     host.termination = {
         .message = message, .exit_status = exit.exit_status, .is_root_cause = !job_status_->has_failure()};
     job_status_->record_termination(*host.termination);

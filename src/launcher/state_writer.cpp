@@ -43,7 +43,7 @@ std::optional<bool> StateWriter::begin_store(const protocol::DurableState& state
     return write_state(file_, memory_, encoded_state_);
   }
   result_ = std::move(result);
-  deadline_ = add_duration(get_monotonic_time(), timeout_ns_);
+  deadline_ = add_duration(get_monotonic_time(), get_timeout_());
   return std::nullopt;
 }
 
@@ -52,7 +52,7 @@ std::optional<bool> StateWriter::finish_store(bool should_wait) {
   if (!should_wait && get_monotonic_time() < deadline_) return std::nullopt;
   print_diagnostic(
       fmt::format("warning: a write of the state file has blocked for {}; this host has no vote until it ends",
-                  format_duration(timeout_ns_)));
+                  format_duration(get_timeout_())));
   return false;
 }
 

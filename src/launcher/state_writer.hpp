@@ -1,6 +1,7 @@
 // Stores an agent's durable state on another thread, so that the agent answers its peers while the disk is busy.
 #pragma once
 
+#include <functional>
 #include <future>
 #include <optional>
 
@@ -12,9 +13,9 @@ namespace rankscan::launcher {
 class StateWriter {
  public:
   // `file` is null, or lives until the process exits: a blocked store outlives this object.
-  // A store fails after `timeout_ns`, and so do further ones until it has ended.
-  StateWriter(StateFile* file, HostMemory memory, Nanoseconds timeout_ns)
-      : file_(file), memory_(std::move(memory)), timeout_ns_(timeout_ns) {}
+  // A store fails after `get_timeout()`, and so do further ones until it has ended.
+  StateWriter(StateFile* file, HostMemory memory, std::function<Nanoseconds()> get_timeout)
+      : file_(file), memory_(std::move(memory)), get_timeout_(std::move(get_timeout)) {}
 
   // These two are protocol::FormationOptions::store_state and finish_store.
   std::optional<bool> begin_store(const protocol::DurableState& state);
@@ -23,7 +24,7 @@ class StateWriter {
  private:
   StateFile* file_;
   HostMemory memory_;
-  Nanoseconds timeout_ns_;
+  std::function<Nanoseconds()> get_timeout_;
   Nanoseconds deadline_ = kNever;
   std::vector<std::byte> encoded_state_;  // Of result_.
   std::future<bool> result_;

@@ -42,7 +42,7 @@ agent::AgentOptions Supervisor::add_callbacks(agent::AgentOptions options) {
 }
 
 protocol::TerminationOptions Supervisor::make_termination_options() const {
-  return {.restart_policy = {job_.max_restarts, hang_policy_.should_restart()},
+  return {.restart_policy = hang_policy_.get_restart_policy(),
           .grace_period_ns = job_.grace_period_ns,
           .call_timeout_ns = job_.timeout_ns,
           .recover_timeout_ns = job::get_recover_timeout(job_, spans_machines_),
@@ -63,6 +63,7 @@ void Supervisor::abandon_host(const protocol::TerminationReason& reason) {
 
 void Supervisor::run() {
   while (true) {
+    follow_relocation();
     read_signals();
     if (HostService* const service = context_.extensions.service)
       service->publish_hosts(agent_.get_membership(), agent_.get_self());
@@ -102,6 +103,13 @@ void Supervisor::read_signals() {
   }
 }
 
+void Supervisor::follow_relocation() {
+  protocol::AgentCore& core = agent_.get_core();
+  job_status_.record_relocation(core.get_condition().relocation);
+  core.record_relocation(get_monotonic_time(), job_status_.get_relocation());
+  termination_.set_restart_policy(hang_policy_.get_restart_policy());
+}
+
 void Supervisor::assign_ranks(const std::vector<int>& ranks) {
   const protocol::Membership* const membership = agent_.get_membership();
   const bool is_takeover = membership != nullptr && membership->version.generation > 1 && membership->epoch_count > 0;
@@ -114,6 +122,7 @@ void Supervisor::on_rank_exit(const RankExit& rank_exit) {
   const protocol::ConnectionState connection = agent_.on_rank_exit(rank_exit.rank, rank_exit.description, is_failure);
   // The failure is announced before the restart, whose fork would delay it.
   if (is_failure) agent_.run_once(0);
+  follow_relocation();
   termination_.on_rank_exit(get_monotonic_time(), rank_exit, connection);
 }
 

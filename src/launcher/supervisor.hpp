@@ -38,6 +38,7 @@ class Supervisor final : private protocol::SupervisorPlatform {
   [[nodiscard]] protocol::TerminationOptions make_termination_options() const;
   [[nodiscard]] std::string read_result_summary() const;
   void read_signals();
+  void follow_relocation();
   void assign_ranks(const std::vector<int>& ranks);
   void on_rank_exit(const RankExit& rank_exit);
   void sample_host(Nanoseconds now);
@@ -67,7 +68,7 @@ class Supervisor final : private protocol::SupervisorPlatform {
   JobStatus& job_status_ = context_.job_status;
   job::LaunchOptions job_;
   bool spans_machines_;
-  HangPolicy hang_policy_{job_};
+  HangPolicy hang_policy_{job_, job_status_.get_relocation()};
   int agent_index_;  // Among the agents of the launcher.
   std::vector<int> initial_ranks_;
   agent::Agent agent_;

@@ -59,7 +59,7 @@ LoopEntry::LoopEntry(Communicator& communicator, LoopConfiguration configuration
   const detail::LoopState& state = detail::get_loop_state(communicator);
   if (log_.has_delivered(configuration_.result_hash)) repetition_path_ = state.position.hash_path();
   // A new process that omits the first of two equal loops makes the same call as one that does not.
-  if (state.history->may_restart && !state.is_subgroup && !state.position.get_state_size() &&
+  if (state.history->may_restart() && !state.is_subgroup && !state.position.get_state_size() &&
       !configuration_.has_identity && log_.has_completed(configuration_.result_hash)) {
     throw std::invalid_argument(
         "this step loop has the settings of an earlier one, so a restarted rank could not tell them apart; give each "

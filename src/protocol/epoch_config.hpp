@@ -67,8 +67,9 @@ struct EpochSettings {
   LinkEmulation link;
   // The simulator lowers this, to shrink the shared memory. Production keeps it.
   std::uint64_t max_segment_bytes = kMaxSegmentBytes;
-  bool has_mapping_limit = false;  // A host limits address space or file size. Equal on all hosts.
-  bool has_new_process = false;    // This is the first epoch of some rank's connection.
+  bool has_mapping_limit = false;          // A host limits address space or file size. Equal on all hosts.
+  bool has_new_process = false;            // This is the first epoch of some rank's connection.
+  bool has_unrequested_placement = false;  // Ranks may lack their local input, so only relocatable work may run.
   // SharedRegion derives it: how many times a lane entry is larger than an entry of one rank. 0 without lane entries.
   std::uint64_t lane_entry_scale = 0;
 };

@@ -33,7 +33,9 @@ std::shared_ptr<detail::ConnectionHistory> get_job_history(const ConnectOptions&
   if (options.bootstrap || std::getenv("RANKSCAN_LAUNCH_ID") == nullptr)
     return std::make_shared<detail::ConnectionHistory>();
   static const auto& history = *new auto(std::make_shared<detail::ConnectionHistory>());  // For exit handlers too.
-  history->may_restart = std::getenv("RANKSCAN_MAY_RESTART") != nullptr;
+  const char* const may_restart = std::getenv("RANKSCAN_MAY_RESTART");
+  history->has_restart_default = may_restart != nullptr && may_restart == std::string_view("stages");
+  history->has_restart_option = may_restart != nullptr && !history->has_restart_default;
   return history;
 }
 

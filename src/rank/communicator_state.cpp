@@ -8,12 +8,17 @@
 #include <set>
 #include <utility>
 
+#include "job/stage_imports.hpp"
 #include "protocol/engine/call_group.hpp"
 #include "rank/call_hash.hpp"
 #include "system/clock.hpp"
 
 namespace rankscan::runtime {
 namespace {
+
+constexpr const char* kUnrequestedPlacementText =
+    "ranks have moved to hosts that may lack their input, so only stages and step loops on a data set can run; if each "
+    "host has all input, pass --takeover-after 2s, and otherwise --takeover-after never";
 
 // Otherwise a rank can finish a call without the inputs of some others.
 bool needs_all_ranks(const Call& call, Agreement agreement) {
@@ -31,6 +36,8 @@ CommunicatorState::CommunicatorState(std::shared_ptr<Session> session, Communica
       options_(std::move(options)),
       loop_state_{detail::PositionTracker(std::move(origin), history->connection_count), std::move(history)} {
   trace_ = job::TraceWriter::open(session_->get_job_rank(), spec_.id);
+  loop_state_.allow_relocation = [this] { raise_relocation(Relocation::kAllowed); };
+  if (spec_.id == 0 && (options_.has_stages || job::imports_stage_function())) raise_relocation(Relocation::kAllowed);
   attach();
   rank_ = epoch_->get_rank();
   rank_count_ = epoch_->get_region().get_topology().get_rank_count();
@@ -62,6 +69,7 @@ void CommunicatorState::attach() {
       loop_state_.position.record_recovery(rank_, epoch->get_region().get_settings().has_new_process);
     }
     epoch_ = std::move(epoch);
+    has_unrequested_placement_ = epoch_->get_region().get_settings().has_unrequested_placement;
   } catch (const std::exception& error) {
     // The other members have the epoch already, and would wait for this rank until their timeout.
     session_->cancel_attachment(spec_.id, error.what());
@@ -70,6 +78,21 @@ void CommunicatorState::attach() {
   extend_timeout(min_timeout_ns_);
   const protocol::LaneView first_lane = epoch_->get_region().list_local_lanes().front();
   progress_ = first_lane.first_rank == epoch_->get_rank() ? &first_lane.control->progress : nullptr;
+}
+
+// A barrier and an exchange of positions have no input of the program.
+[[gnu::hot]] bool CommunicatorState::may_have_local_input(const Call& call) const {
+  return loop_state_.relocatable_depth.load(std::memory_order_relaxed) == 0 &&
+         call.collective != Collective::kBarrier && !loop_state_.position.is_in_exchange();
+}
+
+// A subgroup exists only in relocatable work, or after the job's communicator has forbidden relocation.
+[[gnu::hot]] void CommunicatorState::raise_relocation(Relocation relocation) {
+  if (spec_.id != 0 || loop_state_.history->relocation.load(std::memory_order_relaxed) >= relocation) return;
+  Relocation previous = Relocation::kUnknown;
+  while (previous < relocation && !loop_state_.history->relocation.compare_exchange_weak(previous, relocation)) {
+  }
+  session_->report_relocation(relocation);
 }
 
 [[gnu::hot]] void CommunicatorState::report_progress(std::uint64_t completed_step_count, std::uint64_t step_count,
@@ -113,6 +136,11 @@ void CommunicatorState::report_disk_failure(bool has_failed) noexcept {
 
 [[gnu::hot]] protocol::PendingCall& CommunicatorState::start(const Call& call, protocol::BatchInput batch,
                                                              StatusCode argument_error_code) {
+  if (has_unrequested_placement_.load(std::memory_order_relaxed) && may_have_local_input(call)) [[unlikely]] {
+    Call refused_call = call;
+    refused_call.argument_error = kUnrequestedPlacementText;
+    return enqueue_call(refused_call, batch, StatusCode::kInvalidArgument);
+  }
   const PendingOutputs::Overlap overlap = pending_outputs_.find_overlap(call, rank_);
   if (overlap == PendingOutputs::Overlap::kNone || call.argument_error != nullptr)
     return enqueue_call(call, batch, argument_error_code);
@@ -149,10 +177,11 @@ void CommunicatorState::report_disk_failure(bool has_failed) noexcept {
 
 [[gnu::hot]] void CommunicatorState::start_in_engine(protocol::PendingCall& pending, const Call& call,
                                                      protocol::BatchInput batch) {
-  if (loop_state_.position.needs_first_call() && loop_state_.history->may_restart && call.argument_error == nullptr)
+  if (loop_state_.position.needs_first_call(loop_state_.history->may_restart()) && call.argument_error == nullptr)
       [[unlikely]] {
     loop_state_.position.record_first_call(batch.write_input == nullptr ? hash_call(call, rank_) : std::nullopt, rank_);
   }
+  if (may_have_local_input(call)) raise_relocation(Relocation::kForbidden);
   pending.position = loop_state_.position.get_position();
   epoch_->get_engine().start(pending, call, batch);
   loop_state_.position.record_start(pending.sequence);
@@ -252,12 +281,16 @@ std::shared_ptr<CommunicatorState> CommunicatorState::create_child(std::span<con
         StatusCode::kInvalidArgument,
         fmt::format("ranks must be distinct, from 0 to {}, and include the caller, {}", rank_count_ - 1, rank_));
   }
+  if (loop_state_.relocatable_depth == 0) {
+    raise_relocation(Relocation::kForbidden);
+    if (has_unrequested_placement_) throw Error(StatusCode::kInvalidArgument, kUnrequestedPlacementText);
+  }
   const std::array<std::uint64_t, 2> origin = {spec_.id, tag};
   CommunicatorSpec spec{.id = XXH3_64bits(origin.data(), sizeof origin) | 1U};  // 0 is the job's communicator.
   for (const int member : members) spec.job_ranks.push_back(spec_.job_ranks.empty() ? member : spec_.job_ranks[member]);
   const detail::SubgroupOrigin child_origin = loop_state_.position.create_subgroup_origin();
   auto history = std::make_shared<detail::ConnectionHistory>();
-  history->may_restart = loop_state_.history->may_restart;
+  history->has_restart_option = loop_state_.history->may_restart();
   history->directory_keys = loop_state_.history->directory_keys;
   try {
     return std::make_shared<CommunicatorState>(session_, std::move(spec), options_, std::move(history), child_origin);

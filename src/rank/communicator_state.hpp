@@ -1,6 +1,7 @@
 // What a Communicator and its Requests share, across epochs.
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -75,6 +76,8 @@ class CommunicatorState {
   static constexpr std::uint64_t kMaxRetainedBytes = std::uint64_t{16} << 20U;
 
   void attach();
+  [[nodiscard]] bool may_have_local_input(const Call& call) const;
+  void raise_relocation(Relocation relocation);
   protocol::PendingCall& allocate_call(StatusCode argument_error_code);
   protocol::PendingCall& enqueue_call(const Call& call, protocol::BatchInput batch, StatusCode argument_error_code);
   void start_in_engine(protocol::PendingCall& pending, const Call& call, protocol::BatchInput batch);
@@ -98,6 +101,7 @@ class CommunicatorState {
   ConnectOptions options_;
   int rank_ = 0;
   int rank_count_ = 0;
+  std::atomic<bool> has_unrequested_placement_ = false;  // That of the epoch, for create_child().
   Agreement agreement_ = Agreement::kUniform;
   detail::LoopState loop_state_;
   Nanoseconds min_timeout_ns_ = 0;

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/committed_output.hpp"
+#include "base/relocation.hpp"
 #include "base/time.hpp"
 #include "rankscan/options.hpp"
 #include "rankscan/status.hpp"
@@ -46,6 +47,9 @@ class Session {
 
   // Asks the agent to start a view change, if `epoch_id` is still the communicator's epoch. Does not block.
   virtual void notify_failure(std::uint64_t communicator_id, std::uint64_t epoch_id) noexcept = 0;
+
+  // Does not block.
+  virtual void report_relocation(Relocation /*relocation*/) noexcept {}
 
   // See job::CompletionNotice.
   virtual void declare_job_complete() noexcept = 0;

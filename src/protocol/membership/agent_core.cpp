@@ -93,7 +93,9 @@ Nanoseconds get_split_check_interval(const JobSettings& settings) {
 }  // namespace
 
 AgentCore::AgentCore(AgentCoreOptions options, AgentPlatform& platform)
-    : job_options_(std::move(options.formation)), context_{platform, options.recover_timeout_ns} {
+    : job_options_(std::move(options.formation)),
+      relocatable_start_timeout_ns_(options.relocatable_start_timeout_ns),
+      context_{platform, options.recover_timeout_ns} {
   job_options_.start_timeout_ns = std::min(job_options_.start_timeout_ns, options.recover_timeout_ns / 2);
   job_options_.result_timeout_ns = options.recover_timeout_ns;
   communicators_[0] = std::make_unique<HostedCommunicator>(context_, job_options_, options.local_rank_count);
@@ -192,6 +194,14 @@ void AgentCore::record_crash(Nanoseconds now, int job_rank) {
   const Formation& job = get_job().get_formation();
   if (!job.get_membership() || should_count_crash(*job.get_membership(), job.get_self().host_id, job_rank))
     tracker_.record_crash(now, job_rank);
+}
+
+void AgentCore::record_relocation(Nanoseconds now, Relocation relocation) {
+  Formation& job = get_job().get_formation();
+  tracker_.record_relocation(now, relocation, job);
+  if (get_condition().relocation == Relocation::kAllowed && relocatable_start_timeout_ns_ != kNever) {
+    job.set_missing_host_timeout(relocatable_start_timeout_ns_);
+  }
 }
 
 void AgentCore::record_subgroup_departure(int job_rank, const HostedCommunicator& subgroup) {

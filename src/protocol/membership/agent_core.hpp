@@ -14,6 +14,8 @@ struct AgentCoreOptions {
   FormationOptions formation;  // Of the job's communicator.
   int local_rank_count = 0;    // At the start. 0 if the host waits to be given ranks.
   Nanoseconds recover_timeout_ns = kNever;
+  // Unless it is kNever, it becomes FormationOptions::missing_host_timeout_ns with Relocation::kAllowed.
+  Nanoseconds relocatable_start_timeout_ns = kNever;
 };
 
 class AgentCore {
@@ -40,6 +42,8 @@ class AgentCore {
   // While set, the host counts as having a failed disk, which its ranks cannot report, and is evicted if possible.
   void set_disk_blocked(Nanoseconds now, bool is_blocked) { tracker_.set_disk_blocked(now, is_blocked); }
   void set_input_unreadable(Nanoseconds now, bool is_unreadable) { tracker_.set_input_unreadable(now, is_unreadable); }
+  // That of a rank of this host, or of an earlier agent. get_condition() has the greatest.
+  void record_relocation(Nanoseconds now, Relocation relocation);
   // This host is terminating. It keeps running and restarting its ranks until is_drained() or the action is kStop.
   void request_drain(Nanoseconds now) { tracker_.request_drain(now); }
   // Makes the action kStop on all hosts.
@@ -89,6 +93,7 @@ class AgentCore {
   [[nodiscard]] HostedCommunicator* find_communicator(std::uint64_t communicator_id) const;
 
   FormationOptions job_options_;
+  Nanoseconds relocatable_start_timeout_ns_;
   HostContext context_;
   ConditionTracker tracker_{job_options_};
   std::map<std::uint64_t, std::unique_ptr<HostedCommunicator>> communicators_;

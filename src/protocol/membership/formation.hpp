@@ -30,6 +30,8 @@ class Formation {
   // Adopts the stored membership or outcome, if this agent's launcher has joined that job. Only the first call has an
   // effect, and on_message and on_tick imply it.
   void resume_job(Nanoseconds now);
+  // The timeout counts from the next tick, unless one is already running.
+  void set_missing_host_timeout(Nanoseconds timeout_ns) { options_.missing_host_timeout_ns = timeout_ns; }
   void set_contacts(Nanoseconds now, std::vector<Address> contacts,
                     std::vector<std::optional<Address>> rendezvous_addresses);
   // An offer's ports stay bound until an epoch is adopted, even if the offer is withdrawn. Adoption withdraws it.

@@ -178,7 +178,8 @@ void FormationCoordinator::describe_missing_quorum(const RecentResponses& respon
   }
   if (std::exchange(summary_.have_all_responded, false)) {
     summary_.missing_hosts = fmt::format("a majority of the last {} hosts", voters.size());
-  } else if (summary_.is_waiting && membership_.settings.takeover_after_ns != kNever) {
+  } else if (summary_.is_waiting &&
+             membership_.settings.get_takeover_delay(HostSurvey{.hosts = responses.hosts}.get_relocation()) != kNever) {
     summary_.missing_hosts += fmt::format("; a takeover needs a majority of the last {} hosts", voters.size());
   }
   if (learner_ids.empty()) return;

@@ -225,7 +225,7 @@ void HostedCommunicator::report_silent_neighbors() {
 void HostedCommunicator::prepare_takeover(const Decision& decision) {
   const Membership& epoch = *epoch_membership_;
   if (std::exchange(is_takeover_prepared_, true) || decision.code != StatusCode::kTimeout ||
-      epoch.initial_rank_counts.empty() || epoch.settings.takeover_after_ns == kNever) {
+      epoch.initial_rank_counts.empty() || epoch.settings.get_takeover_delay(condition_.relocation) == kNever) {
     return;
   }
   const std::set<int> failed_ranks(decision.failed_ranks.begin(), decision.failed_ranks.end());

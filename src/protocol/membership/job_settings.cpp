@@ -16,7 +16,8 @@ std::vector<std::pair<std::string_view, std::string>> list_settings(const JobSet
   return {{"the rank count", std::to_string(settings.rank_count)},
           {"--nodes", std::to_string(settings.host_count)},
           {"--timeout", format_seconds(settings.timeout_ns, "none")},
-          {"--takeover-after", format_seconds(settings.takeover_after_ns, "never")},
+          {"--takeover-after",
+           settings.has_default_takeover ? "not set" : format_seconds(settings.takeover_after_ns, "never")},
           {"--evict-slow-hosts", settings.should_evict_slow_hosts ? "auto" : "never"},
           {"--start-timeout", settings.needs_node_majority ? "a duration" : "never"},
           {"--algorithm", std::string(plan::get_algorithm_name(settings.plan.algorithm))},
@@ -36,6 +37,7 @@ JobSettings inherit_placement_settings(JobSettings settings, const JobSettings& 
   settings.takeover_after_ns = job.takeover_after_ns;
   settings.should_evict_slow_hosts = job.should_evict_slow_hosts;
   settings.needs_node_majority = job.needs_node_majority;
+  settings.has_default_takeover = job.has_default_takeover;
   return settings;
 }
 

@@ -6,9 +6,12 @@
 #include <tuple>
 
 #include "base/field_codec.hpp"
+#include "base/relocation.hpp"
 #include "protocol/epoch_config.hpp"
 
 namespace rankscan::protocol {
+
+inline constexpr Nanoseconds kDefaultTakeoverAfterNs = 2'000'000'000;
 
 struct JobSettings {
   int rank_count = 1;
@@ -20,7 +23,15 @@ struct JobSettings {
   Nanoseconds takeover_after_ns = kNever;
   bool should_evict_slow_hosts = true;  // False for --evict-slow-hosts never.
   bool needs_node_majority = false;     // The hosts with ranks must always include a majority of the node ranks.
+  bool has_default_takeover = false;    // --takeover-after is not given.
 
+  [[nodiscard]] bool moves_ranks_by_default(Relocation relocation) const {
+    return has_default_takeover && relocation == Relocation::kAllowed;
+  }
+  // kNever if survivors get no ranks.
+  [[nodiscard]] Nanoseconds get_takeover_delay(Relocation relocation) const {
+    return moves_ranks_by_default(relocation) ? kDefaultTakeoverAfterNs : takeover_after_ns;
+  }
   bool operator==(const JobSettings&) const = default;
   static auto get_fields(auto& self) {
     // A copy of the whole PlanSettings would include its uninitialized padding.
@@ -28,7 +39,8 @@ struct JobSettings {
     return std::tuple_cat(
         std::tie(self.rank_count, self.host_count, algorithm, agreement, max_ports, radix, lane_shape, lane_radix,
                  segment_bytes, parenthesisation, self.is_flat, self.timeout_ns, self.takeover_after_ns),
-        std::tuple(mark_added_in<2>(pack_flags(self.should_evict_slow_hosts, self.needs_node_majority))));
+        std::tuple(mark_added_in<2>(
+            pack_flags(self.should_evict_slow_hosts, self.needs_node_majority, self.has_default_takeover))));
   }
 };
 

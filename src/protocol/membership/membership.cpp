@@ -92,6 +92,17 @@ std::vector<int> Membership::list_rank_hosts() const {
   return host_ids;
 }
 
+bool Membership::has_displaced_ranks() const {
+  const std::vector<int> rank_hosts = list_rank_hosts();
+  auto rank_host = rank_hosts.begin();
+  for (int home = 0; home < std::ssize(initial_rank_counts); ++home) {
+    for (int count = 0; count < initial_rank_counts[home]; ++count, ++rank_host) {
+      if (*rank_host != home && *rank_host < std::ssize(initial_rank_counts)) return true;
+    }
+  }
+  return false;
+}
+
 bool Membership::is_well_formed() const {
   std::int64_t rank_count = 0;
   for (const plan::EndpointLayout& endpoint : endpoints) {

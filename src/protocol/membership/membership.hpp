@@ -77,9 +77,11 @@ struct Membership {
   std::uint32_t max_payload_bytes = 0;
   bool has_mapping_limit = false;  // On any host of the latest epoch.
   bool has_new_process = false;    // Likewise. See HostOffer.
-  int proposer = 0;                // An index into `hosts`.
-  int tie_breaker = 0;             // The index of the host with which exactly half of the voters are a majority.
-  std::vector<Peer> hosts;         // Those with ranks, by ascending identifier. All are voters.
+  // Ranks have moved only because of Relocation::kAllowed, at any time in this job.
+  bool has_unrequested_moves = false;
+  int proposer = 0;         // An index into `hosts`.
+  int tie_breaker = 0;      // The index of the host with which exactly half of the voters are a majority.
+  std::vector<Peer> hosts;  // Those with ranks, by ascending identifier. All are voters.
   // In rank order. `host` is an index into `hosts`. Without an epoch, `lane_count` is 0 where it is not chosen yet.
   std::vector<plan::EndpointLayout> endpoints;
   std::vector<std::uint16_t> ports;               // One for each endpoint, or none without an epoch.
@@ -123,6 +125,8 @@ struct Membership {
   [[nodiscard]] std::vector<int> list_ranks(int host_id) const;
   // The host identifier of each rank.
   [[nodiscard]] std::vector<int> list_rank_hosts() const;
+  // A host with a node rank runs a rank that another one has started with.
+  [[nodiscard]] bool has_displaced_ranks() const;
   [[nodiscard]] bool is_well_formed() const;
   static auto get_fields(auto& self) {
     return std::tuple_cat(
@@ -130,13 +134,14 @@ struct Membership {
         std::tuple(RemovedField<3, std::uint32_t>(), mark_added_in<3>(OmittedIfDefault(self.identity))),
         std::tie(self.version, self.job_epoch_id, self.epoch_count, self.key_salt, self.settings, self.costs,
                  self.cipher, self.max_payload_bytes, self.proposer, self.tie_breaker, self.placement_version),
-        std::tuple(RemovedField<2, std::uint8_t>(),
-                   mark_added_in<2>(pack_flags(self.has_mapping_limit, self.has_new_process)), Packed(self.hosts),
-                   Packed(self.endpoints), Packed(self.ports), Packed(self.initial_rank_counts),
-                   Packed(self.former_hosts), Packed(self.idle_hosts), OmittedIfDefault(self.superseded_job_ids),
-                   mark_added_in<3>(OmittedIfDefault(self.witness_ids)),
-                   mark_added_in<3>(OmittedIfDefault(self.overlay_count)), OmittedIfDefault(self.policy),
-                   mark_added_in<4>(OmittedIfDefault(self.outputs))));
+        std::tuple(
+            RemovedField<2, std::uint8_t>(),
+            mark_added_in<2>(pack_flags(self.has_mapping_limit, self.has_new_process, self.has_unrequested_moves)),
+            Packed(self.hosts), Packed(self.endpoints), Packed(self.ports), Packed(self.initial_rank_counts),
+            Packed(self.former_hosts), Packed(self.idle_hosts), OmittedIfDefault(self.superseded_job_ids),
+            mark_added_in<3>(OmittedIfDefault(self.witness_ids)),
+            mark_added_in<3>(OmittedIfDefault(self.overlay_count)), OmittedIfDefault(self.policy),
+            mark_added_in<4>(OmittedIfDefault(self.outputs))));
   }
 };
 

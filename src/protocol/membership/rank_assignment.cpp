@@ -193,6 +193,34 @@ std::optional<Membership> restore_ranks(const Membership& current, const Respons
   return build_placement(current, rank_hosts, idle_hosts, {});
 }
 
+std::optional<Membership> spread_ranks(const Membership& current, const ResponseList& idle_hosts) {
+  if (current.initial_rank_counts.empty()) return std::nullopt;
+  std::vector<int> rank_hosts = current.list_rank_hosts();
+  std::vector<int> host_ids;
+  for (const Peer& peer : current.hosts) host_ids.push_back(peer.host_id);
+  for (const HostResponse* host : idle_hosts) host_ids.push_back(host->peer.host_id);
+  // With fewer ranks than hosts, whole blocks could leave a current host without a rank.
+  if (host_ids.size() <= rank_hosts.size()) {
+    if (const auto restored = restore_ranks(current, idle_hosts)) rank_hosts = restored->list_rank_hosts();
+  }
+  std::map<int, int> rank_counts;
+  for (const int host_id : rank_hosts) ++rank_counts[host_id];
+  for (const int host_id : host_ids) {
+    if (rank_counts.contains(host_id)) continue;
+    auto& [donor_id, donor_count] =
+        *std::ranges::max_element(rank_counts, {}, [](const auto& entry) { return entry.second; });
+    if (donor_count == 1) break;
+    int& rank_count = rank_counts[host_id];
+    for (auto rank_host = rank_hosts.rbegin(); donor_count > rank_count + 1; ++rank_host) {
+      if (*rank_host != donor_id) continue;
+      *rank_host = host_id;
+      --donor_count;
+      ++rank_count;
+    }
+  }
+  return build_placement(current, rank_hosts, idle_hosts, {});
+}
+
 std::map<int, double> compute_rank_loads(const Membership& membership) {
   if (membership.initial_rank_counts.empty()) return {};
   HostLoads loads(membership.initial_rank_counts, plan::Topology{membership.endpoints}.get_rank_count());

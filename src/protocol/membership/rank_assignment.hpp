@@ -36,6 +36,9 @@ std::optional<Membership> reassign_ranks(const Membership& current, const LostHo
 // host, or to an idle host that has no block, or in chunks to the others.
 std::optional<Membership> restore_ranks(const Membership& current, const ResponseList& idle_hosts);
 
+// The same, but every current host keeps ranks, and each of `idle_hosts` gets some while a host has more than one.
+std::optional<Membership> spread_ranks(const Membership& current, const ResponseList& idle_hosts);
+
 // By host identifier: the host's ranks relative to its initial share. Empty if ranks cannot move.
 std::map<int, double> compute_rank_loads(const Membership& membership);
 

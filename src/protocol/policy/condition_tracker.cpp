@@ -50,6 +50,14 @@ void ConditionTracker::set_input_unreadable(Nanoseconds now, bool is_unreadable)
   if (std::exchange(condition_.has_unreadable_input, is_unreadable) != is_unreadable) deadline_ = now;
 }
 
+void ConditionTracker::record_relocation(Nanoseconds now, Relocation relocation, const Formation& job) {
+  if (relocation <= condition_.relocation) return;
+  condition_.relocation = relocation;
+  if (job.get_membership())
+    requester_.observe_membership(now, *job.get_membership(), job.get_self().host_id, relocation);
+  deadline_ = now;
+}
+
 void ConditionTracker::record_message(const FormationMessage& message, const Formation& job) {
   if (condition_.is_draining && job.get_membership() && message.get_version() == job.get_version() &&
       !job.get_membership()->list_ranks(message.sender_host_id).empty()) {
@@ -126,7 +134,7 @@ void ConditionTracker::observe_membership(const HostedCommunicator& job) {
   version_ = formation.get_version();
   is_epoch_current_ = epoch != nullptr && epoch->hosts == formation.get_membership()->hosts;
   prober_.reset();
-  requester_.observe_membership(now_, *formation.get_membership(), formation.get_self().host_id);
+  requester_.observe_membership(now_, *formation.get_membership(), formation.get_self().host_id, condition_.relocation);
   if (acknowledgement_time_ != kNever) acknowledgement_time_ = now_;  // A quorum has chosen the membership.
   if (std::exchange(epoch_id_, epoch_id) == epoch_id) return;
   if (!std::exchange(has_timed_out_, false)) peer_ids_.clear();

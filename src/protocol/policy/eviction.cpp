@@ -88,6 +88,12 @@ bool keeps_quorum(Membership next, const HostSurvey& survey) {
 
 }  // namespace
 
+Relocation HostSurvey::get_relocation() const {
+  Relocation relocation = Relocation::kUnknown;
+  for (const HostResponse* response : hosts) relocation = std::max(relocation, response->state.condition.relocation);
+  return relocation;
+}
+
 bool keeps_all_output(const Membership& current, const HostSurvey& survey) {
   std::set<std::uint64_t> draining_ids;
   std::set<std::uint64_t> remaining_ids;
@@ -145,7 +151,7 @@ std::optional<Membership> move_ranks(const Membership& current, const PolicyStat
 std::optional<Membership> vacate_hosts(const Membership& current, const PolicyState& state, const HostSurvey& survey,
                                        const std::set<int>& host_ids) {
   LostHosts lost_hosts{.for_spares = host_ids};
-  if (current.settings.takeover_after_ns != kNever) lost_hosts.for_survivors = host_ids;
+  if (current.settings.get_takeover_delay(survey.get_relocation()) != kNever) lost_hosts.for_survivors = host_ids;
   std::optional<Membership> next = move_ranks(current, state, survey, std::move(lost_hosts));
   const auto is_vacated = [&](int host_id) { return host_ids.contains(host_id); };
   if (!next || std::ranges::any_of(next->list_rank_hosts(), is_vacated) ||

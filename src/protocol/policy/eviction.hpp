@@ -13,6 +13,9 @@ struct HostSurvey {
   ResponseList spares;               // The hosts without ranks that have responded recently, voters or not.
   Nanoseconds quorum_time = kNever;  // Since when a quorum that may move ranks has responded. kNever without one.
   bool is_terminated = false;        // No further epoch can form.
+
+  // The greatest of `hosts`.
+  [[nodiscard]] Relocation get_relocation() const;
 };
 
 // Returns false if the draining hosts have the last responding copy of a finished loop's output.

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/field_codec.hpp"
+#include "base/relocation.hpp"
 #include "protocol/policy/policy_state.hpp"
 
 namespace rankscan::protocol {
@@ -29,18 +30,20 @@ struct SlowHostReport {
   static auto get_fields(auto& self) { return std::tie(self.host_id, self.reason, self.slowdown_percent); }
 };
 
-// Asks the coordinator for a move that only saves time. The coordinator decides whether it does.
+// Asks the coordinator for a move without a failure. Unless it is required, the coordinator decides whether it saves
+// time.
 struct MoveRequest {
   std::vector<SlowHostReport> slow_hosts;  // To evict.
   std::vector<int> idle_host_ids;          // To give ranks to.
   Nanoseconds remaining_ns = 0;            // At the current rate.
   std::uint64_t completed_step_count = 0;
   std::uint64_t remaining_step_count = 0;
+  bool is_required = false;  // See LoopSignal::kNeedsIdleHosts.
 
   bool operator==(const MoveRequest&) const = default;
   static auto get_fields(auto& self) {
     return std::tie(self.slow_hosts, self.idle_host_ids, self.remaining_ns, self.completed_step_count,
-                    self.remaining_step_count);
+                    self.remaining_step_count, self.is_required);
   }
 };
 
@@ -62,6 +65,7 @@ struct HostCondition {
   std::optional<std::vector<UnreachablePeer>> unreachable_peers;  // Absent until a directed probe is complete.
   bool has_failed_disk = false;
   bool has_unreadable_input = false;  // The host cannot serve the shards of its HostCapacity now.
+  Relocation relocation = Relocation::kUnknown;
   SpeedReport speed;
 
   [[nodiscard]] bool is_terminating() const { return is_draining || is_stop_requested; }
@@ -70,7 +74,7 @@ struct HostCondition {
   static auto get_fields(auto& self) {
     return std::tie(self.is_draining, self.is_stop_requested, self.crash_count, self.is_epoch_running,
                     self.has_timed_out, self.unreachable_peers, self.has_failed_disk, self.has_unreadable_input,
-                    self.speed);
+                    self.relocation, self.speed);
   }
 };
 

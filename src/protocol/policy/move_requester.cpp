@@ -35,13 +35,15 @@ std::vector<int> list_host_ids(const MoveRequest& request) {
 
 }  // namespace
 
-void MoveRequester::observe_membership(Nanoseconds now, const Membership& membership, int own_host_id) {
+void MoveRequester::observe_membership(Nanoseconds now, const Membership& membership, int own_host_id,
+                                       Relocation relocation) {
   const std::map<int, Candidate> earlier_hosts = std::exchange(idle_hosts_, {});
   if (placement_version_ != membership.get_placement_version()) *this = {};
   placement_version_ = membership.get_placement_version();
   host_count_ = static_cast<int>(membership.hosts.size());
-  is_eviction_enabled_ = is_eviction_enabled(membership);
-  if (membership.find_host(own_host_id) != 0 || host_count_ >= std::ssize(membership.initial_rank_counts)) return;
+  is_eviction_enabled_ = is_eviction_enabled(membership, relocation);
+  has_displaced_block_ = host_count_ < std::ssize(membership.initial_rank_counts) || membership.has_displaced_ranks();
+  if (membership.find_host(own_host_id) != 0 || membership.initial_rank_counts.empty()) return;
   for (const auto& [peer, is_voter] : membership.idle_hosts) {
     const HostRecord record = membership.policy.get_record(peer.host_id);
     const auto earlier = earlier_hosts.find(peer.host_id);
@@ -74,6 +76,11 @@ void MoveRequester::observe_performance(Nanoseconds now, const JobPerformance& p
       now < add_duration(final_wait_time_, std::max(step_duration_ns_, kMinFinalDiskWaitNs))) {
     report_.move_request.reset();
     return;
+  }
+  // A move that saved no time can end a wait.
+  if (std::exchange(needs_machines_, needs_machines) != needs_machines) {
+    report_.move_request.reset();
+    refused_host_ids_.clear();
   }
   if (report_.move_request) {
     if (now - request_time_ < kRequestTimeoutNs) return;
@@ -131,11 +138,10 @@ std::vector<int> MoveRequester::list_eligible_hosts(Nanoseconds now) const {
   return host_ids;
 }
 
-// The loop would never finish, so any move to an idle host gains more time than it costs.
 std::optional<MoveRequest> MoveRequester::request_machines(Nanoseconds now) const {
   MoveRequest request;
   request.idle_host_ids = list_eligible_hosts(now);
-  request.remaining_ns = static_cast<Nanoseconds>(kMaxRemainingNs);
+  request.is_required = true;
   return request.idle_host_ids.empty() ? std::nullopt : std::optional(request);
 }
 
@@ -148,7 +154,8 @@ std::optional<MoveRequest> MoveRequester::make_request(Nanoseconds now, const Jo
                       .completed_step_count = progress.completed_step_count,
                       .remaining_step_count = progress.step_count - progress.completed_step_count};
   // The first steps of an epoch are slower than the rest.
-  if (now - first_sample_.value().time >= kRateIntervalNs) request.idle_host_ids = list_eligible_hosts(now);
+  if (has_displaced_block_ && now - first_sample_.value().time >= kRateIntervalNs)
+    request.idle_host_ids = list_eligible_hosts(now);
   if (request.slow_hosts.empty() && request.idle_host_ids.empty()) return std::nullopt;
   if (request.remaining_ns <= estimate_move_cost(host_count_)) return std::nullopt;
   return request;

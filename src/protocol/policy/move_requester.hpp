@@ -1,4 +1,5 @@
-// Decides when a host asks the coordinator for a move that would only save time. A state machine without I/O or clocks.
+// Decides when a host asks the coordinator for a move that saves time or ends a wait. A state machine without I/O or
+// clocks.
 //
 // A running job has no coordinator, and a request causes an election. So a request is brief, and one that has moved no
 // rank is repeated with a growing delay.
@@ -23,8 +24,8 @@ struct JobPerformance {
 
 class MoveRequester {
  public:
-  // Call it whenever the membership changes, and for a new epoch.
-  void observe_membership(Nanoseconds now, const Membership& membership, int own_host_id);
+  // Call it whenever the membership or `relocation` changes, and for a new epoch.
+  void observe_membership(Nanoseconds now, const Membership& membership, int own_host_id, Relocation relocation = {});
   // Call it at least once a second while the epoch runs, unless the ranks have been directed to leave it. The request
   // then remains until the next placement. The flags are LoopSignal::kRecoverable and kNeedsIdleHosts.
   void observe_performance(Nanoseconds now, const JobPerformance& performance, bool is_recoverable,
@@ -52,12 +53,13 @@ class MoveRequester {
   MembershipVersion placement_version_;
   int host_count_ = 0;
   bool is_eviction_enabled_ = false;
-  std::map<int, Candidate>
-      idle_hosts_;  // By identifier. Only the first host has them, and only if ranks are displaced.
+  bool has_displaced_block_ = false;
+  std::map<int, Candidate> idle_hosts_;         // By identifier. Only the first host has them.
   std::optional<ProgressSample> first_sample_;  // Of the current loop in this epoch.
   std::deque<ProgressSample> recent_samples_;
   Nanoseconds step_duration_ns_ = 0;      // Of all steps of the latest loop in this epoch.
   Nanoseconds final_wait_time_ = kNever;  // Since when a disk is slow although no step remains.
+  bool needs_machines_ = false;
   SpeedReport report_;
   Nanoseconds busy_report_time_ = 0;
   Nanoseconds request_time_ = 0;

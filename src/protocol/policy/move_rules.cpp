@@ -67,8 +67,8 @@ bool exceeds_eviction_limit(const Membership& current, const PolicyState& state,
 
 }  // namespace
 
-bool is_eviction_enabled(const Membership& membership) {
-  return membership.settings.should_evict_slow_hosts && membership.settings.takeover_after_ns != kNever &&
+bool is_eviction_enabled(const Membership& membership, Relocation relocation) {
+  return membership.settings.should_evict_slow_hosts && membership.settings.get_takeover_delay(relocation) != kNever &&
          !membership.initial_rank_counts.empty();
 }
 
@@ -147,7 +147,7 @@ std::optional<Membership> evict_failed_disks(const Membership& current, const Po
   for (const HostResponse* response : survey.hosts) {
     if (response->state.condition.has_failed_disk) host_ids.insert(response->peer.host_id);
   }
-  if (host_ids.empty() || !is_eviction_enabled(current)) return std::nullopt;
+  if (host_ids.empty() || !is_eviction_enabled(current, survey.get_relocation())) return std::nullopt;
   if (auto next = evict_hosts(current, state, survey, host_ids, EvictionReason::kFailedDisk)) return next;
   // The policy evicts beside a draining host only in a stop, for which that host stays. So it can take ranks.
   std::vector<HostResponse> responses;
@@ -163,17 +163,21 @@ std::optional<Membership> evict_failed_disks(const Membership& current, const Po
 std::optional<Membership> rebalance_ranks(const Membership& current, const PolicyState& state,
                                           const HostSurvey& survey) {
   const MoveRequest* request = nullptr;
+  bool has_slow_host = false;
   for (const HostResponse* response : survey.hosts) {
     const SpeedReport& speed = response->state.condition.speed;
-    if (speed.suspected_slowness) return std::nullopt;
+    has_slow_host |= speed.suspected_slowness.has_value();
     if (speed.move_request && !speed.move_request->idle_host_ids.empty()) request = &*speed.move_request;
   }
-  if (request == nullptr || !survey.silent_hosts.empty()) return std::nullopt;
+  if (request == nullptr || !survey.silent_hosts.empty() || (has_slow_host && !request->is_required))
+    return std::nullopt;
   ResponseList idle_hosts = list_usable_spares(state, survey);
   std::erase_if(idle_hosts, [&](const HostResponse* host) {
     return std::ranges::count(request->idle_host_ids, host->peer.host_id) == 0;
   });
-  std::optional<Membership> next = idle_hosts.empty() ? std::nullopt : restore_ranks(current, idle_hosts);
+  if (idle_hosts.empty()) return std::nullopt;
+  std::optional<Membership> next =
+      request->is_required ? spread_ranks(current, idle_hosts) : restore_ranks(current, idle_hosts);
   if (!next) return std::nullopt;
   next->policy = state;
   int cost_factor = 1;
@@ -185,7 +189,7 @@ std::optional<Membership> rebalance_ranks(const Membership& current, const Polic
   const double time_factor = estimate_load_factor(current, *next) *
                              (next->hosts.size() > current.hosts.size() ? kFewerEndpointsTimeFactor : 1);
   const Nanoseconds cost_ns = cost_factor * estimate_move_cost(static_cast<int>(current.hosts.size()));
-  if (!is_move_profitable(request->remaining_ns, time_factor, cost_ns)) return std::nullopt;
+  if (!request->is_required && !is_move_profitable(request->remaining_ns, time_factor, cost_ns)) return std::nullopt;
   return next;
 }
 

@@ -6,7 +6,7 @@
 namespace rankscan::protocol {
 
 // Whether slow hosts, and hosts with a failed disk, may lose their ranks.
-bool is_eviction_enabled(const Membership& membership);
+bool is_eviction_enabled(const Membership& membership, Relocation relocation);
 
 // For ending the epoch, starting the moved ranks and beginning the next epoch.
 Nanoseconds estimate_move_cost(int host_count);
@@ -30,8 +30,8 @@ std::optional<Membership> evict_slow_hosts(const Membership& current, const Poli
 std::optional<Membership> evict_failed_disks(const Membership& current, const PolicyState& state,
                                              const HostSurvey& survey);
 
-// The placement in which the idle hosts of the survey's requests have ranks. Returns nullopt if that saves no time, or
-// if a host with ranks is silent or slow.
+// The placement in which the idle hosts of the survey's requests have ranks. Returns nullopt if a host with ranks is
+// silent. Unless the move is required, it does so too if a host is slow, or if the move saves no time.
 std::optional<Membership> rebalance_ranks(const Membership& current, const PolicyState& state,
                                           const HostSurvey& survey);
 

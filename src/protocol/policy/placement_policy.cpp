@@ -43,6 +43,13 @@ bool would_drain_prevent_eviction(const Membership& current, const PolicyState& 
   return !evict_hosts(current, state, survey, leaving_ids, EvictionReason::kDrain);
 }
 
+// Without --takeover-after, only a --start-timeout asks for a move, and that option sets needs_node_majority.
+bool is_move_unrequested(const Membership& current, const HostSurvey& survey) {
+  const JobSettings& settings = current.settings;
+  return current.has_missing_hosts() ? settings.has_default_takeover && !settings.needs_node_majority
+                                     : settings.moves_ranks_by_default(survey.get_relocation());
+}
+
 // Maps the time from which a silent host may lose its ranks to its identifier.
 using ExpiryTimes = std::multimap<Nanoseconds, int>;
 
@@ -80,13 +87,14 @@ PolicyDecision PlacementPolicy::make_decision(Nanoseconds now, const HostSurvey&
     }
   } else if (has_quorum && !survey.is_terminated && !decision.placement && is_any_host_waiting(survey)) {
     if (!survey.silent_hosts.empty()) {
-      decision.placement = build_takeover(survey, membership_.settings.takeover_after_ns);
+      decision.placement = build_takeover(survey, membership_.settings.get_takeover_delay(survey.get_relocation()));
     } else if (!is_epoch_deferred) {
       probe_time_ = probe_time;
       is_epoch_deferred = decide_quarantine(survey, decision) || decide_links(survey, decision);
     }
   }
   RANKSCAN_ASSERT(!decision.placement || (has_quorum && !survey.is_terminated));
+  if (decision.placement) decision.placement->has_unrequested_moves |= is_move_unrequested(membership_, survey);
   if (!is_epoch_deferred && !decision.placement && survey.silent_hosts.empty()) {
     decision.epoch_state = state_;
   }
@@ -210,7 +218,7 @@ bool PlacementPolicy::decide_stop(const HostSurvey& survey, PolicyDecision& deci
     decision.directive.is_recovery_abandoned = !is_running;
     return true;
   }
-  const Nanoseconds takeover_after_ns = membership_.settings.takeover_after_ns;
+  const Nanoseconds takeover_after_ns = membership_.settings.get_takeover_delay(survey.get_relocation());
   decision.placement =
       build_takeover(survey, takeover_after_ns == kNever ? kNever : std::min(takeover_after_ns, kSpareDelayNs));
   return false;

@@ -45,6 +45,7 @@ class HostTermination {
   // `core` and `platform` outlive this object. The platform has started no rank yet.
   HostTermination(TerminationOptions options, AgentCore& core, SupervisorPlatform& platform);
 
+  void set_restart_policy(const RestartPolicy& policy) { options_.restart_policy = policy; }
   // The core already knows that the process has ended.
   void on_rank_exit(Nanoseconds now, const RankExit& rank_exit, ConnectionState connection);
   // `ranks` ascend, and are all that the host must now run.

@@ -33,8 +33,9 @@ void ClusterTest::define_loop(int host_count, const std::string& options, const 
   if (!ending.empty()) arguments_.push_back(ending);
 }
 
-void ClusterTest::define_program(int host_count, const std::string& options, const std::string& program) {
-  define_loop(host_count, options);
+void ClusterTest::define_program(int host_count, const std::string& options, const std::string& program,
+                                 const std::string& argument) {
+  define_loop(host_count, options, argument);
   arguments_.at(1) = get_program_path(program);
 }
 

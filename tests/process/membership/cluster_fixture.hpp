@@ -23,7 +23,8 @@ class ClusterTest : public testing::Test {
 
   // Each defines the job, with two ranks for each of `host_count` hosts. Later machines are spares.
   void define_loop(int host_count, const std::string& options = "", const std::string& ending = "");
-  void define_program(int host_count, const std::string& options, const std::string& program);
+  void define_program(int host_count, const std::string& options, const std::string& program,
+                      const std::string& argument = "");
   // The replay is too long to finish.
   void define_replay(int host_count, const std::string& options = "");
   // The first `count` machines are the rendezvous addresses.

@@ -47,7 +47,8 @@ bool has_connected_majority(SimulatedJob& job, const SimulatedHost& host) {
     std::erase_if(remainder.hosts, std::not_fn(is_connected));
     return has_node_majority_if_needed(remainder) && membership.find_host(host.get_peer().host_id) &&
            membership.can_choose_successor(is_connected) && std::ranges::any_of(membership.hosts, is_connected) &&
-           (membership.settings.takeover_after_ns != kNever || std::ranges::all_of(membership.hosts, is_connected));
+           (membership.settings.get_takeover_delay(job.get_program().relocation) != kNever ||
+            std::ranges::all_of(membership.hosts, is_connected));
   });
 }
 
@@ -199,6 +200,13 @@ void keep_committing_output(SimulatedJob& job, const bool& is_varied, bool has_e
   }
 }
 
+// While `is_varied` holds, the stages begin and end their waits at random times.
+void keep_requesting_idle_hosts(SimulatedJob& job, const bool& is_varied) {
+  job.set_needs_idle_hosts(is_varied && job.draw_below(4) != 0);
+  job.schedule_event(1 + job.draw_below(3 * kSecondNs),
+                     [&job, &is_varied] { keep_requesting_idle_hosts(job, is_varied); });
+}
+
 void run_phases(SimulatedJob& job, MachineSupervisor& supervisor, FaultInjector& injector, ScenarioCounts& counts,
                 bool& is_output_varied) {
   for (std::uint64_t fault = 0; fault < counts.fault_count; ++fault) {
@@ -217,11 +225,13 @@ void run_phases(SimulatedJob& job, MachineSupervisor& supervisor, FaultInjector&
 
 }  // namespace
 
-ScenarioCounts run_fault_scenario(std::uint64_t seed, int host_count, bool is_traced) {
+ScenarioCounts run_fault_scenario(std::uint64_t seed, int host_count, bool is_traced, bool has_stages) {
   std::mt19937_64 random(seed);
   JobSettings settings =
       make_replay_settings(host_count > 0 ? host_count : draw_choice(random, {2, 3, 3, 4, 5, 6, 9, 20}));
   settings.takeover_after_ns = draw_choice(random, {Nanoseconds{0}, 2 * kSecondNs, 2 * kSecondNs, kNever});
+  if (has_stages) settings.takeover_after_ns = kNever;
+  settings.has_default_takeover = has_stages;
   const NetworkModel model{.loss_probability = draw_choice(random, {0.0, 0.0, 0.02, 0.15}),
                            .jitter_ns = draw_choice(random, {0, 2, 40}) * kMillisecondNs,
                            .seed = random(),
@@ -236,12 +246,13 @@ ScenarioCounts run_fault_scenario(std::uint64_t seed, int host_count, bool is_tr
   settings.needs_node_majority = start_timeout_ns != kNever && random() % 3 == 0;
   const Nanoseconds max_store_ns = draw_choice(random, {0, 0, 10, 200}) * kMillisecondNs;
   SimulatedJob job(settings, model, subgroup);
-  job.set_program({.is_step_loop = random() % 2 == 0,
+  job.set_program({.is_step_loop = random() % 2 == 0 || has_stages,
                    .recover_timeout_ns = draw_choice(random, {15, 60}) * kSecondNs,
                    .start_timeout_ns = start_timeout_ns,
                    .rendezvous_count =
                        std::min(settings.host_count, draw_choice(random, {1, start_timeout_ns == kNever ? 1 : 2, 3})),
-                   .has_sigterm_handler = seed % 4 != 0});
+                   .has_sigterm_handler = seed % 4 != 0,
+                   .relocation = has_stages ? Relocation::kAllowed : Relocation::kUnknown});
   MachineSupervisor supervisor(job);
   if (is_traced) job.enable_trace();
   job.trace_event(
@@ -268,6 +279,7 @@ ScenarioCounts run_fault_scenario(std::uint64_t seed, int host_count, bool is_tr
   ScenarioCounts counts{.fault_count = 1 + random() % 20};
   bool is_output_varied = true;
   if (seed % 5 == 0) keep_committing_output(job, is_output_varied);
+  if (has_stages) keep_requesting_idle_hosts(job, is_output_varied);
   try {
     run_phases(job, supervisor, injector, counts, is_output_varied);
   } catch (const StatelessRestart&) {

@@ -18,7 +18,9 @@ struct ScenarioCounts {
 
 // The seed draws the job, the network and the faults. Safety is checked throughout. A connected majority must continue
 // while faults last, and all hosts once they are repaired. check_job_ending follows. A `host_count` of 0 is drawn too.
-ScenarioCounts run_fault_scenario(std::uint64_t seed, int host_count = 0, bool is_traced = false);
+// With `has_stages`, the program has Relocation::kAllowed instead of --takeover-after, and asks for idle hosts.
+ScenarioCounts run_fault_scenario(std::uint64_t seed, int host_count = 0, bool is_traced = false,
+                                  bool has_stages = false);
 
 struct TakeoverCost {
   Nanoseconds start_ns = 0;     // From the launch to the first call.

@@ -136,7 +136,8 @@ class JobEnding {
     const bool has_first_hosts = std::ssize(membership_.hosts) == settings.host_count &&
                                  membership_.hosts.back().host_id < settings.host_count &&
                                  membership_.list_voters() == membership_.hosts;
-    return settings.takeover_after_ns != kNever && (!settings.needs_node_majority || has_first_hosts);
+    return settings.get_takeover_delay(job_.get_program().relocation) != kNever &&
+           (!settings.needs_node_majority || has_first_hosts);
   }
 
   // Otherwise a view change can exceed its own timeout.

@@ -9,12 +9,12 @@
 namespace rankscan::protocol {
 namespace {
 
-int run_seeds(std::uint64_t first_seed, std::uint64_t seed_count, int host_count, bool is_traced) {
+int run_seeds(std::uint64_t first_seed, std::uint64_t seed_count, int host_count, bool is_traced, bool has_stages) {
   ScenarioCounts total;
   int violation_count = 0;
   for (std::uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
     try {
-      const ScenarioCounts counts = run_fault_scenario(seed, host_count, is_traced);
+      const ScenarioCounts counts = run_fault_scenario(seed, host_count, is_traced, has_stages);
       total.fault_count += counts.fault_count;
       total.epoch_count += counts.epoch_count;
       total.takeover_count += counts.takeover_count;
@@ -42,17 +42,19 @@ int run_command(int argc, char** argv) {
   int host_count = 0;
   int path_setup_ms = 0;
   bool is_traced = false;
+  bool has_stages = false;
   std::vector<int> lost_host_ids;
   CLI::App app("Simulates the membership of a job under faults");
   app.add_option("--first-seed", first_seed);
   app.add_option("--seeds", seed_count);
   app.add_flag("--trace", is_traced, "Print every fault and message");
+  app.add_flag("--stages", has_stages, "Run a program of stages, which asks for idle hosts");
   auto* const hosts =
       app.add_option("--hosts", host_count, "Default: drawn from the seed")->check(CLI::Range(2, 16384));
   auto* const lose = app.add_option("--lose", lost_host_ids, "Measure the takeover from these hosts")->needs(hosts);
   app.add_option("--path-setup-ms", path_setup_ms, "Delay of the first datagram to a peer")->needs(lose);
   CLI11_PARSE(app, argc, argv);
-  if (lost_host_ids.empty()) return run_seeds(first_seed, seed_count, host_count, is_traced);
+  if (lost_host_ids.empty()) return run_seeds(first_seed, seed_count, host_count, is_traced, has_stages);
   const TakeoverCost cost = measure_takeover(host_count, lost_host_ids, path_setup_ms * kMillisecondNs);
   fmt::print("start-up {}, recovery {}; in the recovery no host sent more than {} datagrams or to more than {} peers\n",
              rankscan::format_duration(cost.start_ns), rankscan::format_duration(cost.recovery_ns),

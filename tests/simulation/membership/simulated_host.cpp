@@ -132,6 +132,7 @@ class SimulatedHost::Driver final : public EpochDriver {
   void publish_action(JobAction action) override { host_.published_action_ = action; }
   [[nodiscard]] bool is_action_polled() const override { return host_.job_.get_program().is_step_loop; }
   [[nodiscard]] bool has_loop_signal(LoopSignal signal) const override {
+    if (signal == LoopSignal::kNeedsIdleHosts) return host_.job_.needs_idle_hosts();
     return signal == LoopSignal::kDiskFailure ? host_.has_failed_disk_
                                               : signal == LoopSignal::kRecoverable && is_action_polled();
   }
@@ -223,7 +224,8 @@ AgentCoreOptions SimulatedHost::make_core_options() {
     formation.rendezvous_addresses.emplace_back(Address{.port = SimulatedJob::get_port(host_id)});
   }
   formation.start_timeout_ns += 10 * job.get_model().path_setup_ns;
-  return {std::move(formation), static_cast<int>(initial_ranks_.size()), job.get_program().recover_timeout_ns};
+  return {std::move(formation), static_cast<int>(initial_ranks_.size()), job.get_program().recover_timeout_ns,
+          job.get_program().start_timeout_ns == kNever ? kRelocatableStartTimeoutNs : kNever};
 }
 
 std::optional<bool> SimulatedHost::begin_store(const DurableState& state) {
@@ -337,7 +339,10 @@ void SimulatedHost::run_rank(int rank) {
     exit_rank(rank, state.has_made_last_call ? EXIT_SUCCESS : state.was_refused ? EXIT_FAILURE : kTerminatedStatus);
     return;
   }
-  if (phase == RankPhase::kStarting) core_.on_rank_connected(rank, get_settings());
+  if (phase == RankPhase::kStarting) {
+    core_.on_rank_connected(rank, get_settings());
+    core_.record_relocation(now, job_.get_program().relocation);
+  }
   core_.on_attach(now, rank, 1, 0, {});
 }
 

@@ -84,6 +84,19 @@ bool SimulatedJob::is_connected(const Membership& epoch) const {
          }) == epoch.hosts.end();
 }
 
+void SimulatedJob::set_needs_idle_hosts(bool needs_idle_hosts) {
+  if (!std::exchange(needs_idle_hosts_, needs_idle_hosts).has_value()) sample_signals();
+}
+
+void SimulatedJob::sample_signals() {
+  schedule_event(100 * kMillisecondNs, [this] { sample_signals(); });
+  for (const auto& [port, host] : hosts_) {
+    if (is_paused(port) || host->find_stepping_epoch() == nullptr) continue;
+    host->get_core().observe_performance(get_time(), {});
+    if (host->get_core().get_next_deadline() <= get_time()) wake_agent(port);
+  }
+}
+
 void SimulatedJob::complete_calls() {
   schedule_event(kStepNs, [this] { complete_calls(); });
   if (step_handler_) step_handler_();

@@ -7,6 +7,7 @@
 namespace rankscan::protocol {
 
 inline constexpr Nanoseconds kRecoverTimeoutNs = 300 * kSecondNs;
+inline constexpr Nanoseconds kRelocatableStartTimeoutNs = 5 * kSecondNs;
 
 // Those of a replay with 4 ranks on each host.
 inline JobSettings make_replay_settings(int host_count) {
@@ -23,6 +24,7 @@ struct ProgramModel {
   Nanoseconds start_timeout_ns = kNever;
   int rendezvous_count = 1;         // A host whose contact is port 1 also has the following ports as contacts.
   bool has_sigterm_handler = true;  // It exits at once. Without one, the supervisor first waits for a poll.
+  Relocation relocation = Relocation::kUnknown;  // Each rank reports it when it connects.
 };
 
 class SimulatedJob : public ControlNetwork {
@@ -53,10 +55,13 @@ class SimulatedJob : public ControlNetwork {
   void set_data_partition(std::function<bool(std::uint16_t source, std::uint16_t destination)> is_blocked) {
     is_data_blocked_ = std::move(is_blocked);
   }
+  // Sets LoopSignal::kNeedsIdleHosts on all hosts. From the first call on, the agents sample that signal.
+  void set_needs_idle_hosts(bool needs_idle_hosts);
   void enable_trace() { is_traced_ = true; }
 
   [[nodiscard]] const JobSettings& get_settings() const { return settings_; }
   [[nodiscard]] const ProgramModel& get_program() const { return program_; }
+  [[nodiscard]] bool needs_idle_hosts() const { return needs_idle_hosts_.value_or(false); }
   [[nodiscard]] bool is_data_blocked(std::uint16_t source, std::uint16_t destination) const {
     return is_blocked(source, destination) || (is_data_blocked_ && is_data_blocked_(source, destination));
   }
@@ -90,6 +95,7 @@ class SimulatedJob : public ControlNetwork {
 
  private:
   void complete_calls();
+  void sample_signals();
   [[nodiscard]] bool is_connected(const Membership& epoch) const;
 
   JobSettings settings_;
@@ -107,6 +113,7 @@ class SimulatedJob : public ControlNetwork {
   std::uint64_t step_count_ = 0;
   bool is_last_step_ = false;
   bool is_traced_ = false;
+  std::optional<bool> needs_idle_hosts_;
   std::map<std::uint16_t, TerminationReason> exits_;
   std::map<std::uint64_t, std::string> events_;
 };
