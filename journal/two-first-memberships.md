@@ -1,4 +1,4 @@
-# Open: two first memberships leave a job without voters
+# Two first memberships leave a job without voters
 
 **Found by** a sweep of the membership simulator, as the only violation in seeds 3,000 to 5,399. It was not tried on real processes.
 
@@ -37,3 +37,18 @@ seeds with three hosts, 15% loss, a short start timeout and several rendezvous a
 An independent model tester ran about 9,000 further seeds with the same settings. Seeds 40133472, 40661515 and 40664317 end in
 [a blocked start](wait-for-a-job-that-started-without-a-host.md), so the test was not restored. In seed 40636019, a host that was evicted for a one-way link missed
 the outcome, and exited with 1 from a complete job.
+
+## The fix
+The hosts could always have started a new job, because a former incarnation counts towards a retirement. But they never met at the rendezvous: each new launcher joined
+the job without voters through a host that was still waiting in it. A host whose listed agent has lost its vote to another job now does not hand that first membership to a new launcher.
+
+| Option | Verdict |
+|---|---|
+| Refuse to join such a membership | Rejected. If its other hosts are a majority, they need this one as a learner |
+| No learner hands out a first membership | Rejected. Restarted voters may know only a learner's address |
+
+`MissingHosts.HostsThatJoinTwoFirstMembershipsInTurnNeedNoOperator` builds the final disks of the trace directly, so it needs no seed, and does not show how
+they arise. It fails without the fix.
+
+**Seed 40636019.** Of the three hosts that tell a former host the outcome, only one waited for its answer, and that was the one whose link was broken. The other sent three
+datagrams, and exited. All of them now wait for a host that was evicted for a link (`Takeover.AnEvictedHostLearnsTheOutcomeOverAnotherLink`).

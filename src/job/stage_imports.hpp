@@ -3,7 +3,7 @@
 
 namespace rankscan::job {
 
-// True if the executable imports a function that runs tasks or opens a data set from the shared library. It only
+// True if the executable imports a function that runs a stage from the shared library. It only
 // predicts the program's calls: after a move that no option has allowed, the library refuses all others.
 [[nodiscard]] bool imports_stage_function();
 

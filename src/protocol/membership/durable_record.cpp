@@ -204,6 +204,12 @@ bool DurableRecord::is_obsolete_first_membership(const Membership& membership) c
          std::ranges::any_of(state_.former_incarnations, is_listed);
 }
 
+bool DurableRecord::has_forfeited_vote(const Membership& membership) const {
+  const Peer* const listed = membership.find_listed_peer(options_.self.host_id);
+  return listed != nullptr && membership.version.generation == 1 &&
+         std::ranges::count(state_.former_incarnations, listed->incarnation, &StoredIncarnation::incarnation) > 0;
+}
+
 bool DurableRecord::has_retired(std::uint64_t job_id, std::uint64_t generation) const {
   return std::ranges::any_of(state_.retirements, [&](const Retirement& entry) {
     return entry.job_id == job_id && entry.generation >= generation;

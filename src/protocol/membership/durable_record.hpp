@@ -61,6 +61,8 @@ class DurableRecord {
   [[nodiscard]] bool is_displaced(const Membership& membership) const;
   // Whether `membership` is a first one that lists an agent of this host which went on to run the stored job instead.
   [[nodiscard]] bool is_obsolete_first_membership(const Membership& membership) const;
+  // Whether it is a first one that lists an agent of this host whose vote has ended in another job.
+  [[nodiscard]] bool has_forfeited_vote(const Membership& membership) const;
   [[nodiscard]] bool has_retired(std::uint64_t job_id, std::uint64_t generation) const;
   // Null unless the host has joined this job last, and does not know that it has ended.
   [[nodiscard]] const Membership* find_membership(std::uint64_t job_id) const;

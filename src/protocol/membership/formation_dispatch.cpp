@@ -85,6 +85,8 @@ bool Formation::handle_unversioned_message(Nanoseconds now, const Peer& sender, 
 }
 
 void Formation::on_older_message(Nanoseconds now, const Peer& sender, const FormationMessage& message) {
+  // Hosts without votes would otherwise pass this job on to each other's new launchers forever.
+  if (!message.view && record_.has_forfeited_vote(*membership_)) return;
   if (holds_any<MembershipRequest>(message.body)) {
     outbox_.emplace_back(sender, *membership_);
   } else if (holds_any<Query>(message.body) ||

@@ -22,12 +22,15 @@ std::vector<Peer> list_informed_hosts(const Membership& membership, int host_id,
 
 // Several hosts inform a spare or a lost host, so that one broken link does not keep the outcome from it. Lost hosts
 // rarely return, so only one of the senders waits, and not until `linger_time`. None waits if no agent is known.
+// All wait for a host that was evicted for a link, because that may be the link from the one sender.
 void EndAnnouncer::add_receivers(Nanoseconds now, const FormationOptions& options, const Membership& membership,
                                  const std::vector<Peer>& neighbors, Nanoseconds linger_time) {
-  for (const Peer& peer : list_informed_hosts(membership, options.self.host_id, kMaxSenderCount)) {
-    receivers_[peer.incarnation] = {peer, now + 3 * options.get_poll_interval()};
-  }
   const Nanoseconds expiry_time = now + 4 * options.get_max_poll_interval();
+  for (const Peer& peer : list_informed_hosts(membership, options.self.host_id, kMaxSenderCount)) {
+    const HostRecord record = membership.policy.get_record(peer.host_id);
+    const bool has_broken_link = record.quarantine_count > 0 && record.quarantine_reason == EvictionReason::kBrokenLink;
+    receivers_[peer.incarnation] = {peer, has_broken_link ? expiry_time : now + 3 * options.get_poll_interval()};
+  }
   for (const auto& peers : {list_informed_hosts(membership, options.self.host_id), neighbors}) {
     for (const Peer& peer : peers) {
       if (peer.incarnation == 0) continue;

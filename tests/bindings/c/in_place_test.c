@@ -209,6 +209,14 @@ static void test_a_structure_of_another_size_is_refused(void) {
   check_failure(&loop, "loop->struct_size");
   loop.struct_size = sizeof(loop) + sizeof(uint64_t);
   check_failure(&loop, "loop->struct_size");
+
+  loop.struct_size = sizeof(loop);
+  Element carry[kElementCount] = {{0}};
+  rankscan_step_loop_summary summary = {.struct_size = sizeof(summary) - sizeof(uint64_t), .digest = 7};
+  CHECK(rankscan_run_step_loop(world, &loop, carry, kElementCount, &summary) == RANKSCAN_INVALID_ARGUMENT);
+  CHECK(strstr(rankscan_get_error_message(), "summary->struct_size") != NULL);
+  CHECK(summary.digest == 7);
+  CHECK(rankscan_recover(world) == RANKSCAN_OK);
 }
 
 static rankscan_operator* create_operator(uint32_t flags) {

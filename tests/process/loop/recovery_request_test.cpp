@@ -44,13 +44,13 @@ void run_with_request(Communicator& communicator, Thrower thrower, bool is_in_pl
 using LeaveAttempt = std::function<void(Request& uncommitted_call)>;
 
 // In the first attempt, rank 1 calls `leave_attempt` while it has an uncommitted call.
-Status run_deferred_calls(Communicator& communicator, const LeaveAttempt& leave_attempt) {
+Status run_deferred_calls(Communicator& communicator, const LeaveAttempt& leave_attempt, bool has_marks) {
   const std::uint64_t recovery_count = communicator.get_recovery_count();
   const auto sum = make_sum_operator<int>();
   const std::array input = {1};
   std::array<std::array<int, 1>, 2> prefixes{};
   return run_with_recovery(communicator, [&] {
-    restore_mark(communicator);  // Each attempt repeats all calls.
+    if (has_marks) restore_mark(communicator);  // Each attempt repeats all calls.
     Request first = communicator.start_exclusive_scan(input, prefixes[0], sum, Commit::kDeferred);
     first.wait_provisional().status.throw_if_failed();
     if (communicator.rank() == 1 && communicator.get_recovery_count() == recovery_count) return leave_attempt(first);
@@ -60,24 +60,51 @@ Status run_deferred_calls(Communicator& communicator, const LeaveAttempt& leave_
   });
 }
 
+constexpr const char* kDeferredLaunch = "-n 4 --virtual-nodes 2 --timeout 20s";
+
+struct DeferredCase {
+  LeaveAttempt leave_attempt;
+  StatusCode code;
+  const char* text;
+
+  void run_and_check(Communicator& communicator, bool has_marks) const {
+    const Status status = run_deferred_calls(communicator, leave_attempt, has_marks);
+    EXPECT_EQ(status.code(), code);
+    EXPECT_NE(status.message().find(text), std::string::npos) << status.message();
+  }
+};
+
+std::array<DeferredCase, 4> list_deferred_cases(Communicator& communicator) {
+  const auto commit_early = [&](Request& first) {
+    first.wait().throw_if_failed();
+    communicator.barrier().throw_if_failed();
+  };
+  return {{{[](Request&) { throw RecoveryRequest("the input is unreachable"); }, StatusCode::kOk, ""},
+           {[](Request&) { throw std::runtime_error("bad input"); }, StatusCode::kInvalidArgument, "bad input"},
+           {[](Request&) { throw Error(StatusCode::kOperatorFailed, "overflow"); }, StatusCode::kInvalidArgument,
+            "overflow"},
+           {commit_early, StatusCode::kMismatch, "a wait on a deferred call"}}};
+}
+
 TEST(RecoveryRequest, AnExceptionThatDestroysADeferredRequestIsNoMismatch) {
-  run_on_ranks("-n 4 --virtual-nodes 2 --timeout 20s", [](Communicator& communicator) {
-    const auto expect_failure = [&](const LeaveAttempt& leave_attempt, StatusCode code, const char* text) {
-      const Status status = run_deferred_calls(communicator, leave_attempt);
-      EXPECT_EQ(status.code(), code);
-      EXPECT_NE(status.message().find(text), std::string::npos) << status.message();
+  run_on_ranks(kDeferredLaunch, [](Communicator& communicator) {
+    for (const DeferredCase& test_case : list_deferred_cases(communicator)) {
+      test_case.run_and_check(communicator, true);
       communicator.recover().throw_if_failed();
-    };
-    expect_failure([](Request&) { throw RecoveryRequest("the input is unreachable"); }, StatusCode::kOk, "");
-    expect_failure([](Request&) { throw std::runtime_error("bad input"); }, StatusCode::kInvalidArgument, "bad input");
-    expect_failure([](Request&) { throw Error(StatusCode::kOperatorFailed, "overflow"); }, StatusCode::kInvalidArgument,
-                   "overflow");
-    const auto commit_early = [&](Request& first) {
-      first.wait().throw_if_failed();
-      communicator.barrier().throw_if_failed();
-    };
-    expect_failure(commit_early, StatusCode::kMismatch, "a wait on a deferred call");
+    }
   });
+}
+
+// The deferred call succeeds, so only a mark tells where the ranks continue after the RecoveryRequest.
+TEST(RecoveryRequest, WithoutMarksSuchAnExceptionIsReportedAndARequestIsRefused) {
+  for (std::size_t index = 0; index < 4; ++index) {
+    run_on_ranks(kDeferredLaunch, [&](Communicator& communicator) {
+      DeferredCase test_case = list_deferred_cases(communicator).at(index);
+      if (test_case.code == StatusCode::kOk)
+        test_case = {test_case.leave_attempt, StatusCode::kMismatch, "restore_mark()"};
+      test_case.run_and_check(communicator, false);
+    });
+  }
 }
 
 TEST(RecoveryRequest, AnyFunctionOfALoopCanCauseOneRecovery) {

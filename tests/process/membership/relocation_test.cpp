@@ -59,6 +59,13 @@ TEST_F(StageJob, StartsWithoutAMissingHost) {
   expect_exit_status({0, 1}, 0);
 }
 
+TEST_F(StageJob, AnExecutableThatImportsAStageStartsWithoutAMissingHost) {
+  define_program(3, "--recover-timeout 8s", "task_rank");
+  for (const int machine : {0, 1}) start_machine(machine);
+  expect_exit_status({0, 1}, 0);
+  EXPECT_EQ(count_matches_in_exited_logs("results=2"), 6U);
+}
+
 TEST_F(StageJob, TakeoverAfterNeverAlsoKeepsTheStartWaiting) {
   define_stage("declared", "--recover-timeout 3s --takeover-after never");
   for (const int machine : {0, 1}) start_machine(machine);

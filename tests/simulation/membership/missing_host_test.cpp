@@ -427,6 +427,26 @@ TEST(MissingHosts, ARestartedHostKeepsItsVotesInsteadOfJoiningAnotherFirstMember
   EXPECT_TRUE(job.run_until_step());
 }
 
+// The disks are those of hosts that have each joined another first membership, and have then returned to this one.
+TEST(MissingHosts, HostsThatJoinTwoFirstMembershipsInTurnNeedNoOperator) {
+  constexpr Nanoseconds kShortRecoverTimeoutNs = 15 * kSecondNs;
+  SimulatedJob job(make_replay_settings(3), {});
+  job.set_program({.recover_timeout_ns = kShortRecoverTimeoutNs, .start_timeout_ns = kSecondNs, .rendezvous_count = 2});
+  MachineSupervisor supervisor(job);
+  for (int host_id = 0; host_id < 3; ++host_id) supervisor.add_machine({host_id, SimulatedJob::get_port(host_id)});
+  ASSERT_TRUE(job.run_until_step());
+  ASSERT_EQ(job.get_latest_membership()->version.generation, 1U);
+  const HostCommand first_command = job.get_hosts().begin()->second->get_command();
+  for (const auto& [port, command] : supervisor.get_machines()) {
+    supervisor.power_off_machine(port, port == first_command.port ? kNever : (port - 1) * kShortRecoverTimeoutNs / 3);
+    DurableState& state = *command.disk;
+    state.former_incarnations = std::exchange(state.incarnations, {});
+    for (StoredIncarnation& entry : state.former_incarnations) entry.job_id = ~state.job_id;
+  }
+  job.start_host(first_command);
+  EXPECT_TRUE(job.run_until_step(4 * kShortRecoverTimeoutNs));
+}
+
 TEST(MissingHosts, AReplayStartsOnOneSideOnlyAlthoughANodeRankHasTwoMachines) {
   PartialJob job(3);
   partition_ports(job, {1, 2});

@@ -71,6 +71,9 @@ TEST(Takeover, AHostWithoutAVoteDoesNotJoinADeadJobThroughASpare) {
 // In this scenario, a host gets a stop request while the first membership is on its way to it.
 TEST(Takeover, AStopDuringTheFirstMembershipDoesNotFailTheJob) { EXPECT_NO_THROW(run_fault_scenario(2007983)); }
 
+// In this scenario, the job ends just after an eviction for a one-way link, which leads to the evicted host.
+TEST(Takeover, AnEvictedHostLearnsTheOutcomeOverAnotherLink) { EXPECT_NO_THROW(run_fault_scenario(40636019)); }
+
 // In this scenario, two machines have node rank 0, and each side of a partition has a majority of the node ranks.
 TEST(Takeover, ADuplicateNodeRankStartsNoSecondJob) { EXPECT_NO_THROW(run_fault_scenario(6934)); }
 
