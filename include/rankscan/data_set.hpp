@@ -34,8 +34,7 @@ struct DataSetOptions : TaskOptions {
   std::uint64_t partition_count = 0;  // 0 is the rank count.
   // The machines that store each cell, but at most those of the job. A shared file system has one copy.
   int copy_count = 2;
-  // False for a temporary set, such as a shuffle. It is not synchronised, a later job does not open it, and it replaces
-  // any other temporary set in its directory.
+  // False for a temporary set, such as a shuffle. It is not synchronised, and no later job opens it.
   bool is_durable = true;
   // The handle keeps the task function and the callbacks, so all that they refer to must outlive it, or its remove().
   // Cells that lose all their copies are then written again, before any later stage or loop continues.

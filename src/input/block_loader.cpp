@@ -94,7 +94,7 @@ std::size_t BlockPlan::find_block(std::uint64_t step) const noexcept {
 class BlockLoader::Pieces {
  public:
   Pieces(const BlockLoader& loader, std::uint64_t partition, std::size_t block, LoadBuffers& buffers)
-      : partition_(partition), steps_(loader.plan_.get_steps(block)), buffers_(buffers) {
+      : path_(loader.path_), partition_(partition), steps_(loader.plan_.get_steps(block)), buffers_(buffers) {
     buffers_.pieces.clear();
     buffers_.read_state.fault.clear();
     for (const std::uint32_t index : loader.plan_.get_chunks(block)) {
@@ -105,6 +105,9 @@ class BlockLoader::Pieces {
 
   // Returns true if no piece is missing afterwards.
   bool read_locally(const FragmentCatalog& catalog) {
+    buffers_.watchdog->begin_operation("read the data set in", path_);
+    const auto end_operation = [](storage::IoWatchdog* watchdog) { watchdog->end_operation(); };
+    const std::unique_ptr<storage::IoWatchdog, decltype(end_operation)> guard(buffers_.watchdog.get(), end_operation);
     bool is_complete = true;
     Slot* slot = nullptr;
     const FragmentCatalog::PieceVisitor visit = [&](const ChunkRange& /*range*/, std::span<const Piece> pieces) {
@@ -170,6 +173,7 @@ class BlockLoader::Pieces {
     buffers_.pieces.insert(buffers_.pieces.end(), piece.begin(), piece.end());
   }
 
+  const std::string& path_;
   std::uint64_t partition_;
   StepRange steps_;
   LoadBuffers& buffers_;
@@ -180,6 +184,8 @@ BlockLoader::BlockLoader(const DataSetState& set, std::uint64_t block_bytes)
     : record_(set.get_record()),
       files_(set.get_files()),
       remote_(set.get_remote()),
+      path_(files_->get_path()),
+      io_timeout_(set.get_options().io_timeout),
       is_recomputable_(set.get_options().is_recomputable),
       plan_(*record_, block_bytes) {}
 
@@ -195,7 +201,7 @@ std::optional<CellBlock> BlockLoader::load_locally(std::uint64_t partition, std:
 std::string BlockLoader::describe_missing_partition(std::uint64_t partition, const std::string& local_fault,
                                                     const PieceFetch* fetch, bool is_final) const {
   std::string text = fmt::format("no {}host has an intact copy of partition {} of the data set in {}",
-                                 is_final ? "" : "reachable ", partition, files_->get_path());
+                                 is_final ? "" : "reachable ", partition, path_);
   if (!local_fault.empty()) text += "; " + local_fault;
   return fetch != nullptr ? text + fetch->describe_errors() : text;
 }
@@ -203,7 +209,7 @@ std::string BlockLoader::describe_missing_partition(std::uint64_t partition, con
 std::optional<CellBlock> BlockLoader::load_from_any_host(std::uint64_t partition, std::size_t block,
                                                          const std::atomic<bool>& is_needed,
                                                          const std::stop_token& stop_token) const {
-  LoadBuffers buffers;
+  LoadBuffers buffers = create_buffers();
   Pieces pieces(*this, partition, block, buffers);
   std::optional<PieceFetch> fetch;
   BlockedTransfer blocked(remote_->get_client());

@@ -44,8 +44,9 @@ class BlockPlan {
 
 // Buffers that one thread reuses.
 struct LoadBuffers {
-  PieceReadState read_state;
-  std::vector<std::byte> pieces;
+  std::shared_ptr<storage::IoWatchdog> watchdog;
+  PieceReadState read_state{};
+  std::vector<std::byte> pieces{};
 };
 
 // Thread-safe. It does not keep the set open.
@@ -54,6 +55,7 @@ class BlockLoader {
   BlockLoader(const DataSetState& set, std::uint64_t block_bytes);
 
   [[nodiscard]] const BlockPlan& get_plan() const noexcept { return plan_; }
+  [[nodiscard]] LoadBuffers create_buffers() const { return {remote_->get_client().create_read_watchdog(io_timeout_)}; }
   // Returns nullopt unless this host has all pieces.
   [[nodiscard]] std::optional<CellBlock> load_locally(std::uint64_t partition, std::size_t block,
                                                       LoadBuffers& buffers) const;
@@ -72,6 +74,8 @@ class BlockLoader {
   std::shared_ptr<const SetRecord> record_;
   std::shared_ptr<SetFiles> files_;
   std::shared_ptr<RemoteCopies> remote_;
+  std::string path_;
+  std::chrono::nanoseconds io_timeout_;
   bool is_recomputable_;
   BlockPlan plan_;
 };

@@ -33,7 +33,8 @@ CellReader::CellReader(std::shared_ptr<const DataSetState> set, const DataSetRea
       user_stop_token_(options.stop_token),
       partition_count_(std::clamp<std::uint64_t>(options.partition_count, 1, kMaxDataSetPartitionCount)),
       max_cached_bytes_(std::max(kMinCachedBytes, 8 * partition_count_ * choose_block_bytes(partition_count_))),
-      loader_(std::make_shared<const BlockLoader>(*set_, choose_block_bytes(partition_count_))) {}
+      loader_(std::make_shared<const BlockLoader>(*set_, choose_block_bytes(partition_count_))),
+ buffers_(loader_->create_buffers()) {}
 
 CellReader::~CellReader() { stop_source_.request_stop(); }
 
@@ -75,6 +76,7 @@ const CellBlock* CellReader::load_block(std::uint64_t partition, std::size_t blo
       timeout == kNoTimeout ? std::chrono::steady_clock::time_point::max() : std::chrono::steady_clock::now() + timeout;
   evict_blocks(make_key(partition, block));
   Slot& slot = add_slot(make_key(partition, block));
+  slot.failure.throw_if_failed();
   if (!slot.result.valid()) slot.block = loader_->load_locally(partition, block, buffers_);
   while (!slot.block) {
     if (!slot.result.valid()) start_load(slot, partition, block, true);
@@ -116,7 +118,12 @@ bool CellReader::wait_for_load(Slot& slot, std::chrono::steady_clock::time_point
     if (user_stop_token_.stop_requested()) throw Error(StatusCode::kInterrupted, "a read of a data set was stopped");
     if (std::chrono::steady_clock::now() >= deadline) return false;
   }
-  slot.block = slot.result.get();
+  try {
+    slot.block = slot.result.get();
+  } catch (const Error& error) {
+    slot.failure = error.status();
+    throw;
+  }
   return true;
 }
 

@@ -28,6 +28,7 @@ class CellReader {
     std::optional<CellBlock> block;
     std::future<std::optional<CellBlock>> result;
     std::shared_ptr<std::atomic<bool>> is_needed;
+    Status failure;  // A loop discards the errors of its predictions, and must not wait anew each time.
   };
 
   // The slot's key in slots_.

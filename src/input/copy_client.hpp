@@ -1,4 +1,4 @@
-// One process's connections to the servers of other hosts, and the transfers that wait for such a host.
+// One process's connections to the servers of other hosts, and its transfers that wait for a host or a disk.
 #pragma once
 
 #include <deque>
@@ -9,6 +9,7 @@
 
 #include "input/copy_protocol.hpp"
 #include "input/host_layout.hpp"
+#include "storage/io/io_watchdog.hpp"
 #include "transport/secure_stream.hpp"
 
 namespace rankscan::input {
@@ -24,6 +25,10 @@ class CopyClient {
 
   // The description of any BlockedTransfer, or an empty string.
   [[nodiscard]] std::string describe_blocked_transfer() const;
+  // For one thread's reads of this host's files.
+  [[nodiscard]] std::shared_ptr<storage::IoWatchdog> create_read_watchdog(std::chrono::nanoseconds io_timeout);
+  // Call it periodically. Returns the message of a read that has exceeded its timeout, or an empty string.
+  [[nodiscard]] std::string find_timed_out_read() const;
 
  private:
   friend class BlockedTransfer;
@@ -41,6 +46,7 @@ class CopyClient {
   std::deque<IdleStream> idle_streams_;  // The oldest first.
   std::map<protocol::Key, Nanoseconds> failure_times_;
   std::map<const void*, std::string> blocked_transfers_;
+  std::vector<std::weak_ptr<storage::IoWatchdog>> read_watchdogs_;
 };
 
 // A transfer for which no host answers. The ranks' next round reports it, unless its description is empty.

@@ -1,6 +1,7 @@
 #include "input/host_layout.hpp"
 
 #include <algorithm>
+#include <numeric>
 
 #include "base/copy_placement.hpp"
 #include "base/partition_map.hpp"
@@ -30,6 +31,17 @@ std::vector<int> list_hosts(std::span<const HostCopies> copies, PartitionSet Hos
     if ((copies[host].*member).contains(range)) hosts.push_back(static_cast<int>(host));
   }
   return hosts;
+}
+
+// The partitions of `home`, from `local_index` on, that one host would take over.
+int count_equal_backups(int host_count, int home, int local_count, int local_index) {
+  const int backup = get_backup_host(host_count, home, local_count, local_index);
+  int low = local_index + 1;
+  for (int high = local_count; low < high;) {
+    const int middle = std::midpoint(low, high);
+    get_backup_host(host_count, home, local_count, middle) == backup ? low = middle + 1 : high = middle;
+  }
+  return low - local_index;
 }
 
 std::vector<std::uint64_t> list_boundaries(std::span<const HostCopies> copies) {
@@ -67,19 +79,18 @@ std::vector<PartitionSet> plan_copies(const HostLayout& layout, std::span<const 
     int local_index = 0;
     for (PartitionRange range : running[home].get_ranges()) {
       while (!range.is_empty()) {
-        const PartitionRange part = range.intersect({0, *std::ranges::upper_bound(boundaries, range.begin)});
-        const std::vector<int> complete_hosts = list_hosts(copies, &HostCopies::complete, part);
-        const std::vector<int> holding_hosts = list_hosts(copies, &HostCopies::held, part);
-        const bool is_home_first = needs_running_host || copies[home].complete.contains(part);
-        for (; range.begin < part.end; ++range.begin) {
-          chosen.clear();
-          if (is_home_first) choose_hosts({&home, 1});
-          choose_hosts(complete_hosts);
-          if (!needs_running_host) choose_hosts({&home, 1});
-          choose_hosts(holding_hosts);
-          choose_hosts(list_copy_hosts(host_count, home, local_count, local_index++, candidate_count));
-          for (const int host : chosen) plan[host].insert({range.begin, range.begin + 1});
-        }
+        const std::uint64_t backup_end = range.begin + count_equal_backups(host_count, home, local_count, local_index);
+        const PartitionRange part =
+            range.intersect({0, std::min(backup_end, *std::ranges::upper_bound(boundaries, range.begin))});
+        chosen.clear();
+        if (needs_running_host || copies[home].complete.contains(part)) choose_hosts({&home, 1});
+        choose_hosts(list_hosts(copies, &HostCopies::complete, part));
+        choose_hosts({&home, 1});
+        if (chosen.size() < copy_count) choose_hosts(list_hosts(copies, &HostCopies::held, part));
+        choose_hosts(list_copy_hosts(host_count, home, local_count, local_index, candidate_count));
+        for (const int host : chosen) plan[host].insert(part);
+        range.begin = part.end;
+        local_index += static_cast<int>(part.get_length());
       }
     }
   }

@@ -94,6 +94,12 @@ std::vector<std::shared_ptr<DataSetState>> HostNetwork::list_sets() {
   return sets;
 }
 
+std::vector<std::uint64_t> HostNetwork::list_keys() {
+  std::vector<std::uint64_t> keys;
+  for (const std::shared_ptr<DataSetState>& set : list_sets()) keys.push_back(set->get_options().key);
+  return keys;
+}
+
 ServerAddress HostNetwork::serve_set(const DataSetState& set, const HostLayout& layout) {
   if (layout.leaders.size() == 1) return {};
   if (!server_) server_.emplace(layout.own_host);

@@ -16,6 +16,7 @@ class HostNetwork {
   [[nodiscard]] const std::shared_ptr<CopyClient>& get_client() const noexcept { return client_; }
   // Later epochs find the copies of this committed set.
   void add_set(const std::shared_ptr<DataSetState>& set);
+  [[nodiscard]] std::vector<std::uint64_t> list_keys();
 
   // Collective, at the start of each attempt. The first call of an epoch elects the leaders, finds the copies of all
   // sets, recomputes what it can, and starts to replace lost copies.

@@ -8,6 +8,7 @@
 #include "base/duration.hpp"
 #include "base/lane.hpp"
 #include "base/loop_state.hpp"
+#include "rankscan/recovery.hpp"
 #include "system/clock.hpp"
 #include "system/diagnostic.hpp"
 
@@ -50,6 +51,10 @@ HostRounds::~HostRounds() {
 }
 
 std::vector<HostRounds::Message> HostRounds::exchange_messages(std::vector<std::byte> bytes) {
+  if (const std::string fault = client_->find_timed_out_read(); !fault.empty()) {
+    request_eviction(fault);
+    throw std::runtime_error(fault);
+  }
   const Status own_failure = std::exchange(own_failure_, {});
   Envelope own{static_cast<std::uint32_t>(communicator_.get_host_index()),
                communicator_.poll_job_request(),
@@ -78,6 +83,14 @@ std::vector<HostRounds::Message> HostRounds::exchange_messages(std::vector<std::
   }
   if (options_.throws_on_request && request_ == JobRequest::kDrain) throw DrainRequest();
   return messages;
+}
+
+void HostRounds::request_eviction(const std::string& fault) {
+  const detail::LoopState& state = detail::get_loop_state(communicator_);
+  if (disk_failure_signal_ || state.is_subgroup || communicator_.get_host_count() == 1) return;
+  disk_failure_signal_.emplace(state.reporter, LoopSignal::kDiskFailure);
+  print_diagnostic(fmt::format("warning: {}", fault));
+  throw RecoveryRequest(fault);
 }
 
 void HostRounds::limit_wait(std::optional<Nanoseconds>& deadline) {

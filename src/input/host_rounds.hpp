@@ -47,7 +47,7 @@ class HostRounds {
     std::vector<std::byte> bytes;
   };
 
-  // The rounds report the blocked transfers of `client`.
+  // The rounds report the blocked transfers and reads of `client`.
   HostRounds(Communicator& communicator, std::shared_ptr<const CopyClient> client, RoundOptions options);
   HostRounds(const HostRounds&) = delete;
   HostRounds& operator=(const HostRounds&) = delete;
@@ -86,6 +86,9 @@ class HostRounds {
   void set_wait(std::string description) { own_wait_ = std::move(description); }
   // All ranks throw it as an AgreedError in the next round.
   void announce_failure(Status failure) { own_failure_ = std::move(failure); }
+  // For a fault of this host's own disk. The first call throws RecoveryRequest, and the job can then move this host's
+  // ranks. It returns if that has not happened, or cannot.
+  void request_eviction(const std::string& fault);
   // Announces a failure once `deadline` has passed, which the first call sets to the end of the recover timeout.
   void limit_wait(std::optional<Nanoseconds>& deadline);
   // Of the latest round.
@@ -111,6 +114,7 @@ class HostRounds {
   Status own_failure_;
   JobRequest request_ = JobRequest::kNone;
   std::optional<ScopedLoopSignal> wait_signal_;
+  std::optional<ScopedLoopSignal> disk_failure_signal_;
   Nanoseconds warning_time_ = kNever;
 };
 

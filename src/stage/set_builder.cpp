@@ -6,8 +6,6 @@
 #include <thread>
 
 #include "base/loop_state.hpp"
-#include "rankscan/recovery.hpp"
-#include "system/diagnostic.hpp"
 
 namespace rankscan::stage {
 namespace {
@@ -64,8 +62,9 @@ struct SetBuilder::DirectoryReport {
   std::vector<RecordSummary> records{};
   std::uint64_t probe_id = 0;
   bool has_started = false;
+  bool is_committed = false;
 
-  static auto get_fields(auto& self) { return std::tie(self.records, self.probe_id, self.has_started); }
+  static auto get_fields(auto& self) { return std::tie(self.records, self.probe_id, self.has_started, self.is_committed); }
 };
 
 SetBuilder::SetBuilder(input::DataSetState& state, input::SetDefinition definition, std::span<const Task> tasks,
@@ -89,19 +88,14 @@ std::vector<std::byte> SetBuilder::run_task(const TaskContext& context) {
   return encode_fields(writer.finish_task());
 }
 
-// The first failure of a host's own disk starts a recovery, in which the job can move the host's ranks.
 void SetBuilder::run_disk_check(const StageContext& context, const std::function<void()>& check) {
   try {
     check();
   } catch (const Error& error) {
     context.rounds.announce_failure(error.status());
   } catch (const std::runtime_error& error) {
-    const detail::LoopState& state = detail::get_loop_state(context.get_communicator());
-    if (!has_started_ || disk_failure_signal_ || is_shared_ || state.is_subgroup || context.layout->leaders.size() == 1)
-      throw;
-    disk_failure_signal_.emplace(state.reporter, LoopSignal::kDiskFailure);
-    print_diagnostic(fmt::format("warning: {}", error.what()));
-    throw RecoveryRequest(error.what());
+    if (has_started_ && !is_shared_) context.rounds.request_eviction(error.what());
+    throw;
   }
 }
 
@@ -172,28 +166,30 @@ bool SetBuilder::open_directories(const StageContext& context) {
   const bool is_durable = options_.is_durable;
   const std::vector<DirectoryReport> reports = gather_job_results(
       context, [records, key, is_durable, needs_probe = layout.own_index == 0 && layout.leaders.size() > 1,
-                has_started = has_started_](const storage::Directory& directory) {
+                has_started = has_started_, is_committed = is_committed_](const storage::Directory& directory) {
         if (is_durable) *records = input::read_set_records(directory);
-        return DirectoryReport{summarize_records(*records), needs_probe ? create_probe(directory, key, is_durable) : 0,
-                               has_started};
+        return DirectoryReport{summarize_records(*records), needs_probe ? create_probe(directory, key, is_durable) : 0, has_started, is_committed};
       });
   const bool has_started = std::ranges::any_of(reports, &DirectoryReport::has_started);
   const bool is_new = !has_started && log_->is_empty();
+  // The plan of the copies depends on it, so a restarted rank needs the same value.
+  is_committed_ = std::ranges::any_of(reports, &DirectoryReport::is_committed);
   const std::shared_ptr<const input::SetRecord> record = find_record(context, reports, *records, is_new);
   if (record && !adopt_record(*record)) {
     throw input::AgreedError(StatusCode::kMismatch,
                              input::describe_different_sets(options_.directory.native(), {}, {}));
   }
   const std::string probe_name = format_probe_name(key, reports.front().probe_id);
+  const std::vector<std::uint64_t> open_keys = input::get_host_network(context.get_communicator())->list_keys();
   std::vector<std::uint64_t> replaced_keys;
   for (const RecordSummary& summary : reports[layout.own_index].records) {
     if (options_.replaces_other_set && summary.key != key) replaced_keys.push_back(summary.key);
   }
   const std::vector<SharingReport> sharing_reports = gather_job_results(
-      context, [probe_name, replaced_keys, must_clean = is_new && !record, is_only_host = layout.leaders.size() == 1,
+      context, [probe_name, replaced_keys, open_keys, must_clean = is_new && !record, is_only_host = layout.leaders.size() == 1,
                 is_only_machine = layout.own_host.job_machine_count == 1](const storage::Directory& directory) {
         for (const std::uint64_t replaced_key : replaced_keys) input::remove_set_files(directory, replaced_key);
-        if (must_clean) input::remove_uncommitted_files(directory, probe_name);
+        if (must_clean) input::remove_uncommitted_files(directory, open_keys, probe_name);
         if (!is_only_host) return SharingReport{directory.read_status(probe_name).has_value()};
         if (is_only_machine) return SharingReport();
         directory.create();

@@ -69,7 +69,6 @@ class SetBuilder {
   bool is_committed_ = false;  // Some directory may have the record.
   bool has_started_ = false;   // This process has been given tasks.
   std::optional<Nanoseconds> wait_deadline_;
-  std::optional<ScopedLoopSignal> disk_failure_signal_;
 
   // The tasks use these three.
   std::mutex mutex_;

@@ -36,6 +36,7 @@ std::vector<std::uint64_t> TaskPool::begin_attempt() {
   returned_tasks_.clear();
   recovery_request_.reset();
   std::vector<std::uint64_t> task_indices;
+  task_indices.reserve(running_tasks_.size() + outcomes_.size());
   for (const auto& [task_index, stop_source] : running_tasks_) task_indices.push_back(task_index);
   for (const TaskOutcome& outcome : outcomes_) task_indices.push_back(outcome.task_index);
   return task_indices;

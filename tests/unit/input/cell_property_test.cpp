@@ -1,0 +1,144 @@
+// A job of one rank writes generated sets, and readers return the cells of a model.
+#include <gmock/gmock.h>
+
+#include <fstream>
+#include <map>
+#include <random>
+
+#include "harness/subprocess.hpp"
+#include "rankscan/data_set.hpp"
+
+namespace rankscan {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+using Cell = std::vector<std::byte>;
+
+struct Append {
+  std::uint64_t step = 0;
+  std::uint64_t partition = 0;
+  Cell bytes;
+};
+
+class CellProperty : public testing::Test {
+ protected:
+  // Tasks cover few steps or all, one partition or all, and append in any order.
+  void generate_tasks(std::mt19937_64& random) {
+    options_.step_count = std::array<std::uint64_t, 4>{1, 9, 700, std::uint64_t{1} << 32U}[random() % 4];
+    options_.partition_count = 1 + random() % 6;
+    appends_.assign(random() % 12, {});
+    cells_.clear();
+    const std::uint64_t max_bytes = std::array{3, 100, 9000}[random() % 3];
+    for (std::vector<Append>& appends : appends_) {
+      const std::uint64_t first_step = random() % options_.step_count;
+      const std::uint64_t step_count = random() % 4 == 0 ? options_.step_count : 1 + random() % 30;
+      const std::uint64_t partition_count = 1 + random() % options_.partition_count;
+      appends.resize(random() % 120);
+      for (Append& append : appends) {
+        append = {(first_step + random() % step_count) % options_.step_count,
+                  options_.partition_count - 1 - random() % partition_count, Cell(random() % max_bytes)};
+        for (std::byte& byte : append.bytes) byte = static_cast<std::byte>(random());
+        Cell& cell = cells_[{append.step, append.partition}];
+        cell.insert(cell.end(), append.bytes.begin(), append.bytes.end());
+      }
+    }
+  }
+
+  DataSet write_set(const std::string& name) {
+    options_.directory = directory_.get_path() / name;
+    const auto write_task = [this](DataSetWriter& writer) {
+      for (const Append& append : appends_[writer.get_context().task_index]) {
+        writer.append(append.step, append.partition, append.bytes);
+      }
+    };
+    return write_data_set(job_, std::vector<Task>(appends_.size()), write_task, options_);
+  }
+
+  test::TemporaryDirectory directory_;
+  Communicator job_ = Communicator::connect();
+  DataSetOptions options_;
+  std::vector<std::vector<Append>> appends_;
+  std::map<std::pair<std::uint64_t, std::uint64_t>, Cell> cells_;
+};
+
+TEST_F(CellProperty, ACellIsItsAppendsInTaskOrder) {
+  for (int seed = 0; seed < 100; ++seed) {
+    std::mt19937_64 random(seed);
+    generate_tasks(random);
+    options_.is_durable = seed % 10 == 0;
+    const DataSet set = write_set(std::to_string(seed));
+    DataSetReader reader = (options_.is_durable ? DataSet::open_local(options_.directory) : set).make_reader();
+    std::uint64_t byte_count = 0;
+    for (const auto& [key, cell] : cells_) {
+      ASSERT_TRUE(std::ranges::equal(reader.read(key.first, key.second), cell)) << "seed " << seed;
+      reader.release_steps_before(key.first);
+      byte_count += cell.size();
+    }
+    EXPECT_EQ(set.get_byte_count(), byte_count);
+    for (int index = 0; index < 100; ++index) {
+      const std::pair key(random() % options_.step_count, random() % options_.partition_count);
+      ASSERT_TRUE(std::ranges::equal(reader.read(key.first, key.second), cells_[key])) << "seed " << seed;
+    }
+    set.remove();
+    EXPECT_FALSE(std::filesystem::exists(options_.directory));
+  }
+}
+
+TEST_F(CellProperty, ADamagedFileGivesTheRightCellOrAnError) {
+  int error_count = 0;
+  for (int seed = 0; seed < 40; ++seed) {
+    std::mt19937_64 random(seed);
+    generate_tasks(random);
+    write_set(std::to_string(seed));
+    for (const auto& entry : std::filesystem::directory_iterator(options_.directory)) {
+      if (entry.path().extension() != (seed % 4 == 0 ? ".index" : ".cells")) continue;
+      const std::uint64_t offset = random() % std::min<std::uint64_t>(entry.file_size(), seed % 2 == 0 ? 200 : UINT64_MAX);
+      std::fstream(entry.path()).seekp(static_cast<std::streamoff>(offset)) << std::string(1 + random() % 40, '\0');
+    }
+    DataSetReader reader = DataSet::open_local(options_.directory).make_reader();
+    for (const auto& [key, cell] : cells_) {
+      try {
+        ASSERT_TRUE(std::ranges::equal(reader.read(key.first, key.second), cell)) << "seed " << seed;
+      } catch (const Error& error) {
+        ASSERT_THAT(error.what(), HasSubstr("no host has an intact copy of partition"));
+        ++error_count;
+      }
+    }
+  }
+  EXPECT_GT(error_count, 0);
+}
+
+TEST_F(CellProperty, TheFingerprintDependsOnTheCellsButNotOnTheIdentity) {
+  options_.partition_count = 2;
+  appends_ = {{{0, 1, Cell(3)}}, {{0, 1, Cell(2)}}};
+  const std::uint64_t fingerprint = write_set("first").get_fingerprint();
+  options_.identity = {{"day", "2"}};
+  EXPECT_EQ(write_set("second").get_fingerprint(), fingerprint);
+  appends_[1][0].partition = 0;
+  EXPECT_NE(write_set("third").get_fingerprint(), fingerprint);
+  EXPECT_FALSE(open_data_set(job_, options_.directory, {.identity = RunIdentity{{"day", "1"}}}));
+  EXPECT_TRUE(open_data_set(job_, options_.directory, {.identity = options_.identity}));
+}
+
+TEST_F(CellProperty, AnOpenTemporarySetOutlastsAnotherOneInItsDirectory) {
+  options_.is_durable = false;
+  appends_ = {{{0, 0, Cell(3)}}};
+  const DataSet first = write_set("scratch");
+  options_.stage = "second";
+  write_set("scratch").remove();
+  EXPECT_EQ(first.make_reader().read(0, 0).size(), 3U);
+  EXPECT_FALSE(open_data_set(job_, options_.directory));
+}
+
+TEST_F(CellProperty, IndicesOutOfRangeAreRefused) {
+  appends_ = {{{0, 0, Cell(1)}}};
+  DataSetReader reader = write_set("valid").make_reader();
+  EXPECT_THAT([&] { reader.read(1, 0); }, ThrowsMessage<Error>(HasSubstr("has 1 steps and 1 partitions")));
+  appends_[0][0].partition = 1;
+  EXPECT_THAT([&] { write_set("invalid"); }, ThrowsMessage<Error>(HasSubstr("task 0 appends to step 0 of partition 1")));
+  EXPECT_FALSE(std::filesystem::exists(options_.directory));
+}
+
+}  // namespace
+}  // namespace rankscan
