@@ -27,7 +27,8 @@ class DataSetState;
 
 inline constexpr std::uint64_t kMaxDataSetPartitionCount = std::uint64_t{1} << 20U;
 
-// All but the directory's path, the callbacks and thread_count is equal on all ranks.
+// The directory's path, the callbacks and thread_count may differ between hosts. `resume` and `replaces_other_set` take
+// effect if all hosts set them. The rest is equal on all ranks.
 struct DataSetOptions : TaskOptions {
   std::filesystem::path directory{};  // On a shared file system or on each host's own disk.
   std::uint64_t step_count = 1;
@@ -39,7 +40,10 @@ struct DataSetOptions : TaskOptions {
   // The handle keeps the task function and the callbacks, so all that they refer to must outlive it, or its remove().
   // Cells that lose all their copies are then written again, before any later stage or loop continues.
   bool is_recomputable = false;
-  bool replaces_other_set = false;  // Another durable set in the directory is removed first, instead of refused.
+  // Reuse an earlier job's set that has this identity, these counts and these task names. If the identity is empty,
+  // nothing shows that the input is unchanged, so such a set is written again instead.
+  bool resume = false;
+  bool replaces_other_set = false;  // A durable set that is not reused is removed first. Otherwise it is refused.
   std::string metadata{};           // Opaque to the library.
   std::chrono::nanoseconds io_timeout = std::chrono::seconds(60);  // As in OutputOptions.
 };
@@ -133,10 +137,9 @@ class RANKSCAN_EXPORT DataSet {
 };
 
 // Collective, and a stage like run_tasks. It returns once every cell is synchronised on copy_count machines or on a
-// shared file system. If the directories have a committed set with this identity, these counts and these task names,
-// it runs only the tasks whose cells are lost. A directory with another durable set is refused.
-// A task can run several times, on any host. It must then append the same bytes in the same order and set the same
-// summary; otherwise all ranks throw Error(kMismatch).
+// shared file system. Of a set that this job has committed, or that it resumes, it runs only the tasks whose cells are
+// lost. A task can run several times, on any host. It must then append the same bytes in the same order and set the
+// same summary; otherwise all ranks throw Error(kMismatch).
 RANKSCAN_EXPORT DataSet write_data_set(Communicator& communicator, std::span<const Task> tasks,
                                        const std::function<void(DataSetWriter&)>& write_task,
                                        const DataSetOptions& options);

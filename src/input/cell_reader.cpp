@@ -34,7 +34,7 @@ CellReader::CellReader(std::shared_ptr<const DataSetState> set, const DataSetRea
       partition_count_(std::clamp<std::uint64_t>(options.partition_count, 1, kMaxDataSetPartitionCount)),
       max_cached_bytes_(std::max(kMinCachedBytes, 8 * partition_count_ * choose_block_bytes(partition_count_))),
       loader_(std::make_shared<const BlockLoader>(*set_, choose_block_bytes(partition_count_))),
- buffers_(loader_->create_buffers()) {}
+      buffers_(loader_->create_buffers()) {}
 
 CellReader::~CellReader() { stop_source_.request_stop(); }
 

@@ -168,7 +168,8 @@ std::vector<ChunkRange> copy_pieces(const RemoteCopies& remote, const std::share
 void publish_set_record(const storage::Directory& directory, const SetRecord& record) {
   const std::string name = format_record_name(record.definition.compute_key());
   if (const std::optional<std::vector<std::byte>> bytes = directory.read_file(name)) {
-    if (decode_set_record(*bytes)) return directory.sync();
+    const std::optional<SetRecord> stored = decode_set_record(*bytes);
+    if (stored && stored->compute_content_hash() == record.compute_content_hash()) return directory.sync();
     directory.remove_file(name);
   }
   directory.create();

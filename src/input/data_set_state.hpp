@@ -96,7 +96,7 @@ class DataSetState {
 std::vector<ChunkRange> copy_pieces(const RemoteCopies& remote, const std::shared_ptr<const SetPlacement>& placement,
                                     FragmentStore& store, std::vector<ChunkRange> missing, bool is_awaited);
 
-// Durably creates the commit record, or replaces a damaged one.
+// Durably creates the commit record, or replaces one that is damaged or that a late host has of an earlier job.
 void publish_set_record(const storage::Directory& directory, const SetRecord& record);
 
 }  // namespace rankscan::input

@@ -72,7 +72,7 @@ std::vector<std::size_t> PieceFetch::order_hosts(const PartitionSet& partitions,
         (!is_listed && !asks_all_hosts)) {
       continue;
     }
-    candidates.emplace_back(!is_listed, is_listed && remote_.get_client().is_suspected(copies.server),
+    candidates.emplace_back(remote_.get_client().is_suspected(copies.server), !is_listed,
                             !have_common_partition(partitions, copies.complete),
                             compute_piece_checksum(host, partitions.get_hull().begin, 0), host);
   }

@@ -74,13 +74,13 @@ void remove_set_files(const storage::Directory& directory, std::uint64_t key) {
   }
 }
 
-void remove_uncommitted_files(const storage::Directory& directory, std::span<const std::uint64_t> kept_keys, std::string_view kept_name) {
+void remove_uncommitted_files(const storage::Directory& directory, std::span<const std::uint64_t> kept_keys,
+                              std::string_view kept_name) {
   const std::vector<std::string> names = directory.list_files();
   for (const std::string& name : names) {
     const std::optional<std::uint64_t> key = parse_file_key(name);
     if (!key || name == kept_name || std::ranges::count(kept_keys, *key) != 0) continue;
-    if (std::ranges::find(names, format_record_name(*key)) == names.end())
-      directory.remove_file(name);
+    if (std::ranges::find(names, format_record_name(*key)) == names.end()) directory.remove_file(name);
   }
 }
 

@@ -50,6 +50,7 @@ class SetFiles {
 // Removes the commit record first, so that a set that is partly removed is absent.
 void remove_set_files(const storage::Directory& directory, std::uint64_t key);
 // Removes the files of all sets that have no commit record in `directory`, but for the given sets and name.
-void remove_uncommitted_files(const storage::Directory& directory, std::span<const std::uint64_t> kept_keys, std::string_view kept_name);
+void remove_uncommitted_files(const storage::Directory& directory, std::span<const std::uint64_t> kept_keys,
+                              std::string_view kept_name);
 
 }  // namespace rankscan::input

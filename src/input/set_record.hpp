@@ -41,6 +41,7 @@ struct SetDefinition {
 
 struct SetRecord {
   SetDefinition definition{};
+  std::uint64_t origin_id = 0;                      // Of the job and the call that have written it. A restart keeps it.
   std::uint64_t copy_count = 1;                     // That the set had at its commit. Lost copies are replaced.
   std::vector<ChunkDescriptor> chunks{};            // In the order of the cells' bytes.
   std::vector<std::uint32_t> chunk_counts{};        // By task.
@@ -51,7 +52,7 @@ struct SetRecord {
   [[nodiscard]] std::uint64_t compute_content_hash() const;
 
   static auto get_fields(auto& self) {
-    return std::tie(self.definition, self.copy_count, self.chunks, self.chunk_counts, self.summaries);
+    return std::tie(self.definition, self.origin_id, self.copy_count, self.chunks, self.chunk_counts, self.summaries);
   }
 };
 

@@ -12,12 +12,13 @@ namespace rankscan::stage {
 struct RecordSummary {
   std::uint64_t key = 0;
   std::uint64_t content_hash = 0;
+  std::uint64_t origin_id = 0;
   std::vector<input::IdentityEntry> settings{};  // SetDefinition::list_settings, which begins with the identity.
   std::uint64_t identity_count = 0;
 
   [[nodiscard]] RunIdentity list_settings() const;
   static auto get_fields(auto& self) {
-    return std::tie(self.key, self.content_hash, self.settings, self.identity_count);
+    return std::tie(self.key, self.content_hash, self.origin_id, self.settings, self.identity_count);
   }
 };
 

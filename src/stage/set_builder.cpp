@@ -14,14 +14,12 @@ namespace {
 constexpr int kMaxRepairCount = 8;
 
 // A host proves that it shares the first host's directory by seeing the file that this host has just created.
-std::string format_probe_name(std::uint64_t key, std::uint64_t probe_id) {
-  return input::format_file_stem(key, probe_id) + ".probe";
-}
+std::string format_probe_name(std::uint64_t probe_id) { return input::format_file_stem(probe_id, 0) + ".probe"; }
 
 // Returns 0 if the directory is read-only.
-std::uint64_t create_probe(const storage::Directory& directory, std::uint64_t key, bool is_durable) try {
+std::uint64_t create_probe(const storage::Directory& directory, bool is_durable) try {
   const std::uint64_t probe_id = storage::generate_unique_id() | 1U;
-  input::create_unique_file(directory, format_probe_name(key, probe_id), is_durable);
+  input::create_unique_file(directory, format_probe_name(probe_id), is_durable);
   return probe_id;
 } catch (const std::system_error& error) {
   if (!storage::is_write_forbidden(error)) throw;
@@ -59,23 +57,30 @@ struct SharingReport {
 }  // namespace
 
 struct SetBuilder::DirectoryReport {
-  std::vector<RecordSummary> records{};
-  std::uint64_t probe_id = 0;
+  std::uint64_t origin_id = 0;
   bool has_started = false;
   bool is_committed = false;
+  bool is_resumed = false;
+  bool replaces_other_set = false;
+  std::vector<RecordSummary> records{};
+  std::uint64_t probe_id = 0;
 
-  static auto get_fields(auto& self) { return std::tie(self.records, self.probe_id, self.has_started, self.is_committed); }
+  static auto get_fields(auto& self) {
+    return std::tie(self.origin_id, self.has_started, self.is_committed, self.is_resumed, self.replaces_other_set,
+                    self.records, self.probe_id);
+  }
 };
 
 SetBuilder::SetBuilder(input::DataSetState& state, input::SetDefinition definition, std::span<const Task> tasks,
                        std::function<void(DataSetWriter&)> write_task, DataSetOptions options,
-                       std::shared_ptr<TaskLog> log)
+                       std::shared_ptr<TaskLog> log, std::uint64_t origin_id)
     : state_(state),
       definition_(std::move(definition)),
       tasks_(tasks.begin(), tasks.end()),
       write_task_(std::move(write_task)),
       options_(std::move(options)),
       log_(std::move(log)),
+      origin_id_(origin_id),
       runner_(tasks_, options_, std::bind_front(&SetBuilder::run_task, this), *log_, true) {}
 
 std::vector<std::byte> SetBuilder::run_task(const TaskContext& context) {
@@ -126,25 +131,43 @@ auto SetBuilder::gather_job_results(const StageContext& context, Job job) {
   return context.gather_reports<Result>([&] { return poll_job(context, result); });
 }
 
-std::shared_ptr<const input::SetRecord> SetBuilder::find_record(const StageContext& context,
-                                                                std::span<const DirectoryReport> reports,
-                                                                std::span<const input::SetRecord> own_records,
-                                                                bool is_new) const {
+std::vector<std::uint64_t> SetBuilder::examine_records(const StageContext& context,
+                                                       std::span<const DirectoryReport> reports,
+                                                       std::span<const input::SetRecord> own_records, bool is_new) {
+  const std::uint64_t key = state_.get_options().key;
+  const bool is_resumed = std::ranges::all_of(reports, &DirectoryReport::is_resumed);
+  const bool replaces_other_set = std::ranges::all_of(reports, &DirectoryReport::replaces_other_set);
+  const auto is_reused = [&](const RecordSummary& summary) {
+    const bool is_own = std::ranges::count(reports, summary.origin_id, &DirectoryReport::origin_id) != 0;
+    return summary.key == key && (is_own || (is_resumed && !definition_.identity.empty()));
+  };
   std::vector<std::vector<RecordSummary>> summaries;
   for (const DirectoryReport& report : reports) summaries.push_back(report.records);
   const std::string path = options_.directory;
-  std::shared_ptr<const input::SetRecord> record =
-      select_record(context, path, summaries, own_records,
-                    [this](const RecordSummary& summary) { return summary.key == state_.get_options().key; });
-  // A host that joins later with an old directory keeps that set beside this one.
-  for (std::size_t host = 0; host < summaries.size() && is_new && !record && !options_.replaces_other_set; ++host) {
-    if (summaries[host].empty()) continue;
-    throw input::AgreedError(
-        StatusCode::kInvalidArgument,
-        input::describe_different_sets(describe_location(*context.layout, path, host),
-                                       summaries[host].front().list_settings(), definition_.list_settings()));
+  const std::shared_ptr<const input::SetRecord> record =
+      select_record(context, path, summaries, own_records, is_reused);
+  if (record && !adopt_record(*record)) {
+    throw input::AgreedError(StatusCode::kMismatch, input::describe_different_sets(path, {}, {}));
   }
-  return record;
+  std::vector<std::uint64_t> replaced_keys;
+  for (std::size_t host = 0; host < summaries.size(); ++host) {
+    for (const RecordSummary& summary : summaries[host]) {
+      // A host that joins later with an old directory keeps its files. No chunk of another input is ever read.
+      if (is_reused(summary) || (summary.key == key && (record || !is_new))) continue;
+      if (replaces_other_set || (summary.key == key && is_resumed)) {
+        if (host == context.layout->own_index) replaced_keys.push_back(summary.key);
+      } else if (is_new && !record) {
+        const std::string location = describe_location(*context.layout, path, host);
+        throw input::AgreedError(
+            StatusCode::kInvalidArgument,
+            summary.key == key
+                ? fmt::format("{} already has the data set of an earlier run; resume it, or use another directory",
+                              location)
+                : input::describe_different_sets(location, summary.list_settings(), definition_.list_settings()));
+      }
+    }
+  }
+  return replaced_keys;
 }
 
 bool SetBuilder::adopt_record(const input::SetRecord& record) {
@@ -161,32 +184,27 @@ bool SetBuilder::adopt_record(const input::SetRecord& record) {
 
 bool SetBuilder::open_directories(const StageContext& context) {
   const input::HostLayout& layout = *context.layout;
-  const std::uint64_t key = state_.get_options().key;
   const auto records = std::make_shared<std::vector<input::SetRecord>>();
   const bool is_durable = options_.is_durable;
   const std::vector<DirectoryReport> reports = gather_job_results(
-      context, [records, key, is_durable, needs_probe = layout.own_index == 0 && layout.leaders.size() > 1,
-                has_started = has_started_, is_committed = is_committed_](const storage::Directory& directory) {
+      context, [records, is_durable, needs_probe = layout.own_index == 0 && layout.leaders.size() > 1,
+                report = DirectoryReport{origin_id_, has_started_, is_committed_, options_.resume,
+                                         options_.replaces_other_set}](const storage::Directory& directory) mutable {
         if (is_durable) *records = input::read_set_records(directory);
-        return DirectoryReport{summarize_records(*records), needs_probe ? create_probe(directory, key, is_durable) : 0, has_started, is_committed};
+        report.records = summarize_records(*records);
+        if (needs_probe) report.probe_id = create_probe(directory, is_durable);
+        return report;
       });
   const bool has_started = std::ranges::any_of(reports, &DirectoryReport::has_started);
   const bool is_new = !has_started && log_->is_empty();
   // The plan of the copies depends on it, so a restarted rank needs the same value.
   is_committed_ = std::ranges::any_of(reports, &DirectoryReport::is_committed);
-  const std::shared_ptr<const input::SetRecord> record = find_record(context, reports, *records, is_new);
-  if (record && !adopt_record(*record)) {
-    throw input::AgreedError(StatusCode::kMismatch,
-                             input::describe_different_sets(options_.directory.native(), {}, {}));
-  }
-  const std::string probe_name = format_probe_name(key, reports.front().probe_id);
+  const std::vector<std::uint64_t> replaced_keys = examine_records(context, reports, *records, is_new);
   const std::vector<std::uint64_t> open_keys = input::get_host_network(context.get_communicator())->list_keys();
-  std::vector<std::uint64_t> replaced_keys;
-  for (const RecordSummary& summary : reports[layout.own_index].records) {
-    if (options_.replaces_other_set && summary.key != key) replaced_keys.push_back(summary.key);
-  }
+  const std::string probe_name = format_probe_name(reports.front().probe_id);
   const std::vector<SharingReport> sharing_reports = gather_job_results(
-      context, [probe_name, replaced_keys, open_keys, must_clean = is_new && !record, is_only_host = layout.leaders.size() == 1,
+      context, [probe_name, replaced_keys, open_keys, must_clean = is_new && !is_committed_,
+                is_only_host = layout.leaders.size() == 1,
                 is_only_machine = layout.own_host.job_machine_count == 1](const storage::Directory& directory) {
         for (const std::uint64_t replaced_key : replaced_keys) input::remove_set_files(directory, replaced_key);
         if (must_clean) input::remove_uncommitted_files(directory, open_keys, probe_name);
@@ -222,7 +240,7 @@ std::size_t SetBuilder::count_required_copies(const input::HostLayout& layout) c
 
 std::shared_ptr<const input::SetRecord> SetBuilder::make_record(const input::HostLayout& layout) const {
   if (!log_->has_all_results()) return nullptr;
-  input::SetRecord record{definition_, count_required_copies(layout)};
+  input::SetRecord record{definition_, origin_id_, count_required_copies(layout)};
   for (const TaskEntry& entry : log_->get_entries()) {
     auto output = input::HostRounds::decode_message<TaskOutput>(entry.result);
     record.chunks.insert(record.chunks.end(), output.chunks.begin(), output.chunks.end());
@@ -366,6 +384,7 @@ std::shared_ptr<const input::SetRecord> SetBuilder::build_set(const StageContext
 }
 
 void SetBuilder::finish_stage(const input::SetRecord& record) {
+  origin_id_ = record.origin_id;
   if (options_.is_recomputable) adopt_record(record);
   has_started_ = false;
   record_.reset();

@@ -18,7 +18,8 @@ class SetBuilder {
  public:
   // `state` must outlive it.
   SetBuilder(input::DataSetState& state, input::SetDefinition definition, std::span<const Task> tasks,
-             std::function<void(DataSetWriter&)> write_task, DataSetOptions options, std::shared_ptr<TaskLog> log);
+             std::function<void(DataSetWriter&)> write_task, DataSetOptions options, std::shared_ptr<TaskLog> log,
+             std::uint64_t origin_id);
 
   // Collective. Returns the record once it is committed.
   std::shared_ptr<const input::SetRecord> build_set(const StageContext& context);
@@ -38,9 +39,9 @@ class SetBuilder {
 
   // Returns true if any host has started a task.
   bool open_directories(const StageContext& context);
-  std::shared_ptr<const input::SetRecord> find_record(const StageContext& context,
-                                                      std::span<const DirectoryReport> reports,
-                                                      std::span<const input::SetRecord> own_records, bool is_new) const;
+  // Adopts the set that the stage may reuse, or refuses another one. Returns the keys of this host's sets to remove.
+  std::vector<std::uint64_t> examine_records(const StageContext& context, std::span<const DirectoryReport> reports,
+                                             std::span<const input::SetRecord> own_records, bool is_new);
   // Returns false if the log has another result for a task.
   bool adopt_record(const input::SetRecord& record);
   void open_store(const input::HostLayout& layout);
@@ -61,6 +62,7 @@ class SetBuilder {
   std::function<void(DataSetWriter&)> write_task_;
   DataSetOptions options_;
   std::shared_ptr<TaskLog> log_;
+  std::uint64_t origin_id_;
 
   std::shared_ptr<const input::SetRecord> record_;  // Of the latest inspection, if the log then had all results.
   std::vector<input::PartitionSet> missing_;        // By host: what it should have, and did not have completely.

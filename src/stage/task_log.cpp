@@ -35,14 +35,13 @@ RetainedLogs& get_retained_logs(Communicator& communicator) {
   return *static_cast<RetainedLogs*>(logs.get());
 }
 
-// Equal for a call and its repetition, and different for another day's call with the same identity.
+}  // namespace
+
 std::uint64_t hash_position(const detail::LoopState& state) {
   const std::array<std::uint64_t, 3> words{state.history->connection_count, state.position.get_state_hash(),
                                            state.is_in_loop ? state.position.get_position().loop_count + 1UL : 0};
   return storage::compute_checksum(std::as_bytes(std::span(words)));
 }
-
-}  // namespace
 
 void TaskLog::synchronize(Communicator& communicator) {
   if (communicator.get_recovery_count() > 0) {

@@ -71,6 +71,9 @@ class TaskLog {
   TaskOutcome failure_;
 };
 
+// Equal for a call and its repetition, and different for another day's call with the same identity.
+[[nodiscard]] std::uint64_t hash_position(const detail::LoopState& state);
+
 // One call's log. A program can call a stage again after a recovery, from a mark or from a loop's callback. Such a call
 // continues the log of the earlier one.
 class RetainedTaskLog {

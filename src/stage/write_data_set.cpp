@@ -1,5 +1,6 @@
 #include <fmt/core.h>
 
+#include "base/loop_state.hpp"
 #include "stage/set_builder.hpp"
 
 namespace rankscan {
@@ -32,6 +33,14 @@ void check_options(const input::SetDefinition& definition, const DataSetOptions&
   if (options.io_timeout < std::chrono::milliseconds(1)) throw std::invalid_argument("io_timeout is less than 1 ms");
 }
 
+// Equal for a call and its repetitions after a restart, and different for any other call, in this job or a later one.
+std::uint64_t allocate_origin_id(Communicator& communicator, std::uint64_t stage_key) {
+  const detail::LoopState& state = detail::get_loop_state(communicator);
+  // A loop repeats its callbacks without a mark.
+  if (state.is_in_loop) return state.job_id + stage::hash_position(state);
+  return state.job_id + state.history->directory_keys->allocate_key(std::to_string(stage_key));
+}
+
 }  // namespace
 
 DataSet write_data_set(Communicator& communicator, std::span<const Task> tasks,
@@ -42,7 +51,7 @@ DataSet write_data_set(Communicator& communicator, std::span<const Task> tasks,
                                             definition.list_settings(),
                                             {{"copy count", std::to_string(options.copy_count)},
                                              {"is_durable option", format_flag(options.is_durable)},
-                                             {"replaces_other_set option", format_flag(options.replaces_other_set)},
+
                                              {"is_recomputable option", format_flag(options.is_recomputable)}},
                                             options.is_stop_requested};
   const std::uint64_t stage_key = description.compute_key();
@@ -57,7 +66,8 @@ DataSet write_data_set(Communicator& communicator, std::span<const Task> tasks,
                                                               options.io_timeout},
                                             input::get_host_network(communicator));
   const stage::RetainedTaskLog log(communicator, stage_key, tasks.size());
-  auto builder = std::make_shared<stage::SetBuilder>(*state, definition, tasks, write_task, options, log.get_log());
+  auto builder = std::make_shared<stage::SetBuilder>(*state, definition, tasks, write_task, options, log.get_log(),
+                                                     allocate_origin_id(communicator, stage_key));
   bool must_remove_files = false;
   const auto run_attempt = [&](const stage::StageContext& context) {
     check_options(definition, options);

@@ -27,7 +27,8 @@ std::filesystem::path create_directory() {
 class DataSetHarness {
  public:
   DataSetHarness() {
-    for (const std::uint64_t partition : {0, 1, 3, 1, 4}) builder_.append(partition % 2, partition, ByteVector(7, std::byte(partition)));
+    for (const std::uint64_t partition : {0, 1, 3, 1, 4})
+      builder_.append(partition % 2, partition, ByteVector(7, std::byte(partition)));
     chunk_ = builder_.finish_chunk(0, 0);
     fragments_ = chunk_.encode_fragments(make_partition_set(std::array<PartitionRange, 2>{{{0, 2}, {3, 5}}}));
     FragmentStore store({directory_, 0, false, std::chrono::minutes(1)});
@@ -35,7 +36,8 @@ class DataSetHarness {
     store.flush({});
     request_ = encode_fields(ChunkRange{chunk_.descriptor.id, {0, kPartitionCount}});
     append_request_trailer(request_, 0, RequestKind::kRead);
-    record_ = encode_set_record({{{{"input", "a"}}, 2, kPartitionCount, 1}, 2, {chunk_.descriptor}, {1}, {ByteVector(3)}});
+    record_ =
+        encode_set_record({{{{"input", "a"}}, 2, kPartitionCount, 1}, 7, 2, {chunk_.descriptor}, {1}, {ByteVector(3)}});
   }
   DataSetHarness(const DataSetHarness&) = delete;
   DataSetHarness& operator=(const DataSetHarness&) = delete;

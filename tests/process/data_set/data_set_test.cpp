@@ -113,6 +113,21 @@ TEST_F(DataSetTest, AnotherSetIsRefusedUnlessItIsToBeReplaced) {
   EXPECT_EQ(DataSet::open_local(get_directory(1)).get_identity(), (RunIdentity{{"input", "tuesday"}}));
 }
 
+TEST_F(DataSetTest, AnEarlierJobsSetIsReusedOnlyByAResumeWithAnIdentity) {
+  settings_ = {{"INPUT", ""}, {"RESUME", "0"}};
+  create_file("changed");
+  start_job(3);
+  for (int host = 0; host < 3; ++host) EXPECT_THAT(wait_for_host(host).standard_output, HasSubstr("WRONG cell"));
+  std::filesystem::remove(get_path("changed"));
+  start_job(3);
+  EXPECT_THAT(wait_for_job(1), HasSubstr("already has the data set of an earlier run"));
+  settings_["RESUME"] = "1";
+  start_job(3);
+  expect_success();
+  EXPECT_EQ(list_runs("parse").size(), kTaskCount);
+  EXPECT_EQ(list_files(0, ".cells").size(), 1U);
+}
+
 TEST_F(DataSetTest, ReadersSkipTruncatedAndDamagedCopies) {
   settings_["COPIES"] = "3";
   start_job(3);

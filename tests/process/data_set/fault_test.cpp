@@ -92,6 +92,16 @@ TEST_F(DataSetFault, ARestartedRankPassesTheFinishedStages) {
   }
 }
 
+TEST_F(DataSetFault, AJobWhoseOnlyRankRestartsKeepsItsSetWithoutAResume) {
+  settings_ = {{"GATE", "check"}, {"RESUME", "0"}, {"INPUT", ""}};
+  start_machine("-n 1 --max-restarts 1");
+  wait_for_runs("check", 1);
+  signal_rank(*hosts_.at(0), 0, SIGKILL);
+  open_gate();
+  expect_success();
+  EXPECT_EQ(list_runs("parse").size(), kTaskCount);
+}
+
 TEST_F(DataSetFault, TasksWithLocalEffectsRunAgainWithoutTheirHost) {
   settings_["LOCAL_EFFECTS"] = "1";
   start_job_until_gate(3, "check", 10);

@@ -93,7 +93,8 @@ TEST_F(CellProperty, ADamagedFileGivesTheRightCellOrAnError) {
     write_set(std::to_string(seed));
     for (const auto& entry : std::filesystem::directory_iterator(options_.directory)) {
       if (entry.path().extension() != (seed % 4 == 0 ? ".index" : ".cells")) continue;
-      const std::uint64_t offset = random() % std::min<std::uint64_t>(entry.file_size(), seed % 2 == 0 ? 200 : UINT64_MAX);
+      const std::uint64_t offset =
+          random() % std::min<std::uint64_t>(entry.file_size(), seed % 2 == 0 ? 200 : UINT64_MAX);
       std::fstream(entry.path()).seekp(static_cast<std::streamoff>(offset)) << std::string(1 + random() % 40, '\0');
     }
     DataSetReader reader = DataSet::open_local(options_.directory).make_reader();
@@ -136,7 +137,8 @@ TEST_F(CellProperty, IndicesOutOfRangeAreRefused) {
   DataSetReader reader = write_set("valid").make_reader();
   EXPECT_THAT([&] { reader.read(1, 0); }, ThrowsMessage<Error>(HasSubstr("has 1 steps and 1 partitions")));
   appends_[0][0].partition = 1;
-  EXPECT_THAT([&] { write_set("invalid"); }, ThrowsMessage<Error>(HasSubstr("task 0 appends to step 0 of partition 1")));
+  EXPECT_THAT([&] { write_set("invalid"); },
+              ThrowsMessage<Error>(HasSubstr("task 0 appends to step 0 of partition 1")));
   EXPECT_FALSE(std::filesystem::exists(options_.directory));
 }
 

@@ -32,7 +32,8 @@ std::vector<HostCopies> make_copies(std::span<const PartitionSet> plan) {
 
 TEST(CopyPlan, APartitionIsOnItsOwnHostAndOnTheOneThatWouldTakeItOver) {
   for (const auto& [rank_count, host_count] : {std::pair(4096, 64), {3000, 64}, {7, 3}, {2, 2}}) {
-    const auto plan = plan_copies(make_layout(rank_count, host_count), std::vector<HostCopies>(host_count), rank_count, 2, true);
+    const auto plan =
+        plan_copies(make_layout(rank_count, host_count), std::vector<HostCopies>(host_count), rank_count, 2, true);
     for (int rank = 0; rank < rank_count; ++rank) {
       ASSERT_EQ(find_hosts(plan, rank), (std::set{find_block(rank_count, host_count, rank),
                                                   get_default_backup_host(rank_count, host_count, rank)}));
@@ -44,8 +45,8 @@ TEST(CopyPlan, EveryPartitionGetsItsCopiesForAnyCounts) {
   for (const std::uint64_t partition_count : {1, 5, 100}) {
     for (int host_count = 1; host_count < 20; ++host_count) {
       for (const std::size_t copy_count : {1, 2, 3, 30}) {
-        const auto plan =
-            plan_copies(make_layout(23, host_count), std::vector<HostCopies>(host_count), partition_count, copy_count, true);
+        const auto plan = plan_copies(make_layout(23, host_count), std::vector<HostCopies>(host_count), partition_count,
+                                      copy_count, true);
         for (std::uint64_t partition = 0; partition < partition_count; ++partition) {
           ASSERT_EQ(find_hosts(plan, partition).size(), std::min<std::size_t>(copy_count, host_count));
         }
@@ -64,7 +65,8 @@ TEST(CopyPlan, OnlyTheCopiesOfADrainingHostMoveAndTheirLoadIsSpread) {
     std::set<int> kept_hosts = find_hosts(first_plan, partition);
     kept_hosts.erase(9);
     const std::set<int> hosts = find_hosts(plan, partition);
-    ASSERT_THAT(hosts, testing::AllOf(testing::SizeIs(2), testing::IsSupersetOf(kept_hosts), testing::Not(testing::Contains(9))));
+    ASSERT_THAT(hosts, testing::AllOf(testing::SizeIs(2), testing::IsSupersetOf(kept_hosts),
+                                      testing::Not(testing::Contains(9))));
     std::ranges::set_difference(hosts, kept_hosts, std::inserter(new_hosts, new_hosts.end()));
   }
   EXPECT_GE(new_hosts.size(), 4U);

@@ -66,13 +66,15 @@ class RemoteRead : public testing::TestWithParam<Fault> {
     options.partition_count = 2;
     const auto write_task = [salt](DataSetWriter& writer) {
       const std::uint64_t step = writer.get_context().task_index;
-      for (const int partition : {0, 1}) writer.append(step, partition, std::vector(kCellBytes, std::byte(step + salt)));
+      for (const int partition : {0, 1})
+        writer.append(step, partition, std::vector(kCellBytes, std::byte(step + salt)));
     };
     return write_data_set(job_, std::vector<Task>(kStepCount), write_task, options);
   }
 
   // A host that `is_listed` has announced its copies.
-  TestServer& add_host(const std::string& name, bool is_listed, Fault fault = Fault::kNone, int healthy_request_count = 0) {
+  TestServer& add_host(const std::string& name, bool is_listed, Fault fault = Fault::kNone,
+                       int healthy_request_count = 0) {
     servers_.push_back(std::make_unique<TestServer>(directory_.get_path() / name, key_, fault, healthy_request_count));
     const PartitionSet partitions = PartitionSet().get_complement(is_listed ? 2 : 0);
     copies_.push_back({servers_.back()->address, partitions, partitions});
@@ -83,7 +85,8 @@ class RemoteRead : public testing::TestWithParam<Fault> {
     auto state = std::make_shared<DataSetState>(SetOptions{{directory_.get_path() / name}, key_}, nullptr);
     state->set_record(set_.get_state()->get_record());
     HostLayout layout;
-    for (std::size_t host = 0; host < copies_.size(); ++host) layout.leaders.push_back({.host_id = static_cast<int>(host)});
+    for (std::size_t host = 0; host < copies_.size(); ++host)
+      layout.leaders.push_back({.host_id = static_cast<int>(host)});
     state->get_remote()->set_placement(std::make_shared<HostLayout>(layout), copies_, 2);
     return DataSet(state).make_reader();
   }
@@ -130,7 +133,8 @@ TEST_F(RemoteRead, FindsTheOnlyCopyAmongManyHosts) {
 TEST_F(RemoteRead, AServerWithAnotherKeyCountsAsUnreachable) {
   add_host("set", true, Fault::kOtherKey);
   DataSetReader reader = make_reader();
-  ASSERT_TRUE(test::wait_until([&] { return !reader.try_read(0, 1, 1ms) && !reader.describe_unreachable_cell().empty(); }));
+  ASSERT_TRUE(
+      test::wait_until([&] { return !reader.try_read(0, 1, 1ms) && !reader.describe_unreachable_cell().empty(); }));
   EXPECT_THAT(reader.describe_unreachable_cell(), testing::ContainsRegex("partition 1 .*host 1: .*different job key"));
 }
 
@@ -146,7 +150,8 @@ TEST_F(RemoteRead, AReaderCanBeDestroyedWhileItsServerStallsAndAnotherContinuesL
 TEST_F(RemoteRead, AHostWithOtherCellsUnderTheSameIdentityHasNoCopy) {
   write_set("other", 1);
   add_host("other", true);
-  EXPECT_THAT([&] { make_reader().read(0, 1); }, testing::ThrowsMessage<Error>(HasSubstr("no host has an intact copy")));
+  EXPECT_THAT([&] { make_reader().read(0, 1); },
+              testing::ThrowsMessage<Error>(HasSubstr("no host has an intact copy")));
 }
 
 TEST_F(RemoteRead, CopiesThatAreDamagedInDifferentPiecesComplementEachOther) {

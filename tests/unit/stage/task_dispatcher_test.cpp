@@ -10,10 +10,12 @@ namespace {
 
 using GetLocality = std::function<TaskLocality(std::size_t host, std::size_t task_index)>;
 
-TaskDispatcher make_dispatcher(const std::vector<std::uint64_t>& costs, std::size_t host_count, const GetLocality& get_locality) {
+TaskDispatcher make_dispatcher(const std::vector<std::uint64_t>& costs, std::size_t host_count,
+                               const GetLocality& get_locality) {
   std::vector<std::vector<LocalityRun>> localities(host_count);
   for (std::size_t host = 0; host < host_count; ++host) {
-    for (std::size_t index = 0; index < costs.size(); ++index) localities[host].push_back({index + 1, get_locality(host, index)});
+    for (std::size_t index = 0; index < costs.size(); ++index)
+      localities[host].push_back({index + 1, get_locality(host, index)});
   }
   TaskDispatcher dispatcher(costs, localities);
   for (std::size_t index = 0; index < costs.size(); ++index) dispatcher.add_task(index);
@@ -21,7 +23,8 @@ TaskDispatcher make_dispatcher(const std::vector<std::uint64_t>& costs, std::siz
 }
 
 // Each host has one thread, and a task takes as many rounds as its cost. Returns the rounds until the last one ends.
-std::uint64_t simulate_rounds(const std::vector<std::uint64_t>& costs, std::size_t host_count, const GetLocality& get_locality) {
+std::uint64_t simulate_rounds(const std::vector<std::uint64_t>& costs, std::size_t host_count,
+                              const GetLocality& get_locality) {
   TaskDispatcher dispatcher = make_dispatcher(costs, host_count, get_locality);
   std::vector<std::uint64_t> end_rounds(host_count);
   std::set<std::size_t> assigned;
@@ -59,7 +62,9 @@ TEST(TaskDispatcher, UnevenTasksOnTwoHostsEachEndNearTheIdealRound) {
 }
 
 TEST(TaskDispatcher, APreferredTaskMovesOnlyFromALongBacklog) {
-  const auto get_locality = [](std::size_t host, std::size_t) { return host == 0 ? TaskLocality::kPreferred : TaskLocality::kAvailable; };
+  const auto get_locality = [](std::size_t host, std::size_t) {
+    return host == 0 ? TaskLocality::kPreferred : TaskLocality::kAvailable;
+  };
   EXPECT_EQ(simulate_rounds(std::vector<std::uint64_t>(20, 1), 4, get_locality), 20U);
   EXPECT_LT(simulate_rounds(std::vector<std::uint64_t>(400, 1), 4, get_locality), 130U);
 }

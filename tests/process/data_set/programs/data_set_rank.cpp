@@ -99,7 +99,8 @@ void parse_file(rankscan::DataSetWriter& writer) {
 rankscan::DataSetOptions make_options(const std::string& stage) {
   rankscan::DataSetOptions options;
   options.stage = stage;
-  options.identity = {{"input", get_text("INPUT", "monday")}};
+  if (!get_text("INPUT", "monday").empty()) options.identity = {{"input", get_text("INPUT", "monday")}};
+  options.resume = get_number("RESUME", 1) != 0;
   options.directory = kDirectory;
   options.step_count = kStepCount;
   options.partition_count = kPartitionCount;
