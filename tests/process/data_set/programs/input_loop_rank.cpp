@@ -45,6 +45,7 @@ rankscan::DataSet write_input(rankscan::Communicator& job) {
   options.stage = "parse";
   options.identity = {{"salt", get_text("SALT", "0")}};
   options.directory = get_text("DIRECTORY");
+  options.resume = true;
   options.step_count = kStepCount;
   options.partition_count = kPartitionCount;
   options.copy_count = std::stoi(get_text("COPIES", "2"));
