@@ -8,8 +8,10 @@
 #include <stdexcept>
 #include <string>
 
+#include "cli/export_options.hpp"
 #include "cli/integer_range.hpp"
 #include "cli/migration/legacy_output.hpp"
+#include "replay/export/export_stage.hpp"
 #include "replay/export/record_printer.hpp"
 #include "storage/catalog/directory_check.hpp"
 #include "system/diagnostic.hpp"
@@ -21,6 +23,8 @@ namespace {
 struct RecordsOptions {
   std::vector<std::string> directories;
   replay::PrintOptions printing{.thread_count = get_allowed_cores().size()};
+  std::string export_directory;
+  replay::ExportFormat export_format = replay::ExportFormat::kParquet;
   bool is_check = false;
   bool is_directory_check = false;
   bool allows_partial = false;
@@ -81,6 +85,25 @@ void check_records(const RecordsOptions& options) {
              output.get_saved_step_count(), output.get_step_count(), output.get_digest());
 }
 
+// Under a launcher, all hosts export together.
+void export_records(const RecordsOptions& options) try {
+  for (const std::string& directory : options.directories) {
+    replay::check_export(options.export_directory, options.export_format, directory, true);
+  }
+  Communicator communicator = Communicator::connect();
+  const replay::ExportSummary summary = replay::export_records(
+      communicator, {.open_output = [&] { return open_output(options); },
+                     .directory = options.export_directory,
+                     .content = {options.export_format, options.printing.selection, options.printing.is_local}});
+  communicator.declare_job_complete();
+  if (communicator.rank() != 0) return;
+  fmt::print("exported {} records to {} files of {} bytes in {}\n", summary.row_count, summary.file_count,
+             summary.byte_count, options.export_directory);
+} catch (const Error& error) {
+  // Any exception of a task has the code of a usage error.
+  throw std::runtime_error(error.what());
+}
+
 void add_selection_options(CLI::App& command, replay::PrintOptions& options) {
   replay::RecordSelection& selection = options.selection;
   command.add_option("--book", selection.books, "Only the books with this symbol, or else this index; repeatable")
@@ -113,13 +136,16 @@ void add_records_command(CLI::App& app) {
   CLI::Option* check = command->add_flag("--check", options->is_check, "Only check all records against the digest");
   CLI::Option* directory_check = command->add_flag("--check-directory", options->is_directory_check,
                                                    "Only check each directory by itself, against its commit record");
-  for (const char* name : {"--book", "--account", "--columns", "--local", "--offset", "--count", "--binary"}) {
+  CLI::Option* exporting = add_export_options(*command, options->export_directory, options->export_format);
+  for (const char* name : {"--partial", "--offset", "--count", "--binary"}) exporting->excludes(name);
+  for (const char* name : {"--book", "--account", "--columns", "--local", "--offset", "--count", "--binary", "--export"}) {
     check->excludes(name);
     directory_check->excludes(name);
   }
   directory_check->excludes(check)->excludes(partial);
   command->callback([options] {
     if (options->is_directory_check) return check_directories(options->directories);
+    if (!options->export_directory.empty()) return export_records(*options);
     options->is_check ? check_records(*options) : print_records(*options);
   });
 }

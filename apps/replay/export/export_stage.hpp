@@ -1,0 +1,38 @@
+// Exports committed output as Parquet or CSV files, on all hosts of a job. docs/export.md states what a reader sees.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+
+#include "rankscan/tasks.hpp"
+#include "replay/export/export_plan.hpp"
+
+namespace rankscan::replay {
+
+struct ExportOptions {
+  // Opens this host's output directories. Only the process that runs this host's tasks calls it. If it throws on some
+  // hosts, the others write the files.
+  std::function<SavedOutput()> open_output;
+  std::filesystem::path directory;  // Local to each host, or shared.
+  ExportContent content{};
+  std::uint64_t range_bytes = std::uint64_t{24} << 20U;  // Of stored output, for one file.
+  std::function<bool()> is_stop_requested{};             // As in TaskOptions, like the next.
+  std::function<void(const StageProgress&)> on_progress{};
+};
+
+struct ExportSummary {
+  std::uint64_t file_count = 0;
+  std::uint64_t row_count = 0;
+  std::uint64_t byte_count = 0;
+};
+
+// For the start of a job. Throws std::runtime_error if this host lacks the format's encoder, or if `directory` is not
+// writable, is `output_directory`, has other files, or has a finished export although the job is no resume.
+void check_export(const std::filesystem::path& directory, ExportFormat format,
+                  const std::filesystem::path& output_directory, bool is_resumed);
+
+// Collective and idempotent: it keeps the intact files of an earlier marker. Its stages are "export plan", "export" and
+// "export marker". Throws Error.
+ExportSummary export_records(Communicator& communicator, const ExportOptions& options);
+
+}  // namespace rankscan::replay
