@@ -1,6 +1,8 @@
 #include "replay/input/binary/event_run.hpp"
 
 #include <algorithm>
+#include <functional>
+#include <numeric>
 
 #include "base/assert.hpp"
 #include "replay/input/binary/event_codec.hpp"
@@ -27,6 +29,10 @@ std::span<std::int64_t> gather_values(std::span<const Row> rows, PackedValues& v
     values[index] = static_cast<std::int64_t>(std::invoke(get_value, rows[index]));
   }
   return std::span(values).first(rows.size());
+}
+
+bool are_all_zero(std::span<const std::int64_t> values) {
+  return std::reduce(values.begin(), values.end(), std::int64_t{0}, std::bit_or()) == 0;
 }
 
 // Trades have their own columns, because another event's quantity and price have other magnitudes.
@@ -66,11 +72,32 @@ unsigned get_event_code(const Event& event) {
 
 void write_events(std::span<const Event> events, PackedWriter& writer) {
   PackedValues values;  // Not initialized.
-  writer.write_column(gather_values(events, values, get_event_code));
+  const bool has_only_plain_trades = are_all_zero(gather_values(events, values, get_event_code));
+  writer.write_column(std::span(values).first(events.size()));
   writer.write_column(gather_values(events, values, &Event::book));
+  if (has_only_plain_trades) {
+    writer.write_column(gather_values(events, values, &Event::quantity));
+    return writer.write_column(gather_values(events, values, &Event::price));
+  }
   EventGroups(events).visit_columns([&](std::span<const std::uint8_t> rows, std::int64_t Event::*field) {
     writer.write_column(gather_values(rows, values, [&](std::size_t row) { return events[row].*field; }));
   });
+}
+
+// What the general case reads if all events are trades with a computed fee.
+void read_plain_trades(PackedReader& reader, const PackedValues& books, std::size_t book_count,
+                       std::span<Event> events) {
+  PackedValues quantities;  // Not initialized, like the next.
+  PackedValues prices;
+  reader.read_column(std::span(quantities).first(events.size()));
+  reader.read_column(std::span(prices).first(events.size()));
+  reader.check_end();
+  for (std::size_t row = 0; row < events.size(); ++row) {
+    if (static_cast<std::size_t>(books[row]) >= book_count || quantities[row] == INT64_MIN || prices[row] == INT64_MIN) {
+      PackedReader::throw_malformed();
+    }
+    events[row] = {quantities[row], prices[row], static_cast<std::uint32_t>(books[row])};
+  }
 }
 
 std::uint64_t pack_time_format(const EventTime& time) {
@@ -151,7 +178,6 @@ EventRun EventRun::take_run(Bytes& bytes) {
   const std::uint64_t annotation_bytes = reader.read_varint();
   run.events_ = reader.read_bytes(event_bytes);
   run.annotations_ = reader.read_bytes(annotation_bytes);
-  run.readable_end_ = bytes.data() + bytes.size();
   run.bytes_ = bytes.first(bytes.size() - reader.get_remaining_bytes().size());
   bytes = reader.get_remaining_bytes();
   return run;
@@ -160,11 +186,15 @@ EventRun EventRun::take_run(Bytes& bytes) {
 std::span<Event> EventRun::decode_events(std::size_t book_count, std::span<Event> events) const {
   RANKSCAN_ASSERT(events.size() >= event_count_);
   events = events.first(event_count_);
-  PackedReader reader(events_, readable_end_);
+  PackedReader reader(events_);
   PackedValues codes;  // Not initialized, like the next.
   PackedValues values;
   reader.read_column(std::span(codes).first(event_count_), kLastEventCode);
   reader.read_column(std::span(values).first(event_count_), UINT32_MAX);
+  if (are_all_zero(std::span(codes).first(event_count_))) {
+    read_plain_trades(reader, values, book_count, events);
+    return events;
+  }
   for (std::size_t row = 0; row < event_count_; ++row) {
     const bool has_fee = codes[row] > kLastKindCode;
     events[row] = {.book = static_cast<std::uint32_t>(values[row]),
@@ -184,7 +214,7 @@ std::span<Event> EventRun::decode_events(std::size_t book_count, std::span<Event
 
 void EventRun::decode_annotations(EventAnnotations& target, std::size_t target_row_count) const {
   if (annotations_.empty()) return append_annotations(target, target_row_count, {}, {0, event_count_});
-  PackedReader reader(annotations_, readable_end_);
+  PackedReader reader(annotations_);
   const std::uint64_t header = reader.read_varint(kKeptColumnFactor * annotations_.size());
   PackedValues values;  // Not initialized.
   const auto rows = extend_column(target.source_rows, target_row_count, event_count_, (header & kHasSourceRows) != 0);

@@ -49,7 +49,6 @@ class EventRun {
   Bytes events_;
   Bytes annotations_;
   std::size_t event_count_ = 0;
-  const std::byte* readable_end_ = nullptr;  // Of the bytes that the run was taken from.
 };
 
 }  // namespace rankscan::replay

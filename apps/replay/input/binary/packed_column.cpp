@@ -5,7 +5,9 @@
 #include <cstring>
 
 #include "base/assert.hpp"
+#include "base/instruction_set.hpp"
 #include "replay/input/input_error.hpp"
+#include "replay/kernel/word_vector.hpp"
 
 namespace rankscan::replay {
 namespace {
@@ -48,13 +50,16 @@ unsigned remove_common_zeros(std::span<Signed> values) {
   if (bits == 0) return 0;
   // This bound ensures the divisibility by the power of two.
   unsigned exponent = std::countr_zero(static_cast<std::uint64_t>(bits) | std::uint64_t{1} << kMaxExponent);
-  for (std::size_t index = 0; index < values.size() && exponent != 0; ++index) {
-    const auto sign_mask = static_cast<Unsigned>(values[index] >> (8 * sizeof(Signed) - 1));
-    const Unsigned magnitude = (static_cast<Unsigned>(values[index]) ^ sign_mask) - sign_mask;
-    while ((magnitude * kPowersOfTen<Unsigned>[exponent].inverse) >> exponent >
-           kPowersOfTen<Unsigned>[exponent].max_quotient) {
-      --exponent;
-    }
+  const auto get_quotient = [&](Signed value) {
+    const auto sign_mask = static_cast<Unsigned>(value >> (8 * sizeof(Signed) - 1));
+    return ((static_cast<Unsigned>(value) ^ sign_mask) - sign_mask) * kPowersOfTen<Unsigned>[exponent].inverse >> exponent;
+  };
+  // The first value usually decides, and the loop over all values has no branch.
+  while (get_quotient(values.front()) > kPowersOfTen<Unsigned>[exponent].max_quotient) --exponent;
+  for (; exponent != 0; --exponent) {
+    Unsigned greatest = 0;
+    for (const Signed value : values) greatest = std::max(greatest, get_quotient(value));
+    if (greatest <= kPowersOfTen<Unsigned>[exponent].max_quotient) break;
   }
   if (exponent == 0) return 0;
   const Unsigned inverse = kPowersOfTen<Unsigned>[exponent].inverse;
@@ -95,6 +100,47 @@ std::byte* pack_bits(std::span<const std::int64_t> values, std::uint64_t base, u
   return cursor + static_cast<int>(bit_count != 0);
 }
 
+std::byte* pack_column(std::span<std::int64_t> values, std::byte* cursor) {
+  std::int64_t differing_bits = 0;
+  for (const std::int64_t value : values) differing_bits |= value ^ values.front();
+  if (differing_bits == 0) values = values.first(1);
+  const unsigned exponent = remove_common_zeros<std::uint64_t>(values);
+  std::int64_t least = INT64_MAX;
+  std::int64_t greatest = INT64_MIN;
+  for (const std::int64_t value : values) {
+    least = std::min(least, value);
+    greatest = std::max(greatest, value);
+  }
+  const auto base = static_cast<std::uint64_t>(least);
+  auto width = static_cast<unsigned>(std::bit_width(static_cast<std::uint64_t>(greatest) - base));
+  if (width > kMaxShiftedWidth) width = 64;
+  put_varint(cursor, width + kWidthCount * exponent);
+  put_varint(cursor, encode_zigzag(least));
+  return pack_bits(values, base, width, cursor);
+}
+
+[[gnu::flatten]] RANKSCAN_TARGET_AVX512 std::byte* pack_column_avx512(std::span<std::int64_t> values,
+                                                                      std::byte* cursor) {
+  return pack_column(values, cursor);
+}
+
+#if defined(__x86_64__)
+// Eight values take exactly `width` bytes, and each lies in two neighbouring words of those.
+RANKSCAN_TARGET_AVX512 void unpack_bits_avx512(Bytes packed, std::size_t width, std::uint64_t base, std::uint64_t scale,
+                                               std::span<std::int64_t> values) {
+  const WordVector bits = kWordIndices * width;
+  const std::uint64_t mask = UINT64_MAX >> (64 - width);
+  for (std::size_t first = 0, offset = 0; first < values.size(); first += kVectorWordCount, offset += width) {
+    const auto byte_count = static_cast<unsigned>(std::min(width, packed.size() - offset));
+    const __m512i words = _mm512_maskz_loadu_epi8(_bzhi_u64(UINT64_MAX, byte_count), &packed[offset]);
+    const auto low = WordVector(_mm512_maskz_permutexvar_epi64(0xff, __m512i(bits / 64), words));
+    const auto high = WordVector(_mm512_maskz_permutexvar_epi64(0xff, __m512i(bits / 64 + 1), words));
+    const WordVector result = (((low >> bits % 64 | high << 1U << (63 - bits % 64)) & mask) + base) * scale;
+    _mm512_mask_storeu_epi64(&values[first], make_prefix_mask(values.size() - first), __m512i(result));
+  }
+}
+#endif
+
 }  // namespace
 
 std::byte* PackedWriter::reserve_bytes(std::size_t byte_count) {
@@ -128,23 +174,9 @@ void PackedWriter::write_bytes(Bytes bytes) {
 void PackedWriter::write_column(std::span<std::int64_t> values) {
   if (values.empty()) return;
   RANKSCAN_ASSERT(values.size() <= kMaxPackedValueCount);
-  std::int64_t differing_bits = 0;
-  for (const std::int64_t value : values) differing_bits |= value ^ values.front();
-  if (differing_bits == 0) values = values.first(1);
-  const unsigned exponent = remove_common_zeros<std::uint64_t>(values);
-  std::int64_t least = INT64_MAX;
-  std::int64_t greatest = INT64_MIN;
-  for (const std::int64_t value : values) {
-    least = std::min(least, value);
-    greatest = std::max(greatest, value);
-  }
-  const auto base = static_cast<std::uint64_t>(least);
-  auto width = static_cast<unsigned>(std::bit_width(static_cast<std::uint64_t>(greatest) - base));
-  if (width > kMaxShiftedWidth) width = 64;
-  std::byte* cursor = reserve_bytes(2 * kMaxVarintBytes + values.size() * width / 8 + kWordBytes);
-  put_varint(cursor, width + kWidthCount * exponent);
-  put_varint(cursor, encode_zigzag(least));
-  size_ = pack_bits(values, base, width, cursor) - bytes_.data();
+  std::byte* const cursor = reserve_bytes(2 * kMaxVarintBytes + (values.size() + 1) * kWordBytes);
+  const auto pack = has_instruction_set(InstructionSet::kAvx512) ? pack_column_avx512 : pack_column;
+  size_ = pack(values, cursor) - bytes_.data();
 }
 
 void PackedWriter::write_differences(std::span<std::int64_t> values) {
@@ -187,9 +219,12 @@ void PackedReader::read_column(std::span<std::int64_t> values) {
   if (width == 0) return std::fill(values.begin(), values.end(), static_cast<std::int64_t>(base * scale));
   if (width > kMaxShiftedWidth && width != 64) throw_malformed();
   const Bytes packed = read_bytes((values.size() * width + 7) / 8);
+#if defined(__x86_64__)
+  if (has_instruction_set(InstructionSet::kAvx512)) return unpack_bits_avx512(packed, width, base, scale, values);
+#endif
   const std::byte* source = packed.data();
   std::array<std::byte, sizeof(PackedValues) + kWordBytes> padded;  // Not initialized.
-  if (static_cast<std::size_t>(readable_end_ - bytes_.data()) < kWordBytes) {
+  if (bytes_.size() < kWordBytes) {
     std::fill_n(std::ranges::copy(packed, padded.begin()).out, kWordBytes, std::byte{0});
     source = padded.data();
   }

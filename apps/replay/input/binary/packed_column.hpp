@@ -50,9 +50,7 @@ class PackedWriter {
 // Its functions throw InputError if the bytes are malformed or end too early.
 class PackedReader {
  public:
-  // The memory from the end of `bytes` to `readable_end` may be loaded, which is faster, but has no effect.
-  PackedReader(Bytes bytes, const std::byte* readable_end) noexcept : bytes_(bytes), readable_end_(readable_end) {}
-  explicit PackedReader(Bytes bytes) noexcept : PackedReader(bytes, bytes.data() + bytes.size()) {}
+  explicit PackedReader(Bytes bytes) noexcept : bytes_(bytes) {}
 
   [[nodiscard]] Bytes get_remaining_bytes() const noexcept { return bytes_; }
   [[noreturn]] static void throw_malformed();
@@ -89,7 +87,6 @@ class PackedReader {
 
  private:
   Bytes bytes_;
-  const std::byte* readable_end_;
 };
 
 }  // namespace rankscan::replay

@@ -5,6 +5,9 @@
 #include <cstring>
 #include <string>
 
+#include "replay/schema/key_reader.hpp"
+#include "replay/schema/short_text.hpp"
+
 namespace rankscan::replay {
 namespace {
 
@@ -15,10 +18,9 @@ constexpr std::uint64_t kFirstPatternCode = 2;
 
 constexpr std::size_t kMaxPatternCount = 48;
 constexpr std::size_t kMaxDigitCount = 16;
-constexpr std::size_t kWordBytes = sizeof(std::uint64_t);
-constexpr std::uint64_t kByteOnes = 0x0101010101010101;
+constexpr std::size_t kShortAffixBytes = 16;
 
-// A value without its last number: "XNYS-00042/B" has the prefix "XNYS-", 5 digits and the suffix "/B". A value
+// A value without one of its numbers: "XNYS-00042/B" has the prefix "XNYS-", 5 digits and the suffix "/B". A value
 // without digits is all suffix.
 struct Pattern {
   std::string_view prefix;
@@ -40,13 +42,12 @@ std::uint64_t load_last_bytes(const char* begin, const char* end, std::size_t by
 
 // The high bit of each byte that is an ASCII digit.
 std::uint64_t find_digits(std::uint64_t word) {
-  const std::uint64_t offsets = word ^ kByteOnes * '0';
-  return ~(((offsets & kByteOnes * 0x7f) + kByteOnes * (0x80 - 10)) | offsets) & kByteOnes * 0x80;
+  return find_bytes_below(word ^ repeat_byte('0'), 10);
 }
 
 // Of eight digits, of which leading ones may be zero bytes.
 std::uint64_t parse_digits(std::uint64_t word) {
-  word = (word & kByteOnes * 0x0f) * (1 + (10 << 8U)) >> 8U;
+  word = (word & repeat_byte(0x0f)) * (1 + (10 << 8U)) >> 8U;
   word = (word & 0x00ff00ff00ff00ff) * (1 + (100 << 16U)) >> 16U;
   return (word & 0x0000ffff0000ffff) * (1 + (10'000ULL << 32U)) >> 32U;
 }
@@ -57,18 +58,17 @@ std::uint64_t format_digits(std::uint64_t value) {
   const std::uint64_t high_twos = fours * 10'486 >> 20U & 0x0000007f0000007f;
   const std::uint64_t twos = high_twos | (fours - 100 * high_twos) << 16U;
   const std::uint64_t tens = twos * 103 >> 10U & 0x000f000f000f000f;
-  return (tens | (twos - 10 * tens) << 8U) + kByteOnes * '0';
+  return (tens | (twos - 10 * tens) << 8U) + repeat_byte('0');
 }
 
-// `begin` is that of the column's bytes.
-Pattern split_value(std::string_view value, const char* begin, std::int64_t& number) {
-  const auto load_before = [&](std::size_t end, std::size_t byte_count) {
-    return load_last_bytes(begin, value.data() + end, std::min(end, byte_count));
+// At the last number before the index `end`. `begin` is that of the column's bytes.
+Pattern split_value(std::string_view value, std::size_t end, const char* begin, std::int64_t& number) {
+  const auto load_before = [&](std::size_t index, std::size_t byte_count) {
+    return load_last_bytes(begin, value.data() + index, std::min(index, byte_count));
   };
-  const auto count_digits_before = [&](std::size_t end) -> std::size_t {
-    return std::countl_zero(find_digits(load_before(end, kWordBytes)) ^ kByteOnes * 0x80) / 8;
+  const auto count_digits_before = [&](std::size_t index) -> std::size_t {
+    return std::countl_zero(find_digits(load_before(index, kWordBytes)) ^ repeat_byte(0x80)) / 8;
   };
-  std::size_t end = value.size();
   std::uint64_t digits = find_digits(load_before(end, kWordBytes));
   while (digits == 0) {
     if (end <= kWordBytes) return {value.substr(0, 0), 0, value};
@@ -154,7 +154,7 @@ void visit_number_groups(std::span<const Pattern> patterns, std::span<const std:
 }
 
 // Returns false, and writes nothing, if the values have too many patterns.
-bool write_patterns(const TextColumn& column, EventRange rows, PackedWriter& writer) {
+bool write_patterns(const TextColumn& column, EventRange rows, bool searches_first_part, PackedWriter& writer) {
   const std::size_t row_count = rows.end - rows.begin;
   const char* const begin = column.get_bytes().data();
   PatternTable table(begin, std::min(kMaxPatternCount, row_count / 2 + 1));
@@ -162,7 +162,9 @@ bool write_patterns(const TextColumn& column, EventRange rows, PackedWriter& wri
   PackedValues numbers;
   PackedValues values;
   for (std::size_t row = 0; row < row_count; ++row) {
-    indices[row] = table.insert_pattern(split_value(column[rows.begin + row], begin, numbers[row]));
+    const std::string_view value = column[rows.begin + row];
+    const std::size_t end = std::min(searches_first_part ? value.find(kKeySeparator) : SIZE_MAX, value.size());
+    indices[row] = table.insert_pattern(split_value(value, end, begin, numbers[row]));
     if (indices[row] < 0) return false;
   }
   const std::span<const Pattern> patterns = table.get_patterns();
@@ -233,23 +235,62 @@ void read_front_coded(PackedReader& reader, std::size_t row_count, TextColumn& c
   }
 }
 
-// Stores up to kMaxDigitCount bytes after the returned end. `number` has at most the pattern's digits.
-char* write_value(const Pattern& pattern, std::uint64_t number, char* cursor) {
-  cursor = std::ranges::copy(pattern.prefix, cursor).out;
-  if (pattern.digit_count != 0) {
-    const __uint128_t digits =
-        (format_digits(number / 100'000'000) | __uint128_t{format_digits(number % 100'000'000)} << 64U) >>
-        (8 * (kMaxDigitCount - pattern.digit_count));
-    std::memcpy(cursor, &digits, sizeof(digits));
-    cursor += pattern.digit_count;
+// Stores kMaxDigitCount bytes. `number` has at most `digit_count` digits, which is not 0.
+void write_digits(std::uint64_t number, std::size_t digit_count, char* cursor) {
+  const std::uint64_t low_digits = format_digits(number % 100'000'000);
+  const std::size_t low_count = std::min(digit_count, kWordBytes);
+  const std::size_t high_count = digit_count - low_count;
+  if (high_count != 0) {
+    const std::uint64_t word = format_digits(number / 100'000'000) >> (8 * (kWordBytes - high_count));
+    std::memcpy(cursor, &word, kWordBytes);
   }
-  return std::ranges::copy(pattern.suffix, cursor).out;
+  const std::uint64_t word = low_digits >> (8 * (kWordBytes - low_count));
+  std::memcpy(cursor + high_count, &word, kWordBytes);
+}
+
+void append_long_values(std::span<const Pattern> patterns, std::span<const std::int64_t> indices,
+                        const PackedValues& numbers, TextColumn& column) {
+  std::string value;
+  for (std::size_t row = 0; row < indices.size(); ++row) {
+    const Pattern& pattern = patterns[indices[row]];
+    std::array<char, kMaxDigitCount> digits{};
+    if (pattern.digit_count != 0) write_digits(numbers[row], pattern.digit_count, digits.data());
+    column.push_back(value.assign(pattern.prefix).append(digits.data(), pattern.digit_count).append(pattern.suffix));
+  }
+}
+
+// No prefix or suffix exceeds kShortAffixBytes, so each is copied with one load and one store.
+void append_short_values(std::span<const Pattern> patterns, std::span<const std::int64_t> indices,
+                         const PackedValues& numbers, TextColumn& column) {
+  using Affix = std::array<char, kShortAffixBytes>;
+  std::array<std::array<Affix, 2>, kMaxPatternCount> affixes;  // Not initialized, like the next two.
+  std::array<char, kMaxPackedValueCount * (2 * kShortAffixBytes + kMaxDigitCount)> bytes;
+  std::array<std::uint32_t, kMaxPackedValueCount + 1> offsets;
+  for (std::size_t index = 0; index < patterns.size(); ++index) {
+    affixes[index] = {};
+    patterns[index].prefix.copy(affixes[index][0].data(), kShortAffixBytes);
+    patterns[index].suffix.copy(affixes[index][1].data(), kShortAffixBytes);
+  }
+  char* cursor = bytes.data();
+  offsets[0] = 0;
+  for (std::size_t row = 0; row < indices.size(); ++row) {
+    const Pattern& pattern = patterns[indices[row]];
+    if (pattern.digit_count != 0) {
+      std::memcpy(cursor, affixes[indices[row]][0].data(), kShortAffixBytes);
+      write_digits(numbers[row], pattern.digit_count, cursor + pattern.prefix.size());
+      cursor += pattern.prefix.size() + pattern.digit_count;
+    }
+    std::memcpy(cursor, affixes[indices[row]][1].data(), kShortAffixBytes);
+    cursor += pattern.suffix.size();
+    offsets[row + 1] = static_cast<std::uint32_t>(cursor - bytes.data());
+  }
+  column.append_values({bytes.data(), cursor}, std::span(offsets).first(indices.size() + 1));
 }
 
 void read_patterns(PackedReader& reader, std::uint64_t code, std::size_t row_count, TextColumn& column) {
   std::array<Pattern, kMaxPatternCount> table;
   const std::span<Pattern> patterns = std::span(table).first(code / 2);
-  std::size_t max_size = 0;
+  std::size_t max_affix_bytes = 0;
   for (Pattern& pattern : patterns) {
     const std::uint64_t suffix_code = reader.read_varint();
     pattern = {{}, 0, reader.read_text(suffix_code / 2)};
@@ -258,29 +299,31 @@ void read_patterns(PackedReader& reader, std::uint64_t code, std::size_t row_cou
       pattern.digit_count = prefix_code % kMaxDigitCount + 1;
       pattern.prefix = reader.read_text(prefix_code / kMaxDigitCount);
     }
-    max_size = std::max(max_size, pattern.prefix.size() + pattern.digit_count + pattern.suffix.size());
+    max_affix_bytes = std::max({max_affix_bytes, pattern.prefix.size(), pattern.suffix.size()});
   }
   PackedValues indices;  // Not initialized, like the next two.
   PackedValues numbers;
   PackedValues values;
-  std::fill_n(indices.begin(), row_count, 0);
-  std::fill_n(numbers.begin(), row_count, 0);
+  if (patterns.size() == 1) std::fill_n(indices.begin(), row_count, 0);
   if (patterns.size() > 1) reader.read_column(std::span(indices).first(row_count), patterns.size() - 1);
   visit_number_groups(patterns, std::span(indices).first(row_count), code % 2 != 0, [&](auto group) {
     reader.read_differences(std::span(values).first(group.size()));
     for (std::size_t index = 0; index < group.size(); ++index) numbers[group[index]] = values[index];
   });
-  std::string buffer(max_size + kMaxDigitCount, '\0');
-  for (std::size_t row = 0; row < row_count; ++row) {
-    column.push_back({buffer.data(), write_value(patterns[indices[row]], numbers[row], buffer.data())});
-  }
+  const auto append = max_affix_bytes <= kShortAffixBytes ? append_short_values : append_long_values;
+  append(patterns, std::span(indices).first(row_count), numbers, column);
 }
 
 }  // namespace
 
 [[gnu::flatten]] void write_texts(const TextColumn& column, EventRange rows, PackedWriter& writer) {
   if (column.empty()) return writer.write_varint(kAbsentCode);
-  if (!write_patterns(column, rows, writer)) write_front_coded(column, rows, writer);
+  // A key's scope, such as a date, can have digits after the number that varies.
+  const bool has_parts = column[rows.begin].find(kKeySeparator) != std::string_view::npos;
+  for (int attempt = 0; attempt <= static_cast<int>(has_parts); ++attempt) {
+    if (write_patterns(column, rows, attempt != 0, writer)) return;
+  }
+  write_front_coded(column, rows, writer);
 }
 
 void read_texts(PackedReader& reader, std::size_t row_count, TextColumn& column, std::size_t column_row_count) {
