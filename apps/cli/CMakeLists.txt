@@ -7,6 +7,8 @@ target_compile_definitions(rankscan_cli PRIVATE RANKSCAN_VERSION="${PROJECT_VERS
 target_link_libraries(rankscan_cli PRIVATE rankscan_core CLI11::CLI11)
 target_link_libraries(rankscan_cli PRIVATE rankscan_replay)
 target_link_libraries(rankscan_cli PRIVATE rankscan_bench)
+# A job without a launcher, such as a local export, starts it.
+add_dependencies(rankscan_cli rankscan_agent_program)
 if(RANKSCAN_STATIC_COMMAND)
   target_link_options(rankscan_cli PRIVATE -static LINKER:--eh-frame-hdr)
   # A static program registers its unwind tables with libgcc, which sorts them at the first exception: 4 ms in every

@@ -3,12 +3,13 @@
 #include <arrow/buffer.h>
 #include <arrow/util/compression.h>
 #include <parquet/column_page.h>
-#include <parquet/encoding.h>
 
 #include <algorithm>
 #include <bit>
 #include <optional>
 #include <stdexcept>
+
+#include "parquet/page_encodings.hpp"
 
 namespace rankscan::parquet_helper {
 namespace {
@@ -34,39 +35,6 @@ int get_decimal_bytes(int precision) {
   return byte_count;
 }
 
-void add_varint(std::uint64_t value, ValueBuffer& page) {
-  for (; value >= 0x80; value >>= 7U) page.add_value(static_cast<std::uint8_t>(value | 0x80U));
-  page.add_value(static_cast<std::uint8_t>(value));
-}
-
-// Parquet's hybrid encoding, as one repeated or one bit-packed run.
-void add_packed_values(std::span<const std::uint32_t> values, unsigned width, ValueBuffer& page) {
-  std::uint32_t differing_bits = 0;
-  for (const std::uint32_t value : values) differing_bits |= value ^ values.front();
-  if (differing_bits == 0) {
-    if (values.empty()) return;
-    add_varint(2 * values.size(), page);
-    std::memcpy(page.add_values<std::byte>((width + 7) / 8), values.data(), (width + 7) / 8);
-    return;
-  }
-  const std::size_t group_count = (values.size() + 7) / 8;
-  add_varint(2 * group_count + 1, page);
-  const std::size_t end = page.get_size() + group_count * width;
-  auto* cursor = page.add_values<std::byte>(group_count * width + sizeof(std::uint64_t));
-  std::fill_n(cursor + (group_count - 1) * width, width, std::byte{0});
-  std::uint64_t word = 0;
-  unsigned bit_count = 0;
-  for (const std::uint32_t value : values) {
-    word |= std::uint64_t{value} << bit_count;
-    bit_count += width;
-    std::memcpy(cursor, &word, sizeof(word));
-    cursor += bit_count / 8;
-    word >>= bit_count & ~7U;
-    bit_count %= 8;
-  }
-  page.truncate(end);
-}
-
 void add_plain_text(std::string_view text, ValueBuffer& page) {
   page.add_value(static_cast<std::uint32_t>(text.size()));
   page.add_text(text);
@@ -83,15 +51,14 @@ class PageEncoder : public ColumnChunkEncoder {
     const Encoding::type encoding = encode_values(values, page_);
     has_dictionary_ = has_dictionary_ || encoding == Encoding::RLE_DICTIONARY;
     const std::size_t offset = stored_pages_.get_size();
-    store_page(page_.get_bytes());
+    store_page(page_.get_bytes(), encoding);
     pages_.push_back({offset, stored_pages_.get_size() - offset, page_.get_size(), row_count, encoding});
     return pages_.back().stored_bytes;
   }
 
   std::int64_t write_chunk(const std::shared_ptr<arrow::io::OutputStream>& sink,
                            parquet::ColumnChunkMetaDataBuilder& metadata) final {
-    const auto writer = parquet::PageWriter::Open(sink, compression_, &metadata, -1, -1, arrow::default_memory_pool(),
-                                                  false, nullptr, nullptr, /*page_write_checksum_enabled=*/true);
+    const auto writer = parquet::PageWriter::Open(sink, compression_, &metadata);
     std::int64_t byte_count = 0;
     if (has_dictionary_) {
       byte_count += writer->WriteDictionaryPage(
@@ -125,7 +92,7 @@ class PageEncoder : public ColumnChunkEncoder {
   Encoding::type add_dictionary_indices(ValueBuffer& page) const {
     const auto width = static_cast<std::uint8_t>(std::bit_width(std::max<std::size_t>(dictionary_size_, 2) - 1));
     page.add_value(width);
-    add_packed_values(indices_, width, page);
+    add_hybrid_run(indices_, width, page);
     return Encoding::RLE_DICTIONARY;
   }
 
@@ -155,7 +122,7 @@ class PageEncoder : public ColumnChunkEncoder {
     } else {
       indices_.assign(row_count, 1);
       for (const std::uint32_t row : null_rows) indices_.at(row) = 0;
-      add_packed_values(indices_, 1, page_);
+      add_hybrid_run(indices_, 1, page_);
     }
     null_count_ += std::ssize(null_rows);
     const std::size_t end = page_.get_size();
@@ -164,8 +131,12 @@ class PageEncoder : public ColumnChunkEncoder {
     page_.truncate(end);
   }
 
-  void store_page(Bytes page) {
+  void store_page(Bytes page, Encoding::type encoding) {
     if (!codec_) return stored_pages_.add_text({view_values<char>(page).data(), page.size()});
+    if (encoding != Encoding::PLAIN) return compress_as_literal(page, stored_pages_);
+    if (column_.type == ColumnType::kDecimal && !column_.is_nullable && get_decimal_bytes(column_.precision) == 16) {
+      return compress_wide_decimals(page, stored_pages_);
+    }
     const std::uint8_t* const input = view_values<std::uint8_t>(page).data();
     const std::size_t offset = stored_pages_.get_size();
     const std::int64_t capacity = codec_->MaxCompressedLen(std::ssize(page), input);
@@ -185,17 +156,11 @@ class PageEncoder : public ColumnChunkEncoder {
 };
 
 // The bounds let a reader skip row groups by offset, step or time.
-template <typename ParquetType>
 class IntegerEncoder final : public PageEncoder {
  public:
-  IntegerEncoder(const Column& column, const parquet::ColumnDescriptor& descriptor)
-      : PageEncoder(column),
-        encoder_(parquet::MakeTypedEncoder<ParquetType>(Encoding::DELTA_BINARY_PACKED, false, &descriptor)),
-        order_mask_(column.type == ColumnType::kUnsigned ? INT64_MIN : 0) {}
+  using PageEncoder::PageEncoder;
 
  private:
-  using Physical = typename ParquetType::c_type;
-
   Encoding::type encode_values(const ColumnView& values, ValueBuffer& page) override {
     const auto integers = view_values<std::int64_t>(values.values);
     std::int64_t least = least_;
@@ -206,31 +171,23 @@ class IntegerEncoder final : public PageEncoder {
     }
     least_ = least;
     greatest_ = greatest;
-    if constexpr (std::is_same_v<Physical, std::int64_t>) {
-      encoder_->Put(integers.data(), static_cast<int>(integers.size()));
-    } else {
-      narrow_values_.assign(integers.begin(), integers.end());
-      encoder_->Put(narrow_values_);
-    }
-    page.add_text(std::string_view(*encoder_->FlushValues()));
+    add_delta_values(integers, column_.precision < 64, page);
     return Encoding::DELTA_BINARY_PACKED;
   }
 
   void finish_chunk(parquet::EncodedStatistics& statistics) override {
     const auto encode_bound = [this](std::int64_t value) {
       value ^= order_mask_;
-      return std::string(reinterpret_cast<const char*>(&value), sizeof(Physical));
+      return std::string(reinterpret_cast<const char*>(&value), column_.precision < 64 ? 4 : 8);
     };
     if (least_ <= greatest_) statistics.set_min(encode_bound(least_)).set_max(encode_bound(greatest_));
     least_ = INT64_MAX;
     greatest_ = INT64_MIN;
   }
 
-  std::unique_ptr<parquet::TypedEncoder<ParquetType>> encoder_;
-  std::int64_t order_mask_;  // An exclusive or with it gives the signed order.
+  std::int64_t order_mask_ = column_.type == ColumnType::kUnsigned ? INT64_MIN : 0;  // An exclusive or with it gives the signed order.
   std::int64_t least_ = INT64_MAX;
   std::int64_t greatest_ = INT64_MIN;
-  std::vector<Physical> narrow_values_;
 };
 
 class FloatEncoder final : public PageEncoder {
@@ -397,7 +354,13 @@ class TextEncoder final : public AdaptiveEncoder {
       add_plain_text(get_text(row), dictionary_);
     };
     if (find_dictionary_indices(ends.size(), get_key, is_same, add_entry)) return add_dictionary_indices(page);
-    for (std::size_t row = 0; row < ends.size(); ++row) add_plain_text(get_text(row), page);
+    char* cursor = page.add_values<char>(values.text.size() + values.values.size());
+    for (std::size_t row = 0; row < ends.size(); ++row) {
+      const std::string_view value = get_text(row);
+      const auto size = static_cast<std::uint32_t>(value.size());
+      std::memcpy(cursor, &size, sizeof(size));
+      cursor = copy_padded_text(value, cursor + sizeof(size));
+    }
     return Encoding::PLAIN;
   }
 
@@ -436,8 +399,7 @@ parquet::Compression::type choose_compression(const Column& column) {
   return may_be_plain ? parquet::Compression::SNAPPY : parquet::Compression::UNCOMPRESSED;
 }
 
-std::unique_ptr<ColumnChunkEncoder> make_chunk_encoder(const Column& column,
-                                                       const parquet::ColumnDescriptor& descriptor) {
+std::unique_ptr<ColumnChunkEncoder> make_chunk_encoder(const Column& column) {
   switch (column.type) {
     case ColumnType::kFloat:
       return std::make_unique<FloatEncoder>(column);
@@ -448,8 +410,7 @@ std::unique_ptr<ColumnChunkEncoder> make_chunk_encoder(const Column& column,
     case ColumnType::kText:
       return std::make_unique<TextEncoder>(column);
     default:
-      if (column.precision == 64) return std::make_unique<IntegerEncoder<parquet::Int64Type>>(column, descriptor);
-      return std::make_unique<IntegerEncoder<parquet::Int32Type>>(column, descriptor);
+      return std::make_unique<IntegerEncoder>(column);
   }
 }
 

@@ -29,8 +29,7 @@ class ColumnChunkEncoder {
                                    parquet::ColumnChunkMetaDataBuilder& metadata) = 0;
 };
 
-// Both arguments outlive the result.
-[[nodiscard]] std::unique_ptr<ColumnChunkEncoder> make_chunk_encoder(const Column& column,
-                                                                     const parquet::ColumnDescriptor& descriptor);
+// `column` outlives the result.
+[[nodiscard]] std::unique_ptr<ColumnChunkEncoder> make_chunk_encoder(const Column& column);
 
 }  // namespace rankscan::parquet_helper

@@ -54,14 +54,12 @@ class TableWriter {
     parquet::schema::NodeVector nodes;
     parquet::WriterProperties::Builder properties;
     for (const Column& column : schema_) {
+      encoders_.push_back(make_chunk_encoder(column));
       nodes.push_back(make_schema_node(column));
       properties.compression(column.name, choose_compression(column));
     }
     properties_ = properties.build();
     descriptor_.Init(parquet::schema::GroupNode::Make("schema", parquet::Repetition::REQUIRED, nodes));
-    for (int index = 0; index < descriptor_.num_columns(); ++index) {
-      encoders_.push_back(make_chunk_encoder(schema_[index], *descriptor_.Column(index)));
-    }
   }
 
   void add_batch(Bytes message) {

@@ -10,6 +10,8 @@
 #include "replay/input/text.hpp"
 #include "replay/output/metadata.hpp"
 #include "replay/output/record_codec.hpp"
+#include "replay/schema/key_reader.hpp"
+#include "replay/schema/short_text.hpp"
 
 namespace rankscan::replay {
 namespace {
@@ -56,6 +58,22 @@ std::vector<std::uint32_t> add_labels(const Names& names, Column& column) {
     indices.push_back(entry->second);
   }
   return indices;
+}
+
+// Such values need none of the checks of add_text_value.
+bool is_short_ascii(const TextColumn& texts) {
+  char bits = 0;
+  for (const char character : texts.get_bytes()) bits = static_cast<char>(bits | character);
+  return (bits & 0x80) == 0 && texts.get_bytes().size() <= kBatchBytes;
+}
+
+// Returns `end` if there is none. A word after `end` is readable.
+const char* find_separator(const char* begin, const char* end) {
+  for (; begin < end; begin += kWordBytes) {
+    const std::uint64_t marks = find_equal_bytes(load_word(begin), kKeySeparator);
+    if (marks != 0) return std::min(begin + std::countr_zero(marks) / 8, end);
+  }
+  return end;
 }
 
 class ReplaySource final : public RecordSource {
@@ -173,17 +191,53 @@ class ReplaySource final : public RecordSource {
     add_column(std::move(column), std::move(get_label));
   }
 
-  // `kept_index` is nullopt for the key.
-  void add_text_column(std::string name, std::optional<std::size_t> kept_index) {
+  void add_kept_column(std::string name, std::size_t index) {
     schema_.push_back({std::move(name), ColumnType::kText});
-    fillers_.emplace_back([this, kept_index](ColumnValues& values) {
-      const EventAnnotations& annotations = get_annotations();
-      static const TextColumn kEmptyColumn;
-      append_texts(!kept_index                                     ? annotations.keys
-                   : *kept_index < annotations.kept_columns.size() ? annotations.kept_columns[*kept_index]
-                                                                   : kEmptyColumn,
-                   values);
+    fillers_.emplace_back([this, index](ColumnValues& values) {
+      const std::vector<TextColumn>& columns = get_annotations().kept_columns;
+      if (index < columns.size()) return append_texts(columns[index], values);
+      append_texts({}, values);
     });
+  }
+
+  // A key has a part for each of its columns and of those of its scope. The last column here has all remaining parts.
+  void define_key_columns() {
+    const std::size_t part_count = metadata_.key_column_names.size();
+    for (std::size_t part = 0; part < part_count; ++part) {
+      schema_.push_back({part == 0 ? "key" : fmt::format("key_{}", part + 1), ColumnType::kText});
+      fillers_.emplace_back([this, part, part_count](ColumnValues& values) {
+        const TextColumn& keys = get_annotations().keys;
+        if (part_count == 1 || keys.empty()) return append_texts(keys, values);
+        append_key_parts(keys, part, part + 1 == part_count, values);
+      });
+    }
+  }
+
+  void append_key_parts(const TextColumn& keys, std::size_t part, bool includes_later_parts, ColumnValues& values) {
+    padded_keys_.truncate(0);
+    padded_keys_.add_text(keys.get_bytes());
+    const char* const padded = view_values<char>(padded_keys_.get_bytes()).data();
+    const auto get_part = [&](const Record* record) {
+      const std::string_view key = keys[record->event_index - run_.first_event_index];
+      const char* begin = padded + (key.data() - keys.get_bytes().data());
+      const char* const end = begin + key.size();
+      for (std::size_t index = 0; index < part; ++index) begin = std::min(find_separator(begin, end) + 1, end);
+      return std::string_view(begin, includes_later_parts ? end : find_separator(begin, end));
+    };
+    if (!is_short_ascii(keys)) {
+      for (const Record* record : rows_) add_text_value(get_part(record), values);
+      return;
+    }
+    // An event has at most two records.
+    const std::size_t base = values.text.get_size();
+    char* const text = values.text.add_values<char>(2 * keys.get_bytes().size());
+    auto* ends = values.values.add_values<std::uint32_t>(rows_.size());
+    char* cursor = text;
+    for (const Record* record : rows_) {
+      cursor = copy_padded_text(get_part(record), cursor);
+      *ends++ = static_cast<std::uint32_t>(base + (cursor - text));
+    }
+    values.text.truncate(base + (cursor - text));
   }
 
   void append_texts(const TextColumn& texts, ColumnValues& values) const {
@@ -191,9 +245,7 @@ class ReplaySource final : public RecordSource {
     for (std::size_t row = 0; row < rows_.size(); ++row) {
       has_all_events &= rows_[row]->event_index - run_.first_event_index == row;
     }
-    char bits = 0;
-    for (const char character : texts.get_bytes()) bits = static_cast<char>(bits | character);
-    if (has_all_events && (bits & 0x80) == 0 && texts.get_bytes().size() <= kBatchBytes) {
+    if (has_all_events && is_short_ascii(texts)) {
       const auto base = static_cast<std::uint32_t>(values.text.get_size());
       std::ranges::transform(texts.get_end_offsets(), values.values.add_values<std::uint32_t>(rows_.size()),
                              [base](std::uint32_t end) { return base + end; });
@@ -248,7 +300,7 @@ class ReplaySource final : public RecordSource {
     });
     add_column({"event"}, [](const Record& record) { return static_cast<std::int64_t>(record.event_index); });
     if (!metadata_.source_files.empty()) define_source_columns();
-    if (!metadata_.key_column_names.empty()) add_text_column("key", std::nullopt);
+    define_key_columns();
     if (metadata_.has_times) define_time_columns();
     add_column({"book", ColumnType::kSigned, 32}, [](const Record& record) { return std::int64_t{record.book}; });
     add_book_label_column("account", metadata_.labels.accounts, book_count);
@@ -267,7 +319,7 @@ class ReplaySource final : public RecordSource {
       // SQL does not distinguish letter case.
       const auto has_name = [&](const Column& column) { return equals_ignoring_case(column.name, name); };
       while (name.empty() || std::ranges::any_of(schema_, has_name)) name.insert(0, "kept_");
-      add_text_column(std::move(name), index);
+      add_kept_column(std::move(name), index);
     }
   }
 
@@ -294,6 +346,7 @@ class ReplaySource final : public RecordSource {
   std::uint64_t run_offset_ = 0;
   bool has_annotations_ = false;  // Whether annotations_ is that of run_.
   EventAnnotations annotations_;
+  ValueBuffer padded_keys_;
   std::array<const Record*, kMaxRunRecordCount> row_buffer_{};
   std::span<const Record* const> rows_;  // The selected records of run_.
   std::size_t first_row_ = 0;            // Of rows_ in the batch.

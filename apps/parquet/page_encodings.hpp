@@ -1,0 +1,19 @@
+// Parquet's encodings of integers, and two Snappy streams that need no search for matches. Each appends to `page`.
+#pragma once
+
+#include "replay/export/table.hpp"
+
+namespace rankscan::parquet_helper {
+
+void add_varint(std::uint64_t value, replay::ValueBuffer& page);
+// The hybrid of run-length encoding and bit packing, as one run.
+void add_hybrid_run(std::span<const std::uint32_t> values, unsigned width, replay::ValueBuffer& page);
+// DELTA_BINARY_PACKED, of INT64 or else of the low halves as INT32.
+void add_delta_values(std::span<const std::int64_t> values, bool is_int32, replay::ValueBuffer& page);
+
+void compress_as_literal(Bytes bytes, replay::ValueBuffer& page);
+// For big-endian integers of 16 bytes in a ValueBuffer. The leading bytes of each are a copy of those of the latest one
+// with the same sign.
+void compress_wide_decimals(Bytes bytes, replay::ValueBuffer& page);
+
+}  // namespace rankscan::parquet_helper
