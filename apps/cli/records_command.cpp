@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cstdio>
+#include <cstdlib>
 #include <memory>
 #include <stdexcept>
 #include <string>
@@ -13,6 +14,7 @@
 #include "cli/migration/legacy_output.hpp"
 #include "replay/export/export_stage.hpp"
 #include "replay/export/record_printer.hpp"
+#include "replay/ingest/local_ingest.hpp"
 #include "storage/catalog/directory_check.hpp"
 #include "system/diagnostic.hpp"
 #include "system/process_info.hpp"
@@ -85,12 +87,13 @@ void check_records(const RecordsOptions& options) {
              output.get_saved_step_count(), output.get_step_count(), output.get_digest());
 }
 
-// Under a launcher, all hosts export together.
+// Under `rankscan run`, all hosts export together.
 void export_records(const RecordsOptions& options) try {
   for (const std::string& directory : options.directories) {
     replay::check_export(options.export_directory, options.export_format, directory, true);
   }
-  Communicator communicator = Communicator::connect();
+  const bool is_rank = std::getenv("RANKSCAN_LAUNCH_ID") != nullptr;
+  Communicator communicator = is_rank ? Communicator::connect() : replay::connect_local_job();
   const replay::ExportSummary summary = replay::export_records(
       communicator, {.open_output = [&] { return open_output(options); },
                      .directory = options.export_directory,

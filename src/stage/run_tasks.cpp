@@ -30,6 +30,14 @@ std::vector<std::byte> encode_results(const stage::TaskLog& log, const input::Ho
   return encode_fields(results);
 }
 
+std::vector<TaskResult> decode_results(Bytes bytes) {
+  std::vector<TaskResult> results;
+  for (EncodedResult& result : input::HostRounds::decode_message<std::vector<EncodedResult>>(bytes)) {
+    results.push_back({std::move(result.summary), result.host_index});
+  }
+  return results;
+}
+
 }  // namespace
 
 std::vector<TaskResult> run_tasks(Communicator& communicator, std::span<const Task> tasks, const TaskFunction& run_task,
@@ -48,14 +56,11 @@ std::vector<TaskResult> run_tasks(Communicator& communicator, std::span<const Ta
     log.synchronize(communicator);
     if (options.has_local_effects) revoke_tasks_of_lost_hosts(log, *context.layout);
     runner.run_tasks(context);
-    return encode_results(log, *context.layout);
+    std::vector<std::byte> bytes = encode_results(log, *context.layout);
+    if (options.commit_results) runner.commit_results(context, decode_results(bytes));
+    return bytes;
   };
-  const std::vector<std::byte> bytes = stage::run_stage_attempts(communicator, description, run_attempt);
-  std::vector<TaskResult> results;
-  for (EncodedResult& result : input::HostRounds::decode_message<std::vector<EncodedResult>>(bytes)) {
-    results.push_back({std::move(result.summary), result.host_index});
-  }
-  return results;
+  return decode_results(stage::run_stage_attempts(communicator, description, run_attempt));
 }
 
 }  // namespace rankscan

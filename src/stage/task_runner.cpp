@@ -186,6 +186,8 @@ bool TaskRunner::run_rounds(const StageContext& context, std::optional<TaskDispa
 }
 
 void TaskRunner::run_tasks(const StageContext& context, const std::function<void()>& on_round) {
+  // The commit of an earlier attempt ends before anything else runs.
+  if (options_.commit_results) wait_for_commits(context);
   while (!tasks_.empty()) {
     std::optional<TaskDispatcher> dispatcher = gather_offers(context);
     if (run_rounds(context, dispatcher, on_round)) break;
@@ -201,6 +203,32 @@ void TaskRunner::run_tasks(const StageContext& context, const std::function<void
   pool_.reset();
   if (const TaskOutcome& failure = log_.get_failure(); failure.code != StatusCode::kOk) {
     throw input::AgreedError(failure.code, failure.message);
+  }
+}
+
+std::vector<std::string> TaskRunner::wait_for_commits(const StageContext& context) {
+  return context.gather_reports<std::string>([&]() -> std::optional<std::string> {
+    if (!commit_.valid()) return "";
+    if (commit_.wait_for(context.rounds.get_interval()) != std::future_status::ready) return std::nullopt;
+    return commit_.get();
+  });
+}
+
+void TaskRunner::commit_results(const StageContext& context, std::vector<TaskResult> results) {
+  if (context.layout->is_leader) {
+    commit_ = std::async(std::launch::async,
+                         [this, resources = context.layout->own_host.resources, results = std::move(results)] {
+                           input::enter_host_thread(resources);
+                           try {
+                             options_.commit_results(results);
+                             return std::string();
+                           } catch (const std::exception& error) {
+                             return fmt::format("cannot commit the stage \"{}\": {}", options_.stage, error.what());
+                           }
+                         });
+  }
+  for (const std::string& message : wait_for_commits(context)) {
+    if (!message.empty()) throw input::AgreedError(StatusCode::kInvalidArgument, message);
   }
 }
 

@@ -20,6 +20,8 @@ class TaskRunner {
   // Collective, after TaskLog::synchronize. Returns once the log has all tasks and none is running. `on_round` is
   // called on each leader before each round. Throws input::AgreedError for the lowest task that has failed.
   void run_tasks(const StageContext& context, const std::function<void()>& on_round = {});
+  // Collective, after run_tasks: calls TaskOptions::commit_results on each leader. Throws input::AgreedError.
+  void commit_results(const StageContext& context, std::vector<TaskResult> results);
 
  private:
   std::optional<TaskDispatcher> gather_offers(const StageContext& context);
@@ -31,6 +33,7 @@ class TaskRunner {
                        std::optional<TaskDispatcher>& dispatcher);
   // Returns true if some task is unavailable.
   bool report_unavailable_tasks(const StageContext& context, const TaskDispatcher& dispatcher) const;
+  std::vector<std::string> wait_for_commits(const StageContext& context);
   void report_progress(Communicator& communicator) const;
 
   std::span<const Task> tasks_;
@@ -41,6 +44,7 @@ class TaskRunner {
   std::vector<std::uint64_t> costs_;
   std::optional<Nanoseconds> wait_deadline_;
   std::future<std::vector<LocalityRun>> localities_;
+  std::future<std::string> commit_;  // An error message, or none.
   std::optional<TaskPool> pool_;
 };
 

@@ -43,22 +43,22 @@ struct Column {
 using TableSchema = std::vector<Column>;
 
 // A short text is copied faster in whole blocks of this size than by a call.
-inline constexpr std::size_t kPaddingBytes = 16;
+inline constexpr std::size_t kCopyBlockBytes = 16;
 
-// kPaddingBytes after `text` are readable, and as many after the returned end are overwritten.
+// kCopyBlockBytes after `text` are readable, and as many after the returned end are overwritten.
 inline char* copy_padded_text(std::string_view text, char* target) noexcept {
-  std::memcpy(target, text.data(), kPaddingBytes);
-  if (text.size() > kPaddingBytes) text.copy(target, text.size());
+  std::memcpy(target, text.data(), kCopyBlockBytes);
+  if (text.size() > kCopyBlockBytes) text.copy(target, text.size());
   return target + text.size();
 }
 
-// It keeps its capacity, and does not initialize the values that it adds. kPaddingBytes after them are accessible.
+// It keeps its capacity, and does not initialize the values that it adds. kCopyBlockBytes after them are accessible.
 class ValueBuffer {
  public:
   template <typename Value>
   [[nodiscard]] Value* add_values(std::size_t count) {
     size_ += count * sizeof(Value);
-    if (size_ + kPaddingBytes > bytes_.size()) [[unlikely]] bytes_.resize(2 * size_ + kPaddingBytes);
+    if (size_ + kCopyBlockBytes > bytes_.size()) [[unlikely]] bytes_.resize(2 * size_ + kCopyBlockBytes);
     return reinterpret_cast<Value*>(bytes_.data() + size_) - count;
   }
   template <typename Value>
