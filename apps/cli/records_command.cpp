@@ -141,7 +141,8 @@ void add_records_command(CLI::App& app) {
                                                    "Only check each directory by itself, against its commit record");
   CLI::Option* exporting = add_export_options(*command, options->export_directory, options->export_format);
   for (const char* name : {"--partial", "--offset", "--count", "--binary"}) exporting->excludes(name);
-  for (const char* name : {"--book", "--account", "--columns", "--local", "--offset", "--count", "--binary", "--export"}) {
+  for (const char* name :
+       {"--book", "--account", "--columns", "--local", "--offset", "--count", "--binary", "--export"}) {
     check->excludes(name);
     directory_check->excludes(name);
   }

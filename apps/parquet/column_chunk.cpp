@@ -185,7 +185,8 @@ class IntegerEncoder final : public PageEncoder {
     greatest_ = INT64_MIN;
   }
 
-  std::int64_t order_mask_ = column_.type == ColumnType::kUnsigned ? INT64_MIN : 0;  // An exclusive or with it gives the signed order.
+  std::int64_t order_mask_ =
+      column_.type == ColumnType::kUnsigned ? INT64_MIN : 0;  // An exclusive or with it gives the signed order.
   std::int64_t least_ = INT64_MAX;
   std::int64_t greatest_ = INT64_MIN;
 };

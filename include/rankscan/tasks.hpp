@@ -64,8 +64,8 @@ struct TaskOptions {
   // Called on every rank, on the calling thread, about ten times a second. It must not make collective calls.
   std::function<void(const StageProgress&)> on_progress{};
   std::size_t thread_count = 0;  // Of each host. 0 is one for each core that the host may use.
-  // Only for run_tasks. Once all tasks have results, it is called on every host, as get_locality is. The stage ends when
-  // all those calls have returned. After a recovery it is called again, possibly with other results.
+  // Only for run_tasks. Once all tasks have results, it is called on every host, as get_locality is. The stage ends
+  // when all those calls have returned. After a recovery it is called again, possibly with other results.
   std::function<void(std::span<const TaskResult>)> commit_results{};
 };
 

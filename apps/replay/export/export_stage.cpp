@@ -122,7 +122,8 @@ class HostExport {
     } catch (const UnreadableOutput& error) {
       if (is_only_host_ || round + 1 >= plan_.files[index].copy_count) throw;
       const std::scoped_lock lock(mutex_);
-      if (unreadable_indices_.empty()) print_diagnostic(fmt::format("warning: {}; exporting another copy", error.what()));
+      if (unreadable_indices_.empty())
+        print_diagnostic(fmt::format("warning: {}; exporting another copy", error.what()));
       unreadable_indices_.insert(index);
       return encode_fields(TaskSummary{.read_error = error.what()});
     }
@@ -143,7 +144,8 @@ class HostExport {
                                      [&](const std::string& name) { return listed_names.contains(name); });
     const std::scoped_lock lock(mutex_);
     for (auto& [index, written] : written_files_) {
-      if (written.staged_path.empty() || written.staged_path != decode_summary<TaskSummary>(results[index]).staged_path) {
+      if (written.staged_path.empty() ||
+          written.staged_path != decode_summary<TaskSummary>(results[index]).staged_path) {
         continue;
       }
       fs::rename(std::exchange(written.staged_path, {}), directory_.get_path(get_file_name(index)));
@@ -273,8 +275,8 @@ void check_export(const fs::path& directory, ExportFormat format, const fs::path
   static_cast<void>(get_encoder_version(format));
   const auto resolve_path = [](const fs::path& path) { return fs::weakly_canonical(fs::absolute(path)) / ""; };
   if (resolve_path(output_directory).native().starts_with(resolve_path(directory).native())) {
-    throw InputError(fmt::format("the export directory {} must not be or contain the output directory",
-                                 directory.string()));
+    throw InputError(
+        fmt::format("the export directory {} must not be or contain the output directory", directory.string()));
   }
   check_export_directory(directory, is_resumed);
 }
@@ -295,7 +297,8 @@ ExportSummary export_records(Communicator& communicator, const ExportOptions& op
       }
     });
   };
-  run_tasks(communicator, {}, [](const TaskContext& /*context*/) { return std::vector<std::byte>(); }, task_options);
+  run_tasks(
+      communicator, {}, [](const TaskContext& /*context*/) { return std::vector<std::byte>(); }, task_options);
   ExportSummary summary{files.size()};
   for (const ExportedFile& file : files) {
     summary.row_count += file.row_count;

@@ -58,7 +58,8 @@ class ValueBuffer {
   template <typename Value>
   [[nodiscard]] Value* add_values(std::size_t count) {
     size_ += count * sizeof(Value);
-    if (size_ + kCopyBlockBytes > bytes_.size()) [[unlikely]] bytes_.resize(2 * size_ + kCopyBlockBytes);
+    if (size_ + kCopyBlockBytes > bytes_.size()) [[unlikely]]
+      bytes_.resize(2 * size_ + kCopyBlockBytes);
     return reinterpret_cast<Value*>(bytes_.data() + size_) - count;
   }
   template <typename Value>

@@ -93,7 +93,8 @@ void read_plain_trades(PackedReader& reader, const PackedValues& books, std::siz
   reader.read_column(std::span(prices).first(events.size()));
   reader.check_end();
   for (std::size_t row = 0; row < events.size(); ++row) {
-    if (static_cast<std::size_t>(books[row]) >= book_count || quantities[row] == INT64_MIN || prices[row] == INT64_MIN) {
+    if (static_cast<std::size_t>(books[row]) >= book_count || quantities[row] == INT64_MIN ||
+        prices[row] == INT64_MIN) {
       PackedReader::throw_malformed();
     }
     events[row] = {quantities[row], prices[row], static_cast<std::uint32_t>(books[row])};

@@ -52,7 +52,8 @@ unsigned remove_common_zeros(std::span<Signed> values) {
   unsigned exponent = std::countr_zero(static_cast<std::uint64_t>(bits) | std::uint64_t{1} << kMaxExponent);
   const auto get_quotient = [&](Signed value) {
     const auto sign_mask = static_cast<Unsigned>(value >> (8 * sizeof(Signed) - 1));
-    return ((static_cast<Unsigned>(value) ^ sign_mask) - sign_mask) * kPowersOfTen<Unsigned>[exponent].inverse >> exponent;
+    return ((static_cast<Unsigned>(value) ^ sign_mask) - sign_mask) * kPowersOfTen<Unsigned>[exponent].inverse >>
+           exponent;
   };
   // The first value usually decides, and the loop over all values has no branch.
   while (get_quotient(values.front()) > kPowersOfTen<Unsigned>[exponent].max_quotient) --exponent;

@@ -41,9 +41,7 @@ std::uint64_t load_last_bytes(const char* begin, const char* end, std::size_t by
 }
 
 // The high bit of each byte that is an ASCII digit.
-std::uint64_t find_digits(std::uint64_t word) {
-  return find_bytes_below(word ^ repeat_byte('0'), 10);
-}
+std::uint64_t find_digits(std::uint64_t word) { return find_bytes_below(word ^ repeat_byte('0'), 10); }
 
 // Of eight digits, of which leading ones may be zero bytes.
 std::uint64_t parse_digits(std::uint64_t word) {
@@ -264,7 +262,7 @@ void append_short_values(std::span<const Pattern> patterns, std::span<const std:
                          const PackedValues& numbers, TextColumn& column) {
   using Affix = std::array<char, kShortAffixBytes>;
   std::array<std::array<Affix, 2>, kMaxPatternCount> affixes;  // Not initialized, like the next two.
-  std::array<char, kMaxPackedValueCount * (2 * kShortAffixBytes + kMaxDigitCount)> bytes;
+  std::array<char, kMaxPackedValueCount*(2 * kShortAffixBytes + kMaxDigitCount)> bytes;
   std::array<std::uint32_t, kMaxPackedValueCount + 1> offsets;
   for (std::size_t index = 0; index < patterns.size(); ++index) {
     affixes[index] = {};
