@@ -245,6 +245,7 @@ typedef struct rankscan_identity_entry {
 typedef struct rankscan_data_set_options {
   size_t struct_size; /* sizeof(rankscan_data_set_options) */
   const char* directory;
+  int32_t resume;
   const rankscan_identity_entry* identity;
   size_t identity_count;
   uint64_t step_count;
@@ -269,7 +270,7 @@ typedef struct rankscan_data_set_description {
   const char* metadata;
 } rankscan_data_set_description;
 
-/* Collective, and recovers from transient failures. It runs no task if the directories have this set already. */
+/* Collective, and recovers from transient failures. An earlier job's set is refused unless `resume` is set. */
 RANKSCAN_EXPORT rankscan_code rankscan_write_data_set(rankscan_communicator* communicator,
                                                       const rankscan_data_set_options* options,
                                                       rankscan_data_set** data_set);

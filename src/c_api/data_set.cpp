@@ -29,6 +29,7 @@ DataSetOptions convert_data_set_options(const rankscan_data_set_options& options
   result.identity = convert_identity(options.identity, options.identity_count, "options->identity");
   result.thread_count = options.thread_count;
   result.directory = options.directory;
+  result.resume = options.resume != 0;
   result.partition_count = options.partition_count;
   if (options.step_count != 0) result.step_count = options.step_count;
   if (options.copy_count != 0) result.copy_count = options.copy_count;

@@ -109,6 +109,7 @@ DataSetOptions convert_data_set_options(const py::dict& arguments) {
   if (const py::object count = arguments["partition_count"]; !count.is_none()) {
     options.partition_count = convert_count(count, 1, "partition_count");
   }
+  options.resume = py::bool_(py::object(arguments["resume"]));
   options.copy_count = arguments["copy_count"].cast<int>();
   options.metadata = convert_metadata(arguments["metadata"]);
   assign_duration(options.io_timeout, arguments["io_timeout"], "io_timeout");

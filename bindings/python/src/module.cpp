@@ -31,8 +31,9 @@ Agreement convert_agreement(const std::string& name) {
   throw py::value_error("agreement is '" + name + "'; expected 'uniform', 'survivors' or 'none'");
 }
 
-CommunicatorPointer connect_job(std::optional<double> timeout, const std::optional<std::string>& agreement) {
-  ConnectOptions options{.on_idle = make_signal_check()};
+CommunicatorPointer connect_job(std::optional<double> timeout, const std::optional<std::string>& agreement,
+                                bool has_stages) {
+  ConnectOptions options{.on_idle = make_signal_check(), .has_stages = has_stages};
   if (agreement) options.agreement = convert_agreement(*agreement);
   if (timeout) options.timeout = convert_duration(*timeout, "timeout");
   std::optional<Communicator> communicator;
@@ -192,7 +193,7 @@ void define_communicator(py::module_& module) {
   define_job_methods(type);
 
   module.def("connect", &connect_job, CallGuard(), py::kw_only(), "timeout"_a = py::none(), "agreement"_a = py::none(),
-             "Join the job that the launcher's environment describes, or a job of one rank.");
+             "has_stages"_a = false, "Join the job that the launcher's environment describes, or a job of one rank.");
   py::module_::import("atexit").attr("register")(py::cpp_function(&ArrayCommunicator::close_all));
   py::module_::import("os").attr("register_at_fork")("after_in_child"_a =
                                                          py::cpp_function(&ArrayCommunicator::abandon_all));

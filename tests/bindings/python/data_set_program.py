@@ -88,8 +88,10 @@ def run_step_forms(job, directory):
 
 
 def run_restart(job, directory):
+    is_first_process = job.get_recovery_count() == 0
+
     def run_fatal_step(context, state, output):
-        if (context.step, context.partition, job.get_recovery_count()) == (6, 3, 0):
+        if is_first_process and (context.step, context.partition) == (6, 3):
             os.kill(os.getpid(), signal.SIGKILL)
         run_dense_step(context, state, output)
 

@@ -15,6 +15,14 @@ namespace {
 constexpr int kFileCount = 300;
 constexpr int kHostCount = 4;
 
+// Omits the header.
+std::multiset<std::string> split_rows(const std::string& text) {
+  std::istringstream stream(text.substr(text.find('\n') + 1));
+  std::multiset<std::string> rows;
+  for (std::string row; std::getline(stream, row);) rows.insert(row);
+  return rows;
+}
+
 class OwnNightExample : public testing::Test {
  protected:
   struct Record {
@@ -104,6 +112,17 @@ TEST_F(OwnNightExample, AHostThatIsLostWithItsDiskChangesNoRecord) {
   }
   // The remaining hosts have two copies again.
   EXPECT_TRUE(print_records({"0", "3"}) == expected_text);
+  const ProcessResult exported =
+      Subprocess(make_rankscan_command(
+                     "records --export-format csv",
+                     {"--export", get_path("export"), get_path("1/night/output"), get_path("3/night/output")}))
+          .wait();
+  ASSERT_EQ(exported.exit_status, 0) << exported;
+  std::multiset<std::string> exported_lines;
+  for (const auto& entry : std::filesystem::directory_iterator(get_path("export"))) {
+    if (entry.path().extension() == ".csv") exported_lines.merge(split_rows(read_file(entry.path())));
+  }
+  EXPECT_TRUE(exported_lines == split_rows(expected_text));
 }
 
 TEST_F(OwnNightExample, AnInvalidFileIsNamed) {
