@@ -24,7 +24,8 @@ struct ProbeOptions {
 
 void read_rank_events(const ProbeOptions& options, int rank) {
   EventSource source(options.input);
-  const Partition partition = source.select_rank(options.step_count, options.rank_count, rank);
+  source.select_rank(options.step_count, options.rank_count, rank);
+  const Partition partition = source.make_partition(options.step_count, options.rank_count);
   const auto read_batch = [&](std::uint64_t first_step) {
     const std::uint64_t end_step = std::min(first_step + options.batch_step_count, options.step_count);
     for (std::uint64_t step = first_step; step < end_step; ++step) {

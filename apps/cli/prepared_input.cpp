@@ -5,20 +5,20 @@
 #include <filesystem>
 
 #include "cli/input_options.hpp"
+#include "cli/migration/stored_run.hpp"
 #include "cli/replay_identity.hpp"
+#include "rankscan/data_set.hpp"
 #include "replay/event_source.hpp"
 #include "replay/input/books_file.hpp"
 #include "replay/input/closing_destination.hpp"
-#include "replay/input/input_error.hpp"
-#include "replay/input/shards/shard_reader.hpp"
+#include "replay/input_check.hpp"
 #include "replay/job_size.hpp"
-#include "replay/migration/legacy_amounts.hpp"
-#include "replay/output/output_options.hpp"
-#include "replay/reconciliation/opening_check.hpp"
-#include "system/diagnostic.hpp"
+#include "replay/migration/legacy_shards.hpp"
 
 namespace rankscan::cli {
 namespace {
+
+using replay::InputForm;
 
 constexpr const char* kGeneratedFeeBps = "2.5";
 
@@ -54,50 +54,14 @@ void check_is_not_piped_closing_file(const ReplayInputOptions& options, const st
   }
 }
 
-// Returns LaunchOptions::input_share_host_id. Other hosts may have copies of unusable shards, so those are no error.
-int inspect_share(const replay::ShardReader& shards) {
-  const replay::ShardManifest& manifest = shards.get_manifest();
-  const replay::ShardSelection& selection = manifest.selection;
-  const std::vector<std::string> messages = shards.list_shard_errors();
-  if (messages.empty()) return selection.is_host_share() ? static_cast<int>(selection.host) : kAllShares;
-  // A host may have only the manifest of a complete directory.
-  if (selection.is_host_share()) {
-    print_diagnostic(
-        fmt::format("warning: this host cannot use {} of its shards: {}", messages.size(), messages.front()));
-  }
-  return messages.size() < selection.list_shards(manifest.layout.shard_count).size() ? kIncompleteShare : kNoShare;
-}
-
 // All hosts must choose the same timeout, so it depends on the mean share of the ranks, and not on this host's own.
-void fit_launch_to_books(std::uint64_t book_count, LaunchOptions& launch) {
+void describe_machine(const LaunchOptions& launch, replay::ReplayConfig& config) {
   const std::uint64_t machine_count = std::max(1, launch.node_count);
-  replay::JobSize size{book_count, (launch.rank_count + machine_count - 1) / machine_count,
-                       static_cast<std::uint64_t>(launch.get_host_count())};
-  const std::chrono::nanoseconds timeout = replay::estimate_step_timeout(size);
-  if (launch.timeout_ns == 0 && timeout.count() > job::kDefaultTimeoutNs) {
-    launch.timeout_ns = timeout.count();
-  }
-  if (launch.local_rank_count != 0) {
-    size.machine_rank_count = launch.local_rank_count;
-  }
-  replay::check_job_memory(size, replay::read_available_memory());
-}
-
-void check_opening_option(const ReplayInputOptions& options, const std::vector<replay::BookRow>& opening,
-                          replay::EventReader& reader, const replay::InputMetadata& metadata) {
-  const auto* const shards = dynamic_cast<const replay::ShardReader*>(&reader);
-  replay::BatchSource read_batches;
-  if (shards == nullptr || !shards->get_manifest().selection.is_host_share()) {
-    read_batches = [&](const replay::BatchSink& sink) {
-      reader.copy_batches({0, reader.get_summary().event_count}, sink);
-    };
-  }
-  try {
-    replay::check_opening_books(opening, metadata, options.files.schema, read_batches);
-  } catch (const replay::InputError& error) {
-    if (options.opening_path.empty()) throw;
-    throw replay::InputError(fmt::format("--opening {}: {}", options.opening_path, error.what()));
-  }
+  config.input.host_count = launch.get_host_count();
+  config.fits_timeout = launch.timeout_ns == 0;
+  config.mean_machine_rank_count = (launch.rank_count + machine_count - 1) / machine_count;
+  config.machine_rank_count = launch.local_rank_count != 0 ? launch.local_rank_count : config.mean_machine_rank_count;
+  config.available_memory_bytes = replay::read_available_memory();
 }
 
 }  // namespace
@@ -109,6 +73,11 @@ void add_replay_input_options(CLI::App& command, ReplayInputOptions& options, re
       ->add_option("--trades", options.files.paths,
                    "Trade files in order (CSV or binary; plain, gzip or zstd), or a directory of shards")
       ->type_name("PATH");
+  source
+      ->add_option_function<std::string>(
+          "--trades-from", [&options](const std::string& path) { options.files.paths = replay::read_path_list(path); },
+          "A file that lists the paths of --trades, one in each line")
+      ->type_name("FILE");
   add_event_options(command, *source, config, options.files);
   command.add_option(
       "--fee-bps", options.fee_bps,
@@ -124,8 +93,7 @@ void add_replay_input_options(CLI::App& command, ReplayInputOptions& options, re
       ->type_name("FILE");
 }
 
-PreparedInput::PreparedInput(const ReplayInputOptions& options, LaunchOptions& launch, bool is_verified,
-                             replay::ReplayConfig& config) {
+PreparedInput::PreparedInput(const ReplayInputOptions& options, LaunchOptions& launch, replay::ReplayConfig& config) {
   check_output_paths(options, launch);
   replay::InputConfig& input = config.input;
   const bool is_generated = options.files.paths.empty();
@@ -134,63 +102,107 @@ PreparedInput::PreparedInput(const ReplayInputOptions& options, LaunchOptions& l
   if (!options.position_limit.empty()) {
     config.surcharge = replay::parse_surcharge(options.position_limit, options.surcharge_bps, input.fee_rate);
   }
-  input.host_count = launch.get_host_count();
   if (is_generated) {
     replay::check_event_count(input.event_count, options.files.expected_event_count);
   } else {
-    input.trade_file = trade_file_.emplace(options.files).get_path().string();
-    input.input_id = trade_file_->get_input_id();
+    prepare_trades(options.files, config);
   }
-  const std::unique_ptr<replay::EventReader> reader = replay::open_event_reader(input);
-  const replay::InputMetadata metadata = reader->read_metadata();
-  check_opening_option(options, prepare_opening_books(options, metadata.book_names, input), *reader, metadata);
-  replay::EventSource source(input);
-  replay::check_legacy_amounts(metadata, [&](std::uint32_t book) { return source.get_opening_position(book); });
-  fit_launch_to_books(source.get_book_count(), launch);
-  launch.identity = make_replay_identity(config, source);
-  if (config.step_count == 0) {
-    // With a surcharge the result depends on the step count, so its default must not depend on the rank count.
-    std::optional<std::uint64_t> stored_count = replay::read_resumed_step_count(config);
-    if (!stored_count) stored_count = replay::infer_resumed_step_count(config, source);
-    config.may_adopt_step_count = !stored_count && launch.node_count > 0;
-    config.step_count = stored_count.value_or(
-        source.choose_step_count(config.surcharge.is_enabled() ? std::nullopt : std::optional(launch.rank_count)));
+  config.opening_name = options.opening_path;
+  prepare_opening_books(options, input);
+  describe_machine(launch, config);
+
+  std::optional<replay::EventSource> source;
+  if (is_generated || input.input_id != 0) source.emplace(input);
+  if (config.input_form == InputForm::kDirect) {
+    replay::check_input_against_books(*source, options.files.schema, options.opening_path,
+                                      {0, source->get_event_count()});
   }
-  replay::prepare_resumed_output(config, source);
-  if (is_verified) {
-    try {
-      source.select_rank(config.step_count, 1, 0);
-    } catch (const replay::InputError& error) {
-      throw replay::InputError(fmt::format("--verify reads all events on this host, but {}", error.what()));
+  if (source) {
+    replay::check_job_memory({source->get_book_count(), config.machine_rank_count}, config.available_memory_bytes);
+  }
+  // The ranks check the memory too, which fails the whole job. A spare must not do that.
+  if (launch.is_spare) config.available_memory_bytes = UINT64_MAX;
+  launch.identity = make_replay_identity(config, delivered_files_ ? delivered_files_->get_input() : options.files,
+                                         source ? &*source : nullptr);
+  prepare_stored_run(config, launch.rank_count, source.has_value());
+}
+
+void PreparedInput::prepare_trades(const replay::TradeInput& files, replay::ReplayConfig& config) {
+  replay::InputConfig& input = config.input;
+  if (replay::is_stored_input(files)) {
+    const std::filesystem::path path = std::filesystem::canonical(files.paths.front());
+    input.trade_file = path;
+    const bool is_directory = std::filesystem::is_directory(path);
+    const bool is_legacy = is_directory && std::filesystem::exists(replay::get_manifest_path(path));
+    // Other hosts may have the shards that a directory lacks, even all of them.
+    if (!is_directory || is_legacy || DataSet::is_committed(path)) {
+      input.input_id = replay::get_input_id(replay::check_stored_input(files));
     }
+    if (!is_directory) return;
+    config.input_form = is_legacy ? InputForm::kLegacyShards : InputForm::kShards;
+    if (is_legacy) config.manifest_file = share_with_ranks(replay::read_whole_file(replay::get_manifest_path(path)));
+  } else {
+    config.input_form = InputForm::kDeliveredFiles;
+    delivered_files_.emplace(files);
   }
-  if (std::filesystem::is_directory(input.trade_file)) {
-    const replay::ShardReader shards(input.trade_file);
-    const replay::ShardSelection& selection = shards.get_manifest().selection;
-    const auto shard_count = static_cast<int>(shards.get_manifest().layout.shard_count);
-    // Virtual nodes all have the same directory.
-    if (selection.is_host_share() || launch.node_count > 0) launch.input_share_host_id = inspect_share(shards);
-    if (selection.is_host_share())
-      launch.input_layout = ShareLayout{shard_count, static_cast<int>(selection.host_count)};
-    launch.input_copy_count = selection.is_host_share() ? static_cast<int>(selection.copy_count) : 0;
-  }
+  config.trade_input_file =
+      share_with_ranks(replay::encode_trade_input(delivered_files_ ? delivered_files_->get_input() : files));
+  config.work_directory =
+      config.output_directory.empty() ? work_directory_.emplace().get_path().string() : config.output_directory;
 }
 
 // The ranks read a private copy, so the file may be a pipe, and a rank that restarts cannot find it changed.
-std::vector<replay::BookRow> PreparedInput::prepare_opening_books(const ReplayInputOptions& options,
-                                                                  const std::vector<std::string>& input_names,
-                                                                  replay::InputConfig& config) {
-  if (options.opening_path.empty()) return {};
+void PreparedInput::prepare_opening_books(const ReplayInputOptions& options, replay::InputConfig& config) {
+  if (options.opening_path.empty()) return;
   const replay::Schema& schema = options.files.schema;
-  std::vector<replay::BookRow> books = replay::read_books_file(
+  const std::vector<replay::BookRow> books = replay::read_books_file(
       options.opening_path, schema.symbol_case, schema.decimal_separator, options.ignored_opening_columns);
   check_is_not_piped_closing_file(options, books);
-  replay::adopt_composed_names(books, input_names);
   const std::string text = replay::format_books_file(books);
-  replay::File& copy = opening_file_.emplace(replay::File::create_unnamed(std::filesystem::temp_directory_path()));
-  copy.write_at(0, std::as_bytes(std::span(text)));
-  config.opening_file = copy.get_descriptor_path();
-  return books;
+  config.opening_file = share_with_ranks(std::as_bytes(std::span(text)));
+}
+
+void PreparedInput::prepare_stored_run(replay::ReplayConfig& config, std::uint64_t rank_count, bool are_events_known) {
+  replay::ReplayConfig local = config;
+  if (config.input_form == InputForm::kDeliveredFiles) {
+    const replay::DirectoryContent content = replay::inspect_directory_content(config);
+    config.stored_run = {.has_run = content.has_run, .has_event_set = content.has_event_set};
+    // Only the events tell how to continue a run of an earlier release, all of whose hosts have had all files.
+    const bool converts = config.is_resumed && content.needs_conversion &&
+                          std::ranges::all_of(delivered_files_->get_input().paths,
+                                              [](const std::string& path) { return std::filesystem::exists(path); });
+    if (content.has_event_set) local.input.trade_file = config.get_event_set_directory();
+    if (converts) local.input = make_local_input(config);
+    are_events_known = converts || (content.has_run && content.has_event_set);
+  }
+  std::optional<std::uint64_t> stored_count = replay::read_resumed_step_count(config);
+  if (config.is_resumed && are_events_known) {
+    config.input.fingerprint_alias = replay::find_fingerprint_alias(local, replay::EventSource(local.input));
+    local.input.fingerprint_alias = config.input.fingerprint_alias;
+    const replay::EventSource source(local.input);
+    if (!stored_count && config.step_count == 0) stored_count = replay::infer_resumed_step_count(local, source);
+    if (local.step_count == 0) {
+      local.step_count = stored_count.value_or(source.get_reader().get_stored_step_count().value_or(
+          replay::choose_default_step_count(config.surcharge, source.get_event_count(), source.get_book_count(),
+                                            config.partition_count != 0 ? config.partition_count : rank_count)));
+    }
+    replay::prepare_resumed_output(local, source);
+  }
+  config.stored_run.step_count = stored_count.value_or(0);
+}
+
+replay::InputConfig PreparedInput::make_local_input(const replay::ReplayConfig& config) {
+  replay::InputConfig input = config.input;
+  if (!delivered_files_) return input;
+  if (!converted_files_) converted_files_.emplace(delivered_files_->get_input());
+  input.trade_file = converted_files_->get_path();
+  return input;
+}
+
+std::string PreparedInput::share_with_ranks(Bytes bytes) {
+  replay::File& file = shared_files_.emplace_back(replay::File::create_unnamed(std::filesystem::temp_directory_path()));
+  file.write_at(0, bytes);
+  return file.get_descriptor_path();
 }
 
 }  // namespace rankscan::cli

@@ -8,8 +8,9 @@
 
 #include "cli/launch_options.hpp"
 #include "replay/config.hpp"
-#include "replay/input/book_row.hpp"
 #include "replay/input/conversion.hpp"
+#include "replay/input/resolved_input.hpp"
+#include "replay/input/work_directory.hpp"
 
 namespace rankscan::cli {
 
@@ -28,19 +29,24 @@ void add_replay_input_options(CLI::App& command, ReplayInputOptions& options, re
 
 class PreparedInput {
  public:
-  // Checks and converts the input, and completes config.input and a config.step_count of 0. The paths that it stores
-  // there are valid while this object exists. If `is_verified`, this host must have all events.
-  // It adapts `launch` to the input, and refuses a job that exceeds this machine's memory.
-  PreparedInput(const ReplayInputOptions& options, LaunchOptions& launch, bool is_verified,
-                replay::ReplayConfig& config);
+  // Completes `config`, whose new paths are valid while this object exists. If this host knows the events without a
+  // conversion, it checks them, and refuses a job that exceeds this machine's memory. It adapts `launch` to the input.
+  PreparedInput(const ReplayInputOptions& options, LaunchOptions& launch, replay::ReplayConfig& config);
+
+  // Returns `config` with an input that this process can read without the job. It may convert the delivered files.
+  [[nodiscard]] replay::InputConfig make_local_input(const replay::ReplayConfig& config);
 
  private:
-  std::vector<replay::BookRow> prepare_opening_books(const ReplayInputOptions& options,
-                                                     const std::vector<std::string>& input_names,
-                                                     replay::InputConfig& config);
+  void prepare_trades(const replay::TradeInput& files, replay::ReplayConfig& config);
+  void prepare_opening_books(const ReplayInputOptions& options, replay::InputConfig& config);
+  void prepare_stored_run(replay::ReplayConfig& config, std::uint64_t rank_count, bool are_events_known);
+  // Returns the path of an unnamed file with these bytes.
+  std::string share_with_ranks(Bytes bytes);
 
-  std::optional<replay::PreparedTradeFile> trade_file_;
-  std::optional<replay::File> opening_file_;
+  std::optional<replay::ResolvedInput> delivered_files_;
+  std::optional<replay::TemporaryTradeFile> converted_files_;
+  std::optional<replay::WorkDirectory> work_directory_;
+  std::vector<replay::File> shared_files_;
 };
 
 }  // namespace rankscan::cli

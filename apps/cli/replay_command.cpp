@@ -6,13 +6,16 @@
 #include <cstdlib>
 #include <memory>
 
+#include "cli/export_options.hpp"
 #include "cli/integer_range.hpp"
 #include "cli/launch_options.hpp"
+#include "cli/migration/stored_run.hpp"
 #include "cli/prepared_input.hpp"
 #include "cli/replay_worker_command.hpp"
 #include "common/process_metrics.hpp"
-#include "replay/output/output_options.hpp"
-#include "replay/worker/final_tasks.hpp"
+#include "rankscan/data_set.hpp"
+#include "replay/export/export_stage.hpp"
+#include "replay/worker/launcher_closing.hpp"
 #include "replay/worker/replay_monitor.hpp"
 #include "replay/worker/replay_report.hpp"
 #include "system/diagnostic.hpp"
@@ -24,7 +27,7 @@ namespace {
 
 struct ReplayOptions {
   LaunchOptions launch = job::apply_relocation_defaults({});
-  replay::ReplayConfig config{.step_count = 0};  // A step count of 0 is chosen from the event count.
+  replay::ReplayConfig config;
   ReplayInputOptions input;
   std::string commit = "deferred";
   bool is_json = false;
@@ -36,12 +39,13 @@ void print_result(const ReplayOptions& options, const replay::ReplayMonitor& mon
   result["wall_seconds"] = apps::get_seconds_since_launch() - progress.verify_seconds;
   result["verified"] = options.config.is_verified && progress.verification != replay::Verification::kDifferent;
   if (options.config.is_verified) result["verify_seconds"] = progress.verify_seconds.load();
+  for (const auto& [stage, seconds] : monitor.list_stage_seconds()) result["stage_seconds"][stage] = seconds;
   fmt::print("{}", options.is_json ? replay::dump_json(result, 2) + "\n" : replay::format_replay_summary(result));
 }
 
 // A host that has lost its ranks may have the result of an earlier attempt, and may not have completed its tasks.
 void report_success(const ReplayOptions& options, const replay::ReplayMonitor& monitor,
-                    const replay::LauncherClosing& closing) {
+                    const replay::LauncherClosing& closing, PreparedInput& input) {
   if (!monitor.has_result()) {
     print_diagnostic("the job ended while this launcher had no ranks; the hosts with ranks have its result");
     if (!options.config.output_directory.empty()) {
@@ -55,7 +59,7 @@ void report_success(const ReplayOptions& options, const replay::ReplayMonitor& m
   if (!summary) throw std::runtime_error("the job is complete, but its outcome is not that of a replay");
   replay::ReplayConfig remaining = options.config;
   if (monitor.get_progress().has_closing_file) remaining.closing_path.clear();
-  replay::run_final_tasks_locally(remaining, *summary, closing);
+  replay::run_final_tasks_locally(remaining, *summary, closing, [&] { return input.make_local_input(options.config); });
   if (monitor.has_result()) print_result(options, monitor);
 }
 
@@ -74,8 +78,13 @@ void report_failure(const ReplayOptions& options, const replay::ReplayMonitor& m
   const replay::ReplayProgress& progress = monitor.get_progress();
   if (progress.verification == replay::Verification::kDifferent) print_result(options, monitor);
   const bool is_terminated = job_status == kSignalStatusOffset + SIGTERM;
-  const std::string steps = fmt::format("{} of {} steps", progress.step_count.load(), options.config.step_count);
-  if (progress.is_stopped) {
+  const std::string steps = fmt::format("{} of {} steps", progress.step_count.load(), progress.total_step_count.load());
+  if (progress.is_stopped && progress.start_seconds == 0) {
+    print_diagnostic(
+        fmt::format("a stop request or SIGTERM stopped the replay in the stage '{}', before its first step{}",
+                    replay::get_stage_name(progress),
+                    options.config.output_directory.empty() ? "" : "; continue it with --resume"));
+  } else if (progress.is_stopped) {
     print_diagnostic(fmt::format("a stop request or SIGTERM stopped the replay after {}{}", steps,
                                  options.config.output_directory.empty() ? "" : describe_stopped_output(progress)));
   } else if (is_terminated && progress.error_code == StatusCode::kUnavailable) {
@@ -100,18 +109,18 @@ int run_replay(ReplayOptions options) {
   config.launcher_id = transport::generate_random_id();
   replay::check_closing_directory_responds(config);
   replay::create_directory_for_closing_file(config);
-  const PreparedInput input(options.input, options.launch, config.is_verified, config);
+  if (!config.export_directory.empty()) {
+    replay::check_export(config.export_directory, config.export_format, config.output_directory, config.is_resumed);
+  }
+  PreparedInput input(options.input, options.launch, config);
 
   const replay::LauncherClosing closing(config, options.launch.node_count > 0);
   const replay::ReplayMonitor monitor;
   const int job_status =
       launch_replay_workers(options.launch, {config, monitor.get_path(), options.launch.node_count > 0});
   if (job_status == EXIT_SUCCESS) {
-    report_success(options, monitor, closing);
+    report_success(options, monitor, closing, input);
   } else {
-    if (config.may_adopt_step_count) {
-      config.step_count = replay::read_resumed_step_count(config).value_or(config.step_count);
-    }
     report_failure(options, monitor, job_status);
   }
   return job_status;
@@ -152,6 +161,10 @@ void add_replay_command(CLI::App& app, int& exit_status) {
   add_replay_input_options(*command, options->input, config.input);
   command->add_option("--steps", config.step_count, "The number of steps; by default one for up to 150,000 events")
       ->transform(make_integer_range(std::uint64_t{1}, replay::kMaxStepCount));
+  command
+      ->add_option("--partitions", config.partition_count,
+                   "Into how many parts each step is divided; by default those of the shards, or one for each rank")
+      ->transform(make_integer_range(std::uint64_t{1}, kMaxDataSetPartitionCount));
   add_speculation_options(*command, *options);
   CLI::Option* output = command->add_option("--output", config.output_directory, "Write records and checkpoints here")
                             ->type_name("DIRECTORY");
@@ -163,6 +176,7 @@ void add_replay_command(CLI::App& app, int& exit_status) {
                    "On how many machines local output is stored (default: 2; a job on one machine has 1)")
       ->transform(make_integer_range(1))
       ->needs(output);
+  add_export_options(*command, config.export_directory, config.export_format)->needs(output);
   add_duration_option(*command, "--io-timeout", config.io_timeout_ns,
                       "Time limit of an operation on the output or the closing file (default: 60s)");
   command->add_flag("--verify", config.is_verified, "Compare the result with a sequential replay");

@@ -4,11 +4,8 @@
 
 #include <memory>
 
-#include "cli/shard_service.hpp"
+#include "cli/migration/stored_run.hpp"
 #include "cli/worker_job.hpp"
-#include "common/worker_memory.hpp"
-#include "replay/input/binary/checked_read.hpp"
-#include "replay/input/shards/shard_format.hpp"
 #include "replay/worker/replay_monitor.hpp"
 
 namespace rankscan::cli {
@@ -26,11 +23,15 @@ void visit_fields(Options& options, Visitor&& visit) {
   visit("--opening", config.input.opening_file);
   visit("--hosts", config.input.host_count);
   visit("--input-id", config.input.input_id);
-  visit("--host-table", config.input.host_table);
-  visit("--manifest", config.input.manifest_file);
-  visit("--input-timeout-ns", config.input_timeout_ns);
+  visit("--fingerprint", config.input.fingerprint_alias.current);
+  visit("--chained-fingerprint", config.input.fingerprint_alias.chained);
+  visit("--input-form", config.input_form);
+  visit("--trade-input", config.trade_input_file);
+  visit("--manifest", config.manifest_file);
+  visit("--work-directory", config.work_directory);
   visit("--steps", config.step_count);
-  visit("--adopt-steps", config.may_adopt_step_count);
+  visit("--partitions", config.partition_count);
+  visit("--fit-timeout", config.fits_timeout);
   visit("--blocking", config.is_blocking);
   visit("--window", config.window);
   visit("--position-limit", config.surcharge.position_limit);
@@ -40,6 +41,15 @@ void visit_fields(Options& options, Visitor&& visit) {
   visit("--checkpoint-interval-ns", config.checkpoint_interval_ns);
   visit("--io-timeout-ns", config.io_timeout_ns);
   visit("--output-copies", config.output_copy_count);
+  visit("--export", config.export_directory);
+  visit("--export-format", config.export_format);
+  visit("--mean-machine-ranks", config.mean_machine_rank_count);
+  visit("--stored-steps", config.stored_run.step_count);
+  visit("--has-run", config.stored_run.has_run);
+  visit("--has-event-set", config.stored_run.has_event_set);
+  visit("--machine-ranks", config.machine_rank_count);
+  visit("--available-memory", config.available_memory_bytes);
+  visit("--opening-name", config.opening_name);
   visit("--verify", config.is_verified);
   visit("--closing", config.closing_path);
   visit("--launcher-id", config.launcher_id);
@@ -47,27 +57,21 @@ void visit_fields(Options& options, Visitor&& visit) {
   visit("--report-on-each-host", options.reports_on_each_host);
 }
 
+template <typename Field>
+std::string format_field(const Field& field) {
+  if constexpr (std::is_enum_v<Field>) {
+    return std::to_string(static_cast<int>(field));
+  } else {
+    return fmt::format("{}", field);
+  }
+}
+
 }  // namespace
 
-int launch_replay_workers(job::LaunchOptions launch, replay::ReplayWorkerOptions options) {
-  replay::ReplayConfig& config = options.config;
-  std::optional<launcher::HostService> shard_service;
-  std::optional<apps::WorkerMemory> manifest_copy;
-  if (launch.node_count > 0 && !config.input.trade_file.empty()) {
-    // Another host may have the same events as shards, even if this one has them in one file.
-    config.input_timeout_ns = job::get_recover_timeout(launch, true);
-    if (std::filesystem::is_directory(config.input.trade_file)) {
-      const replay::File manifest = replay::File::open_for_reading(replay::get_manifest_path(config.input.trade_file));
-      const std::size_t byte_count = manifest.get_size();
-      replay::read_exactly(manifest, 0, {manifest_copy.emplace(byte_count).get_address(), byte_count});
-      config.input.manifest_file = manifest_copy->get_path();
-      create_shard_service(config.input.trade_file, launch, shard_service);
-      config.input.host_table = shard_service->get_table_path();
-    }
-  }
+int launch_replay_workers(const job::LaunchOptions& launch, const replay::ReplayWorkerOptions& options) {
   std::vector<std::string> arguments;
   visit_fields(options, [&](const char* name, const auto& field) {
-    if (const std::string value = fmt::format("{}", field); !value.empty()) {
+    if (const std::string value = format_field(field); !value.empty()) {
       arguments.push_back(fmt::format("{}={}", name, value));
     }
   });
@@ -83,11 +87,12 @@ int launch_replay_workers(job::LaunchOptions launch, replay::ReplayWorkerOptions
     if (const auto summary = replay::parse_result_summary(text)) get_monitor().write_summary(*summary);
   };
   return launch_workers(launch, kReplayWorkerCommandName, std::move(arguments),
-                        {shard_service ? &*shard_service : nullptr, read_summary, write_summary});
+                        {.read_result_summary = read_summary, .write_result_summary = write_summary});
 }
 
 void add_replay_worker_command(CLI::App& app, int& exit_status) {
   auto options = std::make_shared<replay::ReplayWorkerOptions>();
+  options->check_finished_output = replay::check_finished_output;
   CLI::App* const command = add_worker_command(app, kReplayWorkerCommandName, exit_status,
                                                [options] { return replay::run_replay_worker(*options); });
   visit_fields(*options, [&](const char* name, auto& field) { command->add_option(name, field); });

@@ -11,9 +11,8 @@ namespace rankscan::cli {
 
 inline constexpr const char* kReplayWorkerCommandName = "replay-worker";
 
-// Serves this host's shards to the other hosts meanwhile. Returns the job's exit status. After status 0,
-// the monitor has the summary of the result.
-int launch_replay_workers(job::LaunchOptions launch, replay::ReplayWorkerOptions options);
+// Returns the job's exit status. After status 0, the monitor has the summary of the result.
+int launch_replay_workers(const job::LaunchOptions& launch, const replay::ReplayWorkerOptions& options);
 
 // The workers write a JSON object to the monitor: the result, or the key "error".
 void add_replay_worker_command(CLI::App& app, int& exit_status);

@@ -62,7 +62,9 @@ replay::EventSummary write_shards(Communicator& communicator, const replay::Trad
   const replay::InputConfig config{.event_count = shards.generated->event_count,
                                    .seed = shards.generated->seed,
                                    .book_count = static_cast<std::uint32_t>(shards.generated->book_count)};
-  return replay::ingest_events(communicator, std::bind_front(replay::open_event_reader, config), options).summary;
+  return replay::ingest_events(
+             communicator, [&] { return replay::open_event_reader(config); }, options)
+      .summary;
 }
 
 protocol::JobIdentity make_job_identity(const replay::TradeInput& input, const ShardOptions& shards) {
@@ -114,7 +116,7 @@ replay::EventSummary convert_to_shards(const replay::TradeInput& input, const Sh
 
 int launch_conversion(const replay::TradeInput& input, const ShardOptions& options, job::LaunchOptions launch) {
   // Another host or an earlier launcher of this conversion may have written files.
-  const auto is_set_file = [](const fs::path& path) { return path.filename().native().starts_with("set-"); };
+  const auto is_set_file = [](const fs::path& path) { return DataSet::is_file_name(path.filename()); };
   if (!std::ranges::all_of(list_entries(options.directory), is_set_file)) throw_not_empty(options.directory);
   const replay::ResolvedInput resolved(input);
   const replay::WorkDirectory work_directory;

@@ -8,8 +8,8 @@
 #include "replay/hash.hpp"
 #include "replay/input/book_name.hpp"
 #include "replay/input/books_file.hpp"
+#include "replay/input/event_set_reader.hpp"
 #include "replay/input/input_error.hpp"
-#include "replay/input/shards/cluster_shard_reader.hpp"
 #include "replay/input/trade_input.hpp"
 
 namespace rankscan::replay {
@@ -45,29 +45,25 @@ class GeneratedEvents final : public EventReader {
 
 }  // namespace
 
-std::unique_ptr<EventReader> open_event_reader(const InputConfig& config) {
-  if (config.trade_file.empty()) {
-    return std::make_unique<GeneratedEvents>(config);
-  }
-  std::unique_ptr<EventReader> reader =
-      config.host_table.empty() ? open_stored_events(config.trade_file)
-                                : std::make_unique<ClusterShardReader>(
-                                      config.trade_file, read_manifest_file(config.manifest_file, config.trade_file),
-                                      job::HostTable(config.host_table), config.shard_timeout_ns);
+std::unique_ptr<EventReader> open_event_reader(const InputConfig& config, std::stop_token stop_token) {
+  if (config.is_generated()) return std::make_unique<GeneratedEvents>(config);
+  if (config.event_set) return std::make_unique<EventSetReader>(config.event_set, std::move(stop_token));
+  std::unique_ptr<EventReader> reader = open_stored_events(config.trade_file);
   if (config.input_id != 0) {
     check_same_input(config.trade_file, reader->get_summary(), config.input_id);
   }
   return reader;
 }
 
-EventSource::EventSource(const InputConfig& config)
-    : reader_(open_event_reader(config)),
+EventSource::EventSource(const InputConfig& config, std::stop_token stop_token)
+    : reader_(open_event_reader(config, std::move(stop_token))),
       event_count_(reader_->get_summary().event_count),
       fingerprint_(reader_->get_summary().fingerprint),
       host_count_(config.host_count),
       opening_path_(config.opening_file),
       book_names_(reader_->get_summary().book_names) {
-  if (config.trade_file.empty()) {
+  if (fingerprint_ == config.fingerprint_alias.current) fingerprint_ = config.fingerprint_alias.chained;
+  if (config.is_generated()) {
     generator_.emplace(config.seed, config.book_count);
   }
   if (!config.opening_file.empty()) {
@@ -75,8 +71,15 @@ EventSource::EventSource(const InputConfig& config)
   }
 }
 
+std::vector<BookRow> EventSource::read_opening_rows() const {
+  if (opening_path_.empty()) return {};
+  std::vector<BookRow> rows = read_books_file(opening_path_);
+  adopt_composed_names(rows, get_input_book_names());
+  return rows;
+}
+
 void EventSource::load_opening_books() {
-  const std::vector<BookRow> rows = read_books_file(opening_path_);
+  const std::vector<BookRow> rows = read_opening_rows();
   std::unordered_map<std::string_view, std::uint32_t> opening_indices;
   book_names_.clear();
   for (const BookRow& row : rows) {
@@ -98,7 +101,7 @@ void EventSource::load_opening_books() {
 }
 
 std::vector<BookRow> EventSource::list_closing_books(std::span<const AffineState> states) const {
-  std::vector<BookRow> rows = opening_path_.empty() ? std::vector<BookRow>() : read_books_file(opening_path_);
+  std::vector<BookRow> rows = read_opening_rows();
   rows.resize(book_names_.size());
   for (std::size_t book = 0; book < rows.size(); ++book) {
     rows[book].name = book_names_[book];
@@ -130,21 +133,33 @@ Int128 EventSource::get_opening_position(std::uint32_t input_book) {
   return book < opening_books_.size() ? opening_books_[book][kPosition] : 0;
 }
 
-std::uint64_t EventSource::choose_step_count(std::optional<std::uint64_t> rank_count) const {
-  return reader_->get_stored_step_count().value_or(
-      rank_count ? replay::choose_step_count(event_count_, *rank_count, book_names_.size())
-                 : get_standard_step_count(event_count_));
+[[gnu::hot]] void EventSource::select_cell(Bytes cell, EventRange range) {
+  if (!cell_decoder_) cell_decoder_ = std::make_unique<CellDecoder>(get_input_book_names().size());
+  cell_decoder_->begin_cell(cell, range);
 }
 
-Partition EventSource::select_steps(std::uint64_t step_count, std::uint64_t rank_count, std::uint64_t rank,
-                                    std::uint64_t first_step, std::uint64_t end_step) {
-  const Partition partition{event_count_, step_count, rank_count, is_generated()};
-  reader_->prepare_reads({partition, rank, host_count_, first_step, end_step});
-  return partition;
+[[gnu::hot]] Bytes EventSource::read_runs(EventRange range) {
+  if (cell_decoder_) return cell_decoder_->get_cell();
+  runs_.clear();
+  if (is_generated()) {
+    reader_->copy_events(range, [this](std::span<const Event> events) { append_event_run(events, runs_); });
+  } else {
+    reader_->copy_batches(range, [this](const EventBatch& batch) {
+      append_event_run(batch, {0, batch.events.size()}, runs_);
+    });
+  }
+  return runs_;
 }
 
-std::span<const Event> EventSource::read_events(EventRange range) {
-  return renumbering_.renumber_events(reader_->read_events(range));
+[[gnu::hot]] std::span<const Event> EventSource::read_events(EventRange range) {
+  return renumbering_.renumber_events(cell_decoder_ ? cell_decoder_->read_events(range) : reader_->read_events(range));
+}
+
+// With a surcharge the result depends on the step count, so its default must not depend on the job.
+std::uint64_t choose_default_step_count(const Surcharge& surcharge, std::uint64_t event_count, std::uint64_t book_count,
+                                        std::uint64_t partition_count) {
+  return surcharge.is_enabled() ? get_standard_step_count(event_count)
+                                : choose_step_count(event_count, partition_count, book_count);
 }
 
 }  // namespace rankscan::replay

@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 #include <span>
+#include <stop_token>
 #include <string>
 #include <vector>
 
@@ -13,18 +14,20 @@
 #include "replay/generator.hpp"
 #include "replay/input/book_renumbering.hpp"
 #include "replay/input/book_row.hpp"
+#include "replay/input/cell_decoder.hpp"
 #include "replay/input/event_stream.hpp"
 #include "replay/input/partition.hpp"
 
 namespace rankscan::replay {
 
-// The events that `config` selects, without its opening books.
-[[nodiscard]] std::unique_ptr<EventReader> open_event_reader(const InputConfig& config);
+// The events that `config` selects, without its opening books. `stop_token` ends a wait for another host.
+[[nodiscard]] std::unique_ptr<EventReader> open_event_reader(const InputConfig& config,
+                                                             std::stop_token stop_token = {});
 
 // The opening books come first, in their order, and then the other books of the events. Not thread-safe.
 class EventSource {
  public:
-  explicit EventSource(const InputConfig& config);
+  explicit EventSource(const InputConfig& config, std::stop_token stop_token = {});
 
   [[nodiscard]] bool is_generated() const noexcept { return generator_.has_value(); }
   [[nodiscard]] std::uint64_t get_event_count() const noexcept { return event_count_; }
@@ -45,21 +48,21 @@ class EventSource {
   [[nodiscard]] Int128 get_opening_position(std::uint32_t input_book);
   // The rows of the closing file. It reads the opening file and the input's metadata again.
   [[nodiscard]] std::vector<BookRow> list_closing_books(std::span<const AffineState> states) const;
-  // The default of --steps: that of the shards, or else one that suits `rank_count`, or else the standard one.
-  [[nodiscard]] std::uint64_t choose_step_count(std::optional<std::uint64_t> rank_count) const;
+  // With the names of the input's books.
+  [[nodiscard]] std::vector<BookRow> read_opening_rows() const;
+  [[nodiscard]] EventReader& get_reader() const noexcept { return *reader_; }
 
-  // Returns the job's partition, and reads ahead of the events of `rank` from now on. Throws InputError if a shard that
-  // holds them is missing, foreign or truncated, unless InputConfig::host_table lets it come from another host.
-  Partition select_rank(std::uint64_t step_count, std::uint64_t rank_count, std::uint64_t rank) {
-    return select_steps(step_count, rank_count, rank, 0, step_count);
+  [[nodiscard]] Partition make_partition(std::uint64_t step_count, std::uint64_t partition_count) const noexcept {
+    return {event_count_, step_count, partition_count, is_generated()};
   }
-  // The same for the steps [first_step, end_step), of any rank. Each call replaces the previous selection.
-  Partition select_steps(std::uint64_t step_count, std::uint64_t rank_count, std::uint64_t rank,
-                         std::uint64_t first_step, std::uint64_t end_step);
-  // See EventReader. A read that cannot reach a host with its events throws RecoveryRequest instead of waiting long.
-  [[nodiscard]] std::optional<std::string> wait_for_step(std::uint64_t step, std::chrono::nanoseconds timeout) const {
-    return reader_->wait_for_step(step, timeout);
+  // Reads ahead of the events of `rank` from now on.
+  void select_rank(std::uint64_t step_count, std::uint64_t rank_count, std::uint64_t rank) {
+    reader_->prepare_reads({make_partition(step_count, rank_count), rank, host_count_});
   }
+  // All later reads are of `range`, whose events are in `cell`, until the next call.
+  void select_cell(Bytes cell, EventRange range);
+  // The events of `range` with their annotations, as a record extent stores them. Valid until the next call.
+  [[nodiscard]] Bytes read_runs(EventRange range);
 
   // Returns the events at the start of the nonempty `range`: at least one, valid until the next read.
   [[nodiscard]] std::span<const Event> read_events(EventRange range);
@@ -93,6 +96,8 @@ class EventSource {
   std::optional<EventGenerator> generator_;
   BookRenumbering renumbering_;  // From the books of reader_.
   std::unique_ptr<EventReader> reader_;
+  std::unique_ptr<CellDecoder> cell_decoder_;  // Null until select_cell.
+  std::vector<std::byte> runs_;
   std::uint64_t event_count_;
   std::uint64_t fingerprint_;
   std::uint32_t host_count_;
@@ -100,5 +105,9 @@ class EventSource {
   std::vector<std::string> book_names_;
   std::vector<AffineState> opening_books_;  // Of the first books.
 };
+
+// The default of --steps for events that have no stored step count.
+[[nodiscard]] std::uint64_t choose_default_step_count(const Surcharge& surcharge, std::uint64_t event_count,
+                                                      std::uint64_t book_count, std::uint64_t partition_count);
 
 }  // namespace rankscan::replay

@@ -2,112 +2,136 @@
 
 #include <algorithm>
 #include <utility>
-#include <variant>
 
 #include "replay/output/record_codec.hpp"
 
 namespace rankscan::replay {
 namespace {
 
-// Up to this count a core touches most books in each step, and only dense states let a host log those of its neighbour.
+// Up to this count a core touches most books in each step, so dense vectors are faster.
 constexpr std::size_t kMaxDenseBookCount = 256;
+
+// The parameters without a position limit. Their type shows the loop that they are constant.
+struct NoSurcharge {
+  friend bool operator==(NoSurcharge, NoSurcharge) = default;
+};
+
+std::span<const std::uint32_t> list_books(NoSurcharge /*parameters*/) { return {}; }
+std::span<const std::uint32_t> list_books(const std::vector<std::uint32_t>& parameters) { return parameters; }
 
 }  // namespace
 
-ReplayRules::ReplayRules(const ReplayConfig& config, int rank, int rank_count)
-    : kernel_(config.input),
-      partition_(kernel_.get_source().select_rank(config.step_count, rank_count, rank)),
-      rank_(rank),
-      surcharge_(config.surcharge),
-      base_rate_(config.input.fee_rate) {}
+ReplayRules::ReplayRules(const InputConfig& input, const Surcharge& surcharge)
+    : kernel_(input), surcharge_(surcharge), base_rate_(input.fee_rate) {}
 
 StepLoopSummary ReplayRules::run_loop(Communicator& communicator, StepLoopOptions options,
-                                      InputFailureHandler& input_handler) {
-  if (get_source().get_book_count() <= kMaxDenseBookCount) {
-    return run_loop_on<std::span<AffineMap>>(communicator, std::move(options), input_handler);
+                                      InputFailureHandler& input_handler, std::optional<StateSamples>& samples) {
+  get_source().select_rank(options.step_count, communicator.size(), communicator.rank());
+  const auto run_with = [&](const auto& get_parameters) {
+    return get_source().get_book_count() <= kMaxDenseBookCount
+               ? run_loop_on<std::span<AffineMap>>(communicator, options, input_handler, samples, get_parameters)
+               : run_loop_on<SparseView<AffineMap>>(communicator, options, input_handler, samples, get_parameters);
+  };
+  if (!surcharge_.is_enabled()) {
+    return run_with([](std::uint64_t /*step*/, std::span<const AffineMap> /*carry*/) { return NoSurcharge(); });
   }
-  return run_loop_on<SparseView<AffineMap>>(communicator, std::move(options), input_handler);
+  return run_with(
+      [this](std::uint64_t /*step*/, std::span<const AffineMap> carry) { return find_surcharged_books(carry); });
+}
+
+template <typename Maps, typename GetParameters>
+StepLoopSummary ReplayRules::run_loop_on(Communicator& communicator, StepLoopOptions options,
+                                         InputFailureHandler& input_handler, std::optional<StateSamples>& samples,
+                                         const GetParameters& get_parameters) {
+  using Parameters = std::invoke_result_t<GetParameters, std::uint64_t, std::span<const AffineMap>>;
+  std::vector<AffineMap> initial;
+  load_initial_value({.books = get_source().get_opening_books()}, initial);
+  // A map's coefficients have 64 bits, so a partition's map can overflow although its books do not.
+  options.is_in_place = true;
+  options.has_uniform_parameters = true;
+  const Partition partition = get_source().make_partition(options.step_count, options.partition_count);
+  const auto select_events = [this, partition, has_cells = options.input.has_value()](const StepContext& context) {
+    const EventRange range = partition.get_range(context.step, context.partition);
+    if (has_cells) get_source().select_cell(context.input, range);
+    return range;
+  };
+  const auto get_position = [&](const StepContext& context) {
+    return context.step * partition.rank_count + context.partition;
+  };
+  auto fold = [&](const StepContext& context, const Parameters& parameters, Maps maps) {
+    // With a SparseView, `apply` can read only the books that `fold` has touched.
+    if (samples && samples->is_sampled(get_position(context))) std::ignore = copy_state({}, maps);
+    input_handler.run_guarded(context.step, [&] {
+      kernel_.fold_events(select_events(context), get_fee_rates(list_books(parameters)), maps);
+    });
+  };
+  auto apply = [&](const StepContext& context, const Parameters& parameters, Maps state, StepOutput& output) {
+    if (samples && samples->is_sampled(get_position(context))) {
+      samples->add_sample(get_position(context), copy_state(list_books(parameters), state));
+    }
+    input_handler.run_guarded(context.step, [&] {
+      apply_events(select_events(context), get_fee_rates(list_books(parameters)), state, output);
+    });
+    input_handler.record_applied_step(context.step);
+  };
+  return StepLoop(communicator, make_affine_operator(), std::move(options))
+      .run(std::move(initial), get_parameters, fold, apply);
 }
 
 template <typename Maps>
-StepLoopSummary ReplayRules::run_loop_on(Communicator& communicator, StepLoopOptions options,
-                                         InputFailureHandler& input_handler) {
-  std::vector<AffineMap> initial;
-  load_initial_value({.books = get_source().get_opening_books()}, initial);
-  // A map's coefficients have 64 bits, so a rank's map can overflow although its books do not.
-  options.is_in_place = true;
-  options.has_uniform_parameters = true;
-  auto fold = [&](std::uint64_t step, const SurchargedBooks& books, Maps maps) {
-    input_handler.run_guarded(
-        step, [&] { kernel_.fold_events(partition_.get_range(step, rank_), get_fee_rates(books), maps); });
-  };
-  auto apply = [&](std::uint64_t step, const SurchargedBooks& books, Maps state, StepOutput& output) {
-    input_handler.run_guarded(step, [&] { apply_events(partition_.get_range(step, rank_), books, state, output); });
-    input_handler.record_applied_step(step);
-  };
-  StepLoop loop(communicator, make_affine_operator(), std::move(options));
-  const auto get_parameters = [rule = make_surcharge_rule()](std::uint64_t /*step*/, std::span<const AffineMap> carry) {
-    return rule.find_books(carry);
-  };
-  if (surcharge_.is_enabled()) return loop.run(std::move(initial), get_parameters, fold, apply);
-  // A sparse loop chains its batches only if the type of its parameters is empty.
-  return loop.run(
-      std::move(initial), [](std::uint64_t /*step*/, std::span<const AffineMap> /*carry*/) { return std::monostate(); },
-      [&](std::uint64_t step, std::monostate /*parameters*/, Maps maps) { fold(step, {}, maps); },
-      [&](std::uint64_t step, std::monostate /*parameters*/, Maps state, StepOutput& output) {
-        apply(step, {}, state, output);
-      });
+[[gnu::cold]] SequentialState ReplayRules::copy_state(std::span<const std::uint32_t> surcharged_books,
+                                                      Maps state) const {
+  const std::size_t book_count = get_source().get_book_count();
+  SequentialState copy{{.record_count = static_cast<std::uint64_t>(state[kRecordCounter].counter)},
+                       std::vector<bool>(book_count)};
+  for (std::size_t book = 0; book < book_count; ++book) copy.snapshot.books.push_back(state[book].translation);
+  for (const std::uint32_t book : surcharged_books) copy.is_surcharged[book] = true;
+  return copy;
 }
 
-[[gnu::hot]] ReplayRules::SurchargedBooks ReplayRules::SurchargeRule::find_books(
-    std::span<const AffineMap> carry) const {
+[[gnu::hot]] ReplayRules::SurchargedBooks ReplayRules::find_surcharged_books(std::span<const AffineMap> carry) const {
   SurchargedBooks books;
+  const std::size_t book_count = surcharge_.is_enabled() ? get_source().get_book_count() : 0;
   for (std::uint32_t book = 0; book < book_count; ++book) {
     const Int128 position = carry[book].translation[kPosition];
-    if (position > position_limit || position < -position_limit) {
+    if (position > surcharge_.position_limit || position < -surcharge_.position_limit) {
       books.push_back(book);
     }
   }
   return books;
 }
 
-[[gnu::hot]] std::span<const FeeRate> ReplayRules::get_fee_rates(const SurchargedBooks& books) {
-  if (books.empty()) {
+[[gnu::hot]] std::span<const FeeRate> ReplayRules::get_fee_rates(std::span<const std::uint32_t> surcharged_books) {
+  if (surcharged_books.empty()) {
     return {&base_rate_, 1};
   }
-  if (books != surcharged_books_) {
+  if (!std::ranges::equal(surcharged_books, surcharged_books_)) {
     book_rates_.resize(get_source().get_book_count(), base_rate_);
     for (const std::uint32_t book : surcharged_books_) book_rates_[book] = base_rate_;
-    surcharged_books_ = books;
-    for (const std::uint32_t book : books) book_rates_[book].numerator += surcharge_.rate.numerator;
+    surcharged_books_.assign(surcharged_books.begin(), surcharged_books.end());
+    for (const std::uint32_t book : surcharged_books) book_rates_[book].numerator += surcharge_.rate.numerator;
   }
   return book_rates_;
 }
 
 template <typename Maps>
-[[gnu::hot]] void ReplayRules::apply_events(EventRange range, const SurchargedBooks& books, Maps state,
+[[gnu::hot]] void ReplayRules::apply_events(EventRange range, std::span<const FeeRate> fee_rates, Maps state,
                                             StepOutput& output) {
   const bool is_stored = output.is_stored();
   const auto first_offset = static_cast<std::uint64_t>(state[kRecordCounter].counter);
   records_.clear();
-  output.add_to_digest(kernel_.replay_events(range, get_fee_rates(books), state, is_stored ? &records_ : nullptr));
+  output.add_to_digest(kernel_.replay_events(range, fee_rates, state, is_stored ? &records_ : nullptr));
   if (!is_stored) return;
-  runs_.clear();
-  for (EventRange rest = range; rest.begin < rest.end;) {
-    const std::span<const Event> events = get_source().read_events(rest);
-    append_event_run(events, runs_);
-    rest.begin += events.size();
-  }
-  encode_records({range.begin, first_offset, base_rate_}, runs_, records_, extent_);
+  encode_records({range.begin, first_offset, base_rate_}, get_source().read_runs(range), records_, extent_);
   output.append_bytes(extent_);
 }
 
-std::uint64_t ReplayRules::visit_step_records(std::uint64_t step, std::span<AffineMap> carry,
+std::uint64_t ReplayRules::visit_step_records(EventRange events, std::span<AffineMap> carry,
                                               const std::function<void(std::span<const Record>)>& on_records) {
   constexpr std::uint64_t kChunkEventCount = 4096;
-  const std::span<const FeeRate> fee_rates = get_fee_rates(make_surcharge_rule().find_books(carry));
+  const std::span<const FeeRate> fee_rates = get_fee_rates(find_surcharged_books(carry));
   std::uint64_t digest = 0;
-  for (auto [begin, end] = partition_.get_range(step, rank_); begin < end; begin += kChunkEventCount) {
+  for (auto [begin, end] = events; begin < end; begin += kChunkEventCount) {
     records_.clear();
     digest += kernel_.replay_events({begin, std::min(begin + kChunkEventCount, end)}, fee_rates, carry, &records_);
     on_records(records_);

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -11,57 +12,50 @@
 #include "replay/config.hpp"
 #include "replay/input_failure.hpp"
 #include "replay/kernel/step_kernel.hpp"
+#include "replay/state_samples.hpp"
 
 namespace rankscan::replay {
 
-// The carry has one constant map for each book, so the translations of carry·prefix are the books that a rank inherits.
+// The carry has one constant map for each book, so the translations of carry·prefix are the books that a partition
+// inherits.
 class ReplayRules {
  public:
-  // Throws InputError if this rank's input is unusable.
-  ReplayRules(const ReplayConfig& config, int rank, int rank_count);
+  // Throws InputError if the input is unusable.
+  ReplayRules(const InputConfig& input, const Surcharge& surcharge);
 
   [[nodiscard]] const EventSource& get_source() const noexcept { return kernel_.get_source(); }
   [[nodiscard]] EventSource& get_source() noexcept { return kernel_.get_source(); }
 
-  // Collective. Throws rankscan::Error.
-  StepLoopSummary run_loop(Communicator& communicator, StepLoopOptions options, InputFailureHandler& input_handler);
+  // Collective. `options` has the step and partition counts, and the event set if there is one. While `samples` has a
+  // value, it gets this rank's; only on_start may give it one. Throws rankscan::Error.
+  StepLoopSummary run_loop(Communicator& communicator, StepLoopOptions options, InputFailureHandler& input_handler,
+                           std::optional<StateSamples>& samples);
 
-  // A step's parameters: the books whose absolute position exceeds the limit at its start, in ascending order.
-  using SurchargedBooks = std::vector<std::uint32_t>;
-
-  // Applies a step in a job of one rank, with bounded memory. Passes the records to `on_records`, and returns their
-  // digest.
-  std::uint64_t visit_step_records(std::uint64_t step, std::span<AffineMap> carry,
+  // Applies all events of a step, with bounded memory. Passes the records to `on_records`, and returns their digest.
+  std::uint64_t visit_step_records(EventRange events, std::span<AffineMap> carry,
                                    const std::function<void(std::span<const Record>)>& on_records);
 
  private:
-  // All that the parameters depend on, beside the carry.
-  struct SurchargeRule {
-    std::int64_t position_limit = 0;
-    std::uint64_t book_count = 0;  // 0 without a surcharge.
+  // A step's parameters: the books whose absolute position exceeds the limit at its start, in ascending order.
+  using SurchargedBooks = std::vector<std::uint32_t>;
 
-    [[nodiscard]] SurchargedBooks find_books(std::span<const AffineMap> carry) const;
-  };
-
-  [[nodiscard]] SurchargeRule make_surcharge_rule() const noexcept {
-    return {surcharge_.position_limit, surcharge_.is_enabled() ? get_source().get_book_count() : 0};
-  }
   // `Maps` is a span or a SparseView.
+  template <typename Maps, typename GetParameters>
+  StepLoopSummary run_loop_on(Communicator& communicator, StepLoopOptions options, InputFailureHandler& input_handler,
+                              std::optional<StateSamples>& samples, const GetParameters& get_parameters);
   template <typename Maps>
-  StepLoopSummary run_loop_on(Communicator& communicator, StepLoopOptions options, InputFailureHandler& input_handler);
+  [[nodiscard]] SequentialState copy_state(std::span<const std::uint32_t> surcharged_books, Maps state) const;
   template <typename Maps>
-  void apply_events(EventRange range, const SurchargedBooks& books, Maps state, StepOutput& output);
-  std::span<const FeeRate> get_fee_rates(const SurchargedBooks& books);
+  void apply_events(EventRange range, std::span<const FeeRate> fee_rates, Maps state, StepOutput& output);
+  [[nodiscard]] SurchargedBooks find_surcharged_books(std::span<const AffineMap> carry) const;
+  std::span<const FeeRate> get_fee_rates(std::span<const std::uint32_t> surcharged_books);
 
   StepKernel kernel_;
-  Partition partition_;
-  std::uint64_t rank_;
   Surcharge surcharge_;
   FeeRate base_rate_;
   SurchargedBooks surcharged_books_;  // The latest nonempty argument of get_fee_rates.
   std::vector<FeeRate> book_rates_;   // Its result.
   std::vector<Record> records_;
-  std::vector<std::byte> runs_;
   std::vector<std::byte> extent_;
 };
 

@@ -1,11 +1,14 @@
 #include "replay/sequential_replay.hpp"
 
-#include "replay/event_source.hpp"
+#include <algorithm>
+
 #include "replay/kernel/checked_arithmetic.hpp"
 #include "replay/record.hpp"
 
 namespace rankscan::replay {
 namespace {
+
+constexpr std::uint64_t kStopCheckEventCount = 65'536;
 
 void replay_event(std::uint64_t index, const Event& event, FeeRate fee_rate, FeeRate base_rate, Snapshot& result) {
   AffineState& state = result.books[event.book];
@@ -49,24 +52,40 @@ void replay_event(std::uint64_t index, const Event& event, FeeRate fee_rate, Fee
 
 }  // namespace
 
-[[gnu::flatten]] Snapshot replay_sequentially(const InputConfig& config, const Surcharge& surcharge,
-                                              std::uint64_t step_count) {
-  EventSource source(config);
-  Snapshot result;
-  result.books = source.get_opening_books();
-  const Partition partition{source.get_event_count(), surcharge.is_enabled() ? step_count : 1};
-  std::vector<FeeRate> fee_rates(result.books.size());
-  for (std::uint64_t step = 0; step < partition.step_count; ++step) {
-    for (std::size_t book = 0; book < fee_rates.size(); ++book) {
-      const Int128 position = result.books[book][kPosition];
-      const bool is_within_limit = -surcharge.position_limit <= position && position <= surcharge.position_limit;
-      fee_rates[book] = {config.fee_rate.numerator + (is_within_limit ? 0 : surcharge.rate.numerator)};
+[[gnu::flatten]] void replay_positions(EventSource& source, FeeRate fee_rate, const Surcharge& surcharge,
+                                       const Partition& partition, EventRange positions, SequentialState& state,
+                                       const std::stop_token& stop_token) {
+  const std::uint64_t step_size = partition.rank_count;
+  const auto find_event = [&](std::uint64_t position) {
+    const std::uint64_t step = position / step_size;
+    return step == partition.step_count ? partition.event_count : partition.get_range(step, position % step_size).begin;
+  };
+  const FeeRate surcharged_rate{fee_rate.numerator + surcharge.rate.numerator};
+  const auto apply_event = [&](std::uint64_t index, const Event& event) {
+    replay_event(index, event, state.is_surcharged[event.book] ? surcharged_rate : fee_rate, fee_rate, state.snapshot);
+  };
+  state.is_surcharged.resize(state.snapshot.books.size());
+  for (std::uint64_t begin = positions.begin, end = 0; begin < positions.end; begin = end) {
+    end = surcharge.is_enabled() ? std::min(positions.end, (begin / step_size + 1) * step_size) : positions.end;
+    for (std::size_t book = 0; surcharge.is_enabled() && begin % step_size == 0 && book < state.is_surcharged.size();
+         ++book) {
+      const Int128 position = state.snapshot.books[book][kPosition];
+      state.is_surcharged[book] = position < -surcharge.position_limit || surcharge.position_limit < position;
     }
-    source.visit_events(partition.get_range(step, 0), [&](std::uint64_t index, const Event& event) {
-      replay_event(index, event, fee_rates[event.book], config.fee_rate, result);
-    });
+    for (std::uint64_t index = find_event(begin), end_index = find_event(end); index < end_index;
+         index += kStopCheckEventCount) {
+      if (stop_token.stop_requested()) return;
+      source.visit_events({index, std::min(end_index, index + kStopCheckEventCount)}, apply_event);
+    }
   }
-  return result;
+}
+
+Snapshot replay_sequentially(const InputConfig& config, const Surcharge& surcharge, std::uint64_t step_count) {
+  EventSource source(config);
+  source.select_rank(step_count, 1, 0);
+  SequentialState state{.snapshot = {.books = source.get_opening_books()}};
+  replay_positions(source, config.fee_rate, surcharge, {source.get_event_count(), step_count}, {0, step_count}, state);
+  return std::move(state.snapshot);
 }
 
 }  // namespace rankscan::replay

@@ -4,7 +4,6 @@
 
 #include <cstring>
 
-#include "loop/snapshot.hpp"
 #include "replay/input/input_error.hpp"
 #include "replay/kernel/step_kernel.hpp"
 
@@ -20,18 +19,6 @@ Snapshot make_snapshot(std::uint64_t step, std::uint64_t digest, std::span<const
   Snapshot snapshot{.step = step, .digest = digest, .books = std::vector<AffineState>(maps.size())};
   store_total(maps, snapshot);
   return snapshot;
-}
-
-std::vector<std::byte> encode_checkpoint_state(const Snapshot& snapshot) {
-  std::vector<AffineMap> maps;
-  load_initial_value(snapshot, maps);
-  const std::span<const std::byte> carry = std::as_bytes(std::span(maps));
-  return loop::encode_checkpoint_state({.digest = snapshot.digest, .carry = {carry.begin(), carry.end()}});
-}
-
-Snapshot decode_checkpoint_state(std::uint64_t step, std::span<const std::byte> state) {
-  const loop::Snapshot snapshot = loop::decode_checkpoint_state(step, state);
-  return make_snapshot(step, snapshot.digest, snapshot.carry);
 }
 
 }  // namespace rankscan::replay

@@ -23,8 +23,4 @@ struct Snapshot {
 // `carry` is the step loop's: one constant map for each book, not necessarily aligned. Throws InputError otherwise.
 [[nodiscard]] Snapshot make_snapshot(std::uint64_t step, std::uint64_t digest, std::span<const std::byte> carry);
 
-// Convert to and from the state that the step loop stores in the checkpoint of `step`.
-[[nodiscard]] std::vector<std::byte> encode_checkpoint_state(const Snapshot& snapshot);
-[[nodiscard]] Snapshot decode_checkpoint_state(std::uint64_t step, std::span<const std::byte> state);
-
 }  // namespace rankscan::replay

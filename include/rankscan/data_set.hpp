@@ -112,6 +112,8 @@ class RANKSCAN_EXPORT DataSet {
   static DataSet open_local(std::span<const std::filesystem::path> directories);
   // True if the directory has the commit record of a durable set, whether or not it has any cell.
   [[nodiscard]] static bool is_committed(const std::filesystem::path& directory);
+  // True for the name of any file that a set can have in its directory.
+  [[nodiscard]] static bool is_file_name(const std::string& name);
 
   [[nodiscard]] std::uint64_t get_step_count() const noexcept;
   [[nodiscard]] std::uint64_t get_partition_count() const noexcept;

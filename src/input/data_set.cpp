@@ -57,6 +57,8 @@ DataSet DataSet::open_local(std::span<const std::filesystem::path> directories) 
   throw Error(StatusCode::kInvalidArgument, error.what());
 }
 
+bool DataSet::is_file_name(const std::string& name) { return input::parse_file_key(name).has_value(); }
+
 bool DataSet::is_committed(const std::filesystem::path& directory) {
   std::error_code error;
   for (std::filesystem::directory_iterator entry(directory, error), end; !error && entry != end;

@@ -26,6 +26,3 @@ foreach(name IN ITEMS csv_schema csv_tokenizer csv_value)
 endforeach()
 target_link_libraries(record_codec_fuzzer PRIVATE rankscan_replay)
 target_link_libraries(trade_file_fuzzer PRIVATE rankscan_replay_input)
-target_link_libraries(shard_transfer_fuzzer PRIVATE rankscan_replay_input rankscan_core)
-target_compile_definitions(shard_transfer_fuzzer PRIVATE
-  RANKSCAN_SHARD_DIRECTORY="${PROJECT_SOURCE_DIR}/tests/process/replay/stored/0.2.0/shards")

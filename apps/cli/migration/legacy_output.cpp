@@ -4,13 +4,14 @@
 
 #include <algorithm>
 
+#include "cli/migration/checkpoint_state.hpp"
+#include "cli/migration/step_division.hpp"
+#include "cli/migration/version_1.hpp"
 #include "loop/saved_output.hpp"
 #include "replay/export/record_printer.hpp"
 #include "replay/input/input_error.hpp"
 #include "replay/output/metadata.hpp"
 #include "replay/output/output_options.hpp"
-#include "replay/output/step_division.hpp"
-#include "replay/output/version_1.hpp"
 
 namespace rankscan::cli {
 namespace {
@@ -59,7 +60,8 @@ SavedOutput open_any_output(std::span<const std::filesystem::path> paths, bool a
              std::ranges::count(decode_metadata(run->manifest.metadata).value_or(ReplayMetadata()).labels.symbols,
                                 "BOOK-0") != 0) {
     std::vector<storage::Directory> proven = directories;
-    remove_directories_of_other_division(proven, {get_event_count(run->manifest.identity), run->manifest.step_count});
+    remove_directories_of_other_division(
+        proven, {get_number(run->manifest.identity, kEventCountName), run->manifest.step_count});
     if (proven.size() < directories.size() && !has_saved_records(directories, *run)) directories = std::move(proven);
   }
   return loop::open_saved_output(std::move(directories), std::move(run), allows_partial);

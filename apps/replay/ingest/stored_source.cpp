@@ -2,8 +2,8 @@
 
 #include <vector>
 
-#include "replay/input/shards/shard_format.hpp"
 #include "replay/input/trade_input.hpp"
+#include "replay/migration/legacy_shards.hpp"
 
 namespace rankscan::replay {
 

@@ -9,7 +9,3 @@ target_include_directories(rankscan_replay_input PUBLIC ${PROJECT_SOURCE_DIR}/ap
 target_link_libraries(rankscan_replay_input PUBLIC rankscan_support
                       PRIVATE PkgConfig::xxhash
                               ${RANKSCAN_UTF8PROC_LIBRARY} ${RANKSCAN_ZLIB_LIBRARY} ${RANKSCAN_ZSTD_LIBRARY})
-
-# These files do not yet use the public API alone.
-set_source_files_properties(shards/cluster_shard_reader.cpp shards/shard_restorer.cpp shards/shard_transfer.cpp
-                            PROPERTIES INCLUDE_DIRECTORIES ${PROJECT_SOURCE_DIR}/src)

@@ -1,7 +1,6 @@
 // The two ends between which events move: a source with random access, and a consumer that takes them in order.
 #pragma once
 
-#include <chrono>
 #include <cstdint>
 #include <functional>
 #include <optional>
@@ -41,8 +40,6 @@ struct ReadPlan {
   Partition partition;
   std::uint64_t rank = 0;
   std::uint64_t host_count = 1;  // Only a hint of which ranks share a page cache.
-  std::uint64_t first_step = 0;
-  std::uint64_t end_step = partition.step_count;
 };
 
 // Not thread-safe. Throws InputError for missing or corrupt data, and std::system_error if a file cannot be read.
@@ -70,14 +67,8 @@ class EventReader {
   // InputMetadata::books.
   [[nodiscard]] std::vector<BookMetadata> read_book_metadata() const;
 
-  // Checks that the events of `plan` are available, and reads ahead of them from now on.
+  // Reads ahead of the events of `plan` from now on.
   virtual void prepare_reads(const ReadPlan& /*plan*/) {}
-  // Waits up to `timeout` for events that come from other hosts. Returns nullopt once the plan's events of `step` have
-  // arrived and no transfer of later ones is blocked, and otherwise the cause.
-  [[nodiscard]] virtual std::optional<std::string> wait_for_step(std::uint64_t /*step*/,
-                                                                 std::chrono::nanoseconds /*timeout*/) {
-    return std::nullopt;
-  }
 
   void copy_events(EventRange range, const EventSink& sink);
   // Also passes their annotations.

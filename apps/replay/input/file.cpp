@@ -228,6 +228,13 @@ void File::sync_file_system() const {
   }
 }
 
+std::vector<std::byte> read_whole_file(const std::filesystem::path& path) {
+  const File file = File::open_for_reading(path);
+  std::vector<std::byte> bytes(file.get_size());
+  bytes.resize(file.read_at(0, bytes));
+  return bytes;
+}
+
 void sync_parent_directory(const std::filesystem::path& path) {
   try {
     File::open_for_reading(std::filesystem::absolute(path).parent_path()).sync();

@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "system/file_descriptor.hpp"
 
@@ -72,6 +73,8 @@ class File {
   std::string name_;
   std::size_t read_alignment_ = 1;
 };
+
+[[nodiscard]] std::vector<std::byte> read_whole_file(const std::filesystem::path& path);
 
 // Makes the creation or renaming of `path` durable.
 void sync_parent_directory(const std::filesystem::path& path);

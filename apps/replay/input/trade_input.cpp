@@ -8,9 +8,10 @@
 #include "replay/hash.hpp"
 #include "replay/input/binary/trade_file.hpp"
 #include "replay/input/book_name.hpp"
+#include "replay/input/event_set_reader.hpp"
 #include "replay/input/input_error.hpp"
-#include "replay/input/shards/shard_reader.hpp"
 #include "replay/input/text.hpp"
+#include "replay/migration/legacy_shards.hpp"
 #include "replay/reconciliation/intermediate_codec.hpp"
 
 namespace rankscan::replay {
@@ -51,14 +52,21 @@ bool is_binary_trade_file(std::string_view start) {
 
 // Also an incomplete one, or one with a subdirectory for each host, so that ShardReader diagnoses it.
 bool is_stored_directory(const std::filesystem::path& path) {
-  const auto belongs_to_shards = [](const std::filesystem::directory_entry& entry) {
-    std::error_code ignored;  // `lost+found` may be unreadable.
-    return std::filesystem::exists(get_manifest_path(entry.path()), ignored) ||
-           is_shard_file(read_file_start(entry.path()));
-  };
-  return std::filesystem::is_directory(path) &&
-         (std::filesystem::exists(get_manifest_path(path)) || std::filesystem::is_empty(path) ||
-          std::ranges::any_of(std::filesystem::directory_iterator(path), belongs_to_shards));
+  if (!std::filesystem::is_directory(path)) return false;
+  bool is_empty = true;
+  for (const std::filesystem::directory_entry& entry : std::filesystem::directory_iterator(path)) {
+    const std::string name = entry.path().filename();
+    if (name == "lost+found") continue;
+    is_empty = false;
+    std::error_code ignored;
+    // Release 0.3 could write a subdirectory for each host.
+    if (DataSet::is_file_name(name) || entry.path() == get_manifest_path(path) ||
+        std::filesystem::exists(get_manifest_path(entry.path()), ignored) ||
+        is_shard_file(read_file_start(entry.path()))) {
+      return true;
+    }
+  }
+  return is_empty;
 }
 
 // Ignoring one of these would give other books than the user asked for.
@@ -145,10 +153,18 @@ EventSummary check_stored_input(const TradeInput& input) {
 }
 
 std::unique_ptr<EventReader> open_stored_events(const std::filesystem::path& path) {
-  if (std::filesystem::is_directory(path)) {
-    return std::make_unique<ShardReader>(path);
-  }
-  return std::make_unique<TradeFile>(path);
+  if (!std::filesystem::is_directory(path)) return std::make_unique<TradeFile>(path);
+  if (std::filesystem::exists(get_manifest_path(path))) return std::make_unique<ShardReader>(path);
+  if (!DataSet::is_committed(path)) throw_incomplete_shards(path);
+  return std::make_unique<EventSetReader>(
+      std::make_shared<const IngestedInput>(describe_event_set(DataSet::open_local(path))));
+}
+
+void throw_incomplete_shards(const std::filesystem::path& directory) {
+  throw InputError(
+      fmt::format("{} is not a complete directory of shards; write one with `rankscan convert --ranks`, or list the "
+                  "trade files themselves",
+                  directory.string()));
 }
 
 void check_event_count(std::uint64_t event_count, std::optional<std::uint64_t> expected_event_count) {

@@ -48,6 +48,7 @@ struct TradeInput {
 
 // Opens a binary trade file or a directory of shards.
 [[nodiscard]] std::unique_ptr<EventReader> open_stored_events(const std::filesystem::path& path);
+[[noreturn]] void throw_incomplete_shards(const std::filesystem::path& directory);
 
 // Whether a file whose decompressed data begins with `start` is a binary trade file, though maybe a damaged one.
 [[nodiscard]] bool is_binary_trade_file(std::string_view start);

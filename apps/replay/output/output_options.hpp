@@ -1,7 +1,7 @@
-// The step loop's output options for a replay.
+// The identity of a replay's run, and the options of its output.
 #pragma once
 
-#include <optional>
+#include <cstdint>
 
 #include "rankscan/output.hpp"
 #include "replay/config.hpp"
@@ -9,32 +9,36 @@
 
 namespace rankscan::replay {
 
+// These names, and the formats of their values, are stored. They determine the run's id.
+inline constexpr const char* kEventCountName = "event count";
+inline constexpr const char* kStepCountName = "--steps";
+inline constexpr const char* kFingerprintName = "input fingerprint (of --trades or --seed)";
+inline constexpr const char* kInputBookCountName = "input's book count (--books)";
+
+// An output directory of format version 1 stores this structure.
+struct RunParameters {
+  std::uint64_t input_fingerprint = 0;
+  std::uint64_t event_count = 0;
+  std::uint64_t book_count = 0;
+  std::uint64_t fee_rate = 0;
+  std::uint64_t step_count = 0;
+  std::uint64_t rank_count = 0;
+};
+
+[[nodiscard]] RunIdentity make_identity(const RunParameters& parameters);
+[[nodiscard]] RunIdentity::value_type describe_step_division(bool is_uneven);
+// The parameters of --position-limit, or none.
+[[nodiscard]] RunIdentity describe_surcharge(const Surcharge& surcharge);
+
 [[nodiscard]] OutputOptions make_output_options(const ReplayConfig& config, const EventSource& source);
 
-// Of the run with this stored identity, or 0.
-[[nodiscard]] std::uint64_t get_event_count(const RunIdentity& identity);
+// The value of the parameter `name` of a stored identity, or 0.
+[[nodiscard]] std::uint64_t get_number(const RunIdentity& identity, const char* name);
 
-// The step count of the run that `config` resumes. Returns nullopt if there is none, or if the output directory is
-// unreadable or blocks, which the ranks report.
-[[nodiscard]] std::optional<std::uint64_t> read_resumed_step_count(const ReplayConfig& config);
-
-// The same for a directory that has lost its manifest, from the id in its files.
-[[nodiscard]] std::optional<std::uint64_t> infer_resumed_step_count(const ReplayConfig& config,
-                                                                    const EventSource& source);
-
-// The ranks compare the identity of the run that `config` resumes. If an earlier release has stored it without the
-// division of its steps or the input's book count, this function refuses it unless they are evident. It then migrates a
-// directory of format version 1, or restores such a run's missing manifest. Throws std::runtime_error.
-void prepare_resumed_output(const ReplayConfig& config, const EventSource& source);
-
-// True if the identity that an earlier release has stored for this run would also fit another count of generated books.
+// True for --generate and its shards, whose fingerprint covers neither the book count nor the division of the steps.
+[[nodiscard]] bool has_generated_books(const EventSource& source);
+// True if the identity that an earlier release has stored for this run would also fit another count of generated books:
+// that release stored only the book count after the merge with the opening books.
 [[nodiscard]] bool has_ambiguous_identity(const EventSource& source);
-
-// For a finished run with such an identity. If an earlier release has started it, and prepare_resumed_output may not
-// have compared all of the directory with the input, this function does. Throws as check_stored_content does.
-void check_finished_output(const ReplayConfig& config);
-
-// Creates the output directory ahead of the ranks if that also creates the directory of the closing file.
-void create_directory_for_closing_file(const ReplayConfig& config);
 
 }  // namespace rankscan::replay

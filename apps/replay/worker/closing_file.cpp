@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <stdexcept>
 
+#include "base/duration.hpp"
 #include "replay/input/closing_destination.hpp"
 #include "replay/input/file.hpp"
 
@@ -40,6 +41,11 @@ std::optional<std::filesystem::file_time_type> read_modification_time(const std:
 }  // namespace
 
 std::uint64_t hash_closing_text(std::string_view text) { return XXH3_64bits(text.data(), text.size()); }
+
+void throw_closing_timeout(const ReplayConfig& config) {
+  throw std::runtime_error(fmt::format("writing --closing {} has blocked for {} (--io-timeout)", config.closing_path,
+                                       format_duration(config.io_timeout_ns)));
+}
 
 ClosingWrite::ClosingWrite(const ReplayConfig& config) : path_(config.closing_path) {
   if (!is_stream(path_)) staged_.emplace(path_, config.launcher_id);

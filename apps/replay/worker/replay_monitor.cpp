@@ -1,7 +1,9 @@
 #include "replay/worker/replay_monitor.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
+#include <algorithm>
+#include <charconv>
 #include <sstream>
 #include <stdexcept>
 
@@ -14,8 +16,8 @@ constexpr std::size_t kMaxResultBytes = std::size_t{48} << 20U;
 }  // namespace
 
 std::string format_result_summary(const ResultSummary& summary) {
-  return fmt::format("{:016x} {:016x} {:d} {:x} {:x}", summary.digest, summary.books_hash, summary.is_verified,
-                     summary.step_count, summary.job_id);
+  return fmt::format("{:016x} {:016x} {:d} {:x} {:x} {:02x}", summary.digest, summary.books_hash, summary.is_verified,
+                     summary.step_count, summary.job_id, fmt::join(summary.compressed_books, ""));
 }
 
 std::optional<ResultSummary> parse_result_summary(const std::string& text) {
@@ -23,10 +25,18 @@ std::optional<ResultSummary> parse_result_summary(const std::string& text) {
   std::istringstream fields(text);
   fields >> std::hex >> summary.digest >> summary.books_hash >> summary.is_verified >> summary.step_count >>
       summary.job_id;
-  return fields ? std::optional(summary) : std::nullopt;
+  if (!fields) return std::nullopt;
+  std::string digits;
+  fields >> digits;
+  for (std::size_t index = 0; index < std::min(digits.size() / 2, kMaxSummaryBooksBytes); ++index) {
+    std::uint8_t value = 0;
+    std::from_chars(&digits[2 * index], &digits[2 * index + 2], value, 16);
+    summary.compressed_books.push_back(std::byte{value});
+  }
+  return summary;
 }
 
-ReplayMonitor::ReplayMonitor() : memory_(sizeof(ReplayProgress) + 2 * kMaxResultBytes) {}
+ReplayMonitor::ReplayMonitor() : memory_(sizeof(ReplayProgress) + 2 * kMaxResultBytes) { enter_stage("start"); }
 
 ReplayMonitor::ReplayMonitor(const std::string& path) : memory_(path) {}
 
@@ -61,13 +71,16 @@ void ReplayMonitor::write_summary(const ResultSummary& summary) noexcept {
   progress_.is_summary_verified = summary.is_verified;
   progress_.summary_step_count = summary.step_count;
   progress_.summary_job_id = summary.job_id;
+  std::ranges::copy(summary.compressed_books, progress_.summary_books.begin());
+  progress_.summary_books_bytes = summary.compressed_books.size();
   progress_.has_summary = true;
 }
 
-std::optional<ResultSummary> ReplayMonitor::read_summary() const noexcept {
+std::optional<ResultSummary> ReplayMonitor::read_summary() const {
   if (!progress_.has_summary) return std::nullopt;
-  return ResultSummary{progress_.summary_digest, progress_.summary_books_hash, progress_.is_summary_verified,
-                       progress_.summary_step_count, progress_.summary_job_id};
+  const std::span books = std::span(progress_.summary_books).first(progress_.summary_books_bytes);
+  return ResultSummary{progress_.summary_digest,     progress_.summary_books_hash, progress_.is_summary_verified,
+                       progress_.summary_step_count, progress_.summary_job_id,     {books.begin(), books.end()}};
 }
 
 void ReplayMonitor::on_verification(bool is_equal, double seconds) noexcept {
@@ -81,7 +94,58 @@ void ReplayMonitor::write_error(const Status& status) {
   progress_.error_bytes = status.message().copy(progress_.error.data(), progress_.error.size());
 }
 
+bool ReplayMonitor::claim_stage_reports(int rank) noexcept {
+  constexpr double kLeaseSeconds = 1;
+  const double seconds = get_elapsed_seconds();
+  int reporter = progress_.stage_reporter;
+  if (reporter != rank + 1 && ((reporter != 0 && seconds < progress_.stage_report_seconds + kLeaseSeconds) ||
+                               !progress_.stage_reporter.compare_exchange_strong(reporter, rank + 1))) {
+    return false;
+  }
+  progress_.stage_report_seconds = seconds;
+  return true;
+}
+
+bool ReplayMonitor::claim_notices(int rank) noexcept {
+  int printer = 0;
+  return progress_.notice_printer.compare_exchange_strong(printer, rank + 1) || printer == rank + 1;
+}
+
+std::vector<std::pair<std::string, double>> ReplayMonitor::list_stage_seconds() const {
+  std::vector<std::pair<std::string, double>> stages;
+  for (const StageRecord& stage : progress_.stages) {
+    if (stage.name[0] != '\0') stages.emplace_back(stage.name.data(), stage.seconds);
+  }
+  stages.at(progress_.stage_index).second += get_elapsed_seconds() - progress_.stage_start_seconds;
+  return stages;
+}
+
+void ReplayMonitor::enter_stage(std::string_view name) noexcept {
+  auto& stages = progress_.stages;
+  name = name.substr(0, stages[0].name.size() - 1);
+  if (name == get_stage_name(progress_)) return;
+  auto* const stage = std::ranges::find_if(
+      stages, [&](const StageRecord& record) { return record.name[0] == '\0' || name == record.name.data(); });
+  if (stage == stages.end()) return;
+  name.copy(stage->name.data(), name.size());
+  const double seconds = get_elapsed_seconds();
+  stages[progress_.stage_index].seconds += seconds - progress_.stage_start_seconds.exchange(seconds);
+  progress_.stage_fraction = progress_.initial_stage_fraction = 0;
+  progress_.stage_index = stage - stages.begin();
+}
+
+void ReplayMonitor::on_stage_progress(const StageProgress& stage_progress) noexcept {
+  const double fraction = static_cast<double>(stage_progress.finished_cost) /
+                          static_cast<double>(std::max<std::uint64_t>(stage_progress.total_cost, 1));
+  if (stage_progress.stage != get_stage_name(progress_)) {
+    enter_stage(stage_progress.stage);
+    progress_.initial_stage_fraction = fraction;  // A resumed stage has done that earlier.
+  }
+  progress_.stage_fraction = fraction;
+}
+
 void ReplayMonitor::on_start(std::uint64_t step) {
+  enter_stage(kStepsStage);
   progress_.step_count = step;
   progress_.is_recovering = progress_.start_seconds > 0;
   if (!progress_.is_recovering) {

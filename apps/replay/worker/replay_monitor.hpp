@@ -7,10 +7,14 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
 
 #include "common/process_metrics.hpp"
 #include "common/worker_memory.hpp"
 #include "rankscan/step_program.hpp"
+#include "rankscan/tasks.hpp"
 
 namespace rankscan::replay {
 
@@ -20,6 +24,9 @@ struct alignas(8) ResultLocation {
   std::uint32_t byte_count;
 };
 
+// A summary travels in each host's messages at the end of the job.
+inline constexpr std::size_t kMaxSummaryBooksBytes = 16 << 10;
+
 // What every host learns with the outcome of a complete job, even if it has no ranks.
 struct ResultSummary {
   std::uint64_t digest = 0;
@@ -27,6 +34,8 @@ struct ResultSummary {
   bool is_verified = false;      // On any host.
   std::uint64_t step_count = 0;  // The ranks may have taken it from another host's output directory.
   std::uint64_t job_id = 0;      // It is in the receipts of the closing file.
+  // The text of the closing file, compressed, or empty. It spares a host that has lost its ranks a sequential replay.
+  std::vector<std::byte> compressed_books{};
 
   friend bool operator==(const ResultSummary&, const ResultSummary&) = default;
 };
@@ -36,8 +45,24 @@ struct ResultSummary {
 
 enum class Verification : std::uint8_t { kNone, kEqual, kDifferent };
 
+inline constexpr std::string_view kStepsStage = "steps";
+
+struct StageRecord {
+  std::array<char, 32> name;    // It ends with a null character.
+  std::atomic<double> seconds;  // Without the time since the job last entered the stage.
+};
+
 // Zero bytes are its initial value. Times are seconds since the launch.
 struct ReplayProgress {
+  std::array<StageRecord, 32> stages;  // In order of their first start, and then empty ones.
+  std::atomic<std::size_t> stage_index;
+  std::atomic<double> stage_start_seconds;
+  std::atomic<double> stage_fraction;  // Of the current stage's work that is finished.
+  std::atomic<double> initial_stage_fraction;
+  std::atomic<int> stage_reporter;  // A rank plus 1.
+  std::atomic<double> stage_report_seconds;
+  std::atomic<int> notice_printer;  // Likewise.
+  std::atomic<std::uint64_t> total_step_count;
   std::atomic<std::uint64_t> first_step;
   std::atomic<std::uint64_t> step_count;
   std::atomic<std::uint64_t> saved_step_count;
@@ -66,10 +91,16 @@ struct ReplayProgress {
   std::atomic<std::uint64_t> summary_step_count;
   std::atomic<std::uint64_t> summary_job_id;
   std::atomic<bool> is_summary_verified;
+  std::atomic<std::size_t> summary_books_bytes;
+  std::array<std::byte, kMaxSummaryBooksBytes> summary_books;
   std::atomic<StatusCode> error_code;
   std::atomic<std::size_t> error_bytes;
   std::array<char, 8192> error;
 };
+
+[[nodiscard]] inline std::string_view get_stage_name(const ReplayProgress& progress) noexcept {
+  return progress.stages[progress.stage_index].name.data();
+}
 
 class ReplayMonitor {
  public:
@@ -90,7 +121,7 @@ class ReplayMonitor {
   // Empty until write_result has returned.
   [[nodiscard]] std::string read_result() const;
   void write_summary(const ResultSummary& summary) noexcept;
-  [[nodiscard]] std::optional<ResultSummary> read_summary() const noexcept;
+  [[nodiscard]] std::optional<ResultSummary> read_summary() const;
   // Any number of ranks may call it. The first status is kept.
   void write_error(const Status& status);
   [[nodiscard]] std::string read_error() const { return {progress_.error.data(), progress_.error_bytes}; }
@@ -100,7 +131,18 @@ class ReplayMonitor {
     return progress_.claimed_attempt_id.exchange(attempt_id) != attempt_id;
   }
 
+  // Before the steps, no collective call elects a reporting rank. This returns true for the rank that keeps calling it.
+  [[nodiscard]] bool claim_stage_reports(int rank) noexcept;
+  // Returns true only for the first rank that calls it.
+  [[nodiscard]] bool claim_notices(int rank) noexcept;
+
+  // The name and the seconds of each stage so far.
+  [[nodiscard]] std::vector<std::pair<std::string, double>> list_stage_seconds() const;
+  void set_step_count(std::uint64_t step_count) noexcept { progress_.total_step_count = step_count; }
+
   // Only the reporting rank calls these.
+  void enter_stage(std::string_view name) noexcept;
+  void on_stage_progress(const StageProgress& stage_progress) noexcept;
   void on_start(std::uint64_t step);
   void on_progress(const StepLoopProgress& loop_progress);
   void on_stop() noexcept { progress_.is_stopped = true; }

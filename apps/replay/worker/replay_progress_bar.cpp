@@ -25,10 +25,9 @@ std::string format_clock_time(double seconds) {
 
 }  // namespace
 
-ReplayProgressBar::ReplayProgressBar(const ReplayMonitor& monitor, std::uint64_t step_count, int rank_count)
+ReplayProgressBar::ReplayProgressBar(const ReplayMonitor& monitor, std::uint64_t partition_count)
     : monitor_(monitor),
-      step_count_(step_count),
-      rank_count_(rank_count),
+      partition_count_(partition_count),
       thread_([this](const std::stop_token& stop_token) { print_until_stopped(stop_token); }) {}
 
 void ReplayProgressBar::print_until_stopped(const std::stop_token& stop_token) const {
@@ -44,7 +43,8 @@ void ReplayProgressBar::print_until_stopped(const std::stop_token& stop_token) c
     if (is_terminal) {
       print_bar();
     } else if (saved_step_count != printed_step_count) {
-      print_diagnostic(fmt::format("saved {} of {} steps", saved_step_count, step_count_));
+      print_diagnostic(
+          fmt::format("saved {} of {} steps", saved_step_count, monitor_.get_progress().total_step_count.load()));
       printed_step_count = saved_step_count;
     }
     if (!is_terminal && ++refresh_count % kRefreshesPerLine == 0) print_diagnostic(describe_progress());
@@ -55,21 +55,40 @@ void ReplayProgressBar::print_until_stopped(const std::stop_token& stop_token) c
 }
 
 void ReplayProgressBar::print_bar() const {
-  const std::string bar(monitor_.get_progress().step_count * kBarWidth / step_count_, '#');
+  const ReplayProgress& progress = monitor_.get_progress();
+  const std::string bar(get_stage_name(progress) == kStepsStage
+                            ? progress.step_count * kBarWidth / progress.total_step_count
+                            : static_cast<std::uint64_t>(progress.stage_fraction * kBarWidth),
+                        '#');
   std::fputs(fmt::format("{}[{:<{}}] {}", kEraseLine, bar, kBarWidth, describe_progress()).c_str(), stderr);
 }
 
 std::string ReplayProgressBar::describe_progress() const {
-  return format_progress(monitor_.get_progress(), monitor_.get_elapsed_seconds(), step_count_, rank_count_);
+  const ReplayProgress& progress = monitor_.get_progress();
+  const double seconds = monitor_.get_elapsed_seconds();
+  return get_stage_name(progress) == kStepsStage
+             ? format_progress(progress, seconds, progress.total_step_count, partition_count_)
+             : format_stage_progress(progress, seconds);
+}
+
+std::string format_stage_progress(const ReplayProgress& progress, double elapsed_seconds) {
+  const double fraction = progress.stage_fraction;
+  const double advance = fraction - progress.initial_stage_fraction;
+  std::string line(get_stage_name(progress));
+  if (fraction > 0) line += fmt::format(" {}%", static_cast<int>(100 * fraction));
+  if (advance > 0) {
+    line += "  ETA " + format_clock_time((elapsed_seconds - progress.stage_start_seconds) * (1 - fraction) / advance);
+  }
+  return line;
 }
 
 std::string format_progress(const ReplayProgress& progress, double elapsed_seconds, std::uint64_t step_count,
-                            int rank_count) {
+                            std::uint64_t partition_count) {
   const std::uint64_t done_count = progress.step_count;
   const std::uint64_t missing_count = progress.missing_output_count;
   const std::uint64_t repair_start_count = progress.repair_start_count;
-  // The output of one rank in rank_count steps is as much work as one step.
-  const std::uint64_t missing_step_count = (missing_count + rank_count - 1) / rank_count;
+  // The output of one partition in partition_count steps is as much work as one step.
+  const std::uint64_t missing_step_count = (missing_count + partition_count - 1) / partition_count;
   std::string line = fmt::format("step {}/{}", done_count, step_count);
   if (missing_count > 0) line += fmt::format("  {} to recompute", missing_step_count);
   if (done_count == step_count && missing_count > 0) {

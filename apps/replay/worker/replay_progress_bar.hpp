@@ -11,12 +11,14 @@ namespace rankscan::replay {
 
 // Returns, for example, "step 1200/20000  950 steps/s  ETA 0:19  saved 1000". `elapsed_seconds` counts from the launch.
 [[nodiscard]] std::string format_progress(const ReplayProgress& progress, double elapsed_seconds,
-                                          std::uint64_t step_count, int rank_count);
+                                          std::uint64_t step_count, std::uint64_t partition_count);
+// For any other stage, for example "parse 40%  ETA 0:12".
+[[nodiscard]] std::string format_stage_progress(const ReplayProgress& progress, double elapsed_seconds);
 
 // It prints from its own thread, so a terminal that blocks does not delay the steps.
 class ReplayProgressBar {
  public:
-  ReplayProgressBar(const ReplayMonitor& monitor, std::uint64_t step_count, int rank_count);
+  ReplayProgressBar(const ReplayMonitor& monitor, std::uint64_t partition_count);
 
  private:
   void print_until_stopped(const std::stop_token& stop_token) const;
@@ -24,8 +26,7 @@ class ReplayProgressBar {
   [[nodiscard]] std::string describe_progress() const;
 
   const ReplayMonitor& monitor_;
-  std::uint64_t step_count_;
-  int rank_count_;
+  std::uint64_t partition_count_;
   std::jthread thread_;
 };
 

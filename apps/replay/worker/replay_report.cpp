@@ -87,6 +87,11 @@ std::string format_replay_summary(const nlohmann::ordered_json& result) {
   }
   text +=
       fmt::format("recoveries  {}, which cost {:.3f} s\n", get_count("recovery_count"), get_number("recovery_seconds"));
+  std::vector<std::string> stages;
+  for (const auto& [name, seconds] : result.at("stage_seconds").items()) {
+    stages.push_back(fmt::format("{} {:.3f} s", name, seconds.get<double>()));
+  }
+  text += fmt::format("stages      {}\n", fmt::join(stages, ", "));
   text += fmt::format("records     {}, digest {}\n", get_count("record_count"), get_text("digest"));
   if (result.contains("verify_seconds")) {
     text +=

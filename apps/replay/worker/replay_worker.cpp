@@ -7,112 +7,177 @@
 #include <csignal>
 #include <cstdlib>
 #include <functional>
-#include <memory>
 #include <optional>
 #include <utility>
-#include <vector>
 
-#include "base/loop_state.hpp"
 #include "common/loop_report.hpp"
-#include "loop/loop_entry.hpp"
 #include "rankscan/builtin_operators.hpp"
 #include "rankscan/recovery.hpp"
+#include "replay/export/export_stage.hpp"
+#include "replay/input/input_error.hpp"
+#include "replay/job_size.hpp"
 #include "replay/output/output_options.hpp"
 #include "replay/replay_rules.hpp"
 #include "replay/worker/final_tasks.hpp"
-#include "replay/worker/input_wait.hpp"
+#include "replay/worker/input_stages.hpp"
+#include "replay/worker/job_plan.hpp"
+#include "replay/worker/launcher_closing.hpp"
 #include "replay/worker/replay_monitor.hpp"
 #include "replay/worker/replay_progress_bar.hpp"
 #include "replay/worker/replay_report.hpp"
+#include "replay/worker/verification.hpp"
+#include "system/diagnostic.hpp"
 #include "system/process_info.hpp"
 
 namespace rankscan::replay {
 namespace {
 
-std::atomic<bool> is_stop_requested = false;
+std::atomic<bool> has_stop_signal = false;
+
+bool is_stop_requested() { return has_stop_signal.load(std::memory_order_relaxed); }
 
 // Only the agent's SIGTERM stops the job. Any other is meant for the host, as when a scheduler signals all its
 // processes.
 void on_sigterm(int signal, siginfo_t* information, void* /*context*/) {
   if (information->si_pid == ::getppid()) {
-    is_stop_requested = true;
+    has_stop_signal = true;
   } else {
     ::kill(::getppid(), signal);
   }
 }
 
-constexpr std::uint64_t kOfferPriority = 2 * kMaxStepCount;
-
-// Returns a step count plus a multiple of kOfferPriority, or 0. A count that is given, stored or in use precedes that
-// of shards, which precedes any other default.
-std::uint64_t make_step_count_offer(ReplayConfig config, bool has_recovered) {
-  if (!config.may_adopt_step_count) return 2 * kOfferPriority + config.step_count;
-  // The job may have created the directory after this host's launcher had read it.
-  config.is_resumed = has_recovered && !config.output_directory.empty();
-  if (const std::optional<std::uint64_t> count = read_resumed_step_count(config)) return 2 * kOfferPriority + *count;
-  // With a surcharge the count affects the books, so the step loop must refuse unequal defaults.
-  if (config.surcharge.is_enabled()) return 0;
-  return (config.input.manifest_file.empty() ? 0 : kOfferPriority) + config.step_count;
-}
-
 class ReplayWorker {
  public:
-  explicit ReplayWorker(ReplayWorkerOptions options)
-      : options_(std::move(options)), timer_(options_.config.step_count) {}
+  explicit ReplayWorker(ReplayWorkerOptions options) : options_(std::move(options)) {}
 
   // The launcher prints a failure, once. The communicator is closed before the exit, so the rank is not restarted.
   int run() {
-    try {
-      StepLoopOptions loop_options;
-      run_with_recovery(communicator_, [&] {
-        agree_on_step_count();
-        input_handler_.run_guarded(0, [&] {
-          rules_.emplace(options_.config, communicator_.rank(), communicator_.size());
-          loop_options = make_loop_options();
-        });
-      }).throw_if_failed();
-      const loop::ScopedRecoveryCallback callback([this] { agree_on_step_count(); });
-      rules_->run_loop(communicator_, std::move(loop_options), input_handler_);
-    } catch (const Error& error) {
-      get_monitor().write_error(error.status());
+    const Status status = run_stages();
+    // After any other failure, the job may be continuing without this host, and in the same directory.
+    const bool has_job_ended =
+        status.ok() || status.code() == StatusCode::kInterrupted || status.code() == StatusCode::kInvalidArgument;
+    if (input_stages_ && has_job_ended) input_stages_->remove_temporary_sets();
+    if (status.code() == StatusCode::kInterrupted) {
+      monitor_.on_stop();
+    } else if (!status.ok()) {
+      monitor_.write_error(status);
       return EXIT_FAILURE;
     }
-    if (!is_complete_) return kSignalStatusOffset + SIGTERM;
+    if (!status.ok() || !is_complete_) return kSignalStatusOffset + SIGTERM;
     // The loop has returned, so every rank has completed on_finish in the same epoch, after the last repair.
     communicator_.declare_job_complete();
     return EXIT_SUCCESS;
   }
 
  private:
-  // A host with an empty output directory takes the step count that another host has stored, or is running with. This
-  // is the first call of every epoch, both on a rank that is starting and on one that is inside the loop.
-  void agree_on_step_count() {
-    ReplayConfig& config = options_.config;
-    if (!options_.reports_on_each_host) return;
-    const detail::ExchangeScope scope(detail::get_loop_state(communicator_).position);
-    std::array offer{make_step_count_offer(config, communicator_.get_recovery_count() > 0)};
-    communicator_.all_reduce(offer, offer, make_max_operator<std::uint64_t>()).throw_if_failed();
-    if (!std::exchange(config.may_adopt_step_count, false) || offer[0] == 0) return;
-    config.step_count = offer[0] % kOfferPriority;
-    timer_ = apps::StepTimer(config.step_count);
+  // A restarted rank runs all this again. The stages that the job has finished then return their results at once.
+  Status run_stages() try {
+    if (config_.input_form == InputForm::kDirect) open_input();
+    const JobPlan plan = agree_on_plan(communicator_, config_, monitor_.get_progress());
+    config_.input.fingerprint_alias = plan.fingerprint_alias;
+    if (config_.step_count == 0) config_.step_count = plan.step_count;
+    if (config_.input_form != InputForm::kDirect) prepare_event_set(plan);
+    if (!rules_ || plan.fingerprint_alias != FingerprintAlias()) open_input();
+    fit_job_to_input();
+    if (plan.is_verified != 0) begin_sampling();
+    if (plan.is_verified != 0 && plan.step_count != 0) sample_saved_steps();
+    rules_->run_loop(communicator_, make_loop_options(), input_handler_, samples_);
+    return {};
+  } catch (const Error& error) {
+    return error.status();
+  } catch (const InputError& error) {
+    return {StatusCode::kInvalidArgument, error.what()};
   }
 
-  StepLoopOptions make_loop_options() {
-    const ReplayConfig& config = options_.config;
-    OutputOptions output = make_output_options(config, rules_->get_source());
-    return {.step_count = config.step_count,
-            .window = config.window,
-            .output = std::move(output),
-            .commit = config.is_blocking ? Commit::kBlocking : Commit::kDeferred,
-            .is_stop_requested = [] { return is_stop_requested.load(std::memory_order_relaxed); },
-            .on_start = std::bind_front(&ReplayWorker::on_start, this),
-            .on_progress = [this](const StepLoopProgress& progress) { on_progress(progress); },
-            .on_finish = std::bind_front(&ReplayWorker::on_finish, this),
-            .checks_output_after_finish = true};
+  // One rank's error fails the job on all ranks, or evicts its host.
+  void open_input() {
+    run_with_recovery(communicator_, [&] {
+      input_handler_.run_guarded(0, [&] { rules_.emplace(config_.input, config_.surcharge); });
+    }).throw_if_failed();
   }
 
-  ReplayMonitor& get_monitor() { return monitor_ ? *monitor_ : monitor_.emplace(options_.monitor_path); }
-  [[nodiscard]] bool is_reporter() const noexcept { return progress_bar_.has_value(); }
+  void prepare_event_set(const JobPlan& plan) {
+    const auto print_notice = [this](std::string_view notice) {
+      if (monitor_.claim_notices(communicator_.rank())) print_diagnostic(notice);
+    };
+    input_stages_.emplace(communicator_, config_, plan, make_stage_callbacks(), print_notice);
+    config_.input.event_set = input_stages_->prepare_event_set(options_.reports_on_each_host);
+    config_.step_count = config_.input.event_set->events.get_step_count();
+    config_.partition_count = config_.input.event_set->events.get_partition_count();
+  }
+
+  void fit_job_to_input() {
+    const EventSource& source = rules_->get_source();
+    if (config_.partition_count == 0) config_.partition_count = communicator_.size();
+    if (config_.step_count == 0) {
+      config_.step_count = choose_default_step_count(config_.surcharge, source.get_event_count(),
+                                                     source.get_book_count(), config_.partition_count);
+    }
+    monitor_.set_step_count(config_.step_count);
+    timer_ = apps::StepTimer(config_.step_count);
+    if (config_.fits_timeout) {
+      communicator_.extend_timeout(
+          estimate_step_timeout({source.get_book_count(), config_.mean_machine_rank_count, config_.input.host_count}));
+    }
+  }
+
+  [[nodiscard]] TaskOptions make_stage_callbacks() {
+    TaskOptions callbacks;
+    callbacks.is_stop_requested = is_stop_requested;
+    callbacks.on_progress = std::bind_front(&ReplayWorker::on_stage_progress, this);
+    return callbacks;
+  }
+
+  void on_stage_progress(const StageProgress& progress) {
+    const bool is_reporting = is_timer_started_ ? is_reporter_ : monitor_.claim_stage_reports(communicator_.rank());
+    if (is_reporting) monitor_.on_stage_progress(progress);
+    if (!is_timer_started_) show_progress(is_reporting);
+  }
+
+  void show_progress(bool is_shown) {
+    if (!is_shown) {
+      progress_bar_.reset();
+    } else if (!progress_bar_) {
+      progress_bar_.emplace(monitor_, config_.partition_count);
+    }
+  }
+
+  [[nodiscard]] StepLoopOptions make_basic_loop_options() const {
+    StepLoopOptions options{.step_count = config_.step_count,
+                            .partition_count = config_.partition_count,
+                            .is_stop_requested = is_stop_requested};
+    if (config_.input.event_set) options.input = config_.input.event_set->events;
+    return options;
+  }
+
+  [[nodiscard]] StepLoopOptions make_loop_options() {
+    StepLoopOptions options = make_basic_loop_options();
+    options.window = config_.window;
+    options.output = make_output_options(config_, rules_->get_source());
+    options.commit = config_.is_blocking ? Commit::kBlocking : Commit::kDeferred;
+    options.on_start = std::bind_front(&ReplayWorker::on_start, this);
+    options.on_progress = [this](const StepLoopProgress& progress) { on_progress(progress); };
+    options.on_finish = std::bind_front(&ReplayWorker::on_finish, this);
+    options.checks_output_after_finish = true;
+    return options;
+  }
+
+  void begin_sampling() {
+    if (samples_) return;
+    const EventSource& source = rules_->get_source();
+    samples_.emplace(source.make_partition(config_.step_count, config_.partition_count), source.get_book_count());
+  }
+
+  // The steps before a checkpoint do not run again. Without their states, one host would have to verify them all.
+  void sample_saved_steps() {
+    StepLoopOptions options = make_basic_loop_options();
+    options.output.identity = {{"purpose", "the states of --verify"}};
+    options.on_progress = [this](const StepLoopProgress& progress) {
+      on_stage_progress({.stage = "sample", .finished_cost = progress.step_count, .total_cost = config_.step_count});
+    };
+    // After a stop request the next loop returns at once, too.
+    rules_->run_loop(communicator_, std::move(options), input_handler_, samples_);
+  }
 
   // Collective. A recovery can move ranks between hosts, so each attempt elects its own reporters.
   bool elect_reporter() {
@@ -121,31 +186,35 @@ class ReplayWorker {
     }
     std::array attempt_id{apps::get_monotonic_seconds()};
     communicator_.broadcast(attempt_id, 0).throw_if_failed();
-    // A reporter that has survived stays one, because it may be running --verify or --closing.
-    const bool is_reelected = is_reporter() && get_monitor().claim_attempt(attempt_id[0]);
+    // A reporter that has survived stays one, because it may be running --closing.
+    const bool is_reelected = is_reporter_ && monitor_.claim_attempt(attempt_id[0]);
     communicator_.barrier().throw_if_failed();
-    return is_reelected || get_monitor().claim_attempt(attempt_id[0]);
+    return is_reelected || monitor_.claim_attempt(attempt_id[0]);
+  }
+
+  // Collective. A host that joins later can add --verify, which then stays in force after that host has left.
+  void agree_on_verification() {
+    std::array<std::uint64_t, 1> is_required{
+        samples_ || config_.is_verified || monitor_.get_progress().is_verification_required ? 1U : 0U};
+    communicator_.all_reduce(is_required, is_required, make_max_operator<std::uint64_t>()).throw_if_failed();
+    if (is_required[0] == 0) return;
+    monitor_.require_verification();
+    begin_sampling();
   }
 
   void on_start(std::uint64_t first_step) {
-    if (!elect_reporter()) {
-      progress_bar_.reset();
-    } else if (!progress_bar_) {
-      progress_bar_.emplace(get_monitor(), options_.config.step_count, communicator_.size());
-    }
-    final_tasks_.agree_on_verification(is_reporter() ? &get_monitor() : nullptr);
-    if (const std::chrono::nanoseconds timeout(options_.config.input_timeout_ns); timeout.count() != 0) {
-      wait_for_input(communicator_, rules_->get_source(), first_step,
-                     {timeout, is_reporter(), [] { return is_stop_requested.load(); }});
-    }
-    if (is_reporter()) {
-      monitor_->on_start(first_step);
-    }
+    check_job_memory({rules_->get_source().get_book_count(), config_.machine_rank_count},
+                     config_.available_memory_bytes);
+    is_reporter_ = elect_reporter();
+    agree_on_verification();
+    if (is_reporter_) monitor_.on_start(first_step);
     if (!std::exchange(is_timer_started_, true)) {
+      progress_bar_.reset();  // That of an earlier stage lacks the partition count.
       timer_.start();
     } else {
       earlier_sent_bytes_ += communicator_.get_statistics().bytes;
     }
+    show_progress(is_reporter_);
     timer_.set_next_step(first_step);
     step_calls_.reset();
     communicator_.reset_statistics();
@@ -153,54 +222,87 @@ class ReplayWorker {
 
   [[gnu::hot]] void on_progress(const StepLoopProgress& progress) {
     timer_.record_steps(progress.step_count);
-    if (progress.step_count == options_.config.step_count && !step_calls_) {
+    if (progress.step_count == config_.step_count && !step_calls_) {
       timer_.stop();
       step_calls_.emplace(communicator_).earlier_sent_bytes = earlier_sent_bytes_;
     }
-    if (is_reporter()) {
-      monitor_->on_progress(progress);
-    }
+    if (is_reporter_) monitor_.on_progress(progress);
   }
 
+  // These tasks run inside the loop, so that it restores any output that is lost meanwhile before they continue.
   void on_finish(const StepLoopSummary& summary, std::span<const std::byte> carry) {
-    is_complete_ = !summary.is_stopped && finish_replay(summary, carry);
-    if (!is_complete_ && is_reporter()) monitor_->on_stop();
+    is_complete_ = false;
+    try {
+      if (!summary.is_stopped) finish_replay(summary, make_snapshot(summary.step_count, summary.digest, carry));
+    } catch (const Error& error) {
+      if (error.status().code() != StatusCode::kInterrupted) throw;
+    }
+    if (!is_complete_ && is_reporter_) monitor_.on_stop();
   }
 
-  // Collective. Returns false if the job stops first.
-  bool finish_replay(const StepLoopSummary& summary, std::span<const std::byte> carry) {
-    std::optional<Snapshot> snapshot;
-    if (is_reporter()) snapshot.emplace(make_snapshot(summary.step_count, summary.digest, carry));
+  // Collective.
+  void finish_replay(const StepLoopSummary& summary, const Snapshot& result) {
+    const EventSource& source = rules_->get_source();
     const apps::LoopReport report =
         apps::gather_loop_report(communicator_, step_calls_.value(), timer_, sizeof(AffineMap), 0);
-    const Snapshot* const reported = snapshot ? &*snapshot : nullptr;
-    const auto write_result = [&] {
+    final_tasks_.report_result(is_reporter_, [&] {
       nlohmann::ordered_json object = apps::convert_to_json(report);
-      object.update(describe_result(summary, *reported));
-      get_monitor().write_result(dump_json(object));
-    };
-    if (!final_tasks_.report_result(reported != nullptr, write_result)) return false;
-    const EventSource& source = rules_->get_source();
-    const auto check_result = [&] {
-      return final_tasks_.check_output(reported, source) && final_tasks_.verify_result(reported);
-    };
-    if (!input_handler_.run_guarded(summary.step_count, check_result) ||
-        !final_tasks_.write_closing_file(reported, source))
-      return false;
-    if (snapshot) {
-      monitor_->write_summary(
-          summarize_result(*snapshot, source, final_tasks_.is_verified_on_any_host(), final_tasks_.get_job_id()));
+      object.update(describe_result(summary, result));
+      monitor_.write_result(dump_json(object));
+    });
+    if (has_ambiguous_identity(source)) {
+      input_handler_.run_guarded(summary.step_count, [&] {
+        final_tasks_.check_output(is_reporter_, std::bind_front(options_.check_finished_output, config_));
+      });
     }
-    return true;
+    if (samples_) verify_result(result);
+    if (!config_.export_directory.empty()) export_result();
+    enter_stage("closing");
+    final_tasks_.write_closing_file(is_reporter_ ? &result : nullptr, source);
+    if (is_reporter_) {
+      // Only a recovery takes a host's ranks.
+      monitor_.write_summary(summarize_result(result, source, samples_.has_value(), communicator_.get_job_id(),
+                                              communicator_.get_recovery_count() > 0));
+    }
+    is_complete_ = true;
+  }
+
+  void enter_stage(std::string_view name) {
+    if (is_reporter_) monitor_.enter_stage(name);
+  }
+
+  void verify_result(const Snapshot& result) {
+    enter_stage("verify");
+    const double start_seconds = monitor_.get_elapsed_seconds();
+    const auto on_read_error = [&](const std::exception_ptr& error) {
+      input_handler_.run_guarded(result.step, [&] { std::rethrow_exception(error); });
+    };
+    const std::optional<std::string> difference =
+        find_wrong_result(communicator_, config_, samples_.value(), result, make_stage_callbacks(), on_read_error);
+    if (is_reporter_) monitor_.on_verification(!difference, monitor_.get_elapsed_seconds() - start_seconds);
+    if (!difference) return;
+    // The reporter of every host has then recorded the failure.
+    communicator_.barrier().throw_if_failed();
+    throw std::runtime_error("--verify: the result differs from that of the sequential replay: " + *difference);
+  }
+
+  void export_result() {
+    const std::array<std::filesystem::path, 1> directories{config_.output_directory};
+    export_records(communicator_, {.open_output = [&] { return SavedOutput(directories); },
+                                   .directory = config_.export_directory,
+                                   .content = {config_.export_format},
+                                   .is_stop_requested = is_stop_requested,
+                                   .on_progress = std::bind_front(&ReplayWorker::on_stage_progress, this)});
   }
 
   [[nodiscard]] nlohmann::ordered_json describe_result(const StepLoopSummary& summary, const Snapshot& snapshot) const {
-    const ReplayProgress& progress = monitor_->get_progress();
+    const ReplayProgress& progress = monitor_.get_progress();
     const SpeculationStatistics& statistics = summary.statistics;
     nlohmann::ordered_json object{{"startup_seconds", progress.start_seconds.load()},
-                                  {"replay_seconds", monitor_->get_elapsed_seconds() - progress.start_seconds},
+                                  {"replay_seconds", monitor_.get_elapsed_seconds() - progress.start_seconds},
                                   {"trade_count", rules_->get_source().get_event_count()},
                                   {"step_count", summary.step_count},
+                                  {"partition_count", config_.partition_count},
                                   {"first_step", progress.first_step.load()},
                                   {"batch_count", statistics.batch_count},
                                   {"mean_window", statistics.get_mean_window()},
@@ -210,7 +312,7 @@ class ReplayWorker {
                                   {"chained_step_count", statistics.chained_step_count},
                                   {"recovery_count", communicator_.get_recovery_count()},
                                   {"eviction_count", communicator_.get_eviction_count()},
-                                  {"recovery_seconds", monitor_->get_recovery_seconds()},
+                                  {"recovery_seconds", monitor_.get_recovery_seconds()},
                                   {"verified", false}};
     object.update(describe_snapshot(snapshot, rules_->get_source()));
     return object;
@@ -218,17 +320,20 @@ class ReplayWorker {
 
   ReplayWorkerOptions options_;
   Communicator communicator_ = Communicator::connect();
-  FinalTasks final_tasks_{communicator_, options_.config, options_.monitor_path,
-                          [] { return is_stop_requested.load(); }};
+  ReplayConfig config_ = options_.config;  // The stages complete it. It holds a data set of communicator_.
+  ReplayMonitor monitor_{options_.monitor_path};
+  FinalTasks final_tasks_{communicator_, config_, options_.monitor_path, is_stop_requested};
   InputFailureHandler input_handler_{communicator_};
+  std::optional<InputStages> input_stages_;
   std::optional<ReplayRules> rules_;
-  apps::StepTimer timer_;
+  std::optional<StateSamples> samples_;  // Set if any host that has had ranks has --verify.
+  apps::StepTimer timer_{0};
   bool is_timer_started_ = false;
+  bool is_reporter_ = false;
   bool is_complete_ = false;
   std::uint64_t earlier_sent_bytes_ = 0;         // Before the latest recovery.
   std::optional<apps::CallSummary> step_calls_;  // Of the steps since the latest recovery; set after the last step.
-  std::optional<ReplayMonitor> monitor_;
-  std::optional<ReplayProgressBar> progress_bar_;  // Only a reporting rank has one.
+  std::optional<ReplayProgressBar> progress_bar_;
 };
 
 }  // namespace

@@ -1,6 +1,7 @@
-// One rank of the replay: it runs the step loop, and reports to its launcher through the monitor.
+// One rank of the replay: it runs the stages of a night, and reports to its launcher through the monitor.
 #pragma once
 
+#include <functional>
 #include <string>
 
 #include "replay/config.hpp"
@@ -12,6 +13,8 @@ struct ReplayWorkerOptions {
   std::string monitor_path;
   // Whether each host has its own launcher, and so its own reporting rank. Otherwise only rank 0 reports.
   bool reports_on_each_host = false;
+  // For a finished run whose identity is ambiguous: compares an output directory of an earlier release with the input.
+  std::function<void(const ReplayConfig&)> check_finished_output = [](const ReplayConfig&) {};
 };
 
 // Returns the rank's exit status, which is 0 only if the replay is complete.

@@ -12,6 +12,8 @@ constexpr std::size_t kMaxValueLength = 100;
 
 std::string quote_value(const std::string& value) { return "'" + value + "'"; }
 
+bool is_unknown(const std::string& quoted_value) { return quoted_value == quote_value(std::string(kUnknownValue)); }
+
 std::string format_parameter(const JobIdentity& identity, const std::string& name) {
   const auto match = std::ranges::find(identity.parameters, name, &JobParameter::name);
   return match == identity.parameters.end() ? "not set" : quote_value(match->value);
@@ -34,7 +36,9 @@ std::optional<std::string> describe_conflict(const JobIdentity& job, const std::
     for (const JobParameter& parameter : identity->parameters) {
       const std::string job_value = format_parameter(job, parameter.name);
       const std::string host_value = format_parameter(host, parameter.name);
-      if (job_value != host_value) return describe_values(parameter.name, job_value, host_value);
+      if (job_value != host_value && !is_unknown(job_value) && !is_unknown(host_value)) {
+        return describe_values(parameter.name, job_value, host_value);
+      }
     }
   }
   for (const std::string& name : host.rendezvous_names) {

@@ -3,12 +3,16 @@
 
 #include <optional>
 #include <string>
+#include <string_view>
 #include <tuple>
 #include <vector>
 
 #include "base/field_codec.hpp"
 
 namespace rankscan::protocol {
+
+// The value of a parameter that this host cannot know yet. It matches any other value, and no argument can have it.
+inline constexpr std::string_view kUnknownValue{"\0", 1};
 
 struct JobParameter {
   std::string name;  // As in an error message.

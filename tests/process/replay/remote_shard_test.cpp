@@ -10,7 +10,7 @@
 #include "base/copy_placement.hpp"
 #include "launcher/job_output.hpp"
 #include "rankscan/status.hpp"
-#include "replay/input/shards/shard_format.hpp"
+#include "replay/migration/legacy_shards.hpp"
 #include "replay/replay_job.hpp"
 #include "transport/address.hpp"
 #include "transport/secure_stream.hpp"

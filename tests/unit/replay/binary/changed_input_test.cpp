@@ -5,7 +5,6 @@
 #include "replay/event_source.hpp"
 #include "replay/input/binary/trade_file.hpp"
 #include "replay/input/conversion.hpp"
-#include "replay/input/shards/shard_reader.hpp"
 #include "replay/migration/chained_fingerprint.hpp"
 #include "replay/migration/legacy_trade_file.hpp"
 #include "unit/replay/binary/stored_input.hpp"
@@ -29,12 +28,6 @@ class ChangedInputTest : public testing::Test {
       return InputMetadata{{"A"}};
     };
     write_trade_file(produce_events, path);
-    return path;
-  }
-
-  std::filesystem::path write_directory(std::int64_t quantity, std::uint32_t shard_count) {
-    std::filesystem::path path = make_path();
-    convert_to_shards({{write_file(quantity)}}, {shard_count, 4}, path);
     return path;
   }
 
@@ -97,10 +90,10 @@ TEST_F(ChangedInputTest, AnOverwriteOfAVersion2FileIsDetected) {
 TEST_F(ChangedInputTest, AnEarlierOverwriteOfAVersion2FileIsDetected) {
   const std::filesystem::path path = write_version_2_file(1);
   overwrite_file(path, write_version_2_file(2), sizeof(LegacyTradeFileHeader));
-  EXPECT_THAT([&] { return PreparedTradeFile({{path}}); }, throws_input_error("do not match its fingerprint"));
+  EXPECT_THAT([&] { return check_stored_input({{path}}); }, throws_input_error("do not match its fingerprint"));
   EXPECT_THAT(
       [&] {
-        return PreparedTradeFile({{path, write_file(3)}});
+        return TemporaryTradeFile({{path, write_file(3)}});
       },
       throws_input_error("do not match its fingerprint"));
 }
@@ -121,7 +114,7 @@ TEST_F(ChangedInputTest, AnOverwriteThatRestoresTheModificationTimeIsDetected) {
 
 TEST_F(ChangedInputTest, AnOpenFileSurvivesItsReplacementButIsNotOpenedAgain) {
   for (const std::filesystem::path& path : {write_file(1), write_version_2_file(1)}) {
-    const InputConfig config{.trade_file = path, .input_id = PreparedTradeFile({{path}}).get_input_id()};
+    const InputConfig config{.trade_file = path, .input_id = get_input_id(check_stored_input({{path}}))};
     const std::unique_ptr<EventReader> reader = open_event_reader(config);
     std::filesystem::rename(write_file(2), path);
     EXPECT_EQ(reader->read_events({0, 1}).front(), make_trade(1));
@@ -131,23 +124,5 @@ TEST_F(ChangedInputTest, AnOpenFileSurvivesItsReplacementButIsNotOpenedAgain) {
 }
 
 // With many shards the reader opens a shard again for each read.
-TEST_F(ChangedInputTest, AShardThatIsOverwrittenOrTruncatedAfterTheFirstReadIsAnError) {
-  for (const std::uint32_t shard_count : {1U, 40U}) {
-    for (const bool is_truncated : {false, true}) {
-      const std::filesystem::path directory = write_directory(1, shard_count);
-      ShardReader reader(directory);
-      reader.prepare_reads({{kEventCount, 4, 1}, 0});
-      EXPECT_EQ(reader.read_events({0, 1}).front(), make_trade(1));
-      const std::filesystem::path path = get_shard_path(directory, shard_count - 1);
-      if (is_truncated) {
-        std::filesystem::resize_file(path, std::filesystem::file_size(path) / 2);
-      } else {
-        overwrite_file(path, get_shard_path(write_directory(2, shard_count), shard_count - 1), 0);
-      }
-      EXPECT_THAT([&] { list_all_events(reader); }, throws_input_error(path));
-    }
-  }
-}
-
 }  // namespace
 }  // namespace rankscan::replay::stored_input

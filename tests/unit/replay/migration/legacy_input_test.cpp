@@ -2,10 +2,10 @@
 #include "harness/subprocess.hpp"
 #include "replay/input/binary/compression.hpp"
 #include "replay/input/binary/trade_file.hpp"
-#include "replay/input/conversion.hpp"
-#include "replay/input/shards/shard_reader.hpp"
 #include "replay/migration/chained_fingerprint.hpp"
 #include "replay/migration/legacy_amounts.hpp"
+#include "replay/migration/legacy_shards.hpp"
+#include "unit/replay/binary/event_set.hpp"
 #include "unit/replay/binary/stored_input.hpp"
 
 namespace rankscan::replay::stored_input {
@@ -82,7 +82,7 @@ void check_amounts(const EventReader& reader, std::int64_t opening_position) {
 
 TEST(LegacyInput, StatedAmountsAreComparedWithTheOpeningPositionsAlsoAfterAConversion) {
   const test::TemporaryDirectory directory;
-  convert_to_shards({{get_stored_path("0.3.0/trades-5.bin")}}, {2}, directory.get_path());
+  write_event_set(get_stored_path("0.3.0/trades-5.bin"), 1, 2, directory.get_path());
   for (const auto& path :
        {get_stored_path("0.3.0/trades-5.bin"), get_stored_path("0.3.0/shards-5"), directory.get_path()}) {
     EXPECT_NO_THROW(check_amounts(*open_stored_events(path), 0));
@@ -105,25 +105,23 @@ TEST(LegacyInput, TheAmountsBesideAManifestAreComparedToo) {
   EXPECT_THAT([&] { check_amounts(reader, 100); }, throws_input_error("amounts is corrupt"));
 }
 
-void expect_share(const char* release, std::uint32_t copy_count, const std::vector<std::uint32_t>& shards) {
+void expect_share(const char* release, const std::vector<std::uint32_t>& shards) {
   const auto directory = get_stored_path(release);
   ShardReader share(directory / "share");
   TradeFile trades(directory / "trades.bin");
-  const ShardManifest& manifest = share.get_manifest();
-  EXPECT_EQ(manifest.selection.copy_count, copy_count);
-  EXPECT_EQ(manifest.selection.list_shards(manifest.layout.shard_count), shards);
-  EXPECT_THAT(share.list_shard_errors(), testing::IsEmpty());
+  const Partition partition{70, 7, 7};
+  EXPECT_THAT([&] { list_all_events(share); }, throws_input_error("--ranks 7 --steps 7 --nodes 5 --node-rank 1"));
   for (const std::uint32_t shard : shards) {
-    for (std::uint64_t step = 0; step < manifest.layout.step_count; ++step) {
-      const EventRange range = manifest.layout.get_partition().get_range(step, shard);
+    for (std::uint64_t step = 0; step < partition.step_count; ++step) {
+      const EventRange range = partition.get_range(step, shard);
       EXPECT_EQ(list_events(share, range), list_events(trades, range));
     }
   }
 }
 
-TEST(LegacyInput, AManifestWithoutACopyCountHasTwoCopies) { expect_share("0.2.0", 2, {1, 5}); }
+TEST(LegacyInput, AShareWithAManifestOfVersion1HasItsShards) { expect_share("0.2.0", {1, 5}); }
 
-TEST(LegacyInput, AManifestOfVersion3HasItsCopyCount) { expect_share("0.3.0", 3, {0, 1, 5, 6}); }
+TEST(LegacyInput, AShareWithAManifestOfVersion3HasItsShards) { expect_share("0.3.0", {0, 1, 5, 6}); }
 
 }  // namespace
 }  // namespace rankscan::replay::stored_input

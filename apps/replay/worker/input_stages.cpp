@@ -1,0 +1,146 @@
+#include "replay/worker/input_stages.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "replay/input/books_file.hpp"
+#include "replay/input/event_set_reader.hpp"
+#include "replay/input/input_error.hpp"
+#include "replay/input_check.hpp"
+#include "replay/migration/shard_import.hpp"
+
+namespace rankscan::replay {
+namespace {
+
+constexpr std::uint64_t kMaxCheckTaskCount = 1024;
+constexpr std::uint64_t kMinCheckTaskEventCount = 1 << 20;
+
+}  // namespace
+
+InputStages::InputStages(Communicator& communicator, const ReplayConfig& config, const JobPlan& plan,
+                         TaskOptions callbacks, std::function<void(std::string_view)> on_notice)
+    : communicator_(communicator),
+      config_(config),
+      plan_(plan),
+      callbacks_(std::move(callbacks)),
+      trade_input_(decode_trade_input(read_whole_file(config.trade_input_file))) {
+  trade_input_.on_notice = std::move(on_notice);
+}
+
+std::shared_ptr<const IngestedInput> InputStages::prepare_event_set(bool has_other_launchers) {
+  const InputForm form = config_.input_form;
+  auto input =
+      std::make_shared<const IngestedInput>(form == InputForm::kDeliveredFiles ? ingest_files()
+                                            : form == InputForm::kShards       ? open_shards()
+                                                                         : import_legacy_shards(has_other_launchers));
+  try {
+    check_events(input);
+  } catch (const Error& error) {
+    // Bad input commits nothing, but the events of a stored run stay.
+    if (error.status().code() == StatusCode::kInvalidArgument && form == InputForm::kDeliveredFiles &&
+        plan_.has_run == 0) {
+      temporary_sets_.push_back(input->events);
+    }
+    throw;
+  }
+  const auto differs = [](std::uint64_t required, std::uint64_t count) { return required != 0 && required != count; };
+  if (differs(config_.step_count, input->events.get_step_count()) ||
+      differs(config_.partition_count, input->events.get_partition_count())) {
+    input = std::make_shared<const IngestedInput>(rearrange_events(input));
+  }
+  return input;
+}
+
+void InputStages::remove_temporary_sets() const {
+  for (const DataSet& set : temporary_sets_) set.remove();
+}
+
+IngestOptions InputStages::make_ingest_options(const std::string& directory) const {
+  return {.directory = directory,
+          .scratch_directory = config_.work_directory + "/events.tmp",
+          .partition_count = config_.partition_count != 0 ? config_.partition_count : communicator_.size(),
+          .copy_count = config_.output_copy_count,
+          .is_stop_requested = callbacks_.is_stop_requested,
+          .on_progress = callbacks_.on_progress};
+}
+
+IngestedInput InputStages::ingest_files() {
+  // The step loop tells a run of this job from another one, but only after the conversion has changed the directory.
+  const bool has_unresumed_run = plan_.has_run != 0 && plan_.is_resumed == 0;
+  if (has_unresumed_run && plan_.has_event_set == 0) {
+    throw InputError(fmt::format("{} already holds a run; continue it with --resume, or use another directory",
+                                 config_.output_directory));
+  }
+  IngestOptions options = make_ingest_options(config_.get_event_set_directory());
+  options.input = trade_input_;
+  options.replaces_other_set = !has_unresumed_run;
+  options.choose_step_count = [&](std::uint64_t event_count, std::uint64_t book_count) {
+    if (config_.step_count != 0) return config_.step_count;
+    const std::string& opening_file = config_.input.opening_file;
+    const std::uint64_t opening_count = opening_file.empty() ? 0 : read_books_file(opening_file).size();
+    return choose_default_step_count(config_.surcharge, event_count, std::max(book_count, opening_count),
+                                     options.partition_count);
+  };
+  return ingest_trades(communicator_, options);
+}
+
+IngestedInput InputStages::open_shards() {
+  const std::string& directory = config_.input.trade_file;
+  std::optional<DataSet> events = open_data_set(communicator_, directory,
+                                                {.waits_for_partitions = true,
+                                                 .is_stop_requested = callbacks_.is_stop_requested,
+                                                 .io_timeout = std::chrono::nanoseconds(config_.io_timeout_ns)});
+  if (!events) throw_incomplete_shards(directory);
+  return describe_event_set(std::move(*events));
+}
+
+IngestedInput InputStages::import_legacy_shards(bool has_other_launchers) {
+  DataSetOptions options{callbacks_};
+  options.directory = config_.work_directory + "/imported.tmp";
+  options.copy_count = config_.output_copy_count;
+  options.io_timeout = std::chrono::nanoseconds(config_.io_timeout_ns);
+  const std::string& directory = config_.input.trade_file;
+  IngestedInput input = import_shards(communicator_, directory, read_manifest_file(config_.manifest_file, directory),
+                                      std::move(options), has_other_launchers);
+  temporary_sets_.push_back(input.events);
+  return input;
+}
+
+IngestedInput InputStages::rearrange_events(const std::shared_ptr<const IngestedInput>& input) {
+  IngestOptions options = make_ingest_options(config_.work_directory + "/rearranged.tmp");
+  options.replaces_other_set = true;
+  options.choose_step_count = [&](std::uint64_t /*event_count*/, std::uint64_t /*book_count*/) {
+    return config_.step_count != 0 ? config_.step_count : input->events.get_step_count();
+  };
+  IngestedInput result = ingest_events(
+      communicator_, [input] { return std::make_unique<EventSetReader>(input); }, options);
+  temporary_sets_.push_back(result.events);
+  return result;
+}
+
+// Most inputs need only the first stage, which reads no event.
+void InputStages::check_events(const std::shared_ptr<const IngestedInput>& input) {
+  InputConfig input_config = config_.input;
+  input_config.event_set = input;
+  const auto check_ranges = [&](const char* stage, const Partition& ranges) {
+    const auto check_range = [&](const TaskContext& context) {
+      check_event_count(input->summary.event_count, trade_input_.expected_event_count);
+      EventSource source(input_config, context.stop_token);
+      const bool needs_events = check_input_against_books(source, trade_input_.schema, config_.opening_name,
+                                                          ranges.get_range(context.task_index, 0));
+      return std::vector<std::byte>(needs_events ? 1 : 0);
+    };
+    TaskOptions options = callbacks_;
+    options.stage = stage;
+    const std::vector<Task> tasks(ranges.step_count, {"the opening books"});
+    return !run_tasks(communicator_, tasks, check_range, options).front().summary.empty();
+  };
+  const std::uint64_t event_count = input->summary.event_count;
+  if (check_ranges("check", {})) {
+    check_ranges("check events",
+                 {event_count, std::min(event_count / kMinCheckTaskEventCount + 1, kMaxCheckTaskCount)});
+  }
+}
+
+}  // namespace rankscan::replay

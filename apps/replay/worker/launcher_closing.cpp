@@ -1,0 +1,130 @@
+#include "replay/worker/launcher_closing.hpp"
+
+#include <fmt/core.h>
+
+#include <stdexcept>
+
+#include "replay/input/binary/compression.hpp"
+#include "replay/input/books_file.hpp"
+#include "replay/input/closing_destination.hpp"
+#include "replay/input/input_error.hpp"
+#include "replay/sequential_replay.hpp"
+#include "replay/worker/background_task.hpp"
+#include "system/clock.hpp"
+#include "system/diagnostic.hpp"
+#include "system/probe_process.hpp"
+
+namespace rankscan::replay {
+namespace {
+
+// Staged files that remain are harmless, so a blocked disk delays the launcher's exit by no more than this.
+constexpr Nanoseconds kRemovalTimeoutNs = 5'000'000'000;
+
+// `access` owns its data, because it outlives a timeout.
+void access_closing_file(const ReplayConfig& config, std::function<void()> access) {
+  check_closing_directory_responds(config);
+  const Nanoseconds deadline = add_duration(get_monotonic_time(), config.io_timeout_ns);
+  const std::shared_future<void> task = start_task(std::move(access));
+  while (task.wait_for(kMaxPollInterval) != std::future_status::ready) {
+    if (get_monotonic_time() >= deadline) throw_closing_timeout(config);
+  }
+  task.get();
+}
+
+// Returns nullopt unless `agreed` has the books.
+std::optional<std::string> extract_books(const ResultSummary& agreed) {
+  const std::optional<std::vector<std::byte>> bytes = decompress_bytes(agreed.compressed_books);
+  if (!bytes) return std::nullopt;
+  std::string text(reinterpret_cast<const char*>(bytes->data()), bytes->size());
+  return hash_closing_text(text) == agreed.books_hash ? std::optional(std::move(text)) : std::nullopt;
+}
+
+// Returns the text of the closing file.
+std::string recompute_books(const ReplayConfig& config, const ResultSummary& agreed, const char* option,
+                            const std::function<InputConfig()>& prepare_input) try {
+  print_diagnostic(fmt::format("recomputing the books with a sequential replay, for {}", option));
+  const InputConfig input = prepare_input();
+  const Snapshot result = replay_sequentially(input, config.surcharge, agreed.step_count);
+  std::string text = format_books_file(EventSource(input).list_closing_books(result.books));
+  if (result.digest != agreed.digest || hash_closing_text(text) != agreed.books_hash) {
+    throw std::runtime_error(fmt::format(
+        "{}: the sequential replay on this host has the digest {:016x} or other books than the job, whose digest is "
+        "{:016x}",
+        option, result.digest, agreed.digest));
+  }
+  return text;
+} catch (const InputError& error) {
+  throw InputError(
+      fmt::format("the job is complete, but this host had no ranks at its end and lacks the events to recompute the "
+                  "books for {}; copy the closing file from a host that had ranks: {}",
+                  option, error.what()));
+}
+
+}  // namespace
+
+ResultSummary summarize_result(const Snapshot& result, const EventSource& source, bool is_verified,
+                               std::uint64_t job_id, bool includes_books) {
+  const std::string text = format_books_file(source.list_closing_books(result.books));
+  ResultSummary summary{result.digest, hash_closing_text(text), is_verified, result.step, job_id};
+  if (includes_books) summary.compressed_books = compress_bytes(std::as_bytes(std::span(text)));
+  if (summary.compressed_books.size() > kMaxSummaryBooksBytes) summary.compressed_books.clear();
+  return summary;
+}
+
+void check_closing_directory_responds(const ReplayConfig& config) {
+  if (config.closing_path.empty()) return;
+  if (!run_probe_process([&] { check_books_file_destination(config.closing_path); }, config.io_timeout_ns)) {
+    throw_closing_timeout(config);
+  }
+}
+
+LauncherClosing::LauncherClosing(ReplayConfig config, bool can_end_without_ranks) : config_(std::move(config)) {
+  if (config_.closing_path.empty()) return;
+  check_closing_directory_responds(config_);
+  try {
+    write_.emplace(config_);
+  } catch (const std::system_error& error) {
+    // A resume can free space before the ranks stage their files.
+    if (error.code().value() != ENOSPC && error.code().value() != EDQUOT) throw;
+    staging_error_ = std::current_exception();
+  }
+  // The staged file has then only checked the directory.
+  if (!can_end_without_ranks && !is_stream(config_.closing_path)) {
+    remove_staged_files(config_.closing_path, config_.launcher_id);
+  }
+}
+
+LauncherClosing::~LauncherClosing() {
+  if (config_.closing_path.empty()) return;
+  try {
+    std::ignore = run_probe_process([&] { remove_staged_files(config_.closing_path, config_.launcher_id); },
+                                    std::min(config_.io_timeout_ns, kRemovalTimeoutNs));
+  } catch (const std::exception& error) {
+    print_diagnostic(fmt::format("warning: cannot remove the temporary files of --closing: {}", error.what()));
+  }
+}
+
+const LateClosingWrite& LauncherClosing::get_write() const {
+  if (staging_error_) std::rethrow_exception(staging_error_);
+  return write_.value();
+}
+
+void run_final_tasks_locally(const ReplayConfig& config, const ResultSummary& agreed, const LauncherClosing& closing,
+                             const std::function<InputConfig()>& prepare_input) {
+  const auto is_file_missing = std::make_shared<bool>(false);
+  if (!config.closing_path.empty()) {
+    access_closing_file(config, [is_file_missing, write = closing.get_write(), agreed] {
+      *is_file_missing = !write.is_delivered(agreed.books_hash, agreed.job_id);
+    });
+  }
+  const bool needs_closing_file = *is_file_missing;
+  std::optional<std::string> text = extract_books(agreed);
+  if ((needs_closing_file && !text) || (config.is_verified && !agreed.is_verified)) {
+    text = recompute_books(config, agreed, needs_closing_file ? "--closing" : "--verify", prepare_input);
+  }
+  if (!needs_closing_file) return;
+  access_closing_file(
+      config, std::bind_front(&LateClosingWrite::write_books, closing.get_write(), text.value(), agreed.job_id));
+}
+
+}  // namespace rankscan::replay

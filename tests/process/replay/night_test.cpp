@@ -1,0 +1,207 @@
+// One command on each host goes from delivered files to records, closing books and an export.
+#include <fmt/core.h>
+
+#include <csignal>
+#include <fstream>
+#include <memory>
+#include <random>
+
+#include "launcher/job_output.hpp"
+#include "replay/replay_job.hpp"
+
+namespace rankscan::test {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr int kHostCount = 3;
+constexpr int kFileCount = 6;
+constexpr int kFileRowCount = 20'000;
+
+std::string get_file_name(int file) { return fmt::format("part-{}.csv", file); }
+
+// Every 500th row cancels a trade of the previous file.
+std::string make_trades(int file) {
+  const auto format_trade = [](int index) {
+    std::minstd_rand random(index + 1);
+    random.discard(3);
+    return fmt::format("A{},S{},{},{},{}.{:02}", random() % 3, random() % 5, index % 3 == 0 ? "sell" : "buy",
+                       1 + random() % 90, 10 + random() % 90, random() % 100);
+  };
+  std::string text = "trade id,exec type,account,symbol,side,quantity,price\n";
+  for (int index = file * kFileRowCount; index < (file + 1) * kFileRowCount; ++index) {
+    const bool cancels = file > 0 && index % 500 == 0;
+    const int trade = cancels ? index - kFileRowCount + 1 : index;
+    text += fmt::format("T{},{},{}\n", trade, cancels ? "Trade Cancel" : "", format_trade(trade));
+  }
+  return text;
+}
+
+// Each launcher has its own working directory, with two thirds of the files.
+class Night : public testing::Test {
+ protected:
+  Night() {
+    for (int file = 0; file < kFileCount; ++file) write_trades(file, make_trades(file));
+  }
+
+  [[nodiscard]] std::filesystem::path get_path(const std::string& host, const std::string& name = "") const {
+    create_directories(directory_.get_path() / host);
+    return directory_.get_path() / host / name;
+  }
+  [[nodiscard]] std::filesystem::path get_path(int host, const std::string& name = "") const {
+    return get_path(std::to_string(host), name);
+  }
+
+  void write_trades(int file, const std::string& text) const {
+    std::ofstream(get_path("all", get_file_name(file))) << text;
+    for (const int host : {file, file + 1}) std::ofstream(get_path(host % kHostCount, get_file_name(file))) << text;
+  }
+
+  [[nodiscard]] std::vector<std::string> make_command(const std::string& host, const std::string& options) const {
+    std::vector<std::string> command = make_rankscan_command(
+        "replay --json --account-column account --fee-bps 1.5 --steps 40 --output output --closing closing.csv "
+        "--export export --export-format csv " +
+        options + " --trades");
+    for (int file = 0; file < kFileCount; ++file) command.push_back(get_file_name(file));
+    command.insert(command.begin(), {"env", "-C", get_path(host)});
+    return command;
+  }
+
+  void start_host(int host, const std::string& options = "") {
+    launchers_[host] = std::make_unique<Subprocess>(make_command(
+        std::to_string(host),
+        fmt::format("-n 6 --nodes {} --node-rank {} --rendezvous {} --key-file {} --state-directory state --cores 2 "
+                    "--no-pin --verify {}",
+                    kHostCount, host, make_rendezvous(), key_file_, options)));
+  }
+  void start_hosts(const std::string& options = "") {
+    for (int host = 0; host < kHostCount; ++host) start_host(host, options);
+  }
+
+  // The rows of the files that the marker of an export lists, by offset.
+  static std::map<std::uint64_t, std::string> read_export(const std::vector<std::filesystem::path>& directories) {
+    std::map<std::uint64_t, std::string> rows;
+    for (const std::filesystem::path& directory : directories) {
+      EXPECT_TRUE(exists(directory / "_SUCCESS")) << directory;
+      for (const auto& entry : std::filesystem::directory_iterator(directory)) {
+        if (entry.path().extension() != ".csv") continue;
+        std::ifstream stream(entry.path());
+        std::string line;
+        for (std::getline(stream, line); std::getline(stream, line);) {
+          EXPECT_TRUE(rows.emplace(std::stoull(line), line).second) << line << " is exported twice";
+        }
+      }
+    }
+    return rows;
+  }
+
+  // Compares what the remaining launchers have written with the night of one rank. Returns the result of the first.
+  nlohmann::json expect_complete_night() {
+    const nlohmann::json expected = parse_replay_result(Subprocess(make_command("all", "-n 1")).wait());
+    nlohmann::json first_result;
+    std::vector<std::filesystem::path> exports;
+    for (const auto& [host, launcher] : launchers_) {
+      const ProcessResult result = launcher->wait();
+      EXPECT_EQ(result.exit_status, 0) << result;
+      EXPECT_EQ(read_file(get_path(host, "closing.csv")), read_file(get_path("all", "closing.csv"))) << host;
+      if (result.standard_output.empty()) continue;  // The host has lost its ranks.
+      if (first_result.is_null()) first_result = parse_replay_result(result);
+      EXPECT_EQ(parse_replay_result(result)["digest"], expected["digest"]);
+      exports.push_back(get_path(host, "export"));
+    }
+    const std::map<std::uint64_t, std::string> rows = read_export(exports);
+    EXPECT_EQ(rows.size(), expected["record_count"]);
+    EXPECT_TRUE(rows == read_export({get_path("all", "export")}));
+    return first_result;
+  }
+
+  TemporaryDirectory directory_;
+  std::string key_file_ = create_key_file(directory_);
+  std::map<int, std::unique_ptr<Subprocess>> launchers_;
+};
+
+TEST_F(Night, HostsWithSomeOfTheFilesGiveTheResultOfOneRank) {
+  start_hosts("--partitions 50");
+  const nlohmann::json result = expect_complete_night();
+  EXPECT_EQ(result["trade_count"], kFileCount * kFileRowCount - 2 * (kFileCount - 1) * kFileRowCount / 500);
+  EXPECT_EQ(result["partition_count"], 50);
+  EXPECT_EQ(result["verified"], true);
+  for (const char* stage : {"start", "parse", "steps", "verify", "export", "closing"}) {
+    EXPECT_TRUE(result["stage_seconds"].contains(stage)) << stage << " " << result["stage_seconds"];
+  }
+  for (int host = 0; host < kHostCount; ++host) EXPECT_FALSE(exists(get_path(host, "output/events.tmp")));
+}
+
+TEST_F(Night, VirtualNodesGiveTheResultOfOneRank) {
+  for (int file = 0; file < kFileCount; ++file) std::ofstream(get_path(0, get_file_name(file))) << make_trades(file);
+  launchers_[0] = std::make_unique<Subprocess>(make_command("0", "-n 7 --virtual-nodes 3 --verify"));
+  expect_complete_night();
+}
+
+TEST_F(Night, AResumeRepeatsNeitherTheConversionNorTheSteps) {
+  start_hosts();
+  for (const auto& [host, launcher] : launchers_) ASSERT_EQ(launcher->wait().exit_status, 0);
+  const auto hashes = hash_files(get_path(0, "output/events"));
+  start_hosts("--resume");
+  const nlohmann::json result = expect_complete_night();
+  EXPECT_EQ(result["first_step"], 40);
+  EXPECT_FALSE(result["stage_seconds"].contains("parse")) << result["stage_seconds"];
+  EXPECT_EQ(hash_files(get_path(0, "output/events")), hashes);
+}
+
+TEST_F(Night, BadInputGivesItsEarliestErrorOnAllHostsAndCommitsNothing) {
+  write_trades(2, make_trades(2) + "X1,,A0,S0,buy,many,1\n");
+  write_trades(4, "trade id,exec type,account,symbol,side,quantity,price\nX2,,A0,S0,hold,1,1\n");
+  start_hosts();
+  for (const auto& [host, launcher] : launchers_) {
+    const ProcessResult result = launcher->wait();
+    EXPECT_EQ(result.exit_status, 1) << result;
+    EXPECT_THAT(result.standard_error, HasSubstr("part-2.csv: line 20002"));
+    for (const char* name : {"output/manifest.json", "output/events", "export", "closing.csv"}) {
+      EXPECT_FALSE(exists(get_path(host, name))) << name;
+    }
+  }
+  for (const int file : {2, 4}) write_trades(file, make_trades(file));
+  start_hosts();
+  expect_complete_night();
+}
+
+TEST_F(Night, TheJobWaitsForTheOnlyHostWithAFileAndNamesIt) {
+  ASSERT_TRUE(remove(get_path(1, "part-1.csv")));
+  for (const int host : {0, 1}) start_host(host, "--start-timeout 1s");
+  ASSERT_TRUE(wait_until([&] { return launchers_[0]->read_standard_error().find("part-1.csv") != std::string::npos; }));
+  start_host(2, "--start-timeout 1s");
+  expect_complete_night();
+}
+
+struct StageFault {
+  const char* first_file;  // The stage creates it.
+  int signal;
+};
+
+class NightFault : public Night, public testing::WithParamInterface<StageFault> {};
+
+INSTANTIATE_TEST_SUITE_P(Stages, NightFault,
+                         testing::Values(StageFault{"output/events.tmp", SIGKILL}, StageFault{"output/events", SIGKILL},
+                                         StageFault{"output/manifest.json", SIGKILL}, StageFault{"export", SIGKILL},
+                                         StageFault{"output/events.tmp", SIGSTOP}, StageFault{"export", SIGSTOP}),
+                         [](const auto& test) { return std::to_string(test.index); });
+
+// Until the test reads the FIFO, the job cannot end before the fault.
+TEST_P(NightFault, AKilledOrPausedHostChangesNoResult) {
+  const StageFault fault = GetParam();
+  start_hosts("--takeover-after 300ms --timeout 2s");
+  ASSERT_TRUE(wait_until([&] { return exists(get_path(0, fault.first_file)); }));
+  signal_process_tree(*launchers_[0], fault.signal);
+  if (fault.signal == SIGKILL) {
+    launchers_.extract(0).mapped()->wait();
+    remove_all(get_path(0));
+  } else {
+    ASSERT_TRUE(wait_until([&] { return launchers_[1]->read_standard_error().find("takeover") != std::string::npos; }));
+    signal_process_tree(*launchers_[0], SIGCONT);
+  }
+  EXPECT_GE(expect_complete_night()["recovery_count"], 1);
+}
+
+}  // namespace
+}  // namespace rankscan::test
