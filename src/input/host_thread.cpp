@@ -1,20 +1,10 @@
 #include "input/host_thread.hpp"
 
 #include <algorithm>
-#include <vector>
 
 #include "system/process_info.hpp"
 
 namespace rankscan::input {
-
-void enter_host_thread(const detail::HostResources& resources) {
-  storage::block_signals();
-  std::vector<int> cores;
-  for (std::size_t core = 0; core < resources.cores.size(); ++core) {
-    if (resources.cores[core]) cores.push_back(static_cast<int>(core));
-  }
-  if (!std::ranges::includes(get_allowed_cores(), cores)) set_allowed_cores(cores);
-}
 
 std::size_t count_host_cores(const detail::HostResources& resources) {
   return std::max<std::size_t>(1, resources.cores.any() ? resources.cores.count() : get_allowed_cores().size());

@@ -12,8 +12,8 @@
 
 namespace rankscan::input {
 
-// Blocks the calling thread's signals, and lets it run on all cores of the host.
-void enter_host_thread(const detail::HostResources& resources);
+using storage::enter_host_thread;
+
 [[nodiscard]] std::size_t count_host_cores(const detail::HostResources& resources);
 
 // Runs jobs on one directory, in order. A job that throws does not affect later ones. The destructor abandons a job

@@ -50,7 +50,12 @@ std::vector<std::byte> make_reply(const RequestHandler& handle_request, Bytes re
 
 std::vector<std::byte> send_request(SecureStream& stream, Bytes request, std::size_t max_reply_bytes,
                                     const WaitLimit& limit) {
-  stream.send_message(request, limit);
+  return send_request_parts(stream, {&request, 1}, max_reply_bytes, limit);
+}
+
+std::vector<std::byte> send_request_parts(SecureStream& stream, std::span<const Bytes> parts,
+                                          std::size_t max_reply_bytes, const WaitLimit& limit) {
+  stream.send_parts(parts, limit);
   std::vector<std::byte> reply = stream.receive_message(std::max(max_reply_bytes, kMaxRefusalBytes) + 1, limit);
   if (reply.empty()) throw StreamError("a reply has no status byte");
   const bool is_refusal = reply.back() != kResult;
@@ -151,9 +156,12 @@ void RequestServer::serve_connection(Connection& connection) {
     SecureStream stream =
         SecureStream::accept(FileDescriptor(::fcntl(connection.socket.get(), F_DUPFD_CLOEXEC, 0)), key_, limit);
     while (true) {
-      const std::vector<std::byte> request = stream.receive_message(max_request_bytes_, limit);
+      const std::size_t length = stream.receive_length(max_request_bytes_, limit);
+      std::vector<std::byte> buffer = request_buffers_.take_buffer();
+      const Bytes request = stream.receive_body(length, buffer, limit);
       set_eviction_delay(connection, kNever);
       const std::vector<std::byte> reply = make_reply(handle_request_, request);
+      request_buffers_.return_buffer(std::move(buffer));
       set_eviction_delay(connection, kEvictionDelayNs);
       stream.send_message(reply, limit);
       set_eviction_delay(connection, 0);

@@ -8,6 +8,7 @@
 #include <mutex>
 #include <thread>
 
+#include "base/buffer_pool.hpp"
 #include "transport/secure_stream.hpp"
 
 namespace rankscan::transport {
@@ -27,6 +28,9 @@ using RequestHandler = std::function<std::vector<std::byte>(Bytes request)>;
 // Throws StreamError; or RequestRefusal, after which `stream` is still usable.
 std::vector<std::byte> send_request(SecureStream& stream, Bytes request, std::size_t max_reply_bytes,
                                     const WaitLimit& limit);
+// The same for a request that is the concatenation of `parts`.
+std::vector<std::byte> send_request_parts(SecureStream& stream, std::span<const Bytes> parts,
+                                          std::size_t max_reply_bytes, const WaitLimit& limit);
 
 class RequestServer {
  public:
@@ -68,6 +72,7 @@ class RequestServer {
   RequestHandler handle_request_;
   std::size_t max_connection_count_;
   std::size_t max_request_bytes_;
+  BufferPool request_buffers_;
   std::mutex mutex_;  // Guards eviction_time and is_closed. Only acceptor_ changes the list itself.
   std::condition_variable changed_;
   std::list<Connection> connections_;

@@ -5,9 +5,12 @@
 #include <poll.h>
 
 #include <array>
+#include <bit>
 #include <cstring>
 #include <system_error>
+#include <utility>
 
+#include "base/aligned_buffer.hpp"
 #include "base/assert.hpp"
 #include "base/duration.hpp"
 #include "system/clock.hpp"
@@ -23,7 +26,8 @@ constexpr Nanoseconds kStopPollIntervalNs = 20'000'000;
 
 // The first bytes in each direction. Both salts enter the keys, so neither side accepts a recorded connection.
 struct Greeting {
-  std::array<char, 8> magic{'R', 'S', 'S', 'T', 'R', 'M', '0', '2'};  // The last two are the protocol version.
+  std::array<char, 7> magic{'R', 'S', 'S', 'T', 'R', 'M', '3'};  // The last one is the protocol version.
+  protocol::Cipher best_cipher = get_best_cipher();
   std::array<std::uint64_t, 2> salt{};
   std::array<unsigned char, 8> salt_tag{};  // Lets a server recognize a client with the key before it allots a thread.
 };
@@ -37,8 +41,10 @@ std::array<unsigned char, 8> compute_salt_tag(const protocol::Key& key, const st
   return tag;
 }
 
-// A message travels as its length, its ciphertext and its tag.
+// A message travels as its length and one or more records, each of which is a ciphertext and a tag. Every tag covers
+// the length. A record stays in the cache between the socket and the cipher, and malloc maps no new pages for it.
 using MessageLength = std::uint32_t;
+constexpr std::size_t kMaxRecordBytes = std::size_t{120} << 10U;
 
 [[noreturn]] void throw_stream_error() { throw StreamError(std::generic_category().message(errno)); }
 
@@ -69,9 +75,9 @@ void wait_for_socket(int socket, short event, const WaitLimit& limit) {
   throw StreamError("the transfer was cancelled");
 }
 
-std::array<unsigned char, kNonceBytes> make_nonce(std::uint64_t message_index) {
+std::array<unsigned char, kNonceBytes> make_nonce(std::uint64_t record_index) {
   std::array<unsigned char, kNonceBytes> nonce{};
-  std::memcpy(nonce.data(), &message_index, sizeof message_index);
+  std::memcpy(nonce.data(), &record_index, sizeof record_index);
   return nonce;
 }
 
@@ -124,10 +130,11 @@ SecureStream::SecureStream(FileDescriptor socket, const protocol::Key& key, bool
   if (peer.magic != own.magic) throw StreamError("the peer is another program, or has another protocol version");
   const protocol::Key connection_key =
       derive_salted_key(derive_salted_key(key, (is_server ? peer : own).salt), (is_server ? own : peer).salt);
-  // Every CPU has this cipher, so nothing is negotiated.
-  constexpr protocol::Cipher kCipher = protocol::Cipher::kChaCha20Poly1305;
-  outbound_.aead = make_aead(kCipher, derive_datagram_key(connection_key, is_server ? 1 : 0));
-  inbound_.aead = make_aead(kCipher, derive_datagram_key(connection_key, is_server ? 0 : 1));
+  // Each cipher has keys of its own, in case the greetings were changed so that the two sides choose differently.
+  const protocol::Cipher cipher = std::min(own.best_cipher, peer.best_cipher);
+  const int key_index = 2 * static_cast<int>(cipher);
+  outbound_.aead = make_aead(cipher, derive_datagram_key(connection_key, key_index + (is_server ? 1 : 0)));
+  inbound_.aead = make_aead(cipher, derive_datagram_key(connection_key, key_index + (is_server ? 0 : 1)));
 }
 
 SecureStream SecureStream::connect(const protocol::Address& server, std::uint32_t interface, const protocol::Key& key,
@@ -150,36 +157,63 @@ SecureStream SecureStream::accept(FileDescriptor socket, const protocol::Key& ke
   return stream;
 }
 
-void SecureStream::send_message(Bytes message, const WaitLimit& limit) {
-  RANKSCAN_ASSERT(message.size() <= UINT32_MAX);
-  const auto length = static_cast<MessageLength>(message.size());
-  std::vector<std::byte> frame(sizeof length + message.size() + kTagBytes);
-  std::memcpy(frame.data(), &length, sizeof length);
-  std::copy_n(message.data(), message.size(), &frame[sizeof length]);
-  unsigned char* const header = as_unsigned_chars(frame.data());
-  unsigned char* const body = header + sizeof length;
-  outbound_.aead->seal(
-      {make_nonce(outbound_.message_count++).data(), header, sizeof length, body, length, body + length});
-  send_bytes(frame, limit);
+void SecureStream::send_parts(std::span<const Bytes> parts, const WaitLimit& limit) {
+  std::size_t remaining_bytes = 0;
+  for (const Bytes part : parts) remaining_bytes += part.size();
+  RANKSCAN_ASSERT(remaining_bytes <= UINT32_MAX);
+  const auto length = static_cast<MessageLength>(remaining_bytes);
+  const AlignedBuffer frame =
+      allocate_aligned(sizeof length + std::min(remaining_bytes, kMaxRecordBytes) + kTagBytes, alignof(MessageLength));
+  std::memcpy(frame.get(), &length, sizeof length);
+  std::byte* const body = frame.get() + sizeof length;
+  Bytes part;
+  for (const std::byte* begin = frame.get(); begin != body || remaining_bytes > 0; begin = body) {
+    const std::size_t record_bytes = std::min(remaining_bytes, kMaxRecordBytes);
+    for (std::size_t offset = 0; offset < record_bytes;) {
+      if (part.empty()) part = std::exchange(parts, parts.subspan(1)).front();
+      const std::size_t byte_count = std::min(part.size(), record_bytes - offset);
+      std::copy_n(std::exchange(part, part.subspan(byte_count)).data(), byte_count, body + offset);
+      offset += byte_count;
+    }
+    outbound_.aead->seal({make_nonce(outbound_.record_count++).data(), as_unsigned_chars(frame.get()), sizeof length,
+                          as_unsigned_chars(body), record_bytes, as_unsigned_chars(body + record_bytes)});
+    send_bytes({begin, body + record_bytes + kTagBytes}, limit);
+    remaining_bytes -= record_bytes;
+  }
 }
 
 std::vector<std::byte> SecureStream::receive_message(std::size_t max_bytes, const WaitLimit& limit) {
+  std::vector<std::byte> message;
+  message.resize(receive_body(receive_length(max_bytes, limit), message, limit).size());
+  return message;
+}
+
+std::size_t SecureStream::receive_length(std::size_t max_bytes, const WaitLimit& limit) {
   MessageLength length = 0;
-  const std::span header = std::as_writable_bytes(std::span(&length, 1));
-  receive_bytes(header, limit);
+  receive_bytes(std::as_writable_bytes(std::span(&length, 1)), limit);
   if (length > max_bytes)
     throw StreamError(fmt::format("a message has {} bytes, expected at most {}", length, max_bytes));
-  std::vector<std::byte> message(std::size_t{length} + kTagBytes);
-  receive_bytes(message, limit);
-  unsigned char* const body = as_unsigned_chars(message.data());
-  if (!inbound_.aead->open({make_nonce(inbound_.message_count).data(), as_unsigned_chars(header.data()), header.size(),
-                            body, length, body + length})) {
-    throw StreamError(inbound_.message_count == 0 ? "the peer uses a different job key"
-                                                  : "a message failed authentication");
-  }
-  ++inbound_.message_count;
-  message.resize(length);
-  return message;
+  return length;
+}
+
+// Each record overwrites the tag of the previous one.
+Bytes SecureStream::receive_body(std::size_t length, std::vector<std::byte>& buffer, const WaitLimit& limit) {
+  if (buffer.size() < length + kTagBytes) buffer.resize(length + kTagBytes);
+  auto header = std::bit_cast<std::array<unsigned char, sizeof(MessageLength)>>(static_cast<MessageLength>(length));
+  std::size_t offset = 0;
+  do {
+    const std::size_t record_bytes = std::min(length - offset, kMaxRecordBytes);
+    receive_bytes(std::span(buffer).subspan(offset, record_bytes + kTagBytes), limit);
+    unsigned char* const body = as_unsigned_chars(&buffer[offset]);
+    if (!inbound_.aead->open({make_nonce(inbound_.record_count).data(), header.data(), header.size(), body,
+                              record_bytes, body + record_bytes})) {
+      throw StreamError(inbound_.record_count == 0 ? "the peer uses a different job key"
+                                                   : "a message failed authentication");
+    }
+    ++inbound_.record_count;
+    offset += record_bytes;
+  } while (offset < length);
+  return {buffer.data(), length};
 }
 
 void SecureStream::send_bytes(Bytes bytes, const WaitLimit& limit) const {

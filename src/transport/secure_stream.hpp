@@ -53,14 +53,20 @@ class SecureStream {
   // The client has proved that it has `key` only once its first message has been received.
   static SecureStream accept(FileDescriptor socket, const protocol::Key& key, const WaitLimit& limit);
 
-  void send_message(Bytes message, const WaitLimit& limit);
+  void send_message(Bytes message, const WaitLimit& limit) { send_parts({&message, 1}, limit); }
+  // Sends their concatenation as one message.
+  void send_parts(std::span<const Bytes> parts, const WaitLimit& limit);
   // A message of more than `max_bytes` is an error, and causes no allocation.
   std::vector<std::byte> receive_message(std::size_t max_bytes, const WaitLimit& limit);
+  // The two halves of receive_message, for a caller that reuses its memory. receive_body never shrinks `buffer`, and
+  // returns the part of it that has the message.
+  std::size_t receive_length(std::size_t max_bytes, const WaitLimit& limit);
+  Bytes receive_body(std::size_t length, std::vector<std::byte>& buffer, const WaitLimit& limit);
 
  private:
   struct Direction {
     std::unique_ptr<Aead> aead;
-    std::uint64_t message_count = 0;  // The nonce of the next message.
+    std::uint64_t record_count = 0;  // The nonce of the next record.
   };
 
   SecureStream(FileDescriptor socket, const protocol::Key& key, bool is_server, const WaitLimit& limit);

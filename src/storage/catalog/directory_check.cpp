@@ -17,7 +17,8 @@ namespace {
 // Returns the checksums of `ranges`, from the intact extents of their file. A replaced process may have extended it.
 std::vector<std::uint64_t> hash_ranges(PartReader reader, const Manifest& manifest,
                                        std::span<const CommittedRange> ranges) {
-  reader.bypass_page_cache();
+  DeviceBuffer buffer;
+  reader.bypass_page_cache(buffer);
   std::vector<std::uint64_t> checksums(ranges.size());
   while (const std::optional<StoredBlock> block = reader.read_next_block()) {
     if (!block->belongs_to(manifest)) continue;

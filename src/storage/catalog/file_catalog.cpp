@@ -76,7 +76,7 @@ void FileCatalog::update_names() {
 
 bool FileCatalog::scan_file(const std::string& name, CatalogFile& file, const Scan& scan) {
   PartReader reader(directory_, name);
-  reader.bypass_page_cache();
+  reader.bypass_page_cache(read_buffer_);
   const FileStatus status = reader.get_status().value_or(FileStatus());
   const bool has_same_size = status.byte_count == file.status.byte_count;
   // An append updates the change time before the size.

@@ -89,6 +89,7 @@ class FileCatalog {
   Manifest manifest_;
   std::function<bool(std::uint32_t)> includes_partition_;
   std::map<std::string, CatalogFile> files_;  // By name.
+  DeviceBuffer read_buffer_;
   bool are_names_synced_ = false;
 };
 

@@ -154,11 +154,9 @@ bool PartReader::verify_extent(const StoredBlock& block, Extent extent) {
   return extent.byte_count == 0 && checksum == extent.checksum;
 }
 
-std::span<const std::byte> PartReader::read_chunk(Extent& extent) {
-  const std::size_t byte_count = std::min<std::uint64_t>(extent.byte_count, buffer_bytes_);
-  if (byte_count == 0 || extent.file_offset + byte_count > file_bytes_) return {};
-  if (extent.file_offset < buffer_offset_ || extent.file_offset + byte_count > buffer_offset_ + buffer_.size()) {
-    buffer_offset_ = extent.file_offset;
+std::span<const std::byte> PartReader::read_buffered(std::uint64_t offset, std::size_t byte_count) {
+  if (offset < buffer_offset_ || offset + byte_count > buffer_offset_ + buffer_.size()) {
+    buffer_offset_ = offset;
     buffer_.resize(
         std::min<std::uint64_t>(std::clamp(kReadAheadBytes, byte_count, buffer_bytes_), file_bytes_ - buffer_offset_));
     std::size_t read_bytes = read_file(buffer_offset_, buffer_);
@@ -167,7 +165,16 @@ std::span<const std::byte> PartReader::read_chunk(Extent& extent) {
     buffer_.resize(read_bytes);
     if (read_bytes < byte_count) return {};
   }
-  const std::span<const std::byte> chunk = std::span(buffer_).subspan(extent.file_offset - buffer_offset_, byte_count);
+  return std::span(buffer_).subspan(offset - buffer_offset_, byte_count);
+}
+
+std::span<const std::byte> PartReader::read_chunk(Extent& extent) {
+  const std::size_t byte_count = std::min<std::uint64_t>(extent.byte_count, buffer_bytes_);
+  if (byte_count == 0 || extent.file_offset + byte_count > file_bytes_) return {};
+  std::span<const std::byte> chunk;
+  if (device_reader_) chunk = device_reader_->find_bytes(extent.file_offset, byte_count);
+  if (chunk.empty()) chunk = read_buffered(extent.file_offset, byte_count);
+  if (chunk.empty()) return {};
   extent.file_offset += byte_count;
   extent.byte_count -= byte_count;
   return chunk;

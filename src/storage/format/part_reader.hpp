@@ -47,7 +47,7 @@ class PartReader {
   [[nodiscard]] const std::optional<FileStatus>& get_status() const noexcept { return status_; }
 
   // Lets all later reads come from the device. prefetch() then reads a range with one request.
-  void bypass_page_cache() { device_reader_.emplace(*directory_, name_); }
+  void bypass_page_cache(DeviceBuffer& buffer) { device_reader_.emplace(*directory_, name_, buffer); }
   void prefetch(std::uint64_t offset, std::size_t byte_count);
   // Continues with the blocks that begin between two file offsets.
   void select_blocks(std::uint64_t begin_offset, std::uint64_t end_offset, bool is_version_1 = false);
@@ -63,6 +63,7 @@ class PartReader {
 
  private:
   std::size_t read_file(std::uint64_t offset, std::span<std::byte> bytes);
+  std::span<const std::byte> read_buffered(std::uint64_t offset, std::size_t byte_count);
   bool read_version_1_header();
   std::optional<StoredBlock> read_version_1_block();
 

@@ -1,34 +1,50 @@
 #include "storage/io/device_reader.hpp"
 
+#include <sys/mman.h>
+
 #include <algorithm>
+#include <bit>
 #include <system_error>
 
 namespace rankscan::storage {
 
+std::span<std::byte> DeviceBuffer::resize(std::size_t byte_count) {
+  if (byte_count > capacity_bytes_) {
+    // The kernel pins a huge page for direct I/O at the cost of a small one.
+    constexpr std::size_t kHugePageBytes = std::size_t{2} << 20U;
+    const std::size_t capacity_bytes = std::bit_ceil(byte_count);
+    const bool is_huge = capacity_bytes >= kHugePageBytes;
+    data_ = allocate_aligned(capacity_bytes, is_huge ? kHugePageBytes : kDirectIoAlignment);
+    capacity_bytes_ = capacity_bytes;
+    if (is_huge) ::madvise(data_.get(), capacity_bytes, MADV_HUGEPAGE);
+  }
+  return {data_.get(), byte_count};
+}
+
 std::size_t DeviceReader::read_at(std::uint64_t offset, std::span<std::byte> buffer) {
   if (buffer.empty()) return 0;
   prefetch(offset, buffer.size());
-  const std::size_t start = std::min<std::uint64_t>(offset - window_offset_, window_bytes_);
-  const std::size_t byte_count = std::min(buffer.size(), window_bytes_ - start);
-  std::copy_n(window_.get() + start, byte_count, buffer.begin());
+  const std::size_t start = std::min<std::uint64_t>(offset - window_offset_, window_.size());
+  const std::size_t byte_count = std::min(buffer.size(), window_.size() - start);
+  std::copy_n(window_.data() + start, byte_count, buffer.data());
   return byte_count;
 }
 
 void DeviceReader::prefetch(std::uint64_t offset, std::size_t byte_count) {
-  if (offset >= window_offset_ && offset + byte_count <= window_offset_ + window_bytes_) return;
-  window_bytes_ = 0;
+  if (byte_count == 0 || !find_bytes(offset, byte_count).empty()) return;
+  window_ = {};
   window_offset_ = offset - offset % kDirectIoAlignment;
-  const std::size_t aligned_bytes =
-      (offset - window_offset_ + byte_count + kDirectIoAlignment - 1) / kDirectIoAlignment * kDirectIoAlignment;
-  if (aligned_bytes > window_capacity_bytes_) {
-    window_ = allocate_aligned(aligned_bytes, kDirectIoAlignment);
-    window_capacity_bytes_ = aligned_bytes;
-  }
-  window_bytes_ = read_window(aligned_bytes);
+  const std::span<std::byte> window = buffer_->resize((offset - window_offset_ + byte_count + kDirectIoAlignment - 1) /
+                                                      kDirectIoAlignment * kDirectIoAlignment);
+  window_ = window.first(read_window(window));
 }
 
-std::size_t DeviceReader::read_window(std::size_t byte_count) {
-  const std::span<std::byte> window(window_.get(), byte_count);
+std::span<const std::byte> DeviceReader::find_bytes(std::uint64_t offset, std::size_t byte_count) const {
+  if (offset < window_offset_ || offset + byte_count > window_offset_ + window_.size()) return {};
+  return window_.subspan(offset - window_offset_, byte_count);
+}
+
+std::size_t DeviceReader::read_window(std::span<std::byte> window) {
   if (!file_) open_file(true);
   if (!file_) return 0;
   try {

@@ -1,5 +1,6 @@
 #include "storage/io/io_thread.hpp"
 
+#include <algorithm>
 #include <condition_variable>
 #include <csignal>
 #include <deque>
@@ -7,8 +8,10 @@
 #include <mutex>
 #include <stdexcept>
 #include <utility>
+#include <vector>
 
 #include "base/assert.hpp"
+#include "system/process_info.hpp"
 
 namespace rankscan::storage {
 namespace {
@@ -21,6 +24,15 @@ void block_signals() {
   sigset_t signals;
   ::sigfillset(&signals);
   ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+}
+
+void enter_host_thread(const detail::HostResources& resources) {
+  block_signals();
+  std::vector<int> cores;
+  for (std::size_t core = 0; core < resources.cores.size(); ++core) {
+    if (resources.cores[core]) cores.push_back(static_cast<int>(core));
+  }
+  if (!std::ranges::includes(get_allowed_cores(), cores)) set_allowed_cores(cores);
 }
 
 struct IoThread::TaskQueue {

@@ -7,6 +7,7 @@
 #include <memory>
 #include <thread>
 
+#include "base/host_description.hpp"
 #include "base/loop_reporter.hpp"
 #include "storage/io/io_watchdog.hpp"
 
@@ -14,6 +15,8 @@ namespace rankscan::storage {
 
 // For a thread of the library. The program's handlers then run on its own threads, and SIGXFSZ becomes the error EFBIG.
 void block_signals();
+// The same for a thread that works for the whole host. It may then use all the host's cores, not only its rank's.
+void enter_host_thread(const detail::HostResources& resources);
 
 // After a task throws, no later task runs: a file whose write or fsync has failed is never used again. The destructor
 // discards the tasks that have not started and abandons one that is blocked, so a task must own all that it uses.

@@ -43,26 +43,28 @@ void NodeService::end_epoch() noexcept {
   if (server_) server_->close();
 }
 
-void NodeService::begin_epoch(const Manifest& manifest, const StorageLayout& layout, std::uint32_t node_index) {
+void NodeService::begin_epoch(const Manifest& manifest, const StorageLayout& layout, std::uint32_t node_index,
+                              const detail::HostResources& resources) {
   epoch_stop_source_ = {};
   for (std::size_t index = 0; index < workers_.size(); ++index) {
     auto includes_partition = [layout, node_index, index, thread_count = workers_.size()](std::uint32_t partition) {
       const std::uint32_t directory_index = layout.get_nodes()[node_index].directory_index;
       return partition % thread_count == index && layout.find_owner(directory_index, partition) == node_index;
     };
-    workers_[index]->thread.submit_task([share = workers_[index]->share, manifest, includes_partition] {
+    workers_[index]->thread.submit_task([share = workers_[index]->share, manifest, includes_partition, resources] {
+      enter_host_thread(resources);
       share->catalog.configure(manifest, includes_partition);
       share->sender.set_network(nullptr);
     });
   }
 }
 
-ServerAddress NodeService::listen(const protocol::Address& preferred, const Manifest& manifest, bool uses_direct_io) {
+ServerAddress NodeService::listen(const Manifest& manifest, const detail::HostDescription& host) {
   if (!server_) {
     server_ = std::make_unique<ReplicaServer>(*environment_.file_system, environment_.path, environment_.io_timeout,
                                               environment_.reporter);
   }
-  return server_->listen(preferred, manifest, uses_direct_io);
+  return server_->listen(manifest, host);
 }
 
 void NodeService::set_network(ReplicaNetwork network) {

@@ -24,9 +24,10 @@ class NodeService {
 
   // Cancels the scans and the sends, and closes the server. What has been verified stays known.
   void end_epoch() noexcept;
-  void begin_epoch(const Manifest& manifest, const StorageLayout& layout, std::uint32_t node_index);
+  void begin_epoch(const Manifest& manifest, const StorageLayout& layout, std::uint32_t node_index,
+                   const detail::HostResources& resources);
   // See ReplicaServer::listen.
-  ServerAddress listen(const protocol::Address& preferred, const Manifest& manifest, bool uses_direct_io);
+  ServerAddress listen(const Manifest& manifest, const detail::HostDescription& host);
   void set_network(ReplicaNetwork network);
   void set_transfers(const std::vector<Transfer>& transfers);
 

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
 #include "transport/address.hpp"
@@ -65,7 +66,11 @@ void ReplicaSender::add_block(PartReader& reader, const StoredBlock& block, std:
   Bytes encoded;
   for (Route& route : routes->second) {
     if (!needs_steps(route, block.get_steps())) continue;
-    if (route.message_steps.get_ranges().empty()) pending_routes_.push_back(&route);
+    if (route.message_steps.get_ranges().empty()) {
+      pending_routes_.push_back(&route);
+      route.message = message_buffers_.take_buffer();
+      route.message.clear();
+    }
     // A block that cannot be read again counts as sent too. The next coverage shows that its copy is missing.
     route.message_steps.insert(block.get_steps());
     if (encoded.empty() && load_block(reader, block, extents)) {
@@ -94,7 +99,8 @@ bool ReplicaSender::load_block(PartReader& reader, const StoredBlock& block, std
 void ReplicaSender::end_segment() {
   for (Route* const route : std::exchange(pending_routes_, {})) {
     const StepSet steps = std::exchange(route->message_steps, {});
-    if (send_message(route->target_node, std::exchange(route->message, {}))) route->unneeded_steps.insert(steps);
+    if (send_message(route->target_node, route->message)) route->unneeded_steps.insert(steps);
+    message_buffers_.return_buffer(std::exchange(route->message, {}));
   }
 }
 
@@ -126,14 +132,11 @@ bool ReplicaSender::send_message(std::uint32_t target_node, Bytes message) {
 }
 
 void ReplicaSender::send_chunks(transport::SecureStream& stream, Bytes message) const {
-  std::vector<std::byte> request;
   for (ChunkHeader header{sender_id_, 0, message.size()}; header.offset < message.size();
        header.offset += kMaxChunkBytes) {
-    const Bytes header_bytes = std::as_bytes(std::span(&header, 1));
-    const Bytes chunk = message.subspan(header.offset, std::min(kMaxChunkBytes, message.size() - header.offset));
-    request.assign(header_bytes.begin(), header_bytes.end());
-    request.insert(request.end(), chunk.begin(), chunk.end());
-    transport::send_request(stream, request, 0, {network_->reply_timeout.count(), network_->stop_token});
+    const std::array parts{Bytes(std::as_bytes(std::span(&header, 1))),
+                           message.subspan(header.offset, std::min(kMaxChunkBytes, message.size() - header.offset))};
+    transport::send_request_parts(stream, parts, 0, {network_->reply_timeout.count(), network_->stop_token});
   }
 }
 

@@ -4,6 +4,7 @@
 #include <chrono>
 #include <map>
 
+#include "base/buffer_pool.hpp"
 #include "storage/catalog/file_catalog.hpp"
 #include "storage/format/block_buffer.hpp"
 #include "storage/replication/replica_protocol.hpp"
@@ -65,6 +66,7 @@ class ReplicaSender final : public BlockConsumer {
   std::vector<Route*> pending_routes_;                                            // Those with a message.
   std::map<std::uint32_t, Target> targets_;                                       // By node.
   BlockBuffer block_;
+  BufferPool message_buffers_;
 };
 
 }  // namespace rankscan::storage

@@ -26,11 +26,13 @@ ReplicaServer::ReplicaServer(FileSystem& file_system, const std::filesystem::pat
     : files_(std::make_shared<Files>(file_system, path, io_timeout)),
       io_thread_(files_->watchdog, std::move(reporter)) {}
 
-ServerAddress ReplicaServer::listen(const protocol::Address& preferred, const Manifest& manifest, bool uses_direct_io) {
+ServerAddress ReplicaServer::listen(const Manifest& manifest, const detail::HostDescription& host) {
+  const protocol::Address preferred{host.ip, host.port};
   run_id_ = manifest.run_id;
   is_closing_ = false;
-  io_thread_.submit_task([files = files_, run_id = run_id_, uses_direct_io] {
-    files->writer.configure({run_id, uses_direct_io});
+  io_thread_.submit_task([files = files_, run_id = run_id_, host] {
+    enter_host_thread(host.resources);
+    files->writer.configure({run_id, host.has_shared_cores});
   });
   FileDescriptor listener = open_listener(preferred);
   const ServerAddress address{{preferred.ip, transport::get_bound_address(listener.get()).port},
@@ -39,9 +41,9 @@ ServerAddress ReplicaServer::listen(const protocol::Address& preferred, const Ma
     on_request(request);
     return std::vector<std::byte>();
   };
-  // The server's threads inherit the signal mask.
+  // The server's threads inherit the signal mask and the cores.
   std::async(std::launch::async, [&] {
-    block_signals();
+    enter_host_thread(host.resources);
     server_.emplace(std::move(listener), address.key, handle_request, transport::RequestServer::kMaxConnectionCount,
                     sizeof(ChunkHeader) + kMaxChunkBytes);
   }).get();
@@ -62,7 +64,10 @@ void ReplicaServer::on_request(Bytes request) {
   std::vector<std::byte> message = std::move(messages_[header.sender_id]);
   messages_.erase(header.sender_id);
   lock.unlock();
-  if (header.offset == 0) message.clear();
+  if (header.offset == 0) {
+    message = files_->message_buffers.take_buffer();
+    message.clear();
+  }
   if (header.offset != message.size()) throw transport::RequestRefusal("a chunk is out of order");
   message.insert(message.end(), request.begin() + sizeof(header), request.end());
   if (message.size() >= header.message_bytes) return write_message(std::move(message));
@@ -73,12 +78,13 @@ void ReplicaServer::on_request(Bytes request) {
 void ReplicaServer::write_message(std::vector<std::byte> message) {
   const auto is_valid = std::make_shared<bool>(false);
   const IoThread::Ticket ticket =
-      io_thread_.submit_task([files = files_, run_id = run_id_, message = std::move(message), is_valid] {
+      io_thread_.submit_task([files = files_, run_id = run_id_, message = std::move(message), is_valid]() mutable {
         for (Bytes rest = message; !rest.empty();) {
           const std::optional<BlockHeader> header = files->block.decode_block(rest);
           if (!header || header->run_id != run_id) return;
           files->writer.append_block(files->block, header->partition, header->partition_count);
         }
+        files->message_buffers.return_buffer(std::move(message));
         *is_valid = true;
       });
   while (!io_thread_.wait_for_task(ticket, kClosePollInterval)) {

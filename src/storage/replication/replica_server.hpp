@@ -4,6 +4,7 @@
 #include <map>
 #include <mutex>
 
+#include "base/host_description.hpp"
 #include "storage/format/manifest.hpp"
 #include "storage/format/part_writer.hpp"
 #include "storage/io/io_thread.hpp"
@@ -21,8 +22,8 @@ class ReplicaServer {
   ReplicaServer& operator=(const ReplicaServer&) = delete;
   ~ReplicaServer() { close(); }
 
-  // Listens on the TCP port of `preferred`, or on any port if that is taken. The server must be closed.
-  ServerAddress listen(const protocol::Address& preferred, const Manifest& manifest, bool uses_direct_io);
+  // Listens on the TCP port of `host`, or on any port if that is taken. The server must be closed.
+  ServerAddress listen(const Manifest& manifest, const detail::HostDescription& host);
   // Does not wait for the disk.
   void close() noexcept;
 
@@ -39,6 +40,7 @@ class ReplicaServer {
     Directory directory;
     PartWriter writer{directory, PartKind::kReplica};
     BlockBuffer block;
+    BufferPool message_buffers;
   };
 
   void on_request(Bytes request);

@@ -38,7 +38,7 @@ std::vector<StoredRange> Replicator::begin_epoch(const Manifest& manifest, Stora
     service_.reset();
   } else {
     if (!service_) service_ = std::make_unique<NodeService>(environment_);
-    service_->begin_epoch(manifest, layout_, node_index_);
+    service_->begin_epoch(manifest, layout_, node_index_, host.resources);
   }
   if (can_send()) exchange_server_addresses(manifest, host);
   run_scan(ScanDepth::kList, checkpoint_step);
@@ -48,7 +48,7 @@ std::vector<StoredRange> Replicator::begin_epoch(const Manifest& manifest, Stora
 
 void Replicator::exchange_server_addresses(const Manifest& manifest, const detail::HostDescription& host) {
   ServerAddress own;
-  if (is_leader()) own = service_->listen({host.ip, host.port}, manifest, host.has_shared_cores);
+  if (is_leader()) own = service_->listen(manifest, host);
   std::vector<ServerAddress> servers = io_.group.all_gather<ServerAddress>({&own, is_leader() ? 1U : 0U});
   if (!is_leader()) return;
   service_->set_network(

@@ -8,6 +8,7 @@
 #include <array>
 #include <atomic>
 #include <future>
+#include <random>
 
 #include "system/polling.hpp"
 #include "transport/keys.hpp"
@@ -42,8 +43,10 @@ void wait_until_closed(const FileDescriptor& socket) {
 }
 
 // Relays one connection until it closes, and returns what the client and the server have sent.
-// It inverts the server's byte at `damaged_offset`.
-std::array<std::string, 2> relay_connection(int listener, const protocol::Address& server, std::size_t damaged_offset) {
+// It inverts the server's byte at `damaged_offset`. With `hides_aes`, each side's greeting offers only ChaCha20.
+std::array<std::string, 2> relay_connection(int listener, const protocol::Address& server, std::size_t damaged_offset,
+                                            bool hides_aes) {
+  constexpr std::size_t kCipherOffset = 7;
   wait_until_readable(listener, kNever);
   const std::array sockets{FileDescriptor(::accept(listener, nullptr, nullptr)), connect_plain_socket(server)};
   std::array<std::string, 2> traffic;
@@ -54,6 +57,7 @@ std::array<std::string, 2> relay_connection(int listener, const protocol::Addres
     char byte = 0;
     if (::recv(sockets[side].get(), &byte, 1, 0) <= 0) return traffic;
     if (side == 1 && traffic[side].size() == damaged_offset) byte = static_cast<char>(~byte);
+    if (hides_aes && traffic[side].size() == kCipherOffset) byte = 0;
     traffic[side] += byte;
     ::send(sockets[1 - side].get(), &byte, 1, MSG_NOSIGNAL);
   }
@@ -61,14 +65,14 @@ std::array<std::string, 2> relay_connection(int listener, const protocol::Addres
 
 class RequestServerTest : public testing::Test {
  protected:
-  void start_server(std::size_t max_connection_count = 4) {
+  void start_server(std::size_t max_connection_count = 4, std::size_t max_request_bytes = kMaxRequestBytes) {
     FileDescriptor listener = listen_for_streams(get_loopback_address());
     address_ = get_bound_address(listener.get());
     const auto handle_request = [this](Bytes request) {
       ++request_count_;
       return handle_request_(request);
     };
-    server_.emplace(std::move(listener), key_, handle_request, max_connection_count);
+    server_.emplace(std::move(listener), key_, handle_request, max_connection_count, max_request_bytes);
   }
 
   [[nodiscard]] SecureStream connect_client() const { return SecureStream::connect(address_, 0, key_, kLimit); }
@@ -77,9 +81,11 @@ class RequestServerTest : public testing::Test {
     EXPECT_EQ(send_request(stream, to_bytes(text), kMaxReplyBytes, kLimit), to_bytes(text));
   }
 
-  std::array<std::string, 2> echo_through_relay(std::string_view text, std::size_t damaged_offset = SIZE_MAX) const {
+  std::array<std::string, 2> echo_through_relay(std::string_view text, std::size_t damaged_offset = SIZE_MAX,
+                                                bool hides_aes = false) const {
     const FileDescriptor listener = listen_for_streams(get_loopback_address());
-    auto traffic = std::async(std::launch::async, relay_connection, listener.get(), address_, damaged_offset);
+    auto traffic =
+        std::async(std::launch::async, relay_connection, listener.get(), address_, damaged_offset, hides_aes);
     {
       SecureStream stream = SecureStream::connect(get_bound_address(listener.get()), 0, key_, kLimit);
       expect_echo(stream, text);
@@ -120,6 +126,28 @@ TEST_F(RequestServerTest, TrafficIsEncryptedAndIsInvalidOnAnotherConnection) {
   ASSERT_EQ(::send(socket.get(), traffic[0].data(), traffic[0].size(), 0), std::ssize(traffic[0]));
   wait_until_closed(socket);
   EXPECT_EQ(request_count_, 1);
+}
+
+TEST_F(RequestServerTest, PeersWithDifferentCiphersUseTheCommonOne) {
+  start_server();
+  EXPECT_THAT(echo_through_relay("confidential", SIZE_MAX, true), testing::Each(Not(HasSubstr("confidential"))));
+  EXPECT_EQ(request_count_, 1);
+}
+
+// The sizes decrease, so each request finds the previous one's bytes in the server's buffer.
+TEST_F(RequestServerTest, RequestsOfSeveralPartsAndRecordsArriveWhole) {
+  constexpr std::size_t kRecordBytes = 120 << 10;
+  start_server(4, kMaxReplyBytes);
+  SecureStream stream = connect_client();
+  std::mt19937 generator(1);
+  for (const std::size_t byte_count : {5 * kRecordBytes + 3, 2 * kRecordBytes, kRecordBytes + 1, kRecordBytes,
+                                       kRecordBytes - 1, std::size_t{1}, std::size_t{0}}) {
+    std::vector<std::byte> request(byte_count);
+    for (std::byte& byte : request) byte = static_cast<std::byte>(generator());
+    const std::size_t split = generator() % (byte_count + 1);
+    const std::array parts{Bytes(request).first(split), Bytes(), Bytes(request).subspan(split)};
+    EXPECT_TRUE(send_request_parts(stream, parts, kMaxReplyBytes, kLimit) == request) << byte_count;
+  }
 }
 
 TEST_F(RequestServerTest, AChangedByteOfAReplyIsAnError) {
@@ -170,7 +198,7 @@ TEST_F(RequestServerTest, ConnectionsWithoutTheKeyNeitherDelayNorReplaceAClient)
   start_server(1);
   SecureStream idle_stream = connect_client();
   expect_echo(idle_stream, "first");
-  const std::string forged_greeting = std::string("RSSTRM02").append(kGreetingBytes - 8, 'x');
+  const std::string forged_greeting = std::string("RSSTRM3x").append(kGreetingBytes - 8, 'x');
   std::vector<FileDescriptor> sockets(450);
   for (std::size_t index = 0; index < sockets.size(); ++index) {
     sockets[index] = connect_plain_socket(address_);
