@@ -154,6 +154,11 @@ bool PartReader::verify_extent(const StoredBlock& block, Extent extent) {
   return extent.byte_count == 0 && checksum == extent.checksum;
 }
 
+std::span<const std::byte> PartReader::find_prefetched_block(const StoredBlock& block) const {
+  if (!device_reader_ || block.header.version != kFormatVersion) return {};
+  return device_reader_->find_bytes(block.file_offset, block.get_end_offset() - block.file_offset);
+}
+
 std::span<const std::byte> PartReader::read_buffered(std::uint64_t offset, std::size_t byte_count) {
   if (offset < buffer_offset_ || offset + byte_count > buffer_offset_ + buffer_.size()) {
     buffer_offset_ = offset;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cstring>
 #include <utility>
 
 #include "transport/address.hpp"
@@ -13,6 +14,15 @@ namespace rankscan::storage {
 namespace {
 
 constexpr Nanoseconds kConnectTimeoutNs = 3'000'000'000;
+
+// In a message, each block is sealed for file offset 0.
+void append_block(std::vector<std::byte>& message, Bytes block) {
+  BlockHeader header;
+  std::memcpy(&header, block.data(), sizeof header);
+  header.checksum = header.compute_header_checksum(0);
+  message.insert(message.end(), block.begin(), block.end());
+  std::memcpy(&message[message.size() - block.size()], &header, sizeof header);
+}
 
 }  // namespace
 
@@ -63,7 +73,7 @@ bool ReplicaSender::needs_segment(const Segment& segment) const {
 void ReplicaSender::add_block(PartReader& reader, const StoredBlock& block, std::span<const Extent> extents) {
   const auto routes = routes_.find({block.header.partition_count, block.header.partition});
   if (routes == routes_.end()) return;
-  Bytes encoded;
+  Bytes encoded = reader.find_prefetched_block(block);
   for (Route& route : routes->second) {
     if (!needs_steps(route, block.get_steps())) continue;
     if (route.message_steps.get_ranges().empty()) {
@@ -79,11 +89,12 @@ void ReplicaSender::add_block(PartReader& reader, const StoredBlock& block, std:
                                      .partition_count = block.header.partition_count},
                                     0);
     }
-    route.message.insert(route.message.end(), encoded.begin(), encoded.end());
+    if (!encoded.empty()) append_block(route.message, encoded);
   }
 }
 
-// The new block has new checksums, so its bytes must match the stored ones.
+// For a block of an earlier version, or one that exceeds a request. The new block has new checksums, so its bytes must
+// match the stored ones.
 bool ReplicaSender::load_block(PartReader& reader, const StoredBlock& block, std::span<const Extent> extents) {
   block_.reset(block.header.first_step);
   for (Extent extent : extents) {
