@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <tuple>
 #include <vector>
@@ -23,6 +24,7 @@ struct LoopConfiguration {
   std::uint64_t settings_hash = 0;
   std::uint64_t result_hash = 0;  // Of the settings that determine the result.
   bool has_identity = false;
+  std::optional<std::uint64_t> initial_checksum{};  // Set if all ranks must have the same initial carry.
 };
 
 // Like check_same_settings, it ignores the order of different names.

@@ -103,6 +103,14 @@ bool LoopEntry::enter_loop() {
                       "loop that equals an earlier one; give each loop its own output.identity, or use marks",
                       paths.least_rank, paths.greatest_rank));
     }
+    if (const auto& carries = summary.initial_carries;
+        range.greatest.has_initial_carry == 0 && carries.has_different_offers()) {
+      throw Error(
+          StatusCode::kMismatch,
+          fmt::format("the initial carry differs between ranks {} and {}; a step loop on a data set needs the same "
+                      "one on all ranks, because rank 0 can move to another host",
+                      carries.least_rank, carries.greatest_rank));
+    }
     share_initial_carry(range);
     // A restarted rank may have omitted the connections of finished loops.
     const auto connection_index = static_cast<std::uint32_t>(summary.connections.greatest.value);
@@ -120,7 +128,8 @@ PositionSummary LoopEntry::offer_position() try {
   return exchange_positions(
       communicator_, {.loops = make_range(offer, rank),
                       .entered_loops = make_value_range(index_ ? std::optional(*index_ + 1) : std::nullopt, rank),
-                      .repetition_paths = make_value_range(repetition_path_, rank)});
+                      .repetition_paths = make_value_range(repetition_path_, rank),
+                      .initial_carries = make_value_range(configuration_.initial_checksum, rank)});
 } catch (const Error& error) {
   if (error.status().code() != StatusCode::kMismatch || communicator_.get_recovery_count() == recovery_count_) throw;
   throw Error(append_to_message(error.status(),

@@ -29,6 +29,7 @@ PositionSummary merge_summaries(const PositionSummary& lower, const PositionSumm
           merge_ranges(lower.entered_loops, upper.entered_loops),
           merge_ranges(lower.repetition_paths, upper.repetition_paths),
           merge_ranges(lower.mark_states, upper.mark_states),
+          merge_ranges(lower.initial_carries, upper.initial_carries),
           merge_ranges(lower.connections, upper.connections),
           lower.has_new_process | upper.has_new_process};
 }

@@ -57,6 +57,7 @@ struct PositionSummary {
   OfferRange<ValueOffer> entered_loops{};  // The number of the loop that a rank of `loops` has entered before.
   OfferRange<ValueOffer> repetition_paths{};  // hash_path() at the call of a loop that equals an earlier one.
   OfferRange<ValueOffer> mark_states{};       // The hash of the state of a MarkOffer.
+  OfferRange<ValueOffer> initial_carries{};   // See LoopConfiguration::initial_checksum.
   OfferRange<ValueOffer> connections{};
   std::uint64_t has_new_process = 0;  // A MarkOffer lacks has_restored.
 

@@ -84,7 +84,7 @@ class LoopRunner {
              std::span<const std::byte> initial, const StepLoopOptions& options)
       : context_{communicator, program, options,
                  make_block_operator(operation, initial.size(), program, options, communicator.size())},
-        entry_(communicator, describe_configuration(operation, initial.size(), options), initial),
+        entry_(communicator, describe_entry(operation, initial), initial),
         output_(context_, allocate_directory_key(communicator, options.output)),
         recovery_policy_(detail::get_loop_state(communicator).is_subgroup) {}
 
@@ -103,7 +103,9 @@ class LoopRunner {
   bool audit_output() { return output_.validate_commit(true); }
   bool copy_draining_output() { return output_.validate_commit(false); }
   bool run_and_save_steps();
-  [[nodiscard]] std::uint64_t hash_initial_carry() const;
+  [[nodiscard]] LoopConfiguration describe_entry(const OperatorView& operation,
+                                                 std::span<const std::byte> initial) const;
+  [[nodiscard]] std::uint64_t hash_carry(std::span<const std::byte> carry) const;
   Snapshot select_snapshot(std::uint64_t max_step);
   Snapshot restore_state(std::uint64_t max_step);
   Snapshot run_steps(Snapshot start, std::uint64_t end_step);
@@ -168,7 +170,8 @@ bool LoopRunner::run_and_save_steps() {
   // A request of the job ends the wait for unreachable input, and no step can run then.
   const JobRequest request = options.input ? input::synchronize_data_sets(context_.communicator) : JobRequest::kNone;
   context_.halt_request = std::max(context_.halt_request, request);
-  Snapshot start = restore_state(output_.open(options.output.directory.empty() ? 0 : hash_initial_carry()));
+  Snapshot start =
+      restore_state(output_.open(options.output.directory.empty() ? 0 : hash_carry(entry_.get_initial_carry())));
   context_.progress.step_count = start.step;
   recovery_policy_.record_start(start.step);
   if (options.on_start) {
@@ -240,12 +243,18 @@ const LoopRecord& LoopRunner::record_outcome(const Status& status) {
   return entry_.leave_loop(std::move(record));
 }
 
+// With library input, rank 0 moves without an option. It could then read its initial carry from another host's file.
+LoopConfiguration LoopRunner::describe_entry(const OperatorView& operation, std::span<const std::byte> initial) const {
+  LoopConfiguration configuration = describe_configuration(operation, initial.size(), context_.options);
+  if (context_.options.input) configuration.initial_checksum = hash_carry(initial);
+  return configuration;
+}
+
 // Equal vectors have equal hashes if the program can clear their padding.
-std::uint64_t LoopRunner::hash_initial_carry() const {
-  const std::vector<std::byte>& initial = entry_.get_initial_carry();
-  const AlignedBuffer copy = context_.operation.copy_vector(initial.data());
-  context_.program.clear_padding({copy.get(), initial.size()});
-  return storage::compute_checksum({copy.get(), initial.size()});
+std::uint64_t LoopRunner::hash_carry(std::span<const std::byte> carry) const {
+  const AlignedBuffer copy = context_.operation.copy_vector(carry.data());
+  context_.program.clear_padding({copy.get(), carry.size()});
+  return storage::compute_checksum({copy.get(), carry.size()});
 }
 
 // Returns the latest snapshot that any rank has in memory, or rank 0's initial state.

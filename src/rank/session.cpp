@@ -43,7 +43,7 @@ class AgentSession final : public Session {
   void notify_failure(std::uint64_t communicator_id, std::uint64_t epoch_id) noexcept override {
     send_notice(job::FailureNotice{communicator_id, epoch_id});
   }
-  void report_relocation(Relocation relocation) noexcept override { send_message(job::RelocationNotice{relocation}); }
+  void report_relocation(Relocation relocation) override { send_message(job::RelocationNotice{relocation}); }
   void declare_job_complete() noexcept override;
   StatusCode send_output_report(const OutputReport& report, Nanoseconds timeout_ns) override;
   std::optional<std::uint64_t> query_disk_id(const MountKey& mount, Nanoseconds timeout_ns) override;

@@ -49,7 +49,7 @@ class Session {
   virtual void notify_failure(std::uint64_t communicator_id, std::uint64_t epoch_id) noexcept = 0;
 
   // Does not block.
-  virtual void report_relocation(Relocation /*relocation*/) noexcept {}
+  virtual void report_relocation(Relocation /*relocation*/) {}
 
   // See job::CompletionNotice.
   virtual void declare_job_complete() noexcept = 0;

@@ -197,6 +197,7 @@ std::optional<Membership> spread_ranks(const Membership& current, const Response
   if (current.initial_rank_counts.empty()) return std::nullopt;
   std::vector<int> rank_hosts = current.list_rank_hosts();
   std::vector<int> host_ids;
+  host_ids.reserve(current.hosts.size() + idle_hosts.size());
   for (const Peer& peer : current.hosts) host_ids.push_back(peer.host_id);
   for (const HostResponse* host : idle_hosts) host_ids.push_back(host->peer.host_id);
   // With fewer ranks than hosts, whole blocks could leave a current host without a rank.

@@ -29,6 +29,12 @@ class LoopInput : public DataSetJob {
   void start_job_until_steps(int host_count) { start_job_until_gate(host_count, "steps", 0); }
 };
 
+TEST_F(LoopInput, AnInitialCarryThatOnlyRank0HasIsRefusedWithoutAFault) {
+  settings_["LOCAL_INITIAL"] = "1";
+  start_machine("-n 3");
+  EXPECT_THAT(wait_for_job(1), HasSubstr("the initial carry differs between ranks"));
+}
+
 TEST_F(LoopInput, GivesTheCountsAndIdentifiesTheRun) {
   start_machine("-n 20");
   expect_result_and_output({0});

@@ -33,5 +33,20 @@ TEST(JobReport, HasNoCounterUntilItsValueIsKnown) {
   }
 }
 
+TEST(JobReport, TheMetricsHaveTheStageAndTheWaitAsEscapedLabels) {
+  using testing::HasSubstr;
+  protocol::JobReport report{.activities = {{}}};
+  EXPECT_THAT(format_metrics(report), testing::Not(HasSubstr("\nrankscan_waiting{")));
+  report.progress = {.completed_step_count = 10,
+                     .step_count = 30,
+                     .steps_per_second = 4,
+                     .stage = "parse",
+                     .wait_description = "a\\\"z\xff"};
+  const std::string metrics = format_metrics(report);
+  EXPECT_THAT(metrics, HasSubstr("\nrankscan_stage{name=\"parse\"} 1\n"));
+  EXPECT_THAT(metrics, HasSubstr("\nrankscan_waiting{for=\"a\\\\\\\"z\uFFFD\"} 1\n"));
+  EXPECT_THAT(metrics, HasSubstr("\nrankscan_remaining_seconds 5\n"));
+}
+
 }  // namespace
 }  // namespace rankscan::launcher

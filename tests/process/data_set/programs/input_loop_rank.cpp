@@ -77,15 +77,16 @@ void run_loop(rankscan::Communicator& job, const rankscan::DataSet& input) {
                            .output = {.directory = output_directory, .resume = true},
                            .on_start = [](std::uint64_t step) { std::fprintf(stderr, "first step %lu\n", step); },
                            .on_progress = on_progress});
-  const auto result = loop.run(
-      {Line{}}, [&](const rankscan::StepContext& context, std::span<Line> state, rankscan::StepOutput& output) {
-        const std::vector<Line> lines = make_cell(context.step, context.partition);
-        if (!std::ranges::equal(context.input, std::as_bytes(std::span(lines)))) std::puts("WRONG cell");
-        for (const Line& line : lines) state[0] = compose_lines(state[0], line);
-        output.append_record(state[0].offset);
-        output.add_to_digest(state[0].offset);
-        if (is_slow && !context.is_prediction) std::this_thread::sleep_for(std::chrono::milliseconds(5));
-      });
+  const auto result =
+      loop.run({Line{.offset = get_text("LOCAL_INITIAL").empty() || job.rank() != 0 ? 0U : 1U}},
+               [&](const rankscan::StepContext& context, std::span<Line> state, rankscan::StepOutput& output) {
+                 const std::vector<Line> lines = make_cell(context.step, context.partition);
+                 if (!std::ranges::equal(context.input, std::as_bytes(std::span(lines)))) std::puts("WRONG cell");
+                 for (const Line& line : lines) state[0] = compose_lines(state[0], line);
+                 output.append_record(state[0].offset);
+                 output.add_to_digest(state[0].offset);
+                 if (is_slow && !context.is_prediction) std::this_thread::sleep_for(std::chrono::milliseconds(5));
+               });
   Line expected;
   std::uint64_t expected_digest = 0;
   for (std::uint64_t index = 0; index < kStepCount * kPartitionCount; ++index) {
