@@ -34,7 +34,7 @@ target_sources(simulation_tests PRIVATE simulation/mismatch_test.cpp)
 target_link_libraries(replay_tests PRIVATE rankscan_replay process_harness)
 add_dependencies(replay_tests rankscan_agent_program)
 target_link_libraries(replay_process_tests PRIVATE rankscan_replay)
-add_dependencies(examples_process_tests example_recovery example_margin_accounts)
+add_dependencies(examples_process_tests example_recovery example_margin_accounts example_own_night)
 if(RANKSCAN_PYTHON)
   add_dependencies(examples_process_tests rankscan_python)
   target_compile_definitions(examples_process_tests PRIVATE RANKSCAN_PYTHON="${RANKSCAN_PYTHON}"
