@@ -40,21 +40,23 @@ ColumnConverter::ColumnConverter(const FileLayout& layout, const Schema& schema,
       codes_(codes),
       books_(books),
       omits_values_(has_dependent_values(binding_, schema)),
-      padded_path_values_(layout.path_values),
       keys_(binding_, schema),
       times_(layout.times, binding_, default_zone) {
+  for (const std::string& value : layout.path_values) {
+    path_offsets_.push_back(static_cast<std::uint32_t>((path_text_.append(value) += '/').size()));
+  }
+  path_text_.append(kPaddingBytes, '\0');
   block_.columns.resize(binding_.columns.size());
   const std::size_t field_count = layout.shape.names.size();
   for (std::size_t column = 0; column < binding_.columns.size(); ++column) {
     if (column >= field_count) {
-      std::string& value = padded_path_values_[column - field_count];
-      value.append(kPaddingBytes, '\0');
-      block_.columns[column].fill({value.data(), value.size() - kPaddingBytes});
+      block_.columns[column] = {path_text_.data(), &path_offsets_[column - field_count], 0};
     } else if (column == 0 || binding_.is_column_read(column)) {
       loaded_columns_.push_back(column);
     }
-    if (!schema.null_markers.empty() && binding_.columns[column].declaration.roles.intersects(
-                                            {Role::kQuantity, Role::kPrice, Role::kDate, Role::kTime, Role::kZone})) {
+    if (!schema.null_markers.empty() &&
+        binding_.columns[column].declaration.roles.intersects(
+            {Role::kQuantity, Role::kPrice, Role::kDate, Role::kTime, Role::kZone, Role::kKey, Role::kKeyScope})) {
       nullable_columns_.push_back(column);
     }
   }
@@ -79,21 +81,15 @@ std::size_t ColumnConverter::convert_block(std::string_view text, std::size_t ma
 }
 
 void ColumnConverter::load_fields(bool has_trailing_delimiter, const ParseState& state) {
-  const std::size_t row_count = block_.row_count;
   block_.is_rejected.fill(false);
-  const auto reject_rows = [&](std::size_t column, const auto& is_rejected) {
-    const std::span<const std::string_view> fields = block_.get_fields(column);
-    for (std::size_t row = 0; row < row_count; ++row) block_.is_rejected[row] |= is_rejected(fields[row]);
-  };
-  if (has_trailing_delimiter) {  // The first column is loaded afterwards.
-    index_.copy_fields(layout_.shape.names.size(), std::span(block_.columns[0]).first(row_count));
-    reject_rows(0, [](std::string_view field) { return !field.empty(); });
+  if (has_trailing_delimiter) {
+    block_.reject_rows(index_.get_column(layout_.shape.names.size()),
+                       [](std::string_view field) { return !field.empty(); });
   }
-  for (const std::size_t column : loaded_columns_) {
-    index_.copy_fields(column, std::span(block_.columns[column]).first(row_count));
-  }
+  for (const std::size_t column : loaded_columns_) block_.columns[column] = index_.get_column(column);
   for (const std::size_t column : nullable_columns_) {
-    reject_rows(column, [&](std::string_view field) { return std::ranges::count(schema_.null_markers, field) > 0; });
+    block_.reject_rows(block_.columns[column],
+                       [&](std::string_view field) { return std::ranges::count(schema_.null_markers, field) > 0; });
   }
   layout_.shape.reject_special_rows(block_, state);
 }
@@ -102,9 +98,9 @@ void ColumnConverter::read_events(const ParseState& state) {
   const char separator = layout_.numbers.get_confirmed_separator(state);
   const unsigned known_signs =
       get_known_signs(state, !binding_.get_columns(Role::kSide).empty() && !schema_.has_signed_quantities);
-  const std::span<const std::string_view> quantities = block_.get_fields(binding_.get_column(Role::kQuantity));
-  const std::span<const std::string_view> prices = block_.get_fields(binding_.get_column(Role::kPrice));
-  for (std::size_t row = 0; row < quantities.size(); ++row) {
+  const FieldColumn quantities = block_.columns[binding_.get_column(Role::kQuantity)];
+  const FieldColumn prices = block_.columns[binding_.get_column(Role::kPrice)];
+  for (std::size_t row = 0, row_count = block_.row_count; row < row_count; ++row) {
     const std::int64_t quantity = parse_plain_number<Padding::kPresent>(quantities[row], separator);
     const std::int64_t price = parse_plain_number<Padding::kPresent>(prices[row], separator);
     const int side_sign = results_.side_signs[row];
@@ -122,9 +118,11 @@ void ColumnConverter::read_events(const ParseState& state) {
 }
 
 void ColumnConverter::read_currencies(std::size_t column) {
-  const std::span<const std::string_view> fields = block_.get_fields(column);
-  for (std::size_t row = 0; row < fields.size(); ++row) {
-    std::uint32_t index = currency_indices_.find<Padding::kPresent>(fields[row]);
+  const FieldColumn fields = block_.columns[column];
+  BlockValues<std::uint32_t> indices{};
+  currency_indices_.find_column(fields, std::span(indices).first(block_.row_count));
+  for (std::size_t row = 0; row < block_.row_count; ++row) {
+    std::uint32_t index = indices[row] != TextIndex::kAbsent ? indices[row] : currency_indices_.find(fields[row]);
     if (index == TextIndex::kAbsent) [[unlikely]] {
       const std::optional<Currency> currency =
           is_null_value(fields[row], schema_.null_markers) ? Currency() : parse_currency(fields[row]);

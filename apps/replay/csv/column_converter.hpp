@@ -20,7 +20,7 @@ namespace rankscan::replay::csv {
 
 // The results for one block. Those of a rejected row have no meaning.
 struct BlockResults {
-  BlockValues<std::int8_t> side_signs{};  // As in CodeReader::read_trade_sides().
+  BlockValues<int> side_signs{};  // As in CodeReader::read_trade_sides().
   BlockValues<std::uint32_t> books{};
   BlockValues<Event> events{};
   BlockValues<EventTime> times{};
@@ -62,7 +62,8 @@ class ColumnConverter {
   bool omits_values_;
   std::vector<std::size_t> loaded_columns_;    // Of the file's own.
   std::vector<std::size_t> nullable_columns_;  // Whose readers do not know the declared null markers.
-  std::vector<std::string> padded_path_values_;
+  std::string path_text_;                      // The values of the path, padded, with their offsets as in FieldColumn.
+  std::vector<std::uint32_t> path_offsets_{0};
 
   FieldIndex index_;
   FieldBlock block_;

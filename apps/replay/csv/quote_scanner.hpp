@@ -37,6 +37,15 @@ constexpr QuoteState advance_quote_state(QuoteState state, char character, Escap
                                                                                            : state;
 }
 
+// Bit i of the result is the parity of the bits 0 to i.
+constexpr std::uint64_t compute_prefix_parity(std::uint64_t mask) noexcept {
+#pragma GCC unroll 6
+  for (unsigned shift = 1; shift < kBlockBytes; shift *= 2) {
+    mask ^= mask << shift;
+  }
+  return mask;
+}
+
 // The first kBlockBytes bytes of a text, or all of a shorter one. Bit i of a mask describes byte i.
 class Block {
  public:
@@ -81,11 +90,7 @@ class Block {
       }
       return mask;
     }
-    mask = quotes ^ (state == QuoteState::kInside ? 1 : 0);
-#pragma GCC unroll 6
-    for (unsigned shift = 1; shift < kBlockBytes; shift *= 2) {
-      mask ^= mask << shift;
-    }
+    mask = compute_prefix_parity(quotes ^ (state == QuoteState::kInside ? 1 : 0));
     state = mask >> (kBlockBytes - 1) != 0 ? QuoteState::kInside : QuoteState::kOutside;
     return mask;
   }

@@ -101,7 +101,7 @@ void RowConverter::convert_chunk(std::string_view text, ParseState& state, RowBa
 void RowConverter::convert_block(std::string_view& text, std::size_t max_row_count, ParseState& state,
                                  RowBatch& batch) {
   const std::size_t row_count = columns_.convert_block(text, max_row_count, state);
-  const BlockValues<bool>& is_rejected = columns_.get_block().is_rejected;
+  const BlockValues<int>& is_rejected = columns_.get_block().is_rejected;
   const bool is_incomplete =
       columns_.omits_values() || needs_event_check_ || dates_ || !binding_.get_columns(Role::kSequence).empty();
   for (std::size_t row = 0; row < row_count; ++row) {
@@ -125,8 +125,7 @@ void RowConverter::convert_block(std::string_view& text, std::size_t max_row_cou
 bool RowConverter::complete_block_row(std::size_t row, ParseState& state) try {
   const FieldBlock& block = columns_.get_block();
   BlockResults& results = columns_.get_results();
-  fields_.resize(block.columns.size());
-  for (std::size_t column = 0; column < fields_.size(); ++column) fields_[column] = block.columns[column][row];
+  block.copy_row(row, fields_);
   if (columns_.omits_values()) {
     RowMeaning meaning;
     if (results.side_signs[row] != 0) meaning.side = {EventKind::kTrade, results.side_signs[row] < 0};

@@ -46,10 +46,7 @@ bool resembles_event(std::string_view line) {
 }
 
 void TableShape::reject_special_rows(FieldBlock& block, const ParseState& state) const noexcept {
-  const std::span<const std::string_view> fields = block.get_fields(0);
-  const auto reject_rows = [&](const auto& is_rejected) {
-    for (std::size_t row = 0; row < fields.size(); ++row) block.is_rejected[row] |= is_rejected(fields[row]);
-  };
+  const auto reject_rows = [&](const auto& predicate) { block.reject_rows(block.columns.front(), predicate); };
   if (!comment_prefix) {
     const bool is_first = state.get_line(Convention::kNoCommentMark) == 0;
     reject_rows(

@@ -15,6 +15,9 @@ namespace {
 
 enum PartKind : std::uint32_t { kAccountPart, kSymbolPart, kLastPart, kPartKindCount };
 
+// No part follows an absent prefix: its tags are the greatest, which would take 10^9 prefixes.
+std::uint32_t make_tag(std::uint32_t prefix, PartKind kind) { return prefix * kPartKindCount + kind; }
+
 // Passes the column and the kind of each part of a book's name. kNoColumn stands for Schema::symbol.
 template <typename Visitor>
 void visit_parts(const ColumnBinding& binding, const Visitor& visit_part) {
@@ -76,7 +79,7 @@ std::uint32_t BookDictionary::read_book(std::span<const std::string_view> fields
   std::uint32_t prefix = 0;
   visit_parts(binding, [&](std::size_t column, PartKind kind) {
     const std::string_view part = column == kNoColumn ? schema_.symbol : fields[column];
-    const std::uint32_t tag = prefix * kPartKindCount + kind;
+    const std::uint32_t tag = make_tag(prefix, kind);
     if (prefix = parts_.find(part, tag); prefix == TextIndex::kAbsent) [[unlikely]] {
       prefix = kind == kLastPart ? add_book(fields, binding, new_names) : ++prefix_count_;
       parts_.insert(part, tag, prefix);
@@ -87,16 +90,16 @@ std::uint32_t BookDictionary::read_book(std::span<const std::string_view> fields
 
 void BookDictionary::find_books(FieldBlock& block, const ColumnBinding& binding,
                                 BlockValues<std::uint32_t>& books) const noexcept {
-  const std::size_t row_count = block.row_count;
-  std::fill_n(books.begin(), row_count, 0);
+  const std::span<std::uint32_t> prefixes = std::span(books).first(block.row_count);
+  std::ranges::fill(prefixes, 0);
   visit_parts(binding, [&](std::size_t column, PartKind kind) {
-    for (std::size_t row = 0; row < row_count; ++row) {
-      const std::uint32_t tag = books[row] * kPartKindCount + kind;
-      books[row] = column == kNoColumn ? parts_.find(schema_.symbol, tag)
-                                       : parts_.find<Padding::kPresent>(block.columns[column][row], tag);
-      block.is_rejected[row] |= books[row] == TextIndex::kAbsent;
-    }
+    for (std::uint32_t& prefix : prefixes) prefix = make_tag(prefix, kind);
+    if (column != kNoColumn) return parts_.find_column(block.columns[column], prefixes);
+    for (std::uint32_t& tag : prefixes) tag = parts_.find(schema_.symbol, tag);
   });
+  for (std::size_t row = 0; row < prefixes.size(); ++row) {
+    block.is_rejected[row] |= int{prefixes[row] == TextIndex::kAbsent};
+  }
 }
 
 std::uint32_t BookDictionary::add_book(std::span<const std::string_view> fields, const ColumnBinding& binding,

@@ -249,19 +249,20 @@ void CodeReader::read_meaning(std::span<const std::string_view> fields, RowMeani
   }
 }
 
-void CodeReader::read_trade_sides(FieldBlock& block, BlockValues<std::int8_t>& signs) const noexcept {
+void CodeReader::read_trade_sides(FieldBlock& block, BlockValues<int>& signs) const noexcept {
   constexpr std::uint32_t kPurchaseFlag = 1;
   constexpr std::uint32_t kSaleFlag = 1 << kSaleBit;
   static_assert(TextIndex::kAbsent == UINT32_MAX, "an absent value has all flags");
+  const std::size_t row_count = block.row_count;
   BlockValues<std::uint32_t> flags{};
   for (const CodedColumn& column : columns_) {
-    const std::span<const std::string_view> fields = block.get_fields(column.index);
-    for (std::size_t row = 0; row < fields.size(); ++row)
-      flags[row] |= column.flags.find<Padding::kPresent>(fields[row]);
+    BlockValues<std::uint32_t> column_flags{};
+    column.flags.find_column(block.columns[column.index], std::span(column_flags).first(row_count));
+    for (std::size_t row = 0; row < row_count; ++row) flags[row] |= column_flags[row];
   }
-  for (std::size_t row = 0, row_count = block.row_count; row < row_count; ++row) {
-    signs[row] = static_cast<std::int8_t>(int{flags[row] == kPurchaseFlag} - int{flags[row] == kSaleFlag});
-    block.is_rejected[row] |= (flags[row] > kPurchaseFlag) & (flags[row] != kSaleFlag);
+  for (std::size_t row = 0; row < row_count; ++row) {
+    signs[row] = int{flags[row] == kPurchaseFlag} - int{flags[row] == kSaleFlag};
+    block.is_rejected[row] |= static_cast<int>(signs[row] == 0) & static_cast<int>(flags[row] != 0);
   }
 }
 

@@ -39,7 +39,7 @@ class CodeReader {
   void read_meaning(std::span<const std::string_view> fields, RowMeaning& meaning);
   // Gives 1 for a purchase, -1 for a sale, and 0 for a row without a side. Rejects each row that books no trade, or
   // that has a value which read_meaning() has not met.
-  void read_trade_sides(FieldBlock& block, BlockValues<std::int8_t>& signs) const noexcept;
+  void read_trade_sides(FieldBlock& block, BlockValues<int>& signs) const noexcept;
 
  private:
   enum class Selection : std::uint8_t { kSelected, kNotSelected, kExcluded };

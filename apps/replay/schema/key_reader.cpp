@@ -57,77 +57,95 @@ std::size_t normalize_part(std::span<char> part, const BoundColumn& column, std:
   return digits.empty() ? part.size() : digits.copy(part.data(), digits.size());
 }
 
-}  // namespace
-
-// Only a part with a byte that a number format or an error has is examined.
-template <Padding kPadding>
-[[gnu::always_inline]] inline std::size_t KeyReader::write_part(std::string_view value, std::size_t column,
-                                                                char* destination) const {
-  if (is_null_name(value, schema_.null_markers)) return 0;
-  const char* source = value.data();
-  if constexpr (kPadding == Padding::kAbsent) {
-    value.copy(destination, value.size());
-    source = destination;
-  }
-  ByteVector marks{};
-  for (std::size_t offset = 0; offset < value.size(); offset += sizeof(ByteVector)) {
-    const ByteVector bytes = load_vector(source + offset);
+// Copies a padded text in whole vectors. Returns false if it has a byte that normalize_part() may change or refuse.
+[[gnu::always_inline]] inline bool copy_plain_part(std::string_view value, char* destination) noexcept {
+  const auto copy_vector = [&](std::size_t offset) {
+    const ByteVector bytes = load_vector(value.data() + offset);
     std::memcpy(destination + offset, &bytes, sizeof(bytes));
-    marks |= ByteVector((bytes <= '.') & (bytes != '-')) &
-             load_vector(get_prefix_mask(std::min(value.size() - offset, sizeof(bytes))));
-  }
-  return is_zero_vector(marks)
-             ? value.size()
-             : normalize_part({destination, value.size()}, binding_.columns[column], schema_.decimal_separator);
+    return ByteVector((bytes <= '.') & (bytes != '-'));
+  };
+  ByteVector marks{};
+  std::size_t offset = 0;
+  for (; offset + sizeof(ByteVector) < value.size(); offset += sizeof(ByteVector)) marks |= copy_vector(offset);
+  return is_zero_vector(marks | (copy_vector(offset) & load_vector(get_prefix_mask(value.size() - offset))));
 }
 
-template <Padding kPadding, typename FieldGetter>
-[[gnu::always_inline]] inline std::size_t KeyReader::write_key(Role role, const FieldGetter& get_field,
-                                                               char* destination) const {
-  char* end = destination;
-  const auto append_parts = [&](const std::vector<std::size_t>& columns) __attribute__((always_inline)) {
-    for (const std::size_t column : columns) {
-      end += write_part<kPadding>(get_field(column), column, end);
-      *end++ = kKeySeparator;
-    }
-  };
-  append_parts(binding_.get_columns(role));
-  if (end == destination + binding_.get_columns(role).size()) return 0;
-  append_parts(binding_.get_columns(Role::kKeyScope));
-  return end - destination - 1;
+}  // namespace
+
+bool KeyReader::append_part(std::string_view value, std::size_t column) {
+  if (buffer_.size() < size_ + value.size() + kPaddingBytes) buffer_.resize(2 * (size_ + value.size() + kPaddingBytes));
+  char* const part = buffer_.data() + size_;
+  std::size_t size = is_null_name(value, schema_.null_markers) ? 0 : value.copy(part, value.size());
+  if (size != 0 && !copy_plain_part({part, size}, part)) {
+    size = normalize_part({part, size}, binding_.columns[column], schema_.decimal_separator);
+  }
+  part[size] = kKeySeparator;
+  size_ += size + 1;
+  return size != 0;
 }
 
 std::string_view KeyReader::read_key(std::span<const std::string_view> fields, Role role) {
-  std::size_t capacity = kPaddingBytes;
-  for (const Role part_role : {role, Role::kKeyScope}) {
-    for (const std::size_t column : binding_.get_columns(part_role)) capacity += fields[column].size() + 1;
+  size_ = 0;
+  bool has_value = false;
+  for (const std::size_t column : binding_.get_columns(role)) {
+    has_value = append_part(fields[column], column) || has_value;
   }
-  if (buffer_.size() < capacity) buffer_.resize(capacity);
-  return {buffer_.data(), write_key<Padding::kAbsent>(
-                              role, [&](std::size_t column) { return fields[column]; }, buffer_.data())};
+  if (!has_value) {
+    return {};
+  }
+  for (const std::size_t column : binding_.get_columns(Role::kKeyScope)) {
+    append_part(fields[column], column);
+  }
+  return {buffer_.data(), size_ - 1};
 }
 
-void KeyReader::read_keys(FieldBlock& block, KeyColumn& keys) const {
+std::optional<std::string_view> KeyReader::try_read_key(const FieldBlock& block, std::size_t row) try {
+  block.copy_row(row, fields_);
+  return read_key(fields_, Role::kKey);
+} catch (const InputError&) {
+  return std::nullopt;
+}
+
+template <typename Parts>
+void KeyReader::copy_keys(const Parts parts, FieldBlock& block, KeyColumn& keys) {
+  char* const bytes = keys.bytes.data();
+  char* end = bytes;
+  for (std::size_t row = 0, row_count = block.row_count; row < row_count; ++row) {
+    char* const begin = end;
+    bool is_plain = true;
+#pragma GCC unroll 2
+    for (const FieldColumn& part : parts) {
+      const std::string_view value = part[row];
+      is_plain &= copy_plain_part(value, end) && !is_null_name(value, {});
+      end += value.size();
+      *end++ = kKeySeparator;
+    }
+    --end;
+    if (!is_plain) [[unlikely]] {  // The key can only become shorter.
+      const std::optional<std::string_view> key = block.is_rejected[row] ? std::nullopt : try_read_key(block, row);
+      block.is_rejected[row] = !key;
+      end = std::ranges::copy(key.value_or(""), begin).out;
+    }
+    keys.offsets[row + 1] = static_cast<std::uint32_t>(end - bytes);
+  }
+}
+
+void KeyReader::read_keys(FieldBlock& block, KeyColumn& keys) {
+  std::vector<FieldColumn> parts;
   std::size_t capacity = kPaddingBytes;
   for (const Role role : {Role::kKey, Role::kKeyScope}) {
     for (const std::size_t column : binding_.get_columns(role)) {
-      for (const std::string_view field : block.get_fields(column)) capacity += field.size() + 1;
+      const FieldColumn& part = parts.emplace_back(block.columns[column]);
+      capacity += part.bound_bytes(block.row_count) + block.row_count;
     }
   }
   if (keys.bytes.size() < capacity) keys.bytes.resize(capacity);
-  char* const bytes = keys.bytes.data();
-  const BlockValues<std::string_view>* const columns = block.columns.data();
-  std::size_t row = 0;
-  try {
-    for (std::size_t size = 0, row_count = block.row_count; row < row_count; ++row) {
-      if (!block.is_rejected[row]) {
-        size += write_key<Padding::kPresent>(
-            Role::kKey, [&](std::size_t column) { return columns[column][row]; }, bytes + size);
-      }
-      keys.offsets[row + 1] = static_cast<std::uint32_t>(size);
-    }
-  } catch (const InputError&) {
-    std::ranges::fill(std::span(block.is_rejected).subspan(row), true);
+  if (parts.size() == 1) {
+    copy_keys(std::array{parts[0]}, block, keys);
+  } else if (parts.size() == 2) {
+    copy_keys(std::array{parts[0], parts[1]}, block, keys);
+  } else {
+    copy_keys(std::span(parts), block, keys);
   }
 }
 

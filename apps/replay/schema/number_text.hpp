@@ -1,6 +1,8 @@
 // The spellings of a number: decimal points and commas, digit groups, signs and currencies. Nothing is rounded.
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <bit>
 #include <cstdint>
 #include <string_view>
@@ -42,30 +44,30 @@ template <Padding kPadding = Padding::kAbsent>
 [[nodiscard, gnu::always_inline]] inline std::int64_t parse_plain_number(std::string_view text,
                                                                          char separator) noexcept {
   static_assert(kQuantityDecimals == kWordBytes && kPriceDecimals == kWordBytes && kDeclaredFeeDecimals == kWordBytes);
-  if (text.empty()) {
-    return kNoPlainNumber;
-  }
-  const std::size_t sign_bytes = text.front() == '-' ? 1 : 0;
+  static constexpr std::array<std::uint64_t, kWordBytes + 1> kPowers{1,       10,        100,        1'000,      10'000,
+                                                                     100'000, 1'000'000, 10'000'000, 100'000'000};
+  const std::size_t sign_bytes = !text.empty() && text.front() == '-' ? 1 : 0;
   text.remove_prefix(sign_bytes);
-  const std::uint64_t head = load_first_word<kPadding>(text);
-  const auto digit_count =
-      static_cast<std::size_t>(std::countr_zero(~find_bytes_below(head ^ repeat_byte('0'), 10) & repeat_byte(0x80))) /
-      8;
-  std::uint64_t integer = 0;
-  std::uint64_t fraction = 0;
-  if (digit_count == 0 || !parse_digit_word(head, digit_count, integer)) {
-    return kNoPlainNumber;
-  }
-  if (digit_count < text.size()) {
+  const std::uint64_t head = load_first_digits<kPadding>(text);
+  const std::uint64_t marks = find_non_digits(head);
+  const std::size_t digit_count = std::min<std::size_t>(std::countr_zero(marks) / 8, text.size());
+  std::uint64_t magnitude = 0;
+  if (digit_count == text.size()) {
+    magnitude = join_digits(head) * kPowers[digit_count];
+  } else {
     const std::string_view decimals(text.data() + digit_count + 1, text.size() - digit_count - 1);
-    // Zeros pad the decimals to a word.
-    if (text[digit_count] != separator || separator == '\0' || decimals.empty() || decimals.size() > kWordBytes ||
-        !parse_digit_word(load_first_word<kPadding>(decimals) | repeat_byte('0') << 8 << 8 * (decimals.size() - 1),
-                          kWordBytes, fraction)) {
+    const std::uint64_t integer = head & load_word(get_prefix_mask(digit_count));
+    const std::uint64_t fraction = load_first_digits<kPadding>(decimals);
+    if (text[digit_count] != separator || separator == '\0' || decimals.size() - 1 >= kWordBytes ||
+        find_non_digits(fraction) != 0) {
       return kNoPlainNumber;
     }
+    // The digits of a short number share one word.
+    magnitude = text.size() <= kWordBytes + 1
+                    ? join_digits(integer | fraction << 8 * digit_count) * kPowers[digit_count]
+                    : join_digits(integer) * kPowers[digit_count] + join_digits(fraction);
   }
-  return static_cast<std::int64_t>(integer * kPriceScale + fraction) * (1 - 2 * static_cast<std::int64_t>(sign_bytes));
+  return digit_count == 0 ? kNoPlainNumber : static_cast<std::int64_t>(sign_bytes == 0 ? magnitude : -magnitude);
 }
 
 }  // namespace rankscan::replay

@@ -58,13 +58,8 @@ using ByteVector = std::uint8_t __attribute__((vector_size(16)));
 }
 
 // The first kWordBytes bytes of `text`, padded with zeros.
-template <Padding kPadding>
-[[nodiscard]] std::uint64_t load_first_word(std::string_view text) noexcept {
-  if constexpr (kPadding == Padding::kPresent) {
-    return load_word(text.data()) & load_word(get_prefix_mask(std::min(text.size(), kWordBytes)));
-  } else {
-    return text.size() >= kWordBytes ? load_word(text.data()) : load_short_text(text);
-  }
+[[nodiscard]] inline std::uint64_t load_first_word(std::string_view text) noexcept {
+  return text.size() >= kWordBytes ? load_word(text.data()) : load_short_text(text);
 }
 
 [[nodiscard]] inline bool is_same_text(std::string_view left, std::string_view right) noexcept {
@@ -88,14 +83,30 @@ template <Padding kPadding>
   return find_bytes_below(word ^ repeat_byte(character), 1);
 }
 
+// The first kWordBytes bytes of `text`, with each digit as its value, and padded with zeros.
+template <Padding kPadding>
+[[nodiscard, gnu::always_inline]] inline std::uint64_t load_first_digits(std::string_view text) noexcept {
+  const std::uint64_t word = kPadding == Padding::kPresent ? load_word(text.data()) : load_first_word(text);
+  return (word ^ repeat_byte('0')) & load_word(get_prefix_mask(std::min(text.size(), kWordBytes)));
+}
+
+// The high bit of the first byte of `digits` that is above 9, and perhaps of later ones.
+[[nodiscard]] constexpr std::uint64_t find_non_digits(std::uint64_t digits) noexcept {
+  return ((digits + repeat_byte(0x80 - 10)) | digits) & repeat_byte(0x80);
+}
+
+// The number of 8 digits. Each product joins neighbours: into pairs of digits, into groups of four, and into the whole.
+[[nodiscard]] constexpr std::uint64_t join_digits(std::uint64_t digits) noexcept {
+  digits = (digits * (10 << 8 | 1)) >> 8 & 0x00FF'00FF'00FF'00FF;
+  digits = (digits * (100 << 16 | 1)) >> 16 & 0x0000'FFFF'0000'FFFF;
+  return (digits * (10'000ULL << 32 | 1)) >> 32;
+}
+
 // Whether the first `count` bytes of `word` are digits, and then their value. `count` is from 1 to kWordBytes.
 [[nodiscard]] constexpr bool parse_digit_word(std::uint64_t word, std::size_t count, std::uint64_t& value) noexcept {
   word = (word ^ repeat_byte('0')) << 8 * (kWordBytes - count);
-  // Each step joins neighbours: into pairs of digits, into groups of four, and into the whole.
-  value = (word * 10 + (word >> 8)) & 0x00FF'00FF'00FF'00FF;
-  value = (value * 100 + (value >> 16)) & 0x0000'FFFF'0000'FFFF;
-  value = (value * 10'000 + (value >> 32)) & 0xFFFF'FFFF;
-  return find_bytes_below(word, 10) == repeat_byte(0x80);
+  value = join_digits(word);
+  return find_non_digits(word) == 0;
 }
 
 }  // namespace rankscan::replay

@@ -6,12 +6,50 @@
 
 namespace rankscan::replay {
 
-std::uint64_t TextIndex::hash_text(std::string_view text) noexcept {
-  return hash_bytes(std::as_bytes(std::span(text)));
+TextIndex::Key TextIndex::make_key(std::string_view text, std::uint32_t tag) noexcept {
+  const std::uint64_t high = text.size() > kMaxInlineBytes ? hash_bytes(std::as_bytes(std::span(text)))
+                             : text.size() > kWordBytes    ? load_short_text(text.substr(kWordBytes))
+                                                           : 0;
+  return {load_first_word(text), high, text.size() << 32U | tag};
+}
+
+// Multiplicative hashing, whose high bits depend on all others.
+inline std::uint64_t TextIndex::hash_key(const Key& key) noexcept {
+  const std::uint64_t sum = key.low * 0x9E37'79B9'7F4A'7C15 + key.high * 0xC2B2'AE3D'27D4'EB4F + key.shape;
+  return (sum ^ sum >> 32U) * 0xD6E8'FEB8'6659'FD93;
+}
+
+std::uint32_t TextIndex::find(std::string_view text, std::uint32_t tag) const noexcept {
+  const Key key = make_key(text, tag);
+  for (std::size_t index = hash_key(key) >> index_shift_;; index = (index + 1) & (slots_.size() - 1)) {
+    const Slot& slot = slots_[index];
+    if (slot.value == kAbsent ||
+        (slot.key == key && (text.size() <= kMaxInlineBytes || long_texts_[slot.long_text_index] == text))) {
+      return slot.value;
+    }
+  }
+}
+
+void TextIndex::find_column(const FieldColumn fields, std::span<std::uint32_t> tags) const noexcept {
+  const Slot* const slots = slots_.data();
+  const unsigned index_shift = index_shift_;
+  for (std::size_t row = 0; row < tags.size(); ++row) {
+    const std::string_view text = fields[row];
+    if (text.size() <= kMaxInlineBytes) [[likely]] {
+      const char* const mask = get_prefix_mask(text.size());
+      const Key key{load_word(text.data()) & load_word(mask),
+                    load_word(text.data() + kWordBytes) & load_word(mask + kWordBytes), text.size() << 32U | tags[row]};
+      if (const Slot& slot = slots[hash_key(key) >> index_shift]; slot.key == key) [[likely]] {
+        tags[row] = slot.value;
+        continue;
+      }
+    }
+    tags[row] = find(text, tags[row]);
+  }
 }
 
 void TextIndex::store_slot(const Slot& slot) noexcept {
-  std::size_t index = get_first_index(slot.key);
+  std::size_t index = hash_key(slot.key) >> index_shift_;
   while (slots_[index].value != kAbsent) {
     index = (index + 1) & (slots_.size() - 1);
   }
@@ -19,7 +57,9 @@ void TextIndex::store_slot(const Slot& slot) noexcept {
 }
 
 void TextIndex::insert(std::string_view text, std::uint32_t tag, std::uint32_t value) {
-  if (++entry_count_ * 3 > slots_.size()) {
+  // A key outside its first slot costs a mispredicted branch, so a table that fits the cache is kept nearly empty.
+  constexpr std::size_t kMaxSparseSlotCount = 8192;
+  if (++entry_count_ * (slots_.size() < kMaxSparseSlotCount ? 32 : 3) > slots_.size()) {
     std::vector<Slot> old_slots(slots_.size() * 2);
     old_slots.swap(slots_);
     --index_shift_;

@@ -75,23 +75,23 @@ bool TimeColumnReader::read_new_pattern(const FieldBlock& block, std::size_t row
 }
 
 void TimeColumnReader::read_times(FieldBlock& block, BlockValues<EventTime>& times) {
-  const std::span<const std::string_view> fields = block.get_fields(main_column_);
+  const FieldColumn fields = block.columns[main_column_];
+  const std::size_t row_count = block.row_count;
   const auto get_other_fields = [&](std::size_t column) {
-    return column == kNoColumn || column == main_column_ ? nullptr : block.columns[column].data();
+    return column == kNoColumn || column == main_column_ ? nullptr : &block.columns[column];
   };
-  const std::string_view* const dates = get_other_fields(date_column_);
-  const std::string_view* const zones = get_other_fields(zone_column_);
-  for (std::size_t row = 0; row < fields.size(); ++row) {
+  const FieldColumn* const dates = get_other_fields(date_column_);
+  const FieldColumn* const zones = get_other_fields(zone_column_);
+  for (std::size_t row = 0; row < row_count; ++row) {
     const Pattern pattern = pattern_;  // In registers, where the stores below cannot change it.
-    for (;
-         row < fields.size() && pattern.matches_text(fields[row]) &&
-         (dates == nullptr || is_same_text(dates[row], date_)) && (zones == nullptr || is_same_text(zones[row], zone_));
+    for (; row < row_count && pattern.matches_text(fields[row]) &&
+           (dates == nullptr || is_same_text((*dates)[row], date_)) &&
+           (zones == nullptr || is_same_text((*zones)[row], zone_));
          ++row) {
-      times[row] = pattern.time;
-      times[row].nanoseconds += pattern.read_variable_ns(fields[row].data());
+      times[row] = pattern_.time;  // A copy of the local one would wait for its partial stores.
+      times[row].nanoseconds = pattern.time.nanoseconds + pattern.read_variable_ns(fields[row].data());
     }
-    if (row < fields.size() && !block.is_rejected[row])
-      block.is_rejected[row] = !read_new_pattern(block, row, times[row]);
+    if (row < row_count && !block.is_rejected[row]) block.is_rejected[row] = !read_new_pattern(block, row, times[row]);
   }
 }
 

@@ -17,7 +17,7 @@ class FeedGenerator {
     add_columns();
     std::ranges::shuffle(columns_, random_);
     for (const char* const option :
-         {R"("null_markers": ["7", "12:00:07", "B"])", R"("comment_prefix": "K1")", R"("multiplier": 2)",
+         {R"("null_markers": ["7", "12:00:07", "NYSE"])", R"("comment_prefix": "K1")", R"("multiplier": 2)",
           R"("trailer": {"first_field": "A"})", R"("escape": "backslash")", R"("escape": "none")"}) {
       if (draw_event(20) && options_.empty()) options_ = option;
     }
@@ -42,7 +42,8 @@ class FeedGenerator {
       });
       if (draw_event(invalid_interval_)) row.replace(random_() % row.size(), random_() % 2, pick_text(kOddBytes));
       if (draw_event(invalid_interval_))
-        row = pick_text({"\nEnd of file\n", "#" + row, "\n" + row.substr(row.find(delimiter_) + 1)});
+        row = pick_text(
+            {"\nEnd of file\n", fmt::format("#{}", row), fmt::format("\n{}", row.substr(row.find(delimiter_) + 1))});
       text += draw_event(rare_interval_ * 10) ? pick_text({"\n", header, "\r\n"}) + row : row;
     }
     return text;
@@ -145,7 +146,8 @@ class FeedGenerator {
     std::string row;
     for (const Column& column : columns_) {
       std::string value = get_value(column);
-      if (draw_event(padding_interval_)) value = pick_text({" " + value, value + " ", value + "\xC2\xA0"});
+      if (draw_event(padding_interval_))
+        value = fmt::format(fmt::runtime(pick_text({" {}", "{} ", "{}\xC2\xA0"})), value);
       if (value.find_first_of({delimiter_, '"', '\n'}) != std::string::npos || draw_event(quote_interval_)) {
         for (std::size_t index = 0; (index = value.find('"', index)) != std::string::npos; index += 2)
           value.insert(index, 1, '"');
@@ -208,6 +210,39 @@ Conversion convert_text(std::string_view text, const csv::FileLayout& layout, co
   if (conversion.result.error.empty()) conversion.state = encode_fields(state);
   conversion.accepted_row_count = converter.get_accepted_row_count();
   return conversion;
+}
+
+// A few rows have any bytes that have a meaning, so that each irregularity occurs at each offset in a block.
+TEST(FieldIndexTest, EachInstructionSetGivesTheFieldsOfTheTokenizer) {
+  std::mt19937 random(1);
+  const Texts regular_fields{"",        "a",      "b c",     " d",         "e\xC2\xA0", "\"\"",
+                             "\"f,g\"", "\" h\"", "\"i\t\"", "0123456789", "0123456789"};
+  std::size_t total_row_count = 0;
+  for (int round = 0; round < 20'000; ++round) {
+    const csv::Dialect dialect{',', static_cast<Escape>(random() % 3)};
+    std::string text;
+    for (int field = 1; field <= 90; ++field) {
+      text += random() % 8 == 0 ? regular_fields[random() % regular_fields.size()] : "value";
+      text += field % 3 != 0 ? "," : round % 2 == 0 ? "\n" : "\r\n";
+    }
+    for (int count = round % 3; count > 0; --count) text[random() % text.size()] = ",\"\n\r\\ "[random() % 6];
+    for (const InstructionSet set : {InstructionSet::kBaseline, InstructionSet::kAvx2, InstructionSet::kAvx512}) {
+      if (!has_instruction_set(set)) continue;
+      csv::FieldIndex index(set);
+      const std::size_t row_count = index.index_rows(text, dialect, 3, 1 + random() % 30);
+      const std::array columns{index.get_column(0), index.get_column(1), index.get_column(2)};
+      csv::Tokenizer tokenizer(text, dialect, 0);
+      csv::Fields fields;
+      for (std::size_t row = 0; row < row_count; ++row) {
+        ASSERT_TRUE(tokenizer.read_row(fields));
+        ASSERT_EQ(fields, (csv::Fields{columns[0][row], columns[1][row], columns[2][row]})) << text;
+        ASSERT_EQ(tokenizer.get_offset(), index.get_row_offset(row + 1)) << text;
+        ASSERT_EQ(tokenizer.get_next_line(), row + 1) << text;
+      }
+      total_row_count += row_count;
+    }
+  }
+  EXPECT_GT(total_row_count, 100'000);
 }
 
 TEST(ColumnConverterTest, GivesTheRowsTheStateAndTheErrorOfSingleRows) {
