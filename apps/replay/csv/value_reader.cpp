@@ -188,14 +188,13 @@ inline void ValueReader::read_trade(const RowMeaning& meaning, std::int64_t quan
     state_.has_negative_quantity = state_.has_negative_quantity || quantity < 0;
     return;
   }
-  // The usual row takes no branch that depends on its side.
   if ((quantity < 0) > meaning.side->is_sale) {
     throw_field_error(Role::kQuantity,
                       "is negative, so the row may be a purchase or its reversal; write a purchase without a sign, and "
                       "a reversal as a sell");
   }
   const Convention convention = quantity < 0 ? Convention::kNegativeSales : Convention::kPositiveSales;
-  if ((state_.get_line(convention) == 0) & meaning.side->is_sale & (quantity != 0)) {
+  if (state_.get_line(convention) == 0 && meaning.side->is_sale && quantity != 0) {
     state_.record_convention(convention);
   }
   values_.event.quantity = std::abs(quantity) * (1 - 2 * std::int64_t{meaning.side->is_sale});

@@ -212,6 +212,21 @@ Conversion convert_text(std::string_view text, const csv::FileLayout& layout, co
   return conversion;
 }
 
+TEST(PlainNumberTest, AcceptsExactlyItsSpellingWithTheValueOfTheGeneralParser) {
+  std::mt19937 random(1);
+  const auto is_plain_number = testing::MatchesRegex(R"(-?[0-9]{1,8}(\.[0-9]{1,8})?)");
+  for (int round = 0; round < 50'000; ++round) {
+    std::string text(random() % 20 + kPaddingBytes, '0');
+    for (char& byte : text)
+      byte = random() % 8 == 0 ? "..-,/:\xB5"[random() % 7] : static_cast<char>('0' + random() % 10);
+    const std::string number = text.substr(0, text.size() - kPaddingBytes);
+    const bool is_plain = testing::Value(number, is_plain_number);
+    const std::int64_t expected = is_plain ? parse_decimal(number, kPriceDecimals).value : kNoPlainNumber;
+    ASSERT_EQ(parse_plain_number(number, '.'), expected) << number;
+    ASSERT_EQ(parse_plain_number<Padding::kPresent>({text.data(), number.size()}, '.'), expected) << number;
+  }
+}
+
 // A few rows have any bytes that have a meaning, so that each irregularity occurs at each offset in a block.
 TEST(FieldIndexTest, EachInstructionSetGivesTheFieldsOfTheTokenizer) {
   std::mt19937 random(1);
