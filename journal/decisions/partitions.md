@@ -60,12 +60,32 @@ unchanged, and change a state. The manual says so beside the rule.
 An unchained lane makes 3 − 2/L applications: its share of the scan, its state and its own copy of the carry. Only jobs of several hosts chained. Letting lane 0 own all steps would give 2 on
 average, but serially. Now each lane owns a slice of the batch's steps, as hosts do. On 4 lanes that is 1.94 instead of 2.50.
 
+The planner at first refused that plan for a cheap operator, although forcing it saved about a tenth of the CPU time. It had ignored that an unchained lane also hashes every carry and derives its
+parameters. Sparse blocks were chained too, and are not any more: a replay of 4,096 books on 4 lanes took 11.5 and 13.1 CPU seconds instead of 10.1 and 11.1, with twice the system time.
+
 A rank with 32 partitions works as long as a lane of 32 ranks, but nobody advanced its calls meanwhile. It now folds into lane memory, and polls between steps. On 4 cores with a cheap operator, two
 runs took 1.16 and 1.43 s instead of 1.88 and 1.90; with a costly one the difference was within the noise.
 
 ## Input
 A cell that is late makes its rank skip the fold, as a spent budget does, so a slow link causes no timeout. An unreachable one requests a recovery, and the next attempt waits for it, where hosts can join.
 The fingerprint is no part of the identity if the program has its own and allows another partition count, because another count needs another set.
+
+## Against release 0.3.0
+`user_loop` with 64 matrices on 4 cores of a machine whose load average was near 100, with equal digests. Release 0.3.0 has three functions and only `is_exact`; now it has `step` and no option. The runs
+alternated, and the cells are CPU seconds of the whole job. None of this has been measured on a cluster, or on more than 4 cores.
+
+| Ranks | Options | 0.3.0 | Now |
+|---|---|---|---|
+| 128 | `--operator-cost 1000 --steps 2000` | 23.6, 23.3, 22.6 | 3.3, 3.3, 3.4 |
+| 128 | `--operator-cost 10000 --steps 200` | 19.6, 19.7, 19.6 | 2.0, 2.1, 2.2 |
+| 128 | `--steps 3000` | 5.2, 5.2, 5.3 | 2.5, 2.6, 2.5 |
+| 128 | `--events 0 --operator-cost 1000 --steps 500` | 11.8, 11.8, 11.9 | 1.3, 1.4, 1.3 |
+| 128 | `--events 0 --steps 3000` | 5.5, 5.3, 5.6 | 3.0, 3.1, 3.0 |
+| 4 | `--steps 50000` | 3.6, 3.6, 4.2 | 3.1, 3.0, 3.1 |
+| 4 | `--steps 300000 --elements 8 --events 4` | 3.3, 3.2, 3.0 | 3.1, 3.2, 2.9 |
+
+The first row takes 2.4 to 2.5 on 4 ranks with `--partitions 128`. With `--costly-events`, 300 of its steps take 4.5 to 4.6, because `step` runs twice.
+A loop that stores 592 bytes for each of 128 partitions in 10,000 steps made 69,000 system calls on 4 ranks and 89,000 on 128. The ranks' peak resident sizes summed to 330 MB and 1,400 MB.
 
 ## What the tests found
 The generated programs now check every state against an independent canonical tree. Their first runs timed out in 4 of about 1,100 seeds: a costly call takes a tenth of the timeout, and a

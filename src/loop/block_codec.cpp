@@ -136,12 +136,13 @@ std::size_t BlockCodec::decode_elements(Bytes input, std::size_t count, std::byt
 
 bool BlockCodec::is_header_valid(const std::byte* block) const noexcept {
   const BlockHeader& header = get_header(block);
-  if (header.form > BlockForm::kNodes) return false;
+  if (header.form > (operation_.has_tree_nodes() ? BlockForm::kNodes : BlockForm::kHeaderOnly)) return false;
   if (!header.has_vector()) return true;
-  if ((header.form == BlockForm::kNodes) != operation_.has_tree_nodes()) return false;
   if (!operation_.has_tree_nodes()) return operation_.get_stored_count(block) <= operation_.get_element_count();
   const NodeRange range = get_node_range(block);
-  if (header.is_state || range.begin > range.end || range.end > operation_.get_tree_partition_count()) return false;
+  if (header.form != BlockForm::kNodes || header.is_state || range.begin > range.end ||
+      range.end > operation_.get_tree_partition_count())
+    return false;
   std::uint32_t node_count = 0;
   for (std::uint32_t begin = range.begin; begin < range.end; begin += range.get_node_width(begin)) ++node_count;
   return header.sparse_count == node_count;

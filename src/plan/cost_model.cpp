@@ -37,6 +37,7 @@ constexpr double kMaxDatagramBytes = 65'536;
 constexpr int kMaxAllToAllLaneCount = 48;
 
 // An application that was not measured is assumed to cost as much as one of checked affine maps.
+constexpr double kCarryStepNs = 100;
 constexpr double kDefaultApplicationNs = 20;
 constexpr double kDefaultApplicationByteNs = 0.3;
 // Below this multiple of the default, a measured cost does not affect the pattern between endpoints. So rounds and
@@ -248,6 +249,12 @@ double CostModel::estimate_lane_overlap_ns(LaneOption option, const PatternNeeds
   // In these two shapes, lane 0 applies no operator. In any shape, the other lanes extend the endpoint's prefix.
   const bool spares_network_lane = option.shape == LaneShape::kChain || option.shape == LaneShape::kSklansky;
   return std::min(network.busy_ns, spares_network_lane ? estimate_lanes(option, needs).busy_ns : application_ns_);
+}
+
+double CostModel::estimate_lane_chaining_ns() const {
+  // The caller also hashes each carry, and derives parameters from it. Beside a network, that is negligible.
+  const double carry_ns = has_network_ ? 0 : kCarryStepNs * element_count_ + kDefaultApplicationByteNs * bytes_;
+  return costs_.lanes_per_core * (2 * network_application_ns_ + carry_ns);
 }
 
 LaneShape CostModel::choose_confirm_lane_shape() const {

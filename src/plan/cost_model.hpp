@@ -57,7 +57,7 @@ class CostModel {
   // The time by which the other lanes' work on one batch overlaps `network`, the network lane's work on another.
   [[nodiscard]] double estimate_lane_overlap_ns(LaneOption option, const PatternNeeds& needs, Duration network) const;
   // What a chained batch saves its caller: carry·prefix and carry·total on every lane.
-  [[nodiscard]] double estimate_lane_chaining_ns() const { return 2 * costs_.lanes_per_core * network_application_ns_; }
+  [[nodiscard]] double estimate_lane_chaining_ns() const;
   // With `pipeline_depth` segments in flight.
   [[nodiscard]] Duration estimate_cache_misses(int pipeline_depth) const;
   [[nodiscard]] LaneShape choose_confirm_lane_shape() const;

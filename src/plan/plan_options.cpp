@@ -167,7 +167,8 @@ std::vector<LaneOption> list_lane_options(const PlanningContext& context, const 
                                           int lane_count) {
   if (plan.is_chained() && PatternGeometry(context.topology, plan).get_member_count() == 1) {
     const LaneShape forced = context.settings.lane_shape;
-    if (!can_slice(context.topology, shape, plan) || plan.has_confirm ||
+    // Restricting the prefixes saves only messages, and would take more memory traffic than an unchained batch.
+    if (!can_slice(context.topology, shape, plan) || plan.has_confirm || plan.chaining != Chaining::kWholePrefixes ||
         (forced != LaneShape::kAuto && forced != LaneShape::kSliced))
       return {};
     return {{.shape = LaneShape::kSliced, .slice_elements = (plan.segment_elements - 1) / lane_count + 1}};

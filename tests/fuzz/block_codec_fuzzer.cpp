@@ -18,21 +18,27 @@ using fuzz::check_property;
 constexpr std::array<std::uint32_t, 3> kIdentity{1, 0, 0x8000'0000};
 constexpr std::uint32_t kElementCount = 150;
 constexpr std::size_t kBlockCount = 3;
+constexpr std::uint32_t kPartitionCount = 8;
 
 class BlockHarness {
  public:
-  explicit BlockHarness(bool is_sparse)
+  explicit BlockHarness(bool is_sparse, std::uint32_t tree_partition_count = 0)
       : operation_(
             {.identity = &kIdentity, .element_bytes = sizeof kIdentity, .is_exact = true, .is_element_wise = true},
-            kElementCount * sizeof kIdentity, is_sparse),
+            kElementCount * sizeof kIdentity, is_sparse, {}, tree_partition_count),
         codec_(operation_) {
-    const AlignedBuffer blocks = operation_.allocate_blocks(kBlockCount);
-    std::memset(blocks.get(), 0, get_unencoded_bytes());
+    const AlignedBuffer blocks = allocate_blocks();
     for (std::size_t index = 0; index < kBlockCount; ++index) {
       operation_.initialize_block(index, get_block(blocks, index));
       operation_.get_vector(get_block(blocks, index))[5] = std::byte{7};
     }
-    get_header(get_block(blocks, 1)).form = BlockForm::kHeaderOnly;
+    if (operation_.has_tree_nodes()) {
+      const ByteVector node(operation_.get_vector_bytes(), std::byte{9});
+      for (const auto& [begin, width] : {std::pair(1U, 1U), {2, 2}, {4, 2}, {6, 1}})
+        operation_.append_node(get_block(blocks, kBlockCount - 1), node.data(), begin, width);
+    } else {
+      get_header(get_block(blocks, 1)).form = BlockForm::kHeaderOnly;
+    }
     messages_.push_back(encode_blocks(blocks));
     if (!is_sparse) return;
     // It is the last block, so that a write beyond it leaves the allocation.
@@ -47,7 +53,7 @@ class BlockHarness {
 
   void check_message(fuzz::FuzzInput& input) const {
     const ByteVector message = input.take_datagram(messages_);
-    const AlignedBuffer blocks = operation_.allocate_blocks(kBlockCount);
+    const AlignedBuffer blocks = allocate_blocks();
     try {
       check_property(codec_.decode_elements(message, kBlockCount, blocks.get()) <= message.size(),
                      "the encoding lies within the message");
@@ -59,7 +65,7 @@ class BlockHarness {
 
     const ByteVector encoding = encode_blocks(blocks);
     if (encoding.size() == get_unencoded_bytes()) return;
-    const AlignedBuffer copies = operation_.allocate_blocks(kBlockCount);
+    const AlignedBuffer copies = allocate_blocks();
     check_property(codec_.decode_elements(encoding, kBlockCount, copies.get()) == encoding.size(),
                    "the decoder consumes what the encoder has written");
     for (std::size_t index = 0; index < kBlockCount; ++index) {
@@ -74,6 +80,13 @@ class BlockHarness {
   [[nodiscard]] std::size_t get_unencoded_bytes() const { return kBlockCount * operation_.get_block_bytes(); }
   [[nodiscard]] std::byte* get_block(const AlignedBuffer& blocks, std::size_t index) const {
     return blocks.get() + index * operation_.get_block_bytes();
+  }
+
+  // The decoder does not write the gaps between nodes.
+  [[nodiscard]] AlignedBuffer allocate_blocks() const {
+    AlignedBuffer blocks = operation_.allocate_blocks(kBlockCount);
+    std::memset(blocks.get(), 0, get_unencoded_bytes());
+    return blocks;
   }
 
   [[nodiscard]] ByteVector encode_blocks(const AlignedBuffer& blocks) const {
@@ -91,6 +104,13 @@ class BlockHarness {
 
   void check_form(const std::byte* block) const {
     const BlockForm form = get_header(block).form;
+    if (operation_.has_tree_nodes() && get_header(block).has_vector()) {
+      const NodeRange range = get_node_range(block);
+      check_property(form == BlockForm::kNodes && range.begin <= range.end && range.end <= kPartitionCount &&
+                         operation_.get_used_bytes(block) <= operation_.get_block_bytes(),
+                     "the nodes lie within the tree and the block");
+    }
+    if (operation_.has_tree_nodes() && form == BlockForm::kNodes) return;
     if (form == BlockForm::kDense || form == BlockForm::kHeaderOnly) return;
     check_property(form == BlockForm::kSparse && operation_.is_sparse(), "the operator supports the block's form");
     const std::span<const std::uint32_t> indices = operation_.get_indices(block);
@@ -120,7 +140,8 @@ void check_vector_round_trip(Bytes vector, std::size_t capacity) {
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using rankscan::loop::BlockHarness;
-  static const std::array harnesses{BlockHarness(false), BlockHarness(true)};
+  static const std::array harnesses{BlockHarness(false), BlockHarness(true),
+                                    BlockHarness(false, rankscan::loop::kPartitionCount)};
   rankscan::fuzz::FuzzInput input(data, size);
   rankscan::loop::check_vector_round_trip(std::as_bytes(std::span(data, size)), input.take_index(1024));
   while (!input.is_empty()) harnesses[input.take_index(harnesses.size())].check_message(input);

@@ -91,7 +91,6 @@ struct ChainSlots {
   int inclusive_summary = summary + 1;
   int carries = summary + 2;
   int reports = summary + 3;
-  int unrestricted_prefix = summary + 4;
 };
 
 // The only slice is the whole vector.
@@ -131,8 +130,7 @@ void emit_slice_resolution(LaneProgram& program, int slice, int slice_count, int
 LaneProgram build_chained_program(const Plan& plan, int lane_count, int lane) {
   const int slice_count = count_slices(plan);
   const ChainSlots slots(lane_count);
-  LaneProgram program{
-      .prefixes = {{lane, kPrefixSlot}}, .total = {lane, kTotalSlot}, .slot_count = slots.unrestricted_prefix + 1};
+  LaneProgram program{.prefixes = {{lane, kPrefixSlot}}, .total = {lane, kTotalSlot}, .slot_count = slots.reports + 1};
   std::vector<Instruction>& instructions = program.instructions;
   instructions.push_back({.opcode = Opcode::kSignal});
   if (lane < slice_count) {
@@ -140,23 +138,17 @@ LaneProgram build_chained_program(const Plan& plan, int lane_count, int lane) {
     emit_left_fold(program, lane, lane_count);
     emit_slice_resolution(program, lane, slice_count, lane_count);
   }
-  const bool is_restricted = plan.chaining == Chaining::kRestrictedPrefixes;
-  const ValueRef prefix{lane, is_restricted ? slots.unrestricted_prefix : kPrefixSlot};
   // The slices are resolved in ascending order.
   for (int slice = 0; slice < slice_count; ++slice) {
     const Range slices{slice, slice + 1};
     if (slice != lane) instructions.push_back({.opcode = Opcode::kAwait, .peer = slice, .signal_count = 3});
     instructions.push_back({.opcode = lane == 0 ? Opcode::kCopy : Opcode::kCombine,
                             .slices = slices,
-                            .result = prefix,
+                            .result = program.prefixes.front(),
                             .lower = {slice, slots.carries},
                             .upper = lane == 0 ? ValueRef{} : locate_prefix(slice, lane)});
     instructions.push_back(
         {.opcode = Opcode::kCopy, .slices = slices, .result = program.total, .lower = {slice, slots.reports}});
-  }
-  if (is_restricted) {
-    instructions.push_back(
-        {.opcode = Opcode::kRestrict, .result = {lane, kPrefixSlot}, .lower = prefix, .upper = {lane, 0}});
   }
   instructions.push_back({.opcode = Opcode::kPrepare});
   return program;

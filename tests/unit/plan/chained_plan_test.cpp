@@ -77,16 +77,14 @@ TEST(ChainedPlan, OnOneHostEachLaneOwnsASliceAndMakesAboutTwoApplications) {
   for (int lane_count = 2; lane_count <= 33; ++lane_count) {
     const std::vector<EndpointLayout> layouts{{.rank_count = lane_count, .lane_count = lane_count}};
     for (const std::uint64_t step_count : {1, 3, 12, 64}) {
-      for (const Chaining chaining : {Chaining::kWholePrefixes, Chaining::kRestrictedPrefixes}) {
-        SCOPED_TRACE(::testing::Message() << lane_count << " lanes, " << step_count << " steps");
-        const CallShape shape = make_chained_shape(step_count, chaining);
-        const Plan plan = choose_plan({{layouts}, {}, kMachineCosts}, shape);
-        const PlanCounts counts = verify_plan({layouts}, plan, shape).counts;
-        EXPECT_EQ(plan.chaining, chaining);
-        EXPECT_LE(counts.max_extra_applications, compute_application_bound(lane_count, plan.payload));
-        if (step_count % lane_count == 0) {
-          EXPECT_LE(counts.max_extra_applications, 2.0 / lane_count + 1e-9);
-        }
+      SCOPED_TRACE(::testing::Message() << lane_count << " lanes, " << step_count << " steps");
+      const CallShape shape = make_chained_shape(step_count);
+      const Plan plan = choose_plan({{layouts}, {}, kMachineCosts}, shape);
+      const PlanCounts counts = verify_plan({layouts}, plan, shape).counts;
+      EXPECT_EQ(plan.chaining, shape.chaining);
+      EXPECT_LE(counts.max_extra_applications, compute_application_bound(lane_count, plan.payload));
+      if (step_count % lane_count == 0) {
+        EXPECT_LE(counts.max_extra_applications, 2.0 / lane_count + 1e-9);
       }
     }
   }
