@@ -1,0 +1,10 @@
+# The whole night on 64 machines
+
+## The question for the first cluster
+On one machine the night runs from files to an export, but its hosts share a page cache, a loopback network and 32 cores. That leaves open:
+
+1. Does the full night (3,000 files, 4,096 ranks, 64 machines of 2 cores and 8 GiB) finish with the right books, in bounded memory?
+2. Which stage is bounded by what: the network, the processor, or round trips?
+3. What do `user_loop`, and the night from stored events to two copies, take at that size?
+
+The targets name 64 machines, and the all-to-all traffic, the 3,000 tasks and the tunnel's cost do not appear on fewer.
