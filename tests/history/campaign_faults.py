@@ -15,27 +15,34 @@ FINAL_FAULTS = "destroy destroy destroy-silently crash drain kill-rank kill-agen
 DURATIONS_S = (0.2, 1.5, 2, 2.3, 3, 5)
 MAX_FINAL_DURATION_S = 3  # The others wait 5 s for a voter that has not received the outcome.
 EXIT_TIMEOUT_S = 40
+END_TIMEOUT_S = 70
 MACHINE_WITHOUT_INPUT = 1  # After its replacement.
 
 
 class FaultDriver:
-    def __init__(self, job: CampaignJob, generator: random.Random) -> None:
+    def __init__(self, job: CampaignJob, generator: random.Random, has_later_stages: bool) -> None:
+        self._has_later_stages = has_later_stages
         self._job = job
         self._random = generator
 
     def is_job_ending(self) -> bool:
-        return self._job.has_ended() or self._job.has_result()
+        return self._job.has_ended() or (not self._has_later_stages and self._job.has_result())
 
-    def inject_fault(self) -> None:
+    def inject_fault(self, stage: str = "") -> None:
+        """If `stage` is given, it first waits for that one or a later one."""
         job = self._job
+        if stage:
+            wait_until(lambda: job.has_reached_stage(stage) or self.is_job_ending(), END_TIMEOUT_S)
+        if self.is_job_ending():
+            return
         machine, fault = self._random.choice(job.machines), self._random.choice(FAULTS)
         duration_s = self._random.choice(DURATIONS_S)
-        job.record_event(f"{fault} {machine} {duration_s}")
+        job.record_event(f"{fault} {machine} {duration_s}" + (f" in {job.stage}" if stage else ""))
         if fault.endswith("-all"):
             self._restart_job(fault)
         elif not self._disturb_machine(fault, machine, duration_s):
             self._restart_machine(fault, machine, duration_s)
-        time.sleep(self._random.uniform(0, 1.5))
+        time.sleep(0 if stage else self._random.uniform(0, 1.5))
         for other, exit_status in enumerate(job.get_exit_statuses()):
             if exit_status == 143 and not self.is_job_ending():
                 job.start_machine(other)
@@ -47,7 +54,7 @@ class FaultDriver:
                     "commit": job.has_commit_record, "result": job.has_result}
         trigger = self._random.choice(sorted(triggers))
         wait_until(lambda: triggers[trigger]() or (trigger == "last steps" and job.has_commit_record())
-                   or job.has_ended(), 70)
+                   or job.has_ended(), END_TIMEOUT_S)
         time.sleep(self._random.choice([0, self._random.uniform(0, 0.02), self._random.uniform(0, 0.3)]))
         machine, fault = self._random.choice(job.machines), self._random.choice(FINAL_FAULTS)
         duration_s = min(self._random.choice(DURATIONS_S), MAX_FINAL_DURATION_S)

@@ -4,10 +4,14 @@ import hashlib
 import json
 import shutil
 import subprocess
+import zlib
 from pathlib import Path
 from typing import Any, Optional
 
+from cluster import create_network, make_rendezvous_options
+
 FEE_OPTIONS = ["--fee-bps", "2.5"]
+INPUT_NAME = "input"
 
 
 def run_command(*command: object, directory: Optional[Path] = None) -> bytes:
@@ -16,6 +20,8 @@ def run_command(*command: object, directory: Optional[Path] = None) -> bytes:
 
 class ReplayInput:
     """`directory` keeps the files for later campaigns with the same program."""
+
+    stages: tuple[str, ...] = ()  # Those at which faults are aimed, in their order.
 
     def __init__(self, program: str, directory: Path, rank_count: int, host_count: int) -> None:
         self.rank_count = rank_count
@@ -40,12 +46,18 @@ class ReplayInput:
         """Returns the options with which one rank replays the whole input."""
         raise NotImplementedError
 
-    def install_input(self, machine: int, directory: Path, has_input: bool) -> list[str]:
-        """Returns the replay's options on that machine."""
+    def get_options(self) -> list[str]:
+        """For a replay in a machine's directory."""
         raise NotImplementedError
 
-    def check_derived_files(self, directories: list[Path], is_export_complete: bool) -> list[str]:
-        """Returns the violations in the machines' files other than the output."""
+    def install_input(self, machine: int, directory: Path, has_input: bool) -> None:
+        """Does nothing if the machine's directory has its input already."""
+        if not (directory / INPUT_NAME).exists():
+            source = self._directory / f"machine-{machine}"
+            shutil.copytree(source, directory / INPUT_NAME) if has_input else (directory / INPUT_NAME).mkdir()
+
+    def check_derived_files(self, directories: list[Path], has_erased_disk: bool) -> list[str]:
+        """Returns the violations in the other files of the machines that had ranks at the end, and still exist."""
         return []
 
     def _hash_records(self, directories: list[Path]) -> str:
@@ -79,13 +91,70 @@ class ShardInput(ReplayInput):
                          host_count)
 
     def _create_files(self) -> list[str]:
-        run_command(self._program, "convert", *self._generator_options, "--steps", self._step_count,
-                    self._directory / "shards", "--ranks", self.rank_count, "--nodes", self.host_count)
+        key_file = self._directory / "job.key"
+        run_command(self._program, "keygen", key_file)
+        command = [self._program, "convert", *self._generator_options, "--steps", str(self._step_count), "--ranks",
+                   str(self.rank_count), "--nodes", str(self.host_count), *make_rendezvous_options(0), "--key-file",
+                   str(key_file), "--state-directory", "state", "--timeout", "20s"]
+        with create_network(self.host_count) as network:
+            launchers = [subprocess.Popen([*network.get_command_prefix(machine), "env", "-C", str(self._directory),
+                                           *command, "--node-rank", str(machine), f"machine-{machine}"],
+                                          stdout=subprocess.DEVNULL) for machine in range(self.host_count)]
+            if any([launcher.wait() for launcher in launchers]):
+                raise RuntimeError(f"the conversion in {self._directory} failed")
         return self._generator_options
 
-    def install_input(self, machine: int, directory: Path, has_input: bool) -> list[str]:
-        shards = self._directory / "shards" / f"host-{machine}"
-        if not has_input:
-            (directory / "shards").mkdir(exist_ok=True)
-            shards = Path(shutil.copy(shards / "manifest", directory / "shards")).parent
-        return ["--trades", str(shards), *FEE_OPTIONS]
+    def get_options(self) -> list[str]:
+        return ["--trades", INPUT_NAME, *FEE_OPTIONS]
+
+
+def sum_csv_rows(paths: list[Path]) -> tuple[int, int]:
+    """Returns the number of rows, and a checksum that depends neither on their order nor on their files."""
+    checksums: list[int] = []
+    for path in paths:
+        with path.open("rb") as file:
+            file.readline()
+            checksums += map(zlib.crc32, file)
+    return len(checksums), sum(checksums)
+
+
+class NightInput(ReplayInput):
+    """Compressed CSV files, each on two hosts. The job also verifies, exports and writes the closing books."""
+
+    stages = ("start", "survey", "parse", "match", "fetch", "join", "summarize", "check order", "pack", "check",
+              "steps", "verify", "export plan", "export", "closing")
+    FILE_COUNT = 24
+
+    def __init__(self, program: str, root: Path, step_count: int, rank_count: int, host_count: int) -> None:
+        self._step_count = step_count
+        super().__init__(program, root / f"night-{step_count}-{rank_count}-{host_count}", rank_count, host_count)
+        self._export_rows = sum_csv_rows(list((self._directory / "export").glob("part-*")))
+
+    def _list_file_options(self) -> list[str]:
+        return ["--trades", *(f"{INPUT_NAME}/part-{index:05}.csv.zst" for index in range(self.FILE_COUNT)),
+                "--closing", "closing.csv", "--export", "export", "--export-format", "csv"]
+
+    def _create_files(self) -> list[str]:
+        generator = [Path(self._program).with_name("generate_trades"), "--files", self.FILE_COUNT, "--rows-per-file",
+                     50_000, "--uneven", "--directory"]
+        run_command(*generator, self._directory / INPUT_NAME)
+        for machine in range(self.host_count):
+            run_command(*generator, self._directory / f"machine-{machine}", "--nodes", self.host_count, "--node-rank",
+                        machine)
+        return self._list_file_options()
+
+    def get_options(self) -> list[str]:
+        return [*self._list_file_options(), *FEE_OPTIONS, "--steps", str(self._step_count), "--verify"]
+
+    def check_derived_files(self, directories: list[Path], has_erased_disk: bool) -> list[str]:
+        expected_books = (self._directory / "closing.csv").read_bytes()
+        violations = [f"{path} is missing or wrong" for path in (directory / "closing.csv" for directory in directories)
+                      if not path.exists() or path.read_bytes() != expected_books]
+        markers = [directory / "export/_export.json" for directory in directories]
+        if not all(marker.exists() for marker in markers) or len({marker.read_bytes() for marker in markers}) != 1:
+            return [*violations, "the export's markers are missing or differ"]
+        # The export has one copy.
+        paths = [path for directory in directories for path in (directory / "export").glob("part-*")]
+        if not has_erased_disk and sum_csv_rows(paths) != self._export_rows:
+            violations.append("the exported rows are wrong, missing or repeated")
+        return violations

@@ -8,12 +8,12 @@ import time
 from pathlib import Path
 from typing import Any, Optional
 
-from campaign_input import ReplayInput
+from campaign_input import INPUT_NAME, ReplayInput
 from cluster import Network, make_rendezvous_options
 from job import Job, wait_until
 
 RENDEZVOUS_MACHINES = (0, 1, 2)
-DISK_NAMES = ("output", "export", "state")
+DISK_NAMES = ("output", "export", "state", INPUT_NAME)
 
 
 class CampaignJob:
@@ -22,6 +22,7 @@ class CampaignJob:
         self.network = network
         self.launchers: dict[int, Job] = {}  # Each machine's latest.
         self.events: list[str] = []
+        self.stage = ""  # As of the latest has_reached_stage.
         self._program = program
         self._input = replay_input
         self._directory = directory
@@ -52,14 +53,14 @@ class CampaignJob:
             return
         directory = self.get_directory(machine)
         directory.mkdir(exist_ok=True)
-        self._losses.pop(machine, None)
+        self._input.install_input(machine, directory, has_input)
         self.record_event(f"start {machine}")
         self.launchers[machine] = Job(
             [*self.network.get_command_prefix(machine), "env", "-C", str(directory), "RANKSCAN_LOG_RECOVERIES=1",
              self._program, "replay", "-n", str(self._input.rank_count), "--nodes", str(len(self.machines)),
              "--node-rank", str(machine), *make_rendezvous_options(*RENDEZVOUS_MACHINES), *self._key_options,
              "--state-directory", "state", "--output", "output", "--resume", "--json", "--cores", "1", "--no-pin",
-             "--log-format", "text", *self._input.install_input(machine, directory, has_input)], directory)
+             "--log-format", "text", *self._input.get_options()], directory)
 
     def record_loss(self, machine: int) -> None:
         """Precedes the end of the machine's launcher."""
@@ -71,6 +72,7 @@ class CampaignJob:
 
     def erase_disk(self, machine: int) -> None:
         self._losses[machine] = (self._losses[machine][0], True)
+        (self.get_directory(machine) / "closing.csv").unlink(missing_ok=True)
         for name in DISK_NAMES:
             shutil.rmtree(self.get_directory(machine) / name, ignore_errors=True)
 
@@ -85,6 +87,11 @@ class CampaignJob:
 
     def has_commit_record(self) -> bool:
         return any(self._directory.glob("machine-*/output/commit-*"))
+
+    def has_reached_stage(self, stage: str) -> bool:
+        stages = self._input.stages
+        self.stage = self.read_progress()[0]
+        return self.stage in stages and stages.index(self.stage) >= stages.index(stage)
 
     def has_result(self) -> bool:
         return any(launcher.output_path.stat().st_size > 0 for launcher in self.launchers.values())
@@ -125,10 +132,10 @@ class CampaignJob:
                        if result["digest"] != self._input.digest]
         recovery_count = self._count_recoveries()
         late_losses = {machine: is_erased for machine, (count, is_erased) in self._losses.items()
-                       if count == recovery_count and statuses[machine] != 143}
+                       if count == recovery_count and statuses[machine] != 143 and machine not in results}
         machines = sorted({*results, *(machine for machine, is_erased in late_losses.items() if not is_erased)})
-        violations += self._input.check_derived_files([self.get_directory(machine) for machine in sorted(results)],
-                                                      is_export_complete=not late_losses)
+        violations += self._input.check_derived_files([self.get_directory(machine) for machine in machines],
+                                                      any(late_losses.values()))
         if machines and not any(late_losses.values()):
             self.record_event(f"omit {machines.pop(deletion_index % len(machines))}")
         if error := self._input.check_records([self.get_directory(machine) / "output" for machine in machines]):

@@ -15,16 +15,17 @@ import tempfile
 import time
 from pathlib import Path
 
-from campaign_faults import FaultDriver
-from campaign_input import ReplayInput, ShardInput
+from campaign_faults import END_TIMEOUT_S, FaultDriver
+from campaign_input import NightInput, ReplayInput, ShardInput
 from campaign_job import CampaignJob
 from cluster import create_network
 from job import wait_until
 
 # The counts of books, steps, ranks and hosts.
 SHARD_INPUTS = [(8, 200_000, 64, 8), (64, 60_000, 50, 5), (8, 200_000, 24, 3), (512, 4_000, 32, 4)]
+# The counts of steps, ranks and hosts. A rank has about 37 events in a step, as in the full night.
+NIGHT_INPUTS = [(500, 64, 8), (650, 50, 5), (1_300, 24, 3), (1_000, 32, 4)]
 MAX_FAULT_COUNT = 7
-END_TIMEOUT_S = 70
 
 
 def run_job(program: str, inputs: list[ReplayInput], root: Path, seed: int) -> bool:
@@ -35,15 +36,16 @@ def run_job(program: str, inputs: list[ReplayInput], root: Path, seed: int) -> b
                                                                          directory) as job:
         for machine in job.machines:
             job.start_machine(machine)
-        if seed % 2:
+        if seed % 2 or replay_input.stages:
             time.sleep(generator.uniform(0, 0.3))
         else:
             wait_until(lambda: job.read_progress()[1] > 0, 30)
-        driver = FaultDriver(job, generator)
+        driver = FaultDriver(job, generator, bool(replay_input.stages))
         # Most jobs end within the greatest count, so two in five stop early, and are sure to get their final fault.
-        for _ in range(generator.choice([0, 1, MAX_FAULT_COUNT, MAX_FAULT_COUNT, MAX_FAULT_COUNT])):
-            if not driver.is_job_ending():
-                driver.inject_fault()
+        fault_count = generator.choice([0, 1, MAX_FAULT_COUNT, MAX_FAULT_COUNT, MAX_FAULT_COUNT])
+        stages = replay_input.stages or ("",)
+        for stage in sorted(generator.choices(stages, k=fault_count), key=stages.index):
+            driver.inject_fault(stage)
         driver.inject_final_fault()
         wait_until(job.has_ended, END_TIMEOUT_S)
         job.wait_for_exits(job.machines, 10)
@@ -59,6 +61,8 @@ def run_job(program: str, inputs: list[ReplayInput], root: Path, seed: int) -> b
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", type=Path, help="for the inputs, which later campaigns reuse, and the jobs")
+    parser.add_argument("--night", action="store_true",
+                        help="go from CSV files to an export and closing books, with faults in every stage")
     parser.add_argument("--jobs", type=int, default=500, help="the number of jobs")
     parser.add_argument("--seed", type=int, default=1, help="of the first job")
     parser.add_argument("--parallel", type=int, default=4, help="the number of jobs that run at once")
@@ -66,7 +70,8 @@ def main() -> int:
     arguments = parser.parse_args()
     program = str(arguments.binary_directory.resolve() / "rankscan")
     root = arguments.directory.resolve()
-    inputs: list[ReplayInput] = [ShardInput(program, root, *counts) for counts in SHARD_INPUTS]
+    inputs: list[ReplayInput] = ([NightInput(program, root, *counts) for counts in NIGHT_INPUTS] if arguments.night
+                                 else [ShardInput(program, root, *counts) for counts in SHARD_INPUTS])
     with concurrent.futures.ProcessPoolExecutor(arguments.parallel) as executor:
         results = list(executor.map(functools.partial(run_job, program, inputs, root),
                                     range(arguments.seed, arguments.seed + arguments.jobs)))
