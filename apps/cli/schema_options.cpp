@@ -138,6 +138,8 @@ void add_schema_options(CLI::App& command, Schema& schema, CLI::Option* generate
       command, "--row-order", schema.row_order,
       {{"file", replay::RowOrder::kFile}, {"reverse", replay::RowOrder::kReverse}},
       "Apply rows as they are, or each file from its last row; by default, times that decrease are an error");
+  add_choice_option<bool>(command, "--merge-by", schema.merges_by_time, {{"time", true}},
+                          "Interleave files that overlap in time; equal times keep the order of the files and rows");
   add_choice_option<replay::DuplicatePolicy>(
       command, "--duplicates", schema.duplicate_policy,
       {{"skip", replay::DuplicatePolicy::kSkip}, {"keep", replay::DuplicatePolicy::kKeep}},

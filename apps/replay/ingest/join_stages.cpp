@@ -117,14 +117,9 @@ JoinSummary join_by_key(StageRunner& stages, ParsedInput& input, Candidates cand
   const InputLayout& layout = input.get_layout();
   const std::vector partition_counts(kFirstValueComparison + candidates.value_comparisons.size(),
                                      count_partitions(row_count * kEncodedRowBytes, layout.limits.partition_bytes));
-  const Shuffle rows = std::move(stages
-                                     .write_shuffle(input.make_block_stage("fetch", layout.list_block_indices()),
-                                                    partition_counts, ShuffleRetention::kRecomputed,
-                                                    [&](ShuffleWriter& writer) {
-                                                      send_candidate_rows(input, candidates, writer);
-                                                      return false;
-                                                    })
-                                     .shuffle);
+  const Shuffle rows =
+      stages.send_shuffle(input.make_block_stage("fetch", layout.list_block_indices()), partition_counts,
+                          [&](ShuffleWriter& writer) { send_candidate_rows(input, candidates, writer); });
   const auto sort_rows = [&](const TaskContext& context, const JoinOutput& output) {
     JoinSummary summary = sort_partition<KeyUse>({&rows, 1}, kKeyComparison, layout, context,
                                                  [&](auto& uses) { return resolve_keys(layout, uses, output); });
@@ -187,20 +182,16 @@ EarliestError compare_file_boundaries(StageRunner& stages, ParsedInput& input) {
   const auto send_block = [&](ShuffleWriter& writer) {
     const std::size_t block = blocks[writer.get_task_index()];
     writer.append_bytes(0, block, input.open_block(block, writer.get_context()).read_image());
-    return false;
   };
-  const Shuffle images = std::move(stages
-                                       .write_shuffle(input.make_block_stage("send files", blocks),
-                                                      {layout.blocks.size()}, ShuffleRetention::kRecomputed, send_block)
-                                       .shuffle);
+  const Shuffle images =
+      stages.send_shuffle(input.make_block_stage("send files", blocks), {layout.blocks.size()}, send_block);
   stage.get_locality = [&, get_block_locality = images.make_locality(0)](std::size_t task) {
     return get_block_locality(boundaries[task].later->first_block);
   };
   const auto compare_files = [&](const TaskContext& context) {
     const auto load_block = [&](std::size_t block) {
-      std::vector<std::byte> image;
-      images.visit_bytes(0, block, context, [&](Bytes bytes) { image.assign(bytes.begin(), bytes.end()); });
-      return NumberedBlock(layout, block, open_block_image(layout.blocks[block].summary, std::move(image)));
+      return NumberedBlock(layout, block,
+                           open_block_image(layout.blocks[block].summary, images.read_bytes(0, block, context)));
     };
     EarliestError error;
     check_file_boundary(layout, boundaries[context.task_index], load_block, error);

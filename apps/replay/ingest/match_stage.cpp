@@ -50,13 +50,9 @@ std::optional<Shuffle> send_value_hashes(StageRunner& stages, ParsedInput& input
       }
       hashes.finish_block();
     }
-    return false;
   };
-  return std::move(stages
-                       .write_shuffle(input.make_block_stage("hash values", blocks),
-                                      std::vector(comparisons.size(), partition_count), ShuffleRetention::kRecomputed,
-                                      hash_block)
-                       .shuffle);
+  return stages.send_shuffle(input.make_block_stage("hash values", blocks),
+                             std::vector(comparisons.size(), partition_count), hash_block);
 }
 
 // One more than the limit suffices to find the row that exceeds it.

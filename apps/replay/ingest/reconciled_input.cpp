@@ -36,6 +36,12 @@ ReconciledInput::ReconciledInput(StageRunner& stages, const InputPlan& plan)
   error_.add_error(joined_.summary.error);
   error_.add_error(compare_file_boundaries(stages, parsed_));
   CheckedEvents events = check_histories(stages, blocks_, error_);
+  if (!error_.has_error() && plan.schema.merges_by_time && !blocks_.layout.blocks.empty()) {
+    InputHistory files = std::move(events.history);
+    events = check_histories(stages, merged_.emplace(stages, blocks_).get_blocks(), error_);
+    files.books = std::move(events.history.books);
+    events.history = std::move(files);
+  }
   if (error_.has_error()) throw InputError(error_.get_message());
   const TradeInput& input = stages.get_options().input;
   report_counts(input, plan.schema.duplicate_policy, joined_.summary.counts);

@@ -4,6 +4,7 @@
 #include "replay/ingest/event_set.hpp"
 #include "replay/ingest/history_stages.hpp"
 #include "replay/ingest/join_stages.hpp"
+#include "replay/ingest/merge_stages.hpp"
 
 namespace rankscan::replay {
 
@@ -13,7 +14,7 @@ class ReconciledInput {
   ReconciledInput(StageRunner& stages, const InputPlan& plan);
 
   [[nodiscard]] const InputDescription& get_description() const noexcept { return description_; }
-  [[nodiscard]] const FinalBlocks& get_blocks() const noexcept { return blocks_; }
+  [[nodiscard]] const FinalBlocks& get_blocks() const noexcept { return merged_ ? merged_->get_blocks() : blocks_; }
   [[nodiscard]] std::uint64_t get_first_event_index(std::size_t block_index) const {
     return first_event_indices_[block_index];
   }
@@ -25,7 +26,8 @@ class ReconciledInput {
   ParsedInput parsed_;
   EarliestError error_;
   JoinedRows joined_;
-  FinalBlocks blocks_;
+  FinalBlocks blocks_;  // Of the files.
+  std::optional<MergedInput> merged_;
   std::vector<std::uint64_t> first_event_indices_;
   InputDescription description_;
 };

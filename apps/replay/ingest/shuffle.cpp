@@ -48,4 +48,11 @@ void Shuffle::visit_bytes(std::size_t channel, std::size_t partition, const Task
   }
 }
 
+std::vector<std::byte> Shuffle::read_bytes(std::size_t channel, std::size_t partition,
+                                           const TaskContext& context) const {
+  std::vector<std::byte> bytes;
+  visit_bytes(channel, partition, context, [&](Bytes cell) { bytes.insert(bytes.end(), cell.begin(), cell.end()); });
+  return bytes;
+}
+
 }  // namespace rankscan::replay

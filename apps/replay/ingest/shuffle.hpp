@@ -89,6 +89,8 @@ class Shuffle {
   // Passes the bytes of a partition in pieces, each of which has all bytes of some tasks.
   void visit_bytes(std::size_t channel, std::size_t partition, const TaskContext& context,
                    const std::function<void(Bytes)>& visit) const;
+  [[nodiscard]] std::vector<std::byte> read_bytes(std::size_t channel, std::size_t partition,
+                                                  const TaskContext& context) const;
   template <typename Record, typename Visitor>
   void visit_records(std::size_t channel, std::size_t partition, const TaskContext& context,
                      const Visitor& visit) const {

@@ -102,6 +102,16 @@ DataSet StageRunner::write_temporary_set(const Stage& stage, const ShuffleShape&
   return write_set(stage, options, std::move(write_task));
 }
 
+Shuffle StageRunner::send_shuffle(const Stage& stage, std::vector<std::size_t> partition_counts,
+                                  const std::function<void(ShuffleWriter&)>& write_task) {
+  const auto write_without_result = [write_task](ShuffleWriter& writer) {
+    write_task(writer);
+    return false;
+  };
+  return std::move(
+      write_shuffle(stage, std::move(partition_counts), ShuffleRetention::kRecomputed, write_without_result).shuffle);
+}
+
 std::optional<DataSet> StageRunner::open_result_set() {
   return open_data_set(
       communicator_, options_.directory,

@@ -78,6 +78,10 @@ class StageRunner {
     return {std::move(results), Shuffle(shape, std::move(data))};
   }
 
+  // For a recomputed shuffle whose tasks have no result.
+  [[nodiscard]] Shuffle send_shuffle(const Stage& stage, std::vector<std::size_t> partition_counts,
+                                     const std::function<void(ShuffleWriter&)>& write_task);
+
   // Both use IngestOptions::directory, and the identity without the stage's number.
   [[nodiscard]] std::optional<DataSet> open_result_set();
   [[nodiscard]] DataSet write_result_set(const Stage& stage, std::uint64_t step_count, std::string metadata,

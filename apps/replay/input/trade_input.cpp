@@ -79,6 +79,7 @@ void check_no_csv_option(const Schema& schema, bool is_sole_file) {
   };
   check_option(!schema.filters.empty(), "--where or --where-not");
   check_option(schema.row_order == RowOrder::kReverse, "--row-order reverse");
+  check_option(schema.merges_by_time, "--merge-by time");
   // Another file of the input may need these.
   check_option(is_sole_file && !schema.side_codes.empty(), "--side-value");
   check_option(is_sole_file && !schema.date.empty(), "--date");

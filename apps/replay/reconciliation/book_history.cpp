@@ -13,7 +13,8 @@ const char* get_order_advice(RowOrder row_order) {
   return row_order == RowOrder::kReverse
              ? "--row-order reverse needs the newest row of each file first, and the oldest file first"
              : "sort the rows, and give the files from the oldest to the newest without an overlap; pass --row-order "
-               "reverse if the newest row is first, or --row-order file if the events happened in the given order";
+               "reverse if the newest row is first, --row-order file if the events happened in the given order, or "
+               "--merge-by time if the files are those of several venues";
 }
 
 }  // namespace

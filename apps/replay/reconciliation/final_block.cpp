@@ -9,45 +9,6 @@
 namespace rankscan::replay {
 namespace {
 
-// The rows of a batch that become events.
-struct FinalRows {
-  struct EditedEvent {
-    std::size_t event_index = 0;
-    const Row* replacement = nullptr;  // Null for a reversal.
-  };
-
-  std::vector<std::uint32_t> event_rows;
-  std::vector<EditedEvent> edited_events;
-  std::vector<std::uint32_t> special_rows;  // The amendments and the rows with an edit.
-};
-
-FinalRows select_rows(const EditedBlock& block, const BlockIndex::Batch& batch, const PackedBatch& rows) {
-  const std::uint64_t first_row_index = block.rows.get_entry().rows.begin + batch.first_row;
-  std::span<const RowEdit> edits(std::ranges::lower_bound(block.edits, first_row_index, {}, &RowEdit::row_index),
-                                 block.edits.end());
-  std::span<const Amendment> amendments = rows.get_amendments();
-  FinalRows result;
-  result.event_rows.reserve(batch.row_count);
-  for (std::uint32_t row = 0;; ++row) {
-    const std::uint64_t edited_row = edits.empty() ? batch.row_count : edits[0].row_index - first_row_index;
-    const std::uint64_t end_row =
-        std::min<std::uint64_t>({edited_row, batch.row_count, amendments.empty() ? UINT64_MAX : amendments[0].row});
-    result.event_rows.resize(result.event_rows.size() + end_row - row);
-    std::iota(result.event_rows.end() - static_cast<std::ptrdiff_t>(end_row - row), result.event_rows.end(), row);
-    row = static_cast<std::uint32_t>(end_row);
-    if (row == batch.row_count) return result;
-    result.special_rows.push_back(row);
-    if (!amendments.empty() && amendments[0].row == row) amendments = amendments.subspan(1);
-    if (row != edited_row) continue;
-    if (edits[0].kind != RowEdit::Kind::kRemove) {
-      result.edited_events.push_back(
-          {result.event_rows.size(), edits[0].replacement.empty() ? nullptr : edits[0].replacement.data()});
-      result.event_rows.push_back(row);
-    }
-    edits = edits.subspan(1);
-  }
-}
-
 Event reverse_trade(Event trade) noexcept {
   trade.quantity = -trade.quantity;
   trade.declared_fee = -trade.declared_fee;
@@ -103,7 +64,7 @@ class BlockSummarizer {
   BlockHistory summarize_batches() {
     for (const BlockIndex::Batch& batch : block_.rows.get_batches()) {
       const PackedBatch rows = block_.rows.load_batch(batch);
-      const FinalRows selected = select_rows(block_, batch, rows);
+      const FinalRows selected = select_final_rows(block_, batch, rows);
       unpack_values(block_.rows, rows, selected, events_);
       if (!append_events(batch, rows, selected)) return std::move(result_);
       hash_events(rows, selected);
@@ -240,13 +201,40 @@ class BlockSummarizer {
 
 }  // namespace
 
+FinalRows select_final_rows(const EditedBlock& block, const BlockIndex::Batch& batch, const PackedBatch& rows) {
+  const std::uint64_t first_row_index = block.rows.get_entry().rows.begin + batch.first_row;
+  std::span<const RowEdit> edits(std::ranges::lower_bound(block.edits, first_row_index, {}, &RowEdit::row_index),
+                                 block.edits.end());
+  std::span<const Amendment> amendments = rows.get_amendments();
+  FinalRows result;
+  result.event_rows.reserve(batch.row_count);
+  for (std::uint32_t row = 0;; ++row) {
+    const std::uint64_t edited_row = edits.empty() ? batch.row_count : edits[0].row_index - first_row_index;
+    const std::uint64_t end_row =
+        std::min<std::uint64_t>({edited_row, batch.row_count, amendments.empty() ? UINT64_MAX : amendments[0].row});
+    result.event_rows.resize(result.event_rows.size() + end_row - row);
+    std::iota(result.event_rows.end() - static_cast<std::ptrdiff_t>(end_row - row), result.event_rows.end(), row);
+    row = static_cast<std::uint32_t>(end_row);
+    if (row == batch.row_count) return result;
+    result.special_rows.push_back(row);
+    if (!amendments.empty() && amendments[0].row == row) amendments = amendments.subspan(1);
+    if (row != edited_row) continue;
+    if (edits[0].kind != RowEdit::Kind::kRemove) {
+      result.edited_events.push_back(
+          {result.event_rows.size(), edits[0].replacement.empty() ? nullptr : edits[0].replacement.data()});
+      result.event_rows.push_back(row);
+    }
+    edits = edits.subspan(1);
+  }
+}
+
 BlockHistory summarize_block(const EditedBlock& block, std::span<const BookHistory> earlier_books) {
   return BlockSummarizer(block, earlier_books).summarize_batches();
 }
 
 void unpack_final_events(const EditedBlock& block, const BlockIndex::Batch& batch, EventBatch& result) {
   const PackedBatch rows = block.rows.load_batch(batch);
-  const FinalRows selected = select_rows(block, batch, rows);
+  const FinalRows selected = select_final_rows(block, batch, rows);
   unpack_values(block.rows, rows, selected, result);
   EventAnnotations& annotations = result.annotations;
   annotations.keys.clear();

@@ -18,6 +18,21 @@ struct EditedBlock {
   std::vector<RowEdit> edits;  // By ascending row.
 };
 
+// The rows of a batch that become events.
+struct FinalRows {
+  struct EditedEvent {
+    std::size_t event_index = 0;
+    const Row* replacement = nullptr;  // Null for a reversal.
+  };
+
+  std::vector<std::uint32_t> event_rows;
+  std::vector<EditedEvent> edited_events;
+  std::vector<std::uint32_t> special_rows;  // The amendments and the rows with an edit.
+};
+
+[[nodiscard]] FinalRows select_final_rows(const EditedBlock& block, const BlockIndex::Batch& batch,
+                                          const PackedBatch& rows);
+
 struct BlockHistory {
   std::vector<IndexedHistory> books;
   FileHistory file;

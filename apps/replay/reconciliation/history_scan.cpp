@@ -62,6 +62,9 @@ ScanResult BookScanner::finish_scan() {
 
 void BookScanner::begin_files(std::size_t file_count) {
   for (; begun_file_count_ < file_count; ++begun_file_count_) {
+    if (layout_.schema.merges_by_time) {  // The files do not follow each other, so each is checked alone.
+      for (IndexedHistory& book : result_.books) book.history = {};
+    }
     const std::optional<InputHistory>& stored = layout_.files[begun_file_count_].stored_history;
     if (stored) append_stored_history(begun_file_count_, *stored);
   }

@@ -19,7 +19,7 @@ namespace rankscan::replay {
 
 struct LayoutFile {
   std::string path;
-  std::vector<std::string> key_names;  // Empty if the file has no keys.
+  std::vector<std::string> key_names{};  // Empty if the file has no keys.
   // Only of a stored input, with the books and the source files of this one.
   std::optional<InputHistory> stored_history{};
   std::uint32_t first_source_file = 0;

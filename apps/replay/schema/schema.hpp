@@ -171,6 +171,7 @@ struct Schema {
   bool has_opposite_cancellations = false;   // A cancellation has the opposite side of its trade.
   bool reinstates_cancelled_trades = false;  // A trade or a correction with the key of a cancelled trade replaces it.
   bool has_single_owner = false;             // Only an account column names the owner of a position.
+  bool merges_by_time = false;               // The events of all files apply in the order of their times.
   SymbolCase symbol_case = SymbolCase::kConsistent;
   RowOrder row_order = RowOrder::kAscending;
   DuplicatePolicy duplicate_policy = DuplicatePolicy::kRefuse;
@@ -189,9 +190,9 @@ struct Schema {
   static auto get_fields(auto& self) {
     return std::tie(self.columns, self.side_codes, self.filters, self.symbol, self.date, self.multiplier,
                     self.has_signed_quantities, self.has_opposite_cancellations, self.reinstates_cancelled_trades,
-                    self.has_single_owner, self.symbol_case, self.row_order, self.duplicate_policy, self.delimiter,
-                    self.decimal_separator, self.escape, self.date_layout, self.header_line, self.comment_prefix,
-                    self.null_markers, self.trailer);
+                    self.has_single_owner, self.merges_by_time, self.symbol_case, self.row_order, self.duplicate_policy,
+                    self.delimiter, self.decimal_separator, self.escape, self.date_layout, self.header_line,
+                    self.comment_prefix, self.null_markers, self.trailer);
   }
 
   [[nodiscard]] bool declares_role(Role role) const noexcept;

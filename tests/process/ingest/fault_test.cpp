@@ -1,6 +1,7 @@
 // The stages of an ingest on several hosts, each of which has its own directory and some of the files.
 #include <fmt/format.h>
 
+#include <array>
 #include <csignal>
 #include <fstream>
 #include <map>
@@ -129,26 +130,32 @@ class IngestJob : public testing::Test {
   int job_count_ = 0;
 };
 
-class IngestStage : public IngestJob, public testing::WithParamInterface<const char*> {};
+constexpr std::array<std::string_view, 3> kMergeStages{"sample times", "send events", "merge"};
+
+class IngestStage : public IngestJob, public testing::WithParamInterface<std::string_view> {};
 
 TEST_P(IngestStage, AHostThatIsLostWithItsDiskChangesNoEvent) {
+  if (std::ranges::count(kMergeStages, GetParam()) > 0) std::ofstream{directory_.get_path() / "merge"};
   const std::string expected = run_reference();
   ASSERT_THAT(expected, testing::StartsWith(std::to_string(kFileCount * kFileRowCount - (kFileCount - 1) * 36) + " "));
-  start_job(GetParam());
+  start_job(std::string(GetParam()));
   kill_host(1);
   std::filesystem::remove_all(get_path(1));
   EXPECT_EQ(wait_for_result(), expected);
+}
+
+std::string make_test_name(const testing::TestParamInfo<std::string_view>& stage) {
+  std::string name(stage.param);
+  std::ranges::replace(name, ' ', '_');
+  return name;
 }
 
 INSTANTIATE_TEST_SUITE_P(Stages, IngestStage,
                          testing::Values("survey", "scan", "parse", "hash values", "match", "fetch", "join",
                                          "follow corrections", "amend", "send files", "compare files", "summarize",
                                          "check order", "pack"),
-                         [](const testing::TestParamInfo<const char*>& stage) {
-                           std::string name = stage.param;
-                           std::ranges::replace(name, ' ', '_');
-                           return name;
-                         });
+                         make_test_name);
+INSTANTIATE_TEST_SUITE_P(MergeStages, IngestStage, testing::ValuesIn(kMergeStages), make_test_name);
 
 TEST_F(IngestJob, AllHostsGetTheEarliestErrorAndCommitNothing) {
   const auto replace_text = [&](int file, const std::string& old_text, const std::string& new_text) {

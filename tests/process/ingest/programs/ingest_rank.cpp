@@ -21,6 +21,7 @@ int main() {
   replay::Schema& schema = options.input.schema;
   schema.declare_column("id", replay::Role::kKey);
   schema.declare_column("ref", replay::Role::kReference);
+  schema.merges_by_time = std::filesystem::exists("../merge");
   options.input.limits = {
       .thread_count = 2, .chunk_bytes = 2000, .block_row_count = 300, .range_bytes = 20'000, .partition_bytes = 4000};
   options.choose_step_count = [](std::uint64_t, std::uint64_t) { return 11; };

@@ -151,6 +151,7 @@ TEST(DivisionProperty, NoDivisionChangesTheOutcome) {
     Schema schema = with_order(static_cast<RowOrder>(choose({0, 0, 1, 2})), make_amendment_schema());
     schema.duplicate_policy = static_cast<DuplicatePolicy>(choose({0, 0, 1, 2}));
     schema.declare_column("note", Role::kKeep);
+    schema.merges_by_time = seed % 5 == 0;
     const InputDirectory directory;
     const std::vector<std::string> texts = FeedGenerator(seed).make_files(schema.row_order == RowOrder::kReverse);
     TradeInput input{.paths = directory.write_files(texts), .schema = schema, .limits = {.thread_count = 1}};
