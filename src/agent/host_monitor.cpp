@@ -37,6 +37,10 @@ HostMonitor::HostMonitor(const protocol::EpochConfig& config, int local_rank_cou
 
 void HostMonitor::on_tick(Nanoseconds now, const HostEpoch& epoch) {
   if (now < get_next_deadline()) return;
+  if (epoch.get_region().get_loop_signals().get_count(LoopSignal::kInStage) > 0) {
+    sample_time_ = load_sample_time_ = now;
+    return;
+  }
   sample_load(now, epoch);
   if (now < sample_time_ + interval_ns_) return;
   const protocol::HostControl& control = epoch.get_control();

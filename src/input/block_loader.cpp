@@ -6,6 +6,7 @@
 #include <cstring>
 #include <numeric>
 #include <unordered_map>
+#include <utility>
 
 #include "input/linked_stop_source.hpp"
 #include "rankscan/recovery.hpp"
@@ -16,8 +17,23 @@ namespace {
 
 // A reader that lacks a piece finds a copy that the host's leader has fetched after at most this time.
 constexpr Nanoseconds kMaxCatalogAgeNs = 5'000'000'000;
-// The page cache is faster than this, and a device or a network file system is slower.
+// The page cache is faster than these, and a device or a network file system is slower.
 constexpr Nanoseconds kSlowLoadNs = 1'000'000;
+constexpr Nanoseconds kSlowPieceNs = 50'000;
+constexpr std::size_t kMaxStartedReadCount = 32;
+
+class WatchedRead {
+ public:
+  WatchedRead(storage::IoWatchdog& watchdog, const std::string& path) : watchdog_(watchdog) {
+    watchdog_.begin_operation("read the data set in", path);
+  }
+  WatchedRead(const WatchedRead&) = delete;
+  WatchedRead& operator=(const WatchedRead&) = delete;
+  ~WatchedRead() { watchdog_.end_operation(); }
+
+ private:
+  storage::IoWatchdog& watchdog_;
+};
 
 struct Run {
   std::uint64_t step = 0;
@@ -94,7 +110,7 @@ std::size_t BlockPlan::find_block(std::uint64_t step) const noexcept {
 class BlockLoader::Pieces {
  public:
   Pieces(const BlockLoader& loader, std::uint64_t partition, std::size_t block, LoadBuffers& buffers)
-      : path_(loader.path_), partition_(partition), steps_(loader.plan_.get_steps(block)), buffers_(buffers) {
+      : partition_(partition), steps_(loader.plan_.get_steps(block)), buffers_(buffers) {
     buffers_.pieces.clear();
     buffers_.read_state.fault.clear();
     for (const std::uint32_t index : loader.plan_.get_chunks(block)) {
@@ -105,19 +121,25 @@ class BlockLoader::Pieces {
 
   // Returns true if no piece is missing afterwards.
   bool read_locally(const FragmentCatalog& catalog) {
-    buffers_.watchdog->begin_operation("read the data set in", path_);
-    const auto end_operation = [](storage::IoWatchdog* watchdog) { watchdog->end_operation(); };
-    const std::unique_ptr<storage::IoWatchdog, decltype(end_operation)> guard(buffers_.watchdog.get(), end_operation);
     bool is_complete = true;
     Slot* slot = nullptr;
     const FragmentCatalog::PieceVisitor visit = [&](const ChunkRange& /*range*/, std::span<const Piece> pieces) {
       fill_slot(*slot, pieces.front().bytes);
     };
-    for (Slot& next_slot : slots_) {
-      slot = &next_slot;
-      if (!slot->is_filled)
-        catalog.read_pieces({slot->chunk_id, {partition_, partition_ + 1}}, buffers_.read_state, visit);
+    std::size_t started_count = 0;  // The device has been asked for the slots before this index.
+    Nanoseconds time = get_monotonic_time();
+    for (std::size_t index = 0; index < slots_.size(); ++index) {
+      slot = &slots_[index];
+      if (slot->is_filled) continue;
+      catalog.read_pieces({slot->chunk_id, {partition_, partition_ + 1}}, buffers_.read_state, visit);
       is_complete = is_complete && slot->is_filled;
+      const Nanoseconds start_time = std::exchange(time, get_monotonic_time());
+      if (time - start_time < kSlowPieceNs) continue;
+      for (started_count = std::max(started_count, index + 1);
+           started_count < std::min(slots_.size(), index + kMaxStartedReadCount); ++started_count) {
+        catalog.start_read(slots_[started_count].chunk_id, partition_);
+      }
+      time = get_monotonic_time();
     }
     return is_complete;
   }
@@ -173,7 +195,6 @@ class BlockLoader::Pieces {
     buffers_.pieces.insert(buffers_.pieces.end(), piece.begin(), piece.end());
   }
 
-  const std::string& path_;
   std::uint64_t partition_;
   StepRange steps_;
   LoadBuffers& buffers_;
@@ -191,6 +212,7 @@ BlockLoader::BlockLoader(const DataSetState& set, std::uint64_t block_bytes)
 
 std::optional<CellBlock> BlockLoader::load_locally(std::uint64_t partition, std::size_t block,
                                                    LoadBuffers& buffers) const {
+  const WatchedRead read(*buffers.watchdog, path_);
   const std::shared_ptr<const FragmentCatalog> catalog = files_->get_catalog();
   const Nanoseconds start_time = get_monotonic_time();
   Pieces pieces(*this, partition, block, buffers);
@@ -215,11 +237,15 @@ std::optional<CellBlock> BlockLoader::load_from_any_host(std::uint64_t partition
   BlockedTransfer blocked(remote_->get_client());
   for (const Nanoseconds start_time = get_monotonic_time(); !stop_token.stop_requested();) {
     const std::shared_ptr<const SetPlacement> placement = remote_->get_placement();
-    const std::shared_ptr<const FragmentCatalog> catalog = files_->get_catalog(
-        std::max(get_monotonic_time() - kMaxCatalogAgeNs, placement ? placement->creation_time : 0));
-    if (pieces.read_locally(*catalog))
-      return pieces.merge_pieces(fetch || get_monotonic_time() - start_time > kSlowLoadNs);
-    const std::string local_fault = buffers.read_state.fault.empty() ? catalog->get_fault() : buffers.read_state.fault;
+    std::string local_fault;
+    {
+      const WatchedRead read(*buffers.watchdog, path_);
+      const std::shared_ptr<const FragmentCatalog> catalog = files_->get_catalog(
+          std::max(get_monotonic_time() - kMaxCatalogAgeNs, placement ? placement->creation_time : 0));
+      if (pieces.read_locally(*catalog))
+        return pieces.merge_pieces(fetch || get_monotonic_time() - start_time > kSlowLoadNs);
+      local_fault = buffers.read_state.fault.empty() ? catalog->get_fault() : buffers.read_state.fault;
+    }
     if (!local_fault.empty()) files_->warn_of_fault(local_fault);
     if (!placement) {
       throw Error(StatusCode::kInvalidArgument, describe_missing_partition(partition, local_fault, nullptr, true));

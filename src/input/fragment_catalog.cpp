@@ -10,6 +10,8 @@ namespace {
 
 // A shared directory has a cell file for each host.
 constexpr std::size_t kMaxOpenFileCount = 128;
+// A piece has a few KiB, and a device has a limit on its operations too.
+constexpr std::uint64_t kDeviceReadBytes = 256 << 10U;
 
 }  // namespace
 
@@ -125,6 +127,30 @@ void FragmentCatalog::read_fragment(const Fragment& fragment, PartitionRange par
     visit_run(partition);
   }
   visit_run(partitions.end);
+}
+
+// Only the table has the piece's offset, so this assumes pieces of equal size.
+void FragmentCatalog::start_read(std::uint64_t chunk_id, std::uint64_t partition) const try {
+  for (const Fragment& fragment : find_fragments(chunk_id)) {
+    const FragmentHeader& header = fragment.entry.header;
+    const auto [first_partition, end_partition] = header.range.partitions;
+    if (partition < first_partition || partition >= end_partition) continue;
+    const std::uint64_t end_offset = header.count_encoded_bytes();
+    const auto estimate_offset = [&](std::uint64_t index) {
+      return end_offset - header.byte_count + header.byte_count * index / (end_partition - first_partition);
+    };
+    const std::uint64_t index = partition - first_partition;
+    const std::uint64_t begin = estimate_offset(index) / kDeviceReadBytes * kDeviceReadBytes;
+    const std::uint64_t end =
+        std::min(end_offset, (estimate_offset(index + 1) / kDeviceReadBytes + 1) * kDeviceReadBytes);
+    const std::shared_ptr<const storage::File> file = open_file(fragment.file_index);
+    if (begin > 0)
+      file->start_read(fragment.entry.offset + sizeof header + index * sizeof(PieceEntry), sizeof(PieceEntry));
+    file->start_read(fragment.entry.offset + begin, end - begin);
+    return;
+  }
+} catch (const std::system_error&) {
+  return;  // The read itself reports it.
 }
 
 bool FragmentCatalog::read_pieces(const ChunkRange& range, PieceReadState& state, const PieceVisitor& visit) const {

@@ -41,6 +41,8 @@ class FragmentCatalog {
 
   // Passes each intact piece of `range` to `visit` once, with the consecutive ones. Returns true if those were all.
   bool read_pieces(const ChunkRange& range, PieceReadState& state, const PieceVisitor& visit) const;
+  // Lets the device read a piece in the background, with those of the neighboring partitions.
+  void start_read(std::uint64_t chunk_id, std::uint64_t partition) const;
 
  private:
   struct CellFile {

@@ -86,6 +86,7 @@ class SetOpener {
     const auto reports = context.gather_reports<input::CopyReport>([&] {
       std::optional<input::CopyReport> report = poll_optional_job(context, state_->get_worker(resources), result);
       if (report) report->server = server;
+      if (report && report->held.empty()) state_->get_files()->clear_catalog();  // Its directory may have failed.
       return report;
     });
     std::vector<input::HostCopies> copies;

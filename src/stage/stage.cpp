@@ -67,6 +67,7 @@ class StageRunner {
   // Returns false if the ranks must recover for a drain.
   bool try_attempt() {
     const ScopedLoopSignal signal(detail::get_loop_state(communicator_).reporter, LoopSignal::kRecoverable);
+    const ScopedLoopSignal stage_signal(detail::get_loop_state(communicator_).reporter, LoopSignal::kInStage);
     rounds_.set_wait({});
     is_in_attempt_ = true;
     try {

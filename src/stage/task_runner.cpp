@@ -12,8 +12,7 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-// The interval doubles from this value, so that a short stage ends soon. It is equal on all hosts, whether or not they
-// have tasks, so that none appears to be slow.
+// The interval doubles from this value, so that hosts soon know their rate, and fill their queues.
 constexpr std::chrono::nanoseconds kFirstInterval = std::chrono::milliseconds(4);
 constexpr std::size_t kMaxRoundBytes = std::size_t{1} << 20U;
 // Between two questions for the localities, while the remaining tasks are unavailable.
@@ -141,14 +140,15 @@ bool TaskRunner::run_rounds(const StageContext& context, std::optional<TaskDispa
   const input::HostLayout& layout = *context.layout;
   const bool is_only_host = layout.leaders.size() == 1;
   const std::chrono::nanoseconds max_interval = context.rounds.get_interval();
-  std::chrono::nanoseconds interval = is_only_host ? max_interval : std::chrono::nanoseconds();
+  std::chrono::nanoseconds interval{};
   std::chrono::nanoseconds call_time{};
   bool is_stalled = false;
   while (true) {
-    const std::chrono::nanoseconds next_interval = std::min(std::max(2 * interval, kFirstInterval), max_interval);
+    const std::chrono::nanoseconds next_interval =
+        is_only_host ? max_interval : std::min(std::max(2 * interval, kFirstInterval), max_interval);
     PoolReport own;
     if (dispatcher && pool_) {
-      is_only_host ? pool_->wait_for_tasks(interval) : std::this_thread::sleep_for(interval);
+      pool_->wait_for_tasks(interval);
       if (on_round) on_round();
       own = pool_->make_report(is_only_host ? std::nullopt : std::optional(2 * (next_interval + call_time)),
                                kMaxRoundBytes / layout.leaders.size());

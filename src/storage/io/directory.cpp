@@ -60,6 +60,10 @@ std::size_t File::read_at(std::uint64_t offset, std::span<std::byte> buffer) con
   return total_bytes;
 }
 
+void File::start_read(std::uint64_t offset, std::uint64_t byte_count) const noexcept {
+  directory_->file_system_->start_read(descriptor_, offset, byte_count);
+}
+
 bool File::request_direct_io() {
   is_direct_ = directory_->file_system_->set_direct_io(descriptor_, true) == 0;
   return is_direct_;

@@ -30,6 +30,8 @@ class File {
   [[nodiscard]] const std::string& get_path() const noexcept { return path_; }
   // Returns the byte count, which is less than buffer.size() only at the end of the file.
   [[nodiscard]] std::size_t read_at(std::uint64_t offset, std::span<std::byte> buffer) const;
+  // A hint, which starts to read the bytes into the page cache.
+  void start_read(std::uint64_t offset, std::uint64_t byte_count) const noexcept;
   // Lets later operations bypass the page cache. Returns false if the file system cannot. A read must then be aligned,
   // whereas an append falls back to the page cache.
   bool request_direct_io();

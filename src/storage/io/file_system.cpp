@@ -51,6 +51,10 @@ class KernelFileSystem final : public FileSystem {
 
   Result sync_file(int descriptor) override { return file_io::sync_file(descriptor); }
 
+  void start_read(int descriptor, std::uint64_t offset, std::uint64_t byte_count) noexcept override {
+    ::posix_fadvise(descriptor, static_cast<off_t>(offset), static_cast<off_t>(byte_count), POSIX_FADV_WILLNEED);
+  }
+
   Result drop_cached_pages(int descriptor) override { return -::posix_fadvise(descriptor, 0, 0, POSIX_FADV_DONTNEED); }
 
   Result read_status(const std::string& path, FileStatus& status) override {

@@ -36,6 +36,8 @@ class FileSystem {
   virtual Result set_direct_io(int descriptor, bool is_enabled) = 0;
   virtual Result start_writeback(int descriptor, std::uint64_t offset, std::uint64_t byte_count) = 0;
   virtual Result sync_file(int descriptor) = 0;
+  // A hint, which starts to read the bytes into the page cache.
+  virtual void start_read(int /*descriptor*/, std::uint64_t /*offset*/, std::uint64_t /*byte_count*/) noexcept {}
   // Removes the file's clean pages from the page cache.
   virtual Result drop_cached_pages(int descriptor) = 0;
 

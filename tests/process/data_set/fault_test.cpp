@@ -1,4 +1,6 @@
 // Ranks, hosts and directories that fail during a stage.
+#include <sys/stat.h>
+
 #include <set>
 #include <thread>
 
@@ -100,6 +102,37 @@ TEST_F(DataSetFault, AJobWhoseOnlyRankRestartsKeepsItsSetWithoutAResume) {
   open_gate();
   expect_success();
   EXPECT_EQ(list_runs("parse").size(), kTaskCount);
+}
+
+TEST_F(DataSetFault, AStageInALoopsCallbackKeepsItsFinishedTasks) {
+  settings_ = {{"IN_LOOP", "1"}, {"THREADS", "1"}};
+  start_job_until_gate(3, "check", 10);
+  wait_for_runs("check", kPartitionCount);
+  std::this_thread::sleep_for(std::chrono::milliseconds(500));  // A round has reported the finished tasks by then.
+  signal_rank(*hosts_.at(0), 0, SIGKILL);
+  wait_for_runs("check", kPartitionCount + 1);
+  open_gate();
+  expect_success();
+  EXPECT_EQ(list_runs("check").size(), kPartitionCount + 3);
+}
+
+TEST_F(DataSetFault, AHostWhoseDiskFailsLosesItsRanks) {
+  start_job_until_gate(4, "parse", 12);
+  std::filesystem::rename(get_directory(2), get_path("moved"));
+  std::ofstream{get_directory(2)};
+  open_gate();
+  expect_success();
+  EXPECT_EQ(count_min_copies({0, 1, 3}), 2);
+}
+
+TEST_F(DataSetFault, AHostWhoseReadsNeverReturnLosesItsRanks) {
+  settings_["IO_TIMEOUT_MS"] = "1200";
+  start_job_until_gate(4, "check", 0);
+  const std::filesystem::path path = list_files(2, ".cells").at(0);
+  std::filesystem::remove(path);
+  ASSERT_EQ(::mkfifo(path.c_str(), 0600), 0);
+  open_gate();
+  EXPECT_THAT(wait_for_job(0), HasSubstr("which exceeds the I/O timeout"));
 }
 
 TEST_F(DataSetFault, TasksWithLocalEffectsRunAgainWithoutTheirHost) {

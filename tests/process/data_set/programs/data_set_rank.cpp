@@ -17,16 +17,20 @@ using rankscan::DataSet;
 using rankscan::TaskLocality;
 using Cell = std::vector<std::byte>;
 
-std::string get_text(const std::string& name, const std::string& default_text = "") {
-  const char* const text = std::getenv(("SET_" + name).c_str());
+std::string get_variable(const std::string& name, const std::string& default_text) {
+  const char* const text = std::getenv(name.c_str());
   return text != nullptr ? text : default_text;
+}
+
+std::string get_text(const std::string& name, const std::string& default_text = "") {
+  return get_variable("SET_" + name, default_text);
 }
 
 std::uint64_t get_number(const std::string& name, std::uint64_t default_value) {
   return std::stoull(get_text(name, std::to_string(default_value)));
 }
 
-const std::filesystem::path kDirectory = get_text("DIRECTORY");
+const std::filesystem::path kDirectory = get_text("DIRECTORY", get_variable("XDG_STATE_HOME", "") + "/set");
 const std::filesystem::path kControlDirectory = get_text("CONTROL");  // All hosts share it.
 const std::uint64_t kTaskCount = get_number("TASKS", 24);
 const std::uint64_t kPartitionCount = get_number("PARTITIONS", 13);
@@ -106,6 +110,7 @@ rankscan::DataSetOptions make_options(const std::string& stage) {
   options.partition_count = kPartitionCount;
   options.copy_count = static_cast<int>(get_number("COPIES", 2));
   options.thread_count = get_number("THREADS", 2);
+  options.io_timeout = std::chrono::milliseconds(get_number("IO_TIMEOUT_MS", 60'000));
   options.replaces_other_set = get_number("REPLACE", 0) != 0;
   return options;
 }
@@ -143,10 +148,7 @@ DataSet write_set(rankscan::Communicator& job) {
   return set;
 }
 
-void run_stages(rankscan::Communicator& job) {
-  const DataSet set = get_number("OPEN", 0) == 0
-                          ? write_set(job)
-                          : open_data_set(job, kDirectory, {.waits_for_partitions = true}).value();
+void check_set(rankscan::Communicator& job, const DataSet& set) {
   const auto check_partition = [&](const rankscan::TaskContext& context) {
     begin_task("check", context);
     rankscan::DataSetReader reader = set.make_reader({.stop_token = context.stop_token});
@@ -169,6 +171,19 @@ void run_stages(rankscan::Communicator& job) {
       check_cell(reader, step, partition);
     return Cell();
   });
+}
+
+void run_stages(rankscan::Communicator& job) {
+  const DataSet set = get_number("OPEN", 0) == 0
+                          ? write_set(job)
+                          : open_data_set(job, kDirectory, {.waits_for_partitions = true}).value();
+  if (get_number("IN_LOOP", 0) == 0) {
+    check_set(job, set);
+  } else {
+    const auto on_finish = [&](const rankscan::StepLoopSummary&, std::span<const std::byte>) { check_set(job, set); };
+    rankscan::StepLoop(job, rankscan::make_sum_operator<int>(), {.step_count = 3, .on_finish = on_finish})
+        .run({0}, [](const rankscan::StepContext&, std::span<int> sum, rankscan::StepOutput&) { ++sum[0]; });
+  }
   if (job.rank() == 0) std::printf("fingerprint %016lx\n", set.get_fingerprint());
 }
 
