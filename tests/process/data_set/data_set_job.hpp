@@ -69,7 +69,7 @@ class DataSetJob : public testing::Test {
     for (int host = 0; host < host_count; ++host) start_host(host);
   }
 
-  // Returns once the tasks before `task_index` have ended, and some later one waits.
+  // Returns once some task from `task_index` on waits.
   void start_job_until_gate(int host_count, const std::string& stage, int task_index) {
     settings_["GATE"] = stage;
     settings_["GATE_TASK"] = std::to_string(task_index);
@@ -94,6 +94,10 @@ class DataSetJob : public testing::Test {
 
   void wait_for_message(int host, const std::string& text) const {
     ASSERT_TRUE(wait_until([&] { return hosts_.at(host)->read_standard_error().find(text) != std::string::npos; }));
+  }
+
+  void wait_for_index_file(int host) const {
+    ASSERT_TRUE(wait_until([&] { return std::filesystem::exists(get_directory(host)) && !list_files(host, ".index").empty(); }));
   }
 
   void signal_host(int host, int signal) const { signal_process_tree(*hosts_.at(host), signal); }

@@ -57,6 +57,7 @@ TEST_F(DataSetFault, APausedHostCostsOnlyTime) {
 
 TEST_F(DataSetFault, ADirectoryThatIsRemovedDuringTheTasksIsFilledAgain) {
   start_job_until_gate(3, "parse", 12);
+  wait_for_index_file(1);
   std::filesystem::remove_all(get_directory(1));
   open_gate();
   expect_success();
@@ -118,6 +119,7 @@ TEST_F(DataSetFault, AStageInALoopsCallbackKeepsItsFinishedTasks) {
 
 TEST_F(DataSetFault, AHostWhoseDiskFailsLosesItsRanks) {
   start_job_until_gate(4, "parse", 12);
+  wait_for_index_file(2);
   std::filesystem::rename(get_directory(2), get_path("moved"));
   std::ofstream{get_directory(2)};
   open_gate();
