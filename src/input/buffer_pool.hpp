@@ -15,7 +15,8 @@ class BufferPool {
   // Returns an empty buffer with at least this capacity, and at most twice as much.
   [[nodiscard]] std::vector<std::byte> take_buffer(std::size_t byte_count) {
     std::unique_lock lock(mutex_);
-    if (const auto entry = buffers_.lower_bound(byte_count); entry != buffers_.end() && entry->first <= 2 * byte_count) {
+    if (const auto entry = buffers_.lower_bound(byte_count);
+        entry != buffers_.end() && entry->first <= 2 * byte_count) {
       total_bytes_ -= entry->first;
       return std::move(buffers_.extract(entry).mapped());
     }

@@ -18,7 +18,7 @@ void extend_range(storage::StepRange& range, std::uint64_t index) {
 
 }  // namespace
 
-std::vector<std::byte> Chunk::encode_fragments(const PartitionSet& partitions) const {
+std::vector<std::byte> Chunk::encode_fragments(const PartitionSet& partitions, BufferPool& pool) const {
   const auto select_pieces = [this](PartitionRange range) {
     return std::span(pieces).subspan(range.begin - descriptor.partitions.begin, range.get_length());
   };
@@ -27,8 +27,8 @@ std::vector<std::byte> Chunk::encode_fragments(const PartitionSet& partitions) c
     byte_count += sizeof(FragmentHeader);
     for (const Piece& piece : select_pieces(range)) byte_count += sizeof(PieceEntry) + piece.bytes.size();
   });
-  std::vector<std::byte> fragments;
-  fragments.reserve(byte_count + sizeof(RequestTrailer));
+  if (byte_count == 0) return {};
+  std::vector<std::byte> fragments = pool.take_buffer(byte_count + sizeof(RequestTrailer));
   visit_intersection(descriptor.partitions, partitions, [&](PartitionRange range) {
     append_fragment({descriptor.id, range}, select_pieces(range), fragments);
   });

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "input/buffer_pool.hpp"
 #include "input/fragment.hpp"
 
 namespace rankscan::input {
@@ -14,7 +15,7 @@ struct Chunk {
   std::vector<Piece> pieces;
 
   // Returns the fragments for those of `partitions` that the chunk covers.
-  [[nodiscard]] std::vector<std::byte> encode_fragments(const PartitionSet& partitions) const;
+  [[nodiscard]] std::vector<std::byte> encode_fragments(const PartitionSet& partitions, BufferPool& pool) const;
 };
 
 class ChunkBuilder {

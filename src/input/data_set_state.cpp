@@ -72,7 +72,7 @@ std::future<CopyReport> DataSetState::start_inspection(const detail::HostResourc
                                                        std::shared_ptr<const SetRecord> record) {
   return get_worker(resources).submit_job(
       [files = files_, record = std::move(record), set_id = options_.set_id](const storage::Directory& directory) {
-        const std::shared_ptr<const FragmentCatalog> catalog = files->reload_catalog(directory, {});
+        const std::shared_ptr<const FragmentCatalog> catalog = files->reload_catalog(directory);
         CopyReport report{.set_id = set_id, .held = list_ranges(catalog->get_held_partitions())};
         if (record) {
           report.complete =
@@ -104,8 +104,8 @@ std::future<bool> DataSetState::start_restoration(std::size_t copy_count) {
           check_free_space(directory, *record, missing);
           FragmentStore store(options);
           missing = copy_pieces(*remote, placement, store, std::move(missing), false);
-          store.flush({});
-          files->reload_catalog(directory, {});
+          store.flush();
+          files->reload_catalog(directory);
           return missing.empty();
         } catch (const std::exception& error) {
           print_diagnostic(
@@ -146,9 +146,7 @@ void DataSetState::remove() {
 std::vector<ChunkRange> copy_pieces(const RemoteCopies& remote, const std::shared_ptr<const SetPlacement>& placement,
                                     FragmentStore& store, std::vector<ChunkRange> missing, bool is_awaited) {
   const std::stop_token& stop_token = placement->replacement_token;
-  const auto store_fragment = [&](const FragmentView& fragment) {
-    store.append_fragments({fragment.bytes.begin(), fragment.bytes.end()}, stop_token);
-  };
+  const auto store_fragment = [&](const FragmentView& fragment) { store.append_copy(fragment.bytes, stop_token); };
   PieceFetch fetch(remote, placement);
   BlockedTransfer blocked(remote.get_client());
   while (!fetch.ask_hosts(missing, false, store_fragment, stop_token) && !stop_token.stop_requested()) {

@@ -11,7 +11,7 @@ namespace {
 
 constexpr std::size_t kMaxQueuedBytes = std::size_t{32} << 20U;
 constexpr Nanoseconds kSyncIntervalNs = 500'000'000;
-constexpr std::chrono::milliseconds kStopPollInterval{20};
+constexpr std::chrono::milliseconds kWatchdogInterval{20};
 
 }  // namespace
 
@@ -71,6 +71,7 @@ class FragmentStore::Files {
   }
 
   std::shared_ptr<storage::IoWatchdog> watchdog;
+  BufferPool buffer_pool;
   std::atomic<std::size_t> queued_bytes = 0;
   std::atomic<Nanoseconds> next_sync_time = get_monotonic_time() + kSyncIntervalNs;
 
@@ -97,27 +98,34 @@ FragmentStore::FragmentStore(const StoreOptions& options)
   thread_.submit_task([resources = options.resources] { enter_host_thread(resources); });
 }
 
-bool FragmentStore::wait_for_task(storage::IoThread::Ticket ticket, const std::stop_token& stop_token) {
-  while (!thread_.wait_for_task(ticket, kStopPollInterval)) {
+bool FragmentStore::wait_for_queue(const std::stop_token& stop_token) {
+  for (poll(); files_->queued_bytes > kMaxQueuedBytes; poll()) {
     if (stop_token.stop_requested()) return false;
+    std::this_thread::sleep_for(std::chrono::milliseconds(2));
   }
   return true;
 }
 
 bool FragmentStore::append_fragments(std::vector<std::byte> fragments, const std::stop_token& stop_token) {
-  poll();
-  while (files_->queued_bytes > kMaxQueuedBytes) {
-    if (stop_token.stop_requested()) return false;
-    thread_.throw_if_failed();
-    std::this_thread::sleep_for(std::chrono::milliseconds(2));
-  }
+  if (!wait_for_queue(stop_token)) return false;
   files_->queued_bytes += fragments.size();
-  thread_.submit_task([files = files_, fragments = std::move(fragments)] {
+  thread_.submit_task([files = files_, fragments = std::move(fragments)]() mutable {
     files->append_fragments(fragments);
-    files->queued_bytes -= fragments.size();
+    const std::size_t byte_count = fragments.size();
+    files->buffer_pool.return_buffer(std::move(fragments));
+    files->queued_bytes -= byte_count;
   });
   return true;
 }
+
+bool FragmentStore::append_copy(Bytes fragments, const std::stop_token& stop_token) {
+  if (!wait_for_queue(stop_token)) return false;
+  std::vector<std::byte> copy = get_buffer_pool().take_buffer(fragments.size());
+  copy.assign(fragments.begin(), fragments.end());
+  return append_fragments(std::move(copy), stop_token);
+}
+
+BufferPool& FragmentStore::get_buffer_pool() const noexcept { return files_->buffer_pool; }
 
 void FragmentStore::poll() {
   thread_.throw_if_failed();
@@ -127,8 +135,11 @@ void FragmentStore::poll() {
   }
 }
 
-void FragmentStore::flush(const std::stop_token& stop_token) {
-  wait_for_task(thread_.submit_task([files = files_] { files->write_index_and_check_files(); }), stop_token);
+void FragmentStore::flush() {
+  const storage::IoThread::Ticket ticket =
+      thread_.submit_task([files = files_] { files->write_index_and_check_files(); });
+  while (!thread_.wait_for_task(ticket, kWatchdogInterval)) {
+  }
 }
 
 }  // namespace rankscan::input

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/host_description.hpp"
+#include "input/buffer_pool.hpp"
 #include "input/fragment_index.hpp"
 #include "storage/io/directory.hpp"
 #include "storage/io/io_thread.hpp"
@@ -31,15 +32,18 @@ class FragmentStore {
 
   // Waits while the disk is behind. Returns false if a stop is requested first. The fragments have valid headers.
   bool append_fragments(std::vector<std::byte> fragments, const std::stop_token& stop_token);
+  bool append_copy(Bytes fragments, const std::stop_token& stop_token);
+  // It gets the buffers of append_fragments.
+  [[nodiscard]] BufferPool& get_buffer_pool() const noexcept;
   // Call it periodically. It bounds the work that the death of this process loses. It does not wait.
   void poll();
-  // Returns once the index lists all earlier fragments, or a stop is requested.
-  void flush(const std::stop_token& stop_token);
+  // Returns once the index lists all earlier fragments.
+  void flush();
 
  private:
   class Files;
 
-  bool wait_for_task(storage::IoThread::Ticket ticket, const std::stop_token& stop_token);
+  bool wait_for_queue(const std::stop_token& stop_token);
 
   std::shared_ptr<Files> files_;
   storage::IoThread thread_;

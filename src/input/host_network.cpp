@@ -47,7 +47,6 @@ class Inspections {
         reports_.push_back(std::move(*report));
       } catch (const std::exception& error) {
         entry.set->get_files()->warn_of_fault(error.what());
-        entry.set->get_files()->close_store();
         entry.set->get_files()->clear_catalog();
         reports_.push_back({entry.set->get_options().set_id});
       }
@@ -117,6 +116,7 @@ HostNetwork::Election HostNetwork::elect_leaders(HostRounds& rounds) {
   const Candidate own{
       process_id_, communicator.rank(),         detail::get_loop_state(communicator).storage_host.host_id,
       is_leader_,  layout.own_host.is_draining, !list_sets().empty()};
+  rounds.set_leader(false);  // So that the candidates arrive in rank order.
   std::vector<int> priorities(layout.leaders.size());
   bool has_sets = false;
   for (const HostRounds::Message& message :

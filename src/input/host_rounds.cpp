@@ -8,6 +8,7 @@
 #include "base/duration.hpp"
 #include "base/lane.hpp"
 #include "base/loop_state.hpp"
+#include "rankscan/builtin_operators.hpp"
 #include "rankscan/recovery.hpp"
 #include "system/clock.hpp"
 #include "system/diagnostic.hpp"
@@ -15,9 +16,11 @@
 namespace rankscan::input {
 namespace {
 
-// A round wakes all ranks twice, and a host gets new tasks only in a round.
+// A round wakes all ranks, and a host gets new tasks only in a round.
 constexpr std::chrono::nanoseconds kMaxInterval = std::chrono::milliseconds(100);
 constexpr int kIntervalsPerTimeout = 8;
+constexpr std::size_t kSlotWordCount = 2048;  // Of all hosts.
+constexpr std::size_t kMaxHostWordCount = 64;
 constexpr Nanoseconds kWarningDelayNs = 1'000'000'000;
 
 // A rank that has nothing to say sends none.
@@ -50,6 +53,45 @@ HostRounds::~HostRounds() {
   if (wait_signal_) communicator_.report_wait({});
 }
 
+// Each leader has a slot for its envelope's size and, if they fit, its bytes. Most rounds thus take one call.
+std::vector<std::byte> HostRounds::gather_envelopes(Bytes own) {
+  const auto reduce_words = [this](std::vector<std::uint64_t>& words) {
+    communicator_.all_reduce(words, words, make_bitwise_or_operator<std::uint64_t>()).throw_if_failed();
+  };
+  const auto host_count = static_cast<std::size_t>(communicator_.get_host_count());
+  const auto own_host = static_cast<std::size_t>(communicator_.get_host_index());
+  const std::size_t word_count = std::clamp<std::size_t>(kSlotWordCount / host_count, 1, kMaxHostWordCount);
+  std::vector<std::uint64_t> slots(host_count * word_count + 1);
+  const auto get_slot_bytes = [&](std::size_t host) {
+    return std::as_writable_bytes(std::span(slots).subspan(host * word_count + 1, word_count - 1));
+  };
+  if (is_leader_) {
+    slots[own_host * word_count] = own.size();
+    if (own.size() <= get_slot_bytes(own_host).size()) std::ranges::copy(own, get_slot_bytes(own_host).begin());
+  }
+  slots.back() = !is_leader_ && !own.empty() ? 1 : 0;
+  reduce_words(slots);
+  if (slots.back() != 0) return group_->all_gather_bytes(own);
+
+  std::vector<std::size_t> offsets{0};
+  bool do_all_fit = true;
+  for (std::size_t host = 0; host < host_count; ++host) {
+    offsets.push_back(offsets.back() + slots[host * word_count]);
+    do_all_fit = do_all_fit && slots[host * word_count] <= get_slot_bytes(host).size();
+  }
+  std::vector<std::uint64_t> words((offsets.back() + sizeof(std::uint64_t) - 1) / sizeof(std::uint64_t));
+  const std::span<std::byte> bytes = std::as_writable_bytes(std::span(words)).first(offsets.back());
+  if (do_all_fit) {
+    for (std::size_t host = 0; host < host_count; ++host) {
+      std::ranges::copy(get_slot_bytes(host).first(slots[host * word_count]), bytes.subspan(offsets[host]).begin());
+    }
+  } else {
+    std::ranges::copy(own, bytes.subspan(offsets[own_host]).begin());
+    reduce_words(words);
+  }
+  return {bytes.begin(), bytes.end()};
+}
+
 std::vector<HostRounds::Message> HostRounds::exchange_messages(std::vector<std::byte> bytes) {
   if (const std::string fault = client_->find_timed_out_read(); !fault.empty()) {
     request_eviction(fault);
@@ -64,7 +106,7 @@ std::vector<HostRounds::Message> HostRounds::exchange_messages(std::vector<std::
                std::move(bytes)};
   if (options_.is_stop_requested && options_.is_stop_requested()) own.request = JobRequest::kStop;
   if (own.wait.empty()) own.wait = client_->describe_blocked_transfer();
-  const std::vector<std::byte> envelopes = group_->all_gather_bytes(own.is_empty() ? Bytes() : encode_fields(own));
+  const std::vector<std::byte> envelopes = gather_envelopes(own.is_empty() ? Bytes() : encode_fields(own));
 
   std::vector<Message> messages;
   std::string wait;

@@ -57,7 +57,8 @@ class HostRounds {
   // The longest time that a rank may spend between two rounds.
   [[nodiscard]] std::chrono::nanoseconds get_interval() const noexcept { return interval_; }
 
-  // One round. Returns the ranks' non-empty `bytes`, in rank order. Throws Error if a call fails.
+  // One round. Returns the ranks' non-empty `bytes`. They are in rank order if any comes from a rank that is no leader.
+  // Throws Error if a call fails.
   std::vector<Message> exchange_messages(std::vector<std::byte> bytes);
 
   // Rounds until each host has reported. `poll` is set on one rank of each, and waits for up to get_interval().
@@ -97,10 +98,11 @@ class HostRounds {
   // What has happened since the previous take_progress().
   [[nodiscard]] RoundProgress& get_progress() noexcept { return progress_; }
   RoundProgress take_progress() noexcept { return std::exchange(progress_, {}); }
-  // Only one rank of each host prints warnings.
+  // Each host has at most one. Its messages need fewer calls, and it prints the warnings.
   void set_leader(bool is_leader) noexcept { is_leader_ = is_leader; }
 
  private:
+  std::vector<std::byte> gather_envelopes(Bytes own);
   void show_wait(const std::string& description);
 
   Communicator& communicator_;

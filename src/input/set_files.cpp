@@ -36,9 +36,8 @@ std::shared_ptr<const FragmentCatalog> SetFiles::get_catalog(Nanoseconds min_tim
   }
 }
 
-std::shared_ptr<const FragmentCatalog> SetFiles::reload_catalog(const storage::Directory& directory,
-                                                                const std::stop_token& stop_token) {
-  if (const std::shared_ptr<FragmentStore> store = find_store()) store->flush(stop_token);
+std::shared_ptr<const FragmentCatalog> SetFiles::reload_catalog(const storage::Directory& directory) {
+  if (const std::shared_ptr<FragmentStore> store = find_store()) store->flush();
   return load_catalog({&directory, 1});
 }
 

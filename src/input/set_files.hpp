@@ -23,8 +23,7 @@ class SetFiles {
   // Reads the index files if the latest catalog is older than `min_time`. An unreadable directory has no fragments.
   [[nodiscard]] std::shared_ptr<const FragmentCatalog> get_catalog(Nanoseconds min_time = 0);
   // Flushes the store, and reads the index files through `directory`, which has the caller's watchdog.
-  std::shared_ptr<const FragmentCatalog> reload_catalog(const storage::Directory& directory,
-                                                        const std::stop_token& stop_token);
+  std::shared_ptr<const FragmentCatalog> reload_catalog(const storage::Directory& directory);
 
   // Keeps an open store.
   std::shared_ptr<FragmentStore> open_store(const StoreOptions& options);

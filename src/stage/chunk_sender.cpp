@@ -32,14 +32,14 @@ void ChunkSender::send_chunk(const input::Chunk& chunk, const std::stop_token& s
   // Hosts that began with the same receiver would all overload that one.
   for (std::size_t offset = 0; offset < layout.leaders.size(); ++offset) {
     const std::size_t host = (chunk.descriptor.id % layout.leaders.size() + offset) % layout.leaders.size();
-    std::vector<std::byte> fragments = chunk.encode_fragments(targets->partitions[host]);
+    std::vector<std::byte> fragments = chunk.encode_fragments(targets->partitions[host], store_->get_buffer_pool());
     if (fragments.empty()) continue;
     if (host != layout.own_index) {
       input::append_request_trailer(fragments, remote_->get_set_id(), input::RequestKind::kStore);
       enqueue_message({layout.leaders[host].process_id, std::move(fragments)}, layout.own_host.resources, stop_token);
-    } else if (const std::shared_ptr<input::FragmentStore> store = files_->find_store()) {
+    } else {
       try {
-        store->append_fragments(std::move(fragments), stop_token);
+        store_->append_fragments(std::move(fragments), stop_token);
       } catch (const std::runtime_error&) {
         // It is the host's fault and not the task's. The leader gets it when it polls the store.
         continue;
@@ -66,7 +66,7 @@ void ChunkSender::enqueue_message(Message message, const detail::HostResources& 
 void ChunkSender::run_thread(const std::stop_token& stop_token) {
   std::unique_lock lock(mutex_);
   while (message_added_.wait(lock, stop_token, [this] { return !queue_.empty(); }) && !stop_token.stop_requested()) {
-    const Message message = std::move(queue_.front());
+    Message message = std::move(queue_.front());
     queue_.pop_front();
     lock.unlock();
     Status status;
@@ -77,9 +77,11 @@ void ChunkSender::run_thread(const std::stop_token& stop_token) {
     } catch (const std::exception&) {
       status = loop::convert_current_exception(StatusCode::kResourceExhausted);
     }
+    const std::size_t byte_count = message.request.size();
+    store_->get_buffer_pool().return_buffer(std::move(message.request));
     lock.lock();
     if (status_.ok()) status_ = status;
-    pending_bytes_ -= message.request.size();
+    pending_bytes_ -= byte_count;
     message_ended_.notify_all();
   }
 }

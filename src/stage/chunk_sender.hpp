@@ -8,16 +8,16 @@
 #include <thread>
 
 #include "input/chunk_builder.hpp"
+#include "input/fragment_store.hpp"
 #include "input/remote_copies.hpp"
-#include "input/set_files.hpp"
 
 namespace rankscan::stage {
 
 // Thread-safe.
 class ChunkSender {
  public:
-  ChunkSender(std::shared_ptr<input::SetFiles> files, std::shared_ptr<input::RemoteCopies> remote)
-      : files_(std::move(files)), remote_(std::move(remote)) {}
+  ChunkSender(std::shared_ptr<input::FragmentStore> store, std::shared_ptr<input::RemoteCopies> remote)
+      : store_(std::move(store)), remote_(std::move(remote)) {}
 
   // `partitions` has those that each host of `layout` needs.
   void set_targets(std::shared_ptr<const input::HostLayout> layout, std::vector<input::PartitionSet> partitions);
@@ -42,7 +42,7 @@ class ChunkSender {
   void run_thread(const std::stop_token& stop_token);
   void deliver_message(const Message& message, const std::stop_token& stop_token) const;
 
-  std::shared_ptr<input::SetFiles> files_;
+  std::shared_ptr<input::FragmentStore> store_;
   std::shared_ptr<input::RemoteCopies> remote_;
   mutable std::mutex mutex_;
   std::condition_variable_any message_added_;

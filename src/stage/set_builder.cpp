@@ -226,8 +226,8 @@ void SetBuilder::open_store(const input::HostLayout& layout) {
   input::StoreOptions options = state_.make_store_options(layout.own_host.resources);
   // Other machines see a file's bytes on a shared file system only after that.
   options.must_synchronise = options.must_synchronise || (is_shared_ && layout.own_host.job_machine_count > 1);
-  state_.get_files()->open_store(options);
-  if (!sender_) sender_.emplace(state_.get_files(), state_.get_remote());
+  const std::shared_ptr<input::FragmentStore> store = state_.get_files()->open_store(options);
+  if (!sender_) sender_.emplace(store, state_.get_remote());
 }
 
 std::size_t SetBuilder::count_required_copies(const input::HostLayout& layout) const {
@@ -290,7 +290,7 @@ void SetBuilder::run_missing_tasks(const StageContext& context) {
     if (!flush.valid()) {
       flush = state_.get_worker(context.layout->own_host.resources)
                   .submit_job([store = state_.get_files()->find_store()](const storage::Directory& /*directory*/) {
-                    store->flush({});
+                    store->flush();
                     return true;
                   });
     }
@@ -311,7 +311,7 @@ void SetBuilder::fetch_missing_pieces(const StageContext& context) {
                                  missing_[context.layout->own_index]](const storage::Directory& /*directory*/) {
     const std::vector<input::ChunkRange> lost = input::copy_pieces(
         *remote, placement, *store, files->get_catalog()->list_missing_pieces(record->chunks, partitions), true);
-    store->flush({});
+    store->flush();
     return list_tasks(*record, lost);
   };
   for (const std::vector<std::uint64_t>& task_indices : gather_job_results(context, fetch_pieces)) {

@@ -30,10 +30,11 @@ class DataSetHarness {
     for (const std::uint64_t partition : {0, 1, 3, 1, 4})
       builder_.append(partition % 2, partition, ByteVector(7, std::byte(partition)));
     chunk_ = builder_.finish_chunk(0, 0);
-    fragments_ = chunk_.encode_fragments(make_partition_set(std::array<PartitionRange, 2>{{{0, 2}, {3, 5}}}));
+    BufferPool pool;
+    fragments_ = chunk_.encode_fragments(make_partition_set(std::array<PartitionRange, 2>{{{0, 2}, {3, 5}}}), pool);
     FragmentStore store({directory_, 0, false, std::chrono::minutes(1)});
     store.append_fragments(fragments_, {});
-    store.flush({});
+    store.flush();
     request_ = encode_fields(ChunkRange{chunk_.descriptor.id, {0, kPartitionCount}});
     append_request_trailer(request_, 0, RequestKind::kRead);
     record_ =

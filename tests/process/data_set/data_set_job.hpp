@@ -97,7 +97,8 @@ class DataSetJob : public testing::Test {
   }
 
   void wait_for_index_file(int host) const {
-    ASSERT_TRUE(wait_until([&] { return std::filesystem::exists(get_directory(host)) && !list_files(host, ".index").empty(); }));
+    ASSERT_TRUE(wait_until(
+        [&] { return std::filesystem::exists(get_directory(host)) && !list_files(host, ".index").empty(); }));
   }
 
   void signal_host(int host, int signal) const { signal_process_tree(*hosts_.at(host), signal); }
