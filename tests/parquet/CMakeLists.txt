@@ -4,7 +4,9 @@ if(NOT RANKSCAN_ARROW_PYTHON)
 endif()
 add_test(NAME parquet.input COMMAND ${RANKSCAN_ARROW_PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/test_input.py
                                     $<TARGET_FILE:rankscan_cli>)
-set_tests_properties(parquet.input PROPERTIES LABELS parquet)
+add_test(NAME parquet.export COMMAND ${RANKSCAN_ARROW_PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/test_export.py
+                                     $<TARGET_FILE:rankscan_cli> $<TARGET_FILE:export_rank>)
+set_tests_properties(parquet.input parquet.export PROPERTIES LABELS parquet)
 
 add_executable(parquet_range_tests range_test.cpp)
 target_include_directories(parquet_range_tests PRIVATE ${PROJECT_SOURCE_DIR}/tests)

@@ -1,0 +1,253 @@
+// Exports on several hosts, under faults, and of stored runs of earlier versions. tests/parquet checks the values.
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+#include <sys/stat.h>
+
+#include <csignal>
+#include <fstream>
+#include <sstream>
+
+#include "launcher/job_output.hpp"
+#include "replay/hash.hpp"
+#include "replay/replay_job.hpp"
+
+namespace rankscan::test {
+namespace {
+
+namespace fs = std::filesystem;
+using Json = nlohmann::json;
+using Rows = std::multiset<std::string>;
+using testing::HasSubstr;
+
+constexpr int kHostCount = 3;
+constexpr int kFaultyHost = 1;
+constexpr std::size_t kRowCount = 9600;
+
+// Without the header.
+Rows split_rows(const std::string& text) {
+  std::istringstream stream(text.substr(text.find('\n') + 1));
+  Rows rows;
+  for (std::string line; std::getline(stream, line);) rows.insert(line);
+  return rows;
+}
+
+std::set<fs::path> list_data_files(const fs::path& directory) {
+  std::set<fs::path> paths;
+  for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
+    if (entry.path().extension() == ".csv") paths.insert(entry.path());
+  }
+  return paths;
+}
+
+// Checks that the directories have one marker and exactly its files, and returns the rows of all files that it lists.
+Rows read_export(const std::vector<fs::path>& directories) {
+  const std::string marker = read_file(directories.front() / "_export.json");
+  const Json object = Json::parse(marker);
+  std::map<fs::path, std::set<fs::path>> listed_paths;
+  Rows rows;
+  for (const Json& file : object["files"]) {
+    const fs::path path = fs::path(file["directory"].get<std::string>()) / file["name"].get<std::string>();
+    const std::string text = read_file(path);
+    EXPECT_EQ(file["xxh3"], fmt::format("{:016x}", replay::hash_bytes(std::as_bytes(std::span(text))))) << path;
+    EXPECT_EQ(file["byte_count"], text.size());
+    EXPECT_EQ(file["row_count"], split_rows(text).size());
+    rows.merge(split_rows(text));
+    listed_paths[path.parent_path()].insert(path);
+  }
+  EXPECT_EQ(object["row_count"], rows.size());
+  for (const fs::path& directory : directories) {
+    EXPECT_EQ(read_file(directory / "_export.json"), marker) << directory;
+    EXPECT_EQ(list_data_files(directory), listed_paths[directory]);
+  }
+  return rows;
+}
+
+class ExportJob : public testing::Test {
+ protected:
+  void SetUp() override {
+    const ProcessResult result =
+        Subprocess({get_program_path("export_rank")}, {"OUTPUT=" + get_path("reference").string()}).wait();
+    ASSERT_EQ(result.exit_status, 0) << result;
+    expected_text = run_rankscan("records", {get_path("reference")}).standard_output;
+    ASSERT_EQ(split_rows(expected_text).size(), kRowCount);
+  }
+
+  [[nodiscard]] fs::path get_path(const std::string& name) const { return directory.get_path() / name; }
+  [[nodiscard]] fs::path get_output_path(int host) const { return get_path(fmt::format("output-{}", host)); }
+  [[nodiscard]] fs::path get_export_path(int host) const {
+    return get_path(fmt::format("export-{}", is_shared ? 0 : host));
+  }
+
+  // The faulty host waits at the point `hold`.
+  void start_job(const std::string& hold = "") {
+    ++job_count;
+    for (int host = 0; host < kHostCount; ++host) {
+      const std::string words = fmt::format(
+          "run -n {0} --nodes {0} --node-rank {1} --rendezvous {2} --job-name job-{3} --max-restarts 9 --timeout 1s "
+          "--takeover-after 1s", kHostCount, host, make_rendezvous(9000 + 100 * job_count), job_count);
+      hosts[host] = std::make_unique<Subprocess>(
+          make_rankscan_command(words, {"--key-file", key_file, "--state-directory", get_path("state"), "--",
+                                        get_program_path("export_rank")}),
+          std::vector{"OUTPUT=" + get_output_path(host).string(), "EXPORT=" + get_export_path(host).string(),
+                      "HOLD=" + (host == kFaultyHost ? hold : ""), "HOLD_FILE=" + get_path("hold").string()});
+    }
+    ASSERT_TRUE(hold.empty() || wait_until([&] { return exists(get_path("hold")); }));
+  }
+
+  // Returns the export directories of these hosts.
+  std::vector<fs::path> expect_all_rows(const std::vector<int>& finishing_hosts = {0, 1, 2}) {
+    std::vector<fs::path> paths;
+    for (const int host : finishing_hosts) {
+      const ProcessResult result = hosts[host]->wait();
+      EXPECT_EQ(result.exit_status, 0) << result;
+      errors += result.standard_error;
+      paths.push_back(get_export_path(host));
+    }
+    EXPECT_TRUE(read_export(paths) == split_rows(expected_text)) << errors;
+    return paths;
+  }
+
+  TemporaryDirectory directory;
+  std::string key_file = create_key_file(directory);
+  std::map<int, std::unique_ptr<Subprocess>> hosts;
+  bool is_shared = false;
+  int job_count = 0;
+  std::string expected_text;
+  std::string errors;
+};
+
+TEST_F(ExportJob, ARecordTypeNamesTheColumnsOfAnyLoop) {
+  const std::string header = "_step,_partition,_index,flags,balance,\"the \"\"desk\"\"\",map_0_0,map_0_1,map_1_0,map_1_1,weight\n";
+  EXPECT_THAT(expected_text, testing::StartsWith(header + "0,0,0,200,0.01,'=a,1,2,3,-4,0.5\n"));
+  EXPECT_EQ(run_rankscan("records --columns balance,_index --offset 9 --count 2", {get_path("reference")}).standard_output,
+            "balance,_index\n0.1,9\n0.11,0\n");
+  EXPECT_THAT(run_rankscan("records --columns hidden", {get_path("reference")}).standard_error,
+              HasSubstr("no column 'hidden', only _step"));
+}
+
+TEST_F(ExportJob, ARerunKeepsIntactFilesAndReplacesTheOthers) {
+  start_job();
+  const std::vector<fs::path> paths = expect_all_rows();
+  const auto list_inodes = [&] {
+    std::map<fs::path, ino_t> inodes;
+    for (const fs::path& path : paths) {
+      for (const fs::path& file : list_data_files(path)) {
+        struct stat status {};
+        ::stat(file.c_str(), &status);
+        inodes[file] = status.st_ino;
+      }
+    }
+    return inodes;
+  };
+  const std::map<fs::path, ino_t> inodes = list_inodes();
+  EXPECT_GT(inodes.size(), 10);
+  start_job();
+  expect_all_rows();
+  EXPECT_EQ(list_inodes(), inodes);
+
+  corrupt_file(inodes.begin()->first, 10);
+  fs::remove_all(paths[2]);
+  fs::copy_file(inodes.begin()->first, paths[1] / inodes.begin()->first.filename(), fs::copy_options::skip_existing);
+  start_job();
+  expect_all_rows();
+}
+
+TEST_F(ExportJob, EachHostPrintsTheRecordsThatItStores) {
+  start_job();
+  expect_all_rows();
+  Rows rows;
+  for (int host = 0; host < kHostCount; ++host) {
+    const Rows local_rows = split_rows(run_rankscan("records --local", {get_output_path(host)}).standard_output);
+    const fs::path path = get_path(fmt::format("local-{}", host));
+    run_rankscan("records --local --export-format csv", {get_output_path(host), "--export", path});
+    EXPECT_TRUE(read_export({path}) == local_rows);
+    EXPECT_EQ(run_rankscan("records", {get_output_path(host)}).exit_status, local_rows.size() == kRowCount ? 0 : 1);
+    rows.insert(local_rows.begin(), local_rows.end());
+  }
+  Rows two_copies = split_rows(expected_text);
+  two_copies.merge(split_rows(expected_text));
+  EXPECT_TRUE(rows == two_copies);
+}
+
+TEST_F(ExportJob, AnotherHostExportsWhatOneCannotRead) {
+  start_job("export plan");
+  for (const fs::directory_entry& entry : fs::directory_iterator(get_output_path(0))) {
+    const std::string name = entry.path().filename();
+    if (name.starts_with("part-") || name.starts_with("replica-")) fs::resize_file(entry.path(), 0);
+  }
+  fs::remove(get_path("hold"));
+  expect_all_rows();
+  EXPECT_THAT(errors, HasSubstr("exporting another copy"));
+}
+
+class ExportFaults : public ExportJob, public testing::WithParamInterface<std::tuple<const char*, bool>> {
+ protected:
+  void start_until_hold() {
+    is_shared = std::get<1>(GetParam());
+    start_job(std::get<0>(GetParam()));
+  }
+};
+
+// A host that is lost after it has renamed its files may keep them, and the marker then lists them.
+TEST_P(ExportFaults, AKilledHostCostsOnlyTime) {
+  start_until_hold();
+  signal_process_tree(*hosts[kFaultyHost], SIGKILL);
+  fs::remove_all(get_output_path(kFaultyHost));
+  if (!is_shared && std::get<0>(GetParam()) != std::string_view("rename")) fs::remove_all(get_export_path(kFaultyHost));
+  expect_all_rows({0, 2});
+}
+
+TEST_P(ExportFaults, APausedHostChangesNothingAfterTheMarker) {
+  start_until_hold();
+  signal_process_tree(*hosts[kFaultyHost], SIGSTOP);
+  const std::vector<fs::path> paths = expect_all_rows({0, 2});
+  fs::remove(get_path("hold"));
+  signal_process_tree(*hosts[kFaultyHost], SIGCONT);
+  ::kill(hosts[kFaultyHost]->get_pid(), SIGTERM);
+  hosts[kFaultyHost]->wait();
+  EXPECT_TRUE(read_export(paths) == split_rows(expected_text));
+}
+
+INSTANTIATE_TEST_SUITE_P(Points, ExportFaults,
+                         testing::Combine(testing::Values("export", "rename"), testing::Bool()),
+                         [](const auto& point) {
+                           return std::get<0>(point.param) + std::string(std::get<1>(point.param) ? "_shared" : "_local");
+                         });
+
+TEST(ExportCommand, ExportsTheRunsOfEveryVersionWithTheColumnsThatTheyHave) {
+  const fs::path stored = fs::path(RANKSCAN_SOURCE_DIRECTORY) / "tests/process/replay/stored";
+  for (const char* name : {"0.1.0/file-run", "0.2.0/file-run", "0.3.0/mixed-run", "0.4.0/file-run"}) {
+    const TemporaryDirectory directory;
+    const std::string expected = run_rankscan("records --columns all", {stored / name}).standard_output;
+    const ProcessResult result =
+        run_rankscan("records --export-format csv", {stored / name, "--export", directory.get_path()});
+    ASSERT_EQ(result.exit_status, 0) << name << result;
+    EXPECT_GT(split_rows(expected).size(), 10);
+    EXPECT_TRUE(read_export({directory.get_path()}) == split_rows(expected)) << name;
+    EXPECT_EQ(expected.find(",price,") != std::string::npos, name[2] == '4') << name;
+  }
+}
+
+TEST(ExportCommand, RefusesADirectoryWithOtherFilesOrAnotherExport) {
+  const TemporaryDirectory directory;
+  const fs::path run_path = directory.get_path() / "run";
+  const fs::path export_path = directory.get_path() / "export";
+  run_replay("-n 2 --generate 1000", {"--output", run_path});
+  const auto run_export = [&](const std::string& options, const fs::path& path) {
+    return run_rankscan("records --export-format csv" + options, {run_path, "--export", path});
+  };
+  EXPECT_THAT(run_export("", run_path).standard_error, HasSubstr("must not be or contain the output directory"));
+  fs::create_directory(export_path);
+  std::ofstream(export_path / "part-1.csv") << "mine";
+  EXPECT_THAT(run_export("", export_path).standard_error, HasSubstr("is not empty: it has part-1.csv"));
+  fs::remove(export_path / "part-1.csv");
+  ASSERT_EQ(run_export(" --book 1", export_path).exit_status, 0);
+  const ProcessResult result = run_export(" --book 2", export_path);
+  EXPECT_EQ(result.exit_status, 1);
+  EXPECT_THAT(result.standard_error, HasSubstr("holds the export of another run, format or selection"));
+  EXPECT_TRUE(read_export({export_path}) ==
+              split_rows(run_rankscan("records --columns all --book 1", {run_path}).standard_output));
+}
+
+}  // namespace
+}  // namespace rankscan::test
