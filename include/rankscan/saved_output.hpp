@@ -81,6 +81,8 @@ class RANKSCAN_EXPORT SavedOutput {
   [[nodiscard]] std::uint64_t get_digest() const noexcept;
   [[nodiscard]] std::span<const std::byte> get_carry() const noexcept;
 
+  // Whether version 0.3.0 or an earlier one has started the run.
+  [[nodiscard]] bool has_earlier_format() const noexcept;
   // False for an unfinished run, and for one that version 0.3.0 or an earlier one has finished.
   [[nodiscard]] bool has_commit_record() const noexcept;
   // Divides all output, also that of other directories, into disjoint ranges of roughly up to `range_bytes`. Each

@@ -103,6 +103,7 @@ std::uint64_t SavedOutput::get_step_count() const noexcept { return state_->run.
 std::uint64_t SavedOutput::get_saved_step_count() const noexcept { return state_->snapshot.step; }
 std::uint64_t SavedOutput::get_digest() const noexcept { return state_->snapshot.digest; }
 std::span<const std::byte> SavedOutput::get_carry() const noexcept { return state_->snapshot.carry; }
+bool SavedOutput::has_earlier_format() const noexcept { return !state_->run.manifest.needs_commit_record; }
 bool SavedOutput::has_commit_record() const noexcept { return state_->commit_record.has_value(); }
 
 std::vector<StoredOutputRange> SavedOutput::divide_output(std::uint64_t range_bytes) const {

@@ -68,7 +68,7 @@ def write_trades(path, first_row, row_count, generator):
                      "side": side, "quantity": f"{quantity:f}", "price": f"{price:f}",
                      "Cash": generator.choice(TEXTS) + (str(row) if row > 15_000 else "")})
     with open(path, "w", encoding="utf-8", newline="") as file:
-        writer = csv.DictWriter(file, rows[0], lineterminator="\n")
+        writer = csv.DictWriter(file, list(rows[0]), lineterminator="\n")
         writer.writeheader()
         line = 2
         for row, values in enumerate(rows, first_row):
@@ -222,7 +222,7 @@ class ExportTest(unittest.TestCase):
 
     def test_a_missing_helper_is_reported_before_any_work(self):
         command = shutil.copy(COMMAND, self.directory)
-        for arguments in (("records", self.output), ("replay", "--generate", 100, "--output", self.output)):
+        for arguments in (("records", self.output), ("replay", "-n", 1, "--generate", 100, "--output", self.output)):
             self.assertIn("Parquet needs the program rankscan-parquet",
                           self.run_command(*arguments, "--export", self.directory / "export", command=command, status=1))
         self.assertFalse(self.output.exists())

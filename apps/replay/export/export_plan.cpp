@@ -71,7 +71,8 @@ std::string get_encoder_version(ExportFormat format) {
 ExportPlan make_export_plan(const SavedOutput& output, const ExportContent& content, std::uint64_t range_bytes) {
   ExportPlan plan{describe_run(output), get_encoder_version(content.format)};
   const std::unique_ptr<RecordSource> source = make_record_source(plan.run, content.selection);
-  if (content.is_local || (output.has_commit_record() && !source->needs_counted_offsets())) {
+  // A replay's extents of an earlier format have not stored their offsets.
+  if (content.is_local || (output.has_commit_record() && !(plan.run.totals && output.has_earlier_format()))) {
     for (StoredOutputRange& stored : output.divide_output(range_bytes)) {
       if (content.is_local && !output.contains_range(stored.range)) continue;
       plan.files.push_back({std::move(stored.range), stored.copy_count});

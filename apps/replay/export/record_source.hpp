@@ -59,8 +59,6 @@ class RecordSource {
   virtual ~RecordSource() = default;
 
   [[nodiscard]] virtual const TableSchema& get_schema() const noexcept = 0;
-  // Whether the rows have offsets, although an extent may not have stored its own.
-  [[nodiscard]] virtual bool needs_counted_offsets() const noexcept = 0;
 
   // The bytes outlive the reads. `first_offset` counts only if the extent has none.
   virtual ExtentSummary begin_extent(const OutputExtent& extent, std::optional<std::uint64_t> first_offset) = 0;

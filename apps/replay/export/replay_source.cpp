@@ -98,7 +98,6 @@ class ReplaySource final : public RecordSource {
   }
 
   [[nodiscard]] const TableSchema& get_schema() const noexcept override { return schema_; }
-  [[nodiscard]] bool needs_counted_offsets() const noexcept override { return !metadata_.has_events; }
 
   ExtentSummary begin_extent(const OutputExtent& extent, std::optional<std::uint64_t> first_offset) override {
     decoder_.begin_extent(extent.bytes);

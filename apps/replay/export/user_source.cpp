@@ -52,7 +52,6 @@ class UserSource final : public RecordSource {
   }
 
   [[nodiscard]] const TableSchema& get_schema() const noexcept override { return schema_; }
-  [[nodiscard]] bool needs_counted_offsets() const noexcept override { return false; }
 
   ExtentSummary begin_extent(const OutputExtent& extent, std::optional<std::uint64_t> first_offset) override {
     if (extent.bytes.size() % type_.record_bytes != 0) {

@@ -216,15 +216,23 @@ INSTANTIATE_TEST_SUITE_P(Points, ExportFaults,
 
 TEST(ExportCommand, ExportsTheRunsOfEveryVersionWithTheColumnsThatTheyHave) {
   const fs::path stored = fs::path(RANKSCAN_SOURCE_DIRECTORY) / "tests/process/replay/stored";
-  for (const char* name : {"0.1.0/file-run", "0.2.0/file-run", "0.3.0/mixed-run", "0.4.0/file-run"}) {
+  const TemporaryDirectory resumed;
+  fs::copy(stored / "0.1.0/generated-run", resumed.get_path());
+  run_replay("--steps 70 --generate 70 --seed 7 --books 3 -n 2 --resume", {"--output", resumed.get_path()});
+  const std::vector<std::pair<std::vector<std::string>, bool>> runs{
+      {{resumed.get_path()}, true},
+      {{stored / "0.3.0/mixed-amounts-run"}, false},
+      {{stored / "0.3.0/recomputed-run/0", stored / "0.3.0/recomputed-run/1"}, false},
+      {{stored / "0.4.0/file-run"}, true}};
+  for (auto [arguments, has_prices] : runs) {
     const TemporaryDirectory directory;
-    const std::string expected = run_rankscan("records --columns all", {stored / name}).standard_output;
-    const ProcessResult result =
-        run_rankscan("records --export-format csv", {stored / name, "--export", directory.get_path()});
-    ASSERT_EQ(result.exit_status, 0) << name << result;
+    const std::string expected = run_rankscan("records --columns all", arguments).standard_output;
+    arguments.insert(arguments.end(), {"--export", directory.get_path()});
+    const ProcessResult result = run_rankscan("records --export-format csv", arguments);
+    ASSERT_EQ(result.exit_status, 0) << arguments.front() << result;
     EXPECT_GT(split_rows(expected).size(), 10);
-    EXPECT_TRUE(read_export({directory.get_path()}) == split_rows(expected)) << name;
-    EXPECT_EQ(expected.find(",price,") != std::string::npos, name[2] == '4') << name;
+    EXPECT_TRUE(read_export({directory.get_path()}) == split_rows(expected)) << arguments.front();
+    EXPECT_EQ(expected.find(",price,") != std::string::npos, has_prices) << arguments.front();
   }
 }
 
