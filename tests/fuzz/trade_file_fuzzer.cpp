@@ -7,7 +7,6 @@
 
 #include "fuzz/fuzz_input.hpp"
 #include "fuzz/input_error_filter.hpp"
-#include "replay/input/binary/annotation_codec.hpp"
 #include "replay/input/binary/event_codec.hpp"
 #include "replay/input/binary/trade_file.hpp"
 #include "replay/input/binary/trade_file_writer.hpp"
@@ -102,14 +101,6 @@ void check_modified_block(fuzz::FuzzInput& input) {
   }
 }
 
-void check_modified_annotations(fuzz::FuzzInput& input) {
-  const ByteVector bytes = input.take_datagram({encode_annotations(make_batch().annotations, {0, 2})});
-  if (const std::optional<EventAnnotations> annotations = decode_annotations(bytes, 2)) {
-    check_property(decode_annotations(encode_annotations(*annotations, {0, 2}), 2) == annotations,
-                   "decoded annotations can be encoded again");
-  }
-}
-
 void check_legacy_row_table(Bytes bytes) {
   fuzz::try_parse([&] {
     const BlockList amounts = extract_legacy_amounts(bytes, [](const BlockDigest&) { return BlockList(); });
@@ -132,7 +123,6 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   replay::check_modified_file(input);
   while (!input.is_empty()) {
     replay::check_modified_block(input);
-    replay::check_modified_annotations(input);
   }
   return 0;
 }

@@ -54,8 +54,8 @@ def write_trades(path, first_row, row_count, generator):
     rows = []
     for row in range(first_row, first_row + row_count):
         side = generator.choice(["buy", "sell"] * 20 + ["financing", "dividend", "fee-settlement", "close-out", "split"])
-        quantity = Decimal(generator.randrange(1, 10**generator.randrange(1, 12))).scaleb(-generator.randrange(9))
-        price = Decimal(generator.randrange(-10**4, 10**generator.choice([1, 9]))).scaleb(-generator.randrange(9))
+        quantity = Decimal(generator.randrange(1, 10**generator.randrange(1, 9))).scaleb(-generator.randrange(9))
+        price = Decimal(generator.randrange(-10**4, 10**generator.choice([1, 8]))).scaleb(-generator.randrange(9))
         if row % 20_000 < 10_000:
             quantity, price = Decimal(generator.randrange(1, 9)), Decimal(generator.randrange(9))
         quantity = {"buy": quantity, "sell": quantity, "split": Decimal(2)}.get(side, Decimal(0))

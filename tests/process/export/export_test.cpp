@@ -84,7 +84,8 @@ class ExportJob : public testing::Test {
     for (int host = 0; host < kHostCount; ++host) {
       const std::string words = fmt::format(
           "run -n {0} --nodes {0} --node-rank {1} --rendezvous {2} --job-name job-{3} --max-restarts 9 --timeout 1s "
-          "--takeover-after 1s", kHostCount, host, make_rendezvous(9000 + 100 * job_count), job_count);
+          "--takeover-after 1s",
+          kHostCount, host, make_rendezvous(9000 + 100 * job_count), job_count);
       hosts[host] = std::make_unique<Subprocess>(
           make_rankscan_command(words, {"--key-file", key_file, "--state-directory", get_path("state"), "--",
                                         get_program_path("export_rank")}),
@@ -117,10 +118,12 @@ class ExportJob : public testing::Test {
 };
 
 TEST_F(ExportJob, ARecordTypeNamesTheColumnsOfAnyLoop) {
-  const std::string header = "_step,_partition,_index,flags,balance,\"the \"\"desk\"\"\",map_0_0,map_0_1,map_1_0,map_1_1,weight\n";
+  const std::string header =
+      "_step,_partition,_index,flags,balance,\"the \"\"desk\"\"\",map_0_0,map_0_1,map_1_0,map_1_1,weight\n";
   EXPECT_THAT(expected_text, testing::StartsWith(header + "0,0,0,200,0.01,'=a,1,2,3,-4,0.5\n"));
-  EXPECT_EQ(run_rankscan("records --columns balance,_index --offset 9 --count 2", {get_path("reference")}).standard_output,
-            "balance,_index\n0.1,9\n0.11,0\n");
+  EXPECT_EQ(
+      run_rankscan("records --columns balance,_index --offset 9 --count 2", {get_path("reference")}).standard_output,
+      "balance,_index\n0.1,9\n0.11,0\n");
   EXPECT_THAT(run_rankscan("records --columns hidden", {get_path("reference")}).standard_error,
               HasSubstr("no column 'hidden', only _step"));
 }
@@ -208,10 +211,10 @@ TEST_P(ExportFaults, APausedHostChangesNothingAfterTheMarker) {
   EXPECT_TRUE(read_export(paths) == split_rows(expected_text));
 }
 
-INSTANTIATE_TEST_SUITE_P(Points, ExportFaults,
-                         testing::Combine(testing::Values("export", "rename"), testing::Bool()),
+INSTANTIATE_TEST_SUITE_P(Points, ExportFaults, testing::Combine(testing::Values("export", "rename"), testing::Bool()),
                          [](const auto& point) {
-                           return std::get<0>(point.param) + std::string(std::get<1>(point.param) ? "_shared" : "_local");
+                           return std::get<0>(point.param) +
+                                  std::string(std::get<1>(point.param) ? "_shared" : "_local");
                          });
 
 TEST(ExportCommand, ExportsTheRunsOfEveryVersionWithTheColumnsThatTheyHave) {

@@ -160,10 +160,10 @@ TEST(StoredFormats, RecordsStartAtAnyOffsetInEitherEncoding) {
   }
 }
 
-TEST(StoredFormats, TheFilesOfFormatVersion8AreRead) {
+TEST(StoredFormats, TheFilesOfFormatVersion9AreRead) {
   EXPECT_EQ(run_rankscan("records --check", {get_stored_path("0.4.0/file-run")}).standard_output,
             "71 records of 70 of 70 steps are intact, digest 7db38848d3dbd5a1\n");
-  for (const char* name : {"0.4.0/trades.bin", "0.4.0/shards"}) {
+  for (const char* name : {"0.4.0/trades.bin"}) {
     const TemporaryDirectory directory;
     const std::filesystem::path closing_path = directory.get_path() / "closing.csv";
     EXPECT_EQ(

@@ -234,26 +234,4 @@ bool SegmentTable::decode_events(Bytes blocks, std::size_t first_index, std::siz
   return true;
 }
 
-std::size_t get_max_packed_bytes(std::size_t event_count) noexcept {
-  return get_max_segment_bytes(event_count) + kWordBytes;
-}
-
-std::vector<std::byte> pack_events(std::span<const Event> events) {
-  std::vector<std::byte> bytes;
-  const std::uint64_t checksum = encode_event_segment(events, bytes);
-  bytes.resize(bytes.size() + kWordBytes);
-  std::memcpy(&bytes[bytes.size() - kWordBytes], &checksum, kWordBytes);
-  return bytes;
-}
-
-bool unpack_events(Bytes bytes, std::size_t book_count, std::span<Event> events) noexcept {
-  if (bytes.size() < kWordBytes) return false;
-  const Bytes segment = bytes.first(bytes.size() - kWordBytes);
-  const std::byte* trailer = bytes.data() + segment.size();
-  const auto table = SegmentTable::parse_table(segment, events.size(), read_integer(trailer, kWordBytes));
-  if (!table) return false;
-  const EventRange blocks = table->locate_blocks({0, events.size()});
-  return blocks.end == segment.size() && table->decode_events(segment.subspan(blocks.begin), 0, book_count, events);
-}
-
 }  // namespace rankscan::replay

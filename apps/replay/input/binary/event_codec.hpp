@@ -1,4 +1,4 @@
-// The encoding of events in files and between hosts. docs/binary-format.md specifies it.
+// The encoding of events in a trade file. docs/binary-format.md specifies it.
 //
 // A segment is a table and then blocks of kBlockEventCount events. The table has the size and the checksum of each
 // block, so a reader of a few events decodes only their block. No event depends on another.
@@ -47,11 +47,5 @@ class SegmentTable {
   Bytes entries_;
   std::size_t event_count_;
 };
-
-// A message is a segment and then its checksum.
-[[nodiscard]] std::size_t get_max_packed_bytes(std::size_t event_count) noexcept;
-[[nodiscard]] std::vector<std::byte> pack_events(std::span<const Event> events);
-// Returns false unless `bytes` is the message of exactly events.size() valid events, which is at least 1.
-[[nodiscard]] bool unpack_events(Bytes bytes, std::size_t book_count, std::span<Event> events) noexcept;
 
 }  // namespace rankscan::replay

@@ -142,7 +142,7 @@ void write_runs(std::span<const Event> events, const EventAnnotations& annotatio
   while (rows.begin < rows.end) {
     const std::size_t event_count = std::min(rows.end - rows.begin, kMaxRunEventCount);
     const std::size_t event_offset = writer.get_size();
-    write_events(events.subspan(rows.begin, event_count), writer);
+    if (!events.empty()) write_events(events.subspan(rows.begin, event_count), writer);
     const std::size_t annotation_offset = writer.get_size();
     write_annotations(annotations, {rows.begin, rows.begin + event_count}, writer);
     const std::size_t end_offset = writer.get_size();
@@ -169,6 +169,10 @@ void append_event_run(const EventBatch& batch, EventRange rows, std::vector<std:
 
 void append_event_run(std::span<const Event> events, std::vector<std::byte>& bytes) {
   write_runs(events, {}, {0, events.size()}, bytes);
+}
+
+void append_annotation_run(const EventAnnotations& annotations, EventRange rows, std::vector<std::byte>& bytes) {
+  write_runs({}, annotations, rows, bytes);
 }
 
 EventRun EventRun::take_run(Bytes& bytes) {

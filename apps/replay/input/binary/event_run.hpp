@@ -22,6 +22,8 @@ inline constexpr std::size_t kMaxRunEventCount = 256;
 void append_event_run(const EventBatch& batch, EventRange rows, std::vector<std::byte>& bytes);
 // Likewise for events without annotations.
 void append_event_run(std::span<const Event> events, std::vector<std::byte>& bytes);
+// Likewise for the `rows` of annotations alone. Only decode_annotations can read such a run.
+void append_annotation_run(const EventAnnotations& annotations, EventRange rows, std::vector<std::byte>& bytes);
 
 // A view of one encoded run. Its functions throw InputError if the bytes are malformed.
 class EventRun {

@@ -8,10 +8,10 @@
 
 #include "base/assert.hpp"
 #include "replay/hash.hpp"
-#include "replay/input/binary/annotation_codec.hpp"
 #include "replay/input/binary/checked_read.hpp"
 #include "replay/input/binary/compression.hpp"
 #include "replay/input/binary/event_codec.hpp"
+#include "replay/input/binary/event_run.hpp"
 #include "replay/input/input_error.hpp"
 
 namespace rankscan::replay {
@@ -32,6 +32,21 @@ std::uint64_t hash_entry(const SegmentEntry& entry, const SegmentLayout& layout,
                                   part, events.begin, events.end - 1));
 }
 
+// Returns nullopt unless `runs` has the annotations of `row_count` rows.
+std::optional<EventAnnotations> decode_annotations(Bytes runs, std::size_t row_count) try {
+  EventAnnotations annotations;
+  std::size_t decoded_count = 0;
+  while (!runs.empty() && decoded_count < row_count) {
+    const EventRun run = EventRun::take_run(runs);
+    run.decode_annotations(annotations, decoded_count);
+    decoded_count += run.get_event_count();
+  }
+  if (!runs.empty() || decoded_count != row_count) return std::nullopt;
+  return annotations;
+} catch (const InputError&) {
+  return std::nullopt;
+}
+
 }  // namespace
 
 std::uint64_t SegmentLayout::get_end_offset() const noexcept {
@@ -42,7 +57,8 @@ EncodedSegment encode_segment(const EventBatch& batch, EventRange rows) {
   EncodedSegment segment{rows.end - rows.begin};
   segment.table_checksum =
       encode_event_segment(std::span(batch.events).subspan(rows.begin, segment.event_count), segment.events);
-  const std::vector<std::byte> annotations = encode_annotations(batch.annotations, rows);
+  std::vector<std::byte> annotations;
+  if (batch.annotations != EventAnnotations()) append_annotation_run(batch.annotations, rows, annotations);
   if (annotations.size() > INT32_MAX) {
     throw InputError(fmt::format("the keys and kept columns of {} rows exceed 2 GiB", segment.event_count));
   }

@@ -1,4 +1,4 @@
-// The body of a trade file and of a shard: segments of events, their compressed annotations, and an index.
+// The body of a trade file: segments of events, their compressed annotations, and an index.
 // docs/binary-format.md specifies it.
 //
 // The file's header has a hash of the contents, which seeds the checksums of the index entries. An entry has the

@@ -14,6 +14,7 @@
 namespace rankscan::replay {
 namespace {
 
+constexpr std::uint32_t kUnreleasedVersion = 8;
 constexpr std::uint64_t kHostReadAheadBytes = 32 << 20;
 
 // A conversion first writes a header with only its prefix and the segment size.
@@ -38,6 +39,10 @@ TradeFileParts open_trade_file(const std::filesystem::path& path) {
         fmt::format("{} is not a binary trade file; create one with `rankscan convert`", file->get_name()));
   }
   const std::uint32_t version = read_format_version(*file, TradeFileHeader().format);
+  if (version == kUnreleasedVersion) {
+    throw InputError(
+        fmt::format("{} has the unreleased format version {}; convert it again", file->get_name(), version));
+  }
   check_is_complete(*file, version);
   if (version < kTradeFileVersion) return open_legacy_trade_file(file);
   const auto header = read_header<TradeFileHeader>(*file);

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <bit>
+#include <cstring>
 #include <random>
 
 #include "replay/generator.hpp"
@@ -9,10 +11,29 @@
 namespace rankscan::replay {
 namespace {
 
+// A segment, and then its table's checksum.
+std::vector<std::byte> pack_events(std::span<const Event> events) {
+  std::vector<std::byte> bytes;
+  const auto checksum = std::bit_cast<std::array<std::byte, 8>>(encode_event_segment(events, bytes));
+  bytes.insert(bytes.end(), checksum.begin(), checksum.end());
+  return bytes;
+}
+
+bool unpack_events(Bytes bytes, std::size_t book_count, std::span<Event> events) {
+  std::uint64_t checksum = 0;
+  if (bytes.size() < sizeof(checksum)) return false;
+  const Bytes segment = bytes.first(bytes.size() - sizeof(checksum));
+  std::memcpy(&checksum, bytes.last(sizeof(checksum)).data(), sizeof(checksum));
+  const auto table = SegmentTable::parse_table(segment, events.size(), checksum);
+  if (!table) return false;
+  const EventRange blocks = table->locate_blocks({0, events.size()});
+  return blocks.end == segment.size() && table->decode_events(segment.subspan(blocks.begin), 0, book_count, events);
+}
+
 // Returns the bytes of one event.
 double expect_round_trip(const std::vector<Event>& events, std::size_t book_count) {
   const std::vector<std::byte> bytes = pack_events(events);
-  EXPECT_LE(bytes.size(), get_max_packed_bytes(events.size()));
+  EXPECT_LE(bytes.size(), get_max_segment_bytes(events.size()) + 8);
   std::vector<Event> unpacked(events.size());
   // The copy has no spare capacity, so a sanitizer sees any read past the end.
   EXPECT_TRUE(unpack_events(std::vector(bytes.begin(), bytes.end()), book_count, unpacked));

@@ -190,6 +190,14 @@ TEST(TradeFileTest, RejectsABookOutsideTheSymbolTableAndValuesThatTheKindDoesNot
   }
 }
 
+TEST(TradeFileTest, RefusesTheUnreleasedVersion8) {
+  File file = write_numbered_file(3);
+  auto header = read_header<TradeFileHeader>(file);
+  header.format.version = 8;
+  write_header(file, header);
+  EXPECT_THAT([&] { read_file(file); }, throws_input_error("unreleased format version 8; convert it again"));
+}
+
 TEST(TradeFileTest, NamesAnInterruptedConversion) {
   File file = make_temporary_file("");
   TradeFileWriter(file).append_batch(make_numbered_batch({0, 20'000}));
