@@ -137,6 +137,7 @@ class PageEncoder : public ColumnChunkEncoder {
     if (column_.type == ColumnType::kDecimal && !column_.is_nullable && get_decimal_bytes(column_.precision) == 16) {
       return compress_wide_decimals(page, stored_pages_);
     }
+    if (column_.type == ColumnType::kText && !column_.is_nullable && compress_keys(page, stored_pages_)) return;
     const std::uint8_t* const input = view_values<std::uint8_t>(page).data();
     const std::size_t offset = stored_pages_.get_size();
     const std::int64_t capacity = codec_->MaxCompressedLen(std::ssize(page), input);

@@ -154,4 +154,50 @@ void compress_wide_decimals(Bytes bytes, ValueBuffer& page) {
   page.truncate(base + (cursor - begin));
 }
 
+bool compress_keys(Bytes bytes, ValueBuffer& page) {
+  constexpr std::size_t kMaxElementBytes = 60;  // Of a literal without size bytes. A copy can have 64.
+  constexpr std::size_t kMinCopyBytes = 4;
+  const std::size_t original_size = page.get_size();
+  add_varint(bytes.size(), page);
+  const std::size_t base = page.get_size();
+  char* const begin = page.add_values<char>(2 * bytes.size());
+  char* cursor = begin;
+  const char* const input = replay::view_values<char>(bytes).data();
+  const auto load_word = [input](std::size_t offset) {
+    std::uint64_t word = 0;
+    std::memcpy(&word, input + offset, sizeof(word));
+    return word;
+  };
+  std::array<std::uint32_t, 256> previous_offsets{};  // By a hash of the size and the first four characters.
+  for (std::size_t offset = 0, size = 0; offset < bytes.size(); offset += size) {
+    const std::uint64_t first_word = load_word(offset);
+    size = sizeof(std::uint32_t) + static_cast<std::uint32_t>(first_word);
+    if (size > kMaxElementBytes) {
+      page.truncate(original_size);
+      return false;
+    }
+    // No byte after the text may have an effect, since those after the page are arbitrary.
+    const std::uint64_t hash = (first_word << (8 * (8 - std::min<std::size_t>(size, 8)))) * 0x9e3779b97f4a7c15;
+    const std::size_t previous = std::exchange(previous_offsets[hash >> 56U], static_cast<std::uint32_t>(offset));
+    std::size_t copy_bytes = 0;
+    std::uint64_t difference = 0;
+    for (; difference == 0 && copy_bytes < size; copy_bytes += std::countr_zero(difference) / 8) {
+      difference = load_word(offset + copy_bytes) ^ load_word(previous + copy_bytes);
+    }
+    copy_bytes = std::min(copy_bytes, size);
+    if (copy_bytes >= kMinCopyBytes && offset - previous - 1 < UINT16_MAX) [[likely]] {
+      const auto element = static_cast<std::uint32_t>(2U | (copy_bytes - 1) << 2U | (offset - previous) << 8U);
+      std::memcpy(cursor, &element, sizeof(element));
+      cursor += 3;
+    } else {
+      copy_bytes = 0;
+    }
+    if (copy_bytes == size) continue;
+    *cursor = static_cast<char>((size - copy_bytes - 1) << 2U);
+    cursor = replay::copy_padded_text({input + offset + copy_bytes, size - copy_bytes}, cursor + 1);
+  }
+  page.truncate(base + (cursor - begin));
+  return true;
+}
+
 }  // namespace rankscan::parquet_helper

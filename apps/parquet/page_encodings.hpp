@@ -1,4 +1,4 @@
-// Parquet's encodings of integers, and two Snappy streams that need no search for matches. Each appends to `page`.
+// Parquet's encodings of integers, and Snappy streams that need no search for matches. Each appends to `page`.
 #pragma once
 
 #include "replay/export/table.hpp"
@@ -15,5 +15,8 @@ void compress_as_literal(Bytes bytes, replay::ValueBuffer& page);
 // For big-endian integers of 16 bytes in a ValueBuffer. The leading bytes of each are a copy of those of the latest one
 // with the same sign.
 void compress_wide_decimals(Bytes bytes, replay::ValueBuffer& page);
+// For PLAIN texts in a ValueBuffer. The leading bytes of each are a copy of those of the latest one that begins alike.
+// Returns false, and adds nothing, if a text is too long to be a key.
+[[nodiscard]] bool compress_keys(Bytes bytes, replay::ValueBuffer& page);
 
 }  // namespace rankscan::parquet_helper

@@ -23,6 +23,8 @@ COMMAND = RANK_PROGRAM = None
 getcontext().prec = 80
 START_NS = 1_931_212_800 * 10**9
 TEXTS = ["", "plain", "=1+1", "-5", "'quoted", 'a,"b"', "two\nlines", "x;=y", "Müller €", "0012", "long " * 9 + "text"]
+SIDES = ["buy", "sell"] * 20 + ["financing", "dividend", "fee-settlement", "close-out", "split"]
+COPIED_COLUMNS = ("source_file", "source_row", "time", "account", "symbol")
 ARROW_TYPES = {"BIGINT": pa.int64(), "INTEGER": pa.int32(), "SMALLINT": pa.int16(), "TINYINT": pa.int8(),
                "UBIGINT": pa.uint64(), "UINTEGER": pa.uint32(), "USMALLINT": pa.uint16(), "UTINYINT": pa.uint8(),
                "FLOAT": pa.float32(), "DOUBLE": pa.float64(), "TIMESTAMP_NS": pa.timestamp("ns"),
@@ -53,7 +55,7 @@ def write_trades(path, first_row, row_count, generator):
     """Returns the rows. Keys and notes are short or long, and have few or many values, in different parts."""
     rows = []
     for row in range(first_row, first_row + row_count):
-        side = generator.choice(["buy", "sell"] * 20 + ["financing", "dividend", "fee-settlement", "close-out", "split"])
+        side = generator.choice(SIDES)
         quantity = Decimal(generator.randrange(1, 10**generator.randrange(1, 9))).scaleb(-generator.randrange(9))
         price = Decimal(generator.randrange(-10**4, 10**generator.choice([1, 8]))).scaleb(-generator.randrange(9))
         if row % 20_000 < 10_000:
@@ -63,7 +65,8 @@ def write_trades(path, first_row, row_count, generator):
         nanoseconds = START_NS + 1_000_003 * row
         time = datetime.datetime.fromtimestamp(nanoseconds // 10**9, datetime.UTC)
         rows.append({"id": f"T-{row}" if row % 3000 < 2000 else f"{generator.getrandbits(90):x}z",
-                     "venue": generator.choice(["X1", "Y2"]), "time": f"{time:%Y-%m-%dT%H:%M:%S}.{nanoseconds % 10**9:09}Z",
+                     "venue": generator.choice(["X1", "Y2"]),
+                     "time": f"{time:%Y-%m-%dT%H:%M:%S}.{nanoseconds % 10**9:09}Z",
                      "account": generator.choice(["north", "@south, east"]), "symbol": generator.choice(["ACME", "=Ü"]),
                      "side": side, "quantity": f"{quantity:f}", "price": f"{price:f}",
                      "Cash": generator.choice(TEXTS) + (str(row) if row > 15_000 else "")})
@@ -81,7 +84,8 @@ def write_trades(path, first_row, row_count, generator):
 def compute_statement(rows, fee_rate):
     books, records = {}, []
     for event, row in enumerate(rows):
-        book = books.setdefault((row["account"], row["symbol"]), {"book": len(books), "position": 0, "cash": 0, "fees": 0})
+        book = books.setdefault((row["account"], row["symbol"]),
+                                {"book": len(books), "position": 0, "cash": 0, "fees": 0})
         quantity, price, side = Decimal(row["quantity"]), Decimal(row["price"]), row["side"]
         quantity = -quantity if side == "sell" else quantity
         position, cash, fees = book["position"], book["cash"], book["fees"]
@@ -97,7 +101,7 @@ def compute_statement(rows, fee_rate):
                 records.append({"offset": len(records), "event": event, "key": row["id"], "key_2": row["venue"],
                                 "time_base": "utc", "kind": "trade" if legs is trade else side, "leg": leg,
                                 "quantity": quantity, "price": price, "kept_Cash": row["Cash"], **book,
-                                **{name: row[name] for name in ("source_file", "source_row", "time", "account", "symbol")}})
+                                **{name: row[name] for name in COPIED_COLUMNS}})
     return {name: [record[name] for record in records] for name in records[0]}
 
 
@@ -148,7 +152,8 @@ class ExportTest(unittest.TestCase):
         rows = write_trades(paths[0], 0, 7000, generator) + write_trades(paths[1], 7000, 17_000, generator)
         roles = {name: name for name in ("time", "account", "symbol", "side", "quantity", "price")}
         schema = self.directory / "schema.json"
-        schema.write_text(json.dumps({"columns": {**roles, "id": "key", "venue": "key-scope", "Cash": ["keep", "ignore"]}}))
+        roles.update(id="key", venue="key-scope", Cash=["keep", "ignore"])
+        schema.write_text(json.dumps({"columns": roles}))
         self.run_command("replay", "-n", 3, "--steps", 50, "--fee-bps", 1.5, "--schema", schema, "--single-owner",
                          "--trades", *paths, "--output", self.output)
         expected = compute_statement(rows, Decimal("0.00015"))
@@ -223,8 +228,8 @@ class ExportTest(unittest.TestCase):
     def test_a_missing_helper_is_reported_before_any_work(self):
         command = shutil.copy(COMMAND, self.directory)
         for arguments in (("records", self.output), ("replay", "-n", 1, "--generate", 100, "--output", self.output)):
-            self.assertIn("Parquet needs the program rankscan-parquet",
-                          self.run_command(*arguments, "--export", self.directory / "export", command=command, status=1))
+            errors = self.run_command(*arguments, "--export", self.directory / "export", command=command, status=1)
+            self.assertIn("Parquet needs the program rankscan-parquet", errors)
         self.assertFalse(self.output.exists())
 
 

@@ -1,59 +1,188 @@
 #include <fmt/format.h>
 
+#include <bit>
 #include <chrono>
 #include <utility>
 
 #include "replay/export/table_encoder.hpp"
 #include "replay/input/decimal.hpp"
+#include "replay/input/digit_words.hpp"
 #include "replay/input/text.hpp"
 
 namespace rankscan::replay {
 namespace {
 
-void append_text(std::string& text, std::string_view value) {
-  const auto is_plain = [](char character) { return character > ',' && character != ';'; };
-  if (value.empty() ||
-      ((is_letter(value.front()) || is_digit(value.front())) && std::ranges::all_of(value, is_plain))) {
-    text.append(value);
-  } else {
-    text.append(format_csv_text(value));
-  }
+using Unsigned128 = __uint128_t;
+
+constexpr std::uint64_t kWordScale = 100'000'000;
+constexpr int kFastScale = 16;
+// No number or time is longer, together with the bytes that its function may overwrite after it.
+constexpr std::size_t kMaxNumberBytes = 64;
+
+char* write_word(std::uint64_t word, std::size_t byte_count, char* cursor) {
+  std::memcpy(cursor, &word, sizeof(word));
+  return cursor + byte_count;
 }
 
-template <typename Integer>
-void append_integer(std::string& text, Integer value) {
-  const fmt::format_int digits(value);
-  text.append(digits.data(), digits.size());
+char* write_short_integer(std::uint64_t value, char* cursor) {
+  const std::uint64_t digits = format_digits(value);
+  const unsigned zero_count = std::countr_zero((digits ^ kZeroDigits) | std::uint64_t{1} << 56U) / 8;
+  return write_word(digits >> (8 * zero_count), 8 - zero_count, cursor);
 }
+
+char* write_unsigned(std::uint64_t value, char* cursor) {
+  if (value < kWordScale) return write_short_integer(value, cursor);
+  const std::uint64_t high = value / kWordScale;
+  if (high < kWordScale) {
+    cursor = write_short_integer(high, cursor);
+  } else {
+    cursor = write_word(format_digits(high % kWordScale), 8, write_short_integer(high / kWordScale, cursor));
+  }
+  return write_word(format_digits(value % kWordScale), 8, cursor);
+}
+
+char* write_sign(bool is_negative, char* cursor) {
+  *cursor = '-';
+  return cursor + static_cast<int>(is_negative);
+}
+
+// Formats the values of one column.
+class ColumnFormatter {
+ public:
+  explicit ColumnFormatter(const Column& column)
+      : type_(column.type), precision_(column.precision), scale_(column.scale) {
+    for (int digit = 0; digit < kFastScale; ++digit) (digit < scale_ ? divisor_ : fraction_factor_) *= 10;
+    for (const std::string& label : column.labels) {
+      labels_.push_back(format_csv_text(label).append(kCopyBlockBytes, '\0'));
+    }
+  }
+
+  void begin_batch(const ColumnValues& values) {
+    values_ = values.values.get_bytes().data();
+    text_ = view_values<char>(values.text.get_bytes()).data();
+    text_offset_ = 0;
+    null_rows_ = view_values<std::uint32_t>(values.null_rows.get_bytes());
+  }
+
+  // Appends the field and a comma.
+  void append_field(std::size_t row, ValueBuffer& buffer) {
+    if (!null_rows_.empty() && null_rows_.front() == row) {
+      null_rows_ = null_rows_.subspan(1);
+      return buffer.add_value(',');
+    }
+    const bool is_text = type_ == ColumnType::kLabel || type_ == ColumnType::kText;
+    const std::string_view text = is_text ? take_text() : "";
+    const std::size_t size = buffer.get_size();
+    char* const begin = buffer.add_values<char>(text.size() + kMaxNumberBytes);
+    char* const end = is_text ? copy_padded_text(text, begin) : write_number(begin);
+    *end = ',';
+    buffer.truncate(size + (end + 1 - begin));
+  }
+
+ private:
+  template <typename Value>
+  Value take_value() {
+    Value value;
+    std::memcpy(&value, std::exchange(values_, values_ + sizeof(value)), sizeof(value));
+    return value;
+  }
+
+  // The result is padded.
+  std::string_view take_text() {
+    const auto index = take_value<std::uint32_t>();
+    if (type_ == ColumnType::kLabel) return {labels_[index].data(), labels_[index].size() - kCopyBlockBytes};
+    const std::string_view value(text_ + std::exchange(text_offset_, index), text_ + index);
+    bool is_plain = value.empty() || is_letter(value.front()) || is_digit(value.front());
+    for (const char character : value) is_plain &= (character > ',') & (character != ';');
+    if (is_plain) return value;
+    cached_text_ = format_csv_text(value).append(kCopyBlockBytes, '\0');
+    return {cached_text_.data(), cached_text_.size() - kCopyBlockBytes};
+  }
+
+  char* write_number(char* cursor) {
+    if (type_ == ColumnType::kDecimal) return write_decimal(take_value<Int128>(), cursor);
+    if (type_ == ColumnType::kTimestamp) return write_timestamp(take_value<std::int64_t>(), cursor);
+    if (type_ == ColumnType::kFloat) {
+      const auto value = take_value<double>();
+      return precision_ == 32 ? fmt::format_to(cursor, "{}", static_cast<float>(value))
+                              : fmt::format_to(cursor, "{}", value);
+    }
+    const auto bits = take_value<std::uint64_t>();
+    const bool is_negative = type_ == ColumnType::kSigned && bits >> 63U != 0;
+    return write_unsigned(is_negative ? 0 - bits : bits, write_sign(is_negative, cursor));
+  }
+
+  // As format_decimal, which takes several times as long.
+  char* write_decimal(Int128 value, char* cursor) const {
+    const auto sign_mask = static_cast<Unsigned128>(value >> 127U);
+    const Unsigned128 magnitude = (static_cast<Unsigned128>(value) ^ sign_mask) - sign_mask;
+    if (scale_ > kFastScale || magnitude >> 64U >= divisor_) [[unlikely]] {
+      return std::ranges::copy(format_decimal(value, scale_), cursor).out;
+    }
+    const auto integer = static_cast<std::uint64_t>(magnitude / divisor_);
+    const std::uint64_t fraction = (static_cast<std::uint64_t>(magnitude) - integer * divisor_) * fraction_factor_;
+    cursor = write_unsigned(integer, write_sign(value < 0, cursor));
+    if (fraction == 0) return cursor;
+    *cursor++ = '.';
+    std::uint64_t digits = format_digits(fraction / kWordScale);
+    if (fraction % kWordScale != 0)
+      cursor = write_word(std::exchange(digits, format_digits(fraction % kWordScale)), 8, cursor);
+    return write_word(digits, 8 - std::countl_zero(digits ^ kZeroDigits) / 8, cursor);
+  }
+
+  char* write_timestamp(std::int64_t nanoseconds, char* cursor) {
+    constexpr std::int64_t kSecondNs = 1'000'000'000;
+    const std::int64_t second = nanoseconds / kSecondNs - static_cast<int>(nanoseconds % kSecondNs < 0);
+    if (std::exchange(cached_second_, second) != second) {
+      const std::chrono::sys_seconds time{std::chrono::seconds(second)};
+      const auto day = std::chrono::floor<std::chrono::days>(time);
+      const std::chrono::year_month_day date(day);
+      const std::chrono::hh_mm_ss clock(time - day);
+      cached_text_ = fmt::format("{}-{:02}-{:02}T{:02}:{:02}:{:02}.", static_cast<int>(date.year()),
+                                 static_cast<unsigned>(date.month()), static_cast<unsigned>(date.day()),
+                                 clock.hours().count(), clock.minutes().count(), clock.seconds().count());
+    }
+    cursor += cached_text_.copy(cursor, cached_text_.size());
+    const auto fraction = static_cast<std::uint64_t>((nanoseconds % kSecondNs + kSecondNs) % kSecondNs);
+    *cursor = static_cast<char>('0' + fraction / kWordScale);
+    return write_word(format_digits(fraction % kWordScale), 8, cursor + 1);
+  }
+
+  ColumnType type_;
+  int precision_;
+  int scale_;
+  std::uint64_t divisor_ = 1;          // 10^scale_, like the next only up to kFastScale.
+  std::uint64_t fraction_factor_ = 1;  // 10^(kFastScale - scale_).
+  std::vector<std::string> labels_;    // Fields, with padding.
+  std::int64_t cached_second_ = INT64_MIN;
+  std::string cached_text_;  // Of that second, or the latest field with an escape.
+
+  // What remains of the batch.
+  const std::byte* values_ = nullptr;
+  const char* text_ = nullptr;
+  std::uint32_t text_offset_ = 0;
+  std::span<const std::uint32_t> null_rows_;
+};
 
 class CsvEncoder final : public TableEncoder {
  public:
-  CsvEncoder(TableSchema schema, bool writes_header)
-      : schema_(std::move(schema)), header_(writes_header ? format_csv_header(schema_) : "") {
-    for (Column& column : schema_) {
-      for (std::string& label : column.labels) label = format_csv_text(label);
-    }
-  }
+  CsvEncoder(const TableSchema& schema, bool writes_header)
+      : formatters_(schema.begin(), schema.end()), header_(writes_header ? format_csv_header(schema) : "") {}
 
-  Bytes encode_batch(const TableBatch& batch) override {
-    text_.assign(std::exchange(is_file_begun_, true) ? "" : header_);
-    std::vector<std::size_t> null_counts(schema_.size());
+  [[gnu::flatten]] Bytes encode_batch(const TableBatch& batch) override {
+    text_.truncate(0);
+    if (!std::exchange(is_file_begun_, true)) text_.add_text(header_);
+    for (std::size_t index = 0; index < formatters_.size(); ++index)
+      formatters_[index].begin_batch(batch.columns[index]);
     for (std::size_t row = 0; row < batch.row_count; ++row) {
-      for (std::size_t index = 0; index < schema_.size(); ++index) {
-        const auto null_rows = view_values<std::uint32_t>(batch.columns[index].null_rows.get_bytes());
-        if (null_counts[index] < null_rows.size() && null_rows[null_counts[index]] == row) {
-          ++null_counts[index];
-        } else {
-          append_value(schema_[index], batch.columns[index], row - null_counts[index]);
-        }
-        text_ += ',';
-      }
-      text_.pop_back();
+      const std::size_t row_offset = text_.get_size();
+      for (ColumnFormatter& formatter : formatters_) formatter.append_field(row, text_);
+      text_.truncate(text_.get_size() - 1);
       // Readers skip an empty line.
-      if (schema_.size() == 1 && (text_.empty() || text_.back() == '\n')) text_ += "\"\"";
-      text_ += '\n';
+      if (text_.get_size() == row_offset) text_.add_text("\"\"");
+      text_.add_value('\n');
     }
-    return std::as_bytes(std::span(text_));
+    return text_.get_bytes();
   }
 
   Bytes finish_file() override {
@@ -61,59 +190,10 @@ class CsvEncoder final : public TableEncoder {
   }
 
  private:
-  void append_value(const Column& column, const ColumnValues& values, std::size_t index) {
-    const Bytes bytes = values.values.get_bytes();
-    switch (column.type) {
-      case ColumnType::kSigned:
-        return append_integer(text_, view_values<std::int64_t>(bytes)[index]);
-      case ColumnType::kUnsigned:
-        return append_integer(text_, view_values<std::uint64_t>(bytes)[index]);
-      case ColumnType::kFloat: {
-        const double value = view_values<double>(bytes)[index];
-        text_ += column.precision == 32 ? fmt::to_string(static_cast<float>(value)) : fmt::to_string(value);
-        return;
-      }
-      case ColumnType::kDecimal:
-        return append_decimal(text_, view_values<Int128>(bytes)[index], column.scale);
-      case ColumnType::kTimestamp:
-        return append_timestamp(view_values<std::int64_t>(bytes)[index]);
-      case ColumnType::kLabel:
-        text_ += column.labels[view_values<std::uint32_t>(bytes)[index]];
-        return;
-      case ColumnType::kText: {
-        const auto ends = view_values<std::uint32_t>(bytes);
-        const char* const text = view_values<char>(values.text.get_bytes()).data();
-        return append_text(text_, {text + (index == 0 ? 0 : ends[index - 1]), text + ends[index]});
-      }
-    }
-  }
-
-  void append_timestamp(std::int64_t nanoseconds) {
-    constexpr std::int64_t kSecondNs = 1'000'000'000;
-    const std::int64_t second = nanoseconds / kSecondNs - static_cast<int>(nanoseconds % kSecondNs < 0);
-    if (second != cached_second_) {
-      const std::chrono::sys_seconds time{std::chrono::seconds(second)};
-      const auto day = std::chrono::floor<std::chrono::days>(time);
-      const std::chrono::year_month_day date(day);
-      const std::chrono::hh_mm_ss clock(time - day);
-      second_text_ = fmt::format("{}-{:02}-{:02}T{:02}:{:02}:{:02}", static_cast<int>(date.year()),
-                                 static_cast<unsigned>(date.month()), static_cast<unsigned>(date.day()),
-                                 clock.hours().count(), clock.minutes().count(), clock.seconds().count());
-      cached_second_ = second;
-    }
-    text_ += second_text_;
-    // The point replaces a leading 1, which keeps the zeros after it.
-    const std::size_t point = text_.size();
-    append_integer(text_, kSecondNs + (nanoseconds % kSecondNs + kSecondNs) % kSecondNs);
-    text_[point] = '.';
-  }
-
-  TableSchema schema_;  // Its labels are CSV fields.
+  std::vector<ColumnFormatter> formatters_;
   std::string header_;
   bool is_file_begun_ = false;
-  std::string text_;
-  std::int64_t cached_second_ = INT64_MIN;
-  std::string second_text_;
+  ValueBuffer text_;
 };
 
 }  // namespace

@@ -116,6 +116,7 @@ class ReplaySource final : public RecordSource {
     run_offset_ = std::exchange(*next_offset_, *next_offset_ + run_.records.size());
     totals_ += {run_.records.size(), hash_records(run_.records, run_offset_)};
     has_annotations_ = false;
+    has_key_parts_ = false;
     std::size_t row_count = 0;
     for (std::size_t index = first_selected_offset_ - std::min(first_selected_offset_, run_offset_);
          index < run_.records.size(); ++index) {
@@ -207,23 +208,39 @@ class ReplaySource final : public RecordSource {
       fillers_.emplace_back([this, part, part_count](ColumnValues& values) {
         const TextColumn& keys = get_annotations().keys;
         if (part_count == 1 || keys.empty()) return append_texts(keys, values);
-        append_key_parts(keys, part, part + 1 == part_count, values);
+        append_key_parts(keys, part, values);
       });
     }
   }
 
-  void append_key_parts(const TextColumn& keys, std::size_t part, bool includes_later_parts, ColumnValues& values) {
+  // Once for each run.
+  void split_keys(const TextColumn& keys) {
+    if (std::exchange(has_key_parts_, true)) return;
     padded_keys_.truncate(0);
     padded_keys_.add_text(keys.get_bytes());
+    are_keys_short_ascii_ = is_short_ascii(keys);
+    const std::size_t part_count = metadata_.key_column_names.size();
+    key_parts_.resize(part_count * kMaxRunEventCount);
     const char* const padded = view_values<char>(padded_keys_.get_bytes()).data();
-    const auto get_part = [&](const Record* record) {
-      const std::string_view key = keys[record->event_index - run_.first_event_index];
-      const char* begin = padded + (key.data() - keys.get_bytes().data());
-      const char* const end = begin + key.size();
-      for (std::size_t index = 0; index < part; ++index) begin = std::min(find_separator(begin, end) + 1, end);
-      return std::string_view(begin, includes_later_parts ? end : find_separator(begin, end));
+    const char* begin = padded;
+    std::string_view* parts = key_parts_.data();
+    for (const std::uint32_t end_offset : keys.get_end_offsets()) {
+      const char* const end = padded + end_offset;
+      for (std::size_t part = 1; part < part_count; ++part) {
+        const char* const separator = find_separator(begin, end);
+        *parts++ = {std::exchange(begin, std::min(separator + 1, end)), separator};
+      }
+      *parts++ = {std::exchange(begin, end), end};
+    }
+  }
+
+  void append_key_parts(const TextColumn& keys, std::size_t part, ColumnValues& values) {
+    split_keys(keys);
+    const auto get_part = [parts = &key_parts_[part], part_count = metadata_.key_column_names.size(),
+                           first_index = run_.first_event_index](const Record* record) {
+      return parts[(record->event_index - first_index) * part_count];
     };
-    if (!is_short_ascii(keys)) {
+    if (!are_keys_short_ascii_) {
       for (const Record* record : rows_) add_text_value(get_part(record), values);
       return;
     }
@@ -345,7 +362,10 @@ class ReplaySource final : public RecordSource {
   std::uint64_t run_offset_ = 0;
   bool has_annotations_ = false;  // Whether annotations_ is that of run_.
   EventAnnotations annotations_;
+  bool has_key_parts_ = false;  // Whether the next three are those of run_.
+  bool are_keys_short_ascii_ = false;
   ValueBuffer padded_keys_;
+  std::vector<std::string_view> key_parts_;  // By event, and then by part.
   std::array<const Record*, kMaxRunRecordCount> row_buffer_{};
   std::span<const Record* const> rows_;  // The selected records of run_.
   std::size_t first_row_ = 0;            // Of rows_ in the batch.

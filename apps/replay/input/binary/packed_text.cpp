@@ -5,6 +5,7 @@
 #include <cstring>
 #include <string>
 
+#include "replay/input/digit_words.hpp"
 #include "replay/schema/key_reader.hpp"
 #include "replay/schema/short_text.hpp"
 
@@ -48,15 +49,6 @@ std::uint64_t parse_digits(std::uint64_t word) {
   word = (word & repeat_byte(0x0f)) * (1 + (10 << 8U)) >> 8U;
   word = (word & 0x00ff00ff00ff00ff) * (1 + (100 << 16U)) >> 16U;
   return (word & 0x0000ffff0000ffff) * (1 + (10'000ULL << 32U)) >> 32U;
-}
-
-// The eight digits of value < 10^8.
-std::uint64_t format_digits(std::uint64_t value) {
-  const std::uint64_t fours = value / 10'000 | value % 10'000 << 32U;
-  const std::uint64_t high_twos = fours * 10'486 >> 20U & 0x0000007f0000007f;
-  const std::uint64_t twos = high_twos | (fours - 100 * high_twos) << 16U;
-  const std::uint64_t tens = twos * 103 >> 10U & 0x000f000f000f000f;
-  return (tens | (twos - 10 * tens) << 8U) + repeat_byte('0');
 }
 
 // At the last number before the index `end`. `begin` is that of the column's bytes.
