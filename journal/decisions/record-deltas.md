@@ -37,3 +37,5 @@ order, which is slower than that release was.
 | `records --check`, wall | 0.67 to 1.02 s | 1.14 to 1.51 s |
 
 The replay's figures include the new storage layer.
+
+Records are now stored with their events; see [event runs](event-runs.md).

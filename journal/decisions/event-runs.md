@@ -1,0 +1,44 @@
+# Event runs, and records that follow from them
+
+## The problem
+A night sends each event three times: to two copies of the input, and inside the second copy of the output, from which the export takes keys and times. The network is
+the limit. The unit is one step of one partition, 37 rows, which is too short for zstd. The [event blocks](event-blocks.md) took 6.9 bytes, their annotations 7.9 before
+zstd, and a [record](record-deltas.md) 17.3 without its event: about 32 bytes for all that an export needs.
+
+## The encoding
+All figures are for `generate_trades` with 64 books and runs of 37, on one core of a virtual Xeon with a load of 40 to 100 on 32 cores; the best of 40 runs.
+
+| Item | Bytes | Encoding, ns | Decoding, ns |
+|---|---|---|---|
+| Events, with one bit width and one decimal exponent for each column | 4.70 | 12 | 4.4 |
+| With source row, time, and the key with its scope | 8.75 | 53 | 28 |
+| With the venue as a kept column too | 9.63 | 74 | 34 |
+| An extent: the run of 8.75 and the records, with fees | 18.30 | 36 | 20 |
+
+The aims were 11.5 bytes and 40 ns. The encoder misses the second; most of its time is the split of each key into a pattern and a number.
+
+Fixed widths had been rejected for event blocks, because one split ratio removes the common zeros of a column. Giving trades their own columns solves that. One far
+cancellation still widens the keys of its run, which happens in one run of a hundred; patched exceptions were not built.
+
+A key is a prefix, a number and a suffix. Venues share a counter or each have their own, so the encoder tries both orders of differences when the first takes more than a byte
+a row. I first took the last number of a text. With a date as the key's scope, every key was then its own pattern, so there is a second attempt on the first part.
+
+| Change | Gain by itself, ns |
+|---|---|
+| Unpacking with AVX-512, and no grouping in a run of plain trades | Decoding events: 17 to 4.6; an extent: 41 to 21 |
+| Packing compiled for AVX-512, and the same shortcut | Encoding events: 28 to 12; an extent: 71 to 37 |
+| Texts copied in blocks of 16 bytes, together with that unpacking | Decoding annotations: 73 to 29 |
+
+The load differed between those runs, and the pairs in one row were not measured apart.
+
+## Records
+With the events at hand, a record needs only its book's state. The extent stores each book's first state, and for other records the difference from a prediction, which is
+zero for a trade at the base rate. The decoder runs no rule of the replay: a surcharge, a dividend or a later change of the rules only costs bytes. A test fixes the prediction's bytes.
+
+The first states take 9.5 of the 18.3 bytes, since more than half of 37 records are their book's first. Chaining the partitions of a host would remove most of that, but an extent could then
+not be copied, recomputed or read alone. That was not built.
+
+Generated events were to be regenerated by the exporter. Storing them leaves one path, and is still smaller than before: 9.8 bytes against 15.7, with 8 books.
+The least record size is gone, on which `--offset` relied to skip bytes. It now makes a binary search over the steps.
+
+Trade files keep their event blocks, in which a rank decodes only its own events. Their annotations are runs.

@@ -1,0 +1,50 @@
+# The export
+
+## The problem
+One thread printed the night's records for ten minutes, without keys, times or prices, and only with the directories of all hosts at hand. The budget is about 100 ns
+of CPU time a record, on the hosts that store the output.
+
+## Speed
+10 million rows of `generate_trades`, 18 or 19 columns, four cores of a virtual Xeon with a load of 35 to 200 on 32 cores. Times are user and system time of both processes, two runs each.
+
+| Writer | ns a record | Bytes |
+|---|---|---|
+| PyArrow's `write_table` of the decoded table, which is the writing alone | 1,140 to 1,360 | 68 |
+| DuckDB's `COPY` of that table, likewise | 1,190 to 1,340 | 64 |
+| Own dictionary and PLAIN pages, Arrow's delta encoder and page checksums, uncompressed | 590 to 610 | 75 |
+| The same with Snappy | 700 to 710 | 42 |
+| With LZ4 | 710 to 740 | 42 |
+| With zstd | 870 to 920 | 34 |
+| Snappy; own delta encoder; no page checksums; no search in wide decimals; faster runs | 395 to 420 | 47 |
+| **No search in keys either; keys split once** | 307 to 327 | 47 |
+
+The third to seventh rows have one kept column more. So the budget is missed by a factor of three on that machine; an idle one was not available. The profile is flat: no function has more than 6%.
+From profiles, Snappy's search took 130 ns, Arrow's delta encoder 70, and its CRC 22. The marker's checksums cover the files instead of that CRC.
+
+Arrow frames the pages and writes the footer. The helper gets columns through shared memory and returns bytes, so one piece of code writes, hashes and synchronises both formats.
+A decimal of 38 digits is 16 big-endian bytes, of which the first 5 to 10 repeat the sign. Emitting a Snappy copy of the previous value's leading bytes needs no search, and costs
+5 bytes a record more than the search did. The three states take about 34 of the 47 bytes. A narrower type would make the schema depend on the values.
+
+I expected the first CSV writer, with `std::string` and the existing decimal formatter, to match the old printer. It took 460 ns against 270. With digits in words it takes 280 to 300, decoding included.
+
+## Tasks
+Ranges cannot be derived from the step and partition counts: after a takeover, no host has all steps of a partition. So one host that has the commit record groups
+partitions and steps by the directories that store them, and its plan is a task's summary. It also has the metadata, so a host without a directory can take part.
+
+## The commit
+| Option | Fault |
+|---|---|
+| Each task renames its file | A host that is replaced keeps visible duplicates, however early it was lost |
+| A second stage with one renaming task for each directory | It waits forever for a lost host |
+| That stage, with tasks that any holder may repeat | Idle hosts repeat files needlessly |
+| **A callback on every host at the end of the stage, repeated after a recovery** | A host that is cut off during its renames can keep duplicates |
+
+No protocol removes the last case on local disks, so the marker decides. In a shared directory, a paused process could still delete the marker or a later job's files. Every change is therefore a
+rename into or out of the job's staging directory, which the commit revokes. File names have a hash of the plan and of the encoder's version, so equal names have equal bytes.
+
+## Types
+A timestamp that is adjusted to UTC becomes DuckDB's `TIMESTAMPTZ`, which has microseconds. So times have no zone, and `time_base` says what they are.
+A user's record type is NumPy's `dtype.descr`, which is already JSON, so Python needs no helper.
+
+## A find
+The first plan counted offsets only if the metadata named no events. A migrated run of 0.1.0 has new metadata and old extents, so its export failed. The manifest's version now decides.
