@@ -16,10 +16,13 @@ class FeedGenerator {
   explicit FeedGenerator(unsigned seed) : random_(seed) {
     add_columns();
     std::ranges::shuffle(columns_, random_);
+    if (draw_event(3))
+      std::stable_partition(columns_.begin(), columns_.end(),
+                            [](const Column& column) { return column.name == "note"; });
     for (const char* const option :
          {R"("null_markers": ["7", "12:00:07", "NYSE"])", R"("comment_prefix": "K1")", R"("multiplier": 2)",
-          R"("trailer": {"first_field": "A"})", R"("escape": "backslash")", R"("escape": "none")"}) {
-      if (draw_event(20) && options_.empty()) options_ = option;
+          R"("trailer": {"first_field": "\u00E9"})", R"("escape": "backslash")", R"("escape": "none")"}) {
+      if (draw_event(12) && options_.empty()) options_ = option;
     }
   }
 
@@ -60,6 +63,7 @@ class FeedGenerator {
   inline static const Texts kOddBytes{"",  "\"", ",", ";", "\n", "\r", " ", "\\",
                                       "-", ".",  ":", "/", "6",  "9",  "a", "\xC2\xA0"};
 
+  [[nodiscard]] bool is_sale() const { return row_ % 3 == 1; }
   bool draw_event(unsigned interval) { return random_() % interval == 0; }
   std::string pick_text(const Texts& texts) { return texts[random_() % texts.size()]; }
   std::string draw_digits(std::size_t max_count) {
@@ -69,7 +73,8 @@ class FeedGenerator {
   }
   std::string draw_number(bool is_rare) {
     if (is_rare) return pick_text({"1e2", "+3", "123456789", "0", "-0", std::string("0") + separator_ + "500000000"});
-    return draw_digits(draw_event(9) ? 8 : 3) + (draw_event(3) ? "" : separator_ + draw_digits(draw_event(9) ? 8 : 2));
+    return draw_digits(draw_event(9) ? 8 : 3) +
+           (draw_event(3) || row_ < first_convention_row_ ? "" : separator_ + draw_digits(draw_event(9) ? 8 : 2));
   }
 
   void add_choice(const std::string& name, const Texts& usual, const Texts& rare) {
@@ -83,7 +88,8 @@ class FeedGenerator {
     const auto make_clock = [=, this](bool is_rare) {
       const std::string decimals =
           fmt::format("{:011}", random_() * 23).substr(0, is_rare ? random_() % 12 : decimal_count);
-      return fmt::format("{}:{:02}:{:02}{}{}{}", 10 + row_ / 150, random_() % 60, random_() % 60,
+      return fmt::format("{}:{:02}:{:02}{}{}{}", 10 + row_ / 150,
+                         random_() % (is_rare && invalid_interval_ < 100 ? 70 : 60), random_() % 60,
                          decimals.empty() ? "" : ".", decimals, suffix);
     };
     if (form <= 2) {
@@ -109,11 +115,14 @@ class FeedGenerator {
     const bool has_side = !draw_event(5);
     const bool has_signed_sales = draw_event(2);
     if (has_side) {
-      columns_.push_back({"side", [this](bool is_rare) { return row_ % 3 == 1 ? (is_rare ? "SLD" : "sell") : "buy"; }});
+      columns_.push_back({"side", [this](bool is_rare) {
+                            if (draw_event(invalid_interval_ * 5)) return "";
+                            return is_sale() ? (is_rare ? "SLD" : "sell") : "buy";
+                          }});
     }
     columns_.push_back({"quantity", [=, this](bool is_rare) {
-                          const bool is_negative = row_ % 3 == 1 && row_ > 30 && (has_signed_sales || !has_side);
-                          if (has_signed_sales && row_ % 3 == 1 && !is_negative) return std::string("0");
+                          const bool is_negative = is_sale() && (has_signed_sales || !has_side);
+                          if (is_sale() && row_ < first_convention_row_) return std::string("0");
                           return is_negative ? "-" + draw_number(false) : draw_number(is_rare);
                         }});
     columns_.push_back(
@@ -156,6 +165,7 @@ class FeedGenerator {
       row += value + delimiter_;
     }
     if (!has_trailing_delimiter_ || !std::exchange(has_header_, true)) row.pop_back();
+    if (has_trailing_delimiter_ && draw_event(invalid_interval_)) row += 'x';
     return row + line_end_;
   }
 
@@ -170,6 +180,7 @@ class FeedGenerator {
   unsigned padding_interval_ = pick_interval({5, 500, 100'000, 100'000});
   unsigned rare_interval_ = pick_interval({20, 200, 2000});
   unsigned invalid_interval_ = pick_interval({60, 300, 100'000});
+  std::size_t first_convention_row_ = random_() % 2 * 100;  // No earlier row has decimals, or a sale with a sign.
   std::vector<Column> columns_;
   std::string declarations_;
   std::string options_;
@@ -262,7 +273,7 @@ TEST(FieldIndexTest, EachInstructionSetGivesTheFieldsOfTheTokenizer) {
 
 TEST(ColumnConverterTest, GivesTheRowsTheStateAndTheErrorOfSingleRows) {
   const char* const count_text = std::getenv("RANKSCAN_FEED_COUNT");
-  const std::size_t feed_count = count_text == nullptr ? 600 : std::stoul(count_text);
+  const std::size_t feed_count = count_text == nullptr ? 1000 : std::stoul(count_text);
   std::uint64_t row_count = 0;
   std::uint64_t accepted_row_count = 0;
   unsigned error_count = 0;
