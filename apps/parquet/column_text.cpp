@@ -87,9 +87,14 @@ void ColumnText::read_integers(std::size_t row_count) {
 }
 
 void ColumnText::read_fields(std::size_t row_count) {
-  if (!reader_) return;
   text_.clear();
   offsets_.assign(1, 0);
+  if (reader_) read_typed_values(row_count);
+  while (offsets_.size() <= row_count) offsets_.push_back((text_ += '-').size());
+  text_.append(kCopyBytes, '\0');
+}
+
+void ColumnText::read_typed_values(std::size_t row_count) {
   const parquet::ColumnDescriptor& column = *reader_->descr();
   const bool is_decimal = column.logical_type()->is_decimal();
   switch (column.physical_type()) {

@@ -5,9 +5,9 @@
 #include <parquet/schema.h>
 
 #include <cstddef>
+#include <cstring>
 #include <memory>
 #include <string>
-#include <string_view>
 #include <vector>
 
 #include "parquet/value_text.hpp"
@@ -19,14 +19,22 @@ namespace rankscan::parquet_helper {
 
 class ColumnText {
  public:
+  static constexpr std::size_t kCopyBytes = 32;  // A copy of a fixed size needs no call.
+
   // Without a reader, each field is a dash.
   ColumnText(std::shared_ptr<parquet::ColumnReader> reader, NumberStyle style)
       : reader_(std::move(reader)), style_(style) {}
 
   // Replaces the fields by those of the next rows. A null is empty. Throws parquet::ParquetException.
   void read_fields(std::size_t row_count);
-  [[nodiscard]] std::string_view get_field(std::size_t row) const noexcept {
-    return reader_ ? std::string_view(text_.data() + offsets_[row], offsets_[row + 1] - offsets_[row]) : "-";
+  [[nodiscard]] std::size_t get_byte_count() const noexcept { return text_.size(); }
+  // Returns the end of the field. It may write kCopyBytes beyond that.
+  [[nodiscard]] char* copy_field(std::size_t row, char* destination) const noexcept {
+    const char* const field = text_.data() + offsets_[row];
+    const std::size_t size = offsets_[row + 1] - offsets_[row];
+    std::memcpy(destination, field, kCopyBytes);
+    if (size > kCopyBytes) std::memcpy(destination, field, size);
+    return destination + size;
   }
 
  private:
@@ -34,6 +42,7 @@ class ColumnText {
   void read_values(std::size_t row_count, const Append& append_value);
   template <typename Type>
   void read_integers(std::size_t row_count);
+  void read_typed_values(std::size_t row_count);
 
   std::shared_ptr<parquet::ColumnReader> reader_;
   NumberStyle style_;

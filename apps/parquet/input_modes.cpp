@@ -20,9 +20,9 @@ using replay::parquet_input::ColumnUse;
 using replay::parquet_input::FrameHeader;
 using replay::parquet_input::FrameKind;
 
-constexpr std::int64_t kBatchRowCount = 1024;
+constexpr std::int64_t kBatchRowCount = 2048;
 constexpr std::int64_t kSampleRowCount = 200;
-constexpr std::size_t kFrameBytes = 128 << 10;
+constexpr std::ptrdiff_t kMaxFrameBytes = 256 << 10;  // Apart from its last row.
 
 void write_frame(FrameKind kind, std::string_view payload) {
   const FrameHeader header{kind, static_cast<std::uint32_t>(payload.size())};
@@ -61,17 +61,24 @@ std::int64_t write_rows(parquet::RowGroupReader& group, std::string_view uses, c
   std::string text;
   for (std::int64_t first_row = 0; first_row < row_count; first_row += kBatchRowCount) {
     const auto batch_row_count = static_cast<std::size_t>(std::min(kBatchRowCount, row_count - first_row));
-    for (ColumnText& column : columns) column.read_fields(batch_row_count);
+    std::size_t byte_count = 0;
+    for (ColumnText& column : columns) {
+      column.read_fields(batch_row_count);
+      byte_count += column.get_byte_count() + batch_row_count;
+    }
+    text.resize(std::max(text.size(), byte_count));
+    char* end = text.data();
     for (std::size_t row = 0; row < batch_row_count; ++row) {
-      for (const ColumnText& column : columns) text.append(column.get_field(row)) += ',';
-      text.back() = '\n';
-      if (text.size() >= kFrameBytes) {
-        write_frame(FrameKind::kRows, text);
-        text.clear();
+      for (const ColumnText& column : columns) {
+        end = column.copy_field(row, end);
+        *end++ = ',';
+      }
+      end[-1] = '\n';
+      if (end - text.data() >= kMaxFrameBytes || row + 1 == batch_row_count) {
+        write_frame(FrameKind::kRows, {text.data(), std::exchange(end, text.data())});
       }
     }
   }
-  if (!text.empty()) write_frame(FrameKind::kRows, text);
   return row_count;
 }
 

@@ -9,6 +9,7 @@
 #include <chrono>
 #include <cmath>
 #include <limits>
+#include <utility>
 
 #include "replay/input/event.hpp"
 
@@ -53,8 +54,9 @@ void append_scaled_digits(std::string& text, std::string_view digits, int scale,
 }  // namespace
 
 void append_csv_field(std::string& text, std::string_view value) {
-  const auto needs_quotes = [](char byte) { return byte == ',' || byte == '"' || byte == '\n' || byte == '\r'; };
-  if (std::ranges::count_if(value, needs_quotes) == 0) {
+  // All four are at most a comma, which one comparison of each byte excludes for the usual value.
+  if (std::ranges::none_of(value, [](unsigned char byte) { return byte <= ','; }) ||
+      value.find_first_of(",\"\n\r") == std::string_view::npos) {
     text += value;
     return;
   }
@@ -128,11 +130,15 @@ void append_date(std::string& text, std::int64_t day) {
     text += "(day " + std::to_string(day) + " since 1970)";
     return;
   }
-  const std::chrono::year_month_day date{std::chrono::sys_days(std::chrono::days(day))};
-  std::array<char, 10> digits{0, 0, 0, 0, '-', 0, 0, '-'};
-  write_digits(digits.data(), static_cast<int>(date.year()), 4);
-  write_digits(&digits[5], static_cast<unsigned>(date.month()), 2);
-  write_digits(&digits[8], static_cast<unsigned>(date.day()), 2);
+  // Most rows have the date of the previous one.
+  thread_local std::int64_t previous_day = kFirstDay - 1;
+  thread_local std::array<char, 10> digits{0, 0, 0, 0, '-', 0, 0, '-'};
+  if (std::exchange(previous_day, day) != day) {
+    const std::chrono::year_month_day date{std::chrono::sys_days(std::chrono::days(day))};
+    write_digits(digits.data(), static_cast<int>(date.year()), 4);
+    write_digits(&digits[5], static_cast<unsigned>(date.month()), 2);
+    write_digits(&digits[8], static_cast<unsigned>(date.day()), 2);
+  }
   text.append(digits.data(), digits.size());
 }
 

@@ -271,6 +271,24 @@ TEST(FieldIndexTest, EachInstructionSetGivesTheFieldsOfTheTokenizer) {
   EXPECT_GT(total_row_count, 100'000);
 }
 
+TEST(ColumnConverterTest, LeavesEachRowThatResemblesTheUsualOneToTheRowConverter) {
+  const Schema schema = make_schema(R"("note": "ignore", "id": "key", "ref": "reference")",
+                                    R"("comment_prefix": "REM", "trailer": {"first_field": "TRL"})");
+  std::string usual_rows = "x,1,0,Trade Cancel,10:00:00,A,,1,2\n";
+  for (int row = 0; row < 40; ++row) usual_rows += "x,1,0,Trade,10:00:00,A,buy,1,2\n";
+  for (const char* const row :
+       {"REM,1,0,Trade,10:00:00,A,buy,1,2", "TRL,1,0,Trade,10:00:00,A,buy,1,2", "x,1,9,Trade,10:00:00,A,buy,1,2",
+        "x,1,0,Trade,10:60:00,A,buy,1,2", "x,1,0,Trade,10:00:60,A,buy,1,2", "x,1,0,Trade,10:00:00,A,,1,2"}) {
+    const std::string text = fmt::format("note,id,ref,status,time,{0}{1}{2}\n{1}", kEventHeader, usual_rows, row);
+    const csv::FileLayout layout = csv::detect_layout(text, "a.csv", schema);
+    const Conversion expected = convert_text(text, layout, schema, true);
+    const Conversion actual = convert_text(text, layout, schema, false);
+    EXPECT_GT(actual.accepted_row_count, 20) << row;
+    EXPECT_EQ(actual.result.error, expected.result.error) << row;
+    EXPECT_TRUE(actual.result.rows == expected.result.rows) << row;
+  }
+}
+
 TEST(ColumnConverterTest, GivesTheRowsTheStateAndTheErrorOfSingleRows) {
   const char* const count_text = std::getenv("RANKSCAN_FEED_COUNT");
   const std::size_t feed_count = count_text == nullptr ? 1000 : std::stoul(count_text);
