@@ -46,5 +46,8 @@ rename into or out of the job's staging directory, which the commit revokes. Fil
 A timestamp that is adjusted to UTC becomes DuckDB's `TIMESTAMPTZ`, which has microseconds. So times have no zone, and `time_base` says what they are.
 A user's record type is NumPy's `dtype.descr`, which is already JSON, so Python needs no helper.
 
-## A find
+## Finds
+A fault campaign killed a rank during a replay's export, and the job failed with a missing file. Inside a loop, a recovery unwinds the export and calls it again with the finished
+tasks' results, but the first call had removed its staged files. My tests had run the export only after the loop. The commit now depends on the results alone, and the tests run both ways.
+
 The first plan counted offsets only if the metadata named no events. A migrated run of 0.1.0 has new metadata and old extents, so its export failed. The manifest's version now decides.

@@ -19,11 +19,6 @@ namespace fs = std::filesystem;
 constexpr std::string_view kStateName = ".rankscan-export";
 constexpr std::string_view kIdName = "id";
 
-std::uint64_t generate_id() {
-  std::random_device device;
-  return std::uint64_t{device()} << 32U | device();
-}
-
 void write_new_file(const fs::path& path, std::string_view text) {
   File file = File::create_new(path);
   file.write_next(std::as_bytes(std::span(text)));
@@ -55,6 +50,11 @@ bool try_rename(const fs::path& source, const fs::path& target) {
 
 }  // namespace
 
+std::uint64_t generate_random_id() {
+  std::random_device device;
+  return std::uint64_t{device()} << 32U | device();
+}
+
 void check_export_directory(const fs::path& path, bool allows_export) {
   fs::create_directories(path);
   if (::access(path.c_str(), W_OK) != 0) {
@@ -82,9 +82,9 @@ std::uint64_t ExportDirectory::open_staging(std::uint64_t export_id) const {
   const fs::path state_path = path_ / kStateName;
   if (!fs::exists(state_path)) {
     // A rename does not replace a directory that has a file, on any file system, so one of several hosts succeeds.
-    const fs::path draft_path = path_ / fmt::format("{}.{:016x}.tmp", kStateName, generate_id());
+    const fs::path draft_path = path_ / fmt::format("{}.{:016x}.tmp", kStateName, generate_random_id());
     fs::create_directory(draft_path);
-    write_new_file(draft_path / kIdName, fmt::format("{:016x} {:016x}\n", export_id, generate_id()));
+    write_new_file(draft_path / kIdName, fmt::format("{:016x} {:016x}\n", export_id, generate_random_id()));
     sync_parent_directory(draft_path / kIdName);
     std::error_code error;
     fs::rename(draft_path, state_path, error);
@@ -104,7 +104,9 @@ std::uint64_t ExportDirectory::open_staging(std::uint64_t export_id) const {
   return ids.directory_id;
 }
 
-fs::path ExportDirectory::make_staged_path() const { return staging_path_ / fmt::format("{:016x}.tmp", generate_id()); }
+fs::path ExportDirectory::make_staged_path() const {
+  return staging_path_ / fmt::format("{:016x}.tmp", generate_random_id());
+}
 
 std::optional<std::string> ExportDirectory::read_marker() const {
   std::ifstream file(get_path(kExportMarkerName));
@@ -117,7 +119,7 @@ void ExportDirectory::discard_entry(const fs::path& path) const { try_rename(pat
 void ExportDirectory::remove_obsolete_files(std::string_view marker,
                                             const std::function<bool(const std::string&)>& is_listed) const {
   for (const fs::path& entry : list_entries(path_ / kStateName)) {
-    if (entry.filename() != kIdName && !entry.native().starts_with(staging_path_.native())) discard_entry(entry);
+    if (entry.filename() != kIdName && entry != staging_path_) discard_entry(entry);
   }
   if (const std::optional<std::string> stored = read_marker(); stored && *stored != marker) {
     discard_entry(get_path(kExportMarkerName));
@@ -145,7 +147,7 @@ void ExportDirectory::commit_marker(std::string_view marker,
   }
   check_files(read_ids(path_).directory_id);
   try {
-    const fs::path draft_path = closing_path / fmt::format("{:016x}.tmp", generate_id());
+    const fs::path draft_path = closing_path / fmt::format("{:016x}.tmp", generate_random_id());
     if (read_marker() != marker) {
       write_new_file(draft_path, marker);
       fs::rename(draft_path, get_path(kExportMarkerName));

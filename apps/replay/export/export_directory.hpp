@@ -15,6 +15,8 @@ namespace rankscan::replay {
 
 inline constexpr std::string_view kExportMarkerName = "_export.json";
 
+[[nodiscard]] std::uint64_t generate_random_id();
+
 // Throws InputError if the directory has files other than an export's, or, unless `allows_export`, a finished export.
 // Creates it, so that a path that is not writable fails here.
 void check_export_directory(const std::filesystem::path& path, bool allows_export);
@@ -34,7 +36,7 @@ class ExportDirectory {
   [[nodiscard]] std::filesystem::path make_staged_path() const;
   [[nodiscard]] std::optional<std::string> read_marker() const;
 
-  // Revokes the staging directories of other jobs. Then removes the marker unless it is `marker`, and each data file
+  // Revokes all other staging directories. Then removes the marker unless it is `marker`, and each data file
   // that is_listed(name) rejects.
   void remove_obsolete_files(std::string_view marker, const std::function<bool(const std::string&)>& is_listed) const;
   void sync() const;

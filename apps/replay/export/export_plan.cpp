@@ -3,9 +3,9 @@
 #include <fmt/core.h>
 
 #include <nlohmann/json.hpp>
-#include <random>
 
 #include "base/field_codec.hpp"
+#include "replay/export/export_directory.hpp"
 #include "replay/hash.hpp"
 #include "replay/input/parquet_helper.hpp"
 
@@ -86,8 +86,7 @@ ExportPlan make_export_plan(const SavedOutput& output, const ExportContent& cont
                                           hash_bytes(encode_fields(content)),
                                           content.is_local ? hash_bytes(encode_fields(plan.files)) : 0});
   plan.plan_id = hash_bytes(encode_fields(plan));
-  std::random_device device;
-  plan.job_id = std::uint64_t{device()} << 32U | device();
+  plan.job_id = generate_random_id();
   return plan;
 }
 

@@ -20,12 +20,22 @@ namespace {
 
 namespace fs = std::filesystem;
 
-struct TaskSummary {
-  ExportedFile file;
-  std::string staged_path;  // Unique to the execution. Empty if an earlier job's file is intact.
-  std::string read_error;   // If set, there is no file, and another host must try its copy.
+std::uint64_t get_process_token() {
+  static const std::uint64_t token = generate_random_id();
+  return token;
+}
 
-  static auto get_fields(auto& self) { return std::tie(self.file, self.staged_path, self.read_error); }
+// Inside a loop, a recovery repeats export_records with the summaries of the finished tasks. They therefore have all
+// that the commit needs.
+struct TaskSummary {
+  ExportedFile file{};
+  std::string staged_path{};   // Empty if an earlier job's file is intact.
+  bool is_unreadable = false;  // There is no file, and another host must try its copy of the output.
+  std::uint64_t process_token = get_process_token();
+
+  static auto get_fields(auto& self) {
+    return std::tie(self.file, self.staged_path, self.is_unreadable, self.process_token);
+  }
 };
 
 template <typename Value>
@@ -40,7 +50,7 @@ std::optional<std::vector<ExportedFile>> collect_files(std::span<const TaskResul
   std::vector<ExportedFile> files;
   for (const TaskResult& result : results) {
     auto summary = decode_summary<TaskSummary>(result);
-    if (!summary.read_error.empty()) return std::nullopt;
+    if (summary.is_unreadable) return std::nullopt;
     files.push_back(std::move(summary.file));
   }
   return files;
@@ -87,17 +97,29 @@ class HostExport {
  public:
   HostExport(const ExportOptions& options, const ExportPlan& plan, HostOutput& output, bool is_only_host)
       : options_(options), plan_(plan), output_(output), is_only_host_(is_only_host) {}
-  HostExport(const HostExport&) = delete;
-  HostExport& operator=(const HostExport&) = delete;
-  ~HostExport() {
+
+  void remove_staged_files() {
     std::error_code error;
     for (const fs::path& path : staged_paths_) fs::remove(path, error);
+  }
+
+  // Prepares the next round.
+  void adopt_results(std::span<const TaskResult> results) {
+    for (std::size_t index = 0; index < results.size(); ++index) {
+      auto summary = decode_summary<TaskSummary>(results[index]);
+      if (summary.process_token != get_process_token()) continue;
+      if (summary.is_unreadable) {
+        unreadable_indices_.insert(index);
+      } else {
+        intact_files_[index] = std::move(summary);
+      }
+    }
   }
 
   TaskLocality get_locality(std::size_t index) {
     std::call_once(open_flag_, [this] { open_directory(); });
     const std::scoped_lock lock(mutex_);
-    if (written_files_.contains(index) || earlier_files_.contains(index)) return TaskLocality::kPreferred;
+    if (intact_files_.contains(index)) return TaskLocality::kPreferred;
     if (is_only_host_) return TaskLocality::kAvailable;
     const SavedOutput* const output = output_.try_open();
     const OutputRange& range = plan_.files[index].range;
@@ -117,15 +139,11 @@ class HostExport {
       summary->file.host = get_host_name();
       summary->file.directory = fs::absolute(options_.directory);
       summary->file.directory_id = directory_id_;
-      const std::scoped_lock lock(mutex_);
-      return encode_fields(written_files_[index] = *summary);
+      return encode_fields(*summary);
     } catch (const UnreadableOutput& error) {
       if (is_only_host_ || round + 1 >= plan_.files[index].copy_count) throw;
-      const std::scoped_lock lock(mutex_);
-      if (unreadable_indices_.empty())
-        print_diagnostic(fmt::format("warning: {}; exporting another copy", error.what()));
-      unreadable_indices_.insert(index);
-      return encode_fields(TaskSummary{.read_error = error.what()});
+      std::call_once(warning_flag_, print_diagnostic, fmt::format("warning: {}; exporting another copy", error.what()));
+      return encode_fields(TaskSummary{.is_unreadable = true});
     }
   }
 
@@ -142,13 +160,11 @@ class HostExport {
     if (!options_.content.is_local) check_totals(plan_.run, totals);
     directory_.remove_obsolete_files(format_marker(plan_, options_.content, *files),
                                      [&](const std::string& name) { return listed_names.contains(name); });
-    const std::scoped_lock lock(mutex_);
-    for (auto& [index, written] : written_files_) {
-      if (written.staged_path.empty() ||
-          written.staged_path != decode_summary<TaskSummary>(results[index]).staged_path) {
-        continue;
-      }
-      fs::rename(std::exchange(written.staged_path, {}), directory_.get_path(get_file_name(index)));
+    for (std::size_t index = 0; index < results.size(); ++index) {
+      const auto summary = decode_summary<TaskSummary>(results[index]);
+      // An earlier call may have renamed it. The marker's stage checks that every file exists.
+      if (summary.process_token != get_process_token() || !fs::exists(summary.staged_path)) continue;
+      fs::rename(summary.staged_path, directory_.get_path(get_file_name(index)));
     }
     directory_.sync();
   }
@@ -167,7 +183,8 @@ class HostExport {
     const std::map<std::string, ExportedFile> files = parse_marker_files(directory_.read_marker().value_or(""));
     for (std::size_t index = 0; index < plan_.files.size() && !files.empty(); ++index) {
       const auto entry = files.find(get_file_name(index));
-      if (entry != files.end() && fs::exists(directory_.get_path(entry->first))) earlier_files_[index] = entry->second;
+      if (entry == files.end() || !fs::exists(directory_.get_path(entry->first))) continue;
+      intact_files_.emplace(index, TaskSummary{entry->second});
     }
   }
 
@@ -179,13 +196,12 @@ class HostExport {
     return all_ranges_;
   }
 
-  // One that an earlier job has committed, or that this process has written before a recovery or another round.
+  // One that an earlier job has committed, or that this process has written in an earlier round.
   std::optional<TaskSummary> find_intact_file(std::size_t index) {
     std::optional<TaskSummary> summary;
     {
       const std::scoped_lock lock(mutex_);
-      if (auto node = earlier_files_.extract(index)) summary = {std::move(node.mapped())};
-      if (auto node = written_files_.extract(index)) summary = std::move(node.mapped());
+      if (auto node = intact_files_.extract(index)) summary = std::move(node.mapped());
     }
     if (!summary) return std::nullopt;
     const bool is_staged = !summary->staged_path.empty();
@@ -215,11 +231,11 @@ class HostExport {
   bool is_only_host_;
   ExportDirectory directory_{options_.directory, plan_.job_id};
   std::once_flag open_flag_;
+  std::once_flag warning_flag_;
   std::uint64_t directory_id_ = 0;
 
-  std::mutex mutex_;  // For the members below. The maps and the set are by task, except for exporters_.
-  std::map<std::size_t, ExportedFile> earlier_files_;
-  std::map<std::size_t, TaskSummary> written_files_;
+  std::mutex mutex_;                                 // For the members below. The first two are by task.
+  std::map<std::size_t, TaskSummary> intact_files_;  // Until their tasks have checked them.
   std::set<std::size_t> unreadable_indices_;
   std::vector<OutputRange> all_ranges_;
   std::vector<fs::path> staged_paths_;
@@ -260,12 +276,20 @@ std::vector<ExportedFile> run_file_stages(Communicator& communicator, const Expo
   HostExport host(options, plan, output, communicator.get_host_count() == 1);
   for (std::uint64_t round = 0;; ++round) {
     TaskOptions task_options = make_task_options(options, "export");
-    task_options.identity.emplace_back("export's round", std::to_string(round));
+    task_options.identity.emplace_back("export's round", fmt::format("{} of {:016x}", round, plan.job_id));
     task_options.get_locality = std::bind_front(&HostExport::get_locality, &host);
     task_options.has_local_effects = true;
     task_options.commit_results = std::bind_front(&HostExport::publish_files, &host);
     const auto run_task = [&](const TaskContext& context) { return host.run_task(context, round); };
-    if (auto files = collect_files(run_tasks(communicator, tasks, run_task, task_options))) return std::move(*files);
+    try {
+      const std::vector<TaskResult> results = run_tasks(communicator, tasks, run_task, task_options);
+      if (auto files = collect_files(results)) return std::move(*files);
+      host.adopt_results(results);
+    } catch (const Error& error) {
+      // This is the code of a failed task or commit. After other failures, a repeated call needs the files.
+      if (error.status().code() == StatusCode::kInvalidArgument) host.remove_staged_files();
+      throw;
+    }
   }
 }
 

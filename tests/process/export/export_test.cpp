@@ -90,7 +90,8 @@ class ExportJob : public testing::Test {
           make_rankscan_command(words, {"--key-file", key_file, "--state-directory", get_path("state"), "--",
                                         get_program_path("export_rank")}),
           std::vector{"OUTPUT=" + get_output_path(host).string(), "EXPORT=" + get_export_path(host).string(),
-                      "HOLD=" + (host == kFaultyHost ? hold : ""), "HOLD_FILE=" + get_path("hold").string()});
+                      std::string(is_nested ? "NESTED=1" : "NESTED="), "HOLD=" + (host == kFaultyHost ? hold : ""),
+                      "HOLD_FILE=" + get_path("hold").string()});
     }
     ASSERT_TRUE(hold.empty() || wait_until([&] { return exists(get_path("hold")); }));
   }
@@ -112,6 +113,7 @@ class ExportJob : public testing::Test {
   std::string key_file = create_key_file(directory);
   std::map<int, std::unique_ptr<Subprocess>> hosts;
   bool is_shared = false;
+  bool is_nested = false;
   int job_count = 0;
   std::string expected_text;
   std::string errors;
@@ -183,10 +185,11 @@ TEST_F(ExportJob, AnotherHostExportsWhatOneCannotRead) {
   EXPECT_THAT(errors, HasSubstr("exporting another copy"));
 }
 
-class ExportFaults : public ExportJob, public testing::WithParamInterface<std::tuple<const char*, bool>> {
+class ExportFaults : public ExportJob, public testing::WithParamInterface<std::tuple<std::string, bool, bool>> {
  protected:
   void start_until_hold() {
     is_shared = std::get<1>(GetParam());
+    is_nested = std::get<2>(GetParam());
     start_job(std::get<0>(GetParam()));
   }
 };
@@ -196,7 +199,7 @@ TEST_P(ExportFaults, AKilledHostCostsOnlyTime) {
   start_until_hold();
   signal_process_tree(*hosts[kFaultyHost], SIGKILL);
   fs::remove_all(get_output_path(kFaultyHost));
-  if (!is_shared && std::get<0>(GetParam()) != std::string_view("rename")) fs::remove_all(get_export_path(kFaultyHost));
+  if (!is_shared && std::get<0>(GetParam()) != "rename") fs::remove_all(get_export_path(kFaultyHost));
   expect_all_rows({0, 2});
 }
 
@@ -211,10 +214,12 @@ TEST_P(ExportFaults, APausedHostChangesNothingAfterTheMarker) {
   EXPECT_TRUE(read_export(paths) == split_rows(expected_text));
 }
 
-INSTANTIATE_TEST_SUITE_P(Points, ExportFaults, testing::Combine(testing::Values("export", "rename"), testing::Bool()),
+INSTANTIATE_TEST_SUITE_P(Points, ExportFaults,
+                         testing::Combine(testing::Values("export", "rename"), testing::Bool(), testing::Bool()),
                          [](const auto& point) {
-                           return std::get<0>(point.param) +
-                                  std::string(std::get<1>(point.param) ? "_shared" : "_local");
+                           return fmt::format("{}_{}{}", std::get<0>(point.param),
+                                              std::get<1>(point.param) ? "shared" : "local",
+                                              std::get<2>(point.param) ? "_nested" : "");
                          });
 
 TEST(ExportCommand, ExportsTheRunsOfEveryVersionWithTheColumnsThatTheyHave) {

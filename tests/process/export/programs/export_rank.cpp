@@ -1,5 +1,6 @@
 // A step loop with a record type, and then its export as CSV. Its environment has:
 //   OUTPUT, EXPORT     The directories. Without EXPORT there is no export.
+//   NESTED             If set, the export runs in the loop's on_finish, which a recovery repeats.
 //   RECORDS, METADATA  A file with the bytes of 12 extents, and their metadata. By default the records are Entry.
 //   HOLD, HOLD_FILE    At this point of the export the rank creates the file, and waits until it is removed.
 #include <fmt/core.h>
@@ -28,6 +29,8 @@ struct Entry {
 
 std::string get_setting(const char* name) { return std::getenv(name) != nullptr ? std::getenv(name) : ""; }
 
+void run_export(Communicator& communicator);
+
 void run_loop(Communicator& communicator) {
   std::ostringstream stream;
   stream << std::ifstream(get_setting("RECORDS")).rdbuf();
@@ -42,6 +45,10 @@ void run_loop(Communicator& communicator) {
                                                    .add_field("map", &Entry::map)
                                                    .add_field("weight", &Entry::weight)
                                                    .make_metadata();
+  if (!get_setting("NESTED").empty()) {
+    options.checks_output_after_finish = true;
+    options.on_finish = [&](const auto&...) { run_export(communicator); };
+  }
   const auto step = [&](const StepContext& context, std::span<std::int64_t> state, StepOutput& output) {
     if (!records.empty()) {
       const std::size_t size = records.size() / 12;
@@ -96,7 +103,7 @@ void run_export(Communicator& communicator) {
 int main() try {
   Communicator communicator = Communicator::connect();
   run_loop(communicator);
-  if (!get_setting("EXPORT").empty()) run_export(communicator);
+  if (!get_setting("EXPORT").empty() && get_setting("NESTED").empty()) run_export(communicator);
   communicator.declare_job_complete();
   return 0;
 } catch (const std::exception& error) {
