@@ -6,7 +6,7 @@
 #include "fuzz/input_error_filter.hpp"
 #include "fuzz/token_text.hpp"
 #include "replay/csv/schema_draft.hpp"
-#include "replay/csv/trade_reader.hpp"
+#include "replay/csv/trade_parser.hpp"
 #include "replay/schema/schema_file.hpp"
 #include "unit/replay/input/temporary_file.hpp"
 
@@ -33,9 +33,10 @@ constexpr auto kRowTokens = std::to_array<std::string_view>(
 // The rows and the error, as text.
 std::string describe_outcome(std::span<const InputFile> files, const Schema& schema, std::size_t chunk_bytes) {
   std::string outcome;
-  std::vector<std::string> book_names;
-  RowHandlers handlers;
+  std::array<std::vector<std::string>, 2> names_by_parser;
+  BatchHandlers handlers;
   handlers.consume_batch = [&](RowBatch& batch) {
+    std::vector<std::string>& book_names = names_by_parser.at(batch.parser_index);
     book_names.insert(book_names.end(), batch.new_book_names.begin(), batch.new_book_names.end());
     for (std::size_t row = 0; row < batch.get_row_count(); ++row) {
       const Event& event = batch.events[row];
@@ -47,7 +48,11 @@ std::string describe_outcome(std::span<const InputFile> files, const Schema& sch
     }
   };
   try {
-    read_trade_files(files, schema, {1, chunk_bytes}, handlers);
+    check_schema(schema);
+    TradeSource source(files.front(), schema);
+    // With two threads, each chunk is first parsed without the state before it.
+    source.check_file_end(TradeParser(schema, {chunk_bytes % 2 + 1, chunk_bytes})
+                              .parse_range(source, 0, {}, source.make_initial_state(), handlers));
   } catch (const InputError& error) {
     outcome += error.what();
   }

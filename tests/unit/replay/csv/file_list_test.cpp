@@ -88,10 +88,14 @@ TEST_F(FileListTest, AFailureOfTheConsumerEndsAllThreads) {
   write_file("a.csv", text);
   for (const int failing_index : {0, 7, 99}) {
     int batch_count = 0;
-    const RowHandlers handlers{.consume_batch = [&](RowBatch&) {
+    const BatchHandlers handlers{.consume_batch = [&](RowBatch&) {
       if (batch_count++ == failing_index) throw std::length_error("the disk is full");
     }};
-    EXPECT_THROW(read_trade_files(list_files({"a.csv"}), {}, {4, 100}, handlers), std::length_error);
+    const Schema schema;
+    TradeSource source(list_files({"a.csv"}).at(0), schema);
+    EXPECT_THROW(
+        std::ignore = TradeParser(schema, {4, 100}).parse_range(source, 0, {}, source.make_initial_state(), handlers),
+        std::length_error);
     EXPECT_EQ(batch_count, failing_index + 1);
   }
 }

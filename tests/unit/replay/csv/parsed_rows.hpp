@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "base/field_codec.hpp"
-#include "replay/csv/trade_reader.hpp"
+#include "replay/csv/trade_parser.hpp"
 #include "replay/input/decimal.hpp"
 #include "replay/input/input_error.hpp"
 #include "replay/schema/schema_file.hpp"
@@ -71,12 +71,18 @@ inline ParsedFiles parse_files(const std::vector<InputFile>& files, const Schema
                                const ReaderOptions& options) {
   ParsedFiles result;
   std::vector<std::vector<std::string>> book_names(options.thread_count);
-  RowHandlers handlers;
-  handlers.on_file_begin = [&](std::uint32_t, const FileDescription& description) { result.description = description; };
-  handlers.on_file_end = [&](std::uint32_t, const FileSummary& summary) { result.summary = summary; };
-  handlers.consume_batch = [&](RowBatch& batch) { append_batch(batch, book_names, result); };
+  const BatchHandlers handlers{.consume_batch = [&](RowBatch& batch) { append_batch(batch, book_names, result); }};
   try {
-    read_trade_files(files, schema, options, handlers);
+    check_schema(schema);
+    TradeParser parser(schema, options);
+    for (const InputFile& file : files) {
+      TradeSource source(file, schema);
+      if (source.get_kind() != SourceKind::kRows) continue;
+      result.description = source.describe_file();
+      const csv::ParseState state = parser.parse_range(source, 0, {}, source.make_initial_state(), handlers);
+      source.check_file_end(state);
+      result.summary = state.summary;
+    }
   } catch (const InputError& error) {
     result.error = error.what();
   }
