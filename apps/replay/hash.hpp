@@ -8,10 +8,21 @@
 #include <cstdint>
 #include <span>
 
+#include "base/hash_avx2.hpp"
+#include "base/instruction_set.hpp"
+
 namespace rankscan::replay {
 
 [[nodiscard]] inline std::uint64_t hash_bytes(std::span<const std::byte> bytes, std::uint64_t seed = 0) noexcept {
   return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
+}
+
+// Equal to hash_bytes, and faster for kilobytes.
+[[nodiscard]] inline std::uint64_t hash_long_bytes(std::span<const std::byte> bytes) noexcept {
+#if defined(__x86_64__)
+  if (has_instruction_set(InstructionSet::kAvx2)) return compute_hash64_avx2(bytes.data(), bytes.size(), 0);
+#endif
+  return hash_bytes(bytes);
 }
 
 // T must have no padding.

@@ -32,7 +32,7 @@ std::uint64_t hash_file_range(const std::filesystem::path& path, std::uint64_t b
   std::uint64_t hash = 0;
   for (; begin < end; begin += kBufferBytes) {
     const std::span<std::byte> bytes = std::span(buffer).first(std::min(kBufferBytes, end - begin));
-    hash = hash_object(hash_bytes(bytes.first(file.read_at(begin, bytes))), hash);
+    hash = hash_object(hash_long_bytes(bytes.first(file.read_at(begin, bytes))), hash);
   }
   return hash;
 }

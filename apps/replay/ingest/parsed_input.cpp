@@ -23,7 +23,7 @@ class NameCollector {
   void send_names(std::uint64_t block_id, const BlockIndex::Batch& batch, const PackedBatch& rows,
                   ShuffleWriter& writer) {
     for (std::uint32_t row = 0; row < batch.row_count && used_count_ < is_used_.size(); ++row) {
-      const std::uint32_t book = rows.get_event(row).book;
+      const std::uint32_t book = rows.get_book(row);
       if (is_used_[book] || (rows.get_action(row) != RowAction::kBook && !rows.find_amendment(row)->has_book)) continue;
       is_used_[book] = true;
       ++used_count_;
@@ -99,7 +99,7 @@ PartSummary ParsedInput::parse_and_send(std::size_t part_id, ShuffleWriter& writ
   PartSummary summary = spool_.load_part(part_id, writer.get_context());
   const bool is_stored = plan_.files[spool_.get_part(part_id).file_index].stored.has_value();
   if (is_stored && input_.paths.size() == 1) return summary;  // It has no amendment, and keeps its duplicates.
-  const KeyHasher hasher(plan_.schema, plan_.limits.hash_mask);
+  KeyHasher hasher(plan_.schema, plan_.limits.hash_mask);
   HashWriter hashes(writer.get_partition_count(kHashChannel),
                     std::bind_front(&ShuffleWriter::append_bytes, &writer, kHashChannel));
   for (std::size_t number = 0; number < summary.blocks.size(); ++number) {

@@ -18,7 +18,7 @@ namespace {
 namespace fs = std::filesystem;
 
 // Changes with the encoding of blocks and summaries, so that another release does not use these files.
-constexpr std::uint64_t kSpoolVersion = 1;
+constexpr std::uint64_t kSpoolVersion = 2;
 constexpr std::uint64_t kMaxBlockBytes = std::uint64_t{256} << 20U;
 
 // A file that gets its name once it is complete. Several hosts may write the same one on a shared file system.
@@ -89,7 +89,8 @@ class RowSpool::BlockReader {
  private:
   bool try_read(const BlockExtent& extent, std::span<std::byte> buffer) {
     const std::shared_lock lock(mutex_);
-    return file_ && file_->read_at(extent.offset, buffer) == buffer.size() && hash_bytes(buffer) == extent.checksum;
+    return file_ && file_->read_at(extent.offset, buffer) == buffer.size() &&
+           hash_long_bytes(buffer) == extent.checksum;
   }
 
   RowSpool& spool_;

@@ -16,23 +16,11 @@ Event reverse_trade(Event trade) noexcept {
   return trade;
 }
 
-// All but the keys and the kept columns.
-void unpack_values(const NumberedBlock& block, const PackedBatch& rows, const FinalRows& selected, EventBatch& result) {
-  EventAnnotations& annotations = result.annotations;
-  const auto unpack_column = [&](auto& column, const auto& get_value) {
-    column.resize(selected.event_rows.size());
-    std::ranges::transform(selected.event_rows, column.begin(), get_value);
-  };
-  unpack_column(result.events, [&](std::uint32_t row) { return block.get_event(rows, row); });
-  unpack_column(annotations.source_rows, [&](std::uint32_t row) { return block.get_source_row(rows, row); });
-  if (rows.has_times()) {
-    unpack_column(annotations.times, [&](std::uint32_t row) { return rows.get_time(row); });
-  } else {
-    annotations.times.clear();
-  }
+void unpack_events(const NumberedBlock& block, const PackedBatch& rows, const FinalRows& selected,
+                   std::vector<Event>& events) {
+  block.unpack_events(rows, selected.event_rows, events);
   for (const auto& [index, replacement] : selected.edited_events) {
-    result.events[index] = replacement != nullptr ? replacement->event : reverse_trade(result.events[index]);
-    if (replacement != nullptr) annotations.source_rows[index] = replacement->source;
+    events[index] = replacement != nullptr ? replacement->event : reverse_trade(events[index]);
   }
 }
 
@@ -50,6 +38,8 @@ void unpack_kept_column(const PackedBatch& rows, const FinalRows& selected, std:
   }
 }
 
+// A trade whose values continue those of its book's previous event cannot conflict with it. Of several such trades, the
+// history needs only the sum of their quantities and the last one, so their other checks and updates are skipped.
 class BlockSummarizer {
  public:
   BlockSummarizer(const EditedBlock& block, std::span<const BookHistory> earlier_books)
@@ -62,15 +52,15 @@ class BlockSummarizer {
         slots_(layout_.books.get_names().size()) {}
 
   BlockHistory summarize_batches() {
-    for (const BlockIndex::Batch& batch : block_.rows.get_batches()) {
-      const PackedBatch rows = block_.rows.load_batch(batch);
-      const FinalRows selected = select_final_rows(block_, batch, rows);
-      unpack_values(block_.rows, rows, selected, events_);
-      if (!append_events(batch, rows, selected)) return std::move(result_);
-      hash_events(rows, selected);
-      for (const std::uint32_t row : selected.special_rows) {
-        result_.file.row_times.add_times({{rows.get_time(row), rows.get_time(row)}, rows.get_time(row).has_value()});
-      }
+    for (const BlockIndex::Batch& entry : block_.rows.get_batches()) {
+      const PackedBatch rows = block_.rows.load_batch(entry);
+      const Batch batch{entry, rows, select_final_rows(block_, entry, rows)};
+      unpack_events(block_.rows, rows, batch.selected, events_);
+      rows.unpack_order_values(batch.selected.event_rows, order_values_);
+      if (!append_events(batch)) return std::move(result_);
+      finish_books(batch);
+      summarize_file(batch);
+      result_.fingerprinter.append_events(events_);
     }
     for (const IndexedHistory& book : result_.books) result_.file.row_times.span.add_span(book.history.times);
     result_.file.event_count = result_.fingerprinter.get_event_count();
@@ -78,98 +68,137 @@ class BlockSummarizer {
   }
 
  private:
+  struct Batch {
+    const BlockIndex::Batch& entry;
+    const PackedBatch& rows;
+    FinalRows selected;
+  };
+
   static constexpr std::uint32_t kNoEvent = UINT32_MAX;
-  // The indices are of the current batch's events.
+  // Of a book in the current batch. The indices are of its events.
   struct BookEvents {
-    std::uint64_t name_hash = 0;
+    Int128 skipped_quantity = 0;  // Of the trades after `last_appended`, up to and including `last`.
+    OrderValues last_values{};
     std::uint32_t first = kNoEvent;
     std::uint32_t last = kNoEvent;
-    std::uint32_t last_trade = kNoEvent;
+    std::uint32_t last_appended = kNoEvent;
+    std::uint32_t last_trade = kNoEvent;  // Of the appended ones.
+    bool can_skip = false;                // `last_values` are those that the history has got, or would have.
   };
 
   std::size_t find_slot(std::uint32_t book) {
     if (slots_[book] == 0) [[unlikely]] {
       result_.books.push_back({book, earlier_books_.empty() ? BookHistory() : earlier_books_[book]});
-      book_events_.push_back({hash_book_name(layout_.books.get_names()[book])});
+      name_hashes_.push_back(hash_book_name(layout_.books.get_names()[book]));
+      book_events_.emplace_back();
       slots_[book] = static_cast<std::uint32_t>(result_.books.size());
     }
     return slots_[book] - 1;
   }
 
+  // Whether the nanoseconds of the batch's rows give their order.
+  static bool has_plain_times(const PackedBatch& rows) {
+    return rows.has_one_time_form() && !rows.get_time(0).is_ambiguous();
+  }
+
   // Returns false after an error.
-  bool append_events(const BlockIndex::Batch& batch, const PackedBatch& rows, const FinalRows& selected) {
-    static constexpr EventTime kNoTime;
-    const EventAnnotations& annotations = events_.annotations;
-    const bool has_keyless_row = block_.rows.get_entry().summary.has_keyless_row;
-    FileHistory& file = result_.file;
-    auto edited = selected.edited_events.begin();
-    Reversals reversal;
-    for (std::uint32_t index = 0; index < selected.event_rows.size(); ++index) {
-      const std::uint32_t row = selected.event_rows[index];
-      const Event& event = events_.events[index];
-      const SourceRow& source = annotations.source_rows[index];
-      const EventTime* time = annotations.times.empty() ? &kNoTime : &annotations.times[index];
-      file.row_times.is_complete &= time->has_value();
-      Currency currency = rows.get_currency(row);
-      const Reversals* reversals = nullptr;
-      if (edited != selected.edited_events.end() && edited->event_index == index) [[unlikely]] {
-        if (const Row* const replacement = (edited++)->replacement) {
-          currency = replacement->currency.empty() ? currency : replacement->currency;
-        } else {
-          const Amendment& amendment = *rows.find_amendment(row);
-          reversals = &(reversal = {amendment.original_time, source, !amendment.referenced_key.empty()});
-          if (*time == amendment.original_time) time = &kNoTime;  // It does not tell when the row was written.
-        }
-      }
+  bool append_events(const Batch& batch) {
+    const bool may_skip = has_plain_times(batch.rows);
+    auto next_edited = batch.selected.edited_events.begin();
+    for (std::uint32_t index = 0; index < events_.size(); ++index) {
+      const Event& event = events_[index];
+      const OrderValues& values = order_values_[index];
+      const bool is_edited = next_edited != batch.selected.edited_events.end() && next_edited->event_index == index;
       const std::size_t slot = find_slot(event.book);
-      BookHistory& history = result_.books[slot].history;
-      const RangeStart start{*time, rows.get_sequence_number(row), currency, reversals};
-      if (const BookConflict conflict = history.find_conflict(start, checks_order_); conflict != BookConflict::kNone) {
-        report_conflict(batch.first_row + row, index, history, conflict, start);
-        return false;
-      }
       BookEvents& book = book_events_[slot];
-      if (book.first == kNoEvent) [[unlikely]] {
-        book.first = index;
-        batch_slots_.push_back(slot);
+      const OrderValues& last = book.last_values;
+      if (book.can_skip && !is_edited && event.kind == EventKind::kTrade && values.nanoseconds >= last.nanoseconds &&
+          values.currency == last.currency && values.sequence_number >= last.sequence_number &&
+          (values.sequence_number == kNoSequenceNumber) == (last.sequence_number == kNoSequenceNumber)) [[likely]] {
+        book.skipped_quantity += event.quantity;
+      } else {
+        if (!append_skipped_trades(batch, slot)) return false;
+        if (!append_event(batch, slot, index, is_edited ? &*next_edited++ : nullptr)) return false;
+        book.can_skip = may_skip && !is_edited;
       }
       book.last = index;
-      if (event.kind == EventKind::kTrade) [[likely]] {
-        book.last_trade = index;
-      } else {
-        file.has_other_event = true;
-        if (const StatedPayment* const payment = rows.find_payment(row)) {
-          history.position.append_payment(event, *payment, source);
-        }
-      }
-      history.append_event(event, start, source);
-      file.append_times(*time, *time);
-      file.add_sequence_number(start.sequence_number);
-      if (has_keyless_row) file.has_keyless_event |= rows.get_key(row).empty();
+      book.last_values = values;
     }
+    return std::ranges::all_of(batch_slots_, [&](std::size_t slot) { return append_skipped_trades(batch, slot); });
+  }
+
+  bool append_skipped_trades(const Batch& batch, std::size_t slot) {
+    BookEvents& book = book_events_[slot];
+    if (book.last == book.last_appended) return true;
+    result_.books[slot].history.position.append_trades(std::exchange(book.skipped_quantity, 0) -
+                                                       events_[book.last].quantity);
+    return append_event(batch, slot, book.last, nullptr);
+  }
+
+  // Returns false after an error.
+  bool append_event(const Batch& batch, std::size_t slot, std::uint32_t index, const FinalRows::EditedEvent* edited) {
+    const std::uint32_t row = batch.selected.event_rows[index];
+    const Event& event = events_[index];
+    SourceRow source = block_.rows.get_source_row(batch.rows, row);
+    const EventTime time = get_order_time(batch, row, edited);
+    Currency currency = order_values_[index].currency;
+    std::optional<Reversals> reversal;
+    if (edited != nullptr && edited->replacement != nullptr) {
+      source = edited->replacement->source;
+      currency = edited->replacement->currency.empty() ? currency : edited->replacement->currency;
+    } else if (edited != nullptr) {
+      const Amendment& amendment = *batch.rows.find_amendment(row);
+      reversal = {amendment.original_time, source, !amendment.referenced_key.empty()};
+    }
+    BookHistory& history = result_.books[slot].history;
+    const RangeStart start{time, order_values_[index].sequence_number, currency, reversal ? &*reversal : nullptr};
+    if (const BookConflict conflict = history.find_conflict(start, checks_order_); conflict != BookConflict::kNone) {
+      const std::uint64_t row_index = block_.rows.get_entry().rows.begin + batch.entry.first_row + row;
+      result_.error.report_error({row_index, ErrorPosition::Check::kHistory}, [&] {
+        return fmt::format(
+            "{}: {}", layout_.describe_row(source),
+            history.describe_conflict(conflict, start, layout_.books.get_names()[event.book],
+                                      layout_.describe_row(history.last_time_source), layout_.schema.row_order));
+      });
+      return false;
+    }
+    BookEvents& book = book_events_[slot];
+    if (book.first == kNoEvent) {
+      book.first = index;
+      batch_slots_.push_back(slot);
+    }
+    book.last_appended = index;
+    if (event.kind == EventKind::kTrade) {
+      book.last_trade = index;
+    } else {
+      result_.file.has_other_event = true;
+      if (const StatedPayment* const payment = batch.rows.find_payment(row)) {
+        history.position.append_payment(event, *payment, source);
+      }
+    }
+    history.append_event(event, start, source);
+    // Those of the skipped trades lie between two of these.
+    result_.file.add_sequence_number(start.sequence_number);
     return true;
   }
 
-  void report_conflict(std::uint32_t block_row, std::size_t event_index, const BookHistory& history,
-                       BookConflict conflict, const RangeStart& start) {
-    const std::string& name = layout_.books.get_names()[events_.events[event_index].book];
-    result_.error.report_error({block_.rows.get_entry().rows.begin + block_row, ErrorPosition::Check::kHistory}, [&] {
-      return fmt::format(
-          "{}: {}", layout_.describe_row(events_.annotations.source_rows[event_index]),
-          history.describe_conflict(conflict, start, name, layout_.describe_row(history.last_time_source),
-                                    layout_.schema.row_order));
-    });
+  // The time of a reversal that equals that of its trade does not tell when the row was written.
+  static EventTime get_order_time(const Batch& batch, std::uint32_t row, const FinalRows::EditedEvent* edited) {
+    const EventTime time = batch.rows.get_time(row);
+    const bool is_reversal = edited != nullptr && edited->replacement == nullptr;
+    return is_reversal && time == batch.rows.find_amendment(row)->original_time ? EventTime() : time;
   }
 
-  void hash_events(const PackedBatch& rows, const FinalRows& selected) {
+  void finish_books(const Batch& batch) {
+    const PackedBatch& rows = batch.rows;
     for (const std::size_t slot : batch_slots_) {
       BookHistory& history = result_.books[slot].history;
-      const BookEvents book = std::exchange(book_events_[slot], {book_events_[slot].name_hash});
+      const BookEvents book = std::exchange(book_events_[slot], {});
       const auto hash_event_at = [&](std::uint32_t index) {
-        const std::uint32_t row = selected.event_rows[index];
-        return hash_final_event(events_.events[index], rows.get_time(row), rows.get_key(row), book.name_hash);
+        const std::uint32_t row = batch.selected.event_rows[index];
+        return hash_final_event(events_[index], rows.get_time(row), rows.get_key(row), name_hashes_[slot]);
       };
-      const std::uint32_t first_row = selected.event_rows[book.first];
+      const std::uint32_t first_row = batch.selected.event_rows[book.first];
       if (history.last_event_hash == 0 && (!rows.get_key(first_row).empty() || has_date(rows.get_time(first_row)))) {
         history.first_event_hash = hash_event_at(book.first);
       }
@@ -180,11 +209,34 @@ class BlockSummarizer {
       history.last_event_hash = merge_event_hashes(history.last_event_hash, trade_hash << 32U | event_hash);
     }
     batch_slots_.clear();
-    result_.fingerprinter.append_events(events_.events);
+  }
+
+  void summarize_file(const Batch& batch) {
+    const PackedBatch& rows = batch.rows;
+    const FinalRows& selected = batch.selected;
+    FileHistory& file = result_.file;
+    // Once a time has increased, only the last one counts, and one row shows whether all of a form have a time.
+    const bool needs_only_last_row =
+        rows.has_one_time_form() && (file.has_time_increase || !rows.has_times()) && selected.edited_events.empty();
+    auto next_edited = selected.edited_events.begin();
+    for (std::size_t index = needs_only_last_row ? events_.size() - 1 : 0; index < events_.size(); ++index) {
+      const std::uint32_t row = selected.event_rows[index];
+      const bool is_edited = next_edited != selected.edited_events.end() && next_edited->event_index == index;
+      const EventTime time = get_order_time(batch, row, is_edited ? &*next_edited++ : nullptr);
+      file.row_times.is_complete &= rows.get_time(row).has_value();
+      file.append_times(time, time);
+    }
+    for (const std::uint32_t row : selected.special_rows) {
+      file.row_times.add_times({{rows.get_time(row), rows.get_time(row)}, rows.get_time(row).has_value()});
+    }
+    if (block_.rows.get_entry().summary.has_keyless_row && !file.has_keyless_event) {
+      file.has_keyless_event =
+          std::ranges::any_of(selected.event_rows, [&](std::uint32_t row) { return rows.get_key(row).empty(); });
+    }
     if (layout_.files.size() > 1) {
-      for (const Event& event : events_.events) {
-        result_.file.event_hash += hash_event(event, std::uint64_t{event.book} << 8U);
-      }
+      std::uint64_t sum = 0;
+      for (const Event& event : events_) sum += hash_event(event, std::uint64_t{event.book} << 8U);
+      file.event_hash += sum;
     }
   }
 
@@ -193,10 +245,13 @@ class BlockSummarizer {
   std::span<const BookHistory> earlier_books_;
   bool checks_order_;
   BlockHistory result_;
-  std::vector<std::uint32_t> slots_;      // By book: 1 + its index in result_.books, or 0.
-  std::vector<BookEvents> book_events_;   // As result_.books.
-  std::vector<std::size_t> batch_slots_;  // Those that the current batch has used.
-  EventBatch events_;                     // Of the current batch.
+  std::vector<std::uint32_t> slots_;        // By book: 1 + its index in result_.books, or 0.
+  std::vector<std::uint64_t> name_hashes_;  // As result_.books.
+  std::vector<BookEvents> book_events_;     // Likewise.
+  // Of the current batch.
+  std::vector<std::size_t> batch_slots_;
+  std::vector<Event> events_;
+  std::vector<OrderValues> order_values_;
 };
 
 }  // namespace
@@ -235,13 +290,15 @@ BlockHistory summarize_block(const EditedBlock& block, std::span<const BookHisto
 void unpack_final_events(const EditedBlock& block, const BlockIndex::Batch& batch, EventBatch& result) {
   const PackedBatch rows = block.rows.load_batch(batch);
   const FinalRows selected = select_final_rows(block, batch, rows);
-  unpack_values(block.rows, rows, selected, result);
+  unpack_events(block.rows, rows, selected, result.events);
   EventAnnotations& annotations = result.annotations;
-  annotations.keys.clear();
-  if (rows.has_keys()) {
-    annotations.keys.reserve(selected.event_rows.size(), rows.get_key_byte_count(batch.row_count));
-    for (const std::uint32_t row : selected.event_rows) annotations.keys.push_back(rows.get_key(row));
+  block.rows.unpack_source_rows(rows, selected.event_rows, annotations.source_rows);
+  for (const auto& [index, replacement] : selected.edited_events) {
+    if (replacement != nullptr) annotations.source_rows[index] = replacement->source;
   }
+  rows.unpack_times(std::span(selected.event_rows).first(rows.has_times() ? result.events.size() : 0),
+                    annotations.times);
+  rows.unpack_keys(selected.event_rows, annotations.keys);
   annotations.kept_columns.resize(block.rows.get_layout().kept_column_count);
   for (std::size_t column = 0; column < annotations.kept_columns.size(); ++column) {
     unpack_kept_column(rows, selected, column, annotations.kept_columns[column]);

@@ -48,6 +48,18 @@ NumberedBlock::NumberedBlock(const InputLayout& layout, std::size_t block_index,
                          [&](const std::string& name) { return layout.books.find_book(name).value_or(0); });
 }
 
+void NumberedBlock::unpack_events(const PackedBatch& batch, std::span<const std::uint32_t> rows,
+                                  std::vector<Event>& events) const {
+  batch.unpack_events(rows, events);
+  for (const std::uint32_t* const books = books_.data(); Event & event : events) event.book = books[event.book];
+}
+
+void NumberedBlock::unpack_source_rows(const PackedBatch& batch, std::span<const std::uint32_t> rows,
+                                       std::vector<SourceRow>& source_rows) const {
+  batch.unpack_source_rows(rows, source_rows);
+  for (const std::uint32_t offset = first_source_file_; SourceRow & source : source_rows) source.file_index += offset;
+}
+
 std::uint64_t NumberedBlock::hash_values(const PackedBatch& rows, std::size_t row) const noexcept {
   const Event event = rows.get_event(row);
   const bool has_book = rows.get_action(row) == RowAction::kBook || rows.find_amendment(row)->has_book;

@@ -1,6 +1,8 @@
 // The entries with which the hash filter finds the rows that the key join and the check of key spellings compare.
 #pragma once
 
+#include <vector>
+
 #include "replay/reconciliation/hash_filter.hpp"
 #include "replay/schema/schema.hpp"
 
@@ -12,7 +14,7 @@ class KeyHasher {
   KeyHasher(const Schema& schema, std::uint64_t hash_mask);
 
   void add_key_hashes(const RowBlock& block, const BlockIndex::Batch& batch, const PackedBatch& rows,
-                      HashWriter& writer) const;
+                      HashWriter& writer);
 
  private:
   [[nodiscard]] RowHash hash_key(std::string_view key, std::uint64_t scope) const noexcept;
@@ -20,6 +22,9 @@ class KeyHasher {
   bool has_global_keys_;
   std::size_t key_part_count_;
   std::uint64_t hash_mask_;
+  // Of the current batch.
+  std::vector<std::uint32_t> rows_;
+  std::vector<Event> events_;
 };
 
 }  // namespace rankscan::replay

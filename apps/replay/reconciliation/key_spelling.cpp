@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <charconv>
 #include <map>
 #include <string>
@@ -33,19 +34,46 @@ std::size_t remove_exponent(std::string_view& part) {
   return exponent - (mark - 2);
 }
 
-// Equal for the spellings of one part. Bytes that are not ASCII count as letters.
-std::uint64_t hash_folded_part(std::string_view part, std::uint64_t seed = 0) {
-  const std::size_t zero_count = remove_exponent(part);
-  constexpr std::uint64_t kPrime = 0x100'0000'01b3;
-  std::uint64_t hash = 0;
-  for (const char character : part) {
-    const auto byte = static_cast<unsigned char>(to_upper(character));
-    if (is_digit(character) || (byte >= 'A' && byte <= 'Z') || byte >= 0x80) {
-      hash = hash * kPrime + (byte ^ unsigned{'0'});  // Leading zeros leave it 0.
+// What a byte adds to the hash of a part, and the factor of the hash so far. Punctuation leaves it unchanged, and so do
+// leading zeros. Bytes that are not ASCII count as letters.
+struct FoldedByte {
+  std::uint32_t factor = 1;
+  std::uint32_t addend = 0;
+};
+
+constexpr std::uint32_t kFoldingFactor = 0x9e37'79b3;
+constexpr auto kFoldedBytes = [] {
+  std::array<FoldedByte, 256> bytes{};
+  for (unsigned byte = 0; byte < bytes.size(); ++byte) {
+    const auto upper = static_cast<unsigned char>(to_upper(static_cast<char>(byte)));
+    if (is_digit(static_cast<char>(byte)) || (upper >= 'A' && upper <= 'Z') || upper >= 0x80) {
+      bytes[byte] = {kFoldingFactor, upper ^ unsigned{'0'}};
     }
   }
-  for (std::size_t index = 0; index < zero_count; ++index) hash *= kPrime;
-  return hash_object(hash, seed);
+  return bytes;
+}();
+
+// Returns the hash of the bytes before the first separator, and removes them and it.
+std::uint64_t fold_bytes(std::string_view& text) noexcept {
+  std::uint64_t hash = 0;
+  std::size_t index = 0;
+  for (; index < text.size() && text[index] != kKeySeparator; ++index) {
+    const FoldedByte& byte = kFoldedBytes[static_cast<unsigned char>(text[index])];
+    hash = hash * byte.factor + byte.addend;
+  }
+  text.remove_prefix(std::min(text.size(), index + 1));
+  return hash;
+}
+
+// Removes the first part from `key`. The result is equal for all its spellings.
+std::uint64_t fold_part(std::string_view& key) noexcept {
+  if (key.size() < 2 || key[1] != '.') [[likely]]
+    return fold_bytes(key);
+  std::string_view part = take_part(key);
+  const std::size_t zero_count = remove_exponent(part);
+  std::uint64_t hash = fold_bytes(part);
+  for (std::size_t index = 0; index < zero_count; ++index) hash *= kFoldingFactor;
+  return hash;
 }
 
 bool is_other_spelling(const Row& earlier, const Row& row) {
@@ -54,7 +82,8 @@ bool is_other_spelling(const Row& earlier, const Row& row) {
     const std::string_view left_part = take_part(left);
     const std::string_view right_part = take_part(right);
     if (left_part != right_part && !left_part.empty() && !right_part.empty() &&
-        (earlier.file_index == row.file_index || hash_folded_part(left_part) != hash_folded_part(right_part))) {
+        (earlier.file_index == row.file_index ||
+         hash_folded_key(left_part, 1, 0) != hash_folded_key(right_part, 1, 0))) {
       return false;
     }
   }
@@ -89,7 +118,7 @@ std::size_t count_key_parts(const Schema& schema) {
 }
 
 std::uint64_t hash_folded_key(std::string_view key, std::size_t part_count, std::uint64_t seed) noexcept {
-  for (std::size_t index = 0; index < part_count; ++index) seed = hash_folded_part(take_part(key), seed);
+  for (std::size_t index = 0; index < part_count; ++index) seed = hash_object(fold_part(key), seed);
   return seed;
 }
 

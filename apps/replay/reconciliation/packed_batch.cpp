@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <utility>
 
 #include "replay/reconciliation/intermediate_codec.hpp"
 
@@ -10,76 +11,88 @@ namespace {
 
 class ColumnWriter {
  public:
-  // `values` has an element for each row.
-  ColumnWriter(std::vector<std::uint64_t>& values, bool is_reversed, std::vector<std::byte>& bytes)
-      : values_(values), is_reversed_(is_reversed), bytes_(bytes) {}
+  ColumnWriter(std::size_t row_count, bool is_reversed, std::vector<std::byte>& buffer)
+      : row_count_(row_count), is_reversed_(is_reversed), buffer_(buffer) {}
 
   // An empty `column` stands for `absent_value` in each row.
   template <typename Values, typename Projection>
   PackedBatch::Column write_column(const Values& column, Projection project, std::int64_t absent_value = 0) {
     if (column.empty()) return {.base = static_cast<std::uint64_t>(absent_value)};
-    const auto get_bits = [&](const auto& value) { return static_cast<std::uint64_t>(std::invoke(project, value)); };
-    const std::uint64_t first = get_bits(column[0]);
-    if (std::ranges::all_of(column, [&](const auto& value) { return get_bits(value) == first; }))
-      return {.base = first};
-    std::ranges::transform(column, values_.begin(), get_bits);
-    if (is_reversed_) std::ranges::reverse(values_);
-    return write_values();
+    return write_values(is_reversed_, [values = column.data(), project](std::size_t row) {
+      return static_cast<std::uint64_t>(project(values[row]));
+    });
   }
 
   PackedBatch::Text write_text(const TextColumn& column) {
     if (column.empty()) return {};
-    const std::size_t offset = bytes_.size();
-    const std::size_t last_row = column.size() - 1;
-    if (is_reversed_) {
-      for (std::size_t row = 0; row <= last_row; ++row) {
-        append_bytes(std::as_bytes(std::span(column[last_row - row])));
-        values_[row] = bytes_.size() - offset;
-      }
-    } else {
-      append_bytes(std::as_bytes(std::span(column.get_bytes())));
-      std::ranges::copy(column.get_end_offsets(), values_.begin());
-    }
-    return {write_values(), offset};
+    TextColumn reversed;
+    for (std::size_t row = is_reversed_ ? row_count_ : 0; row > 0; --row) reversed.push_back(column[row - 1]);
+    const TextColumn& values = is_reversed_ ? reversed : column;
+    const auto offset = static_cast<std::uint32_t>(size_);
+    const auto mean_length = static_cast<std::uint32_t>(values.get_bytes().size() / row_count_);
+    append_bytes(std::as_bytes(std::span(values.get_bytes())));
+    const auto get_end = [ends = values.get_end_offsets().data(), mean_length](std::size_t row) {
+      return ends[row] - (row + 1) * mean_length;
+    };
+    return {write_values(false, get_end), offset, mean_length};
   }
 
-  void append_bytes(Bytes bytes) { bytes_.insert(bytes_.end(), bytes.begin(), bytes.end()); }
-  [[nodiscard]] Bytes get_bytes() const noexcept { return bytes_; }
+  void append_bytes(Bytes bytes) { std::ranges::copy(bytes, extend_buffer(bytes.size())); }
+  [[nodiscard]] Bytes get_bytes() const noexcept { return Bytes(buffer_).first(size_); }
 
  private:
-  PackedBatch::Column write_values() {
-    auto least = static_cast<std::int64_t>(values_[0]);
-    std::int64_t greatest = least;
-    std::uint64_t differing_bits = 0;
-    for (const std::uint64_t value : values_) {
-      least = std::min(least, static_cast<std::int64_t>(value));
-      greatest = std::max(greatest, static_cast<std::int64_t>(value));
-      differing_bits |= value ^ values_[0];
+  // Eight more bytes are writable.
+  std::byte* extend_buffer(std::size_t byte_count) {
+    buffer_.resize(std::max(buffer_.size(), size_ + byte_count + sizeof(std::uint64_t)));
+    return buffer_.data() + std::exchange(size_, size_ + byte_count);
+  }
+
+  // The values are stored as their signed distances from the first, so one pass without comparisons finds the width.
+  template <typename Function>
+  PackedBatch::Column write_values(bool is_reversed, Function get_value) {
+    const std::size_t row_count = row_count_;
+    const std::uint64_t first = get_value(0);
+    std::uint64_t distances = 0;
+    std::uint64_t magnitudes = 0;
+    for (std::size_t row = 0; row < row_count; ++row) {
+      const std::uint64_t distance = get_value(row) - first;
+      distances |= distance;
+      magnitudes |= distance ^ (0 - (distance >> 63U));
     }
-    const auto base = static_cast<std::uint64_t>(least);
-    if (differing_bits == 0) return {.base = base};
-    const auto shift = static_cast<unsigned>(std::countr_zero(differing_bits));
-    const std::size_t width = (std::bit_width((static_cast<std::uint64_t>(greatest) - base) >> shift) + 7) / 8;
-    const std::size_t offset = bytes_.size();
-    bytes_.resize(offset + values_.size() * width + sizeof(std::uint64_t));
-    std::byte* output = bytes_.data() + offset;
-    for (const std::uint64_t value : values_) {
-      const std::uint64_t bits = (value - base) >> shift;
-      std::memcpy(output, &bits, sizeof bits);
-      output += width;
+    if (distances == 0) return {.base = first};
+    const auto shift = static_cast<unsigned>(std::countr_zero(distances));
+    const auto sign_bit = static_cast<unsigned>(std::bit_width(magnitudes >> shift));
+    const std::size_t width = sign_bit / 8 + 1;
+    const std::uint64_t base = first - (std::uint64_t{1} << sign_bit << shift);
+    const auto offset = static_cast<std::uint32_t>(size_);
+    std::byte* const output = extend_buffer(row_count * width);
+    for (std::size_t row = 0; row < row_count; ++row) {
+      const std::uint64_t bits = (get_value(is_reversed ? row_count - 1 - row : row) - base) >> shift;
+      std::memcpy(output + row * width, &bits, sizeof bits);
     }
-    return {base, UINT64_MAX >> (64 - 8 * width), static_cast<std::uint32_t>(offset), static_cast<std::uint16_t>(width),
+    return {base, UINT64_MAX >> (64 - 8 * width), offset, static_cast<std::uint16_t>(width),
             static_cast<std::uint16_t>(shift)};
   }
 
-  std::vector<std::uint64_t>& values_;
+  std::size_t row_count_;
   bool is_reversed_;
-  std::vector<std::byte>& bytes_;
+  std::vector<std::byte>& buffer_;
+  std::size_t size_ = 0;
 };
 
 std::uint64_t encode_time_form(const EventTime& time) noexcept {
   return static_cast<std::uint64_t>(time.base) | std::uint64_t{time.date_layouts} << 8U |
          std::uint64_t{static_cast<std::uint16_t>(time.zone_minutes)} << 16U | std::uint64_t{time.zone_hash} << 32U;
+}
+
+// For vector::assign, GCC assembles the value on the stack for each element, and stalls on loading it.
+template <typename Element>
+void fill_elements(std::vector<Element>& elements, std::size_t count, const Element& value) {
+  elements.resize(count);
+  if (count > 0) elements[0] = value;
+  for (std::size_t filled = 1; filled < count; filled *= 2) {
+    std::memcpy(&elements[filled], elements.data(), std::min(filled, count - filled) * sizeof value);
+  }
 }
 
 template <typename Entry>
@@ -97,22 +110,22 @@ const Entry* find_entry(const std::vector<Entry>& entries, std::size_t row) noex
 }  // namespace
 
 Bytes BatchPacker::pack_batch(const RowBatch& batch, std::span<const SourceRow> source_rows, bool is_reversed) {
-  values_.resize(batch.get_row_count());
-  bytes_.clear();
-  ColumnWriter writer(values_, is_reversed, bytes_);
+  ColumnWriter writer(batch.get_row_count(), is_reversed, bytes_);
   PackedBatch::Header header{{}, {}, batch.amendments, batch.position_payments};
   PackedBatch::Columns& columns = header.columns;
   columns.quantities = writer.write_column(batch.events, [](const Event& event) { return event.quantity; });
   columns.prices = writer.write_column(batch.events, [](const Event& event) { return event.price; });
   columns.books = writer.write_column(batch.events, [](const Event& event) { return event.book; });
-  columns.kinds = writer.write_column(batch.events, [&](const Event& event) {
-    return static_cast<unsigned>(event.kind) | static_cast<unsigned>(event.fee_kind) << 3U |
-           static_cast<unsigned>(batch.actions[&event - batch.events.data()]) << 5U;
-  });
+  columns.kinds = writer.write_column(
+      batch.events, [events = batch.events.data(), actions = batch.actions.data()](const Event& event) {
+        return static_cast<unsigned>(event.kind) | static_cast<unsigned>(event.fee_kind) << 3U |
+               static_cast<unsigned>(actions[&event - events]) << 5U;
+      });
   columns.declared_fees = writer.write_column(batch.events, [](const Event& event) { return event.declared_fee; });
-  columns.files = writer.write_column(source_rows, &SourceRow::file_index);
-  columns.lines = source_rows.empty() ? writer.write_column(batch.line_offsets, std::identity())
-                                      : writer.write_column(source_rows, &SourceRow::line);
+  columns.files = writer.write_column(source_rows, [](const SourceRow& source) { return source.file_index; });
+  columns.lines = source_rows.empty()
+                      ? writer.write_column(batch.line_offsets, std::identity())
+                      : writer.write_column(source_rows, [](const SourceRow& source) { return source.line; });
   if (source_rows.empty()) columns.lines.base += batch.first_line;
   columns.nanoseconds = writer.write_column(batch.times, [](const EventTime& time) { return time.nanoseconds; });
   columns.precisions = writer.write_column(
@@ -142,6 +155,77 @@ PackedBatch::PackedBatch(std::size_t byte_count, const std::function<void(std::s
   std::memcpy(&header_offset, &bytes[header_end], sizeof header_offset);
   if (header_offset > header_end) throw_corrupt_intermediate();
   header_ = decode_intermediate<Header>(bytes.first(header_end).subspan(header_offset));
+}
+
+template <typename Element, typename Function>
+void PackedBatch::assign_values(Column column, std::span<const std::uint32_t> rows, std::vector<Element>& elements,
+                                const Function& assign) const {
+  if (column.mask == 0) return;
+  const char* const values = bytes_.get() + column.offset;
+  Element* element = elements.data();
+  for (const std::size_t row : rows) {
+    std::uint64_t bits = 0;
+    std::memcpy(&bits, values + row * column.width, sizeof bits);
+    assign(*element++, column.base + ((bits & column.mask) << column.shift));
+  }
+}
+
+void PackedBatch::unpack_events(std::span<const std::uint32_t> rows, std::vector<Event>& events) const {
+  const Columns& columns = header_.columns;
+  fill_elements(events, rows.size(), get_event(0));
+  assign_values(columns.quantities, rows, events, [](Event& event, std::int64_t value) { event.quantity = value; });
+  assign_values(columns.prices, rows, events, [](Event& event, std::int64_t value) { event.price = value; });
+  assign_values(columns.books, rows, events, [](Event& event, std::uint32_t value) { event.book = value; });
+  assign_values(columns.kinds, rows, events, [](Event& event, std::uint64_t value) { assign_kinds(event, value); });
+  assign_values(columns.declared_fees, rows, events,
+                [](Event& event, std::int64_t value) { event.declared_fee = value; });
+}
+
+void PackedBatch::unpack_source_rows(std::span<const std::uint32_t> rows, std::vector<SourceRow>& source_rows) const {
+  fill_elements(source_rows, rows.size(), get_source_row(0));
+  assign_values(header_.columns.files, rows, source_rows,
+                [](SourceRow& source, std::uint32_t value) { source.file_index = value; });
+  assign_values(header_.columns.lines, rows, source_rows,
+                [](SourceRow& source, std::uint64_t value) { source.line = value; });
+}
+
+void PackedBatch::unpack_times(std::span<const std::uint32_t> rows, std::vector<EventTime>& times) const {
+  const Columns& columns = header_.columns;
+  fill_elements(times, rows.size(), get_time(0));
+  assign_values(columns.nanoseconds, rows, times,
+                [](EventTime& time, std::int64_t value) { time.nanoseconds = value; });
+  assign_values(columns.precisions, rows, times,
+                [](EventTime& time, std::int64_t value) { time.precision_ns = value; });
+  assign_values(columns.time_forms, rows, times,
+                [](EventTime& time, std::uint64_t value) { assign_time_form(time, value); });
+}
+
+void PackedBatch::unpack_order_values(std::span<const std::uint32_t> rows, std::vector<OrderValues>& values) const {
+  const Columns& columns = header_.columns;
+  fill_elements(values, rows.size(), OrderValues{get_time(0).nanoseconds, get_sequence_number(0), get_currency(0)});
+  assign_values(columns.nanoseconds, rows, values,
+                [](OrderValues& row, std::int64_t value) { row.nanoseconds = value; });
+  assign_values(columns.sequence_numbers, rows, values,
+                [](OrderValues& row, std::int64_t value) { row.sequence_number = value; });
+  assign_values(columns.currencies, rows, values,
+                [](OrderValues& row, std::uint64_t value) { row.currency = std::bit_cast<Currency>(value); });
+}
+
+// The bytes of consecutive rows are copied together.
+void PackedBatch::unpack_keys(std::span<const std::uint32_t> rows, TextColumn& keys) const {
+  keys.clear();
+  if (!has_keys() || rows.empty()) return;
+  const Text text = header_.columns.keys;
+  std::vector<std::uint32_t> offsets(rows.back() + 2);
+  for (std::size_t row = 1; row < offsets.size(); ++row)
+    offsets[row] = static_cast<std::uint32_t>(get_text_offset(text, row));
+  keys.reserve(rows.size(), offsets.back());
+  while (!rows.empty()) {
+    const auto is_consecutive = [&](const std::uint32_t& row) { return row - rows[0] == &row - rows.data(); };
+    const std::size_t count = std::ranges::partition_point(rows, is_consecutive) - rows.begin();
+    keys.append_values({bytes_.get() + text.offset, offsets.back()}, std::span(offsets).subspan(rows[0], count + 1));
+    rows = rows.subspan(count);
+  }
 }
 
 const Amendment* PackedBatch::find_amendment(std::size_t row) const noexcept {

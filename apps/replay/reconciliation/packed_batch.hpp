@@ -25,8 +25,14 @@ class BatchPacker {
   [[nodiscard]] Bytes pack_batch(const RowBatch& batch, std::span<const SourceRow> source_rows, bool is_reversed);
 
  private:
-  std::vector<std::uint64_t> values_;
   std::vector<std::byte> bytes_;
+};
+
+// What a row must have in order to continue its book.
+struct OrderValues {
+  std::int64_t nanoseconds = 0;
+  std::int64_t sequence_number = kNoSequenceNumber;
+  Currency currency;
 };
 
 // The values are those of the RowBatch.
@@ -41,8 +47,9 @@ class PackedBatch {
     std::uint16_t shift = 0;
   };
   struct Text {
-    Column end_offsets;
-    std::uint64_t offset = 0;
+    Column end_offsets;  // Less `mean_length` for each row up to and including the value's own.
+    std::uint32_t offset = 0;
+    std::uint32_t mean_length = 0;
   };
   struct Columns {
     Column quantities, prices, books, kinds, declared_fees, files, lines, nanoseconds, precisions, time_forms,
@@ -63,13 +70,15 @@ class PackedBatch {
   PackedBatch(std::size_t byte_count, const std::function<void(std::span<std::byte>)>& read_bytes);
 
   [[nodiscard]] Event get_event(std::size_t row) const noexcept {
-    const std::uint64_t kinds = get_value(header_.columns.kinds, row);
-    return {static_cast<std::int64_t>(get_value(header_.columns.quantities, row)),
-            static_cast<std::int64_t>(get_value(header_.columns.prices, row)),
-            static_cast<std::uint32_t>(get_value(header_.columns.books, row)),
-            static_cast<EventKind>(kinds & 7U),
-            static_cast<FeeKind>(kinds >> 3U & 3U),
-            static_cast<std::int64_t>(get_value(header_.columns.declared_fees, row))};
+    Event event{.quantity = static_cast<std::int64_t>(get_value(header_.columns.quantities, row)),
+                .price = static_cast<std::int64_t>(get_value(header_.columns.prices, row)),
+                .book = get_book(row),
+                .declared_fee = static_cast<std::int64_t>(get_value(header_.columns.declared_fees, row))};
+    assign_kinds(event, get_value(header_.columns.kinds, row));
+    return event;
+  }
+  [[nodiscard]] std::uint32_t get_book(std::size_t row) const noexcept {
+    return static_cast<std::uint32_t>(get_value(header_.columns.books, row));
   }
   [[nodiscard]] RowAction get_action(std::size_t row) const noexcept {
     return static_cast<RowAction>(get_value(header_.columns.kinds, row) >> 5U);
@@ -78,13 +87,10 @@ class PackedBatch {
     return {static_cast<std::uint32_t>(get_value(header_.columns.files, row)), get_value(header_.columns.lines, row)};
   }
   [[nodiscard]] EventTime get_time(std::size_t row) const noexcept {
-    const std::uint64_t form = get_value(header_.columns.time_forms, row);
-    return {static_cast<std::int64_t>(get_value(header_.columns.nanoseconds, row)),
-            static_cast<std::int64_t>(get_value(header_.columns.precisions, row)),
-            static_cast<TimeBase>(form & 0xffU),
-            static_cast<std::uint8_t>(form >> 8U),
-            static_cast<std::int16_t>(form >> 16U),
-            static_cast<std::uint16_t>(form >> 32U)};
+    EventTime time{static_cast<std::int64_t>(get_value(header_.columns.nanoseconds, row)),
+                   static_cast<std::int64_t>(get_value(header_.columns.precisions, row))};
+    assign_time_form(time, get_value(header_.columns.time_forms, row));
+    return time;
   }
   [[nodiscard]] std::int64_t get_sequence_number(std::size_t row) const noexcept {
     return static_cast<std::int64_t>(get_value(header_.columns.sequence_numbers, row));
@@ -98,11 +104,12 @@ class PackedBatch {
     return (header_.columns.time_forms.base | header_.columns.time_forms.mask) != 0;
   }
   [[nodiscard]] bool has_keys() const noexcept {
-    return (header_.columns.keys.end_offsets.base | header_.columns.keys.end_offsets.mask) != 0;
+    const Text& keys = header_.columns.keys;
+    return (keys.end_offsets.base | keys.end_offsets.mask | keys.mean_length) != 0;
   }
-  // Of the first `row_count` rows, which is not 0.
-  [[nodiscard]] std::size_t get_key_byte_count(std::size_t row_count) const noexcept {
-    return get_value(header_.columns.keys.end_offsets, row_count - 1);
+  // Whether all rows have the same base, precision and zone, so that their nanoseconds alone differ.
+  [[nodiscard]] bool has_one_time_form() const noexcept {
+    return (header_.columns.time_forms.mask | header_.columns.precisions.mask) == 0;
   }
   [[nodiscard]] std::size_t get_kept_column_count() const noexcept { return header_.kept_columns.size(); }
   [[nodiscard]] std::string_view get_kept_value(std::size_t column, std::size_t row) const noexcept {
@@ -113,16 +120,42 @@ class PackedBatch {
   [[nodiscard]] const Amendment* find_amendment(std::size_t row) const noexcept;
   [[nodiscard]] const StatedPayment* find_payment(std::size_t row) const noexcept;
 
+  // Each replaces its result by the values of `rows`, which ascend. That is much faster than a call for each row.
+  void unpack_events(std::span<const std::uint32_t> rows, std::vector<Event>& events) const;
+  void unpack_source_rows(std::span<const std::uint32_t> rows, std::vector<SourceRow>& source_rows) const;
+  void unpack_times(std::span<const std::uint32_t> rows, std::vector<EventTime>& times) const;
+  void unpack_keys(std::span<const std::uint32_t> rows, TextColumn& keys) const;
+  void unpack_order_values(std::span<const std::uint32_t> rows, std::vector<OrderValues>& values) const;
+
  private:
+  static void assign_kinds(Event& event, std::uint64_t kinds) noexcept {
+    event.kind = static_cast<EventKind>(kinds & 7U);
+    event.fee_kind = static_cast<FeeKind>(kinds >> 3U & 3U);
+  }
+  static void assign_time_form(EventTime& time, std::uint64_t form) noexcept {
+    time.base = static_cast<TimeBase>(form & 0xffU);
+    time.date_layouts = static_cast<std::uint8_t>(form >> 8U);
+    time.zone_minutes = static_cast<std::int16_t>(form >> 16U);
+    time.zone_hash = static_cast<std::uint16_t>(form >> 32U);
+  }
+  // Calls assign(element, value) for each row, unless the column is constant.
+  template <typename Element, typename Function>
+  void assign_values(Column column, std::span<const std::uint32_t> rows, std::vector<Element>& elements,
+                     const Function& assign) const;
+
   // The header follows the columns, so eight bytes can be loaded at any value.
   [[nodiscard]] std::uint64_t get_value(const Column& column, std::size_t row) const noexcept {
     std::uint64_t bits = 0;
     std::memcpy(&bits, bytes_.get() + column.offset + row * column.width, sizeof bits);
     return column.base + ((bits & column.mask) << column.shift);
   }
+  [[nodiscard]] std::uint64_t get_text_offset(const Text& text, std::size_t row) const noexcept {
+    return row == 0 ? 0 : row * text.mean_length + get_value(text.end_offsets, row - 1);
+  }
   [[nodiscard]] std::string_view get_text(const Text& text, std::size_t row) const noexcept {
-    const std::uint64_t begin = row == 0 ? 0 : get_value(text.end_offsets, row - 1);
-    return {bytes_.get() + text.offset + begin, get_value(text.end_offsets, row) - begin};
+    const char* const bytes = bytes_.get() + text.offset;
+    if ((text.end_offsets.base | text.end_offsets.mask) == 0) return {bytes + row * text.mean_length, text.mean_length};
+    return {bytes + get_text_offset(text, row), bytes + get_text_offset(text, row + 1)};
   }
 
   std::unique_ptr<char[]> bytes_;

@@ -22,6 +22,7 @@ class PositionConstraints {
       append_map(event.quantity, 0);  // The quantity of a close-out is 0.
     }
   }
+  void append_trades(Int128 total_quantity) noexcept { offset_ += total_quantity; }
   void append_range(const PositionConstraints& later);
 
   // Returns the earliest row whose amount does not fit `initial_position`, or nullptr.

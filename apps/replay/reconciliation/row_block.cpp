@@ -69,7 +69,7 @@ void BlockBuilder::summarize_batch(const RowBatch& batch) {
 
 BlockExtent BlockBuilder::write_extent(Bytes bytes) {
   write_bytes_(bytes);
-  return {std::exchange(byte_count_, byte_count_ + bytes.size()), bytes.size(), hash_bytes(bytes)};
+  return {std::exchange(byte_count_, byte_count_ + bytes.size()), bytes.size(), hash_long_bytes(bytes)};
 }
 
 BlockSummary BlockBuilder::finish_block() {

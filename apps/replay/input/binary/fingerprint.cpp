@@ -5,7 +5,9 @@
 namespace rankscan::replay {
 
 void Fingerprinter::append_events(std::span<const Event> events) noexcept {
-  for (const Event& event : events) append_event(event);
+  Fingerprinter copy = *this;  // It stays in registers.
+  for (const Event& event : events) copy.append_event(event);
+  *this = copy;
 }
 
 void Fingerprinter::append_range(const Fingerprinter& later) noexcept {

@@ -56,6 +56,27 @@ TEST(PackedBatch, ReturnsEveryValueInEitherDirection) {
       ASSERT_EQ(packed.get_key(index), batch.keys[row]);
       ASSERT_EQ(packed.get_kept_value(0, index), batch.kept_columns[0][row]);
     }
+    std::vector<std::uint32_t> rows;
+    for (std::uint32_t row = 0; row < batch.get_row_count(); ++row) {
+      if (random() % 4 != 0) rows.push_back(row);
+    }
+    EventBatch unpacked;
+    std::vector<OrderValues> order_values;
+    packed.unpack_events(rows, unpacked.events);
+    packed.unpack_source_rows(rows, unpacked.annotations.source_rows);
+    packed.unpack_times(rows, unpacked.annotations.times);
+    packed.unpack_keys(rows, unpacked.annotations.keys);
+    packed.unpack_order_values(rows, order_values);
+    for (std::size_t index = 0; index < rows.size(); ++index) {
+      const std::uint32_t row = rows[index];
+      ASSERT_EQ(unpacked.events.at(index), packed.get_event(row));
+      ASSERT_EQ(unpacked.annotations.source_rows.at(index), packed.get_source_row(row));
+      ASSERT_EQ(unpacked.annotations.times.at(index), packed.get_time(row));
+      ASSERT_EQ(packed.has_keys() ? unpacked.annotations.keys[index] : "", packed.get_key(row));
+      ASSERT_EQ(order_values.at(index).nanoseconds, packed.get_time(row).nanoseconds);
+      ASSERT_EQ(order_values.at(index).sequence_number, packed.get_sequence_number(row));
+      ASSERT_EQ(order_values.at(index).currency, packed.get_currency(row));
+    }
   }
 }
 
