@@ -23,12 +23,23 @@ class DirectoryKeys {
   // True if a loop has used `path`, and the job has no marks.
   [[nodiscard]] bool has_unmarked_use(std::string_view path) {
     const std::lock_guard lock(mutex_);
-    return !has_marks_ && use_counts_.contains(XXH3_64bits_withSeed(path.data(), path.size(), mark_hash_));
+    return restore_count_ == 0 && use_counts_.contains(XXH3_64bits_withSeed(path.data(), path.size(), mark_hash_));
   }
 
   [[nodiscard]] bool has_marks() {
     const std::lock_guard lock(mutex_);
-    return has_marks_;
+    return restore_count_ > 0;
+  }
+
+  // Equal after a restore_mark() only if the mark's state tells where the program continues.
+  [[nodiscard]] std::uint64_t get_mark_hash() {
+    const std::lock_guard lock(mutex_);
+    return mark_hash_;
+  }
+
+  [[nodiscard]] std::uint64_t get_restore_count() {
+    const std::lock_guard lock(mutex_);
+    return restore_count_;
   }
 
   void set_mark(std::uint64_t mark_hash) {
@@ -39,13 +50,13 @@ class DirectoryKeys {
   void restore_mark(std::uint64_t mark_hash) {
     const std::lock_guard lock(mutex_);
     mark_hash_ = mark_hash;
-    has_marks_ = true;
+    ++restore_count_;
     use_counts_.clear();
   }
 
  private:
   std::mutex mutex_;
-  bool has_marks_ = false;
+  std::uint64_t restore_count_ = 0;
   std::uint64_t mark_hash_ = 0;
   std::map<std::uint64_t, std::uint64_t> use_counts_;
 };

@@ -128,6 +128,13 @@ TEST_F(DataSetTest, AnEarlierJobsSetIsReusedOnlyByAResumeWithAnIdentity) {
   EXPECT_EQ(list_files(0, ".cells").size(), 1U);
 }
 
+TEST_F(DataSetTest, AStageAfterAMarkWithoutAStateNeverGetsAnEarlierDaysResults) {
+  program_ = "daily_tasks_rank";
+  start_machine("-n 2");
+  EXPECT_THAT(find_matches(wait_for_job(0), "day . gave ."),
+              testing::ElementsAre("day 0 gave 0", "day 1 gave 1", "day 2 gave 2"));
+}
+
 TEST_F(DataSetTest, ReadersSkipTruncatedAndDamagedCopies) {
   settings_["COPIES"] = "3";
   start_job(3);

@@ -85,7 +85,7 @@ TEST_F(DataSetFault, AShuffleWhoseInputHasChangedIsNotMixed) {
 
 TEST_F(DataSetFault, ARestartedRankPassesTheFinishedStages) {
   for (const char* const has_marks : {"0", "1"}) {
-    settings_ = {{"SHUFFLE", "1"}, {"MARKS", has_marks}, {"INPUT", has_marks}, {"REPLACE", "1"}};
+    settings_ = {{"SHUFFLE", "1"}, {"MARKS", has_marks}, {"INPUT", has_marks}, {"REPLACE", "1"}, {"RESUME", "0"}};
     std::filesystem::remove(get_path("gate"));
     start_job_until_gate(3, "check", 6);
     signal_rank(*hosts_.at(0), 0, SIGKILL);

@@ -195,7 +195,8 @@ int main() try {
     run_stages(job);
   } else {
     run_with_recovery(job, [&] {
-      restore_mark(job);
+      int day = 1;
+      restore_mark(job, day);
       run_stages(job);
     }).throw_if_failed();
   }
