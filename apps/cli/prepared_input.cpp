@@ -166,7 +166,8 @@ void PreparedInput::prepare_stored_run(replay::ReplayConfig& config, std::uint64
   replay::ReplayConfig local = config;
   if (config.input_form == InputForm::kDeliveredFiles) {
     const replay::DirectoryContent content = replay::inspect_directory_content(config);
-    config.stored_run = {.has_run = content.has_run, .has_event_set = content.has_event_set};
+    config.stored_run = {
+        .is_absent = content.is_absent, .has_run = content.has_run, .has_event_set = content.has_event_set};
     // Only the events tell how to continue a run of an earlier release, all of whose hosts have had all files.
     const bool converts = config.is_resumed && content.needs_conversion &&
                           std::ranges::all_of(delivered_files_->get_input().paths,

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <array>
 
 #include "rankscan/step_loop.hpp"
 #include "replay/input/books_file.hpp"
@@ -14,6 +15,9 @@ namespace rankscan::cli {
 namespace {
 
 using replay::InputForm;
+
+// By InputForm.
+constexpr std::array kFormNames{"a binary trade file", "files to convert", "shards", "shards of an earlier release"};
 
 RunIdentity describe_events(replay::ReplayConfig config, const replay::EventSource& source) {
   config.output_directory.clear();
@@ -36,20 +40,16 @@ RunIdentity describe_options(const replay::ReplayConfig& config) {
 
 RunIdentity describe_input(const replay::ReplayConfig& config, const replay::TradeInput& files,
                            const replay::EventSource* source) {
-  if (config.input_form == InputForm::kDirect) return describe_events(config, *source);
-  RunIdentity identity;
-  if (config.input_form == InputForm::kLegacyShards) {
-    identity = describe_events(config, *source);
-    identity.emplace(identity.begin(), "--trades", "shards of an earlier release");
-    return identity;
+  if (config.input_form == InputForm::kDirect || config.input_form == InputForm::kLegacyShards) {
+    return describe_events(config, *source);
   }
+  RunIdentity identity;
   if (config.input_form == InputForm::kDeliveredFiles) {
     identity = replay::describe_trade_input(files);
-    identity.emplace(identity.begin(), "--trades", "files to convert");
   } else {
     const std::string input_id = source == nullptr ? std::string(protocol::kUnknownValue)
                                                    : std::to_string(get_input_id(source->get_reader().get_summary()));
-    identity = {{"--trades", "shards"}, {"input fingerprint (of --trades, or --seed and --books)", input_id}};
+    identity = {{"input fingerprint (of --trades, or --seed and --books)", input_id}};
   }
   std::ranges::copy(describe_options(config), std::back_inserter(identity));
   return identity;
@@ -61,6 +61,8 @@ protocol::JobIdentity make_replay_identity(const replay::ReplayConfig& config, c
                                            const replay::EventSource* source) {
   protocol::JobIdentity identity;
   std::vector<protocol::JobParameter>& parameters = identity.parameters;
+  if (!files.paths.empty())
+    parameters.push_back({"--trades", kFormNames.at(static_cast<std::size_t>(config.input_form))});
   for (const auto& [name, value] : describe_input(config, files, source)) {
     if (name == replay::kStepCountName && config.step_count == 0) continue;
     parameters.push_back({name.starts_with("--") ? name : "the " + name, protocol::abbreviate_value(value)});

@@ -45,6 +45,7 @@ void visit_fields(Options& options, Visitor&& visit) {
   visit("--export-format", config.export_format);
   visit("--mean-machine-ranks", config.mean_machine_rank_count);
   visit("--stored-steps", config.stored_run.step_count);
+  visit("--output-is-absent", config.stored_run.is_absent);
   visit("--has-run", config.stored_run.has_run);
   visit("--has-event-set", config.stored_run.has_event_set);
   visit("--machine-ranks", config.machine_rank_count);

@@ -49,6 +49,20 @@ std::vector<fs::path> list_entries(const fs::path& directory) {
   throw replay::InputError(fmt::format("{} is not empty; remove it, or give another output directory", directory));
 }
 
+// Returns the path of a new file, which is the directory's only one. All later files there are then this process's.
+fs::path lock_directory(const std::string& directory) {
+  fs::path path = fs::path(directory) / "incomplete";
+  try {
+    std::ignore = replay::File::create_new(path);
+  } catch (const std::system_error& error) {
+    if (error.code() != std::errc::file_exists) throw;
+    throw_not_empty(directory);
+  }
+  if (list_entries(directory).size() == 1) return path;
+  fs::remove(path);
+  throw_not_empty(directory);
+}
+
 replay::EventSummary write_shards(Communicator& communicator, const replay::TradeInput& input,
                                   const ShardOptions& shards, const fs::path& scratch_directory) {
   replay::IngestOptions options{.input = input,
@@ -101,11 +115,15 @@ int run_worker(const std::string& options_path) {
 
 replay::EventSummary convert_to_shards(const replay::TradeInput& input, const ShardOptions& options) {
   if (!list_entries(options.directory).empty()) throw_not_empty(options.directory);
-  const bool is_new = !fs::exists(options.directory);
-  const replay::WorkDirectory work_directory;
+  const bool is_new = fs::create_directories(options.directory);
+  const fs::path lock_path = lock_directory(options.directory);
   try {
+    if (is_new) replay::sync_parent_directory(fs::canonical(options.directory));
+    const replay::WorkDirectory work_directory;
     Communicator communicator = replay::connect_local_job();
-    return write_shards(communicator, input, options, work_directory.get_path() / "scratch");
+    replay::EventSummary summary = write_shards(communicator, input, options, work_directory.get_path() / "scratch");
+    fs::remove(lock_path);
+    return summary;
   } catch (...) {
     std::error_code ignored;
     for (const fs::path& path : list_entries(options.directory)) fs::remove_all(path, ignored);

@@ -48,7 +48,9 @@ enum class InputForm : std::uint8_t {
 // What a launcher has found in its output directory.
 struct StoredRun {
   std::uint64_t step_count = 0;  // Of the run to resume, or 0.
-  bool has_run = false;          // These two are set only for kDeliveredFiles, but also without --resume.
+  // The rest is set only for kDeliveredFiles, but also without --resume.
+  bool is_absent = false;  // The directory did not exist.
+  bool has_run = false;
   bool has_event_set = false;
 };
 

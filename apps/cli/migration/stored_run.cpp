@@ -142,6 +142,7 @@ DirectoryContent inspect_directory_content(const ReplayConfig& config) {
   if (config.output_directory.empty()) return {};
   inspect_output_directory(config, std::nullopt, [content, config](const storage::Directory& directory) {
     try {
+      content->is_absent = !std::filesystem::exists(config.output_directory);
       const std::optional<storage::Manifest> manifest = storage::read_manifest(directory);
       content->has_run = manifest || storage::read_version_1_run(directory) || !list_stored_runs(directory).empty();
       content->has_event_set = DataSet::is_committed(config.get_event_set_directory());

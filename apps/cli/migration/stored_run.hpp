@@ -18,6 +18,7 @@ namespace rankscan::replay {
                                                                     const EventSource& source);
 
 struct DirectoryContent {
+  bool is_absent = false;
   bool has_run = false;
   // An earlier release has started the run, or it has lost its manifest and has no event set.
   bool needs_conversion = false;

@@ -54,6 +54,8 @@ std::shared_ptr<const IngestedInput> InputStages::prepare_event_set(bool has_oth
 
 void InputStages::remove_temporary_sets() const {
   for (const DataSet& set : temporary_sets_) set.remove();
+  std::error_code ignored;  // It succeeds only if the job has stored nothing there, as after bad input.
+  if (config_.stored_run.is_absent) std::filesystem::remove(config_.output_directory, ignored);
 }
 
 IngestOptions InputStages::make_ingest_options(const std::string& directory) const {

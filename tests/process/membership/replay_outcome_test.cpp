@@ -125,7 +125,7 @@ TEST_F(ReplayOutcome, AClosingFileThatOneHostCannotWriteFailsAllHosts) {
   expect_exit_status({1, 2}, 1);
 }
 
-// A resume of a complete run reads no event, so only the verification meets the damage.
+// A resume of a complete run reads no event, so only --verify meets the damage.
 TEST_F(ReplayOutcome, AVerificationThatFailsOnOneHostFailsAllHostsBeforeAnyClosingFile) {
   const std::filesystem::path shards = get_path(0, "shards");
   ASSERT_EQ(run_rankscan("convert --generate 60000 --steps 20 -n 6", {shards}).exit_status, 0);
@@ -133,25 +133,27 @@ TEST_F(ReplayOutcome, AVerificationThatFailsOnOneHostFailsAllHostsBeforeAnyClosi
   for (int host = 0; host < kHostCount; ++host) start_host(host, "", input);
   expect_exit_status({0, 1, 2}, 0);
   for (int host = 0; host < kHostCount; ++host) ASSERT_TRUE(std::filesystem::remove(get_closing_path(host)));
-  corrupt_file(shards / "shard-00003", 8192);
+  for (const auto& entry : std::filesystem::directory_iterator(shards)) {
+    if (entry.path().extension() == ".cells") corrupt_file(entry.path(), 8192);
+  }
 
   for (int host = 0; host < kHostCount; ++host) start_host(host, host == 1 ? "--resume --verify" : "--resume", input);
-  ASSERT_TRUE(wait_for_log(0, "shard-00003"));
+  ASSERT_TRUE(wait_for_log(0, ".cells is damaged"));
   expect_exit_status({0, 1, 2}, 1);
   for (int host = 0; host < kHostCount; ++host) EXPECT_FALSE(std::filesystem::exists(get_closing_path(host)));
 }
 
-// The FIFO keeps the job running until host 2 has left. Its verification leaves with it.
-TEST_F(ReplayOutcome, AnotherHostVerifiesAfterTheOnlyHostWithTheOptionHasLeft) {
+// The FIFO keeps the job running until host 2 has left.
+TEST_F(ReplayOutcome, TheOtherHostsVerifyAlsoAfterTheOnlyHostWithTheOptionHasLeft) {
   ASSERT_EQ(::mkfifo(get_closing_path(0).c_str(), S_IRUSR | S_IWUSR), 0);
   for (int host = 0; host < kHostCount; ++host) start_host(host, host == 2 ? "--verify" : "");
   ASSERT_TRUE(wait_until([&] { return std::filesystem::exists(get_closing_path(2)); }));
   ::kill(get_launcher(2).get_pid(), SIGTERM);
   expect_exit_status({2}, kStoppedStatus);
   const FileDescriptor reader(::open(get_closing_path(0).c_str(), O_RDONLY | O_NONBLOCK));
-  expect_exit_status({0, 1}, 0);
-  EXPECT_THAT(get_launcher(0).read_standard_error() + get_launcher(1).read_standard_error(),
-              HasSubstr("this host verifies the result"));
+  for (const int host : {0, 1}) {
+    EXPECT_TRUE(parse_replay_result(get_launcher(host).wait())["stage_seconds"].contains("verify")) << host;
+  }
 }
 
 TEST_F(ReplayOutcome, ASpareWritesItsClosingFileDespiteTheReceiptOfAnEarlierJob) {

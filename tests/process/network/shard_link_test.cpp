@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "launcher/job_output.hpp"
+#include "replay/replay_job.hpp"
 
 namespace rankscan::test {
 namespace {
@@ -14,12 +15,12 @@ TEST(ShardLinks, EachHostReadsItsShardFromAnotherOverIpv4AndLinkLocalIpv6) {
   const TemporaryDirectory directory;
   const std::string key_file = create_key_file(directory);
   const std::filesystem::path shards = directory.get_path() / "shards";
-  ASSERT_EQ(run_rankscan("convert --generate 100000 --steps 50 -n 3 --nodes 3 --copies 2", {shards}).exit_status, 0);
-  const std::string digest =
-      nlohmann::json::parse(run_rankscan("replay -n 1 --json --trades", {shards}).standard_output).at("digest");
-  for (const int host : {0, 1, 2}) {
-    ASSERT_TRUE(std::filesystem::remove(shards / fmt::format("host-{0}/shard-0000{0}", host)));
-  }
+  convert_on_hosts("--generate 100000 --steps 50 -n 3 --copies 1", 3, shards);
+  const std::string digest = run_replay("-n 1 --generate 100000 --fee-bps 0").at("digest");
+  // Each host gets the only copy of another host's shard.
+  rename(shards / "host-0", shards / "host-3");
+  for (const int host : {0, 1, 2})
+    rename(shards / fmt::format("host-{}", host + 1), shards / fmt::format("host-{}", host));
   const std::string script =
       R"(seq 0 2 | xargs -P 3 -I NODE ip netns exec hostNODE "$0" replay -n 3 --nodes 3 --node-rank NODE --json )"
       R"(--rendezvous "$1" --key-file "$2" --trades "$3/shards/host-NODE" --state-directory "$3/state-$4")";

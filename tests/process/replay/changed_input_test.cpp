@@ -193,7 +193,8 @@ TEST_F(ChangedInput, AnEarlierRunWhoseRecordsHaveOnlyOtherAmountsIsRefused) {
 
 // No launcher can compare the checkpoint with the events.
 TEST_F(ChangedInput, HostsWithSharesOfTheShardsCompleteAnEarlierRunOnlyIfItHasOneCountOfGeneratedBooks) {
-  const std::string shards = convert_events("shards", "-n 2 --nodes 2 --copies 1 --generate 600 --steps 1 --books 4");
+  const std::string shards = get_path("shards");
+  convert_on_hosts("-n 2 --copies 1 --generate 600 --steps 1 --books 4", 2, shards);
   const std::string job = "-n 2 --fee-bps 2.5 --opening " + get_stored_path("0.3.0/mixed-run/opening.csv");
   for (const bool is_mixed : {false, true}) {
     for (const char* const name : {"output", "other"}) {
@@ -259,7 +260,8 @@ TEST_F(KnownIssueChangedInput, AnEarlierRunsDirectoryJoinsTheSameRunThatThisVers
 
 // See journal/resumed-generated-input.md.
 TEST_F(KnownIssueChangedInput, HostsWithSharesOfTheShardsResumeAShortEarlierRunWithOpeningBooks) {
-  const std::string shards = convert_events("shards", "-n 2 --nodes 2 --copies 1 --generate 100 --steps 1 --books 4");
+  const std::string shards = get_path("shards");
+  convert_on_hosts("-n 2 --copies 1 --generate 100 --steps 1 --books 4", 2, shards);
   const std::string job = "-n 2 --opening " + get_stored_path("0.3.0/mixed-run/opening.csv");
   for (const ProcessResult& result : resume_on_two_hosts(job, "other", shards))
     ASSERT_EQ(result.exit_status, 0) << result;

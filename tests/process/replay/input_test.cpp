@@ -123,15 +123,21 @@ TEST_F(ReplayInput, ShardsGiveTheResultOfTheirSourceOnAnyRankCount) {
 }
 
 TEST_F(ReplayInput, AMissingOrForeignShardFailsBeforeTheFirstStep) {
-  expect_success("convert @/shards -n 4 --generate 1000");
-  expect_success("convert @/other -n 4 --generate 1000 --books 7");
-  const std::string command = "replay -n 4 --virtual-nodes 2 --trades @/shards --output @/output";
-  std::filesystem::rename(get_path("other/shard-00003"), get_path("shards/shard-00003"));
-  expect_failure(command, "shard-00003 is a foreign shard");
-  std::filesystem::remove(get_path("shards/shard-00003"));
-  expect_failure(command, "shard-00003 is missing");
-  expect_failure(command + " --verify", "--verify reads all events on this host");
-  EXPECT_FALSE(std::filesystem::exists(get_path("output")));
+  const std::filesystem::path stored = RANKSCAN_SOURCE_DIRECTORY "/tests/process/replay/stored";
+  copy(stored / "0.3.0/shards-7", get_path("legacy"));
+  const std::string command = "replay -n 4 --virtual-nodes 2 --output @/output --trades ";
+  copy(stored / "0.2.0/shards/shard-00001", get_path("legacy"), std::filesystem::copy_options::overwrite_existing);
+  expect_failure(command + "@/legacy", "shard-00001 is a foreign shard");
+  std::filesystem::remove(get_path("legacy/shard-00001"));
+  expect_failure(command + "@/legacy", "shard-00001 is missing");
+  convert_on_hosts("-n 4 --generate 1000 --copies 1", 2, get_path("shards"));
+  convert_on_hosts("-n 4 --generate 1000 --copies 1 --books 7", 2, get_path("other"));
+  expect_failure(command + "@/shards/host-0", "partition 2");
+  for (const auto& entry : std::filesystem::directory_iterator(get_path("other/host-1"))) {
+    if (entry.path().extension() != ".commit") copy(entry.path(), get_path("shards/host-0"));
+  }
+  expect_failure(command + "@/shards/host-0 --verify", "partition 2");
+  EXPECT_TRUE(!exists(get_path("output")) || is_empty(get_path("output")));
 }
 
 TEST_F(ReplayInput, TwoNightsGiveTheBooksOfOneLongNight) {
@@ -172,8 +178,8 @@ TEST_F(ReplayInput, AReversalRestoresTheBooksOfTheNightBeforeItsTrade) {
 TEST_F(ReplayInput, ShardsThatAreConvertedAgainKeepTheirKeys) {
   const std::string header = "Trade ID,date," + kHeader;
   write_file("first.csv", header + "T1,2031-03-04,A,buy,10,1\n");
-  expect_success("convert --ranks 2 --nodes 2 --expect-events 1 @/first.csv @/two");
-  expect_success("convert --ranks 6 --nodes 3 --copies 2 @/two/host-1 @/shares");
+  convert_on_hosts("--ranks 2 --expect-events 1 " + get_path("first.csv").string(), 2, get_path("two"));
+  convert_on_hosts("--ranks 6 --copies 2 " + get_path("two/host-1").string(), 3, get_path("shares"));
   for (const char* share : {"shares/host-1", "shares/host-2"}) {
     using std::filesystem::copy_options;
     std::filesystem::copy(get_path(share), get_path("gathered"), copy_options::recursive | copy_options::skip_existing);

@@ -41,11 +41,28 @@ TEST(JobSize, AJobThatExceedsTheMemoryIsRefusedWithTheNumbers) {
                     "available; use at most 74 ranks")));
   // Without its key file the job cannot start a rank, even if the check is broken.
   const TemporaryDirectory directory;
+  const std::string path = directory.get_path() / "trades.bin";
+  ASSERT_EQ(run_rankscan("convert", {write_trades_of_many_books(directory), path}).exit_status, 0);
   const ProcessResult result =
       run_rankscan("replay -n 1000000 --nodes 2 --node-rank 0 --rendezvous " + make_rendezvous(),
-                   {"--trades", write_trades_of_many_books(directory), "--key-file", directory.get_path() / "absent"});
+                   {"--trades", path, "--key-file", directory.get_path() / "absent"});
   EXPECT_EQ(result.exit_status, 1);
   EXPECT_THAT(result.standard_error, HasSubstr("60000 books on 500000 ranks"));
+}
+
+// The book count of delivered files is known only in the job. A stand-in for /proc/meminfo shows 100 MiB.
+TEST(JobSize, AJobWhoseConvertedBooksExceedTheMemoryFailsBeforeItsFirstStep) {
+  const TemporaryDirectory directory;
+  const std::string memory_path = directory.get_path() / "meminfo";
+  std::ofstream(memory_path) << "MemAvailable: 102400 kB\n";
+  const std::string setup = "mount --bind " + memory_path + " /proc/meminfo";
+  if (!can_isolate(setup)) GTEST_SKIP() << "cannot mount in a user namespace";
+  const ProcessResult result =
+      Subprocess(make_isolated_command(
+                     setup, make_rankscan_command("replay -n 2", {"--trades", write_trades_of_many_books(directory)})))
+          .wait();
+  EXPECT_EQ(result.exit_status, 1) << result;
+  EXPECT_THAT(result.standard_error, HasSubstr("60000 books on 2 ranks of this machine need about 219 MiB"));
 }
 
 TEST(JobSize, OnlyLongVectorsExtendTheTimeout) {

@@ -1,5 +1,6 @@
 // One command on each host goes from delivered files to records, closing books and an export.
 #include <fmt/core.h>
+#include <sys/stat.h>
 
 #include <csignal>
 #include <fstream>
@@ -78,11 +79,11 @@ class Night : public testing::Test {
     for (int host = 0; host < kHostCount; ++host) start_host(host, options);
   }
 
-  // The rows of the files that the marker of an export lists, by offset.
+  // By offset.
   static std::map<std::uint64_t, std::string> read_export(const std::vector<std::filesystem::path>& directories) {
     std::map<std::uint64_t, std::string> rows;
     for (const std::filesystem::path& directory : directories) {
-      EXPECT_TRUE(exists(directory / "_SUCCESS")) << directory;
+      EXPECT_TRUE(exists(directory / "_export.json")) << directory;
       for (const auto& entry : std::filesystem::directory_iterator(directory)) {
         if (entry.path().extension() != ".csv") continue;
         std::ifstream stream(entry.path());
@@ -103,8 +104,11 @@ class Night : public testing::Test {
     for (const auto& [host, launcher] : launchers_) {
       const ProcessResult result = launcher->wait();
       EXPECT_EQ(result.exit_status, 0) << result;
-      EXPECT_EQ(read_file(get_path(host, "closing.csv")), read_file(get_path("all", "closing.csv"))) << host;
-      if (result.standard_output.empty()) continue;  // The host has lost its ranks.
+      const std::filesystem::path closing_path = get_path(host, "closing.csv");
+      EXPECT_EQ(is_fifo(closing_path) ? fifo_reader_.value().wait().standard_output : read_file(closing_path),
+                read_file(get_path("all", "closing.csv")))
+          << host;
+      if (host == paused_host_ && !exists(get_path(host, "export/_export.json"))) continue;  // It has lost its ranks.
       if (first_result.is_null()) first_result = parse_replay_result(result);
       EXPECT_EQ(parse_replay_result(result)["digest"], expected["digest"]);
       exports.push_back(get_path(host, "export"));
@@ -118,6 +122,8 @@ class Night : public testing::Test {
   TemporaryDirectory directory_;
   std::string key_file_ = create_key_file(directory_);
   std::map<int, std::unique_ptr<Subprocess>> launchers_;
+  std::optional<Subprocess> fifo_reader_;
+  std::optional<int> paused_host_;
 };
 
 TEST_F(Night, HostsWithSomeOfTheFilesGiveTheResultOfOneRank) {
@@ -157,7 +163,7 @@ TEST_F(Night, BadInputGivesItsEarliestErrorOnAllHostsAndCommitsNothing) {
     const ProcessResult result = launcher->wait();
     EXPECT_EQ(result.exit_status, 1) << result;
     EXPECT_THAT(result.standard_error, HasSubstr("part-2.csv: line 20002"));
-    for (const char* name : {"output/manifest.json", "output/events", "export", "closing.csv"}) {
+    for (const char* name : {"output/manifest.json", "output/events", "export/_export.json", "closing.csv"}) {
       EXPECT_FALSE(exists(get_path(host, name))) << name;
     }
   }
@@ -175,23 +181,34 @@ TEST_F(Night, TheJobWaitsForTheOnlyHostWithAFileAndNamesIt) {
 }
 
 struct StageFault {
-  const char* first_file;  // The stage creates it.
+  const char* name;
+  const char* file_prefix;  // The fault follows the creation of such a file in the output directory.
   int signal;
+
+  friend std::ostream& operator<<(std::ostream& stream, const StageFault& fault) { return stream << fault.name; }
 };
 
 class NightFault : public Night, public testing::WithParamInterface<StageFault> {};
 
 INSTANTIATE_TEST_SUITE_P(Stages, NightFault,
-                         testing::Values(StageFault{"output/events.tmp", SIGKILL}, StageFault{"output/events", SIGKILL},
-                                         StageFault{"output/manifest.json", SIGKILL}, StageFault{"export", SIGKILL},
-                                         StageFault{"output/events.tmp", SIGSTOP}, StageFault{"export", SIGSTOP}),
-                         [](const auto& test) { return std::to_string(test.index); });
+                         testing::Values(StageFault{"KillInTheConversion", "events", SIGKILL},
+                                         StageFault{"KillInTheSteps", "manifest", SIGKILL},
+                                         StageFault{"KillAfterTheSteps", "commit", SIGKILL},
+                                         StageFault{"PauseInTheConversion", "events", SIGSTOP},
+                                         StageFault{"PauseAfterTheSteps", "commit", SIGSTOP}),
+                         testing::PrintToStringParamName());
 
-// Until the test reads the FIFO, the job cannot end before the fault.
-TEST_P(NightFault, AKilledOrPausedHostChangesNoResult) {
+TEST_P(NightFault, TheLossOfAHostChangesNoResult) {
   const StageFault fault = GetParam();
-  start_hosts("--takeover-after 300ms --timeout 2s");
-  ASSERT_TRUE(wait_until([&] { return exists(get_path(0, fault.first_file)); }));
+  // Until the test reads this FIFO, the job cannot end.
+  ASSERT_EQ(::mkfifo(get_path(2, "closing.csv").c_str(), S_IRUSR | S_IWUSR), 0);
+  start_hosts("--takeover-after 300ms");
+  ASSERT_TRUE(wait_until([&] {
+    std::error_code ignored;
+    return std::ranges::any_of(
+        std::filesystem::directory_iterator(get_path(0, "output"), ignored),
+        [&](const auto& entry) { return entry.path().filename().native().starts_with(fault.file_prefix); });
+  }));
   signal_process_tree(*launchers_[0], fault.signal);
   if (fault.signal == SIGKILL) {
     launchers_.extract(0).mapped()->wait();
@@ -199,7 +216,9 @@ TEST_P(NightFault, AKilledOrPausedHostChangesNoResult) {
   } else {
     ASSERT_TRUE(wait_until([&] { return launchers_[1]->read_standard_error().find("takeover") != std::string::npos; }));
     signal_process_tree(*launchers_[0], SIGCONT);
+    paused_host_ = 0;
   }
+  fifo_reader_.emplace(std::vector<std::string>{"cat", get_path(2, "closing.csv")});
   EXPECT_GE(expect_complete_night()["recovery_count"], 1);
 }
 

@@ -7,14 +7,12 @@
 #include <fstream>
 #include <memory>
 
-#include "base/copy_placement.hpp"
+#include "base/rank_placement.hpp"
 #include "launcher/job_output.hpp"
-#include "rankscan/status.hpp"
-#include "replay/migration/legacy_shards.hpp"
+#include "rankscan/data_set.hpp"
 #include "replay/replay_job.hpp"
 #include "transport/address.hpp"
 #include "transport/secure_stream.hpp"
-#include "transport/udp_socket.hpp"
 
 namespace rankscan::test {
 namespace {
@@ -27,17 +25,24 @@ class RemoteShards : public testing::Test {
   void convert_input(int host_count, int rank_count, const std::string& options = "") {
     host_count_ = host_count;
     rank_count_ = rank_count;
-    const ProcessResult result = run_rankscan(
-        fmt::format("convert {} -n {} --nodes {} {}", events_, rank_count, host_count, options), {get_path("shards")});
-    ASSERT_EQ(result.exit_status, 0) << result;
+    convert_on_hosts(fmt::format("{} -n {} {}", events_, rank_count, options), host_count, get_path("shards"));
   }
 
   [[nodiscard]] std::filesystem::path get_path(const std::string& name) const { return directory_.get_path() / name; }
   [[nodiscard]] std::filesystem::path get_share(int host) const {
     return get_path(fmt::format("shards/host-{}", host));
   }
-  [[nodiscard]] std::filesystem::path get_shard(int host, int shard) const {
-    return replay::get_shard_path(get_share(host), shard);
+  // The largest file of the share.
+  [[nodiscard]] std::filesystem::path get_cell_file(int host) const {
+    const std::vector<std::filesystem::path> paths(std::filesystem::directory_iterator(get_share(host)), {});
+    return std::ranges::max(paths, {}, [](const std::filesystem::path& path) { return file_size(path); });
+  }
+  [[nodiscard]] int count_local_partitions(int host) const {
+    if (!DataSet::is_committed(get_share(host))) return 0;
+    const DataSet shards = DataSet::open_local(get_share(host));
+    int count = 0;
+    for (int partition = 0; partition < rank_count_; ++partition) count += shards.is_local(partition) ? 1 : 0;
+    return count;
   }
 
   void start_host(int host, const std::string& options = "") {
@@ -58,21 +63,6 @@ class RemoteShards : public testing::Test {
     wait_for_next_checkpoint(get_path("output"));
     for (const int host : hosts) ::kill(hosts_.at(host)->get_pid(), SIGKILL);
     for (const int host : hosts) hosts_.extract(host).mapped()->wait();
-  }
-
-  [[nodiscard]] pid_t find_server(int host) const {
-    for (const pid_t process : find_descendants(hosts_.at(host)->get_pid())) {
-      std::string name;
-      if (std::ifstream(fmt::format("/proc/{}/comm", process)) >> name && name == "rankscan-server") return process;
-    }
-    return 0;
-  }
-
-  pid_t signal_server(int host, int signal) const {
-    pid_t server = 0;
-    if (wait_until([&] { return (server = find_server(host)) != 0; })) ::kill(server, signal);
-    EXPECT_NE(server, 0);
-    return server;
   }
 
   void wait_for_message(int host, const std::string& text) const {
@@ -97,52 +87,34 @@ class RemoteShards : public testing::Test {
     return errors;
   }
 
-  void expect_stop_after_drain(int draining_host, int spare_count = 0, const std::vector<int>& lost_hosts = {}) {
-    // A job does not wait for its spares, so they join host 0 first. Only a warning after 5 s shows that they have.
-    const std::string early_options = spare_count > 0 ? "--recover-timeout 20s" : "--recover-timeout 10s";
-    start_host(0, early_options);
-    for (int spare = host_count_; spare < host_count_ + spare_count; ++spare) {
-      start_host(spare, early_options);
-      wait_for_message(spare, "still missing: hosts 1-2");
-    }
-    for (int host = 1; host < host_count_; ++host) start_host(host, "--recover-timeout 10s");
-    kill_hosts(lost_hosts);  // After the next checkpoint.
-    ::kill(hosts_.at(draining_host)->get_pid(), SIGTERM);
-    for (const auto& [host, process] : hosts_) {
-      const ProcessResult result = process->wait();
-      EXPECT_EQ(result.exit_status, 128 + SIGTERM) << result;
+  // The job then saves further steps without that host's disk.
+  void expect_drain(int host) {
+    wait_for_next_checkpoint(get_path("output"));
+    ::kill(hosts_.at(host)->get_pid(), SIGTERM);
+    const ProcessResult result = hosts_.extract(host).mapped()->wait();
+    EXPECT_EQ(result.exit_status, 128 + SIGTERM) << result;
+    EXPECT_THAT(result.standard_error, HasSubstr("has drained"));
+    remove_all(get_share(host));
+    for (int count = 0; count < 3; ++count) ASSERT_NO_FATAL_FAILURE(wait_for_next_checkpoint(get_path("output")));
+    std::vector<std::filesystem::path> shares;
+    for (const auto& [other_host, process] : hosts_) shares.push_back(get_share(other_host));
+    const DataSet shards = DataSet::open_local(shares);
+    DataSetReader reader = shards.make_reader();
+    for (int partition = 0; partition < rank_count_; ++partition) {
+      for (std::uint64_t step = 0; step < shards.get_step_count(); ++step)
+        ASSERT_NO_THROW(reader.read(step, partition));
     }
   }
 
-  // The first `complete_count` of three hosts get all shards, and the others only the manifest.
+  // The first `complete_count` of three hosts get all shards, and the others an empty directory.
   void copy_all_shards(int complete_count, int step_count = 600'000) {
     host_count_ = rank_count_ = 3;
     const std::string arguments = fmt::format("convert --generate 600000 --steps {} -n 3", step_count);
     ASSERT_EQ(run_rankscan(arguments, {get_path("all")}).exit_status, 0);
     for (int host = 0; host < host_count_; ++host) {
       create_directories(get_share(host));
-      copy(get_path(host < complete_count ? "all" : "all/manifest"), get_share(host));
+      if (host < complete_count) copy(get_path("all"), get_share(host));
     }
-  }
-
-  // Host 0 has --verify and all shards. The FIFO keeps the job running after its last step.
-  void kill_verifying_host(const std::string& options, bool has_shares = false) {
-    events_ = "--generate 600000 --steps 20";
-    if (has_shares) {
-      convert_input(3, 3, "--copies 2");
-      remove_all(get_share(0));
-      ASSERT_EQ(run_rankscan(fmt::format("convert {} -n 3", events_), {get_share(0)}).exit_status, 0);
-    } else {
-      copy_all_shards(1, 20);
-    }
-    ASSERT_EQ(::mkfifo(get_path("fifo").c_str(), S_IRUSR | S_IWUSR), 0);
-    start_host(0, fmt::format("{} --verify --closing {}", options, get_path("closing.csv").string()));
-    start_host(1, fmt::format("{} --closing {}", options, get_path("fifo").string()));
-    start_host(2, options);
-    ASSERT_TRUE(wait_until([&] { return exists(get_path("closing.csv")); }));
-    ::kill(hosts_.at(0)->get_pid(), SIGKILL);
-    hosts_.extract(0).mapped()->wait();
-    wait_for_message(2, "this host verifies the result");
   }
 
   void expect_failure(const std::string& message) {
@@ -170,94 +142,6 @@ TEST_F(RemoteShards, TheJobFinishesWithoutHostZeroAndItsBackup) {
   expect_success();
 }
 
-TEST_F(RemoteShards, ADrainStopsTheJobIfTheOtherCopyOfAShardIsUnusable) {
-  events_ = "--generate 600000 --steps 600000";
-  convert_input(3, 3, "--copies 2");
-  const std::filesystem::path path = get_shard(get_default_backup_host(3, 3, 1), 1);
-  ASSERT_TRUE(std::filesystem::remove(path));
-  std::ofstream(path) << "An existing file is not replaced.";
-  start_hosts("--recover-timeout 10s");
-  wait_for_next_checkpoint(get_path("output"));
-  ::kill(hosts_.at(1)->get_pid(), SIGTERM);
-  for (const auto& [host, process] : hosts_) {
-    const ProcessResult result = process->wait();
-    EXPECT_EQ(result.exit_status, 128 + SIGTERM) << result;
-  }
-}
-
-TEST_F(RemoteShards, ADrainStopsTheJobIfTheOtherCopyIsInTheShareOfAnAbsentNodeRank) {
-  events_ = "--generate 600000 --steps 600000";
-  convert_input(4, 8, "--copies 2");
-  host_count_ = 3;
-  expect_stop_after_drain(1);
-}
-
-TEST_F(RemoteShards, ADrainOfTheOnlyHostWithAllShardsStopsTheJob) {
-  copy_all_shards(1);
-  expect_stop_after_drain(0);
-}
-
-TEST_F(RemoteShards, OneOfTwoHostsWithAllShardsDrains) {
-  copy_all_shards(2);
-  start_hosts();
-  wait_for_next_checkpoint(get_path("output"));
-  ::kill(hosts_.at(0)->get_pid(), SIGTERM);
-  wait_for_message(0, "has drained");
-}
-
-TEST_F(RemoteShards, ADrainStopsTheJobIfTheOtherCompleteDirectoryHasATruncatedShard) {
-  copy_all_shards(2);
-  resize_file(get_shard(1, 2), 0);
-  expect_stop_after_drain(0);
-}
-
-TEST_F(RemoteShards, ADrainStopsTheJobIfTheOtherCopiesHaveBecomeUnreadable) {
-  copy_all_shards(2, 16'000'000);
-  start_hosts("--recover-timeout 10s");
-  wait_for_next_checkpoint(get_path("output"));
-  rename(get_share(1), get_path("unmounted"));
-  wait_for_message(1, "a drain will not rely on this host's input");
-  ::kill(hosts_.at(0)->get_pid(), SIGTERM);
-  for (const auto& [host, process] : hosts_) {
-    const ProcessResult result = process->wait();
-    EXPECT_EQ(result.exit_status, 128 + SIGTERM) << result;
-  }
-}
-
-TEST_F(RemoteShards, AHostDrainsOnceTheOtherCopiesAreReadableAgain) {
-  copy_all_shards(2, 16'000'000);
-  start_hosts();
-  wait_for_next_checkpoint(get_path("output"));
-  rename(get_share(1), get_path("unmounted"));
-  wait_for_message(1, "a drain will not rely on this host's input");
-  rename(get_path("unmounted"), get_share(1));
-  wait_for_message(1, "can read its input again");
-  ::kill(hosts_.at(0)->get_pid(), SIGTERM);
-  wait_for_message(0, "has drained");
-}
-
-TEST_F(RemoteShards, ADrainOfASpareWithTheOnlyCopiesStopsTheJob) {
-  copy_all_shards(0);
-  copy(get_path("all"), get_share(3));
-  expect_stop_after_drain(3, 1);
-}
-
-TEST_F(RemoteShards, ADrainingSpareWithTheOnlyCopiesStaysDuringATakeover) {
-  copy_all_shards(0);
-  copy(get_path("all"), get_share(3));
-  expect_stop_after_drain(3, 1, {1});
-}
-
-TEST_F(RemoteShards, ADrainStopsTheJobIfTheOtherSharesHaveFewerCopies) {
-  events_ = "--generate 600000 --steps 600000";
-  convert_input(3, 3, "--copies 2");
-  rename(get_path("shards"), get_path("two-copies"));
-  convert_input(3, 3, "--copies 1");
-  remove_all(get_share(2));
-  rename(get_path("two-copies/host-2"), get_share(2));
-  expect_stop_after_drain(2);
-}
-
 TEST_F(RemoteShards, TheJobFinishesWithoutThreeConsecutiveHosts) {
   events_ = "--generate 600000 --steps 1500";
   convert_input(7, 21);
@@ -266,21 +150,54 @@ TEST_F(RemoteShards, TheJobFinishesWithoutThreeConsecutiveHosts) {
   expect_success();
 }
 
-TEST_F(RemoteShards, ASpareNeedsOnlyAManifest) {
+TEST_F(RemoteShards, TheOnlyHostWithAllShardsDrainsOnceOthersHaveThem) {
+  copy_all_shards(1);
+  start_hosts();
+  expect_drain(0);
+}
+
+TEST_F(RemoteShards, ADrainDoesNotRelyOnATruncatedCopy) {
+  copy_all_shards(2);
+  resize_file(get_cell_file(1), file_size(get_cell_file(1)) / 2);
+  start_hosts();
+  expect_drain(0);
+}
+
+TEST_F(RemoteShards, ADrainDoesNotRelyOnCopiesThatHaveBecomeUnreadable) {
+  copy_all_shards(2);
+  start_hosts();
+  wait_for_next_checkpoint(get_path("output"));
+  rename(get_share(1), get_path("unmounted"));
+  create_directory(get_share(1));
+  expect_drain(0);
+}
+
+TEST_F(RemoteShards, ASpareWithTheOnlyCopiesSuppliesThemAndDrainsOnceOthersHaveThem) {
+  copy_all_shards(0);
+  copy(get_path("all"), get_share(3));
+  for (const auto& entry : std::filesystem::directory_iterator(get_path("all"))) {
+    if (entry.path().extension() == ".commit") copy(entry.path(), get_share(0));
+  }
+  // A job does not wait for its spares, so this one joins host 0 first. Only a warning after 5 s shows that it has.
+  for (const int host : {0, 3}) start_host(host, "--recover-timeout 20s");
+  wait_for_message(3, "still missing: hosts 1-2");
+  for (const int host : {1, 2}) start_host(host, "--recover-timeout 20s");
+  expect_drain(3);
+}
+
+TEST_F(RemoteShards, ASpareNeedsOnlyAnEmptyDirectory) {
   convert_input(3, 6, "--copies 2");
-  std::filesystem::create_directory(get_share(3));
-  std::filesystem::copy(get_share(0) / "manifest", get_share(3));
+  create_directory(get_share(3));
   start_host(3, "--takeover-after never");
   start_hosts("--takeover-after never");
   kill_hosts({1});
   expect_success();
 }
 
-TEST_F(RemoteShards, TheJobFinishesAfterEveryHostWasReplacedByOneWithOnlyAManifest) {
+TEST_F(RemoteShards, TheJobFinishesAfterEveryHostWasReplacedByOneWithAnEmptyDirectory) {
   convert_input(3, 3, "--copies 2");
-  copy(get_share(0) / "manifest", get_path("manifest"));
   ASSERT_EQ(::mkfifo(get_path("fifo").c_str(), S_IRUSR | S_IWUSR), 0);  // It keeps the job running.
-  const std::string options = "--closing " + get_path("fifo").string();
+  const std::string options = "--verify --closing " + get_path("fifo").string();
   start_hosts(options);
   wait_for_next_checkpoint(get_path("output"));
   for (const int host : {2, 1, 0}) {
@@ -288,9 +205,10 @@ TEST_F(RemoteShards, TheJobFinishesAfterEveryHostWasReplacedByOneWithOnlyAManife
     hosts_.extract(host).mapped()->wait();
     remove_all(get_share(host));
     create_directory(get_share(host));
-    copy(get_path("manifest"), get_share(host));
     start_host(host, options);
-    ASSERT_NO_FATAL_FAILURE(wait_for_message(host, ": 2 of 2"));
+    ASSERT_TRUE(wait_until([&] {
+      return count_local_partitions(0) + count_local_partitions(1) + count_local_partitions(2) >= 6;
+    })) << hosts_.at(host)->read_standard_error();
   }
   const FileDescriptor reader(::open(get_path("fifo").c_str(), O_RDONLY | O_NONBLOCK));
   expect_success();
@@ -301,22 +219,7 @@ TEST_F(RemoteShards, SurvivorsReplaceTheCopiesOfALostHost) {
   convert_input(3, 3, "--copies 2");
   start_hosts();
   kill_hosts({2});
-  for (const int host : {0, 1}) {
-    for (const int shard : {0, 1, 2}) {
-      ASSERT_TRUE(wait_until([&] { return exists(get_shard(host, shard)); })) << host << " " << shard;
-    }
-  }
-}
-
-TEST_F(RemoteShards, ADrainReliesOnAShareOnceItIsRestored) {
-  events_ = "--generate 600000 --steps 600000";
-  convert_input(3, 3, "--copies 2");
-  ASSERT_TRUE(std::filesystem::remove(get_shard(get_default_backup_host(3, 3, 1), 1)));
-  start_hosts();
-  wait_for_message(get_default_backup_host(3, 3, 1), "can read its input again");
-  wait_for_next_checkpoint(get_path("output"));
-  ::kill(hosts_.at(1)->get_pid(), SIGTERM);
-  wait_for_message(1, "has drained");
+  for (const int host : {0, 1}) EXPECT_TRUE(wait_until([&] { return count_local_partitions(host) == 3; })) << host;
 }
 
 TEST_F(RemoteShards, HostsMayHaveTheSharesOfOtherNodeRanks) {
@@ -332,42 +235,15 @@ TEST_F(RemoteShards, TheJobWaitsForTheLastCopyToReturn) {
   convert_input(3, 6, "--copies 1");
   start_hosts();
   kill_hosts({2});
-  wait_for_message(0, "no reachable host has a copy of shard-00005, which was written to host 2");
+  wait_for_message(0, "no reachable host has");
   start_host(2);
-  expect_success();
-}
-
-TEST_F(RemoteShards, AServerWithAnotherKeyAtALostHostsPortSuppliesNoEvents) {
-  convert_input(3, 3, "--copies 1");
-  start_hosts();
-  kill_hosts({0});
-  // The agent outlives its launcher for a moment, and another job exits if its rendezvous port is taken.
-  ASSERT_TRUE(wait_until([] {
-    try {
-      return transport::bind_udp_socket(transport::resolve_host_and_port(make_rendezvous())).get() >= 0;
-    } catch (const Error&) {
-      return false;
-    }
-  }));
-  {
-    const TemporaryDirectory other_directory;
-    // It waits for its second host, and serves the same shards meanwhile.
-    Subprocess other_job(
-        make_rankscan_command("replay -n 3 --nodes 2 --node-rank 0 --rendezvous " + make_rendezvous(),
-                              {"--trades", get_path("shards"), "--key-file", create_key_file(other_directory),
-                               "--state-directory", other_directory.get_path() / "state"}));
-    wait_for_message(1, "the peer uses a different job key");
-    ::kill(other_job.get_pid(), SIGKILL);
-    other_job.wait();
-  }
-  start_host(0);
   expect_success();
 }
 
 TEST_F(RemoteShards, TheJobFindsTheOnlyCopyOnAHostThatArrivesAfterTheStart) {
   convert_input(3, 3, "--copies 1");
   for (const int host : {0, 1}) start_host(host, "--start-timeout 1s");
-  wait_for_message(0, "shard-00002, which was written to host 2; host 2: it is not in the job");
+  wait_for_message(0, "partition 2");
   start_host(2, "--start-timeout 1s");
   expect_success();
 }
@@ -376,79 +252,59 @@ TEST_F(RemoteShards, TheJobFailsAfterTheRecoverTimeoutWithoutACopy) {
   convert_input(3, 3, "--copies 1");
   start_hosts("--recover-timeout 6s");
   kill_hosts({2});
-  expect_failure(
-      "after 6s (--recover-timeout), no reachable host has a copy of shard-00002, which was written to host 2");
+  expect_failure("after waiting 6s (--recover-timeout), no reachable host has an intact copy of partition 2");
 }
 
 TEST_F(RemoteShards, AStopRequestEndsTheWaitForACopy) {
   convert_input(3, 3, "--copies 1");
   start_hosts();
   kill_hosts({2});
-  wait_for_message(0, "no reachable host has a copy");
+  wait_for_message(0, "no reachable host has");
   ASSERT_EQ(run_rankscan("stop --rendezvous " + make_rendezvous(), {"--key-file", key_file_}).exit_status, 0);
   for (const auto& [host, process] : hosts_) {
     const ProcessResult result = process->wait();
     EXPECT_EQ(result.exit_status, 143) << result;
-    EXPECT_THAT(result.standard_error, HasSubstr("was stopped while no reachable host has a copy"));
+    EXPECT_THAT(result.standard_error, HasSubstr("stopped the replay"));
   }
 }
 
-TEST_F(RemoteShards, CopiesThatAreDamagedAtDifferentEventsGiveTheResultWithoutARecovery) {
-  convert_input(2, 2);
-  for (const int host : {0, 1}) {
-    // The shares are hard links.
-    std::filesystem::remove(get_shard(host, 1));
-    std::filesystem::copy(replay::get_shard_path(get_path("shards"), 1), get_shard(host, 1));
-    corrupt_file(get_shard(host, 1), host == 1 ? 300'000 : 1'500'000);
-  }
-  std::filesystem::remove(get_shard(0, 0));
-  start_hosts("--timeout 30s");
-  const std::string errors = expect_success();
-  EXPECT_THAT(errors, HasSubstr("host-0/shard-00000 is missing"));
-  EXPECT_THAT(errors, HasSubstr("host-1/shard-00001 is corrupt"));
+TEST_F(RemoteShards, DamagedCopiesGiveAVerifiedResultWithoutARecovery) {
+  copy_all_shards(2, 6000);
+  for (const int host : {0, 1}) corrupt_file(get_cell_file(host), host == 1 ? 300'000 : 3'500'000);
+  start_hosts("--timeout 30s --verify");
+  EXPECT_THAT(expect_success(), HasSubstr("is damaged"));
   EXPECT_EQ(result_["recovery_count"], 0);
+  EXPECT_EQ(result_["verified"], true);
 }
 
-TEST_F(RemoteShards, RanksRestartOnHostsThatHaveLostTheirDirectoryOrTheirManifest) {
+TEST_F(RemoteShards, RanksRestartOnHostsThatHaveLostTheirDirectory) {
   convert_input(3, 3);
   start_hosts();
   wait_for_next_checkpoint(get_path("output"));
   signal_rank(*hosts_.at(1), 1, SIGSTOP);  // It keeps the job from finishing before the fault.
-  std::filesystem::remove_all(get_share(1));
-  std::filesystem::resize_file(get_share(2) / "manifest", 10);
+  for (const int host : {1, 2}) remove_all(get_share(host));
   for (const int host : {1, 2}) signal_rank(*hosts_.at(host), host, SIGKILL);
   expect_success();
 }
 
-TEST_F(RemoteShards, VerificationReadsAnotherCopyOfADamagedShard) {
-  convert_input(2, 2);
-  std::filesystem::remove(get_shard(0, 1));  // The shares are hard links.
-  std::filesystem::copy(get_shard(1, 1), get_shard(0, 1));
-  corrupt_file(get_shard(0, 1), 1'000'000);
-  start_hosts("--verify");
-  EXPECT_THAT(expect_success(), HasSubstr("host-0/shard-00001 is corrupt"));
-  EXPECT_EQ(result_["verified"], true);
+TEST_F(RemoteShards, HostsWithOneCopyOfEachShardVerifyTogether) {
+  convert_input(3, 6, "--copies 1");
+  for (const int host : {0, 1, 2}) start_host(host, host == 1 ? "--verify" : "");
+  EXPECT_THAT(expect_success(), Not(HasSubstr("warning")));
+  EXPECT_TRUE(result_["stage_seconds"].contains("verify"));
+  for (const int host : {0, 1, 2}) EXPECT_EQ(count_local_partitions(host), 2);
 }
 
+// The resume runs no step with output, but its verification needs all shards.
 TEST_F(RemoteShards, VerificationWaitsForTheOnlyHostWithAShard) {
-  ASSERT_NO_FATAL_FAILURE(kill_verifying_host(""));
-  ASSERT_NO_FATAL_FAILURE(wait_for_message(2, "waiting up to 5min (--recover-timeout), because no reachable host"));
-  start_host(0);
-  const FileDescriptor reader(::open(get_path("fifo").c_str(), O_RDONLY | O_NONBLOCK));
+  convert_input(3, 3, "--copies 1");
+  start_hosts();
+  for (const auto& [host, process] : hosts_) ASSERT_EQ(process->wait().exit_status, 0);
+  for (const int host : {0, 1}) start_host(host, "--resume --verify --start-timeout 1s");
+  ASSERT_NO_FATAL_FAILURE(wait_for_message(0, "partition 2"));
+  start_host(2, "--resume --verify --start-timeout 1s");
   expect_success();
-}
-
-TEST_F(RemoteShards, VerificationDoesNotWarnAboutTheShardsOfOtherShares) {
-  ASSERT_NO_FATAL_FAILURE(kill_verifying_host("", true));
-  const FileDescriptor reader(::open(get_path("fifo").c_str(), O_RDONLY | O_NONBLOCK));
-  EXPECT_THAT(expect_success(), Not(HasSubstr("looking for a copy")));
-}
-
-TEST_F(RemoteShards, VerificationFailsAtTheRecoverTimeoutWithoutAShard) {
-  ASSERT_NO_FATAL_FAILURE(kill_verifying_host("--recover-timeout 10s"));
-  EXPECT_EQ(hosts_.at(1)->wait().exit_status, 1);
-  hosts_.erase(1);
-  expect_failure("after 10s (--recover-timeout), no reachable host has a copy of shard-");
+  EXPECT_EQ(result_["verified"], true);
 }
 
 TEST_F(RemoteShards, SharesOfGeneratedEventsWithOtherBookCountsAreNotCombined) {
@@ -456,7 +312,7 @@ TEST_F(RemoteShards, SharesOfGeneratedEventsWithOtherBookCountsAreNotCombined) {
   run_replay("-n 1 --generate 100 --books 10", {"--closing", opening_path});
   convert_input(2, 2, "--books 4");
   std::filesystem::remove_all(get_share(1));
-  ASSERT_EQ(run_rankscan("convert -n 2 --nodes 2 --node-rank 1 --books 8 " + events_, {get_share(1)}).exit_status, 0);
+  ASSERT_EQ(run_rankscan("convert -n 2 --books 8 " + events_, {get_share(1)}).exit_status, 0);
   start_hosts("--opening " + opening_path);
   const ProcessResult result = hosts_.at(1)->wait();
   EXPECT_EQ(result.exit_status, 1) << result;
@@ -464,41 +320,72 @@ TEST_F(RemoteShards, SharesOfGeneratedEventsWithOtherBookCountsAreNotCombined) {
 }
 
 TEST_F(RemoteShards, TheJobFailsWithoutWaitingIfEveryCopyIsDamaged) {
-  convert_input(3, 3, "--copies 2");
-  corrupt_file(get_shard(1, 1), 1'000'000);
+  copy_all_shards(3, 6000);
+  for (const int host : {0, 1, 2}) corrupt_file(get_cell_file(host), 1'000'000);
   start_hosts("--recover-timeout none");
-  expect_failure("no host has an intact copy of shard-00001, which was written to hosts 1-2");
+  expect_failure("is damaged");
 }
-
-class RemoteShardServerFault : public RemoteShards, public testing::WithParamInterface<int> {};
-
-// Without a call timeout, only the reading rank itself can start the recovery in which the job waits.
-TEST_P(RemoteShardServerFault, TheJobContinuesOnceTheOnlyServerDoes) {
-  convert_input(2, 2);
-  std::filesystem::remove(get_shard(0, 0));
-  std::ofstream(get_shard(0, 0)) << "An existing file is not replaced.";
-  start_hosts("--timeout none");
-  wait_for_next_checkpoint(get_path("output"));
-  // A stopped rank keeps the job from finishing before the fault.
-  signal_rank(*hosts_.at(1), 1, SIGSTOP);
-  const pid_t server = signal_server(1, GetParam());
-  signal_rank(*hosts_.at(1), 1, SIGCONT);
-  if (GetParam() == SIGSTOP) {
-    wait_for_message(1, "waiting up to 5min (--recover-timeout), because no reachable host has a copy of shard-00000");
-    ASSERT_EQ(signal_server(1, SIGCONT), server);
-  }
-  expect_success();
-}
-
-INSTANTIATE_TEST_SUITE_P(Signals, RemoteShardServerFault, testing::Values(SIGKILL, SIGSTOP));
 
 TEST_F(RemoteShards, ATakenTcpPortIsOnlyAWarning) {
   convert_input(2, 2);
   const FileDescriptor listener = transport::listen_for_streams(transport::resolve_host_and_port(make_rendezvous()));
-  start_host(0);
-  wait_for_message(0, "other hosts cannot read this host's input");
-  start_host(1);
+  start_hosts();
   expect_success();
+}
+
+// Release 0.3 has written these shares. Each shard is on two of three hosts.
+class LegacyShares : public RemoteShards {
+ protected:
+  LegacyShares() {
+    const std::filesystem::path stored = RANKSCAN_SOURCE_DIRECTORY "/tests/process/replay/stored/0.3.0";
+    copy(stored / "shares-7", get_path("shards"), std::filesystem::copy_options::recursive);
+    events_ = "--steps 70 --fee-bps 2.5 --trades " + (stored / "trades-7.bin").string();
+    host_count_ = rank_count_ = 3;
+  }
+
+  // The two hosts that have the shard.
+  [[nodiscard]] std::vector<std::filesystem::path> list_copies(const std::string& name) const {
+    std::vector<std::filesystem::path> paths;
+    for (int host = 0; host < host_count_; ++host) {
+      if (exists(get_share(host) / name)) paths.push_back(get_share(host) / name);
+    }
+    return paths;
+  }
+};
+
+TEST_F(LegacyShares, AreReplayedAndVerifiedAndStayUnchanged) {
+  const auto hashes = hash_files(get_share(1));
+  start_hosts("--verify");
+  expect_success();
+  EXPECT_EQ(result_["step_count"], 70);
+  EXPECT_EQ(hash_files(get_share(1)), hashes);
+  EXPECT_FALSE(exists(get_path("output/imported.tmp")));
+}
+
+TEST_F(LegacyShares, AreReplayedWithOtherRanksAndSteps) {
+  rank_count_ = 5;
+  events_.replace(0, events_.find(" --fee-bps"), "--steps 9");
+  start_hosts("--steps 9");
+  expect_success();
+  EXPECT_EQ(result_["step_count"], 9);
+}
+
+TEST_F(LegacyShares, AHostNeedsOnlyTheManifest) {
+  for (const char* name : {"shard-00000", "shard-00001", "shard-00002"}) remove(get_share(0) / name);
+  start_hosts();
+  expect_success();
+}
+
+TEST_F(LegacyShares, ADamagedCopyIsSkipped) {
+  corrupt_file(list_copies("shard-00002").front(), 4200);
+  start_hosts();
+  EXPECT_THAT(expect_success(), HasSubstr("shard-00002 is corrupt"));
+}
+
+TEST_F(LegacyShares, TheJobNamesAShardWithoutAnIntactCopy) {
+  for (const std::filesystem::path& path : list_copies("shard-00002")) corrupt_file(path, 4200);
+  start_hosts("--recover-timeout none");
+  expect_failure("an intact copy of steps 0 to 69 of shard-00002");
 }
 
 }  // namespace

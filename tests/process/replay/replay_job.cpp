@@ -5,7 +5,9 @@
 
 #include <csignal>
 #include <fstream>
+#include <list>
 
+#include "launcher/job_output.hpp"
 #include "storage/format/checkpoint_file.hpp"
 
 namespace rankscan::test {
@@ -28,6 +30,23 @@ nlohmann::json parse_replay_result(const ProcessResult& result) {
 
 nlohmann::json run_replay(const std::string& options, const std::vector<std::string>& extra_arguments) {
   return parse_replay_result(run_rankscan("replay --json " + options, extra_arguments));
+}
+
+void convert_on_hosts(const std::string& options, int host_count, const std::filesystem::path& directory) {
+  const TemporaryDirectory job_directory;
+  const std::string key_file = create_key_file(job_directory);
+  std::list<Subprocess> launchers;
+  for (int host = 0; host < host_count; ++host) {
+    launchers.emplace_back(
+        make_rankscan_command(fmt::format("convert {} --nodes {} --node-rank {} --rendezvous {}", options, host_count,
+                                          host, make_rendezvous()),
+                              {"--key-file", key_file, "--state-directory", job_directory.get_path() / "state",
+                               directory / fmt::format("host-{}", host)}));
+  }
+  for (Subprocess& launcher : launchers) {
+    const ProcessResult result = launcher.wait();
+    EXPECT_EQ(result.exit_status, 0) << result;
+  }
 }
 
 std::vector<pid_t> find_descendants(pid_t process) {
@@ -104,7 +123,7 @@ void corrupt_file(const std::filesystem::path& path, std::streamoff offset) {
 std::map<std::string, std::size_t> hash_files(const std::filesystem::path& directory) {
   std::map<std::string, std::size_t> hashes;
   for (const auto& entry : std::filesystem::directory_iterator(directory)) {
-    hashes[entry.path().filename()] = std::hash<std::string>()(read_file(entry.path()));
+    if (entry.is_regular_file()) hashes[entry.path().filename()] = std::hash<std::string>()(read_file(entry.path()));
   }
   return hashes;
 }

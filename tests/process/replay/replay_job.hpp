@@ -19,6 +19,9 @@ namespace rankscan::test {
 nlohmann::json parse_replay_result(const ProcessResult& result);
 nlohmann::json run_replay(const std::string& options, const std::vector<std::string>& extra_arguments = {});
 
+// Runs `rankscan convert` with a launcher for each host, whose share is then `directory`/host-I.
+void convert_on_hosts(const std::string& options, int host_count, const std::filesystem::path& directory);
+
 // The live descendants of `process`.
 std::vector<pid_t> find_descendants(pid_t process);
 // The process of `rank` among the launcher's descendants, or 0.
@@ -36,7 +39,7 @@ void wait_for_next_checkpoint(const std::filesystem::path& directory);
 std::string describe_records(const std::filesystem::path& directory);
 // Overwrites a few bytes at `offset`.
 void corrupt_file(const std::filesystem::path& path, std::streamoff offset);
-// The hash of each file, by name.
+// The hash of each regular file, by name.
 std::map<std::string, std::size_t> hash_files(const std::filesystem::path& directory);
 
 }  // namespace rankscan::test

@@ -59,14 +59,17 @@ TEST_F(ResumedStepCount, ADirectoryWithoutItsManifestMayHaveMillionsOfUnsavedSte
   }
 }
 
-TEST_F(ResumedStepCount, AHostWithATradeFileTakesTheStepCountOfAnotherHostsShards) {
+TEST_F(ResumedStepCount, AHostWithShardsIsRefusedByAJobOfATradeFile) {
   const std::string file = directory.get_path() / "trades.bin";
   const std::string shards = directory.get_path() / "shards";
   ASSERT_EQ(run_rankscan("convert --generate 200000", {file}).exit_status, 0);
   ASSERT_EQ(run_rankscan("convert -n 2 --steps 3", {file, shards}).exit_status, 0);
   Subprocess first_host(make_command("--node-rank 0 --verify", "0", "--trades " + file));
   Subprocess second_host(make_command("--node-rank 1", "1", "--trades " + shards));
-  for (Subprocess* host : {&first_host, &second_host}) EXPECT_EQ(parse_replay_result(host->wait())["step_count"], 3);
+  const ProcessResult result = second_host.wait();
+  EXPECT_EQ(result.exit_status, 1) << result;
+  EXPECT_THAT(result.standard_error,
+              testing::HasSubstr("--trades is 'a binary trade file' on host 0 and 'shards' on host 1"));
 }
 
 class ReplacementStepCount : public ResumedStepCount, public testing::WithParamInterface<bool> {};

@@ -69,7 +69,8 @@ TEST(ReplaySpeculation, AnOverflowNamesTheSameStepForEveryWindow) {
     const ProcessResult result =
         run_rankscan(fmt::format("replay -n 2 --steps 20 --window {}", window), {"--trades", path});
     EXPECT_EQ(result.exit_status, 1) << result;
-    EXPECT_THAT(result.standard_error, HasSubstr("step 11: apply failed on rank 0: overflow at event 22 of book A"));
+    EXPECT_THAT(result.standard_error,
+                HasSubstr("step 11: apply failed on partition 0: overflow at event 22 of book A"));
   }
 }
 

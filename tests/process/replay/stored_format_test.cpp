@@ -163,14 +163,12 @@ TEST(StoredFormats, RecordsStartAtAnyOffsetInEitherEncoding) {
 TEST(StoredFormats, TheFilesOfFormatVersion9AreRead) {
   EXPECT_EQ(run_rankscan("records --check", {get_stored_path("0.4.0/file-run")}).standard_output,
             "71 records of 70 of 70 steps are intact, digest 7db38848d3dbd5a1\n");
-  for (const char* name : {"0.4.0/trades.bin"}) {
-    const TemporaryDirectory directory;
-    const std::filesystem::path closing_path = directory.get_path() / "closing.csv";
-    EXPECT_EQ(
-        run_replay("-n 2 --fee-bps 1.5", {"--trades", get_stored_path(name), "--closing", closing_path})["digest"],
-        "7db38848d3dbd5a1");
-    EXPECT_EQ(read_file(closing_path), read_file(get_stored_path("0.4.0/closing.csv")));
-  }
+  const TemporaryDirectory directory;
+  const std::filesystem::path closing_path = directory.get_path() / "closing.csv";
+  EXPECT_EQ(run_replay("-n 2 --fee-bps 1.5",
+                       {"--trades", get_stored_path("0.4.0/trades.bin"), "--closing", closing_path})["digest"],
+            "7db38848d3dbd5a1");
+  EXPECT_EQ(read_file(closing_path), read_file(get_stored_path("0.4.0/closing.csv")));
 }
 
 TEST(StoredFormats, AnInterruptedRunOnLocalDisksResumesAndGetsTwoCopies) {

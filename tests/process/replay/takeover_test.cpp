@@ -40,11 +40,11 @@ TEST(ReplayTakeover, SurvivorsReadTheirSecondCopiesWhenAHostAndItsShardsAreLost)
   const nlohmann::json expected = run_replay(events);
   const std::filesystem::path output_directory = directory.get_path() / "output";
   const std::string key_file = create_key_file(directory);
+  convert_on_hosts(events, kHostCount, directory.get_path());
   std::vector<std::unique_ptr<Subprocess>> hosts;
   for (int host = 0; host < kHostCount; ++host) {
     const std::string node = fmt::format("--nodes {} --node-rank {}", kHostCount, host);
-    const std::filesystem::path shards = directory.get_path() / std::to_string(host);
-    ASSERT_EQ(run_rankscan(fmt::format("convert {} {}", events, node), {shards}).exit_status, 0);
+    const std::filesystem::path shards = directory.get_path() / fmt::format("host-{}", host);
     hosts.push_back(std::make_unique<Subprocess>(make_rankscan_command(
         fmt::format("replay -n 9 --fee-bps 2.5 --json --window 1 --checkpoint-interval 20ms {} --rendezvous {}", node,
                     make_rendezvous()),
@@ -53,7 +53,7 @@ TEST(ReplayTakeover, SurvivorsReadTheirSecondCopiesWhenAHostAndItsShardsAreLost)
   }
   wait_for_next_checkpoint(output_directory);
   signal_process_tree(*hosts.back(), SIGKILL);
-  std::filesystem::remove_all(directory.get_path() / std::to_string(kHostCount - 1));
+  std::filesystem::remove_all(directory.get_path() / fmt::format("host-{}", kHostCount - 1));
   hosts.pop_back();
   for (const auto& host : hosts) {
     const nlohmann::json result = parse_replay_result(host->wait());

@@ -79,7 +79,7 @@ TEST_P(RangeVerification, AcceptsTheKernelsResultFromAnySubsetOfItsSamples) {
 TEST_P(RangeVerification, RejectsAKernelThatChargesAnotherFee) {
   ReplayConfig defective = config_;
   defective.input.fee_rate.numerator += 1;
-  EXPECT_THAT(verify_result(run_kernel(defective)), Optional(HasSubstr("of step 1, book 0 (BOOK-0) has position")));
+  EXPECT_THAT(verify_result(run_kernel(defective)), Optional(HasSubstr("of step 0, book 0 (BOOK-0) has position")));
 }
 
 TEST_P(RangeVerification, RejectsAKernelThatSurchargesOtherBooks) {
