@@ -71,6 +71,7 @@ The wrong guess was that a row-wise parser without allocations would come near 1
 330 for appending and looking up roles, 230 for the time, 210 for the key, 180 for two codes and 150 for the book. Each row pays for every role that it might
 have, and for a load that must not pass its field's end. The next design should tokenize a chunk into offsets, in a padded buffer and with AVX2, convert one
 column at a time, and leave to the present converter each chunk that has an unusual row. Decompression also runs under one lock, so compressed files do not overlap yet.
+[Conversion by column](column-conversion.md) has since replaced this.
 
 ## What testing found
 - libFuzzer, within a minute: a month name before a compact date wrote past the date's three numbers. Pseudorandom inputs had not reached it.

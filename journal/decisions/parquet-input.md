@@ -24,3 +24,8 @@ after the year 2262.
 ## Ranges
 A caller divides a file by its size alone. Row groups get offsets in proportion to their rows, because their true offsets need
 not ascend.
+
+## Speed
+A row of nine columns takes 460 to 570 ns, of which the parser has about 120; formatting is the largest part. Copying
+fields in fixed sizes and caching the date together gained about 100 ns. Each start of the helper costs 45 ms, and a range needs two,
+so a directory of many small files is slow.

@@ -1,0 +1,66 @@
+# The usual rows are converted by column
+
+## The problem
+The parser took 330 to 400 ns a row, the largest CPU cost of a night. Its profile was flat: each row paid for every role that it
+might have, and for loads that must not pass a field's end.
+
+## Options
+| Option | Why not, or why |
+|---|---|
+| Tune the row converter further | Earlier tuning had gone from 3,065 instructions to 2,170 |
+| Leave each chunk with an unusual row to the row converter | The earlier plan. One cancellation in 4,096 rows is in half of all chunks |
+| A second, complete parser by column | Two definitions of each rule and message |
+| **Accept by column only what repeats an earlier decision** | Chosen. The row converter reads each other row, in order |
+
+The column converter decides nothing. Codes and books are looked up in the caches that the row converter fills. A time matches the
+pattern of one that the time parser has read. A sign or a separator is accepted only once the file's state has recorded it. Numbers
+and keys use the row converter's own functions. So it has no error, and changes no state.
+
+Fees, amounts, multipliers, references and sequence numbers relate several fields. The row converter's functions read them for each
+accepted row, which is why such files gain little.
+
+## What each change gained
+`parser_benchmark` on 3 million rows of `generate_trades`, on one core of a Xeon with AVX-512. The machine had a load of 30 to 125 on
+32 virtual cores. Times are of three alternating runs. Instructions are from cachegrind, which takes the AVX2 path.
+
+| Change, each on top of the previous ones | Instructions a row | ns a row |
+|---|---|---|
+| The row converter | 2,170 (an earlier count) | 327 to 397 |
+| Blocks of 256 rows, by column | 1,370 | 187 to 227 |
+| Columns as views of the index, in place of copies | 1,295 | 206 to 222 |
+| The index with AVX-512 or AVX2, and a short path for blocks without quotes or spaces | 1,124 | 165 to 177 |
+| One multiplication chain for a number of up to 8 digits | 1,088 | 137 to 169 |
+| A loop for keys of one or two parts | 982 | 151 to 156 |
+| Lookups by column, in nearly empty tables (0.34 fewer mispredictions a row) | 973 | 132 to 141 |
+| No stalled copy of a time; vectorised flags (a later set of runs) | 942 | 118 to 126 |
+
+Single steps are within the noise of the times, and the views gained nothing measurable. My wrong guess was that the first version
+would take 600 instructions. The baseline instruction set has no `popcnt`, and each store of a byte made the compiler reload every member.
+
+| Input | Before, ns | After, ns |
+|---|---|---|
+| `generate_trades` | 330 to 399 | 97 to 126 |
+| Another column order | 298 to 381 | 128 to 131 |
+| Random keys of 32 bytes | 273 to 406 | 86 to 142 |
+| 50,000 books | 354 to 441 | 107 to 172 |
+| Unix timestamps | 340 to 481 | 90 to 107 |
+| Padded symbols | 239 to 409 | 134 to 186 |
+| All fields quoted, and CRLF | 407 to 474 | 154 to 210 |
+| With a currency, fee, amount, reference, sequence number and kept column | 420 to 629 | 343 to 442 |
+| zstd | 479 to 550 | 203 to 270 |
+| gzip | 701 to 737 | 339 to 449 |
+| Parquet, with its helper | 703 to 863 | 459 to 572 |
+
+## The roofline
+A probe for this one row shape took 93 to 123 ns in the same minute, and that includes a join of the keys. The parser alone thus costs
+about what the probe's whole job does. What remains: numbers 21%, lookups 20%, the index 14%, reading 11%, times 10% and keys 9%. Numbers
+and lookups are scalar; eight rows at once with AVX-512 might save a quarter, at the cost of a second definition of each.
+
+`zstd -t` takes 153 to 193 ns a row, so decompression is the larger part of a zstd file's cost. About 20 ns of it is the copy out of the
+decoder's window, which only a deprecated interface avoids. Chunks of 32 KiB to 1 MiB made no difference. A frame is sequential, so one
+compressed file cannot go faster than that on any number of threads; separate files do.
+
+## Testing
+A seeded test writes feeds with random columns, spellings, quoting and faults, and compares the rows, the state and the error with those
+of single rows. 10,000 feeds agreed. Of 18 faults that were put into the column converter, the first generator missed six, because its
+files showed each convention in their first rows or never had the odd value. With late conventions and six directed rows, it finds all.
