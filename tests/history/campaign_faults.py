@@ -22,6 +22,7 @@ MACHINE_WITHOUT_INPUT = 1  # After its replacement.
 class FaultDriver:
     def __init__(self, job: CampaignJob, generator: random.Random, has_later_stages: bool) -> None:
         self._has_later_stages = has_later_stages
+        self._has_injected_fault = False
         self._job = job
         self._random = generator
 
@@ -32,12 +33,14 @@ class FaultDriver:
         """If `stage` is given, it first waits for that one or a later one."""
         job = self._job
         if stage:
+            self._wait_for_voters()
             wait_until(lambda: job.has_reached_stage(stage) or self.is_job_ending(), END_TIMEOUT_S)
         if self.is_job_ending():
             return
         machine, fault = self._random.choice(job.machines), self._random.choice(FAULTS)
         duration_s = self._random.choice(DURATIONS_S)
         job.record_event(f"{fault} {machine} {duration_s}" + (f" in {job.stage}" if stage else ""))
+        self._has_injected_fault = True
         if fault.endswith("-all"):
             self._restart_job(fault)
         elif not self._disturb_machine(fault, machine, duration_s):
@@ -50,8 +53,9 @@ class FaultDriver:
     def inject_final_fault(self) -> None:
         """Hits the last checkpoint, the commit, the work after it, or the agreement on the outcome."""
         job = self._job
+        self._wait_for_voters()
         triggers = {"last steps": lambda: (progress := job.read_progress())[0] == "steps" and progress[1] > 0.9,
-                    "commit": job.has_commit_record, "result": job.has_result}
+                    "commit": job.has_commit_record, "closing": lambda: job.has_closing_file() or job.has_result()}
         trigger = self._random.choice(sorted(triggers))
         wait_until(lambda: triggers[trigger]() or (trigger == "last steps" and job.has_commit_record())
                    or job.has_ended(), END_TIMEOUT_S)
@@ -66,6 +70,11 @@ class FaultDriver:
         self._end_launcher(fault, machine)
         if fault.startswith("destroy"):
             job.erase_disk(machine)
+
+    def _wait_for_voters(self) -> None:
+        """Until a returned host has its vote again, the loss of another disk can be that of a majority."""
+        if self._has_injected_fault:
+            wait_until(lambda: self._job.do_all_machines_vote() or self._job.has_ended(), 10)
 
     def _list_processes(self, machine: int, role: str) -> list[Process]:
         launcher = self._job.launchers[machine]

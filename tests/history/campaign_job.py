@@ -96,16 +96,28 @@ class CampaignJob:
     def has_result(self) -> bool:
         return any(launcher.output_path.stat().st_size > 0 for launcher in self.launchers.values())
 
+    def has_closing_file(self) -> bool:
+        return any(self._directory.glob("machine-*/closing.csv"))
+
     def read_progress(self) -> tuple[str, float]:
         """Returns the stage and its completed fraction."""
+        if status := self._read_status():
+            return status["stage"] or "", status["completed_step_count"] / max(status["step_count"], 1)
+        return "", 0
+
+    def do_all_machines_vote(self) -> bool:
+        status = self._read_status()
+        hosts = status["hosts"] + status["spares"] if status else []
+        return sum(host.get("is_voter", True) for host in hosts) == len(self.machines)
+
+    def _read_status(self) -> Optional[dict[str, Any]]:
         for machine in (machine for machine in self.machines if self.launchers[machine].is_running()):
             result = subprocess.run([*self.network.get_command_prefix(machine), self._program, "status", "--json",
                                      "--timeout", "300ms", *make_rendezvous_options(machine), *self._key_options],
                                     capture_output=True, check=False)
             if result.returncode == 0:
-                status = json.loads(result.stdout)
-                return status["stage"] or "", status["completed_step_count"] / max(status["step_count"], 1)
-        return "", 0
+                return dict(json.loads(result.stdout))
+        return None
 
     def _count_recoveries(self) -> int:
         return sum(len(re.findall(r"recovery \d+ on host", launcher.error_path.read_text(errors="replace")))
@@ -130,6 +142,9 @@ class CampaignJob:
                    if statuses[machine] == 0 and (result := self._read_result(machine))}
         violations += [f"wrong digest on machine {machine}" for machine, result in results.items()
                        if result["digest"] != self._input.digest]
+        # A host that has lost its ranks prints the result of an earlier attempt.
+        last_attempt = max((result["recovery_count"] for result in results.values()), default=0)
+        results = {machine: result for machine, result in results.items() if result["recovery_count"] == last_attempt}
         recovery_count = self._count_recoveries()
         late_losses = {machine: is_erased for machine, (count, is_erased) in self._losses.items()
                        if count == recovery_count and statuses[machine] != 143 and machine not in results}
