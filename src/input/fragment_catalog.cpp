@@ -50,8 +50,9 @@ void FragmentCatalog::add_file(const storage::Directory& directory, const std::s
 }
 
 std::span<const FragmentCatalog::Fragment> FragmentCatalog::find_fragments(std::uint64_t chunk_id) const {
-  return std::ranges::equal_range(fragments_, chunk_id, {},
-                                  [](const Fragment& fragment) { return fragment.entry.header.range.chunk_id; });
+  const auto get_chunk_id = [](const Fragment& fragment) { return fragment.entry.header.range.chunk_id; };
+  return {std::ranges::lower_bound(fragments_, chunk_id, {}, get_chunk_id),
+          std::ranges::upper_bound(fragments_, chunk_id, {}, get_chunk_id)};
 }
 
 std::vector<ChunkRange> FragmentCatalog::list_missing_pieces(std::span<const ChunkDescriptor> chunks,
@@ -135,9 +136,10 @@ void FragmentCatalog::start_read(std::uint64_t chunk_id, std::uint64_t partition
     const FragmentHeader& header = fragment.entry.header;
     const auto [first_partition, end_partition] = header.range.partitions;
     if (partition < first_partition || partition >= end_partition) continue;
+    const std::uint64_t partition_count = end_partition - first_partition;
     const std::uint64_t end_offset = header.count_encoded_bytes();
     const auto estimate_offset = [&](std::uint64_t index) {
-      return end_offset - header.byte_count + header.byte_count * index / (end_partition - first_partition);
+      return end_offset - header.byte_count + header.byte_count * index / partition_count;
     };
     const std::uint64_t index = partition - first_partition;
     const std::uint64_t begin = estimate_offset(index) / kDeviceReadBytes * kDeviceReadBytes;

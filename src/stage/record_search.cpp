@@ -11,8 +11,8 @@ RunIdentity RecordSummary::list_settings() const { return input::SetDefinition{s
 std::vector<RecordSummary> summarize_records(std::span<const input::SetRecord> records) {
   std::vector<RecordSummary> summaries;
   for (const input::SetRecord& record : records) {
-    RecordSummary& summary =
-        summaries.emplace_back(record.definition.compute_key(), record.compute_content_hash(), record.origin_id);
+    RecordSummary& summary = summaries.emplace_back(
+        RecordSummary{record.definition.compute_key(), record.compute_content_hash(), record.origin_id});
     for (const auto& [name, value] : record.definition.list_settings()) summary.settings.push_back({name, value});
     summary.identity_count = record.definition.identity.size();
   }

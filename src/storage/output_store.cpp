@@ -264,8 +264,10 @@ StepRange OutputStore::commit(Checkpoint checkpoint) {
 }
 
 MountKey OutputStore::find_local_mount() {
-  return io_.run_task([files = files_, is_leader = is_node_leader()] {
-    return is_leader && !files->directory.is_on_network_file_system() ? files->directory.find_mount() : MountKey();
+  // The virtual nodes of one machine may share a directory on its own disk.
+  const bool may_be_local = !is_directory_shared_ || environment_.describe_host().job_machine_count == 1;
+  return io_.run_task([files = files_, needs_mount = is_node_leader() && may_be_local] {
+    return needs_mount && !files->directory.is_on_network_file_system() ? files->directory.find_mount() : MountKey();
   });
 }
 
