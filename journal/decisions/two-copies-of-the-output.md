@@ -88,9 +88,7 @@ directories on one disk; three alternating runs each:
 | One copy of delta-encoded records | 437 MB | 1.11 to 1.38 | 3.8 to 4.7 |
 | Two copies of them | 874 MB | 2.09 to 2.28 | 6.9 to 7.7 |
 
-The second copy costs about 6.5 ns of processor time a byte, which is far from the limit. ChaCha20-Poly1305 is about a third of that, and page
-faults of the message buffers are next. A block is copied in memory about eight times. The leader's threads also inherit its one
-pinned core. None of this has been tuned.
+The second copy then cost about 6.5 ns of processor time a byte; see [the cost of a copy](cost-of-a-copy.md).
 
 With 64 ranks on 8 hosts and 4 cores, and one host replaced with an empty disk every 3 s, a job of 20 million events took 12 s
 and 3 losses; 0.3.0 took 18 s and 5. With two copies of 64-byte records it took 43 s: the copies fell behind, and each loss

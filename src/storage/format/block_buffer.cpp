@@ -19,11 +19,14 @@ std::byte* check_mapping(void* address) {
   return static_cast<std::byte*>(address);
 }
 
+std::byte* map_memory(std::size_t byte_count) {
+  return check_mapping(::mmap(nullptr, byte_count, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+}
+
 }  // namespace
 
 BlockBuffer::BlockBuffer(std::size_t capacity_bytes)
-    : data_(check_mapping(::mmap(nullptr, capacity_bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0))),
-      capacity_bytes_(capacity_bytes) {
+    : data_(map_memory(capacity_bytes)), capacity_bytes_(capacity_bytes) {
   // open(2) requires this of a private buffer of direct I/O, in case the program forks.
   ::madvise(data_, capacity_bytes_, MADV_DONTFORK);
 }
@@ -42,7 +45,9 @@ void BlockBuffer::reset(std::uint64_t first_step) noexcept {
   const std::size_t required_bytes = get_block_bytes(closed_bytes_ + open_bytes_ + byte_count, index_.size() + 1);
   if (required_bytes > capacity_bytes_) [[unlikely]] {
     const std::size_t new_capacity_bytes = std::max(required_bytes, 2 * capacity_bytes_);
-    data_ = check_mapping(::mremap(data_, capacity_bytes_, new_capacity_bytes, MREMAP_MAYMOVE));
+    // ThreadSanitizer sees mmap but not mremap, and would take an earlier user of the new addresses for a race.
+    void* const target = map_memory(new_capacity_bytes);
+    data_ = check_mapping(::mremap(data_, capacity_bytes_, new_capacity_bytes, MREMAP_MAYMOVE | MREMAP_FIXED, target));
     capacity_bytes_ = new_capacity_bytes;
   }
   std::byte* const begin = data_ + sizeof(BlockHeader) + closed_bytes_ + open_bytes_;

@@ -109,5 +109,37 @@ TEST_F(LostDisk, ARepairSurvivesKilledRanks) {
   });
 }
 
+TEST_F(LostDisk, AStopInterruptsARepairAndAResumeCompletesIt) {
+  const auto stop_repair = [&](Communicator& communicator, StepLoopOptions options) {
+    std::uint64_t missing_count = 0;
+    std::uint64_t apply_count = 0;
+    options.window = 1;
+    options.on_progress = [&](const StepLoopProgress& progress) { missing_count = progress.missing_output_count; };
+    options.is_stop_requested = [&] { return communicator.rank() == 7 && apply_count >= 200; };
+    const auto count_calls = [&](Callback callback) { apply_count += callback == Callback::kApply ? 1 : 0; };
+    EXPECT_TRUE(run_on_loop(communicator, program, options, count_calls).summary.is_stopped);
+    EXPECT_EQ(missing_count, (program.step_count - apply_count) * kRanksPerDisk);
+    EXPECT_GT(missing_count, 0U);
+    return missing_count;
+  };
+  run_on_ranks(fmt::format("-n {} --virtual-nodes 4 --timeout 30s", kRankCount), [&](Communicator& communicator) {
+    StepLoopOptions options = make_options(communicator);
+    EXPECT_EQ(run_on_loop(communicator, program, options).result, expected.result);
+    if (communicator.rank() == 0) std::filesystem::remove_all(root / "2");
+    communicator.barrier().throw_if_failed();
+    program.repairs_output = true;
+    const std::uint64_t remaining_count = stop_repair(communicator, options);
+    EXPECT_ANY_THROW(check_output());
+    std::uint64_t max_missing_count = 0;
+    options.on_progress = [&](const StepLoopProgress& progress) {
+      max_missing_count = std::max(max_missing_count, progress.missing_output_count);
+    };
+    communicator.barrier().throw_if_failed();
+    EXPECT_EQ(run_on_loop(communicator, program, options).result, expected.result);
+    EXPECT_LE(max_missing_count, remaining_count) << "the stop has not saved the repaired steps";
+  });
+  check_output();
+}
+
 }  // namespace
 }  // namespace rankscan::test

@@ -20,12 +20,12 @@ void run_until_step(const ModelJobConfig& config, std::uint64_t step) {
 // Host 1 is lost after its first checkpoint of this job, and its successor has `spare_disk`.
 Status run_with_spare(const ModelJobConfig& config, const std::shared_ptr<ModelDisk>& spare_disk) {
   ModelJob job(config);
-  bool is_lost = false;
+  std::atomic<bool> is_lost = false;
   const auto list_checkpoints = [&] { return config.disks[1]->list_paths("/data/output/checkpoint-"); };
   const std::vector<std::string> stored_checkpoints = list_checkpoints();
   for (std::uint64_t index = 0; index < 1000; ++index) {
     job.inject_fault(1, index, [&] {
-      if (list_checkpoints() != stored_checkpoints && !std::exchange(is_lost, true))
+      if (list_checkpoints() != stored_checkpoints && !is_lost.exchange(true))
         job.kill_host(1, [&] { job.config.disks[1] = spare_disk; });
       return 0;
     });
@@ -102,7 +102,7 @@ TEST(DirectoryIdentity, AHostThatIsLostAfterItHasCreatedTheFirstManifestBelongsT
   const ModelJobConfig config{.disks = make_local_config().disks, .resume = true, .has_identity = false};
   {
     ModelJob job(config);
-    bool is_lost = false;
+    std::atomic<bool> is_lost = false;
     const auto replace_host = [&] {
       job.config.disks[0] = std::make_shared<ModelDisk>();
       job.replace_launcher();
@@ -110,7 +110,7 @@ TEST(DirectoryIdentity, AHostThatIsLostAfterItHasCreatedTheFirstManifestBelongsT
     for (std::uint64_t index = 0; index < 100; ++index) {
       job.inject_fault(0, index, [&] {
         if (std::ranges::count(config.disks[0]->list_paths("/data/output/"), "/data/output/manifest.json") > 0 &&
-            !std::exchange(is_lost, true)) {
+            !is_lost.exchange(true)) {
           job.kill_host(0, replace_host);
         }
         return 0;
@@ -160,10 +160,10 @@ TEST(DirectoryIdentity, ARunThatLacksAnAddedParameterIsRecomputedIfNoManifestRem
 TEST(DirectoryIdentity, AJobWithoutAnIdentityThatLosesTheRaceForTheFirstDiskIsRefused) {
   const ModelJobConfig config{.disks = make_local_config().disks, .resume = true, .has_identity = false};
   ModelJob job(config);
-  bool has_other_job = false;
+  std::atomic<bool> has_other_job = false;
   for (std::uint64_t index = 0; index < 1000; ++index) {
     job.inject_fault(0, index, [&] {
-      if (!config.disks[0]->list_paths("/data/output/manifest.json.").empty() && !std::exchange(has_other_job, true))
+      if (!config.disks[0]->list_paths("/data/output/manifest.json.").empty() && !has_other_job.exchange(true))
         run_until_step({.disks = {config.disks[0]}, .hosts = {0}, .resume = true, .has_identity = false}, 0);
       return 0;
     });

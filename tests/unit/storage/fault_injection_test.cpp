@@ -40,6 +40,9 @@ void expect_resume_from_saved_step(ModelJobConfig config, std::uint64_t saved_st
   EXPECT_EQ(resumed.repair_count, 0);
 }
 
+// Of all three ranks. A host's leader reads the output of its other ranks back, so those have the fewest.
+constexpr std::uint64_t kMinOperationCount = 100;
+
 enum class Storage : std::uint8_t { kShared, kLocal, kReplicated };
 
 class StorageFaults : public testing::TestWithParam<Storage> {
@@ -66,6 +69,7 @@ class StorageFaults : public testing::TestWithParam<Storage> {
   // Calls check(job, rank) with a job that has not run yet, and in which fault(job, rank) precedes one file operation.
   template <typename Fault, typename Check>
   static void for_each_operation(Fault fault, Check check) {
+    std::uint64_t operation_count = 0;
     for (std::uint32_t rank = 0; rank < make_config().hosts.size(); ++rank) {
       std::uint64_t index = 0;
       for (bool has_fault = true; has_fault && !HasFailure(); ++index) {
@@ -83,7 +87,9 @@ class StorageFaults : public testing::TestWithParam<Storage> {
         has_fault = job.get_fault_count() > 0;
       }
       EXPECT_GT(index, 15);
+      operation_count += index;
     }
+    EXPECT_GT(operation_count, kMinOperationCount);
   }
 
   std::mt19937_64 random{1};
@@ -154,11 +160,18 @@ TEST_P(StorageFaults, RemovedOrTruncatedPartsAreWrittenAgain) {
       ModelDisk& disk = *job.config.disks[job.config.hosts[rank]];
       const std::string path = fmt::format("{}/part-{:05}", kModelDirectory, rank);
       is_committed = job.has_committed;
-      // The job looks at its files for the last time in the commit that follows on_finish.
-      if (is_committed) return;
       is_truncated ? disk.edit_file(path, [](auto& bytes) { bytes.resize(bytes.size() / 2); }) : disk.remove_file(path);
     };
-    for_each_operation(damage_part, [](ModelJob& job, std::uint32_t) { expect_success(job); });
+    for_each_operation(damage_part, [&](ModelJob& job, std::uint32_t) {
+      const Status status = job.run();
+      ASSERT_TRUE(status.ok()) << status.message();
+      if (!is_committed || job.config.copy_count > 1) expect_complete_output(job.config);
+      if (!is_committed) return expect_committed_output(job.config);
+      // In the job's last commit, the damage can follow the last look at that file.
+      job.config.resume = true;
+      ModelJob resumed(job.config);
+      expect_success(resumed);
+    });
     EXPECT_TRUE(is_committed) << "the last fault must follow the commit";
   }
 }
@@ -222,22 +235,28 @@ TEST_P(StorageFaults, SequencesOfFaultsLeaveTheCompleteOutput) {
 
 enum class SecondFault : std::uint8_t { kKilledRank, kStoppedRank, kLostDisk, kPowerLoss };
 
-class RestorationFaults : public testing::TestWithParam<SecondFault> {
+// With one copy the job recomputes the lost output, and with two it copies it.
+class RestorationFaults : public testing::TestWithParam<std::tuple<SecondFault, int>> {
  protected:
+  static SecondFault get_fault() { return std::get<SecondFault>(GetParam()); }
+
   static void cause_fault(ModelJob& job, std::uint32_t rank) {
     const int host = job.config.hosts[rank];
-    if (GetParam() == SecondFault::kKilledRank) job.kill_rank(rank);
-    if (GetParam() == SecondFault::kStoppedRank) job.stop_rank(rank);
-    if (GetParam() == SecondFault::kLostDisk)
+    if (get_fault() == SecondFault::kKilledRank) job.kill_rank(rank);
+    if (get_fault() == SecondFault::kStoppedRank) job.stop_rank(rank);
+    if (get_fault() == SecondFault::kLostDisk)
       job.kill_host(host, [&job, host] { job.config.disks[host] = std::make_shared<ModelDisk>(); });
-    if (GetParam() == SecondFault::kPowerLoss) job.kill_job();
+    if (get_fault() == SecondFault::kPowerLoss) job.kill_job();
   }
 };
 
 TEST_P(RestorationFaults, AFaultAtAnyOperationOfAJobThatHasLostADiskLeavesTheCompleteOutput) {
   std::mt19937_64 random(1);
-  ModelJob first_job(
-      {.disks = {std::make_shared<ModelDisk>(), std::make_shared<ModelDisk>()}, .resume = true, .copy_count = 2});
+  const int copy_count = std::get<int>(GetParam());
+  ModelJob first_job({.disks = {std::make_shared<ModelDisk>(), std::make_shared<ModelDisk>()},
+                      .resume = true,
+                      .copy_count = copy_count});
+  std::uint64_t operation_count = 0;
   first_job.stop_step = 10;
   ASSERT_TRUE(first_job.run().ok());
   for (std::uint32_t rank = 0; rank < first_job.config.hosts.size(); ++rank) {
@@ -249,7 +268,7 @@ TEST_P(RestorationFaults, AFaultAtAnyOperationOfAJobThatHasLostADiskLeavesTheCom
         cause_fault(job, rank);
         return 0;
       });
-      if (GetParam() != SecondFault::kPowerLoss) {
+      if (get_fault() != SecondFault::kPowerLoss) {
         expect_success(job);
       } else if (!job.run().ok()) {
         ModelJob resumed(lose_power(job.config, &random));
@@ -257,15 +276,18 @@ TEST_P(RestorationFaults, AFaultAtAnyOperationOfAJobThatHasLostADiskLeavesTheCom
       }
       if (job.get_fault_count() > 0) continue;
       EXPECT_GT(index, 5);
-      EXPECT_EQ(job.repair_count, 0) << "the other disk has a copy of all output";
+      EXPECT_EQ(job.repair_count, copy_count == 1 ? 1 : 0) << "only output without a copy is recomputed";
+      operation_count += index;
       break;
     }
   }
+  EXPECT_GT(operation_count, kMinOperationCount);
 }
 
 INSTANTIATE_TEST_SUITE_P(Kinds, RestorationFaults,
-                         testing::Values(SecondFault::kKilledRank, SecondFault::kStoppedRank, SecondFault::kLostDisk,
-                                         SecondFault::kPowerLoss));
+                         testing::Combine(testing::Values(SecondFault::kKilledRank, SecondFault::kStoppedRank,
+                                                          SecondFault::kLostDisk, SecondFault::kPowerLoss),
+                                          testing::Values(1, 2)));
 
 constexpr std::array kStorageNames{"Shared", "Local", "Replicated"};
 
