@@ -130,8 +130,8 @@ std::optional<Membership> evict_slow_hosts(const Membership& current, const Poli
   std::optional<Membership> next = evict_hosts(current, state, survey, evictions);
   // After the last step, the requester has already waited for as long as the move can take.
   if (!next || !has_remaining_steps) return next;
-  // The others also compute the evicted hosts' share of the completed steps again, in case that has output.
-  const double repeated_step_count = static_cast<double>(least_urgent->completed_step_count) *
+  // The others also compute the evicted hosts' share of those steps again.
+  const double repeated_step_count = static_cast<double>(least_urgent->uncopied_step_count) *
                                      static_cast<double>(slow_ids.size()) / static_cast<double>(current.hosts.size());
   const double step_factor = 1 + repeated_step_count / static_cast<double>(least_urgent->remaining_step_count);
   const double time_factor = step_factor * estimate_load_factor(current, *next) / slowdown;
