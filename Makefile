@@ -5,10 +5,10 @@ TEST_JOBS ?= $(shell echo $$((($(JOBS) + 1) / 2)))
 PREFIX ?= /usr/local
 RANKSCAN := build/release/bin/rankscan
 
-# The demonstration keeps the full replay's 150,000 trades a step, at 16 ranks a core.
-RANKS ?= $(shell echo $$((16 * $$(nproc))))
-STEPS ?= 1000
-TRADES ?= $(shell echo $$((150000 * $(STEPS))))
+# The demonstration is a night of files with a million trades each.
+RANKS ?= $(shell echo $$((4 * $$(nproc))))
+FILES ?= 8
+NIGHT := build/night
 
 .PHONY: build configure command test-packages test replay benchmark install package lint format fuzz clean
 .DEFAULT_GOAL := build
@@ -31,8 +31,13 @@ test-packages:
 test: test-packages build
 	ctest --preset $(TEST_PRESET) --parallel $(TEST_JOBS)
 
+# The export is CSV, because Parquet needs Arrow, which Debian 12 lacks.
 replay: command
-	$(RANKSCAN) replay -n $(RANKS) --virtual-nodes 4 --generate $(TRADES) --steps $(STEPS) --verify
+	cmake --build --preset release --parallel $(JOBS) --target generate_trades
+	rm -rf $(NIGHT)
+	build/release/bin/generate_trades --directory $(NIGHT)/trades --files $(FILES)
+	$(RANKSCAN) replay -n $(RANKS) --virtual-nodes 4 --trades $(NIGHT)/trades --output $(NIGHT)/output \
+	  --closing $(NIGHT)/closing.csv --export $(NIGHT)/export --export-format csv --verify
 
 # For example: make benchmark BENCHMARK_ARGUMENTS='dedicated sockets --mpi /opt/openmpi'
 benchmark: command
