@@ -31,11 +31,10 @@ void check_free_space(const storage::Directory& directory, const SetRecord& reco
 
 }  // namespace
 
-DataSetState::DataSetState(SetOptions options, std::shared_ptr<HostNetwork> network)
+DataSetState::DataSetState(SetOptions options, const std::shared_ptr<HostNetwork>& network)
     : options_(std::move(options)),
-      network_(std::move(network)),
       files_(std::make_shared<SetFiles>(options_.directories, options_.key)),
-      remote_(std::make_shared<RemoteCopies>(network_ ? network_->get_client() : std::make_shared<CopyClient>(),
+      remote_(std::make_shared<RemoteCopies>(network ? network->get_client() : std::make_shared<CopyClient>(),
                                              options_.set_id)) {}
 
 DataSetState::~DataSetState() {

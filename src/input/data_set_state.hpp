@@ -13,6 +13,7 @@
 
 namespace rankscan::input {
 
+class CopyServer;
 class HostNetwork;
 
 struct SetOptions {
@@ -44,7 +45,7 @@ struct CopyReport {
 class DataSetState {
  public:
   // `network` is null without a job.
-  DataSetState(SetOptions options, std::shared_ptr<HostNetwork> network);
+  DataSetState(SetOptions options, const std::shared_ptr<HostNetwork>& network);
   DataSetState(const DataSetState&) = delete;
   DataSetState& operator=(const DataSetState&) = delete;
   ~DataSetState();
@@ -54,6 +55,8 @@ class DataSetState {
   [[nodiscard]] const std::shared_ptr<RemoteCopies>& get_remote() const noexcept { return remote_; }
   [[nodiscard]] DirectoryWorker& get_worker(const detail::HostResources& resources);
   [[nodiscard]] StoreOptions make_store_options(const detail::HostResources& resources) const;
+
+  void keep_server(std::shared_ptr<CopyServer> server) noexcept { server_ = std::move(server); }
 
   // Once, before there is a handle.
   void set_record(std::shared_ptr<const SetRecord> record);
@@ -77,7 +80,7 @@ class DataSetState {
 
  private:
   SetOptions options_;
-  std::shared_ptr<HostNetwork> network_;
+  std::shared_ptr<CopyServer> server_;
   std::shared_ptr<SetFiles> files_;
   std::shared_ptr<RemoteCopies> remote_;
   std::shared_ptr<const SetRecord> record_;

@@ -99,11 +99,13 @@ std::vector<std::uint64_t> HostNetwork::list_keys() {
   return keys;
 }
 
-ServerAddress HostNetwork::serve_set(const DataSetState& set, const HostLayout& layout) {
+ServerAddress HostNetwork::serve_set(DataSetState& set, const HostLayout& layout) {
   if (layout.leaders.size() == 1) return {};
-  if (!server_) server_.emplace(layout.own_host);
-  server_->add_set(set.get_options().set_id, set.get_files());
-  return server_->get_address();
+  std::shared_ptr<CopyServer> server = server_.lock();
+  if (!server) server_ = server = std::make_shared<CopyServer>(layout.own_host);
+  server->add_set(set.get_options().set_id, set.get_files());
+  set.keep_server(server);
+  return server->get_address();
 }
 
 HostNetwork::Election HostNetwork::elect_leaders(HostRounds& rounds) {

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <memory>
-#include <optional>
 #include <vector>
 
 #include "input/copy_server.hpp"
@@ -24,7 +23,7 @@ class HostNetwork {
   // Collective: gives each partition that only draining hosts have a copy on another host.
   void copy_from_draining_hosts(HostRounds& rounds);
   // On a leader: lets other hosts read from `set`, and store into it. A job of one host has no server.
-  ServerAddress serve_set(const DataSetState& set, const HostLayout& layout);
+  ServerAddress serve_set(DataSetState& set, const HostLayout& layout);
 
  private:
   struct Election {
@@ -43,7 +42,7 @@ class HostNetwork {
   std::shared_ptr<CopyClient> client_ = std::make_shared<CopyClient>();
   std::shared_ptr<const HostLayout> layout_;       // Of the latest synchronize() that has returned.
   std::vector<std::weak_ptr<DataSetState>> sets_;  // In the order of their commits.
-  std::optional<CopyServer> server_;
+  std::weak_ptr<CopyServer> server_;  // The sets own it.
 };
 
 [[nodiscard]] std::shared_ptr<HostNetwork> get_host_network(Communicator& communicator);
