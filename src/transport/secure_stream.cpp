@@ -198,11 +198,13 @@ std::size_t SecureStream::receive_length(std::size_t max_bytes, const WaitLimit&
 
 // Each record overwrites the tag of the previous one.
 Bytes SecureStream::receive_body(std::size_t length, std::vector<std::byte>& buffer, const WaitLimit& limit) {
-  if (buffer.size() < length + kTagBytes) buffer.resize(length + kTagBytes);
   auto header = std::bit_cast<std::array<unsigned char, sizeof(MessageLength)>>(static_cast<MessageLength>(length));
   std::size_t offset = 0;
   do {
     const std::size_t record_bytes = std::min(length - offset, kMaxRecordBytes);
+    // The length is authentic only once the first record is.
+    const std::size_t buffer_bytes = (offset == 0 ? record_bytes : length) + kTagBytes;
+    if (buffer.size() < buffer_bytes) buffer.resize(buffer_bytes);
     receive_bytes(std::span(buffer).subspan(offset, record_bytes + kTagBytes), limit);
     unsigned char* const body = as_unsigned_chars(&buffer[offset]);
     if (!inbound_.aead->open({make_nonce(inbound_.record_count).data(), header.data(), header.size(), body,
