@@ -42,7 +42,7 @@ class HostNetwork {
   std::shared_ptr<CopyClient> client_ = std::make_shared<CopyClient>();
   std::shared_ptr<const HostLayout> layout_;       // Of the latest synchronize() that has returned.
   std::vector<std::weak_ptr<DataSetState>> sets_;  // In the order of their commits.
-  std::weak_ptr<CopyServer> server_;  // The sets own it.
+  std::weak_ptr<CopyServer> server_;               // The sets own it.
 };
 
 [[nodiscard]] std::shared_ptr<HostNetwork> get_host_network(Communicator& communicator);
