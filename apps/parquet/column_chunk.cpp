@@ -164,14 +164,7 @@ class IntegerEncoder final : public PageEncoder {
  private:
   Encoding::type encode_values(const ColumnView& values, ValueBuffer& page) override {
     const auto integers = view_values<std::int64_t>(values.values);
-    std::int64_t least = least_;
-    std::int64_t greatest = greatest_;
-    for (const std::int64_t value : integers) {
-      least = std::min(least, value ^ order_mask_);
-      greatest = std::max(greatest, value ^ order_mask_);
-    }
-    least_ = least;
-    greatest_ = greatest;
+    extend_bounds(integers, order_mask_, least_, greatest_);
     add_delta_values(integers, column_.precision < 64, page);
     return Encoding::DELTA_BINARY_PACKED;
   }

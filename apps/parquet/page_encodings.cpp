@@ -86,6 +86,22 @@ void add_deltas(std::span<const std::int64_t> values, bool is_int32, ValueBuffer
   add_deltas(values, is_int32, page);
 }
 
+using Bounds = std::pair<std::int64_t, std::int64_t>;
+
+Bounds find_bounds(std::span<const std::int64_t> values, std::int64_t mask, std::int64_t least, std::int64_t greatest) {
+  for (const std::int64_t value : values) {
+    least = std::min(least, value ^ mask);
+    greatest = std::max(greatest, value ^ mask);
+  }
+  return {least, greatest};
+}
+
+[[gnu::flatten]] RANKSCAN_TARGET_AVX512 Bounds find_bounds_avx512(std::span<const std::int64_t> values,
+                                                                  std::int64_t mask, std::int64_t least,
+                                                                  std::int64_t greatest) {
+  return find_bounds(values, mask, least, greatest);
+}
+
 }  // namespace
 
 void add_varint(std::uint64_t value, ValueBuffer& page) {
@@ -109,6 +125,12 @@ void add_hybrid_run(std::span<const std::uint32_t> values, unsigned width, Value
 
 void add_delta_values(std::span<const std::int64_t> values, bool is_int32, ValueBuffer& page) {
   (has_instruction_set(InstructionSet::kAvx512) ? add_deltas_avx512 : add_deltas)(values, is_int32, page);
+}
+
+void extend_bounds(std::span<const std::int64_t> values, std::int64_t mask, std::int64_t& least,
+                   std::int64_t& greatest) {
+  const auto find = has_instruction_set(InstructionSet::kAvx512) ? find_bounds_avx512 : find_bounds;
+  std::tie(least, greatest) = find(values, mask, least, greatest);
 }
 
 // A Snappy stream is its decoded size and then elements, each with its kind in the low two bits of its first byte.

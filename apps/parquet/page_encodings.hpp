@@ -10,6 +10,9 @@ void add_varint(std::uint64_t value, replay::ValueBuffer& page);
 void add_hybrid_run(std::span<const std::uint32_t> values, unsigned width, replay::ValueBuffer& page);
 // DELTA_BINARY_PACKED, of INT64 or else of the low halves as INT32.
 void add_delta_values(std::span<const std::int64_t> values, bool is_int32, replay::ValueBuffer& page);
+// Of the values after an exclusive or with `mask`.
+void extend_bounds(std::span<const std::int64_t> values, std::int64_t mask, std::int64_t& least,
+                   std::int64_t& greatest);
 
 void compress_as_literal(Bytes bytes, replay::ValueBuffer& page);
 // For big-endian integers of 16 bytes in a ValueBuffer. The leading bytes of each are a copy of those of the latest one

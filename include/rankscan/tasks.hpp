@@ -67,6 +67,7 @@ struct TaskOptions {
   // Only for run_tasks. Once all tasks have results, it is called on every host, as get_locality is. The stage ends
   // when all those calls have returned. After a recovery it is called again, possibly with other results.
   std::function<void(std::span<const TaskResult>)> commit_results{};
+  std::size_t threads_per_core = 1;  // Unless thread_count is set. Tasks that wait for a disk need more.
 };
 
 // Returns the task's summary. All ranks keep all summaries, so they should take a few MiB together at most.

@@ -16,9 +16,10 @@ of CPU time a record, on the hosts that store the output.
 | With LZ4 | 710 to 740 | 42 |
 | With zstd | 870 to 920 | 34 |
 | Snappy; own delta encoder; no page checksums; no search in wide decimals; faster runs | 395 to 420 | 47 |
-| **No search in keys either; keys split once** | 307 to 327 | 47 |
+| **No search in keys either; keys split once** | 307 to 430, in all runs | 47 |
 
-The third to seventh rows have one kept column more. So the budget is missed by a factor of three on that machine; an idle one was not available. The profile is flat: no function has more than 6%.
+The third to seventh rows have one kept column more, and the load differed between rows. In four alternating runs the keys' compressor alone gave 318 to 381 ns against 304 to 397, which shows
+no gain, although its share of the profile fell from 7% to 2%. So the budget is missed by a factor of three to four on that machine; an idle one was not available. No function has more than 6%.
 From profiles, Snappy's search took 130 ns, Arrow's delta encoder 70, and its CRC 22. The marker's checksums cover the files instead of that CRC.
 
 Arrow frames the pages and writes the footer. The helper gets columns through shared memory and returns bytes, so one piece of code writes, hashes and synchronises both formats.
@@ -26,6 +27,10 @@ A decimal of 38 digits is 16 big-endian bytes, of which the first 5 to 10 repeat
 5 bytes a record more than the search did. The three states take about 34 of the 47 bytes. A narrower type would make the schema depend on the values.
 
 I expected the first CSV writer, with `std::string` and the existing decimal formatter, to match the old printer. It took 460 ns against 270. With digits in words it takes 280 to 300, decoding included.
+
+On 64 virtual machines of two cores, the stage took 11 s for 3 billion records. In the last tenth of that night, 27% of the cores' time was idle, and 19% cleared new pages of the page cache.
+The files are now written directly from one reused buffer, and two threads for each core cover the waits. On the development machine, where pages are cheap, that gains nothing: 2.5 to 3.1 s against 2.5 to 2.7
+on two cores, in four alternating runs. Its gain on those virtual machines has not been measured yet.
 
 ## Tasks
 Ranges cannot be derived from the step and partition counts: after a takeover, no host has all steps of a partition. So one host that has the commit record groups

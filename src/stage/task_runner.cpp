@@ -50,8 +50,9 @@ std::optional<TaskDispatcher> TaskRunner::gather_offers(const StageContext& cont
   const detail::HostResources& resources = context.layout->own_host.resources;
   TaskOffer offer{.localities = {{tasks_.size()}}};
   if (context.layout->is_leader) {
-    const std::size_t thread_count =
-        options_.thread_count > 0 ? options_.thread_count : input::count_host_cores(resources);
+    const std::size_t thread_count = options_.thread_count > 0 ? options_.thread_count
+                                                               : std::max<std::size_t>(options_.threads_per_core, 1) *
+                                                                     input::count_host_cores(resources);
     if (!pool_) pool_.emplace(run_task_, thread_count, resources);
     offer.started_tasks = pool_->begin_attempt();
     if (options_.get_locality) {

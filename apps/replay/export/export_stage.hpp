@@ -15,7 +15,7 @@ struct ExportOptions {
   std::function<SavedOutput()> open_output;
   std::filesystem::path directory;  // Local to each host, or shared.
   ExportContent content{};
-  std::uint64_t range_bytes = std::uint64_t{24} << 20U;  // Of stored output, for one file.
+  std::uint64_t range_bytes = std::uint64_t{16} << 20U;  // Of stored output, for one file.
   std::function<bool()> is_stop_requested{};             // As in TaskOptions, like the next.
   std::function<void(const StageProgress&)> on_progress{};
 };

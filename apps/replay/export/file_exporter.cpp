@@ -1,11 +1,15 @@
 #include "replay/export/file_exporter.hpp"
 
+#include <algorithm>
+
 #include "rankscan/status.hpp"
 #include "replay/hash.hpp"
 #include "replay/input/file.hpp"
 
 namespace rankscan::replay {
 namespace {
+
+constexpr std::size_t kWriteBytes = std::size_t{2} << 20U;
 
 class FileChecksum {
  public:
@@ -36,18 +40,23 @@ FileExporter::FileExporter(const ExportPlan& plan, const ExportContent& content)
     : source_(make_record_source(plan.run, content.selection)),
       encoder_(content.format == ExportFormat::kParquet ? make_parquet_encoder(source_->get_schema())
                                                         : make_csv_encoder(source_->get_schema(), true)),
-      batch_{std::vector<ColumnValues>(source_->get_schema().size())} {}
+      batch_{std::vector<ColumnValues>(source_->get_schema().size())},
+      write_buffer_(allocate_aligned(kWriteBytes, kDirectIoAlignment)) {}
 
 ExportedFile FileExporter::write_file(const SavedOutput& output, const PlannedFile& planned,
                                       const std::filesystem::path& path, const std::stop_token& stop_token) {
   File file = File::create_new(path);
   FileChecksum checksum;
-  // The disk writes while the next batches are encoded, so that little remains for the final synchronisation.
+  // New pages of the cache took a quarter of the export's CPU time on virtual machines, and nothing reads them.
   const auto append_bytes = [&](Bytes bytes) {
-    if (bytes.empty()) return;
-    file.write_next(bytes);
-    file.start_writeback(checksum.get_byte_count(), bytes.size());
-    checksum.add_bytes(bytes);
+    while (!bytes.empty()) {
+      const std::size_t offset = checksum.get_byte_count() % kWriteBytes;
+      const Bytes part = bytes.first(std::min(bytes.size(), kWriteBytes - offset));
+      std::ranges::copy(part, write_buffer_.get() + offset);
+      checksum.add_bytes(part);
+      if (offset + part.size() == kWriteBytes) file.write_next_directly({write_buffer_.get(), kWriteBytes});
+      bytes = bytes.subspan(part.size());
+    }
   };
   std::uint64_t row_count = 0;
   const auto flush_batch = [&] {
@@ -68,6 +77,7 @@ ExportedFile FileExporter::write_file(const SavedOutput& output, const PlannedFi
   }
   flush_batch();
   append_bytes(encoder_->finish_file());
+  file.write_next({write_buffer_.get(), checksum.get_byte_count() % kWriteBytes});
   file.sync();
   return {.row_count = row_count,
           .byte_count = checksum.get_byte_count(),

@@ -5,6 +5,7 @@
 #include <stdexcept>
 #include <stop_token>
 
+#include "base/aligned_buffer.hpp"
 #include "replay/export/export_plan.hpp"
 #include "replay/export/table_encoder.hpp"
 
@@ -29,6 +30,7 @@ class FileExporter {
   std::unique_ptr<RecordSource> source_;
   std::unique_ptr<TableEncoder> encoder_;
   TableBatch batch_;
+  AlignedBuffer write_buffer_;
 };
 
 // Whether the file has the size and the checksum of `expected`. It also synchronises the file, which may be a copy.

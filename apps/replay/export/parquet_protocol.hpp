@@ -14,7 +14,7 @@
 namespace rankscan::replay {
 
 // The argument of `write`. Change it with the messages, or with the bytes of the files.
-inline constexpr std::string_view kParquetProtocolVersion = "1";
+inline constexpr std::string_view kParquetProtocolVersion = "2";
 
 // Maps a memory file that two processes use in turns.
 class MessageMemory {

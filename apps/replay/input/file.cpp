@@ -185,6 +185,19 @@ void File::write_at(std::uint64_t offset, std::span<const std::byte> bytes) {
             [&](std::size_t done) { return file_io::write_at(descriptor_.get(), offset + done, bytes.subspan(done)); });
 }
 
+void File::write_next_directly(std::span<const std::byte> bytes) {
+  const int flags = ::fcntl(descriptor_.get(), F_GETFL);
+  if (::fcntl(descriptor_.get(), F_SETFL, flags | O_DIRECT) == 0) {
+    const file_io::Result result = file_io::write_next(descriptor_.get(), bytes);
+    ::fcntl(descriptor_.get(), F_SETFL, flags);
+    if (result < 0 && result != -EINVAL) {
+      throw std::system_error(static_cast<int>(-result), std::generic_category(), "cannot write " + name_);
+    }
+    bytes = bytes.subspan(std::max<file_io::Result>(result, 0));
+  }
+  write_next(bytes);
+}
+
 void File::write_next(std::span<const std::byte> bytes) {
   write_all(bytes.size(), name_,
             [&](std::size_t done) { return file_io::write_next(descriptor_.get(), bytes.subspan(done)); });

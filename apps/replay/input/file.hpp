@@ -53,6 +53,8 @@ class File {
   [[nodiscard]] std::size_t get_read_alignment() const noexcept { return read_alignment_; }
   void write_at(std::uint64_t offset, std::span<const std::byte> bytes);
   void write_next(std::span<const std::byte> bytes);
+  // Likewise past the page cache, if the file system can and everything is aligned to kDirectIoAlignment.
+  void write_next_directly(std::span<const std::byte> bytes);
   // Allocates the first `size` bytes, if the file system can do so without writing them.
   void reserve_space(std::uint64_t size);
   // Both are hints that start I/O without waiting for it. Its errors are reported by a later read or by sync().
