@@ -48,6 +48,9 @@ struct OutputOptions {
   // Set it if `identity` determines the operator and the initial carry. Only then does a run of release 0.2.0 resume,
   // which stored neither.
   bool has_complete_identity = false;
+  // Set it if `identity` determines the content of the loop's input. A resume then accepts a data set with another
+  // fingerprint, such as the same events in other tasks or partitions.
+  bool allows_other_input = false;
 };
 
 struct OutputReaderOptions {

@@ -84,6 +84,9 @@ RANKSCAN_EXPORT std::vector<TaskResult> run_tasks(Communicator& communicator, st
 struct StageOptions {
   std::string stage{};
   RunIdentity identity{};
+  // Set it if `attempt` gives the same result on any hosts. Otherwise it may read its host's files, so the stage throws
+  // Error(kInvalidArgument) while the launch defaults have moved ranks away from a missing host.
+  bool is_relocatable = false;
 };
 
 // Collective: a stage of the program's own calls. It calls `attempt` on all ranks, and again after each recovery, and

@@ -4,6 +4,7 @@
 #include <atomic>
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 
@@ -37,6 +38,8 @@ struct ConnectionHistory {
   std::shared_ptr<void> result_log{};    // A loop::ResultLog, or null.
   std::shared_ptr<void> host_network{};  // An input::HostNetwork, or null.
   std::shared_ptr<void> task_logs{};     // The logs of stage/task_log.hpp, or null.
+  // For each stage that has returned, by its key and position: the recovery count at that time.
+  std::map<std::uint64_t, std::uint64_t> returned_stages{};
   std::shared_ptr<DirectoryKeys> directory_keys = std::make_shared<DirectoryKeys>();  // Subgroups share the job's.
 };
 
@@ -50,10 +53,11 @@ struct LoopState {
   std::function<void()> copy_draining_output{};
   // Completes each recover() of the program, once a loop has ended on this communicator.
   Status (*finish_recovery)(Communicator&) = nullptr;
-  int group_depth = 0;                     // The open call groups.
-  std::atomic<int> relocatable_depth = 0;  // See RelocatableScope.
-  std::uint64_t job_id = 0;                // Random. It outlives the job's launchers.
-  std::uint64_t member_hash = 0;           // Of a subgroup's job ranks.
+  int group_depth = 0;                                  // The open call groups.
+  std::atomic<int> relocatable_depth = 0;               // See RelocatableScope.
+  std::atomic<bool> has_unrequested_placement = false;  // That of the epoch's settings.
+  std::uint64_t job_id = 0;                             // Random. It outlives the job's launchers.
+  std::uint64_t member_hash = 0;                        // Of a subgroup's job ranks.
   std::shared_ptr<LoopReporter> reporter = std::make_shared<LoopReporter>();
   StorageHost storage_host{};  // This rank's, without a disk. It has no launcher under a foreign one.
   std::function<void()> allow_relocation{};

@@ -66,12 +66,11 @@ StepLoopOptions resolve_options(StepLoopOptions options, const ProgramTraits& tr
   if (!options.input) return options;
   if (options.step_count == 0) options.step_count = options.input->get_step_count();
   if (options.partition_count == 0) options.partition_count = options.input->get_partition_count();
-  // A run that has an identity of its own may have begun without a data set. If it allows another partition count, it
-  // also allows another set, and its identity names the input.
+  // A run that has an identity of its own may have begun without a data set.
   OutputOptions& output = options.output;
   if (!storage::has_program_parameter(output.identity)) {
     output.identity.emplace_back(kInputName, format_fingerprint(*options.input));
-  } else if (!output.allows_other_rank_count) {
+  } else if (!output.allows_other_input) {
     output.added_identity.emplace_back(kInputName, format_fingerprint(*options.input));
   }
   return options;
@@ -85,7 +84,10 @@ LoopConfiguration describe_configuration(const OperatorView& operation, std::siz
   const auto add_settings = [&](const RunIdentity& identity) {
     for (const auto& [name, value] : identity) settings.push_back({name, value});
   };
-  configuration.has_identity = !output.identity.empty();
+  // Two loops can read one data set, so its fingerprint does not tell them apart.
+  RunIdentity program_identity = output.identity;
+  std::erase_if(program_identity, [](const auto& parameter) { return parameter.first == kInputName; });
+  configuration.has_identity = storage::has_program_parameter(program_identity);
   add_settings(output.identity);
   add_settings({{"step count", std::to_string(options.step_count)},
                 {"carry size in bytes", std::to_string(carry_bytes)},

@@ -69,7 +69,7 @@ void CommunicatorState::attach() {
       loop_state_.position.record_recovery(rank_, epoch->get_region().get_settings().has_new_process);
     }
     epoch_ = std::move(epoch);
-    has_unrequested_placement_ = epoch_->get_region().get_settings().has_unrequested_placement;
+    loop_state_.has_unrequested_placement = epoch_->get_region().get_settings().has_unrequested_placement;
   } catch (const std::exception& error) {
     // The other members have the epoch already, and would wait for this rank until their timeout.
     session_->cancel_attachment(spec_.id, error.what());
@@ -136,7 +136,8 @@ void CommunicatorState::report_disk_failure(bool has_failed) noexcept {
 
 [[gnu::hot]] protocol::PendingCall& CommunicatorState::start(const Call& call, protocol::BatchInput batch,
                                                              StatusCode argument_error_code) {
-  if (has_unrequested_placement_.load(std::memory_order_relaxed) && may_have_local_input(call)) [[unlikely]] {
+  if (loop_state_.has_unrequested_placement.load(std::memory_order_relaxed) && may_have_local_input(call))
+      [[unlikely]] {
     Call refused_call = call;
     refused_call.argument_error = kUnrequestedPlacementText;
     return enqueue_call(refused_call, batch, StatusCode::kInvalidArgument);
@@ -283,7 +284,7 @@ std::shared_ptr<CommunicatorState> CommunicatorState::create_child(std::span<con
   }
   if (loop_state_.relocatable_depth == 0) {
     raise_relocation(Relocation::kForbidden);
-    if (has_unrequested_placement_) throw Error(StatusCode::kInvalidArgument, kUnrequestedPlacementText);
+    if (loop_state_.has_unrequested_placement) throw Error(StatusCode::kInvalidArgument, kUnrequestedPlacementText);
   }
   const std::array<std::uint64_t, 2> origin = {spec_.id, tag};
   CommunicatorSpec spec{.id = XXH3_64bits(origin.data(), sizeof origin) | 1U};  // 0 is the job's communicator.

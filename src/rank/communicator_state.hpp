@@ -101,7 +101,6 @@ class CommunicatorState {
   ConnectOptions options_;
   int rank_ = 0;
   int rank_count_ = 0;
-  std::atomic<bool> has_unrequested_placement_ = false;  // That of the epoch, for create_child().
   Agreement agreement_ = Agreement::kUniform;
   detail::LoopState loop_state_;
   Nanoseconds min_timeout_ns_ = 0;

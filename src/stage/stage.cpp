@@ -13,6 +13,7 @@
 #include "loop/loop_scope.hpp"
 #include "loop/recovery_policy.hpp"
 #include "rankscan/recovery.hpp"
+#include "stage/task_log.hpp"
 #include "storage/format/checksum.hpp"
 
 namespace rankscan {
@@ -122,9 +123,25 @@ std::uint64_t StageDescription::compute_key() const { return describe_configurat
 std::vector<std::byte> run_stage_attempts(Communicator& communicator, const StageDescription& description,
                                           const Attempt& attempt) {
   const detail::RelocatableScope relocatable_scope(communicator);
+  const detail::LoopState& state = detail::get_loop_state(communicator);
+  const std::uint64_t call_key = description.compute_key() + hash_position(state);
+  // A restarted rank selects a result by the stage's key, and a repeated call continues the task log with that key.
+  const bool needs_unique_key = state.history->may_restart() || is_repeated_by_program(state);
+  std::map<std::uint64_t, std::uint64_t>& returned_stages = state.history->returned_stages;
+  const auto earlier = returned_stages.find(call_key);
+  const bool is_duplicate =
+      needs_unique_key && earlier != returned_stages.end() && earlier->second == communicator.get_recovery_count();
+  const Attempt refuse_duplicate = [&](const StageContext& /*context*/) -> std::vector<std::byte> {
+    throw std::invalid_argument(
+        fmt::format("the stage \"{}\" has the name, identity and task names of an earlier one, so a recovery could "
+                    "not tell them apart; give each stage its own name or identity",
+                    description.name));
+  };
   const loop::LoopScope scope(communicator);
-  StageRunner runner(communicator, description, attempt);
-  return scope.is_nested() ? runner.run_nested() : runner.run_with_recovery();
+  StageRunner runner(communicator, description, is_duplicate ? refuse_duplicate : attempt);
+  std::vector<std::byte> result = scope.is_nested() ? runner.run_nested() : runner.run_with_recovery();
+  returned_stages[call_key] = communicator.get_recovery_count();
+  return result;
 }
 
 std::uint64_t hash_task_names(std::span<const Task> tasks) {
@@ -138,6 +155,12 @@ std::uint64_t hash_task_names(std::span<const Task> tasks) {
 std::vector<std::byte> run_stage(Communicator& communicator, const StageOptions& options,
                                  const std::function<std::vector<std::byte>()>& attempt) {
   return stage::run_stage_attempts(communicator, {options.stage, options.identity}, [&](const stage::StageContext&) {
+    if (!options.is_relocatable && detail::get_loop_state(communicator).has_unrequested_placement) {
+      throw std::invalid_argument(
+          fmt::format("ranks have moved to hosts that may lack the input of the stage \"{}\"; if it gives the same "
+                      "result on any hosts, set is_relocatable, and otherwise pass --takeover-after never",
+                      options.stage));
+    }
     return loop::broadcast_fields(communicator, attempt(), 0);
   });
 }

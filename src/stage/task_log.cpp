@@ -46,6 +46,10 @@ std::uint64_t hash_position(const detail::LoopState& state) {
   return storage::compute_checksum(std::as_bytes(std::span(words)));
 }
 
+bool is_repeated_by_program(const detail::LoopState& state) {
+  return state.is_in_loop || state.position.get_state_size().has_value();
+}
+
 void TaskLog::synchronize(Communicator& communicator) {
   if (communicator.get_recovery_count() > 0) {
     const std::array version{version_.recovery_count, version_.change_count};
@@ -98,7 +102,7 @@ RetainedTaskLog::RetainedTaskLog(Communicator& communicator, std::uint64_t stage
     : communicator_(communicator), stage_key_(stage_key) {
   const detail::LoopState& state = detail::get_loop_state(communicator);
   position_hash_ = hash_position(state);
-  is_retained_ = state.is_in_loop || state.position.get_state_size().has_value();
+  is_retained_ = is_repeated_by_program(state);
   RetainedLogs& logs = get_retained_logs(communicator);
   std::erase_if(logs, [this](const auto& entry) { return entry.second.position_hash != position_hash_; });
   const auto retained = logs.extract(stage_key);

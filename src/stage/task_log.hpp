@@ -74,6 +74,9 @@ class TaskLog {
 // Equal for a call and its repetition, and different for another day's call with the same identity.
 [[nodiscard]] std::uint64_t hash_position(const detail::LoopState& state);
 
+// True under a mark and in a loop's callback, where a recovery makes the program call a finished stage again.
+[[nodiscard]] bool is_repeated_by_program(const detail::LoopState& state);
+
 // One call's log. A program can call a stage again after a recovery, from a mark or from a loop's callback. Such a call
 // continues the log of the earlier one.
 class RetainedTaskLog {

@@ -52,7 +52,8 @@ OutputOptions make_output_options(const ReplayConfig& config, const EventSource&
           .io_timeout = std::chrono::nanoseconds(config.io_timeout_ns),
           .added_identity = added_identity,
           .copy_count = config.output_copy_count,
-          .has_complete_identity = true};
+          .has_complete_identity = true,
+          .allows_other_input = true};
 }
 
 std::uint64_t get_number(const RunIdentity& identity, const char* name) {

@@ -33,7 +33,8 @@ JobPlan agree_on_plan(Communicator& communicator, const ReplayConfig& config, co
     communicator.all_reduce({&offer, 1}, {&plan, 1}, operation).throw_if_failed();
     return encode_fields(plan);
   };
-  return decode_fields<JobPlan>(run_stage(communicator, {.stage = "start"}, merge_offers)).value();
+  return decode_fields<JobPlan>(run_stage(communicator, {.stage = "start", .is_relocatable = true}, merge_offers))
+      .value();
 }
 
 }  // namespace rankscan::replay

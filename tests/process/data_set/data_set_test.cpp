@@ -99,6 +99,17 @@ TEST_F(DataSetTest, ATaskThatNoHostOfACompleteJobHasFailsAtOnce) {
   EXPECT_THAT(wait_for_job(1), HasSubstr("failed with unavailable: no host has file-3 and 5 more"));
 }
 
+// Under a mark or in on_finish, the repetition of the first stage would return the summaries of the second.
+TEST_F(DataSetTest, AStageThatEqualsAnEarlierOneIsRefusedWithoutAFault) {
+  for (const auto& [setting, options] : {std::pair("EQUAL_STAGE", "-n 3"), std::pair("MARKS", "-n 3 --max-restarts 0"),
+                                         std::pair("IN_LOOP", "-n 3 --max-restarts 0")}) {
+    settings_ = {{"EQUAL_STAGE", "1"}, {setting, "1"}};
+    start_machine(options);
+    EXPECT_THAT(wait_for_job(1), HasSubstr("the stage \"check\" has the name, identity and task names of an earlier"))
+        << setting;
+  }
+}
+
 TEST_F(DataSetTest, AnotherSetIsRefusedUnlessItIsToBeReplaced) {
   start_job(3);
   expect_success();

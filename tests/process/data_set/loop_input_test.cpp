@@ -49,6 +49,22 @@ TEST_F(LoopInput, GivesTheCountsAndIdentifiesTheRun) {
   EXPECT_THAT(wait_for_job(1), HasSubstr("belongs to another run: its input data set's fingerprint is"));
 }
 
+TEST_F(LoopInput, ChangedInputIsRefusedWithAnIdentityThatAllowsAnotherRankCount) {
+  settings_ = {{"DAY", "monday"}, {"OTHER_RANK_COUNT", "1"}};
+  start_machine("-n 2");
+  expect_success();
+  settings_["SALT"] = "1";
+  std::filesystem::remove_all(get_directory(0));
+  start_machine("-n 2");
+  EXPECT_THAT(wait_for_job(1), HasSubstr("belongs to another run: its input data set's fingerprint is"));
+}
+
+TEST_F(LoopInput, ASecondLoopOnTheSameInputNeedsAnIdentity) {
+  settings_["SECOND_LOOP"] = "1";
+  start_machine("-n 2");
+  EXPECT_THAT(wait_for_job(1), HasSubstr("this step loop has the settings of an earlier one"));
+}
+
 TEST_F(LoopInput, SurvivesAHostThatIsLostWithItsDisk) {
   start_job_until_steps(4);
   destroy_host(1);

@@ -98,6 +98,16 @@ TEST_F(StageJob, MovedRanksMakeNoCallOutsideTheStage) {
   EXPECT_EQ(count_matches_in_exited_logs(R"(\[\d\] rank \d: ranks have moved to hosts that may lack their input)"), 6U);
 }
 
+// Such a stage could list the files of the remaining hosts, and omit those of the lost one.
+TEST_F(StageJob, MovedRanksRunOnlyARelocatableStageOfTheProgramsOwnCalls) {
+  define_stage("local-stage");
+  start_job(3);
+  crash_machine(2);
+  open_gate();
+  expect_exit_status({0, 1}, 1);
+  EXPECT_EQ(count_matches_in_exited_logs(R"(\[\d\] rank \d: ranks have moved .* the stage "list files")"), 6U);
+}
+
 TEST_F(StageJob, TakeoverAfterAllowsACallOutsideTheStage) {
   define_stage("call-after", "--takeover-after 1s");
   start_job(3);

@@ -163,8 +163,12 @@ void check_set(rankscan::Communicator& job, const DataSet& set) {
   for (std::size_t index = 0; index < kPartitionCount; ++index) {
     if (results.at(index).summary.size() != index) throw std::runtime_error("WRONG summary");
   }
+  if (get_number("EQUAL_STAGE", 0) != 0) {
+    run_tasks(job, list_tasks("partition-", kPartitionCount), [](const rankscan::TaskContext&) { return Cell(); },
+              {.stage = "check"});
+  }
   // Every rank reads, and not only those that run tasks.
-  run_stage(job, {.stage = "sample"}, [&] {
+  run_stage(job, {.stage = "sample", .is_relocatable = true}, [&] {
     rankscan::DataSetReader reader = set.make_reader();
     const std::uint64_t partition = job.rank() * kPartitionCount / job.size();
     for (std::uint64_t step = std::min<std::uint64_t>(kStepCount, 200); step-- > 0;)

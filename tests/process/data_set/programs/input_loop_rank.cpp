@@ -62,7 +62,10 @@ rankscan::DataSet write_input(rankscan::Communicator& job) {
 
 void run_loop(rankscan::Communicator& job, const rankscan::DataSet& input) {
   const std::filesystem::path control_directory = get_text("CONTROL");
-  const std::filesystem::path output_directory = get_text("DIRECTORY") + "-output";
+  rankscan::OutputOptions output_options{.directory = get_text("DIRECTORY") + "-output",
+                                         .resume = true,
+                                         .allows_other_rank_count = !get_text("OTHER_RANK_COUNT").empty()};
+  if (!get_text("DAY").empty()) output_options.identity = {{"day", get_text("DAY")}};
   bool has_reported = false;
   // With SET_GATE, the steps are slow until the file "gate" exists.
   bool is_slow = !get_text("GATE").empty();
@@ -74,7 +77,7 @@ void run_loop(rankscan::Communicator& job, const rankscan::DataSet& input) {
   rankscan::StepLoop loop(job, rankscan::make_operator("line", Line{}, &compose_lines, {.is_exact = true}),
                           {.partition_count = std::stoull(get_text("PARTITIONS", "0")),
                            .input = input,
-                           .output = {.directory = output_directory, .resume = true},
+                           .output = output_options,
                            .on_start = [](std::uint64_t step) { std::fprintf(stderr, "first step %lu\n", step); },
                            .on_progress = on_progress});
   const auto result =
@@ -103,7 +106,9 @@ void run_loop(rankscan::Communicator& job, const rankscan::DataSet& input) {
 
 int main() try {
   rankscan::Communicator job = rankscan::Communicator::connect();
-  run_loop(job, write_input(job));
+  const rankscan::DataSet input = write_input(job);
+  run_loop(job, input);
+  if (!get_text("SECOND_LOOP").empty()) run_loop(job, input);
   std::fflush(stdout);
   job.declare_job_complete();
 } catch (const rankscan::Error& error) {

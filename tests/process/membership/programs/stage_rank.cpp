@@ -2,6 +2,7 @@
 //   declared     connect() states that the program has stages.
 //   call-before  An all-reduce precedes the stage.
 //   call-after   An all-reduce follows the stage.
+//   local-stage  A run_stage that may read local files follows the stage.
 //   needs-hosts  The stage asks for idle hosts.
 #include <fmt/core.h>
 #include <unistd.h>
@@ -55,6 +56,11 @@ int main(int argument_count, char** argument_values) try {
   if (mode == "call-before") reduce_max(job, 0);
   run_stage(job, arguments.at(0), mode == "needs-hosts");
   if (mode == "call-after") reduce_max(job, 0);
+  if (mode == "local-stage") {
+    const auto get_no_bytes = [] { return std::vector<std::byte>(); };
+    rankscan::run_stage(job, {.stage = "any host", .is_relocatable = true}, get_no_bytes);
+    rankscan::run_stage(job, {.stage = "list files"}, get_no_bytes);
+  }
   job.barrier().throw_if_failed();
 } catch (const std::exception& error) {
   print_line(error.what());
