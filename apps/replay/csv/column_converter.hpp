@@ -40,7 +40,7 @@ class ColumnConverter {
   std::size_t convert_block(std::string_view text, std::size_t max_row_count, const ParseState& state);
 
   // Whether the caller must supply the events and the currencies, because their columns depend on each other. It always
-  // supplies the sequence numbers.
+  // supplies the sequence numbers, and each book that is absent.
   [[nodiscard]] bool omits_values() const noexcept { return omits_values_; }
   [[nodiscard]] const FieldBlock& get_block() const noexcept { return block_; }
   [[nodiscard]] BlockResults& get_results() noexcept { return results_; }

@@ -102,13 +102,14 @@ void RowConverter::convert_block(std::string_view& text, std::size_t max_row_cou
                                  RowBatch& batch) {
   const std::size_t row_count = columns_.convert_block(text, max_row_count, state);
   const BlockValues<int>& is_rejected = columns_.get_block().is_rejected;
+  const BlockValues<std::uint32_t>& books = columns_.get_results().books;
   const bool is_incomplete =
       columns_.omits_values() || needs_event_check_ || dates_ || !binding_.get_columns(Role::kSequence).empty();
   for (std::size_t row = 0; row < row_count; ++row) {
     const std::size_t first_row = row;
     const std::uint64_t first_line = state.line;
     if (TableShape::expects_data_row(state)) {
-      for (; row < row_count && !is_rejected[row] && (!is_incomplete || complete_block_row(row, state)); ++row)
+      for (; row < row_count && !is_rejected[row] && ((!is_incomplete && books[row] != TextIndex::kAbsent) || complete_block_row(row, state, batch)); ++row)
         ++state.line;
     }
     if (row > first_row) columns_.append_rows(first_row, row, first_line, batch);
@@ -122,7 +123,7 @@ void RowConverter::convert_block(std::string_view& text, std::size_t max_row_cou
   text.remove_prefix(row_count == 0 ? 0 : columns_.get_row_offset(row_count));
 }
 
-bool RowConverter::complete_block_row(std::size_t row, ParseState& state) try {
+bool RowConverter::complete_block_row(std::size_t row, ParseState& state, RowBatch& batch) try {
   const FieldBlock& block = columns_.get_block();
   BlockResults& results = columns_.get_results();
   block.copy_row(row, fields_);
@@ -134,6 +135,9 @@ bool RowConverter::complete_block_row(std::size_t row, ParseState& state) try {
     values.event.book = results.books[row];
     results.events[row] = values.event;
     results.currencies[row] = values.currency;
+  }
+  if (results.books[row] == TextIndex::kAbsent) {
+    results.events[row].book = books_.read_book(fields_, binding_, batch.new_book_names);
   }
   results.sequence_numbers[row] = read_sequence_number();
   check_booked_row(results.times[row], results.keys.get_key(row));

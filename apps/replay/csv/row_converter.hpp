@@ -30,7 +30,7 @@ class RowConverter {
   void convert_block(std::string_view& text, std::size_t max_row_count, ParseState& state, RowBatch& batch);
   void convert_rows(std::string_view& text, std::size_t max_row_count, ParseState& state, RowBatch& batch);
   // Reads and checks what ColumnConverter omits of a row that it has accepted. Returns false in place of an error.
-  [[nodiscard]] bool complete_block_row(std::size_t row, ParseState& state);
+  [[nodiscard]] bool complete_block_row(std::size_t row, ParseState& state, RowBatch& batch);
   void check_booked_row(const EventTime& time, std::string_view key);
 
   void convert_or_skip_row(std::string_view row_text, ParseState& state, RowBatch& batch);

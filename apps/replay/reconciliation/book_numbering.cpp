@@ -107,7 +107,7 @@ std::string_view describe_difference(std::string_view name, std::string_view ear
 }  // namespace
 
 std::uint32_t BookNumbering::find_or_add_book(const std::string& name, std::optional<std::size_t> first_stored_book) {
-  if (const auto entry = books_.find(name); entry != books_.end()) return entry->second;
+  if (const std::optional<std::uint32_t> book = find_book(name)) return *book;
   const BookName parts = split_book_name(name);
   if (names_.size() == kMaxBookCount) {
     throw InputError(
@@ -125,7 +125,8 @@ std::uint32_t BookNumbering::find_or_add_book(const std::string& name, std::opti
     check_legacy_name(name, first_stored_book);
   }
   names_.push_back(name);
-  return books_[name] = book;
+  books_.insert(name, 0, book);
+  return book;
 }
 
 // Closing files and converted files of earlier versions may have placeholders and rounded numbers in their names.
@@ -133,21 +134,21 @@ void BookNumbering::check_legacy_name(const std::string& joined_name, std::optio
   const BookName name = split_book_name(joined_name);
   const std::string symbol = remove_placeholders(name.symbol);
   const bool is_legacy = first_stored_book && (symbol != name.symbol || joined_name.find("E+") != std::string::npos);
-  if (!is_legacy && legacy_books_.empty()) {
+  if (!is_legacy && legacy_books_.size() == 0) {
     return;
   }
   std::string reduced_name;
   join_book_name({round_long_number(name.account), round_long_number(symbol)}, reduced_name);
-  const auto& books = is_legacy && books_.contains(reduced_name) ? books_ : legacy_books_;
-  if (const auto entry = books.find(reduced_name);
-      entry != books.end() && entry->second < first_stored_book.value_or(names_.size())) {
+  const TextIndex& books = is_legacy && find_book(reduced_name) ? books_ : legacy_books_;
+  // An absent book is greater than any other.
+  if (const std::uint32_t book = books.find(reduced_name); book < first_stored_book.value_or(names_.size())) {
     throw InputError(fmt::format(
         "{} differs from {} only in placeholders or a rounded number; rename the opening book or convert the files "
         "again for one book, or pass --symbol-case distinct for two",
-        describe_book(name), describe_book(split_book_name(names_[entry->second]))));
+        describe_book(name), describe_book(split_book_name(names_[book]))));
   }
-  if (is_legacy) {
-    legacy_books_.emplace(std::move(reduced_name), static_cast<std::uint32_t>(names_.size()));
+  if (is_legacy && legacy_books_.find(reduced_name) == TextIndex::kAbsent) {
+    legacy_books_.insert(reduced_name, 0, static_cast<std::uint32_t>(names_.size()));
   }
 }
 

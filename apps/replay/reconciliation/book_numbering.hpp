@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "replay/schema/schema.hpp"
+#include "replay/schema/text_index.hpp"
 
 namespace rankscan::replay {
 
@@ -23,8 +24,8 @@ class BookNumbering {
   [[nodiscard]] std::vector<std::uint32_t> add_stored_books(std::span<const std::string> names);
 
   [[nodiscard]] std::optional<std::uint32_t> find_book(const std::string& name) const {
-    const auto entry = books_.find(name);
-    return entry == books_.end() ? std::nullopt : std::optional(entry->second);
+    const std::uint32_t book = books_.find(name);
+    return book == TextIndex::kAbsent ? std::nullopt : std::optional(book);
   }
   [[nodiscard]] const std::vector<std::string>& get_names() const noexcept { return names_; }
 
@@ -35,9 +36,9 @@ class BookNumbering {
 
   bool checks_spelling_;
   std::vector<std::string> names_;
-  std::unordered_map<std::string, std::uint32_t> books_;
+  TextIndex books_;
   std::unordered_map<std::string, std::uint32_t> books_by_spelling_;
-  std::unordered_map<std::string, std::uint32_t> legacy_books_;  // By their names without placeholders.
+  TextIndex legacy_books_;  // By their names without placeholders.
 };
 
 }  // namespace rankscan::replay

@@ -6,6 +6,8 @@
 #include <numeric>
 #include <optional>
 
+#include "base/prefetch.hpp"
+
 namespace rankscan::replay {
 namespace {
 
@@ -49,7 +51,11 @@ class BlockSummarizer {
         // The order within a stored input has been settled, and its history is compared with the earlier files.
         checks_order_(layout_.schema.row_order != RowOrder::kFile &&
                       !layout_.files[block.rows.get_entry().file_index].stored_history),
-        slots_(layout_.books.get_names().size()) {}
+        slots_(layout_.books.get_names().size()) {
+    const std::size_t book_count = block.rows.get_entry().summary.book_count;
+    result_.books.reserve(book_count);
+    book_events_.reserve(book_count);
+  }
 
   BlockHistory summarize_batches() {
     for (const BlockIndex::Batch& entry : block_.rows.get_batches()) {
@@ -74,6 +80,8 @@ class BlockSummarizer {
     FinalRows selected;
   };
 
+  static constexpr std::size_t kMaxCachedBookCount = 2048;  // Their histories fit into a second-level cache.
+  static constexpr std::size_t kPrefetchDistance = 8;
   static constexpr std::uint32_t kNoEvent = UINT32_MAX;
   // Of a book in the current batch. The indices are of its events.
   struct BookEvents {
@@ -96,6 +104,13 @@ class BlockSummarizer {
     return slots_[book] - 1;
   }
 
+  void prefetch_book(std::uint32_t book) const {
+    if (const std::uint32_t slot = slots_[book]; slot != 0) {
+      prefetch<true>(&book_events_[slot - 1], sizeof(BookEvents));
+      prefetch<true>(&result_.books[slot - 1], sizeof(IndexedHistory));
+    }
+  }
+
   // Whether the nanoseconds of the batch's rows give their order.
   static bool has_plain_times(const PackedBatch& rows) {
     return rows.has_one_time_form() && !rows.get_time(0).is_ambiguous();
@@ -104,8 +119,10 @@ class BlockSummarizer {
   // Returns false after an error.
   bool append_events(const Batch& batch) {
     const bool may_skip = has_plain_times(batch.rows);
+    const bool has_many_books = result_.books.size() > kMaxCachedBookCount;
     auto next_edited = batch.selected.edited_events.begin();
     for (std::uint32_t index = 0; index < events_.size(); ++index) {
+      if (has_many_books && index + kPrefetchDistance < events_.size()) prefetch_book(events_[index + kPrefetchDistance].book);
       const Event& event = events_[index];
       const OrderValues& values = order_values_[index];
       const bool is_edited = next_edited != batch.selected.edited_events.end() && next_edited->event_index == index;

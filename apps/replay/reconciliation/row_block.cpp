@@ -31,9 +31,11 @@ void BlockBuilder::renumber_books(RowBatch& batch) {
     for (Event& event : std::span(batch.events).subspan(first_row, end_row - first_row)) {
       std::uint32_t& book = parser.block_books[event.book];
       if (book == kUnnumbered) [[unlikely]] {
-        const auto [entry, is_new] = books_by_name_.try_emplace(parser.names[event.book], books_by_name_.size());
-        if (is_new) index_.book_names.push_back(entry->first);
-        book = entry->second;
+        const std::string& name = parser.names[event.book];
+        if (book = books_by_name_.find(name); book == TextIndex::kAbsent) {
+          book = static_cast<std::uint32_t>(index_.book_names.size());
+          books_by_name_.insert(index_.book_names.emplace_back(name), 0, book);
+        }
       }
       event.book = book;
     }
@@ -80,7 +82,7 @@ BlockSummary BlockBuilder::finish_block() {
   summary_.book_count = static_cast<std::uint32_t>(index_.book_names.size());
   summary_.index = write_extent(encode_fields(std::exchange(index_, {})));
   for (ParserBooks& parser : parsers_) std::ranges::fill(parser.block_books, kUnnumbered);
-  books_by_name_.clear();
+  books_by_name_ = {};
   byte_count_ = 0;
   return std::exchange(summary_, {});
 }

@@ -8,10 +8,10 @@
 #include <span>
 #include <string>
 #include <tuple>
-#include <unordered_map>
 #include <vector>
 
 #include "replay/reconciliation/packed_batch.hpp"
+#include "replay/schema/text_index.hpp"
 
 namespace rankscan::replay {
 
@@ -90,7 +90,7 @@ class BlockBuilder {
   // Of the current block.
   BlockSummary summary_;
   BlockIndex index_;
-  std::unordered_map<std::string, std::uint32_t> books_by_name_;
+  TextIndex books_by_name_;
   std::uint64_t byte_count_ = 0;
 };
 

@@ -88,7 +88,7 @@ std::uint32_t BookDictionary::read_book(std::span<const std::string_view> fields
   return prefix;
 }
 
-void BookDictionary::find_books(FieldBlock& block, const ColumnBinding& binding,
+void BookDictionary::find_books(const FieldBlock& block, const ColumnBinding& binding,
                                 BlockValues<std::uint32_t>& books) const noexcept {
   const std::span<std::uint32_t> prefixes = std::span(books).first(block.row_count);
   std::ranges::fill(prefixes, 0);
@@ -97,9 +97,6 @@ void BookDictionary::find_books(FieldBlock& block, const ColumnBinding& binding,
     if (column != kNoColumn) return parts_.find_column(block.columns[column], prefixes);
     for (std::uint32_t& tag : prefixes) tag = parts_.find(schema_.symbol, tag);
   });
-  for (std::size_t row = 0; row < prefixes.size(); ++row) {
-    block.is_rejected[row] |= int{prefixes[row] == TextIndex::kAbsent};
-  }
 }
 
 std::uint32_t BookDictionary::add_book(std::span<const std::string_view> fields, const ColumnBinding& binding,

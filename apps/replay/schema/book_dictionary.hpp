@@ -21,8 +21,8 @@ class BookDictionary {
   // Returns the number of the row's book, and appends its name to `new_names` if the number is new. Throws InputError.
   [[nodiscard]] std::uint32_t read_book(std::span<const std::string_view> fields, const ColumnBinding& binding,
                                         std::vector<std::string>& new_names);
-  // Rejects the rows whose spelling of their book read_book() has not met.
-  void find_books(FieldBlock& block, const ColumnBinding& binding, BlockValues<std::uint32_t>& books) const noexcept;
+  // Gives TextIndex::kAbsent for a spelling that read_book() has not met.
+  void find_books(const FieldBlock& block, const ColumnBinding& binding, BlockValues<std::uint32_t>& books) const noexcept;
   // Whether the row has the symbol, and the account if its file has accounts.
   [[nodiscard]] bool has_book(std::span<const std::string_view> fields, const ColumnBinding& binding) const;
 
