@@ -14,7 +14,7 @@ might have, and for loads that must not pass a field's end.
 
 The column converter decides nothing. Codes and books are looked up in the caches that the row converter fills. A time matches the
 pattern of one that the time parser has read. A sign or a separator is accepted only once the file's state has recorded it. Numbers
-and keys use the row converter's own functions. So it has no error, and changes no state.
+and keys use the row converter's own functions. So it has no error, and changes no state. The row converter adds a new book, in the order of the rows.
 
 Fees, amounts, multipliers, references and sequence numbers relate several fields. The row converter's functions read them for each
 accepted row, which is why such files gain little.
@@ -59,6 +59,29 @@ and lookups are scalar; eight rows at once with AVX-512 might save a quarter, at
 `zstd -t` takes 153 to 193 ns a row, so decompression is the larger part of a zstd file's cost. About 20 ns of it is the copy out of the
 decoder's window, which only a deprecated interface avoids. Chunks of 32 KiB to 1 MiB made no difference. A frame is sequential, so one
 compressed file cannot go faster than that on any number of threads; separate files do.
+
+## The whole conversion
+`convert` on one core, under a load of 100 to 160, in ns of CPU time a row. "Before" is the row converter with the checks in one process;
+"after" also has the distributed stages.
+
+| Input | Before | After |
+|---|---|---|
+| `generate_trades` | 823 to 846 | 596 to 613 |
+| Another column order | 909 to 929 | 565 to 640 |
+| All fields quoted | 935 to 1,044 | 700 to 765 |
+| Random keys of 32 bytes | 1,115 to 1,285 | 900 to 940 |
+
+**The target of 300 is missed.** The parser is now a fifth of it. The rest is flat: key hashes, packing and three unpackings of the spool,
+the encoding of keys and events, and the kernel's copies and page faults take 30 to 80 ns each. Reaching 300 needs fewer passes over the rows.
+
+With 50,000 books, each book costs microseconds in each block, and 3 million rows have blocks of only 131,072. Three runs of each step:
+
+| Change | ns a row |
+|---|---|
+| None | 1,570 to 1,746 |
+| Flat hash tables for names | 1,616 to 1,686 |
+| Reserved and prefetched histories | 1,573 to 1,576 |
+| A new book does not reject its row | 1,403 to 1,470 |
 
 ## Testing
 A seeded test writes feeds with random columns, spellings, quoting and faults, and compares the rows, the state and the error with those

@@ -109,7 +109,9 @@ void RowConverter::convert_block(std::string_view& text, std::size_t max_row_cou
     const std::size_t first_row = row;
     const std::uint64_t first_line = state.line;
     if (TableShape::expects_data_row(state)) {
-      for (; row < row_count && !is_rejected[row] && ((!is_incomplete && books[row] != TextIndex::kAbsent) || complete_block_row(row, state, batch)); ++row)
+      for (; row < row_count && !is_rejected[row] &&
+             ((!is_incomplete && books[row] != TextIndex::kAbsent) || complete_block_row(row, state, batch));
+           ++row)
         ++state.line;
     }
     if (row > first_row) columns_.append_rows(first_row, row, first_line, batch);

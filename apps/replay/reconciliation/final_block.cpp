@@ -122,7 +122,8 @@ class BlockSummarizer {
     const bool has_many_books = result_.books.size() > kMaxCachedBookCount;
     auto next_edited = batch.selected.edited_events.begin();
     for (std::uint32_t index = 0; index < events_.size(); ++index) {
-      if (has_many_books && index + kPrefetchDistance < events_.size()) prefetch_book(events_[index + kPrefetchDistance].book);
+      if (has_many_books && index + kPrefetchDistance < events_.size())
+        prefetch_book(events_[index + kPrefetchDistance].book);
       const Event& event = events_[index];
       const OrderValues& values = order_values_[index];
       const bool is_edited = next_edited != batch.selected.edited_events.end() && next_edited->event_index == index;

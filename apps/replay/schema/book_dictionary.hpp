@@ -22,7 +22,8 @@ class BookDictionary {
   [[nodiscard]] std::uint32_t read_book(std::span<const std::string_view> fields, const ColumnBinding& binding,
                                         std::vector<std::string>& new_names);
   // Gives TextIndex::kAbsent for a spelling that read_book() has not met.
-  void find_books(const FieldBlock& block, const ColumnBinding& binding, BlockValues<std::uint32_t>& books) const noexcept;
+  void find_books(const FieldBlock& block, const ColumnBinding& binding,
+                  BlockValues<std::uint32_t>& books) const noexcept;
   // Whether the row has the symbol, and the account if its file has accounts.
   [[nodiscard]] bool has_book(std::span<const std::string_view> fields, const ColumnBinding& binding) const;
 
