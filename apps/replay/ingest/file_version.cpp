@@ -44,11 +44,17 @@ void throw_changed_file(const std::string& name) {
       name));
 }
 
+std::uint64_t FileVersion::combine_hashes() const noexcept {
+  std::uint64_t hash = size;
+  for (const RangeVersion& range : ranges) hash = hash_object(range.hash, hash);
+  return hash;
+}
+
 void CopyVerifier::verify_copy(const std::string& name, const std::filesystem::path& path, const FileVersion& version,
                                bool has_hashes) {
   const std::scoped_lock lock(mutex_);
   const std::uint64_t signature = read_file_signature(path, has_hashes);
-  if (signature == verified_signature_) return;
+  if (signature == verified_signature_ && version.ranges.size() == verified_range_count_) return;
   const auto is_equal = [&](const RangeVersion& range) {
     return range.signature == signature || (has_hashes && hash_file_range(path, range.begin, range.end) == range.hash);
   };
@@ -57,6 +63,7 @@ void CopyVerifier::verify_copy(const std::string& name, const std::filesystem::p
     throw_changed_file(name);
   }
   verified_signature_ = signature;
+  verified_range_count_ = version.ranges.size();
 }
 
 }  // namespace rankscan::replay

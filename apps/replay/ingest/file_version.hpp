@@ -29,8 +29,10 @@ struct RangeVersion {
 
 struct FileVersion {
   std::uint64_t size = 0;
-  std::vector<RangeVersion> ranges;  // They cover the file.
+  std::vector<RangeVersion> ranges;  // They cover the file, once it has been parsed.
 
+  // Of all ranges.
+  [[nodiscard]] std::uint64_t combine_hashes() const noexcept;
   static auto get_fields(auto& self) { return std::tie(self.size, self.ranges); }
 };
 
@@ -38,13 +40,14 @@ struct FileVersion {
 class CopyVerifier {
  public:
   // Throws InputError unless the whole copy has `version`. It reads the ranges that are from another copy, but only
-  // once for each signature.
+  // once for each signature and count of ranges.
   void verify_copy(const std::string& name, const std::filesystem::path& path, const FileVersion& version,
                    bool has_hashes);
 
  private:
   std::mutex mutex_;
   std::uint64_t verified_signature_ = 0;
+  std::size_t verified_range_count_ = 0;
 };
 
 }  // namespace rankscan::replay

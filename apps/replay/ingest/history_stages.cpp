@@ -104,12 +104,14 @@ CheckedEvents check_histories(StageRunner& stages, const FinalBlocks& blocks, Ea
   if (!layout.blocks.empty()) {
     std::uint64_t history_count = 0;
     for (const LayoutBlock& block : layout.blocks) history_count += block.summary.book_count;
-    const std::size_t partition_count =
-        std::clamp<std::size_t>(layout.books.get_names().size(), 1,
-                                count_partitions(history_count * kEncodedHistoryBytes, layout.limits.partition_bytes));
-    auto [summaries, shuffle] = stages.write_shuffle(
-        blocks.make_stage("summarize", layout.list_block_indices()), {partition_count, 1},
-        ShuffleRetention::kRecomputed, [&](ShuffleWriter& writer) { return send_histories(blocks, writer); });
+    const std::uint64_t byte_count = history_count * kEncodedHistoryBytes;
+    // A summary takes little work, and each block sends to all partitions.
+    const std::size_t partition_count = std::clamp<std::size_t>(
+        layout.books.get_names().size(), 1, count_partitions(byte_count, 4 * layout.limits.partition_bytes));
+    auto [summaries, shuffle] =
+        stages.write_shuffle(blocks.make_stage("summarize", layout.list_block_indices()),
+                             {{partition_count, 1}, byte_count / partition_count}, ShuffleRetention::kRecomputed,
+                             [&](ShuffleWriter& writer) { return send_histories(blocks, writer); });
     histories.emplace(std::move(shuffle));
     for (; end_block < summaries.size() && !summaries[end_block].has_error; ++end_block) {
       result.first_event_indices.push_back(result.fingerprinter.get_event_count());

@@ -44,10 +44,29 @@ IngestedInput write_events(StageRunner& stages, const Stage& stage, const InputD
           description.summary, description.metadata};
 }
 
+void remove_directory(const std::filesystem::path& path) {
+  std::error_code ignored;  // Another rank may remove it too.
+  std::filesystem::remove_all(path, ignored);
+}
+
+// Selects one of the ranks that share the directory. Returns nullopt on the others, and if it is gone.
+std::optional<File> lock_scratch_directory(const std::filesystem::path& path) {
+  try {
+    File directory = File::open_for_reading(path);
+    return directory.try_lock() ? std::optional(std::move(directory)) : std::nullopt;
+  } catch (const std::system_error&) {
+    return std::nullopt;
+  }
+}
+
 IngestedInput run_stages(Communicator& communicator, const IngestOptions& options) {
   StageRunner stages(communicator, options);
-  const InputPlan plan = plan_input(stages, true);
-  if (std::optional<IngestedInput> committed = open_events(stages)) return std::move(*committed);
+  InputPlan plan = plan_input(stages, options.resumes ? ContentHashing::kFirst : ContentHashing::kWhileParsing);
+  stages.begin_saving();
+  if (options.resumes) {
+    if (std::optional<IngestedInput> committed = open_events(stages)) return std::move(*committed);
+    stages.load_checkpoints();
+  }
   const ReconciledInput input(stages, plan);
   const FinalBlocks& blocks = input.get_blocks();
   const auto pack_block = [&](const TaskContext& context, CellPacker& packer) {
@@ -69,17 +88,15 @@ IngestedInput ingest_trades(Communicator& communicator, const IngestOptions& opt
   const ResolvedInput input(options.input);
   IngestOptions resolved_options = options;
   resolved_options.input = input.get_input();
-  // After any other failure, the spool spares the next attempt the parsing.
-  const auto remove_scratch_directory = [&] {
-    std::error_code ignored;  // The other ranks remove it too.
-    std::filesystem::remove_all(options.scratch_directory, ignored);
-  };
   try {
     IngestedInput result = run_stages(communicator, resolved_options);
-    remove_scratch_directory();
+    if (std::optional<File> lock = lock_scratch_directory(options.scratch_directory)) {
+      result.cleanup = std::make_shared<std::jthread>(
+          [lock = std::move(lock), path = options.scratch_directory] { remove_directory(path); });
+    }
     return result;
   } catch (const InputError&) {
-    remove_scratch_directory();
+    remove_directory(options.scratch_directory);  // After any other failure, a later job can continue from it.
     throw;
   }
 }

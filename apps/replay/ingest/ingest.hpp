@@ -7,6 +7,7 @@
 #include <filesystem>
 #include <functional>
 #include <memory>
+#include <thread>
 
 #include "rankscan/communicator.hpp"
 #include "rankscan/data_set.hpp"
@@ -25,6 +26,11 @@ struct IngestOptions {
   std::uint64_t partition_count = 1;
   int copy_count = 2;
   bool replaces_other_set = false;  // In `directory`. Otherwise the events of other files or options are an error.
+  // Whether a later job may get the same scratch directory. The finished stages are then saved there.
+  bool saves_checkpoints = false;
+  // Whether an earlier job may have left events or checkpoints. All files are then hashed first, to find those. Equal
+  // on all ranks.
+  bool resumes = false;
   // Called on all ranks. By default, the standard step count.
   std::function<std::uint64_t(std::uint64_t event_count, std::uint64_t book_count)> choose_step_count{};
   std::function<bool()> is_stop_requested{};
@@ -35,10 +41,12 @@ struct IngestedInput {
   DataSet events;
   EventSummary summary;
   InputMetadata metadata;
+  // Removes the scratch directory while the job continues. The last copy of this object waits for it.
+  std::shared_ptr<std::jthread> cleanup{};
 };
 
-// Collective and idempotent: it repeats no stage that has finished with the same files and options, so a recovery and
-// --resume simply call it again. TradeInput::on_notice is called on each rank that sets it.
+// Collective. A restarted rank calls it again, and so does a later job that resumes: neither repeats a stage that has
+// finished with the same files and options. TradeInput::on_notice is called on each rank that sets it.
 [[nodiscard]] IngestedInput ingest_trades(Communicator& communicator, const IngestOptions& options);
 
 // Collective. Stores generated events as ingest_trades would. `open_reader` is called once for each task, on any host.

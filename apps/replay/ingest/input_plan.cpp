@@ -28,8 +28,12 @@ struct FileSurvey {
   std::uint64_t path_id = 0;  // A hash of the canonical path, or 0 if it has none.
   FileDescription description;
   std::string stored_description;
-  FileVersion version;  // The range of a file that may be divided has only its head.
+  FileVersion version;  // Its first range is the head.
 
+  // The scan hashes the ranges of a divided file, and the header of a stored one has a hash of its contents.
+  [[nodiscard]] bool needs_whole_hash() const noexcept {
+    return error.empty() && kind != SourceKind::kEmpty && !is_divisible && !version.ranges.empty();
+  }
   [[nodiscard]] std::uint64_t get_row_bytes() const noexcept {
     return description.is_compressed ? kCompressedRowBytes : kPlainRowBytes;
   }
@@ -50,8 +54,11 @@ std::uint64_t hash_text(std::string_view text) { return hash_bytes(std::as_bytes
 
 class InputPlanner {
  public:
-  InputPlanner(StageRunner& stages, bool has_hashes)
-      : stages_(stages), input_(stages.get_options().input), plan_{input_.schema, input_.limits, has_hashes} {
+  InputPlanner(StageRunner& stages, ContentHashing hashing)
+      : stages_(stages),
+        input_(stages.get_options().input),
+        hashing_(hashing),
+        plan_{input_.schema, input_.limits, hashing != ContentHashing::kNone} {
     for (const std::string& path : input_.paths) {
       const auto copy = input_.pipe_copies.find(path);
       files_.push_back({.path = path, .data_path = copy != input_.pipe_copies.end() ? copy->second : ""});
@@ -60,13 +67,14 @@ class InputPlanner {
   }
 
   InputPlan make_plan() {
-    plan_.identity = describe_trade_input(input_);
-    stages_.set_identity(plan_.identity);
+    const RunIdentity identity = describe_trade_input(input_);
+    stages_.set_identity(identity);
     Stage stage{"survey", {}, [this](std::size_t file) { return get_locality(files_[file]); }};
     for (const InputFile& file : files_) stage.tasks.push_back({file.path});
     std::vector<FileSurvey> surveys =
         stages_.run_stage(stage, [&](const TaskContext& context) { return survey_file(files_[context.task_index]); });
     if (input_.schema.duplicate_policy != DuplicatePolicy::kKeep) check_distinct_paths(surveys);
+    plan_.files.reserve(files_.size());
     for (std::size_t file = 0; file < files_.size() && plan_.error.empty(); ++file) {
       add_file(files_[file], std::move(surveys[file]));
     }
@@ -76,8 +84,9 @@ class InputPlanner {
     }
     for (const auto& [file, row_bytes] : divisible_files_) divide_file(plan_.files[file], row_bytes);
     scan_ranges();
-    plan_.identity.emplace_back("contents of the trade files", fmt::format("{:016x}", hash_contents()));
-    stages_.set_identity(plan_.identity);
+    plan_.options_hash = hash_bytes(encode_fields(plan_.limits), kIntermediateVersion);
+    for (const auto& [name, value] : identity) plan_.options_hash = hash_object(hash_text(value), plan_.options_hash);
+    stages_.set_identity(plan_.make_identity(input_));
     return std::move(plan_);
   }
 
@@ -117,10 +126,13 @@ class InputPlanner {
       const std::uint64_t block_row_count = std::max(kMinBlockRowCount, plan_.limits.block_row_count);
       const bool is_stored = survey.kind == SourceKind::kOtherFormat;
       survey.is_divisible &= is_stored || size > get_range_bytes(block_row_count, survey.get_row_bytes());
-      // The header of a stored file has a hash of its contents.
-      const bool needs_only_head = survey.is_divisible || !survey.error.empty();
-      return RangeVersion{0, needs_only_head ? std::min<std::uint64_t>(size, csv::kHeadBytes) : size};
+      return RangeVersion{0, std::min<std::uint64_t>(size, csv::kHeadBytes)};
     }));
+    if (hashing_ == ContentHashing::kFirst && survey.needs_whole_hash()) {
+      const RangeVersion whole = identify_range(file, [&] { return RangeVersion{0, survey.version.size}; });
+      if (whole.signature != survey.version.ranges[0].signature) throw_changed_file(file.path);
+      survey.version.ranges.push_back(whole);
+    }
     return survey;
   }
 
@@ -178,6 +190,7 @@ class InputPlanner {
     if (survey.is_divisible) divisible_files_.emplace_back(plan_.files.size(), survey.get_row_bytes());
     PlannedFile& file = plan_.files.emplace_back(PlannedFile{input});
     file.estimated_row_count = survey.version.size / survey.get_row_bytes();
+    file.needs_hash = hashing_ == ContentHashing::kWhileParsing && survey.needs_whole_hash();
     file.description = std::move(survey.description);
     file.version = std::move(survey.version);
     file.ranges.emplace_back();
@@ -186,7 +199,7 @@ class InputPlanner {
   }
 
   void add_stored_description(std::string_view text, PlannedFile& file) {
-    StoredFile& stored = file.stored.emplace(StoredFile{decode_input_description(text), hash_text(text)});
+    StoredFile stored{decode_input_description(text), hash_text(text)};
     InputMetadata& metadata = stored.description.metadata;
     file.ranges[0].end = file.estimated_row_count = stored.description.summary.event_count;
     file.description.key_names = metadata.key_column_names;
@@ -199,6 +212,7 @@ class InputPlanner {
       if (stored.kept_indices.back() == kept_names.size()) kept_names.push_back(name);
     }
     stored.kept_column_count = kept_names.size();
+    file.stored = std::make_shared<const StoredFile>(std::move(stored));
     if (files_.size() == 1) {  // Its conversion has made the checks, or has been told not to.
       plan_.schema.duplicate_policy = DuplicatePolicy::kKeep;
       plan_.schema.row_order = RowOrder::kFile;
@@ -252,18 +266,9 @@ class InputPlanner {
     return result;
   }
 
-  [[nodiscard]] std::uint64_t hash_contents() const {
-    std::uint64_t hash = hash_bytes(encode_fields(plan_.limits), hash_text(plan_.error));
-    for (const PlannedFile& file : plan_.files) {
-      const std::uint64_t description_hash = file.stored ? file.stored->description_hash : 0;
-      hash = hash_object(std::array{hash_text(file.input.path), file.version.size, description_hash}, hash);
-      for (const RangeVersion& range : file.version.ranges) hash = hash_object(range.hash, hash);
-    }
-    return hash;
-  }
-
   StageRunner& stages_;
   const TradeInput& input_;
+  ContentHashing hashing_;
   std::vector<InputFile> files_;
   InputPlan plan_;
   std::vector<std::pair<std::size_t, std::uint64_t>> divisible_files_;  // Indices in the plan, and bytes of a row.
@@ -271,9 +276,20 @@ class InputPlanner {
 
 }  // namespace
 
-InputPlan plan_input(StageRunner& stages, bool has_hashes) {
+RunIdentity InputPlan::make_identity(const TradeInput& input) const {
+  std::uint64_t hash = hash_bytes(encode_fields(limits), hash_text(error));
+  for (const PlannedFile& file : files) {
+    const std::uint64_t description_hash = file.stored ? file.stored->description_hash : 0;
+    hash = hash_object(std::array{hash_text(file.input.path), file.version.combine_hashes(), description_hash}, hash);
+  }
+  RunIdentity identity = describe_trade_input(input);
+  identity.emplace_back("contents of the trade files", fmt::format("{:016x}", hash));
+  return identity;
+}
+
+InputPlan plan_input(StageRunner& stages, ContentHashing hashing) {
   check_schema(stages.get_options().input.schema);
-  return InputPlanner(stages, has_hashes).make_plan();
+  return InputPlanner(stages, hashing).make_plan();
 }
 
 bool is_file_available(const InputFile& file, bool has_one_host) {

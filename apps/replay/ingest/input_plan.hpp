@@ -3,7 +3,7 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <optional>
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -24,28 +24,38 @@ struct StoredFile {
 struct PlannedFile {
   InputFile input;
   FileDescription description{};
-  std::optional<StoredFile> stored{};
-  FileVersion version{};  // Without ranges for a directory.
+  std::shared_ptr<const StoredFile> stored{};
+  FileVersion version{};    // Without ranges for a directory.
+  bool needs_hash = false;  // The version has only the head of this undivided file.
   // Of the bytes, or of the events of a stored file. They follow each other.
   std::vector<FileRange> ranges{};
   std::uint64_t estimated_row_count = 0;
 };
 
+enum class ContentHashing : std::uint8_t {
+  kNone,          // The job has one host, and its result is not reused.
+  kFirst,         // The plan has the hashes of all files.
+  kWhileParsing,  // The task that parses an undivided file hashes it, which saves reading it twice.
+};
+
 struct InputPlan {
   Schema schema;                // With which the rows are reconciled.
   ReconciliationLimits limits;  // With a block_row_count.
-  // Whether the versions have hashes of the contents. Otherwise the job has one host, and its result is not reused.
+  // Whether the versions have hashes of the contents.
   bool has_hashes = false;
   std::vector<PlannedFile> files{};  // Without those that are empty, and may be.
   std::string error{};               // Of the file after them, if it is not empty.
   std::string error_notice{};        // For the columns of that file, if they are known.
   std::vector<std::string> kept_column_names{};
   std::uint64_t estimated_row_count = 0;
-  RunIdentity identity{};  // Of the options and the contents.
+  std::uint64_t options_hash = 0;
+
+  // Of the options, and of the contents as far as the versions cover them.
+  [[nodiscard]] RunIdentity make_identity(const TradeInput& input) const;
 };
 
 // Throws InputError for a list of files that is invalid as a whole.
-[[nodiscard]] InputPlan plan_input(StageRunner& stages, bool has_hashes);
+[[nodiscard]] InputPlan plan_input(StageRunner& stages, ContentHashing hashing);
 
 // A job of one host must not wait for a missing file, so all its files count as available.
 [[nodiscard]] bool is_file_available(const InputFile& file, bool has_one_host);

@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "replay/reconciliation/file_boundaries.hpp"
-#include "replay/reconciliation/key_spelling.hpp"
 
 namespace rankscan::replay {
 namespace {
@@ -34,10 +33,7 @@ auto sort_partition(std::span<const Shuffle> shuffles, std::size_t channel, cons
 void send_row(const InputLayout& layout, const Candidates& candidates, std::uint32_t comparison, Row row,
               ShuffleWriter& writer) {
   if (comparison == kKeyComparison) {
-    add_key_uses(layout, row, [&](const KeyUse& use) { writer.send_record(comparison, use); });
-  } else if (comparison == kSpellingComparison) {
-    const std::uint64_t hash = hash_spellings(row, count_key_parts(layout.schema));
-    writer.send_record(comparison, HashedRow{hash, std::move(row)});
+    add_key_uses(layout, std::move(row), [&](const KeyUse& use) { writer.send_record(comparison, use); });
   } else {
     const ValueComparison& values = candidates.value_comparisons[comparison - kFirstValueComparison];
     writer.send_record(comparison, ValueUse(values, std::move(row)));
@@ -62,11 +58,12 @@ void send_candidate_rows(ParsedInput& input, const Candidates& candidates, Shuff
     std::vector<Candidate> batch_candidates(std::exchange(next, end), end);
     if (batch_candidates.empty() && batch.amendment_count == 0) continue;
     const PackedBatch rows = block.load_batch(batch);
+    const auto selected_count = std::ssize(batch_candidates);
     for (const Amendment& amendment : rows.get_amendments()) {
       if (amendment.row < batch.row_count)
         batch_candidates.push_back({batch.first_row + amendment.row, kKeyComparison});
     }
-    std::ranges::sort(batch_candidates);
+    std::ranges::inplace_merge(batch_candidates, batch_candidates.begin() + selected_count);
     batch_candidates.erase(std::unique(batch_candidates.begin(), batch_candidates.end()), batch_candidates.end());
     for (const auto [row, comparison] : batch_candidates) {
       send_row(layout, candidates, comparison, block.get_row(batch, rows, row - batch.first_row), writer);
@@ -77,8 +74,6 @@ void send_candidate_rows(ParsedInput& input, const Candidates& candidates, Shuff
 EarliestError compare_rows(const InputLayout& layout, const Candidates& candidates, const Shuffle& rows,
                            const TaskContext& context) {
   EarliestError error;
-  sort_partition<HashedRow>({&rows, 1}, kSpellingComparison, layout, context,
-                            [&](ExternalSorter<HashedRow>& sorter) { check_key_spellings(layout, sorter, error); });
   for (std::size_t index = 0; index < candidates.value_comparisons.size(); ++index) {
     sort_partition<ValueUse>({&rows, 1}, kFirstValueComparison + index, layout, context,
                              [&](ExternalSorter<ValueUse>& sorter) {
@@ -94,8 +89,8 @@ JoinSummary run_sort(StageRunner& stages, const InputLayout& layout, const Stage
                      JoinedRows& result) {
   const std::size_t partition_count = stage.tasks.size();
   auto [summaries, shuffle] = stages.write_shuffle(
-      stage, {layout.blocks.size(), partition_count, partition_count}, ShuffleRetention::kReplicated,
-      [&](ShuffleWriter& writer) {
+      stage, {{layout.blocks.size(), partition_count, partition_count}, result.row_count * kEncodedRowBytes},
+      ShuffleRetention::kReplicated, [&](ShuffleWriter& writer) {
         const auto add_edit = [&](const RowEdit& edit) {
           const auto block = std::ranges::upper_bound(layout.blocks, edit.row_index, {},
                                                       [](const LayoutBlock& entry) { return entry.rows.end; });
@@ -112,13 +107,13 @@ JoinSummary run_sort(StageRunner& stages, const InputLayout& layout, const Stage
   return total;
 }
 
-JoinSummary join_by_key(StageRunner& stages, ParsedInput& input, Candidates candidates, std::uint64_t row_count,
-                        JoinedRows& result) {
+JoinSummary join_by_key(StageRunner& stages, ParsedInput& input, Candidates candidates, JoinedRows& result) {
+  const std::uint64_t byte_count = result.row_count * kEncodedRowBytes;
   const InputLayout& layout = input.get_layout();
   const std::vector partition_counts(kFirstValueComparison + candidates.value_comparisons.size(),
-                                     count_partitions(row_count * kEncodedRowBytes, layout.limits.partition_bytes));
+                                     count_partitions(byte_count, layout.limits.partition_bytes));
   const Shuffle rows =
-      stages.send_shuffle(input.make_block_stage("fetch", layout.list_block_indices()), partition_counts,
+      stages.send_shuffle(input.make_block_stage("fetch", layout.list_block_indices()), {partition_counts, byte_count},
                           [&](ShuffleWriter& writer) { send_candidate_rows(input, candidates, writer); });
   const auto sort_rows = [&](const TaskContext& context, const JoinOutput& output) {
     JoinSummary summary = sort_partition<KeyUse>({&rows, 1}, kKeyComparison, layout, context,
@@ -143,11 +138,10 @@ std::vector<RowEdit> JoinedRows::read_edits(std::size_t block_index, const TaskC
 
 JoinedRows join_rows(StageRunner& stages, ParsedInput& input, Candidates candidates) {
   const InputLayout& layout = input.get_layout();
-  JoinedRows result;
-  std::uint64_t row_count = candidates.candidate_count;
-  for (const LayoutBlock& block : layout.blocks) row_count += block.summary.amendment_count;
-  if (row_count == 0 || layout.blocks.empty()) return result;
-  JoinSummary latest = join_by_key(stages, input, std::move(candidates), row_count, result);
+  JoinedRows result{candidates.candidate_count};
+  for (const LayoutBlock& block : layout.blocks) result.row_count += block.summary.amendment_count;
+  if (result.row_count == 0 || layout.blocks.empty()) return result;
+  JoinSummary latest = join_by_key(stages, input, std::move(candidates), result);
   const auto sort_links = [&](const TaskContext& context, const JoinOutput& output) {
     return sort_partition<ChainLink>({&result.shuffles.back(), 1}, kLinkChannel, layout, context,
                                      [&](auto& links) { return follow_links(layout, links, output); });
@@ -184,7 +178,7 @@ EarliestError compare_file_boundaries(StageRunner& stages, ParsedInput& input) {
     writer.append_bytes(0, block, input.open_block(block, writer.get_context()).read_image());
   };
   const Shuffle images =
-      stages.send_shuffle(input.make_block_stage("send files", blocks), {layout.blocks.size()}, send_block);
+      stages.send_shuffle(input.make_block_stage("send files", blocks), {{layout.blocks.size()}}, send_block);
   stage.get_locality = [&, get_block_locality = images.make_locality(0)](std::size_t task) {
     return get_block_locality(boundaries[task].later->first_block);
   };

@@ -9,8 +9,9 @@
 namespace rankscan::replay {
 
 struct JoinedRows {
-  JoinSummary summary;
-  std::vector<Shuffle> shuffles;
+  std::uint64_t row_count = 0;  // At most this many rows take part.
+  JoinSummary summary{};
+  std::vector<Shuffle> shuffles{};
 
   // Only for tasks. The result ascends by row.
   [[nodiscard]] std::vector<RowEdit> read_edits(std::size_t block_index, const TaskContext& context) const;

@@ -51,7 +51,7 @@ InputMetadata read_trade_input(const TradeInput& input, const BatchSink& sink) {
   options.input.limits = resolve_thread_count(input.limits);
   Communicator communicator = connect_local_job();
   StageRunner stages(communicator, options);
-  const InputPlan plan = plan_input(stages, false);
+  InputPlan plan = plan_input(stages, ContentHashing::kNone);
   const ReconciledInput events(stages, plan);
   copy_events(events.get_blocks(), options.input.limits.thread_count, sink);
   return events.get_description().metadata;

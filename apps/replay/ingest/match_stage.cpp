@@ -51,8 +51,9 @@ std::optional<Shuffle> send_value_hashes(StageRunner& stages, ParsedInput& input
       hashes.finish_block();
     }
   };
-  return stages.send_shuffle(input.make_block_stage("hash values", blocks),
-                             std::vector(comparisons.size(), partition_count), hash_block);
+  return stages.send_shuffle(
+      input.make_block_stage("hash values", blocks),
+      {std::vector(comparisons.size(), partition_count), layout.get_row_count() * sizeof(std::uint64_t)}, hash_block);
 }
 
 // One more than the limit suffices to find the row that exceeds it.
@@ -66,16 +67,18 @@ std::vector<FirstUse> keep_first_books(std::unordered_map<std::string, FirstUse>
 }
 
 std::vector<FirstUse> find_first_uses(ParsedInput& input, const TaskContext& context) {
+  if (context.task_index % kNamePartitionStride != 0) return {};
   std::unordered_map<std::string, FirstUse> first_uses;
   for (const Shuffle& shuffle : input.get_shuffles()) {
-    shuffle.visit_records<NameUse>(kNameChannel, context.task_index, context, [&](const NameUse& use) {
-      const std::optional<std::uint32_t> block = input.find_block(use.block_id);
-      if (!block) return;
-      const std::uint64_t row_index = input.get_layout().blocks[*block].rows.begin + use.row;
-      FirstUse& first = first_uses[use.name];
-      if (first.name.empty() || row_index < first.row_index) first = {row_index, use.line, use.name};
-      if (first_uses.size() > 2 * kMaxBookCount) keep_first_books(first_uses);
-    });
+    shuffle.visit_records<NameUse>(
+        kNameChannel, context.task_index / kNamePartitionStride, context, [&](const NameUse& use) {
+          const std::optional<std::uint32_t> block = input.find_block(use.block_id);
+          if (!block) return;
+          const std::uint64_t row_index = input.get_layout().blocks[*block].rows.begin + use.row;
+          FirstUse& first = first_uses[use.name];
+          if (first.name.empty() || row_index < first.row_index) first = {row_index, use.line, use.name};
+          if (first_uses.size() > 2 * kMaxBookCount) keep_first_books(first_uses);
+        });
   }
   return keep_first_books(first_uses);
 }
@@ -85,23 +88,22 @@ MatchSummary match_partition(ParsedInput& input, const std::optional<Shuffle>& v
   const TaskContext& context = writer.get_context();
   MatchSummary summary{find_first_uses(input, context)};
   std::uint32_t comparison = kKeyComparison;
-  HashSearch search{
-      .visit_runs =
-          [&](const std::function<void(Bytes)>& visit) {
-            for (const Shuffle& keys : input.get_shuffles()) {
-              keys.visit_bytes(kHashChannel, context.task_index, context, visit);
-            }
-          },
-      .find_block = std::bind_front(&ParsedInput::find_block, &input),
-      .report_row =
-          [&](std::uint32_t block, std::uint32_t row, HashRelation relation) {
-            const Candidate candidate{row, relation == HashRelation::kSimilar ? kSpellingComparison : comparison};
-            writer.append_bytes(0, block, std::as_bytes(std::span(&candidate, 1)));
-            ++summary.candidate_count;
-          },
-      .expected_entry_count =
-          input.get_layout().get_row_count() / input.get_shuffles().front().get_partition_count(kHashChannel),
-      .finds_similar_rows = checks_spellings};
+  HashSearch search{.visit_runs =
+                        [&](const std::function<void(Bytes)>& visit) {
+                          for (const Shuffle& keys : input.get_shuffles()) {
+                            keys.visit_bytes(kHashChannel, context.task_index, context, visit);
+                          }
+                        },
+                    .find_block = std::bind_front(&ParsedInput::find_block, &input),
+                    .report_row =
+                        [&](std::uint32_t block, std::uint32_t row) {
+                          const Candidate candidate{row, comparison};
+                          writer.append_record(0, block, candidate);
+                          ++summary.candidate_count;
+                        },
+                    .expected_entry_count = input.get_layout().get_row_count() /
+                                            input.get_shuffles().front().get_partition_count(kHashChannel),
+                    .finds_similar_rows = checks_spellings};
   find_repeated_hashes(search);
   search.find_block = [](std::uint64_t block_index) { return static_cast<std::uint32_t>(block_index); };
   for (std::uint32_t channel = 0; value_hashes && channel < value_comparison_count; ++channel) {
@@ -136,7 +138,7 @@ void number_books(const InputPlan& plan, std::vector<FirstUse> uses, InputLayout
   auto use = uses.begin();
   for (std::size_t index = 0; index < layout.files.size(); ++index) {
     const LayoutFile& file = layout.files[index];
-    const std::optional<StoredFile>& stored = plan.files[index].stored;
+    const StoredFile* const stored = plan.files[index].stored.get();
     try {
       if (stored) add_stored_books(stored->description.metadata, index, layout);
       for (; use != uses.end() && use->row_index < file.rows.end; ++use) {
@@ -163,7 +165,7 @@ Candidates match_rows(StageRunner& stages, ParsedInput& input, EarliestError& er
         send_value_hashes(stages, input, result.value_comparisons, keys.get_partition_count(kHashChannel));
     const bool checks_spellings = needs_spelling_check(layout);
     auto [summaries, shuffle] = stages.write_shuffle(
-        make_partition_stage("match", keys, kHashChannel), {layout.blocks.size()}, ShuffleRetention::kReplicated,
+        make_partition_stage("match", keys, kHashChannel), {{layout.blocks.size()}}, ShuffleRetention::kReplicated,
         [&](ShuffleWriter& writer) {
           return match_partition(input, value_hashes, result.value_comparisons.size(), checks_spellings, writer);
         });

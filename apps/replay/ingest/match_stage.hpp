@@ -14,8 +14,7 @@ namespace rankscan::replay {
 
 // The comparisons for which a row can be a candidate. Those of values follow, as in Candidates::value_comparisons.
 inline constexpr std::uint32_t kKeyComparison = 0;
-inline constexpr std::uint32_t kSpellingComparison = 1;
-inline constexpr std::uint32_t kFirstValueComparison = 2;
+inline constexpr std::uint32_t kFirstValueComparison = 1;
 
 struct Candidate {
   std::uint32_t row = 0;  // In its block.

@@ -32,8 +32,8 @@ std::vector<MergeKey> choose_splitters(StageRunner& stages, const FinalBlocks& f
 }
 
 Shuffle send_pieces(StageRunner& stages, const FinalBlocks& files, const std::vector<MergeKey>& splitters) {
-  return stages.send_shuffle(files.make_stage("send events", files.layout.list_block_indices()), {splitters.size() + 1},
-                             [&](ShuffleWriter& writer) {
+  return stages.send_shuffle(files.make_stage("send events", files.layout.list_block_indices()),
+                             {{splitters.size() + 1}}, [&](ShuffleWriter& writer) {
                                divide_events(files.open_block(writer.get_task_index(), writer.get_context()), splitters,
                                              std::bind_front(&ShuffleWriter::append_bytes, &writer, 0));
                              });
@@ -49,7 +49,7 @@ Shuffle merge_pieces(StageRunner& stages, const Shuffle& pieces, InputLayout& la
     return merger.write_block(layout, std::bind_front(&ShuffleWriter::append_bytes, &writer, 0, partition));
   };
   auto [summaries, images] =
-      stages.write_shuffle(make_partition_stage("merge", pieces, 0), {pieces.get_partition_count(0)},
+      stages.write_shuffle(make_partition_stage("merge", pieces, 0), {{pieces.get_partition_count(0)}},
                            ShuffleRetention::kRecomputed, merge_partition);
   layout.blocks.clear();
   for (std::size_t partition = 0; partition < summaries.size(); ++partition) {

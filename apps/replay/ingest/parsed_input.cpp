@@ -47,7 +47,7 @@ struct ParsedInput::FileProgress {
   std::string error;                     // Of the last of them.
 };
 
-ParsedInput::ParsedInput(StageRunner& stages, const InputPlan& plan)
+ParsedInput::ParsedInput(StageRunner& stages, InputPlan& plan)
     : stages_(stages),
       plan_(plan),
       input_(stages.get_options().input),
@@ -67,11 +67,18 @@ ParsedInput::ParsedInput(StageRunner& stages, const InputPlan& plan)
   while (!pending_ids.empty()) {
     parse_parts(std::exchange(pending_ids, {}));
     for (std::size_t file = 0; file < files.size(); ++file) {
+      if (PlannedFile& planned = plan.files[file]; std::exchange(planned.needs_hash, false)) {
+        planned.version.ranges.push_back({0, planned.version.size, summaries_[files[file].part_ids[0]].file_hash});
+      }
+    }
+    for (std::size_t file = 0; file < files.size(); ++file) {
       if (const std::optional<std::size_t> part_id = append_parts(files[file])) pending_ids.push_back(*part_id);
       if (!files[file].error.empty()) files.resize(file + 1);
     }
   }
+  stages.set_identity(plan.make_identity(input_));
   part_blocks_.resize(summaries_.size());
+  layout_.files.reserve(files.size());
   std::string error;
   for (std::size_t file = 0; file < files.size() && error.empty(); ++file) error = add_file(file, files[file]);
   if (error.empty() && !plan.error_notice.empty()) input_.on_notice(plan.error_notice);
@@ -86,18 +93,19 @@ void ParsedInput::parse_parts(const std::vector<std::size_t>& part_ids) {
     const std::string& path = plan_.files[spool_.get_part(part_id).file_index].input.path;
     stage.tasks.push_back({path, spool_.estimate_row_count(part_id) + 1});
   }
-  const std::size_t partition_count =
-      count_partitions(plan_.estimated_row_count * sizeof(std::uint64_t), plan_.limits.partition_bytes);
+  const std::uint64_t byte_count = plan_.estimated_row_count * sizeof(std::uint64_t);
+  const std::size_t partition_count = count_partitions(byte_count, plan_.limits.partition_bytes);
+  const std::size_t name_partition_count = (partition_count + kNamePartitionStride - 1) / kNamePartitionStride;
   auto [summaries, shuffle] = stages_.write_shuffle(
-      stage, {partition_count, partition_count}, ShuffleRetention::kRecomputed,
+      stage, {{partition_count, name_partition_count}, byte_count}, ShuffleRetention::kRecomputed,
       [this, part_ids](ShuffleWriter& writer) { return parse_and_send(part_ids[writer.get_task_index()], writer); });
-  std::ranges::move(summaries, std::back_inserter(summaries_));
+  summaries_.insert(summaries_.end(), std::move_iterator(summaries.begin()), std::move_iterator(summaries.end()));
   shuffles_.push_back(std::move(shuffle));
 }
 
 PartSummary ParsedInput::parse_and_send(std::size_t part_id, ShuffleWriter& writer) {
   PartSummary summary = spool_.load_part(part_id, writer.get_context());
-  const bool is_stored = plan_.files[spool_.get_part(part_id).file_index].stored.has_value();
+  const bool is_stored = plan_.files[spool_.get_part(part_id).file_index].stored != nullptr;
   if (is_stored && input_.paths.size() == 1) return summary;  // It has no amendment, and keeps its duplicates.
   KeyHasher hasher(plan_.schema, plan_.limits.hash_mask);
   HashWriter hashes(writer.get_partition_count(kHashChannel),
@@ -121,14 +129,13 @@ PartSummary ParsedInput::parse_and_send(std::size_t part_id, ShuffleWriter& writ
 std::optional<std::size_t> ParsedInput::append_parts(FileProgress& file) {
   for (; file.appended_count < file.part_ids.size() && file.error.empty(); ++file.appended_count) {
     std::size_t& part_id = file.part_ids[file.appended_count];
-    Part part = spool_.get_part(part_id);
+    const Part& part = spool_.get_part(part_id);
     const PartSummary& summary = summaries_[part_id];
     if (!part.is_speculative()) {
       file.state = summary.end_state;
       file.error = summary.error;
     } else if (!file.state || !summary.end_state || !file.state->try_append(*summary.end_state)) {
-      part.start_state = file.state;
-      return part_id = spool_.add_part(std::move(part));
+      return part_id = spool_.add_part({part.file_index, part.range, file.state});
     }
   }
   if (!file.state) return std::nullopt;

@@ -15,9 +15,10 @@
 
 namespace rankscan::replay {
 
-// The channels of the parse's shuffles, which have equal partition counts.
+// The channels of the parse's shuffles.
 inline constexpr std::size_t kHashChannel = 0;  // The runs of HashWriter.
 inline constexpr std::size_t kNameChannel = 1;
+inline constexpr std::size_t kNamePartitionStride = 8;  // The names have one partition for this many of the hashes.
 
 // The first row of a block that has a book.
 struct NameUse {
@@ -33,8 +34,8 @@ struct NameUse {
 // It is not movable, because the tasks of its shuffles refer to it.
 class ParsedInput {
  public:
-  // Collective. Both arguments outlive the object.
-  ParsedInput(StageRunner& stages, const InputPlan& plan);
+  // Collective. Both arguments outlive the object. It completes the versions of `plan`.
+  ParsedInput(StageRunner& stages, InputPlan& plan);
   ParsedInput(const ParsedInput&) = delete;
   ParsedInput& operator=(const ParsedInput&) = delete;
 

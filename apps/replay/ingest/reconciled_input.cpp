@@ -24,7 +24,7 @@ void report_counts(const TradeInput& input, DuplicatePolicy policy, const JoinCo
 
 }  // namespace
 
-ReconciledInput::ReconciledInput(StageRunner& stages, const InputPlan& plan)
+ReconciledInput::ReconciledInput(StageRunner& stages, InputPlan& plan)
     : parsed_(stages, plan),
       error_(parsed_.get_error()),
       joined_(join_rows(stages, parsed_, match_rows(stages, parsed_, error_))),
@@ -36,6 +36,7 @@ ReconciledInput::ReconciledInput(StageRunner& stages, const InputPlan& plan)
   error_.add_error(joined_.summary.error);
   error_.add_error(compare_file_boundaries(stages, parsed_));
   CheckedEvents events = check_histories(stages, blocks_, error_);
+  if (!error_.has_error()) stages.save_checkpoint();
   if (!error_.has_error() && plan.schema.merges_by_time && !blocks_.layout.blocks.empty()) {
     InputHistory files = std::move(events.history);
     events = check_histories(stages, merged_.emplace(stages, blocks_).get_blocks(), error_);
@@ -72,7 +73,7 @@ void ReconciledInput::describe_input(CheckedEvents events) {
   events.history.reveals_repetitions &=
       counts.cancellation_count + counts.correction_count + counts.reversal_count == 0;
   store_input_history(events.history, metadata);
-  if (const std::optional<StoredFile>& first = plan.files.empty() ? std::nullopt : plan.files[0].stored) {
+  if (const StoredFile* const first = plan.files.empty() ? nullptr : plan.files[0].stored.get()) {
     const auto& [stored_summary, stored_metadata] = first->description;
     const auto amounts = stored_metadata.attachments.find(kLegacyAmountsAttachment);
     if (amounts != stored_metadata.attachments.end()) metadata.attachments.insert(*amounts);

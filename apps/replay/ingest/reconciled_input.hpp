@@ -11,7 +11,7 @@ namespace rankscan::replay {
 class ReconciledInput {
  public:
   // Collective. Both arguments outlive the object. Throws InputError for the earliest row or file that is refused.
-  ReconciledInput(StageRunner& stages, const InputPlan& plan);
+  ReconciledInput(StageRunner& stages, InputPlan& plan);
 
   [[nodiscard]] const InputDescription& get_description() const noexcept { return description_; }
   [[nodiscard]] const FinalBlocks& get_blocks() const noexcept { return merged_ ? merged_->get_blocks() : blocks_; }

@@ -17,8 +17,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Changes with the encoding of blocks and summaries, so that another release does not use these files.
-constexpr std::uint64_t kSpoolVersion = 2;
 constexpr std::uint64_t kMaxBlockBytes = std::uint64_t{256} << 20U;
 
 // A file that gets its name once it is complete. Several hosts may write the same one on a shared file system.
@@ -41,22 +39,45 @@ class PendingFile {
   std::uint64_t byte_count_ = 0;
 };
 
-std::optional<PartSummary> read_summary(const fs::path& path) {
+// Drops a file from the page cache if this task brings it there. The spool then reuses its pages, which in a virtual
+// machine cost much less than untouched ones.
+class CacheRelease {
+ public:
+  explicit CacheRelease(const PlannedFile& planned) {
+    if (!planned.needs_hash || planned.version.size == 0) return;
+    File file = File::open_for_reading(planned.input.get_data_path());
+    if (!file.is_cached(planned.version.size - 1)) file_ = std::move(file);
+  }
+  CacheRelease(const CacheRelease&) = delete;
+  CacheRelease& operator=(const CacheRelease&) = delete;
+  ~CacheRelease() {
+    if (file_) file_->drop_cached_pages();
+  }
+
+ private:
+  std::optional<File> file_;
+};
+
+// The checksum covers the version of the trade file, so the summary of other contents counts as damaged.
+std::optional<PartSummary> read_summary(const fs::path& path, std::uint64_t version_hash) {
   if (std::error_code ignored; !fs::exists(path, ignored)) return std::nullopt;
-  const File file = File::open_for_reading(path);
-  std::vector<std::byte> buffer(file.get_size());
-  Bytes bytes = std::span(buffer).first(file.read_at(0, buffer));
+  const std::vector<std::byte> buffer = read_whole_file(path);
+  Bytes bytes = buffer;
   if (bytes.size() < sizeof(std::uint64_t)) return std::nullopt;
   const auto checksum = take_intermediate<std::uint64_t>(bytes);
-  return checksum == hash_bytes(bytes) ? decode_fields<PartSummary>(bytes) : std::nullopt;
+  return checksum == hash_bytes(bytes, version_hash) ? decode_fields<PartSummary>(bytes) : std::nullopt;
 }
 
-void write_summary(const fs::path& path, const PartSummary& summary) {
+void write_summary(const fs::path& path, std::uint64_t version_hash, const PartSummary& summary) {
   const std::vector<std::byte> bytes = encode_fields(summary);
   PendingFile file(path);
-  file.append_bytes(encode_fields(hash_bytes(bytes)));
+  file.append_bytes(encode_fields(hash_bytes(bytes, version_hash)));
   file.append_bytes(bytes);
   file.publish_file();
+}
+
+std::uint64_t hash_version(const PlannedFile& file, const FileVersion& version) {
+  return hash_object(file.stored ? file.stored->description_hash : 0, version.combine_hashes());
 }
 
 }  // namespace
@@ -75,7 +96,7 @@ class RowSpool::BlockReader {
     PartState& state = spool_.parts_[part_id_];
     const std::scoped_lock lock(state.mutex);
     if (open_file() && try_read(extent, buffer)) return;  // Another task may have parsed the part meanwhile.
-    spool_.parse_and_store(part_id_, context_);
+    spool_.parse_and_store(part_id_, spool_.plan_.files[state.part.file_index].version, context_);
     if (!open_file() || !try_read(extent, buffer)) throw_corrupt_intermediate();
   }
 
@@ -106,18 +127,11 @@ RowSpool::RowSpool(const InputPlan& plan, const Schema& schema, fs::path directo
       schema_(schema),
       directory_(std::move(directory)),
       has_one_host_(has_one_host),
-      identity_hash_(kSpoolVersion),
       verifiers_(plan.files.size()),
-      available_files_(plan.files.size()) {
-  for (const auto& [name, value] : plan.identity) {
-    identity_hash_ = hash_bytes(std::as_bytes(std::span(value)), identity_hash_);
-  }
-}
+      available_files_(plan.files.size()) {}
 
 std::size_t RowSpool::add_part(Part part) {
-  PartState& state = parts_.emplace_back();
-  state.name = fmt::format("{:016x}", hash_bytes(encode_fields(part), identity_hash_));
-  state.part = std::move(part);
+  parts_.emplace_back().part = std::move(part);
   return parts_.size() - 1;
 }
 
@@ -137,21 +151,41 @@ TaskLocality RowSpool::get_locality(std::size_t part_id) {
       names.insert(entry.path().filename());
     }
   }
-  if (stored_names_->contains(parts_[part_id].name)) return TaskLocality::kPreferred;
   const std::size_t file = get_part(part_id).file_index;
+  const bool is_stored = stored_names_->contains(make_name(parts_[part_id]));
+  // Without the file's hash, only the file itself shows that the stored rows are its own.
+  if (is_stored && !plan_.files[file].needs_hash) return TaskLocality::kPreferred;
   available_files_[file] = available_files_[file] || is_file_available(plan_.files[file].input, false);
-  return available_files_[file] ? TaskLocality::kAvailable : TaskLocality::kUnavailable;
+  if (!available_files_[file]) return TaskLocality::kUnavailable;
+  return is_stored ? TaskLocality::kPreferred : TaskLocality::kAvailable;
+}
+
+std::string RowSpool::make_name(const PartState& state) const {
+  return fmt::format("{:016x}", hash_bytes(encode_fields(state.part), plan_.options_hash));
 }
 
 fs::path RowSpool::get_block_path(const PartState& state, std::size_t block_number) const {
-  return directory_ / fmt::format("{}-{}", state.name, block_number);
+  return directory_ / fmt::format("{}-{}", make_name(state), block_number);
+}
+
+FileVersion RowSpool::complete_version(const PlannedFile& file) const {
+  FileVersion version = file.version;
+  if (!file.needs_hash) return version;
+  const std::string& path = file.input.get_data_path();
+  // The parse verifies that the signature has not changed since.
+  const std::uint64_t signature = read_file_signature(path, plan_.has_hashes);
+  version.ranges.push_back({0, version.size, hash_file_range(path, 0, version.size), signature});
+  return version;
 }
 
 PartSummary RowSpool::load_part(std::size_t part_id, const TaskContext& context) {
   PartState& state = parts_[part_id];
   const std::scoped_lock lock(state.mutex);
-  std::optional<PartSummary> summary = read_summary(directory_ / state.name);
-  return summary ? std::move(*summary) : parse_and_store(part_id, context);
+  const PlannedFile& file = plan_.files[state.part.file_index];
+  const CacheRelease release(file);
+  const FileVersion version = complete_version(file);
+  std::optional<PartSummary> summary = read_summary(directory_ / make_name(state), hash_version(file, version));
+  return summary ? std::move(*summary) : parse_and_store(part_id, version, context);
 }
 
 RowBlock RowSpool::open_block(std::size_t part_id, std::size_t block_number, const BlockSummary& summary,
@@ -161,12 +195,12 @@ RowBlock RowSpool::open_block(std::size_t part_id, std::size_t block_number, con
   return {summary, std::bind_front(&BlockReader::read_extent, reader)};
 }
 
-PartSummary RowSpool::parse_and_store(std::size_t part_id, const TaskContext& context) {
+PartSummary RowSpool::parse_and_store(std::size_t part_id, const FileVersion& version, const TaskContext& context) {
   const PartState& state = parts_[part_id];
   const PlannedFile& file = plan_.files[state.part.file_index];
   const auto verify_file = [&] {
-    if (file.version.ranges.empty()) return;
-    verifiers_[state.part.file_index].verify_copy(file.input.path, file.input.get_data_path(), file.version,
+    if (version.ranges.empty()) return;
+    verifiers_[state.part.file_index].verify_copy(file.input.path, file.input.get_data_path(), version,
                                                   plan_.has_hashes);
   };
   verify_file();
@@ -198,9 +232,10 @@ PartSummary RowSpool::parse_and_store(std::size_t part_id, const TaskContext& co
   if (output) finish_block();
   verify_file();
   if (file.stored || !state.part.is_speculative() || summary.end_state) summary.blocks = std::move(blocks);
-  write_summary(directory_ / state.name, summary);
+  summary.file_hash = version.ranges.empty() ? 0 : version.ranges.back().hash;
+  write_summary(directory_ / make_name(state), hash_version(file, version), summary);
   const std::scoped_lock lock(locality_mutex_);
-  if (stored_names_) stored_names_->insert(state.name);
+  if (stored_names_) stored_names_->insert(make_name(state));
   return summary;
 }
 

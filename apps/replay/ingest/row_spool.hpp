@@ -38,8 +38,11 @@ struct PartSummary {
   std::string error;                         // After their rows. A speculative part has neither an error nor a state.
   std::optional<csv::ParseState> end_state;  // Unless the part is the last, or of a stored file.
   FileSummary file;                          // Of the last part.
+  std::uint64_t file_hash = 0;               // Of the last range of its version, which is all of an undivided file.
 
-  static auto get_fields(auto& self) { return std::tie(self.blocks, self.error, self.end_state, self.file); }
+  static auto get_fields(auto& self) {
+    return std::tie(self.blocks, self.error, self.end_state, self.file, self.file_hash);
+  }
 };
 
 // Only add_part is not thread-safe.
@@ -62,20 +65,22 @@ class RowSpool {
  private:
   struct PartState {
     Part part;
-    std::string name;    // Of the file with its summary. Those of its blocks add a number.
     std::mutex mutex{};  // Held while it is parsed.
   };
   class BlockReader;
 
+  // Of the file with its summary. Those of its blocks add a number.
+  [[nodiscard]] std::string make_name(const PartState& state) const;
   [[nodiscard]] std::filesystem::path get_block_path(const PartState& state, std::size_t block_number) const;
+  // With the hash of this host's copy, if the plan lacks it.
+  [[nodiscard]] FileVersion complete_version(const PlannedFile& file) const;
   // The caller holds the part's mutex.
-  PartSummary parse_and_store(std::size_t part_id, const TaskContext& context);
+  PartSummary parse_and_store(std::size_t part_id, const FileVersion& version, const TaskContext& context);
 
   const InputPlan& plan_;
   const Schema& schema_;
   std::filesystem::path directory_;
   bool has_one_host_;
-  std::uint64_t identity_hash_;
   std::deque<PartState> parts_;
   std::vector<CopyVerifier> verifiers_;  // By file.
 

@@ -8,28 +8,44 @@
 namespace rankscan::replay {
 namespace {
 
-constexpr std::size_t kMaxGroupCount = 16;
+constexpr std::uint64_t kGroupBytes = std::uint64_t{256} << 20U;
+constexpr std::uint64_t kMaxGroupCount = 64;
 
 }  // namespace
 
-ShuffleShape::ShuffleShape(std::vector<std::size_t> partition_counts, std::size_t task_count)
-    : partition_counts_(std::move(partition_counts)),
+ShuffleShape::ShuffleShape(ShuffleSize size, std::size_t task_count)
+    : partition_counts_(std::move(size.partition_counts)),
       task_count_(task_count),
-      group_count_(std::min(task_count, kMaxGroupCount)),
-      set_partition_count_(std::ranges::max(partition_counts_)) {
+      group_count_(std::min<std::uint64_t>({task_count, size.max_partition_bytes / kGroupBytes + 1, kMaxGroupCount})),
+      max_partition_count_(std::ranges::max(partition_counts_)) {
   RANKSCAN_ASSERT(task_count > 0 && std::ranges::min(partition_counts_) > 0);
+}
+
+ShuffleWriter::PendingRecords& ShuffleWriter::find_pending_records(std::size_t channel, std::size_t partition) {
+  pending_records_.resize(std::max(pending_records_.size(), channel + 1));
+  pending_records_[channel].resize(get_partition_count(channel));
+  return pending_records_[channel][partition];
+}
+
+void ShuffleWriter::flush_records() {
+  for (std::size_t channel = 0; channel < pending_records_.size(); ++channel) {
+    for (std::size_t partition = 0; partition < pending_records_[channel].size(); ++partition) {
+      PendingRecords& pending = pending_records_[channel][partition];
+      if (pending.record_count > 0) append_bytes(channel, partition, std::exchange(pending, {}).writer.take_bytes());
+    }
+  }
 }
 
 Shuffle::~Shuffle() {
   try {
-    if (data_) data_->remove();
+    if (data_ && is_temporary_) data_->remove();
   } catch (const std::exception&) {
     return;  // The removal of the scratch directory follows.
   }
 }
 
 std::function<TaskLocality(std::size_t)> Shuffle::make_locality(std::size_t channel) const {
-  RANKSCAN_ASSERT(data_.has_value());
+  if (!data_) return {};
   return [shape = shape_, data = *data_, channel](std::size_t partition) {
     return data.is_local(shape.get_set_partition(channel, partition)) ? TaskLocality::kPreferred
                                                                       : TaskLocality::kAvailable;
@@ -42,9 +58,8 @@ void Shuffle::visit_bytes(std::size_t channel, std::size_t partition, const Task
   DataSetReader reader = data_->make_reader({.stop_token = context.stop_token});
   for (std::uint64_t group = 0; group < shape_.get_group_count(); ++group) {
     check_stop_request(context);
-    const std::uint64_t step = shape_.get_step(channel, group);
-    reader.release_steps_before(step);
-    if (const Bytes cell = reader.read(step, shape_.get_set_partition(channel, partition)); !cell.empty()) visit(cell);
+    reader.release_steps_before(group);
+    if (const Bytes cell = reader.read(group, shape_.get_set_partition(channel, partition)); !cell.empty()) visit(cell);
   }
 }
 

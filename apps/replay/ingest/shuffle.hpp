@@ -14,10 +14,16 @@
 
 namespace rankscan::replay {
 
-// A channel has a step for each group of consecutive tasks, so that a reader holds only a part of its partition.
+struct ShuffleSize {
+  std::vector<std::size_t> partition_counts;  // By channel.
+  // An estimate of what one partition can get with the worst input, or 0 if that is at most the size of a block.
+  std::uint64_t max_partition_bytes = 0;
+};
+
+// The set has a step for each group of consecutive tasks, so that a reader holds only a part of a large partition.
 class ShuffleShape {
  public:
-  ShuffleShape(std::vector<std::size_t> partition_counts, std::size_t task_count);
+  ShuffleShape(ShuffleSize size, std::size_t task_count);
 
   [[nodiscard]] std::size_t get_partition_count(std::size_t channel) const { return partition_counts_[channel]; }
   [[nodiscard]] std::uint64_t get_group_count() const noexcept { return group_count_; }
@@ -25,21 +31,19 @@ class ShuffleShape {
     return task_index * group_count_ / task_count_;
   }
 
-  [[nodiscard]] std::uint64_t get_step_count() const noexcept { return partition_counts_.size() * group_count_; }
-  [[nodiscard]] std::uint64_t get_set_partition_count() const noexcept { return set_partition_count_; }
-  [[nodiscard]] std::uint64_t get_step(std::size_t channel, std::uint64_t group) const noexcept {
-    return channel * group_count_ + group;
+  [[nodiscard]] std::uint64_t get_set_partition_count() const noexcept {
+    return max_partition_count_ * partition_counts_.size();
   }
-  // Each channel is spread over all hosts. Channels with equal counts have their partitions on the same ones.
+  // Each channel is spread over all hosts. Those of equal counts have their partitions next to each other.
   [[nodiscard]] std::uint64_t get_set_partition(std::size_t channel, std::size_t partition) const {
-    return partition * set_partition_count_ / partition_counts_[channel];
+    return partition * max_partition_count_ / partition_counts_[channel] * partition_counts_.size() + channel;
   }
 
  private:
   std::vector<std::size_t> partition_counts_;
   std::size_t task_count_;
   std::uint64_t group_count_;
-  std::uint64_t set_partition_count_;
+  std::uint64_t max_partition_count_;
 };
 
 class ShuffleWriter {
@@ -53,30 +57,49 @@ class ShuffleWriter {
     return shape_.get_partition_count(channel);
   }
 
+  // A channel takes either bytes or records.
   void append_bytes(std::size_t channel, std::size_t partition, Bytes bytes) {
-    writer_.append(shape_.get_step(channel, group_), shape_.get_set_partition(channel, partition), bytes);
+    writer_.append(group_, shape_.get_set_partition(channel, partition), bytes);
   }
   template <typename Record>
   void append_record(std::size_t channel, std::size_t partition, const Record& record) {
-    append_bytes(channel, partition, encode_fields(record));
+    PendingRecords& pending = find_pending_records(channel, partition);
+    pending.writer.write(record);
+    if (++pending.record_count == kPendingRecordCount)
+      append_bytes(channel, partition, std::exchange(pending, {}).writer.take_bytes());
   }
   // To the partition that Record::get_partition_key() selects.
   template <typename Record>
   void send_record(std::size_t channel, const Record& record) {
     append_record(channel, record.get_partition_key() % get_partition_count(channel), record);
   }
+  void flush_records();
 
  private:
+  // An allocation and a call for each record would cost more than its encoding.
+  static constexpr std::size_t kPendingRecordCount = 32;
+  struct PendingRecords {
+    FieldWriter writer;
+    std::size_t record_count = 0;
+  };
+
+  PendingRecords& find_pending_records(std::size_t channel, std::size_t partition);
+
   const ShuffleShape& shape_;
   DataSetWriter& writer_;
   std::uint64_t group_;
+  std::vector<std::vector<PendingRecords>> pending_records_;  // By channel and partition.
 };
 
-// Removes its files when it is destroyed. The const methods are thread-safe, and only tasks call those that read.
+// The const methods are thread-safe, and only tasks call those that read.
 class Shuffle {
  public:
-  Shuffle(ShuffleShape shape, DataSet data) : shape_(std::move(shape)), data_(std::move(data)) {}
-  Shuffle(Shuffle&& other) noexcept : shape_(std::move(other.shape_)), data_(std::exchange(other.data_, {})) {}
+  // It has no data if its stage and those that read it have been loaded from a checkpoint. The destructor removes a
+  // temporary one.
+  Shuffle(ShuffleShape shape, std::optional<DataSet> data, bool is_temporary)
+      : shape_(std::move(shape)), data_(std::move(data)), is_temporary_(is_temporary) {}
+  Shuffle(Shuffle&& other) noexcept
+      : shape_(std::move(other.shape_)), data_(std::exchange(other.data_, {})), is_temporary_(other.is_temporary_) {}
   Shuffle& operator=(Shuffle&&) = delete;
   ~Shuffle();
 
@@ -102,6 +125,7 @@ class Shuffle {
  private:
   ShuffleShape shape_;
   std::optional<DataSet> data_;
+  bool is_temporary_;
 };
 
 }  // namespace rankscan::replay

@@ -12,8 +12,12 @@
 namespace rankscan::replay {
 namespace {
 
-constexpr std::uint64_t kMaxPartitionCount = 2048;
-constexpr int kMinReplicatedCopyCount = 3;
+// A shuffle has a piece for each task and partition, and a piece costs as much as several kilobytes. So beyond a count
+// that occupies a large job, the partitions grow first.
+constexpr std::uint64_t kUsualPartitionCount = 128;
+constexpr std::uint64_t kMaxPartitionGrowth = 48;
+constexpr std::uint64_t kMaxPartitionCount = 16'384;
+constexpr int kMinReplicatedCopyCount = 2;
 
 }  // namespace
 
@@ -70,14 +74,56 @@ TaskOptions StageRunner::make_task_options(const Stage& stage) {
   return options;
 }
 
-std::vector<TaskResult> StageRunner::run_encoded_stage(const Stage& stage, const TaskFunction& run_task) {
+std::pair<std::filesystem::path, RunIdentity> StageRunner::locate_next_checkpoint() const {
+  RunIdentity identity = identity_;
+  identity.emplace_back("checkpoint", fmt::format("{} of version {}", checkpoint_count_, kIntermediateVersion));
+  return {options_.scratch_directory / fmt::format("checkpoint-{}", checkpoint_count_), std::move(identity)};
+}
+
+void StageRunner::load_checkpoints() {
+  for (; options_.saves_checkpoints; ++checkpoint_count_) {
+    auto [directory, identity] = locate_next_checkpoint();
+    std::optional<DataSet> data = open_data_set(
+        communicator_, directory,
+        {.identity = std::move(identity), .stage = "open checkpoint", .is_stop_requested = options_.is_stop_requested});
+    if (!data) return;
+    for (EncodedResults& results :
+         decode_intermediate<std::vector<EncodedResults>>(std::as_bytes(std::span(data->get_metadata())))) {
+      loaded_stages_.push_back({std::move(results)});
+    }
+    loaded_stages_.push_back({data->get_summaries(), data});
+  }
+}
+
+void StageRunner::save_checkpoint() {
+  if (!is_saving_) return;
+  static_cast<void>(write_shuffle({"checkpoint", {{"the results"}}}, {{1}}, ShuffleRetention::kReplicated,
+                                  [](ShuffleWriter&) { return false; }));
+}
+
+StageRunner::FinishedStage StageRunner::take_loaded_stage(const Stage& stage) {
+  FinishedStage loaded = std::move(loaded_stages_.front());
+  loaded_stages_.pop_front();
+  ++stage_count_;
+  if (loaded.results.size() != stage.tasks.size()) throw_corrupt_intermediate();
+  return loaded;
+}
+
+StageRunner::EncodedResults StageRunner::run_encoded_stage(const Stage& stage, const TaskFunction& run_task) {
   if (stage.tasks.empty()) return {};
+  if (!loaded_stages_.empty()) return take_loaded_stage(stage).results;
   TaskErrors errors;
   const auto run_and_record = [&](const TaskContext& context) {
     return errors.call_task(context, [&] { return run_task(context); });
   };
-  return errors.call_stage(
-      communicator_, [&] { return run_tasks(communicator_, stage.tasks, run_and_record, make_task_options(stage)); });
+  EncodedResults results;
+  for (TaskResult& result : errors.call_stage(communicator_, [&] {
+         return run_tasks(communicator_, stage.tasks, run_and_record, make_task_options(stage));
+       })) {
+    results.push_back(std::move(result.summary));
+  }
+  if (is_saving_) unsaved_results_.push_back(results);
+  return results;
 }
 
 DataSet StageRunner::write_set(const Stage& stage, const DataSetOptions& options,
@@ -90,26 +136,36 @@ DataSet StageRunner::write_set(const Stage& stage, const DataSetOptions& options
                             [&] { return write_data_set(communicator_, stage.tasks, write_and_record, options); });
 }
 
-DataSet StageRunner::write_temporary_set(const Stage& stage, const ShuffleShape& shape, ShuffleRetention retention,
-                                         std::function<void(DataSetWriter&)> write_task) {
+StageRunner::FinishedStage StageRunner::write_encoded_shuffle(const Stage& stage, const ShuffleShape& shape,
+                                                              ShuffleRetention retention,
+                                                              std::function<void(DataSetWriter&)> write_task) {
+  if (!loaded_stages_.empty()) return take_loaded_stage(stage);
   DataSetOptions options{make_task_options(stage)};
   options.directory = options_.scratch_directory / fmt::format("stage-{}", stage_count_);
-  options.step_count = shape.get_step_count();
+  options.step_count = shape.get_group_count();
   options.partition_count = shape.get_set_partition_count();
-  options.is_durable = false;
+  options.is_durable = is_checkpoint(retention);
   options.is_recomputable = retention == ShuffleRetention::kRecomputed;
   options.copy_count = options.is_recomputable ? 1 : std::max(kMinReplicatedCopyCount, options_.copy_count);
-  return write_set(stage, options, std::move(write_task));
+  if (options.is_durable) {
+    std::tie(options.directory, options.identity) = locate_next_checkpoint();
+    ++checkpoint_count_;
+    const std::vector<std::byte> earlier_results = encode_fields(std::exchange(unsaved_results_, {}));
+    options.metadata.assign(reinterpret_cast<const char*>(earlier_results.data()), earlier_results.size());
+    options.replaces_other_set = true;
+  }
+  const DataSet data = write_set(stage, options, std::move(write_task));
+  if (is_saving_ && !options.is_durable) unsaved_results_.push_back(data.get_summaries());
+  return {data.get_summaries(), data};
 }
 
-Shuffle StageRunner::send_shuffle(const Stage& stage, std::vector<std::size_t> partition_counts,
+Shuffle StageRunner::send_shuffle(const Stage& stage, ShuffleSize size,
                                   const std::function<void(ShuffleWriter&)>& write_task) {
   const auto write_without_result = [write_task](ShuffleWriter& writer) {
     write_task(writer);
     return false;
   };
-  return std::move(
-      write_shuffle(stage, std::move(partition_counts), ShuffleRetention::kRecomputed, write_without_result).shuffle);
+  return std::move(write_shuffle(stage, std::move(size), ShuffleRetention::kRecomputed, write_without_result).shuffle);
 }
 
 std::optional<DataSet> StageRunner::open_result_set() {
@@ -133,7 +189,9 @@ DataSet StageRunner::write_result_set(const Stage& stage, std::uint64_t step_cou
 }
 
 std::size_t count_partitions(std::uint64_t byte_count, std::uint64_t partition_bytes) noexcept {
-  return std::clamp<std::uint64_t>(byte_count / partition_bytes, 1, kMaxPartitionCount);
+  const std::uint64_t count = byte_count / partition_bytes;
+  return std::clamp<std::uint64_t>(count, 1,
+                                   std::clamp(count / kMaxPartitionGrowth, kUsualPartitionCount, kMaxPartitionCount));
 }
 
 void check_stop_request(const TaskContext& context) {

@@ -1,9 +1,13 @@
 // Typed stages and shuffles on top of the library's tasks and data sets. A stage is collective. Whatever a rank does
 // between stages depends only on their results, so all ranks do the same, and so does a restarted one.
+//
+// A checkpoint is a durable shuffle whose metadata has the results of the stages since the previous checkpoint. A later
+// job takes the results of all stages up to the last checkpoint from there, and runs none of their tasks.
 #pragma once
 
 #include <cstddef>
 #include <cstdint>
+#include <deque>
 #include <exception>
 #include <filesystem>
 #include <functional>
@@ -32,7 +36,7 @@ struct Stage {
 
 enum class ShuffleRetention : std::uint8_t {
   kRecomputed,  // It has one copy. All that its tasks read outlives it.
-  kReplicated,  // It outlives its input.
+  kReplicated,  // It outlives its input, and is a checkpoint. No later stage reads an earlier recomputed shuffle.
 };
 
 template <typename Result>
@@ -54,33 +58,35 @@ class StageRunner {
 
   template <typename Function, typename Result = std::invoke_result_t<Function, const TaskContext&>>
   [[nodiscard]] std::vector<Result> run_stage(const Stage& stage, const Function& run_task) {
-    std::vector<Result> results;
-    for (const TaskResult& result :
-         run_encoded_stage(stage, [&](const TaskContext& context) { return encode_fields(run_task(context)); })) {
-      results.push_back(decode_intermediate<Result>(result.summary));
-    }
-    return results;
+    return decode_results<Result>(
+        run_encoded_stage(stage, [&](const TaskContext& context) { return encode_fields(run_task(context)); }));
   }
 
   // `write_task` is deterministic. The shuffle keeps a copy of it.
   template <typename Function, typename Result = std::invoke_result_t<Function, ShuffleWriter&>>
-  [[nodiscard]] ShuffleResult<Result> write_shuffle(const Stage& stage, std::vector<std::size_t> partition_counts,
-                                                    ShuffleRetention retention, const Function& write_task) {
-    const ShuffleShape shape(std::move(partition_counts), stage.tasks.size());
-    DataSet data = write_temporary_set(stage, shape, retention, [shape, write_task](DataSetWriter& set_writer) {
-      ShuffleWriter writer(shape, set_writer);
-      set_writer.set_summary(encode_fields(write_task(writer)));
-    });
-    std::vector<Result> results;
-    for (const std::vector<std::byte>& summary : data.get_summaries()) {
-      results.push_back(decode_intermediate<Result>(summary));
-    }
-    return {std::move(results), Shuffle(shape, std::move(data))};
+  [[nodiscard]] ShuffleResult<Result> write_shuffle(const Stage& stage, ShuffleSize size, ShuffleRetention retention,
+                                                    const Function& write_task) {
+    const ShuffleShape shape(std::move(size), stage.tasks.size());
+    auto [results, data] =
+        write_encoded_shuffle(stage, shape, retention, [shape, write_task](DataSetWriter& set_writer) {
+          ShuffleWriter writer(shape, set_writer);
+          const std::vector<std::byte> summary = encode_fields(write_task(writer));
+          writer.flush_records();
+          set_writer.set_summary(summary);
+        });
+    return {decode_results<Result>(results), Shuffle(shape, std::move(data), !is_checkpoint(retention))};
   }
 
   // For a recomputed shuffle whose tasks have no result.
-  [[nodiscard]] Shuffle send_shuffle(const Stage& stage, std::vector<std::size_t> partition_counts,
+  [[nodiscard]] Shuffle send_shuffle(const Stage& stage, ShuffleSize size,
                                      const std::function<void(ShuffleWriter&)>& write_task);
+
+  // The results of the later stages enter the checkpoints, if IngestOptions::saves_checkpoints.
+  void begin_saving() noexcept { is_saving_ = options_.saves_checkpoints; }
+  // It follows that, and needs the final identity. So does the first checkpoint.
+  void load_checkpoints();
+  // No later stage reads an earlier recomputed shuffle.
+  void save_checkpoint();
 
   // Both use IngestOptions::directory, and the identity without the stage's number.
   [[nodiscard]] std::optional<DataSet> open_result_set();
@@ -90,10 +96,31 @@ class StageRunner {
  private:
   class TaskErrors;
 
+  using EncodedResults = std::vector<std::vector<std::byte>>;  // By task.
+  struct FinishedStage {
+    EncodedResults results;
+    std::optional<DataSet> data{};
+  };
+
+  template <typename Result>
+  [[nodiscard]] static std::vector<Result> decode_results(const EncodedResults& encoded) {
+    std::vector<Result> results;
+    results.reserve(encoded.size());
+    for (const std::vector<std::byte>& bytes : encoded) results.push_back(decode_intermediate<Result>(bytes));
+    return results;
+  }
+
+  [[nodiscard]] bool is_checkpoint(ShuffleRetention retention) const noexcept {
+    return retention == ShuffleRetention::kReplicated && is_saving_;
+  }
+  // Its directory and its identity.
+  [[nodiscard]] std::pair<std::filesystem::path, RunIdentity> locate_next_checkpoint() const;
+  [[nodiscard]] FinishedStage take_loaded_stage(const Stage& stage);
   [[nodiscard]] TaskOptions make_task_options(const Stage& stage);
-  [[nodiscard]] std::vector<TaskResult> run_encoded_stage(const Stage& stage, const TaskFunction& run_task);
-  [[nodiscard]] DataSet write_temporary_set(const Stage& stage, const ShuffleShape& shape, ShuffleRetention retention,
-                                            std::function<void(DataSetWriter&)> write_task);
+  [[nodiscard]] EncodedResults run_encoded_stage(const Stage& stage, const TaskFunction& run_task);
+  [[nodiscard]] FinishedStage write_encoded_shuffle(const Stage& stage, const ShuffleShape& shape,
+                                                    ShuffleRetention retention,
+                                                    std::function<void(DataSetWriter&)> write_task);
   [[nodiscard]] DataSet write_set(const Stage& stage, const DataSetOptions& options,
                                   std::function<void(DataSetWriter&)> write_task);
 
@@ -102,6 +129,10 @@ class StageRunner {
   bool has_one_host_;
   RunIdentity identity_;
   std::size_t stage_count_ = 0;
+  bool is_saving_ = false;
+  std::size_t checkpoint_count_ = 0;
+  std::deque<FinishedStage> loaded_stages_;      // The next ones.
+  std::vector<EncodedResults> unsaved_results_;  // Since the last checkpoint.
 };
 
 // A partition count with which each task reads at least `partition_bytes`.

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
@@ -208,6 +209,12 @@ void File::reserve_space(std::uint64_t size) {
       (errno == ENOSPC || errno == EDQUOT || errno == EFBIG)) {
     throw_file_error("allocate", name_);
   }
+}
+
+void File::drop_cached_pages() const noexcept { ::posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_DONTNEED); }
+
+bool File::try_lock() const noexcept {
+  return ::flock(descriptor_.get(), LOCK_EX | LOCK_NB) == 0 || errno != EWOULDBLOCK;
 }
 
 void File::prefetch_range(std::uint64_t offset, std::uint64_t size) const noexcept {

@@ -60,8 +60,11 @@ class File {
   // Both are hints that start I/O without waiting for it. Its errors are reported by a later read or by sync().
   void prefetch_range(std::uint64_t offset, std::uint64_t size) const noexcept;
   void start_writeback(std::uint64_t offset, std::uint64_t size) const noexcept;
+  void drop_cached_pages() const noexcept;  // A hint.
   // Gives a file of create_linkable its name.
   void link_unless_present(const std::filesystem::path& path) const;
+  // An advisory lock, until this object is destroyed. Returns false only if another has it.
+  [[nodiscard]] bool try_lock() const noexcept;
   void truncate(std::uint64_t size);
   // Synchronises a file, or a directory that was opened for reading, to disk.
   void sync() const;

@@ -19,13 +19,14 @@ constexpr std::uint64_t kMixer = 0x9e37'79b9'7f4a'7c15;
 // Two Bloom filters in one array: of the coarse hashes that occur, and of those that occur again.
 class RepetitionFilter {
  public:
-  explicit RepetitionFilter(std::uint64_t expected_count) : words_(expected_count / 6 + 1) {}
+  explicit RepetitionFilter(std::uint64_t expected_count) : words_(expected_count / 8 + 1) {}
 
   void add_hash(std::uint64_t hash) noexcept {
     const auto [word, bits] = locate_bits(hash);
     word.repeated |= (word.seen & bits) == bits ? bits : 0;
     word.seen |= bits;
   }
+  void prefetch_word(std::uint64_t hash) noexcept { __builtin_prefetch(&locate_bits(hash).first); }
   [[nodiscard]] bool may_be_repeated(std::uint64_t hash) noexcept {
     const auto [word, bits] = locate_bits(hash);
     return (word.repeated & bits) == bits;
@@ -50,17 +51,18 @@ class RepetitionFilter {
 // An open-addressing table of the first row of each hash.
 class FirstRowTable {
  public:
-  FirstRowTable(const HashSearch& search, HashRelation relation) : search_(search), relation_(relation) {}
+  explicit FirstRowTable(const HashSearch& search) : search_(search) {}
 
-  void add_entry(std::uint64_t hash, std::uint32_t block, std::uint32_t row) {
+  // Returns whether the hash has occurred before. The first row with it is reported here.
+  bool add_entry(std::uint64_t hash, std::uint32_t block, std::uint32_t row) {
     Slot& slot = find_slot(hash + 1);
     if (slot.key == 0) {
       slot = {hash + 1, block, row};
       if (2 * ++used_count_ > slots_.size()) grow_table();
-      return;
+      return false;
     }
-    if (slot.row != kReported) search_.report_row(slot.block, std::exchange(slot.row, kReported), relation_);
-    search_.report_row(block, row, relation_);
+    if (slot.row != kReported) search_.report_row(slot.block, std::exchange(slot.row, kReported));
+    return true;
   }
 
  private:
@@ -85,23 +87,29 @@ class FirstRowTable {
   }
 
   const HashSearch& search_;
-  HashRelation relation_;
   std::vector<Slot> slots_{64};
   std::size_t used_count_ = 0;
 };
 
+// The filter exceeds the cache, so the words of later entries are requested early.
 template <typename Visitor>
-void visit_entries(const HashSearch& search, const Visitor& visit) {
+void visit_entries(const HashSearch& search, RepetitionFilter& filter, const Visitor& visit) {
+  constexpr std::size_t kPrefetchBytes = 24 * sizeof(std::uint64_t);
   search.visit_runs([&](Bytes runs) {
     while (!runs.empty()) {
       const auto header = take_intermediate<std::uint64_t>(runs);
       const std::size_t byte_count = (header & ((1U << kCountBits) - 1)) * sizeof(std::uint64_t);
       if (byte_count > runs.size()) throw_corrupt_intermediate();
       const std::optional<std::uint32_t> block = search.find_block(header >> kCountBits);
-      for (std::size_t offset = 0; block && offset < byte_count; offset += sizeof(std::uint64_t)) {
+      const auto load_entry = [bytes = runs.data()](std::size_t offset) {
         std::uint64_t entry = 0;
-        std::memcpy(&entry, runs.data() + offset, sizeof entry);
-        visit(*block, entry);
+        std::memcpy(&entry, bytes + offset, sizeof entry);
+        return entry;
+      };
+      const std::size_t last_offset = runs.size() - sizeof(std::uint64_t);
+      for (std::size_t offset = 0; block && offset < byte_count; offset += sizeof(std::uint64_t)) {
+        filter.prefetch_word(load_entry(std::min(offset + kPrefetchBytes, last_offset)) >> HashWriter::kCoarseShift);
+        visit(*block, load_entry(offset));
       }
       runs = runs.subspan(byte_count);
     }
@@ -134,20 +142,22 @@ void HashWriter::finish_block() {
 
 void find_repeated_hashes(const HashSearch& search) {
   RepetitionFilter filter(search.expected_entry_count);
-  visit_entries(search,
+  visit_entries(search, filter,
                 [&](std::uint32_t, std::uint64_t entry) { filter.add_hash(entry >> HashWriter::kCoarseShift); });
-  FirstRowTable matching_rows(search, HashRelation::kMatching);
-  FirstRowTable similar_rows(search, HashRelation::kSimilar);
-  visit_entries(search, [&](std::uint32_t block, std::uint64_t entry) {
+  FirstRowTable matching_rows(search);
+  FirstRowTable similar_rows(search);
+  visit_entries(search, filter, [&](std::uint32_t block, std::uint64_t entry) {
     const std::uint64_t coarse_hash = entry >> HashWriter::kCoarseShift;
     if (!filter.may_be_repeated(coarse_hash)) [[likely]]
       return;
     const auto row = static_cast<std::uint32_t>(entry & kRowMask);
-    matching_rows.add_entry(coarse_hash << kTagBits | (entry >> kBlockRowBits & kTagMask), block, row);
+    bool is_repeated =
+        matching_rows.add_entry(coarse_hash << kTagBits | (entry >> kBlockRowBits & kTagMask), block, row);
     const std::uint64_t second_tag = entry >> (kBlockRowBits + kTagBits) & kTagMask;
     if (search.finds_similar_rows && second_tag != 0) {
-      similar_rows.add_entry(coarse_hash << kTagBits | second_tag, block, row);
+      is_repeated |= similar_rows.add_entry(coarse_hash << kTagBits | second_tag, block, row);
     }
+    if (is_repeated) search.report_row(block, row);
   });
 }
 

@@ -58,20 +58,19 @@ class HashWriter {
   std::vector<std::uint64_t> runs_;          // For each partition, a header and run_capacity_ entries.
 };
 
-enum class HashRelation : std::uint8_t { kMatching, kSimilar };
-
 struct HashSearch {
   // Passes all bytes of the partition, as whole runs. It is called twice.
   std::function<void(const std::function<void(Bytes runs)>&)> visit_runs;
   // Translates a block's id to the number that `report_row` gets, or to nullopt to omit the block.
   std::function<std::optional<std::uint32_t>(std::uint64_t block_id)> find_block;
-  // Called once for each entry and relation, in an order that depends only on the runs.
-  std::function<void(std::uint32_t block, std::uint32_t row, HashRelation)> report_row;
+  // Called once or twice for each entry that matches another or is similar to one, in an order that depends only on the
+  // runs.
+  std::function<void(std::uint32_t block, std::uint32_t row)> report_row;
   std::uint64_t expected_entry_count = 0;
   bool finds_similar_rows = false;
 };
 
-// Its memory is about three bytes for each expected entry, plus a table of the hashes that repeat.
+// Its memory is about two bytes for each expected entry, plus a table of the hashes that repeat.
 void find_repeated_hashes(const HashSearch& search);
 
 }  // namespace rankscan::replay

@@ -10,6 +10,7 @@
 
 #include "replay/hash.hpp"
 #include "replay/input/text.hpp"
+#include "replay/reconciliation/key_spelling.hpp"
 #include "replay/schema/time_relation.hpp"
 
 namespace rankscan::replay {
@@ -72,12 +73,14 @@ class KeyJoin {
         has_global_keys_(layout.schema.has_global_keys()) {}
 
   JoinSummary resolve_keys(ExternalSorter<KeyUse>& uses) {
+    SpellingCheck spellings(layout_);
     while (uses.peek_record() != nullptr) {
       keeps_trade_rows_ = true;
-      resolve_next_key(uses);
+      resolve_next_key(uses, spellings);
       for (SortedTradeRows rows(kept_trade_rows_); rows.peek_record() != nullptr;) amend_next_trade(rows);
       kept_trade_rows_.clear();
     }
+    spellings.report_errors(summary_.error);
     return std::move(summary_);
   }
 
@@ -139,7 +142,7 @@ class KeyJoin {
     kept_trade_rows_.clear();
   }
 
-  void resolve_next_key(ExternalSorter<KeyUse>& uses) {
+  void resolve_next_key(ExternalSorter<KeyUse>& uses, SpellingCheck& spellings) {
     const std::string key = uses.peek_record()->get_key();
     const std::uint32_t scope = uses.peek_record()->scope;
     if (key.empty()) {
@@ -150,6 +153,7 @@ class KeyJoin {
     while (uses.peek_record() != nullptr && uses.peek_record()->scope == scope &&
            uses.peek_record()->get_key() == key) {
       KeyUse use = uses.take_record();
+      if (use.row.action == RowAction::kBook) spellings.add_row(use.hash, use.row);
       const std::size_t side_index = !has_global_keys_ && use.row.event.quantity < 0 ? 1 : 0;
       KeyState& state = states[side_index];
       if (use.is_reference) {
@@ -417,17 +421,17 @@ void JoinSummary::add_summary(const JoinSummary& other) {
   error.add_error(other.error);
 }
 
-void add_key_uses(const InputLayout& layout, const Row& row, const std::function<void(const KeyUse&)>& add_use) {
-  KeyUse use{.scope = layout.schema.has_global_keys() ? 0 : row.event.book, .row = row};
+void add_key_uses(const InputLayout& layout, Row row, const std::function<void(const KeyUse&)>& add_use) {
+  KeyUse use{.scope = layout.schema.has_global_keys() ? 0 : row.event.book, .row = std::move(row)};
   const auto add_key = [&](bool is_reference) {
     use.is_reference = is_reference;
     // A reversal without a key meets no other row, and may go to any partition.
-    const std::uint64_t seed = use.get_key().empty() ? row.index : use.scope;
-    use.hash = hash_bytes(std::as_bytes(std::span(use.get_key())), seed) & layout.limits.hash_mask;
+    const std::uint64_t seed = use.get_key().empty() ? use.row.index : use.scope;
+    use.hash = hash_folded_key(use.get_key(), count_key_parts(layout.schema), seed) & layout.limits.hash_mask;
     add_use(use);
   };
-  if (defines_key(row)) add_key(false);
-  if (!row.amendment.referenced_key.empty() || row.action == RowAction::kReverse) add_key(true);
+  if (defines_key(use.row)) add_key(false);
+  if (!use.row.amendment.referenced_key.empty() || use.row.action == RowAction::kReverse) add_key(true);
 }
 
 JoinSummary resolve_keys(const InputLayout& layout, ExternalSorter<KeyUse>& uses, const JoinOutput& output) {

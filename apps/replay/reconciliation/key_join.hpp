@@ -22,7 +22,7 @@
 namespace rankscan::replay {
 
 struct KeyUse {
-  std::uint64_t hash = 0;
+  std::uint64_t hash = 0;  // Equal for all spellings of the key.
   bool is_reference = false;
   std::uint32_t scope = 0;  // The book of an undeclared key.
   Row row;
@@ -33,8 +33,9 @@ struct KeyUse {
   [[nodiscard]] std::uint64_t get_partition_key() const noexcept { return hash; }
   static auto get_fields(auto& self) { return std::tie(self.hash, self.is_reference, self.scope, self.row); }
   friend bool operator<(const KeyUse& left, const KeyUse& right) {
-    return std::tie(left.hash, left.scope, left.get_key(), left.row.index) <
-           std::tie(right.hash, right.scope, right.get_key(), right.row.index);
+    if (left.hash != right.hash) return left.hash < right.hash;
+    return std::tie(left.scope, left.get_key(), left.row.index) <
+           std::tie(right.scope, right.get_key(), right.row.index);
   }
 };
 
@@ -102,9 +103,9 @@ struct JoinOutput {
 };
 
 // The input of the first sort, for a row that amends a trade or that the filter has selected.
-void add_key_uses(const InputLayout& layout, const Row& row, const std::function<void(const KeyUse&)>& add_use);
+void add_key_uses(const InputLayout& layout, Row row, const std::function<void(const KeyUse&)>& add_use);
 
-// Each takes all records of one partition.
+// Each takes all records of one partition. The first also checks the spellings of the keys.
 [[nodiscard]] JoinSummary resolve_keys(const InputLayout& layout, ExternalSorter<KeyUse>& uses,
                                        const JoinOutput& output);
 [[nodiscard]] JoinSummary follow_links(const InputLayout& layout, ExternalSorter<ChainLink>& links,

@@ -7,6 +7,7 @@
 #include <charconv>
 #include <map>
 #include <string>
+#include <utility>
 
 #include "replay/hash.hpp"
 #include "replay/input/text.hpp"
@@ -131,12 +132,32 @@ bool needs_spelling_check(const InputLayout& layout) {
   return comparable_count >= 2 && layout.schema.duplicate_policy != DuplicatePolicy::kKeep;
 }
 
-std::uint64_t hash_spellings(const Row& row, std::size_t part_count) {
-  return hash_folded_key(row.key, part_count, hash_event(row.event, std::uint64_t{row.event.book} << 8U));
+SpellingCheck::SpellingCheck(const InputLayout& layout)
+    : layout_(layout),
+      is_needed_(needs_spelling_check(layout)),
+      part_count_(count_key_parts(layout.schema)),
+      compared_rows_(layout.limits) {}
+
+void SpellingCheck::add_row(std::uint64_t key_hash, const Row& row) {
+  if (!is_needed_) return;
+  if (key_hash != std::exchange(key_hash_, key_hash)) {
+    waiting_rows_.clear();
+    is_waiting_ = true;
+  }
+  waiting_rows_.push_back(row);
+  is_waiting_ &= row.key == waiting_rows_.front().key && waiting_rows_.size() <= layout_.limits.sort_run_length;
+  if (is_waiting_) return;
+  for (Row& waiting : waiting_rows_) {
+    const std::uint64_t event_hash = hash_event(waiting.event, std::uint64_t{waiting.event.book} << 8U);
+    const std::uint64_t hash = hash_folded_key(waiting.key, part_count_, event_hash);
+    compared_rows_.add_record({hash, std::move(waiting)});
+  }
+  waiting_rows_.clear();
 }
 
-void check_key_spellings(const InputLayout& layout, ExternalSorter<HashedRow>& rows, EarliestError& errors) {
-  while (rows.peek_record() != nullptr) check_next_group(layout, rows, errors);
+void SpellingCheck::report_errors(EarliestError& errors) {
+  compared_rows_.finish_input();
+  while (compared_rows_.peek_record() != nullptr) check_next_group(layout_, compared_rows_, errors);
 }
 
 }  // namespace rankscan::replay

@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <string_view>
+#include <vector>
 
 #include "replay/reconciliation/earliest_error.hpp"
 #include "replay/reconciliation/external_sorter.hpp"
@@ -17,13 +18,27 @@ namespace rankscan::replay {
 [[nodiscard]] std::uint64_t hash_folded_key(std::string_view key, std::size_t part_count, std::uint64_t seed) noexcept;
 
 [[nodiscard]] bool needs_spelling_check(const InputLayout& layout);
-// Equal for any two rows that check_key_spellings can report.
-[[nodiscard]] std::uint64_t hash_spellings(const Row& row, std::size_t part_count);
 
-// Takes all of `rows`, whose hashes are those of hash_spellings. Reports a row with the event of an earlier row, a time
-// that may be the same, and a key that differs only
+// Reports a row with the event of an earlier row, a time that may be the same, and a key that differs only
 // - in a null part, such as a missing venue; or
 // - in letter case, leading zeros, punctuation or an exponent, if the rows are in two files.
-void check_key_spellings(const InputLayout& layout, ExternalSorter<HashedRow>& rows, EarliestError& errors);
+class SpellingCheck {
+ public:
+  explicit SpellingCheck(const InputLayout& layout);
+
+  // `key_hash` is equal for all spellings of the row's key. The rows of each hash are consecutive.
+  void add_row(std::uint64_t key_hash, const Row& row);
+  void report_errors(EarliestError& errors);
+
+ private:
+  const InputLayout& layout_;
+  bool is_needed_;
+  std::size_t part_count_;
+  ExternalSorter<HashedRow> compared_rows_;
+  // Most hashes have one key, whose rows need no comparison. They wait here until another key appears.
+  std::uint64_t key_hash_ = 0;
+  bool is_waiting_ = true;
+  std::vector<Row> waiting_rows_;
+};
 
 }  // namespace rankscan::replay

@@ -37,7 +37,6 @@ struct HashedRow {
   std::uint64_t hash = 0;
   Row row;
 
-  [[nodiscard]] std::uint64_t get_partition_key() const noexcept { return hash; }
   static auto get_fields(auto& self) { return std::tie(self.hash, self.row); }
   friend bool operator<(const HashedRow& left, const HashedRow& right) {
     return std::tie(left.hash, left.row.index) < std::tie(right.hash, right.row.index);

@@ -15,7 +15,7 @@
 
 namespace rankscan::replay {
 
-inline constexpr unsigned kBlockRowBits = 22;  // Of a row's index in its block.
+inline constexpr unsigned kBlockRowBits = 21;  // Of a row's index in its block.
 
 // The part of its time that a row states.
 enum class TimeResolution : std::uint8_t { kNone, kDay, kExact };

@@ -77,6 +77,8 @@ IngestedInput InputStages::ingest_files() {
   IngestOptions options = make_ingest_options(config_.get_event_set_directory());
   options.input = trade_input_;
   options.replaces_other_set = !has_unresumed_run;
+  options.resumes = plan_.is_resumed != 0 || plan_.has_event_set != 0;
+  options.saves_checkpoints = !config_.output_directory.empty();
   options.choose_step_count = [&](std::uint64_t event_count, std::uint64_t book_count) {
     if (config_.step_count != 0) return config_.step_count;
     const std::string& opening_file = config_.input.opening_file;

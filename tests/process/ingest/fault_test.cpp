@@ -22,7 +22,8 @@ constexpr int kFileRowCount = 1200;
 
 std::string get_file_name(int file) { return fmt::format("part-{}.csv", file); }
 
-// Each file cancels trades of the previous one, corrects its corrections, and has a dividend without a key.
+// Each file cancels trades of the previous one, corrects its corrections, and has a dividend without a key. Only the
+// odd files are long enough to be divided.
 std::string make_trades(int file) {
   std::string text = "id,ref,status,time,symbol,side,quantity,price\n";
   for (int row = file * kFileRowCount; row < (file + 1) * kFileRowCount; ++row) {
@@ -39,7 +40,7 @@ std::string make_trades(int file) {
       text += fmt::format("T{},,,{},{}\n", row, time, format_values(row));
     }
   }
-  return text;
+  return text + std::string(file % 2 * 30'000, '\n');
 }
 
 class IngestJob : public testing::Test {
@@ -88,7 +89,7 @@ class IngestJob : public testing::Test {
 
   // With `paused_stage`, it returns once host 1 has stopped in that stage.
   void start_job(const std::string& paused_stage = "") {
-    ++job_count_;
+    if (++job_count_ > 1) std::ofstream{directory_.get_path() / "resume"};
     for (int host = 0; host < kHostCount; ++host) {
       std::filesystem::remove(get_path(host, "stages"));
       start_host(host, host == 1 ? paused_stage : "");
@@ -153,7 +154,7 @@ std::string make_test_name(const testing::TestParamInfo<std::string_view>& stage
 INSTANTIATE_TEST_SUITE_P(Stages, IngestStage,
                          testing::Values("survey", "scan", "parse", "hash values", "match", "fetch", "join",
                                          "follow corrections", "amend", "send files", "compare files", "summarize",
-                                         "check order", "pack"),
+                                         "check order", "checkpoint", "pack"),
                          make_test_name);
 INSTANTIATE_TEST_SUITE_P(MergeStages, IngestStage, testing::ValuesIn(kMergeStages), make_test_name);
 
@@ -221,6 +222,24 @@ TEST_F(IngestJob, ALaterJobReusesTheEventsOnlyIfNoFileHasChanged) {
   last_write_time(get_path(0, get_file_name(2)), time);
   start_job();
   EXPECT_THAT(wait_for_result(), HasSubstr("contents of the trade files"));
+}
+
+TEST_F(IngestJob, ALaterJobRepeatsNoStageBeforeTheLastCheckpoint) {
+  const std::string expected = run_reference();
+  for (const auto& [paused_stage, finished_stage] :
+       {std::pair{"fetch", "match"}, {"amend", "join"}, {"pack", "check order"}}) {
+    std::filesystem::remove(get_path(1, "paused"));
+    start_job(paused_stage);
+    EXPECT_THAT(read_file(get_path(1, "stages")), HasSubstr(finished_stage));
+    EXPECT_EQ(read_file(get_path(1, "stages")).find("parse") != std::string::npos, job_count_ == 1);
+    for (int host = 0; host < kHostCount; ++host) signal_process_tree(*launchers_.at(host), SIGSTOP);
+    for (int host = 0; host < kHostCount; ++host) kill_host(host);
+  }
+  std::filesystem::remove_all(get_path(2, "scratch"));
+  start_job();
+  EXPECT_EQ(wait_for_result(), expected);
+  const std::vector<std::string> stages = find_matches(read_file(get_path(0, "stages")), "([^\n]+)");
+  EXPECT_EQ(std::set(stages.begin(), stages.end()), (std::set<std::string>{"survey", "scan", "pack"}));
 }
 
 TEST_F(IngestJob, ConvertGivesTheSameEventsOnAnyHosts) {

@@ -17,13 +17,15 @@ int main() {
   replay::IngestOptions options{.input = {replay::read_path_list("list")},
                                 .directory = "events",
                                 .scratch_directory = "scratch",
-                                .partition_count = 7};
+                                .partition_count = 7,
+                                .saves_checkpoints = true,
+                                .resumes = std::filesystem::exists("../resume")};
   replay::Schema& schema = options.input.schema;
   schema.declare_column("id", replay::Role::kKey);
   schema.declare_column("ref", replay::Role::kReference);
   schema.merges_by_time = std::filesystem::exists("../merge");
   options.input.limits = {
-      .thread_count = 2, .chunk_bytes = 2000, .block_row_count = 300, .range_bytes = 20'000, .partition_bytes = 4000};
+      .thread_count = 2, .chunk_bytes = 2000, .block_row_count = 300, .range_bytes = 65'000, .partition_bytes = 4000};
   options.choose_step_count = [](std::uint64_t, std::uint64_t) { return 11; };
   options.on_progress = [&](const StageProgress& progress) {
     std::ofstream("stages", std::ios::app) << progress.stage << "\n";
