@@ -23,6 +23,9 @@ The changes were not timed one by one. Their shares are from the profiles.
 
 What remains is mostly the floor: 0.55 ns a byte for TCP on a loopback interface, 0.26 for the cipher, and the direct write and its read-back.
 
+Closing a block after 600 ms instead of 200 ms was tried with blocks of about 150 KB. The storage threads took 1.57 and 1.79 s instead of 2.07 and 2.15 s, which is
+0.7 ns a byte. It was not kept: every lost rank or host would repeat 0.2 s more of steps on average.
+
 ## On 64 machines
 A tunnel carries their TCP, at about 7 ns a byte, so the bytes on the network cost more than everything above. The copies kept up with the steps there: the disks read and wrote
 equal amounts in each second.

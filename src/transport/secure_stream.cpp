@@ -177,8 +177,9 @@ void SecureStream::send_parts(std::span<const Bytes> parts, const WaitLimit& lim
     }
     outbound_.aead->seal({make_nonce(outbound_.record_count++).data(), as_unsigned_chars(frame.get()), sizeof length,
                           as_unsigned_chars(body), record_bytes, as_unsigned_chars(body + record_bytes)});
-    send_bytes({begin, body + record_bytes + kTagBytes}, limit);
     remaining_bytes -= record_bytes;
+    // Without MSG_MORE, each record would end with a short packet.
+    send_bytes({begin, body + record_bytes + kTagBytes}, limit, remaining_bytes > 0 ? MSG_MORE : 0);
   }
 }
 
@@ -218,9 +219,9 @@ Bytes SecureStream::receive_body(std::size_t length, std::vector<std::byte>& buf
   return {buffer.data(), length};
 }
 
-void SecureStream::send_bytes(Bytes bytes, const WaitLimit& limit) const {
+void SecureStream::send_bytes(Bytes bytes, const WaitLimit& limit, int flags) const {
   while (!bytes.empty()) {
-    const ssize_t byte_count = ::send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL | MSG_DONTWAIT);
+    const ssize_t byte_count = ::send(socket_.get(), bytes.data(), bytes.size(), flags | MSG_NOSIGNAL | MSG_DONTWAIT);
     if (byte_count < 0) {
       wait_for_socket(socket_.get(), POLLOUT, limit);
     } else {

@@ -71,7 +71,7 @@ class SecureStream {
 
   SecureStream(FileDescriptor socket, const protocol::Key& key, bool is_server, const WaitLimit& limit);
 
-  void send_bytes(Bytes bytes, const WaitLimit& limit) const;
+  void send_bytes(Bytes bytes, const WaitLimit& limit, int flags = 0) const;
   void receive_bytes(std::span<std::byte> buffer, const WaitLimit& limit) const;
 
   FileDescriptor socket_;

@@ -29,6 +29,7 @@ class CampaignJob:
         self._start_time = time.monotonic()
         self._key_options = ["--key-file", str(directory / "job.key")]
         self._losses: dict[int, tuple[int, bool]] = {}  # By machine: the recovery count, and whether it was erased.
+        self._erased_machines: set[int] = set()  # Those that have not started since.
         subprocess.run([program, "keygen", directory / "job.key"], check=True, capture_output=True)
 
     def __enter__(self) -> "CampaignJob":
@@ -53,6 +54,7 @@ class CampaignJob:
             return
         directory = self.get_directory(machine)
         directory.mkdir(exist_ok=True)
+        self._erased_machines.discard(machine)
         self._input.install_input(machine, directory, has_input)
         self.record_event(f"start {machine}")
         self.launchers[machine] = Job(
@@ -72,6 +74,7 @@ class CampaignJob:
 
     def erase_disk(self, machine: int) -> None:
         self._losses[machine] = (self._losses[machine][0], True)
+        self._erased_machines.add(machine)
         (self.get_directory(machine) / "closing.csv").unlink(missing_ok=True)
         for name in DISK_NAMES:
             shutil.rmtree(self.get_directory(machine) / name, ignore_errors=True)
@@ -144,7 +147,8 @@ class CampaignJob:
                        if result["digest"] != self._input.digest]
         # A host that has lost its ranks prints the result of an earlier attempt.
         last_attempt = max((result["recovery_count"] for result in results.values()), default=0)
-        results = {machine: result for machine, result in results.items() if result["recovery_count"] == last_attempt}
+        results = {machine: result for machine, result in results.items()
+                   if result["recovery_count"] == last_attempt and machine not in self._erased_machines}
         recovery_count = self._count_recoveries()
         late_losses = {machine: is_erased for machine, (count, is_erased) in self._losses.items()
                        if count == recovery_count and statuses[machine] != 143 and machine not in results}

@@ -148,6 +148,7 @@ TEST_F(ClusterLaterStages, ADrainOfAWholeCopySetCopiesItsOutputFirst) {
   expect_exit_status({3, 4}, kSigtermStatus);
   ASSERT_TRUE(wait_for_stage(3));
   expect_success_with_two_copies({0, 1, 2}, 10);
+  EXPECT_EQ(count_matches_in_exited_logs("recomputing"), 0U);
 }
 
 TEST_F(ClusterLaterStages, AllHostsMayRebootInTurn) {

@@ -5,7 +5,7 @@
 // - early: Only rank 0 waits for GATE.
 // - finish: Rank 0 waits for GATE in on_finish too.
 // - hold: The subgroup waits in on_start until that file is gone.
-// - later: It waits for GATE in collective calls in on_finish, and the loop then checks its output.
+// - later: It waits for GATE in a stage of tasks in on_finish, and the loop then checks its output.
 // - move: It renames its output directory after the loop.
 // - repeat: With "calls", it runs the first loop again after GATE.
 // - shared: All machines use one output directory.
@@ -62,6 +62,15 @@ class Program {
     }
   }
 
+  void wait_in_task(rankscan::Communicator& world) const {
+    fmt::print("waiting on {} hosts\n", world.get_host_count());
+    const auto wait_for_gate = [this](const rankscan::TaskContext& context) {
+      while (!exists(gate_) && !context.stop_token.stop_requested()) ::usleep(kPollIntervalUs);
+      return std::vector<std::byte>();
+    };
+    rankscan::run_tasks(world, std::array{rankscan::Task{"the gate"}}, wait_for_gate, {.stage = "wait"});
+  }
+
   void run_loop(rankscan::Communicator& communicator, const std::string& name) const {
     rankscan::StepLoopOptions options{
         .step_count = 10,
@@ -78,7 +87,7 @@ class Program {
       };
     }
     if (has_option("later")) {
-      options.on_finish = [&](auto& /*summary*/, auto /*carry*/) { wait_in_calls(communicator); };
+      options.on_finish = [&](auto& /*summary*/, auto /*carry*/) { wait_in_task(communicator); };
       options.checks_output_after_finish = true;
     }
     // Only rank 0's initial carry counts.
