@@ -73,6 +73,8 @@ struct DataSetReaderOptions {
   // The partitions that the reader visits in each step. It sizes the buffers, and restricts nothing.
   std::uint64_t partition_count = 1;
   std::stop_token stop_token{};  // Ends the wait of read() with Error(kInterrupted). In a task, pass the task's.
+  // All ranks read their own partitions at one pace, as in a step loop. One rank of each host then reads ahead for all.
+  bool is_lockstep = false;
 };
 
 // Reads cells from the nearest intact copy, and returns only bytes whose checksum it has verified. It is fastest if

@@ -47,6 +47,15 @@ nothing; a job that waits for it asks for its return.
   seemed slow. A signal now suspends those samples, and an idle host enters the round at once.
 - A reader preferred a stalled host that had announced its copy to a healthy one that had restored it, and lost 0.5 s for each block.
 
+## Reading from a cold disk
+At first each rank read ahead for itself, and only after a slow read. On 64 machines whose page cache had been reclaimed, the steps then took 14.2 s instead of the
+6.1 s of generated events, with the cores 70% idle: one waiting rank stalls all hosts. Now each host's leader requests the next 128 MiB of all its host's partitions, on a
+thread of its own. Linux also ignores the part of a hint that exceeds the device's read-ahead size, so hints now have 128 KiB.
+
+With 64 ranks in lockstep on 605 MB whose pages were dropped, the ranks' own threads requested 278 to 287 MB from the device before, and 8 to 20 MB after (three
+alternating runs). That disk is fast, so the elapsed time hardly changed: 1.53 to 1.69 s, and 1.32 to 1.53 s. A hash table in place of the sorted catalog changed nothing measurable
+with one fragment for each chunk.
+
 ## Measurements
 All are from 4 cores of a machine that other work loaded heavily, so processor times say more than elapsed ones. Cells have 450 bytes, and the tasks only append.
 

@@ -17,10 +17,8 @@ namespace {
 
 // A reader that lacks a piece finds a copy that the host's leader has fetched after at most this time.
 constexpr Nanoseconds kMaxCatalogAgeNs = 5'000'000'000;
-// The page cache is faster than these, and a device or a network file system is slower.
+// The page cache is faster than this, and a device or a network file system is slower.
 constexpr Nanoseconds kSlowLoadNs = 1'000'000;
-constexpr Nanoseconds kSlowPieceNs = 50'000;
-constexpr std::size_t kMaxStartedReadCount = 32;
 
 class WatchedRead {
  public:
@@ -121,38 +119,24 @@ class BlockLoader::Pieces {
 
   // Returns true if no piece is missing afterwards.
   bool read_locally(const FragmentCatalog& catalog) {
-    bool is_complete = true;
-    Slot* slot = nullptr;
-    const FragmentCatalog::PieceVisitor visit = [&](const ChunkRange& /*range*/, std::span<const Piece> pieces) {
-      fill_slot(*slot, pieces.front().bytes);
-    };
-    std::size_t started_count = 0;  // The device has been asked for the slots before this index.
-    Nanoseconds time = get_monotonic_time();
-    for (std::size_t index = 0; index < slots_.size(); ++index) {
-      slot = &slots_[index];
-      if (slot->is_filled) continue;
-      catalog.read_pieces({slot->chunk_id, {partition_, partition_ + 1}}, buffers_.read_state, visit);
-      is_complete = is_complete && slot->is_filled;
-      const Nanoseconds start_time = std::exchange(time, get_monotonic_time());
-      if (time - start_time < kSlowPieceNs) continue;
-      for (started_count = std::max(started_count, index + 1);
-           started_count < std::min(slots_.size(), index + kMaxStartedReadCount); ++started_count) {
-        catalog.start_read(slots_[started_count].chunk_id, partition_);
-      }
-      time = get_monotonic_time();
+    const std::vector<ChunkRange> missing = list_missing_pieces();
+    std::span<const ChunkRange> ranges = missing;
+    buffers_.read_state.started_count = 0;
+    for (Slot& slot : slots_) {
+      if (slot.is_filled) continue;
+      catalog.read_pieces(ranges, buffers_.read_state, [&](const ChunkRange& /*range*/, std::span<const Piece> pieces) {
+        fill_slot(slot, pieces.front().bytes);
+      });
+      ranges = ranges.subspan(1);
     }
-    return is_complete;
+    return is_complete();
   }
 
   // Returns what PieceFetch::ask_hosts does.
   bool read_remotely(PieceFetch& fetch, const std::stop_token& stop_token) {
-    std::vector<ChunkRange> missing;
+    std::vector<ChunkRange> missing = list_missing_pieces();
     std::unordered_map<std::uint64_t, Slot*> slots;
-    for (Slot& slot : slots_) {
-      if (slot.is_filled) continue;
-      missing.push_back({slot.chunk_id, {partition_, partition_ + 1}});
-      slots[slot.chunk_id] = &slot;
-    }
+    for (Slot& slot : slots_) slots[slot.chunk_id] = &slot;
     const auto visit = [&](const FragmentView& fragment) {
       const auto slot = slots.find(fragment.header.range.chunk_id);
       if (slot != slots.end() && fragment.header.range.partitions == PartitionRange{partition_, partition_ + 1}) {
@@ -189,6 +173,15 @@ class BlockLoader::Pieces {
     std::size_t byte_count = 0;
     bool is_filled = false;
   };
+
+  [[nodiscard]] std::vector<ChunkRange> list_missing_pieces() const {
+    std::vector<ChunkRange> missing;
+    missing.reserve(slots_.size());
+    for (const Slot& slot : slots_) {
+      if (!slot.is_filled) missing.push_back({slot.chunk_id, {partition_, partition_ + 1}});
+    }
+    return missing;
+  }
 
   void fill_slot(Slot& slot, Bytes piece) {
     slot = {slot.chunk_id, buffers_.pieces.size(), piece.size(), true};

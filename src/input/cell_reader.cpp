@@ -11,7 +11,7 @@ constexpr std::uint64_t kMinBlockBytes = 8 << 10U;
 constexpr std::uint64_t kMaxBlockBytes = 64 << 10U;
 constexpr std::uint64_t kBytesOfAllPartitions = 16 << 20U;  // Of one block.
 constexpr std::uint64_t kMinCachedBytes = 4 << 20U;
-constexpr std::size_t kReadAheadBlockCount = 2;
+constexpr std::size_t kReadAheadBlockCount = 4;
 // Of each partition, whatever their size: one for a loop's folds, one for its applications, and those that are loading.
 constexpr std::size_t kMinCachedBlockCount = 2 + kReadAheadBlockCount;
 constexpr std::size_t kMaxThreadCount = 4;
@@ -34,7 +34,9 @@ CellReader::CellReader(std::shared_ptr<const DataSetState> set, const DataSetRea
       partition_count_(std::clamp<std::uint64_t>(options.partition_count, 1, kMaxDataSetPartitionCount)),
       max_cached_bytes_(std::max(kMinCachedBytes, 8 * partition_count_ * choose_block_bytes(partition_count_))),
       loader_(std::make_shared<const BlockLoader>(*set_, choose_block_bytes(partition_count_))),
-      buffers_(loader_->create_buffers()) {}
+      buffers_(loader_->create_buffers()) {
+  if (options.is_lockstep) host_read_ahead_.emplace(*set_, loader_->get_plan());
+}
 
 CellReader::~CellReader() { stop_source_.request_stop(); }
 
@@ -74,6 +76,7 @@ const CellBlock* CellReader::load_block(std::uint64_t partition, std::size_t blo
   }
   const auto deadline =
       timeout == kNoTimeout ? std::chrono::steady_clock::time_point::max() : std::chrono::steady_clock::now() + timeout;
+  if (host_read_ahead_) host_read_ahead_->advance_to(block);
   evict_blocks(make_key(partition, block));
   Slot& slot = add_slot(make_key(partition, block));
   slot.failure.throw_if_failed();

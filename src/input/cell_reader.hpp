@@ -7,6 +7,7 @@
 #include <unordered_map>
 
 #include "input/block_loader.hpp"
+#include "input/host_read_ahead.hpp"
 
 namespace rankscan::input {
 
@@ -47,6 +48,7 @@ class CellReader {
   std::uint64_t max_cached_bytes_;
   std::shared_ptr<const BlockLoader> loader_;
   LoadBuffers buffers_;
+  std::optional<HostReadAhead> host_read_ahead_;
   std::unordered_map<std::uint64_t, Slot> slots_;
   std::deque<std::uint64_t> keys_;  // Of all slots, the oldest first.
   std::uint64_t cached_bytes_ = 0;

@@ -31,7 +31,7 @@ void store_fragments(SetFiles& files, Bytes fragments, const std::stop_token& st
   throw RequestRefusal("it is closing");
 }
 
-std::vector<std::byte> read_fragments(SetFiles& files, Bytes ranges) {
+std::vector<std::byte> read_fragments(SetFiles& files, Bytes body) {
   const std::shared_ptr<const FragmentCatalog> catalog = files.get_catalog();
   ReadReplyHeader header;
   PieceReadState state;
@@ -39,9 +39,11 @@ std::vector<std::byte> read_fragments(SetFiles& files, Bytes ranges) {
   const auto append_pieces = [&](const ChunkRange& range, std::span<const Piece> pieces) {
     append_fragment(range, pieces, fragments);
   };
-  FieldReader reader(ranges);
-  for (ChunkRange range; fragments.size() < kReadReplyBytes && reader.read(range); ++header.range_count) {
-    catalog->read_pieces(range, state, append_pieces);
+  std::vector<ChunkRange> ranges(std::min(body.size() / sizeof(ChunkRange), kMaxReadRangeCount));
+  FieldReader reader(body);
+  for (ChunkRange& range : ranges) reader.read(range);
+  for (; fragments.size() < kReadReplyBytes && header.range_count < ranges.size(); ++header.range_count) {
+    catalog->read_pieces(std::span(ranges).subspan(header.range_count), state, append_pieces);
   }
   if (!state.fault.empty()) files.warn_of_fault(state.fault);
   header.fault = state.fault.empty() ? catalog->get_fault() : state.fault;

@@ -1,9 +1,12 @@
 #include "input/fragment_catalog.hpp"
 
 #include <algorithm>
+#include <bit>
+#include <numeric>
 #include <system_error>
 
 #include "input/set_record.hpp"
+#include "system/clock.hpp"
 
 namespace rankscan::input {
 namespace {
@@ -12,6 +15,8 @@ namespace {
 constexpr std::size_t kMaxOpenFileCount = 128;
 // A piece has a few KiB, and a device has a limit on its operations too.
 constexpr std::uint64_t kDeviceReadBytes = 256 << 10U;
+constexpr std::size_t kMaxStartedCount = 32;
+constexpr Nanoseconds kSlowReadNs = 50'000;  // The page cache supplies a typical piece in far less.
 
 }  // namespace
 
@@ -27,7 +32,25 @@ FragmentCatalog::FragmentCatalog(std::span<const storage::Directory> directories
       }
     }
   }
-  std::ranges::sort(fragments_, {}, [](const Fragment& fragment) { return fragment.entry.header.range.chunk_id; });
+  build_hash_table();
+}
+
+// Every rank builds it, and then finds each chunk with cold caches. Chunk ids are hashes.
+void FragmentCatalog::build_hash_table() {
+  const auto get_chunk_id = [](const Fragment& fragment) { return fragment.entry.header.range.chunk_id; };
+  bucket_offsets_.assign(std::bit_ceil(fragments_.size()) + 1, 0);
+  for (const Fragment& fragment : fragments_) ++bucket_offsets_[find_bucket(get_chunk_id(fragment))];
+  std::partial_sum(bucket_offsets_.begin(), bucket_offsets_.end(), bucket_offsets_.begin());
+  std::vector<Fragment> ordered(fragments_.size());
+  for (auto fragment = fragments_.rbegin(); fragment != fragments_.rend(); ++fragment) {
+    ordered[--bucket_offsets_[find_bucket(get_chunk_id(*fragment))]] = *fragment;
+  }
+  fragments_ = std::move(ordered);
+  for (std::size_t bucket = 0; bucket + 1 < bucket_offsets_.size(); ++bucket) {
+    const std::span<Fragment> fragments(fragments_.begin() + bucket_offsets_[bucket],
+                                        fragments_.begin() + bucket_offsets_[bucket + 1]);
+    if (!std::ranges::is_sorted(fragments, {}, get_chunk_id)) std::ranges::sort(fragments, {}, get_chunk_id);
+  }
 }
 
 void FragmentCatalog::add_file(const storage::Directory& directory, const std::string& stem) {
@@ -50,9 +73,10 @@ void FragmentCatalog::add_file(const storage::Directory& directory, const std::s
 }
 
 std::span<const FragmentCatalog::Fragment> FragmentCatalog::find_fragments(std::uint64_t chunk_id) const {
-  const auto get_chunk_id = [](const Fragment& fragment) { return fragment.entry.header.range.chunk_id; };
-  return {std::ranges::lower_bound(fragments_, chunk_id, {}, get_chunk_id),
-          std::ranges::upper_bound(fragments_, chunk_id, {}, get_chunk_id)};
+  const std::size_t bucket = find_bucket(chunk_id);
+  return std::ranges::equal_range(fragments_.begin() + bucket_offsets_[bucket],
+                                  fragments_.begin() + bucket_offsets_[bucket + 1], chunk_id, {},
+                                  [](const Fragment& fragment) { return fragment.entry.header.range.chunk_id; });
 }
 
 std::vector<ChunkRange> FragmentCatalog::list_missing_pieces(std::span<const ChunkDescriptor> chunks,
@@ -130,32 +154,35 @@ void FragmentCatalog::read_fragment(const Fragment& fragment, PartitionRange par
   visit_run(partitions.end);
 }
 
-// Only the table has the piece's offset, so this assumes pieces of equal size.
-void FragmentCatalog::start_read(std::uint64_t chunk_id, std::uint64_t partition) const try {
-  for (const Fragment& fragment : find_fragments(chunk_id)) {
+// Only the table has the pieces' offsets, so this assumes pieces of equal size.
+void FragmentCatalog::start_read(const ChunkRange& range, std::uint64_t alignment_bytes) const try {
+  for (const Fragment& fragment : find_fragments(range.chunk_id)) {
     const FragmentHeader& header = fragment.entry.header;
-    const auto [first_partition, end_partition] = header.range.partitions;
-    if (partition < first_partition || partition >= end_partition) continue;
-    const std::uint64_t partition_count = end_partition - first_partition;
+    const PartitionRange stored = header.range.partitions;
+    const PartitionRange common = stored.intersect(range.partitions);
+    if (common.is_empty()) continue;
     const std::uint64_t end_offset = header.count_encoded_bytes();
-    const auto estimate_offset = [&](std::uint64_t index) {
-      return end_offset - header.byte_count + header.byte_count * index / partition_count;
+    const auto estimate_block = [&](std::uint64_t partition) {
+      return (end_offset - header.byte_count * (stored.end - partition) / stored.get_length()) / alignment_bytes;
     };
-    const std::uint64_t index = partition - first_partition;
-    const std::uint64_t begin = estimate_offset(index) / kDeviceReadBytes * kDeviceReadBytes;
-    const std::uint64_t end =
-        std::min(end_offset, (estimate_offset(index + 1) / kDeviceReadBytes + 1) * kDeviceReadBytes);
+    const std::uint64_t begin = estimate_block(common.begin) * alignment_bytes;
+    const std::uint64_t end = std::min(end_offset, (estimate_block(common.end) + 1) * alignment_bytes);
     const std::shared_ptr<const storage::File> file = open_file(fragment.file_index);
-    if (begin > 0)
-      file->start_read(fragment.entry.offset + sizeof header + index * sizeof(PieceEntry), sizeof(PieceEntry));
+    if (begin > 0) {
+      file->start_read(fragment.entry.offset + sizeof header + (common.begin - stored.begin) * sizeof(PieceEntry),
+                       common.get_length() * sizeof(PieceEntry));
+    }
     file->start_read(fragment.entry.offset + begin, end - begin);
-    return;
+    if (common == range.partitions) return;
   }
 } catch (const std::system_error&) {
   return;  // The read itself reports it.
 }
 
-bool FragmentCatalog::read_pieces(const ChunkRange& range, PieceReadState& state, const PieceVisitor& visit) const {
+void FragmentCatalog::read_pieces(std::span<const ChunkRange> ranges, PieceReadState& state,
+                                  const PieceVisitor& visit) const {
+  const ChunkRange& range = ranges.front();
+  const Nanoseconds start_time = get_monotonic_time();
   PartitionSet visited;
   const auto visit_new_pieces = [&](const ChunkRange& part, std::span<const Piece> pieces) {
     visit(part, pieces);
@@ -171,7 +198,11 @@ bool FragmentCatalog::read_pieces(const ChunkRange& range, PieceReadState& state
       if (state.fault.empty()) state.fault = error.what();
     }
   }
-  return visited.contains(range.partitions);
+  if (state.started_count > 0) --state.started_count;
+  if (get_monotonic_time() - start_time < kSlowReadNs) return;
+  while (state.started_count < std::min(ranges.size() - 1, kMaxStartedCount)) {
+    start_read(ranges[++state.started_count], kDeviceReadBytes);
+  }
 }
 
 }  // namespace rankscan::input

@@ -18,7 +18,8 @@ struct PieceReadState {
   std::vector<PieceEntry> entries;
   std::vector<std::byte> bytes;
   std::vector<Piece> pieces;
-  std::string fault;  // It names the file.
+  std::size_t started_count = 0;  // Of the next ranges, which the device has been asked for.
+  std::string fault;              // It names the file.
 };
 
 // Thread-safe.
@@ -39,10 +40,11 @@ class FragmentCatalog {
   // Empty, or names a file that lacks what its index lists.
   [[nodiscard]] const std::string& get_fault() const noexcept { return fault_; }
 
-  // Passes each intact piece of `range` to `visit` once, with the consecutive ones. Returns true if those were all.
-  bool read_pieces(const ChunkRange& range, PieceReadState& state, const PieceVisitor& visit) const;
-  // Lets the device read a piece in the background, with those of the neighboring partitions.
-  void start_read(std::uint64_t chunk_id, std::uint64_t partition) const;
+  // Passes each intact piece of the first of `ranges` to `visit` once, with the consecutive ones. The caller reads the
+  // other ranges next, so if the device had to supply this one, it is asked for those at once.
+  void read_pieces(std::span<const ChunkRange> ranges, PieceReadState& state, const PieceVisitor& visit) const;
+  // Lets the device read pieces in the background, with the neighboring ones up to a multiple of `alignment_bytes`.
+  void start_read(const ChunkRange& range, std::uint64_t alignment_bytes) const;
 
  private:
   struct CellFile {
@@ -55,6 +57,10 @@ class FragmentCatalog {
   };
 
   void add_file(const storage::Directory& directory, const std::string& stem);
+  void build_hash_table();
+  [[nodiscard]] std::size_t find_bucket(std::uint64_t chunk_id) const noexcept {
+    return chunk_id & (bucket_offsets_.size() - 2);
+  }
   [[nodiscard]] std::span<const Fragment> find_fragments(std::uint64_t chunk_id) const;
   [[nodiscard]] std::shared_ptr<const storage::File> open_file(std::size_t file_index) const;
   void read_fragment(const Fragment& fragment, PartitionRange partitions, PieceReadState& state,
@@ -62,7 +68,9 @@ class FragmentCatalog {
 
   std::vector<storage::Directory> directories_;  // Without watchdogs, which serve one thread each.
   std::vector<CellFile> files_;
-  std::vector<Fragment> fragments_;  // Ascending by chunk id.
+  // A hash table: the fragments are ordered by bucket, and these are the buckets' first indices.
+  std::vector<Fragment> fragments_;
+  std::vector<std::uint32_t> bucket_offsets_;
   PartitionSet held_partitions_;
   std::string fault_;
   mutable std::mutex mutex_;

@@ -9,20 +9,6 @@
 namespace rankscan::input {
 namespace {
 
-// By host index.
-std::vector<PartitionSet> list_running_partitions(const HostLayout& layout, std::uint64_t partition_count) {
-  std::vector<PartitionSet> partitions(layout.leaders.size());
-  const PartitionMap map{static_cast<std::uint32_t>(partition_count), static_cast<std::uint32_t>(layout.rank_count)};
-  const auto get_first_partition = [&](std::size_t run_index) {
-    const int rank = run_index < layout.rank_runs.size() ? layout.rank_runs[run_index].first_rank : layout.rank_count;
-    return map.get_first_partition(rank);
-  };
-  for (std::size_t index = 0; index < layout.rank_runs.size(); ++index) {
-    partitions[layout.rank_runs[index].host_index].insert({get_first_partition(index), get_first_partition(index + 1)});
-  }
-  return partitions;
-}
-
 // The hosts that have the partitions of `range`, in a range in which no host's copies begin or end.
 std::vector<int> list_hosts(std::span<const HostCopies> copies, PartitionSet HostCopies::*member,
                             PartitionRange range) {
@@ -58,6 +44,19 @@ std::vector<std::uint64_t> list_boundaries(std::span<const HostCopies> copies) {
 }
 
 }  // namespace
+
+std::vector<PartitionSet> list_running_partitions(const HostLayout& layout, std::uint64_t partition_count) {
+  std::vector<PartitionSet> partitions(layout.leaders.size());
+  const PartitionMap map{static_cast<std::uint32_t>(partition_count), static_cast<std::uint32_t>(layout.rank_count)};
+  const auto get_first_partition = [&](std::size_t run_index) {
+    const int rank = run_index < layout.rank_runs.size() ? layout.rank_runs[run_index].first_rank : layout.rank_count;
+    return map.get_first_partition(rank);
+  };
+  for (std::size_t index = 0; index < layout.rank_runs.size(); ++index) {
+    partitions[layout.rank_runs[index].host_index].insert({get_first_partition(index), get_first_partition(index + 1)});
+  }
+  return partitions;
+}
 
 std::vector<PartitionSet> plan_copies(const HostLayout& layout, std::span<const HostCopies> copies,
                                       std::uint64_t partition_count, std::size_t copy_count, bool needs_running_host) {

@@ -63,6 +63,10 @@ struct SetPlacement {
   std::stop_token replacement_token{};  // Requested once a later placement is being agreed.
 };
 
+// By host index.
+[[nodiscard]] std::vector<PartitionSet> list_running_partitions(const HostLayout& layout,
+                                                                std::uint64_t partition_count);
+
 // Returns for each host the partitions that it should store: each partition is on `copy_count` hosts that are not
 // draining, or on all of those. Existing copies stay where they are. Further ones go to the host that runs the
 // partition, and then to those that would take it over. With `needs_running_host`, that host has one in any case.

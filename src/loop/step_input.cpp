@@ -10,7 +10,7 @@
 namespace rankscan::loop {
 
 StepInput::StepInput(const DataSet& input, std::uint32_t range_length, std::chrono::nanoseconds timeout)
-    : reader_(input.make_reader({.partition_count = range_length})), timeout_(timeout) {}
+    : reader_(input.make_reader({.partition_count = range_length, .is_lockstep = true})), timeout_(timeout) {}
 
 [[gnu::hot]] std::span<const std::byte> StepInput::read_cell(std::uint64_t step, std::uint64_t partition) {
   std::optional<std::span<const std::byte>> cell = reader_.try_read(step, partition, {});

@@ -52,7 +52,13 @@ class KernelFileSystem final : public FileSystem {
   Result sync_file(int descriptor) override { return file_io::sync_file(descriptor); }
 
   void start_read(int descriptor, std::uint64_t offset, std::uint64_t byte_count) noexcept override {
-    ::posix_fadvise(descriptor, static_cast<off_t>(offset), static_cast<off_t>(byte_count), POSIX_FADV_WILLNEED);
+    // Linux ignores what exceeds the device's read-ahead size, which is 128 KiB by default.
+    constexpr std::uint64_t kMaxHintBytes = 128 << 10U;
+    for (const std::uint64_t end = offset + byte_count; offset < end;) {
+      const std::uint64_t hint_bytes = std::min(end - offset, kMaxHintBytes - offset % kMaxHintBytes);
+      ::posix_fadvise(descriptor, static_cast<off_t>(offset), static_cast<off_t>(hint_bytes), POSIX_FADV_WILLNEED);
+      offset += hint_bytes;
+    }
   }
 
   Result drop_cached_pages(int descriptor) override { return -::posix_fadvise(descriptor, 0, 0, POSIX_FADV_DONTNEED); }

@@ -1,5 +1,7 @@
 // A job of one rank writes generated sets, and readers return the cells of a model.
+#include <fcntl.h>
 #include <gmock/gmock.h>
+#include <sys/mman.h>
 
 #include <fstream>
 #include <map>
@@ -7,6 +9,7 @@
 
 #include "harness/subprocess.hpp"
 #include "rankscan/data_set.hpp"
+#include "system/file_descriptor.hpp"
 
 namespace rankscan {
 namespace {
@@ -130,6 +133,27 @@ TEST_F(CellProperty, AnOpenTemporarySetOutlastsAnotherOneInItsDirectory) {
   write_set("scratch").remove();
   EXPECT_EQ(first.make_reader().read(0, 0).size(), 3U);
   EXPECT_FALSE(open_data_set(job_, options_.directory));
+}
+
+TEST_F(CellProperty, ALockstepReaderBringsLaterStepsIntoThePageCache) {
+  options_.step_count = 40;
+  options_.partition_count = 2;
+  for (std::uint64_t step = 0; step < options_.step_count; ++step) {
+    appends_.push_back({{step, 0, Cell(200'000)}, {step, 1, Cell(300'000)}});
+  }
+  const DataSet set = write_set("cold");
+  for (const auto& entry : std::filesystem::directory_iterator(options_.directory)) {
+    if (entry.path().extension() != ".cells") continue;
+    const FileDescriptor file(::open(entry.path().c_str(), O_RDONLY | O_CLOEXEC));
+    ASSERT_EQ(::posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED), 0);
+    DataSetReader reader = set.make_reader({.is_lockstep = true});
+    reader.read(0, 0);
+    void* const mapping = ::mmap(nullptr, entry.file_size(), PROT_READ, MAP_SHARED, file.get(), 0);
+    std::vector<unsigned char> pages((entry.file_size() - 1) / ::getpagesize() + 1);
+    EXPECT_TRUE(test::wait_until(
+        [&] { return ::mincore(mapping, entry.file_size(), pages.data()) == 0 && std::ranges::count(pages, 0) == 0; }));
+    ::munmap(mapping, entry.file_size());
+  }
 }
 
 TEST_F(CellProperty, IndicesOutOfRangeAreRefused) {
