@@ -141,13 +141,9 @@ Int128 EventSource::get_opening_position(std::uint32_t input_book) {
 [[gnu::hot]] Bytes EventSource::read_runs(EventRange range) {
   if (cell_decoder_) return cell_decoder_->get_cell();
   runs_.clear();
-  if (is_generated()) {
-    reader_->copy_events(range, [this](std::span<const Event> events) { append_event_run(events, runs_); });
-  } else {
-    reader_->copy_batches(range, [this](const EventBatch& batch) {
-      append_event_run(batch, {0, batch.events.size()}, runs_);
-    });
-  }
+  reader_->copy_batches(range, [this](const EventBatch& batch) {
+    append_event_run(batch, {0, batch.events.size()}, runs_);
+  });
   return runs_;
 }
 

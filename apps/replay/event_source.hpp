@@ -29,6 +29,7 @@ class EventSource {
  public:
   explicit EventSource(const InputConfig& config, std::stop_token stop_token = {});
 
+  [[nodiscard]] const std::optional<EventGenerator>& get_generator() const noexcept { return generator_; }
   [[nodiscard]] bool is_generated() const noexcept { return generator_.has_value(); }
   [[nodiscard]] std::uint64_t get_event_count() const noexcept { return event_count_; }
   [[nodiscard]] std::size_t get_book_count() const noexcept { return book_names_.size(); }

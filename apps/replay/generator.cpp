@@ -27,7 +27,7 @@ std::vector<std::uint64_t> compute_weights(std::uint32_t book_count) {
 
 }  // namespace
 
-EventGenerator::EventGenerator(std::uint64_t seed, std::uint32_t book_count) : key_(mix_bits(seed)) {
+EventGenerator::EventGenerator(std::uint64_t seed, std::uint32_t book_count) : seed_(seed), key_(mix_bits(seed)) {
   if (book_count == 0 || book_count > kMaxBookCount) {
     throw InputError(fmt::format("the book count is {}; it must be from 1 to {}", book_count, kMaxBookCount));
   }

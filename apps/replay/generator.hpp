@@ -12,11 +12,15 @@ namespace rankscan::replay {
 // A close-out resets the position, so k splits accumulate with probability 8^-k; a coefficient overflows at k = 26.
 class EventGenerator {
  public:
-  // Changes whenever get_event does, so that a checkpoint of other events is refused.
+  // Changes whenever get_event does, so that a checkpoint of other events is refused. Stored records name it too, so
+  // RecordDecoder then needs the earlier function.
   static constexpr std::uint64_t kVersion = 1;
   static constexpr std::uint32_t kMaxBookCount = 4096;
 
   EventGenerator(std::uint64_t seed, std::uint32_t book_count);
+
+  [[nodiscard]] std::uint64_t get_seed() const noexcept { return seed_; }
+  [[nodiscard]] std::size_t get_book_count() const noexcept { return columns_.size(); }
 
   [[nodiscard]] Event get_event(std::uint64_t index) const noexcept {
     const std::uint64_t bits = mix_bits(key_ + index * kWeylIncrement);
@@ -77,6 +81,7 @@ class EventGenerator {
 
   void generate_block_avx512(std::uint64_t first_index, EventBlock& block) const noexcept;
 
+  std::uint64_t seed_;
   std::uint64_t key_;
   std::vector<Column> columns_;
 };

@@ -122,7 +122,12 @@ template <typename Maps>
   records_.clear();
   output.add_to_digest(kernel_.replay_events(range, fee_rates, state, is_stored ? &records_ : nullptr));
   if (!is_stored) return;
-  encode_records({range.begin, first_offset, base_rate_}, get_source().read_runs(range), records_, extent_);
+  const ExtentHeader header{range.begin, first_offset, base_rate_};
+  if (const std::optional<EventGenerator>& generator = get_source().get_generator()) {
+    encode_records(header, *generator, records_, extent_);
+  } else {
+    encode_records(header, get_source().read_runs(range), records_, extent_);
+  }
   output.append_bytes(extent_);
 }
 

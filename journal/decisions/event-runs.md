@@ -33,12 +33,15 @@ The load differed between those runs, and the pairs in one row were not measured
 
 ## Records
 With the events at hand, a record needs only its book's state. The extent stores each book's first state, and for other records the difference from a prediction, which is
-zero for a trade at the base rate. The decoder runs no rule of the replay: a surcharge, a dividend or a later change of the rules only costs bytes. A test fixes the prediction's bytes.
+zero unless a surcharge applies. The prediction is the format's own function, so a later change of the replay's rules only costs bytes. Tests fix its bytes.
 
 The first states take 9.5 of the 18.3 bytes, since more than half of 37 records are their book's first. Chaining the partitions of a host would remove most of that, but an extent could then
 not be copied, recomputed or read alone. That was not built.
 
-Generated events were to be regenerated by the exporter. Storing them leaves one path, and is still smaller than before: 9.8 bytes against 15.7, with 8 books.
+At first generated events were stored too, to have one path, and only trades were predicted. That took 9.8 bytes with 8 books, against 15.7 before. But on 64 machines each byte of an extent cost about 10 ns, and
+two copies of a generated night saturated the slowest hosts. Now the decoder regenerates those events, and all kinds are predicted. With 40 million events of 64 books, in three alternating runs, the two changes together
+took the output from 13.8 to 7.7 bytes a record, and the replay's CPU time from 7.5 to 9.1 s down to 4.8 to 5.7 s. In return, stored output depends on the generator's version.
+
 The least record size is gone, on which `--offset` relied to skip bytes. It now makes a binary search over the steps.
 
 Trade files keep their event blocks, in which a rank decodes only its own events. Their annotations are runs.

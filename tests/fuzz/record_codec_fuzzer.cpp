@@ -22,6 +22,10 @@ class RecordHarness {
       const EventBatch batch = draw_event_batch(random, event_count);
       originals_.push_back(encode_extent({batch, draw_records(random, batch, {})}));
     }
+    const EventGenerator generator(5, 3);
+    EventBatch generated;
+    for (std::uint64_t index = 0; index < 30; ++index) generated.events.push_back(generator.get_event(index));
+    encode_records({}, generator, draw_records(random, generated, {}), originals_.emplace_back());
     const std::vector<Record> records{{3, 0, 0, 0, {100, -20'000'000'000, 5}}, {90, 0, 4, 1, {200, 7, 0}}};
     const Bytes array = std::as_bytes(std::span(records));
     originals_.emplace_back(array.begin(), array.end());

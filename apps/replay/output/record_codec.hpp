@@ -1,8 +1,8 @@
 // The stored form of one partition's records of one step, which is an extent of the output. docs/binary-format.md
 // specifies it.
 //
-// An extent depends on no other, so it can be recomputed, copied and read alone. It has the runs of its events, each
-// book's first state, and whatever else the events do not predict.
+// An extent depends on no other, so it can be recomputed, copied and read alone. It has its events, or their generator;
+// each book's first state; and whatever else the events do not predict.
 #pragma once
 
 #include <array>
@@ -13,11 +13,14 @@
 #include <vector>
 
 #include "base/bytes.hpp"
+#include "replay/generator.hpp"
 #include "replay/input/binary/event_run.hpp"
 #include "replay/input/fee.hpp"
 #include "replay/record.hpp"
 
 namespace rankscan::replay {
+
+class PackedReader;
 
 inline constexpr std::size_t kMaxRunRecordCount = 2 * kMaxRunEventCount;
 
@@ -31,12 +34,15 @@ struct ExtentHeader {
 // are theirs. The records' books may be numbered otherwise than the events'.
 void encode_records(const ExtentHeader& header, Bytes runs, std::span<const Record> records,
                     std::vector<std::byte>& extent);
+// Likewise for generated events, which are not stored.
+void encode_records(const ExtentHeader& header, const EventGenerator& generator, std::span<const Record> records,
+                    std::vector<std::byte>& extent);
 
 // The records of one run, and their events.
 struct DecodedRun {
   std::span<const Record> records;
+  std::optional<EventRun> run{};  // Of stored events, with their annotations.
   // An extent of release 0.3 has no events. Otherwise a record's event is events[event_index - first_event_index].
-  std::optional<EventRun> run{};
   std::span<const Event> events{};
   std::uint64_t first_event_index = 0;
 };
@@ -63,11 +69,16 @@ class RecordDecoder {
     AffineState state{};
   };
 
+  void read_generator(PackedReader& reader);
+  DecodedRun take_events();
+
   Bytes bytes_;  // Of the remaining runs.
   std::optional<std::uint64_t> first_offset_;
   std::uint64_t remaining_count_ = 0;
   std::uint64_t event_index_ = 0;
   FeeRate fee_rate_;
+  bool is_generated_ = false;
+  std::optional<EventGenerator> generator_;           // That of the latest generated extent.
   std::array<std::int64_t, kSlotCount> slot_tags_{};  // extent_tag_ plus the events' book.
   std::int64_t extent_tag_ = 0;
   std::vector<Slot> slots_ = std::vector<Slot>(kSlotCount);

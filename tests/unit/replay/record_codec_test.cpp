@@ -70,33 +70,45 @@ TEST(RecordCodec, PredictsEachKindOfTradeAsTheFormatSpecifies) {
                                     {2, 0, 0, 0, {149'999'999, 105'000'001'150'000'009, 26'249'600'287'500}},
                                     {3, 0, 0, 0, {150'009'999, 105'000'001'149'980'009, 26'249'600'287'495}}};
   const std::vector<std::byte> extent = encode_extent({.fee_rate = {25'000}}, events, records);
-  EXPECT_EQ(
-      fmt::format("{:02x}", fmt::join(extent, "")),
-      "00000000000000020004a8c301032d000300800f00001c0302000030180d8f000000207102001e859cc99b050327b9290000006070929b16"
-      "9ce4a6000700000000000000000000000000");
+  EXPECT_EQ(fmt::format("{:02x}", fmt::join(extent, "")),
+            "00000000000000030004a8c30100032d000300800f00001c0302000030180d8f000000207102001e859cc99b050327b92900000060"
+            "70929b16"
+            "9ce4a6000700000000000000000000000000");
   RecordDecoder decoder;
   EXPECT_TRUE(decode_extent(decoder, extent) == records);
 }
 
-// The steps have the length of those of 3 billion events on 4,096 ranks in 20,000 steps.
-TEST(RecordCodec, AGeneratedRecordTakesAtMostTwentyBytes) {
-  constexpr std::uint64_t kStepEventCount = 37;
-  const InputConfig config{.event_count = 20'000 * kStepEventCount, .fee_rate = {25'000}};
+// The steps have the length of those of 3 billion events on 4,096 ranks in 20,000 steps. The sizes and the hash are
+// fixed: the prediction is exact for every kind of event, and stored output depends on it and on the generator.
+TEST(RecordCodec, StoresGeneratedRecordsWithOrWithoutTheirEvents) {
+  const InputConfig config{.event_count = 80'000, .seed = 7, .fee_rate = {25'000}};
   StepKernel kernel(config);
+  const EventGenerator generator(config.seed, config.book_count);
   std::vector<AffineMap> state;
   load_initial_value({.books = std::vector<AffineState>(config.book_count)}, state);
+  RecordDecoder decoder;
   std::uint64_t record_count = 0;
-  std::uint64_t byte_count = 0;
-  for (std::uint64_t begin = 0; begin < config.event_count; begin += kStepEventCount) {
+  std::array<std::size_t, 2> byte_counts{};
+  std::uint64_t hash = 0;
+  for (EventRange range{0, 1000}; range.end < config.event_count; range = {range.end, range.end + 37}) {
     std::vector<Record> records;
-    kernel.replay_events({begin, begin + kStepEventCount}, {&config.fee_rate, 1}, state, &records);
+    kernel.replay_events(range, {&config.fee_rate, 1}, state, &records);
     std::vector<Event> events;
-    kernel.get_source().visit_events({begin, begin + kStepEventCount},
-                                     [&](std::uint64_t /*index*/, const Event& event) { events.push_back(event); });
-    byte_count += encode_extent({begin, record_count, config.fee_rate}, events, records).size();
+    for (std::uint64_t index = range.begin; index < range.end; ++index) events.push_back(generator.get_event(index));
+    const ExtentHeader header{range.begin, record_count, config.fee_rate};
+    std::array extents{encode_extent(header, events, records), std::vector<std::byte>()};
+    encode_records(header, generator, records, extents[1]);
+    for (std::size_t index = 0; index < extents.size(); ++index) {
+      ASSERT_TRUE(decode_extent(decoder, extents[index]) == records);
+      byte_counts[index] += extents[index].size();
+      hash = hash_bytes(extents[index], hash);
+    }
     record_count += records.size();
+    EXPECT_TRUE(range.begin != 0 || extents[1].size() < 300) << "no record but each book's first takes a bit";
   }
-  EXPECT_LE(byte_count, 20 * record_count);
+  EXPECT_LE(byte_counts[0], 12 * record_count);
+  EXPECT_LE(byte_counts[1], 5 * record_count);
+  EXPECT_EQ(hash, 13503208881768737788U);
 }
 
 TEST(RecordCodec, ReadsAnArrayOfRecordsAndAnEmptyExtent) {
