@@ -71,6 +71,7 @@ int run_conversion(ConvertOptions options, bool is_generated) {
                                                  : convert_to_shards(options.files, options.shards));
     return EXIT_SUCCESS;
   }
+  if (!is_generated && options.list_path.empty()) require_all_hosts_by_default(options.launch);
   const int exit_status = launch_conversion(options.files, options.shards, options.launch);
   // A spare that has had no rank has no shards.
   if (exit_status == EXIT_SUCCESS && DataSet::is_committed(options.shards.directory)) {

@@ -75,7 +75,11 @@ void add_replay_input_options(CLI::App& command, ReplayInputOptions& options, re
       ->type_name("PATH");
   source
       ->add_option_function<std::string>(
-          "--trades-from", [&options](const std::string& path) { options.files.paths = replay::read_path_list(path); },
+          "--trades-from",
+          [&options](const std::string& path) {
+            options.files.paths = replay::read_path_list(path);
+            options.has_path_list = true;
+          },
           "A file that lists the paths of --trades, one in each line")
       ->type_name("FILE");
   add_event_options(command, *source, config, options.files);
@@ -125,6 +129,8 @@ PreparedInput::PreparedInput(const ReplayInputOptions& options, LaunchOptions& l
   launch.identity = make_replay_identity(config, delivered_files_ ? delivered_files_->get_input() : options.files,
                                          source ? &*source : nullptr);
   prepare_stored_run(config, launch.rank_count, source.has_value());
+  // A stored run refuses other events.
+  if (delivered_files_ && !options.has_path_list && !config.stored_run.has_run) require_all_hosts_by_default(launch);
 }
 
 void PreparedInput::prepare_trades(const replay::TradeInput& files, replay::ReplayConfig& config) {

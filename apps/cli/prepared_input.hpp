@@ -15,7 +15,8 @@
 namespace rankscan::cli {
 
 struct ReplayInputOptions {
-  replay::TradeInput files;  // Without paths, the events are generated.
+  replay::TradeInput files;    // Without paths, the events are generated.
+  bool has_path_list = false;  // The paths are those of --trades-from.
   std::string fee_bps;
   std::string position_limit;
   std::string surcharge_bps;
