@@ -4,9 +4,11 @@
 #include <tuple>
 
 #include "base/field_codec.hpp"
+#include "replay/input/binary/annotation_hash.hpp"
 #include "replay/input/binary/event_run.hpp"
 #include "replay/input/book_name.hpp"
 #include "replay/input/input_error.hpp"
+#include "replay/reconciliation/intermediate_codec.hpp"
 
 namespace rankscan::replay {
 namespace {
@@ -83,6 +85,7 @@ InputDescription decode_input_description(std::string_view text) {
 }
 
 void CellPacker::append_batch(const EventBatch& batch) {
+  annotation_hash_ += hash_annotations(batch);
   const std::uint64_t end_index = batch.first_index + batch.events.size();
   for (std::uint64_t index = batch.first_index; index < end_index;) {
     const std::uint64_t step = partition_.find_step(index);
@@ -98,6 +101,17 @@ void CellPacker::append_batch(const EventBatch& batch) {
       index = cell_end;
     }
   }
+}
+
+void CellPacker::finish_task() { writer_.set_summary(encode_fields(annotation_hash_)); }
+
+std::uint64_t sum_annotation_hashes(const DataSet& events) {
+  std::uint64_t sum = 0;
+  for (const std::vector<std::byte>& summary : events.get_summaries()) {
+    // Imported shards of an earlier release have no annotations, and so no summaries.
+    if (!summary.empty()) sum += decode_intermediate<std::uint64_t>(summary);
+  }
+  return sum;
 }
 
 }  // namespace rankscan::replay

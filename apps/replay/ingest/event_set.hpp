@@ -28,11 +28,17 @@ class CellPacker {
   CellPacker(const Partition& partition, DataSetWriter& writer) : partition_(partition), writer_(writer) {}
 
   void append_batch(const EventBatch& batch);
+  // Stores the hash of the task's annotations as its summary.
+  void finish_task();
 
  private:
   Partition partition_;
   DataSetWriter& writer_;
   std::vector<std::byte> runs_;
+  std::uint64_t annotation_hash_ = 0;
 };
+
+// Returns InputMetadata::annotation_hash of a set that CellPacker has written. Throws InputError.
+[[nodiscard]] std::uint64_t sum_annotation_hashes(const DataSet& events);
 
 }  // namespace rankscan::replay

@@ -39,9 +39,10 @@ IngestedInput write_events(StageRunner& stages, const Stage& stage, const InputD
   const auto write_task = [&](DataSetWriter& writer) {
     CellPacker packer(partition, writer);
     pack_events(writer.get_context(), packer);
+    packer.finish_task();
   };
-  return {stages.write_result_set(stage, partition.step_count, encode_input_description(description), write_task),
-          description.summary, description.metadata};
+  return describe_event_set(
+      stages.write_result_set(stage, partition.step_count, encode_input_description(description), write_task));
 }
 
 void remove_directory(const std::filesystem::path& path) {
@@ -110,7 +111,8 @@ IngestedInput ingest_events(Communicator& communicator,
   const std::uint64_t input_id = get_input_id(description.summary);
   check_event_count(event_count, options.input.expected_event_count);
   StageRunner stages(communicator, options);
-  stages.set_identity({{"events", fmt::format("{} with the id {:016x}", event_count, input_id)}});
+  stages.set_identity({{"events", fmt::format("{} with the id {:016x}", event_count, input_id)},
+                       {"annotations", fmt::format("{:016x}", description.metadata.annotation_hash)}});
   if (std::optional<IngestedInput> committed = open_events(stages)) return std::move(*committed);
   const Partition tasks{event_count, std::clamp<std::uint64_t>(event_count / kMinTaskEventCount, 1, kMaxCopyTaskCount)};
   Stage stage{"pack", {}};
@@ -130,6 +132,7 @@ IngestedInput ingest_events(Communicator& communicator,
 IngestedInput describe_event_set(DataSet events) {
   auto [summary, metadata] = decode_input_description(events.get_metadata());
   if (events.get_step_count() > kMaxStepCount) throw InputError("the step count of the events is out of range");
+  metadata.annotation_hash = sum_annotation_hashes(events);
   return {std::move(events), std::move(summary), std::move(metadata)};
 }
 

@@ -129,6 +129,7 @@ struct InputMetadata {
   // Set if the events and names are those of one stored input. A writer keeps its fingerprint, whichever release has
   // computed that.
   std::optional<std::uint64_t> stored_fingerprint{};
+  std::uint64_t annotation_hash = 0;  // The sum of hash_annotations over all events. A writer computes it.
 };
 
 // Passes all events of an input to the sink.

@@ -5,10 +5,21 @@
 #include <algorithm>
 #include <cstdlib>
 
+#include "base/field_codec.hpp"
+#include "replay/hash.hpp"
 #include "replay/input/decimal.hpp"
 #include "replay/output/metadata.hpp"
 
 namespace rankscan::replay {
+namespace {
+
+// Records store the annotations of their events, so a run must not continue with others. The files may be renamed.
+RunIdentity::value_type describe_annotations(const InputMetadata& input) {
+  const std::uint64_t hash = hash_bytes(encode_fields(input.kept_column_names), input.annotation_hash);
+  return {"hash of the source rows, keys, times and kept columns", fmt::format("{:016x}", hash)};
+}
+
+}  // namespace
 
 RunIdentity make_identity(const RunParameters& parameters) {
   return {{kEventCountName, std::to_string(parameters.event_count)},
@@ -35,8 +46,13 @@ OutputOptions make_output_options(const ReplayConfig& config, const EventSource&
                                         .fee_rate = config.input.fee_rate.numerator,
                                         .step_count = config.step_count});
   std::ranges::copy(describe_surcharge(config.surcharge), std::back_inserter(identity));
-  const RunIdentity added_identity{describe_step_division(source.is_generated()),
-                                   {kInputBookCountName, std::to_string(source.get_input_book_names().size())}};
+  RunIdentity added_identity{describe_step_division(source.is_generated()),
+                             {kInputBookCountName, std::to_string(source.get_input_book_names().size())}};
+  const InputMetadata input = source.get_reader().read_metadata();
+  // A run of an earlier release has an alias, and no annotations in its identity or in its export.
+  if (input.annotation_hash != 0 && config.input.fingerprint_alias == FingerprintAlias()) {
+    added_identity.push_back(describe_annotations(input));
+  }
   if (config.output_directory.empty()) return {.identity = identity, .added_identity = added_identity};
   BookLabels labels;
   for (std::size_t book = 0; book < source.get_book_count(); ++book) {
@@ -47,7 +63,7 @@ OutputOptions make_output_options(const ReplayConfig& config, const EventSource&
           .resume = config.is_resumed,
           .identity = identity,
           .allows_other_rank_count = true,
-          .metadata = encode_metadata(std::move(labels), source.get_reader().read_metadata()),
+          .metadata = encode_metadata(std::move(labels), input),
           .checkpoint_interval = std::chrono::nanoseconds(config.checkpoint_interval_ns),
           .io_timeout = std::chrono::nanoseconds(config.io_timeout_ns),
           .added_identity = added_identity,

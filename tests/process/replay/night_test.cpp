@@ -180,6 +180,31 @@ TEST_F(Night, TheJobWaitsForTheOnlyHostWithAFileAndNamesIt) {
   expect_complete_night();
 }
 
+TEST_F(Night, HostsDoNotStartWithoutOneWhoseListHasAFurtherFile) {
+  const std::string options = "--recover-timeout 2s";
+  for (int file = 0; file < kFileCount; ++file) std::ofstream(get_path(0, get_file_name(file))) << make_trades(file);
+  start_host(2, options + " --trades extra.csv");
+  for (const int host : {0, 1}) start_host(host, options);
+  for (const auto& [host, launcher] : launchers_) {
+    const ProcessResult result = launcher->wait();
+    EXPECT_EQ(result.exit_status, 1) << result;
+    EXPECT_FALSE(exists(get_path(host, "closing.csv")));
+  }
+}
+
+TEST_F(Night, AResumeRefusesFilesThatDifferOnlyInAKey) {
+  const auto resume_night = [&] { return Subprocess(make_command("all", "-n 1 --resume")).wait(); };
+  ASSERT_EQ(resume_night().exit_status, 0);
+  std::string trades = make_trades(0);
+  write_trades(0, trades.replace(trades.find("T7,"), 1, "U"));
+  const ProcessResult result = resume_night();
+  EXPECT_EQ(result.exit_status, 1) << result;
+  EXPECT_THAT(result.standard_error, HasSubstr("belongs to another run: its hash of the source rows, keys, times"));
+
+  remove_all(get_path("all", "output"));
+  EXPECT_THAT(resume_night().standard_error, HasSubstr("holds the export of another run"));
+}
+
 struct StageFault {
   const char* name;
   const char* file_prefix;  // The fault follows the creation of such a file in the output directory.

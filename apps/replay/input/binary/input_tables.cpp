@@ -26,10 +26,12 @@ struct MetadataTable {
   std::vector<std::string> source_files;
   std::vector<std::string> key_column_names;
   std::vector<std::string> kept_column_names;
+  std::uint64_t annotation_hash = 0;
   std::vector<AttachmentEntry> attachments{};
 
   static auto get_fields(auto& self) {
-    return std::tie(self.books, self.source_files, self.key_column_names, self.kept_column_names, self.attachments);
+    return std::tie(self.books, self.source_files, self.key_column_names, self.kept_column_names, self.annotation_hash,
+                    self.attachments);
   }
 };
 
@@ -49,6 +51,7 @@ class MetadataSection final : public StoredMetadata {
                            std::move(table->source_files),
                            std::move(table->key_column_names),
                            std::move(table->kept_column_names)};
+    metadata.annotation_hash = table->annotation_hash;
     std::uint64_t offset = section_.offset + section_.byte_count;
     for (const auto& [name, digest] : table->attachments) {
       metadata.attachments.try_emplace(name, file_, offset, digest);
@@ -68,7 +71,8 @@ class MetadataSection final : public StoredMetadata {
 std::uint64_t write_input_tables(File& file, std::uint64_t offset, std::uint64_t key, const InputMetadata& metadata) {
   const std::string names = encode_book_names(metadata.book_names);
   offset = write_section(file, offset, key, std::as_bytes(std::span(names)));
-  MetadataTable table{metadata.books, metadata.source_files, metadata.key_column_names, metadata.kept_column_names};
+  MetadataTable table{metadata.books, metadata.source_files, metadata.key_column_names, metadata.kept_column_names,
+                      metadata.annotation_hash};
   for (const auto& [name, blocks] : metadata.attachments) table.attachments.push_back({name, blocks.get_digest()});
   offset = write_section(file, offset, key, encode_fields(table));
   for (const auto& [name, blocks] : metadata.attachments) offset = blocks.copy_blocks(file, offset);

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/assert.hpp"
+#include "replay/input/binary/annotation_hash.hpp"
 #include "replay/input/binary/input_tables.hpp"
 #include "replay/input/binary/trade_format.hpp"
 
@@ -53,6 +54,7 @@ void TradeFileWriter::start_encoding() {
     for (const BatchSlice& slice : std::exchange(*slices, {})) append_rows(group, *slice.batch, slice.rows);
     EncodedGroup result;
     result.fingerprinter.append_events(group.events);
+    result.annotation_hash = hash_annotations(group);
     for (std::size_t row = 0; row < group.events.size(); row += kMaxSegmentEventCount) {
       result.segments.push_back(
           encode_segment(group, {row, std::min(group.events.size(), row + kMaxSegmentEventCount)}));
@@ -65,12 +67,14 @@ void TradeFileWriter::write_oldest_group() {
   const EncodedGroup group = encodings_.front().get();
   encodings_.pop_front();
   fingerprinter_.append_range(group.fingerprinter);
+  annotation_hash_ += group.annotation_hash;
   for (const EncodedSegment& segment : group.segments) segments_.append_segment(segment);
 }
 
-EventSummary TradeFileWriter::finish(const InputMetadata& metadata) {
+EventSummary TradeFileWriter::finish(InputMetadata metadata) {
   start_encoding();
   while (!encodings_.empty()) write_oldest_group();
+  metadata.annotation_hash = annotation_hash_;
   TradeFileHeader header{
       .segments = segments_.finish(),
       .fingerprint = metadata.stored_fingerprint.value_or(fingerprinter_.finish_events(metadata.book_names))};

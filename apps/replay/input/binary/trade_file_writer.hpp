@@ -21,12 +21,13 @@ class TradeFileWriter {
   // As a BatchSink.
   void append_batch(EventBatch batch);
   // Writes the tables and then the header, which makes the file valid. The book names must be valid.
-  EventSummary finish(const InputMetadata& metadata);
+  EventSummary finish(InputMetadata metadata);
 
  private:
   // The events that one thread encodes.
   struct EncodedGroup {
     Fingerprinter fingerprinter;
+    std::uint64_t annotation_hash = 0;
     std::vector<EncodedSegment> segments{};
   };
   struct BatchSlice {
@@ -40,6 +41,7 @@ class TradeFileWriter {
   File& file_;
   SegmentWriter segments_;
   Fingerprinter fingerprinter_;
+  std::uint64_t annotation_hash_ = 0;
   // Of the incomplete group. Its encoder concatenates them, so the calling thread copies no row.
   std::vector<BatchSlice> group_slices_;
   EventRange group_range_;

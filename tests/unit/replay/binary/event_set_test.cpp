@@ -2,7 +2,9 @@
 #include "unit/replay/binary/event_set.hpp"
 
 #include <random>
+#include <set>
 
+#include "replay/input/binary/annotation_hash.hpp"
 #include "replay/input/cell_decoder.hpp"
 #include "unit/replay/binary/stored_input.hpp"
 
@@ -39,11 +41,32 @@ TEST_F(EventSetTest, KeepsTheEventsTheAnnotationsAndTheFingerprintAlsoInAnotherL
       expect_metadata(*reader);
       const EventRange range{0, partition.event_count};
       expect_numbered_events(*reader, range);
+      EXPECT_EQ(reader->read_metadata().annotation_hash, hash_annotations(make_numbered_batch(range)));
       if (range.end != 0) {
         EXPECT_TRUE(reader->read_annotations(range) == make_numbered_batch(range).annotations);
       }
     }
   }
+}
+
+TEST(AnnotationHash, ATradeFileStoresThatOfAllItsBatches) {
+  constexpr EventRange kRange{0, 100'000};
+  const File file = write_temporary_trade_file(make_numbered_producer(kRange.end));
+  EXPECT_EQ(open_stored_events(file.get_descriptor_path())->read_metadata().annotation_hash,
+            hash_annotations(make_numbered_batch(kRange)));
+}
+
+TEST(AnnotationHash, CoversEachValueWithItsRowAndColumn) {
+  std::vector<EventBatch> batches(7, make_numbered_batch({0, 10}));
+  ++batches[1].annotations.source_rows[3].line;
+  ++batches[2].annotations.source_rows[3].file_index;
+  ++batches[3].annotations.times[3].nanoseconds;
+  batches[4].annotations.times[3].base = TimeBase::kLocal;
+  std::swap(batches[5].annotations.keys, batches[5].annotations.kept_columns[0]);
+  std::swap(batches[6].annotations.times[3], batches[6].annotations.times[4]);
+  std::set<std::uint64_t> hashes;
+  for (const EventBatch& batch : batches) hashes.insert(hash_annotations(batch));
+  EXPECT_EQ(hashes.size(), batches.size());
 }
 
 TEST_F(EventSetTest, AnyRangesAreReadInAnyOrder) {
