@@ -205,7 +205,7 @@ TEST(ReplayFullDisk, AFullFileSystemStopsTheJobAndLetsItResume) {
   const std::string small_path = small_directory.get_path();
   const std::string setup = "mount -t tmpfs -o size=2m none " + small_path;
   if (!can_isolate(setup)) GTEST_SKIP() << "cannot mount a tmpfs in a user namespace";
-  const std::string job = "-n 4 --virtual-nodes 2 --generate 2000000 --steps 2000 --checkpoint-interval 1ms --output ";
+  const std::string job = "-n 4 --virtual-nodes 2 --generate 200000 --steps 20000 --checkpoint-interval 1ms --output ";
   const std::string script = fmt::format(R"("$0" replay {0}{1}; status=$?; cp {1}/* {2}; exit $status)", job,
                                          small_path, directory.get_path().string());
   const ProcessResult failure =
