@@ -66,6 +66,7 @@ class CampaignJob:
 
     def record_loss(self, machine: int) -> None:
         """Precedes the end of the machine's launcher."""
+        self._losses.pop(machine, None)  # The latest loss is the last entry.
         self._losses[machine] = (self._count_recoveries(), False)
 
     def kill_machine(self, machine: int) -> None:
@@ -150,8 +151,11 @@ class CampaignJob:
         results = {machine: result for machine, result in results.items()
                    if result["recovery_count"] == last_attempt and machine not in self._erased_machines}
         recovery_count = self._count_recoveries()
-        late_losses = {machine: is_erased for machine, (count, is_erased) in self._losses.items()
-                       if count == recovery_count and statuses[machine] != 143 and machine not in results}
+        # A machine that was lost without having ranks causes no recovery either.
+        silent_count = max((result["host_count"] for result in results.values()), default=0) - len(results)
+        late_losses = dict([(machine, is_erased) for machine, (count, is_erased) in reversed(self._losses.items())
+                            if count == recovery_count and statuses[machine] != 143
+                            and machine not in results][:max(silent_count, 0)])
         machines = sorted({*results, *(machine for machine, is_erased in late_losses.items() if not is_erased)})
         violations += self._input.check_derived_files([self.get_directory(machine) for machine in machines],
                                                       any(late_losses.values()))
