@@ -40,7 +40,7 @@ class RowCursor {
   [[nodiscard]] bool is_amendment() const { return batch_->get_action(row_) != RowAction::kBook; }
   [[nodiscard]] std::uint32_t get_book() const { return block_->get_event(*batch_, row_).book; }
   [[nodiscard]] std::int64_t get_time_ns() const { return batch_->get_time(row_).nanoseconds; }
-  [[nodiscard]] bool has_key() const { return !batch_->get_key(row_).empty(); }
+  [[nodiscard]] bool has_key() const { return batch_->has_key(row_); }
   [[nodiscard]] SourceRow get_source_row() const { return block_->get_source_row(*batch_, row_); }
 
  private:

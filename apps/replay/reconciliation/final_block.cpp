@@ -214,10 +214,10 @@ class BlockSummarizer {
       const BookEvents book = std::exchange(book_events_[slot], {});
       const auto hash_event_at = [&](std::uint32_t index) {
         const std::uint32_t row = batch.selected.event_rows[index];
-        return hash_final_event(events_[index], rows.get_time(row), rows.get_key(row), name_hashes_[slot]);
+        return hash_final_event(events_[index], rows.get_time(row), rows.get_key(row, key_buffer_), name_hashes_[slot]);
       };
       const std::uint32_t first_row = batch.selected.event_rows[book.first];
-      if (history.last_event_hash == 0 && (!rows.get_key(first_row).empty() || has_date(rows.get_time(first_row)))) {
+      if (history.last_event_hash == 0 && (rows.has_key(first_row) || has_date(rows.get_time(first_row)))) {
         history.first_event_hash = hash_event_at(book.first);
       }
       const std::uint64_t event_hash = hash_event_at(book.last);
@@ -249,7 +249,7 @@ class BlockSummarizer {
     }
     if (block_.rows.get_entry().summary.has_keyless_row && !file.has_keyless_event) {
       file.has_keyless_event =
-          std::ranges::any_of(selected.event_rows, [&](std::uint32_t row) { return rows.get_key(row).empty(); });
+          std::ranges::any_of(selected.event_rows, [&](std::uint32_t row) { return !rows.has_key(row); });
     }
     if (layout_.files.size() > 1) {
       std::uint64_t sum = 0;
@@ -270,6 +270,7 @@ class BlockSummarizer {
   std::vector<std::size_t> batch_slots_;
   std::vector<Event> events_;
   std::vector<OrderValues> order_values_;
+  std::string key_buffer_;
 };
 
 }  // namespace

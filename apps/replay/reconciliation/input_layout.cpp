@@ -68,6 +68,7 @@ std::uint64_t NumberedBlock::hash_values(const PackedBatch& rows, std::size_t ro
 }
 
 Row NumberedBlock::get_row(const BlockIndex::Batch& batch, const PackedBatch& rows, std::size_t row) const {
+  std::string buffer;
   Row result{.index = entry_.rows.begin + batch.first_row + row,
              .file_index = entry_.file_index,
              .source = get_source_row(rows, row),
@@ -75,7 +76,7 @@ Row NumberedBlock::get_row(const BlockIndex::Batch& batch, const PackedBatch& ro
              .action = rows.get_action(row),
              .time = rows.get_time(row),
              .currency = rows.get_currency(row),
-             .key = std::string(rows.get_key(row))};
+             .key = std::string(rows.get_key(row, buffer))};
   if (const Amendment* const amendment = rows.find_amendment(row)) result.amendment = *amendment;
   if (!result.amendment.has_book) result.event.book = 0;
   for (std::size_t column = 0; column < rows.get_kept_column_count(); ++column) {

@@ -24,8 +24,9 @@ void KeyHasher::add_key_hashes(const RowBlock& block, const BlockIndex::Batch& b
   rows_.resize(rows.has_keys() ? batch.row_count : 0);
   std::iota(rows_.begin(), rows_.end(), 0);
   rows.unpack_events(rows_, events_);
+  rows.unpack_keys(rows_, keys_);
   for (const std::uint32_t row : rows_) {
-    const std::string_view key = rows.get_key(row);
+    const std::string_view key = keys_[row];
     if (key.empty()) continue;
     const Event& event = events_[row];
     RowHash hash = hash_key(key, get_scope(event, false));
@@ -40,7 +41,7 @@ void KeyHasher::add_key_hashes(const RowBlock& block, const BlockIndex::Batch& b
     if (key.empty()) continue;
     const Event event = rows.get_event(amendment.row);
     const std::uint32_t row = batch.first_row + amendment.row;
-    if (key != rows.get_key(amendment.row)) writer.add_hash(hash_key(key, get_scope(event, false)), row);
+    if (keys_.empty() || key != keys_[amendment.row]) writer.add_hash(hash_key(key, get_scope(event, false)), row);
     // The join also needs a trade with that key on the opposite side, which a negated cancellation would mean.
     if (!has_global_keys_) writer.add_hash(hash_key(key, get_scope(event, true)), row);
   }

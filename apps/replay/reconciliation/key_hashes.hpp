@@ -25,6 +25,7 @@ class KeyHasher {
   // Of the current batch.
   std::vector<std::uint32_t> rows_;
   std::vector<Event> events_;
+  TextColumn keys_;
 };
 
 }  // namespace rankscan::replay

@@ -1,13 +1,38 @@
 #include "replay/reconciliation/packed_batch.hpp"
 
 #include <algorithm>
+#include <array>
 #include <functional>
 #include <utility>
 
 #include "replay/reconciliation/intermediate_codec.hpp"
+#include "replay/schema/short_text.hpp"
 
 namespace rankscan::replay {
 namespace {
+
+constexpr std::size_t kMaxKeyWordCount = 8;
+
+// Returns the dictionary, and replaces each value by its index, unless there are many distinct values.
+std::vector<std::uint64_t> replace_by_indices(std::vector<std::uint64_t>& values) {
+  constexpr std::size_t kMaxEntryCount = 64;
+  std::vector<std::uint64_t> dictionary;
+  std::array<std::uint8_t, 256> slots{};  // 1 + an index, or 0.
+  for (std::size_t row = 0; row < values.size(); ++row) {
+    auto slot = static_cast<std::uint8_t>(values[row] * 0x9e37'79b9'7f4a'7c15 >> 56U);
+    while (slots[slot] != 0 && dictionary[slots[slot] - 1] != values[row]) ++slot;
+    if (slots[slot] == 0) [[unlikely]] {
+      if (dictionary.size() == kMaxEntryCount) {
+        for (std::uint64_t& index : std::span(values).first(row)) index = dictionary[index];
+        return {};
+      }
+      dictionary.push_back(values[row]);
+      slots[slot] = static_cast<std::uint8_t>(dictionary.size());
+    }
+    values[row] = slots[slot] - 1;
+  }
+  return dictionary;
+}
 
 class ColumnWriter {
  public:
@@ -21,6 +46,36 @@ class ColumnWriter {
     return write_values(is_reversed_, [values = column.data(), project](std::size_t row) {
       return static_cast<std::uint64_t>(project(values[row]));
     });
+  }
+
+  // Also returns the stride.
+  template <typename Function>
+  std::pair<PackedBatch::Column, std::uint64_t> write_lines(Function get_line) {
+    const std::uint64_t stride = is_reversed_ ? UINT64_MAX : 1;
+    PackedBatch::Column column =
+        write_values(is_reversed_, [get_line](std::size_t row) { return get_line(row) - row; });
+    if (is_reversed_) column.base += row_count_ - 1;
+    return {column, stride};
+  }
+
+  // Most keys have a constant prefix, a counter and a scope with few values.
+  PackedBatch::Text write_keys(const TextColumn& keys, std::vector<PackedBatch::KeyWord>& words) {
+    const std::size_t length = keys.get_bytes().size() / row_count_;
+    std::size_t differences = 0;
+    for (std::size_t row = 0; row < keys.size(); ++row) differences |= keys.get_end_offsets()[row] - (row + 1) * length;
+    if (differences != 0 || length < kWordBytes || length > kMaxKeyWordCount * kWordBytes) return write_text(keys);
+    std::vector<std::uint64_t> values(row_count_);
+    for (std::size_t offset = 0; offset < length; offset += kWordBytes) {
+      const std::size_t load_offset = std::min(offset, length - kWordBytes);
+      const char* bytes = keys.get_bytes().data() + load_offset;
+      for (std::uint64_t& value : values) {
+        std::memcpy(&value, std::exchange(bytes, bytes + length), sizeof value);
+        value = __builtin_bswap64(value) << 8 * (offset - load_offset);
+      }
+      std::vector<std::uint64_t> dictionary = replace_by_indices(values);
+      words.push_back({write_column(values, std::identity()), std::move(dictionary)});
+    }
+    return {.end_offsets = {}, .mean_length = static_cast<std::uint32_t>(length)};
   }
 
   PackedBatch::Text write_text(const TextColumn& column) {
@@ -48,30 +103,46 @@ class ColumnWriter {
   }
 
   // The values are stored as their signed distances from the first, so one pass without comparisons finds the width.
+  // The distances are divided by a power of 2, and by one of 5 that the first rows suggest. That division multiplies by
+  // the inverse modulo 2^64, so it loses nothing even if it is not exact, which only makes the quotient long.
   template <typename Function>
   PackedBatch::Column write_values(bool is_reversed, Function get_value) {
+    constexpr std::uint64_t kInverseOfFive = 0xcccc'cccc'cccc'cccd;
+    constexpr std::uint64_t kMaxDivisor = 1'953'125;  // 5^9.
+    constexpr std::size_t kSampleRowCount = 16;
     const std::size_t row_count = row_count_;
     const std::uint64_t first = get_value(0);
+    std::size_t first_other_row = 1;
+    while (first_other_row < row_count && get_value(first_other_row) == first) ++first_other_row;
+    if (first_other_row == row_count) return {.base = first};
+    std::int64_t divisor = kMaxDivisor;
+    for (std::size_t row = first_other_row; row < std::min(row_count, first_other_row + kSampleRowCount); ++row) {
+      while (divisor > 1 && static_cast<std::int64_t>(get_value(row) - first) % divisor != 0) divisor /= 5;
+    }
+    std::uint64_t inverse = 1;
+    for (std::int64_t rest = divisor; rest > 1; rest /= 5) inverse *= kInverseOfFive;
     std::uint64_t distances = 0;
     std::uint64_t magnitudes = 0;
-    for (std::size_t row = 0; row < row_count; ++row) {
-      const std::uint64_t distance = get_value(row) - first;
-      distances |= distance;
-      magnitudes |= distance ^ (0 - (distance >> 63U));
+    for (;; divisor /= 5, inverse *= 5, magnitudes = 0) {
+      for (std::size_t row = 0; row < row_count; ++row) {
+        const std::uint64_t distance = (get_value(row) - first) * inverse;
+        distances |= distance;
+        magnitudes |= distance ^ (0 - (distance >> 63U));
+      }
+      if (divisor == 1 || magnitudes <= UINT64_MAX / 4 / divisor) break;
     }
-    if (distances == 0) return {.base = first};
     const auto shift = static_cast<unsigned>(std::countr_zero(distances));
     const auto sign_bit = static_cast<unsigned>(std::bit_width(magnitudes >> shift));
-    const std::size_t width = sign_bit / 8 + 1;
-    const std::uint64_t base = first - (std::uint64_t{1} << sign_bit << shift);
+    const std::uint32_t width = sign_bit / 8 + 1;
+    const std::uint64_t scale = static_cast<std::uint64_t>(divisor) << shift;
+    const std::uint64_t base = first - (scale << sign_bit);
     const auto offset = static_cast<std::uint32_t>(size_);
     std::byte* const output = extend_buffer(row_count * width);
     for (std::size_t row = 0; row < row_count; ++row) {
-      const std::uint64_t bits = (get_value(is_reversed ? row_count - 1 - row : row) - base) >> shift;
+      const std::uint64_t bits = (get_value(is_reversed ? row_count - 1 - row : row) - base) * inverse >> shift;
       std::memcpy(output + row * width, &bits, sizeof bits);
     }
-    return {base, UINT64_MAX >> (64 - 8 * width), offset, static_cast<std::uint16_t>(width),
-            static_cast<std::uint16_t>(shift)};
+    return {base, scale, UINT64_MAX >> (64 - 8 * width), offset, width};
   }
 
   std::size_t row_count_;
@@ -111,7 +182,7 @@ const Entry* find_entry(const std::vector<Entry>& entries, std::size_t row) noex
 
 Bytes BatchPacker::pack_batch(const RowBatch& batch, std::span<const SourceRow> source_rows, bool is_reversed) {
   ColumnWriter writer(batch.get_row_count(), is_reversed, bytes_);
-  PackedBatch::Header header{{}, {}, batch.amendments, batch.position_payments};
+  PackedBatch::Header header{{}, {}, {}, batch.amendments, batch.position_payments};
   PackedBatch::Columns& columns = header.columns;
   columns.quantities = writer.write_column(batch.events, [](const Event& event) { return event.quantity; });
   columns.prices = writer.write_column(batch.events, [](const Event& event) { return event.price; });
@@ -123,10 +194,9 @@ Bytes BatchPacker::pack_batch(const RowBatch& batch, std::span<const SourceRow> 
       });
   columns.declared_fees = writer.write_column(batch.events, [](const Event& event) { return event.declared_fee; });
   columns.files = writer.write_column(source_rows, [](const SourceRow& source) { return source.file_index; });
-  columns.lines = source_rows.empty()
-                      ? writer.write_column(batch.line_offsets, std::identity())
-                      : writer.write_column(source_rows, [](const SourceRow& source) { return source.line; });
-  if (source_rows.empty()) columns.lines.base += batch.first_line;
+  std::tie(columns.lines, columns.line_stride) =
+      source_rows.empty() ? writer.write_lines([&](std::size_t row) { return batch.get_line(row); })
+                          : writer.write_lines([&](std::size_t row) { return source_rows[row].line; });
   columns.nanoseconds = writer.write_column(batch.times, [](const EventTime& time) { return time.nanoseconds; });
   columns.precisions = writer.write_column(
       batch.times, [](const EventTime& time) { return time.precision_ns; }, 1);
@@ -134,7 +204,7 @@ Bytes BatchPacker::pack_batch(const RowBatch& batch, std::span<const SourceRow> 
   columns.sequence_numbers = writer.write_column(batch.sequence_numbers, std::identity(), kNoSequenceNumber);
   columns.currencies =
       writer.write_column(batch.currencies, [](Currency currency) { return std::bit_cast<std::uint64_t>(currency); });
-  columns.keys = writer.write_text(batch.keys);
+  columns.keys = writer.write_keys(batch.keys, header.key_words);
   for (const TextColumn& column : batch.kept_columns) header.kept_columns.push_back(writer.write_text(column));
   if (is_reversed) {
     reverse_rows(header.amendments, batch.get_row_count());
@@ -166,7 +236,7 @@ void PackedBatch::assign_values(Column column, std::span<const std::uint32_t> ro
   for (const std::size_t row : rows) {
     std::uint64_t bits = 0;
     std::memcpy(&bits, values + row * column.width, sizeof bits);
-    assign(*element++, column.base + ((bits & column.mask) << column.shift));
+    assign(*element++, column.base + (bits & column.mask) * column.scale);
   }
 }
 
@@ -185,8 +255,10 @@ void PackedBatch::unpack_source_rows(std::span<const std::uint32_t> rows, std::v
   fill_elements(source_rows, rows.size(), get_source_row(0));
   assign_values(header_.columns.files, rows, source_rows,
                 [](SourceRow& source, std::uint32_t value) { source.file_index = value; });
-  assign_values(header_.columns.lines, rows, source_rows,
-                [](SourceRow& source, std::uint64_t value) { source.line = value; });
+  const Column lines = header_.columns.lines;
+  const std::uint64_t stride = header_.columns.line_stride;
+  SourceRow* source = source_rows.data();
+  for (const std::size_t row : rows) source++->line = get_value(lines, row) + row * stride;
 }
 
 void PackedBatch::unpack_times(std::span<const std::uint32_t> rows, std::vector<EventTime>& times) const {
@@ -211,11 +283,38 @@ void PackedBatch::unpack_order_values(std::span<const std::uint32_t> rows, std::
                 [](OrderValues& row, std::uint64_t value) { row.currency = std::bit_cast<Currency>(value); });
 }
 
+// The padding of a last word overlaps the next key, so the first words are stored last.
+void PackedBatch::unpack_key_words(std::span<const std::uint32_t> rows, std::string& bytes) const {
+  const std::size_t length = header_.columns.keys.mean_length;
+  bytes.resize(rows.size() * length + kWordBytes);
+  for (std::size_t index = header_.key_words.size(); index-- > 0;) {
+    const Column values = header_.key_words[index].values;
+    const std::span<const std::uint64_t> dictionary = header_.key_words[index].dictionary;
+    char* output = bytes.data() + index * kWordBytes;
+    for (const std::size_t row : rows) {
+      const std::uint64_t value = get_value(values, row);
+      const std::uint64_t word = __builtin_bswap64(dictionary.empty() ? value : dictionary[value]);
+      std::memcpy(std::exchange(output, output + length), &word, sizeof word);
+    }
+  }
+  bytes.resize(rows.size() * length);
+}
+
+std::string_view PackedBatch::get_key(std::size_t row, std::string& buffer) const {
+  if (header_.key_words.empty()) return get_text(header_.columns.keys, row);
+  unpack_key_words(std::array{static_cast<std::uint32_t>(row)}, buffer);
+  return buffer;
+}
+
 // The bytes of consecutive rows are copied together.
 void PackedBatch::unpack_keys(std::span<const std::uint32_t> rows, TextColumn& keys) const {
   keys.clear();
   if (!has_keys() || rows.empty()) return;
   const Text text = header_.columns.keys;
+  if (!header_.key_words.empty()) {
+    unpack_key_words(rows, keys.assign_equal_lengths(rows.size(), text.mean_length));
+    return;
+  }
   std::vector<std::uint32_t> offsets(rows.back() + 2);
   for (std::size_t row = 1; row < offsets.size(); ++row)
     offsets[row] = static_cast<std::uint32_t>(get_text_offset(text, row));

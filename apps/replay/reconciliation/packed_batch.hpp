@@ -1,5 +1,5 @@
 // The temporary form of a RowBatch. Each column has a fixed width that fits its range within the batch, so a row takes
-// about 16 bytes besides its text, and any row can be read without the others.
+// about 9 bytes besides its text, and any row can be read without the others.
 #pragma once
 
 #include <bit>
@@ -9,6 +9,7 @@
 #include <functional>
 #include <memory>
 #include <span>
+#include <string>
 #include <string_view>
 #include <tuple>
 #include <vector>
@@ -38,13 +39,20 @@ struct OrderValues {
 // The values are those of the RowBatch.
 class PackedBatch {
  public:
-  // Value i is base + (the integer at offset + i * width) << shift.
+  // Value i is base + scale * (the integer at offset + i * width).
   struct Column {
     std::uint64_t base = 0;
+    std::uint64_t scale = 0;
     std::uint64_t mask = 0;
     std::uint32_t offset = 0;
-    std::uint16_t width = 0;
-    std::uint16_t shift = 0;
+    std::uint32_t width = 0;
+  };
+  // Eight bytes of each key, as a big-endian integer. The last word of a key is padded with zeros.
+  struct KeyWord {
+    Column values;
+    std::vector<std::uint64_t> dictionary{};  // If it is not empty, the values are indices.
+
+    static auto get_fields(auto& self) { return std::tie(self.values, self.dictionary); }
   };
   struct Text {
     Column end_offsets;  // Less `mean_length` for each row up to and including the value's own.
@@ -54,16 +62,18 @@ class PackedBatch {
   struct Columns {
     Column quantities, prices, books, kinds, declared_fees, files, lines, nanoseconds, precisions, time_forms,
         sequence_numbers, currencies;
-    Text keys;
+    std::uint64_t line_stride = 0;  // `lines` lacks this much for each earlier row.
+    Text keys;                      // Only its mean length if there are key words.
   };
   struct Header {
     Columns columns;
+    std::vector<KeyWord> key_words;  // If all keys have one length, which is neither short nor long.
     std::vector<Text> kept_columns;
     std::vector<Amendment> amendments;  // By ascending row, like the payments.
     std::vector<PositionPayment> payments;
 
     static auto get_fields(auto& self) {
-      return std::tie(self.columns, self.kept_columns, self.amendments, self.payments);
+      return std::tie(self.columns, self.key_words, self.kept_columns, self.amendments, self.payments);
     }
   };
 
@@ -84,7 +94,8 @@ class PackedBatch {
     return static_cast<RowAction>(get_value(header_.columns.kinds, row) >> 5U);
   }
   [[nodiscard]] SourceRow get_source_row(std::size_t row) const noexcept {
-    return {static_cast<std::uint32_t>(get_value(header_.columns.files, row)), get_value(header_.columns.lines, row)};
+    return {static_cast<std::uint32_t>(get_value(header_.columns.files, row)),
+            get_value(header_.columns.lines, row) + row * header_.columns.line_stride};
   }
   [[nodiscard]] EventTime get_time(std::size_t row) const noexcept {
     EventTime time{static_cast<std::int64_t>(get_value(header_.columns.nanoseconds, row)),
@@ -98,7 +109,11 @@ class PackedBatch {
   [[nodiscard]] Currency get_currency(std::size_t row) const noexcept {
     return std::bit_cast<Currency>(get_value(header_.columns.currencies, row));
   }
-  [[nodiscard]] std::string_view get_key(std::size_t row) const noexcept { return get_text(header_.columns.keys, row); }
+  // The result may be in `buffer`.
+  [[nodiscard]] std::string_view get_key(std::size_t row, std::string& buffer) const;
+  [[nodiscard]] bool has_key(std::size_t row) const noexcept {
+    return !header_.key_words.empty() || !get_text(header_.columns.keys, row).empty();
+  }
   // Both are false only if no row has one.
   [[nodiscard]] bool has_times() const noexcept {
     return (header_.columns.time_forms.base | header_.columns.time_forms.mask) != 0;
@@ -138,6 +153,7 @@ class PackedBatch {
     time.zone_minutes = static_cast<std::int16_t>(form >> 16U);
     time.zone_hash = static_cast<std::uint16_t>(form >> 32U);
   }
+  void unpack_key_words(std::span<const std::uint32_t> rows, std::string& bytes) const;
   // Calls assign(element, value) for each row, unless the column is constant.
   template <typename Element, typename Function>
   void assign_values(Column column, std::span<const std::uint32_t> rows, std::vector<Element>& elements,
@@ -147,7 +163,7 @@ class PackedBatch {
   [[nodiscard]] std::uint64_t get_value(const Column& column, std::size_t row) const noexcept {
     std::uint64_t bits = 0;
     std::memcpy(&bits, bytes_.get() + column.offset + row * column.width, sizeof bits);
-    return column.base + ((bits & column.mask) << column.shift);
+    return column.base + (bits & column.mask) * column.scale;
   }
   [[nodiscard]] std::uint64_t get_text_offset(const Text& text, std::size_t row) const noexcept {
     return row == 0 ? 0 : row * text.mean_length + get_value(text.end_offsets, row - 1);

@@ -41,6 +41,7 @@ void visit_final_rows(const EditedBlock& block, const Visitor& visit) {
 struct CollectedRows {
   RowBatch batch;
   std::vector<SourceRow> source_rows;
+  std::string key_buffer;
 
   // `event` and `source` are the row's own, with the numbers of the whole input.
   void append_row(const PackedBatch& rows, std::size_t row, const Event& event, const SourceRow& source,
@@ -49,7 +50,7 @@ struct CollectedRows {
     batch.events.push_back(replacement != nullptr ? replacement->event : event);
     source_rows.push_back(replacement != nullptr ? replacement->source : source);
     batch.actions.push_back(rows.get_action(row));
-    batch.keys.push_back(rows.get_key(row));
+    batch.keys.push_back(rows.get_key(row, key_buffer));
     batch.times.push_back(rows.get_time(row));
     const bool replaces_currency = replacement != nullptr && !replacement->currency.empty();
     batch.currencies.push_back(replaces_currency ? replacement->currency : rows.get_currency(row));

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <cmath>
 #include <random>
 
 namespace rankscan::replay {
@@ -13,13 +14,18 @@ RowBatch make_random_batch(std::mt19937_64& random) {
   const auto make_generator = [&] {
     const std::uint64_t mask =
         random() % 5 == 0 ? UINT64_MAX * (random() % 2) : UINT64_MAX >> random() % 64 << random() % 64;
-    return [&random, mask, base = random()] { return static_cast<std::int64_t>(base + (random() & mask)); };
+    // A rare value lacks the decimal scale that the first rows suggest.
+    const auto scale = static_cast<std::uint64_t>(std::pow(10, random() % 2 * (random() % 12)));
+    return [&random, mask, scale, base = random()] {
+      return static_cast<std::int64_t>(base + (random() & mask) * (random() % 100 == 0 ? 1 : scale));
+    };
   };
   std::vector generators{make_generator()};
   while (generators.size() < 9) generators.push_back(make_generator());
+  const std::size_t key_length = random() % 2 * (random() % 80);  // 0 for various lengths.
   RowBatch batch;
   batch.kept_columns.resize(1);
-  for (std::size_t row_count = 1 + random() % 40; batch.get_row_count() < row_count;) {
+  for (std::size_t row_count = 1 + random() % 150; batch.get_row_count() < row_count;) {
     batch.events.push_back({generators[0](), generators[1](), static_cast<std::uint32_t>(generators[2]()),
                             static_cast<EventKind>(random() % 6), static_cast<FeeKind>(random() % 3), generators[3]()});
     batch.actions.push_back(static_cast<RowAction>(random() % 4));
@@ -30,7 +36,9 @@ RowBatch make_random_batch(std::mt19937_64& random) {
                            static_cast<std::uint16_t>(form >> 32)});
     batch.sequence_numbers.push_back(generators[8]());
     batch.currencies.push_back(std::bit_cast<Currency>(generators[8]()));
-    batch.keys.push_back(std::string(random() % 3 * 100, static_cast<char>(random())));
+    std::string key(key_length != 0 ? key_length : random() % 3 * 100, static_cast<char>(random() % 3 * 100));
+    if (!key.empty()) key[key.size() / 2] = static_cast<char>(random());
+    batch.keys.push_back(key);
     batch.kept_columns[0].push_back(std::to_string(random()));
   }
   return batch;
@@ -39,6 +47,7 @@ RowBatch make_random_batch(std::mt19937_64& random) {
 TEST(PackedBatch, ReturnsEveryValueInEitherDirection) {
   std::mt19937_64 random(1);
   BatchPacker packer;
+  std::string buffer;
   for (int iteration = 0; iteration < 1000; ++iteration) {
     const RowBatch batch = make_random_batch(random);
     const bool is_reversed = iteration % 2 == 0;
@@ -53,7 +62,7 @@ TEST(PackedBatch, ReturnsEveryValueInEitherDirection) {
       ASSERT_EQ(packed.get_time(index), batch.times[row]);
       ASSERT_EQ(packed.get_sequence_number(index), batch.sequence_numbers[row]);
       ASSERT_EQ(packed.get_currency(index), batch.currencies[row]);
-      ASSERT_EQ(packed.get_key(index), batch.keys[row]);
+      ASSERT_EQ(packed.get_key(index, buffer), batch.keys[row]);
       ASSERT_EQ(packed.get_kept_value(0, index), batch.kept_columns[0][row]);
     }
     std::vector<std::uint32_t> rows;
@@ -72,7 +81,7 @@ TEST(PackedBatch, ReturnsEveryValueInEitherDirection) {
       ASSERT_EQ(unpacked.events.at(index), packed.get_event(row));
       ASSERT_EQ(unpacked.annotations.source_rows.at(index), packed.get_source_row(row));
       ASSERT_EQ(unpacked.annotations.times.at(index), packed.get_time(row));
-      ASSERT_EQ(packed.has_keys() ? unpacked.annotations.keys[index] : "", packed.get_key(row));
+      ASSERT_EQ(packed.has_keys() ? unpacked.annotations.keys[index] : "", packed.get_key(row, buffer));
       ASSERT_EQ(order_values.at(index).nanoseconds, packed.get_time(row).nanoseconds);
       ASSERT_EQ(order_values.at(index).sequence_number, packed.get_sequence_number(row));
       ASSERT_EQ(order_values.at(index).currency, packed.get_currency(row));
