@@ -71,6 +71,7 @@ class InputPlanner {
     stages_.set_identity(identity);
     Stage stage{"survey", {}, [this](std::size_t file) { return get_locality(files_[file]); }};
     for (const InputFile& file : files_) stage.tasks.push_back({file.path});
+    if (!stages_.has_one_host()) stage.check_results = std::bind_front(&InputPlanner::check_local_sizes, this);
     std::vector<FileSurvey> surveys =
         stages_.run_stage(stage, [&](const TaskContext& context) { return survey_file(files_[context.task_index]); });
     if (input_.schema.duplicate_policy != DuplicatePolicy::kKeep) check_distinct_paths(surveys);
@@ -134,6 +135,17 @@ class InputPlanner {
       survey.version.ranges.push_back(whole);
     }
     return survey;
+  }
+
+  // All tasks of a file may read one copy. Only the other copies then reveal that it is incomplete.
+  void check_local_sizes(std::span<const TaskResult> surveys) const {
+    for (std::size_t index = 0; index < files_.size(); ++index) {
+      std::error_code error;  // This host may lack the file.
+      const std::uint64_t size = fs::file_size(files_[index].get_data_path(), error);
+      if (!error && size != decode_intermediate<FileSurvey>(surveys[index].summary).version.size) {
+        throw_changed_file(files_[index].path);
+      }
+    }
   }
 
   void read_header(const InputFile& file, FileSurvey& survey) const {

@@ -69,7 +69,8 @@ TaskOptions StageRunner::make_task_options(const Stage& stage) {
                       .get_locality = stage.get_locality,
                       .is_stop_requested = options_.is_stop_requested,
                       .on_progress = options_.on_progress,
-                      .thread_count = options_.input.limits.thread_count};
+                      .thread_count = options_.input.limits.thread_count,
+                      .commit_results = stage.check_results};
   options.identity.emplace_back("stage number", std::to_string(++stage_count_));
   return options;
 }

@@ -29,6 +29,7 @@ struct Stage {
   std::string name;
   std::vector<Task> tasks;
   std::function<TaskLocality(std::size_t task_index)> get_locality{};
+  std::function<void(std::span<const TaskResult>)> check_results{};  // For run_stage. Called on each host.
 };
 
 // A stage with a task for each partition of a channel, which prefers the hosts that have it.

@@ -192,6 +192,21 @@ TEST_F(Night, HostsDoNotStartWithoutOneWhoseListHasAFurtherFile) {
   }
 }
 
+// The hosts of the last file take turns, so in one round its tasks get the incomplete copy.
+TEST_F(Night, ACopyThatEndsAfterAnEarlierRowIsRefusedOnAnyHost) {
+  const std::string trades = make_trades(5);
+  for (const int incomplete_host : {2, 0}) {
+    write_trades(5, trades);
+    resize_file(get_path(incomplete_host, "part-5.csv"), trades.find('\n', trades.size() / 2) + 1);
+    start_hosts();
+    for (const auto& [host, launcher] : launchers_) {
+      const ProcessResult result = launcher->wait();
+      ASSERT_EQ(result.exit_status, 1) << result;
+      EXPECT_THAT(result.standard_error, HasSubstr("part-5.csv has changed while it was read, or its copies"));
+    }
+  }
+}
+
 TEST_F(Night, AResumeRefusesFilesThatDifferOnlyInAKey) {
   const auto resume_night = [&] { return Subprocess(make_command("all", "-n 1 --resume")).wait(); };
   ASSERT_EQ(resume_night().exit_status, 0);
