@@ -123,6 +123,11 @@ void add_schema_options(CLI::App& command, Schema& schema, CLI::Option* generate
           "--single-owner", [&schema] { schema.has_single_owner = true; },
           "Only an account column names an owner, so equal splits, dividends and close-outs all apply")
       ->group(kGroup);
+  command
+      .add_flag_callback(
+          "--allow-missing-line-end", [&schema] { schema.allows_missing_line_end = true; },
+          "The last row of each file is complete, even without a line end")
+      ->group(kGroup);
   add_columns_option(command, schema, Role::kIgnore, "A column that has no effect on the books");
   CLI::Option* const keep = add_columns_option(command, schema, Role::kKeep, "A column to store beside the events");
   command

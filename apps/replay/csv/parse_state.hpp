@@ -19,8 +19,8 @@ struct FileSummary {
   std::uint64_t footer_line = 0;              // Where skipped text at the end begins, or 0.
   bool has_trailer = false;                   // The declared trailer shows that the file is complete.
   std::optional<std::string> netted_account;  // The ignored account of all events that depend on a position.
-  // If the last row has no line end, and its last field is read and is not quoted: that column's name. The file may
-  // have been truncated within the value, or just before it.
+  // If the last row has no line end, and a longer value in its last field could change the result: that column's name.
+  // The file may have been truncated within the value, or just before it.
   std::string unterminated_column;
 
   static auto get_fields(auto& self) {

@@ -56,6 +56,16 @@ bool has_netted_accounts(const ColumnBinding& binding, const Schema& schema) {
          (binding.get_columns(Role::kAccount).empty() && std::ranges::any_of(schema.columns, is_ignored_account));
 }
 
+// The roles whose only valid values for an event of `kind` are null and 0.
+RoleSet get_unused_roles(EventKind kind) {
+  RoleSet roles;
+  if (kind == EventKind::kTrade) return roles;
+  roles.insert(Role::kFee);
+  if (kind == EventKind::kSplit || kind == EventKind::kFeeSettlement) roles.insert(Role::kPrice);
+  if (kind != EventKind::kSplit && kind != EventKind::kDividend) roles.insert(Role::kQuantity);
+  return roles;
+}
+
 }  // namespace
 
 RowConverter::RowConverter(const FileLayout& layout, const Schema& schema, BookDictionary& books)
@@ -156,6 +166,7 @@ void RowConverter::check_booked_row(const EventTime& time, std::string_view key)
 void RowConverter::convert_rows(std::string_view& text, std::size_t max_row_count, ParseState& state, RowBatch& batch) {
   Tokenizer tokenizer(text, layout_.dialect, state.line);
   bool is_data_row = false;
+  bool has_event = false;
   std::size_t field_count = 0;  // As written.
   try {
     for (; max_row_count > 0 && tokenizer.read_row(fields_); --max_row_count) {
@@ -163,23 +174,26 @@ void RowConverter::convert_rows(std::string_view& text, std::size_t max_row_coun
       is_data_row = layout_.shape.is_data_row(fields_, tokenizer.get_row_text(), state);
       if (is_data_row) {
         field_count = fields_.size();
-        convert_or_skip_row(tokenizer.get_row_text(), state, batch);
+        has_event = convert_or_skip_row(tokenizer.get_row_text(), state, batch);
       }
     }
   } catch (const InputError& error) {
     throw_line_error(tokenizer.get_line(), error.what());
   }
-  if (is_data_row && tokenizer.get_offset() > text.size()) {
-    note_unterminated_row(tokenizer.get_row_text(), field_count, state.summary);
+  // A closing quote or a trailing delimiter ends the last value as a line end does.
+  if (is_data_row && tokenizer.get_offset() > text.size() && !schema_.allows_missing_line_end &&
+      !tokenizer.get_row_text().ends_with('"') && field_count <= layout_.shape.names.size() &&
+      may_hide_truncation(field_count - 1, has_event ? &batch.events.back() : nullptr)) {
+    state.summary.unterminated_column = binding_.columns[field_count - 1].name;
   }
   state.line = tokenizer.get_next_line();
   text.remove_prefix(std::min(tokenizer.get_offset(), text.size()));
 }
 
-inline void RowConverter::convert_or_skip_row(std::string_view row_text, ParseState& state, RowBatch& batch) {
+inline bool RowConverter::convert_or_skip_row(std::string_view row_text, ParseState& state, RowBatch& batch) {
   try {
     if (convert_row(row_text, state, batch)) [[likely]] {
-      return;
+      return true;
     }
   } catch (const InputError&) {
     layout_.shape.check_is_no_header(fields_);
@@ -187,6 +201,7 @@ inline void RowConverter::convert_or_skip_row(std::string_view row_text, ParseSt
   }
   layout_.shape.check_is_no_header(fields_);
   ++state.summary.skipped_row_count;
+  return false;
 }
 
 // Nothing is appended before the last check, so the columns of `batch` always have one size.
@@ -381,16 +396,21 @@ void RowConverter::check_new_event(std::string_view key) {
   }
 }
 
-void RowConverter::note_unterminated_row(std::string_view row_text, std::size_t field_count,
-                                         FileSummary& summary) const {
-  if (row_text.ends_with('"') || field_count > layout_.shape.names.size()) {
-    return;
+bool RowConverter::may_hide_truncation(std::size_t column_index, const Event* event) const {
+  const BoundColumn& column = binding_.columns[column_index];
+  const RoleSet roles = column.declaration.roles;
+  // A column without a name, a role and a filter is the empty one after a trailing delimiter.
+  if (!binding_.is_column_read(column_index) || (!column.has_name && roles.empty() && column.filters.empty())) {
+    return false;
   }
-  const BoundColumn& column = binding_.columns[field_count - 1];
-  // A column without a name and a role is the empty one after a trailing delimiter.
-  if (binding_.is_column_read(field_count - 1) && (column.has_name || !column.declaration.roles.empty())) {
-    summary.unterminated_column = column.name;
+  const bool is_coded = codes_.is_coded_column(column_index);
+  if (is_coded && codes_.is_prefix_of_other_code(fields_[column_index], column_index)) return true;
+  // The missing fields of a short row could make it a correction, which a filter on its book does not skip.
+  if (event == nullptr) return schema_.has_global_keys() && fields_.size() < layout_.shape.names.size();
+  if (is_coded && roles.is_subset_of({Role::kSide, Role::kAction, Role::kIgnore})) {
+    return column_index == binding_.netted_account_column;
   }
+  return !roles.is_subset_of(get_unused_roles(event->kind));
 }
 
 ParseState make_initial_state(const FileLayout& layout) {

@@ -33,8 +33,8 @@ class RowConverter {
   [[nodiscard]] bool complete_block_row(std::size_t row, ParseState& state, RowBatch& batch);
   void check_booked_row(const EventTime& time, std::string_view key);
 
-  void convert_or_skip_row(std::string_view row_text, ParseState& state, RowBatch& batch);
-  // Returns false if the row is skipped.
+  // Both return false if the row is skipped.
+  [[nodiscard]] bool convert_or_skip_row(std::string_view row_text, ParseState& state, RowBatch& batch);
   [[nodiscard]] bool convert_row(std::string_view row_text, ParseState& state, RowBatch& batch);
   [[nodiscard]] std::string_view get_value(Role role) const;
   void read_time(EventTime& time);
@@ -43,7 +43,9 @@ class RowConverter {
   [[nodiscard]] std::int64_t read_sequence_number() const;
   [[nodiscard]] Amendment read_amendment(RowAction action, const RowValues& values, bool has_book);
   void check_new_event(std::string_view key);
-  void note_unterminated_row(std::string_view row_text, std::size_t field_count, FileSummary& summary) const;
+  // Whether a longer valid value in the current row's last field, that of `column_index`, could change the result.
+  // `event` is the row's, or null if the row is skipped.
+  [[nodiscard]] bool may_hide_truncation(std::size_t column_index, const Event* event) const;
 
   const FileLayout& layout_;
   const ColumnBinding& binding_;

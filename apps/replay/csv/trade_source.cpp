@@ -114,8 +114,8 @@ void TradeSource::check_file_end(const csv::ParseState& state) const {
     csv::check_file_end(*layout_, schema_, state);
     if (!stream_->is_compressed() && !state.summary.unterminated_column.empty()) {
       throw InputError(
-          fmt::format("the last row has no line end, so its {} may be truncated; copy the file again, or add the line "
-                      "end if the row is complete",
+          fmt::format("the last row has no line end, so its {} may be truncated; copy the file again or, if the row is "
+                      "complete, add the line end or pass --allow-missing-line-end",
                       quote_value(state.summary.unterminated_column)));
     }
   } catch (const InputError& error) {

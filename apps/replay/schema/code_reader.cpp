@@ -218,6 +218,37 @@ CodeReader::ValueMeaning CodeReader::find_value_meaning(std::string_view value, 
   return result;
 }
 
+bool CodeReader::is_coded_column(std::size_t column_index) const {
+  return std::ranges::count(columns_, column_index, &CodedColumn::index) > 0;
+}
+
+bool CodeReader::is_prefix_of_other_code(std::string_view value, std::size_t column_index) const {
+  const BoundColumn& column = binding_.columns[column_index];
+  const ColumnDeclaration& declaration = column.declaration;
+  const bool accepts_any_value =
+      !declaration.roles.empty() && !declaration.roles.intersects(kCodedRoles) && !declaration.allowed_values;
+  if (accepts_any_value || declaration.code_separator != '\0') return true;
+
+  std::vector<std::string> completions = complete_documented_codes(value);
+  const auto add_completion = [&](const std::string& code) {
+    if (code.size() > value.size() && equals_ignoring_case(code.substr(0, value.size()), value)) {
+      completions.push_back(code);
+    }
+  };
+  std::ranges::for_each(declaration.codes, add_completion, &Code::value);
+  std::ranges::for_each(schema_.side_codes, add_completion, &Code::value);
+  std::ranges::for_each(column.filters, add_completion, &RowFilter::value);
+  std::ranges::for_each(schema_.null_markers, add_completion);
+  if (declaration.allowed_values) std::ranges::for_each(*declaration.allowed_values, add_completion);
+
+  const ValueMeaning written = find_value_meaning(value, column);
+  return std::ranges::any_of(completions, [&](std::string_view completion) {
+    const ValueMeaning other = find_value_meaning(completion, column);
+    return (other.is_known || other.selection == Selection::kExcluded) &&
+           (other.selection != written.selection || other.meaning != written.meaning);
+  });
+}
+
 std::uint32_t CodeReader::add_value(CodedColumn& column, std::string_view value) {
   const ValueMeaning part = find_value_meaning(value, binding_.columns[column.index]);
   const std::optional<SideMeaning>& side = part.meaning.side;

@@ -20,6 +20,8 @@ struct RowMeaning {
   // The row corrects a trade into a book that a filter omits. Its action is kCancel, and applies only if the trade was
   // in another book, and so is in the input.
   bool is_omitted = false;
+
+  friend bool operator==(const RowMeaning&, const RowMeaning&) = default;
 };
 
 // The meaning of `value` in a column with the role kSide or kAction, or nullopt if it has none.
@@ -40,6 +42,11 @@ class CodeReader {
   // Gives 1 for a purchase, -1 for a sale, and 0 for a row without a side. Rejects each row that books no trade, or
   // that has a value which read_meaning() has not met.
   void read_trade_sides(FieldBlock& block, BlockValues<int>& signs) const noexcept;
+
+  // Whether a value of the column can change the side, the action or the selection of its row.
+  [[nodiscard]] bool is_coded_column(std::size_t column_index) const;
+  // Whether a longer value that begins with `value` is valid in that coded column, and has another meaning.
+  [[nodiscard]] bool is_prefix_of_other_code(std::string_view value, std::size_t column_index) const;
 
  private:
   enum class Selection : std::uint8_t { kSelected, kNotSelected, kExcluded };

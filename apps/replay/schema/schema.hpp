@@ -54,6 +54,7 @@ class RoleSet {
   constexpr void insert(Role role) noexcept { bits_ |= 1U << static_cast<unsigned>(role); }
   [[nodiscard]] constexpr bool contains(Role role) const noexcept { return intersects({role}); }
   [[nodiscard]] constexpr bool intersects(RoleSet other) const noexcept { return (bits_ & other.bits_) != 0; }
+  [[nodiscard]] constexpr bool is_subset_of(RoleSet other) const noexcept { return (bits_ & ~other.bits_) == 0; }
   [[nodiscard]] constexpr bool empty() const noexcept { return bits_ == 0; }
   friend bool operator==(RoleSet, RoleSet) = default;
 
@@ -172,6 +173,7 @@ struct Schema {
   bool reinstates_cancelled_trades = false;  // A trade or a correction with the key of a cancelled trade replaces it.
   bool has_single_owner = false;             // Only an account column names the owner of a position.
   bool merges_by_time = false;               // The events of all files apply in the order of their times.
+  bool allows_missing_line_end = false;      // A last row without a line end is complete.
   SymbolCase symbol_case = SymbolCase::kConsistent;
   RowOrder row_order = RowOrder::kAscending;
   DuplicatePolicy duplicate_policy = DuplicatePolicy::kRefuse;
@@ -190,9 +192,9 @@ struct Schema {
   static auto get_fields(auto& self) {
     return std::tie(self.columns, self.side_codes, self.filters, self.symbol, self.date, self.multiplier,
                     self.has_signed_quantities, self.has_opposite_cancellations, self.reinstates_cancelled_trades,
-                    self.has_single_owner, self.merges_by_time, self.symbol_case, self.row_order, self.duplicate_policy,
-                    self.delimiter, self.decimal_separator, self.escape, self.date_layout, self.header_line,
-                    self.comment_prefix, self.null_markers, self.trailer);
+                    self.has_single_owner, self.merges_by_time, self.allows_missing_line_end, self.symbol_case,
+                    self.row_order, self.duplicate_policy, self.delimiter, self.decimal_separator, self.escape,
+                    self.date_layout, self.header_line, self.comment_prefix, self.null_markers, self.trailer);
   }
 
   [[nodiscard]] bool declares_role(Role role) const noexcept;

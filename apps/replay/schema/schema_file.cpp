@@ -218,6 +218,7 @@ Schema parse_schema(std::string_view text) {
        {"signed_quantities", [&](const Json& value) { schema.has_signed_quantities = read_flag(value); }},
        {"opposite_cancellations", [&](const Json& value) { schema.has_opposite_cancellations = read_flag(value); }},
        {"single_owner", [&](const Json& value) { schema.has_single_owner = read_flag(value); }},
+       {"allow_missing_line_end", [&](const Json& value) { schema.allows_missing_line_end = read_flag(value); }},
        {"reinstate_cancelled", [&](const Json& value) { schema.reinstates_cancelled_trades = read_flag(value); }},
        {"null_markers", [&](const Json& value) { schema.null_markers = read_texts(value); }},
        {"comment_prefix", [&](const Json& value) { schema.comment_prefix = read_text(value); }},

@@ -9,13 +9,15 @@ namespace rankscan::replay {
 namespace {
 
 // Each list has normalised words between single spaces.
+std::string_view remove_first_word(std::string_view& list) {
+  const std::string_view word = list.substr(0, list.find(' '));
+  list.remove_prefix(std::min(word.size() + 1, list.size()));
+  return word;
+}
+
 bool contains_word(std::string_view list, std::string_view word) {
-  for (std::size_t begin = 0; begin < list.size();) {
-    const std::size_t end = std::min(list.find(' ', begin), list.size());
-    if (list.substr(begin, end - begin) == word) {
-      return true;
-    }
-    begin = end + 1;
+  while (!list.empty()) {
+    if (remove_first_word(list) == word) return true;
   }
   return false;
 }
@@ -93,6 +95,8 @@ constexpr auto kActions = std::to_array<ActionNames>({
     {RowAction::kSkip, "skip"},
 });
 
+constexpr auto kNullWords = std::to_array<std::string_view>({"NA", "NAN", "NONE", "NIL", "NULL"});
+
 }  // namespace
 
 std::optional<DocumentedName> find_documented_name(std::string_view column_name) {
@@ -124,6 +128,26 @@ std::optional<RowAction> find_documented_action(std::string_view value, std::str
   return std::nullopt;
 }
 
+std::vector<std::string> complete_documented_codes(std::string_view prefix) {
+  const std::string letters = normalize_name(prefix);
+  std::vector<std::string> completions;
+  const auto add_completions = [&](std::string_view list) {
+    while (!list.empty()) {
+      if (const std::string_view code = remove_first_word(list);
+          code.size() > letters.size() && code.starts_with(letters)) {
+        completions.emplace_back(prefix).append(code.substr(letters.size()));
+      }
+    }
+  };
+  for (const SideNames& names : kSides) add_completions(names.codes);
+  for (const ActionNames& names : kActions) {
+    add_completions(names.codes);
+    add_completions(names.fix_code);
+  }
+  std::ranges::for_each(kNullWords, add_completions);
+  return completions;
+}
+
 std::string_view get_role_name(Role role) { return std::ranges::find(kRoles, role, &RoleNames::role)->name; }
 
 std::string_view get_action_name(RowAction action) {
@@ -149,10 +173,9 @@ std::map<std::string_view, DateLayout> get_date_layout_names() {
 bool is_documented_null(std::string_view value, bool is_name) {
   static constexpr auto kMarkers = std::to_array<std::string_view>(
       {"\\N", "NULL", "null", "(null)", "N/A", "n/a", "<NA>", "NaN", "nan", "NaT", "None"});
-  static constexpr auto kWords = std::to_array<std::string_view>({"NA", "NAN", "NONE", "NIL", "NULL"});
   return is_empty_field(value) || std::ranges::count(kMarkers, value) > 0 ||
          (!is_name &&
-          std::ranges::any_of(kWords, [&](std::string_view word) { return equals_ignoring_case(value, word); }));
+          std::ranges::any_of(kNullWords, [&](std::string_view word) { return equals_ignoring_case(value, word); }));
 }
 
 }  // namespace rankscan::replay

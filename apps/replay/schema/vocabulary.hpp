@@ -8,6 +8,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "replay/schema/schema.hpp"
 
@@ -24,6 +25,8 @@ struct DocumentedName {
 [[nodiscard]] std::optional<SideMeaning> find_documented_side(std::string_view value);
 // The letters of the FIX protocol count only in a column named ExecType.
 [[nodiscard]] std::optional<RowAction> find_documented_action(std::string_view value, std::string_view column_name);
+// `prefix` with the remaining letters of each longer documented side, action or null marker that begins with it.
+[[nodiscard]] std::vector<std::string> complete_documented_codes(std::string_view prefix);
 
 // The words of a schema file.
 [[nodiscard]] std::string_view get_role_name(Role role);

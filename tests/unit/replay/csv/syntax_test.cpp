@@ -170,12 +170,76 @@ TEST(TrailerTest, RefusesALastValueThatMayBeTruncated) {
                                     {"seq", "1"}}) {
     expect_error(make_text(name, value), "no line end");
   }
-  for (const char* const column : {R"("note": "keep")", R"("note": {"role": "ignore", "values": ["x"]})"}) {
+  for (const char* const column : {R"("note": "keep")", R"("note": {"role": "keep", "values": ["x", "xy"]})"}) {
     expect_error(make_text("note", "x"), "no line end", make_schema(column));
   }
   const Schema ignoring = make_schema(R"("note": "ignore")");
   expect_error(make_text("note", "x"), "no line end", add_filters({{"note", "xy", true}}, ignoring));
   EXPECT_EQ(parse_rows(make_text("note", "x"), ignoring).size(), 1);
+}
+
+TEST(TrailerTest, ALastCodeNeedsALineEndOnlyIfItIsAPrefixOfACodeWithAnotherMeaning) {
+  const std::string last_side = "symbol,quantity,price,side\nA,5,12,";
+  EXPECT_EQ(describe_events(last_side + "buy"), "A buy 5 12");
+  EXPECT_EQ(describe_events(last_side + "B"), "A buy 5 12");
+  EXPECT_EQ(describe_events(last_side + "Sell"), "A sell 5 12");
+  EXPECT_EQ(describe_events(last_side + "dividend"), "A dividend 5 12");
+  expect_error(last_side + "S", "no line end");  // As of "Stop buy".
+  expect_error(last_side + "buy", "no line end", add_filters({{"side", "Buy limit", true}}));
+  expect_error(last_side + "buy", "no line end", add_filters({{"side", "buy"}}));  // It omits "buy to cover".
+  expect_error(last_side + "buy", "no line end", {.side_codes = {{"buyback", SideMeaning{.is_sale = true}}}});
+  const Schema numbered_sides = make_schema(
+      R"("side": {"role": "side", "codes": {"1": "buy", "-1": "sell", "10": "buy", "2": "sell", "21": "buy"}})");
+  EXPECT_EQ(describe_events(last_side + "1", numbered_sides), "A buy 5 12");
+  expect_error(last_side + "2", "no line end", numbered_sides);
+
+  const std::string last_status = "symbol,side,quantity,price,status\nA,buy,5,12,";
+  EXPECT_EQ(describe_events(last_status + "Filled"), "A buy 5 12");
+  expect_error(last_status, "no line end");
+  expect_error(
+      last_status + "ALGO", "no line end",
+      make_schema(R"("status": {"role": "action", "separator": ";", "codes": {"ALGO": "book", "X": "skip"}})"));
+  const Schema listed_values = make_schema(R"("status": {"role": "ignore", "values": ["x", "xy"]})");
+  EXPECT_EQ(describe_events(last_status + "x", listed_values), "A buy 5 12");
+  expect_error(last_status + "x", "no line end", add_filters({{"status", "xy", true}}, listed_values));
+}
+
+TEST(TrailerTest, ALastValueThatIsNotUsedNeedsNoLineEnd) {
+  EXPECT_EQ(describe_events(kEventHeader + "A,split,4,"), "A split 4 0");
+  EXPECT_EQ(describe_events("symbol,side,price,quantity\nA,close-out,3,"), "A close-out 0 3");
+  expect_error("symbol,side,price,quantity\nA,split,,4", "no line end");
+  EXPECT_EQ(describe_events(kTable + "B,buy,1,2", add_filters({{"symbol", "A"}})), "A buy 5 12");
+  expect_error("side,quantity,price,symbol\nbuy,1,2,A", "no line end", add_filters({{"symbol", "A", true}}));
+}
+
+TEST(TrailerTest, ASchemaCanDeclareTheLastRowComplete) {
+  EXPECT_EQ(describe_events(kEventHeader + "A,buy,5,12", parse_schema(R"({"allow_missing_line_end": true})")),
+            "A buy 5 12");
+}
+
+// A prefix of the last row is refused, or gives the rows of the whole file.
+TEST(TrailerTest, NoTruncationWithinTheLastRowChangesAnEvent) {
+  const std::vector<std::string> names{"symbol", "side", "quantity", "price", "status", "trade id", "ccy"};
+  for (const std::vector<std::string>& values :
+       std::vector<std::vector<std::string>>{{"ACME", "Stop buy", "15", "1.25", "Filled", "17", "USDT"},
+                                             {"ACME", "sell short", "15", "1.25", "Trade Cancel", "17", "EUR"},
+                                             {"ACME", "split", "12", "0.0", "Trade", "", ""},
+                                             {"ACME", "settle fees", "0", "0", "", "", ""},
+                                             {"ACME", "dividend", "30", "0.25", "Done", "", ""}}) {
+    for (std::size_t rotation = 0; rotation < names.size(); ++rotation) {
+      const auto make_line = [&](std::vector<std::string> fields) {
+        std::rotate(fields.begin(), fields.begin() + static_cast<std::ptrdiff_t>(rotation), fields.end());
+        return fmt::format("{}", fmt::join(fields, ","));
+      };
+      const std::string header = make_line(names) + "\n";
+      const std::string row = make_line(values);
+      const std::vector<ParsedRow> expected_rows = parse_rows(header + row + "\n");
+      for (std::size_t size = row.find_first_not_of(',') + 1; size <= row.size(); ++size) {
+        const ParsedFiles result = parse_text(header + row.substr(0, size));
+        EXPECT_TRUE(!result.error.empty() || result.rows == expected_rows) << header << row.substr(0, size);
+      }
+    }
+  }
 }
 
 TEST(CommentTest, ARowThatMayBeCommentedOutNeedsADeclaration) {

@@ -37,7 +37,7 @@ TEST(SchemaFileTest, AMistakeIsRefusedWithItsKey) {
            {"{", "invalid JSON"},
            {"[]", "expected an object"},
            {std::string(100'000, '['), "nested"},
-           {R"({"column": {}})", R"("column": unknown key; the keys here are columns,)"},
+           {R"({"column": {}})", R"("column": unknown key; the keys here are allow_missing_line_end, columns,)"},
            {R"({"columns": {"a": "key", "a": "keep"}})", R"(the key "a" is repeated)"},
            {R"({"columns": {"a": "undecided"}})", R"("columns": "a": "role": replace "undecided" by one of account,)"},
            {R"({"columns": {"a": {"values": []}}})", "has no role"},
