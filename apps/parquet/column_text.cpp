@@ -36,6 +36,7 @@ ColumnType get_column_type(const parquet::ColumnDescriptor& column) {
   const bool is_temporal = type.is_date() || type.is_time() || type.is_timestamp();
   if (column.max_repetition_level() > 0 || !(is_plain || is_temporal)) return ColumnType::kUnsupported;
   if (is_temporal || column.physical_type() == parquet::Type::INT96) return ColumnType::kTemporal;
+  if (column.physical_type() == parquet::Type::BOOLEAN) return ColumnType::kBoolean;
   return column.physical_type() == parquet::Type::FLOAT ? ColumnType::kShortFloat : ColumnType::kOther;
 }
 

@@ -134,6 +134,24 @@ class ParquetInputTest(unittest.TestCase):
             self.assertEqual(self.closing_rows[0]["last_time"], expected)
         self.assert_refusal(make_row(time=pa.array([2**62], pa.timestamp("ms"))), "not a valid time")
 
+    def test_a_date_whose_zone_is_lost_is_refused(self):
+        def make_table(offset_hours):
+            zone = datetime.timezone(datetime.timedelta(hours=offset_hours))
+            return make_row(date=[datetime.datetime(2031, 3, 14, tzinfo=zone)], time=[datetime.time(9, 30)])
+
+        self.assert_refusal(make_table(9), '"date" has instants such as "2031-03-13T15:00:00.000000Z"')
+        self.replay_table(make_table(0))
+        self.assertEqual(self.closing_rows[0]["last_time"], "2031-03-14T09:30:00.000000")
+
+    def test_a_filter_that_no_typed_value_can_equal_is_refused(self):
+        table = pa.table({"symbol": ["A"] * 2, "side": ["buy"] * 2, "quantity": [1, 2], "price": [1, 1],
+                          "date": [datetime.datetime(2031, 3, day) for day in (14, 15)], "bust": [False, True]})
+        options = ["--ignore-column", "bust", "--where-not"]
+        self.assert_refusal(table, 'such as "2031-03-14T00:00:00.000000"', *options, "date=2031-03-15")
+        self.assert_refusal(table, 'such as "false"', *options, "bust=1")
+        for filters in (["date=2031-03-15T00:00:00.000000"], ["bust=TRUE"], ["bust=1", "--where-not", "bust=true"]):
+            self.assertEqual(self.replay_books(*options, *filters), {"A": (1, -1)})
+
     def test_a_schema_and_its_draft_apply(self):
         keys = pa.array([uuid.UUID(int=number).bytes for number in (1, 2, 1)], pa.uuid())
         table = pa.table({"ref": keys, "bust": [False, False, True], "day": [START.date()] * 3, "symbol": ["A"] * 3,

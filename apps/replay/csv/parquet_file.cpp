@@ -28,6 +28,41 @@ std::unique_ptr<ParquetRowReader> start_helper(const std::vector<std::string>& a
   }
 }
 
+// Whether `text` has the form of `sample`, a value of a temporal or boolean column.
+bool has_typed_form(std::string_view text, std::string_view sample, ColumnType type) {
+  if (type == ColumnType::kBoolean) return equals_ignoring_case(text, "true") || equals_ignoring_case(text, "false");
+  const auto fold_character = [](char character) { return is_digit(character) ? '0' : to_upper(character); };
+  return std::ranges::equal(text, sample, {}, fold_character, fold_character);
+}
+
+// A filter compares text, and the user cannot see that of a typed value. Another file may need a filter in another
+// form.
+void check_filter_form(const BoundColumn& column, ColumnType type) {
+  const std::string_view sample = !column.sample_values.empty()  ? std::string_view(column.sample_values.front())
+                                  : type == ColumnType::kBoolean ? "true"
+                                                                 : "";
+  for (const RowFilter& filter : column.filters) {
+    const auto can_match = [&](const RowFilter& other) {
+      return other.is_excluding == filter.is_excluding && has_typed_form(other.value, sample, type);
+    };
+    if (!filter.value.empty() && !sample.empty() && std::ranges::none_of(column.filters, can_match)) {
+      throw InputError(fmt::format("column {} has values such as {}, so none can equal the filter's {}; use that form",
+                                   quote_value(column.name), quote_value(sample), quote_value(filter.value)));
+    }
+  }
+}
+
+// Parquet stores no zone, so a local midnight east of Greenwich is on the previous day in UTC.
+void check_date_values(const BoundColumn& column) {
+  for (const std::string& value : column.sample_values) {
+    if (value.ends_with('Z') && value.find("T00:00:00") == std::string::npos) {
+      throw InputError(fmt::format(
+          "column {} has instants such as {}, whose date depends on a zone; cast it to DATE, or pass --ignore-column",
+          quote_value(column.name), quote_value(value)));
+    }
+  }
+}
+
 }  // namespace
 
 std::optional<FrameKind> ParquetRowReader::read_frame(std::string& payload) {
@@ -68,6 +103,7 @@ ParquetFile::ParquetFile(const File& file) : descriptor_path_(file.get_descripto
 
 csv::FileLayout ParquetFile::detect_layout(const std::string& path, const Schema& schema) const {
   std::vector<bool> is_temporal;
+  is_temporal.reserve(types_.size());
   for (const ColumnType type : types_) is_temporal.push_back(type == ColumnType::kTemporal);
   return csv::make_typed_layout(names_, is_temporal, sample_rows_, path, schema);
 }
@@ -83,6 +119,13 @@ void ParquetFile::check_column_types(const ColumnBinding& binding) const {
         binding.columns[index].declaration.roles != RoleSet{Role::kKeep}) {
       throw InputError(fmt::format(
           "column {} has 32-bit floats, which round a value to about 7 digits; write it as DECIMAL or DOUBLE", name));
+    }
+    if (types_[index] == ColumnType::kTemporal || types_[index] == ColumnType::kBoolean) {
+      check_filter_form(binding.columns[index], types_[index]);
+    }
+    if (types_[index] == ColumnType::kTemporal && index == binding.get_column(Role::kDate) &&
+        binding.get_column(Role::kTime) != kNoColumn) {
+      check_date_values(binding.columns[index]);
     }
   }
 }

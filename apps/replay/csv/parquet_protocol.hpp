@@ -24,6 +24,7 @@ struct FrameHeader {
 enum class ColumnType : char {
   kOther = 'o',
   kTemporal = 't',     // Written as in ISO 8601.
+  kBoolean = 'b',      // Written as true or false.
   kShortFloat = 'f',   // Of 32 bits.
   kUnsupported = 'u',  // Such as a list. Its values are not read.
 };
