@@ -58,7 +58,8 @@ protocol::EpochConfig EpochResources::make_config(const protocol::Membership& me
   resources.recover_timeout_ns = job::get_recover_timeout(options.job, options.network.spans_machines);
   resources.has_absent_hosts =
       is_job_communicator_ && options.network.spans_machines &&
-      std::ranges::count_if(config.host_ids, [&](int id) { return id < options.host_count; }) < options.host_count;
+      (!membership.idle_hosts.empty() ||
+       std::ranges::count_if(config.host_ids, [&](int id) { return id < options.host_count; }) < options.host_count);
   return config;
 }
 

@@ -13,7 +13,7 @@ namespace rankscan::detail {
 struct HostResources {
   std::bitset<1024> cores;  // Those that this host may use, if their indices fit. A rank can be bound to one of them.
   Nanoseconds recover_timeout_ns = kNever;
-  bool has_absent_hosts = false;  // A machine with a node rank has no ranks in this epoch.
+  bool has_absent_hosts = false;  // A machine with a node rank, or a spare that has joined, has no ranks.
 };
 
 struct HostDescription {

@@ -19,9 +19,9 @@ inline std::shared_future<void> start_task(std::function<void()> function) {
   return future;
 }
 
-// Throws the exception of the task.
-inline bool is_task_complete(const std::shared_future<void>& task) {
-  if (task.wait_for(std::chrono::seconds(0)) != std::future_status::ready) return false;
+// Returns false if the task is still running after `timeout`. Throws the exception of the task.
+inline bool wait_for_task(const std::shared_future<void>& task, std::chrono::nanoseconds timeout) {
+  if (task.wait_for(timeout) != std::future_status::ready) return false;
   task.get();
   return true;
 }

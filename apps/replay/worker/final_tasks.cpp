@@ -5,7 +5,6 @@
 #include <array>
 #include <chrono>
 #include <stdexcept>
-#include <thread>
 
 #include "rankscan/builtin_operators.hpp"
 #include "rankscan/recovery.hpp"
@@ -17,7 +16,6 @@
 namespace rankscan::replay {
 namespace {
 
-constexpr std::chrono::nanoseconds kMinPollInterval = std::chrono::milliseconds(1);
 // A task that ends within this time completes the job despite a request to drain or to stop.
 constexpr Nanoseconds kRequestDelayNs = 1'000'000'000;
 // Each late host of an earlier job can defeat one attempt.
@@ -36,19 +34,17 @@ FinalTasks::FinalTasks(Communicator& communicator, const ReplayConfig& config, s
 void FinalTasks::report_result(bool is_reporter, const std::function<void()>& write_result) {
   std::shared_future<void> task;
   if (is_reporter) task = std::async(std::launch::async, write_result).share();
-  wait_for_all_hosts([&] { return !task.valid() || is_task_complete(task); });
+  wait_for_all_hosts(task);
 }
 
 void FinalTasks::check_output(bool is_reporter, std::function<void()> check) {
   if (is_reporter && !output_check_.valid()) output_check_ = start_task(std::move(check));
-  wait_for_all_hosts([&] {
-    try {
-      return !output_check_.valid() || is_task_complete(output_check_);
-    } catch (const std::system_error&) {
-      output_check_ = {};  // A read error may not recur after the recovery that InputFailureHandler requests.
-      throw;
-    }
-  });
+  try {
+    wait_for_all_hosts(output_check_);
+  } catch (const std::system_error&) {
+    output_check_ = {};  // A read error may not recur after the recovery that InputFailureHandler requests.
+    throw;
+  }
 }
 
 // Collective. `phase` owns its data, because it outlives a recovery.
@@ -59,12 +55,7 @@ void FinalTasks::run_closing_phase(bool is_writer, std::function<void()> phase) 
       phase();
     });
   }
-  const Nanoseconds deadline = add_duration(get_monotonic_time(), config_.io_timeout_ns);
-  wait_for_all_hosts([&] {
-    if (!closing_write_.valid() || is_task_complete(closing_write_)) return true;
-    if (get_monotonic_time() < deadline) return false;
-    throw_closing_timeout(config_);
-  });
+  wait_for_all_hosts(closing_write_, add_duration(get_monotonic_time(), config_.io_timeout_ns));
 }
 
 // After a recovery all hosts write again, because a new reporting rank has staged a file that they must revoke.
@@ -100,13 +91,16 @@ void FinalTasks::write_closing_file(const Snapshot* result, const EventSource& s
   }
 }
 
-void FinalTasks::wait_for_all_hosts(const std::function<bool()>& is_local_task_complete) {
+// A rank with a task waits for it briefly before each call, so a short task costs one call of all ranks.
+void FinalTasks::wait_for_all_hosts(const std::shared_future<void>& task, Nanoseconds closing_deadline) {
   const Nanoseconds request_time = get_monotonic_time() + kRequestDelayNs;
-  const std::chrono::nanoseconds max_interval = std::min(kMaxPollInterval, communicator_.get_timeout() / 8);
-  for (std::chrono::nanoseconds interval = kMinPollInterval;; interval = std::min(2 * interval, max_interval)) {
+  const std::chrono::nanoseconds interval = std::min(kMaxPollInterval, communicator_.get_timeout() / 8);
+  while (true) {
+    const bool is_complete = !task.valid() || wait_for_task(task, interval);
+    if (!is_complete && get_monotonic_time() >= closing_deadline) throw_closing_timeout(config_);
     const JobRequest request = is_stop_requested_() ? JobRequest::kStop : communicator_.poll_job_request();
     std::array<std::uint64_t, 2> values{
-        is_local_task_complete() ? 0U : 1U,
+        is_complete ? 0U : 1U,
         static_cast<std::uint64_t>(get_monotonic_time() < request_time ? JobRequest::kNone : request)};
     communicator_.all_reduce(values, values, make_max_operator<std::uint64_t>()).throw_if_failed();
     if (values[0] == 0) return;
@@ -116,7 +110,6 @@ void FinalTasks::wait_for_all_hosts(const std::function<bool()>& is_local_task_c
     if (static_cast<JobRequest>(values[1]) == JobRequest::kDrain) {
       throw RecoveryRequest("a host is leaving the job after the last step");
     }
-    std::this_thread::sleep_for(interval);
   }
 }
 

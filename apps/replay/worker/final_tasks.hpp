@@ -2,11 +2,11 @@
 // the outcome of the job on all hosts.
 #pragma once
 
-#include <exception>
 #include <functional>
 #include <future>
 #include <string>
 
+#include "base/time.hpp"
 #include "rankscan/communicator.hpp"
 #include "replay/config.hpp"
 #include "replay/event_source.hpp"
@@ -33,7 +33,7 @@ class FinalTasks {
 
  private:
   void run_closing_phase(bool is_writer, std::function<void()> phase);
-  void wait_for_all_hosts(const std::function<bool()>& is_local_task_complete);
+  void wait_for_all_hosts(const std::shared_future<void>& task, Nanoseconds closing_deadline = kNever);
 
   Communicator& communicator_;
   const ReplayConfig& config_;

@@ -25,10 +25,9 @@ void access_closing_file(const ReplayConfig& config, std::function<void()> acces
   check_closing_directory_responds(config);
   const Nanoseconds deadline = add_duration(get_monotonic_time(), config.io_timeout_ns);
   const std::shared_future<void> task = start_task(std::move(access));
-  while (task.wait_for(kMaxPollInterval) != std::future_status::ready) {
+  while (!wait_for_task(task, kMaxPollInterval)) {
     if (get_monotonic_time() >= deadline) throw_closing_timeout(config);
   }
-  task.get();
 }
 
 // Returns nullopt unless `agreed` has the books.
