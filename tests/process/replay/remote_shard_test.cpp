@@ -100,7 +100,7 @@ class RemoteShards : public testing::Test {
     for (const auto& [other_host, process] : hosts_) shares.push_back(get_share(other_host));
     const DataSet shards = DataSet::open_local(shares);
     DataSetReader reader = shards.make_reader();
-    for (int partition = 0; partition < rank_count_; ++partition) {
+    for (std::uint64_t partition = 0; partition < shards.get_partition_count(); ++partition) {
       for (std::uint64_t step = 0; step < shards.get_step_count(); ++step)
         ASSERT_NO_THROW(reader.read(step, partition));
     }
@@ -174,6 +174,7 @@ TEST_F(RemoteShards, ADrainDoesNotRelyOnCopiesThatHaveBecomeUnreadable) {
 
 TEST_F(RemoteShards, ASpareWithTheOnlyCopiesSuppliesThemAndDrainsOnceOthersHaveThem) {
   copy_all_shards(0);
+  rank_count_ = 6;  // A spare supplies input only through a rank, and no host gives up its last one.
   copy(get_path("all"), get_share(3));
   for (const auto& entry : std::filesystem::directory_iterator(get_path("all"))) {
     if (entry.path().extension() == ".commit") copy(entry.path(), get_share(0));
