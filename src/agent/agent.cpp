@@ -44,8 +44,7 @@ protocol::AgentCoreOptions make_core_options(const AgentOptions& options, const 
       .estimated_host_count = options.host_count > 0 ? 1 : job.rank_count / options.local_rank_count,
       .self = {options.host_id, transport::generate_random_id() | 1U,
                transport::get_bound_address(network.socket.get())},
-      .capacity = {job.local_rank_count, static_cast<std::uint8_t>(std::min(job.input_copy_count, UINT8_MAX)),
-                   job.input_share_host_id, job.input_layout},
+      .capacity = {job.local_rank_count},
       .apply_local_settings =
           [&options](const protocol::JobSettings& running) {
             return resolve_settings(options, {.timeout_ns = running.timeout_ns,

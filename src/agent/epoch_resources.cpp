@@ -56,10 +56,10 @@ protocol::EpochConfig EpochResources::make_config(const protocol::Membership& me
     if (std::cmp_less(core, resources.cores.size())) resources.cores.set(core);
   }
   resources.recover_timeout_ns = job::get_recover_timeout(options.job, options.network.spans_machines);
-  resources.has_absent_hosts =
-      is_job_communicator_ && options.network.spans_machines &&
-      (!membership.idle_hosts.empty() ||
-       std::ranges::count_if(config.host_ids, [&](int id) { return id < options.host_count; }) < options.host_count);
+  resources.has_absent_hosts = is_job_communicator_ && options.network.spans_machines &&
+                               (!membership.idle_hosts.empty() || std::ranges::count_if(config.host_ids, [&](int id) {
+                                                                    return id < options.host_count;
+                                                                  }) < options.host_count);
   return config;
 }
 

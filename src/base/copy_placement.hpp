@@ -1,9 +1,8 @@
-// The hosts that store the copies of a rank's input. Stored directories of shards depend on this rule.
+// The hosts that store the copies of a rank's input.
 // Hosts are node ranks of the job's start. journal/shard-copies.md compares the alternatives.
 #pragma once
 
 #include <algorithm>
-#include <compare>
 #include <vector>
 
 #include "base/rank_placement.hpp"
@@ -11,19 +10,6 @@
 namespace rankscan {
 
 inline constexpr int kDefaultCopyCount = 3;
-
-// In place of the node rank whose share a host serves.
-inline constexpr int kNoShare = -1;
-inline constexpr int kAllShares = -2;
-inline constexpr int kIncompleteShare = -3;  // The host can use only some of the shards that it should have.
-
-// The arguments of list_default_copy_hosts with which the shares were written. A job can have other counts.
-struct ShareLayout {
-  int shard_count = 0;
-  int host_count = 0;
-
-  auto operator<=>(const ShareLayout&) const = default;  // NOLINT(modernize-use-nullptr): a false positive.
-};
 
 // Returns min(copy_count, host_count) distinct hosts: `home_host`, the rank's backup host, and then hosts at intervals
 // of an eighth of the ring after that backup. A shift keeps the backups' balance and keeps adjacent chunks on adjacent

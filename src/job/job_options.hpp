@@ -6,7 +6,6 @@
 #include <string_view>
 #include <vector>
 
-#include "base/copy_placement.hpp"
 #include "base/duration.hpp"
 #include "base/relocation.hpp"
 #include "plan/planner.hpp"
@@ -46,10 +45,7 @@ struct LaunchOptions {
   int node_rank = 0;
   bool is_spare = false;     // The host has no node rank, and waits to take over the ranks of a lost host.
   int local_rank_count = 0;  // 0 for an equal share.
-  int input_copy_count = 0;  // The hosts that store each rank's input. 0 if this host has all of it.
-  std::optional<int> input_share_host_id;   // See protocol::HostCapacity.
-  std::optional<ShareLayout> input_layout;  // Likewise.
-  std::string rendezvous;                   // HOST:PORT[,HOST:PORT...]
+  std::string rendezvous;    // HOST:PORT[,HOST:PORT...]
   std::string key_file;
   std::string state_directory;  // Empty for the default.
   bool is_new_job_forced = false;

@@ -5,12 +5,9 @@
 #include <optional>
 #include <string>
 
-#include "launcher/host_service.hpp"
-
 namespace rankscan::launcher {
 
 struct JobExtensions {
-  HostService* service = nullptr;  // It needs --nodes.
   // These two pass a short text from the host that declares the job complete to all hosts, as part of the outcome.
   // They run in the process of an agent, any number of times.
   std::function<std::string()> read_result_summary;

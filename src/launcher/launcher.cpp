@@ -139,7 +139,6 @@ class Launcher {
   job::LaunchOptions options_;
   RankCommand command_;
   JobExtensions extensions_;
-  HostService* service_ = extensions_.service;  // May be null.
   protocol::Key key_;
   // Resolved before signals_ blocks the signals, so that they end the wait for the name.
   agent::RendezvousAddresses rendezvous_addresses_ =
@@ -211,7 +210,6 @@ void Launcher::bind_networks() {
 }
 
 int Launcher::run() {
-  if (service_ != nullptr) service_->start_server(key_, hosts_.front().network.socket.get(), options_.node_count);
   for (std::size_t index = 0; index < hosts_.size(); ++index) start_agent(index);
   while (!hosts_by_process_.empty()) {
     wait_until_readable(signals_.get_descriptor(), std::min(kill_time_, hang_policy_.get_next_sample_time()));
@@ -350,7 +348,6 @@ void Launcher::reap_agents() {
     const auto host = hosts_by_process_.find(::getpgid(child.si_pid));
     if (host == hosts_by_process_.end()) {
       ::waitpid(child.si_pid, nullptr, 0);
-      if (service_ != nullptr) service_->on_child_reaped(child.si_pid);
       continue;
     }
     const auto [agent, index] = *host;

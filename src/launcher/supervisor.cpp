@@ -65,8 +65,6 @@ void Supervisor::run() {
   while (true) {
     follow_relocation();
     read_signals();
-    if (HostService* const service = context_.extensions.service)
-      service->publish_hosts(agent_.get_membership(), agent_.get_self());
     if (const auto ranks = agent_.take_rank_change()) assign_ranks(*ranks);
     if (const std::optional<std::string> violation = ranks_.take_violation()) {
       // An earlier process may have declared the job complete.
@@ -132,8 +130,6 @@ void Supervisor::sample_host(Nanoseconds now) {
   for (const RankExit& rank_exit : ranks_.abandon_blocked_ranks(termination_.is_job_ending())) on_rank_exit(rank_exit);
   // A rank that has ended cannot report its disk.
   agent_.get_core().set_disk_blocked(now, ranks_.has_blocked_rank(termination_.is_stopping()));
-  if (HostService* const service = context_.extensions.service)
-    agent_.get_core().set_input_unreadable(now, service->get_input_probe().sample_failure());
   flush_log_backlog(0);
   status_reporter_.publish_report(now, agent_.make_local_report(now));
 }

@@ -83,11 +83,6 @@ std::array<unsigned char, kNonceBytes> make_nonce(std::uint64_t record_index) {
 
 }  // namespace
 
-protocol::Key derive_stream_key(const protocol::Key& job_key) {
-  // The salts of memberships are 128 random bits, so none equals this one.
-  return derive_salted_key(job_key, {1, 1});
-}
-
 FileDescriptor listen_for_streams(const protocol::Address& local) {
   SocketAddress address(local);
   FileDescriptor listener = open_socket(address);

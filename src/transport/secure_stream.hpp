@@ -31,9 +31,6 @@ struct WaitLimit {
   std::stop_token stop_token;
 };
 
-// Streams use this key, so that a process can have it without the job key.
-protocol::Key derive_stream_key(const protocol::Key& job_key);
-
 // Returns a non-blocking listener. Throws StreamError.
 FileDescriptor listen_for_streams(const protocol::Address& local);
 // The same for the address by which other hosts know this one. If its port is taken, the kernel chooses another.

@@ -3,13 +3,10 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/file.h>
-#include <sys/mman.h>
 #include <sys/stat.h>
-#include <sys/uio.h>
 #include <unistd.h>
 
 #include <algorithm>
-#include <array>
 #include <cerrno>
 #include <cstdlib>
 #include <system_error>
@@ -22,17 +19,6 @@ namespace {
 
 [[noreturn]] void throw_file_error(const char* action, const std::string& name, std::int64_t error = errno) {
   throw std::system_error(static_cast<int>(error), std::generic_category(), fmt::format("cannot {} {}", action, name));
-}
-
-// The kernel reports every page as resident if this user may not write the file, which then gets buffered reads.
-bool is_page_resident(int descriptor, std::uint64_t offset) {
-  const auto page_offset = static_cast<off_t>(offset - offset % static_cast<std::uint64_t>(::getpagesize()));
-  void* const page = ::mmap(nullptr, 1, PROT_READ, MAP_SHARED, descriptor, page_offset);
-  if (page == MAP_FAILED) return false;
-  unsigned char residency = 0;
-  ::mincore(page, 1, &residency);
-  ::munmap(page, 1);
-  return (residency & 1U) != 0;
 }
 
 // Repeats transfer(byte count so far) until `size` bytes are transferred or it returns 0.
@@ -104,22 +90,6 @@ File File::create_unnamed(const std::filesystem::path& directory) {
   return file;
 }
 
-File File::create_linkable(const std::filesystem::path& directory) {
-  std::string name = fmt::format("a temporary file in {}", directory.string());
-  const int descriptor = ::open(directory.c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, 0666);
-  if (descriptor < 0) {
-    throw_file_error("create", name);
-  }
-  return {descriptor, std::move(name)};
-}
-
-void File::link_unless_present(const std::filesystem::path& path) const {
-  const std::string source = fmt::format("/proc/self/fd/{}", descriptor_.get());
-  if (::linkat(AT_FDCWD, source.c_str(), AT_FDCWD, path.c_str(), AT_SYMLINK_FOLLOW) != 0 && errno != EEXIST) {
-    throw_file_error("create", path.native());
-  }
-}
-
 std::uint64_t File::get_size() const {
   return static_cast<std::uint64_t>(read_status(descriptor_.get(), name_).st_size);
 }
@@ -139,46 +109,9 @@ std::size_t File::read_next(std::span<std::byte> buffer) {
 }
 
 std::size_t File::read_at(std::uint64_t offset, std::span<std::byte> buffer) const {
-  return transfer_all(buffer.size(), "read", name_, [&](std::size_t done) -> file_io::Result {
-    if (done % read_alignment_ != 0) {
-      return 0;  // A direct read ends unaligned only at the end of the file.
-    }
+  return transfer_all(buffer.size(), "read", name_, [&](std::size_t done) {
     return file_io::read_at(descriptor_.get(), offset + done, buffer.subspan(done));
   });
-}
-
-bool File::is_cached(std::uint64_t offset) const noexcept {
-  std::byte byte{};
-  const iovec vector{&byte, 1};
-  ::posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_RANDOM);  // A miss must not start read-ahead.
-  const bool is_read = ::preadv2(descriptor_.get(), &vector, 1, static_cast<off_t>(offset), RWF_NOWAIT) == 1;
-  const bool is_unsupported = !is_read && errno == EOPNOTSUPP;  // As on overlayfs and tmpfs.
-  ::posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_NORMAL);
-  return is_unsupported ? is_page_resident(descriptor_.get(), offset) : is_read;
-}
-
-void File::try_direct_reads() noexcept {
-  const int flags = ::fcntl(descriptor_.get(), F_GETFL);
-  // A file system may accept the flag and need a larger alignment.
-  alignas(kDirectIoAlignment) std::array<std::byte, kDirectIoAlignment> block;
-  if (::fcntl(descriptor_.get(), F_SETFL, flags | O_DIRECT) == 0 &&
-      file_io::read_at(descriptor_.get(), kDirectIoAlignment, block) >= 0) {
-    read_alignment_ = kDirectIoAlignment;
-  } else {
-    ::fcntl(descriptor_.get(), F_SETFL, flags);
-  }
-}
-
-void File::probe_device() {
-  ::fcntl(descriptor_.get(), F_SETFL, ::fcntl(descriptor_.get(), F_GETFL) | O_DIRECT);
-  read_alignment_ = kDirectIoAlignment;
-  alignas(kDirectIoAlignment) std::array<std::byte, kDirectIoAlignment> block;
-  try {
-    std::ignore = read_at(0, block);
-  } catch (const std::system_error& error) {
-    // A file system may accept the flag and need a larger alignment.
-    if (error.code() != std::errc::invalid_argument) throw;
-  }
 }
 
 void File::write_at(std::uint64_t offset, std::span<const std::byte> bytes) {
@@ -202,13 +135,6 @@ void File::write_next_directly(std::span<const std::byte> bytes) {
 void File::write_next(std::span<const std::byte> bytes) {
   write_all(bytes.size(), name_,
             [&](std::size_t done) { return file_io::write_next(descriptor_.get(), bytes.subspan(done)); });
-}
-
-void File::reserve_space(std::uint64_t size) {
-  if (::fallocate(descriptor_.get(), 0, 0, static_cast<off_t>(size)) != 0 &&
-      (errno == ENOSPC || errno == EDQUOT || errno == EFBIG)) {
-    throw_file_error("allocate", name_);
-  }
 }
 
 void File::drop_cached_pages() const noexcept { ::posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_DONTNEED); }

@@ -27,8 +27,6 @@ class File {
   [[nodiscard]] static File open_for_writing(const std::filesystem::path& path);
   // The file has no directory entry, so a process that is killed leaves nothing behind.
   [[nodiscard]] static File create_unnamed(const std::filesystem::path& directory);
-  // Likewise, until link_unless_present. Network file systems do not support it.
-  [[nodiscard]] static File create_linkable(const std::filesystem::path& directory);
   // Opens a pipe or a device for writing.
   [[nodiscard]] static File open_stream(const std::filesystem::path& path);
   // Fails if `path` exists.
@@ -43,26 +41,14 @@ class File {
   // Both return the byte count, which is less than buffer.size() only at the end of the file.
   [[nodiscard]] std::size_t read_next(std::span<std::byte> buffer);
   [[nodiscard]] std::size_t read_at(std::uint64_t offset, std::span<std::byte> buffer) const;
-  // Whether the byte at `offset` is known to be in the page cache.
-  [[nodiscard]] bool is_cached(std::uint64_t offset) const noexcept;
-  // Makes later reads bypass the page cache, if the file system can. They must then be aligned.
-  void try_direct_reads() noexcept;
-  // Reads the first block past the page cache, if the file system can. The file serves no other reads afterwards.
-  void probe_device();
-  // The multiple to which the size of a read must be rounded up.
-  [[nodiscard]] std::size_t get_read_alignment() const noexcept { return read_alignment_; }
   void write_at(std::uint64_t offset, std::span<const std::byte> bytes);
   void write_next(std::span<const std::byte> bytes);
   // Likewise past the page cache, if the file system can and everything is aligned to kDirectIoAlignment.
   void write_next_directly(std::span<const std::byte> bytes);
-  // Allocates the first `size` bytes, if the file system can do so without writing them.
-  void reserve_space(std::uint64_t size);
   // Both are hints that start I/O without waiting for it. Its errors are reported by a later read or by sync().
   void prefetch_range(std::uint64_t offset, std::uint64_t size) const noexcept;
   void start_writeback(std::uint64_t offset, std::uint64_t size) const noexcept;
   void drop_cached_pages() const noexcept;  // A hint.
-  // Gives a file of create_linkable its name.
-  void link_unless_present(const std::filesystem::path& path) const;
   // An advisory lock, until this object is destroyed. Returns false only if another has it.
   [[nodiscard]] bool try_lock() const noexcept;
   void truncate(std::uint64_t size);
@@ -76,7 +62,6 @@ class File {
 
   FileDescriptor descriptor_;
   std::string name_;
-  std::size_t read_alignment_ = 1;
 };
 
 [[nodiscard]] std::vector<std::byte> read_whole_file(const std::filesystem::path& path);

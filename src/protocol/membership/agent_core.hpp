@@ -41,7 +41,6 @@ class AgentCore {
   void record_crash(Nanoseconds now, int job_rank);
   // While set, the host counts as having a failed disk, which its ranks cannot report, and is evicted if possible.
   void set_disk_blocked(Nanoseconds now, bool is_blocked) { tracker_.set_disk_blocked(now, is_blocked); }
-  void set_input_unreadable(Nanoseconds now, bool is_unreadable) { tracker_.set_input_unreadable(now, is_unreadable); }
   // That of a rank of this host, or of an earlier agent. get_condition() has the greatest.
   void record_relocation(Nanoseconds now, Relocation relocation);
   // This host is terminating. It keeps running and restarting its ranks until is_drained() or the action is kStop.

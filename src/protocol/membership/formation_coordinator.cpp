@@ -326,7 +326,7 @@ std::vector<IdleHost> FormationCoordinator::select_idle_hosts(Nanoseconds now, c
     for (const IdleHost& host : membership_.idle_hosts) candidates[host.peer.host_id] = host;
   }
   for (const auto& [host_id, entry] : spares_) {
-    // The job needs its shards, so the coordinator of the next membership must learn of its drain too.
+    // The job needs its output, so the coordinator of the next membership must learn of its drain too.
     const bool is_required = std::ranges::binary_search(summary_.directive.draining_host_ids, host_id);
     if (now - entry.arrival_time >= timeout_ns || (entry.response.state.is_leaving() && !is_required)) {
       candidates.erase(host_id);

@@ -4,7 +4,6 @@
 #include <map>
 #include <string>
 
-#include "base/copy_placement.hpp"
 #include "protocol/membership/membership.hpp"
 #include "protocol/policy/host_condition.hpp"
 #include "protocol/termination/termination_reason.hpp"
@@ -59,17 +58,10 @@ struct HostState {
 
 // Constant for an agent.
 struct HostCapacity {
-  int requested_rank_count = 0;       // --local-ranks, or 0.
-  std::uint8_t input_copy_count = 0;  // See list_copy_hosts. 0 if the host has the input of all ranks.
-  // The node rank whose share of the input this host has intact, kNoShare, kIncompleteShare or kAllShares. Absent if it
-  // is its own.
-  std::optional<int> input_share_host_id;
-  std::optional<ShareLayout> input_layout;  // Absent if the host has no share.
+  int requested_rank_count = 0;  // --local-ranks, or 0.
 
   bool operator==(const HostCapacity&) const = default;
-  static auto get_fields(auto& self) {
-    return std::tie(self.requested_rank_count, self.input_copy_count, self.input_share_host_id, self.input_layout);
-  }
+  static auto get_fields(auto& self) { return std::tie(self.requested_rank_count); }
 };
 
 enum class HostRole : std::uint8_t {

@@ -46,10 +46,6 @@ void ConditionTracker::set_disk_blocked(Nanoseconds now, bool is_blocked) {
   if (std::exchange(is_disk_blocked_, is_blocked) != is_blocked) deadline_ = now;
 }
 
-void ConditionTracker::set_input_unreadable(Nanoseconds now, bool is_unreadable) {
-  if (std::exchange(condition_.has_unreadable_input, is_unreadable) != is_unreadable) deadline_ = now;
-}
-
 void ConditionTracker::record_relocation(Nanoseconds now, Relocation relocation, const Formation& job) {
   if (relocation <= condition_.relocation) return;
   condition_.relocation = relocation;
@@ -187,7 +183,7 @@ void ConditionTracker::update_departure(const HostedCommunicator& job) {
   const Formation& formation = job.get_formation();
   vacancy_time_ = condition_.is_draining && formation.is_spare() ? std::min(vacancy_time_, now_) : kNever;
   if (vacancy_time_ == kNever || is_drained_) return;
-  // The job needs this host's shards, so the host stays for the stop. A new membership clears the directive, so the
+  // The job needs this host's output, so the host stays for the stop. A new membership clears the directive, so the
   // timeout restarts.
   if (std::ranges::binary_search(formation.get_directive().draining_host_ids, formation.get_self().host_id)) {
     vacancy_time_ = kNever;

@@ -16,7 +16,6 @@ class ConditionTracker {
   void request_stop(Nanoseconds now);
   void record_crash(Nanoseconds now, int job_rank);
   void set_disk_blocked(Nanoseconds now, bool is_blocked);
-  void set_input_unreadable(Nanoseconds now, bool is_unreadable);
   void record_relocation(Nanoseconds now, Relocation relocation, const Formation& job);
   // For a failure of the epoch that stands for a timeout.
   void record_timeout() { has_timed_out_ = true; }

@@ -1,59 +1,9 @@
 #include "protocol/policy/eviction.hpp"
 
-#include "base/copy_placement.hpp"
 #include "protocol/quorum.hpp"
 
 namespace rankscan::protocol {
 namespace {
-
-// `copy_counts` has the --copies of each share that remains, by its node rank.
-bool has_all_shards(const ShareLayout& layout, const std::map<int, int>& copy_counts) {
-  const int max_copy_count =
-      std::ranges::max_element(copy_counts, {}, [](const auto& entry) { return entry.second; })->second;
-  for (int shard = 0; shard < layout.shard_count; ++shard) {
-    const std::vector<int> hosts =
-        list_default_copy_hosts(layout.shard_count, layout.host_count, shard, max_copy_count);
-    // The list for fewer copies is a prefix of this one.
-    bool is_stored = false;
-    for (int copy = 0; copy < std::ssize(hosts); ++copy) {
-      is_stored |= copy_counts.contains(hosts[copy]) && copy < copy_counts.at(hosts[copy]);
-    }
-    if (!is_stored) return false;
-  }
-  return true;
-}
-
-// A rank reads its input from any running host that stores it. A drain, whose alternative is a stop, counts only the
-// hosts that can read their shards now. The alternative to an eviction is a failure, so it counts all.
-bool keeps_all_input(const Membership& current, const HostSurvey& survey, const std::set<int>& vacated_ids) {
-  const ShareLayout job_layout{static_cast<int>(current.list_rank_hosts().size()),
-                               static_cast<int>(current.initial_rank_counts.size())};
-  std::map<ShareLayout, std::map<int, int>> shares;  // See has_all_shards.
-  bool has_any_share = false;
-  const auto is_leaving = [&](const HostResponse* response) {
-    return response->state.condition.is_draining && vacated_ids.contains(response->peer.host_id);
-  };
-  const bool is_any_host_leaving =
-      std::ranges::any_of(survey.hosts, is_leaving) || std::ranges::any_of(survey.spares, is_leaving);
-  bool needs_remote_shards = false;
-  for (const ResponseList* responses : {&survey.hosts, &survey.spares}) {
-    for (const HostResponse* response : *responses) {
-      const HostCapacity& capacity = response->capacity;
-      const int host_id = response->peer.host_id;
-      has_any_share |= capacity.input_copy_count > 0;
-      if (response->state.condition.is_draining || vacated_ids.contains(host_id)) continue;
-      const bool is_unusable = is_any_host_leaving && response->state.condition.has_unreadable_input;
-      const int share_id = is_unusable ? kNoShare : capacity.input_share_host_id.value_or(host_id);
-      if (share_id == kAllShares) return true;
-      needs_remote_shards |= share_id < 0 || capacity.input_copy_count > 0;
-      if (share_id < 0 || capacity.input_copy_count == 0) continue;
-      int& copy_count = shares[capacity.input_layout.value_or(job_layout)][share_id];
-      copy_count = std::max<int>(copy_count, capacity.input_copy_count);
-    }
-  }
-  if (!needs_remote_shards || (!has_any_share && !is_any_host_leaving)) return true;
-  return std::ranges::any_of(shares, [](const auto& entry) { return has_all_shards(entry.first, entry.second); });
-}
 
 bool keeps_majority(const Membership& current, const Membership& next, const HostSurvey& survey,
                     EvictionReason reason) {
@@ -110,19 +60,13 @@ bool keeps_all_output(const Membership& current, const HostSurvey& survey) {
 }
 
 std::set<int> list_required_spares(const Membership& current, const HostSurvey& survey) {
-  std::set<int> input_host_ids;
-  std::set<int> output_host_ids;
-  for (const HostResponse* spare : survey.spares) {
-    if (!spare->state.condition.is_draining) continue;
-    if (spare->capacity.input_share_host_id.value_or(kNoShare) != kNoShare) input_host_ids.insert(spare->peer.host_id);
-    if (current.outputs.has_launcher(spare->storage.launcher_id)) output_host_ids.insert(spare->peer.host_id);
-  }
   std::set<int> host_ids;
-  if (!input_host_ids.empty() && !survey.is_terminated && !keeps_all_input(current, survey, input_host_ids)) {
-    host_ids = std::move(input_host_ids);
+  for (const HostResponse* spare : survey.spares) {
+    if (spare->state.condition.is_draining && current.outputs.has_launcher(spare->storage.launcher_id)) {
+      host_ids.insert(spare->peer.host_id);
+    }
   }
-  if (!output_host_ids.empty() && !keeps_all_output(current, survey)) host_ids.merge(output_host_ids);
-  return host_ids;
+  return host_ids.empty() || keeps_all_output(current, survey) ? std::set<int>() : host_ids;
 }
 
 ResponseList list_usable_spares(const PolicyState& state, const HostSurvey& survey) {
@@ -154,10 +98,7 @@ std::optional<Membership> vacate_hosts(const Membership& current, const PolicySt
   if (current.settings.get_takeover_delay(survey.get_relocation()) != kNever) lost_hosts.for_survivors = host_ids;
   std::optional<Membership> next = move_ranks(current, state, survey, std::move(lost_hosts));
   const auto is_vacated = [&](int host_id) { return host_ids.contains(host_id); };
-  if (!next || std::ranges::any_of(next->list_rank_hosts(), is_vacated) ||
-      !keeps_all_input(current, survey, host_ids)) {
-    return std::nullopt;
-  }
+  if (!next || std::ranges::any_of(next->list_rank_hosts(), is_vacated)) return std::nullopt;
   return next;
 }
 

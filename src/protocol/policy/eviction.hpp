@@ -21,7 +21,7 @@ struct HostSurvey {
 // Returns false if the draining hosts have the last responding copy of a finished loop's output.
 bool keeps_all_output(const Membership& current, const HostSurvey& survey);
 
-// The draining idle hosts without which the job would lose input that it still needs, or output.
+// The draining idle hosts without which the job would lose output.
 std::set<int> list_required_spares(const Membership& current, const HostSurvey& survey);
 
 // The idle hosts that are neither leaving nor quarantined.
@@ -31,8 +31,7 @@ ResponseList list_usable_spares(const PolicyState& state, const HostSurvey& surv
 std::optional<Membership> move_ranks(const Membership& current, const PolicyState& state, const HostSurvey& survey,
                                      LostHosts lost_hosts);
 
-// Moves all ranks of `host_ids`, or returns nullopt: if no spare and no survivor may take a rank, or no other host
-// stores its input. A takeover has nothing to lose by such a move, but a job that still runs has.
+// Moves all ranks of `host_ids`, or returns nullopt if no spare and no survivor may take one of them.
 std::optional<Membership> vacate_hosts(const Membership& current, const PolicyState& state, const HostSurvey& survey,
                                        const std::set<int>& host_ids);
 

@@ -64,7 +64,6 @@ struct HostCondition {
   bool has_timed_out = false;     // A call timed out in that epoch.
   std::optional<std::vector<UnreachablePeer>> unreachable_peers;  // Absent until a directed probe is complete.
   bool has_failed_disk = false;
-  bool has_unreadable_input = false;  // The host cannot serve the shards of its HostCapacity now.
   Relocation relocation = Relocation::kUnknown;
   SpeedReport speed;
 
@@ -73,8 +72,7 @@ struct HostCondition {
   bool operator==(const HostCondition&) const = default;
   static auto get_fields(auto& self) {
     return std::tie(self.is_draining, self.is_stop_requested, self.crash_count, self.is_epoch_running,
-                    self.has_timed_out, self.unreachable_peers, self.has_failed_disk, self.has_unreadable_input,
-                    self.relocation, self.speed);
+                    self.has_timed_out, self.unreachable_peers, self.has_failed_disk, self.relocation, self.speed);
   }
 };
 

@@ -197,7 +197,7 @@ bool PlacementPolicy::may_late_hosts_allow_drain(HostSurvey survey) const {
   if (!is_epoch_running(survey)) return false;
   std::vector<HostResponse> responses;
   for (const auto& [host_id, response_time] : std::exchange(survey.silent_hosts, {})) {
-    responses.push_back({.peer = {host_id}, .capacity = {.input_share_host_id = kAllShares}});
+    responses.push_back({.peer = {host_id}});
   }
   for (const HostResponse& response : responses) survey.hosts.push_back(&response);
   const auto has_ranks = [this](int host_id) { return membership_.find_host(host_id).has_value(); };

@@ -51,10 +51,9 @@ std::optional<std::string> describe_membership_change(const Membership& previous
   const PolicyState& policy = current.policy;
   if (current.has_epoch() && !policy.broken_links.empty()) {
     return fmt::format("warning: {}, and no host can be removed: {}", describe_broken_links(policy.broken_links),
-                       current.initial_rank_counts.empty() ? "ranks cannot move under this launcher"
-                       : current.settings.takeover_after_ns == kNever
-                           ? "that needs enough spares, or --takeover-after"
-                           : "no majority with the input of all ranks would remain");
+                       current.initial_rank_counts.empty()            ? "ranks cannot move under this launcher"
+                       : current.settings.takeover_after_ns == kNever ? "that needs enough spares, or --takeover-after"
+                                                                      : "no majority would remain");
   }
   const std::vector<int> previous_hosts = previous.list_rank_hosts();
   const std::vector<int> current_hosts = current.list_rank_hosts();

@@ -97,6 +97,7 @@ class RemoteShards : public testing::Test {
     remove_all(get_share(host));
     for (int count = 0; count < 3; ++count) ASSERT_NO_FATAL_FAILURE(wait_for_next_checkpoint(get_path("output")));
     std::vector<std::filesystem::path> shares;
+    shares.reserve(hosts_.size());
     for (const auto& [other_host, process] : hosts_) shares.push_back(get_share(other_host));
     const DataSet shards = DataSet::open_local(shares);
     DataSetReader reader = shards.make_reader();

@@ -232,12 +232,12 @@ TEST(Takeover, HostsThatReturnWithTheSameCommandBecomeSparesAlthoughTheRendezvou
   expect_success(job);
 }
 
-TEST(Takeover, ReturnedHostWithPartialInputReplacesALostHost) {
+TEST(Takeover, ReturnedHostReplacesALostHost) {
   SimulatedJob job(make_replay_settings(5), {});
   start_job(job);
   job.kill_host(2);
   ASSERT_TRUE(job.run_until_step());
-  job.start_host({.host_id = 1, .port = 2, .capacity = {.input_copy_count = 3}});
+  job.start_host({.host_id = 1, .port = 2});
   job.kill_host(3);
   ASSERT_TRUE(job.run_until_step());
   EXPECT_THAT(job.get_latest_membership()->list_ranks(1), ElementsAre(4, 8, 9, 10, 11));

@@ -35,15 +35,10 @@ void read_exactly(const File& file, std::uint64_t offset, std::span<std::byte> b
 }
 
 FileBytes read_range(const File& file, std::uint64_t offset, std::size_t byte_count) {
-  const std::size_t alignment = file.get_read_alignment();
-  const std::size_t skipped_bytes = offset % alignment;
-  const std::size_t request_bytes = (skipped_bytes + byte_count + alignment - 1) / alignment * alignment;
-  AlignedBuffer memory = allocate_aligned(request_bytes, alignment);
-  const std::span request(memory.get(), request_bytes);
-  if (file.read_at(offset - skipped_bytes, request) < skipped_bytes + byte_count) {
-    throw_truncated(file, offset + byte_count);
-  }
-  return {std::move(memory), request.subspan(skipped_bytes, byte_count)};
+  AlignedBuffer memory = allocate_aligned(byte_count, 1);
+  const std::span bytes(memory.get(), byte_count);
+  read_exactly(file, offset, bytes);
+  return {std::move(memory), bytes};
 }
 
 std::uint32_t read_format_version(const File& file, const FormatPrefix& latest) {

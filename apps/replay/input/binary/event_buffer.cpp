@@ -4,21 +4,13 @@
 
 namespace rankscan::replay {
 
-bool EventBuffer::fill_events(EventRange range, const std::function<bool(std::span<Event>)>& write_events) {
+void EventBuffer::load_events(const EventFile& file, EventRange range) {
   RANKSCAN_ASSERT(range.begin < range.end);
   const std::size_t count = range.end - range.begin;
   range_ = {};
   if (events_.size() < count) events_ = std::vector<Event>(count);
-  if (!write_events(std::span(events_).first(count))) return false;
+  file.read_events(range.begin, std::span(events_).first(count));
   range_ = range;
-  return true;
-}
-
-void EventBuffer::load_events(const EventFile& file, EventRange range) {
-  fill_events(range, [&](std::span<Event> events) {
-    file.read_events(range.begin, events);
-    return true;
-  });
 }
 
 void AnnotationBuffer::copy_annotations(EventRange range, std::uint64_t event_count, std::uint64_t chunk_event_count,

@@ -15,9 +15,6 @@ class EventBuffer {
  public:
   // Replaces the contents with the events `range` of `file`. The buffer is empty after an exception.
   void load_events(const EventFile& file, EventRange range);
-  // Replaces the contents with the events `range` that `write_events` writes, and returns its result. The buffer is
-  // empty if that is false.
-  bool fill_events(EventRange range, const std::function<bool(std::span<Event>)>& write_events);
 
   [[nodiscard]] bool contains_event(std::uint64_t index) const noexcept {
     return index >= range_.begin && index < range_.end;

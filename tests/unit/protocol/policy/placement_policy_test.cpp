@@ -191,80 +191,21 @@ TEST_F(Policy, WaitsForAListedSpareBeforeItStops) {
   EXPECT_EQ(decide_after(2500 * kMillisecondNs).directive.action, JobAction::kStop);
 }
 
-TEST_F(Policy, StopsIfTheOnlyOtherCopyOfARanksInputDrainsToo) {
-  for (auto& [host_id, response] : responses) response.capacity.input_copy_count = 2;
-  EXPECT_EQ(drain_hosts({1}).directive.action, JobAction::kDrain);
-  EXPECT_EQ(drain_hosts({2}).directive.action, JobAction::kStop);
-}
-
-TEST_F(Policy, StopsIfADrainingHostHasTheOnlyCopyOfItsInput) {
-  for (auto& [host_id, response] : responses) response.capacity.input_copy_count = 1;
-  EXPECT_EQ(drain_hosts({1}).directive.action, JobAction::kStop);
-}
-
-TEST_F(Policy, ADrainDoesNotCountTheShardsOfAHostWithAFailedDisk) {
-  for (auto& [host_id, response] : responses) response.capacity.input_share_host_id = kNoShare;
-  add_host(kSpareId);
-  for (const int host_id : {4, kSpareId}) responses.at(host_id).capacity.input_share_host_id = kAllShares;
-  membership.policy.add_eviction({kSpareId, EvictionReason::kFailedDisk});
-  get_condition(kSpareId).has_unreadable_input = true;
-  get_condition(4).has_failed_disk = true;
-  EXPECT_EQ(decide_after(0).directive.evicted_host_ids, std::vector{4});
-  get_condition(4).has_failed_disk = false;
-  EXPECT_EQ(drain_hosts({4}).directive.action, JobAction::kStop);
-}
-
-TEST_F(Policy, ADrainCountsTheReadableShardsOfAHostThatWasEvictedForItsDisk) {
-  for (auto& [host_id, response] : responses) response.capacity.input_share_host_id = kNoShare;
-  add_host(kSpareId);
-  for (const int host_id : {4, kSpareId}) responses.at(host_id).capacity.input_share_host_id = kAllShares;
-  membership.policy.add_eviction({kSpareId, EvictionReason::kFailedDisk});
-  EXPECT_EQ(drain_hosts({4}).directive.action, JobAction::kDrain);
-}
-
-TEST_F(Policy, ADrainStopsTheJobIfNoRemainingHostCanReadItsShards) {
-  for (auto& [host_id, response] : responses) {
-    response.capacity.input_share_host_id = kAllShares;
-    response.state.condition.has_unreadable_input = host_id != 4;
-  }
-  EXPECT_EQ(drain_hosts({4}).directive.action, JobAction::kStop);
-}
-
-TEST_F(Policy, AFailedDiskIsEvictedBeforeTheDrainOfTheOtherCopyOfItsShards) {
-  for (auto& [host_id, response] : responses) response.capacity.input_copy_count = 2;
-  get_condition(2).has_failed_disk = true;
-  leave_epoch();
-  EXPECT_EQ(drain_hosts({1}).directive.evicted_host_ids, std::vector{2});
-}
-
 TEST_F(Policy, ADrainPrecedesAnEvictionThatRemainsPossible) {
   get_condition(2).has_failed_disk = true;
   EXPECT_EQ(drain_hosts({1}).directive, (JobDirective{.action = JobAction::kDrain, .draining_host_ids = {1}}));
 }
 
-TEST_F(Policy, AFailedDiskDoesNotPreventADrainWithoutShards) {
+TEST_F(Policy, AFailedDiskDoesNotPreventADrain) {
   add_host(kSpareId);
   membership.policy.add_eviction({kSpareId, EvictionReason::kFailedDisk});
   EXPECT_EQ(drain_hosts({4}).directive.action, JobAction::kDrain);
 }
 
-TEST_F(Policy, ADrainingSpareStopsTheJobOnlyIfItsShardsAreNeeded) {
-  for (auto& [host_id, response] : responses) response.capacity.input_share_host_id = kNoShare;
-  add_host(kSpareId).capacity.input_share_host_id = kNoShare;
+TEST_F(Policy, ADrainingSpareWithoutOutputDoesNotAffectTheJob) {
+  add_host(kSpareId);
   get_condition(kSpareId).is_draining = true;
   EXPECT_EQ(decide_after(0).directive, JobDirective{});
-  for (const int host_id : {4, kSpareId}) responses.at(host_id).capacity.input_share_host_id = kAllShares;
-  auto late_host = responses.extract(4);
-  EXPECT_EQ(drain_hosts({kSpareId}).directive.action, JobAction::kNone);
-  responses.insert(std::move(late_host));
-  EXPECT_EQ(decide_after(10 * kSecondNs).directive, JobDirective{});
-  responses.at(4).capacity.input_share_host_id = kIncompleteShare;
-  EXPECT_EQ(drain_hosts({kSpareId}).directive.action, JobAction::kStop);
-}
-
-TEST_F(Policy, DrainsAnyTwoHostsIfTheInputHasThreeCopies) {
-  for (auto& [host_id, response] : responses) response.capacity.input_copy_count = 3;
-  EXPECT_EQ(drain_hosts({1, 2}).directive.action, JobAction::kDrain);
 }
 
 TEST_F(Policy, EvictsASlowHostThatDoesNotRespondOnAnotherHostsRequest) {
