@@ -3,7 +3,9 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/file.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -56,6 +58,17 @@ struct stat read_status(int descriptor, const std::string& name) {
 std::int64_t convert_to_ns(const timespec& time) {
   // Unsigned, because a file may have any time, and the result is only compared for equality.
   return static_cast<std::int64_t>(static_cast<std::uint64_t>(time.tv_sec) * 1'000'000'000 + time.tv_nsec);
+}
+
+// The kernel reports every page as resident if this user may not write the file, which then gets buffered reads.
+bool is_page_resident(int descriptor, std::uint64_t offset) {
+  const auto page_offset = static_cast<off_t>(offset - offset % static_cast<std::uint64_t>(::getpagesize()));
+  void* const page = ::mmap(nullptr, 1, PROT_READ, MAP_SHARED, descriptor, page_offset);
+  if (page == MAP_FAILED) return false;
+  unsigned char residency = 0;
+  ::mincore(page, 1, &residency);
+  ::munmap(page, 1);
+  return (residency & 1U) != 0;
 }
 
 }  // namespace
@@ -112,6 +125,16 @@ std::size_t File::read_at(std::uint64_t offset, std::span<std::byte> buffer) con
   return transfer_all(buffer.size(), "read", name_, [&](std::size_t done) {
     return file_io::read_at(descriptor_.get(), offset + done, buffer.subspan(done));
   });
+}
+
+bool File::is_cached(std::uint64_t offset) const noexcept {
+  std::byte byte{};
+  const iovec vector{&byte, 1};
+  ::posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_RANDOM);  // A miss must not start read-ahead.
+  const bool is_read = ::preadv2(descriptor_.get(), &vector, 1, static_cast<off_t>(offset), RWF_NOWAIT) == 1;
+  const bool is_unsupported = !is_read && errno == EOPNOTSUPP;  // As on overlayfs and tmpfs.
+  ::posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_NORMAL);
+  return is_unsupported ? is_page_resident(descriptor_.get(), offset) : is_read;
 }
 
 void File::write_at(std::uint64_t offset, std::span<const std::byte> bytes) {

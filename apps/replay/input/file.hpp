@@ -41,6 +41,8 @@ class File {
   // Both return the byte count, which is less than buffer.size() only at the end of the file.
   [[nodiscard]] std::size_t read_next(std::span<std::byte> buffer);
   [[nodiscard]] std::size_t read_at(std::uint64_t offset, std::span<std::byte> buffer) const;
+  // Whether the byte at `offset` is known to be in the page cache.
+  [[nodiscard]] bool is_cached(std::uint64_t offset) const noexcept;
   void write_at(std::uint64_t offset, std::span<const std::byte> bytes);
   void write_next(std::span<const std::byte> bytes);
   // Likewise past the page cache, if the file system can and everything is aligned to kDirectIoAlignment.

@@ -72,6 +72,20 @@ TEST_P(Faults, APausePastTheTimeoutFailsTheCallOnTheResumedRankToo) {
   expect_equal_records(records, kRankCount);
 }
 
+TEST(ExtendedTimeout, OutlastsAPauseAlsoAfterARecovery) {
+  run_on_ranks("-n 4 --virtual-nodes 2 --timeout 1s", [](Communicator& communicator) {
+    communicator.extend_timeout(std::chrono::seconds(40));
+    communicator.extend_timeout(milliseconds(10));
+    for (int epoch = 0; epoch < 2; ++epoch) {
+      EXPECT_EQ(communicator.get_timeout(), std::chrono::seconds(40));
+      if (communicator.rank() == 3) pause_process(milliseconds(1500));
+      const Status status = communicator.barrier();
+      EXPECT_TRUE(status.ok()) << status.message();
+      communicator.recover().throw_if_failed();
+    }
+  });
+}
+
 // Rank 0 leads its lane, and stops before the lane's other ranks have entered the call.
 TEST(LeaderFaults, ATimeoutNamesALeaderThatStoppedBeforeItsLaneHadAllInputs) {
   for (const std::string layout : {"--cores 2", "--virtual-nodes 2 --cores 1"}) {

@@ -220,6 +220,23 @@ TEST_F(Night, AResumeRefusesFilesThatDifferOnlyInAKey) {
   EXPECT_THAT(resume_night().standard_error, HasSubstr("holds the export of another run"));
 }
 
+TEST_F(Night, StatusNamesTheStageAndAStopInItCanBeResumed) {
+  ASSERT_TRUE(remove(get_path(1, "part-1.csv")));
+  for (const int host : {0, 1}) start_host(host, "--start-timeout 1s");
+  const std::string job = fmt::format("--rendezvous {} --key-file {}", make_rendezvous(), key_file_);
+  ASSERT_TRUE(wait_until(
+      [&] { return run_rankscan("status " + job).standard_output.find("part-1.csv") != std::string::npos; }));
+  EXPECT_THAT(run_rankscan("status " + job).standard_output, HasSubstr("survey"));
+  ASSERT_EQ(run_rankscan("stop " + job).exit_status, 0);
+  for (const auto& [host, launcher] : launchers_) {
+    const ProcessResult result = launcher->wait();
+    EXPECT_EQ(result.exit_status, 128 + SIGTERM) << result;
+    EXPECT_THAT(result.standard_error, HasSubstr("stopped the replay in the stage 'survey'"));
+  }
+  start_hosts("--resume");
+  expect_complete_night();
+}
+
 struct StageFault {
   const char* name;
   const char* file_prefix;  // The fault follows the creation of such a file in the output directory.

@@ -1,6 +1,7 @@
 // Launchers that each have their own directory of shards read from one another what they lack.
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <gtest/gtest-spi.h>
 #include <sys/stat.h>
 
 #include <csignal>
@@ -118,6 +119,19 @@ class RemoteShards : public testing::Test {
     }
   }
 
+  void start_with_shards_on_spare(int rank_count, int step_count) {
+    copy_all_shards(0, step_count);
+    rank_count_ = rank_count;
+    copy(get_path("all"), get_share(3));
+    for (const auto& entry : std::filesystem::directory_iterator(get_path("all"))) {
+      if (entry.path().extension() == ".commit") copy(entry.path(), get_share(0));
+    }
+    // A job does not wait for its spares, so this one joins host 0 first. Only a warning after 5 s shows that it has.
+    for (const int host : {0, 3}) start_host(host, "--recover-timeout 10s");
+    wait_for_message(3, "still missing: hosts 1-2");
+    for (const int host : {1, 2}) start_host(host, "--recover-timeout 10s");
+  }
+
   void expect_failure(const std::string& message) {
     for (const auto& [host, process] : hosts_) {
       const ProcessResult result = process->wait();
@@ -174,17 +188,17 @@ TEST_F(RemoteShards, ADrainDoesNotRelyOnCopiesThatHaveBecomeUnreadable) {
 }
 
 TEST_F(RemoteShards, ASpareWithTheOnlyCopiesSuppliesThemAndDrainsOnceOthersHaveThem) {
-  copy_all_shards(0);
-  rank_count_ = 6;  // A spare supplies input only through a rank, and no host gives up its last one.
-  copy(get_path("all"), get_share(3));
-  for (const auto& entry : std::filesystem::directory_iterator(get_path("all"))) {
-    if (entry.path().extension() == ".commit") copy(entry.path(), get_share(0));
-  }
-  // A job does not wait for its spares, so this one joins host 0 first. Only a warning after 5 s shows that it has.
-  for (const int host : {0, 3}) start_host(host, "--recover-timeout 20s");
-  wait_for_message(3, "still missing: hosts 1-2");
-  for (const int host : {1, 2}) start_host(host, "--recover-timeout 20s");
+  start_with_shards_on_spare(6, 600'000);
   expect_drain(3);
+}
+
+using KnownIssueRemoteShards = RemoteShards;
+
+// A host supplies input only through a rank, and no host gives up its last one.
+TEST_F(KnownIssueRemoteShards, ASpareSuppliesTheOnlyCopiesToHostsWithOneRankEach) {
+  start_with_shards_on_spare(3, 600);
+  const ProcessResult result = hosts_.at(0)->wait();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.exit_status, 0) << result, "no reachable host has all of partition 0");
 }
 
 TEST_F(RemoteShards, ASpareNeedsOnlyAnEmptyDirectory) {

@@ -31,6 +31,16 @@ TEST(ReplayProgressLine, AfterTheLastStepTheEtaFollowsTheSpeedOfTheRepair) {
   EXPECT_EQ(format_progress(progress, elapsed_seconds, 1000, 8), "step 1000/1000  375 to recompute  ETA 0:30");
 }
 
+TEST(ReplayProgressLine, TheEtaOfAStageCountsOnlyTheWorkOfThisJob) {
+  ReplayMonitor monitor;
+  monitor.on_stage_progress({.stage = "parse", .finished_cost = 20, .total_cost = 100});
+  const ReplayProgress& progress = monitor.get_progress();
+  const double elapsed_seconds = progress.stage_start_seconds + 10.1;
+  EXPECT_EQ(format_stage_progress(progress, elapsed_seconds), "parse 20%");
+  monitor.on_stage_progress({.stage = "parse", .finished_cost = 40, .total_cost = 100});
+  EXPECT_EQ(format_stage_progress(progress, elapsed_seconds), "parse 40%  ETA 0:30");
+}
+
 TEST(ReplayProgressLine, TheSavedCountFallsOnlyIfOutputIsMissing) {
   ReplayMonitor monitor;
   monitor.on_progress({.step_count = 500, .saved_step_count = 400});
