@@ -45,6 +45,7 @@ nothing; a job that waits for it asks for its return.
 - Whether a set was committed was a rank's own memory, but the plan of the copies depends on it. A restarted rank could have planned other copies. The leaders now report it.
 - The agent named each leader as a straggler, because the other ranks wait for it. At first all hosts slept for the whole interval, so that none
   seemed slow. A signal now suspends those samples, and an idle host enters the round at once.
+- A drain handed over only the last copies, to keep the pause short. A host that was lost a moment later then took the other copy with it.
 - A reader preferred a stalled host that had announced its copy to a healthy one that had restored it, and lost 0.5 s for each block.
 
 ## Reading from a cold disk
@@ -76,6 +77,9 @@ All are from 4 cores of a machine that other work loaded heavily, so processor t
 A script ran 244 jobs of three to five hosts under up to seven random faults each: killed and paused ranks and hosts, drains, and one removed directory. None
 had a wrong cell. One was refused, because it repeated its stage after a mark without a state. One failed after the recover timeout, because the only host
 with some files was in quarantine. In eleven others, the survivors succeeded, and a host that was restarted as the job ended did not join it.
+
+Of 42 later jobs under ThreadSanitizer, which reported nothing, one lost both copies of a partition while its ranks read it in `run_stage`. They were killed as hung
+again and again, because a blocked rank cannot ask for the idle host that had a copy. In another, a host was restarted too late.
 
 ## What remains
 A killed job repeats all tasks of an uncommitted set. A damaged copy is not replaced, and a removed one only after the next recovery. Cells are not read back from the

@@ -9,10 +9,14 @@
 #include "base/lane.hpp"
 #include "base/loop_state.hpp"
 #include "rankscan/builtin_operators.hpp"
+#include "system/clock.hpp"
 #include "system/diagnostic.hpp"
 
 namespace rankscan::input {
 namespace {
+
+// A drain waits this long for copies other than the only ones. It leaves most of the default grace period.
+constexpr Nanoseconds kMaxFurtherCopyTimeNs = 8'000'000'000;
 
 // Of the first rank of each lane, and of each host's previous leader.
 struct Candidate {
@@ -191,17 +195,26 @@ std::shared_ptr<const HostLayout> HostNetwork::synchronize(HostRounds& rounds) {
 void HostNetwork::copy_from_draining_hosts(HostRounds& rounds) {
   const auto [layout, has_sets] = elect_leaders(rounds);
   if (!has_sets || std::ranges::none_of(layout->leaders, &HostLeader::is_draining)) return;
+  restore_copies(rounds, layout, 1, kNever);
+  restore_copies(rounds, layout, SIZE_MAX, get_monotonic_time() + kMaxFurtherCopyTimeNs);
+}
+
+void HostNetwork::restore_copies(HostRounds& rounds, const std::shared_ptr<const HostLayout>& layout,
+                                 std::size_t max_copy_count, Nanoseconds end_time) {
   std::ignore = locate_copies(rounds, layout);
   std::vector<std::future<bool>> restorations;
   for (const std::shared_ptr<DataSetState>& set : list_sets()) {
-    if (is_leader_) restorations.push_back(set->start_restoration(1));
+    if (is_leader_)
+      restorations.push_back(set->start_restoration(std::min(max_copy_count, set->get_record()->copy_count)));
   }
   std::function<std::optional<bool>()> poll = [&]() -> std::optional<bool> {
     const auto deadline = std::chrono::steady_clock::now() + rounds.get_interval();
     const bool is_finished = std::ranges::all_of(restorations, [&](const std::future<bool>& restoration) {
       return !restoration.valid() || restoration.wait_until(deadline) == std::future_status::ready;
     });
-    return is_finished || rounds.get_request() == JobRequest::kStop ? std::optional(true) : std::nullopt;
+    return is_finished || rounds.get_request() == JobRequest::kStop || get_monotonic_time() >= end_time
+               ? std::optional(true)
+               : std::nullopt;
   };
   if (!is_leader_) poll = nullptr;
   rounds.gather_reports(poll);

@@ -20,7 +20,7 @@ class HostNetwork {
   // Collective, at the start of each attempt. The first call of an epoch elects the leaders, finds the copies of all
   // sets, recomputes what it can, and starts to replace lost copies.
   std::shared_ptr<const HostLayout> synchronize(HostRounds& rounds);
-  // Collective: gives each partition that only draining hosts have a copy on another host.
+  // Collective: replaces the copies of draining hosts, the only ones first.
   void copy_from_draining_hosts(HostRounds& rounds);
   // On a leader: lets other hosts read from `set`, and store into it. A job of one host has no server.
   ServerAddress serve_set(DataSetState& set, const HostLayout& layout);
@@ -35,6 +35,9 @@ class HostNetwork {
   Election elect_leaders(HostRounds& rounds);
   // Returns the ids of the recomputable sets that lack a partition.
   std::vector<std::uint64_t> locate_copies(HostRounds& rounds, const std::shared_ptr<const HostLayout>& layout);
+  // Waits until the hosts that remain have those copies, or until `end_time`.
+  void restore_copies(HostRounds& rounds, const std::shared_ptr<const HostLayout>& layout, std::size_t max_copy_count,
+                      Nanoseconds end_time);
   void recompute_set(HostRounds& rounds, const std::shared_ptr<const HostLayout>& layout, std::uint64_t set_id);
 
   std::uint64_t process_id_ = storage::generate_unique_id();

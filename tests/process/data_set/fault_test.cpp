@@ -121,7 +121,7 @@ TEST_F(DataSetFault, AHostWhoseDiskFailsLosesItsRanks) {
   start_job_until_gate(4, "parse", 12);
   wait_for_index_file(2);
   std::filesystem::rename(get_directory(2), get_path("moved"));
-  std::ofstream{get_directory(2)};
+  create_file("host-2/set");
   open_gate();
   expect_success();
   EXPECT_EQ(count_min_copies({0, 1, 3}), 2);
@@ -210,6 +210,18 @@ TEST_F(DataSetFault, ADrainingHostHandsOverItsOnlyCopies) {
   ::kill(hosts_.at(1)->get_pid(), SIGTERM);
   EXPECT_EQ(wait_for_host(1).exit_status, 128 + SIGTERM);
   EXPECT_EQ(count_min_copies({0, 2}), 1);
+  open_gate();
+  expect_success();
+}
+
+TEST_F(DataSetFault, AHostCanBeLostRightAfterTheDrainOfItsPartner) {
+  settings_["BYTES"] = "40000";
+  start_job_until_gate(5, "check", 0);
+  const std::vector<int> hosts = find_hosts(6);
+  ::kill(hosts_.at(hosts[0])->get_pid(), SIGTERM);
+  wait_for_message(hosts[1], "moving ranks");
+  destroy_host(hosts[1]);
+  wait_for_host(hosts[0]);
   open_gate();
   expect_success();
 }
