@@ -1,6 +1,8 @@
 // Where `convert` and `--closing` write, and which other files they leave alone.
 #include <gmock/gmock.h>
 
+#include <fstream>
+
 #include "replay/replay_job.hpp"
 
 namespace rankscan::test {
@@ -27,6 +29,20 @@ TEST_F(Destination, AConversionThatLosesARaceKeepsTheShardsOfTheOther) {
   EXPECT_THAT(result.standard_error, HasSubstr("is not empty"));
   EXPECT_FALSE(std::filesystem::exists(get_path("shards/incomplete")));
   EXPECT_EQ(run_replay("-n 2", {"--trades", get_path("shards")}).at("trade_count"), 1000);
+}
+
+TEST_F(Destination, TheRootOfANewFileSystemCountsAsEmptyAlsoAfterAFailedConversion) {
+  create_directories(get_path("disk/lost+found"));
+  std::ofstream(get_path("trades.csv")) << "symbol,side,quantity,price\nA,buy,1,2\n";
+  for (const char* const name : {"disk", "new"}) {
+    const std::vector<std::string> paths{get_path("trades.csv"), get_path(name)};
+    EXPECT_EQ(run_rankscan("convert --ranks 2 --expect-events 2", paths).exit_status, 1);
+    EXPECT_FALSE(exists(get_path("new")));
+    EXPECT_EQ(run_rankscan("convert --ranks 2", paths).exit_status, 0);
+    EXPECT_THAT(run_rankscan("convert --ranks 3", paths).standard_error, HasSubstr("is not empty"));
+    EXPECT_EQ(run_replay("-n 2", {"--trades", get_path(name)}).at("trade_count"), 1);
+  }
+  EXPECT_TRUE(exists(get_path("disk/lost+found")));
 }
 
 TEST_F(Destination, TheClosingFileIsCreatedAtTheTargetOfDanglingSymbolicLinks) {

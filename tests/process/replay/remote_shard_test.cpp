@@ -303,6 +303,18 @@ TEST_F(RemoteShards, RanksRestartOnHostsThatHaveLostTheirDirectory) {
   expect_success();
 }
 
+TEST_F(RemoteShards, ARankRestartsOnAHostWhoseCommitRecordIsTruncated) {
+  convert_input(3, 3);
+  start_hosts();
+  wait_for_next_checkpoint(get_path("output"));
+  signal_rank(*hosts_.at(2), 2, SIGSTOP);  // It keeps the job from finishing before the fault.
+  for (const auto& entry : std::filesystem::directory_iterator(get_share(2))) {
+    if (entry.path().extension() == ".commit") resize_file(entry.path(), 10);
+  }
+  signal_rank(*hosts_.at(2), 2, SIGKILL);
+  expect_success();
+}
+
 TEST_F(RemoteShards, HostsWithOneCopyOfEachShardVerifyTogether) {
   convert_input(3, 6, "--copies 1");
   for (const int host : {0, 1, 2}) start_host(host, host == 1 ? "--verify" : "");
@@ -321,6 +333,16 @@ TEST_F(RemoteShards, VerificationWaitsForTheOnlyHostWithAShard) {
   start_host(2, "--resume --verify --start-timeout 1s");
   expect_success();
   EXPECT_EQ(result_["verified"], true);
+}
+
+TEST_F(RemoteShards, VerificationFailsAtTheRecoverTimeoutWithoutAShard) {
+  events_ = "--generate 600000 --steps 20";
+  convert_input(3, 3, "--copies 1");
+  start_hosts();
+  for (const auto& [host, process] : hosts_) ASSERT_EQ(process->wait().exit_status, 0);
+  hosts_.clear();
+  for (const int host : {0, 1}) start_host(host, "--resume --verify --start-timeout 1s --recover-timeout 10s");
+  expect_failure("10s (--recover-timeout), no reachable host has");
 }
 
 TEST_F(RemoteShards, SharesOfGeneratedEventsWithOtherBookCountsAreNotCombined) {
@@ -389,6 +411,11 @@ TEST_F(LegacyShares, AreReplayedWithOtherRanksAndSteps) {
 TEST_F(LegacyShares, AHostNeedsOnlyTheManifest) {
   for (const char* name : {"shard-00000", "shard-00001", "shard-00002"}) remove(get_share(0) / name);
   start_hosts();
+  expect_success();
+}
+
+TEST_F(LegacyShares, TheJobFinishesWithoutHostOne) {
+  for (const int host : {0, 2}) start_host(host, "--start-timeout 1s");
   expect_success();
 }
 

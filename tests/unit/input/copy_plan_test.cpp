@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "base/copy_placement.hpp"
 #include "base/rank_placement.hpp"
 #include "input/host_layout.hpp"
 
@@ -37,6 +38,19 @@ TEST(CopyPlan, APartitionIsOnItsOwnHostAndOnTheOneThatWouldTakeItOver) {
     for (int rank = 0; rank < rank_count; ++rank) {
       ASSERT_EQ(find_hosts(plan, rank), (std::set{find_block(rank_count, host_count, rank),
                                                   get_default_backup_host(rank_count, host_count, rank)}));
+    }
+  }
+}
+
+// The tests of that placement show which hosts can be lost together.
+TEST(CopyPlan, ThreeCopiesFollowTheDefaultPlacement) {
+  constexpr int kRankCount = 4096;
+  for (const int host_count : {64, 1000}) {
+    const auto plan =
+        plan_copies(make_layout(kRankCount, host_count), std::vector<HostCopies>(host_count), kRankCount, 3, true);
+    for (int rank = 0; rank < kRankCount; ++rank) {
+      ASSERT_THAT(find_hosts(plan, rank),
+                  testing::UnorderedElementsAreArray(list_default_copy_hosts(kRankCount, host_count, rank)));
     }
   }
 }
