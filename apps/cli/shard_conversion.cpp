@@ -69,7 +69,8 @@ replay::EventSummary write_shards(Communicator& communicator, const replay::Trad
                                 .directory = shards.directory,
                                 .scratch_directory = scratch_directory,
                                 .partition_count = shards.partition_count,
-                                .copy_count = shards.copy_count};
+                                .copy_count = shards.copy_count,
+                                .has_other_hosts = communicator.size() > 1};  // Each host starts with one rank.
   if (shards.step_count != 0)
     options.choose_step_count = [&](std::uint64_t, std::uint64_t) { return shards.step_count; };
   if (!shards.generated) return replay::ingest_trades(communicator, options).summary;

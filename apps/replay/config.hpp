@@ -29,7 +29,7 @@ struct InputConfig {
   std::uint32_t book_count = 8;
   FeeRate fee_rate;
   std::string opening_file;      // The books before event 0. If empty, all are zero.
-  std::uint32_t host_count = 1;  // Affects only how far ranks read ahead.
+  std::uint32_t host_count = 1;  // With which the job was launched.
   std::uint64_t input_id = 0;    // Of trade_file when the launcher checked it, or 0 for any.
   FingerprintAlias fingerprint_alias{};
   std::shared_ptr<const IngestedInput> event_set{};  // The job's. It takes the place of trade_file.

@@ -88,6 +88,9 @@ class RANKSCAN_EXPORT SavedOutput {
   // Divides all output, also that of other directories, into disjoint ranges of roughly up to `range_bytes`. Each
   // directory that the commit record names for a part of a range has all of it. Requires has_commit_record().
   [[nodiscard]] std::vector<StoredOutputRange> divide_output(std::uint64_t range_bytes) const;
+  // Whether the commit record has, for each of `ranges`, one directory with all of it. Ranges from divide_output can
+  // lose that once the loop has replaced lost copies. Requires has_commit_record().
+  [[nodiscard]] bool are_ranges_undivided(std::span<const OutputRange> ranges) const;
   // Whether these directories have the files that the commit record lists for `range`, which names its partitions.
   [[nodiscard]] bool contains_range(const OutputRange& range) const;
 

@@ -11,13 +11,15 @@
 
 namespace rankscan {
 
+// By partition count and partition.
+using StepsByPartition = std::map<std::pair<std::uint32_t, std::uint32_t>, storage::StepSet>;
+
 struct detail::SavedOutputState {
   std::vector<storage::Directory> directories;
   storage::SavedRun run;
   loop::Snapshot snapshot;
   std::optional<storage::CommitRecord> commit_record{};
-  // The committed steps in the directories' files, by partition count and partition.
-  std::map<std::pair<std::uint32_t, std::uint32_t>, storage::StepSet> present_steps{};
+  StepsByPartition present_steps{};     // The committed steps in the directories' files.
   std::uint64_t mean_extent_bytes = 1;  // In those files.
 };
 
@@ -36,6 +38,14 @@ auto convert_errors(const Operation& operation) try {
   return operation();
 } catch (const std::runtime_error& error) {
   throw Error(StatusCode::kUnavailable, error.what());
+}
+
+bool has_steps(const StepsByPartition& stored_steps, const OutputRange& range, std::uint64_t step_count) {
+  return std::ranges::all_of(range.partitions, [&](std::uint32_t partition) {
+    const auto entry = stored_steps.find({range.partition_count, partition});
+    return entry != stored_steps.end() &&
+           entry->second.contains({range.first_step, std::min(range.end_step, step_count)});
+  });
 }
 
 // Files are matched by their names, so that they may have been copied from several directories into one.
@@ -114,12 +124,19 @@ std::vector<StoredOutputRange> SavedOutput::divide_output(std::uint64_t range_by
   });
 }
 
+bool SavedOutput::are_ranges_undivided(std::span<const OutputRange> ranges) const {
+  std::map<std::uint64_t, StepsByPartition> directories;
+  for (const storage::CommittedRange& range : state_->commit_record.value().ranges)
+    directories[range.directory_index][{range.partition_count, range.partition}].insert(
+        {range.first_step, range.end_step});
+  return std::ranges::all_of(ranges, [&](const OutputRange& range) {
+    return std::ranges::any_of(directories,
+                               [&](const auto& entry) { return has_steps(entry.second, range, get_step_count()); });
+  });
+}
+
 bool SavedOutput::contains_range(const OutputRange& range) const {
-  const storage::StepRange steps{range.first_step, std::min(range.end_step, get_step_count())};
-  return range.partition_count != 0 && std::ranges::all_of(range.partitions, [&](std::uint32_t partition) {
-           const auto entry = state_->present_steps.find({range.partition_count, partition});
-           return entry != state_->present_steps.end() && entry->second.contains(steps);
-         });
+  return range.partition_count != 0 && has_steps(state_->present_steps, range, get_step_count());
 }
 
 OutputCursor SavedOutput::make_cursor(std::vector<OutputRange> ranges) const {

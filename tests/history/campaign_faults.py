@@ -4,6 +4,7 @@ import random
 import shutil
 import signal
 import time
+from typing import Callable
 
 from campaign_job import DISK_NAMES, CampaignJob
 from job import Process, wait_until
@@ -54,8 +55,9 @@ class FaultDriver:
         """Hits the last checkpoint, the commit, the work after it, or the agreement on the outcome."""
         job = self._job
         self._wait_for_voters()
-        triggers = {"last steps": lambda: (progress := job.read_progress())[0] == "steps" and progress[1] > 0.9,
-                    "commit": job.has_commit_record, "closing": lambda: job.has_closing_file() or job.has_result()}
+        triggers: dict[str, Callable[[], bool]] = {
+            "last steps": lambda: (progress := job.read_progress())[0] == "steps" and progress[1] > 0.9,
+            "commit": job.has_commit_record, "closing": lambda: job.has_closing_file() or job.has_result()}
         trigger = self._random.choice(sorted(triggers))
         wait_until(lambda: triggers[trigger]() or (trigger == "last steps" and job.has_commit_record())
                    or job.has_ended(), END_TIMEOUT_S)

@@ -112,7 +112,7 @@ class CampaignJob:
     def do_all_machines_vote(self) -> bool:
         status = self._read_status()
         hosts = status["hosts"] + status["spares"] if status else []
-        return sum(host.get("is_voter", True) for host in hosts) == len(self.machines)
+        return len([host for host in hosts if host.get("is_voter", True)]) == len(self.machines)
 
     def _read_status(self) -> Optional[dict[str, Any]]:
         for machine in (machine for machine in self.machines if self.launchers[machine].is_running()):

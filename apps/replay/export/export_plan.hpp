@@ -34,12 +34,14 @@ struct ExportPlan {
   RunDescription run;
   std::string encoder_version;
   std::vector<PlannedFile> files{};
-  std::uint64_t export_id = 0;  // Determines the rows.
-  std::uint64_t plan_id = 0;    // Determines the names and the bytes of the files.
-  std::uint64_t job_id = 0;     // Random.
+  std::uint64_t export_id = 0;       // Determines the rows.
+  std::uint64_t plan_id = 0;         // Determines the names and the bytes of the files.
+  std::uint64_t job_id = 0;          // Random.
+  std::uint64_t attempt_number = 0;  // See ExportOptions.
 
   static auto get_fields(auto& self) {
-    return std::tie(self.run, self.encoder_version, self.files, self.export_id, self.plan_id, self.job_id);
+    return std::tie(self.run, self.encoder_version, self.files, self.export_id, self.plan_id, self.job_id,
+                    self.attempt_number);
   }
 };
 

@@ -250,18 +250,41 @@ TaskOptions make_task_options(const ExportOptions& options, std::string stage) {
 }
 
 // Only a host with an output directory knows where the ranges are stored.
-ExportPlan run_plan_stage(Communicator& communicator, const ExportOptions& options, HostOutput& output) {
+template <typename Value>
+Value run_on_output(Communicator& communicator, const ExportOptions& options, HostOutput& output,
+                    const std::string& purpose, const std::function<Value(const SavedOutput&)>& function) {
   TaskOptions task_options = make_task_options(options, "export plan");
+  task_options.identity.emplace_back("purpose", purpose);
   task_options.get_locality = [&output, is_only_host = communicator.get_host_count() == 1](std::size_t /*index*/) {
     if (is_only_host || output.try_open() != nullptr) return TaskLocality::kAvailable;
     print_diagnostic("warning: this host exports nothing: " + output.get_error());
     return TaskLocality::kUnavailable;
   };
-  const auto make_plan = [&](const TaskContext& /*context*/) {
-    return encode_fields(make_export_plan(output.open(), options.content, options.range_bytes));
-  };
+  const auto run_task = [&](const TaskContext& /*context*/) { return encode_fields(function(output.open())); };
   const std::array tasks{Task{"the committed output"}};
-  return decode_summary<ExportPlan>(run_tasks(communicator, tasks, make_plan, task_options).front());
+  return decode_summary<Value>(run_tasks(communicator, tasks, run_task, task_options).front());
+}
+
+// The plan of an earlier attempt keeps its finished files, so it stays while some host has all input of each file.
+ExportPlan run_plan_stages(Communicator& communicator, const ExportOptions& options, HostOutput& output) {
+  const auto make_plan = [&](const SavedOutput& saved) {
+    ExportPlan plan = make_export_plan(saved, options.content, options.range_bytes);
+    plan.attempt_number = options.attempt_number;
+    return plan;
+  };
+  for (std::uint64_t version = 0;; ++version) {
+    auto plan = run_on_output<ExportPlan>(communicator, options, output, fmt::format("plan {}", version), make_plan);
+    const auto is_feasible = [&](const SavedOutput& saved) {
+      std::vector<OutputRange> ranges(plan.files.size());
+      std::ranges::transform(plan.files, ranges.begin(), &PlannedFile::range);
+      return saved.are_ranges_undivided(ranges);
+    };
+    const std::string purpose = fmt::format("check {:016x} in attempt {}", plan.job_id, options.attempt_number);
+    if (plan.attempt_number == options.attempt_number ||
+        run_on_output<bool>(communicator, options, output, purpose, is_feasible)) {
+      return plan;
+    }
+  }
 }
 
 std::vector<ExportedFile> run_file_stages(Communicator& communicator, const ExportOptions& options,
@@ -308,7 +331,7 @@ void check_export(const fs::path& directory, ExportFormat format, const fs::path
 
 ExportSummary export_records(Communicator& communicator, const ExportOptions& options) {
   HostOutput output(options);
-  const ExportPlan plan = run_plan_stage(communicator, options, output);
+  const ExportPlan plan = run_plan_stages(communicator, options, output);
   const std::vector<ExportedFile> files = run_file_stages(communicator, options, plan, output);
   // Every listed file now has its name, durably.
   TaskOptions task_options = make_task_options(options, "export marker");

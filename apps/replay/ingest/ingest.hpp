@@ -25,6 +25,8 @@ struct IngestOptions {
   std::filesystem::path scratch_directory{};
   std::uint64_t partition_count = 1;
   int copy_count = 2;
+  // Whether the job was launched on several hosts. One without ranks may then have a file that the others lack.
+  bool has_other_hosts = false;
   bool replaces_other_set = false;  // In `directory`. Otherwise the events of other files or options are an error.
   // Whether a later job may get the same scratch directory. The finished stages are then saved there.
   bool saves_checkpoints = false;

@@ -61,7 +61,9 @@ Stage make_partition_stage(std::string name, const Shuffle& input, std::size_t c
 }
 
 StageRunner::StageRunner(Communicator& communicator, const IngestOptions& options)
-    : communicator_(communicator), options_(options), has_one_host_(communicator.get_host_count() == 1) {}
+    : communicator_(communicator),
+      options_(options),
+      has_one_host_(!options.has_other_hosts && communicator.get_host_count() == 1) {}
 
 TaskOptions StageRunner::make_task_options(const Stage& stage) {
   TaskOptions options{.stage = stage.name,

@@ -63,6 +63,7 @@ IngestOptions InputStages::make_ingest_options(const std::string& directory) con
           .scratch_directory = config_.work_directory + "/events.tmp",
           .partition_count = config_.partition_count != 0 ? config_.partition_count : communicator_.size(),
           .copy_count = config_.output_copy_count,
+          .has_other_hosts = config_.input.host_count > 1,
           .is_stop_requested = callbacks_.is_stop_requested,
           .on_progress = callbacks_.on_progress};
 }

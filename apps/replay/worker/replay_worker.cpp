@@ -292,7 +292,8 @@ class ReplayWorker {
                                    .directory = config_.export_directory,
                                    .content = {config_.export_format},
                                    .is_stop_requested = is_stop_requested,
-                                   .on_progress = std::bind_front(&ReplayWorker::on_stage_progress, this)});
+                                   .on_progress = std::bind_front(&ReplayWorker::on_stage_progress, this),
+                                   .attempt_number = communicator_.get_recovery_count()});
   }
 
   [[nodiscard]] nlohmann::ordered_json describe_result(const StepLoopSummary& summary, const Snapshot& snapshot) const {

@@ -185,6 +185,26 @@ TEST_F(ExportJob, AnotherHostExportsWhatOneCannotRead) {
   EXPECT_THAT(errors, HasSubstr("exporting another copy"));
 }
 
+// Two successive losses scatter copies like this.
+TEST_F(ExportJob, APlanIsReplacedOnceNoHostHasAllOutputOfAFile) {
+  is_nested = true;
+  start_job("export plan");
+  for (int partition = 0; partition < 12; ++partition) {
+    const fs::path source = get_path("reference") / fmt::format("part-{:05}", partition);
+    for (int host = 0; host < kHostCount; ++host) {
+      for (const fs::directory_entry& entry : fs::directory_iterator(get_output_path(host))) {
+        if (entry.path().filename().string().find(fmt::format("-{:05}", partition)) == std::string::npos) continue;
+        if (entry.path().filename().string().starts_with("checkpoint")) continue;
+        fs::remove(entry.path());
+      }
+      if (host != partition % kHostCount) fs::copy_file(source, get_output_path(host) / source.filename());
+    }
+  }
+  ASSERT_TRUE(wait_until([&] { return hosts[0]->read_standard_error().find("timeout") != std::string::npos; }));
+  fs::remove(get_path("hold"));
+  expect_all_rows();
+}
+
 class ExportFaults : public ExportJob, public testing::WithParamInterface<std::tuple<std::string, bool, bool>> {
  protected:
   void start_until_hold() {

@@ -88,13 +88,14 @@ void run_export(Communicator& communicator) {
   const auto hold_in_stage = [](const StageProgress& progress) {
     if (progress.finished_task_count > 0) hold_at(progress.stage);
   };
-  const replay::ExportSummary summary =
-      replay::export_records(communicator, {.open_output = [&] { return SavedOutput(directories); },
-                                            .directory = export_path,
-                                            .content = {replay::ExportFormat::kCsv},
-                                            .range_bytes = 16'000,
-                                            .is_stop_requested = hold_after_rename,
-                                            .on_progress = hold_in_stage});
+  const replay::ExportSummary summary = replay::export_records(
+      communicator, {.open_output = [&] { return SavedOutput(directories); },
+                     .directory = export_path,
+                     .content = {replay::ExportFormat::kCsv},
+                     .range_bytes = 16'000,
+                     .is_stop_requested = hold_after_rename,
+                     .on_progress = hold_in_stage,
+                     .attempt_number = get_setting("NESTED").empty() ? 0 : communicator.get_recovery_count()});
   fmt::print("exported {} rows\n", summary.row_count);
 }
 

@@ -1,0 +1,17 @@
+# Finds of the campaign of whole nights
+
+`tests/history/replay_campaign.py --night` aims faults at each stage from CSV files to the export. All three finds failed or delayed a job. None gave a wrong result.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| After any recovery during the export, its marker's stage missed a file. 4 of the first 54 jobs failed so | The finished tasks outlived the attempt, but the object with their staged files did not | The tasks' summaries name the staged files |
+| After two successive losses, the export waited for output that two hosts had | A file's input is partitions that one pair of hosts stores. Each restoration scatters them, so no host had them all, and the plan outlived the attempt | Each later attempt checks the plan against the commit record, and replaces it only then. One loss still keeps the finished files |
+| A job whose ranks had all moved to one host failed after that host's reboot, for a file that idle hosts had | The conversion took one host with ranks for a job of one host, which has every file | The launch says whether there are other hosts |
+
+The checker itself was wrong three times about which hosts had ranks at the end: a host that has lost its ranks prints an earlier attempt's result, a host can be erased after it has
+printed its result, and the loss of a host without ranks causes no recovery. It now compares recovery counts and the result's host count.
+
+One job stopped for good after a paused host of three had lost its vote, and the host that breaks ties was destroyed 30 ms later. That is the loss of a majority of the
+voters, so the campaign now waits for all votes before its final fault, and between the faults of a night.
+
+Four jobs from shards exceeded the campaign's 70 s while they still made progress, with 13 jobs at a low priority on eight cores that compilers also used. The limit stayed, and the campaign was repeated with 7 jobs at once.
