@@ -183,7 +183,8 @@ void add_launch_options(CLI::App& command, LaunchOptions& options) {
   add_timeout_option(
       command, "--kill-after", options.kill_after_ns,
       "Time until a hung rank or agent is killed and restarted, if restarts are allowed, or never" +
-          describe_default(options, "shortly before --recover-timeout", format_duration(stage_defaults.kill_after_ns)));
+          describe_default(options, "shortly before --recover-timeout", format_duration(stage_defaults.kill_after_ns)) +
+          (options.is_idempotent ? "" : ". A rank that is not stopped always has the longer default"));
   add_duration_option(
       command, "--takeover-after", options.takeover_after_ns,
       "Time for which a host must be silent before the surviving hosts take its ranks in a recovery, or never" +

@@ -21,15 +21,18 @@ static_assert(kMaxBlockedExitTimeNs < kRestartTimeNs);
 HangPolicy::HangPolicy(const job::LaunchOptions& options, const std::atomic<Relocation>& relocation)
     : relocation_(relocation),
       recover_timeout_ns_(job::get_recover_timeout(options, options.node_count > 0)),
-      limits_(compute_limits(options)),
-      relocatable_limits_(compute_limits(job::apply_relocation_defaults(options))) {}
+      limits_(compute_limits(options, options.kill_after_ns != 0)),
+      relocatable_limits_(compute_limits(job::apply_relocation_defaults(options), options.kill_after_ns != 0)) {}
 
-HangPolicy::Limits HangPolicy::compute_limits(const job::LaunchOptions& options) const {
+HangPolicy::Limits HangPolicy::compute_limits(const job::LaunchOptions& options, bool has_kill_after_option) const {
   Limits limits{{options.max_restarts, options.max_restarts > 0 && options.kill_after_ns != kNever},
+                recover_timeout_ns_,
                 recover_timeout_ns_};
   if (!limits.restart_policy.should_restart_hung_processes) return limits;
   if (limits.hang_ns != kNever) limits.hang_ns -= std::min(kRestartTimeNs, limits.hang_ns / 2);
+  limits.work_ns = limits.hang_ns;
   if (options.kill_after_ns != 0) limits.hang_ns = std::min(limits.hang_ns, options.kill_after_ns);
+  if (has_kill_after_option) limits.work_ns = limits.hang_ns;
   return limits;
 }
 
@@ -44,8 +47,8 @@ bool HangPolicy::begin_sample(Nanoseconds now) {
   return true;
 }
 
-bool HangPolicy::should_kill(int hung_sample_count) const {
-  return (hung_sample_count - 1) * kSampleIntervalNs >= get_limits().hang_ns;
+bool HangPolicy::should_kill(int hung_sample_count, bool may_be_working) const {
+  return (hung_sample_count - 1) * kSampleIntervalNs >= get_limits().get_kill_delay(may_be_working);
 }
 
 Nanoseconds HangPolicy::get_reap_timeout(bool is_job_ending) const {
@@ -62,8 +65,9 @@ bool HangPolicy::is_exit_blocked(int idle_sample_count, bool is_job_stopping) co
                           : std::clamp(get_limits().hang_ns, kMinBlockedTimeNs, kMaxBlockedExitTimeNs));
 }
 
-std::string HangPolicy::describe_kill() const {
-  return fmt::format("was stopped or hung for {} ({}), and was killed", format_duration(get_limits().hang_ns),
+std::string HangPolicy::describe_kill(bool may_be_working) const {
+  return fmt::format("was stopped or hung for {} ({}), and was killed",
+                     format_duration(get_limits().get_kill_delay(may_be_working)),
                      should_restart() ? "--kill-after" : "--recover-timeout");
 }
 

@@ -22,7 +22,9 @@ class HangPolicy {
   bool begin_sample(Nanoseconds now);
   [[nodiscard]] Nanoseconds get_next_sample_time() const { return next_sample_time_; }
 
-  [[nodiscard]] bool should_kill(int hung_sample_count) const;
+  // `may_be_working` is true for a rank that is not stopped. The default of --kill-after does not apply to it, because
+  // its program may compute between two stages, and would do so again after each restart.
+  [[nodiscard]] bool should_kill(int hung_sample_count, bool may_be_working = false) const;
   // If false, killing a hung process ends the job.
   [[nodiscard]] bool should_restart() const { return get_restart_policy().should_restart_hung_processes; }
   [[nodiscard]] const protocol::RestartPolicy& get_restart_policy() const { return get_limits().restart_policy; }
@@ -36,15 +38,18 @@ class HangPolicy {
   // For a write of the state file. It expires before an agent that waits for the write counts as hung.
   [[nodiscard]] Nanoseconds get_store_timeout() const;
   // Follows the name of the process.
-  [[nodiscard]] std::string describe_kill() const;
+  [[nodiscard]] std::string describe_kill(bool may_be_working = false) const;
 
  private:
   struct Limits {
     protocol::RestartPolicy restart_policy;
     Nanoseconds hang_ns = 0;
+    Nanoseconds work_ns = 0;  // For a rank that may be working.
+
+    [[nodiscard]] Nanoseconds get_kill_delay(bool may_be_working) const { return may_be_working ? work_ns : hang_ns; }
   };
 
-  [[nodiscard]] Limits compute_limits(const job::LaunchOptions& options) const;
+  [[nodiscard]] Limits compute_limits(const job::LaunchOptions& options, bool has_kill_after_option) const;
   [[nodiscard]] const Limits& get_limits() const {
     return relocation_ == Relocation::kAllowed ? relocatable_limits_ : limits_;
   }

@@ -34,3 +34,11 @@ missing host. The list then lacks that host's files, and the job succeeds. Only 
 | Refuse the attempt while the defaults have displaced ranks, unless `is_relocatable` is set | Chosen |
 
 **What remains.** Tasks, and a loop's functions and callbacks, can read local files too. The library cannot see that, and the README lists it.
+
+## Work between two stages was killed for ever
+**Symptom.** No fault. Rank 0 works for 14 s between two stages, as when it writes a report. It was killed after 12 s, restarted, and began that work again, which only the limit of 100 restarts would have ended.
+
+**Cause.** Programs of stages got the replay's `--kill-after 10s`. The replay computes only inside its stages.
+
+**Fix.** That default now applies to agents and to ranks that the kernel reports as stopped. Any other rank gets the usual limit, shortly before `--recover-timeout`. The replay and an explicit option keep 10 s.
+A notice at each stage's entry and exit was rejected: `on_finish` has the same trap, and a deadlock in the program's own code usually recurs after the restart.

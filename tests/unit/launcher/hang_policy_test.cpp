@@ -1,0 +1,24 @@
+#include "launcher/hang_policy.hpp"
+
+#include <gmock/gmock.h>
+
+namespace rankscan::launcher {
+namespace {
+
+constexpr int count_samples(int seconds) { return 4 * seconds + 1; }
+
+// A restart would repeat the work that the program does between two stages, and be killed again.
+TEST(HangPolicy, TheDefaultForStagesKillsAWorkingRankOnlyShortlyBeforeTheRecoverTimeout) {
+  const std::atomic relocation = Relocation::kAllowed;
+  job::LaunchOptions options;
+  const HangPolicy default_policy(options, relocation);
+  EXPECT_TRUE(default_policy.should_kill(count_samples(10), /*may_be_working=*/false));
+  EXPECT_FALSE(default_policy.should_kill(count_samples(49), /*may_be_working=*/true));
+  EXPECT_TRUE(default_policy.should_kill(count_samples(50), /*may_be_working=*/true));
+  EXPECT_THAT(default_policy.describe_kill(/*may_be_working=*/true), testing::HasSubstr("for 50s"));
+  options.kill_after_ns = 10'000'000'000;
+  EXPECT_TRUE(HangPolicy(options, relocation).should_kill(count_samples(10), /*may_be_working=*/true));
+}
+
+}  // namespace
+}  // namespace rankscan::launcher
