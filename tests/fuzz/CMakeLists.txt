@@ -5,6 +5,8 @@ target_link_libraries(fuzz_input PUBLIC rankscan_core)
 add_library(fuzz_test_driver OBJECT test_driver.cpp)
 target_link_libraries(fuzz_test_driver PUBLIC fuzz_input)
 
+set(reconciliation_fuzzer_input_count 400)  # Each input starts two jobs.
+
 add_custom_target(fuzzers)
 file(GLOB harnesses CONFIGURE_DEPENDS *_fuzzer.cpp)
 foreach(harness IN LISTS harnesses)
@@ -15,7 +17,7 @@ foreach(harness IN LISTS harnesses)
     target_link_libraries(${name} PRIVATE fuzz_input -fsanitize=fuzzer)
   else()
     target_link_libraries(${name} PRIVATE fuzz_test_driver)
-    add_test(NAME ${name} COMMAND ${name})
+    add_test(NAME ${name} COMMAND ${name} ${${name}_input_count})
   endif()
 endforeach()
 target_link_libraries(reconciliation_fuzzer PRIVATE rankscan_replay_input)
