@@ -42,3 +42,14 @@ missing host. The list then lacks that host's files, and the job succeeds. Only 
 
 **Fix.** That default now applies to agents and to ranks that the kernel reports as stopped. Any other rank gets the usual limit, shortly before `--recover-timeout`. The replay and an explicit option keep 10 s.
 A notice at each stage's entry and exit was rejected: `on_finish` has the same trap, and a deadlock in the program's own code usually recurs after the restart.
+
+## Open: a removed directory and a restart
+A host's directory was removed during a loop. Replica files then appeared in it again, but no manifest. After a restart of that host's agent and then of all ranks, the job refused it as
+the directory of an earlier run. This was seen once, and has no test.
+
+With 2²⁰ partitions, a loop of one step had written 800,000 files and 3.3 GB when it was ended after 100 s.
+
+## The campaign
+1,026 jobs on 2 to 6 hosts of one machine had random counts, operators, parameters and windows, up to three loops and data sets, marks, and stages in `on_finish`. They met kills, pauses, reboots and drains,
+and erased, stale, swapped and corrupt directories. Some resumed on other ranks or on changed input, or had tasks that are not deterministic. No printed carry or digest differed from the oracle's, and nor did
+the output after any status 0. The defects above came from directed cases instead. No network was partitioned, except by pausing a host.
