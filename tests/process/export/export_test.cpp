@@ -197,7 +197,8 @@ TEST_F(ExportJob, APlanIsReplacedOnceNoHostHasAllOutputOfAFile) {
         if (entry.path().filename().string().starts_with("checkpoint")) continue;
         fs::remove(entry.path());
       }
-      if (host != partition % kHostCount) fs::copy_file(source, get_output_path(host) / source.filename());
+      if (host != (partition + partition / 6) % kHostCount)
+        fs::copy_file(source, get_output_path(host) / source.filename());
     }
   }
   ASSERT_TRUE(wait_until([&] { return hosts[0]->read_standard_error().find("timeout") != std::string::npos; }));
