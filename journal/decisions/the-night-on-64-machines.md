@@ -8,3 +8,7 @@ On one machine the night runs from files to an export, but its hosts share a pag
 3. What do `user_loop`, and the night from stored events to two copies, take at that size?
 
 The targets name 64 machines, and the all-to-all traffic, the 3,000 tasks and the tunnel's cost do not appear on fewer.
+
+## The question for the second cluster
+The first one showed idle cores in the steps, and a second of fixed cost in each stage. Do the asynchronous read-ahead, the smaller shuffles and direct writes help there, where the
+page cache is evicted and fresh pages are costly? And does a window of 512 steps instead of 256 absorb the stalls of single machines? One machine shows none of these effects.
