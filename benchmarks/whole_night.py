@@ -109,7 +109,7 @@ class Night:
         outputs = [process.communicate()[0] for process in processes]
         if statuses := [process.returncode for process in processes if process.returncode != 0]:
             raise RuntimeError(f"launchers exited with the statuses {statuses}; expected 0")
-        report: Record = json.loads(outputs[0])
+        report: Record = json.loads(max(outputs, key=len) or "{}")  # A host without ranks prints nothing.
         return {key: report.get(key) for key in ("stage_seconds", "record_count", "digest", "recovery_count")}
 
     def run_duckdb(self) -> Record:

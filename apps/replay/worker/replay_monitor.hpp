@@ -63,6 +63,7 @@ struct ReplayProgress {
   std::atomic<double> stage_report_seconds;
   std::atomic<int> notice_printer;  // Likewise.
   std::atomic<std::uint64_t> total_step_count;
+  std::atomic<std::uint64_t> partition_count;
   std::atomic<std::uint64_t> first_step;
   std::atomic<std::uint64_t> step_count;
   std::atomic<std::uint64_t> saved_step_count;
@@ -138,7 +139,11 @@ class ReplayMonitor {
 
   // The name and the seconds of each stage so far.
   [[nodiscard]] std::vector<std::pair<std::string, double>> list_stage_seconds() const;
-  void set_step_count(std::uint64_t step_count) noexcept { progress_.total_step_count = step_count; }
+  // Every rank calls it before the steps.
+  void set_loop_size(std::uint64_t step_count, std::uint64_t partition_count) noexcept {
+    progress_.total_step_count = step_count;
+    progress_.partition_count = partition_count;
+  }
 
   // Only the reporting rank calls these.
   void enter_stage(std::string_view name) noexcept;

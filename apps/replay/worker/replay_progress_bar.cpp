@@ -25,10 +25,8 @@ std::string format_clock_time(double seconds) {
 
 }  // namespace
 
-ReplayProgressBar::ReplayProgressBar(const ReplayMonitor& monitor, std::uint64_t partition_count)
-    : monitor_(monitor),
-      partition_count_(partition_count),
-      thread_([this](const std::stop_token& stop_token) { print_until_stopped(stop_token); }) {}
+ReplayProgressBar::ReplayProgressBar(const ReplayMonitor& monitor)
+    : monitor_(monitor), thread_([this](const std::stop_token& stop_token) { print_until_stopped(stop_token); }) {}
 
 void ReplayProgressBar::print_until_stopped(const std::stop_token& stop_token) const {
   const bool is_terminal = isatty(STDERR_FILENO) != 0;
@@ -67,7 +65,7 @@ std::string ReplayProgressBar::describe_progress() const {
   const ReplayProgress& progress = monitor_.get_progress();
   const double seconds = monitor_.get_elapsed_seconds();
   return get_stage_name(progress) == kStepsStage
-             ? format_progress(progress, seconds, progress.total_step_count, partition_count_)
+             ? format_progress(progress, seconds, progress.total_step_count, progress.partition_count)
              : format_stage_progress(progress, seconds);
 }
 

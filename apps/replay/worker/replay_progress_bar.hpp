@@ -18,15 +18,15 @@ namespace rankscan::replay {
 // It prints from its own thread, so a terminal that blocks does not delay the steps.
 class ReplayProgressBar {
  public:
-  ReplayProgressBar(const ReplayMonitor& monitor, std::uint64_t partition_count);
+  explicit ReplayProgressBar(const ReplayMonitor& monitor);
+
+  [[nodiscard]] std::string describe_progress() const;
 
  private:
   void print_until_stopped(const std::stop_token& stop_token) const;
   void print_bar() const;
-  [[nodiscard]] std::string describe_progress() const;
 
   const ReplayMonitor& monitor_;
-  std::uint64_t partition_count_;
   std::jthread thread_;
 };
 

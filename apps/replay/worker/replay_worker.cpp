@@ -113,7 +113,7 @@ class ReplayWorker {
       config_.step_count = choose_default_step_count(config_.surcharge, source.get_event_count(),
                                                      source.get_book_count(), config_.partition_count);
     }
-    monitor_.set_step_count(config_.step_count);
+    monitor_.set_loop_size(config_.step_count, config_.partition_count);
     timer_ = apps::StepTimer(config_.step_count);
     if (config_.fits_timeout) {
       communicator_.extend_timeout(
@@ -138,7 +138,7 @@ class ReplayWorker {
     if (!is_shown) {
       progress_bar_.reset();
     } else if (!progress_bar_) {
-      progress_bar_.emplace(monitor_, config_.partition_count);
+      progress_bar_.emplace(monitor_);
     }
   }
 

@@ -5,6 +5,15 @@
 namespace rankscan::replay {
 namespace {
 
+TEST(ReplayProgressLine, ABarThatPrecedesTheIngestLearnsThePartitionCount) {
+  ReplayMonitor monitor;
+  const ReplayProgressBar bar(monitor);
+  monitor.set_loop_size(1000, 8);
+  monitor.on_start(0);
+  monitor.on_progress({.missing_output_count = 16});
+  EXPECT_EQ(bar.describe_progress(), "step 0/1000  2 to recompute");
+}
+
 TEST(ReplayProgressLine, TheEtaIncludesOutputThatMustBeRecomputed) {
   ReplayProgress progress{};
   progress.step_count = 500;
