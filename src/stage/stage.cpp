@@ -9,6 +9,7 @@
 #include "base/relocatable_scope.hpp"
 #include "loop/attempts.hpp"
 #include "loop/broadcast_fields.hpp"
+#include "loop/exception_status.hpp"
 #include "loop/loop_entry.hpp"
 #include "loop/loop_scope.hpp"
 #include "loop/recovery_policy.hpp"
@@ -58,10 +59,16 @@ class StageRunner {
     return entry.leave_loop(std::move(record)).carry;
   }
 
-  std::vector<std::byte> run_nested() {
+  std::vector<std::byte> run_nested() try {
     loop::check_same_settings(communicator_, describe_configuration(description_).settings);
     if (!try_attempt()) throw RecoveryRequest(input::DrainRequest().what());
     return std::move(result_);
+  } catch (const Error& error) {
+    // The caller must be able to tell another rank's RecoveryRequest from a failure that ends the stage.
+    if (const Status status = loop::resolve_recovery_request(error.status()); status.code() != error.status().code()) {
+      throw Error(status);
+    }
+    throw;
   }
 
  private:

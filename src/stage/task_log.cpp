@@ -58,7 +58,9 @@ void TaskLog::synchronize(Communicator& communicator) {
     communicator.all_reduce({&range, 1}, {&range, 1}, operation).throw_if_failed();
     if (range.least != range.greatest) {
       const auto root = static_cast<int>(range.greatest_rank);
-      *this = loop::broadcast_fields(communicator, communicator.rank() == root ? *this : TaskLog(), root);
+      TaskLog latest = loop::broadcast_fields(communicator, communicator.rank() == root ? *this : TaskLog(), root);
+      latest.disk_signal_ = disk_signal_;
+      *this = std::move(latest);
     }
   }
   recovery_count_ = communicator.get_recovery_count();

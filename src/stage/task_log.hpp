@@ -7,6 +7,7 @@
 #include <tuple>
 #include <vector>
 
+#include "base/loop_reporter.hpp"
 #include "rankscan/communicator.hpp"
 
 namespace rankscan::stage {
@@ -55,6 +56,10 @@ class TaskLog {
   }
   [[nodiscard]] bool needs_any_task() const;
 
+  // Only of this process: its request for an eviction after a task's disk error. It lasts through the recovery, as the
+  // log does.
+  [[nodiscard]] std::shared_ptr<ScopedLoopSignal>& get_disk_signal() noexcept { return disk_signal_; }
+
   static auto get_fields(auto& self) { return std::tie(self.version_, self.entries_, self.failure_); }
 
  private:
@@ -69,6 +74,7 @@ class TaskLog {
   Version version_;
   std::vector<TaskEntry> entries_;
   TaskOutcome failure_;
+  std::shared_ptr<ScopedLoopSignal> disk_signal_;
 };
 
 // Equal for a call and its repetition, and different for another day's call with the same identity.

@@ -1,6 +1,9 @@
 #include "stage/task_pool.hpp"
 
 #include <algorithm>
+#include <array>
+#include <cerrno>
+#include <system_error>
 #include <utility>
 
 #include "input/host_thread.hpp"
@@ -16,6 +19,12 @@ constexpr std::chrono::seconds kMaxQueueTime{1};
 constexpr int kLongTaskFactor = 4;
 constexpr std::uint64_t kMaxLookaheadCount = std::uint64_t{1} << 16U;
 
+bool is_disk_error(const std::error_code& code) {
+  // With the last two, ext4 and XFS report corrupt metadata.
+  constexpr std::array kDiskErrors{ENOSPC, EDQUOT, EROFS, EIO, EUCLEAN, EBADMSG};
+  return std::ranges::any_of(kDiskErrors, [&](int error) { return code.value() == error; });
+}
+
 }  // namespace
 
 TaskPool::TaskPool(TaskFunction run_task, std::size_t thread_count, const detail::HostResources& resources)
@@ -29,12 +38,14 @@ TaskPool::~TaskPool() {
   task_added_.notify_all();
 }
 
-std::vector<std::uint64_t> TaskPool::begin_attempt() {
+std::vector<std::uint64_t> TaskPool::begin_attempt(bool recovers_from_disk_errors) {
   const std::scoped_lock lock(mutex_);
   ++attempt_count_;
   queue_.clear();
   returned_tasks_.clear();
   recovery_request_.reset();
+  disk_error_.reset();
+  recovers_from_disk_errors_ = recovers_from_disk_errors;
   std::vector<std::uint64_t> task_indices;
   task_indices.reserve(running_tasks_.size() + outcomes_.size());
   for (const auto& [task_index, stop_source] : running_tasks_) task_indices.push_back(task_index);
@@ -84,7 +95,7 @@ PoolReport TaskPool::make_report(std::optional<std::chrono::nanoseconds> horizon
     mean_duration_.reset();
   }
   const std::size_t task_count = queue_.size() + running_tasks_.size();
-  report.busy_count = task_count + outcomes_.size() - report.outcomes.size();
+  report.busy_count = task_count + (disk_error_ ? 1 : 0) + outcomes_.size() - report.outcomes.size();
   report.demand.idle_count = horizon ? thread_count_ - std::min(thread_count_, task_count) : UINT64_MAX;
   if (horizon && mean_duration_ && *mean_duration_ < kLongTaskFactor * *horizon) {
     const std::uint64_t queue_length =
@@ -93,6 +104,11 @@ PoolReport TaskPool::make_report(std::optional<std::chrono::nanoseconds> horizon
         queue_length - std::min(queue_length, task_count - std::min(task_count, thread_count_));
   }
   return report;
+}
+
+std::optional<std::string> TaskPool::get_disk_error() {
+  const std::scoped_lock lock(mutex_);
+  return disk_error_;
 }
 
 void TaskPool::acknowledge_outcomes(std::size_t count) {
@@ -120,12 +136,16 @@ void TaskPool::run_next_task(std::unique_lock<std::mutex>& lock, std::size_t thr
   const Clock::time_point start_time = Clock::now();
   TaskOutcome outcome{task_index};
   Status failure;
+  bool has_disk_error = false;
   try {
     outcome.result = run_task_({task_index, thread_index, thread_count_, stop_token});
   } catch (const RecoveryRequest& request) {
     failure = {StatusCode::kTimeout, request.what()};
   } catch (const Error& error) {
     failure = error.status().ok() ? Status(StatusCode::kInvalidArgument, error.what()) : error.status();
+  } catch (const std::system_error& error) {
+    failure = loop::convert_current_exception(StatusCode::kInvalidArgument);
+    has_disk_error = is_disk_error(error.code());
   } catch (...) {
     failure = loop::convert_current_exception(StatusCode::kInvalidArgument);
   }
@@ -133,7 +153,9 @@ void TaskPool::run_next_task(std::unique_lock<std::mutex>& lock, std::size_t thr
       std::max<std::chrono::nanoseconds>(Clock::now() - start_time, std::chrono::microseconds(1));
   lock.lock();
   running_tasks_.erase(task_index);
-  if (stop_token.stop_requested() || failure.is_transient()) {
+  if (has_disk_error && recovers_from_disk_errors_ && !stop_token.stop_requested()) {
+    disk_error_ = failure.message();  // The next attempt assigns the task again.
+  } else if (stop_token.stop_requested() || failure.is_transient()) {
     returned_tasks_.push_back(task_index);
     // The recovery that has begun this attempt may have removed the cause.
     if (!stop_token.stop_requested() && attempt_count == attempt_count_) recovery_request_ = failure.message();

@@ -38,8 +38,9 @@ class TaskPool {
   // Stops the running tasks, and waits for them.
   ~TaskPool();
 
-  // Drops the tasks that have not started. Returns the others whose outcomes are not acknowledged.
-  std::vector<std::uint64_t> begin_attempt();
+  // Drops the tasks that have not started. Returns the others whose outcomes are not acknowledged. If
+  // `recovers_from_disk_errors`, such an error of a task is a transient failure.
+  std::vector<std::uint64_t> begin_attempt(bool recovers_from_disk_errors);
   void add_tasks(std::span<const std::size_t> task_indices);
   void cancel_tasks_from(std::size_t task_index);
 
@@ -48,6 +49,8 @@ class TaskPool {
   // `horizon` is the time for which its queue should last, or nullopt to ask for all tasks. The outcomes take about
   // `max_bytes` at most. Throws the RecoveryRequest of a task of this attempt.
   PoolReport make_report(std::optional<std::chrono::nanoseconds> horizon, std::size_t max_bytes);
+  // The message of such a transient disk error in this attempt, if any.
+  [[nodiscard]] std::optional<std::string> get_disk_error();
   // All ranks have the first outcomes.
   void acknowledge_outcomes(std::size_t count);
 
@@ -73,8 +76,10 @@ class TaskPool {
   std::deque<TaskOutcome> outcomes_;
   std::vector<std::uint64_t> returned_tasks_;
   std::optional<std::string> recovery_request_;
+  std::optional<std::string> disk_error_;
   std::optional<std::chrono::nanoseconds> mean_duration_;  // Of recent tasks.
   std::uint64_t attempt_count_ = 0;
+  bool recovers_from_disk_errors_ = false;
   bool has_new_failure_ = false;
   bool is_closing_ = false;
   std::vector<std::jthread> threads_;

@@ -5,7 +5,10 @@
 #include <algorithm>
 #include <thread>
 
+#include "base/loop_state.hpp"
 #include "rankscan/builtin_operators.hpp"
+#include "rankscan/recovery.hpp"
+#include "system/diagnostic.hpp"
 
 namespace rankscan::stage {
 namespace {
@@ -54,7 +57,7 @@ std::optional<TaskDispatcher> TaskRunner::gather_offers(const StageContext& cont
                                                                : std::max<std::size_t>(options_.threads_per_core, 1) *
                                                                      input::count_host_cores(resources);
     if (!pool_) pool_.emplace(run_task_, thread_count, resources);
-    offer.started_tasks = pool_->begin_attempt();
+    offer.started_tasks = pool_->begin_attempt(context.layout->leaders.size() > 1 && !log_.get_disk_signal());
     if (options_.get_locality) {
       localities_ = std::async(std::launch::async, [this, resources, previous = std::move(localities_)] {
         input::enter_host_thread(resources);
@@ -136,6 +139,16 @@ void TaskRunner::report_progress(Communicator& communicator) const {
   if (options_.on_progress) options_.on_progress(progress);
 }
 
+// If the host keeps its ranks in the recovery, the next such error fails the stage.
+void TaskRunner::request_eviction_after_disk_error(const StageContext& context) {
+  const std::optional<std::string> error = pool_ ? pool_->get_disk_error() : std::nullopt;
+  if (!error) return;
+  log_.get_disk_signal() = std::make_shared<ScopedLoopSignal>(
+      detail::get_loop_state(context.get_communicator()).reporter, LoopSignal::kDiskFailure);
+  print_diagnostic("warning: " + *error);
+  throw RecoveryRequest(*error);
+}
+
 bool TaskRunner::run_rounds(const StageContext& context, std::optional<TaskDispatcher>& dispatcher,
                             const std::function<void()>& on_round) {
   const input::HostLayout& layout = *context.layout;
@@ -150,6 +163,7 @@ bool TaskRunner::run_rounds(const StageContext& context, std::optional<TaskDispa
     PoolReport own;
     if (dispatcher && pool_) {
       pool_->wait_for_tasks(interval);
+      request_eviction_after_disk_error(context);
       if (on_round) on_round();
       own = pool_->make_report(is_only_host ? std::nullopt : std::optional(2 * (next_interval + call_time)),
                                kMaxRoundBytes / layout.leaders.size());
@@ -202,6 +216,7 @@ void TaskRunner::run_tasks(const StageContext& context, const std::function<void
   }
   context.rounds.set_wait({});
   pool_.reset();
+  log_.get_disk_signal().reset();
   if (const TaskOutcome& failure = log_.get_failure(); failure.code != StatusCode::kOk) {
     throw input::AgreedError(failure.code, failure.message);
   }

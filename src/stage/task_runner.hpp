@@ -29,6 +29,7 @@ class TaskRunner {
   // Returns false if only unavailable tasks are left.
   bool run_rounds(const StageContext& context, std::optional<TaskDispatcher>& dispatcher,
                   const std::function<void()>& on_round);
+  void request_eviction_after_disk_error(const StageContext& context);
   void record_outcomes(const StageContext& context, std::size_t host, std::vector<TaskOutcome> outcomes,
                        std::optional<TaskDispatcher>& dispatcher);
   // Returns true if some task is unavailable.

@@ -162,9 +162,10 @@ class HostExport {
                                      [&](const std::string& name) { return listed_names.contains(name); });
     for (std::size_t index = 0; index < results.size(); ++index) {
       const auto summary = decode_summary<TaskSummary>(results[index]);
-      // An earlier call may have renamed it. The marker's stage checks that every file exists.
-      if (summary.process_token != get_process_token() || !fs::exists(summary.staged_path)) continue;
-      fs::rename(summary.staged_path, directory_.get_path(get_file_name(index)));
+      if (summary.process_token != get_process_token()) continue;
+      const fs::path path = directory_.get_path(get_file_name(index));
+      // An earlier call may have renamed it. A missing file must fail this stage, before any host writes the marker.
+      if (fs::exists(summary.staged_path) || !fs::exists(path)) fs::rename(summary.staged_path, path);
     }
     directory_.sync();
   }

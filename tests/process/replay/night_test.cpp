@@ -65,6 +65,7 @@ class Night : public testing::Test {
         options + " --trades");
     for (int file = 0; file < kFileCount; ++file) command.push_back(get_file_name(file));
     command.insert(command.begin(), {"env", "-C", get_path(host)});
+    if (wrappers_.contains(host)) command.insert(command.begin(), wrappers_.at(host).begin(), wrappers_.at(host).end());
     return command;
   }
 
@@ -108,7 +109,7 @@ class Night : public testing::Test {
       EXPECT_EQ(is_fifo(closing_path) ? fifo_reader_.value().wait().standard_output : read_file(closing_path),
                 read_file(get_path("all", "closing.csv")))
           << host;
-      if (host == paused_host_ && !exists(get_path(host, "export/_export.json"))) continue;  // It has lost its ranks.
+      if (host == faulty_host_ && !exists(get_path(host, "export/_export.json"))) continue;  // It has lost its ranks.
       if (first_result.is_null()) first_result = parse_replay_result(result);
       EXPECT_EQ(parse_replay_result(result)["digest"], expected["digest"]);
       exports.push_back(get_path(host, "export"));
@@ -122,8 +123,9 @@ class Night : public testing::Test {
   TemporaryDirectory directory_;
   std::string key_file_ = create_key_file(directory_);
   std::map<int, std::unique_ptr<Subprocess>> launchers_;
+  std::map<std::string, std::vector<std::string>> wrappers_;  // By host.
   std::optional<Subprocess> fifo_reader_;
-  std::optional<int> paused_host_;
+  std::optional<int> faulty_host_;
 };
 
 TEST_F(Night, HostsWithSomeOfTheFilesGiveTheResultOfOneRank) {
@@ -237,6 +239,22 @@ TEST_F(Night, StatusNamesTheStageAndAStopInItCanBeResumed) {
   expect_complete_night();
 }
 
+class NightWithFullDirectory : public Night, public testing::WithParamInterface<const char*> {};
+
+// In "output", the first file that does not fit is that of a parsing task.
+INSTANTIATE_TEST_SUITE_P(Directories, NightWithFullDirectory, testing::Values("output", "export"));
+
+TEST_P(NightWithFullDirectory, ItsHostIsEvicted) {
+  const std::filesystem::path path = get_path(1, GetParam());
+  create_directory(path);
+  wrappers_["1"] = {
+      "unshare", "--map-root-user", "--mount", "sh", "-c", R"(mount -t tmpfs -o size=64k tmpfs "$0" && exec "$@")",
+      path};
+  faulty_host_ = 1;
+  start_hosts();
+  EXPECT_EQ(expect_complete_night()["eviction_count"], 1);
+}
+
 struct StageFault {
   const char* name;
   const char* file_prefix;  // The fault follows the creation of such a file in the output directory.
@@ -273,7 +291,7 @@ TEST_P(NightFault, TheLossOfAHostChangesNoResult) {
   } else {
     ASSERT_TRUE(wait_until([&] { return launchers_[1]->read_standard_error().find("takeover") != std::string::npos; }));
     signal_process_tree(*launchers_[0], SIGCONT);
-    paused_host_ = 0;
+    faulty_host_ = 0;
   }
   fifo_reader_.emplace(std::vector<std::string>{"cat", get_path(2, "closing.csv")});
   EXPECT_GE(expect_complete_night()["recovery_count"], 1);
