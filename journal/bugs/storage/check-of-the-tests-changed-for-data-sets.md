@@ -1,13 +1,13 @@
 # The tests that the move to data sets changed or removed
 
-The checker, a model, had written none of these changes. It read the modified and deleted tests from 9bfa6d8 to 5cf7af80, apart from those of
+The checker, a model, had written none of these changes. It read the modified and deleted tests from 9bfa6d8 to 98e2d800, apart from those of
 generated loops, element hashes, false promises, chained loops and the Python programs. It compared `docs/shards.md` and `docs/replay.md` of
 release 0.3 with them, and ran jobs of three hosts where no test held a promise.
 
 ## Promises that had narrowed
 | Promise of release 0.3 | Found | State |
 |---|---|---|
-| A drain that would remove the only copy stops the job | If the other hosts cannot store the copy, as in read-only directories, the host reported a drain and left. The job failed after `--recover-timeout` | Open |
+| A drain that would remove the only copy stops the job | If the other hosts cannot store the copy, as in read-only directories, the host reported a drain and left. The job failed after `--recover-timeout` | Open, and a known issue. `HostNetwork::restore_copies` ignores a failed restoration, and `prepare_drain` cannot turn a drain into a stop |
 | A host serves its shards whether or not it has ranks | A spare with the only copies gets no rank if each host has one. The test had been changed to two ranks for each host | A known issue with the original workload, and an upgrade step |
 | The losses that three copies survive | The table had left the manual, and no test tied the data set to the tested placement | Restored; `CopyPlan.ThreeCopiesFollowTheDefaultPlacement` |
 
@@ -39,6 +39,7 @@ No test now checks that a cell file stays open from its first write until it is 
 | `AChangedByteNeverChangesAnEvent` allows an unnoticed change of padding, and covers 1,024 bytes of each file | Weaker, but it compares all events, annotations and metadata after each change |
 | The formatting property declares `single_owner`; undated nights pass `--row-order file` or `--date` | Justified: the inputs are now refused otherwise, and those refusals have tests |
 | `RemovedOrTruncatedPartsAreWrittenAgain` resumes after late damage | Stricter: it had injected no fault after the commit |
+| The reconciliation fuzzer gets 400 inputs instead of 3,000 outside the fuzz preset | Less coverage, for the time of CI: each input now starts jobs. Its commit names no failure that this avoids |
 | The membership checker follows disks instead of launchers, and default takeovers | Stricter |
 
 No seed changed, and no checker gained an exemption.
