@@ -26,6 +26,11 @@ What remains is mostly the floor: 0.55 ns a byte for TCP on a loopback interface
 Closing a block after 600 ms instead of 200 ms was tried with blocks of about 150 KB. The storage threads took 1.57 and 1.79 s instead of 2.07 and 2.15 s, which is
 0.7 ns a byte. It was not kept: every lost rank or host would repeat 0.2 s more of steps on average.
 
+## The cost of an eviction
+With two copies an eviction recomputes nothing, so its estimate dropped that term for such loops. On 64 machines with stolen time, one of four nights then evicted two
+hosts, and lost 10 s of 25 to moving input and replacing copies. The term is back for all loops, and the move's cost now includes a fifth of the loop's time, up to 10 s. That
+share is from this one night, and the new estimate has run only in the simulator.
+
 ## On 64 machines
 A tunnel carries their TCP, at about 7 ns a byte, so the bytes on the network cost more than everything above. The copies kept up with the steps there: the disks read and wrote
 equal amounts in each second.

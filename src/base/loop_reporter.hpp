@@ -18,10 +18,9 @@ enum class LoopSignal : std::uint8_t {
   // A stage or a loop waits for a file, a copy or a further machine, so each idle host should get ranks. The host with
   // index 0 must raise it. All ranks then poll_job_request(), and call recover() once they have agreed on kDrain.
   kNeedsIdleHosts,
-  kOnlyCopy,  // The loop's output has one copy on local disks, so the steps are repeated if a host leaves.
-  kInStage,   // A stage runs. Ranks are late for its calls by design, and it balances the hosts by itself.
+  kInStage,  // A stage runs. Ranks are late for its calls by design, and it balances the hosts by itself.
 };
-inline constexpr std::size_t kLoopSignalCount = 7;
+inline constexpr std::size_t kLoopSignalCount = 6;
 
 // In a host's shared memory: for each signal, how often the host's ranks currently raise it.
 struct LoopSignalCounts {

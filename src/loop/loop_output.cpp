@@ -27,9 +27,6 @@ std::uint64_t LoopOutput::open(std::uint64_t initial_checksum) {
   machine_signal_.reset();
   if (context_.store->needs_machines())
     machine_signal_.emplace(detail::get_loop_state(context_.communicator).reporter, LoopSignal::kNeedsIdleHosts);
-  only_copy_signal_.reset();
-  if (context_.store->has_only_local_copy())
-    only_copy_signal_.emplace(detail::get_loop_state(context_.communicator).reporter, LoopSignal::kOnlyCopy);
   return max_step;
 }
 

@@ -43,7 +43,6 @@ class LoopOutput {
   std::uint64_t directory_key_;
   std::optional<ScopedLoopSignal> disk_failure_signal_;
   std::optional<ScopedLoopSignal> machine_signal_;
-  std::optional<ScopedLoopSignal> only_copy_signal_;
 };
 
 }  // namespace rankscan::loop

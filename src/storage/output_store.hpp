@@ -105,14 +105,13 @@ class OutputStore {
   // saved and every directory has the commit record. Only the first call after open() reads `checkpoint`.
   StepRange commit(Checkpoint checkpoint);
 
-  // Collective. On a leader whose directory is on its machine's own disk, returns that directory's mount.
+  // Collective. On a leader whose directory is not on a network file system, returns that directory's mount.
   [[nodiscard]] MountKey find_local_mount();
 
   // What the latest open(), save() or commit() has found before its step.
   [[nodiscard]] const MissingOutput& get_missing_output() const noexcept { return missing_output_; }
   // True if no output can be saved in this epoch, but could be if idle or returning hosts got ranks.
   [[nodiscard]] bool needs_machines() const { return !replicator_.has_enough_machines() && can_gain_machines(); }
-  [[nodiscard]] bool has_only_local_copy() const { return replicator_.get_copy_count() == 1 && !is_directory_shared_; }
   [[nodiscard]] std::uint64_t get_run_id() const noexcept { return manifest_.run_id; }
   // The leaders of the nodes ascend with the nodes' indices.
   [[nodiscard]] bool is_node_leader() const noexcept { return replicator_.is_leader(); }

@@ -65,7 +65,7 @@ void ConditionTracker::observe_performance(Nanoseconds now, const JobPerformance
                                            const HostedCommunicator& job) {
   if (!condition_.is_epoch_running || action_ != JobAction::kNone) return;
   requester_.observe_performance(now, performance, has_signal(job, LoopSignal::kRecoverable),
-                                 has_signal(job, LoopSignal::kNeedsIdleHosts), has_signal(job, LoopSignal::kOnlyCopy));
+                                 has_signal(job, LoopSignal::kNeedsIdleHosts));
   if (requester_.get_report() != condition_.speed) deadline_ = now;
 }
 

@@ -36,13 +36,13 @@ struct MoveRequest {
   std::vector<SlowHostReport> slow_hosts;  // To evict.
   std::vector<int> idle_host_ids;          // To give ranks to.
   Nanoseconds remaining_ns = 0;            // At the current rate.
-  std::uint64_t uncopied_step_count = 0;   // The completed steps whose output would leave with a host.
+  std::uint64_t completed_step_count = 0;
   std::uint64_t remaining_step_count = 0;
   bool is_required = false;  // See LoopSignal::kNeedsIdleHosts.
 
   bool operator==(const MoveRequest&) const = default;
   static auto get_fields(auto& self) {
-    return std::tie(self.slow_hosts, self.idle_host_ids, self.remaining_ns, self.uncopied_step_count,
+    return std::tie(self.slow_hosts, self.idle_host_ids, self.remaining_ns, self.completed_step_count,
                     self.remaining_step_count, self.is_required);
   }
 };

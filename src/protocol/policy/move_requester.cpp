@@ -54,8 +54,7 @@ void MoveRequester::observe_membership(Nanoseconds now, const Membership& member
 }
 
 void MoveRequester::observe_performance(Nanoseconds now, const JobPerformance& performance, bool is_recoverable,
-                                        bool needs_machines, bool has_only_copy) {
-  has_only_copy_ = has_only_copy;
+                                        bool needs_machines) {
   report_.suspected_slowness.reset();
   if (performance.suspected_cause) report_.suspected_slowness = get_eviction_reason(*performance.suspected_cause);
   if (now - busy_report_time_ >= kBusyReportIntervalNs) {
@@ -152,7 +151,7 @@ std::optional<MoveRequest> MoveRequester::make_request(Nanoseconds now, const Jo
   const JobProgress& progress = performance.progress;
   MoveRequest request{.slow_hosts = list_slow_hosts(performance),
                       .remaining_ns = estimate_remaining_time(now, progress),
-                      .uncopied_step_count = has_only_copy_ ? progress.completed_step_count : 0,
+                      .completed_step_count = progress.completed_step_count,
                       .remaining_step_count = progress.step_count - progress.completed_step_count};
   // The first steps of an epoch are slower than the rest.
   if (has_displaced_block_ && now - first_sample_.value().time >= kRateIntervalNs)

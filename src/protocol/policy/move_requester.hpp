@@ -27,9 +27,9 @@ class MoveRequester {
   // Call it whenever the membership or `relocation` changes, and for a new epoch.
   void observe_membership(Nanoseconds now, const Membership& membership, int own_host_id, Relocation relocation = {});
   // Call it at least once a second while the epoch runs, unless the ranks have been directed to leave it. The request
-  // then remains until the next placement. The flags are LoopSignal::kRecoverable, kNeedsIdleHosts and kOnlyCopy.
-  void observe_performance(Nanoseconds now, const JobPerformance& performance, bool is_recoverable, bool needs_machines,
-                           bool has_only_copy);
+  // then remains until the next placement. The flags are LoopSignal::kRecoverable and kNeedsIdleHosts.
+  void observe_performance(Nanoseconds now, const JobPerformance& performance, bool is_recoverable,
+                           bool needs_machines);
 
   [[nodiscard]] const SpeedReport& get_report() const { return report_; }
 
@@ -59,7 +59,6 @@ class MoveRequester {
   std::deque<ProgressSample> recent_samples_;
   Nanoseconds step_duration_ns_ = 0;      // Of all steps of the latest loop in this epoch.
   Nanoseconds final_wait_time_ = kNever;  // Since when a disk is slow although no step remains.
-  bool has_only_copy_ = false;
   bool needs_machines_ = false;
   SpeedReport report_;
   Nanoseconds busy_report_time_ = 0;

@@ -13,6 +13,10 @@ constexpr int kQuarantinedHostCostFactor = 6;
 constexpr int kSlowHostDivisor = 4;
 // The estimate assumes that all waiting is due to the slow host, so a smaller gain may not exist.
 constexpr double kMaxEvictionTimeFactor = 0.7;
+// An eviction also moves the host's input, and replaces its copies of input and output. On 64 machines each took about
+// a fifth of a loop of 25 s. In a much longer loop the network has time to spare for that.
+constexpr double kRestorationShare = 0.2;
+constexpr double kMaxRestorationNs = 10e9;
 // A chunk of ranks away from its block is one more endpoint, which costs messages even if no load changes.
 constexpr double kFewerEndpointsTimeFactor = 0.97;
 constexpr Nanoseconds kFirstProbationNs = 250'000'000;
@@ -130,12 +134,18 @@ std::optional<Membership> evict_slow_hosts(const Membership& current, const Poli
   std::optional<Membership> next = evict_hosts(current, state, survey, evictions);
   // After the last step, the requester has already waited for as long as the move can take.
   if (!next || !has_remaining_steps) return next;
-  // The others also compute the evicted hosts' share of those steps again.
-  const double repeated_step_count = static_cast<double>(least_urgent->uncopied_step_count) *
+  // The others also compute the evicted hosts' share of the completed steps again, or copy its output.
+  const double repeated_step_count = static_cast<double>(least_urgent->completed_step_count) *
                                      static_cast<double>(slow_ids.size()) / static_cast<double>(current.hosts.size());
   const double step_factor = 1 + repeated_step_count / static_cast<double>(least_urgent->remaining_step_count);
   const double time_factor = step_factor * estimate_load_factor(current, *next) / slowdown;
-  const Nanoseconds cost_ns = estimate_move_cost(static_cast<int>(current.hosts.size()));
+  const double healthy_loop_ns =
+      static_cast<double>(least_urgent->remaining_ns) / slowdown *
+      static_cast<double>(least_urgent->completed_step_count + least_urgent->remaining_step_count) /
+      static_cast<double>(least_urgent->remaining_step_count);
+  const Nanoseconds cost_ns =
+      estimate_move_cost(static_cast<int>(current.hosts.size())) +
+      static_cast<Nanoseconds>(std::min(kRestorationShare * healthy_loop_ns, kMaxRestorationNs));
   if (time_factor > kMaxEvictionTimeFactor || !is_move_profitable(least_urgent->remaining_ns, time_factor, cost_ns))
     return std::nullopt;
   return next;

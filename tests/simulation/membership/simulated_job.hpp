@@ -61,9 +61,6 @@ class SimulatedJob : public ControlNetwork {
 
   [[nodiscard]] const JobSettings& get_settings() const { return settings_; }
   [[nodiscard]] const ProgramModel& get_program() const { return program_; }
-  // See LoopSignal::kOnlyCopy.
-  void set_only_copy(bool has_only_copy) { has_only_copy_ = has_only_copy; }
-  [[nodiscard]] bool has_only_copy() const { return has_only_copy_; }
   [[nodiscard]] bool needs_idle_hosts() const { return needs_idle_hosts_.value_or(false); }
   [[nodiscard]] bool is_data_blocked(std::uint16_t source, std::uint16_t destination) const {
     return is_blocked(source, destination) || (is_data_blocked_ && is_data_blocked_(source, destination));
@@ -117,7 +114,6 @@ class SimulatedJob : public ControlNetwork {
   bool is_last_step_ = false;
   bool is_traced_ = false;
   std::optional<bool> needs_idle_hosts_;
-  bool has_only_copy_ = true;
   std::map<std::uint16_t, TerminationReason> exits_;
   std::map<std::uint64_t, std::string> events_;
 };

@@ -45,18 +45,6 @@ TEST(SlowHost, CostsSecondsWhateverTheCauseAndWheneverItBegins) {
   }
 }
 
-// Of 60 s of steps, the slow host takes 12 s for the last 2. Computing its quarter of the others again takes longer.
-TEST(SlowHost, IsEvictedNearTheEndOnlyIfItsOutputHasAnotherCopy) {
-  for (const bool has_only_copy : {true, false}) {
-    TimedJob job(4, 60'000);
-    job.set_only_copy(has_only_copy);
-    ASSERT_TRUE(job.run_until([&] { return job.get_completed_step_count() >= 58'000; }, 100 * kSecondNs));
-    job.get_speed(2).compute_ms = 6;
-    job.run_all_steps();
-    EXPECT_EQ(job.count_evictions(), has_only_copy ? 0U : 1U);
-  }
-}
-
 // Processors differ by a factor of 2, and every second some host stalls for up to 0.7 s.
 TEST(SlowHost, NoisyClusterEvictsNobody) {
   for (int seed = 1; seed <= 20; ++seed) {

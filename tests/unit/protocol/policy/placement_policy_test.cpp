@@ -233,7 +233,7 @@ TEST_F(Policy, HostThatMissedTheMembershipOfAnEvictionReportsNoLostHost) {
 TEST_F(Policy, KeepsASlowHostIfRepeatingItsOutputTakesLongerThanTheRemainingSteps) {
   get_condition(0).speed.move_request = {.slow_hosts = {{3, EvictionReason::kSlowDisk, 1000}},
                                          .remaining_ns = 60 * kSecondNs,
-                                         .uncopied_step_count = 990,
+                                         .completed_step_count = 990,
                                          .remaining_step_count = 10};
   EXPECT_EQ(decide_after(0).directive, JobDirective{});
 }
