@@ -194,9 +194,13 @@ Bytes BatchPacker::pack_batch(const RowBatch& batch, std::span<const SourceRow> 
       });
   columns.declared_fees = writer.write_column(batch.events, [](const Event& event) { return event.declared_fee; });
   columns.files = writer.write_column(source_rows, [](const SourceRow& source) { return source.file_index; });
-  std::tie(columns.lines, columns.line_stride) =
-      source_rows.empty() ? writer.write_lines([&](std::size_t row) { return batch.get_line(row); })
-                          : writer.write_lines([&](std::size_t row) { return source_rows[row].line; });
+  if (!source_rows.empty()) {
+    std::tie(columns.lines, columns.line_stride) =
+        writer.write_lines([&](std::size_t row) { return source_rows[row].line; });
+  } else if (!batch.line_offsets.empty()) {
+    std::tie(columns.lines, columns.line_stride) =
+        writer.write_lines([&](std::size_t row) { return batch.get_line(row); });
+  }
   columns.nanoseconds = writer.write_column(batch.times, [](const EventTime& time) { return time.nanoseconds; });
   columns.precisions = writer.write_column(
       batch.times, [](const EventTime& time) { return time.precision_ns; }, 1);

@@ -21,8 +21,8 @@ namespace rankscan::replay {
 
 class BatchPacker {
  public:
-  // `source_rows` is empty, or replaces the batch's lines. If `is_reversed`, the last row becomes the first. The result
-  // is valid until the next call.
+  // `source_rows` is empty, or replaces the batch's lines. A stored input may have neither; each row then has line 0.
+  // If `is_reversed`, the last row becomes the first. The result is valid until the next call.
   [[nodiscard]] Bytes pack_batch(const RowBatch& batch, std::span<const SourceRow> source_rows, bool is_reversed);
 
  private:

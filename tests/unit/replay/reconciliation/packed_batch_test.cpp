@@ -89,5 +89,21 @@ TEST(PackedBatch, ReturnsEveryValueInEitherDirection) {
   }
 }
 
+TEST(PackedBatch, RowsWithoutLinesOrSourceRowsHaveLineZero) {
+  RowBatch batch;
+  batch.events.resize(3);
+  batch.actions.assign(3, RowAction::kBook);
+  BatchPacker packer;
+  for (const bool is_reversed : {false, true}) {
+    const Bytes bytes = packer.pack_batch(batch, {}, is_reversed);
+    const PackedBatch packed(bytes.size(),
+                             [&](std::span<std::byte> buffer) { std::ranges::copy(bytes, buffer.begin()); });
+    std::vector<SourceRow> source_rows;
+    packed.unpack_source_rows(std::vector<std::uint32_t>{0, 1, 2}, source_rows);
+    EXPECT_EQ(source_rows, std::vector<SourceRow>(3));
+    EXPECT_EQ(packed.get_source_row(2), SourceRow{});
+  }
+}
+
 }  // namespace
 }  // namespace rankscan::replay
