@@ -1,4 +1,4 @@
-#!/ usr / bin / python3
+#!/usr/bin/python3
 """Times the nightly replay with speculation and in lockstep, alternately, and prints a Markdown table."""
 
 import argparse
@@ -17,9 +17,9 @@ NIGHT_STEP_COUNT = 20_000
 EVENTS_PER_STEP = 150_000
 BOOK_COUNT = 8
 NIGHT_DIGEST = "d61f836dbc6e0fa3"
-#The limits at which the set of surcharged books changes in about this percentage of the night's steps.
+# The limits at which the set of surcharged books changes in about this percentage of the night's steps.
 POSITION_LIMITS = {1: 12_500, 10: 5_800, 100: 500}
-#The values of user_loop's --operator-cost that take about this time for an element.
+# The values of user_loop's --operator-cost that take about this time for an element.
 OPERATOR_COSTS = {"1.6us": 1_000, "16us": 10_000}
 COMMAND_TIMEOUT_S = 900
 
@@ -28,9 +28,9 @@ COMMAND_TIMEOUT_S = 900
 class Case:
     name: str
     command: list[str]
-#The case whose time is divided by this one's.
+    # The case whose time is divided by this one's.
     reference: str = "lockstep"
-#Runs with the same nonempty workload must have the same digest.
+    # Runs with the same nonempty workload must have the same digest.
     workload: str = ""
     records: list[Record] = field(default_factory=list)
 
@@ -56,7 +56,7 @@ def list_cluster_cases(night: Case, launch: list[str]) -> list[Case]:
 def list_cases(arguments: argparse.Namespace) -> list[Case]:
     rankscan = str(arguments.binaries / "rankscan")
     launch = ["-n", str(arguments.ranks), *shlex.split(arguments.launch)]
-#Each case is repeated with one command, which the hosts of a cluster would otherwise refuse.
+    # Each case is repeated with one command, which the hosts of a cluster would otherwise refuse.
     repeat_options = ["--force-new-job"] if any(word.startswith("--nodes") for word in launch) else []
     run_command = [rankscan, "run", *launch, *repeat_options, "--no-label", "--"]
     short_count = arguments.short_steps
@@ -105,14 +105,13 @@ def list_cases(arguments: argparse.Namespace) -> list[Case]:
 
 def compute_night_seconds(record: Record) -> float:
     if "step_count" not in record:
-#From mpi_peer : one call scans the maps of several steps.
+        # From mpi_peer: one call scans the maps of several steps.
         return float(record["mean_us"] / 1e6 * NIGHT_STEP_COUNT * BOOK_COUNT / record["elements"])
     return float(record.get("verify_seconds", record["replay_seconds"]) * NIGHT_STEP_COUNT / record["step_count"])
 
 
 def measure_case(case: Case, digests: dict[str, str]) -> None:
-    records: list[Record] = [{
-  **record, "night_seconds" : compute_night_seconds(record)}
+    records: list[Record] = [{**record, "night_seconds": compute_night_seconds(record)}
                              for record in run_for_records(case.command, {}, COMMAND_TIMEOUT_S)]
     if not records:
         return  # Some programs print only on the host of rank 0.

@@ -42,8 +42,9 @@ void FragmentCatalog::build_hash_table() {
   for (const Fragment& fragment : fragments_) ++bucket_offsets_[find_bucket(get_chunk_id(fragment))];
   std::partial_sum(bucket_offsets_.begin(), bucket_offsets_.end(), bucket_offsets_.begin());
   std::vector<Fragment> ordered(fragments_.size());
-  for (auto fragment = fragments_.rbegin(); fragment != fragments_.rend(); ++fragment) {
-    ordered[--bucket_offsets_[find_bucket(get_chunk_id(*fragment))]] = *fragment;
+  for (std::size_t count = fragments_.size(); count > 0; --count) {
+    const Fragment& fragment = fragments_[count - 1];
+    ordered[--bucket_offsets_[find_bucket(get_chunk_id(fragment))]] = fragment;
   }
   fragments_ = std::move(ordered);
   for (std::size_t bucket = 0; bucket + 1 < bucket_offsets_.size(); ++bucket) {
