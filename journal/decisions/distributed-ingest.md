@@ -16,7 +16,8 @@ simply runs the chain again.
 | The fingerprint | A polynomial modulo 2^61 − 1 | A sum of hashes of event and index needs the index, which is known only after the same pass |
 | The quote state of a range | A scan stage, only for files that are divided | Guessing it would parse about half the ranges of a fully quoted file twice. Not built |
 | Conventions, footers and trailers across ranges | Parse speculatively, append the states, and parse a range again if that fails | |
-| Copies of a divided file that differ | A host first hashes the ranges that were scanned from another copy. Equal size, inode and times skip that | Trusting the size mixes two versions. Binding a file to one copy stops the job when that host is lost |
+| Copies of a divided file that differ | A host first hashes the ranges that were scanned from another copy. An equal signature (size, inode, times and file system) skips that | Trusting the size mixes two versions. Binding a file to one copy stops the job when that host is lost |
+| Copies that no task reads | After the parse, a task for each file returns the signature of a verified copy, usually the parsed one. Each host then hashes its copies with other signatures, and drops the pages that this has cached | Comparing only sizes made the books depend on the parsing host. Hashing in the survey reads the parsed copy twice. A task for each copy would wait for a lost host. Without signatures, each host reads all of a shared file system |
 | Checks across blocks | A separate pass before `pack` | Within `pack` it would save a read of the spool, but the set would be committed before the check |
 | The books' summaries and names | Partitioned by book | As results of the tasks, each of 4,096 ranks would decode about 40 MB |
 | Files without keys | Their blocks go through a shuffle, and one task compares each pair of files | Digests of the rows would be larger than the packed rows |
@@ -26,6 +27,7 @@ simply runs the chain again.
 ## Wrong guesses
 **Hashing all files first looked free**, at 17 bytes a row. On 64 machines with cold caches the survey took 2.1 to 4.7 s, and half the files were then read
 again on their other host. A fresh job now hashes an undivided file in the task that parses it. Only a resume hashes first.
+Neither compared an unread copy, which `compare copies` now does. Its time on 64 machines has not been measured.
 
 **A sparse shuffle looked cheap.** But it has a piece for each task and partition, whatever its bytes. 2,048 tasks returned 12 MB of candidates to 3,000 blocks
 in 6 million pieces, with three copies, and each block made 16 requests for them. `match`, `fetch`, `join` and `summarize` took 16 to 20 s together.

@@ -1,11 +1,14 @@
 #include "replay/ingest/file_version.hpp"
 
 #include <fmt/format.h>
+#include <linux/magic.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 
 #include <algorithm>
 #include <array>
 #include <cerrno>
+#include <fstream>
 #include <system_error>
 
 #include "replay/hash.hpp"
@@ -13,16 +16,37 @@
 #include "replay/input/input_error.hpp"
 
 namespace rankscan::replay {
+namespace {
+
+constexpr std::uint32_t kZfsMagic = 0x2fc12fc1;
+constexpr std::array<std::uint32_t, 7> kLocalFileSystemTypes{EXT4_SUPER_MAGIC,     XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC,
+                                                             F2FS_SUPER_MAGIC,     kZfsMagic,       TMPFS_MAGIC,
+                                                             OVERLAYFS_SUPER_MAGIC};
+
+// Disks that are cloned from one image have equal inodes and times, so a local file system is identified by its machine
+// and device. Any other may be shared, and has another device number on each machine, so only its type counts.
+std::uint64_t identify_file_system(std::uint32_t type, std::uint64_t device) {
+  static const std::uint64_t boot_hash = [] {
+    std::string boot_id;
+    std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
+    return hash_bytes(std::as_bytes(std::span(boot_id)));
+  }();
+  return std::ranges::count(kLocalFileSystemTypes, type) != 0 ? hash_object(device, boot_hash) : type;
+}
+
+}  // namespace
 
 std::uint64_t read_file_signature(const std::filesystem::path& path, bool has_hashes) {
   struct stat status {};
-  if (::stat(path.c_str(), &status) != 0) {
+  struct statfs file_system {};
+  if (::stat(path.c_str(), &status) != 0 || ::statfs(path.c_str(), &file_system) != 0) {
     throw std::system_error(errno, std::generic_category(), "cannot open " + path.string());
   }
   const timespec change_time = has_hashes ? status.st_ctim : timespec();
-  return hash_object(std::array<std::int64_t, 6>{status.st_size, static_cast<std::int64_t>(status.st_ino),
-                                                 status.st_mtim.tv_sec, status.st_mtim.tv_nsec, change_time.tv_sec,
-                                                 change_time.tv_nsec});
+  return hash_object(
+      std::array<std::int64_t, 6>{status.st_size, static_cast<std::int64_t>(status.st_ino), status.st_mtim.tv_sec,
+                                  status.st_mtim.tv_nsec, change_time.tv_sec, change_time.tv_nsec},
+      identify_file_system(static_cast<std::uint32_t>(file_system.f_type), status.st_dev));
 }
 
 std::uint64_t hash_file_range(const std::filesystem::path& path, std::uint64_t begin, std::uint64_t end) {
@@ -50,11 +74,12 @@ std::uint64_t FileVersion::combine_hashes() const noexcept {
   return hash;
 }
 
-void CopyVerifier::verify_copy(const std::string& name, const std::filesystem::path& path, const FileVersion& version,
-                               bool has_hashes) {
+std::uint64_t CopyVerifier::verify_copy(const std::string& name, const std::filesystem::path& path,
+                                        const FileVersion& version, bool has_hashes) {
   const std::scoped_lock lock(mutex_);
   const std::uint64_t signature = read_file_signature(path, has_hashes);
-  if (signature == verified_signature_ && version.ranges.size() == verified_range_count_) return;
+  const std::uint64_t version_hash = version.combine_hashes();
+  if (signature == verified_signature_ && version_hash == verified_version_hash_) return signature;
   const auto is_equal = [&](const RangeVersion& range) {
     return range.signature == signature || (has_hashes && hash_file_range(path, range.begin, range.end) == range.hash);
   };
@@ -63,7 +88,8 @@ void CopyVerifier::verify_copy(const std::string& name, const std::filesystem::p
     throw_changed_file(name);
   }
   verified_signature_ = signature;
-  verified_range_count_ = version.ranges.size();
+  verified_version_hash_ = version_hash;
+  return signature;
 }
 
 }  // namespace rankscan::replay

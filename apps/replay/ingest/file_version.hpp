@@ -11,8 +11,9 @@
 
 namespace rankscan::replay {
 
-// A hash of the file's size, inode and times. Two equal signatures show one file that has not changed. The time of the
-// last change of its attributes counts only if `has_hashes`, which can then show that the contents are the same.
+// A hash of the file's size, inode, times and file system. Two equal signatures show one file that has not changed, on
+// any hosts. The time of the last change of its attributes counts only if `has_hashes`, which can then show that the
+// contents are the same.
 [[nodiscard]] std::uint64_t read_file_signature(const std::filesystem::path& path, bool has_hashes);
 [[nodiscard]] std::uint64_t hash_file_range(const std::filesystem::path& path, std::uint64_t begin, std::uint64_t end);
 // Throws InputError.
@@ -40,14 +41,14 @@ struct FileVersion {
 class CopyVerifier {
  public:
   // Throws InputError unless the whole copy has `version`. It reads the ranges that are from another copy, but only
-  // once for each signature and count of ranges.
-  void verify_copy(const std::string& name, const std::filesystem::path& path, const FileVersion& version,
-                   bool has_hashes);
+  // once for each signature and version. Returns the copy's signature.
+  std::uint64_t verify_copy(const std::string& name, const std::filesystem::path& path, const FileVersion& version,
+                            bool has_hashes);
 
  private:
   std::mutex mutex_;
   std::uint64_t verified_signature_ = 0;
-  std::size_t verified_range_count_ = 0;
+  std::uint64_t verified_version_hash_ = 0;
 };
 
 }  // namespace rankscan::replay

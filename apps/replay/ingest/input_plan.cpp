@@ -137,7 +137,7 @@ class InputPlanner {
     return survey;
   }
 
-  // All tasks of a file may read one copy. Only the other copies then reveal that it is incomplete.
+  // It precedes the parse, and also covers an empty copy, whose file the plan omits and compare_copies never sees.
   void check_local_sizes(std::span<const TaskResult> surveys) const {
     for (std::size_t index = 0; index < files_.size(); ++index) {
       std::error_code error;  // This host may lack the file.

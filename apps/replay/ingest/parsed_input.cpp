@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "replay/ingest/copy_comparison.hpp"
 #include "replay/reconciliation/key_hashes.hpp"
 
 namespace rankscan::replay {
@@ -77,6 +78,9 @@ ParsedInput::ParsedInput(StageRunner& stages, InputPlan& plan)
     }
   }
   stages.set_identity(plan.make_identity(input_));
+  std::vector<std::size_t> first_part_ids(files.size());
+  std::ranges::transform(files, first_part_ids.begin(), [](const FileProgress& file) { return file.part_ids[0]; });
+  compare_copies(stages, plan, spool_, first_part_ids);
   part_blocks_.resize(summaries_.size());
   layout_.files.reserve(files.size());
   std::string error;

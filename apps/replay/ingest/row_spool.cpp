@@ -43,8 +43,8 @@ class PendingFile {
 // machine cost much less than untouched ones.
 class CacheRelease {
  public:
-  explicit CacheRelease(const PlannedFile& planned) {
-    if (!planned.needs_hash || planned.version.size == 0) return;
+  CacheRelease(const PlannedFile& planned, bool reads_whole_file) {
+    if (!reads_whole_file || planned.version.size == 0) return;
     File file = File::open_for_reading(planned.input.get_data_path());
     if (!file.is_cached(planned.version.size - 1)) file_ = std::move(file);
   }
@@ -182,10 +182,17 @@ PartSummary RowSpool::load_part(std::size_t part_id, const TaskContext& context)
   PartState& state = parts_[part_id];
   const std::scoped_lock lock(state.mutex);
   const PlannedFile& file = plan_.files[state.part.file_index];
-  const CacheRelease release(file);
+  const CacheRelease release(file, file.needs_hash);
   const FileVersion version = complete_version(file);
   std::optional<PartSummary> summary = read_summary(directory_ / make_name(state), hash_version(file, version));
   return summary ? std::move(*summary) : parse_and_store(part_id, version, context);
+}
+
+std::uint64_t RowSpool::verify_local_copy(std::size_t file_index) {
+  const PlannedFile& file = plan_.files[file_index];
+  const CacheRelease release(file, true);
+  return verifiers_[file_index].verify_copy(file.input.path, file.input.get_data_path(), file.version,
+                                            plan_.has_hashes);
 }
 
 RowBlock RowSpool::open_block(std::size_t part_id, std::size_t block_number, const BlockSummary& summary,

@@ -61,6 +61,9 @@ class RowSpool {
   [[nodiscard]] PartSummary load_part(std::size_t part_id, const TaskContext& context);
   [[nodiscard]] RowBlock open_block(std::size_t part_id, std::size_t block_number, const BlockSummary& summary,
                                     const TaskContext& context);
+  // Throws InputError unless this host's copy has the plan's version, and returns its signature. It does not read a
+  // copy that this process has parsed.
+  [[nodiscard]] std::uint64_t verify_local_copy(std::size_t file_index);
 
  private:
   struct PartState {

@@ -114,7 +114,7 @@ StageRunner::FinishedStage StageRunner::take_loaded_stage(const Stage& stage) {
 
 StageRunner::EncodedResults StageRunner::run_encoded_stage(const Stage& stage, const TaskFunction& run_task) {
   if (stage.tasks.empty()) return {};
-  if (!loaded_stages_.empty()) return take_loaded_stage(stage).results;
+  if (stage.is_saved && !loaded_stages_.empty()) return take_loaded_stage(stage).results;
   TaskErrors errors;
   const auto run_and_record = [&](const TaskContext& context) {
     return errors.call_task(context, [&] { return run_task(context); });
@@ -125,7 +125,7 @@ StageRunner::EncodedResults StageRunner::run_encoded_stage(const Stage& stage, c
        })) {
     results.push_back(std::move(result.summary));
   }
-  if (is_saving_) unsaved_results_.push_back(results);
+  if (stage.is_saved && is_saving_) unsaved_results_.push_back(results);
   return results;
 }
 

@@ -30,6 +30,7 @@ struct Stage {
   std::vector<Task> tasks;
   std::function<TaskLocality(std::size_t task_index)> get_locality{};
   std::function<void(std::span<const TaskResult>)> check_results{};  // For run_stage. Called on each host.
+  bool is_saved = true;  // For run_stage. If false, no checkpoint has its results, and a later job runs it again.
 };
 
 // A stage with a task for each partition of a channel, which prefers the hosts that have it.

@@ -152,9 +152,9 @@ std::string make_test_name(const testing::TestParamInfo<std::string_view>& stage
 }
 
 INSTANTIATE_TEST_SUITE_P(Stages, IngestStage,
-                         testing::Values("survey", "scan", "parse", "hash values", "match", "fetch", "join",
-                                         "follow corrections", "amend", "send files", "compare files", "summarize",
-                                         "check order", "checkpoint", "pack"),
+                         testing::Values("survey", "scan", "parse", "compare copies", "hash values", "match", "fetch",
+                                         "join", "follow corrections", "amend", "send files", "compare files",
+                                         "summarize", "check order", "checkpoint", "pack"),
                          make_test_name);
 INSTANTIATE_TEST_SUITE_P(MergeStages, IngestStage, testing::ValuesIn(kMergeStages), make_test_name);
 
@@ -239,7 +239,8 @@ TEST_F(IngestJob, ALaterJobRepeatsNoStageBeforeTheLastCheckpoint) {
   start_job();
   EXPECT_EQ(wait_for_result(), expected);
   const std::vector<std::string> stages = find_matches(read_file(get_path(0, "stages")), "([^\n]+)");
-  EXPECT_EQ(std::set(stages.begin(), stages.end()), (std::set<std::string>{"survey", "scan", "pack"}));
+  EXPECT_EQ(std::set(stages.begin(), stages.end()),
+            (std::set<std::string>{"survey", "scan", "compare copies", "pack"}));
 }
 
 TEST_F(IngestJob, ConvertGivesTheSameEventsOnAnyHosts) {

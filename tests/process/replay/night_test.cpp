@@ -209,6 +209,26 @@ TEST_F(Night, ACopyThatEndsAfterAnEarlierRowIsRefusedOnAnyHost) {
   }
 }
 
+// One task parses the file, and the difference is beyond the head that the survey hashes.
+TEST_F(Night, ACopyOfEqualSizeThatDiffersIsRefusedOnAnyHost) {
+  const std::string trades = make_trades(5);
+  std::string changed_trades = trades;
+  changed_trades[trades.size() - 2] ^= 1;  // The last digit of the last price.
+  for (const auto& [changed_host, options] : {std::pair{2, ""}, {0, ""}, {2, "--resume"}}) {
+    write_trades(5, trades);
+    std::ofstream(get_path(changed_host, "part-5.csv")) << changed_trades;
+    start_hosts(options);
+    for (const auto& [host, launcher] : launchers_) {
+      const ProcessResult result = launcher->wait();
+      ASSERT_EQ(result.exit_status, 1) << result;
+      EXPECT_THAT(result.standard_error, HasSubstr("part-5.csv has changed while it was read, or its copies"));
+      for (const char* name : {"output/manifest.json", "output/events", "export/_export.json", "closing.csv"}) {
+        EXPECT_FALSE(exists(get_path(host, name))) << name;
+      }
+    }
+  }
+}
+
 TEST_F(Night, AResumeRefusesFilesThatDifferOnlyInAKey) {
   const auto resume_night = [&] { return Subprocess(make_command("all", "-n 1 --resume")).wait(); };
   ASSERT_EQ(resume_night().exit_status, 0);
