@@ -19,8 +19,10 @@ enum class LoopSignal : std::uint8_t {
   // index 0 must raise it. All ranks then poll_job_request(), and call recover() once they have agreed on kDrain.
   kNeedsIdleHosts,
   kInStage,  // A stage runs. Ranks are late for its calls by design, and it balances the hosts by itself.
+  // Only draining hosts have some partition of a data set. If the epoch ends meanwhile, the job stops.
+  kNeedsDrainingHosts,
 };
-inline constexpr std::size_t kLoopSignalCount = 6;
+inline constexpr std::size_t kLoopSignalCount = 7;
 
 // In a host's shared memory: for each signal, how often the host's ranks currently raise it.
 struct LoopSignalCounts {

@@ -83,6 +83,16 @@ std::vector<HostCopies> select_copies(std::span<const std::vector<CopyReport>> r
   return copies;
 }
 
+// The partitions that are complete on a draining host, and on no other host.
+PartitionSet find_draining_partitions(const SetPlacement& placement) {
+  PartitionSet draining;
+  PartitionSet remaining;
+  for (std::size_t host = 0; host < placement.copies.size(); ++host) {
+    (placement.layout->leaders[host].is_draining ? draining : remaining).insert(placement.copies[host].complete);
+  }
+  return subtract_partitions(draining, remaining);
+}
+
 }  // namespace
 
 void HostNetwork::add_set(const std::shared_ptr<DataSetState>& set) { sets_.push_back(set); }
@@ -182,6 +192,7 @@ std::shared_ptr<const HostLayout> HostNetwork::synchronize(HostRounds& rounds) {
   rounds.set_leader(is_leader_);
   const detail::HostDescription host = detail::Lane(rounds.get_communicator()).describe_host();
   if (layout_ && layout_->own_host.epoch_id == host.epoch_id) return layout_;
+  drain_signal_.reset();
   const auto [layout, has_sets] = elect_leaders(rounds);
   if (has_sets) {
     for (const std::uint64_t set_id : locate_copies(rounds, layout)) recompute_set(rounds, layout, set_id);
@@ -195,13 +206,26 @@ std::shared_ptr<const HostLayout> HostNetwork::synchronize(HostRounds& rounds) {
 void HostNetwork::copy_from_draining_hosts(HostRounds& rounds) {
   const auto [layout, has_sets] = elect_leaders(rounds);
   if (!has_sets || std::ranges::none_of(layout->leaders, &HostLeader::is_draining)) return;
-  restore_copies(rounds, layout, 1, kNever);
-  restore_copies(rounds, layout, SIZE_MAX, get_monotonic_time() + kMaxFurtherCopyTimeNs);
+  const auto needs_draining_hosts = [&, &layout = layout] {
+    std::ignore = locate_copies(rounds, layout);
+    return std::ranges::any_of(list_sets(), [](const std::shared_ptr<DataSetState>& set) {
+      return !find_draining_partitions(*set->get_remote()->get_placement()).get_ranges().empty();
+    });
+  };
+  if (needs_draining_hosts()) {
+    // Raised before the transfer, because the drain's time limit or a failure can end the epoch during it.
+    drain_signal_.emplace(detail::get_loop_state(rounds.get_communicator()).reporter, LoopSignal::kNeedsDrainingHosts);
+    restore_copies(rounds, 1, kNever);
+    if (needs_draining_hosts()) {
+      if (is_leader_) print_diagnostic("warning: the job stops, because only draining hosts have some partitions");
+      return;
+    }
+    drain_signal_.reset();
+  }
+  restore_copies(rounds, SIZE_MAX, get_monotonic_time() + kMaxFurtherCopyTimeNs);
 }
 
-void HostNetwork::restore_copies(HostRounds& rounds, const std::shared_ptr<const HostLayout>& layout,
-                                 std::size_t max_copy_count, Nanoseconds end_time) {
-  std::ignore = locate_copies(rounds, layout);
+void HostNetwork::restore_copies(HostRounds& rounds, std::size_t max_copy_count, Nanoseconds end_time) {
   std::vector<std::future<bool>> restorations;
   for (const std::shared_ptr<DataSetState>& set : list_sets()) {
     if (is_leader_)

@@ -2,8 +2,10 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <vector>
 
+#include "base/loop_reporter.hpp"
 #include "input/copy_server.hpp"
 #include "input/data_set_state.hpp"
 
@@ -20,7 +22,8 @@ class HostNetwork {
   // Collective, at the start of each attempt. The first call of an epoch elects the leaders, finds the copies of all
   // sets, recomputes what it can, and starts to replace lost copies.
   std::shared_ptr<const HostLayout> synchronize(HostRounds& rounds);
-  // Collective: replaces the copies of draining hosts, the only ones first.
+  // Collective: replaces the copies of draining hosts, the only ones first. If one of those is not replaced before the
+  // epoch ends, the job stops instead of completing the drain.
   void copy_from_draining_hosts(HostRounds& rounds);
   // On a leader: lets other hosts read from `set`, and store into it. A job of one host has no server.
   ServerAddress serve_set(DataSetState& set, const HostLayout& layout);
@@ -35,9 +38,9 @@ class HostNetwork {
   Election elect_leaders(HostRounds& rounds);
   // Returns the ids of the recomputable sets that lack a partition.
   std::vector<std::uint64_t> locate_copies(HostRounds& rounds, const std::shared_ptr<const HostLayout>& layout);
-  // Waits until the hosts that remain have those copies, or until `end_time`.
-  void restore_copies(HostRounds& rounds, const std::shared_ptr<const HostLayout>& layout, std::size_t max_copy_count,
-                      Nanoseconds end_time);
+  // After locate_copies(). Waits until the remaining hosts have stored their copies or have failed, or until
+  // `end_time`.
+  void restore_copies(HostRounds& rounds, std::size_t max_copy_count, Nanoseconds end_time);
   void recompute_set(HostRounds& rounds, const std::shared_ptr<const HostLayout>& layout, std::uint64_t set_id);
 
   std::uint64_t process_id_ = storage::generate_unique_id();
@@ -46,6 +49,7 @@ class HostNetwork {
   std::shared_ptr<const HostLayout> layout_;       // Of the latest synchronize() that has returned.
   std::vector<std::weak_ptr<DataSetState>> sets_;  // In the order of their commits.
   std::weak_ptr<CopyServer> server_;               // The sets own it.
+  std::optional<ScopedLoopSignal> drain_signal_;   // LoopSignal::kNeedsDrainingHosts.
 };
 
 [[nodiscard]] std::shared_ptr<HostNetwork> get_host_network(Communicator& communicator);

@@ -7,11 +7,20 @@ release 0.3 with them, and ran jobs of three hosts where no test held a promise.
 ## Promises that had narrowed
 | Promise of release 0.3 | Found | State |
 |---|---|---|
-| A drain that would remove the only copy stops the job | If the other hosts cannot store the copy, as in read-only directories, the host reported a drain and left. The job failed after `--recover-timeout` | Open, and a known issue. `HostNetwork::restore_copies` ignores a failed restoration, and `prepare_drain` cannot turn a drain into a stop |
+| A drain that would remove the only copy stops the job | If the other hosts cannot store the copy, as in read-only directories, the host reported a drain and left. The job failed after `--recover-timeout` | Fixed; see below |
 | A host serves its shards whether or not it has ranks | A spare with the only copies gets no rank if each host has one. The test had been changed to two ranks for each host | A known issue with the original workload, and an upgrade step |
 | The losses that three copies survive | The table had left the manual, and no test tied the data set to the tested placement | Restored; `CopyPlan.ThreeCopiesFollowTheDefaultPlacement` |
 
 The changelog has upgrade steps for `convert --nodes` without a job, and for hosts with a trade file beside hosts with shards.
+
+## The drain of an only copy
+`HostNetwork::restore_copies` ignored a failed restoration, and ranks could not turn a drain into a stop. The coordinator makes that decision for output
+from the copy sets in the membership, which has no record of data sets. So the ranks now raise `LoopSignal::kNeedsDrainingHosts` while only draining hosts have
+some partition, and clear it once a second inspection finds the new copies. If the epoch ends with the signal raised, each agent requests the ordinary stop.
+By design this also covers a transfer that the drain's 10 s or a failure interrupts; no test does. With three hosts and read-only directories, the exit
+statuses were 1, 1 and 143, and are now 143 on all hosts, with a checkpoint.
+
+A drain that the ranks never answer, as when their epoch has already failed, still makes no copy and no check.
 
 ## Where the deleted tests' promises are now
 | Deleted | Now |
@@ -21,7 +30,7 @@ The changelog has upgrade steps for `convert --nodes` without a job, and for hos
 | The restorer, `SubstituteHosts` | `CopyPlan`, `DataSetFault.LostCopiesAreReplacedBeforeTheNextLoss`, `RemoteShards.SurvivorsReplaceTheCopiesOfALostHost` |
 | `ShardTest`: round trips, damage, foreign and overwritten files | `EventSetTest`, `CellProperty`, `LegacyShardTest` |
 | `ShardTest`: `lost+found`, no partial directory | Restored: `Destination.TheRootOfANewFileSystemCountsAsEmptyAlsoAfterAFailedConversion` |
-| Drains that stop the job, in `RemoteShards` and `Policy` | The drain tests of `RemoteShards`, which read every cell from the remaining hosts; but see above |
+| Drains that stop the job, in `RemoteShards` and `Policy` | The drain tests of `RemoteShards`, which read every cell from the remaining hosts, and `ADrainStopsTheJobIfNoOtherHostCanStoreTheOnlyCopies` |
 | A truncated manifest during a job | Restored: `RemoteShards.ARankRestartsOnAHostWhoseCommitRecordIsTruncated` |
 | `--verify` with damaged copies, with shares, and after its host has left | `DamagedCopiesGiveAVerifiedResultWithoutARecovery`, `HostsWithOneCopyOfEachShardVerifyTogether`, `ReplayOutcome` |
 | `--verify` without a shard | Restored: `RemoteShards.VerificationFailsAtTheRecoverTimeoutWithoutAShard` |

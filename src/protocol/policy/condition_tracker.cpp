@@ -101,6 +101,8 @@ void ConditionTracker::on_tick(Nanoseconds now, HostedCommunicator& job) {
   }
   condition_.has_failed_disk = is_disk_blocked_ || has_signal(job, LoopSignal::kDiskFailure);
   condition_.speed = requester_.get_report();
+  // Ranks move only after the epoch has ended, so the coordinator sees this request before it can complete the drain.
+  condition_.is_stop_requested |= !condition_.is_epoch_running && has_signal(job, LoopSignal::kNeedsDrainingHosts);
   update_action(job);
   update_departure(job);
   probe_links(job);

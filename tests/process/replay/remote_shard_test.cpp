@@ -187,6 +187,31 @@ TEST_F(RemoteShards, ADrainDoesNotRelyOnCopiesThatHaveBecomeUnreadable) {
   expect_drain(0);
 }
 
+TEST_F(RemoteShards, ADrainStopsTheJobIfNoOtherHostCanStoreTheOnlyCopies) {
+  events_ = "--generate 600000 --steps 30000";
+  copy_all_shards(1, 30'000);
+  start_hosts("--recover-timeout 10s");
+  ASSERT_NO_FATAL_FAILURE(wait_for_next_checkpoint(get_path("output")));
+  // A regular file at the directory's path fails all writes, also for root.
+  for (const int host : {1, 2}) {
+    remove_all(get_share(host));
+    ASSERT_TRUE(std::ofstream(get_share(host)).is_open());
+  }
+  ::kill(hosts_.at(0)->get_pid(), SIGTERM);
+  for (const auto& [host, process] : hosts_) {
+    const ProcessResult result = process->wait();
+    EXPECT_EQ(result.exit_status, 128 + SIGTERM) << result;
+    EXPECT_THAT(result.standard_error, HasSubstr("only draining hosts have some partitions"));
+    EXPECT_THAT(result.standard_error, Not(HasSubstr("has drained")));
+  }
+  for (const int host : {1, 2}) {
+    remove(get_share(host));
+    create_directory(get_share(host));
+  }
+  start_hosts("--resume");
+  expect_success();
+}
+
 TEST_F(RemoteShards, ASpareWithTheOnlyCopiesSuppliesThemAndDrainsOnceOthersHaveThem) {
   start_with_shards_on_spare(6, 600'000);
   expect_drain(3);
