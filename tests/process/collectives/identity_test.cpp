@@ -25,9 +25,11 @@ struct CountedComposition {
   bool is_exact;
   std::chrono::microseconds cost;
   std::uint64_t* application_count;
+  std::uint64_t* identity_pair_count = nullptr;  // Applications whose operands are both the identity.
 
   Line operator()(const Line& lower, const Line& upper) const noexcept {
     ++*application_count;
+    if (identity_pair_count != nullptr && lower == Line{} && upper == Line{}) ++*identity_pair_count;
     spin_for(cost);
     // The product depends on the parenthesisation, and is 0 for an identity.
     const std::uint64_t error = is_exact ? 0 : lower.offset * upper.offset;
@@ -72,11 +74,12 @@ std::uint64_t run_loop(Communicator& communicator, const auto& operation) {
 
 // The reference is the same function as a whole-vector operator that is not declared element-wise. A loop cannot verify
 // the has_exact_identity of a rounding operator, so it copies an element only if both operands are the identity.
+// The plan determines how many such pairs there are, so the bound requires 95% of the reference's to be saved.
 void compare_with_reference(Communicator& communicator, bool is_loop, const auto& run) {
   for (const bool is_exact : {true, false}) {
-    std::array<std::uint64_t, 2> counts{};
-    auto& [reference_count, count] = counts;
-    const CountedComposition reference{is_exact, {}, &reference_count};
+    std::array<std::uint64_t, 3> counts{};
+    auto& [reference_count, identity_pair_count, count] = counts;
+    const CountedComposition reference{is_exact, {}, &reference_count, &identity_pair_count};
     const auto compose_vectors = [&](std::span<const Line> lower, std::span<const Line> upper,
                                      std::span<Line> result) noexcept {
       std::ranges::transform(lower, upper, result.begin(), reference);
@@ -88,7 +91,12 @@ void compare_with_reference(Communicator& communicator, bool is_loop, const auto
                                 {.is_exact = is_exact, .has_exact_identity = true})),
               expected);
     communicator.all_reduce(counts, counts, make_sum_operator<std::uint64_t>()).throw_if_failed();
-    EXPECT_LT(count, is_loop && !is_exact ? reference_count * 2 / 3 : reference_count / 3) << "is_exact " << is_exact;
+    if (is_loop && !is_exact) {
+      EXPECT_GT(identity_pair_count, reference_count / 4);
+      EXPECT_LT(count, reference_count - identity_pair_count * 95 / 100);
+    } else {
+      EXPECT_LT(count, reference_count / 3) << "is_exact " << is_exact;
+    }
   }
 }
 
