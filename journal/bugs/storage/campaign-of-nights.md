@@ -15,3 +15,15 @@ One job stopped for good after a paused host of three had lost its vote, and the
 voters, so the campaign now waits for all votes before its final fault, and between the faults of a night.
 
 Four jobs from shards exceeded the campaign's 70 s while they still made progress, with 13 jobs at a low priority on eight cores that compilers also used. The limit stayed, and the campaign was repeated with 7 jobs at once.
+
+## Results
+
+| Input | Commit | Jobs | Failed | Wrong or missing records |
+|---|---|---|---|---|
+| Shards, seeds 1 to 500; 283 got their final fault | e62083db | 500 | 2 | 0 |
+| Nights, seeds from 45 | e62083db | 131 | 2, the last two finds above | 0 |
+| Nights, seeds from 73, with those two seeds | de9c1ba9 | 69 | 0 | 0 |
+
+The target of 500 jobs without a failure is missed. Seeds 236 and 388 had three hosts. A partition cost host 1 its vote, and within about 0.15 s of its end, before host 1 was admitted
+again, host 0 was replaced with an empty disk. Host 0 broke the tie between the two remaining voters, so the job waited and asked for `--force-new-job`, as documented. Keeping an absent
+host's vote while only two would remain might survive that; it was not tried.
