@@ -75,9 +75,11 @@ void FragmentCatalog::add_file(const storage::Directory& directory, const std::s
 
 std::span<const FragmentCatalog::Fragment> FragmentCatalog::find_fragments(std::uint64_t chunk_id) const {
   const std::size_t bucket = find_bucket(chunk_id);
-  return std::ranges::equal_range(fragments_.begin() + bucket_offsets_[bucket],
-                                  fragments_.begin() + bucket_offsets_[bucket + 1], chunk_id, {},
-                                  [](const Fragment& fragment) { return fragment.entry.header.range.chunk_id; });
+  const std::span fragments(fragments_.data() + bucket_offsets_[bucket],
+                            fragments_.data() + bucket_offsets_[bucket + 1]);
+  const auto get_chunk_id = [](const Fragment& fragment) { return fragment.entry.header.range.chunk_id; };
+  return {std::ranges::lower_bound(fragments, chunk_id, {}, get_chunk_id),
+          std::ranges::upper_bound(fragments, chunk_id, {}, get_chunk_id)};
 }
 
 std::vector<ChunkRange> FragmentCatalog::list_missing_pieces(std::span<const ChunkDescriptor> chunks,
