@@ -20,8 +20,8 @@ constexpr std::string_view kExportVersion = "rankscan-export 2";
 const char* get_format_name(ExportFormat format) { return format == ExportFormat::kParquet ? "parquet" : "csv"; }
 
 // Reads all output, to cut it between steps and to count the records before each cut.
-std::vector<PlannedFile> divide_by_steps(const SavedOutput& output, RecordSource& source, std::uint64_t range_bytes) {
-  std::vector<PlannedFile> files{{.first_offset = 0}};
+std::vector<ExportFile> divide_by_steps(const SavedOutput& output, RecordSource& source, std::uint64_t range_bytes) {
+  std::vector<ExportFile> files{{.first_offset = 0}};
   std::uint64_t offset = 0;
   std::uint64_t byte_count = 0;
   std::uint64_t step = 0;

@@ -18,7 +18,7 @@ struct ExportContent {
   static auto get_fields(auto& self) { return std::tie(self.format, self.selection, self.is_local); }
 };
 
-struct PlannedFile {
+struct ExportFile {
   OutputRange range;
   std::uint64_t copy_count = 1;
   std::optional<std::uint64_t> first_offset{};  // If it was counted. The range then has whole steps.
@@ -33,7 +33,7 @@ struct PlannedFile {
 struct ExportPlan {
   RunDescription run;
   std::string encoder_version;
-  std::vector<PlannedFile> files{};
+  std::vector<ExportFile> files{};
   std::uint64_t export_id = 0;       // Determines the rows.
   std::uint64_t plan_id = 0;         // Determines the names and the bytes of the files.
   std::uint64_t job_id = 0;          // Random.

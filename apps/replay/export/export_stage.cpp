@@ -277,7 +277,7 @@ ExportPlan run_plan_stages(Communicator& communicator, const ExportOptions& opti
     auto plan = run_on_output<ExportPlan>(communicator, options, output, fmt::format("plan {}", version), make_plan);
     const auto is_feasible = [&](const SavedOutput& saved) {
       std::vector<OutputRange> ranges(plan.files.size());
-      std::ranges::transform(plan.files, ranges.begin(), &PlannedFile::range);
+      std::ranges::transform(plan.files, ranges.begin(), &ExportFile::range);
       return saved.are_ranges_undivided(ranges);
     };
     const std::string purpose = fmt::format("check {:016x} in attempt {}", plan.job_id, options.attempt_number);
@@ -291,7 +291,7 @@ ExportPlan run_plan_stages(Communicator& communicator, const ExportOptions& opti
 std::vector<ExportedFile> run_file_stages(Communicator& communicator, const ExportOptions& options,
                                           const ExportPlan& plan, HostOutput& output) {
   std::vector<Task> tasks;
-  for (const PlannedFile& file : plan.files) {
+  for (const ExportFile& file : plan.files) {
     const OutputRange& range = file.range;
     tasks.push_back({fmt::format("the output of steps {} to {} of partition {} and others", range.first_step,
                                  range.end_step - 1, range.partitions.empty() ? 0 : range.partitions.front()),

@@ -43,7 +43,7 @@ FileExporter::FileExporter(const ExportPlan& plan, const ExportContent& content)
       batch_{std::vector<ColumnValues>(source_->get_schema().size())},
       write_buffer_(allocate_aligned(kWriteBytes, kDirectIoAlignment)) {}
 
-ExportedFile FileExporter::write_file(const SavedOutput& output, const PlannedFile& planned,
+ExportedFile FileExporter::write_file(const SavedOutput& output, const ExportFile& planned,
                                       const std::filesystem::path& path, const std::stop_token& stop_token) {
   File file = File::create_new(path);
   FileChecksum checksum;

@@ -23,7 +23,7 @@ class FileExporter {
   FileExporter(const ExportPlan& plan, const ExportContent& content);
 
   // Creates and synchronises the file, and returns its counts and its checksum.
-  [[nodiscard]] ExportedFile write_file(const SavedOutput& output, const PlannedFile& planned,
+  [[nodiscard]] ExportedFile write_file(const SavedOutput& output, const ExportFile& planned,
                                         const std::filesystem::path& path, const std::stop_token& stop_token);
 
  private:
