@@ -1,7 +1,8 @@
 # The interfaces that storage, input and the loop share
 
 Three redesigns ran side by side, and later work builds on all of them. These contracts were fixed on paper first, so that each stored format changes
-once. A paragraph marked *planned* describes no code yet.
+once. A paragraph marked *planned* described no code at that time. [Partitions](partitions.md) and
+[data sets](tasks-and-data-sets.md) have been built since.
 
 ## Partitions
 A **partition** is a logical rank. Output and shards are addressed by (step, partition), and their manifests store the partition count.

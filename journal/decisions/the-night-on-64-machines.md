@@ -16,3 +16,59 @@ page cache is evicted and fresh pages are costly? And does a window of 512 steps
 ## The question for the third cluster
 What does the final code take, three times with default options? Does the time grow linearly from 300 million rows, do 3,000 ranks and uneven files work, and what does a lost
 machine cost? On one machine, 16 hosts share memory bandwidth and physical cores, so the scaling from 4 to 16 hosts needs machines too.
+
+## Results
+All runs have 3 billion rows, the digest `e90f12eaf175d94c` and the generator's books. **The target of 60 s is missed.** The clusters differ in speed, so compare within one.
+
+| Cluster; MB/s of a machine | Run | Seconds | Parse | Keys and order | Pack | Steps | Export |
+|---|---|---|---|---|---|---|---|
+| 1; 115 to 177 | Defaults, twice | 109, 109 | 21, 20 | 22, 27 | 19, 18 | 25, 23 | 12, 11 |
+| | 128 ranks | 82 | 14 | 18 | 12 | 21 | 11 |
+| 2; 142 and more, median 177 | Defaults. Ranks crashed once, see below | 86 | 18 | 13 | 15 | 25 | 8 |
+| | Defaults. Two evictions | 102 | 15 | 18 | 19 | 35 | 8 |
+| | Twice the window's memory | 82 | 14 | 12 | 15 | 25 | 9 |
+| | The same with `--timeout 8s` | 77 | 15 | 15 | 15 | 16 | 8 |
+| 3; 132 on one machine, round trip 3 ms | Defaults, with three, one and no recovery after evictions | 121, 106, 116 | 17, 14, 16 | 20, 18, 25 | 30, 15, 16 | 32, 37, 34 | 9, 9, 11 |
+| | 128 ranks | 76 | 14 | 13 | 11 | 22 | 8 |
+
+Between the first two came smaller shuffles, a survey of headers only, read-ahead for each host, and direct writes of the export. They were not timed one by one there. The third adds the
+comparison of the files' copies, which takes 2.7 to 3.8 s, and a hash of the annotations.
+
+### The roofline
+The tunnel costs 6 to 7 ns of CPU time a byte, so the network and the processor are one resource. The design's budget of 60 bytes and 600 ns is thus 1,000 ns a row, or 23 s on two cores, and
+60 s is the binding target. We use 1,300 to 1,500 ns in our own processes. With the tunnel, a host has 45 to 50 s of user time and 40 to 55 s in the kernel, which is 43 to 52 s on two cores. The rest is waiting:
+the hosts that lose no time to other tenants are idle for half of the run, and the worst ones lose 30% of their time.
+
+On one machine the night takes 0.30 to 0.45 of DuckDB's CPU time, against a target of 0.2. From 4 emulated hosts to 16 it becomes only 1.6 to 1.7 times as fast on tmpfs. The CPU time of a row
+doubles there, although the work does not, so the virtual cores probably share physical ones. On that machine's disk, 16 hosts took 9 to 27 s in two sandboxes, and 4 hosts 14 to 16 s.
+
+### What is left, by size
+1. **The window of the steps.** It may add only a twelfth of the timeout, which is 167 ms, while single machines stall for longer. More memory alone gained nothing; with a longer timeout too, the steps took 16 s
+   instead of 25, and `user_loop` 18 s instead of 23. Neither change was kept: a longer timeout delays every failover until suspicion no longer depends on it.
+2. **The bytes of the second copy.** Half of an extent is each book's first state, and the other half repeats the events. A computed replica would send neither.
+3. **Ranks that only wait.** 4,096 ranks take 27 to 45 s longer than 128 in the same stages, because every rank takes part in each stage's calls and keeps its results.
+4. **Sixteen stages in sequence,** each with a tail on the slowest machine. Matching keys and checking the order move few bytes, and take 13 to 25 s.
+5. **Fresh pages.** Buffered writes of temporary data were 14% of all CPU time in the first cluster, because those machines return free memory to their hosts.
+
+### Wrong guesses
+- The steps seemed to be bounded by the kernel and the copy. But from a stored data set without any output they took 14 s against 6 s for generated events, with 70% idle time.
+- Evictions seemed to cause the slow runs, and their estimated cost was raised. In the third cluster the run without one was no faster.
+- The runs on one machine were too short to print a progress line in the steps. That line divided by a partition count of 0, and killed 21 ranks. The job recovered.
+
+## From shards to two copies
+On the first cluster, with 64 generated books: 39 and 41 s for the whole command, alternating with 21 and 19 s for release 0.3 and one copy, and 32 s in a later run. **The target of 23 s is missed.**
+The steps took 6 s for generated events, 14 s from the data set, 17 s with one copy and 28 to 34 s with two. A host then had 28 s of CPU time, so its floor was 14 s. The read-ahead and
+the smaller extents of generated events came afterwards, and this case was not timed again.
+
+## A user's loop
+| Whole command, 4,096 ranks | Cluster 1 | Cluster 2 | Cluster 3 | Floor | Target |
+|---|---|---|---|---|---|
+| 1.6 µs | 21.1 s; 15.9 s on 128 ranks | 22.8 s | 22.5 and 24.6 s | 6 s | 20 s |
+| 16 µs | 98 s, scaled from 4,000 steps | 86 s, likewise | 83 s | 43 s | 90 s |
+| 1.6 µs, also for each event | 127 s, scaled from 2,000 steps | | | 76 s | |
+
+The floor is two applications for each element and lane, plus the events, on a machine that loses no time. A batch waits for the slowest of 128 lanes; see the window above.
+On one machine, 1,024 ranks take 2.07 to 2.40 s where `is_exact` alone took 14.3 to 14.7 s, and a dense, cheap operator 1.1 s instead of 1.8 to 2.0.
+
+**Python misses its factor of 3 with 1.6 µs:** it takes 5.4 to 6.3 times as long as C++, and 2.1 times with 16 µs. A vectorized scan needs two matrix products for each event, and a prediction at least one.
+NumPy took 125 ns for an integer 4x4 product on a loaded machine, so those three alone take longer than the whole C++ step. `einsum` was 4.6 times slower, and with the events on the last axis it was equal.
