@@ -28,7 +28,7 @@ All runs have 3 billion rows, the digest `e90f12eaf175d94c` and the generator's 
 | | Defaults. Two evictions | 102 | 15 | 18 | 19 | 35 | 8 |
 | | Twice the window's memory | 82 | 14 | 12 | 15 | 25 | 9 |
 | | The same with `--timeout 8s` | 77 | 15 | 15 | 15 | 16 | 8 |
-| 3; 132 on one machine, round trip 3 ms | Defaults, with three, one and no recovery after evictions | 121, 106, 116 | 17, 14, 16 | 20, 18, 25 | 30, 15, 16 | 32, 37, 34 | 9, 9, 11 |
+| 3; 131 and more, median 154; round trip 3 ms | Defaults, with three, one and no recovery after evictions | 121, 106, 116 | 17, 14, 16 | 20, 18, 25 | 30, 15, 16 | 32, 37, 34 | 9, 9, 11 |
 | | 128 ranks | 76 | 14 | 13 | 11 | 22 | 8 |
 
 Between the first two came smaller shuffles, a survey of headers only, read-ahead for each host, and direct writes of the export. They were not timed one by one there. The third adds the
@@ -41,6 +41,12 @@ the hosts that lose no time to other tenants are idle for half of the run, and t
 
 On one machine the night takes 0.30 to 0.45 of DuckDB's CPU time, against a target of 0.2. From 4 emulated hosts to 16 it becomes only 1.6 to 1.7 times as fast on tmpfs. The CPU time of a row
 doubles there, although the work does not, so the virtual cores probably share physical ones. On that machine's disk, 16 hosts took 9 to 27 s in two sandboxes, and 4 hosts 14 to 16 s.
+
+**The scaling of 3.4 from 4 machines to 16 is missed.** With 192 million rows, 4 machines took 36.9 and 34.7 s. 16 others took 34.9 s, of which 5 s were the wait for the last host's files, and 40.2 s with two
+evictions. Their stages of bulk work were about twice as fast, at 1.4 to 1.8 times the CPU time a row, and their short stages took 8 to 11 s instead of 2 to 3. The two groups were not exchanged, so slow machines
+and the design are not told apart.
+
+A machine that was killed 40 s into the night, before the steps, gave 118 s and the same digest.
 
 ### What is left, by size
 1. **The window of the steps.** It may add only a twelfth of the timeout, which is 167 ms, while single machines stall for longer. More memory alone gained nothing; with a longer timeout too, the steps took 16 s
