@@ -21,6 +21,7 @@ from pathlib import Path
 
 from comparison.commands import Record
 from comparison.options import BINARY_DIRECTORY
+from night_timeline import TimelineRecorder, read_sent_bytes
 
 Books = dict[tuple[str, str], tuple[Decimal, Decimal]]
 RESULT_NAMES = ("output", "export", "closing.csv")
@@ -44,12 +45,6 @@ def count_bytes(directory: Path) -> int:
 def read_child_cpu_seconds() -> float:
     usage = resource.getrusage(resource.RUSAGE_CHILDREN)
     return usage.ru_utime + usage.ru_stime
-
-
-def read_sent_bytes() -> int:
-    """Of all TCP and UDP traffic of this machine, with headers."""
-    lines = [line.split() for line in Path("/proc/net/netstat").read_text().splitlines() if line.startswith("IpExt")]
-    return int(lines[1][lines[0].index("OutOctets")])
 
 
 class Night:
@@ -105,11 +100,14 @@ class Night:
         return subprocess.Popen(command, cwd=self.get_directory(host), stdout=subprocess.PIPE, text=True)
 
     def run_rankscan(self) -> Record:
+        recorder = TimelineRecorder() if self.arguments.timeline else None
         processes = [self.start_host(host) for host in self.hosts]
         outputs = [process.communicate()[0] for process in processes]
         if statuses := [process.returncode for process in processes if process.returncode != 0]:
             raise RuntimeError(f"launchers exited with the statuses {statuses}; expected 0")
         report: Record = json.loads(max(outputs, key=len) or "{}")  # A host without ranks prints nothing.
+        if recorder:
+            recorder.write_timeline(self.arguments.timeline, report.get("stage_seconds", {}))
         return {key: report.get(key) for key in ("stage_seconds", "record_count", "digest", "recovery_count")}
 
     def run_duckdb(self) -> Record:
@@ -157,6 +155,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--rendezvous", default="127.0.0.1:7000", help="the address of host 0")
     parser.add_argument("--key-file", type=Path, help="the job key")
     parser.add_argument("--options", default="", help="further options of 'rankscan replay'")
+    parser.add_argument("--timeline", type=Path, help="write the last run's timeline there, for night_timeline.py")
     parser.add_argument("--duckdb", metavar="PYTHON", help="an interpreter with DuckDB, which then runs alternately")
     parser.add_argument("--repetitions", type=int, default=3, help="runs of each program; 0 only generates the input")
     parser.add_argument("--binaries", type=Path, default=BINARY_DIRECTORY, help="directory of the built programs")

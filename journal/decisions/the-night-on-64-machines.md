@@ -17,6 +17,10 @@ page cache is evicted and fresh pages are costly? And does a window of 512 steps
 What does the final code take, three times with default options? Does the time grow linearly from 300 million rows, do 3,000 ranks and uneven files work, and what does a lost
 machine cost? On one machine, 16 hosts share memory bandwidth and physical cores, so the scaling from 4 to 16 hosts needs machines too.
 
+## The question for the fourth cluster
+Before choosing the next speed work: in each stage, are the machines busy, in a tail, or waiting, and in which functions do the kernel and the job spend their time? Emulated hosts
+have no tunnel, no stolen time and cheap pages. The table is in [Where the time goes](../where-the-time-goes.md).
+
 ## Results
 All runs have 3 billion rows, the digest `e90f12eaf175d94c` and the generator's books. **The target of 60 s is missed.** The clusters differ in speed, so compare within one.
 
