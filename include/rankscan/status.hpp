@@ -32,6 +32,18 @@ enum class StatusCode : std::int32_t {
   kUnavailable = 10,
 };
 
+// Tells apart failures that have the same StatusCode. Later releases may add values.
+enum class FailureCause : std::uint8_t {
+  kUnspecified = 0,
+  kRecoverCalled = 1,       // A live rank has left the epoch by calling recover().
+  kCommunicatorClosed = 2,  // A rank has closed the communicator.
+  kMemberLost = 3,          // The process of a subgroup's member has ended, so the subgroup cannot recover.
+  kBrokenLink = 4,          // A timeout, after a recovery that found a broken link and could not remove it.
+  kDeferredWait = 5,        // A mismatch, in which only some ranks waited for a deferred call.
+  kRecoveryRequested = 6,   // A rank has thrown RecoveryRequest.
+  kOverrun = 7,             // The functions of a step loop have exceeded the timeout in a batch of several steps.
+};
+
 // Returns a lower-case name such as "rank-failed".
 RANKSCAN_EXPORT std::string_view get_code_name(StatusCode code) noexcept;
 
@@ -39,9 +51,12 @@ class [[nodiscard, gnu::visibility("default")]] Status {
  public:
   Status() noexcept = default;
   Status(StatusCode code, std::string message, std::uint64_t sequence = 0, std::vector<int> failed_ranks = {});
+  Status(StatusCode code, FailureCause cause, std::string message, std::uint64_t sequence = 0,
+         std::vector<int> failed_ranks = {});
 
   [[nodiscard]] bool ok() const noexcept { return details_ == nullptr; }
   [[nodiscard]] StatusCode code() const noexcept;
+  [[nodiscard]] FailureCause cause() const noexcept;
   [[nodiscard]] const std::string& message() const noexcept;
   // Index of the failed call among the communicator's calls since connect() or recover(), from 1. 0 on success.
   [[nodiscard]] std::uint64_t sequence() const noexcept;

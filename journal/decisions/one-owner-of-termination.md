@@ -27,5 +27,4 @@ The move found no bug in the decisions themselves: the process tests of launcher
 [the other](../two-first-memberships.md) has none.
 
 ## Not done
-The launcher's handling of an agent that hangs or cannot be reaped is still only in process tests. The cause of a failed *call* is still recognised by its text
-(`base/failure_text.hpp`); no decision in `termination` reads a message.
+The launcher's handling of an agent that hangs or cannot be reaped is still only in process tests. No decision in `termination` reads a message; see also [typed failure causes](typed-failure-causes.md).

@@ -333,8 +333,11 @@ std::unique_ptr<protocol::EpochDriver> Agent::create_epoch_driver(std::uint64_t 
   return std::make_unique<EpochResources>(resources_, communicator_id == 0, rank_count);
 }
 
-void Agent::refuse_attachment(int job_rank, std::uint64_t request_id, StatusCode code, const std::string& message) {
-  server_.send_reply(job_rank, {request_id, code, message});
+void Agent::refuse_attachment(int job_rank, std::uint64_t request_id, const Status& failure) {
+  server_.send_reply(job_rank, {.request_id = request_id,
+                                .code = failure.code(),
+                                .message = failure.message(),
+                                .failure_cause = failure.cause()});
 }
 
 void Agent::report_event(std::uint64_t identifier, const std::string& message) {

@@ -86,7 +86,7 @@ class Agent final : private protocol::AgentPlatform {
   void send_message(const protocol::AddressedMessage& message) override {
     socket_.send(message.destination, message.message);
   }
-  void refuse_attachment(int job_rank, std::uint64_t request_id, StatusCode code, const std::string& message) override;
+  void refuse_attachment(int job_rank, std::uint64_t request_id, const Status& failure) override;
   void report_event(std::uint64_t identifier, const std::string& message) override;
   [[nodiscard]] std::optional<protocol::NetworkProblem> find_network_problem() const override;
 

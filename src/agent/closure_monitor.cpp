@@ -4,8 +4,6 @@
 
 #include <algorithm>
 
-#include "base/failure_text.hpp"
-
 namespace rankscan::agent {
 namespace {
 
@@ -27,13 +25,16 @@ std::optional<protocol::Cause> ClosureMonitor::find_cause(Nanoseconds now, const
       !std::ranges::binary_search(sample.turn_holders, closed_rank_)) {
     return std::nullopt;
   }
-  return protocol::Cause{StatusCode::kRankFailed, fmt::format("rank {} {}", closed_rank_, kClosedText), {closed_rank_}};
+  return protocol::Cause{.code = StatusCode::kRankFailed,
+                         .message = fmt::format("rank {} closed its communicator before this call", closed_rank_),
+                         .ranks = {closed_rank_},
+                         .failure_cause = FailureCause::kCommunicatorClosed};
 }
 
 bool is_caused_by_closure(const protocol::Decision& decision) {
   // A host that waits for a lost acknowledgement of the outcome finds no quorum, because the others have exited.
   return (decision.code == StatusCode::kRankFailed || decision.code == StatusCode::kNoQuorum) &&
-         decision.message.find(kClosedText) != std::string::npos;
+         decision.failure_cause == FailureCause::kCommunicatorClosed;
 }
 
 }  // namespace rankscan::agent

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "agent/epoch_setup.hpp"
-#include "base/failure_text.hpp"
 #include "protocol/policy/execution_peers.hpp"
 #include "protocol/policy/policy_events.hpp"
 #include "system/diagnostic.hpp"
@@ -13,9 +12,9 @@ namespace rankscan::agent {
 namespace {
 
 std::string describe_failure(const protocol::Decision& decision) {
-  const std::size_t offset = decision.message.find(kRecoveryTag);
-  if (offset == std::string::npos) return fmt::format("{}: {}", get_code_name(decision.code), decision.message);
-  return "recovering after an error: " + std::string(decision.message).erase(offset, kRecoveryTag.size());
+  const bool is_requested = decision.failure_cause == FailureCause::kRecoveryRequested;
+  return fmt::format("{}: {}", is_requested ? "recovering after an error" : get_code_name(decision.code),
+                     decision.message);
 }
 
 }  // namespace
@@ -163,7 +162,7 @@ void EpochResources::on_tick(Nanoseconds now) {
 // The ranks leave the epoch in a drain by calling recover(), which is no failure.
 bool EpochResources::is_caused_by_drain(const protocol::Decision& decision) const {
   return epoch_->get_region().get_job_request().request == JobRequest::kDrain &&
-         decision.code == StatusCode::kRankFailed && decision.message.find(kCalledRecoverText) != std::string::npos;
+         decision.code == StatusCode::kRankFailed && decision.failure_cause == FailureCause::kRecoverCalled;
 }
 
 void EpochResources::publish_drain() { epoch_->get_region().get_job_request().is_host_draining = true; }

@@ -4,8 +4,6 @@
 
 #include <array>
 
-#include "base/failure_text.hpp"
-
 namespace rankscan::detail {
 namespace {
 
@@ -18,7 +16,7 @@ ProgramPosition add_hash(ProgramPosition position, std::uint64_t state_hash, std
 // After an interrupt, a lack of memory or a RecoveryRequest, a repetition can succeed.
 bool is_permanent_failure(const Status& failure) {
   return !failure.is_transient() && failure.code() != StatusCode::kInterrupted &&
-         failure.code() != StatusCode::kResourceExhausted && failure.message().find(kRecoveryTag) == std::string::npos;
+         failure.code() != StatusCode::kResourceExhausted && failure.cause() != FailureCause::kRecoveryRequested;
 }
 
 }  // namespace

@@ -7,6 +7,7 @@ namespace rankscan {
 
 struct Status::Details {
   StatusCode code;
+  FailureCause cause;
   std::string message;
   std::uint64_t sequence;
   std::vector<int> failed_ranks;
@@ -21,13 +22,19 @@ std::string_view get_code_name(StatusCode code) noexcept {
   return index < kNames.size() ? kNames[index] : "unknown";
 }
 
-Status::Status(StatusCode code, std::string message, std::uint64_t sequence, std::vector<int> failed_ranks) {
+Status::Status(StatusCode code, std::string message, std::uint64_t sequence, std::vector<int> failed_ranks)
+    : Status(code, FailureCause::kUnspecified, std::move(message), sequence, std::move(failed_ranks)) {}
+
+Status::Status(StatusCode code, FailureCause cause, std::string message, std::uint64_t sequence,
+               std::vector<int> failed_ranks) {
   if (code != StatusCode::kOk) {
-    details_ = std::make_shared<Details>(Details{code, std::move(message), sequence, std::move(failed_ranks)});
+    details_ = std::make_shared<Details>(Details{code, cause, std::move(message), sequence, std::move(failed_ranks)});
   }
 }
 
 StatusCode Status::code() const noexcept { return ok() ? StatusCode::kOk : details_->code; }
+
+FailureCause Status::cause() const noexcept { return ok() ? FailureCause::kUnspecified : details_->cause; }
 
 const std::string& Status::message() const noexcept {
   // It is never destroyed, because an exit handler may still read it.

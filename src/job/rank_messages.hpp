@@ -16,7 +16,7 @@
 namespace rankscan::job {
 
 // Covers these packets and the layout of the shared memory.
-inline constexpr std::uint32_t kAgentProtocolVersion = 8;
+inline constexpr std::uint32_t kAgentProtocolVersion = 9;
 
 // The first packet of a connection. Its first fields are the same in every version.
 struct Hello {
@@ -109,10 +109,11 @@ struct AttachReply {
   int core = kNoCore;
   int descriptor_count = 0;
   StorageHost storage_host;
+  FailureCause failure_cause = FailureCause::kUnspecified;
 
   static auto get_fields(auto& self) {
     return std::tie(self.request_id, self.code, self.message, self.rank, self.core, self.descriptor_count,
-                    self.storage_host);
+                    self.storage_host, self.failure_cause);
   }
 };
 

@@ -15,7 +15,8 @@ Snapshot BatchPipeline::run_steps() {
     worker_.set_verified_step_count(UINT64_MAX);
     return end;
   } catch (const OverrunError& error) {
-    throw_failure(context_.communicator.fail_call({StatusCode::kTimeout, error.what()}));
+    throw_failure(
+        context_.communicator.fail_call({StatusCode::kInvalidArgument, FailureCause::kOverrun, error.what()}));
   } catch (const VerificationError&) {
     throw;
   } catch (const Error& error) {
@@ -30,12 +31,12 @@ void BatchPipeline::throw_failure(const Status& failure) {
     const std::uint64_t end_step = std::visit([](const auto& role) { return role.get_next_new_step(); }, role_);
     context_.timeouts.add_timeout(worker_.get_applier().get_applied_step_count(), end_step, has_overrun);
   }
-  if (is_overrun(failure)) {
-    throw Error(StatusCode::kTimeout, remove_overrun_tags(failure.message()));
+  if (failure.cause() == FailureCause::kOverrun) {
+    throw Error(Status(StatusCode::kTimeout, failure.cause(), failure.message()));
   }
   // The ranks wait for different batches in flight, so the sequence numbers of their failed calls differ.
-  throw Error(
-      Status(failure.code(), failure.message(), 0, {failure.failed_ranks().begin(), failure.failed_ranks().end()}));
+  throw Error(Status(failure.code(), failure.cause(), failure.message(), 0,
+                     {failure.failed_ranks().begin(), failure.failed_ranks().end()}));
 }
 
 }  // namespace rankscan::loop

@@ -60,7 +60,7 @@ struct LoopContext {
     try {
       return callback(arguments...);
     } catch (const Error& error) {
-      throw Error(communicator.fail_call({error.status().code(), remove_overrun_tags(error.status().message())}));
+      throw Error(communicator.fail_call(error.status()));
     }
   }
 };

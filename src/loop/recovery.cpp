@@ -5,7 +5,6 @@
 #include <stdexcept>
 #include <utility>
 
-#include "base/failure_text.hpp"
 #include "base/loop_state.hpp"
 #include "loop/attempts.hpp"
 #include "loop/exception_status.hpp"
@@ -28,7 +27,7 @@ bool is_outcome_of_loop(Communicator& communicator, const Status& failure) {
 
 // An exception causes one if it destroys a deferred request on some ranks only.
 bool is_commit_mismatch(const Status& status) {
-  return status.code() == StatusCode::kMismatch && status.message().find(kDeferredWaitText) != std::string::npos;
+  return status.code() == StatusCode::kMismatch && status.cause() == FailureCause::kDeferredWait;
 }
 
 Status recover_repeatedly(Communicator& communicator) {
@@ -54,8 +53,7 @@ Status run_with_recovery(Communicator& communicator, const std::function<void()>
   detail::PositionTracker& position = detail::get_loop_state(communicator).position;
   const auto handle_failure = [&](const Status& failure) {
     if (on_failure && !on_failure(failure)) return false;
-    if (position.count_repeated_failures() < kMaxRepetitionCount ||
-        failure.message().find(kRecoveryRequestedText) != std::string::npos)
+    if (position.count_repeated_failures() < kMaxRepetitionCount || failure.cause() == FailureCause::kRecoveryRequested)
       return true;
     throw std::runtime_error(
         fmt::format("{} consecutive attempts failed at the same position after their mark; set marks more often, or "

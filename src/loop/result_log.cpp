@@ -20,11 +20,12 @@ std::size_t count_bytes(const LoopRecord& record) {
 }  // namespace
 
 Status LoopRecord::get_status() const {
-  return code == StatusCode::kOk ? Status() : Status(code, message, sequence, failed_ranks);
+  return code == StatusCode::kOk ? Status() : Status(code, cause, message, sequence, failed_ranks);
 }
 
 void LoopRecord::set_status(const Status& status) {
   code = status.code();
+  cause = status.cause();
   message = status.message();
   sequence = status.sequence();
   failed_ranks.assign(status.failed_ranks().begin(), status.failed_ranks().end());

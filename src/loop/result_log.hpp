@@ -21,6 +21,7 @@ struct LoopRecord {
   std::uint64_t key = 0;
   // If `code` is kOk, the loop has returned `summary` and `carry`. Otherwise it has thrown.
   StatusCode code = StatusCode::kOk;
+  FailureCause cause = FailureCause::kUnspecified;
   std::string message{};
   std::uint64_t sequence = 0;
   std::vector<int> failed_ranks{};
@@ -31,8 +32,9 @@ struct LoopRecord {
   void set_status(const Status& status);
 
   static auto get_fields(auto& self) {
-    return std::tie(self.key, self.code, self.message, self.sequence, self.failed_ranks, self.summary.step_count,
-                    self.summary.is_stopped, self.summary.digest, self.summary.statistics, self.carry);
+    return std::tie(self.key, self.code, self.cause, self.message, self.sequence, self.failed_ranks,
+                    self.summary.step_count, self.summary.is_stopped, self.summary.digest, self.summary.statistics,
+                    self.carry);
   }
 };
 

@@ -39,8 +39,12 @@ auto make_sort_key(const StepFailure& failure) {
 StepFailure make_step_failure(std::uint64_t step, StepPhase phase, int rank, const Status& cause,
                               std::uint32_t partition_index) {
   RANKSCAN_ASSERT(!cause.ok());
-  StepFailure failure{
-      .step = step, .rank = rank, .partition_index = partition_index, .code = cause.code(), .phase = phase};
+  StepFailure failure{.step = step,
+                      .rank = rank,
+                      .partition_index = partition_index,
+                      .code = cause.code(),
+                      .cause = cause.cause(),
+                      .phase = phase};
   const std::string& message = cause.message();
   std::size_t length = std::min(message.size(), failure.message.size() - 1);
   // A truncated message must not end inside a UTF-8 sequence.
@@ -119,7 +123,7 @@ Status convert_to_status(const StepFailure& failure, const FailureNaming& naming
         naming.names_partitions ? fmt::format(" on partition {}", partition) : fmt::format(" on rank {}", failure.rank);
     failed_ranks.push_back(naming.names_partitions ? static_cast<int>(map.find_rank(partition)) : failure.rank);
   }
-  return {failure.code,
+  return {failure.code, failure.cause,
           fmt::format("step {}: {} failed{}: {}", failure.step, function, location, failure.message.data()), 0,
           std::move(failed_ranks)};
 }

@@ -35,10 +35,11 @@ struct StepFailure {
   std::int32_t rank = 0;
   std::uint32_t partition_index = 0;  // In the range of `rank`. Its length stands for the partition that follows.
   StatusCode code = StatusCode::kOk;
+  FailureCause cause = FailureCause::kUnspecified;
   StepPhase phase = StepPhase::kGetParameters;
   // `rank` lacks a result of the step, which the ranks may yet compute in another way. There is no message.
   bool is_provisional = false;
-  std::array<char, 490> message{};  // Null-terminated.
+  std::array<char, 489> message{};  // Null-terminated.
 
   [[nodiscard]] bool has_failed() const noexcept { return code != StatusCode::kOk; }
 };

@@ -13,23 +13,7 @@ constexpr Nanoseconds kCyclesPerTimeout = 2;
 // The time between two checks counts as at most one timeout, so a single pause of the process is no overrun.
 constexpr Nanoseconds kOverrunTimeoutCount = 2;
 
-// A rank can pass only a message to the others, and no transient status code.
-constexpr std::string_view kOverrunTag = "[overrun] ";
-
 }  // namespace
-
-OverrunError::OverrunError()
-    : std::runtime_error(std::string(kOverrunTag) +
-                         "the operator or get_parameters exceeded the timeout in a batch of several steps") {}
-
-bool is_overrun(const Status& failure) { return failure.message().find(kOverrunTag) != std::string::npos; }
-
-std::string remove_overrun_tags(std::string message) {
-  for (std::size_t offset = 0; (offset = message.find(kOverrunTag, offset)) != std::string::npos;) {
-    message.replace(offset, kOverrunTag.size(), "overrun: ");
-  }
-  return message;
-}
 
 WorkBudget::WorkBudget(std::chrono::nanoseconds timeout)
     : timeout_ns_(timeout.count()), effective_timeout_ns_(std::min(timeout, kMaxEffectiveTimeout).count()) {

@@ -8,12 +8,10 @@
 #include <algorithm>
 #include <chrono>
 #include <cstdint>
-#include <stdexcept>
-#include <string>
 #include <utility>
 
+#include "base/overrun_error.hpp"
 #include "base/time.hpp"
-#include "rankscan/status.hpp"
 #include "system/coarse_clock.hpp"
 
 namespace rankscan::loop {
@@ -23,16 +21,6 @@ inline constexpr std::uint64_t kMaxWindowOutputBytes = std::uint64_t{1536} << 10
 // A longer timeout would only delay progress reports, checkpoints and stop requests.
 inline constexpr std::chrono::nanoseconds kMaxEffectiveTimeout = std::chrono::seconds(8);
 inline constexpr std::uint32_t kNoWindowLimit = UINT32_MAX;
-
-class OverrunError : public std::runtime_error {
- public:
-  OverrunError();
-};
-
-// True if `failure` is that of a call which an OverrunError has failed.
-[[nodiscard]] bool is_overrun(const Status& failure);
-// Any other message passes through this before it fails a call of the loop, so that is_overrun is false for it.
-[[nodiscard]] std::string remove_overrun_tags(std::string message);
 
 class WorkBudget {
  public:

@@ -25,6 +25,7 @@ struct Cause {
   std::vector<int> ranks;             // The ranks at fault, if this host knows them.
   // An execution that no rank can ever commit, as after a mismatch. The commit index stays below it.
   ExecutionIndex invalid_execution = kNoExecution;
+  FailureCause failure_cause = FailureCause::kUnspecified;
 };
 
 // Executions up to `commit_index` succeed. Later executions fail with `code`, `message` and `failed_ranks`.
@@ -38,6 +39,7 @@ struct Decision {
   int repair_host = -1;  // If `commit_index` is a member's HostReport::committed, that member.
   // LaneCall::hash of the members' call at `commit_index`, or 0 if all ranks are known to have made the same call.
   std::uint64_t commit_hash = 0;
+  FailureCause failure_cause = FailureCause::kUnspecified;
 
   bool operator==(const Decision&) const = default;
 };

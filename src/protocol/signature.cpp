@@ -9,8 +9,6 @@
 #include <type_traits>
 #include <utility>
 
-#include "base/failure_text.hpp"
-
 namespace rankscan::protocol {
 namespace {
 
@@ -60,7 +58,7 @@ auto list_parameters(const Signature& signature) {
 std::string_view get_call_name(const Signature& signature) {
   static constexpr std::array<std::string_view, 7> kNames = {
       "exclusive-scan", "exclusive-scan-with-total", "inclusive-scan", "reduce", "all-reduce", "broadcast", "barrier"};
-  if (signature.is_inserted != 0) return kDeferredWaitText;
+  if (signature.is_inserted != 0) return "a wait on a deferred call";
   if (signature.batch_concurrency != 0) return "batch";
   const auto index = static_cast<std::size_t>(signature.collective);
   return index < kNames.size() ? kNames[index] : "unknown";
@@ -100,7 +98,9 @@ Cause describe_mismatch(ExecutionIndex execution, int first_rank, const Signatur
   return {.code = StatusCode::kMismatch,
           .message = std::move(message),
           .ranks = {lower_rank, upper_rank},
-          .invalid_execution = execution};
+          .invalid_execution = execution,
+          .failure_cause =
+              first.is_inserted != second.is_inserted ? FailureCause::kDeferredWait : FailureCause::kUnspecified};
 }
 
 }  // namespace rankscan::protocol

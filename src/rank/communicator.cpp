@@ -163,8 +163,10 @@ bool Communicator::should_chain(const Batch& batch, detail::BatchScope scope,
 
 Status Communicator::fail_call(const Status& cause) {
   const bool is_resource_error = cause.code() == StatusCode::kResourceExhausted;
-  const StatusCode code = is_resource_error ? cause.code() : StatusCode::kInvalidArgument;
-  return Request(state_, &state_->start({.argument_error = cause.message().c_str()}, {}, code)).wait();
+  // The cause of a transient failure belongs to the communicator on which it occurred.
+  const protocol::ArgumentErrorKind kind{is_resource_error ? cause.code() : StatusCode::kInvalidArgument,
+                                         cause.is_transient() ? FailureCause::kUnspecified : cause.cause()};
+  return Request(state_, &state_->start({.argument_error = cause.message().c_str()}, {}, kind)).wait();
 }
 
 std::optional<Communicator> Communicator::split(int color, int key) {

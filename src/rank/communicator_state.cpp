@@ -120,7 +120,7 @@ void CommunicatorState::report_disk_failure(bool has_failed) noexcept {
   }
 }
 
-[[gnu::hot]] protocol::PendingCall& CommunicatorState::allocate_call(StatusCode argument_error_code) {
+[[gnu::hot]] protocol::PendingCall& CommunicatorState::allocate_call(protocol::ArgumentErrorKind argument_error_kind) {
   if (free_calls_.empty()) {
     calls_.push_back(std::make_unique<protocol::PendingCall>());
     free_calls_.reserve(calls_.capacity());
@@ -129,22 +129,22 @@ void CommunicatorState::report_disk_failure(bool has_failed) noexcept {
   protocol::PendingCall& pending = *free_calls_.back();
   free_calls_.pop_back();
   retained_bytes_ -= pending.staging.get_capacity();
-  pending.argument_error_code = argument_error_code;
+  pending.argument_error_kind = argument_error_kind;
   if (trace_) pending.start_time = get_monotonic_time();
   return pending;
 }
 
 [[gnu::hot]] protocol::PendingCall& CommunicatorState::start(const Call& call, protocol::BatchInput batch,
-                                                             StatusCode argument_error_code) {
+                                                             protocol::ArgumentErrorKind argument_error_kind) {
   if (loop_state_.has_unrequested_placement.load(std::memory_order_relaxed) && may_have_local_input(call))
       [[unlikely]] {
     Call refused_call = call;
     refused_call.argument_error = kUnrequestedPlacementText;
-    return enqueue_call(refused_call, batch, StatusCode::kInvalidArgument);
+    return enqueue_call(refused_call, batch, {});
   }
   const PendingOutputs::Overlap overlap = pending_outputs_.find_overlap(call, rank_);
   if (overlap == PendingOutputs::Overlap::kNone || call.argument_error != nullptr)
-    return enqueue_call(call, batch, argument_error_code);
+    return enqueue_call(call, batch, argument_error_kind);
   Call refused_call = call;
   if (overlap == PendingOutputs::Overlap::kFreeInput) {
     Call copied_call = call;
@@ -152,21 +152,21 @@ void CommunicatorState::report_disk_failure(bool has_failed) noexcept {
       pending_outputs_.copy_sources(copied_call, rank_);
     } catch (const Error& error) {
       refused_call.argument_error = error.what();
-      return enqueue_call(refused_call, batch, error.status().code());
+      return enqueue_call(refused_call, batch, {error.status().code()});
     }
-    return enqueue_call(copied_call, batch, argument_error_code);
+    return enqueue_call(copied_call, batch, argument_error_kind);
   }
   refused_call.argument_error =
       "the input or the initial value overlaps an output of an incomplete request; wait for that request first";
-  return enqueue_call(refused_call, batch, StatusCode::kInvalidArgument);
+  return enqueue_call(refused_call, batch, {});
 }
 
 [[gnu::hot]] protocol::PendingCall& CommunicatorState::enqueue_call(const Call& call, protocol::BatchInput batch,
-                                                                    StatusCode argument_error_code) {
+                                                                    protocol::ArgumentErrorKind argument_error_kind) {
   const bool is_fused =
       loop_state_.group_depth != 0 && batch.write_input == nullptr && protocol::CallGroup::is_short_enough(call);
   if (loop_state_.group_depth != 0 && !is_fused) flush_group();
-  protocol::PendingCall& pending = allocate_call(argument_error_code);
+  protocol::PendingCall& pending = allocate_call(argument_error_kind);
   if (is_fused) {
     add_to_group(pending, call);
   } else {
@@ -211,7 +211,7 @@ void CommunicatorState::flush_group() {
   const std::shared_ptr<protocol::CallGroup> group = std::exchange(open_group_, nullptr);
   for (protocol::FusedCall& fused : group->fused_calls) {
     const Call call = fused.make_call(&fused == &group->fused_calls.back() ? Commit::kBlocking : Commit::kDeferred);
-    protocol::PendingCall& pending = allocate_call(fused.get_argument_error_code());
+    protocol::PendingCall& pending = allocate_call(fused.get_argument_error_kind());
     group->started_calls.push_back(&pending);
     start_in_engine(pending, call, {});
   }

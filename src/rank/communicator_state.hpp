@@ -33,7 +33,7 @@ class CommunicatorState {
 
   // The call stays at its address until release().
   protocol::PendingCall& start(const Call& call, protocol::BatchInput batch = {},
-                               StatusCode argument_error_code = StatusCode::kInvalidArgument);
+                               protocol::ArgumentErrorKind argument_error_kind = {});
   const Status& wait(protocol::PendingCall& pending);
   // Returns true if wait() would not block.
   bool test(protocol::PendingCall& pending);
@@ -78,8 +78,9 @@ class CommunicatorState {
   void attach();
   [[nodiscard]] bool may_have_local_input(const Call& call) const;
   void raise_relocation(Relocation relocation);
-  protocol::PendingCall& allocate_call(StatusCode argument_error_code);
-  protocol::PendingCall& enqueue_call(const Call& call, protocol::BatchInput batch, StatusCode argument_error_code);
+  protocol::PendingCall& allocate_call(protocol::ArgumentErrorKind argument_error_kind);
+  protocol::PendingCall& enqueue_call(const Call& call, protocol::BatchInput batch,
+                                      protocol::ArgumentErrorKind argument_error_kind);
   void start_in_engine(protocol::PendingCall& pending, const Call& call, protocol::BatchInput batch);
   void add_to_group(protocol::PendingCall& pending, const Call& call);
   // Starts the fused calls of the open group, if there is one.

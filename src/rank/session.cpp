@@ -128,7 +128,9 @@ Attachment AgentSession::attach(const CommunicatorSpec& spec) {
     send_message(job::CancelRequest{spec.id, StatusCode::kInterrupted, "was interrupted"});
     throw;
   }
-  if (reply.message.code != StatusCode::kOk) throw Error(reply.message.code, reply.message.message);
+  if (reply.message.code != StatusCode::kOk) {
+    throw Error(Status(reply.message.code, reply.message.failure_cause, reply.message.message));
+  }
   if (std::ssize(reply.descriptors) != reply.message.descriptor_count) {
     const std::string reason = "the rank has reached its file descriptor limit (ulimit -n)";
     cancel_attachment(spec.id, reason);

@@ -4,7 +4,6 @@
 
 #include <optional>
 
-#include "base/failure_text.hpp"
 #include "base/loop_state.hpp"
 #include "base/relocatable_scope.hpp"
 #include "loop/attempts.hpp"
@@ -98,7 +97,7 @@ class StageRunner {
     is_in_attempt_ = false;
     // A new policy has counted no timeouts, and only knows that a subgroup cannot replace a rank.
     if (!loop::RecoveryPolicy(policy_).should_recover(failure, 0)) return false;
-    const bool is_requested = failure.message().find(kRecoveryRequestedText) != std::string::npos;
+    const bool is_requested = failure.cause() == FailureCause::kRecoveryRequested;
     const input::RoundProgress progress = rounds_.take_progress();
     // Tasks can be long, so an attempt in which they have run counts as progress, unless they have ended it.
     if (failure.code() != StatusCode::kTimeout || progress.has_finished_task ||

@@ -21,7 +21,7 @@ class FusedCall {
 
   // Points into this object.
   [[nodiscard]] Call make_call(Commit commit);
-  [[nodiscard]] StatusCode get_argument_error_code() const { return error_.code(); }
+  [[nodiscard]] ArgumentErrorKind get_argument_error_kind() const { return {error_.code(), error_.cause()}; }
   // Sets the outcome of every member and, on success, its values and outputs.
   void finish_members(const Status& status, int rank);
 

@@ -55,7 +55,10 @@ void FailureTracker::raise_cause(const Cause& cause) {
 void FailureTracker::raise_current_exception() {
   const Status error = describe_current_exception();
   const char* context = error.code() == StatusCode::kOperatorFailed ? "the operator failed on " : "";
-  raise_cause({error.code(), fmt::format("{}rank {}: {}", context, rank_, error.message()), {rank_}});
+  raise_cause({.code = error.code(),
+               .message = fmt::format("{}rank {}: {}", context, rank_, error.message()),
+               .ranks = {rank_},
+               .failure_cause = error.cause()});
 }
 
 void FailureTracker::interrupt_wait(PendingCall& pending, Nanoseconds now) {
@@ -123,7 +126,7 @@ Status FailureTracker::get_failure(std::uint64_t sequence, bool is_repeated) con
   // The message must be equal on all ranks. Under kSurvivors, a silent host can see its first failure a call later.
   const bool has_hint = is_repeated && region_.get_settings().plan.agreement != Agreement::kSurvivors;
   const char* hint = has_hint ? "; an earlier call failed, and every call fails until all ranks call recover()" : "";
-  return {decision_.code, decision_.message + hint, sequence, decision_.failed_ranks};
+  return {decision_.code, decision_.failure_cause, decision_.message + hint, sequence, decision_.failed_ranks};
 }
 
 }  // namespace rankscan::protocol

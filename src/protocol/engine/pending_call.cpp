@@ -12,6 +12,8 @@
 #include "protocol/shared_region/streaming_copy.hpp"
 #include "protocol/shared_region/vector_copy.hpp"
 
+#include "base/overrun_error.hpp"
+
 namespace rankscan::protocol {
 namespace {
 
@@ -195,7 +197,10 @@ Status describe_current_exception() {
     // The engine's own refusals. Any other code comes from the operator, and is not the status of this call.
     const StatusCode code = error.status().code();
     const bool is_refusal = code == StatusCode::kInvalidArgument || code == StatusCode::kResourceExhausted;
-    return {is_refusal ? code : StatusCode::kOperatorFailed, error.what()};
+    return is_refusal ? Status(code, error.status().cause(), error.what())
+                      : Status(StatusCode::kOperatorFailed, error.what());
+  } catch (const OverrunError& error) {
+    return {StatusCode::kOperatorFailed, FailureCause::kOverrun, error.what()};
   } catch (const std::exception& error) {
     return {StatusCode::kOperatorFailed, error.what()};
   } catch (...) {
@@ -228,7 +233,9 @@ Status describe_current_exception() {
 
 [[gnu::hot]] void validate_call(const PendingCall& pending, int rank, int rank_count) {
   const Call& call = pending.call;
-  if (call.argument_error != nullptr) throw Error(pending.argument_error_code, call.argument_error);
+  if (call.argument_error != nullptr) {
+    throw Error(Status(pending.argument_error_kind.code, pending.argument_error_kind.cause, call.argument_error));
+  }
   if (call.collective > Collective::kBarrier || call.commit > Commit::kDeferred) {
     refuse("collective {} or commit {} is unknown", static_cast<int>(call.collective), static_cast<int>(call.commit));
   }

@@ -73,17 +73,23 @@ struct CallProgress {
   Nanoseconds deadline = 0;  // 0 until a wait finds the call incomplete.
 };
 
+// How a call with an argument_error fails.
+struct ArgumentErrorKind {
+  StatusCode code = StatusCode::kInvalidArgument;
+  FailureCause cause = FailureCause::kUnspecified;
+};
+
 // The caller owns it, and keeps it at one address from RankEngine::start until RankEngine::complete.
 struct PendingCall : CallProgress {
   std::shared_ptr<CallGroup> group;  // If set, the engine runs the group's fused calls instead of this one.
   Call call;
   BatchInput batch;
   std::uint64_t sequence = 0;
-  ProgramPosition position;                                       // Set by the owner.
-  StatusCode argument_error_code = StatusCode::kInvalidArgument;  // Set by the owner, for call.argument_error.
-  std::optional<Status> outcome;                                  // Set by the owner, from RankEngine::complete.
-  Nanoseconds start_time = 0;                                     // Set by the owner, if it traces.
-  std::string argument_error;                                     // Owns call.argument_error.
+  ProgramPosition position;               // Set by the owner.
+  ArgumentErrorKind argument_error_kind;  // Set by the owner, for call.argument_error.
+  std::optional<Status> outcome;          // Set by the owner, from RankEngine::complete.
+  Nanoseconds start_time = 0;             // Set by the owner, if it traces.
+  std::string argument_error;             // Owns call.argument_error.
   StagingBuffer staging;
   struct Destinations {
     std::byte* prefix;
@@ -126,7 +132,7 @@ bool gets_total(const Call& call, int rank);
 // In a catch block, returns the code and the text with which the exception fails a call.
 Status describe_current_exception();
 
-// Throws Error(kInvalidArgument) that names the argument, or call.argument_error with its code.
+// Throws Error(kInvalidArgument) that names the argument, or call.argument_error with its kind.
 void validate_call(const PendingCall& pending, int rank, int rank_count);
 // The part of that which refuses null and overlapping buffers.
 void validate_buffers(const Call& call, int rank);

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "base/failure_text.hpp"
 #include "base/index_ranges.hpp"
 #include "protocol/policy/move_rules.hpp"
 #include "protocol/policy/policy_events.hpp"
@@ -49,7 +48,7 @@ bool has_possible_parent_subgroup(const CommunicatorMap& communicators, const Ho
 bool ends_formation(const Decision& job_decision, const CommunicatorMap& communicators,
                     const HostedCommunicator& child) {
   if (!Status(job_decision.code, "").is_transient() || child.get_epoch() != nullptr) return false;
-  if (job_decision.message.find(kClosedText) == std::string::npos) return true;
+  if (job_decision.failure_cause != FailureCause::kCommunicatorClosed) return true;
   const auto has_closed = [&](int job_rank) { return std::ranges::binary_search(job_decision.failed_ranks, job_rank); };
   return std::ranges::any_of(child.get_job_ranks(), has_closed) && !has_possible_parent_subgroup(communicators, child);
 }
@@ -123,17 +122,20 @@ void AgentCore::on_attach(Nanoseconds now, int job_rank, std::uint64_t request_i
   HostedCommunicator* communicator = find_communicator(communicator_id);
   if (communicator == nullptr && (job_ranks.empty() || disposed_generations_.contains(communicator_id))) {
     context_.platform.refuse_attachment(
-        job_rank, request_id, StatusCode::kUnavailable,
-        job_ranks.empty() ? fmt::format("cannot assemble all ranks: a member {}, or has exited", kClosedMemberText)
-                          : "cannot assemble all ranks: an earlier subgroup had the same tag");
+        job_rank, request_id,
+        job_ranks.empty()
+            ? Status(StatusCode::kUnavailable, FailureCause::kCommunicatorClosed,
+                     "cannot assemble all ranks: a member has closed the communicator, or has exited")
+            : Status(StatusCode::kUnavailable, "cannot assemble all ranks: an earlier subgroup had the same tag"));
     return;
   }
   if (communicator == nullptr && std::ranges::count(job_ranks, job_rank) > 0) {
     communicator = create_sub_communicator(now, communicator_id, job_ranks);
   }
   if (communicator == nullptr || !communicator->has_member(job_rank)) {
-    context_.platform.refuse_attachment(job_rank, request_id, StatusCode::kInvalidArgument,
-                                        fmt::format("rank {} is not a member of the communicator", job_rank));
+    context_.platform.refuse_attachment(
+        job_rank, request_id,
+        {StatusCode::kInvalidArgument, fmt::format("rank {} is not a member of the communicator", job_rank)});
     return;
   }
   context_.failed_subgroup_ranks.erase(job_rank);
@@ -173,7 +175,8 @@ void AgentCore::on_close(Nanoseconds now, int job_rank, std::uint64_t communicat
   communicator->on_close(now, job_rank);
   if (communicator_id == 0) return;
   record_subgroup_departure(job_rank, *communicator);
-  communicator->record_termination({fmt::format("rank {} of the job {}", job_rank, kClosedMemberText)});
+  communicator->record_termination({.message = fmt::format("rank {} of the job has closed the communicator", job_rank),
+                                    .failure_cause = FailureCause::kCommunicatorClosed});
 }
 
 void AgentCore::on_rank_lost(Nanoseconds now, int job_rank, const std::string& description) {
@@ -184,8 +187,7 @@ void AgentCore::on_rank_lost(Nanoseconds now, int job_rank, const std::string& d
     if (id != 0 && communicator->get_epoch() != nullptr && communicator->has_member(job_rank) &&
         !communicator->has_closed(job_rank)) {
       record_subgroup_departure(job_rank, *communicator);
-      communicator->record_termination(
-          {fmt::format("{}rank {} of the job {}", kLostMemberText, job_rank, description)});
+      communicator->record_lost_member(fmt::format("rank {} of the job {}", job_rank, description));
     }
   }
 }
@@ -273,8 +275,8 @@ void AgentCore::on_departure_query(Nanoseconds now, std::uint64_t communicator_i
     if (subgroup == nullptr || communicator_id == 0 || query.job_ranks.empty()) return;
     departed_ranks_.emplace(communicator_id, query.job_ranks.front());
     subgroup->abort_first_formation(
-        now, StatusCode::kRankFailed,
-        fmt::format("{} of the job {}", format_index_list("rank", query.job_ranks), kClosedText));
+        now, {StatusCode::kRankFailed, FailureCause::kCommunicatorClosed,
+              format_index_list("rank", query.job_ranks) + " of the job closed its communicator before this call"});
     return;
   }
   const auto departed_rank = std::ranges::find_if(query.job_ranks, [this](int job_rank) {
@@ -334,13 +336,13 @@ void AgentCore::update_sub_communicator(Nanoseconds now, HostedCommunicator& com
   if (const EpochDriver* const epoch = job.get_epoch()) {
     const std::optional<Decision>& decision = epoch->get_decision();
     if (decision && ends_formation(*decision, communicators_, communicator)) {
-      communicator.abort_first_formation(now, decision->code, decision->message);
+      communicator.abort_first_formation(now, {decision->code, decision->failure_cause, decision->message});
     } else if ((!epoch->is_frozen() || (decision && Status(decision->code, "").is_transient())) &&
                job.get_formation().is_any_host_waiting()) {
       // This host missed the view change, or a closure preceded the failure. Its ranks may all be in split(), where no
       // call times out.
-      communicator.abort_first_formation(now, StatusCode::kRankFailed,
-                                         fmt::format("a rank of the job {}", kCalledRecoverText));
+      communicator.abort_first_formation(
+          now, {StatusCode::kRankFailed, FailureCause::kRecoverCalled, "a rank of the job called recover()"});
     }
   }
   const std::optional<TerminationReason> reason = job.get_termination();
@@ -391,8 +393,8 @@ void AgentCore::detect_loss_during_split(Nanoseconds now) {
       if (epoch == nullptr) continue;
       epoch->enable_view_change_timeout(now);  // The split has waited for a whole timeout.
       if (epoch->get_decision()) {
-        communicator->abort_first_formation(now, StatusCode::kRankFailed,
-                                            fmt::format("host {} was lost", peer.host_id));
+        communicator->abort_first_formation(now,
+                                            {StatusCode::kRankFailed, fmt::format("host {} was lost", peer.host_id)});
       }
     }
   }

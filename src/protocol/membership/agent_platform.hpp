@@ -76,8 +76,7 @@ class AgentPlatform {
 
   virtual std::unique_ptr<EpochDriver> create_epoch_driver(std::uint64_t communicator_id, int rank_count) = 0;
   virtual void send_message(const AddressedMessage& message) = 0;
-  virtual void refuse_attachment(int job_rank, std::uint64_t request_id, StatusCode code,
-                                 const std::string& message) = 0;
+  virtual void refuse_attachment(int job_rank, std::uint64_t request_id, const Status& failure) = 0;
   // For the user. All hosts give the same `identifier` for the same event.
   virtual void report_event(std::uint64_t identifier, const std::string& message) = 0;
   [[nodiscard]] virtual std::optional<NetworkProblem> find_network_problem() const = 0;

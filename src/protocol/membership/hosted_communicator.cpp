@@ -4,7 +4,6 @@
 
 #include "base/assert.hpp"
 #include "base/duration.hpp"
-#include "base/failure_text.hpp"
 #include "base/index_ranges.hpp"
 #include "protocol/membership/rank_assignment.hpp"
 
@@ -51,7 +50,7 @@ void HostedCommunicator::follow_job(Nanoseconds now, const Membership& job) {
     const std::vector<int> epoch_hosts = epoch_membership_->list_rank_hosts();
     for (std::size_t rank = 0; rank < job_ranks_.size() && !termination_; ++rank) {
       if (job_hosts[job_ranks_[rank]] == epoch_hosts[rank]) continue;
-      record_termination({fmt::format("{}rank {} of the job has moved", kLostMemberText, job_ranks_[rank])});
+      record_lost_member(fmt::format("rank {} of the job has moved", job_ranks_[rank]));
     }
   }
   formation_.follow_job(now, job, job_ranks_);
@@ -70,8 +69,10 @@ void HostedCommunicator::add_member(int job_rank, int rank) {
 void HostedCommunicator::on_attach(Nanoseconds now, int job_rank, std::uint64_t request_id) {
   Member& member = members_.at(job_rank);
   if (member.state == MemberState::kAttached && epoch_membership_ && !driver_->is_frozen()) {
-    start_view_change(
-        now, {StatusCode::kRankFailed, fmt::format("rank {} {}", member.rank, kCalledRecoverText), {member.rank}});
+    start_view_change(now, {.code = StatusCode::kRankFailed,
+                            .message = fmt::format("rank {} called recover()", member.rank),
+                            .ranks = {member.rank},
+                            .failure_cause = FailureCause::kRecoverCalled});
   }
   member.state = MemberState::kWaiting;
   member.request_id = request_id;
@@ -98,6 +99,11 @@ void HostedCommunicator::on_member_lost(Nanoseconds now, int job_rank, StatusCod
   Member& member = members_.at(job_rank);
   record_departure(member, MemberState::kAbsent);
   start_view_change(now, {code, fmt::format("rank {} {}", member.rank, description), {member.rank}});
+}
+
+void HostedCommunicator::record_lost_member(const std::string& description) {
+  record_termination(
+      {.message = "the subgroup has lost a process: " + description, .failure_cause = FailureCause::kMemberLost});
 }
 
 void HostedCommunicator::record_termination(const TerminationReason& reason) {
@@ -127,8 +133,7 @@ void HostedCommunicator::on_hosts_lost(Nanoseconds now, const std::function<bool
   }
   if (host_ids.empty()) return;
   // The new processes of those ranks join only the job's communicator, so no recovery of a subgroup can complete.
-  if (!is_job_communicator())
-    record_termination({fmt::format("{}host {} was lost", kLostMemberText, *host_ids.begin())});
+  if (!is_job_communicator()) record_lost_member(fmt::format("host {} was lost", *host_ids.begin()));
   // A restarted agent has no vote in this epoch, so a quorum may never form.
   driver_->enable_view_change_timeout(compute_quorum_deadline(now, context_.recover_timeout_ns));
   if (driver_->is_frozen()) return;
@@ -137,9 +142,9 @@ void HostedCommunicator::on_hosts_lost(Nanoseconds now, const std::function<bool
   start_view_change(now, cause);
 }
 
-void HostedCommunicator::abort_first_formation(Nanoseconds now, StatusCode code, const std::string& message) {
+void HostedCommunicator::abort_first_formation(Nanoseconds now, const Status& failure) {
   if (epoch_membership_ || !has_open_members()) return;
-  fail_waiting_members(message, code);
+  fail_waiting_members(failure);
   finish(now);
 }
 
@@ -410,7 +415,7 @@ void HostedCommunicator::check_wait(Nanoseconds now) {
   const bool is_rejected = problem && problem->is_rejection && !is_rendezvous_host_ && is_job_communicator() &&
                            !formation_.get_contact_time();
   if (const std::optional<TerminationReason>& reason = formation_.get_termination()) {
-    fail_waiting_members(reason->message);
+    fail_waiting_members({StatusCode::kUnavailable, reason->failure_cause, reason->message});
   } else if (is_rejected && now - wait_start_time_ >= kRejectionTimeoutNs) {
     is_rejected_ = true;
     fail_wait(now, problem->description);
@@ -434,16 +439,18 @@ void HostedCommunicator::fail_wait(Nanoseconds now, const std::string& message) 
   formation_.on_wait_expired(message);
   wait_error_ = message;
   wait_start_time_ = kNever;  // A rank may call recover() again before the next tick.
-  fail_waiting_members(message);
+  fail_waiting_members({StatusCode::kUnavailable, message});
 }
 
-void HostedCommunicator::fail_waiting_members(const std::string& message, StatusCode code) {
+void HostedCommunicator::fail_waiting_members(const Status& failure) {
   for (auto& [job_rank, member] : members_) {
     if (member.state != MemberState::kWaiting) continue;
     member.state = MemberState::kAbsent;
     // The subgroup may be disposed of before the rank closes it.
     if (!is_job_communicator()) context_.failed_subgroup_ranks.insert(job_rank);
-    context_.platform.refuse_attachment(job_rank, member.request_id, code, "cannot assemble all ranks: " + message);
+    context_.platform.refuse_attachment(
+        job_rank, member.request_id,
+        {failure.code(), failure.cause(), "cannot assemble all ranks: " + failure.message()});
   }
   has_changed_ = true;
 }

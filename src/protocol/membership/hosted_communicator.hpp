@@ -30,6 +30,8 @@ class HostedCommunicator {
   // Withdraws a member's pending request and, unless it has closed the communicator, fails the epoch.
   void on_member_lost(Nanoseconds now, int job_rank, StatusCode code, const std::string& description);
   // No further epoch can form. Waiting members, here and on other hosts, get an error.
+  // Terminates a subgroup, of which `description` names a lost rank or host.
+  void record_lost_member(const std::string& description);
   void record_termination(const TerminationReason& reason);
   void start_view_change(Nanoseconds now, const Cause& cause);
   // Fails the epoch if `is_lost` is true for any of its hosts.
@@ -40,8 +42,8 @@ class HostedCommunicator {
   // need its messages. After this call it does so only for the linger time, because one of them will never answer.
   void stop_awaiting_release(Nanoseconds now);
   // Fails the members that wait for the first epoch. It has no effect once there has been one.
-  void abort_first_formation(Nanoseconds now, StatusCode code, const std::string& message);
-  void fail_waiting_members(const std::string& message, StatusCode code = StatusCode::kUnavailable);
+  void abort_first_formation(Nanoseconds now, const Status& failure);
+  void fail_waiting_members(const Status& failure);
   void set_condition(const HostCondition& condition) {
     has_changed_ |= std::exchange(condition_, condition) != condition;
   }

@@ -108,7 +108,7 @@ void ConditionTracker::on_tick(Nanoseconds now, HostedCommunicator& job) {
   probe_links(job);
   job.set_condition(condition_);
   if (action_ == JobAction::kStop && job.is_waiting() && job.has_open_members() && !may_recover_during_stop(job)) {
-    job.fail_waiting_members("the job is stopping");
+    job.fail_waiting_members({StatusCode::kUnavailable, "the job is stopping"});
   }
 }
 

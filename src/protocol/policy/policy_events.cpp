@@ -4,7 +4,6 @@
 
 #include <map>
 
-#include "base/failure_text.hpp"
 #include "base/index_ranges.hpp"
 
 namespace rankscan::protocol {
@@ -81,7 +80,7 @@ std::optional<std::string> describe_membership_change(const Membership& previous
 
 std::string describe_remaining_links(const Membership& membership) {
   const std::vector<BrokenLink>& links = membership.policy.broken_links;
-  return links.empty() ? "" : std::string(kRemainingLinksText) + describe_broken_links(links);
+  return links.empty() ? "" : "the last recovery found that " + describe_broken_links(links);
 }
 
 }  // namespace rankscan::protocol

@@ -124,6 +124,7 @@ struct SharedRegion::Header {
   std::uint64_t commit_hash;
   int repair_host;
   StatusCode code;
+  FailureCause failure_cause;
   SharedText message;
   std::uint32_t failed_rank_count;
   std::uint64_t endpoint_inputs_offset;
@@ -377,6 +378,7 @@ void SharedRegion::write_cause(int rank, const Cause& cause) const {
   }
   RankRecord& record = get_record(rank);
   record.code = cause.code;
+  record.failure_cause = cause.failure_cause;
   record.invalid_execution = cause.invalid_execution;
   record.rank_count = static_cast<std::uint32_t>(std::min(cause.ranks.size(), record.ranks.size()));
   std::copy_n(cause.ranks.begin(), record.rank_count, record.ranks.begin());
@@ -400,7 +402,8 @@ Cause SharedRegion::read_cause() const {
   return {.code = record.code,
           .message = record.message.get_string(),
           .ranks = {record.ranks.begin(), record.ranks.begin() + record.rank_count},
-          .invalid_execution = record.invalid_execution};
+          .invalid_execution = record.invalid_execution,
+          .failure_cause = record.failure_cause};
 }
 
 void SharedRegion::write_decision(const Decision& decision) const {
@@ -408,6 +411,7 @@ void SharedRegion::write_decision(const Decision& decision) const {
   header_->commit_hash = decision.commit_hash;
   header_->repair_host = decision.repair_host;
   header_->code = decision.code;
+  header_->failure_cause = decision.failure_cause;
   header_->message.assign(decision.message);
   const std::size_t capacity = get_topology().get_rank_count();
   header_->failed_rank_count = static_cast<std::uint32_t>(std::min(decision.failed_ranks.size(), capacity));
@@ -422,7 +426,8 @@ Decision SharedRegion::read_decision() const {
           .message = header_->message.get_string(),
           .failed_ranks = {failed_ranks, failed_ranks + header_->failed_rank_count},
           .repair_host = header_->repair_host,
-          .commit_hash = header_->commit_hash};
+          .commit_hash = header_->commit_hash,
+          .failure_cause = header_->failure_cause};
 }
 
 std::byte* SharedRegion::get_repair_mailbox_memory() const {

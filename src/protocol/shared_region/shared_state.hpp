@@ -163,6 +163,7 @@ struct alignas(kCacheLineBytes) RankRecord {
   // Of the latest executions that the rank has entered, by execution modulo the size.
   std::array<Signature, kMaxBatchConcurrency> signatures;
   StatusCode code;
+  FailureCause failure_cause;
   ExecutionIndex invalid_execution;
   std::array<int, 2> ranks;
   std::uint32_t rank_count;

@@ -5,6 +5,8 @@
 #include <string>
 #include <tuple>
 
+#include "rankscan/status.hpp"
+
 namespace rankscan::protocol {
 
 struct TerminationReason {
@@ -15,10 +17,12 @@ struct TerminationReason {
   bool is_root_cause = false;
   // The member also left a failed subgroup, so its failure may follow from that of another member after all.
   bool has_left_failed_subgroup = false;
+  FailureCause failure_cause = FailureCause::kUnspecified;  // For the ranks that wait for an epoch.
 
   bool operator==(const TerminationReason&) const = default;
   static auto get_fields(auto& self) {
-    return std::tie(self.message, self.exit_status, self.is_stop, self.is_root_cause, self.has_left_failed_subgroup);
+    return std::tie(self.message, self.exit_status, self.is_stop, self.is_root_cause, self.has_left_failed_subgroup,
+                    self.failure_cause);
   }
 };
 

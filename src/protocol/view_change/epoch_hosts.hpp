@@ -18,7 +18,7 @@ struct EpochHosts {
   std::span<const int> host_ids;            // The number by which messages name the host; by default its index.
   std::span<const std::string> host_names;  // Shown in messages.
   std::span<const int> job_hosts;           // The host's index in the overlay, or kAbsentHost; by default its own.
-  std::string_view known_fault;  // If not empty, a clause for the message of a timeout. It is equal on all hosts.
+  std::string_view known_fault;  // The broken links, as a clause for the message of a timeout. Equal on all hosts.
 
   [[nodiscard]] int get_rank_count() const { return plan::Topology{endpoints}.get_rank_count(); }
   [[nodiscard]] int get_job_host(int host) const { return job_hosts.empty() ? host : job_hosts[host]; }

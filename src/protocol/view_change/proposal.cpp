@@ -43,7 +43,7 @@ class ProposalComposer {
 
   Proposal compose() {
     Cause root_cause{reports_.code, reports_.message, reports_.cause_ranks.list_below(epoch_.get_rank_count()),
-                     reports_.invalid_execution};
+                     reports_.invalid_execution, reports_.failure_cause};
     choose_commit_index(root_cause);
     proposal_.code = root_cause.code == StatusCode::kOk ? StatusCode::kTimeout : root_cause.code;
 
@@ -76,6 +76,7 @@ class ProposalComposer {
     std::vector<int> ranks = normalize_indices(cause.ranks);
     std::erase_if(ranks, [this](int rank) { return rank < 0 || rank >= epoch_.get_rank_count(); });
     proposal_.failed_ranks = IndexSet(ranks);
+    proposal_.failure_cause = cause.failure_cause;
     std::string clause = truncate_text(cause.message, kMaxCauseBytes);
     if (clause.empty()) clause = get_code_name(cause.code);
     // A host can report a mismatch of another host's ranks, so the message does not place the ranks on the hosts.
@@ -103,7 +104,10 @@ class ProposalComposer {
     }
     if (clauses_.empty()) clauses_.emplace_back("all hosts answered and no rank was late, so messages were lost");
     // The fault may have been repaired since, so it replaces no other explanation.
-    if (!epoch_.known_fault.empty()) clauses_.emplace_back(epoch_.known_fault);
+    if (!epoch_.known_fault.empty()) {
+      clauses_.emplace_back(epoch_.known_fault);
+      proposal_.failure_cause = FailureCause::kBrokenLink;
+    }
     const bool has_timeout = has_member_timed_out && epoch_.settings.timeout_ns != kNever;
     clauses_.front().insert(0, has_timeout ? "timeout of " + format_duration(epoch_.settings.timeout_ns) + ": "
                                            : "a host aborted the call: ");
@@ -153,7 +157,8 @@ Decision expand_proposal(const EpochHosts& epoch, const Proposal& proposal) {
           .message = proposal.message,
           .failed_ranks = ranks.list_below(epoch.get_rank_count()),
           .repair_host = proposal.repair_host < epoch.settings.host_count ? proposal.repair_host : -1,
-          .commit_hash = proposal.commit_hash};
+          .commit_hash = proposal.commit_hash,
+          .failure_cause = proposal.failure_cause};
 }
 
 Decision compose_no_quorum(const EpochHosts& epoch, int job_host_count, const Cause& local_cause,
@@ -163,7 +168,11 @@ Decision compose_no_quorum(const EpochHosts& epoch, int job_host_count, const Ca
                   format_hosts(epoch, {epoch.settings.host}), job_host_count,
                   format_duration(epoch.settings.view_change_timeout_ns));
   if (!local_cause.message.empty()) message += "; local cause: " + truncate_text(local_cause.message, kMaxCauseBytes);
-  return {confirmed_execution, StatusCode::kNoQuorum, std::move(message), normalize_indices(local_cause.ranks)};
+  return {.commit_index = confirmed_execution,
+          .code = StatusCode::kNoQuorum,
+          .message = std::move(message),
+          .failed_ranks = normalize_indices(local_cause.ranks),
+          .failure_cause = local_cause.failure_cause};
 }
 
 }  // namespace rankscan::protocol

@@ -17,11 +17,12 @@ struct Proposal {
   IndexSet silent_hosts;  // All their ranks count as failed too.
   int repair_host = -1;
   std::uint64_t commit_hash = 0;
+  FailureCause failure_cause = FailureCause::kUnspecified;
 
   bool operator==(const Proposal&) const = default;
   static auto get_fields(auto& self) {
     return std::tie(self.commit_index, self.code, self.message, self.failed_ranks, self.silent_hosts, self.repair_host,
-                    self.commit_hash);
+                    self.commit_hash, self.failure_cause);
   }
 };
 

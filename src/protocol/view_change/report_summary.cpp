@@ -32,6 +32,7 @@ void merge_causes(ReportSummary& summary, const ReportSummary& other) {
   if (is_replaced || other.message_host < summary.message_host) {
     summary.message_host = other.message_host;
     summary.message = other.message;
+    summary.failure_cause = other.failure_cause;
   }
   if (is_replaced) summary.cause_ranks = summary.cause_hosts = {};
   summary.cause_ranks.merge(other.cause_ranks);
@@ -70,6 +71,7 @@ ReportSummary summarize_report(int host, const HostReport& report) {
                         .code = report.cause.code,
                         .message_host = host,
                         .message = truncate_text(report.cause.message, kMaxCauseBytes),
+                        .failure_cause = report.cause.failure_cause,
                         .cause_ranks = IndexSet(report.cause.ranks),
                         .cause_hosts = report.cause.ranks.empty() ? IndexSet() : hosts,
                         .least_entered = report.least_entered,

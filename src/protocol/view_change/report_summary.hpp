@@ -28,10 +28,11 @@ struct ReportSummary {
   int repair_host = 0;  // The lowest host that has committed greatest_committed.
   ExecutionIndex invalid_execution = kNoExecution;
 
-  // The cause with the highest precedence. The message is that of the lowest host that reported the code.
+  // The cause with the highest precedence. The message and failure_cause are those of the lowest host with the code.
   StatusCode code = StatusCode::kOk;
   int message_host = 0;
   std::string message;
+  FailureCause failure_cause = FailureCause::kUnspecified;
   IndexSet cause_ranks;
   IndexSet cause_hosts;  // Those that named ranks.
 
@@ -45,7 +46,7 @@ struct ReportSummary {
     return std::tie(self.hosts, self.least_prepared, self.first_call, self.deviating_call, self.leader_ranks,
                     self.greatest_committed, self.repair_host, self.invalid_execution, self.code, self.message_host,
                     self.message, self.cause_ranks, self.cause_hosts, self.least_entered, self.greatest_entered,
-                    self.least_entered_ranks, self.stopped_ranks, self.nonwaiting_ranks);
+                    self.least_entered_ranks, self.stopped_ranks, self.nonwaiting_ranks, self.failure_cause);
   }
 };
 

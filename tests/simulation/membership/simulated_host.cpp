@@ -548,8 +548,7 @@ void SimulatedHost::send_message(const AddressedMessage& message) {
   job_.send_message(command_.port, message.destination.port, encode_fields(AgentMessage(message.message)));
 }
 
-void SimulatedHost::refuse_attachment(int job_rank, std::uint64_t /*request_id*/, StatusCode /*code*/,
-                                      const std::string& /*message*/) {
+void SimulatedHost::refuse_attachment(int job_rank, std::uint64_t /*request_id*/, const Status& /*failure*/) {
   if (ranks_.at(job_rank).subgroup_id != 0) {
     set_phase(job_rank, RankPhase::kRecovering);
     return;

@@ -140,7 +140,7 @@ class SimulatedHost final : public NetworkAgent, private AgentPlatform, private 
 
   std::unique_ptr<EpochDriver> create_epoch_driver(std::uint64_t communicator_id, int rank_count) override;
   void send_message(const AddressedMessage& message) override;
-  void refuse_attachment(int job_rank, std::uint64_t request_id, StatusCode code, const std::string& message) override;
+  void refuse_attachment(int job_rank, std::uint64_t request_id, const Status& failure) override;
   void report_event(std::uint64_t identifier, const std::string& message) override;
   [[nodiscard]] std::optional<NetworkProblem> find_network_problem() const override { return std::nullopt; }
 

@@ -7,13 +7,13 @@
 namespace rankscan::agent {
 namespace {
 
-protocol::Decision make_no_quorum_decision(const std::string& local_cause) {
-  return protocol::compose_no_quorum({}, 4, {StatusCode::kRankFailed, local_cause}, 0);
+protocol::Decision make_no_quorum_decision(FailureCause cause) {
+  return protocol::compose_no_quorum({}, 4, {.code = StatusCode::kRankFailed, .failure_cause = cause}, 0);
 }
 
 TEST(ClosureMonitor, MissingQuorumAfterAClosureIsPartOfTheEndOfAJob) {
-  EXPECT_TRUE(is_caused_by_closure(make_no_quorum_decision("rank 3 closed its communicator before this call")));
-  EXPECT_FALSE(is_caused_by_closure(make_no_quorum_decision("rank 3 exited without closing its communicator")));
+  EXPECT_TRUE(is_caused_by_closure(make_no_quorum_decision(FailureCause::kCommunicatorClosed)));
+  EXPECT_FALSE(is_caused_by_closure(make_no_quorum_decision(FailureCause::kUnspecified)));
 }
 
 }  // namespace

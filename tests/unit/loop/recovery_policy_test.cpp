@@ -5,15 +5,13 @@
 #include <stdexcept>
 #include <string>
 
-#include "base/failure_text.hpp"
-
 namespace rankscan::loop {
 namespace {
 
 // Returns the error that ends at most `count` timeouts at step 40,970, or an empty string.
-std::string add_timeouts(RecoveryPolicy& policy, int count, const std::string& cause = "rank 3 was late") {
+std::string add_timeouts(RecoveryPolicy& policy, int count, FailureCause cause = FailureCause::kUnspecified) {
   try {
-    while (count-- > 0) EXPECT_TRUE(policy.should_recover({StatusCode::kTimeout, cause}, 40'970));
+    while (count-- > 0) EXPECT_TRUE(policy.should_recover({StatusCode::kTimeout, cause, "rank 3 was late"}, 40'970));
     return {};
   } catch (const std::runtime_error& error) {
     return error.what();
@@ -46,17 +44,17 @@ TEST(RecoveryPolicy, LessMissingOutputIsProgress) {
 TEST(RecoveryPolicy, ARecoveryRequestGetsNoAdviceToRaiseTheTimeout) {
   RecoveryPolicy policy(false);
   policy.record_start(0);
-  const std::string cause = std::string(kRecoveryRequestedText) + "the input is unreachable";
+  const FailureCause cause = FailureCause::kRecoveryRequested;
   EXPECT_EQ(add_timeouts(policy, 10, cause),
-            "10 consecutive attempts timed out at step 40970; the last failure: " + cause);
+            "10 consecutive attempts timed out at step 40970; the last failure: rank 3 was late");
 }
 
 TEST(RecoveryPolicy, ABrokenLinkGetsNoAdviceToRaiseTheTimeout) {
   RecoveryPolicy policy(false);
   policy.record_start(0);
-  const std::string cause = std::string(kRemainingLinksText) + "the link is broken";
+  const FailureCause cause = FailureCause::kBrokenLink;
   EXPECT_EQ(add_timeouts(policy, 10, cause),
-            "10 consecutive attempts timed out at step 40970; the last failure: " + cause);
+            "10 consecutive attempts timed out at step 40970; the last failure: rank 3 was late");
 }
 
 TEST(RecoveryPolicy, ARankThatLacksTheStepReportsAfterTheOthers) {
@@ -68,12 +66,13 @@ TEST(RecoveryPolicy, ARankThatLacksTheStepReportsAfterTheOthers) {
 TEST(RecoveryPolicy, ASubgroupRecoversUnlessAProcessIsLost) {
   RecoveryPolicy policy(true);
   EXPECT_TRUE(policy.should_recover({StatusCode::kTimeout, "rank 1 was late"}, 0));
-  EXPECT_TRUE(policy.should_recover({StatusCode::kRankFailed, "rank 1 called recover()"}, 0));
+  EXPECT_TRUE(policy.should_recover({StatusCode::kRankFailed, FailureCause::kRecoverCalled, "rank 1 left"}, 0));
+  EXPECT_FALSE(policy.should_recover({StatusCode::kRankFailed, "rank 1 called recover()"}, 0));
   EXPECT_FALSE(policy.should_recover({StatusCode::kRankFailed, "rank 1 was killed"}, 0));
 }
 
 TEST(RecoveryPolicy, TheJobMayRecoverFromASubgroupThatTheOtherMembersHaveClosed) {
-  const Status failure(StatusCode::kUnavailable,
+  const Status failure(StatusCode::kUnavailable, FailureCause::kCommunicatorClosed,
                        "cannot assemble all ranks: rank 0 of the job has closed the communicator");
   EXPECT_TRUE(RecoveryPolicy(true).explain_failure(failure, true).is_transient());
   EXPECT_FALSE(RecoveryPolicy(true).explain_failure(failure, false).is_transient());

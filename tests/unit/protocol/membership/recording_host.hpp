@@ -74,9 +74,8 @@ class RecordingHost final : public AgentPlatform {
     return std::make_unique<RecordingDriver>(epoch_ids, view_change_count, can_make_offer);
   }
   void send_message(const AddressedMessage& message) override { outbox.push_back(message); }
-  void refuse_attachment(int /*job_rank*/, std::uint64_t /*request_id*/, StatusCode code,
-                         const std::string& /*message*/) override {
-    refusals.push_back(code);
+  void refuse_attachment(int /*job_rank*/, std::uint64_t /*request_id*/, const Status& failure) override {
+    refusals.push_back(failure.code());
   }
   void report_event(std::uint64_t /*identifier*/, const std::string& /*message*/) override {}
   [[nodiscard]] std::optional<NetworkProblem> find_network_problem() const override { return std::nullopt; }

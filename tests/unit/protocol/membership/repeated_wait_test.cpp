@@ -15,8 +15,7 @@ class IsolatedPlatform final : public AgentPlatform {
     return nullptr;
   }
   void send_message(const AddressedMessage& /*message*/) override {}
-  void refuse_attachment(int /*job_rank*/, std::uint64_t /*request_id*/, StatusCode /*code*/,
-                         const std::string& /*message*/) override {
+  void refuse_attachment(int /*job_rank*/, std::uint64_t /*request_id*/, const Status& /*failure*/) override {
     ++refusal_count;
   }
   void report_event(std::uint64_t /*identifier*/, const std::string& /*message*/) override {}
