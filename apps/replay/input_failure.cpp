@@ -15,14 +15,15 @@ void InputFailureHandler::request_eviction(const std::system_error& error, std::
   // With the last two, ext4 and XFS report corrupt metadata.
   constexpr std::array kDiskErrors{EIO, EUCLEAN, EBADMSG};
   if (std::ranges::count(kDiskErrors, error.code().value()) == 0 || communicator_.get_host_count() == 1) return;
-  last_failed_step_ = std::max(last_failed_step_, step);
-  if (!report_recovery_count_) {
-    print_diagnostic(fmt::format("warning: {}", error.what()));
+  // A speculative step can fail several times in one epoch.
+  if (report_recovery_count_ != communicator_.get_recovery_count()) {
+    if (request_count_ == kMaxRequestCount) return;
+    if (request_count_++ == 0) print_diagnostic(fmt::format("warning: {}", error.what()));
     communicator_.report_disk_failure(true);
     report_recovery_count_ = communicator_.get_recovery_count();
   }
-  // A speculative step can fail several times in one epoch.
-  if (report_recovery_count_ == communicator_.get_recovery_count()) throw RecoveryRequest(error.what());
+  last_failed_step_ = std::max(last_failed_step_, step);
+  throw RecoveryRequest(error.what());
 }
 
 }  // namespace rankscan::replay

@@ -13,7 +13,8 @@ class InputFailureHandler {
  public:
   explicit InputFailureHandler(Communicator& communicator) : communicator_(communicator) {}
 
-  // A disk's error in `read_input` becomes a RecoveryRequest, unless a recovery has already failed to move this rank.
+  // A disk's error in `read_input` becomes a RecoveryRequest, unless kMaxRequestCount recoveries have neither moved
+  // this rank nor let it apply the step.
   // `step` is the one that needs the input: 0 before the first step, and the step count after the last.
   template <typename Function>
   auto run_guarded(std::uint64_t step, const Function& read_input) {
@@ -30,20 +31,25 @@ class InputFailureHandler {
   }
 
   // Errors were transient if their steps get applied, with or without a recovery. That withdraws the request, and lets
-  // a later error make a new one. A bad sector prevents it, and so causes only one recovery.
+  // a later error make a new one. A bad sector prevents it, and so ends the job.
   void record_applied_step(std::uint64_t step) {
     if (!report_recovery_count_ || step < last_failed_step_) return;
     communicator_.report_disk_failure(false);
     report_recovery_count_.reset();
     last_failed_step_ = 0;
+    request_count_ = 0;
   }
 
  private:
+  // Less than the ten timeouts after which a loop fails, so that the job ends with the disk's error.
+  static constexpr int kMaxRequestCount = 8;
+
   void request_eviction(const std::system_error& error, std::uint64_t step);
 
   Communicator& communicator_;
   std::optional<std::uint64_t> report_recovery_count_;  // It outlasts a recovery.
   std::uint64_t last_failed_step_ = 0;
+  int request_count_ = 0;  // The epochs with an error since a step was last applied.
 };
 
 }  // namespace rankscan::replay

@@ -25,6 +25,11 @@ constexpr int kSpare = kHostCount;
 
 class LocalDisks : public testing::Test {
  protected:
+  void TearDown() override {
+    if (!HasFailure()) return;
+    for (const auto& [host, process] : hosts) fmt::print("host {}:\n{}", host, process->read_standard_error());
+  }
+
   [[nodiscard]] std::string get_output_path(int host) const { return directory.get_path() / std::to_string(host); }
 
   void start_host(int host, const std::string& options, Command command = {}) {
@@ -436,6 +441,24 @@ TEST_P(TransientReadErrors, AHostSurvivesSeveralAndTakesOverRanksAfterwards) {
 }
 
 INSTANTIATE_TEST_SUITE_P(ErrorCounts, TransientReadErrors, testing::Values(2, 3));
+
+// The errors outlast two attempts of the loop, each of which tries the step up to four times.
+TEST_F(LocalDisks, AHostSurvivesReadErrorsThatRecurAfterARecovery) {
+  constexpr int kLastHost = kHostCount - 1;
+  const std::filesystem::path trigger_path = directory.get_path() / "trigger";
+  const std::string trade_path = directory.get_path() / "trades.bin";
+  ASSERT_EQ(run_rankscan("convert --generate 40000", {trade_path}).exit_status, 0);
+  workload = "--steps 4000000 --trades " + trade_path;
+  const Command wrapper{get_program_path("fail_reads_transiently"), "10", trigger_path, trade_path};
+  if (!can_run(wrapper)) GTEST_SKIP() << "cannot intercept system calls";
+  for (int host = 0; host < kHostCount; ++host) {
+    start_host(host, "--window 1 --timeout 30s --evict-slow-hosts never", host == kLastHost ? wrapper : Command());
+  }
+  ASSERT_NO_FATAL_FAILURE(wait_for_step_after(200));
+  create_directory(trigger_path);
+  ASSERT_TRUE(wait_until([&] { return !exists(trigger_path); }));
+  wait_for_step_after(query_step_count() + 200);
+}
 
 TEST_F(LocalDisks, AJobStopsIfNoHostCanReadTheTradeFile) {
   if (!can_run(make_read_wrapper(0))) GTEST_SKIP() << "cannot intercept system calls";
