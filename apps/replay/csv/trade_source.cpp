@@ -30,14 +30,14 @@ void TradeSource::throw_file_error(const InputError& error) const {
 }
 
 TradeSource::TradeSource(InputFile file, const Schema& schema,
-                         const std::function<bool(std::string_view)>& is_other_format)
+                         const std::function<bool(std::string_view)>& is_other_format, InputObserver observe_input)
     : file_(std::move(file)), schema_(schema) {
   std::error_code ignored;  // Opening the file reports it.
   const std::filesystem::file_status status = std::filesystem::status(file_.get_data_path(), ignored);
   is_regular_file_ = std::filesystem::is_regular_file(status);
   if (std::filesystem::is_directory(status)) return;
   try {
-    stream_ = std::make_unique<InputStream>(file_.get_data_path());
+    stream_ = std::make_unique<InputStream>(file_.get_data_path(), std::move(observe_input));
     const std::string_view head = stream_->peek_text(csv::kHeadBytes);
     if (is_other_format && is_other_format(head)) return;
     kind_ = head.empty() && file_.may_be_empty ? SourceKind::kEmpty : SourceKind::kRows;

@@ -78,7 +78,8 @@ class TradeSource {
   // Reads the header, and checks its columns. `schema` outlives the source. `is_other_format` is given the start of the
   // decompressed data.
   TradeSource(InputFile file, const Schema& schema,
-              const std::function<bool(std::string_view start)>& is_other_format = {});
+              const std::function<bool(std::string_view start)>& is_other_format = {},
+              InputObserver observe_input = {});
 
   [[nodiscard]] const std::string& get_path() const noexcept { return file_.path; }
   [[nodiscard]] SourceKind get_kind() const noexcept { return kind_; }

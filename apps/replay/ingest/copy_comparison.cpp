@@ -18,15 +18,39 @@ namespace {
 constexpr std::size_t kReaderThreadCount = 4;  // Of each host. The disk is the limit, not the hash function.
 constexpr std::uint64_t kNoSignature = 0;
 
+}  // namespace
+
+void CopyComparison::start_hashing() {
+  if (part_ids_.empty()) return;
+  std::call_once(hashing_flag_, [this] {
+    hashing_thread_ = std::jthread([this](const std::stop_token& stop_token) { hash_own_copies(stop_token); });
+  });
+}
+
+// The spool remembers each copy that is equal. One with the survey's signature may be shared, so only the host that has
+// surveyed it reads it here, and only from a local disk.
+void CopyComparison::hash_own_copies(const std::stop_token& stop_token) try {
+  for (std::size_t task = 0; task < part_ids_.size() && !stop_token.stop_requested(); ++task) {
+    const PlannedFile& file = plan_.files[get_file_index(task)];
+    if (file.version.ranges.empty() || !is_file_available(file.input, false)) continue;
+    const std::string& path = file.input.get_data_path();
+    if (read_file_signature(path, plan_.has_hashes) != file.version.ranges[0].signature ||
+        (file.is_surveyed_here && is_on_local_file_system(path))) {
+      static_cast<void>(spool_.verify_local_copy(get_file_index(task)));
+    }
+  }
+} catch (const std::exception&) {
+  return;  // The tasks meet it again, and report it.
+}
+
 // Returns the signature of this host's copy, or kNoSignature if it has no readable one. It does not read a copy with
 // `verified_signature`.
-std::uint64_t compare_local_copy(const InputPlan& plan, RowSpool& spool, std::size_t file_index,
-                                 std::uint64_t verified_signature) {
-  const PlannedFile& file = plan.files[file_index];
+std::uint64_t CopyComparison::compare_local_copy(std::size_t task, std::uint64_t verified_signature) {
+  const PlannedFile& file = plan_.files[get_file_index(task)];
   if (file.version.ranges.empty() || !is_file_available(file.input, false)) return kNoSignature;
   try {
-    const std::uint64_t signature = read_file_signature(file.input.get_data_path(), plan.has_hashes);
-    return signature == verified_signature ? signature : spool.verify_local_copy(file_index);
+    const std::uint64_t signature = read_file_signature(file.input.get_data_path(), plan_.has_hashes);
+    return signature == verified_signature ? signature : spool_.verify_local_copy(get_file_index(task));
   } catch (const std::system_error& error) {
     // No row comes from this copy unless a later parse verifies it, so a failed disk must not refuse the input.
     print_diagnostic(fmt::format("warning: this host's copy of {} is not compared: {}", file.input.path, error.what()));
@@ -34,32 +58,26 @@ std::uint64_t compare_local_copy(const InputPlan& plan, RowSpool& spool, std::si
   }
 }
 
-}  // namespace
-
-void compare_copies(StageRunner& stages, const InputPlan& plan, RowSpool& spool,
-                    std::span<const std::size_t> part_ids) {
-  if (stages.has_one_host()) return;
-  const auto get_file_index = [&](std::size_t task) { return spool.get_part(part_ids[task]).file_index; };
-  Stage stage{"compare copies", {}, [&](std::size_t task) { return spool.get_locality(part_ids[task]); }};
-  for (std::size_t task = 0; task < part_ids.size(); ++task) {
-    stage.tasks.push_back({plan.files[get_file_index(task)].input.path});
-  }
-  stage.is_saved = false;  // A later job may have other hosts and copies.
-  stage.check_results = [&](std::span<const TaskResult> results) {
-    std::atomic<std::size_t> next_task = 0;
-    const auto compare_remaining_files = [&] {
-      for (std::size_t task = next_task++; task < results.size(); task = next_task++) {
-        compare_local_copy(plan, spool, get_file_index(task),
-                           decode_intermediate<std::uint64_t>(results[task].summary));
-      }
-    };
-    std::vector<std::future<void>> readers(kReaderThreadCount);
-    for (std::future<void>& reader : readers) reader = std::async(std::launch::async, compare_remaining_files);
-    for (std::future<void>& reader : readers) reader.get();
+void CopyComparison::compare_other_copies(std::span<const TaskResult> results) {
+  std::atomic<std::size_t> next_task = 0;
+  const auto compare_remaining_files = [&] {
+    for (std::size_t task = next_task++; task < results.size(); task = next_task++) {
+      compare_local_copy(task, decode_intermediate<std::uint64_t>(results[task].summary));
+    }
   };
-  static_cast<void>(stages.run_stage(stage, [&](const TaskContext& context) {
-    return compare_local_copy(plan, spool, get_file_index(context.task_index), kNoSignature);
-  }));
+  std::vector<std::future<void>> readers(kReaderThreadCount);
+  for (std::future<void>& reader : readers) reader = std::async(std::launch::async, compare_remaining_files);
+  for (std::future<void>& reader : readers) reader.get();
+}
+
+SideTasks CopyComparison::make_tasks() {
+  SideTasks side{.get_locality = [this](std::size_t task) { return spool_.get_locality(part_ids_[task]); },
+                 .run_task = [this](std::size_t task) { return encode_fields(compare_local_copy(task, kNoSignature)); },
+                 .check_results = std::bind_front(&CopyComparison::compare_other_copies, this)};
+  for (std::size_t task = 0; task < part_ids_.size(); ++task) {
+    side.tasks.push_back({plan_.files[get_file_index(task)].input.path});
+  }
+  return side;
 }
 
 }  // namespace rankscan::replay

@@ -12,8 +12,8 @@
 #include <system_error>
 
 #include "replay/hash.hpp"
-#include "replay/input/file.hpp"
 #include "replay/input/input_error.hpp"
+#include "replay/input/input_stream.hpp"
 
 namespace rankscan::replay {
 namespace {
@@ -49,16 +49,33 @@ std::uint64_t read_file_signature(const std::filesystem::path& path, bool has_ha
       identify_file_system(static_cast<std::uint32_t>(file_system.f_type), status.st_dev));
 }
 
-std::uint64_t hash_file_range(const std::filesystem::path& path, std::uint64_t begin, std::uint64_t end) {
-  constexpr std::uint64_t kBufferBytes = 256 << 10;
-  const File file = File::open_for_reading(path);
-  std::vector<std::byte> buffer(std::min(kBufferBytes, end - begin));
-  std::uint64_t hash = 0;
-  for (; begin < end; begin += kBufferBytes) {
-    const std::span<std::byte> bytes = std::span(buffer).first(std::min(kBufferBytes, end - begin));
-    hash = hash_object(hash_long_bytes(bytes.first(file.read_at(begin, bytes))), hash);
+bool is_on_local_file_system(const std::filesystem::path& path) {
+  struct statfs file_system {};
+  return ::statfs(path.c_str(), &file_system) == 0 &&
+         std::ranges::count(kLocalFileSystemTypes, static_cast<std::uint32_t>(file_system.f_type)) != 0;
+}
+
+void RangeHasher::append_bytes(Bytes bytes) noexcept {
+  offset_ += bytes.size();
+  while (!bytes.empty()) {
+    const Bytes piece = bytes.first(std::min(bytes.size(), kInputPieceBytes));
+    hash_ = hash_object(hash_long_bytes(piece), hash_);
+    bytes = bytes.subspan(piece.size());
   }
-  return hash;
+}
+
+std::uint64_t RangeHasher::finish_range(const std::filesystem::path& path, std::uint64_t end) {
+  if (offset_ >= end) return hash_;
+  const File file = File::open_for_reading(path);
+  WindowReader reader(file);
+  for (std::uint64_t offset = offset_; offset < end; offset += kIoWindowBytes) {
+    append_bytes(reader.read_range(offset, std::min<std::uint64_t>(kIoWindowBytes, end - offset)));
+  }
+  return hash_;
+}
+
+std::uint64_t hash_file_range(const std::filesystem::path& path, std::uint64_t begin, std::uint64_t end) {
+  return RangeHasher(begin).finish_range(path, end);
 }
 
 void throw_changed_file(const std::string& name) {

@@ -9,12 +9,32 @@
 #include <tuple>
 #include <vector>
 
+#include "base/bytes.hpp"
+
 namespace rankscan::replay {
 
 // A hash of the file's size, inode, times and file system. Two equal signatures show one file that has not changed, on
 // any hosts. The time of the last change of its attributes counts only if `has_hashes`, which can then show that the
 // contents are the same.
 [[nodiscard]] std::uint64_t read_file_signature(const std::filesystem::path& path, bool has_hashes);
+// Whether no other machine can have this file, and its signature.
+[[nodiscard]] bool is_on_local_file_system(const std::filesystem::path& path);
+
+// Computes hash_file_range from the bytes that a parser reads anyway.
+class RangeHasher {
+ public:
+  explicit RangeHasher(std::uint64_t begin = 0) noexcept : offset_(begin) {}
+
+  // Only the last call has no multiple of kInputPieceBytes.
+  void append_bytes(Bytes bytes) noexcept;
+  // Reads the bytes before `end` that have not been appended.
+  [[nodiscard]] std::uint64_t finish_range(const std::filesystem::path& path, std::uint64_t end);
+
+ private:
+  std::uint64_t offset_;
+  std::uint64_t hash_ = 0;
+};
+
 [[nodiscard]] std::uint64_t hash_file_range(const std::filesystem::path& path, std::uint64_t begin, std::uint64_t end);
 // Throws InputError.
 [[noreturn]] void throw_changed_file(const std::string& name);

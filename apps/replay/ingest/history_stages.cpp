@@ -33,8 +33,9 @@ BlockResult send_histories(const FinalBlocks& blocks, ShuffleWriter& writer) {
 
 class HistoryScan {
  public:
-  HistoryScan(StageRunner& stages, const InputLayout& layout, const std::optional<Shuffle>& histories)
-      : stages_(stages), layout_(layout), histories_(histories) {}
+  HistoryScan(StageRunner& stages, const InputLayout& layout, const std::optional<Shuffle>& histories,
+              SideTasks side_tasks)
+      : stages_(stages), layout_(layout), histories_(histories), side_tasks_(std::move(side_tasks)) {}
 
   // Of the blocks before `end_block`. If a book has a conflict, it is of those before the first such block instead.
   ScanResult scan_blocks(std::size_t end_block) {
@@ -49,6 +50,7 @@ class HistoryScan {
   ScanResult scan_partitions(std::size_t end_block) {
     Stage stage = histories_ ? make_partition_stage("check order", *histories_, kBookChannel)
                              : Stage{"check order", {{"partition 0"}}};
+    stage.is_saved = false;
     const std::size_t partition_count = stage.tasks.size();
     const auto scan_partition = [&](const TaskContext& context) {
       BookScanner books(layout_, {context.task_index, partition_count}, end_block, accepted_blocks_);
@@ -61,7 +63,9 @@ class HistoryScan {
       return result;
     };
     ScanResult total;
-    for (ScanResult& result : stages_.run_stage(stage, scan_partition)) total.add_partition(std::move(result));
+    for (ScanResult& result : stages_.run_stage(stage, scan_partition, std::exchange(side_tasks_, {}))) {
+      total.add_partition(std::move(result));
+    }
     return total;
   }
 
@@ -78,6 +82,7 @@ class HistoryScan {
   StageRunner& stages_;
   const InputLayout& layout_;
   const std::optional<Shuffle>& histories_;
+  SideTasks side_tasks_;
   std::set<std::size_t> accepted_blocks_;
 };
 
@@ -96,7 +101,8 @@ EarliestError locate_error(StageRunner& stages, const FinalBlocks& blocks, std::
 
 }  // namespace
 
-CheckedEvents check_histories(StageRunner& stages, const FinalBlocks& blocks, EarliestError& error) {
+CheckedEvents check_histories(StageRunner& stages, const FinalBlocks& blocks, ShuffleRetention retention,
+                              SideTasks side_tasks, EarliestError& error) {
   const InputLayout& layout = blocks.layout;
   CheckedEvents result;
   std::optional<Shuffle> histories;
@@ -108,9 +114,10 @@ CheckedEvents check_histories(StageRunner& stages, const FinalBlocks& blocks, Ea
     // A summary takes little work, and each block sends to all partitions.
     const std::size_t partition_count = std::clamp<std::size_t>(
         layout.books.get_names().size(), 1, count_partitions(byte_count, 4 * layout.limits.partition_bytes));
+    Stage stage = blocks.make_stage("summarize", layout.list_block_indices());
+    stage.waits_for_disk = true;
     auto [summaries, shuffle] =
-        stages.write_shuffle(blocks.make_stage("summarize", layout.list_block_indices()),
-                             {{partition_count, 1}, byte_count / partition_count}, ShuffleRetention::kRecomputed,
+        stages.write_shuffle(stage, {{partition_count, 1}, byte_count / partition_count}, retention,
                              [&](ShuffleWriter& writer) { return send_histories(blocks, writer); });
     histories.emplace(std::move(shuffle));
     for (; end_block < summaries.size() && !summaries[end_block].has_error; ++end_block) {
@@ -118,7 +125,7 @@ CheckedEvents check_histories(StageRunner& stages, const FinalBlocks& blocks, Ea
       result.fingerprinter.append_range(summaries[end_block].fingerprinter);
     }
   }
-  for (HistoryScan scan(stages, layout, histories);;) {
+  for (HistoryScan scan(stages, layout, histories, std::move(side_tasks));;) {
     ScanResult scanned = scan.scan_blocks(end_block);
     error.add_error(scanned.error);
     const std::size_t block = scanned.end_block;

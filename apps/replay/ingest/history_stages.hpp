@@ -26,6 +26,8 @@ struct CheckedEvents {
 };
 
 // Collective. It reports an error unless `error` has an earlier one. With any error, the result is incomplete.
-[[nodiscard]] CheckedEvents check_histories(StageRunner& stages, const FinalBlocks& blocks, EarliestError& error);
+// `retention` is that of the summaries. The first stage that combines them also runs `side_tasks`.
+[[nodiscard]] CheckedEvents check_histories(StageRunner& stages, const FinalBlocks& blocks, ShuffleRetention retention,
+                                            SideTasks side_tasks, EarliestError& error);
 
 }  // namespace rankscan::replay

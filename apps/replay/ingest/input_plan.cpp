@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <atomic>
 #include <unordered_set>
 
 #include "replay/hash.hpp"
@@ -72,12 +73,16 @@ class InputPlanner {
     Stage stage{"survey", {}, [this](std::size_t file) { return get_locality(files_[file]); }};
     for (const InputFile& file : files_) stage.tasks.push_back({file.path});
     if (!stages_.has_one_host()) stage.check_results = std::bind_front(&InputPlanner::check_local_sizes, this);
-    std::vector<FileSurvey> surveys =
-        stages_.run_stage(stage, [&](const TaskContext& context) { return survey_file(files_[context.task_index]); });
+    stage.waits_for_disk = true;
+    std::vector<std::atomic<bool>> is_surveyed_here(files_.size());
+    std::vector<FileSurvey> surveys = stages_.run_stage(stage, [&](const TaskContext& context) {
+      is_surveyed_here[context.task_index] = true;
+      return survey_file(files_[context.task_index]);
+    });
     if (input_.schema.duplicate_policy != DuplicatePolicy::kKeep) check_distinct_paths(surveys);
     plan_.files.reserve(files_.size());
     for (std::size_t file = 0; file < files_.size() && plan_.error.empty(); ++file) {
-      add_file(files_[file], std::move(surveys[file]));
+      add_file(files_[file], std::move(surveys[file]), is_surveyed_here[file]);
     }
     if (plan_.limits.block_row_count == 0) {
       plan_.limits.block_row_count =
@@ -137,7 +142,7 @@ class InputPlanner {
     return survey;
   }
 
-  // It precedes the parse, and also covers an empty copy, whose file the plan omits and compare_copies never sees.
+  // It precedes the parse, and also covers an empty copy, whose file the plan omits and CopyComparison never sees.
   void check_local_sizes(std::span<const TaskResult> surveys) const {
     for (std::size_t index = 0; index < files_.size(); ++index) {
       std::error_code error;  // This host may lack the file.
@@ -192,7 +197,7 @@ class InputPlanner {
     }
   }
 
-  void add_file(const InputFile& input, FileSurvey survey) {
+  void add_file(const InputFile& input, FileSurvey survey, bool is_surveyed_here) {
     plan_.error = std::move(survey.error);
     if (!plan_.error.empty() && !survey.description.column_summary.empty()) {
       plan_.error_notice = fmt::format("{}: {}", input.path, survey.description.column_summary);
@@ -203,6 +208,7 @@ class InputPlanner {
     PlannedFile& file = plan_.files.emplace_back(PlannedFile{input});
     file.estimated_row_count = survey.version.size / survey.get_row_bytes();
     file.needs_hash = hashing_ == ContentHashing::kWhileParsing && survey.needs_whole_hash();
+    file.is_surveyed_here = is_surveyed_here;
     file.description = std::move(survey.description);
     file.version = std::move(survey.version);
     file.ranges.emplace_back();

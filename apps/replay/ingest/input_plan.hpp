@@ -25,8 +25,9 @@ struct PlannedFile {
   InputFile input;
   FileDescription description{};
   std::shared_ptr<const StoredFile> stored{};
-  FileVersion version{};    // Without ranges for a directory.
-  bool needs_hash = false;  // The version has only the head of this undivided file.
+  FileVersion version{};          // Without ranges for a directory.
+  bool needs_hash = false;        // The version has only the head of this undivided file.
+  bool is_surveyed_here = false;  // By this process. All other members are equal on all ranks.
   // Of the bytes, or of the events of a stored file. They follow each other.
   std::vector<FileRange> ranges{};
   std::uint64_t estimated_row_count = 0;

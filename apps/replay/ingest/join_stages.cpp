@@ -112,9 +112,11 @@ JoinSummary join_by_key(StageRunner& stages, ParsedInput& input, Candidates cand
   const InputLayout& layout = input.get_layout();
   const std::vector partition_counts(kFirstValueComparison + candidates.value_comparisons.size(),
                                      count_partitions(byte_count, layout.limits.partition_bytes));
-  const Shuffle rows =
-      stages.send_shuffle(input.make_block_stage("fetch", layout.list_block_indices()), {partition_counts, byte_count},
-                          [&](ShuffleWriter& writer) { send_candidate_rows(input, candidates, writer); });
+  Stage stage = input.make_block_stage("fetch", layout.list_block_indices());
+  stage.waits_for_disk = true;
+  const Shuffle rows = stages.send_shuffle(stage, {partition_counts, byte_count}, [&](ShuffleWriter& writer) {
+    send_candidate_rows(input, candidates, writer);
+  });
   const auto sort_rows = [&](const TaskContext& context, const JoinOutput& output) {
     JoinSummary summary = sort_partition<KeyUse>({&rows, 1}, kKeyComparison, layout, context,
                                                  [&](auto& uses) { return resolve_keys(layout, uses, output); });

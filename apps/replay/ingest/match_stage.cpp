@@ -86,6 +86,7 @@ std::vector<FirstUse> find_first_uses(ParsedInput& input, const TaskContext& con
 MatchSummary match_partition(ParsedInput& input, const std::optional<Shuffle>& value_hashes,
                              std::size_t value_comparison_count, bool checks_spellings, ShuffleWriter& writer) {
   const TaskContext& context = writer.get_context();
+  input.get_copy_comparison().start_hashing();
   MatchSummary summary{find_first_uses(input, context)};
   std::uint32_t comparison = kKeyComparison;
   HashSearch search{.visit_runs =

@@ -8,7 +8,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "replay/ingest/copy_comparison.hpp"
 #include "replay/reconciliation/key_hashes.hpp"
 
 namespace rankscan::replay {
@@ -16,27 +15,57 @@ namespace {
 
 constexpr unsigned kBlockNumberBits = 24;  // Of a block's id. The others are its part's id.
 
-// Finds the first row of each book.
-class NameCollector {
+// Sends the hashes of a part's keys, and the first row of each book in each of its blocks.
+class PartSender {
  public:
-  explicit NameCollector(const RowBlock& block) : block_(block), is_used_(block.get_book_names().size()) {}
+  PartSender(const InputPlan& plan, std::size_t part_id, std::uint64_t row_count, bool sends_names,
+             ShuffleWriter& writer)
+      : part_id_(part_id),
+        block_row_count_(std::min(row_count, plan.limits.block_row_count)),
+        sends_names_(sends_names),
+        writer_(writer),
+        hasher_(plan.schema, plan.limits.hash_mask),
+        hashes_(writer.get_partition_count(kHashChannel),
+                std::bind_front(&ShuffleWriter::append_bytes, &writer, kHashChannel)) {}
 
-  void send_names(std::uint64_t block_id, const BlockIndex::Batch& batch, const PackedBatch& rows,
-                  ShuffleWriter& writer) {
-    for (std::uint32_t row = 0; row < batch.row_count && used_count_ < is_used_.size(); ++row) {
+  void send_batch(std::size_t block_number, const BlockBatch& batch) {
+    const std::uint64_t block_id = part_id_ << kBlockNumberBits | block_number;
+    if (batch.entry.first_row == 0) {
+      hashes_.finish_block();
+      hashes_.begin_block(block_id, block_row_count_);
+      is_book_used_.clear();
+      used_book_count_ = 0;
+    }
+    hasher_.add_key_hashes(batch, hashes_);
+    if (sends_names_) send_names(block_id, batch);
+  }
+  void finish_part() { hashes_.finish_block(); }
+
+ private:
+  void send_names(std::uint64_t block_id, const BlockBatch& batch) {
+    const PackedBatch& rows = batch.rows;
+    is_book_used_.resize(batch.book_names.size());
+    for (std::uint32_t row = 0; row < batch.entry.row_count && used_book_count_ < is_book_used_.size(); ++row) {
       const std::uint32_t book = rows.get_book(row);
-      if (is_used_[book] || (rows.get_action(row) != RowAction::kBook && !rows.find_amendment(row)->has_book)) continue;
-      is_used_[book] = true;
-      ++used_count_;
-      writer.send_record(kNameChannel, NameUse{block_.get_book_names()[book], block_id, batch.first_row + row,
-                                               rows.get_source_row(row).line});
+      if (is_book_used_[book] || (rows.get_action(row) != RowAction::kBook && !rows.find_amendment(row)->has_book)) {
+        continue;
+      }
+      is_book_used_[book] = true;
+      ++used_book_count_;
+      writer_.send_record(kNameChannel, NameUse{batch.book_names[book], block_id, batch.entry.first_row + row,
+                                                rows.get_source_row(row).line});
     }
   }
 
- private:
-  const RowBlock& block_;
-  std::vector<bool> is_used_;
-  std::size_t used_count_ = 0;
+  std::size_t part_id_;
+  std::uint64_t block_row_count_;  // An estimate.
+  bool sends_names_;
+  ShuffleWriter& writer_;
+  KeyHasher hasher_;
+  HashWriter hashes_;
+  // Of the current block.
+  std::vector<bool> is_book_used_;
+  std::size_t used_book_count_ = 0;
 };
 
 }  // namespace
@@ -80,7 +109,7 @@ ParsedInput::ParsedInput(StageRunner& stages, InputPlan& plan)
   stages.set_identity(plan.make_identity(input_));
   std::vector<std::size_t> first_part_ids(files.size());
   std::ranges::transform(files, first_part_ids.begin(), [](const FileProgress& file) { return file.part_ids[0]; });
-  compare_copies(stages, plan, spool_, first_part_ids);
+  copies_.emplace(plan, spool_, stages.has_one_host() ? std::vector<std::size_t>() : std::move(first_part_ids));
   part_blocks_.resize(summaries_.size());
   layout_.files.reserve(files.size());
   std::string error;
@@ -108,24 +137,14 @@ void ParsedInput::parse_parts(const std::vector<std::size_t>& part_ids) {
 }
 
 PartSummary ParsedInput::parse_and_send(std::size_t part_id, ShuffleWriter& writer) {
-  PartSummary summary = spool_.load_part(part_id, writer.get_context());
   const bool is_stored = plan_.files[spool_.get_part(part_id).file_index].stored != nullptr;
-  if (is_stored && input_.paths.size() == 1) return summary;  // It has no amendment, and keeps its duplicates.
-  KeyHasher hasher(plan_.schema, plan_.limits.hash_mask);
-  HashWriter hashes(writer.get_partition_count(kHashChannel),
-                    std::bind_front(&ShuffleWriter::append_bytes, &writer, kHashChannel));
-  for (std::size_t number = 0; number < summary.blocks.size(); ++number) {
-    const RowBlock block = spool_.open_block(part_id, number, summary.blocks[number], writer.get_context());
-    const std::uint64_t block_id = part_id << kBlockNumberBits | number;
-    NameCollector names(block);
-    hashes.begin_block(block_id, summary.blocks[number].row_count);
-    for (const BlockIndex::Batch& batch : block.get_batches()) {
-      const PackedBatch rows = block.load_batch(batch);
-      hasher.add_key_hashes(block, batch, rows, hashes);
-      if (!is_stored) names.send_names(block_id, batch, rows, writer);
-    }
-    hashes.finish_block();
-  }
+  const bool has_comparisons = !is_stored || input_.paths.size() > 1;  // A stored file alone keeps its duplicates.
+  PartSender sender(plan_, part_id, spool_.estimate_row_count(part_id), !is_stored, writer);
+  PartSummary summary =
+      spool_.load_part(part_id, writer.get_context(), [&](std::size_t number, const BlockBatch& batch) {
+        if (has_comparisons) sender.send_batch(number, batch);
+      });
+  sender.finish_part();
   return summary;
 }
 

@@ -9,7 +9,7 @@
 #include <tuple>
 #include <vector>
 
-#include "replay/ingest/row_spool.hpp"
+#include "replay/ingest/copy_comparison.hpp"
 #include "replay/reconciliation/earliest_error.hpp"
 #include "replay/reconciliation/input_layout.hpp"
 
@@ -45,6 +45,7 @@ class ParsedInput {
   // The error that has ended the reading, if any.
   [[nodiscard]] const EarliestError& get_error() const noexcept { return error_; }
   [[nodiscard]] std::uint64_t get_skipped_row_count() const noexcept { return skipped_row_count_; }
+  [[nodiscard]] CopyComparison& get_copy_comparison() { return copies_.value(); }
 
   // One for each round of the stage, and none without parts.
   [[nodiscard]] const std::vector<Shuffle>& get_shuffles() const noexcept { return shuffles_; }
@@ -74,6 +75,7 @@ class ParsedInput {
   const InputPlan& plan_;
   const TradeInput& input_;
   RowSpool spool_;
+  std::optional<CopyComparison> copies_;
   InputLayout layout_;
   std::vector<BlockSource> block_sources_;               // As layout_.blocks.
   std::vector<PartSummary> summaries_;                   // By part id, until the layout is complete.

@@ -48,8 +48,8 @@ PartSummary parse_stored_part(const PlannedFile& file, const StoredFile& stored,
 }  // namespace
 
 PartSummary parse_part(const PlannedFile& file, const Part& part, const Schema& schema, const ReaderOptions& options,
-                       const RowBatchSink& sink) {
-  TradeSource source(file.input, schema, is_stored_format);
+                       const RowBatchSink& sink, InputObserver observe_input) {
+  TradeSource source(file.input, schema, is_stored_format, std::move(observe_input));
   if (source.get_kind() != (file.stored ? SourceKind::kOtherFormat : SourceKind::kRows)) {
     throw_changed_file(file.input.path);
   }

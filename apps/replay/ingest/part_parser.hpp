@@ -14,6 +14,7 @@ using RowBatchSink = std::function<void(RowBatch&, std::span<const SourceRow> so
 
 // Returns the summary without its blocks.
 [[nodiscard]] PartSummary parse_part(const PlannedFile& file, const Part& part, const Schema& schema,
-                                     const ReaderOptions& options, const RowBatchSink& sink);
+                                     const ReaderOptions& options, const RowBatchSink& sink,
+                                     InputObserver observe_input);
 
 }  // namespace rankscan::replay

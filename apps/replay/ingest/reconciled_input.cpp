@@ -35,11 +35,12 @@ ReconciledInput::ReconciledInput(StageRunner& stages, InputPlan& plan)
               }} {
   error_.add_error(joined_.summary.error);
   error_.add_error(compare_file_boundaries(stages, parsed_));
-  CheckedEvents events = check_histories(stages, blocks_, error_);
-  if (!error_.has_error()) stages.save_checkpoint();
+  CheckedEvents events = check_histories(stages, blocks_, ShuffleRetention::kReplicated,
+                                         parsed_.get_copy_comparison().make_tasks(), error_);
   if (!error_.has_error() && plan.schema.merges_by_time && !blocks_.layout.blocks.empty()) {
     InputHistory files = std::move(events.history);
-    events = check_histories(stages, merged_.emplace(stages, blocks_).get_blocks(), error_);
+    events = check_histories(stages, merged_.emplace(stages, blocks_).get_blocks(), ShuffleRetention::kRecomputed, {},
+                             error_);
     files.books = std::move(events.history.books);
     events.history = std::move(files);
   }

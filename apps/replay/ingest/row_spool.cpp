@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <memory>
 #include <random>
-#include <shared_mutex>
 #include <system_error>
 #include <utility>
 
@@ -26,21 +25,21 @@ class PendingFile {
       : path_(std::move(path)),
         file_(File::create_new(fmt::format("{}.{:08x}.tmp", path_.native(), std::random_device()()))) {}
 
-  void append_bytes(Bytes bytes) {
-    file_.write_next(bytes);
-    byte_count_ += bytes.size();
+  void append_bytes(Bytes bytes) { writer_.append_bytes(bytes); }
+  [[nodiscard]] std::uint64_t get_byte_count() const noexcept { return writer_.get_byte_count(); }
+  void publish_file() {
+    writer_.finish_file();
+    fs::rename(file_.get_name(), path_);
   }
-  [[nodiscard]] std::uint64_t get_byte_count() const noexcept { return byte_count_; }
-  void publish_file() const { fs::rename(file_.get_name(), path_); }
 
  private:
   fs::path path_;
   File file_;
-  std::uint64_t byte_count_ = 0;
+  WindowWriter writer_{file_};
 };
 
-// Drops a file from the page cache if this task brings it there. The spool then reuses its pages, which in a virtual
-// machine cost much less than untouched ones.
+// Drops a file from the page cache if this task brings it there, as it does with a plain file or a slow disk. The next
+// task then reuses its pages, which in a virtual machine cost much less than untouched ones.
 class CacheRelease {
  public:
   CacheRelease(const PlannedFile& planned, bool reads_whole_file) {
@@ -96,30 +95,35 @@ class RowSpool::BlockReader {
     PartState& state = spool_.parts_[part_id_];
     const std::scoped_lock lock(state.mutex);
     if (open_file() && try_read(extent, buffer)) return;  // Another task may have parsed the part meanwhile.
-    spool_.parse_and_store(part_id_, spool_.plan_.files[state.part.file_index].version, context_);
+    spool_.parse_and_store(part_id_, spool_.plan_.files[state.part.file_index].version, false, context_);
     if (!open_file() || !try_read(extent, buffer)) throw_corrupt_intermediate();
   }
 
   bool open_file() {
     const std::scoped_lock lock(mutex_);
+    reader_.reset();
     std::error_code ignored;
     file_ = fs::exists(path_, ignored) ? std::optional(File::open_for_reading(path_)) : std::nullopt;
+    if (file_) reader_.emplace(*file_);
     return file_.has_value();
   }
 
  private:
   bool try_read(const BlockExtent& extent, std::span<std::byte> buffer) {
-    const std::shared_lock lock(mutex_);
-    return file_ && file_->read_at(extent.offset, buffer) == buffer.size() &&
-           hash_long_bytes(buffer) == extent.checksum;
+    std::unique_lock lock(mutex_);
+    const Bytes bytes = reader_ ? reader_->read_range(extent.offset, buffer.size(), kIoWindowBytes) : Bytes();
+    std::ranges::copy(bytes, buffer.begin());
+    lock.unlock();
+    return bytes.size() == buffer.size() && hash_long_bytes(buffer) == extent.checksum;
   }
 
   RowSpool& spool_;
   std::size_t part_id_;
   fs::path path_;
   TaskContext context_;
-  std::shared_mutex mutex_;
+  std::mutex mutex_;
   std::optional<File> file_;
+  std::optional<WindowReader> reader_;
 };
 
 RowSpool::RowSpool(const InputPlan& plan, const Schema& schema, fs::path directory, bool has_one_host)
@@ -178,14 +182,30 @@ FileVersion RowSpool::complete_version(const PlannedFile& file) const {
   return version;
 }
 
-PartSummary RowSpool::load_part(std::size_t part_id, const TaskContext& context) {
+PartSummary RowSpool::load_part(std::size_t part_id, const TaskContext& context, const BatchVisitor& visit_batch) {
   PartState& state = parts_[part_id];
-  const std::scoped_lock lock(state.mutex);
-  const PlannedFile& file = plan_.files[state.part.file_index];
-  const CacheRelease release(file, file.needs_hash);
-  const FileVersion version = complete_version(file);
-  std::optional<PartSummary> summary = read_summary(directory_ / make_name(state), hash_version(file, version));
-  return summary ? std::move(*summary) : parse_and_store(part_id, version, context);
+  std::optional<PartSummary> summary;
+  {
+    const std::scoped_lock lock(state.mutex);
+    const PlannedFile& file = plan_.files[state.part.file_index];
+    const CacheRelease release(file, file.needs_hash);
+    const fs::path summary_path = directory_ / make_name(state);
+    std::error_code ignored;
+    const bool hashes_file = file.needs_hash && file.description.is_compressed && !fs::exists(summary_path, ignored);
+    const FileVersion version = hashes_file ? file.version : complete_version(file);
+    if (!hashes_file) summary = read_summary(summary_path, hash_version(file, version));
+    if (!summary && schema_.row_order != RowOrder::kReverse) {
+      return parse_and_store(part_id, version, hashes_file, context, visit_batch);
+    }
+    if (!summary) summary = parse_and_store(part_id, version, hashes_file, context);
+  }
+  for (std::size_t number = 0; number < summary->blocks.size(); ++number) {
+    const RowBlock block = open_block(part_id, number, summary->blocks[number], context);
+    for (const BlockIndex::Batch& batch : block.get_batches()) {
+      visit_batch(number, {batch, block.load_batch(batch), block.get_book_names(), block.get_name_hashes()});
+    }
+  }
+  return std::move(*summary);
 }
 
 std::uint64_t RowSpool::verify_local_copy(std::size_t file_index) {
@@ -202,22 +222,26 @@ RowBlock RowSpool::open_block(std::size_t part_id, std::size_t block_number, con
   return {summary, std::bind_front(&BlockReader::read_extent, reader)};
 }
 
-PartSummary RowSpool::parse_and_store(std::size_t part_id, const FileVersion& version, const TaskContext& context) {
+PartSummary RowSpool::parse_and_store(std::size_t part_id, FileVersion version, bool hashes_file,
+                                      const TaskContext& context, const BatchVisitor& visit_batch) {
   const PartState& state = parts_[part_id];
   const PlannedFile& file = plan_.files[state.part.file_index];
-  const auto verify_file = [&] {
-    if (version.ranges.empty()) return;
-    verifiers_[state.part.file_index].verify_copy(file.input.path, file.input.get_data_path(), version,
-                                                  plan_.has_hashes);
+  const std::string& path = file.input.get_data_path();
+  const auto verify_file = [&]() -> std::uint64_t {
+    if (version.ranges.empty()) return 0;
+    return verifiers_[state.part.file_index].verify_copy(file.input.path, path, version, plan_.has_hashes);
   };
-  verify_file();
+  const std::uint64_t signature = verify_file();
   fs::create_directories(directory_);
   std::vector<BlockSummary> blocks;
   std::unique_ptr<PendingFile> output;
-  BlockBuilder builder(schema_.row_order == RowOrder::kReverse, [&](Bytes bytes) {
+  const auto write_bytes = [&](Bytes bytes) {
     if (!output) output = std::make_unique<PendingFile>(get_block_path(state, blocks.size()));
     output->append_bytes(bytes);
-  });
+  };
+  std::function<void(const BlockBatch&)> visit_new_batch;
+  if (visit_batch) visit_new_batch = [&](const BlockBatch& batch) { visit_batch(blocks.size(), batch); };
+  BlockBuilder builder(schema_.row_order == RowOrder::kReverse, write_bytes, visit_new_batch);
   // A block of changed contents may be stored, but no summary has its checksum.
   const auto finish_block = [&] {
     blocks.push_back(builder.finish_block());
@@ -235,10 +259,14 @@ PartSummary RowSpool::parse_and_store(std::size_t part_id, const FileVersion& ve
   const std::uint64_t thread_count = (context.thread_count * estimate_row_count(part_id) + plan_.estimated_row_count) /
                                      (plan_.estimated_row_count + 1);
   const ReaderOptions options{std::max<std::size_t>(1, thread_count), plan_.limits.chunk_bytes};
-  PartSummary summary = parse_part(file, state.part, schema_, options, append_batch);
+  RangeHasher hasher;
+  PartSummary summary =
+      parse_part(file, state.part, schema_, options, append_batch,
+                 hashes_file ? std::bind_front(&RangeHasher::append_bytes, &hasher) : InputObserver());
   if (output) finish_block();
+  if (hashes_file) version.ranges.push_back({0, version.size, hasher.finish_range(path, version.size), signature});
   verify_file();
-  if (file.stored || !state.part.is_speculative() || summary.end_state) summary.blocks = std::move(blocks);
+  summary.blocks = std::move(blocks);
   summary.file_hash = version.ranges.empty() ? 0 : version.ranges.back().hash;
   write_summary(directory_ / make_name(state), hash_version(file, version), summary);
   const std::scoped_lock lock(locality_mutex_);

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <deque>
 #include <filesystem>
+#include <functional>
 #include <mutex>
 #include <optional>
 #include <string>
@@ -45,6 +46,8 @@ struct PartSummary {
   }
 };
 
+using BatchVisitor = std::function<void(std::size_t block_number, const BlockBatch&)>;
+
 // Only add_part is not thread-safe.
 class RowSpool {
  public:
@@ -57,8 +60,9 @@ class RowSpool {
   [[nodiscard]] std::uint64_t estimate_row_count(std::size_t part_id) const;
   [[nodiscard]] TaskLocality get_locality(std::size_t part_id);
 
-  // Both throw InputError if the file has changed. The block refers to the spool.
-  [[nodiscard]] PartSummary load_part(std::size_t part_id, const TaskContext& context);
+  // Both throw InputError if the file has changed. The first parses the part unless it is stored, and visits the
+  // batches of each block in the order in which they apply. The block refers to the spool.
+  [[nodiscard]] PartSummary load_part(std::size_t part_id, const TaskContext& context, const BatchVisitor& visit_batch);
   [[nodiscard]] RowBlock open_block(std::size_t part_id, std::size_t block_number, const BlockSummary& summary,
                                     const TaskContext& context);
   // Throws InputError unless this host's copy has the plan's version, and returns its signature. It does not read a
@@ -77,8 +81,10 @@ class RowSpool {
   [[nodiscard]] std::filesystem::path get_block_path(const PartState& state, std::size_t block_number) const;
   // With the hash of this host's copy, if the plan lacks it.
   [[nodiscard]] FileVersion complete_version(const PlannedFile& file) const;
-  // The caller holds the part's mutex.
-  PartSummary parse_and_store(std::size_t part_id, const FileVersion& version, const TaskContext& context);
+  // The caller holds the part's mutex. If `hashes_file`, `version` lacks the hash of the whole file, which is
+  // compressed.
+  PartSummary parse_and_store(std::size_t part_id, FileVersion version, bool hashes_file, const TaskContext& context,
+                              const BatchVisitor& visit_batch = {});
 
   const InputPlan& plan_;
   const Schema& schema_;

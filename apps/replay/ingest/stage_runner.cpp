@@ -1,12 +1,14 @@
 #include "replay/ingest/stage_runner.hpp"
 
 #include <fmt/format.h>
+#include <malloc.h>
 
 #include <algorithm>
 #include <map>
 #include <memory>
 #include <mutex>
 
+#include "base/assert.hpp"
 #include "replay/input/input_error.hpp"
 
 namespace rankscan::replay {
@@ -18,6 +20,14 @@ constexpr std::uint64_t kUsualPartitionCount = 128;
 constexpr std::uint64_t kMaxPartitionGrowth = 48;
 constexpr std::uint64_t kMaxPartitionCount = 16'384;
 constexpr int kMinReplicatedCopyCount = 2;
+
+// Each task allocates buffers of megabytes. By default they return to the kernel, and the next task gets fresh pages.
+void retain_freed_memory() {
+#if defined(__GLIBC__)
+  ::mallopt(M_MMAP_THRESHOLD, 32 << 20);
+  ::mallopt(M_TRIM_THRESHOLD, 64 << 20);
+#endif
+}
 
 }  // namespace
 
@@ -63,7 +73,9 @@ Stage make_partition_stage(std::string name, const Shuffle& input, std::size_t c
 StageRunner::StageRunner(Communicator& communicator, const IngestOptions& options)
     : communicator_(communicator),
       options_(options),
-      has_one_host_(!options.has_other_hosts && communicator.get_host_count() == 1) {}
+      has_one_host_(!options.has_other_hosts && communicator.get_host_count() == 1) {
+  retain_freed_memory();
+}
 
 TaskOptions StageRunner::make_task_options(const Stage& stage) {
   TaskOptions options{.stage = stage.name,
@@ -72,7 +84,8 @@ TaskOptions StageRunner::make_task_options(const Stage& stage) {
                       .is_stop_requested = options_.is_stop_requested,
                       .on_progress = options_.on_progress,
                       .thread_count = options_.input.limits.thread_count,
-                      .commit_results = stage.check_results};
+                      .commit_results = stage.check_results,
+                      .threads_per_core = stage.waits_for_disk ? 2U : 1U};
   options.identity.emplace_back("stage number", std::to_string(++stage_count_));
   return options;
 }
@@ -98,12 +111,6 @@ void StageRunner::load_checkpoints() {
   }
 }
 
-void StageRunner::save_checkpoint() {
-  if (!is_saving_) return;
-  static_cast<void>(write_shuffle({"checkpoint", {{"the results"}}}, {{1}}, ShuffleRetention::kReplicated,
-                                  [](ShuffleWriter&) { return false; }));
-}
-
 StageRunner::FinishedStage StageRunner::take_loaded_stage(const Stage& stage) {
   FinishedStage loaded = std::move(loaded_stages_.front());
   loaded_stages_.pop_front();
@@ -126,6 +133,23 @@ StageRunner::EncodedResults StageRunner::run_encoded_stage(const Stage& stage, c
     results.push_back(std::move(result.summary));
   }
   if (stage.is_saved && is_saving_) unsaved_results_.push_back(results);
+  return results;
+}
+
+StageRunner::EncodedResults StageRunner::run_with_side_tasks(Stage stage, const TaskFunction& run_task,
+                                                             const SideTasks& side) {
+  RANKSCAN_ASSERT(!stage.is_saved && !stage.check_results);  // A later job may have other hosts.
+  const std::size_t main_count = stage.tasks.size();
+  stage.tasks.insert(stage.tasks.end(), side.tasks.begin(), side.tasks.end());
+  stage.get_locality = [&, get_main_locality = stage.get_locality](std::size_t task) {
+    if (task >= main_count) return side.get_locality(task - main_count);
+    return get_main_locality ? get_main_locality(task) : TaskLocality::kAvailable;
+  };
+  stage.check_results = [&](std::span<const TaskResult> results) { side.check_results(results.subspan(main_count)); };
+  EncodedResults results = run_encoded_stage(stage, [&](const TaskContext& context) {
+    return context.task_index < main_count ? run_task(context) : side.run_task(context.task_index - main_count);
+  });
+  results.resize(main_count);
   return results;
 }
 

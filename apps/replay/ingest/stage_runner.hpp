@@ -31,6 +31,15 @@ struct Stage {
   std::function<TaskLocality(std::size_t task_index)> get_locality{};
   std::function<void(std::span<const TaskResult>)> check_results{};  // For run_stage. Called on each host.
   bool is_saved = true;  // For run_stage. If false, no checkpoint has its results, and a later job runs it again.
+  bool waits_for_disk = false;  // Its tasks compute little, so each core gets two.
+};
+
+// Independent work that shares the fixed cost of another stage.
+struct SideTasks {
+  std::vector<Task> tasks{};
+  std::function<TaskLocality(std::size_t task_index)> get_locality{};
+  std::function<std::vector<std::byte>(std::size_t task_index)> run_task{};
+  std::function<void(std::span<const TaskResult>)> check_results{};  // As in Stage.
 };
 
 // A stage with a task for each partition of a channel, which prefers the hosts that have it.
@@ -59,9 +68,11 @@ class StageRunner {
   void set_identity(RunIdentity identity) { identity_ = std::move(identity); }
 
   template <typename Function, typename Result = std::invoke_result_t<Function, const TaskContext&>>
-  [[nodiscard]] std::vector<Result> run_stage(const Stage& stage, const Function& run_task) {
-    return decode_results<Result>(
-        run_encoded_stage(stage, [&](const TaskContext& context) { return encode_fields(run_task(context)); }));
+  [[nodiscard]] std::vector<Result> run_stage(const Stage& stage, const Function& run_task,
+                                              const SideTasks& side = {}) {
+    const auto run_and_encode = [&](const TaskContext& context) { return encode_fields(run_task(context)); };
+    return decode_results<Result>(side.tasks.empty() ? run_encoded_stage(stage, run_and_encode)
+                                                     : run_with_side_tasks(stage, run_and_encode, side));
   }
 
   // `write_task` is deterministic. The shuffle keeps a copy of it.
@@ -87,8 +98,6 @@ class StageRunner {
   void begin_saving() noexcept { is_saving_ = options_.saves_checkpoints; }
   // It follows that, and needs the final identity. So does the first checkpoint.
   void load_checkpoints();
-  // No later stage reads an earlier recomputed shuffle.
-  void save_checkpoint();
 
   // Both use IngestOptions::directory, and the identity without the stage's number.
   [[nodiscard]] std::optional<DataSet> open_result_set();
@@ -120,6 +129,7 @@ class StageRunner {
   [[nodiscard]] FinishedStage take_loaded_stage(const Stage& stage);
   [[nodiscard]] TaskOptions make_task_options(const Stage& stage);
   [[nodiscard]] EncodedResults run_encoded_stage(const Stage& stage, const TaskFunction& run_task);
+  [[nodiscard]] EncodedResults run_with_side_tasks(Stage stage, const TaskFunction& run_task, const SideTasks& side);
   [[nodiscard]] FinishedStage write_encoded_shuffle(const Stage& stage, const ShuffleShape& shape,
                                                     ShuffleRetention retention,
                                                     std::function<void(DataSetWriter&)> write_task);

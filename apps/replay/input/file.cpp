@@ -71,6 +71,17 @@ bool is_page_resident(int descriptor, std::uint64_t offset) {
   return (residency & 1U) != 0;
 }
 
+// Calls `transfer` once with O_DIRECT, and returns its byte count. That is 0 if the file system refuses it.
+template <typename Transfer>
+std::size_t transfer_directly(int descriptor, const char* action, const std::string& name, const Transfer& transfer) {
+  const int flags = ::fcntl(descriptor, F_GETFL);
+  if (::fcntl(descriptor, F_SETFL, flags | O_DIRECT) != 0) return 0;
+  const file_io::Result result = transfer();
+  ::fcntl(descriptor, F_SETFL, flags);
+  if (result < 0 && result != -EINVAL) throw_file_error(action, name, -result);
+  return std::max<file_io::Result>(result, 0);
+}
+
 }  // namespace
 
 File::File(int descriptor, std::string name) : descriptor_(descriptor), name_(std::move(name)) {}
@@ -107,6 +118,8 @@ std::uint64_t File::get_size() const {
   return static_cast<std::uint64_t>(read_status(descriptor_.get(), name_).st_size);
 }
 
+bool File::is_regular() const { return S_ISREG(read_status(descriptor_.get(), name_).st_mode); }
+
 FileTimes File::get_times() const {
   const struct stat status = read_status(descriptor_.get(), name_);
   return {convert_to_ns(status.st_mtim), convert_to_ns(status.st_ctim)};
@@ -127,14 +140,24 @@ std::size_t File::read_at(std::uint64_t offset, std::span<std::byte> buffer) con
   });
 }
 
+std::size_t File::read_at_directly(std::uint64_t offset, std::span<std::byte> buffer) const {
+  const auto read_bytes = [&] { return file_io::read_at(descriptor_.get(), offset, buffer); };
+  const std::size_t byte_count = transfer_directly(descriptor_.get(), "read", name_, read_bytes);
+  // A buffered read at the end of the file would cache its last page.
+  if (byte_count < buffer.size() && offset + byte_count == get_size()) return byte_count;
+  return byte_count + read_at(offset + byte_count, buffer.subspan(byte_count));
+}
+
+// The second test is needed only for a file that this user may not write. If it misses, it loads the page.
 bool File::is_cached(std::uint64_t offset) const noexcept {
+  if (!is_page_resident(descriptor_.get(), offset)) return false;
   std::byte byte{};
   const iovec vector{&byte, 1};
   ::posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_RANDOM);  // A miss must not start read-ahead.
   const bool is_read = ::preadv2(descriptor_.get(), &vector, 1, static_cast<off_t>(offset), RWF_NOWAIT) == 1;
   const bool is_unsupported = !is_read && errno == EOPNOTSUPP;  // As on overlayfs and tmpfs.
   ::posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_NORMAL);
-  return is_unsupported ? is_page_resident(descriptor_.get(), offset) : is_read;
+  return is_read || is_unsupported;
 }
 
 void File::write_at(std::uint64_t offset, std::span<const std::byte> bytes) {
@@ -143,16 +166,8 @@ void File::write_at(std::uint64_t offset, std::span<const std::byte> bytes) {
 }
 
 void File::write_next_directly(std::span<const std::byte> bytes) {
-  const int flags = ::fcntl(descriptor_.get(), F_GETFL);
-  if (::fcntl(descriptor_.get(), F_SETFL, flags | O_DIRECT) == 0) {
-    const file_io::Result result = file_io::write_next(descriptor_.get(), bytes);
-    ::fcntl(descriptor_.get(), F_SETFL, flags);
-    if (result < 0 && result != -EINVAL) {
-      throw std::system_error(static_cast<int>(-result), std::generic_category(), "cannot write " + name_);
-    }
-    bytes = bytes.subspan(std::max<file_io::Result>(result, 0));
-  }
-  write_next(bytes);
+  const auto write_bytes = [&] { return file_io::write_next(descriptor_.get(), bytes); };
+  write_next(bytes.subspan(transfer_directly(descriptor_.get(), "write", name_, write_bytes)));
 }
 
 void File::write_next(std::span<const std::byte> bytes) {

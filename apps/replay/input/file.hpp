@@ -34,6 +34,7 @@ class File {
 
   [[nodiscard]] const std::string& get_name() const noexcept { return name_; }
   [[nodiscard]] std::uint64_t get_size() const;
+  [[nodiscard]] bool is_regular() const;
   [[nodiscard]] FileTimes get_times() const;
   // A path by which this user's other processes on this host can open the file while this object exists.
   [[nodiscard]] std::filesystem::path get_descriptor_path() const;
@@ -41,6 +42,8 @@ class File {
   // Both return the byte count, which is less than buffer.size() only at the end of the file.
   [[nodiscard]] std::size_t read_next(std::span<std::byte> buffer);
   [[nodiscard]] std::size_t read_at(std::uint64_t offset, std::span<std::byte> buffer) const;
+  // Likewise past the page cache, if the file system can and everything is aligned to kDirectIoAlignment.
+  [[nodiscard]] std::size_t read_at_directly(std::uint64_t offset, std::span<std::byte> buffer) const;
   // Whether the byte at `offset` is known to be in the page cache.
   [[nodiscard]] bool is_cached(std::uint64_t offset) const noexcept;
   void write_at(std::uint64_t offset, std::span<const std::byte> bytes);

@@ -29,8 +29,6 @@ class Decompressor {
 
 namespace {
 
-constexpr std::size_t kInputBufferBytes = 128 << 10;
-
 class GzipDecompressor final : public Decompressor {
  public:
   GzipDecompressor() {
@@ -109,15 +107,26 @@ std::unique_ptr<Decompressor> make_decompressor(std::span<const std::byte> start
 
 }  // namespace
 
-InputStream::InputStream(const std::filesystem::path& path)
-    : file_(File::open_for_reading(path)), input_buffer_(kInputBufferBytes) {
-  fill_input();
+InputStream::InputStream(const std::filesystem::path& path, InputObserver observe_input)
+    : file_(File::open_for_reading(path)), observe_input_(std::move(observe_input)) {
+  // A file of /proc has the size 0.
+  if (file_.is_regular() && file_.get_size() > 0) regular_file_.emplace(file_);
+  fill_input(kInputPieceBytes);
   decompressor_ = make_decompressor(input_);
 }
 
 InputStream::~InputStream() = default;
 
-void InputStream::fill_input() { input_ = std::span(input_buffer_).first(file_.read_next(input_buffer_)); }
+void InputStream::fill_input(std::size_t byte_count) {
+  if (regular_file_) {
+    input_ = regular_file_->read_range(file_offset_, byte_count);
+  } else {
+    const std::span<std::byte> buffer = pipe_buffer_.reserve_bytes(kInputPieceBytes);
+    input_ = buffer.first(file_.read_next(buffer));
+  }
+  file_offset_ += input_.size();
+  if (observe_input_) observe_input_(input_);
+}
 
 std::size_t InputStream::read_next(std::span<std::byte> buffer) {
   const std::size_t byte_count =
@@ -141,12 +150,15 @@ std::size_t InputStream::read_unpeeked(std::span<std::byte> buffer) {
     const std::size_t buffered_bytes = std::min(input_.size(), buffer.size());
     std::copy_n(input_.begin(), buffered_bytes, buffer.begin());
     input_ = input_.subspan(buffered_bytes);
-    return buffered_bytes + file_.read_next(buffer.subspan(buffered_bytes));
+    const std::span<std::byte> rest = buffer.subspan(buffered_bytes);
+    const std::size_t byte_count = regular_file_ ? file_.read_at(file_offset_, rest) : file_.read_next(rest);
+    file_offset_ += byte_count;
+    return buffered_bytes + byte_count;
   }
   std::span<std::byte> output = buffer;
   while (!output.empty()) {
     if (input_.empty()) {
-      fill_input();
+      fill_input(kIoWindowBytes);
     }
     const bool is_at_end = input_.empty();
     if (is_at_end && is_between_frames_) {

@@ -3,21 +3,27 @@
 
 #include <cstddef>
 #include <filesystem>
+#include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
-#include <vector>
 
-#include "replay/input/file.hpp"
+#include "replay/input/direct_io.hpp"
 
 namespace rankscan::replay {
 
 class Decompressor;
 
+inline constexpr std::size_t kInputPieceBytes = 256 << 10;
+
+// Gets consecutive bytes from the start of a compressed file. Only the last call has no multiple of kInputPieceBytes.
+using InputObserver = std::function<void(Bytes)>;
+
 class InputStream {
  public:
-  explicit InputStream(const std::filesystem::path& path);
+  explicit InputStream(const std::filesystem::path& path, InputObserver observe_input = {});
   ~InputStream();
 
   [[nodiscard]] const std::string& get_name() const noexcept { return file_.get_name(); }
@@ -32,12 +38,15 @@ class InputStream {
   void skip_peeked_bytes(std::size_t byte_count) noexcept { peeked_offset_ += byte_count; }
 
  private:
-  void fill_input();
+  void fill_input(std::size_t byte_count);
   [[nodiscard]] std::size_t read_unpeeked(std::span<std::byte> buffer);
 
   File file_;
-  std::vector<std::byte> input_buffer_;
-  std::span<const std::byte> input_;  // The part of input_buffer_ that is not consumed.
+  std::optional<WindowReader> regular_file_;
+  AlignedBuffer pipe_buffer_;
+  std::uint64_t file_offset_ = 0;  // After input_.
+  Bytes input_;                    // What has been read, and is not consumed.
+  InputObserver observe_input_;
   std::unique_ptr<Decompressor> decompressor_;
   bool is_between_frames_ = false;
   std::string peeked_text_;

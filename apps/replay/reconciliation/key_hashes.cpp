@@ -15,9 +15,10 @@ KeyHasher::KeyHasher(const Schema& schema, std::uint64_t hash_mask)
           hash_bytes(std::as_bytes(std::span(key))) & hash_mask_ & kTagMask};
 }
 
-void KeyHasher::add_key_hashes(const RowBlock& block, const BlockIndex::Batch& batch, const PackedBatch& rows,
-                               HashWriter& writer) {
-  const std::span<const std::uint64_t> name_hashes = block.get_name_hashes();
+void KeyHasher::add_key_hashes(const BlockBatch& block_batch, HashWriter& writer) {
+  const BlockIndex::Batch& batch = block_batch.entry;
+  const PackedBatch& rows = block_batch.rows;
+  const std::span<const std::uint64_t> name_hashes = block_batch.name_hashes;
   const auto get_scope = [&](const Event& event, bool is_opposite_side) -> std::uint64_t {
     return has_global_keys_ ? 0 : name_hashes[event.book] + ((event.quantity < 0) != is_opposite_side ? 1 : 0);
   };

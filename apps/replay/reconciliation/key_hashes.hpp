@@ -13,8 +13,7 @@ class KeyHasher {
  public:
   KeyHasher(const Schema& schema, std::uint64_t hash_mask);
 
-  void add_key_hashes(const RowBlock& block, const BlockIndex::Batch& batch, const PackedBatch& rows,
-                      HashWriter& writer);
+  void add_key_hashes(const BlockBatch& block_batch, HashWriter& writer);
 
  private:
   [[nodiscard]] RowHash hash_key(std::string_view key, std::uint64_t scope) const noexcept;

@@ -59,12 +59,22 @@ struct BlockIndex {
   static auto get_fields(auto& self) { return std::tie(self.batches, self.book_names); }
 };
 
+// A batch, and what its block knows so far.
+struct BlockBatch {
+  const BlockIndex::Batch& entry;
+  const PackedBatch& rows;
+  std::span<const std::string> book_names;
+  std::span<const std::uint64_t> name_hashes;  // As in RowBlock.
+};
+
 // Makes blocks of the batches of one parser, which may have several threads.
 class BlockBuilder {
  public:
   // `write_bytes` appends to the current block. If `is_reversed`, a block's last row applies first.
-  BlockBuilder(bool is_reversed, std::function<void(Bytes)> write_bytes)
-      : is_reversed_(is_reversed), write_bytes_(std::move(write_bytes)) {}
+  // Otherwise `visit_batch` may be set, and then gets each batch while it is in the processor's cache.
+  BlockBuilder(bool is_reversed, std::function<void(Bytes)> write_bytes,
+               std::function<void(const BlockBatch&)> visit_batch = {})
+      : is_reversed_(is_reversed), write_bytes_(std::move(write_bytes)), visit_batch_(std::move(visit_batch)) {}
 
   // Renumbers the books of `batch`. `source_rows` is as in BatchPacker::pack_batch.
   void append_batch(RowBatch& batch, std::span<const SourceRow> source_rows = {});
@@ -85,11 +95,13 @@ class BlockBuilder {
 
   bool is_reversed_;
   std::function<void(Bytes)> write_bytes_;
+  std::function<void(const BlockBatch&)> visit_batch_;
   BatchPacker packer_;
   std::vector<ParserBooks> parsers_;  // By RowBatch::parser_index.
   // Of the current block.
   BlockSummary summary_;
   BlockIndex index_;
+  std::vector<std::uint64_t> name_hashes_{0};
   TextIndex books_by_name_;
   std::uint64_t byte_count_ = 0;
 };

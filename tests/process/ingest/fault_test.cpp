@@ -152,9 +152,9 @@ std::string make_test_name(const testing::TestParamInfo<std::string_view>& stage
 }
 
 INSTANTIATE_TEST_SUITE_P(Stages, IngestStage,
-                         testing::Values("survey", "scan", "parse", "compare copies", "hash values", "match", "fetch",
-                                         "join", "follow corrections", "amend", "send files", "compare files",
-                                         "summarize", "check order", "checkpoint", "pack"),
+                         testing::Values("survey", "scan", "parse", "hash values", "match", "fetch", "join",
+                                         "follow corrections", "amend", "send files", "compare files", "summarize",
+                                         "check order", "pack"),
                          make_test_name);
 INSTANTIATE_TEST_SUITE_P(MergeStages, IngestStage, testing::ValuesIn(kMergeStages), make_test_name);
 
@@ -227,7 +227,7 @@ TEST_F(IngestJob, ALaterJobReusesTheEventsOnlyIfNoFileHasChanged) {
 TEST_F(IngestJob, ALaterJobRepeatsNoStageBeforeTheLastCheckpoint) {
   const std::string expected = run_reference();
   for (const auto& [paused_stage, finished_stage] :
-       {std::pair{"fetch", "match"}, {"amend", "join"}, {"pack", "check order"}}) {
+       {std::pair{"fetch", "match"}, {"amend", "join"}, {"check order", "summarize"}}) {
     std::filesystem::remove(get_path(1, "paused"));
     start_job(paused_stage);
     EXPECT_THAT(read_file(get_path(1, "stages")), HasSubstr(finished_stage));
@@ -239,8 +239,7 @@ TEST_F(IngestJob, ALaterJobRepeatsNoStageBeforeTheLastCheckpoint) {
   start_job();
   EXPECT_EQ(wait_for_result(), expected);
   const std::vector<std::string> stages = find_matches(read_file(get_path(0, "stages")), "([^\n]+)");
-  EXPECT_EQ(std::set(stages.begin(), stages.end()),
-            (std::set<std::string>{"survey", "scan", "compare copies", "pack"}));
+  EXPECT_EQ(std::set(stages.begin(), stages.end()), (std::set<std::string>{"survey", "scan", "check order", "pack"}));
 }
 
 TEST_F(IngestJob, ConvertGivesTheSameEventsOnAnyHosts) {
