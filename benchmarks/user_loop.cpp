@@ -103,7 +103,7 @@ void run_benchmark(StepLoopOptions options, const Workload& workload) {
   const auto step = [&](const StepContext& context, int /*parameter*/, std::span<Matrix> state, StepOutput& output) {
     output.add_to_digest(apply_events(workload, context.step, context.partition, state));
   };
-  StepLoop loop(communicator, make_operator("matrix", kIdentity, combine, operator_options), options);
+  StepLoop loop(communicator, make_operator("matrix", kIdentity, combine, operator_options), options, std::equal_to());
   const std::vector initial(workload.element_count, kIdentity);
   const auto result = workload.has_three_functions ? loop.run(initial, get_parameters, fold, step)
                                                    : loop.run(initial, get_parameters, step);

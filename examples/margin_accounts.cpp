@@ -26,6 +26,12 @@ Change combine_changes(const Change& earlier, const Change& later) noexcept {
           earlier.volume + later.volume};
 }
 
+// The loop checks with it that run_step changes a state just as it changes the identity, except for rounding.
+bool are_close(const Change& expected, const Change& actual) {
+  return expected.growth == actual.growth && expected.position == actual.position &&
+         std::abs(expected.cash - actual.cash) < 1e-4 && std::abs(expected.volume - actual.volume) < 1e-4;
+}
+
 // All that an account's events in a step take from earlier steps.
 struct Terms {
   double fee_rate = 0;
@@ -88,7 +94,7 @@ void run_replay(const char* directory, std::uint64_t step_count) {
                                                .identity = {{"input", "generated"}},
                                                .checkpoint_interval = std::chrono::milliseconds(200)};
   rankscan::StepLoop loop(communicator, rankscan::make_operator("change", Change{}, &combine_changes),
-                          {.step_count = step_count, .output = output_options});
+                          {.step_count = step_count, .output = output_options}, are_close);
   const auto result =
       loop.run(std::vector(kAccountCount, Change{.growth = 0, .cash = 10'000}), get_parameters, run_step);
   if (communicator.rank() != 0) return;

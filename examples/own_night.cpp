@@ -37,6 +37,15 @@ Map compose_maps(const Map& earlier, const Map& later) {
   return product;
 }
 
+// Rounding may change a value by a cent, and by a millionth. The loop fails if run_step deviates further.
+bool are_close(const Map& expected, const Map& actual) {
+  for (int cell = 0; cell < 16; ++cell) {
+    const std::int64_t value = expected[cell / 4][cell % 4];
+    if (std::abs(value - actual[cell / 4][cell % 4]) > kOne / 100 + std::abs(value) / 1'000'000) return false;
+  }
+  return true;
+}
+
 void write_file_cells(const std::string& path, std::uint64_t step, rankscan::DataSetWriter& writer) {
   std::ifstream file(path);
   std::vector<Trade> trades;
@@ -86,7 +95,7 @@ int main(int argument_count, char** arguments) try {
   type.add_field("account", &Record::account).add_field("position", &Record::position);
   options.output.metadata = type.add_decimal("cash", &Record::cash, 8).make_metadata();
 
-  rankscan::StepLoop loop(job, rankscan::make_operator("map", kIdentity, &compose_maps), options);
+  rankscan::StepLoop loop(job, rankscan::make_operator("map", kIdentity, &compose_maps), options, are_close);
   const auto result = loop.run(std::vector(kAccountCount, kIdentity), run_step);
   if (job.rank() == 0) std::cout << "account 0 has " << result.carry[0][0][3] / kOne << " units\n" << std::flush;
   job.declare_job_complete();

@@ -379,6 +379,9 @@ typedef struct rankscan_step_loop {
    * `input`, a step_count or partition_count of 0 is that of the data set. Otherwise each rank has one partition. */
   uint64_t partition_count;
   const rankscan_data_set* input;
+  /* `step` and `step_sparse` need it if the operator is not exact. Pure. Nonzero if two elements differ only by
+   * rounding. The loop fails unless that holds for what `step` makes of each state, and state·input. */
+  int (*are_close)(void* context, const void* expected_element, const void* actual_element);
 } rankscan_step_loop;
 
 /* Collective. `carry` holds `count` initial elements, of which rank 0's count, and receives the final ones on success.

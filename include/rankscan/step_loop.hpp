@@ -13,7 +13,9 @@
 #include <concepts>
 #include <cstddef>
 #include <cstdint>
+#include <cstring>
 #include <memory>
+#include <optional>
 #include <span>
 #include <type_traits>
 #include <utility>
@@ -200,6 +202,25 @@ class StepLoop {
   StepLoop(Communicator& communicator, Operation operation, StepLoopOptions options)
       : operation_(std::move(operation)), communicator_(communicator), options_(std::move(options)) {}
 
+  // For a `step` whose operator rounds. `are_close` is pure, and tells whether two elements differ only by rounding.
+  // The loop fails unless that holds for what `step` makes of each state, and state·input.
+  template <std::predicate<const ElementType&, const ElementType&> AreClose>
+  StepLoop(Communicator& communicator, Operation operation, StepLoopOptions options, AreClose are_close)
+      : StepLoop(communicator, std::move(operation), std::move(options)) {
+    options_.find_distant_element = [are_close = std::move(are_close)](
+                                        std::span<const std::byte> expected,
+                                        std::span<const std::byte> actual) -> std::optional<std::size_t> {
+      const auto expected_elements = detail::cast_elements<const ElementType>(expected);
+      const auto actual_elements = detail::cast_elements<const ElementType>(actual);
+      for (std::size_t index = 0; index < expected_elements.size(); ++index) {
+        const bool is_identical =
+            std::memcmp(&expected_elements[index], &actual_elements[index], sizeof(ElementType)) == 0;
+        if (!is_identical && !are_close(expected_elements[index], actual_elements[index])) return index;
+      }
+      return std::nullopt;
+    };
+  }
+
   // All forms of run are collective. `initial` has one size on all ranks, and rank 0's value counts. They recover from
   // transient failures, and throw Error for any other. With T as ElementType, and any type P that has operator==:
   //
@@ -208,7 +229,7 @@ class StepLoop {
   //
   // `step` replaces `state` with state·x, where x is what it makes of the identity. Both functions are pure, and are
   // also called with predicted arguments, in any order; the output of those calls is discarded. `step` may take a
-  // SparseView<T> instead of the span.
+  // SparseView<T> instead of the span. The operator must be exact, or the loop must have `are_close`.
   template <typename GetParameters, typename Step>
   StepLoopResult<ElementType> run(std::vector<ElementType> initial, GetParameters&& get_parameters, Step&& step) {
     using Parameters = detail::ParameterType<ElementType, GetParameters>;

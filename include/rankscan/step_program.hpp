@@ -87,6 +87,11 @@ struct StepLoopOptions {
   // A loop that is not stopped checks the copies of its output again after on_finish. If some are lost, it restores
   // them and repeats on_finish. Set it if on_finish reads the output.
   bool checks_output_after_finish = false;
+  // A `step` needs it if the operator is not exact, and no other loop calls it. `actual` is what `step` has made of a
+  // partition's state, and `expected` is state·input. It must be pure, and returns the index of an element in which
+  // they differ by more than rounding. That gives kInvalidArgument. StepLoop derives it from its `are_close`.
+  std::function<std::optional<std::size_t>(std::span<const std::byte> expected, std::span<const std::byte> actual)>
+      find_distant_element{};
 };
 
 // The arguments of one call of `step`, `fold` or `apply`.

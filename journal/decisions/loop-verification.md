@@ -104,3 +104,16 @@ The change added 1,447 lines to the library, the bindings and the replay, and de
 - Ten mutations each disable one part of the check. The simulator finds nine. None of 3,000 seeds finds the tenth, which omits the comparison of the leaders' carries, so it has a unit test.
 
 **Later.** The sign of a zero now counts, and `bind_constants` is gone; see [the remaining wrong results](remaining-wrong-results-of-calls.md).
+
+## A `step` whose operator rounds
+Such a step could change its state differently from the identity, as with a fee above a position limit. Only the input reached the later partitions, and nothing noticed. An integer
+operator that was merely not declared exact had the same defect, and that was the default.
+
+| Option | Result |
+|---|---|
+| Verify bits unless the operator is declared to round | Rejected, unbuilt. The declaration would bring the defect back, and a rounding operator can pass a test whose values are exactly representable, and then fail in production |
+| Compare what `step` leaves with the next partition's state | Rejected, unbuilt. That state is on another rank, and a hash cannot compare within a tolerance. Sending it costs a vector for each rank and step |
+| A default tolerance | Rejected. The loop does not know an element's fields, nor which amount matters |
+| **Refuse `step` without `is_exact` or `are_close`, and compare what it leaves with state·input** | Chosen. The check is local to a partition, so its outcome does not depend on the layout. It costs a third call of `step`, and one more application |
+
+Both examples with a rounding operator needed a tolerance. The generated programs' rounding `step` had overwritten its state with garbage, which the three-function form allows; it now keeps the rule.

@@ -185,6 +185,16 @@ rankscan_step_loop_summary convert_summary(const StepLoopSummary& summary) {
           .chained_step_count = statistics.chained_step_count};
 }
 
+std::optional<std::size_t> find_distant_element(const rankscan_step_loop& loop, std::span<const std::byte> expected,
+                                                std::span<const std::byte> actual) {
+  const std::size_t element_bytes = loop.operation->view.element_bytes;
+  for (std::size_t offset = 0; offset < expected.size(); offset += element_bytes) {
+    if (std::memcmp(&expected[offset], &actual[offset], element_bytes) == 0) continue;
+    if (loop.are_close(loop.context, &expected[offset], &actual[offset]) == 0) return offset / element_bytes;
+  }
+  return std::nullopt;
+}
+
 // The result refers to `loop`.
 StepLoopOptions convert_loop_options(const rankscan_step_loop& loop) {
   StepLoopOptions options{.step_count = loop.step_count,
@@ -195,6 +205,7 @@ StepLoopOptions convert_loop_options(const rankscan_step_loop& loop) {
   options.has_uniform_parameters = loop.has_uniform_parameters != 0 || loop.get_parameters == nullptr;
   if (loop.input != nullptr) options.input = dereference_handle(loop.input, "loop->input").data_set;
   if (loop.output != nullptr) options.output = convert_output_options(*loop.output);
+  if (loop.are_close != nullptr) options.find_distant_element = std::bind_front(&find_distant_element, std::cref(loop));
   if (loop.is_stop_requested != nullptr) {
     options.is_stop_requested = [&loop] { return loop.is_stop_requested(loop.context) != 0; };
   }

@@ -36,7 +36,15 @@ std::uint64_t hash_settings(std::vector<Setting> settings) {
   return storage::compute_checksum(encode_fields(settings));
 }
 
-void check_loop_arguments(const OperatorView& operation, std::size_t carry_bytes, const StepLoopOptions& options) {
+void check_loop_arguments(const OperatorView& operation, std::size_t carry_bytes, const StepLoopOptions& options,
+                          const ProgramTraits& traits) {
+  if (traits.has_step_function && !operation.is_exact && !options.find_distant_element) {
+    throw std::invalid_argument(
+        fmt::format("the loop cannot verify step, because operator \"{}\" is not declared exact; set its is_exact or, "
+                    "if it rounds, "
+                    "give the loop are_close, which tells whether two states differ only by rounding",
+                    operation.name));
+  }
   if (options.partition_count > storage::kMaxPartitionCount) {
     throw std::invalid_argument(fmt::format("partition_count is {}; expected at most {}", options.partition_count,
                                             storage::kMaxPartitionCount));

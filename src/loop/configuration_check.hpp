@@ -30,7 +30,8 @@ struct LoopConfiguration {
 // Like check_same_settings, it ignores the order of different names.
 [[nodiscard]] std::uint64_t hash_settings(std::vector<Setting> settings);
 
-void check_loop_arguments(const OperatorView& operation, std::size_t carry_bytes, const StepLoopOptions& options);
+void check_loop_arguments(const OperatorView& operation, std::size_t carry_bytes, const StepLoopOptions& options,
+                          const ProgramTraits& traits);
 
 // Returns `options` with what the program's form and the input imply.
 [[nodiscard]] StepLoopOptions resolve_options(StepLoopOptions options, const ProgramTraits& traits);

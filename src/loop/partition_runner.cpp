@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <exception>
 #include <stdexcept>
 
 #include "base/assert.hpp"
@@ -18,7 +19,8 @@ constexpr std::size_t kInputVectorCount = 2;
 constexpr std::size_t kStateVector = kFirstInputVector + kInputVectorCount;
 constexpr std::size_t kPreviousPrefixVector = kStateVector + 1;
 constexpr std::size_t kPreviousStateVector = kPreviousPrefixVector + 1;
-constexpr std::size_t kFirstProductVector = kPreviousStateVector + 1;
+constexpr std::size_t kSuccessorVector = kPreviousStateVector + 1;
+constexpr std::size_t kFirstProductVector = kSuccessorVector + 1;
 constexpr std::size_t kChainVectorCount = 3;
 // For each unit of the memory scale. A rank with one partition has as much for its inputs and states in flight.
 constexpr std::size_t kNodeCacheBytes = std::size_t{1} << 20U;
@@ -72,6 +74,7 @@ PartitionRunner::PartitionRunner(StepProgram& program, const BlockOperator& oper
       range_length_(naming_.map.count_partitions(rank)),
       is_program_in_place_(options.is_in_place && operation.get_vector_operator().is_exact),
       has_range_functions_(is_program_in_place_ && range_length_ > 0 && program.get_traits().has_range_functions) {
+  if (naming_.has_step_function && !is_program_in_place_) find_distant_element_ = options.find_distant_element;
   if (options.input && range_length_ > 0) input_.emplace(*options.input, range_length_, timeout);
   if (operation.has_tree_nodes()) {
     method_ = Method::kTree;
@@ -134,6 +137,10 @@ std::span<const StepContext> PartitionRunner::list_contexts(std::uint64_t step, 
   if (method_ == Method::kChain) return apply_chain(step, parameters, state, &output);
   if (method_ == Method::kTree) return apply_tree(step, parameters, state, output);
   if (uses_range_functions(state)) return apply_range(step, parameters, state, output);
+  if (find_distant_element_) {
+    return apply_rounding_step(step, parameters, 0, fold_input(step, parameters, 0), operation_.get_vector(state),
+                               output);
+  }
   for (std::uint32_t index = 0; index < range_length_; ++index) {
     output.select_partition(index);
     operation_.apply_block(program_, make_context(step, index, StepPhase::kApply), parameters, state, output);
@@ -156,8 +163,9 @@ void PartitionRunner::advance_state(std::uint64_t step, const void* parameters, 
 }
 
 StepFailure PartitionRunner::describe_current_exception(std::uint64_t step) const {
-  const Status cause =
-      phase_ == StepPhase::kInput ? convert_input_exception() : convert_current_exception(StatusCode::kOperatorFailed);
+  const StatusCode code =
+      phase_ == StepPhase::kRankVerification ? StatusCode::kInvalidArgument : StatusCode::kOperatorFailed;
+  const Status cause = phase_ == StepPhase::kInput ? convert_input_exception() : convert_current_exception(code);
   return make_step_failure(step, phase_, rank_, cause, index_);
 }
 
@@ -179,6 +187,33 @@ void PartitionRunner::apply_partition(std::uint64_t step, const void* parameters
   output.select_partition(index);
   program_.apply(make_context(step, index, StepPhase::kApply), parameters, {state, operation_.get_vector_bytes()},
                  output);
+}
+
+// Only `input` reaches the later partitions, so any other change that `step` makes of `state` would be lost. The check
+// uses one partition's vectors alone, so its outcome does not depend on the layout.
+void PartitionRunner::apply_rounding_step(std::uint64_t step, const void* parameters, std::uint32_t index,
+                                          const std::byte* input, std::byte* state, RangeOutput& output) {
+  const std::size_t byte_count = operation_.get_vector_bytes();
+  std::byte* const successor = get_scratch_vector(kSuccessorVector);
+  // An exception of `step` precedes that of the operator, which computes the same value.
+  std::exception_ptr operator_error;
+  try {
+    operation_.combine_vectors(state, input, successor);
+  } catch (...) {
+    operator_error = std::current_exception();
+  }
+  apply_partition(step, parameters, index, state, output);
+  phase_ = StepPhase::kInPlaceFold;
+  if (operator_error) std::rethrow_exception(operator_error);
+  phase_ = StepPhase::kRankVerification;
+  if (std::equal(state, state + byte_count, successor)) return;
+  if (const std::optional<std::size_t> element = find_distant_element_({successor, byte_count}, {state, byte_count})) {
+    throw std::invalid_argument(
+        fmt::format("element {}: are_close is false for what step makes of the state, and state * (what it makes of "
+                    "the identity), where * is operator \"{}\"; a decision that depends on the state belongs in "
+                    "get_parameters",
+                    *element, operation_.get_vector_operator().name));
+  }
 }
 
 // Returns product·input. `link_index` counts the chain's earlier calls, whose inputs came from fold_input in order.
@@ -285,10 +320,16 @@ void PartitionRunner::apply_tree(std::uint64_t step, const void* parameters, std
       std::copy_n(vector, vector_bytes, previous_state);
       has_previous_state = true;
     }
-    apply_partition(step, parameters, index, vector, output);
+    const std::byte* input = nullptr;
+    if (find_distant_element_) {
+      input = fold_input(step, parameters, index);
+      apply_rounding_step(step, parameters, index, input, vector, output);
+    } else {
+      apply_partition(step, parameters, index, vector, output);
+      if (cached == nullptr) input = fold_input(step, parameters, index);
+    }
     const std::uint32_t width = cached != nullptr ? NodeRange{cached->range_begin, partition + 1}.get_last_width() : 1;
-    const std::byte* const node = cached != nullptr ? cached->nodes.get() + index * operation_.get_node_bytes()
-                                                    : fold_input(step, parameters, index);
+    const std::byte* const node = cached != nullptr ? cached->nodes.get() + index * operation_.get_node_bytes() : input;
     phase_ = StepPhase::kScan;
     operation_.append_node(state, node, partition + 1 - width, width);
   }

@@ -66,6 +66,8 @@ class PartitionRunner {
   const std::byte* fold_input(std::uint64_t step, const void* parameters, std::uint32_t index);
   void apply_partition(std::uint64_t step, const void* parameters, std::uint32_t index, std::byte* state,
                        RangeOutput& output);
+  void apply_rounding_step(std::uint64_t step, const void* parameters, std::uint32_t index, const std::byte* input,
+                           std::byte* state, RangeOutput& output);
   void fold_chain(std::uint64_t step, const void* parameters, std::byte* block);
   void apply_chain(std::uint64_t step, const void* parameters, std::byte* state, RangeOutput* output);
   const std::byte* extend_chain(const std::byte* product, const std::byte* input, std::uint32_t link_index);
@@ -85,6 +87,8 @@ class PartitionRunner {
   bool is_program_in_place_;
   bool has_range_functions_;
   Method method_ = Method::kDirect;
+  // Set if the program is a `step`, and the operator rounds.
+  decltype(StepLoopOptions::find_distant_element) find_distant_element_;
   // Of the latest call of the program or the operator.
   StepPhase phase_ = StepPhase::kFold;
   std::uint32_t index_ = 0;

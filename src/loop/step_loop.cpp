@@ -323,7 +323,7 @@ StepLoopSummary run_step_loop(Communicator& communicator, const OperatorView& op
     if (!runner) {
       if (scope.is_nested())
         throw std::invalid_argument("a step loop cannot run inside another one of its communicator; run it afterwards");
-      loop::check_loop_arguments(operation, carry.size(), resolved_options);
+      loop::check_loop_arguments(operation, carry.size(), resolved_options, program.get_traits());
       runner.emplace(communicator, operation, program, carry, resolved_options);
     }
     runner->run_attempt();

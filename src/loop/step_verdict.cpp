@@ -58,7 +58,9 @@ RankReport make_report(const StepApplier& applier, const TrueCarry* carry, const
 
 [[noreturn]] void throw_step_failure(const StepEnvironment& environment, const StepFailure& failure) {
   const Status status = convert_to_status(failure, environment.state.partitions.get_naming());
-  if (failure.phase == StepPhase::kVerification || failure.phase == StepPhase::kRankVerification) {
+  // The failure of a rounding operator's `step` names its counterexample already.
+  if (environment.state.verifier.verifies_states() &&
+      (failure.phase == StepPhase::kVerification || failure.phase == StepPhase::kRankVerification)) {
     throw VerificationError(status, failure.step);
   }
   throw Error(status);

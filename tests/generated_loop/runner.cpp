@@ -18,6 +18,11 @@ struct ZeroParameters {
   operator std::uint64_t() const { return 0; }
 };
 
+bool are_equal_except_for_trees(RangeValue expected, const RangeValue& actual) {
+  expected.tree_hash = actual.tree_hash;
+  return expected == actual;
+}
+
 class CheckedLoop {
  public:
   CheckedLoop(const ExpectedLoop& expected, std::size_t loop_index, Communicator& communicator,
@@ -42,7 +47,8 @@ class CheckedLoop {
          .commit = spec_.is_blocking ? Commit::kBlocking : Commit::kDeferred,
          .is_in_place = spec_.is_in_place && !spec_.has_step_function,
          .on_start = std::bind_front(&CheckedLoop::on_start, this),
-         .has_uniform_parameters = spec_.has_uniform_parameters && !spec_.has_step_function});
+         .has_uniform_parameters = spec_.has_uniform_parameters && !spec_.has_step_function},
+        &are_equal_except_for_trees);
     const auto parameter_function = std::bind_front(&CheckedLoop::get_parameters, this);
     const auto run_with = [&]<typename Vector>(auto get_parameters,
                                                void (CheckedLoop::*fold)(const StepContext&, std::uint64_t, Vector),
@@ -195,7 +201,7 @@ class CheckedLoop {
       const std::vector records(spec_.count_records(step, hash), hash);
       output.append_bytes(std::as_bytes(std::span(records)));
     }
-    if (!spec_.has_in_place_states()) {
+    if (!spec_.has_in_place_states() && !spec_.has_step_function) {
       std::ranges::fill(state, RangeValue{.end = 1, .offset = hash});  // The contract lets `apply` overwrite it.
     } else {
       spec_.advance_state(step, partition, parameters, state, /*can_throw=*/true);

@@ -58,6 +58,10 @@ class StepLoop:
 
     With has_uniform_parameters, all ranks use the parameters that get_parameters returns on rank 0. They reuse them,
     and compare their pickled forms.
+
+    run_steps needs are_close(expected, actual), such as numpy.isclose, if the operator is not exact. It gets the
+    combination of a state with its input, and what step has made of that state. The loop fails unless all of its result
+    is true.
     """
 
     communicator: Communicator
@@ -71,6 +75,7 @@ class StepLoop:
     deferred: bool = True
     is_in_place: bool = False
     has_uniform_parameters: bool = False
+    are_close: Callable[[NDArray[Any], NDArray[Any]], ArrayLike] | None = None
     is_stop_requested: Callable[[], bool] | None = None
     on_start: Callable[[int], object] | None = None
     on_progress: Callable[[int, int], object] | None = None

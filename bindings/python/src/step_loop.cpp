@@ -1,6 +1,8 @@
 #include "step_loop.hpp"
 
+#include <algorithm>
 #include <array>
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -54,6 +56,7 @@ class LoopRun {
       : communicator_(communicator),
         program_(initial, functions, py::bool_(loop.attr("is_in_place"))),
         operation_(loop.attr("operator")),
+        are_close_(loop.attr("are_close")),
         is_stop_requested_(loop.attr("is_stop_requested")),
         on_start_(loop.attr("on_start")),
         on_progress_(loop.attr("on_progress")),
@@ -118,6 +121,7 @@ class LoopRun {
       return !is_stop_requested_.is_none() &&
              program_.run_with_gil(kNoStep, [&]() -> bool { return py::bool_(call_python(is_stop_requested_)); });
     };
+    if (!are_close_.is_none()) options_.find_distant_element = std::bind_front(&LoopRun::find_distant_element, this);
     if (!on_progress_.is_none()) {
       options_.on_progress = [this](const StepLoopProgress& progress) {
         program_.run_with_gil(kNoStep, [&] {
@@ -139,6 +143,19 @@ class LoopRun {
     };
   }
 
+  // The flags of are_close are taken to be spread evenly over the elements, so a single one names element 0.
+  std::optional<std::size_t> find_distant_element(std::span<const std::byte> expected,
+                                                  std::span<const std::byte> actual) {
+    return program_.run_with_gil(kNoStep, [&]() -> std::optional<std::size_t> {
+      const py::array_t<bool, py::array::c_style | py::array::forcecast> array(
+          call_python(are_close_, program_.copy_vector(expected), program_.copy_vector(actual)));
+      const std::span flags(array.data(), static_cast<std::size_t>(array.size()));
+      const auto index = static_cast<std::size_t>(std::ranges::find(flags, false) - flags.begin());
+      if (index == flags.size()) return std::nullopt;
+      return index * (expected.size() / view_.element_bytes) / flags.size();
+    });
+  }
+
   // A program without is_stop_requested would take a stopped loop's carry for the final one. The loop cannot tell,
   // because this binding always sets that callback.
   bool does_any_rank_expect_stop(Communicator& ranks) const {
@@ -155,6 +172,7 @@ class LoopRun {
   ArrayProgram program_;
   std::optional<SparseArrayProgram> sparse_program_;
   py::object operation_;
+  py::object are_close_;
   py::object is_stop_requested_;
   py::object on_start_;
   py::object on_progress_;

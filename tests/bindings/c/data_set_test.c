@@ -80,6 +80,33 @@ static void check_loop(rankscan_step_loop loop, const char* name) {
   CHECK(memcmp(carry, expected_carry, sizeof(carry)) == 0);
 }
 
+/* Element 1 pays a fee from the 101st partition on. */
+static const char* run_deposit(void* context, const rankscan_step_context* step, const void* parameters, void* state,
+                               rankscan_step_output* output) {
+  (void)context, (void)step, (void)parameters, (void)output;
+  double* balances = state;
+  balances[1] = balances[1] + 0.05 + (balances[1] > 9.95 ? 0.04 : 0.05);
+  return NULL;
+}
+
+static int are_balances_close(void* context, const void* expected, const void* actual) {
+  (void)context;
+  const double difference = *(const double*)expected - *(const double*)actual;
+  return difference > -1e-9 && difference < 1e-9;
+}
+
+static void check_rounding_step(void) {
+  const rankscan_step_loop loop = {.struct_size = sizeof(loop),
+                                   .step_count = 9,
+                                   .operation = rankscan_get_builtin_operator(RANKSCAN_SUM, RANKSCAN_FLOAT64),
+                                   .step = run_deposit,
+                                   .partition_count = 14,
+                                   .are_close = are_balances_close};
+  double balances[2] = {0, 0};
+  CHECK(rankscan_run_step_loop(world, &loop, balances, 2, NULL) == RANKSCAN_INVALID_ARGUMENT);
+  CHECK(strstr(rankscan_get_error_message(), "step 7: verification failed on partition 2: element 1") != NULL);
+}
+
 static void check_cells(const rankscan_data_set* data_set) {
   rankscan_data_set_description description = {.struct_size = sizeof(description)};
   CHECK(rankscan_get_data_set_description(data_set, &description) == RANKSCAN_OK);
@@ -124,6 +151,7 @@ int main(int argument_count, char** arguments) {
   loop.step = NULL;
   loop.step_sparse = run_sparse_step;
   check_loop(loop, "sparse");
+  check_rounding_step();
 
   rankscan_data_set* opened = NULL;
   CHECK(rankscan_open_data_set(world, arguments[1], &opened) == RANKSCAN_OK && opened != NULL);

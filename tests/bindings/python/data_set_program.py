@@ -118,6 +118,24 @@ def run_unassigned_output(job, directory):
         rankscan.StepLoop(job, COMPOSE, 3).run_steps(INITIAL, run_dense_step, vectorized=True)
 
 
+def run_rounding_step(job, directory):
+    def deposit(context, balances, output):
+        if balances[1] > 9.95:
+            balances[1] -= 0.01
+        balances += 0.05
+        balances += 0.05
+
+    def run_steps(step_count):
+        loop = rankscan.StepLoop(job, rankscan.SUM, step_count, partition_count=14, are_close=np.isclose)
+        return loop.run_steps(np.zeros(2), deposit)
+
+    assert run_steps(7).carry[1] == pytest.approx(9.8)
+    with pytest.raises(rankscan.InvalidArgumentError, match="step 7: verification failed on partition 2: element 1"):
+        run_steps(9)
+    with pytest.raises(rankscan.InvalidArgumentError, match="give the loop are_close"):
+        rankscan.StepLoop(job, rankscan.SUM, 3).run_steps(np.zeros(2), deposit)
+
+
 def run_partitions_without_context(job, directory):
     with pytest.raises(rankscan.InvalidArgumentError, match="need StepLoop.run_steps"):
         rankscan.StepLoop(job, COMPOSE, 3, partition_count=5).run(INITIAL, None, print, print)

@@ -151,7 +151,7 @@ def test_in_place_loop(name):
 
 @pytest.mark.parametrize("name, rank_count", [("step_forms", 2), ("step_forms", 9), ("restart", 3), ("task_error", 3),
                                               ("invalid_offsets", 2), ("unassigned_output", 2),
-                                              ("partitions_without_context", 2)])
+                                              ("rounding_step", 3), ("partitions_without_context", 2)])
 def test_data_set(name, rank_count, tmp_path):
     run_command(BUILD_DIRECTORY / "bin/rankscan", "run", "-n", str(rank_count), "--timeout", "30s", "--virtual-nodes",
                 "2", "--", sys.executable, Path(__file__).with_name("data_set_program.py"), name, tmp_path)

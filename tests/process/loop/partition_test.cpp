@@ -141,6 +141,40 @@ TEST_P(Partitions, AStepWhoseChangeDependsOnItsStateIsRefused) {
   });
 }
 
+// Element 1 pays a fee from the 101st partition on, which no run on the identity shows.
+void run_deposit(const StepContext& /*context*/, std::span<double> balances, StepOutput& /*output*/) {
+  if (balances[1] > 9.95) balances[1] -= 0.01;
+  for (double& balance : balances) balance += 0.1;
+}
+
+TEST_P(Partitions, ARoundingStepWhoseChangeDependsOnItsStateIsRefused) {
+  run_on_ranks("-n 5 --timeout 60s " + GetParam(), [](Communicator& communicator) {
+    for (const std::uint64_t partition_count : {5, 14}) {
+      const auto run_steps = [&](std::uint64_t step_count) {
+        return StepLoop(communicator, make_sum_operator<double>(),
+                        {.step_count = step_count, .partition_count = partition_count},
+                        [](double expected, double actual) { return std::abs(expected - actual) < 1e-9; })
+            .run({0, 0}, run_deposit);
+      };
+      EXPECT_NEAR(run_steps(7).carry[1], 0.7 * static_cast<double>(partition_count), 1e-9);
+      const Status failure = catch_error([&] { run_steps(50); });
+      EXPECT_EQ(failure.code(), StatusCode::kInvalidArgument);
+      EXPECT_THAT(failure.message(),
+                  StartsWith(fmt::format("step {}: verification failed on partition {}: element 1: are_close is false",
+                                         100 / partition_count, 100 % partition_count)));
+    }
+  });
+}
+
+TEST(StepFunction, NeedsAnExactOperatorOrATolerance) {
+  run_on_ranks("-n 2 --timeout 60s", [](Communicator& communicator) {
+    StepLoop loop(communicator, make_operator("line", Line{}, &compose_lines), {.step_count = 1});
+    const Status failure = catch_error([&] { loop.run({Line{}}, run_step); });
+    EXPECT_EQ(failure.code(), StatusCode::kInvalidArgument);
+    EXPECT_THAT(failure.message(), HasSubstr("operator \"line\" is not declared exact; set its is_exact or"));
+  });
+}
+
 class RangeProgram final : public StepProgram {
  public:
   std::uint64_t failing_step = UINT64_MAX;
@@ -244,7 +278,7 @@ TEST(PartitionCount, ARoundingOperatorHasTheSameBitsOnAnyRanksAndForAnyLength) {
     for (const std::size_t element_count : {3, 9'000, 300'000}) {
       std::uint64_t failing_step = UINT64_MAX;
       StepLoop loop(communicator, make_operator("hash", std::uint64_t{0}, &hash_operands),
-                    {.step_count = 3, .partition_count = 11});
+                    {.step_count = 3, .partition_count = 11}, [](std::uint64_t, std::uint64_t) { return true; });
       const auto step = [&](const StepContext& context, std::span<std::uint64_t> state, StepOutput& output) {
         output.add_to_digest(simulation::mix_bits(state.front() + state.back() + context.partition));
         for (std::size_t index = 0; index < state.size(); ++index) state[index] = 100 + context.partition + index;
