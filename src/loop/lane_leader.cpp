@@ -18,7 +18,8 @@ constexpr std::chrono::milliseconds kSnapshotInterval{50};
 // Two batches in flight then have a step for each host, up to this many steps.
 constexpr std::uint64_t kMaxEfficientWindow = 128;
 
-WindowLimits get_window_limits(const LoopContext& context, const Snapshot& start, std::uint64_t max_window) {
+WindowLimits get_window_limits(const LoopContext& context, const RankState& state, const Snapshot& start) {
+  const std::uint64_t max_window = state.memory.get_shape().max_window;
   const bool is_automatic = context.options.window == kAutoWindow;
   const bool has_recovered = context.communicator.get_recovery_count() > 0;
   const auto host_count = static_cast<std::uint64_t>(context.communicator.get_host_count());
@@ -30,7 +31,8 @@ WindowLimits get_window_limits(const LoopContext& context, const Snapshot& start
           .adapts_to_mispredictions = is_automatic,
           .timeout = context.communicator.get_timeout(),
           .efficient_window = host_count > 1 ? std::min(2 * host_count, kMaxEfficientWindow) : 1,
-          .resumed_window = has_recovered ? std::clamp<std::uint64_t>(mean_window, 1, max_window) : 1};
+          .resumed_window = has_recovered ? std::clamp<std::uint64_t>(mean_window + mean_window / 2, 1, max_window) : 1,
+          .has_constant_parameters = state.parameters.is_constant()};
 }
 
 }  // namespace
@@ -50,7 +52,7 @@ LaneLeader::LaneLeader(LoopContext& context, RankWorker& worker, const Snapshot&
       carry_(context.operation, worker.get_applier(), start),
       scan_(state_, worker.get_applier(), start.step, [this] { run_turn(TurnKind::kApplyOnly); }),
       speculator_(state_, worker.get_applier(), carry_, scan_, statistics_, end_step),
-      policy_(get_window_limits(context, start, state_.memory.get_shape().max_window)),
+      policy_(get_window_limits(context, state_, start)),
       planner_(state_, worker.get_scanner(), worker.get_applier(), speculator_, carry_) {}
 
 Snapshot LaneLeader::run_steps() {

@@ -7,6 +7,10 @@ namespace rankscan::loop {
 namespace {
 
 constexpr std::uint64_t kMaxStepsInFlight = 1024;
+// Between hosts, a window hides the stalls of single machines. It then takes all of the lane's memory for each block of
+// a step, unless the loop is too short to reuse those pages. See journal/decisions/stalled-hosts.md.
+constexpr std::uint64_t kMaxDistributedStepsInFlight = 4096;
+constexpr std::uint64_t kMinDistributedWindowCount = 8;
 // Of one rank's blocks of the steps in flight.
 constexpr std::uint64_t kMaxWindowBytes = std::uint64_t{544} << 10U;
 // In place, a lane has the memory of all its ranks, but a step has several blocks: in lane memory, and in the scan.
@@ -30,9 +34,10 @@ std::uint64_t count_memory_shares(const detail::LaneGeometry& geometry, std::uin
 
 LaneShape choose_lane_shape(const BlockOperator& operation, const detail::LaneGeometry& geometry,
                             const LaneSettings& settings) {
-  const auto find_window = [&](std::uint64_t window_bytes, bool is_power_of_two = true) {
+  const auto find_window = [&](std::uint64_t window_bytes, bool is_power_of_two = true,
+                               std::uint64_t max_step_count = kMaxStepsInFlight) {
     const std::uint64_t memory_limit = std::max<std::uint64_t>(window_bytes / operation.get_block_bytes(), 1);
-    const std::uint64_t step_count = std::min({memory_limit, kMaxStepsInFlight, settings.max_steps_in_flight});
+    const std::uint64_t step_count = std::min({memory_limit, max_step_count, settings.max_steps_in_flight});
     const std::uint64_t limit = is_power_of_two ? std::bit_floor(step_count) : round_batch_length(step_count);
     return settings.window == kAutoWindow ? limit : std::min(settings.window, limit);
   };
@@ -47,6 +52,13 @@ LaneShape choose_lane_shape(const BlockOperator& operation, const detail::LaneGe
       .max_window = find_window(scale * kMaxWindowBytes, /*is_power_of_two=*/scale == 1),
       .has_blocks = has_lane_inputs && (operation.has_variable_blocks() || rank_count > 1 || settings.memory_scale > 1),
       .has_carries = rank_count > 1 || !settings.has_uniform_parameters};
+  if (settings.is_in_place && settings.has_several_hosts && has_lane_inputs) {
+    const std::uint64_t max_step_count =
+        std::min(kMaxDistributedStepsInFlight, settings.step_count / kMinDistributedWindowCount);
+    shape.max_window =
+        std::max(shape.max_window, find_window(count_memory_shares(geometry, settings.memory_scale) * kMaxWindowBytes,
+                                               /*is_power_of_two=*/false, max_step_count));
+  }
   // Variable blocks mostly take address space, of which a lane has enough for 3/4 of two batches. Their memory is
   // limited at run time.
   if (shape.has_blocks && operation.has_variable_blocks()) {

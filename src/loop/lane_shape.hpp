@@ -24,6 +24,8 @@ struct LaneSettings {
   bool is_in_place = false;
   bool has_uniform_parameters = false;
   std::uint32_t memory_scale = 1;  // See PartitionMap.
+  bool has_several_hosts = false;
+  std::uint64_t step_count = 0;  // Of the whole loop.
 };
 
 // LaneShape::max_window is equal on all ranks. With BatchScope::kRanks, each rank is a lane of its own.

@@ -26,8 +26,8 @@ constexpr double kMinFastGrowthChangeCount = 6;
 constexpr int kAveragedIntervalCount = 8;
 constexpr int kMaxLevelIncrease = 2;
 
-// Fractions of the timeout: for a round trip, and for the part of it that the window adds to the latency. The second
-// leaves room for a network that becomes ten times slower, and applies only above WindowLimits::efficient_window.
+// Fractions of the timeout: for a round trip, and for what up to two batches add to the latency. The second leaves room
+// for a network that becomes ten times slower, and applies only above WindowLimits::efficient_window.
 constexpr double kMaxRoundTripFraction = 1.0 / 4;
 constexpr double kMaxAddedTimeFraction = 1.0 / 12;
 // A window shrinks only beyond this multiple of those limits, because shrinking stalls the pipeline for a batch.
@@ -121,17 +121,20 @@ WindowPolicy::WindowPolicy(const WindowLimits& limits) : limits_(limits) {
 
 // Extrapolates the time and the output of the current window in proportion to the window.
 int WindowPolicy::find_max_level(double round_trip_seconds, double output_bytes) const {
-  const double timeout_seconds = std::min<Seconds>(limits_.timeout, kMaxEffectiveTimeout).count();
-  const double round_trip_load = round_trip_seconds / (kMaxRoundTripFraction * timeout_seconds);
-  const double added_time_load = (round_trip_seconds - latency_seconds_) / (kMaxAddedTimeFraction * timeout_seconds);
+  const double round_trip_load =
+      round_trip_seconds / (kMaxRoundTripFraction * std::min<Seconds>(limits_.timeout, kMaxEffectiveTimeout).count());
+  const double added_time_load =
+      (round_trip_seconds - latency_seconds_) / (kMaxAddedTimeFraction * Seconds(limits_.timeout).count());
   const auto is_within_limits = [&](int level) {
+    const int batch_pair_count = (find_concurrency(std::uint64_t{1} << static_cast<unsigned>(level)) + 1) / 2;
     const double time_load =
-        std::max(round_trip_load, level > get_level(limits_.efficient_window) ? added_time_load : 0);
+        std::max(round_trip_load, level > get_level(limits_.efficient_window) ? added_time_load / batch_pair_count : 0);
     const double load =
         std::max(level > level_ ? time_load : time_load / kTimeHysteresis, output_bytes / kMaxWindowOutputBytes);
     return std::ldexp(load, level - level_) <= 1;
   };
-  int level = std::min(level_ + kMaxLevelIncrease, get_level(limits_.max_window));
+  int level = get_level(limits_.max_window);
+  if (!limits_.has_constant_parameters) level = std::min(level, level_ + kMaxLevelIncrease);
   while (level > 0 && !is_within_limits(level)) {
     --level;
   }

@@ -30,6 +30,8 @@ struct WindowLimits {
   std::uint64_t efficient_window = 1;
   // The window before a recovery. It follows the first batch, whose signals tell whether it has caused the failure.
   std::uint64_t resumed_window = 1;
+  // No prediction can fail, so the window grows at once to what its time allows.
+  bool has_constant_parameters = false;
 };
 
 // The window is a power of two, or max_window. It grows while few steps are discarded. Otherwise the best window
@@ -40,9 +42,7 @@ class WindowPolicy {
 
   [[nodiscard]] std::uint64_t get_window() const noexcept { return window_; }
   // The number of batches that share the window. If most steps are scanned twice, one long batch is faster.
-  [[nodiscard]] int get_concurrency() const noexcept {
-    return is_accurate_ && window_ >= min_overlapped_window_ ? 2 : 1;
-  }
+  [[nodiscard]] int get_concurrency() const noexcept { return find_concurrency(window_); }
 
   // Takes one sample for each batch, in order.
   void add_sample(const WindowSample& sample);
@@ -50,6 +50,9 @@ class WindowPolicy {
  private:
   // A shorter batch costs mostly wake-ups and messages, which a second batch would double.
   static constexpr std::uint64_t kMinOverlappedWindow = 64;
+
+  // Between hosts, four batches keep a lane busy while some of them wait for a stalled host.
+  static constexpr std::uint64_t kMinDeepWindow = 512;
 
   struct Measurement {
     double round_trip_seconds = 0;
@@ -59,6 +62,10 @@ class WindowPolicy {
     std::uint64_t expiry_interval = 0;  // It is valid while interval_count_ is less.
   };
 
+  [[nodiscard]] int find_concurrency(std::uint64_t window) const noexcept {
+    if (!is_accurate_ || window < min_overlapped_window_) return 1;
+    return limits_.efficient_window > 1 && window >= kMinDeepWindow ? 4 : 2;
+  }
   [[nodiscard]] bool is_measured(int level) const { return interval_count_ < measurements_.at(level).expiry_interval; }
   [[nodiscard]] double get_step_seconds(int level) const {
     return measurements_.at(level).round_trip_seconds / measurements_.at(level).step_count;

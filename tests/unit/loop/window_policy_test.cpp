@@ -140,6 +140,25 @@ TEST(WindowPolicy, GrowsOnALinkWhoseLatencyIsATenthOfTheTimeout) {
   EXPECT_GE(simulate_run({.latency = milliseconds(200), .step_time = microseconds(10)}, kAutomatic).last_window, 256U);
 }
 
+TEST(WindowPolicy, ReachesFourLongBatchesInAFewRoundTripsIfHostsStall) {
+  WindowPolicy policy({.max_window = 2048,
+                       .timeout = std::chrono::seconds(10),
+                       .efficient_window = 128,
+                       .has_constant_parameters = true});
+  WindowSample state;
+  for (int round_trip = 0; round_trip < 100; ++round_trip) {
+    state.window = policy.get_window();
+    if (round_trip >= 6) {
+      EXPECT_EQ(state.window, 2048U) << round_trip;
+      EXPECT_EQ(policy.get_concurrency(), 4);
+    }
+    for (int count = policy.get_concurrency(); count > 0; --count) policy.add_sample(state);
+    const milliseconds stall(round_trip < 6 ? 0 : round_trip % 5 * 400);
+    state.time += milliseconds(10) + stall + state.window * microseconds(150);
+    state.validated_step_count += state.window;
+  }
+}
+
 TEST(WindowPolicy, BoundsTheOutputOfAWindowEvenIfItIsFixed) {
   const Workload workload{.step_output_bytes = 200'000};
   EXPECT_EQ(simulate_run(workload, kAutomatic).max_window, 4U);
