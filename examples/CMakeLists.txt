@@ -3,7 +3,7 @@
 include(${PROJECT_SOURCE_DIR}/cmake/binding_tests.cmake)
 
 foreach(source IN ITEMS scan.cpp recovery.cpp margin_accounts.cpp deferred_commit.cpp transfers.cpp own_night.cpp
-                        offsets.c)
+                        sample_sort.cpp offsets.c)
   get_filename_component(name ${source} NAME_WE)
   add_executable(example_${name} ${source})
   target_link_libraries(example_${name} PRIVATE rankscan::rankscan)

@@ -19,7 +19,19 @@ enum class Collective : std::uint8_t {
   kAllReduce,
   kBroadcast,
   kBarrier,
+  kAllGather,
+  kGather,
+  kScatter,
+  kAllToAll,
 };
+
+// An exchange moves blocks of elements between ranks, and has no operator.
+constexpr bool is_exchange(Collective collective) noexcept { return collective >= Collective::kAllGather; }
+
+constexpr bool has_root(Collective collective) noexcept {
+  return collective == Collective::kReduce || collective == Collective::kBroadcast ||
+         collective == Collective::kGather || collective == Collective::kScatter;
+}
 
 enum class Commit : std::uint8_t {
   kBlocking,  // The call runs its own agreement.
@@ -34,10 +46,13 @@ inline constexpr std::size_t kMaxElementAlignment = 4096;
 
 // An output may be the input buffer itself; any other overlap is refused. Unless the agreement is `none`, outputs
 // are written only on success. With Commit::kDeferred one may be null, if the caller reads only the provisional view.
+//
+// An exchange reads `count` elements of `input`, and writes `output_count` elements of `total`. The two may overlap in
+// any way. It is always Commit::kBlocking, and like kBroadcast reads only the element size of `operation`.
 struct Call {
   Collective collective = Collective::kBarrier;
   Commit commit = Commit::kBlocking;
-  int root = 0;                   // kReduce and kBroadcast.
+  int root = 0;                   // See has_root().
   std::uint64_t count = 0;        // Elements in each buffer.
   const void* input = nullptr;    // kBroadcast reads it on the root only.
   void* prefix = nullptr;         // Output of the three scans.
@@ -52,6 +67,11 @@ struct Call {
   // Optional; it repeats over each output, whose bytes stay unchanged where it is 0. For a binding whose padding can
   // hold other data. It must outlive the call.
   std::span<const std::byte> output_mask = {};
+  // Exchanges only. The blocks of a buffer are adjacent and in rank order. Each list has the elements of one block for
+  // each rank, or is empty if the blocks are equal. It must outlive the call.
+  std::uint64_t output_count = 0;
+  std::span<const std::uint64_t> send_counts = {};     // kAllToAll, and kScatter on the root.
+  std::span<const std::uint64_t> receive_counts = {};  // kAllToAll, kAllGather, and kGather on the root.
 };
 
 }  // namespace rankscan

@@ -197,6 +197,58 @@ class RANKSCAN_EXPORT Communicator {
     return start(detail::make_broadcast(buffer, root, commit));
   }
 
+  // The exchanges. A buffer with a block for each rank has them adjacent and in rank order. Its counts give the
+  // elements of each block; without them the blocks are equal. The call fails with kMismatch if a block's sender and
+  // receiver disagree on its count. The input and the output may overlap.
+
+  // Block r of every rank's output is the input of rank r.
+  template <std::ranges::contiguous_range Range>
+  Status all_gather(const Range& input, detail::OutputLike<Range> output, detail::Counts receive_counts = {}) {
+    return run(detail::make_exchange(Collective::kAllGather, input, output, 0, {}, receive_counts));
+  }
+  template <std::ranges::borrowed_range Range>
+  [[nodiscard]] Request start_all_gather(Range&& input, detail::OutputLike<Range> output,
+                                         detail::RequestCounts receive_counts = {}) {
+    return start(detail::make_exchange(Collective::kAllGather, input, output, 0, {}, receive_counts));
+  }
+
+  // The same for the root's output. Other ranks' `output` and `receive_counts` are ignored.
+  template <std::ranges::contiguous_range Range>
+  Status gather(const Range& input, detail::OutputLike<Range> output, int root, detail::Counts receive_counts = {}) {
+    return run(detail::make_exchange(Collective::kGather, input, output, root, {}, receive_counts));
+  }
+  template <std::ranges::borrowed_range Range>
+  [[nodiscard]] Request start_gather(Range&& input, detail::OutputLike<Range> output, int root,
+                                     detail::RequestCounts receive_counts = {}) {
+    return start(detail::make_exchange(Collective::kGather, input, output, root, {}, receive_counts));
+  }
+
+  // The output of rank r is block r of the root's input. Other ranks' `input` and `send_counts` are ignored.
+  template <std::ranges::contiguous_range Range>
+  Status scatter(detail::InputLike<Range> input, Range&& output, int root, detail::Counts send_counts = {}) {
+    return run(
+        detail::make_exchange(Collective::kScatter, input, detail::OutputLike<Range>(output), root, send_counts, {}));
+  }
+  template <std::ranges::borrowed_range Range>
+  [[nodiscard]] Request start_scatter(detail::BorrowedSpan<std::ranges::range_value_t<Range>> input, Range&& output,
+                                      int root, detail::RequestCounts send_counts = {}) {
+    return start(
+        detail::make_exchange(Collective::kScatter, input, detail::OutputLike<Range>(output), root, send_counts, {}));
+  }
+
+  // Block s of rank r's output is block r of rank s's input.
+  template <std::ranges::contiguous_range Range>
+  Status all_to_all(const Range& input, detail::OutputLike<Range> output, detail::Counts send_counts = {},
+                    detail::Counts receive_counts = {}) {
+    return run(detail::make_exchange(Collective::kAllToAll, input, output, 0, send_counts, receive_counts));
+  }
+  template <std::ranges::borrowed_range Range>
+  [[nodiscard]] Request start_all_to_all(Range&& input, detail::OutputLike<Range> output,
+                                         detail::RequestCounts send_counts = {},
+                                         detail::RequestCounts receive_counts = {}) {
+    return start(detail::make_exchange(Collective::kAllToAll, input, output, 0, send_counts, receive_counts));
+  }
+
   // Takes the place of this rank's next call, which then fails on all ranks with the message of `cause`. The code is
   // kResourceExhausted if `cause` has it, else kInvalidArgument. Returns the agreed failure, which is another one if
   // that came first.

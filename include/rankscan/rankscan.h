@@ -188,6 +188,43 @@ RANKSCAN_EXPORT rankscan_code rankscan_broadcast(rankscan_communicator* communic
                                                  int root);
 RANKSCAN_EXPORT rankscan_code rankscan_barrier(rankscan_communicator* communicator);
 
+/* Exchanges. A buffer with a block for each rank has them adjacent and in rank order. `count` is the elements of every
+ * block. The input and the output may overlap. gather ignores `output`, and scatter `input`, except on the root. */
+
+RANKSCAN_EXPORT rankscan_code rankscan_all_gather(rankscan_communicator* communicator, const void* input, void* output,
+                                                  size_t count, size_t element_bytes);
+RANKSCAN_EXPORT rankscan_code rankscan_gather(rankscan_communicator* communicator, const void* input, void* output,
+                                              size_t count, size_t element_bytes, int root);
+RANKSCAN_EXPORT rankscan_code rankscan_scatter(rankscan_communicator* communicator, const void* input, void* output,
+                                               size_t count, size_t element_bytes, int root);
+RANKSCAN_EXPORT rankscan_code rankscan_all_to_all(rankscan_communicator* communicator, const void* input, void* output,
+                                                  size_t count, size_t element_bytes);
+
+/* The general form of an exchange: unequal blocks, and nonblocking calls */
+
+enum { RANKSCAN_ALL_GATHER = 7, RANKSCAN_GATHER = 8, RANKSCAN_SCATTER = 9, RANKSCAN_ALL_TO_ALL = 10 };
+
+typedef struct rankscan_exchange {
+  size_t struct_size; /* sizeof(rankscan_exchange) */
+  int32_t collective;
+  int32_t root;
+  size_t element_bytes;
+  const void* input;
+  size_t input_count; /* The elements of the whole buffer. */
+  void* output;
+  size_t output_count;
+  /* Each has one entry for each rank, or is NULL if the buffer's blocks are equal. The call fails with
+   * RANKSCAN_MISMATCH if a block's sender and receiver disagree on its count. */
+  const uint64_t* send_counts;    /* RANKSCAN_ALL_TO_ALL, and RANKSCAN_SCATTER on the root. */
+  const uint64_t* receive_counts; /* RANKSCAN_ALL_TO_ALL, RANKSCAN_ALL_GATHER, and RANKSCAN_GATHER on the root. */
+} rankscan_exchange;
+
+RANKSCAN_EXPORT rankscan_code rankscan_run_exchange(rankscan_communicator* communicator,
+                                                    const rankscan_exchange* exchange);
+/* The buffers and the counts belong to the request until it completes. */
+RANKSCAN_EXPORT rankscan_code rankscan_start_exchange(rankscan_communicator* communicator,
+                                                      const rankscan_exchange* exchange, rankscan_request** request);
+
 /* The general form: initial values, nonblocking calls and deferred commit */
 
 enum {

@@ -89,18 +89,41 @@ Call make_call(Collective collective, Input<Operation> input, Output<Operation> 
           .argument_error = is_invalid ? "an output or the initial value differs in size from the input" : nullptr};
 }
 
+template <Element T>
+OperatorView describe_element() noexcept {
+  return {.element_bytes = sizeof(T), .element_alignment = alignof(T), .element_type = get_type_info<T>()};
+}
+
+template <typename Range>
+using InputLike = std::span<const std::ranges::range_value_t<Range>>;
+template <typename Range>
+using OutputLike = std::span<std::ranges::range_value_t<Range>>;
+using Counts = std::span<const std::uint64_t>;
+using RequestCounts = BorrowedSpan<std::uint64_t>;
+
+template <typename T>
+Call make_exchange(Collective collective, std::type_identity_t<std::span<const T>> input, std::span<T> output, int root,
+                   Counts send_counts, Counts receive_counts) noexcept {
+  return {.collective = collective,
+          .root = root,
+          .count = input.size(),
+          .input = input.data(),
+          .total = output.data(),
+          .operation = describe_element<T>(),
+          .output_count = output.size(),
+          .send_counts = send_counts,
+          .receive_counts = receive_counts};
+}
+
 template <std::ranges::contiguous_range Range>
 Call make_broadcast(Range& buffer, int root, Commit commit) noexcept {
-  using T = std::ranges::range_value_t<Range>;
-  static_assert(Element<T>);
-  return {
-      .collective = Collective::kBroadcast,
-      .commit = commit,
-      .root = root,
-      .count = std::ranges::size(buffer),
-      .input = std::ranges::data(buffer),
-      .total = std::ranges::data(buffer),
-      .operation = {.element_bytes = sizeof(T), .element_alignment = alignof(T), .element_type = get_type_info<T>()}};
+  return {.collective = Collective::kBroadcast,
+          .commit = commit,
+          .root = root,
+          .count = std::ranges::size(buffer),
+          .input = std::ranges::data(buffer),
+          .total = std::ranges::data(buffer),
+          .operation = describe_element<std::ranges::range_value_t<Range>>()};
 }
 
 }  // namespace detail

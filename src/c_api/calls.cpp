@@ -8,6 +8,8 @@ namespace {
 
 static_assert(RANKSCAN_REDUCE == static_cast<int>(Collective::kReduce));
 static_assert(RANKSCAN_BARRIER == static_cast<int>(Collective::kBarrier));
+static_assert(RANKSCAN_ALL_GATHER == static_cast<int>(Collective::kAllGather));
+static_assert(RANKSCAN_ALL_TO_ALL == static_cast<int>(Collective::kAllToAll));
 static_assert(RANKSCAN_COMMIT_DEFERRED == static_cast<int>(Commit::kDeferred));
 
 const char* find_argument_error(const rankscan_call* call) {
@@ -47,6 +49,54 @@ rankscan_code run_blocking_call(rankscan_communicator* communicator, std::int32_
                            .total = total,
                            .operation = operation};
   return rankscan_run(communicator, &call);
+}
+
+Call convert_exchange(const rankscan_exchange* exchange, int rank_count) {
+  if (exchange == nullptr) return {.argument_error = "exchange is NULL"};
+  if (exchange->struct_size != sizeof(*exchange))
+    return {.argument_error = "exchange->struct_size differs from sizeof(rankscan_exchange)"};
+  if (exchange->collective < RANKSCAN_ALL_GATHER || exchange->collective > RANKSCAN_ALL_TO_ALL)
+    return {.argument_error = "exchange->collective is not an exchange"};
+  const auto make_span = [&](const std::uint64_t* counts) {
+    return std::span(counts, counts == nullptr ? 0 : rank_count);
+  };
+  return {.collective = static_cast<Collective>(exchange->collective),
+          .root = exchange->root,
+          .count = exchange->input_count,
+          .input = exchange->input,
+          .total = exchange->output,
+          .operation = {.element_bytes = exchange->element_bytes},
+          .output_count = exchange->output_count,
+          .send_counts = make_span(exchange->send_counts),
+          .receive_counts = make_span(exchange->receive_counts)};
+}
+
+// `exchange` lacks its size and its counts.
+rankscan_code exchange_equal_blocks(rankscan_communicator* communicator, rankscan_exchange exchange,
+                                    std::size_t block_count) {
+  return invoke_guarded([&] {
+    Communicator& target = dereference_handle(communicator, "communicator").communicator;
+    // A count that could overflow the product is refused as it is.
+    const std::size_t buffer_count = block_count > kMaxCallBytes ? block_count : block_count * target.size();
+    const bool sends_to_each = exchange.collective == RANKSCAN_SCATTER || exchange.collective == RANKSCAN_ALL_TO_ALL;
+    exchange.struct_size = sizeof exchange;
+    exchange.input_count = sends_to_each ? buffer_count : block_count;
+    exchange.output_count = exchange.collective == RANKSCAN_SCATTER ? block_count : buffer_count;
+    return target.run(convert_exchange(&exchange, target.size()));
+  });
+}
+
+// `make_call` takes the number of ranks.
+rankscan_code start_call(rankscan_communicator* communicator, rankscan_request** request, const auto& make_call) {
+  return invoke_guarded([&] {
+    if (request != nullptr) *request = nullptr;
+    Communicator& target = dereference_handle(communicator, "communicator").communicator;
+    if (request == nullptr) return target.fail_call({StatusCode::kInvalidArgument, "request is NULL"});
+    auto created = std::make_unique<rankscan_request>();
+    created->request = target.start(make_call(target.size()));
+    *request = created.release();
+    return Status();
+  });
 }
 
 }  // namespace
@@ -95,15 +145,49 @@ rankscan_code rankscan_barrier(rankscan_communicator* communicator) {
 
 rankscan_code rankscan_start(rankscan_communicator* communicator, const rankscan_call* call,
                              rankscan_request** request) {
+  return start_call(communicator, request, [&](int /*rank_count*/) { return convert_call(call); });
+}
+
+rankscan_code rankscan_run_exchange(rankscan_communicator* communicator, const rankscan_exchange* exchange) {
   return invoke_guarded([&] {
-    if (request != nullptr) *request = nullptr;
     Communicator& target = dereference_handle(communicator, "communicator").communicator;
-    if (request == nullptr) return target.fail_call({StatusCode::kInvalidArgument, "request is NULL"});
-    auto created = std::make_unique<rankscan_request>();
-    created->request = target.start(convert_call(call));
-    *request = created.release();
-    return Status();
+    return target.run(convert_exchange(exchange, target.size()));
   });
+}
+
+rankscan_code rankscan_start_exchange(rankscan_communicator* communicator, const rankscan_exchange* exchange,
+                                      rankscan_request** request) {
+  return start_call(communicator, request, [&](int rank_count) { return convert_exchange(exchange, rank_count); });
+}
+
+rankscan_code rankscan_all_gather(rankscan_communicator* communicator, const void* input, void* output, size_t count,
+                                  size_t element_bytes) {
+  return exchange_equal_blocks(
+      communicator,
+      {.collective = RANKSCAN_ALL_GATHER, .element_bytes = element_bytes, .input = input, .output = output}, count);
+}
+
+rankscan_code rankscan_gather(rankscan_communicator* communicator, const void* input, void* output, size_t count,
+                              size_t element_bytes, int root) {
+  return exchange_equal_blocks(
+      communicator,
+      {.collective = RANKSCAN_GATHER, .root = root, .element_bytes = element_bytes, .input = input, .output = output},
+      count);
+}
+
+rankscan_code rankscan_scatter(rankscan_communicator* communicator, const void* input, void* output, size_t count,
+                               size_t element_bytes, int root) {
+  return exchange_equal_blocks(
+      communicator,
+      {.collective = RANKSCAN_SCATTER, .root = root, .element_bytes = element_bytes, .input = input, .output = output},
+      count);
+}
+
+rankscan_code rankscan_all_to_all(rankscan_communicator* communicator, const void* input, void* output, size_t count,
+                                  size_t element_bytes) {
+  return exchange_equal_blocks(
+      communicator,
+      {.collective = RANKSCAN_ALL_TO_ALL, .element_bytes = element_bytes, .input = input, .output = output}, count);
 }
 
 rankscan_code rankscan_begin_group(rankscan_communicator* communicator) {

@@ -4,6 +4,7 @@
 #include "plan/all_gather.hpp"
 #include "plan/collective_traits.hpp"
 #include "plan/gateway_link.hpp"
+#include "plan/generators/exchange.hpp"
 #include "plan/generators/generators.hpp"
 #include "plan/generators/sliced.hpp"
 #include "plan/planner.hpp"
@@ -252,6 +253,7 @@ class LaneComposer {
 }  // namespace
 
 LaneProgram build_lane_program(const Topology& topology, const Plan& plan, int variant, int endpoint, int lane) {
+  if (is_exchange(plan.collective)) return build_exchange_program(topology, plan, endpoint, lane);
   if (plan.lane_shape == LaneShape::kSliced) return build_sliced_program(plan, topology.endpoints[0].lane_count, lane);
   return LaneComposer(topology, plan, variant, endpoint, lane).compose();
 }

@@ -46,6 +46,8 @@ enum class Opcode : std::uint8_t {
   // slice's carries, and values[0] = its reports. Blocks until the lane has the carry before the batch.
   kResolve,
   kRestrict,  // result = the part of the prefix `lower` that is needed by the ranks that `upper` combines.
+  // In an exchange: lists the pieces that stay in the endpoint. Its messages carry pieces instead of `values`.
+  kRoute,
 };
 
 // Each counts as one application on its extent. For m steps, kSummarize makes m - 1 and kResolve at most m + 1.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 namespace rankscan::plan {
 
 // The half-open range [first, end) of ranks, lanes, endpoints or slices.
@@ -10,6 +12,7 @@ struct Range {
   [[nodiscard]] int get_size() const { return end - first; }
   [[nodiscard]] bool is_empty() const { return end <= first; }
   [[nodiscard]] bool contains(int index) const { return first <= index && index < end; }
+  [[nodiscard]] Range intersect(Range other) const { return {std::max(first, other.first), std::min(end, other.end)}; }
   bool operator==(const Range&) const = default;
 };
 

@@ -193,6 +193,8 @@ bool SymbolicMachine::execute(LaneState& lane, const Instruction& instruction) {
                  restrict_symbol(read_operand(lane, instruction, instruction.lower),
                                  read_operand(lane, instruction, instruction.upper)));
       break;
+    case Opcode::kRoute:
+      break;
   }
   return true;
 }

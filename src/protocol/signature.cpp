@@ -56,8 +56,12 @@ auto list_parameters(const Signature& signature) {
 }  // namespace
 
 std::string_view get_call_name(const Signature& signature) {
-  static constexpr std::array<std::string_view, 7> kNames = {
-      "exclusive-scan", "exclusive-scan-with-total", "inclusive-scan", "reduce", "all-reduce", "broadcast", "barrier"};
+  static constexpr std::array<std::string_view, 11> kNames = {"exclusive-scan", "exclusive-scan-with-total",
+                                                              "inclusive-scan", "reduce",
+                                                              "all-reduce",     "broadcast",
+                                                              "barrier",        "all-gather",
+                                                              "gather",         "scatter",
+                                                              "all-to-all"};
   if (signature.is_inserted != 0) return "a wait on a deferred call";
   if (signature.batch_concurrency != 0) return "batch";
   const auto index = static_cast<std::size_t>(signature.collective);
@@ -68,12 +72,13 @@ Signature make_signature(const Call& call) {
   Signature signature{.collective = call.collective, .commit = call.commit};
   if (call.collective == Collective::kBarrier) return signature;
   const OperatorView& operation = call.operation;
-  signature.count = call.count;
+  signature.count = is_exchange(call.collective) ? 0 : call.count;  // An exchange compares each block itself.
   signature.element_bytes = operation.element_bytes;
   signature.element_alignment = static_cast<std::uint32_t>(operation.element_alignment);
-  if (call.collective == Collective::kReduce || call.collective == Collective::kBroadcast) signature.root = call.root;
-  write_text(signature, call.collective == Collective::kBroadcast ? "" : operation.name, call.data_description);
-  if (call.collective == Collective::kBroadcast) return signature;
+  if (has_root(call.collective)) signature.root = call.root;
+  const bool has_operator = call.collective < Collective::kBroadcast;
+  write_text(signature, has_operator ? operation.name : "", call.data_description);
+  if (!has_operator) return signature;
   signature.can_fail = operation.can_fail ? 1 : 0;
   signature.is_exact = operation.is_exact ? 1 : 0;
   signature.is_element_wise = operation.is_element_wise ? 1 : 0;

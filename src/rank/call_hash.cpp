@@ -6,7 +6,7 @@
 #include <functional>
 #include <vector>
 
-#include "protocol/signature.hpp"
+#include "protocol/engine/pending_call.hpp"
 
 namespace rankscan::runtime {
 namespace {
@@ -35,7 +35,12 @@ std::optional<std::uint64_t> hash_call(const Call& call, int rank) {
   if (element_bytes == 0 || element_bytes > kMaxSegmentBytes || call.count > kMaxCallBytes / element_bytes) {
     return std::nullopt;
   }
-  if (call.collective == Collective::kBroadcast) return rank == call.root ? hash_values(call.input, call, hash) : hash;
+  if (!protocol::reads_input(call, rank)) return hash;
+  if (is_exchange(call.collective)) {
+    return hash_values(call.input, call,
+                       XXH3_64bits_withSeed(call.send_counts.data(), call.send_counts.size_bytes(), hash));
+  }
+  if (call.collective == Collective::kBroadcast) return hash_values(call.input, call, hash);
   return hash_values(call.input, call, rank == 0 ? hash_values(call.initial, call, hash) : hash);
 }
 

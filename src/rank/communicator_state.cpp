@@ -24,7 +24,8 @@ constexpr const char* kUnrequestedPlacementText =
 bool needs_all_ranks(const Call& call, Agreement agreement) {
   const bool has_total =
       call.collective == Collective::kAllReduce || call.collective == Collective::kExclusiveScanWithTotal;
-  return agreement != Agreement::kNone || call.collective == Collective::kBarrier || (has_total && call.count != 0);
+  return agreement != Agreement::kNone || call.collective == Collective::kBarrier || is_exchange(call.collective) ||
+         (has_total && call.count != 0);
 }
 
 }  // namespace

@@ -71,8 +71,8 @@ class PendingOutputs {
 
   // The input and the initial value. Each is null unless `rank` reads it.
   static std::array<const void*, 2> get_sources(const Call& call, int rank) {
-    if (call.collective == Collective::kBroadcast) return {call.root == rank ? call.input : nullptr, nullptr};
-    return {call.input, rank == 0 ? call.initial : nullptr};
+    const bool reads_initial = rank == 0 && call.collective < Collective::kBroadcast;
+    return {protocol::reads_input(call, rank) ? call.input : nullptr, reads_initial ? call.initial : nullptr};
   }
 
   // Buffers can overlap. The size class bounds how far beyond a range the end of an overlapping buffer can be.

@@ -72,7 +72,8 @@ std::optional<Status> Request::test() {
     return Bytes(static_cast<const std::byte*>(output), output == nullptr ? 0 : call_->get_byte_count());
   };
   result.prefix = make_view(call_->group ? call_->prefix_value : call_->call.prefix);
-  result.total = make_view(call_->group ? call_->total_value : call_->call.total);
+  if (protocol::gets_total(call_->call, state_->get_rank()))
+    result.total = make_view(call_->group ? call_->total_value : call_->call.total);
   return result;
 }
 

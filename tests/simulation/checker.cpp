@@ -284,6 +284,7 @@ void ValueChecker::check_values(const EpochScript& script, const History& histor
 void ValueChecker::check_outputs(int call, int rank, const Outputs& outputs) {
   const CallSpec& spec = job_.calls[call];
   if (has_prefix(spec)) check_vector(call, rank, outputs.prefix, expected_[call].prefixes[rank]);
+  if (is_exchange(spec.collective)) check_vector(call, rank, outputs.total, expected_[call].exchanged[rank]);
   if (has_total(spec, rank)) check_vector(call, -1, outputs.total, expected_[call].total);
 }
 

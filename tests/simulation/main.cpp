@@ -6,8 +6,8 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
   int endpoint_count = 0;
   bool is_survivors_only = false;
   CLI::App app("Deterministic fault simulation of the rankscan protocol");
-  simulation::SeedSweep sweep(
-      app, fmt::format("The first seed; jobs from seed {} run batches", simulation::kFirstBatchSeed));
+  simulation::SeedSweep sweep(app, fmt::format("The first seed; jobs from seed {} run batches, and from {} exchanges",
+                                               simulation::kFirstBatchSeed, simulation::kFirstExchangeSeed));
   app.add_option("--endpoints", endpoint_count, "The number of endpoints; 0 draws small layouts")
       ->check(CLI::Range(0, 16'384));
   app.add_flag("--survivors-only", is_survivors_only, "Skip seeds without a plan for --agreement survivors")

@@ -8,8 +8,12 @@
 namespace rankscan::simulation {
 namespace {
 
-CallSpec apply_defect(CallSpec spec, DefectKind kind, int rank_count) {
-  if (kind == DefectKind::kCount) ++spec.count;
+CallSpec apply_defect(CallSpec spec, DefectKind kind, int rank, int rank_count) {
+  if (kind == DefectKind::kCount && is_exchange(spec.collective)) {
+    add_count_defect(spec, rank, rank_count);
+  } else if (kind == DefectKind::kCount) {
+    ++spec.count;
+  }
   if (kind == DefectKind::kRoot) spec.root = (spec.root + 1) % rank_count;
   if (kind == DefectKind::kCollective) {
     spec.collective = spec.collective == Collective::kReduce ? Collective::kExclusiveScan : Collective::kReduce;
@@ -73,10 +77,16 @@ void RankProcess::start_call(int index) {
   const std::optional<Defect>& defect = get_epoch().script.defect;
   const bool has_defect = defect && defect->rank == get_rank() && defect->call == index;
   CallState& state = calls_[index];
-  state.spec = has_defect ? apply_defect(job.calls[index], defect->kind, job.get_rank_count()) : job.calls[index];
+  state.spec =
+      has_defect ? apply_defect(job.calls[index], defect->kind, get_rank(), job.get_rank_count()) : job.calls[index];
   const CallSpec& spec = state.spec;
   state.context = {spec.is_exact, [this, &spec](const Element& result) { on_application(spec, result); }};
-  state.input = make_input(job, index, get_rank(), spec.count);
+  if (is_exchange(spec.collective)) {
+    state.exchange = make_exchange_arguments(spec, get_rank(), job.get_rank_count());
+    state.outputs.total.assign(state.exchange.output_count, kUnwritten);
+  }
+  state.input =
+      make_input(job, index, get_rank(), is_exchange(spec.collective) ? state.exchange.input_count : spec.count);
   if (spec.has_initial) state.initial = make_input(job, index, -1, spec.count);
   if (has_prefix(spec)) state.outputs.prefix.assign(spec.count, kUnwritten);
   if (has_total(spec, get_rank())) state.outputs.total.assign(spec.count, kUnwritten);
@@ -91,13 +101,16 @@ void RankProcess::start_call(int index) {
   const Call call{.collective = spec.collective,
                   .commit = spec.commit,
                   .root = spec.root,
-                  .count = spec.count,
+                  .count = state.input.size(),
                   .input = state.input.data(),
                   .prefix = state.prefix->data(),
                   .total = state.total->data(),
                   .initial = state.initial.data(),
                   .operation = make_operator_view(spec, state.context),
-                  .argument_error = is_invalid ? "invalid argument" : nullptr};
+                  .argument_error = is_invalid ? "invalid argument" : nullptr,
+                  .output_count = state.exchange.output_count,
+                  .send_counts = state.exchange.send_counts,
+                  .receive_counts = state.exchange.receive_counts};
   if (spec.batch_concurrency == 0) {
     engine_.start(state.pending, call);
   } else {
@@ -135,7 +148,7 @@ void RankProcess::record_outcome(int index) {
   record.status = engine_.complete(state.pending);
   record.end_time = get_time();
   record.outputs = {*state.prefix, *state.total};
-  const bool is_input_unchanged = state.input == make_input(get_epoch().job, index, get_rank(), state.spec.count);
+  const bool is_input_unchanged = state.input == make_input(get_epoch().job, index, get_rank(), state.input.size());
   const bool is_in_place = state.prefix == &state.input || state.total == &state.input;
   const auto is_unwritten = [](const Vector& output) { return output == Vector(output.size(), kUnwritten); };
   record.is_input_unchanged = is_in_place || is_input_unchanged;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "simulation/engine_process.hpp"
+#include "simulation/exchange_workload.hpp"
 
 namespace rankscan::simulation {
 
@@ -18,6 +19,7 @@ class RankProcess final : public EngineProcess {
   struct CallState {
     CallSpec spec;
     OperatorContext context;
+    ExchangeArguments exchange;
     Vector input;
     Vector initial;
     Outputs outputs;

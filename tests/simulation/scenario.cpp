@@ -163,6 +163,23 @@ void draw_batch_actions(Random& random, Job& job) {
   }
 }
 
+// The slots of a simulated job have a few KiB, so an exchange of such blocks has up to about 100 segments.
+void draw_exchange_calls(Random& random, Job& job) {
+  using enum Collective;
+  for (int call_count = random.draw_between(1, is_large(job) ? 2 : 5); call_count > 0; --call_count) {
+    CallSpec& call = job.calls.emplace_back(draw_call(random, job));
+    if (job.calls.size() > 1 && random.draw_percent(40)) continue;
+    call = {.collective = is_large(job) ? random.draw_one_of({kGather, kScatter})
+                                        : random.draw_one_of({kAllGather, kGather, kScatter, kAllToAll, kAllToAll}),
+            .root = call.root,
+            .count = call.count,
+            .block_pattern = draw_enumerator(random, BlockPattern::kSkewed),
+            .block_seed = random.draw_bits()};
+  }
+  if (job.get_rank_count() > kMaxSmallEndpointCount || count_forced_segments(job) > kMaxShortSegmentCount)
+    set_timeout(job.config.settings, kLongTimeoutNs);
+}
+
 bool can_plan_all_calls(const Job& job) {
   try {
     for (const CallSpec& call : job.calls) choose_plan(job, call);
@@ -205,14 +222,19 @@ Job draw_job(std::uint64_t seed, int endpoint_count) {
   protocol::EpochSettings& settings = job.config.settings;
   draw_layout(random, endpoint_count, job.config);
   draw_settings(random, settings);
-  (seed < kFirstBatchSeed ? draw_calls : draw_batch_calls)(random, job);
-  (seed < kFirstBatchSeed ? draw_actions : draw_batch_actions)(random, job);
+  const bool has_exchanges = seed >= kFirstExchangeSeed;
+  const bool has_batches = seed >= kFirstBatchSeed && !has_exchanges;
+  const auto draw_other_calls = has_exchanges ? draw_exchange_calls : draw_calls;
+  (has_batches ? draw_batch_calls : draw_other_calls)(random, job);
+  (has_batches ? draw_batch_actions : draw_actions)(random, job);
   if (is_large(job) && settings.plan.agreement == Agreement::kSurvivors) settings.plan.agreement = Agreement::kUniform;
   // These algorithms take linear time or quadratic memory.
   if (is_large(job) && settings.plan.algorithm >= plan::Algorithm::kLinear) settings.plan.algorithm = {};
   if (!can_plan_all_calls(job)) settings.plan = {.agreement = settings.plan.agreement};
   const std::uint64_t max_count = std::ranges::max(job.calls, {}, &CallSpec::count).count + 1;
   settings.max_segment_bytes = protocol::round_up(2 * max_count * sizeof(Element), protocol::kPageBytes);
+  // For the header of a piece for each endpoint.
+  if (has_exchanges && is_large(job)) settings.max_segment_bytes += protocol::kPageBytes * (endpoint_count / 32 + 1);
   return job;
 }
 
@@ -221,9 +243,9 @@ std::optional<Defect> draw_defect(Random& random, const Job& job) {
   const Defect defect{kind, random.draw_index(job.get_rank_count()),
                       random.draw_index(static_cast<int>(job.calls.size()))};
   const Collective collective = job.calls[defect.call].collective;
-  const bool has_root = collective == Collective::kReduce || collective == Collective::kBroadcast;
   if (job.get_rank_count() == 1 && kind != DefectKind::kInvalidArgument) return std::nullopt;
-  if ((kind == DefectKind::kRoot && !has_root) || (kind == DefectKind::kCount && collective == Collective::kBarrier)) {
+  if ((kind == DefectKind::kRoot && !has_root(collective)) ||
+      (kind == DefectKind::kCount && collective == Collective::kBarrier)) {
     return std::nullopt;
   }
   // Without agreement, mismatched calls are undefined, as in MPI.

@@ -16,6 +16,11 @@ namespace rankscan::simulation {
 inline constexpr int kMaxSmallEndpointCount = 9;
 // Most calls of the jobs from this seed on are batches. Lower seeds have none.
 inline constexpr std::uint64_t kFirstBatchSeed = 1'000'000'000;
+// From this seed on, most calls are exchanges instead.
+inline constexpr std::uint64_t kFirstExchangeSeed = 2'000'000'000;
+
+// How the counts of an exchange's blocks derive from CallSpec::count.
+enum class BlockPattern : std::uint8_t { kEqual, kRandom, kSparse, kSkewed };
 
 struct CallSpec {
   Collective collective = Collective::kBarrier;
@@ -28,6 +33,10 @@ struct CallSpec {
   bool is_in_place = false;
   bool has_initial = false;
   int batch_concurrency = 0;  // 0 unless the call is a batch, which has no output buffers.
+  BlockPattern block_pattern = BlockPattern::kEqual;
+  std::uint64_t block_seed = 0;
+  std::optional<std::pair<int, int>>
+      defective_block{};  // The source and destination of a block with a further element.
 };
 
 enum class ActionKind : std::uint8_t { kStart, kWaitProvisional, kWait };

@@ -44,6 +44,7 @@ class JobRunner {
     for (const CallSpec& call : job.calls) {
       const plan::Plan plan = choose_plan(job, call);
       ++coverage[fmt::format("plan {}", plan::get_algorithm_name(plan.algorithm))];
+      if (is_exchange(call.collective)) ++coverage["exchanges"];
       if (plan.segment_count > 1) ++coverage["plan with several segments"];
     }
   }

@@ -1,5 +1,8 @@
 #include "simulation/workload.hpp"
 
+#include "plan/generators/exchange.hpp"
+#include "simulation/exchange_workload.hpp"
+
 namespace rankscan::simulation {
 namespace {
 
@@ -54,6 +57,7 @@ bool has_total(const CallSpec& spec, int rank) {
 
 plan::Plan choose_plan(const Job& job, const CallSpec& spec) {
   const protocol::EpochConfig& config = job.config;
+  if (is_exchange(spec.collective)) return plan::choose_exchange_plan({config.endpoints}, spec.collective, spec.root);
   plan::CallShape shape{.collective = spec.collective, .commit = spec.commit};
   if (spec.collective == Collective::kReduce || spec.collective == Collective::kBroadcast) shape.root = spec.root;
   if (spec.collective != Collective::kBarrier) {
@@ -73,6 +77,7 @@ plan::Plan choose_plan(const Job& job, const CallSpec& spec) {
 
 ExpectedOutputs compute_expected_outputs(const Job& job, int call) {
   const CallSpec& spec = job.calls[call];
+  if (is_exchange(spec.collective)) return {.exchanged = compute_exchange_outputs(job, call)};
   if (spec.collective == Collective::kBroadcast) return {.total = make_input(job, call, spec.root, spec.count)};
   ExpectedOutputs outputs{.total = spec.has_initial ? make_input(job, call, -1, spec.count) : Vector(spec.count)};
   for (int rank = 0; rank < job.get_rank_count(); ++rank) {

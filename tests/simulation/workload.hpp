@@ -42,6 +42,7 @@ plan::Plan choose_plan(const Job& job, const CallSpec& spec);
 struct ExpectedOutputs {
   std::vector<Vector> prefixes;  // By rank.
   Vector total;
+  std::vector<Vector> exchanged;  // By rank.
 };
 
 // A sequential fold. Every `tree` is 0.

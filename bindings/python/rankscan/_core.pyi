@@ -123,6 +123,40 @@ class Communicator:
     def barrier(self) -> None: ...
     def start_barrier(self, deferred: bool = False) -> Request[None]: ...
 
+    def all_gather(
+        self, input: ArrayLike, receive_counts: ArrayLike | None = None, out: _Array | None = None,
+    ) -> _Array: ...
+
+    def start_all_gather(
+        self, input: ArrayLike, receive_counts: ArrayLike | None = None, out: _Array | None = None,
+    ) -> Request[_Array]: ...
+
+    def gather(
+        self, input: ArrayLike, root: int, receive_counts: ArrayLike | None = None, out: _Array | None = None,
+    ) -> _Array | None: ...
+
+    def start_gather(
+        self, input: ArrayLike, root: int, receive_counts: ArrayLike | None = None, out: _Array | None = None,
+    ) -> Request[_Array | None]: ...
+
+    def scatter(
+        self, input: ArrayLike | None, out: _Array, root: int, send_counts: ArrayLike | None = None,
+    ) -> _Array: ...
+
+    def start_scatter(
+        self, input: ArrayLike | None, out: _Array, root: int, send_counts: ArrayLike | None = None,
+    ) -> Request[_Array]: ...
+
+    def all_to_all(
+        self, input: ArrayLike, send_counts: ArrayLike | None = None, receive_counts: ArrayLike | None = None,
+        out: _Array | None = None,
+    ) -> _Array: ...
+
+    def start_all_to_all(
+        self, input: ArrayLike, send_counts: ArrayLike | None = None, receive_counts: ArrayLike | None = None,
+        out: _Array | None = None,
+    ) -> Request[_Array]: ...
+
 
 class StepOutput:
     def is_stored(self) -> bool: ...

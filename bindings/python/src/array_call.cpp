@@ -8,6 +8,7 @@
 
 #include "array_operator.hpp"
 #include "arrays.hpp"
+#include "exchange_blocks.hpp"
 
 namespace rankscan::python {
 namespace {
@@ -61,19 +62,21 @@ std::pair<std::intptr_t, std::intptr_t> get_address_bounds(const py::array& arra
 
 }  // namespace
 
-ArrayCall::ArrayCall(const CallArguments& arguments, int rank)
+ArrayCall::ArrayCall(const CallArguments& arguments, int rank, int rank_count)
     : call_{.collective = arguments.collective,
             .commit = arguments.is_deferred ? Commit::kDeferred : Commit::kBlocking,
             .root = arguments.root} {
   try {
-    if (arguments.collective == Collective::kBroadcast) {
+    if (is_exchange(arguments.collective)) {
+      bind_exchange(arguments, rank, rank_count);
+    } else if (arguments.collective == Collective::kBroadcast) {
       bind_broadcast(arguments.input);
     } else if (arguments.collective != Collective::kBarrier) {
       bind_reduction(arguments, rank);
     }
-    if (input_) data_description_ = describe_array(borrow_array(input_));
+    if (input_ && !is_exchange(arguments.collective)) data_description_ = describe_array(borrow_array(input_));
     if (arguments.collective == Collective::kBroadcast || !arguments.prefix.is_none() || !arguments.total.is_none())
-      output_mask_ = make_output_mask(borrow_array(input_).dtype());
+      output_mask_ = make_output_mask(borrow_array(input_ ? input_ : total_).dtype());
   } catch (const py::error_already_set& error) {  // Such as a MemoryError for an output.
     argument_error_ = record_python_error(error);
   } catch (const std::invalid_argument& error) {
@@ -149,6 +152,44 @@ void ArrayCall::bind_broadcast(py::handle buffer) {
   input_ = total_ = array;
   call_.count = array.size();
   call_.operation.element_bytes = get_item_bytes(array.dtype());
+}
+
+void ArrayCall::bind_exchange(const CallArguments& arguments, int rank, int rank_count) {
+  const bool is_scatter = arguments.collective == Collective::kScatter;
+  const bool has_input = !is_scatter || rank == arguments.root;
+  if (has_input) input_ = convert_source(arguments.input, "input");
+  if (is_scatter) total_ = require_writable_array(arguments.total, "out");
+  // A scatter's output may be one row without the first axis, so the ranks compare only its dtype.
+  const RowFormat format(borrow_array(has_input ? input_ : total_));
+  data_description_ = is_scatter ? describe_items(format.get_dtype(), {}) : format.describe_row();
+  call_.operation.element_bytes = get_item_bytes(format.get_dtype());
+
+  py::ssize_t output_row_count = 0;
+  if (has_input) {
+    const py::array input = borrow_array(input_);
+    call_.count = input.size();
+    output_row_count = count_rows(input);
+    if (is_scatter || arguments.collective == Collective::kAllToAll) {
+      send_counts_ = format.divide_input(input, arguments.send_counts, rank_count);
+    } else {
+      output_row_count *= rank_count;
+    }
+    if (is_scatter) format.check_output(borrow_array(total_), std::nullopt);
+  }
+  if (!is_scatter && (arguments.collective != Collective::kGather || rank == arguments.root)) {
+    if (!arguments.receive_counts.is_none()) {
+      std::tie(receive_counts_, output_row_count) =
+          format.convert_counts(arguments.receive_counts, "receive_counts", rank_count);
+    } else if (!arguments.send_counts.is_none()) {
+      throw_invalid_argument("send_counts needs receive_counts; all_to_all(send_counts) returns them");
+    }
+    total_ =
+        arguments.total.is_none() ? format.make_rows(output_row_count) : require_writable_array(arguments.total, "out");
+    format.check_output(borrow_array(total_), output_row_count);
+  }
+  call_.output_count = total_ ? borrow_array(total_).size() : 0;
+  call_.send_counts = send_counts_;
+  call_.receive_counts = receive_counts_;
 }
 
 py::object ArrayCall::copy_result(const Provisional& value) const {

@@ -22,13 +22,15 @@ struct CallArguments {
   py::handle initial = Py_None;
   int root = 0;
   bool is_deferred = false;
+  py::handle send_counts = Py_None;
+  py::handle receive_counts = Py_None;
 };
 
 // Keeps the arrays and the operator alive. Invalid arguments become Call::argument_error, so that all ranks raise the
 // same exception and none waits for its timeout.
 class ArrayCall {
  public:
-  ArrayCall(const CallArguments& arguments, int rank);
+  ArrayCall(const CallArguments& arguments, int rank, int rank_count);
   ArrayCall(const ArrayCall&) = delete;
   ArrayCall& operator=(const ArrayCall&) = delete;
 
@@ -50,12 +52,15 @@ class ArrayCall {
   py::array convert_source(py::handle source, const char* parameter_name);
   void bind_reduction(const CallArguments& arguments, int rank);
   void bind_broadcast(py::handle buffer);
+  void bind_exchange(const CallArguments& arguments, int rank, int rank_count);
   static py::object combine_outputs(const py::object& prefix, const py::object& total);
 
   Call call_;
   std::string argument_error_;
   std::string data_description_;
   std::vector<std::byte> output_mask_;
+  std::vector<std::uint64_t> send_counts_;
+  std::vector<std::uint64_t> receive_counts_;
   py::object input_;  // Each is null if the call lacks it.
   py::object operation_;
   py::object prefix_;

@@ -117,14 +117,14 @@ void ArrayCommunicator::check_copied_sources(ArrayCall& arrays) {
 }
 
 py::object ArrayCommunicator::run(const CallArguments& arguments) {
-  ArrayCall arrays(arguments, rank_);
+  ArrayCall arrays(arguments, rank_, size_);
   check_copied_sources(arrays);
   run_exclusively([&](Communicator& communicator) { return communicator.run(arrays.get_call()); });
   return arrays.get_result();
 }
 
 std::shared_ptr<StartedCall> ArrayCommunicator::start(const CallArguments& arguments) {
-  auto call = std::make_shared<StartedCall>(arguments, rank_);
+  auto call = std::make_shared<StartedCall>(arguments, rank_, size_);
   check_copied_sources(call->arrays);
   get_communicator();
   while (!incomplete_calls_.empty() && incomplete_calls_.front()->outcome) {

@@ -13,7 +13,7 @@
 namespace rankscan::python {
 
 struct StartedCall {
-  StartedCall(const CallArguments& arguments, int rank) : arrays(arguments, rank) {}
+  StartedCall(const CallArguments& arguments, int rank, int rank_count) : arrays(arguments, rank, rank_count) {}
 
   ArrayCall arrays;
   Request request;  // Reset once there is an outcome, so that destruction never enters the library.

@@ -87,12 +87,13 @@ py::array make_array(const py::dtype& dtype, Shape shape, const void* contents) 
   return {dtype, py::array::ShapeContainer(shape.begin(), shape.end()), std::move(strides), contents};
 }
 
-std::string describe_array(const py::array& array) {
-  const auto dtype_text =
-      py::reinterpret_steal<py::str>(PyObject_CallOneArg(describe_dtype.ptr(), array.dtype().ptr()));
+std::string describe_array(const py::array& array) { return describe_items(array.dtype(), get_shape(array)); }
+
+std::string describe_items(const py::dtype& dtype, Shape shape) {
+  const auto dtype_text = py::reinterpret_steal<py::str>(PyObject_CallOneArg(describe_dtype.ptr(), dtype.ptr()));
   if (!dtype_text) throw py::error_already_set();
   std::string description = dtype_text.cast<std::string>() + '[';
-  for (const py::ssize_t length : get_shape(array)) {
+  for (const py::ssize_t length : shape) {
     if (description.back() != '[') description += ',';
     description += std::to_string(length);
   }

@@ -38,6 +38,7 @@ py::array make_array(const py::dtype& dtype, Shape shape, const void* contents =
 
 // The dtype and the shape, such as "<f8[2,3]".
 std::string describe_array(const py::array& array);
+std::string describe_items(const py::dtype& dtype, Shape shape);
 
 // The following throw std::invalid_argument. That includes masked arrays, whose mask would be dropped, and elements
 // that refer to Python objects, which only one process has.

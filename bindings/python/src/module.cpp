@@ -72,6 +72,21 @@ void define_collective(CommunicatorClass& type, const std::string& name, const c
            annotations..., CallGuard(), "deferred"_a = false, "Start the call and return its Request.");
 }
 
+// The same for an exchange, which has no deferred commit.
+template <typename... Parameters, typename... Annotations>
+void define_exchange(CommunicatorClass& type, const std::string& name, const char* documentation,
+                     CallArguments (*describe)(Parameters...), const Annotations&... annotations) {
+  type.def(
+      name.c_str(),
+      [describe](ArrayCommunicator& self, Parameters... parameters) { return self.run(describe(parameters...)); },
+      annotations..., CallGuard(), documentation);
+  type.def(("start_" + name).c_str(),
+           [describe](const CommunicatorPointer& self, Parameters... parameters) {
+             return ArrayRequest{self, self->start(describe(parameters...))};
+           },
+           annotations..., CallGuard(), "Start the call and return its Request.");
+}
+
 template <Collective kCollective>
 CallArguments describe_scan(py::handle input, py::handle operation, py::handle out, py::handle initial) {
   return {.collective = kCollective, .input = input, .operation = operation, .prefix = out, .initial = initial};
@@ -95,6 +110,42 @@ CallArguments describe_broadcast(py::handle buffer, int root) {
 }
 
 CallArguments describe_barrier() { return {}; }
+
+CallArguments describe_all_gather(py::handle input, py::handle receive_counts, py::handle out) {
+  return {.collective = Collective::kAllGather, .input = input, .total = out, .receive_counts = receive_counts};
+}
+
+CallArguments describe_gather(py::handle input, int root, py::handle receive_counts, py::handle out) {
+  return {
+      .collective = Collective::kGather, .input = input, .total = out, .root = root, .receive_counts = receive_counts};
+}
+
+CallArguments describe_scatter(py::handle input, py::handle out, int root, py::handle send_counts) {
+  return {.collective = Collective::kScatter, .input = input, .total = out, .root = root, .send_counts = send_counts};
+}
+
+CallArguments describe_all_to_all(py::handle input, py::handle send_counts, py::handle receive_counts, py::handle out) {
+  return {.collective = Collective::kAllToAll,
+          .input = input,
+          .total = out,
+          .send_counts = send_counts,
+          .receive_counts = receive_counts};
+}
+
+void define_exchanges(CommunicatorClass& type) {
+  const py::arg input("input");
+  const py::arg_v out("out", py::none());
+  const py::arg_v send_counts("send_counts", py::none());
+  const py::arg_v receive_counts("receive_counts", py::none());
+  define_exchange(type, "all_gather", "Concatenate the rows of all ranks, in rank order.", &describe_all_gather, input,
+                  receive_counts, out);
+  define_exchange(type, "gather", "Return the rows of all ranks on root, and None on other ranks.", &describe_gather,
+                  input, "root"_a, receive_counts, out);
+  define_exchange(type, "scatter", "Overwrite out with this rank's block of the rows of root, and return it.",
+                  &describe_scatter, input, "out"_a, "root"_a, send_counts);
+  define_exchange(type, "all_to_all", "Send a block of rows to each rank, and return the blocks of all ranks.",
+                  &describe_all_to_all, input, send_counts, receive_counts, out);
+}
 
 void define_collectives(CommunicatorClass& type) {
   const py::arg input("input");
@@ -190,6 +241,7 @@ void define_communicator(py::module_& module) {
       .def(
           "__exit__", [](ArrayCommunicator& self, const py::args&) { self.close(); }, CallGuard());
   define_collectives(type);
+  define_exchanges(type);
   define_job_methods(type);
 
   module.def("connect", &connect_job, CallGuard(), py::kw_only(), "timeout"_a = py::none(), "agreement"_a = py::none(),

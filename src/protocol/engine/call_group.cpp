@@ -23,6 +23,7 @@ std::uint64_t get_alignment(const Call& call) { return std::max(kCacheLineBytes,
 }  // namespace
 
 bool CallGroup::is_short_enough(const Call& call) {
+  if (is_exchange(call.collective)) return false;
   return call.collective == Collective::kBarrier ||
          call.count <= kMaxMemberBytes / std::max<std::size_t>(call.operation.element_bytes, 1);
 }

@@ -123,6 +123,9 @@ WaitReason LaneExecutor::execute(ExecutionState& run, const plan::Instruction& i
     case plan::Opcode::kRestrict:
       reason = call_chain(run, instruction);
       break;
+    case plan::Opcode::kRoute:
+      messenger_.get_segment(run).route_local_pieces(run.cached->plan.collective);
+      break;
   }
   if (reason == WaitReason::kNone) ++run.instruction_index;
   return reason;

@@ -92,7 +92,11 @@ std::optional<OutboundMessage> MessageSource::find_sent_message(const Grant& gra
   OutboundMessage message =
       make_message(sender, static_cast<int>(key.entry), descriptor.stride, get_message_values(program, *instruction),
                    descriptor.get_extent(*instruction));
-  if (descriptor.signature.has_format) {
+  if (is_exchange(descriptor.plan.collective)) {
+    const std::vector<LaneView> lanes = region_.list_lanes(sender);
+    const SegmentView segment(region_.get_topology(), sender, lanes, static_cast<int>(key.entry), descriptor.stride);
+    segment.collect_message(instruction->round, instruction->peer, message.values);
+  } else if (descriptor.signature.has_format) {
     const MessageOutbox outbox(region_.get_outbox(sender, static_cast<int>(key.entry)), key.execution);
     const auto encoding = outbox.find_message(get_instruction_index(program, *instruction));
     if (encoding) message.values.assign(1, *encoding);

@@ -100,8 +100,12 @@ Messenger::EagerBurst Messenger::load_message(const ExecutionState& run, const p
                                               std::size_t round_send_count, std::uint32_t send_limit) {
   message_.destination = region_.get_endpoint_address(instruction.peer);
   message_.header.key = make_key(run, instruction);
-  collect_values(get_message_values(run.get_program(), instruction), lanes_, run.entry, run.cached->stride,
-                 run.get_extent(instruction), message_.values);
+  if (is_exchange(run.cached->plan.collective)) {
+    get_segment(run).collect_message(instruction.round, instruction.peer, message_.values);
+  } else {
+    collect_values(get_message_values(run.get_program(), instruction), lanes_, run.entry, run.cached->stride,
+                   run.get_extent(instruction), message_.values);
+  }
   if (run.format != nullptr) {
     const auto encoding = get_outbox(run).find_message(get_instruction_index(run.get_program(), instruction));
     if (encoding) message_.values.assign(1, *encoding);
@@ -171,10 +175,12 @@ WaitReason Messenger::receive(ExecutionState& run, const plan::Instruction& inst
   if (message == nullptr || !message->content.is_complete()) return WaitReason::kMessage;
   Bytes payload = message->content.get_bytes();
   const bool is_encoded = payload.size() != instruction.value_count * extent.byte_count;
-  if (is_encoded && run.format == nullptr) return WaitReason::kMessage;
+  const bool has_pieces = is_exchange(run.cached->plan.collective);
+  if (is_encoded && run.format == nullptr && !has_pieces) return WaitReason::kMessage;
   run.delivery_time = message->delivery_time;
   if (run.delivery_time != 0 && platform_.get_time() < run.delivery_time) return WaitReason::kDelivery;
 
+  if (has_pieces && !get_segment(run).route_message(instruction.round, payload)) return WaitReason::kMessage;
   for (const plan::ValueRef& value : get_message_values(run.get_program(), instruction)) {
     std::byte* const elements = lanes_[value.lane].get_slot(run.entry, value.slot, run.cached->stride) + extent.offset;
     if (is_encoded) {

@@ -5,6 +5,7 @@
 
 #include "base/backoff_timer.hpp"
 #include "protocol/engine/execution_state.hpp"
+#include "protocol/exchange/segment_view.hpp"
 #include "protocol/messaging/message_outbox.hpp"
 #include "protocol/messaging/message_receiver.hpp"
 #include "protocol/shared_region/shared_region.hpp"
@@ -34,6 +35,10 @@ class Messenger {
   void send_round(ExecutionState& run);
   // Returns kNone once it has stored the message in the instruction's slots.
   WaitReason receive(ExecutionState& run, const plan::Instruction& instruction);
+  // `run` belongs to an exchange.
+  [[nodiscard]] SegmentView get_segment(const ExecutionState& run) const {
+    return {region_.get_topology(), endpoint_, lanes_, run.entry, run.cached->stride};
+  }
   // Moves datagrams from the socket to the mailbox. Returns true if one was new.
   bool drain_socket();
 

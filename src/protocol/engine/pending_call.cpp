@@ -40,6 +40,24 @@ void copy_masked_bytes(std::byte* destination, std::span<const std::byte> source
   }
 }
 
+[[gnu::hot]] void validate_count(const char* name, std::uint64_t count, std::uint64_t element_bytes) {
+  // The first comparison keeps the product within 64 bits.
+  if (count > kMaxCallBytes || count * element_bytes > kMaxCallBytes) {
+    refuse("{} {} with elements of {} bytes exceeds the limit of {} bytes", name, count, element_bytes, kMaxCallBytes);
+  }
+}
+
+// The exchange itself checks its lists of counts.
+void validate_exchange_buffers(const Call& call, int rank) {
+  if (call.commit != Commit::kBlocking) refuse("an exchange cannot have a deferred commit");
+  if (reads_input(call, rank) && call.count != 0 && call.input == nullptr)
+    refuse("input is null and count is {}", call.count);
+  if (!gets_total(call, rank)) return;
+  validate_count("the output count", call.output_count, call.operation.element_bytes);
+  if (call.output_count != 0 && call.total == nullptr)
+    refuse("the output is null and its count is {}", call.output_count);
+}
+
 [[gnu::hot]] void validate_shape(const Call& call, int rank_count, std::uint64_t max_element_bytes) {
   const OperatorView& operation = call.operation;
   if (operation.element_bytes == 0 || operation.element_bytes > max_element_bytes) {
@@ -50,16 +68,11 @@ void copy_masked_bytes(std::byte* destination, std::span<const std::byte> source
     refuse("element alignment is {}; expected a power of two up to {}", operation.element_alignment,
            kMaxElementAlignment);
   }
-  // The first comparison keeps the product within 64 bits.
-  if (call.count > kMaxCallBytes || call.count * operation.element_bytes > kMaxCallBytes) {
-    refuse("count {} with elements of {} bytes exceeds the limit of {} bytes", call.count, operation.element_bytes,
-           kMaxCallBytes);
-  }
-  const bool has_root = call.collective == Collective::kReduce || call.collective == Collective::kBroadcast;
-  if (has_root && (call.root < 0 || call.root >= rank_count)) {
+  validate_count("count", call.count, operation.element_bytes);
+  if (has_root(call.collective) && (call.root < 0 || call.root >= rank_count)) {
     refuse("root is {}; expected 0 to {}", call.root, rank_count - 1);
   }
-  if (call.collective != Collective::kBroadcast && operation.apply == nullptr) refuse("the operator has no function");
+  if (call.collective < Collective::kBroadcast && operation.apply == nullptr) refuse("the operator has no function");
 }
 
 [[gnu::hot]] void validate_batch(const PendingCall& pending) {
@@ -180,6 +193,10 @@ Signature make_signature(const Call& call, const BatchInput& batch) {
   return signature;
 }
 
+[[gnu::hot]] bool reads_input(const Call& call, int rank) {
+  return (call.collective != Collective::kBroadcast && call.collective != Collective::kScatter) || call.root == rank;
+}
+
 // Without an identity, rank 0 has no exclusive prefix.
 [[gnu::hot]] bool gets_prefix(const Call& call, int rank) {
   return has_prefix(call.collective) && (rank != 0 || call.collective == Collective::kInclusiveScan ||
@@ -187,7 +204,8 @@ Signature make_signature(const Call& call, const BatchInput& batch) {
 }
 
 [[gnu::hot]] bool gets_total(const Call& call, int rank) {
-  return has_total(call.collective) && (call.collective != Collective::kReduce || call.root == rank);
+  const bool is_for_root = call.collective == Collective::kReduce || call.collective == Collective::kGather;
+  return has_total(call.collective) && (!is_for_root || call.root == rank);
 }
 
 Status describe_current_exception() {
@@ -209,8 +227,12 @@ Status describe_current_exception() {
 }
 
 [[gnu::hot]] void validate_buffers(const Call& call, int rank) {
+  if (is_exchange(call.collective)) {
+    validate_exchange_buffers(call, rank);
+    return;
+  }
   const std::uint64_t byte_count = call.count * call.operation.element_bytes;
-  const bool needs_input = call.collective != Collective::kBroadcast || call.root == rank;
+  const bool needs_input = reads_input(call, rank);
   if (needs_input && call.input == nullptr) refuse("input is null and count is {}", call.count);
   if (call.commit == Commit::kBlocking) {
     if (gets_prefix(call, rank) && call.prefix == nullptr)
@@ -236,7 +258,7 @@ Status describe_current_exception() {
   if (call.argument_error != nullptr) {
     throw Error(Status(pending.argument_error_kind.code, pending.argument_error_kind.cause, call.argument_error));
   }
-  if (call.collective > Collective::kBarrier || call.commit > Commit::kDeferred) {
+  if (call.collective > Collective::kAllToAll || call.commit > Commit::kDeferred) {
     refuse("collective {} or commit {} is unknown", static_cast<int>(call.collective), static_cast<int>(call.commit));
   }
   if (call.collective == Collective::kBarrier) return;
@@ -244,7 +266,7 @@ Status describe_current_exception() {
   validate_shape(call, rank_count, kMaxSegmentBytes * (is_lane_batch ? kMaxLaneEntryScale : 1));
   if (pending.batch.write_input != nullptr) {
     validate_batch(pending);
-  } else if (call.count != 0) {
+  } else if (call.count != 0 || is_exchange(call.collective)) {
     validate_buffers(call, rank);
   }
 }

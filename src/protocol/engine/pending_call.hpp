@@ -105,8 +105,10 @@ struct PendingCall : CallProgress {
   // The most calls in flight, this one included, when it begins.
   [[nodiscard]] int get_max_depth() const { return std::clamp(batch.concurrency, 1, kMaxBatchConcurrency); }
 
+  // Of each output.
   [[nodiscard]] std::uint64_t get_byte_count() const {
-    return call.collective == Collective::kBarrier ? 0 : call.count * call.operation.element_bytes;
+    if (call.collective == Collective::kBarrier) return 0;
+    return (is_exchange(call.collective) ? call.output_count : call.count) * call.operation.element_bytes;
   }
 
   // Room for each output of the collective. Throws Error(kResourceExhausted).
@@ -126,6 +128,7 @@ struct PendingCall : CallProgress {
 
 Signature make_signature(const Call& call, const BatchInput& batch);
 
+bool reads_input(const Call& call, int rank);
 bool gets_prefix(const Call& call, int rank);
 bool gets_total(const Call& call, int rank);
 

@@ -224,6 +224,9 @@ void RankEngine::halt_at(ExecutionIndex execution, const Cause& cause) {
   // host still needs.
   if (failure_.is_catching_up() && sequencer_.get_last_execution() >= failure_.get_commit_index()) return false;
   PendingCall* pending = calls_.get_first_unentered();
+  if (entering_plan_ != nullptr && is_exchange(entering_plan_->plan.collective)) [[unlikely]] {
+    return enter_exchange_execution(*pending);
+  }
   if (entering_plan_ != nullptr && entered_segment_count_ < entering_plan_->plan.segment_count) {
     const int max_depth = std::max(entering_plan_->plan.pipeline_depth, pending->get_max_depth());
     if (!can_enter_execution(max_depth)) return false;
@@ -241,7 +244,9 @@ void RankEngine::halt_at(ExecutionIndex execution, const Cause& cause) {
 
 [[gnu::hot]] void RankEngine::begin_call(PendingCall& pending) {
   validate_call(pending, rank_, rank_count_);
-  CachedPlan& cached = get_plans(pending.batch.scope).find_plan(pending.call, pending.batch);
+  CachedPlan& cached = is_exchange(pending.call.collective)
+                           ? find_exchange_plan(pending.call)
+                           : get_plans(pending.batch.scope).find_plan(pending.call, pending.batch);
   const plan::Plan& plan = cached.plan;
   RANKSCAN_ASSERT(pending.batch.concurrency == 0 || (plan.is_synchronizing && !plan.is_pipelined));
   if (pending.get_max_depth() == 1) sequencer_.add_fence();
@@ -254,6 +259,10 @@ void RankEngine::halt_at(ExecutionIndex execution, const Cause& cause) {
   entered_segment_count_ = 0;
   latest_algorithm_ = plan.algorithm;
   const Call& call = pending.call;
+  if (is_exchange(call.collective)) {
+    exchange_->begin_call(pending);
+    return;
+  }
   const bool has_commit_barrier =
       plan.is_pipelined && (plan.agreement != Agreement::kNone || call.commit == Commit::kDeferred);
   pending.outcome_execution = sequencer_.get_last_execution() + plan.segment_count + (has_commit_barrier ? 1 : 0);
@@ -280,6 +289,37 @@ void RankEngine::halt_at(ExecutionIndex execution, const Cause& cause) {
   if (index != 0) run.variant = static_cast<int>(index % cached.plan.variant_count);
   if (run.value_bytes != 0) values_.write_input(run);
   enter_execution(run);
+}
+
+CachedPlan& RankEngine::find_exchange_plan(const Call& call) {
+  if (!exchange_) exchange_ = std::make_unique<Exchange>(region_, rank_);
+  return exchange_->find_plan(call);
+}
+
+// The call has no outcome_execution until its first segment has finished, and never gets one if its counts mismatch.
+bool RankEngine::enter_exchange_execution(PendingCall& pending) {
+  if (exchange_->get_unwritten_segment_count() == 0) {
+    if (pending.outcome_execution == kNoExecution || !can_enter_execution(1)) return false;
+    enter_barrier(&pending);
+    return true;
+  }
+  const plan::Plan& plan = entering_plan_->plan;
+  if (!can_enter_execution(plan.pipeline_depth)) return false;
+  ExecutionState run{sequencer_.append_execution(plan, plan.pipeline_depth), entering_plan_, &pending,
+                     &pending.call.operation};
+  run.program_position = pending.position;
+  if (exchange_->is_first_segment()) sequencer_.add_fence();
+  values_.release_slots(run);
+  exchange_->write_segment(run);
+  enter_execution(run);
+  return true;
+}
+
+void RankEngine::finish_exchange_segment(const ExecutionState& run) {
+  if (const std::optional<Cause> mismatch = exchange_->read_segment(run)) failure_.raise_cause(*mismatch);
+  if (exchange_->is_schedule_final() && run.pending->outcome_execution == kNoExecution) {
+    run.pending->outcome_execution = run.execution + exchange_->get_unwritten_segment_count() + 1;
+  }
 }
 
 // `pending` is the pipelined call that the barrier commits, or null.
@@ -326,7 +366,9 @@ void RankEngine::enter_barrier(PendingCall* pending) {
   statistics_.rounds += run.round_count;
   statistics_.max_rounds = std::max<std::uint64_t>(statistics_.max_rounds, run.round_count);
   committed_execution_ = std::max(committed_execution_, get_committed_execution(cached.plan, run, completion));
-  if (cached.plan.is_pipelined) {
+  if (is_exchange(cached.plan.collective)) {
+    finish_exchange_segment(run);
+  } else if (cached.plan.is_pipelined) {
     values_.copy_segment_result(run, plans_.get_output_slots(cached, run.variant));
   } else if (run.value_bytes != 0) {
     values_.hold_result(run);

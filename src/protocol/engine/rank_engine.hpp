@@ -6,6 +6,7 @@
 #pragma once
 
 #include <atomic>
+#include <memory>
 
 #include "protocol/engine/call_queue.hpp"
 #include "protocol/engine/execution_queue.hpp"
@@ -15,6 +16,7 @@
 #include "protocol/engine/pending_call.hpp"
 #include "protocol/engine/plan_cache.hpp"
 #include "protocol/engine/value_transfer.hpp"
+#include "protocol/exchange/exchange.hpp"
 #include "rankscan/request.hpp"
 #include "rankscan/statistics.hpp"
 
@@ -86,6 +88,9 @@ class RankEngine {
   PlanCache& get_plans(detail::BatchScope scope) { return scope == detail::BatchScope::kLane ? lane_plans_ : plans_; }
   void begin_call(PendingCall& pending);
   void enter_segment(PendingCall& pending, int max_depth);
+  CachedPlan& find_exchange_plan(const Call& call);
+  bool enter_exchange_execution(PendingCall& pending);
+  void finish_exchange_segment(const ExecutionState& run);
   void enter_barrier(PendingCall* pending);
   void enter_execution(const ExecutionState& run);
 
@@ -123,7 +128,8 @@ class RankEngine {
   SharedRegion region_;
   ExecutionQueue executions_;
   PlanCache lane_plans_;
-  PendingCall turn_wait_;  // It has only a deadline and a sequence number.
+  std::unique_ptr<Exchange> exchange_;  // Null until the first exchange.
+  PendingCall turn_wait_;               // It has only a deadline and a sequence number.
 
   static inline std::atomic<std::uint64_t> failed_epoch_hash_ = 0;  // The sum of their random ids.
   bool has_reported_failure_ = false;

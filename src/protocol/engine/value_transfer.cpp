@@ -31,11 +31,15 @@ namespace rankscan::protocol {
   return run.area.is_batch_area ? batch_area_holders_[run.area.index] : packed_area_holder_;
 }
 
-[[gnu::hot]] void ValueTransfer::write_input(ExecutionState& run) {
-  if (run.cached->is_in_place) run.area = choose_area(run);
-  // The lane overwrites the previous outputs only after all its ranks have entered this execution.
+// The lane overwrites the previous outputs only after all its ranks have entered this execution.
+[[gnu::hot]] void ValueTransfer::release_slots(const ExecutionState& run) {
   if (PendingCall* holder = entry_holders_[run.entry]) holder->release_shared_memory();
   if (PendingCall* holder = get_holder(run)) holder->release_shared_memory();
+}
+
+[[gnu::hot]] void ValueTransfer::write_input(ExecutionState& run) {
+  if (run.cached->is_in_place) run.area = choose_area(run);
+  release_slots(run);
 
   const Call& call = run.pending->call;
   if (call.collective == Collective::kBroadcast && call.root != rank_) return;

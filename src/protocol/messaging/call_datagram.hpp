@@ -120,10 +120,12 @@ inline std::uint32_t round_to_fragments(std::uint32_t byte_count, std::uint32_t 
 struct OutboundMessage {
   Address destination;
   FragmentHeader header;      // write_range() sets the position.
-  std::vector<Bytes> values;  // The message is their concatenation. They have one size.
+  std::vector<Bytes> values;  // The message is their concatenation.
 
   [[nodiscard]] std::uint32_t get_byte_count() const {
-    return values.empty() ? 0 : static_cast<std::uint32_t>(values.size() * values.front().size());
+    std::size_t byte_count = 0;
+    for (const Bytes value : values) byte_count += value.size();
+    return static_cast<std::uint32_t>(byte_count);
   }
 };
 

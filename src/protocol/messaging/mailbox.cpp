@@ -7,8 +7,10 @@
 
 namespace rankscan::protocol {
 
-Mailbox::Mailbox(std::byte* memory, const EpochSettings& settings, LossEstimator& loss_estimator)
-    : memory_(memory), loss_estimator_(loss_estimator) {
+Mailbox::Mailbox(std::byte* memory, const EpochSettings& settings, LossEstimator& loss_estimator, int endpoint_count)
+    : memory_(memory),
+      max_message_count_(std::max(plan::kMaxReceiveCount, endpoint_count)),
+      loss_estimator_(loss_estimator) {
   for (int entry = 0; entry < kEntryCount; ++entry) {
     const ByteRange range = get_inbox_range(settings, entry);
     inboxes_[entry].offset = range.offset;
@@ -46,8 +48,7 @@ bool Mailbox::add_message(const FragmentHeader& header) {
   Inbox& inbox = inboxes_[header.key.entry];
   const std::uint32_t message_bytes = header.position.message_bytes;
   const std::uint64_t slot_bytes = round_up(message_bytes, kCacheLineBytes);
-  if (inbox.message_count == plan::kMaxReceiveCount || slot_bytes > inbox.capacity_bytes - inbox.used_bytes)
-    return false;
+  if (inbox.message_count == max_message_count_ || slot_bytes > inbox.capacity_bytes - inbox.used_bytes) return false;
   if (inbox.message_count == inbox.slots.size()) inbox.slots.emplace_back();
   ReceivedMessage& message = inbox.slots[inbox.message_count++];
   message = {.key = header.key, .eager_bytes = message_bytes, .content = std::move(message.content)};

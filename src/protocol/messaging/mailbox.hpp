@@ -25,8 +25,8 @@ struct ReceivedMessage {
 
 class Mailbox {
  public:
-  // `memory` has get_mailbox_bytes(settings) bytes.
-  Mailbox(std::byte* memory, const EpochSettings& settings, LossEstimator& loss_estimator);
+  // `memory` has get_mailbox_bytes(settings) bytes. An exchange receives a message from each of the endpoints.
+  Mailbox(std::byte* memory, const EpochSettings& settings, LossEstimator& loss_estimator, int endpoint_count = 1);
 
   struct StoreResult {
     const ReceivedMessage* message = nullptr;  // Null if the fragment is malformed or obsolete.
@@ -63,6 +63,7 @@ class Mailbox {
                              bool is_duplicate);
 
   std::byte* memory_;
+  std::size_t max_message_count_;
   LossEstimator& loss_estimator_;
   std::array<Inbox, kEntryCount> inboxes_;
 };

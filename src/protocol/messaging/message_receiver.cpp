@@ -14,7 +14,7 @@ MessageReceiver::MessageReceiver(const SharedRegion& region, Network& network, D
       endpoint_count_(static_cast<std::uint32_t>(region.get_topology().get_endpoint_count())),
       loss_estimator_(region.get_settings().costs),
       controller_(region.get_settings()),
-      mailbox_(mailbox_memory, region.get_settings(), loss_estimator_) {}
+      mailbox_(mailbox_memory, region.get_settings(), loss_estimator_, region.get_topology().get_endpoint_count()) {}
 
 InboundPath& MessageReceiver::activate_path(std::uint32_t sender) {
   if (std::find(active_senders_.rbegin(), active_senders_.rend(), sender) == active_senders_.rend()) {

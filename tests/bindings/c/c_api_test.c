@@ -104,6 +104,48 @@ static void test_grouped_calls_are_sent_as_one(void) {
   check_failure(rankscan_end_group(world), RANKSCAN_INVALID_ARGUMENT, "group");
 }
 
+static void test_exchanges_deliver_equal_and_unequal_blocks(void) {
+  enum { kMaxSize = 8 };
+  CHECK(size <= kMaxSize);
+  int values[kMaxSize * kMaxSize];
+  int blocks[kMaxSize];
+  CHECK(rankscan_all_gather(world, &rank, blocks, 1, sizeof(int)) == RANKSCAN_OK);
+  for (int peer = 0; peer < size; ++peer) blocks[peer] += 10 * rank;
+  CHECK(rankscan_all_to_all(world, blocks, blocks, 1, sizeof(int)) == RANKSCAN_OK);
+  for (int peer = 0; peer < size; ++peer) CHECK(blocks[peer] == 10 * peer + rank);
+  int block = -1;
+  CHECK(rankscan_scatter(world, rank == 2 ? blocks : NULL, &block, 1, sizeof(int), 2) == RANKSCAN_OK);
+  CHECK(rankscan_gather(world, &block, rank == 1 ? blocks : NULL, 1, sizeof(int), 1) == RANKSCAN_OK);
+  for (int peer = 0; rank == 1 && peer < size; ++peer) CHECK(blocks[peer] == 10 * peer + 2);
+
+  /* Each rank sends as many elements as its rank. */
+  uint64_t counts[kMaxSize];
+  for (int peer = 0; peer < size; ++peer) counts[peer] = (uint64_t)peer;
+  for (int index = 0; index < rank; ++index) blocks[index] = rank;
+  rankscan_exchange exchange = {.struct_size = sizeof(exchange),
+                                .collective = RANKSCAN_ALL_GATHER,
+                                .element_bytes = sizeof(int),
+                                .input = blocks,
+                                .input_count = (size_t)rank,
+                                .output = values,
+                                .output_count = (size_t)(size * (size - 1) / 2),
+                                .receive_counts = counts};
+  rankscan_request* request = NULL;
+  CHECK(rankscan_start_exchange(world, &exchange, &request) == RANKSCAN_OK && rankscan_wait(request) == RANKSCAN_OK);
+  rankscan_destroy_request(request);
+  CHECK(values[0] == 1 && values[1] == 2 && values[2] == 2 && values[exchange.output_count - 1] == size - 1);
+
+  if (rank == 2) exchange.input_count = 1;
+  check_failure(rankscan_run_exchange(world, &exchange), RANKSCAN_MISMATCH, "rank 2 sends 1 elements");
+  CHECK(rankscan_recover(world) == RANKSCAN_OK);
+  check_failure(rankscan_run_exchange(world, rank == 0 ? NULL : &exchange), RANKSCAN_INVALID_ARGUMENT,
+                "exchange is NULL");
+  CHECK(rankscan_recover(world) == RANKSCAN_OK);
+  check_failure(rankscan_all_to_all(world, blocks, blocks, SIZE_MAX, 1), RANKSCAN_INVALID_ARGUMENT,
+                "exceeds the limit");
+  CHECK(rankscan_recover(world) == RANKSCAN_OK);
+}
+
 static void test_affine_map_has_the_library_layout(void) {
   rankscan_affine_map map = {{{1, 0, 0}, {0, 10, 0}, {0, 0, 1}}, 1, {0, rank + 1, 0}};
   CHECK(rankscan_all_reduce(world, &map, &map, 1, rankscan_get_affine_operator()) == RANKSCAN_OK);
@@ -213,6 +255,7 @@ int main(int argument_count, char** arguments) {
   test_failures_reach_all_ranks_and_leave_the_output();
   test_null_result_pointer_fails_the_call_on_all_ranks();
   test_fail_call_reaches_all_ranks();
+  test_exchanges_deliver_equal_and_unequal_blocks();
   test_forked_child_cannot_use_but_may_destroy_inherited_handles();
   test_collectives_equal_the_sequential_fold(1);
   test_invalid_local_arguments_are_refused();

@@ -47,6 +47,43 @@ def check_collectives(world):
     assert np.array_equal(total, fold_inputs(world.size) @ make_input(8))
 
 
+def check_exchanges(world):
+    def make_rows(source, count):
+        return 100.0 * source + np.arange(2 * count).reshape(count, 2)
+
+    rank, counts = world.rank, [2, 0, 1]
+    assert world.all_gather(rank).tolist() == [0, 1, 2]
+    expected = np.concatenate([make_rows(source, count) for source, count in enumerate(counts)])
+    assert np.array_equal(world.start_all_gather(make_rows(rank, counts[rank]), counts).wait(), expected)
+    gathered = world.gather(make_rows(rank, counts[rank]), root=1, receive_counts=counts if rank == 1 else None)
+    assert np.array_equal(gathered, expected) if rank == 1 else gathered is None
+    scattered = world.scatter(gathered, np.empty((counts[rank], 2)), 1, counts)
+    assert np.array_equal(scattered, make_rows(rank, counts[rank]))
+    assert np.array_equal(world.scatter(gathered, np.empty(2), root=1), expected[rank])
+
+    matrix = 10 * rank + np.arange(3)[:, None] + np.zeros((3, 200_000), int)
+    assert world.all_to_all(matrix, out=matrix) is matrix
+    assert (matrix == 10 * np.arange(3)[:, None] + rank).all()
+    rows = world.all_to_all(make_rows(rank, 3), counts, world.all_to_all(counts))
+    block = slice(sum(counts[:rank]), sum(counts[:rank + 1]))
+    assert np.array_equal(rows, np.concatenate([make_rows(source, 3)[block] for source in range(3)]))
+
+    for error, text, call in [
+        (rankscan.MismatchError, "mismatched counts", lambda: world.all_gather(np.zeros(rank))),
+        (rankscan.MismatchError, "data type", lambda: world.all_gather(np.zeros((2, 3) if rank else (3, 2)))),
+        (rankscan.InvalidArgumentError, "2 rows, which is not a multiple", lambda: world.all_to_all(np.zeros((2, 3)))),
+        (rankscan.InvalidArgumentError, "needs receive_counts", lambda: world.all_to_all(np.zeros(3), counts)),
+        (rankscan.InvalidArgumentError, "3 non-negative integers", lambda: world.all_gather([1], [1, -1, 1])),
+        (rankscan.InvalidArgumentError, "3 non-negative integers", lambda: world.all_gather([1], [1.0, 1.0, 1.0])),
+        (rankscan.InvalidArgumentError, "exceeds the limit", lambda: world.all_gather([1], [2**62] * 3)),
+        (rankscan.InvalidArgumentError, "out has", lambda: world.all_gather([1.0], out=np.zeros(3, int))),
+        (rankscan.InvalidArgumentError, "out has", lambda: world.all_gather([[1, 2]], out=np.zeros((2, 3), int))),
+    ]:
+        with pytest.raises(error, match=text):
+            call()
+        world.recover()
+
+
 def check_builtin_operators(world):
     references = {rankscan.SUM: np.add, rankscan.PRODUCT: np.multiply, rankscan.MIN: np.minimum,
                   rankscan.MAX: np.maximum}

@@ -51,7 +51,7 @@ def run_rank_program(name, launch_options="", **options):
     ("nested_field_views", ""), ("exit_in_fold", ""), ("records_in_payload_field", ""),
     ("strided_view_of_pending_output", ""), ("shadowed_signal_module", ""), ("field_view_of_request", ""),
     ("field_view_of_unstructured_array", ""), ("long_field_view", "--agreement none"),
-    ("shared_object_with_own_getattr", ""),
+    ("shared_object_with_own_getattr", ""), ("exchanges", "--virtual-nodes 2"),
 ])
 def test_three_ranks(name, launch_options):
     run_rank_program(name, launch_options)
