@@ -15,7 +15,7 @@ void HostReadAhead::begin_placement(std::shared_ptr<const SetPlacement> placemen
   placement_ = std::move(placement);
   const HostLayout& layout = *placement_->layout;
   const SetRecord& record = *set_.get_record();
-  partitions_ = list_running_partitions(layout, record.definition.partition_count)[layout.own_index];
+  partitions_ = list_running_partitions(layout, record.make_partition_map(layout.rank_count))[layout.own_index];
   offsets_.assign(1, 0);
   for (std::size_t block = 0; block < plan_.get_block_count(); ++block) {
     std::uint64_t offset = offsets_.back();

@@ -16,13 +16,14 @@ BatchScanner::BatchScanner(Communicator& communicator, const BlockOperator& oper
     : communicator_(communicator),
       operation_(operation),
       budget_(budget),
+      map_(map),
       lane_(communicator),
       view_(operation.get_view()),
       can_scan_blocks_(communicator.find_max_batch_count({.operation = view_, .concurrency = kMaxBatchesInFlight}) >
                        0) {
   // A leader that combined long dense vectors alone would lose the pipelining of ordinary calls.
   if (operation.has_variable_blocks() ||
-      (can_scan_blocks_ && (lane_.get_geometry().max_rank_count > 1 || map.get_max_range_length() > 1))) {
+      (can_scan_blocks_ && (lane_.get_geometry().max_rank_count > 1 || map.get_mean_range_length() > 1))) {
     scope_ = view_.is_exact ? BatchScope::kLane : BatchScope::kLedRanks;
   }
   max_batch_length_ = lane_.find_max_batch_count(make_batch(0, kMaxBatchesInFlight), scope_);
@@ -104,7 +105,7 @@ void BatchScanner::scan_long_block(const InputWriter& write_input) {
   BlockHeader& header = *new (total) BlockHeader(get_header(input));
   if (!header.has_vector()) operation_.initialize_block(header.step, input);
   if (operation_.has_tree_nodes()) {
-    scan_tree_nodes(communicator_, operation_, input, total);
+    scan_tree_nodes(communicator_, operation_, map_, input, total);
   } else {
     scan_long_vector(input, total);
   }

@@ -61,6 +61,7 @@ class BatchScanner {
   Communicator& communicator_;
   const BlockOperator& operation_;
   WorkBudget& budget_;
+  PartitionMap map_;
   detail::Lane lane_;
   OperatorView view_;
   bool can_scan_blocks_;

@@ -20,7 +20,7 @@ std::uint64_t LoopOutput::open(std::uint64_t initial_checksum) {
     context_.store = std::make_unique<storage::OutputStore>(
         context_.communicator,
         extend_identity(options.output, context_.operation.get_vector_operator(), initial_checksum), options.step_count,
-        context_.partitions.get_map().partition_count, directory_key_);
+        context_.partitions.get_map(), directory_key_);
   }
   const std::uint64_t max_step = context_.store->open().begin;
   context_.record_missing_output(context_.store->get_missing_output());

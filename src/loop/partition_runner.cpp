@@ -8,6 +8,7 @@
 #include <stdexcept>
 
 #include "base/assert.hpp"
+#include "input/data_set_state.hpp"
 #include "loop/exception_status.hpp"
 
 namespace rankscan::loop {
@@ -57,7 +58,8 @@ class TrackedOutput final : public RangeOutput {
 
 }  // namespace
 
-PartitionMap make_partition_map(const StepLoopOptions& options, int rank_count) noexcept {
+PartitionMap make_partition_map(const StepLoopOptions& options, int rank_count) {
+  if (options.input) return options.input->get_state()->get_record()->make_partition_map(rank_count);
   const auto count = static_cast<std::uint32_t>(rank_count);
   return {options.partition_count == 0 ? count : static_cast<std::uint32_t>(options.partition_count), count};
 }
@@ -81,7 +83,7 @@ PartitionRunner::PartitionRunner(StepProgram& program, const BlockOperator& oper
     const std::size_t entry_bytes = std::max(range_length_, 1U) * operation.get_node_bytes();
     node_cache_ = {entry_bytes, operation.get_view().element_alignment,
                    kNodeCacheBytes * get_map().get_memory_scale() / entry_bytes};
-  } else if (naming_.map.partition_count != naming_.map.rank_count && !is_program_in_place_) {
+  } else if (!naming_.map.has_one_partition_per_rank() && !is_program_in_place_) {
     method_ = Method::kChain;
   }
 }

@@ -21,7 +21,7 @@
 namespace rankscan::loop {
 
 // `options` are resolved. Equal on all ranks.
-[[nodiscard]] PartitionMap make_partition_map(const StepLoopOptions& options, int rank_count) noexcept;
+[[nodiscard]] PartitionMap make_partition_map(const StepLoopOptions& options, int rank_count);
 
 class PartitionRunner {
  public:

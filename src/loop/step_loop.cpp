@@ -42,7 +42,7 @@ struct SnapshotOffer {
 BlockOperator make_block_operator(const OperatorView& operation, std::size_t carry_bytes, StepProgram& program,
                                   const StepLoopOptions& options, int rank_count) {
   const PartitionMap map = make_partition_map(options, rank_count);
-  const bool has_tree_nodes = !operation.is_exact && map.partition_count != map.rank_count;
+  const bool has_tree_nodes = !operation.is_exact && !map.has_one_partition_per_rank();
   return {operation, carry_bytes, can_use_sparse_blocks(operation, carry_bytes, program, options), program.get_traits(),
           has_tree_nodes ? map.partition_count : 0};
 }

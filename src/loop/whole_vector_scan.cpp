@@ -73,8 +73,8 @@ void scan_whole_vectors(Communicator& communicator, const OperatorView& operatio
 
 // A prefix has one node for each set bit of its end, and the rank in which that node ends offers it. The ranks exchange
 // the nodes in ascending order of width, because a node that begins on a lower rank needs the narrower ones.
-void scan_tree_nodes(Communicator& communicator, const BlockOperator& operation, std::byte* block, std::byte* total) {
-  const PartitionMap map{operation.get_tree_partition_count(), static_cast<std::uint32_t>(communicator.size())};
+void scan_tree_nodes(Communicator& communicator, const BlockOperator& operation, const PartitionMap& map,
+                     std::byte* block, std::byte* total) {
   const std::uint32_t begin = map.get_first_partition(communicator.rank());
   const std::uint32_t end = map.get_first_partition(communicator.rank() + 1);
   BlockHeader header = get_header(total);

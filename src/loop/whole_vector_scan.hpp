@@ -4,6 +4,7 @@
 
 #include <cstddef>
 
+#include "base/partition_map.hpp"
 #include "loop/block_operator.hpp"
 #include "rankscan/communicator.hpp"
 
@@ -18,6 +19,7 @@ void scan_whole_vectors(Communicator& communicator, const OperatorView& operatio
 // The same for blocks of nodes, in at most log2(partition count) + 3 calls. Replaces `block` with the nodes of all
 // lower ranks, and writes those of all ranks to `total`. It sets has_operator_failed in the header of `total`, on some
 // rank, if the operator throws. The nodes are undefined if any rank's header of `total` has a flag of failure.
-void scan_tree_nodes(Communicator& communicator, const BlockOperator& operation, std::byte* block, std::byte* total);
+void scan_tree_nodes(Communicator& communicator, const BlockOperator& operation, const PartitionMap& map,
+                     std::byte* block, std::byte* total);
 
 }  // namespace rankscan::loop

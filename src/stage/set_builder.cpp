@@ -263,8 +263,9 @@ void SetBuilder::locate_copies(const StageContext& context) {
        })) {
     copies.push_back(report.get_copies());
   }
-  missing_ = input::plan_copies(layout, copies, definition_.partition_count,
-                                is_shared_ ? 1 : count_required_copies(layout), !is_committed_);
+  const PartitionMap map{static_cast<std::uint32_t>(definition_.partition_count),
+                         static_cast<std::uint32_t>(layout.rank_count)};
+  missing_ = input::plan_copies(layout, copies, map, is_shared_ ? 1 : count_required_copies(layout), !is_committed_);
   for (std::size_t host = 0; host < copies.size(); ++host) {
     missing_[host] = input::subtract_partitions(missing_[host], copies[host].complete);
   }

@@ -17,14 +17,14 @@ constexpr std::size_t kSmallBlockBytes = std::size_t{16} << 10U;
 
 // A rank with more partitions than its memory scale has smaller blocks.
 std::size_t choose_block_capacity(const PartitionMap& map) {
-  const std::size_t byte_count = kBlockCapacityBytes * map.get_memory_scale() / map.get_max_range_length();
+  const std::size_t byte_count = kBlockCapacityBytes * map.get_memory_scale() / map.get_mean_range_length();
   return std::max(byte_count / kBlockAlignment * kBlockAlignment, kSmallBlockBytes);
 }
 
 }  // namespace
 
-OutputQueue::OutputQueue(IoThread& io_thread, std::shared_ptr<PartWriter> parts, PartitionMap map, std::uint32_t rank,
-                         std::chrono::nanoseconds max_blocking_time)
+OutputQueue::OutputQueue(IoThread& io_thread, std::shared_ptr<PartWriter> parts, const PartitionMap& map,
+                         std::uint32_t rank, std::chrono::nanoseconds max_blocking_time)
     : io_thread_(io_thread),
       parts_(std::move(parts)),
       first_partition_(map.get_first_partition(rank)),

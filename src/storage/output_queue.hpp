@@ -18,7 +18,7 @@ class OutputQueue {
  public:
   // When the disk is behind, the stepping thread waits for at most max_blocking_time between two poll_congestion().
   // After that the queue grows.
-  OutputQueue(IoThread& io_thread, std::shared_ptr<PartWriter> parts, PartitionMap map, std::uint32_t rank,
+  OutputQueue(IoThread& io_thread, std::shared_ptr<PartWriter> parts, const PartitionMap& map, std::uint32_t rank,
               std::chrono::nanoseconds max_blocking_time);
 
   // The steps whose output is discarded, because it is stored already.

@@ -52,29 +52,30 @@ std::optional<std::uint64_t> read_launch_id() {
 }
 
 OutputStore::OutputStore(Communicator& communicator, const OutputOptions& options, std::uint64_t step_count,
-                         std::uint32_t partition_count, std::uint64_t directory_key)
+                         const PartitionMap& map, std::uint64_t directory_key)
     : OutputStore({.group = make_rank_group(communicator),
                    .launch = read_launch(communicator, directory_key),
                    .max_blocking_time = get_max_blocking_time(communicator.get_timeout()),
                    .describe_host = [&communicator] { return detail::Lane(communicator).describe_host(); },
                    .scan_thread_count = static_cast<std::size_t>(std::min(communicator.size(), kMaxScanThreadCount)),
                    .can_ranks_move = !detail::get_loop_state(communicator).is_subgroup,
+                   .weights = map.weights,
                    .reporter = detail::get_loop_state(communicator).reporter,
                    .is_job_stopping = [&communicator] { return communicator.poll_job_request() == JobRequest::kStop; }},
-                  options, step_count, partition_count) {}
+                  options, step_count, map.partition_count) {}
 
 OutputStore::OutputStore(StoreEnvironment environment, const OutputOptions& options, std::uint64_t step_count,
                          std::uint32_t partition_count)
     : environment_(std::move(environment)),
       map_{partition_count != 0 ? partition_count : environment_.group->get_rank_count(),
-           environment_.group->get_rank_count()},
+           environment_.group->get_rank_count(), environment_.weights},
       manifest_(make_manifest(options, step_count, static_cast<int>(map_.partition_count))),
       files_(std::make_shared<RankFiles>(*environment_.file_system, options)),
       io_thread_(files_->watchdog, environment_.reporter),
       queue_(io_thread_, {files_, &files_->parts}, map_, environment_.group->get_rank(),
              environment_.max_blocking_time),
       io_{*environment_.group, io_thread_, environment_.max_blocking_time, environment_.is_job_stopping},
-      validator_(io_, {files_, &files_->directory}, manifest_, options.resume, environment_.launch),
+      validator_(io_, {files_, &files_->directory}, manifest_, map_, options.resume, environment_.launch),
       replicator_(io_,
                   {environment_.file_system, files_->directory.get_path(), options.io_timeout, environment_.reporter,
                    environment_.scan_thread_count},
@@ -169,7 +170,7 @@ void OutputStore::report_missing_output(std::span<const StoredRange> gaps) const
   if (map_.find_rank(lowest_partition) != io_.group.get_rank()) return;
   const std::string description = fmt::format(
       "output of {0} of {1} {2}s is missing or corrupt from step {3} on; the lowest is {2} {4}, in {5}",
-      partitions.count_steps(), map_.partition_count, map_.partition_count == map_.rank_count ? "rank" : "partition",
+      partitions.count_steps(), map_.partition_count, map_.has_one_partition_per_rank() ? "rank" : "partition",
       missing_output_.next_steps.begin, lowest_partition, files_->directory.get_path());
   if (stalled_repair_count_ >= kMaxStalledRepairCount) {
     throw std::runtime_error(

@@ -40,6 +40,7 @@ struct StoreEnvironment {
   std::function<detail::HostDescription()> describe_host;
   std::size_t scan_thread_count = 1;  // On a node's leader.
   bool can_ranks_move = true;         // False on a subgroup.
+  RankWeights weights{};
   std::shared_ptr<LoopReporter> reporter{};
   std::function<bool()> is_job_stopping = [] { return false; };
 };
@@ -50,7 +51,7 @@ class OutputStore {
   // Does no I/O. The store outlives recoveries. The identity and both counts are equal on all ranks.
   // directory_key differs between the loops of a program, but not between the processes that run one loop.
   OutputStore(Communicator& communicator, const OutputOptions& options, std::uint64_t step_count,
-              std::uint32_t partition_count, std::uint64_t directory_key);
+              const PartitionMap& map, std::uint64_t directory_key);
   // A partition_count of 0 is the rank count.
   OutputStore(StoreEnvironment environment, const OutputOptions& options, std::uint64_t step_count,
               std::uint32_t partition_count = 0);
