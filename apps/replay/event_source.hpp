@@ -68,11 +68,23 @@ class EventSource {
   // Returns the events at the start of the nonempty `range`: at least one, valid until the next read.
   [[nodiscard]] std::span<const Event> read_events(EventRange range);
 
+  // Returns null unless the selected cell has a whole run of trades at the start of the nonempty `range`. Their books
+  // are those of the input.
+  [[nodiscard]] const PackedTrades* view_trades(EventRange range) {
+    return cell_decoder_ ? cell_decoder_->view_trades(range) : nullptr;
+  }
+  [[nodiscard]] const BookRenumbering& get_renumbering() const noexcept { return renumbering_; }
+
+  // Reads at least one event at the start of the nonempty `range`. A block ends with its run.
   void read_block(EventRange range, EventBlock& block) {
-    block.reset(std::min<std::uint64_t>(range.end - range.begin, EventBlock::kCapacity));
-    if (generator_ && renumbering_.is_identity()) return generator_->generate_block(range.begin, block);
-    visit_events({range.begin, range.begin + block.event_count},
-                 [&](std::uint64_t index, const Event& event) { block.set_event(index - range.begin, event); });
+    range.end = std::min<std::uint64_t>(range.end, range.begin + EventBlock::kCapacity);
+    if (generator_ && renumbering_.is_identity() && !cell_decoder_) {
+      block.reset(range.end - range.begin);
+      return generator_->generate_block(range.begin, block);
+    }
+    const std::span<const Event> events = read_events(range);
+    block.reset(events.size());
+    for (std::size_t index = 0; index < events.size(); ++index) block.set_event(index, events[index]);
   }
 
   // Calls visit(index, event) for each event of `range`, in order.

@@ -20,19 +20,26 @@ void CellDecoder::throw_wrong_count() const {
                                cell_range_.end - cell_range_.begin, cell_range_.begin, cell_range_.end));
 }
 
-[[gnu::hot]] EventRun CellDecoder::find_run(std::uint64_t index) {
-  if (index < run_range_.end) {
+[[gnu::hot]] const EventRun& CellDecoder::find_run(std::uint64_t index) {
+  if (index < run_range_.begin) {
     later_runs_ = cell_;
     run_range_.end = cell_range_.begin;
   }
-  while (true) {
-    const EventRun run = EventRun::take_run(later_runs_);
-    run_range_ = {run_range_.end, run_range_.end + run.get_event_count()};
+  while (index >= run_range_.end) {
+    run_ = EventRun::take_run(later_runs_);
+    run_range_ = {run_range_.end, run_range_.end + run_->get_event_count()};
     if (later_runs_.empty() ? run_range_.end != cell_range_.end : run_range_.end >= cell_range_.end) {
+      run_range_.begin = UINT64_MAX;
       throw_wrong_count();
     }
-    if (index < run_range_.end) return run;
   }
+  return run_.value();
+}
+
+[[gnu::hot]] const PackedTrades* CellDecoder::view_trades(EventRange range) {
+  const EventRun& run = find_run(range.begin);
+  const bool is_whole = range.begin == run_range_.begin && range.end >= run_range_.end;
+  return is_whole && run.view_trades(trades_, padded_trades_) ? &trades_ : nullptr;
 }
 
 [[gnu::hot]] std::span<const Event> CellDecoder::read_events(EventRange range) {

@@ -3,7 +3,9 @@
 
 #include <array>
 #include <cstddef>
+#include <optional>
 #include <span>
+#include <vector>
 
 #include "base/bytes.hpp"
 #include "replay/input/binary/event_run.hpp"
@@ -25,19 +27,25 @@ class CellDecoder {
   // Returns the events at the start of `range`: at least one, valid until the next call. Requires
   // has_event(range.begin). Ascending reads decode each run once.
   [[nodiscard]] std::span<const Event> read_events(EventRange range);
-  // Likewise for the annotations, which it appends to the `target_row_count` rows of `target`. Returns their count.
+  // Returns null unless `range` begins with a whole run of trades. The result is valid until the next call.
+  [[nodiscard]] const PackedTrades* view_trades(EventRange range);
+  // Like read_events for the annotations, which it appends to the `target_row_count` rows of `target`. Returns their
+  // count.
   std::size_t read_annotations(EventRange range, EventAnnotations& target, std::size_t target_row_count);
 
  private:
   // Sets run_range_ to the events of the run that it returns.
-  EventRun find_run(std::uint64_t index);
+  const EventRun& find_run(std::uint64_t index);
   [[noreturn]] void throw_wrong_count() const;
 
   std::size_t book_count_;
   Bytes cell_;
   EventRange cell_range_;
   Bytes later_runs_;  // After run_range_.
-  EventRange run_range_;
+  std::optional<EventRun> run_;
+  EventRange run_range_;  // Of run_.
+  PackedTrades trades_;
+  std::vector<std::byte> padded_trades_;
   EventRange decoded_range_;  // Of events_.
   std::array<Event, kMaxRunEventCount> events_;
 };

@@ -6,6 +6,7 @@
 
 #include "base/prefetch.hpp"
 #include "replay/kernel/checked_arithmetic.hpp"
+#include "replay/kernel/trade_scales.hpp"
 
 namespace rankscan::replay {
 namespace {
@@ -66,6 +67,9 @@ struct RecordCounter {
     record_count += static_cast<int>(is_present);
   }
   static void finish_block() {}
+  void add_trade_record(std::uint64_t /*event_index*/, std::uint32_t /*book*/, const AffineState& /*state*/) {
+    ++record_count;
+  }
 };
 
 // The replay applies events to states, and hashes the records of each block together.
@@ -92,15 +96,20 @@ struct RecordHasher {
     offset += next - buffer;
     next = buffer;
   }
+  // Between two blocks. It hashes the record from registers.
+  void add_trade_record(std::uint64_t event_index, std::uint32_t book, const AffineState& state) {
+    const Record record{.event_index = event_index, .book = book, .state = state};
+    digest += hash_record(record, offset++);
+    if (output != nullptr) [[unlikely]] {
+      output->push_back({.event_index = event_index, .book = book, .state = state});
+    }
+  }
 };
 
-template <typename RecordSink>
-void apply_trade(const EventBlock& block, std::size_t index, std::uint64_t event_index, AffineState& state,
-                 RecordSink& sink) {
-  add_checked(state[kPosition], Int128{block.quantities[index]});
-  subtract_checked(state[kCash], block.notionals[index]);
-  add_checked(state[kFees], block.fees[index]);
-  sink.add_record(true, event_index, block.tags[index], state);
+void apply_trade(std::int64_t quantity, Int128 notional, Int128 fee, AffineState& state) {
+  add_checked(state[kPosition], Int128{quantity});
+  subtract_checked(state[kCash], notional);
+  add_checked(state[kFees], fee);
 }
 
 template <typename RecordSink>
@@ -178,27 +187,94 @@ void load_initial_value(const Snapshot& snapshot, std::vector<AffineMap>& initia
 
 StepKernel::StepKernel(const InputConfig& config) : source_(config), base_fee_rate_(config.fee_rate) {}
 
+[[gnu::cold, gnu::noinline]] void StepKernel::throw_event_overflow(std::uint64_t event_index, std::uint32_t book,
+                                                                   const std::overflow_error& error) const {
+  throw std::overflow_error(
+      fmt::format("overflow at event {} of book {}: {}", event_index, source_.get_symbol(book), error.what()));
+}
+
+template <typename Maps, typename RecordSink>
+std::size_t StepKernel::apply_packed_trades(EventRange range, std::span<const FeeRate> fee_rates, Maps maps,
+                                            RecordSink& sink) {
+  const PackedTrades* const view = source_.view_trades(range);
+  if (view == nullptr) return 0;
+  const PackedTrades trades = *view;
+  const std::optional<TradeScales> scales = find_trade_scales(trades);
+  if (!scales) return 0;
+  std::array<std::uint32_t, kMaxRunEventCount> books;  // Not initialized, like the next.
+  std::array<AffineState*, kMaxRunEventCount> states;
+  const auto book_scale = static_cast<std::uint64_t>(get_power_of_ten(trades.books.exponent));
+  const std::size_t book_count = source_.get_input_book_names().size();
+  for (std::size_t index = 0; index < trades.trade_count; ++index) {
+    const std::uint64_t book = trades.books.get_unscaled_value(index) * book_scale;
+    if (book >= book_count) PackedReader::throw_malformed();
+    books[index] = source_.get_renumbering().renumber_book(static_cast<std::uint32_t>(book));
+    states[index] = &maps[books[index]].translation;
+    __builtin_prefetch(states[index]);
+  }
+  std::size_t index = 0;
+  const auto apply_trades = [&](const auto& get_fee) {
+    for (; index < trades.trade_count; ++index) {
+      const auto quantity = static_cast<std::int64_t>(trades.quantities.get_unscaled_value(index));
+      const std::int64_t notional = quantity * static_cast<std::int64_t>(trades.prices.get_unscaled_value(index));
+      apply_trade(quantity * scales->quantity, Int128{notional} * scales->notional, get_fee(notional), *states[index]);
+      sink.add_trade_record(range.begin + index, books[index], *states[index]);
+    }
+  };
+  const auto multiply_magnitude = [](std::int64_t notional, std::uint64_t factor) {
+    return static_cast<Int128>(__uint128_t{static_cast<std::uint64_t>(std::abs(notional))} * factor);
+  };
+  try {
+    if (trades.declared_fees) {
+      apply_trades([&, fees = *trades.declared_fees](std::int64_t /*notional*/) {
+        return Int128{static_cast<std::int64_t>(fees.get_unscaled_value(index)) * scales->declared_fee} *
+               kQuantityScale;
+      });
+    } else if (fee_rates.size() == 1) {
+      apply_trades([&, factor = scales->fee * fee_rates[0].numerator](std::int64_t notional) {
+        return multiply_magnitude(notional, factor);
+      });
+    } else {
+      apply_trades([&](std::int64_t notional) {
+        return multiply_magnitude(notional, scales->fee * fee_rates[books[index]].numerator);
+      });
+    }
+  } catch (const std::overflow_error& error) {
+    throw_event_overflow(range.begin + index, books[index], error);
+  }
+  return trades.trade_count;
+}
+
+template <typename Maps, typename RecordSink>
+std::size_t StepKernel::apply_block(EventRange range, std::span<const FeeRate> fee_rates, Maps maps, RecordSink& sink) {
+  EventBlock block;
+  source_.read_block(range, block);
+  const auto get_map = look_up_maps<RecordSink>(block, maps);
+  price_trades(fee_rates, block);
+  if (block.explicit_fee_mask != 0) apply_explicit_fees(base_fee_rate_, block);
+  std::size_t index = 0;
+  try {
+    for (const std::size_t event_count = block.event_count; index < event_count; ++index) {
+      if (block.tags[index] <= UINT32_MAX) [[likely]] {  // The kind of a trade is 0.
+        AffineState& state = get_map(index).translation;
+        apply_trade(block.quantities[index], block.notionals[index], block.fees[index], state);
+        sink.add_record(true, range.begin + index, block.tags[index], state);
+      } else {
+        apply_book_event(block.get_event(index), range.begin + index, get_map(index), sink);
+      }
+    }
+  } catch (const std::overflow_error& error) {
+    throw_event_overflow(range.begin + index, block.get_event(index).book, error);
+  }
+  sink.finish_block();
+  return block.event_count;
+}
+
 template <typename Maps, typename RecordSink>
 void StepKernel::apply_events(EventRange range, std::span<const FeeRate> fee_rates, Maps maps, RecordSink& sink) {
-  for (EventBlock block; range.begin < range.end; range.begin += block.event_count) {
-    source_.read_block(range, block);
-    const auto get_map = look_up_maps<RecordSink>(block, maps);
-    price_trades(fee_rates, block);
-    if (block.explicit_fee_mask != 0) apply_explicit_fees(base_fee_rate_, block);
-    std::size_t index = 0;
-    try {
-      for (const std::size_t event_count = block.event_count; index < event_count; ++index) {
-        if (block.tags[index] <= UINT32_MAX) [[likely]] {  // The kind of a trade is 0.
-          apply_trade(block, index, range.begin + index, get_map(index).translation, sink);
-        } else {
-          apply_book_event(block.get_event(index), range.begin + index, get_map(index), sink);
-        }
-      }
-    } catch (const std::overflow_error& error) {
-      throw std::overflow_error(fmt::format("overflow at event {} of book {}: {}", range.begin + index,
-                                            source_.get_symbol(block.get_event(index).book), error.what()));
-    }
-    sink.finish_block();
+  while (range.begin < range.end) {
+    const std::size_t trade_count = apply_packed_trades(range, fee_rates, maps, sink);
+    range.begin += trade_count > 0 ? trade_count : apply_block(range, fee_rates, maps, sink);
   }
 }
 

@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <span>
+#include <stdexcept>
 #include <vector>
 
 #include "rankscan/affine.hpp"
@@ -46,6 +47,14 @@ class StepKernel {
                               std::vector<Record>* records);
 
  private:
+  // Both apply events at the start of `range`, and return their count. The first returns 0 unless those are a run of
+  // trades that has TradeScales.
+  template <typename Maps, typename RecordSink>
+  std::size_t apply_packed_trades(EventRange range, std::span<const FeeRate> fee_rates, Maps maps, RecordSink& sink);
+  template <typename Maps, typename RecordSink>
+  std::size_t apply_block(EventRange range, std::span<const FeeRate> fee_rates, Maps maps, RecordSink& sink);
+  [[noreturn]] void throw_event_overflow(std::uint64_t event_index, std::uint32_t book,
+                                         const std::overflow_error& error) const;
   template <typename Maps, typename RecordSink>
   void apply_events(EventRange range, std::span<const FeeRate> fee_rates, Maps maps, RecordSink& sink);
   template <typename Maps>

@@ -217,6 +217,26 @@ std::span<Event> EventRun::decode_events(std::size_t book_count, std::span<Event
   return events;
 }
 
+[[gnu::hot]] bool EventRun::view_trades(PackedTrades& trades, std::vector<std::byte>& padded_copy) const {
+  PackedReader reader(events_);
+  if (annotations_.size() < kPackedPaddingBytes) {
+    padded_copy.resize(std::max(padded_copy.size(), events_.size() + kPackedPaddingBytes));
+    std::ranges::copy(events_, padded_copy.begin());
+    reader = PackedReader(std::span(padded_copy).first(events_.size()));
+  }
+  const PackedColumn codes = reader.view_column(event_count_);
+  const bool has_declared_fees = codes.base == kLastKindCode + static_cast<unsigned>(FeeKind::kDeclared);
+  if (codes.width != 0 || codes.exponent != 0 || (codes.base != 0 && !has_declared_fees)) return false;
+  trades.trade_count = event_count_;
+  trades.books = reader.view_column(event_count_);
+  trades.quantities = reader.view_column(event_count_);
+  trades.prices = reader.view_column(event_count_);
+  trades.declared_fees.reset();
+  if (has_declared_fees) trades.declared_fees = reader.view_column(event_count_);
+  reader.check_end();
+  return true;
+}
+
 void EventRun::decode_annotations(EventAnnotations& target, std::size_t target_row_count) const {
   if (annotations_.empty()) return append_annotations(target, target_row_count, {}, {0, event_count_});
   PackedReader reader(annotations_);

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/bytes.hpp"
+#include "replay/input/binary/packed_column.hpp"
 #include "replay/input/event_batch.hpp"
 
 namespace rankscan::replay {
@@ -24,6 +25,15 @@ void append_event_run(const EventBatch& batch, EventRange rows, std::vector<std:
 void append_event_run(std::span<const Event> events, std::vector<std::byte>& bytes);
 // Likewise for the `rows` of annotations alone. Only decode_annotations can read such a run.
 void append_annotation_run(const EventAnnotations& annotations, EventRange rows, std::vector<std::byte>& bytes);
+
+// A run of trades in place, whose fees are all computed or all declared. Its values have not been checked.
+struct PackedTrades {
+  std::size_t trade_count = 0;
+  PackedColumn books;
+  PackedColumn quantities;
+  PackedColumn prices;
+  std::optional<PackedColumn> declared_fees;
+};
 
 // A view of one encoded run. Its functions throw InputError if the bytes are malformed.
 class EventRun {
@@ -39,6 +49,8 @@ class EventRun {
 
   // Fills and returns the first get_event_count() elements of `events`. Each satisfies is_valid_event.
   std::span<Event> decode_events(std::size_t book_count, std::span<Event> events) const;
+  // Returns false if the run has other events. The columns can refer to `padded_copy`, which it overwrites.
+  [[nodiscard]] bool view_trades(PackedTrades& trades, std::vector<std::byte>& padded_copy) const;
   // Appends the annotations to `target`, which has `target_row_count` rows, as append_annotations does.
   void decode_annotations(EventAnnotations& target, std::size_t target_row_count) const;
   // Appends both to `batch`.

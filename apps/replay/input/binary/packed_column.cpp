@@ -16,7 +16,7 @@ using Unsigned128 = __uint128_t;
 
 constexpr std::size_t kWordBytes = sizeof(std::uint64_t);
 constexpr std::size_t kMaxVarintBytes = 10;
-constexpr unsigned kMaxExponent = 18;
+constexpr unsigned kMaxExponent = PackedColumn::kMaxExponent;
 // A wider value is stored with 64 bits, so that one unaligned load of a word covers any value.
 constexpr unsigned kMaxShiftedWidth = 56;
 constexpr unsigned kWidthCount = 65;
@@ -210,32 +210,40 @@ void PackedWriter::write_wide_column(std::span<Int128> values) {
 
 void PackedReader::throw_malformed() { throw InputError("a block of stored events or records is malformed"); }
 
-void PackedReader::read_column(std::span<std::int64_t> values) {
-  if (values.empty()) return;
-  RANKSCAN_ASSERT(values.size() <= kMaxPackedValueCount);
+[[gnu::hot]] std::int64_t get_power_of_ten(unsigned exponent) noexcept {
+  return static_cast<std::int64_t>(kPowersOfTen<std::uint64_t>[exponent].value);
+}
+
+[[gnu::hot]] PackedColumn PackedReader::view_column(std::size_t value_count) {
+  RANKSCAN_ASSERT(value_count <= kMaxPackedValueCount);
   const std::uint64_t header = read_varint(kWidthCount * (kMaxExponent + 1) - 1);
   const std::size_t width = header % kWidthCount;
-  const std::uint64_t scale = kPowersOfTen<std::uint64_t>[header / kWidthCount].value;
-  const std::uint64_t base = decode_zigzag(read_varint());
-  if (width == 0) return std::fill(values.begin(), values.end(), static_cast<std::int64_t>(base * scale));
   if (width > kMaxShiftedWidth && width != 64) throw_malformed();
-  const Bytes packed = read_bytes((values.size() * width + 7) / 8);
+  const std::uint64_t base = decode_zigzag(read_varint());
+  return {.bits = read_bytes((value_count * width + 7) / 8).data(),
+          .width = width,
+          .mask = width == 0 ? 0 : UINT64_MAX >> (64 - width),
+          .base = base,
+          .exponent = static_cast<unsigned>(header / kWidthCount)};
+}
+
+void PackedReader::read_column(std::span<std::int64_t> values) {
+  if (values.empty()) return;
+  PackedColumn column = view_column(values.size());
+  const std::uint64_t scale = kPowersOfTen<std::uint64_t>[column.exponent].value;
+  if (column.width == 0) return std::fill(values.begin(), values.end(), static_cast<std::int64_t>(column.base * scale));
+  const Bytes packed(column.bits, bytes_.data());
 #if defined(__x86_64__)
-  if (has_instruction_set(InstructionSet::kAvx512)) return unpack_bits_avx512(packed, width, base, scale, values);
+  if (has_instruction_set(InstructionSet::kAvx512))
+    return unpack_bits_avx512(packed, column.width, column.base, scale, values);
 #endif
-  const std::byte* source = packed.data();
-  std::array<std::byte, sizeof(PackedValues) + kWordBytes> padded;  // Not initialized.
-  if (bytes_.size() < kWordBytes) {
-    std::fill_n(std::ranges::copy(packed, padded.begin()).out, kWordBytes, std::byte{0});
-    source = padded.data();
+  std::array<std::byte, sizeof(PackedValues) + kPackedPaddingBytes> padded;  // Not initialized.
+  if (bytes_.size() < kPackedPaddingBytes) {
+    std::fill_n(std::ranges::copy(packed, padded.begin()).out, kPackedPaddingBytes, std::byte{0});
+    column.bits = padded.data();
   }
-  const std::uint64_t mask = UINT64_MAX >> (64 - width);
-  std::size_t bit = 0;
-  for (std::int64_t& value : values) {
-    std::uint64_t word = 0;
-    std::memcpy(&word, source + bit / 8, kWordBytes);
-    value = static_cast<std::int64_t>((base + (word >> bit % 8 & mask)) * scale);
-    bit += width;
+  for (std::size_t index = 0; index < values.size(); ++index) {
+    values[index] = static_cast<std::int64_t>(column.get_unscaled_value(index) * scale);
   }
 }
 

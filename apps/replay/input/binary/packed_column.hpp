@@ -5,6 +5,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <cstring>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -47,6 +48,29 @@ class PackedWriter {
   std::size_t size_;
 };
 
+// A column in place. Value i is get_unscaled_value(i) * 10^exponent.
+struct PackedColumn {
+  static constexpr unsigned kMaxExponent = 18;
+
+  const std::byte* bits = nullptr;
+  std::size_t width = 0;
+  std::uint64_t mask = 0;  // Of `width` bits.
+  std::uint64_t base = 0;
+  unsigned exponent = 0;
+
+  // It reads up to kPackedPaddingBytes after the column.
+  [[nodiscard]] std::uint64_t get_unscaled_value(std::size_t index) const noexcept {
+    std::uint64_t word = 0;
+    std::memcpy(&word, bits + index * width / 8, sizeof(word));
+    return base + (word >> index * width % 8 & mask);
+  }
+};
+
+inline constexpr std::size_t kPackedPaddingBytes = sizeof(std::uint64_t);
+
+// Requires exponent <= PackedColumn::kMaxExponent.
+[[nodiscard]] std::int64_t get_power_of_ten(unsigned exponent) noexcept;
+
 // Its functions throw InputError if the bytes are malformed or end too early.
 class PackedReader {
  public:
@@ -79,6 +103,8 @@ class PackedReader {
   [[nodiscard]] std::string_view read_text(std::uint64_t byte_count) {
     return {reinterpret_cast<const char*>(read_bytes(byte_count).data()), byte_count};
   }
+  // `value_count` is positive.
+  [[nodiscard]] PackedColumn view_column(std::size_t value_count);
   void read_column(std::span<std::int64_t> values);
   // Also requires each value to be in [0, max_value].
   void read_column(std::span<std::int64_t> values, std::uint64_t max_value);
