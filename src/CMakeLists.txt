@@ -30,7 +30,8 @@ target_link_libraries(rankscan_core INTERFACE rankscan_launcher rankscan_stage r
 
 # What the applications' ranks link: the public API, and utilities that have no state of a job, a loop or its storage.
 add_header_subset(rankscan_support
-  base/aligned_buffer.hpp base/assert.hpp base/bytes.hpp base/column_codec.hpp base/duration.hpp
+  base/aligned_buffer.hpp base/assert.hpp base/bytes.hpp base/column_codec.hpp base/decimal_scale.hpp
+  base/duration.hpp
   base/field_codec.hpp base/hash_avx2.hpp base/instruction_set.hpp base/prefetch.hpp base/rank_placement.hpp
   base/time.hpp
   system/clock.hpp system/cpu_quota.hpp system/diagnostic.hpp system/file_descriptor.hpp system/file_io.hpp

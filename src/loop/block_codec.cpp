@@ -9,6 +9,9 @@
 #include <optional>
 #include <utility>
 
+#include "operators/affine_codec.hpp"
+#include "rankscan/step_loop.hpp"
+
 namespace rankscan::loop {
 namespace {
 
@@ -23,6 +26,12 @@ std::vector<std::byte> copy_identity(const OperatorView& operation) {
   std::vector<std::byte> identity(operation.element_bytes);
   if (operation.identity != nullptr) std::memcpy(identity.data(), operation.identity, identity.size());
   return identity;
+}
+
+// All ranks agree, because they compare the name. The codec would keep the bytes of another operator with that name
+// too.
+bool has_affine_maps(const OperatorView& operation) {
+  return operation.name == make_affine_operator().get_view().name && operation.element_bytes == sizeof(AffineMap);
 }
 
 template <typename Byte>
@@ -82,6 +91,7 @@ bool decode_indices(const BlockOperator& operation, Bytes& input, std::byte* blo
 
 BlockCodec::BlockCodec(const BlockOperator& operation)
     : operation_(operation),
+      has_affine_maps_(has_affine_maps(operation.get_vector_operator())),
       zero_codec_(kZeroElement),
       identity_(copy_identity(operation.get_vector_operator())),
       encoder_(identity_),
@@ -112,8 +122,17 @@ std::size_t BlockCodec::encode_elements(const std::byte* blocks, std::size_t cou
 bool BlockCodec::encode_block(const std::byte* block, std::span<std::byte>& output) const noexcept {
   return remove_prefix(output, zero_codec_.encode_vector({block, get_header_bytes()}, output)) &&
          (get_header(block).form != BlockForm::kSparse || encode_indices(operation_, block, output)) &&
-         visit_vectors(block,
-                       [&](Bytes vector) { return remove_prefix(output, encoder_.encode_vector(vector, output)); });
+         visit_vectors(block, [&](Bytes vector) { return remove_prefix(output, encode_vector(vector, output)); });
+}
+
+std::optional<std::size_t> BlockCodec::encode_vector(Bytes vector, std::span<std::byte> output) const noexcept {
+  if (!has_affine_maps_) return encoder_.encode_vector(vector, output);
+  return operators::encode_affine_maps(detail::cast_elements<const AffineMap>(vector), output);
+}
+
+std::optional<std::size_t> BlockCodec::decode_vector(Bytes input, std::span<std::byte> vector) const noexcept {
+  if (!has_affine_maps_) return decoder_.decode_vector(input, vector);
+  return operators::decode_affine_maps(input, detail::cast_elements<AffineMap>(vector));
 }
 
 std::size_t BlockCodec::decode_elements(Bytes input, std::size_t count, std::byte* blocks) const {
@@ -153,9 +172,8 @@ bool BlockCodec::decode_block(Bytes& input, std::byte* block) const noexcept {
          is_header_valid(block) &&
          (get_header(block).form != BlockForm::kSparse ||
           (operation_.is_sparse() && decode_indices(operation_, input, block))) &&
-         visit_vectors(block, [&](std::span<std::byte> vector) {
-           return remove_prefix(input, decoder_.decode_vector(input, vector));
-         });
+         visit_vectors(block,
+                       [&](std::span<std::byte> vector) { return remove_prefix(input, decode_vector(input, vector)); });
 }
 
 }  // namespace rankscan::loop

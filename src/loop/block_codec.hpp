@@ -1,10 +1,11 @@
 // The encoding of blocks in messages: the header, the gaps between a sparse block's indices, its writers, and the
-// stored elements as differences from the identity.
+// stored elements as differences from the identity, or in the encoding of affine maps.
 //
 // A message begins with its sender's identity, because the receiver's can differ in padding and in unused members.
 #pragma once
 
 #include <cstddef>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -26,6 +27,8 @@ class BlockCodec final : public ElementFormat {
   // Both remove the block's encoding from the front of the buffer, and return false if the buffer is too short.
   bool encode_block(const std::byte* block, std::span<std::byte>& output) const noexcept;
   bool decode_block(Bytes& input, std::byte* block) const noexcept;
+  std::optional<std::size_t> encode_vector(Bytes vector, std::span<std::byte> output) const noexcept;
+  std::optional<std::size_t> decode_vector(Bytes input, std::span<std::byte> vector) const noexcept;
 
   [[nodiscard]] std::size_t get_header_bytes() const noexcept {
     return sizeof(BlockHeader) + (operation_.has_tree_nodes() ? sizeof(NodeRange) : 0);
@@ -49,6 +52,7 @@ class BlockCodec final : public ElementFormat {
   }
 
   const BlockOperator& operation_;
+  bool has_affine_maps_;
   DeltaCodec zero_codec_;
   std::vector<std::byte> identity_;
   DeltaCodec encoder_;

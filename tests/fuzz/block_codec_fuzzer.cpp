@@ -7,6 +7,7 @@
 #include "base/delta_codec.hpp"
 #include "fuzz/fuzz_input.hpp"
 #include "loop/block_codec.hpp"
+#include "operators/affine_codec.hpp"
 
 namespace rankscan::loop {
 namespace {
@@ -135,6 +136,16 @@ void check_vector_round_trip(Bytes vector, std::size_t capacity) {
                  "decoding restores a vector of any length");
 }
 
+void check_affine_round_trip(Bytes encoding, std::size_t map_count) {
+  std::vector<AffineMap> maps(map_count);
+  if (!operators::decode_affine_maps(encoding, maps)) return;
+  ByteVector output(2 * std::span(maps).size_bytes() + 256);
+  output.resize(operators::encode_affine_maps(maps, output).value());
+  std::vector<AffineMap> copy(map_count);
+  check_property(operators::decode_affine_maps(output, copy) == output.size() && copy == maps,
+                 "decoded affine maps survive another encoding");
+}
+
 }  // namespace
 }  // namespace rankscan::loop
 
@@ -144,6 +155,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
                                     BlockHarness(false, rankscan::loop::kPartitionCount)};
   rankscan::fuzz::FuzzInput input(data, size);
   rankscan::loop::check_vector_round_trip(std::as_bytes(std::span(data, size)), input.take_index(1024));
+  rankscan::loop::check_affine_round_trip(std::as_bytes(std::span(data, size)), size % 70);
   while (!input.is_empty()) harnesses[input.take_index(harnesses.size())].check_message(input);
   return 0;
 }

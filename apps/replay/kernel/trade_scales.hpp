@@ -34,8 +34,7 @@ struct TradeScales {
   static_assert(kFeeRateScale == 100'000'000);
   const unsigned exponent = trades.quantities.exponent + trades.prices.exponent;
   const std::optional<PackedColumn>& fees = trades.declared_fees;
-  if (exponent > PackedColumn::kMaxExponent ||
-      (fees ? bound_unscaled_width(*fees) > 63 : exponent < kFeeRateDecimals) ||
+  if (exponent > kMaxDecimalExponent || (fees ? bound_unscaled_width(*fees) > 63 : exponent < kFeeRateDecimals) ||
       bound_unscaled_width(trades.quantities) + bound_unscaled_width(trades.prices) > 63) {
     return std::nullopt;
   }

@@ -16,57 +16,9 @@ using Unsigned128 = __uint128_t;
 
 constexpr std::size_t kWordBytes = sizeof(std::uint64_t);
 constexpr std::size_t kMaxVarintBytes = 10;
-constexpr unsigned kMaxExponent = PackedColumn::kMaxExponent;
 // A wider value is stored with 64 bits, so that one unaligned load of a word covers any value.
 constexpr unsigned kMaxShiftedWidth = 56;
 constexpr unsigned kWidthCount = 65;
-
-// Exact division by 10^exponent is a multiplication by the inverse of 5^exponent and a shift (Granlund and Montgomery).
-template <typename Unsigned>
-struct PowerOfTen {
-  Unsigned value = 1;
-  Unsigned inverse = 1;
-  Unsigned max_quotient = ~Unsigned{0};
-};
-
-template <typename Unsigned>
-constexpr auto kPowersOfTen = [] {
-  std::array<PowerOfTen<Unsigned>, kMaxExponent + 1> powers{};
-  for (std::size_t exponent = 1; exponent < powers.size(); ++exponent) {
-    const Unsigned value = 10 * powers[exponent - 1].value;
-    const Unsigned odd_part = value >> exponent;
-    Unsigned inverse = odd_part;
-    while (inverse * odd_part != 1) inverse *= 2 - inverse * odd_part;
-    powers[exponent] = {value, inverse, ~Unsigned{0} / value};
-  }
-  return powers;
-}();
-
-// Divides the values by the largest power of ten that divides them all, and returns its exponent.
-template <typename Unsigned, typename Signed>
-unsigned remove_common_zeros(std::span<Signed> values) {
-  Unsigned bits = 0;
-  for (const Signed value : values) bits |= static_cast<Unsigned>(value);
-  if (bits == 0) return 0;
-  // This bound ensures the divisibility by the power of two.
-  unsigned exponent = std::countr_zero(static_cast<std::uint64_t>(bits) | std::uint64_t{1} << kMaxExponent);
-  const auto get_quotient = [&](Signed value) {
-    const auto sign_mask = static_cast<Unsigned>(value >> (8 * sizeof(Signed) - 1));
-    return ((static_cast<Unsigned>(value) ^ sign_mask) - sign_mask) * kPowersOfTen<Unsigned>[exponent].inverse >>
-           exponent;
-  };
-  // The first value usually decides, and the loop over all values has no branch.
-  while (get_quotient(values.front()) > kPowersOfTen<Unsigned>[exponent].max_quotient) --exponent;
-  for (; exponent != 0; --exponent) {
-    Unsigned greatest = 0;
-    for (const Signed value : values) greatest = std::max(greatest, get_quotient(value));
-    if (greatest <= kPowersOfTen<Unsigned>[exponent].max_quotient) break;
-  }
-  if (exponent == 0) return 0;
-  const Unsigned inverse = kPowersOfTen<Unsigned>[exponent].inverse;
-  for (Signed& value : values) value = static_cast<Signed>(static_cast<Unsigned>(value) * inverse) >> exponent;
-  return exponent;
-}
 
 std::uint64_t encode_zigzag(std::int64_t value) {
   return static_cast<std::uint64_t>(value) << 1U ^ static_cast<std::uint64_t>(value >> 63U);
@@ -210,13 +162,9 @@ void PackedWriter::write_wide_column(std::span<Int128> values) {
 
 void PackedReader::throw_malformed() { throw InputError("a block of stored events or records is malformed"); }
 
-[[gnu::hot]] std::int64_t get_power_of_ten(unsigned exponent) noexcept {
-  return static_cast<std::int64_t>(kPowersOfTen<std::uint64_t>[exponent].value);
-}
-
 [[gnu::hot]] PackedColumn PackedReader::view_column(std::size_t value_count) {
   RANKSCAN_ASSERT(value_count <= kMaxPackedValueCount);
-  const std::uint64_t header = read_varint(kWidthCount * (kMaxExponent + 1) - 1);
+  const std::uint64_t header = read_varint(kWidthCount * (kMaxDecimalExponent + 1) - 1);
   const std::size_t width = header % kWidthCount;
   if (width > kMaxShiftedWidth && width != 64) throw_malformed();
   const std::uint64_t base = decode_zigzag(read_varint());
@@ -267,7 +215,7 @@ void PackedReader::read_differences(std::span<std::int64_t> values) {
 
 void PackedReader::read_wide_column(std::span<Int128> values) {
   if (values.empty()) return;
-  const std::uint64_t header = read_varint(2 * kMaxExponent + 1);
+  const std::uint64_t header = read_varint(2 * kMaxDecimalExponent + 1);
   const std::uint64_t scale = kPowersOfTen<std::uint64_t>[header / 2].value;
   PackedValues words;  // Not initialized.
   read_column(std::span(words).first(values.size()));

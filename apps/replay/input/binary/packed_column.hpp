@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/bytes.hpp"
+#include "base/decimal_scale.hpp"
 #include "rankscan/affine.hpp"
 
 namespace rankscan::replay {
@@ -50,8 +51,6 @@ class PackedWriter {
 
 // A column in place. Value i is get_unscaled_value(i) * 10^exponent.
 struct PackedColumn {
-  static constexpr unsigned kMaxExponent = 18;
-
   const std::byte* bits = nullptr;
   std::size_t width = 0;
   std::uint64_t mask = 0;  // Of `width` bits.
@@ -67,9 +66,6 @@ struct PackedColumn {
 };
 
 inline constexpr std::size_t kPackedPaddingBytes = sizeof(std::uint64_t);
-
-// Requires exponent <= PackedColumn::kMaxExponent.
-[[nodiscard]] std::int64_t get_power_of_ten(unsigned exponent) noexcept;
 
 // Its functions throw InputError if the bytes are malformed or end too early.
 class PackedReader {
