@@ -28,7 +28,7 @@ We expected OpenSSL to win. It is no faster at 1 KiB, only 1.4 to 1.5 times fast
 libgcrypt's OCB is as fast as libipsec-mb from 8 KiB on, but it would be a third cipher for hosts to negotiate.
 libipsec-mb produces the same bytes as libsodium, so each host chooses by itself, and a test compares the two at 2,255
 sizes. We link four of its entry points from the static archive, and use them where the CPU has 512-bit VAES. The cost is
-that its header does not declare these exported functions, so `vaes_aead.cpp` does. Other CPUs use libsodium; libgcrypt's
+that its header does not declare these exported functions, so `ipsec_aead.cpp` does. Other CPUs use libsodium; libgcrypt's
 GCM would serve them better if the ratio above holds there, which we could not measure.
 
 ## The send path

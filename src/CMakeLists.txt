@@ -20,7 +20,7 @@ add_layer(agent rankscan_job)
 add_layer(launcher rankscan_agent ${RANKSCAN_EVENT_LIBRARY})
 
 if(RANKSCAN_IPSEC_MB_LIBRARY)
-  set_source_files_properties(transport/vaes_aead.cpp PROPERTIES COMPILE_DEFINITIONS RANKSCAN_HAS_IPSEC_MB)
+  set_source_files_properties(transport/ipsec_aead.cpp PROPERTIES COMPILE_DEFINITIONS RANKSCAN_HAS_IPSEC_MB)
   target_link_libraries(rankscan_transport PUBLIC ${RANKSCAN_IPSEC_MB_LIBRARY})
 endif()
 

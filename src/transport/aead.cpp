@@ -1,5 +1,7 @@
 #include "transport/aead.hpp"
 
+#include <algorithm>
+
 #include "transport/keys.hpp"
 #include "transport/sodium_support.hpp"
 
@@ -55,6 +57,12 @@ class SodiumChaChaPoly final : public Aead {
 
 }  // namespace
 
+void Aead::seal_parts(const AeadMessage& message, std::span<const Bytes> parts) const {
+  unsigned char* output = message.body;
+  for (const Bytes part : parts) output = std::copy_n(as_unsigned_chars(part.data()), part.size(), output);
+  seal(message);
+}
+
 std::unique_ptr<Aead> make_sodium_aead(protocol::Cipher cipher, const protocol::Key& key) {
   if (cipher > get_best_cipher()) {
     throw Error(StatusCode::kUnavailable, "the epoch uses AES-256-GCM, which this CPU does not support");
@@ -65,7 +73,9 @@ std::unique_ptr<Aead> make_sodium_aead(protocol::Cipher cipher, const protocol::
 
 std::unique_ptr<Aead> make_aead(protocol::Cipher cipher, const protocol::Key& key) {
   if (cipher == protocol::Cipher::kAes256Gcm) {
-    if (std::unique_ptr<Aead> aead = make_vaes_aead(key)) return aead;
+    for (const InstructionSet instruction_set : {InstructionSet::kAvx512, InstructionSet::kAvx2}) {
+      if (std::unique_ptr<Aead> aead = make_ipsec_aead(instruction_set, key)) return aead;
+    }
   }
   return make_sodium_aead(cipher, key);
 }

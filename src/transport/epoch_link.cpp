@@ -63,10 +63,7 @@ void EpochLink::send(const protocol::Address& destination, std::span<const Bytes
                            .epoch_id = epoch_id_,
                            .timestamp = has_emulated_delay_ ? *delivery_time : send_batch_->get_start_time()};
   std::memcpy(datagram.data(), &header, sizeof header);
-  // The parts may be in shared memory that changes concurrently, so the cipher reads only this private copy.
-  std::byte* position = datagram.data() + sizeof header;
-  for (const Bytes part : parts) position = std::copy(part.begin(), part.end(), position);
-  keys_.seal(split_datagram(datagram));
+  keys_.seal(split_datagram(datagram), parts);
 }
 
 void EpochLink::flush() {

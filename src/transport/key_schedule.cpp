@@ -30,14 +30,14 @@ std::uint64_t KeySchedule::allocate_counter(std::size_t sealed_bytes) {
   return next_counter_++;
 }
 
-void KeySchedule::seal(const AeadMessage& message) {
+void KeySchedule::seal(const AeadMessage& message, std::span<const Bytes> parts) {
   const std::uint64_t key_index = next_counter_ >> kKeyIndexShift;
   const IndexedKey& slot = get_slot(key_index);
   if (slot.index != key_index) {
     load_key(key_index);
     cache_loaded_key(key_index);
   }
-  slot.aead->seal(message);
+  slot.aead->seal_parts(message, parts);
 }
 
 bool KeySchedule::open(std::uint64_t counter, const AeadMessage& message) {

@@ -21,8 +21,8 @@ class KeySchedule {
 
   // Returns the counter of this sender's next datagram, which has `sealed_bytes`.
   std::uint64_t allocate_counter(std::size_t sealed_bytes);
-  // `message` has the latest allocated counter.
-  void seal(const AeadMessage& message);
+  // `message` has the latest allocated counter. See Aead::seal_parts.
+  void seal(const AeadMessage& message, std::span<const Bytes> parts);
   // A message that does not authenticate allocates nothing and evicts no key.
   [[nodiscard]] bool open(std::uint64_t counter, const AeadMessage& message);
 

@@ -162,16 +162,20 @@ void SecureStream::send_parts(std::span<const Bytes> parts, const WaitLimit& lim
   std::memcpy(frame.get(), &length, sizeof length);
   std::byte* const body = frame.get() + sizeof length;
   Bytes part;
+  std::vector<Bytes> record_parts;
   for (const std::byte* begin = frame.get(); begin != body || remaining_bytes > 0; begin = body) {
     const std::size_t record_bytes = std::min(remaining_bytes, kMaxRecordBytes);
+    record_parts.clear();
     for (std::size_t offset = 0; offset < record_bytes;) {
       if (part.empty()) part = std::exchange(parts, parts.subspan(1)).front();
       const std::size_t byte_count = std::min(part.size(), record_bytes - offset);
-      std::copy_n(std::exchange(part, part.subspan(byte_count)).data(), byte_count, body + offset);
+      record_parts.push_back(std::exchange(part, part.subspan(byte_count)).first(byte_count));
       offset += byte_count;
     }
-    outbound_.aead->seal({make_nonce(outbound_.record_count++).data(), as_unsigned_chars(frame.get()), sizeof length,
-                          as_unsigned_chars(body), record_bytes, as_unsigned_chars(body + record_bytes)});
+    outbound_.aead->seal_parts(
+        {make_nonce(outbound_.record_count++).data(), as_unsigned_chars(frame.get()), sizeof length,
+         as_unsigned_chars(body), record_bytes, as_unsigned_chars(body + record_bytes)},
+        record_parts);
     remaining_bytes -= record_bytes;
     // Without MSG_MORE, each record would end with a short packet.
     send_bytes({begin, body + record_bytes + kTagBytes}, limit, remaining_bytes > 0 ? MSG_MORE : 0);

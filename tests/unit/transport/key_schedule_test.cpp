@@ -35,7 +35,8 @@ class KeyScheduleTest : public testing::Test {
     for (SealedDatagram& datagram : datagrams) {
       datagram.counter = sender.allocate_counter(kDatagramBytes);
       std::memcpy(datagram.bytes.data(), &datagram.counter, sizeof datagram.counter);
-      sender.seal(datagram.split_message());
+      const std::vector<std::byte> body(datagram.split_message().body_bytes);
+      sender.seal(datagram.split_message(), std::array{Bytes(body)});
     }
     return datagrams;
   }
