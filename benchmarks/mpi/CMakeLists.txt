@@ -17,3 +17,8 @@ add_executable(mpi_peer main.cpp mpi_operator.cpp mpi_step.cpp ${operator_source
 target_include_directories(mpi_peer PRIVATE ${root}/include ${root}/src ${root}/apps ${root}/benchmarks)
 target_compile_definitions(mpi_peer PRIVATE OMPI_SKIP_MPICXX MPICH_SKIP_MPICXX)
 target_link_libraries(mpi_peer PRIVATE MPI::MPI_C fmt::fmt-header-only nlohmann_json::nlohmann_json CLI11::CLI11)
+
+add_executable(mpi_bulk_peer bulk_peer.cpp)
+target_include_directories(mpi_bulk_peer PRIVATE ${root}/benchmarks)
+target_compile_definitions(mpi_bulk_peer PRIVATE OMPI_SKIP_MPICXX MPICH_SKIP_MPICXX)
+target_link_libraries(mpi_bulk_peer PRIVATE MPI::MPI_C fmt::fmt-header-only CLI11::CLI11)
