@@ -26,6 +26,12 @@ foreach(mutation PREPARE_IS_A_PLAIN_STORE SIGNAL_BEFORE_PREPARE DECISION_COMMITS
   add_model_test(lane_freeze MUTATION_${mutation})
 endforeach()
 
+add_model_test(prepare_first)
+foreach(mutation PREPARE_BEFORE_INPUT SIGNAL_BEFORE_PREPARE DECISION_NEEDS_THE_SIGNALS ONE_ENTRY OPERATOR_CAN_FAIL
+                 HOST_MAY_BE_SILENT)
+  add_model_test(prepare_first MUTATION_${mutation})
+endforeach()
+
 add_model_test(wake_word)
 foreach(mutation NO_CHECK_AFTER_ARM PUBLISH_WAKES_ONLY_IF_ARMED)
   add_model_test(wake_word MUTATION_${mutation})

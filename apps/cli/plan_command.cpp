@@ -94,6 +94,7 @@ plan::CallShape make_shape(const CallOptions& options) {
           .element_bytes = operation.element_bytes,
           .element_alignment = operation.element_alignment,
           .can_fail = uses_operator && operation.can_fail,
+          .is_builtin = uses_operator && operation.is_builtin,
           .is_exact = operation.is_exact,
           .application_ns = static_cast<double>(options.operator_cost_ns),
           .sliced_application_ns = static_cast<double>(options.operator_cost_ns)};

@@ -52,6 +52,8 @@ double count_remote_vectors(LaneOption option, int lane_count, const PatternNeed
   switch (option.shape) {
     case LaneShape::kSliced:
       return 1 + (needs.prefix ? 1 : 0) + total_count;
+    case LaneShape::kAllGather:
+      return lane_count - 1;
     case LaneShape::kChain:
       return 0.75 + total_count;  // The previous lane often shares a cache.
     case LaneShape::kCentral:
@@ -207,6 +209,11 @@ Duration CostModel::estimate_whole_vectors(LaneOption option, const PatternNeeds
       duration.latency_ns = duration.busy_ns = depth * fold_ns + read_ns;
       // The network lane is the busiest, and the nodes between lanes are computed by the others.
       if (has_network && option.shape == LaneShape::kFenwick) duration.busy_ns = read_ns;
+      break;
+    case LaneShape::kAllGather:
+      signal_count = 1;
+      duration.latency_ns = duration.busy_ns =
+          (lane_count - 1) * (kPrefetchedReadNs + kRemoteByteNs * bytes_ + application_ns_);
       break;
     case LaneShape::kChain:
       signal_count = lane_count;

@@ -36,6 +36,7 @@ ScanResult emit_endpoint_scan(EndpointGroup& endpoints, const ScanRequest& reque
 ScanResult emit_lane_scan(LaneGroup& lanes, const ScanRequest& request, LaneShape shape) {
   switch (shape) {
     case LaneShape::kButterfly:
+    case LaneShape::kAllGather:  // Its radix is the lane count.
       return emit_butterfly(lanes, request);
     case LaneShape::kSklansky:
       return emit_sklansky(lanes, request);
@@ -63,6 +64,7 @@ class LaneComposer {
         endpoints_(algebra_, topology, endpoint, 0) {}
 
   LaneProgram compose() && {
+    if (plan_.prepares_first()) builder_.prepare();
     if (plan_.has_compute) {
       const std::vector<Partial> inputs = list_inputs();
       Partial lane_total;
@@ -76,11 +78,9 @@ class LaneComposer {
         emit_outputs(inputs, result);
       }
     }
-    if (!plan_.is_pipelined) {
-      builder_.prepare();
-    }
-    if (plan_.has_confirm) {
-      emit_confirm();
+    if (!plan_.prepares_first()) {
+      if (!plan_.is_pipelined) builder_.prepare();
+      if (plan_.has_confirm) emit_confirm();
     }
     return std::move(builder_).finish();
   }
@@ -122,7 +122,7 @@ class LaneComposer {
     return {.input = input,
             .needs_prefix = has_prefix(plan_.collective),
             .needs_total = has_total(plan_.collective),
-            .must_synchronize = plan_.synchronizes_compute,
+            .must_synchronize = plan_.synchronizes_compute || plan_.prepares_first(),
             .root = is_reduce() ? root : -1,
             .radix = radix};
   }

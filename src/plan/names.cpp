@@ -11,8 +11,8 @@ namespace {
 constexpr auto kAlgorithmNames = std::to_array<std::string_view>(
     {"auto", "two-phase", "shift-doubling", "123-doubling", "doubling", "circulant", "butterfly", "tree", "sliced-tree",
      "star", "binary-tree", "two-tree", "linear", "all-gather", "chained-tree"});
-constexpr auto kLaneShapeNames =
-    std::to_array<std::string_view>({"auto", "central", "butterfly", "sklansky", "chain", "fenwick", "sliced"});
+constexpr auto kLaneShapeNames = std::to_array<std::string_view>(
+    {"auto", "central", "butterfly", "sklansky", "chain", "fenwick", "sliced", "all-gather"});
 constexpr auto kParenthesisationNames = std::to_array<std::string_view>({"auto", "canonical", "layout"});
 
 // Settings that arrive from another host can have any value.

@@ -101,10 +101,29 @@ std::vector<PatternCounts> list_chained_patterns(const PlanSettings& settings, c
   return patterns;
 }
 
+bool has_operator(const Plan& plan) {
+  return plan.payload == Payload::kCombined || plan.payload == Payload::kCanonical;
+}
+
+bool has_lane_for_each_rank(const Topology& topology) {
+  return topology.get_rank_count() > 1 && topology.endpoints.front().lane_count == topology.get_rank_count();
+}
+
 bool can_slice(const Topology& topology, const CallShape& shape, const Plan& plan) {
-  const bool has_operator = plan.payload == Payload::kCombined || plan.payload == Payload::kCanonical;
-  return has_operator && shape.is_element_wise && plan.agreement != Agreement::kSurvivors &&
-         topology.get_rank_count() > 1 && topology.endpoints.front().lane_count == topology.get_rank_count();
+  return has_operator(plan) && shape.is_element_wise && plan.agreement != Agreement::kSurvivors &&
+         has_lane_for_each_rank(topology);
+}
+
+// With a confirm barrier, the applications follow the commit. So none may throw, as the test of a user's is_exact can,
+// and no timeout may have to interrupt them. The timeout must not affect the parenthesisation.
+bool can_gather_inputs(const PlanningContext& context, const CallShape& shape, const Plan& plan) {
+  if (!has_lane_for_each_rank(context.topology) || plan.is_pipelined || shape.is_batch ||
+      plan.agreement == Agreement::kSurvivors || !plan.synchronizes_compute) {
+    return false;
+  }
+  if (!plan.has_confirm || !has_operator(plan)) return true;
+  const bool is_unchecked = !shape.is_exact && plan.payload == Payload::kCanonical;
+  return !shape.can_fail && (shape.is_builtin || (is_unchecked && !context.has_timeout));
 }
 
 std::uint64_t count_segment_elements(const CallShape& shape, std::uint64_t segment_bytes) {
@@ -185,6 +204,7 @@ std::vector<LaneOption> list_lane_options(const PlanningContext& context, const 
         {.shape = LaneShape::kSliced,
          .slice_elements = choose_slice_elements(plan.segment_elements, shape.element_bytes, lane_count)});
   }
+  if (can_gather_inputs(context, shape, plan)) options.push_back({LaneShape::kAllGather, lane_count});
   // A forced shape applies to the calls that it can serve.
   const LaneShape forced = context.settings.lane_shape;
   if (std::ranges::find(options, forced, &LaneOption::shape) != options.end()) {

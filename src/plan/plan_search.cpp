@@ -35,6 +35,7 @@ std::vector<ConfirmOption> list_confirm_options(const PlanningContext& context, 
 
 int count_lane_slots(const Plan& plan, LaneShape shape, int lane_count) {
   if (shape == LaneShape::kSliced) return (plan.is_chained() ? 1 : 2) * lane_count;
+  if (shape == LaneShape::kAllGather) return 2 * lane_count;
   return shape == LaneShape::kCentral ? lane_count : compute_ceil_log(2, lane_count) + 1;
 }
 
@@ -49,6 +50,9 @@ double count_lane_applications(const Plan& plan, LaneOption lanes, int lane_coun
       if (plan.is_chained()) return (lane_count + (share < 1 ? 2 : 0)) * share + 1;
       return (plan.payload == Payload::kCanonical ? 2 : 1) * (lane_count - 1) * share;
     }
+    case LaneShape::kAllGather:
+      // A canonical prefix is no intermediate value of the total.
+      return lane_count - 1 + (plan.payload == Payload::kCanonical ? compute_ceil_log(2, lane_count) : 0);
     case LaneShape::kFenwick:
       return 3 * compute_ceil_log(2, rank_count);  // The nodes above the lane, its first prefix, and the total.
     case LaneShape::kButterfly:
@@ -76,6 +80,7 @@ Plan complete_plan(Plan plan, const PatternCounts& counts, LaneOption lanes, int
     plan.is_synchronizing = true;
     plan.synchronizes_compute = plan.is_chained();
   }
+  if (plan.prepares_first()) plan.synchronizes_compute = false;
   if (lanes.shape == LaneShape::kSliced && plan.is_chained()) {
     // Every slice needs a step, so the steps are divided evenly.
     plan.endpoint_slice_count =
@@ -172,8 +177,8 @@ class PlanSearch {
     std::vector<TimedLaneOption> lane_options;
     for (const LaneOption option : list_lane_options(context_, shape_, prototype, size_.lane_count)) {
       Duration duration = model.estimate_ranks(needs) + model.estimate_lanes(option, needs);
-      // The second signal of a sliced plan is its confirm barrier.
-      if (prototype.has_confirm && option.shape != LaneShape::kSliced) {
+      // In these two shapes, the last signal is the confirm barrier.
+      if (prototype.has_confirm && option.shape != LaneShape::kSliced && option.shape != LaneShape::kAllGather) {
         duration = duration + barrier_model_.estimate_confirm_lanes();
       }
       lane_options.push_back(

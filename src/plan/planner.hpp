@@ -44,6 +44,9 @@ enum class LaneShape : std::uint8_t {
   kChain,
   kFenwick,  // For canonical plans only.
   kSliced,   // For one endpoint whose lanes have one rank each. It can be canonical too.
+  // For the same layout: every lane folds all inputs by itself. In a plan with has_confirm, a lane prepares before it
+  // signals its input, so that one signal is the confirm barrier too. It can be canonical.
+  kAllGather,
 };
 
 // What the values of a plan are.
@@ -103,7 +106,8 @@ struct CallShape {
   std::uint64_t element_bytes = 1;
   std::uint64_t element_alignment = 1;
   bool can_fail = false;
-  bool is_exact = true;  // If false, the parenthesisation depends on no measured cost.
+  bool is_builtin = false;  // The library's own operator: it is fast, and has no test of is_exact.
+  bool is_exact = true;     // If false, the parenthesisation depends on no measured cost.
   bool is_element_wise = true;
   double application_ns = 0;  // One application on the whole vector as the ranks agreed it, or 0 before they have.
   // The same, extrapolated from applications on slices, or 0. It is greater if part of the cost is per call.
@@ -158,6 +162,8 @@ struct Plan {
   LaneShape confirm_lane_shape = LaneShape::kCentral;  // kButterfly is all-to-all, and needs a single endpoint.
 
   [[nodiscard]] bool is_chained() const { return chaining != Chaining::kNone; }
+  // The operator's applications follow kPrepare, and the program has no further barrier.
+  [[nodiscard]] bool prepares_first() const { return lane_shape == LaneShape::kAllGather && has_confirm; }
   // Where every prefix starts.
   [[nodiscard]] int get_origin() const { return is_chained() ? kCarryRank : 0; }
   bool operator==(const Plan&) const = default;
@@ -191,6 +197,7 @@ struct PlanningContext {
   Topology topology;
   PlanSettings settings;
   CostParameters costs;
+  bool has_timeout = true;
 };
 
 // Short vectors of similar lengths share one plan, which is chosen for the greatest of them. Returns that length: at

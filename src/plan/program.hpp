@@ -39,7 +39,9 @@ enum class Opcode : std::uint8_t {
   kAwait,    // Blocks until lane `peer` has signalled `signal_count` times. A lane signals only after all its inputs.
   kSend,     // Sends `values` to endpoint `peer`. At most one message for each (round, peer).
   kReceive,  // Blocks for the message of endpoint `peer` in `round`, and stores it in `values`.
-  kPrepare,  // The lane has its outputs and has done its part of all others'. Only payload-free stages follow.
+  // The lane has done its part of all other lanes' outputs. It has its own, or can derive them without a failure once
+  // all lanes have prepared; that takes a single endpoint, whose memory outlives its ranks.
+  kPrepare,
   // The methods of BatchChain.
   kSummarize,  // result = the summary of `lower`, which holds the totals of one slice.
   // From the totals of one slice in `upper`, and the summary of all earlier slices, if any, in `lower`: result = the

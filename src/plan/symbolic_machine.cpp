@@ -146,12 +146,9 @@ bool SymbolicMachine::execute(LaneState& lane, const Instruction& instruction) {
   if (!touches_slice(instruction) && !(is_message && slice_ == 0) && instruction.opcode != Opcode::kSummarize) {
     return true;
   }
-  // A sliced copy cannot fail, and its source was written before its owner's kPrepare. It may follow kPrepare
-  // only in a confirm barrier, which no lane batch has: that batch's followers read the outputs of a prepared lane.
-  const bool is_sliced_copy =
-      instruction.opcode == Opcode::kCopy && !instruction.slices.is_empty() && plan_.has_confirm;
   const bool has_payload = instruction.result.slot >= 0 || instruction.value_count > 0;
-  check_rule(lane.prepare_count == 0 || !has_payload || is_sliced_copy, "touches a slot after kPrepare");
+  check_rule(lane.prepare_count == 0 || !has_payload || can_follow_prepare(lane, instruction),
+             "touches a slot after kPrepare");
   check_rule(instruction.result.slot < 0 ||
                  (instruction.result != instruction.lower && instruction.result != instruction.upper),
              "result slot {} is also an operand", instruction.result.slot);
@@ -197,6 +194,14 @@ bool SymbolicMachine::execute(LaneState& lane, const Instruction& instruction) {
       break;
   }
   return true;
+}
+
+// No other rank may depend on the result: neither another host, nor a follower, which reads the outputs of a prepared
+// lane. A lane batch has followers, and no confirm barrier.
+bool SymbolicMachine::can_follow_prepare(const LaneState& lane, const Instruction& instruction) const {
+  const bool is_infallible =
+      instruction.opcode == Opcode::kCopy || (instruction.opcode == Opcode::kCombine && plan_.prepares_first());
+  return is_infallible && plan_.has_confirm && lane.ranks.get_size() == 1 && linked_endpoints_.size() == 1;
 }
 
 void SymbolicMachine::check_slice_totals(LaneState& lane, const Instruction& instruction, ValueRef totals) {
@@ -323,6 +328,8 @@ Symbol SymbolicMachine::read_slot(LaneState& reader, ValueRef location, bool mus
       "no kAwait orders the read of slot {} of lane {} after its write", location.slot, location.lane);
   check_rule(!(is_remote || must_retain) || !owner.program->is_in_place || location.slot > owner.ranks.get_size(),
              "slot {} of lane {} is in place, but is sent or read by another lane", location.slot, location.lane);
+  check_rule(!is_remote || !slot.follows_prepare, "reads slot {} of lane {}, which was written after kPrepare",
+             location.slot, location.lane);
   slot.is_retained = slot.is_retained || is_remote || must_retain;
   return slot.symbol;
 }
@@ -334,7 +341,7 @@ void SymbolicMachine::write_slot(LaneState& writer, ValueRef location, const Sym
              "slot {} of lane {} is not writable", location.slot, location.lane);
   SlotState& slot = writer.slots[location.slot];
   check_rule(!slot.is_retained, "overwrites slot {}, which was sent, received or read by another lane", location.slot);
-  slot = {symbol, static_cast<int>(writer.signals.size()), slot.write_count + 1};
+  slot = {symbol, static_cast<int>(writer.signals.size()), slot.write_count + 1, writer.prepare_count != 0};
 }
 
 }  // namespace rankscan::plan

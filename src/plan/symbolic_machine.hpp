@@ -60,6 +60,7 @@ struct SlotState {
   Symbol symbol;
   int signal_count = 0;  // The writer's, at the last write.
   int write_count = 0;
+  bool follows_prepare = false;  // The last write does.
   bool is_retained = false;
 };
 
@@ -112,6 +113,7 @@ class SymbolicMachine {
   [[nodiscard]] bool touches_slice(const Instruction& instruction) const {
     return instruction.slices.is_empty() || instruction.slices == kSummarySlices || instruction.slices.contains(slice_);
   }
+  [[nodiscard]] bool can_follow_prepare(const LaneState& lane, const Instruction& instruction) const;
   void run_lane(LaneState& lane);
   void resume_lanes(int endpoint);
   LaneState& find_lane(int endpoint, int lane);

@@ -159,6 +159,8 @@ void count_messages(std::vector<MessageRecord>& messages, int endpoint_count, Pl
 }
 
 void check_limits(const Plan& plan, const CallShape& shape, const PlanCounts& counts) {
+  check_rule(!plan.prepares_first() || !shape.can_fail || counts.total_applications == 0,
+             "applies an operator with can_fail after kPrepare");
   check_rule(counts.hops <= counts.rounds, "a chain of {} messages exceeds {} rounds", counts.hops, counts.rounds);
   check_rule(counts.shared_memory_steps <= kMaxSignalCount, "{} signals exceed kMaxSignalCount",
              counts.shared_memory_steps);

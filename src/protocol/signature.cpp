@@ -48,6 +48,7 @@ auto list_parameters(const Signature& signature) {
       {"batch chaining", std::to_string(static_cast<int>(signature.batch_planning.chaining))},
       {"element alignment", std::to_string(signature.element_alignment)},
       {"operator can_fail", format_flag(signature.can_fail)},
+      {"operator is_builtin", format_flag(signature.is_builtin)},
       {"operator is_exact", format_flag(signature.is_exact)},
       {"operator is_element_wise", format_flag(signature.is_element_wise)},
   });
@@ -80,6 +81,7 @@ Signature make_signature(const Call& call) {
   write_text(signature, has_operator ? operation.name : "", call.data_description);
   if (!has_operator) return signature;
   signature.can_fail = operation.can_fail ? 1 : 0;
+  signature.is_builtin = operation.is_builtin ? 1 : 0;
   signature.is_exact = operation.is_exact ? 1 : 0;
   signature.is_element_wise = operation.is_element_wise ? 1 : 0;
   return signature;

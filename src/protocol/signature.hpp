@@ -22,6 +22,7 @@ struct Signature {
   Collective collective = Collective::kBarrier;
   Commit commit = Commit::kBlocking;
   std::uint8_t can_fail = 0;
+  std::uint8_t is_builtin = 0;
   std::uint8_t is_exact = 1;
   std::uint8_t is_element_wise = 1;
   std::uint8_t is_inserted = 0;        // A barrier that the library inserted.
@@ -30,7 +31,7 @@ struct Signature {
   std::uint8_t has_format = 0;  // Batch::format is set, so messages carry encoded elements.
   detail::BatchPlanning batch_planning{};
   // The name, a null byte and Call::data_description. Truncated, and not terminated if full.
-  std::array<char, 43> operator_name{};
+  std::array<char, 42> operator_name{};
   ProgramPosition position{};  // Unset in a plan, which serves all positions.
 
   bool operator==(const Signature&) const = default;

@@ -16,6 +16,8 @@ CALL_MUTATIONS = [
     Mutation("initial-value-is-appended", "engine/pending_call.cpp", "operands, operands + stride,",
              "operands + stride, operands,"),
     Mutation("fragment-fills-earlier-gap", "../base/fragments.cpp", "!lower.is_empty())", "lower.is_empty() && false)"),
+    Mutation("fallible-operator-follows-the-commit", "../plan/plan_options.cpp",
+             "return !shape.can_fail && (shape.is_builtin ||", "return (true ||"),
     Mutation("entry-reused-early", "engine/execution_sequencer.hpp", "get_released_execution(plan, position)",
              "position.execution"),
     Mutation("deferred-call-commits-at-once", "engine/commit_rule.hpp", "plan.has_confirm ? position.execution",

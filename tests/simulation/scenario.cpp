@@ -21,6 +21,8 @@ Enum draw_enumerator(Random& random, Enum last) {
   return static_cast<Enum>(random.draw_between(0, static_cast<int>(last)));
 }
 
+bool is_one_host_seed(std::uint64_t seed) { return seed >= kFirstOneHostSeed && seed < kFirstBatchSeed; }
+
 bool is_large(const Job& job) { return job.config.endpoints.size() > kMaxSmallEndpointCount; }
 
 void draw_layout(Random& random, int endpoint_count, protocol::EpochConfig& config) {
@@ -42,6 +44,14 @@ void draw_layout(Random& random, int endpoint_count, protocol::EpochConfig& conf
   config.settings.host_count = host_count;
   // The other jobs are flat: the endpoints of a host communicate through sockets.
   if ((first_rank + host_count) % 3 != 0) plan::assign_gateways(config.endpoints);
+}
+
+void draw_one_host_layout(Random& random, protocol::EpochConfig& config) {
+  const int rank_count = random.draw_between(2, 11);
+  config.endpoints = {{.rank_count = rank_count, .lane_count = rank_count}};
+  config.endpoint_addresses = {make_address(0)};
+  config.agent_addresses = {make_address(1)};
+  config.settings.host_count = 1;
 }
 
 void draw_settings(Random& random, protocol::EpochSettings& settings) {
@@ -74,6 +84,7 @@ CallSpec draw_call(Random& random, const Job& job) {
                 .is_in_place = random.draw_percent(25),
                 .has_initial = random.draw_percent(20)};
   if (is_large(job)) call.count = std::min<std::uint64_t>(call.count, 2);
+  call.is_builtin = is_one_host_seed(job.seed) && !call.can_fail;
   return call;
 }
 
@@ -220,8 +231,13 @@ Job draw_job(std::uint64_t seed, int endpoint_count) {
   Random random(seed);
   Job job{.seed = seed};
   protocol::EpochSettings& settings = job.config.settings;
-  draw_layout(random, endpoint_count, job.config);
+  if (is_one_host_seed(seed)) {
+    draw_one_host_layout(random, job.config);
+  } else {
+    draw_layout(random, endpoint_count, job.config);
+  }
   draw_settings(random, settings);
+  if (is_one_host_seed(seed) && random.draw_percent(70)) settings.plan.lane_shape = plan::LaneShape::kAllGather;
   const bool has_exchanges = seed >= kFirstExchangeSeed;
   const bool has_batches = seed >= kFirstBatchSeed && !has_exchanges;
   const auto draw_other_calls = has_exchanges ? draw_exchange_calls : draw_calls;

@@ -14,6 +14,8 @@
 namespace rankscan::simulation {
 
 inline constexpr int kMaxSmallEndpointCount = 9;
+// The jobs from this seed up to kFirstBatchSeed have one host with a lane for each rank, and builtin operators.
+inline constexpr std::uint64_t kFirstOneHostSeed = 500'000'000;
 // Most calls of the jobs from this seed on are batches. Lower seeds have none.
 inline constexpr std::uint64_t kFirstBatchSeed = 1'000'000'000;
 // From this seed on, most calls are exchanges instead.
@@ -37,6 +39,7 @@ struct CallSpec {
   std::uint64_t block_seed = 0;
   std::optional<std::pair<int, int>>
       defective_block{};  // The source and destination of a block with a further element.
+  bool is_builtin = false;
 };
 
 enum class ActionKind : std::uint8_t { kStart, kWaitProvisional, kWait };

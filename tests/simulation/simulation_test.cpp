@@ -44,6 +44,26 @@ TEST(Simulation, AFaultAtAnyPointOfABatchKeepsAllPromises) {
   }
 }
 
+TEST(Simulation, CallsThatPrepareFirstKeepAllPromises) {
+  Coverage coverage = simulate_seeds(kFirstOneHostSeed, 400, 0);
+  for (const char* name : {"plan that prepares first", "status timeout", "status rank-failed", "status interrupted",
+                           "status operator-failed", "status mismatch", "status invalid-argument"}) {
+    EXPECT_GT(coverage[name], 0) << name;
+  }
+}
+
+TEST(Simulation, AFaultAtAnyPointOfACallThatPreparesFirstKeepsAllPromises) {
+  for (const Nanoseconds duration_ns : {kNever, 600 * kMillisecond}) {
+    Coverage coverage;
+    for (std::uint64_t seed = kFirstOneHostSeed; coverage["epochs"] < 1500; ++seed) {
+      sweep_boundaries(seed, {.kind = FaultKind::kProcess, .duration_ns = duration_ns}, 150, coverage);
+      sweep_mismatched_epoch(seed, {.kind = FaultKind::kInterrupt}, 50, coverage);
+    }
+    EXPECT_GT(coverage["plan that prepares first"], 0);
+    EXPECT_EQ(coverage["status evicted"], 0);
+  }
+}
+
 TEST(Simulation, APauseOf200MillisecondsFailsNoCall) {
   constexpr std::int64_t kSeedCount = 400;
   for (const std::uint64_t first_seed : {std::uint64_t{0}, kFirstBatchSeed}) {

@@ -37,7 +37,8 @@ OperatorView make_operator_view(const CallSpec& spec, const OperatorContext& con
           .element_alignment = alignof(Element),
           .can_fail = spec.can_fail,
           .is_exact = spec.is_exact,
-          .is_element_wise = spec.is_element_wise};
+          .is_element_wise = spec.is_element_wise,
+          .is_builtin = spec.is_builtin};
 }
 
 Vector make_input(const Job& job, int call, int rank, std::uint64_t count) {
@@ -67,6 +68,7 @@ plan::Plan choose_plan(const Job& job, const CallSpec& spec) {
   }
   if (spec.collective < Collective::kBroadcast) {
     shape.can_fail = spec.can_fail;
+    shape.is_builtin = spec.is_builtin;
     shape.is_exact = spec.is_exact;
     shape.is_element_wise = spec.is_element_wise;
   }

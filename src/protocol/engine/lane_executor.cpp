@@ -301,7 +301,15 @@ WaitReason LaneExecutor::await_batch(ExecutionState& run, int max_signal_count) 
   }
   if (is_blocked) return WaitReason::kSignal;
   prefetch_operands(run);
+  if (run.cached->plan.lane_shape == plan::LaneShape::kAllGather) prefetch_next_input(run);
   return WaitReason::kNone;
+}
+
+// All lanes have left the previous execution, whose entry the next one probably takes. Its lines are in their caches.
+void LaneExecutor::prefetch_next_input(const ExecutionState& run) const {
+  const int entry = run.entry == 0 ? 1 : 0;
+  prefetch<true>(lane_.get_slot(entry, 0, run.cached->stride), std::min(run.value_bytes, kMaxPrefetchBytes));
+  prefetch<true>(&lane_.entries[entry].progress, 1);
 }
 
 // A success anywhere depends on this update in every lane, so it is covered by the prepared executions that the agents

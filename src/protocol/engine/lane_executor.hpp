@@ -53,6 +53,7 @@ class LaneExecutor {
   [[nodiscard]] bool is_excluded_by_decision(const ExecutionState& run, ExecutionIndex commit_index) const;
   void prefetch_operands(const ExecutionState& run) const;
   void prefetch_results(const ExecutionState& run) const;
+  void prefetch_next_input(const ExecutionState& run) const;
   void copy(const ExecutionState& run, const plan::Instruction& instruction) const;
   void apply_operator(const ExecutionState& run, operators::Combination vectors);
   void combine(ExecutionState& run, const plan::Instruction& instruction, RoundingDetector& rounding);

@@ -142,6 +142,7 @@ plan::CallShape make_call_shape(const Signature& signature, std::uint64_t lane_e
           .element_bytes = std::max<std::uint64_t>(signature.element_bytes, 1),
           .element_alignment = signature.element_alignment,
           .can_fail = signature.can_fail != 0,
+          .is_builtin = signature.is_builtin != 0,
           .is_exact = signature.is_exact != 0,
           .is_element_wise = signature.is_element_wise != 0,
           .application_ns = static_cast<double>(signature.count) *

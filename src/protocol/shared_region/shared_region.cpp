@@ -270,7 +270,7 @@ plan::Topology SharedRegion::get_topology(detail::BatchScope scope) const {
 }
 
 plan::PlanningContext SharedRegion::get_planning_context(detail::BatchScope scope) const {
-  return {get_topology(scope), get_settings().plan, get_settings().costs};
+  return {get_topology(scope), get_settings().plan, get_settings().costs, get_settings().timeout_ns != kNever};
 }
 
 const Address& SharedRegion::get_endpoint_address(int endpoint) const {

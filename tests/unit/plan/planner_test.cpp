@@ -39,6 +39,7 @@ CallShape draw_shape(const Topology& topology) {
                   .count = (std::uint64_t{1} << draw_integer(0, 15)) - 1,
                   .element_bytes = std::uint64_t{1} << (draw_boolean() ? 3 : draw_integer(0, 20)),
                   .can_fail = draw_boolean(),
+                  .is_builtin = draw_boolean(),
                   .is_exact = draw_boolean(),
                   .application_ns = draw_boolean() ? 0.0 : draw_integer(1, 100'000)};
   shape.is_element_wise = shape.count * shape.element_bytes > kMaxSegmentBytes || draw_boolean();
@@ -73,7 +74,7 @@ TEST(Planner, EveryForcedSettingServesEveryCollective) {
         .algorithm = draw_enumerator(Algorithm::kTwoPhase, Algorithm::kAllGather),
         .agreement = draw_enumerator(Agreement::kUniform, Agreement::kNone),
         .radix = draw_boolean() ? 0 : draw_integer(2, 50),
-        .lane_shape = draw_enumerator(LaneShape::kAuto, LaneShape::kSliced),
+        .lane_shape = draw_enumerator(LaneShape::kAuto, LaneShape::kAllGather),
         .lane_radix = draw_integer(2, 50),
         .segment_bytes = draw_boolean() ? 0U : 300U,
         .parenthesisation = draw_enumerator(Parenthesisation::kAuto, Parenthesisation::kLayout)};
@@ -221,6 +222,39 @@ TEST(Planner, CheapElementWiseOperatorWithACoreEachIsSliced) {
       EXPECT_LE(verify_plan({layouts}, plan, shape).counts.max_applications, is_exact ? 23 : 46);
     }
   }
+}
+
+TEST(Planner, ShortBlockingCallOnOneHostTakesOneSignalWithinTheApplicationBound) {
+  for (const int rank_count : {2, 3, 7, 24}) {
+    const auto layouts = make_layouts({{rank_count, rank_count}});
+    for (const Collective collective : kCollectives) {
+      for (const bool is_exact : {true, false}) {
+        const CallShape shape{
+            .collective = collective, .count = 1, .element_bytes = 8, .is_builtin = true, .is_exact = is_exact};
+        const Plan plan = choose_plan({{layouts}}, shape);
+        EXPECT_TRUE(plan.prepares_first());
+        const PlanCounts counts = verify_plan({layouts}, plan, shape).counts;
+        EXPECT_EQ(counts.shared_memory_steps, 1);
+        EXPECT_LE(counts.max_extra_applications, compute_application_bound(rank_count, plan.payload));
+      }
+    }
+  }
+}
+
+TEST(Planner, NoApplicationThatCanFailOrTimeOutFollowsTheCommit) {
+  const auto prepares_first = [](const std::vector<EndpointLayout>& layouts, CallShape shape, bool has_timeout) {
+    shape.collective = Collective::kAllReduce;
+    shape.count = 1;
+    return choose_plan({{layouts}, {.lane_shape = LaneShape::kAllGather}, {}, has_timeout}, shape).prepares_first();
+  };
+  const auto layouts = make_layouts({{4, 4}});
+  EXPECT_TRUE(prepares_first(layouts, {.is_builtin = true}, true));
+  EXPECT_TRUE(prepares_first(layouts, {.is_exact = false}, false));
+  EXPECT_FALSE(prepares_first(layouts, {.is_exact = false}, true));
+  EXPECT_FALSE(prepares_first(layouts, {.is_exact = true}, false));
+  EXPECT_FALSE(prepares_first(layouts, {.can_fail = true, .is_builtin = true}, false));
+  EXPECT_FALSE(prepares_first(make_layouts({{8, 4}}), {.is_builtin = true}, false));
+  EXPECT_FALSE(prepares_first(make_layouts({{4, 4}, {4, 4}}), {.is_builtin = true}, false));
 }
 
 TEST(Planner, LongScanWithACoreEachIsAPipelinedChain) {

@@ -159,5 +159,25 @@ TEST_F(PlanMutation, SlotsBeyondTheLaneMemory) {
   expect_violation("exceed the memory");
 }
 
+TEST(PrepareFirstMutation, FallibleOperatorOrLateWriteOfAnOperand) {
+  const auto layouts = make_layouts({{3, 3}});
+  CallShape shape{.collective = Collective::kAllReduce, .count = 1, .element_bytes = 8, .is_builtin = true};
+  const Plan plan = choose_plan({{layouts}, {.lane_shape = LaneShape::kAllGather}}, shape);
+  ProgramSet programs = build_programs({layouts}, plan, 0);
+  const auto verify = [&] { verify_programs({layouts}, plan, programs, shape); };
+  ASSERT_NO_THROW(verify());
+
+  shape.can_fail = true;
+  EXPECT_THAT(verify, ::testing::ThrowsMessage<VerificationError>(::testing::HasSubstr("can_fail after kPrepare")));
+
+  // Lane 0 publishes a copy of its input, which it makes after its kPrepare.
+  shape.can_fail = false;
+  const ValueRef copy{0, programs[0][0].slot_count++};
+  std::vector<Instruction>& instructions = programs[0][0].instructions;
+  instructions.insert(instructions.begin() + 1, {.opcode = Opcode::kCopy, .result = copy, .lower = {0, 0}});
+  std::ranges::find(programs[0][1].instructions, Opcode::kCombine, &Instruction::opcode)->lower = copy;
+  EXPECT_THAT(verify, ::testing::ThrowsMessage<VerificationError>(::testing::HasSubstr("written after kPrepare")));
+}
+
 }  // namespace
 }  // namespace rankscan::plan
