@@ -1,5 +1,6 @@
 """The rows of the comparison: each is one rankscan call and the reference that it is measured against."""
 
+import itertools
 import math
 from dataclasses import dataclass
 from typing import Optional, Union
@@ -87,6 +88,21 @@ def list_short_vector_rows(rank_count: int, elements: int) -> list[Row]:
     ]
 
 
+def list_blocking_call_rows(rank_count: int, elements: int, transport: str) -> list[Row]:
+    calls = [
+        ("exclusive-scan", "exscan+barrier", 2),
+        (WITH_TOTAL, "exscan+bcast+barrier", 2),
+        ("all-reduce", "allreduce+barrier", 2),
+        ("all-reduce", "allreduce", 1),
+    ]
+    is_flat = transport == "tcp"
+    return [
+        Row("blocking-sockets" if is_flat else "blocking-shared-memory", rank_count, collective, "blocking", elements,
+            3000 if is_flat else 30_000, MpiReference(mode, transport), target_ratio, is_flat=is_flat)
+        for collective, mode, target_ratio in calls
+    ]
+
+
 def list_long_vector_rows(rank_count: int, mebibytes: int) -> list[Row]:
     elements = (mebibytes << 20) // ELEMENT_BYTES
     iterations = max(3, 128 // mebibytes)
@@ -114,6 +130,9 @@ def list_rows(core_count: int) -> list[Row]:
     """Returns all rows, by group."""
     rank_count = count_dedicated_ranks(core_count)
     rows = [row for elements in SMALL_ELEMENT_COUNTS for row in list_short_vector_rows(rank_count, elements)]
+    blocking_rank_counts = sorted({min(count, rank_count) for count in (8, 13, 24)})
+    for arguments in itertools.product(blocking_rank_counts, SMALL_ELEMENT_COUNTS, ("tcp", "shm")):
+        rows += list_blocking_call_rows(*arguments)
     rows += [row for mebibytes in (1, 16, 64) for row in list_long_vector_rows(rank_count, mebibytes)]
     rows += [Row("night", night_rank_count, WITH_TOTAL, "deferred", 8, 20_000, BarrierReference(), 1 / 2,
                  trade_count=3_000_000_000) for night_rank_count in (4096, 3000)]
