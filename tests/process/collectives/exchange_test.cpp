@@ -168,9 +168,8 @@ TEST(ExchangeFaults, AKilledRankFailsTheCallAndLeavesAnInPlaceBufferUnchanged) {
     const Values input = make_sent_blocks(communicator.rank(), 4, get_count).values;
     Values buffer = input;
     if (communicator.get_recovery_count() == 0) {
-      Request request = communicator.start_all_to_all(buffer, buffer);
       if (communicator.rank() == 2) std::raise(SIGKILL);
-      const Status status = request.wait();
+      const Status status = communicator.all_to_all(buffer, buffer);
       EXPECT_EQ(status.code(), StatusCode::kRankFailed);
       EXPECT_TRUE(buffer == input);
       communicator.recover().throw_if_failed();
