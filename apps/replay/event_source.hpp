@@ -51,6 +51,8 @@ class EventSource {
   [[nodiscard]] std::vector<BookRow> list_closing_books(std::span<const AffineState> states) const;
   // With the names of the input's books.
   [[nodiscard]] std::vector<BookRow> read_opening_rows() const;
+  // From the indices into get_input_book_names().
+  [[nodiscard]] const BookRenumbering& get_renumbering() const noexcept { return renumbering_; }
   [[nodiscard]] EventReader& get_reader() const noexcept { return *reader_; }
 
   [[nodiscard]] Partition make_partition(std::uint64_t step_count, std::uint64_t partition_count) const noexcept {
@@ -62,7 +64,8 @@ class EventSource {
   }
   // All later reads are of `range`, whose events are in `cell`, until the next call.
   void select_cell(Bytes cell, EventRange range);
-  // The events of `range` with their annotations, as a record extent stores them. Valid until the next call.
+  [[nodiscard]] bool has_cell() const noexcept { return cell_decoder_ != nullptr; }
+  // The events of `range` with their annotations, which is the cell if there is one. Valid until the next call.
   [[nodiscard]] Bytes read_runs(EventRange range);
 
   // Returns the events at the start of the nonempty `range`: at least one, valid until the next read.
@@ -73,7 +76,6 @@ class EventSource {
   [[nodiscard]] const PackedTrades* view_trades(EventRange range) {
     return cell_decoder_ ? cell_decoder_->view_trades(range) : nullptr;
   }
-  [[nodiscard]] const BookRenumbering& get_renumbering() const noexcept { return renumbering_; }
 
   // Reads at least one event at the start of the nonempty `range`. A block ends with its run.
   void read_block(EventRange range, EventBlock& block) {

@@ -3,13 +3,12 @@
 #include <algorithm>
 #include <utility>
 
-#include "replay/output/record_codec.hpp"
-
 namespace rankscan::replay {
 namespace {
 
 // Up to this count a core touches most books in each step, so dense vectors are faster.
 constexpr std::size_t kMaxDenseBookCount = 256;
+static_assert(kMaxDenseBookCount >= kMaxListedBookCount);
 
 // The parameters without a position limit. Their type shows the loop that they are constant.
 struct NoSurcharge {
@@ -70,7 +69,10 @@ StepLoopSummary ReplayRules::run_loop_on(Communicator& communicator, StepLoopOpt
       samples->add_sample(get_position(context), copy_state(list_books(parameters), state));
     }
     input_handler.run_guarded(context.step, [&] {
-      apply_events(select_events(context), get_fee_rates(list_books(parameters)), state, output);
+      const EventRange range = select_events(context);
+      const std::span<const FeeRate> fee_rates = get_fee_rates(list_books(parameters));
+      if (!output.is_stored()) return output.add_to_digest(kernel_.replay_events(range, fee_rates, state, nullptr));
+      store_events(find_extent_events(partition, context, output.get_group()), fee_rates, state, output);
     });
     input_handler.record_applied_step(context.step);
   };
@@ -115,20 +117,12 @@ template <typename Maps>
 }
 
 template <typename Maps>
-[[gnu::hot]] void ReplayRules::apply_events(EventRange range, std::span<const FeeRate> fee_rates, Maps state,
+[[gnu::hot]] void ReplayRules::store_events(const ExtentEvents& extent, std::span<const FeeRate> fee_rates, Maps state,
                                             StepOutput& output) {
-  const bool is_stored = output.is_stored();
-  const auto first_offset = static_cast<std::uint64_t>(state[kRecordCounter].counter);
-  records_.clear();
-  output.add_to_digest(kernel_.replay_events(range, fee_rates, state, is_stored ? &records_ : nullptr));
-  if (!is_stored) return;
-  const ExtentHeader header{range.begin, first_offset, base_rate_};
-  if (const std::optional<EventGenerator>& generator = get_source().get_generator()) {
-    encode_records(header, *generator, records_, extent_);
-  } else {
-    encode_records(header, get_source().read_runs(range), records_, extent_);
-  }
-  output.append_bytes(extent_);
+  extent_writer_.begin_extent(get_source(), extent, base_rate_, fee_rates, state);
+  const std::uint64_t digest = kernel_.replay_events(extent.events, fee_rates, state, nullptr);
+  output.add_to_digest(digest);
+  extent_writer_.end_extent(get_source(), state[kRecordCounter].counter, digest, output);
 }
 
 std::uint64_t ReplayRules::visit_step_records(EventRange events, std::span<AffineMap> carry,

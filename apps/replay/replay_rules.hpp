@@ -12,6 +12,7 @@
 #include "replay/config.hpp"
 #include "replay/input_failure.hpp"
 #include "replay/kernel/step_kernel.hpp"
+#include "replay/output/extent_writer.hpp"
 #include "replay/state_samples.hpp"
 
 namespace rankscan::replay {
@@ -46,7 +47,7 @@ class ReplayRules {
   template <typename Maps>
   [[nodiscard]] SequentialState copy_state(std::span<const std::uint32_t> surcharged_books, Maps state) const;
   template <typename Maps>
-  void apply_events(EventRange range, std::span<const FeeRate> fee_rates, Maps state, StepOutput& output);
+  void store_events(const ExtentEvents& extent, std::span<const FeeRate> fee_rates, Maps state, StepOutput& output);
   [[nodiscard]] SurchargedBooks find_surcharged_books(std::span<const AffineMap> carry) const;
   std::span<const FeeRate> get_fee_rates(std::span<const std::uint32_t> surcharged_books);
 
@@ -56,7 +57,7 @@ class ReplayRules {
   SurchargedBooks surcharged_books_;  // The latest nonempty argument of get_fee_rates.
   std::vector<FeeRate> book_rates_;   // Its result.
   std::vector<Record> records_;
-  std::vector<std::byte> extent_;
+  ExtentWriter extent_writer_;
 };
 
 }  // namespace rankscan::replay

@@ -23,6 +23,15 @@ namespace detail {
 inline constexpr const char* kCarryTypeName = "carry type";
 }  // namespace detail
 
+// Consecutive partitions. See OutputOptions::has_partition_groups.
+struct PartitionGroup {
+  std::uint32_t first_partition = 0;
+  std::uint32_t end_partition = 0;
+
+  [[nodiscard]] constexpr std::uint32_t get_length() const noexcept { return end_partition - first_partition; }
+  friend bool operator==(const PartitionGroup&, const PartitionGroup&) = default;
+};
+
 struct OutputOptions {
   // On a shared file system or on each host's own disk. If it is empty, nothing is stored.
   std::filesystem::path directory;
@@ -51,6 +60,10 @@ struct OutputOptions {
   // Set it if `identity` determines the content of the loop's input. A resume then accepts a data set with another
   // fingerprint, such as the same events in other tasks or partitions.
   bool allows_other_input = false;
+  // Divides the partitions of a new run into groups of up to 32. A directory that counts as a copy has a group's whole
+  // output of a step, and SavedOutput::divide_output keeps it together. A partition's output may therefore omit what
+  // follows from that of its group's earlier partitions. See StepOutput::get_group.
+  bool has_partition_groups = false;
 };
 
 struct OutputReaderOptions {

@@ -85,9 +85,11 @@ class RANKSCAN_EXPORT SavedOutput {
   [[nodiscard]] bool has_earlier_format() const noexcept;
   // False for an unfinished run, and for one that version 0.3.0 or an earlier one has finished.
   [[nodiscard]] bool has_commit_record() const noexcept;
-  // Divides all output, also that of other directories, into disjoint ranges of roughly up to `range_bytes`. Each
-  // directory that the commit record names for a part of a range has all of it. Requires has_commit_record().
-  [[nodiscard]] std::vector<StoredOutputRange> divide_output(std::uint64_t range_bytes) const;
+  // Divides all output, also that of other directories, into disjoint ranges of roughly up to `range_bytes`, and into
+  // roughly `min_range_count` or more. A range consists of whole groups of partitions, and `copy_count` directories
+  // had all of it at the commit. Requires has_commit_record().
+  [[nodiscard]] std::vector<StoredOutputRange> divide_output(std::uint64_t range_bytes,
+                                                             std::uint64_t min_range_count = 1) const;
   // Whether the commit record has, for each of `ranges`, one directory with all of it. Ranges from divide_output can
   // lose that once the loop has replaced lost copies. Requires has_commit_record().
   [[nodiscard]] bool are_ranges_undivided(std::span<const OutputRange> ranges) const;

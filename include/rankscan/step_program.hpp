@@ -113,6 +113,12 @@ class StepOutput {
   virtual void append_bytes(std::span<const std::byte> bytes) = 0;
   // Adds `value` to StepLoopSummary::digest, exactly once in spite of recoveries.
   virtual void add_to_digest(std::uint64_t value) noexcept = 0;
+  // Appends StepContext::input. If no further bytes follow, a host that has this cell does not receive it again with
+  // the output's copy.
+  virtual void append_input(std::span<const std::byte> input) { append_bytes(input); }
+  // Requires is_stored(). The partition's group, which is the same in all steps and jobs of a run with this partition
+  // count. It is the partition alone unless the run started with OutputOptions::has_partition_groups.
+  [[nodiscard]] virtual PartitionGroup get_group() const { return {}; }
 
   void append_text(std::string_view text) { append_bytes(std::as_bytes(std::span(text))); }
   // Padding bytes of `record` are stored as they are, so use a type without padding.

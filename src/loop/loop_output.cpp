@@ -7,11 +7,20 @@
 
 #include "base/duration.hpp"
 #include "base/loop_state.hpp"
+#include "input/local_cells.hpp"
 #include "loop/configuration_check.hpp"
 #include "loop/output_report.hpp"
 #include "system/diagnostic.hpp"
 
 namespace rankscan::loop {
+namespace {
+
+storage::InputAccess make_input_access(const DataSet& input) {
+  return {.list_hosts = [input] { return input::list_input_hosts(*input.get_state()); },
+          .make_cell_reader = [input] { return input::make_local_cell_reader(*input.get_state()); }};
+}
+
+}  // namespace
 
 std::uint64_t LoopOutput::open(std::uint64_t initial_checksum) {
   const StepLoopOptions& options = context_.options;
@@ -20,7 +29,8 @@ std::uint64_t LoopOutput::open(std::uint64_t initial_checksum) {
     context_.store = std::make_unique<storage::OutputStore>(
         context_.communicator,
         extend_identity(options.output, context_.operation.get_vector_operator(), initial_checksum), options.step_count,
-        context_.partitions.get_map(), directory_key_);
+        context_.partitions.get_map(), directory_key_,
+        options.input ? make_input_access(*options.input) : storage::InputAccess());
   }
   const std::uint64_t max_step = context_.store->open().begin;
   context_.record_missing_output(context_.store->get_missing_output());

@@ -42,6 +42,8 @@ class TrackedOutput final : public RangeOutput {
   [[nodiscard]] bool is_stored() const override { return output_.is_stored(); }
   void append_bytes(std::span<const std::byte> bytes) override { output_.append_bytes(bytes); }
   void add_to_digest(std::uint64_t value) noexcept override { output_.add_to_digest(value); }
+  void append_input(std::span<const std::byte> input) override { output_.append_input(input); }
+  [[nodiscard]] PartitionGroup get_group() const override { return output_.get_group(); }
   void select_partition(std::size_t index) override {
     if (index >= range_length_) {
       throw std::out_of_range(fmt::format("index {} is out of range for {} partitions", index, range_length_));

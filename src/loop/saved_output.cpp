@@ -116,11 +116,17 @@ std::span<const std::byte> SavedOutput::get_carry() const noexcept { return stat
 bool SavedOutput::has_earlier_format() const noexcept { return !state_->run.manifest.needs_commit_record; }
 bool SavedOutput::has_commit_record() const noexcept { return state_->commit_record.has_value(); }
 
-std::vector<StoredOutputRange> SavedOutput::divide_output(std::uint64_t range_bytes) const {
+std::vector<StoredOutputRange> SavedOutput::divide_output(std::uint64_t range_bytes,
+                                                          std::uint64_t min_range_count) const {
   return convert_errors([&] {
     const std::optional<storage::CommitRecord>& record = state_->commit_record;
     if (!record) throw std::runtime_error("the run has no commit record, which says where its output is stored");
-    return divide_committed_output(*record, std::max<std::uint64_t>(range_bytes / state_->mean_extent_bytes, 1));
+    const storage::Manifest& manifest = state_->run.manifest;
+    std::uint64_t extent_count = range_bytes / state_->mean_extent_bytes;
+    if (min_range_count > 1 && !record->ranges.empty())
+      extent_count =
+          std::min(extent_count, manifest.step_count * record->ranges.front().partition_count / min_range_count);
+    return divide_committed_output(*record, manifest.group_host_count, std::max<std::uint64_t>(extent_count, 1));
   });
 }
 

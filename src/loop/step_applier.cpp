@@ -87,9 +87,9 @@ const void* StepApplier::get_parameters() const noexcept {
   is_stored_ = store_ != nullptr && store_->needs_output(next_step_, index);
 }
 
-[[gnu::hot]] void StepApplier::append_bytes(std::span<const std::byte> bytes) {
+[[gnu::hot]] void StepApplier::append_output(std::span<const std::byte> bytes, bool is_input) {
   if (is_stored_ && !bytes.empty()) {
-    std::ranges::copy(bytes, store_->append(bytes.size(), partition_index_).begin());
+    std::ranges::copy(bytes, store_->append(bytes.size(), partition_index_, is_input).begin());
     output_bytes_ += bytes.size();
   }
 }

@@ -50,10 +50,15 @@ class StepApplier final : private RangeOutput {
   enum class BacklogCause : std::uint8_t { kNone, kBudget, kNoState, kLowerRank, kFailure };
 
   [[nodiscard]] bool is_stored() const override { return is_stored_; }
-  void append_bytes(std::span<const std::byte> bytes) override;
+  void append_bytes(std::span<const std::byte> bytes) override { append_output(bytes, false); }
+  void append_input(std::span<const std::byte> input) override { append_output(input, true); }
+  [[nodiscard]] PartitionGroup get_group() const override {
+    return store_ != nullptr ? store_->get_group(partition_index_) : PartitionGroup();
+  }
   void add_to_digest(std::uint64_t value) noexcept override { digest_ += value; }
   void select_partition(std::size_t index) override;
 
+  void append_output(std::span<const std::byte> bytes, bool is_input);
   BacklogCause apply_next_step();
   bool restore_true_parameters(const AcceptedStep& accepted);
   [[nodiscard]] const void* get_parameters() const noexcept;

@@ -46,12 +46,12 @@ void OutputQueue::begin_steps(std::uint64_t first_step) {
   }
 }
 
-[[gnu::hot]] std::span<std::byte> OutputQueue::append(std::size_t byte_count, std::size_t index) {
+[[gnu::hot]] std::span<std::byte> OutputQueue::append(std::size_t byte_count, std::size_t index, bool is_input) {
   Partition& partition = partitions_[index];
   if (!partition.current_block->has_capacity_for(byte_count)) [[unlikely]] {
     close_full_block(partition);
   }
-  return partition.current_block->extend_extent(byte_count);
+  return partition.current_block->extend_extent(byte_count, is_input ? byte_count : 0);
 }
 
 [[gnu::hot]] void OutputQueue::end_step() {

@@ -27,7 +27,7 @@ class OutputQueue {
   [[nodiscard]] bool needs_output(std::uint64_t step, std::size_t index = 0) const noexcept {
     return !partitions_[index].stored_steps.contains({step, step + 1});
   }
-  [[nodiscard]] std::span<std::byte> append(std::size_t byte_count, std::size_t index = 0);
+  [[nodiscard]] std::span<std::byte> append(std::size_t byte_count, std::size_t index = 0, bool is_input = false);
   void end_step();
   void set_verified_step_count(std::uint64_t step_count);
   // Submits the verified steps and discards the others. All later steps are verified, until the next count is set.

@@ -5,35 +5,50 @@
 #include <set>
 #include <stdexcept>
 #include <tuple>
+#include <utility>
+
+#include "storage/format/partition_groups.hpp"
 
 namespace rankscan::storage {
 namespace {
 
 // A cursor has a buffer for each partition's files.
 constexpr std::size_t kMaxRangePartitionCount = 64;
-// A cursor reads the block headers before its first step, which must remain a small part of the work.
+// A cursor reads the block headers before its first step, which should remain a small part of the work.
 constexpr std::uint64_t kMaxStepRangeCount = 64;
 
 using DirectorySet = std::set<std::uint64_t>;
 
-// Steps of one partition that the same directories have.
+// Steps in which the same directories have all of one group.
 struct CopySet {
   StepRange steps;
   DirectorySet directories;
 };
 
-// The result covers all steps.
-std::vector<CopySet> find_copy_sets(std::span<const CommittedRange> ranges, std::uint64_t step_count) {
+struct StoredGroup {
+  PartitionGroup partitions;
+  std::vector<CopySet> copy_sets;  // They cover all steps.
+};
+
+using PartitionRanges = std::map<std::uint32_t, std::vector<CommittedRange>>;
+
+std::vector<CopySet> find_copy_sets(PartitionRanges& partitions, PartitionGroup group, std::uint64_t step_count) {
   std::set<std::uint64_t> boundaries{0, step_count};
-  for (const CommittedRange& range : ranges) {
-    boundaries.insert({std::min(range.first_step, step_count), std::min(range.end_step, step_count)});
+  for (std::uint32_t partition = group.first_partition; partition < group.end_partition; ++partition) {
+    for (const CommittedRange& range : partitions[partition])
+      boundaries.insert({std::min(range.first_step, step_count), std::min(range.end_step, step_count)});
   }
   std::vector<CopySet> copy_sets;
   for (const std::uint64_t step : boundaries) {
     if (!copy_sets.empty()) copy_sets.back().steps.end = step;
     DirectorySet directories;
-    for (const CommittedRange& range : ranges) {
-      if (range.first_step <= step && step < range.end_step) directories.insert(range.directory_index);
+    for (std::uint32_t partition = group.first_partition; partition < group.end_partition; ++partition) {
+      const DirectorySet candidates = std::exchange(directories, {});
+      for (const CommittedRange& range : partitions[partition]) {
+        const bool is_candidate = partition == group.first_partition || candidates.contains(range.directory_index);
+        if (is_candidate && range.first_step <= step && step < range.end_step)
+          directories.insert(range.directory_index);
+      }
     }
     if (step < step_count && (copy_sets.empty() || copy_sets.back().directories != directories)) {
       copy_sets.push_back({{step, step_count}, std::move(directories)});
@@ -42,48 +57,57 @@ std::vector<CopySet> find_copy_sets(std::span<const CommittedRange> ranges, std:
   return copy_sets;
 }
 
-// The copy sets of each partition, by partition count.
-using Layouts = std::map<std::uint32_t, std::vector<std::vector<CopySet>>>;
+// By partition count.
+using Layouts = std::map<std::uint32_t, std::vector<StoredGroup>>;
 
-Layouts find_layouts(const CommitRecord& record) {
-  std::map<std::uint32_t, std::map<std::uint32_t, std::vector<CommittedRange>>> ranges;
+Layouts find_layouts(const CommitRecord& record, std::uint32_t group_host_count) {
+  std::map<std::uint32_t, PartitionRanges> ranges;
   for (const CommittedRange& range : record.ranges) ranges[range.partition_count][range.partition].push_back(range);
   Layouts layouts;
   for (auto& [partition_count, partitions] : ranges) {
     if (partitions.size() < partition_count) continue;
-    for (std::uint32_t partition = 0; partition < partition_count; ++partition) {
-      layouts[partition_count].push_back(find_copy_sets(partitions[partition], record.step_count));
+    for (PartitionGroup group; group.end_partition < partition_count;) {
+      group = find_partition_group(partition_count, group_host_count, group.end_partition);
+      layouts[partition_count].push_back({group, find_copy_sets(partitions, group, record.step_count)});
     }
   }
   return layouts;
 }
 
-// The partitions of each partition count, first step, end step and set of directories.
-using RangeGroups =
-    std::map<std::tuple<std::uint64_t, std::uint64_t, std::uint32_t, DirectorySet>, std::vector<std::uint32_t>>;
+// The groups of each first step, end step, partition count and set of directories.
+using GroupsByCopySet =
+    std::map<std::tuple<std::uint64_t, std::uint64_t, std::uint32_t, DirectorySet>, std::vector<PartitionGroup>>;
 
-// Adds the steps outside `covered_steps` in which all partitions have `copy_count` copies.
+// Adds the steps outside `covered_steps` in which all groups have `copy_count` copies.
 void add_complete_steps(const Layouts::mapped_type& layout, std::size_t copy_count, std::uint64_t step_count,
-                        StepSet& covered_steps, RangeGroups& groups) {
+                        StepSet& covered_steps, GroupsByCopySet& groups) {
   StepSet excluded_steps = covered_steps;
-  for (const std::vector<CopySet>& copy_sets : layout) {
-    for (const CopySet& copy_set : copy_sets) {
+  for (const StoredGroup& group : layout) {
+    for (const CopySet& copy_set : group.copy_sets) {
       if (copy_set.directories.size() < copy_count) excluded_steps.insert(copy_set.steps);
     }
   }
   const StepSet added_steps = excluded_steps.get_complement(step_count);
   covered_steps.insert(added_steps);
-  const auto partition_count = static_cast<std::uint32_t>(layout.size());
-  for (std::uint32_t partition = 0; partition < partition_count; ++partition) {
-    for (const CopySet& copy_set : layout[partition]) {
+  const std::uint32_t partition_count = layout.back().partitions.end_partition;
+  for (const StoredGroup& group : layout) {
+    for (const CopySet& copy_set : group.copy_sets) {
       for (const StepRange range : added_steps.get_ranges()) {
         const StepRange steps = range.intersect(copy_set.steps);
-        if (!steps.is_empty()) {
-          groups[{steps.begin, steps.end, partition_count, copy_set.directories}].push_back(partition);
-        }
+        if (!steps.is_empty())
+          groups[{steps.begin, steps.end, partition_count, copy_set.directories}].push_back(group.partitions);
       }
     }
   }
+}
+
+std::vector<std::uint32_t> list_partitions(std::span<const PartitionGroup> groups) {
+  std::vector<std::uint32_t> partitions;
+  for (const PartitionGroup group : groups) {
+    for (std::uint32_t partition = group.first_partition; partition < group.end_partition; ++partition)
+      partitions.push_back(partition);
+  }
+  return partitions;
 }
 
 std::uint64_t divide_rounding_up(std::uint64_t dividend, std::uint64_t divisor) {
@@ -92,36 +116,37 @@ std::uint64_t divide_rounding_up(std::uint64_t dividend, std::uint64_t divisor) 
 
 }  // namespace
 
-std::vector<StoredOutputRange> divide_committed_output(const CommitRecord& record, std::uint64_t extent_count) {
-  const Layouts layouts = find_layouts(record);
+std::vector<StoredOutputRange> divide_committed_output(const CommitRecord& record, std::uint32_t group_host_count,
+                                                       std::uint64_t extent_count) {
+  const Layouts layouts = find_layouts(record, group_host_count);
   StepSet covered_steps;
-  RangeGroups groups;
+  GroupsByCopySet groups_by_copy_set;
   // An earlier job can have left one copy of a step that a later one has replicated with another partition count.
   for (const std::size_t copy_count : {2, 1}) {
     for (const auto& [partition_count, layout] : layouts) {
-      add_complete_steps(layout, copy_count, record.step_count, covered_steps, groups);
+      add_complete_steps(layout, copy_count, record.step_count, covered_steps, groups_by_copy_set);
     }
   }
   if (covered_steps.count_steps() != record.step_count) {
     throw std::runtime_error("the commit record does not list the output of every step");
   }
   std::vector<StoredOutputRange> ranges;
-  for (const auto& [key, partitions] : groups) {
+  for (const auto& [key, groups] : groups_by_copy_set) {
     const auto& [first_step, end_step, partition_count, directories] = key;
     const std::uint64_t step_count = end_step - first_step;
-    const std::uint64_t range_count = divide_rounding_up(step_count * partitions.size(), extent_count);
+    const std::size_t length = list_partitions(groups).size();
+    const std::uint64_t range_count = divide_rounding_up(step_count * length, extent_count);
     const std::uint64_t slice_count =
         std::clamp(divide_rounding_up(range_count, std::min(step_count, kMaxStepRangeCount)),
-                   divide_rounding_up(partitions.size(), kMaxRangePartitionCount), partitions.size());
-    const std::uint64_t step_range_count =
-        std::min({divide_rounding_up(range_count, slice_count), step_count, kMaxStepRangeCount});
+                   divide_rounding_up(length, kMaxRangePartitionCount), groups.size());
+    const std::uint64_t step_range_count = std::min(divide_rounding_up(range_count, slice_count), step_count);
     for (std::uint64_t index = 0; index < step_range_count; ++index) {
       for (std::uint64_t slice = 0; slice < slice_count; ++slice) {
+        const std::size_t first_group = groups.size() * slice / slice_count;
+        const std::size_t group_count = groups.size() * (slice + 1) / slice_count - first_group;
         const OutputRange range{first_step + step_count * index / step_range_count,
-                                first_step + step_count * (index + 1) / step_range_count,
-                                partition_count,
-                                {partitions.begin() + partitions.size() * slice / slice_count,
-                                 partitions.begin() + partitions.size() * (slice + 1) / slice_count}};
+                                first_step + step_count * (index + 1) / step_range_count, partition_count,
+                                list_partitions(std::span(groups).subspan(first_group, group_count))};
         ranges.push_back({range, directories.size()});
       }
     }

@@ -9,9 +9,10 @@
 
 namespace rankscan::storage {
 
-// Disjoint ranges that cover the record's steps, each stored in one set of directories. They have up to about
-// `extent_count` extents. Throws std::runtime_error if the record lacks an extent.
+// Disjoint ranges that cover the record's steps, each stored in one set of directories. They consist of whole groups,
+// and have up to about `extent_count` extents. Throws std::runtime_error if no directory has all extents of some group.
 [[nodiscard]] std::vector<StoredOutputRange> divide_committed_output(const CommitRecord& record,
+                                                                     std::uint32_t group_host_count,
                                                                      std::uint64_t extent_count);
 
 }  // namespace rankscan::storage

@@ -10,6 +10,7 @@
 #include "base/assert.hpp"
 #include "base/lane.hpp"
 #include "base/loop_state.hpp"
+#include "storage/format/partition_groups.hpp"
 #include "system/diagnostic.hpp"
 
 namespace rankscan::storage {
@@ -40,6 +41,14 @@ std::uint32_t get_required_copy_count(const OutputOptions& options, const detail
   return host.job_machine_count == 1 ? 1 : static_cast<std::uint32_t>(options.copy_count);
 }
 
+Manifest make_new_manifest(const OutputOptions& options, std::uint64_t step_count, const PartitionMap& map,
+                           const detail::HostDescription& host) {
+  Manifest manifest = make_manifest(options, step_count, static_cast<int>(map.partition_count));
+  if (options.has_partition_groups)
+    manifest.group_host_count = std::min<std::uint32_t>(host.job_machine_count, kMaxGroupHostCount);
+  return manifest;
+}
+
 }  // namespace
 
 std::chrono::nanoseconds get_max_blocking_time(std::chrono::nanoseconds timeout) {
@@ -52,7 +61,7 @@ std::optional<std::uint64_t> read_launch_id() {
 }
 
 OutputStore::OutputStore(Communicator& communicator, const OutputOptions& options, std::uint64_t step_count,
-                         const PartitionMap& map, std::uint64_t directory_key)
+                         const PartitionMap& map, std::uint64_t directory_key, InputAccess input)
     : OutputStore({.group = make_rank_group(communicator),
                    .launch = read_launch(communicator, directory_key),
                    .max_blocking_time = get_max_blocking_time(communicator.get_timeout()),
@@ -61,7 +70,8 @@ OutputStore::OutputStore(Communicator& communicator, const OutputOptions& option
                    .can_ranks_move = !detail::get_loop_state(communicator).is_subgroup,
                    .weights = map.weights,
                    .reporter = detail::get_loop_state(communicator).reporter,
-                   .is_job_stopping = [&communicator] { return communicator.poll_job_request() == JobRequest::kStop; }},
+                   .is_job_stopping = [&communicator] { return communicator.poll_job_request() == JobRequest::kStop; },
+                   .input = std::move(input)},
                   options, step_count, map.partition_count) {}
 
 OutputStore::OutputStore(StoreEnvironment environment, const OutputOptions& options, std::uint64_t step_count,
@@ -69,7 +79,7 @@ OutputStore::OutputStore(StoreEnvironment environment, const OutputOptions& opti
     : environment_(std::move(environment)),
       map_{partition_count != 0 ? partition_count : environment_.group->get_rank_count(),
            environment_.group->get_rank_count(), environment_.weights},
-      manifest_(make_manifest(options, step_count, static_cast<int>(map_.partition_count))),
+      manifest_(make_new_manifest(options, step_count, map_, environment_.describe_host())),
       files_(std::make_shared<RankFiles>(*environment_.file_system, options)),
       io_thread_(files_->watchdog, environment_.reporter),
       queue_(io_thread_, {files_, &files_->parts}, map_, environment_.group->get_rank(),
@@ -78,7 +88,7 @@ OutputStore::OutputStore(StoreEnvironment environment, const OutputOptions& opti
       validator_(io_, {files_, &files_->directory}, manifest_, map_, options.resume, environment_.launch),
       replicator_(io_,
                   {environment_.file_system, files_->directory.get_path(), options.io_timeout, environment_.reporter,
-                   environment_.scan_thread_count},
+                   environment_.scan_thread_count, environment_.input},
                   get_required_copy_count(options, environment_.describe_host())),
       checkpointer_(io_, files_, replicator_, options.checkpoint_interval, step_count) {
   if (options.io_timeout < std::chrono::milliseconds(1)) throw std::invalid_argument("io_timeout is less than 1 ms");
@@ -91,11 +101,14 @@ StepRange OutputStore::open() {
   replicator_.end_epoch();
   queue_.discard_unverified_steps();
   OpenedDirectories opened = validator_.open_directories();
-  manifest_.run_id = opened.run_start.run_id;
-  manifest_.origin_id = opened.run_start.origin_id;
+  manifest_.set_start(opened.run_start);
   manifest_.version_1_parts = opened.version_1_parts;
 
   const std::uint32_t rank = io_.group.get_rank();
+  groups_.clear();
+  for (std::uint32_t partition = map_.get_first_partition(rank); partition < map_.get_first_partition(rank + 1);
+       ++partition)
+    groups_.push_back(find_partition_group(map_.partition_count, manifest_.group_host_count, partition));
   const std::vector<StorageNode>& nodes = opened.layout.get_nodes();
   const std::uint32_t node_index = opened.layout.find_node(rank);
   is_directory_shared_ = nodes[node_index].is_shared;
@@ -104,7 +117,7 @@ StepRange OutputStore::open() {
       nodes[opened.layout.get_first_node_of_directory(nodes[node_index].directory_index)].leader_rank == rank);
   // The page cache lets a few ranks keep a disk busy, but takes up to ten times the processor time of direct I/O.
   const detail::HostDescription host = environment_.describe_host();
-  const PartWriter::Settings settings{manifest_.run_id, host.has_shared_cores, opened.is_new_run};
+  const PartWriter::Settings settings{opened.run_start, host.has_shared_cores, opened.is_new_run};
   io_.run_task([files = files_, run = manifest_, settings, is_writer = writes_checkpoints()] {
     files->open_files(run, settings, is_writer);
   });

@@ -43,6 +43,7 @@ struct StoreEnvironment {
   RankWeights weights{};
   std::shared_ptr<LoopReporter> reporter{};
   std::function<bool()> is_job_stopping = [] { return false; };
+  InputAccess input{};
 };
 
 // It orders the work of its parts: DirectoryValidator, OutputQueue, Replicator and Checkpointer.
@@ -51,7 +52,7 @@ class OutputStore {
   // Does no I/O. The store outlives recoveries. The identity and both counts are equal on all ranks.
   // directory_key differs between the loops of a program, but not between the processes that run one loop.
   OutputStore(Communicator& communicator, const OutputOptions& options, std::uint64_t step_count,
-              const PartitionMap& map, std::uint64_t directory_key);
+              const PartitionMap& map, std::uint64_t directory_key, InputAccess input);
   // A partition_count of 0 is the rank count.
   OutputStore(StoreEnvironment environment, const OutputOptions& options, std::uint64_t step_count,
               std::uint32_t partition_count = 0);
@@ -70,9 +71,12 @@ class OutputStore {
     return queue_.needs_output(step, index);
   }
   // Extends the current step's output. The caller fills the result, which is valid until the next call of any method.
-  [[nodiscard]] std::span<std::byte> append(std::size_t byte_count, std::size_t index = 0) {
-    return queue_.append(byte_count, index);
+  // With `is_input` those bytes are the partition's cell of the input.
+  [[nodiscard]] std::span<std::byte> append(std::size_t byte_count, std::size_t index = 0, bool is_input = false) {
+    return queue_.append(byte_count, index, is_input);
   }
+  // After open().
+  [[nodiscard]] PartitionGroup get_group(std::size_t index) const noexcept { return groups_[index]; }
   // Once for every step, in order, with or without output. It ends the step of all partitions of the range.
   void end_step() { queue_.end_step(); }
   // The output of later steps stays in memory, and open() and the destructor discard it. After open() the count is
@@ -143,6 +147,7 @@ class OutputStore {
   Replicator replicator_;
   Checkpointer checkpointer_;
 
+  std::vector<PartitionGroup> groups_;  // Of this rank's partitions.
   Stage stage_ = Stage::kClosed;
   bool is_directory_shared_ = false;
   bool is_any_disk_behind_ = false;  // Equal on all ranks.

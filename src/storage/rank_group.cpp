@@ -15,9 +15,8 @@ class CommunicatorGroup final : public RankGroup {
   [[nodiscard]] std::uint32_t get_rank_count() const override { return communicator_.size(); }
   [[nodiscard]] int get_host_index() const override { return communicator_.get_host_index(); }
 
-  std::uint64_t reduce_max(std::uint64_t value) override {
-    communicator_.all_reduce({&value, 1}, {&value, 1}, make_max_operator<std::uint64_t>()).throw_if_failed();
-    return value;
+  void reduce_maxima(std::span<std::uint64_t> values) override {
+    communicator_.all_reduce(values, values, make_max_operator<std::uint64_t>()).throw_if_failed();
   }
 
   std::uint64_t scan_last(std::uint64_t value) override {

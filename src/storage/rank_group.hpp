@@ -21,11 +21,17 @@ class RankGroup {
   [[nodiscard]] virtual std::uint32_t get_rank_count() const = 0;
   [[nodiscard]] virtual int get_host_index() const = 0;
 
-  virtual std::uint64_t reduce_max(std::uint64_t value) = 0;
+  // Replaces each value with its maximum over the ranks, in one call.
+  virtual void reduce_maxima(std::span<std::uint64_t> values) = 0;
   // Returns the last nonzero value of the lower ranks, or 0.
   virtual std::uint64_t scan_last(std::uint64_t value) = 0;
   // Returns the concatenation of all ranks' bytes, in rank order.
   virtual std::vector<std::byte> all_gather_bytes(std::span<const std::byte> bytes) = 0;
+
+  std::uint64_t reduce_max(std::uint64_t value) {
+    reduce_maxima({&value, 1});
+    return value;
+  }
 
   template <typename T>
   std::vector<T> all_gather(std::span<const T> values) {

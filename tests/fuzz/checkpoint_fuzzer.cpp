@@ -5,10 +5,10 @@
 #include <stdexcept>
 
 #include "fuzz/fuzz_input.hpp"
-#include "storage/format/block_buffer.hpp"
 #include "storage/format/checkpoint_file.hpp"
 #include "storage/format/commit_record.hpp"
 #include "storage/format/manifest.hpp"
+#include "storage/replication/block_message.hpp"
 
 namespace rankscan::storage {
 namespace {
@@ -34,25 +34,33 @@ void check_commit_parser(std::span<const std::byte> bytes) {
     fuzz::check_property(std::ranges::equal(encode_commit_record(*record), bytes), "encoding inverts decoding");
 }
 
-void check_block_parser(std::span<const std::byte> bytes) {
-  BlockBuffer block;
-  std::span<const std::byte> rest = bytes;
-  if (const std::optional<BlockHeader> header = block.decode_block(rest)) {
-    fuzz::check_property(rest.size() < bytes.size() && block.get_steps().get_length() == header->step_count &&
-                             block.get_encoded_bytes() <= bytes.size() - rest.size(),
+void check_block_parser(Bytes bytes) {
+  const std::vector<std::byte> cell(9);
+  const LocalCellReader read_cell = [&](std::uint64_t /*step*/, std::uint32_t /*partition*/) { return Bytes(cell); };
+  for (const bool omits_input : {false, true}) {
+    BlockBuffer block;
+    Bytes rest = bytes;
+    const std::optional<ReceivedBlock> received = take_block_message(rest, omits_input ? &read_cell : nullptr, block);
+    if (!received || !received->is_intact) continue;
+    fuzz::check_property(rest.size() < bytes.size() && block.get_steps().get_length() == received->header.step_count,
                          "a block has its header's steps, and lies within the input");
   }
 }
 
+// The second of its three extents is empty, and the last is a cell.
 std::vector<std::byte> make_block() {
   BlockBuffer block;
   block.reset(3);
-  for (const std::size_t byte_count : {40, 0, 9}) {
-    std::ranges::fill(block.extend_extent(byte_count), std::byte{1});
+  std::vector<std::byte> message(sizeof(BlockHeader));
+  for (const auto& [start_bytes, input_bytes] : {std::pair<std::uint8_t, std::uint8_t>{40, 0}, {0, 0}, {0, 9}}) {
+    std::ranges::fill(block.extend_extent(start_bytes + input_bytes, input_bytes), std::byte{0});
     block.close_extent();
+    message.insert(message.end(), {std::byte{start_bytes}, std::byte{input_bytes}});
+    message.resize(message.size() + start_bytes + input_bytes);
   }
-  const std::span<const std::byte> bytes = block.encode_block({.partition = 1, .partition_count = 2}, 0);
-  return {bytes.begin(), bytes.end()};
+  std::ranges::copy(block.encode_block({.partition = 1, .partition_count = 2}, 0).first(sizeof(BlockHeader)),
+                    message.begin());
+  return message;
 }
 
 // A fuzzer cannot guess a checksum, so that of the bytes before checksum_offset is recomputed.

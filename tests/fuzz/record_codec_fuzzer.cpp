@@ -1,6 +1,5 @@
-// An extent of records, with its event runs, is refused with InputError, or survives another encoding.
-#include <algorithm>
-
+// An extent of records is refused with InputError, or has the records that it announces. Event runs are refused, or
+// survive another encoding.
 #include "fuzz/fuzz_input.hpp"
 #include "fuzz/input_error_filter.hpp"
 #include "replay/output/record_codec.hpp"
@@ -9,65 +8,81 @@
 namespace rankscan::replay {
 namespace {
 
-struct DecodedExtent {
-  EventBatch batch;
-  std::vector<Record> records;
-};
+constexpr std::uint32_t kBookCount = 5;
+// A few bytes can announce any number of generated events.
+constexpr int kMaxRunCount = 20;
 
 class RecordHarness {
  public:
   RecordHarness() {
     std::mt19937_64 random(1);
-    for (std::size_t event_count = 1; event_count <= 12; ++event_count) {
-      const EventBatch batch = draw_event_batch(random, event_count);
-      originals_.push_back(encode_extent({batch, draw_records(random, batch, {})}));
+    std::vector<ListedBook> books(kBookCount);
+    for (std::uint32_t book = 0; book < kBookCount; ++book) {
+      books[book] = {{draw_decimal(random, 3), draw_decimal(random, 0), 7}, {random() % 1000}, kBookCount - book};
     }
-    const EventGenerator generator(5, 3);
-    EventBatch generated;
-    for (std::uint64_t index = 0; index < 30; ++index) generated.events.push_back(generator.get_event(index));
-    encode_records({}, generator, draw_records(random, generated, {}), originals_.emplace_back());
+    const EventGenerator generator(5, kBookCount);
+    for (std::size_t event_count = 1; event_count <= 12; ++event_count) {
+      EventBatch batch = draw_event_batch(random, event_count);
+      append_event_run(batch, {0, event_count}, original_runs_.emplace_back());
+      ExtentHeader header{.form = static_cast<ExtentForm>(4 + event_count % 3),
+                          .events = {0, event_count},
+                          .generator = event_count > 9 ? &generator : nullptr,
+                          .is_renumbered = event_count % 2 == 0};
+      for (std::size_t index = 0; index < event_count; ++index) {
+        Event& event = batch.events[index];
+        if (header.generator != nullptr) event = generator.get_event(index);
+        event.book %= kBookCount;
+        header.record_count += get_record_count(event.kind);
+      }
+      encode_extent_start(header, books, originals_.emplace_back());
+      if (header.generator == nullptr) append_event_run(batch, header.events, originals_.back());
+    }
+    encode_extent_start({.form = ExtentForm::kAllBooks}, books, first_extent_);
     const std::vector<Record> records{{3, 0, 0, 0, {100, -20'000'000'000, 5}}, {90, 0, 4, 1, {200, 7, 0}}};
     const Bytes array = std::as_bytes(std::span(records));
     originals_.emplace_back(array.begin(), array.end());
+    originals_.push_back(first_extent_);
   }
 
+  // The digest of an original is wrong, which the decoder finds only after all its other work.
   void run(fuzz::FuzzInput& input) {
-    DecodedExtent decoded;
-    fuzz::try_parse([&] { decoded = decode_extent(input.take_datagram(originals_)); });
-    if (decoded.batch.events.empty() || decoded.batch.first_index >= kMaxEventCount) return;
-    // The encoder requires one book of the records for each book of the events.
-    for (Record& record : decoded.records) {
-      record.book = decoded.batch.events[record.event_index - decoded.batch.first_index].book;
-    }
-    const DecodedExtent again = decode_extent(encode_extent(decoded));
-    fuzz::check_property(again.records == decoded.records && again.batch.events == decoded.batch.events &&
-                             again.batch.annotations == decoded.batch.annotations,
-                         "a decoded extent can be encoded again");
+    if (input.take_index(2) == 0) return check_runs(input.take_datagram(original_runs_));
+    decode_extent(first_extent_);
+    fuzz::try_parse([&] { decode_extent(input.take_datagram(originals_)); });
   }
 
  private:
-  static fuzz::ByteVector encode_extent(const DecodedExtent& decoded) {
-    fuzz::ByteVector runs;
-    fuzz::ByteVector extent;
-    append_event_run(decoded.batch, {0, decoded.batch.events.size()}, runs);
-    encode_records({decoded.batch.first_index, 12, {}}, runs, decoded.records, extent);
-    return extent;
+  static EventBatch decode_runs(Bytes runs) {
+    EventBatch batch;
+    while (!runs.empty()) EventRun::take_run(runs).decode_rows(kMaxBookCount, batch);
+    return batch;
   }
 
-  DecodedExtent decode_extent(Bytes extent) {
-    DecodedExtent decoded;
-    for (decoder_.begin_extent(extent); decoder_.get_remaining_count() != 0;) {
-      const DecodedRun run = decoder_.decode_run();
-      std::ranges::copy(run.records, std::back_inserter(decoded.records));
-      if (decoded.batch.events.empty()) decoded.batch.first_index = run.first_event_index;
-      if (run.run) run.run->decode_rows(kMaxBookCount, decoded.batch);
+  static void check_runs(Bytes runs) {
+    EventBatch batch;
+    fuzz::try_parse([&] { batch = decode_runs(runs); });
+    fuzz::ByteVector encoded;
+    append_event_run(batch, {0, batch.events.size()}, encoded);
+    const EventBatch again = decode_runs(encoded);
+    fuzz::check_property(again.events == batch.events && again.annotations == batch.annotations,
+                         "decoded runs can be encoded again");
+  }
+
+  void decode_extent(Bytes extent) {
+    decoder_.begin_extent(extent, 0);
+    std::uint64_t record_count = 0;
+    for (int run_count = 0; run_count < kMaxRunCount; ++run_count) {
+      const std::optional<DecodedRun> run = decoder_.decode_run();
+      if (!run)
+        return fuzz::check_property(record_count == decoder_.get_record_count(), "an extent has its record count");
+      record_count += run->records.size();
+      fuzz::check_property(run->digest == hash_records(run->records, run->first_offset), "a run has its digest");
     }
-    // The encoder omits whole runs after the last record, and a new division into runs could make more of them.
-    if (decoded.batch.events.size() > kMaxRunEventCount) decoded.batch = {};
-    return decoded;
   }
 
   std::vector<fuzz::ByteVector> originals_;
+  std::vector<fuzz::ByteVector> original_runs_;
+  fuzz::ByteVector first_extent_;  // A continuation can follow it.
   RecordDecoder decoder_;
 };
 

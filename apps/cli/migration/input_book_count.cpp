@@ -33,7 +33,7 @@ BooksByEvent read_sample(storage::PartReader reader) {
   while (const std::optional<storage::StoredBlock> block = reader.read_next_block()) {
     for (const storage::Extent& extent : reader.read_index(*block)) {
       if (!reader.verify_extent(*block, extent)) continue;
-      for (const Record& record : read_stored_records(reader, extent)) {
+      for (const Record& record : read_stored_records(reader, extent).value_or(std::vector<Record>())) {
         books.emplace(record.event_index, record.book);
         if (books.size() == kSampleEventCount) return books;
       }
@@ -48,7 +48,7 @@ struct RecordSum {
   std::map<std::uint64_t, int> copy_count_changes;  // By event index. The changes of adjacent extents cancel.
 
   void add_extent(storage::PartReader& reader, const storage::Extent& extent) {
-    const std::vector<Record> records = read_stored_records(reader, extent);
+    const std::vector<Record> records = read_stored_records(reader, extent).value_or(std::vector<Record>());
     if (records.empty()) return;
     for (const Record& record : records) hash += hash_record(record, 0);
     const EventRange range{records.front().event_index, records.back().event_index + 1};

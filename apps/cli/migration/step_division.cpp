@@ -52,7 +52,9 @@ Evidence examine_part_file(storage::PartReader reader, Partition partition, Even
       // A corrupt extent is no evidence, and the job computes it again.
       if ((range.begin == other_range.begin && range.end == other_range.end) || !reader.verify_extent(*block, extent))
         continue;
-      const std::vector<Record> records = read_stored_records(reader, extent);
+      const std::optional<std::vector<Record>> stored_records = read_stored_records(reader, extent);
+      if (!stored_records) continue;
+      const std::vector<Record>& records = *stored_records;
       const EventRange stored_range =
           records.empty() ? EventRange() : EventRange{records.front().event_index, records.back().event_index + 1};
       if (!contains_range(range, stored_range)) return Evidence::kOtherDivision;
@@ -85,16 +87,17 @@ bool stores_step_division(const storage::Directory& directory) try {
 
 }  // namespace
 
-std::vector<Record> read_stored_records(storage::PartReader& reader, storage::Extent extent) {
+std::optional<std::vector<Record>> read_stored_records(storage::PartReader& reader, storage::Extent extent) {
   std::vector<std::byte> bytes;
   for (Bytes chunk = reader.read_chunk(extent); !chunk.empty(); chunk = reader.read_chunk(extent)) {
     bytes.insert(bytes.end(), chunk.begin(), chunk.end());
   }
   RecordDecoder decoder;
-  decoder.begin_extent(bytes);
+  decoder.begin_extent(bytes, 0);
+  if (decoder.is_continuation()) return std::nullopt;
   std::vector<Record> records;
-  while (decoder.get_remaining_count() != 0) {
-    std::ranges::copy(decoder.decode_run().records, std::back_inserter(records));
+  while (const std::optional<DecodedRun> run = decoder.decode_run()) {
+    std::ranges::copy(run->records, std::back_inserter(records));
   }
   return records;
 }

@@ -13,7 +13,9 @@
 namespace rankscan::replay {
 
 // `extent` is intact.
-[[nodiscard]] std::vector<Record> read_stored_records(storage::PartReader& reader, storage::Extent extent);
+// Returns nullopt for a continuation, which only a run that has started with its whole identity has.
+[[nodiscard]] std::optional<std::vector<Record>> read_stored_records(storage::PartReader& reader,
+                                                                     storage::Extent extent);
 
 // For a directory whose manifest lacks that parameter. Throws std::runtime_error unless its records show that they fit
 // `partition`. The stored rank counts replace its own. With `input`, the events decide where the records alone do not.

@@ -32,8 +32,9 @@ std::vector<ExportFile> divide_by_steps(const SavedOutput& output, RecordSource&
       files.push_back({.range = {.first_step = step}, .first_offset = offset});
       byte_count = 0;
     }
-    offset += source.begin_extent(*extent, offset).record_count;
-    byte_count += extent->bytes.size();
+    const std::uint64_t record_count = source.begin_extent(*extent, offset).record_count;
+    offset += record_count;
+    byte_count += std::max(extent->bytes.size(), record_count * kMinRecordWeight);
   }
   files.back().range.end_step = output.get_saved_step_count();
   return files;
@@ -73,7 +74,8 @@ ExportPlan make_export_plan(const SavedOutput& output, const ExportContent& cont
   const std::unique_ptr<RecordSource> source = make_record_source(plan.run, content.selection);
   // A replay's extents of an earlier format have not stored their offsets.
   if (content.is_local || (output.has_commit_record() && !(plan.run.totals && output.has_earlier_format()))) {
-    for (StoredOutputRange& stored : output.divide_output(range_bytes)) {
+    const std::uint64_t record_count = plan.run.totals.value_or(RecordTotals()).record_count;
+    for (StoredOutputRange& stored : output.divide_output(range_bytes, record_count * kMinRecordWeight / range_bytes)) {
       if (content.is_local && !output.contains_range(stored.range)) continue;
       plan.files.push_back({std::move(stored.range), stored.copy_count});
     }

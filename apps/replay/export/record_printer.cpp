@@ -31,6 +31,11 @@ struct Chunk {
   std::uint64_t row_count = 0;
   std::future<void> task{};  // Last, since its destructor waits for the thread.
 
+  void clear() noexcept {
+    extents.clear();
+    bytes.clear();
+  }
+
   // Calls on_records() for each group of selected records.
   template <typename Visitor>
   void decode_records(std::uint64_t max_row_count, const Visitor& on_records) {
@@ -143,31 +148,36 @@ class ChunkReader {
                                  run_.totals.value_or(RecordTotals()).record_count));
   }
 
-  // Returns false at the end of the output.
+  // Returns false at the end of the output. A chunk does not begin with a continuation.
   bool read_chunk(OutputCursor& cursor, std::size_t chunk_bytes, Chunk& chunk) {
-    chunk.extents.clear();
-    chunk.bytes.clear();
-    while (chunk.bytes.size() < chunk_bytes) {
-      const std::optional<OutputExtent> extent = cursor.read_extent();
-      if (!extent) {
-        if (run_.totals) check_offset(run_.totals->record_count);
-        return false;
+    chunk.clear();
+    for (std::size_t weight = 0;; next_extent_.reset()) {
+      if (!next_extent_) next_extent_ = cursor.read_extent();
+      if (!next_extent_) break;
+      const ExtentSummary summary = source_->begin_extent(*next_extent_, offset_);
+      if (!summary.is_continuation) {
+        if (offset_ && *offset_ <= options_.selection.first_offset) {
+          chunk.clear();
+          weight = 0;
+        }
+        if (weight >= chunk_bytes) return true;
       }
-      const ExtentSummary summary = source_->begin_extent(*extent, offset_);
       if (summary.first_offset) check_offset(*summary.first_offset);
-      const std::optional<std::uint64_t> first_offset = offset_;
-      if (offset_ && (*offset_ += summary.record_count) <= options_.selection.first_offset) continue;
-      chunk.extents.push_back({*extent, first_offset});
-      chunk.bytes.insert(chunk.bytes.end(), extent->bytes.begin(), extent->bytes.end());
+      chunk.extents.push_back({*next_extent_, offset_});
+      chunk.bytes.insert(chunk.bytes.end(), next_extent_->bytes.begin(), next_extent_->bytes.end());
+      weight += std::max(next_extent_->bytes.size(), summary.record_count * kMinRecordWeight);
+      if (offset_) *offset_ += summary.record_count;
     }
-    return true;
+    if (run_.totals) check_offset(run_.totals->record_count);
+    return false;
   }
 
   const SavedOutput& output_;
   const RunDescription& run_;
   const PrintOptions& options_;
-  std::unique_ptr<RecordSource> source_;  // Reads only the extents' headers.
-  std::optional<std::uint64_t> offset_;   // Of the next extent, unless some are skipped.
+  std::unique_ptr<RecordSource> source_;     // Reads only the extents' headers.
+  std::optional<std::uint64_t> offset_;      // Of the next extent, unless some are skipped.
+  std::optional<OutputExtent> next_extent_;  // The cursor has returned it, but it is in no chunk yet.
 };
 
 }  // namespace

@@ -48,9 +48,13 @@ struct RunDescription {
 // Throws InputError unless the totals of all records are those of the checkpoint.
 void check_totals(const RunDescription& run, const RecordTotals& totals);
 
+// Readers that divide the output by its bytes count at least this many for a record, which may be stored in none.
+inline constexpr std::uint64_t kMinRecordWeight = 16;
+
 struct ExtentSummary {
   std::uint64_t record_count = 0;
   std::optional<std::uint64_t> first_offset{};  // Only if the extent has stored it.
+  bool is_continuation = false;                 // The source must have decoded all of the previous extent.
 };
 
 // For one thread. Throws InputError for a malformed extent.

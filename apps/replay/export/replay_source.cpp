@@ -100,21 +100,16 @@ class ReplaySource final : public RecordSource {
   [[nodiscard]] const TableSchema& get_schema() const noexcept override { return schema_; }
 
   ExtentSummary begin_extent(const OutputExtent& extent, std::optional<std::uint64_t> first_offset) override {
-    decoder_.begin_extent(extent.bytes);
-    next_offset_ = decoder_.get_first_offset() ? decoder_.get_first_offset() : first_offset;
-    return {decoder_.get_remaining_count(), decoder_.get_first_offset()};
+    decoder_.begin_extent(extent.bytes, first_offset);
+    return {decoder_.get_record_count(), decoder_.get_first_offset(), decoder_.is_continuation()};
   }
 
   std::optional<std::size_t> select_next_records(std::uint64_t max_count) override {
-    if (decoder_.get_remaining_count() == 0) return std::nullopt;
-    if (!next_offset_) {
-      throw InputError(
-          "records of version 0.3.0 or earlier have no offsets, so read them with `rankscan records` and "
-          "the directories of all hosts");
-    }
-    run_ = decoder_.decode_run();
-    run_offset_ = std::exchange(*next_offset_, *next_offset_ + run_.records.size());
-    totals_ += {run_.records.size(), hash_records(run_.records, run_offset_)};
+    const std::optional<DecodedRun> run = decoder_.decode_run();
+    if (!run) return std::nullopt;
+    run_ = *run;
+    run_offset_ = run_.first_offset;
+    totals_ += {run_.records.size(), run_.digest};
     has_annotations_ = false;
     has_key_parts_ = false;
     std::size_t row_count = 0;
@@ -356,7 +351,6 @@ class ReplaySource final : public RecordSource {
   std::vector<ColumnFiller> fillers_;  // Each appends rows_ to a column of schema_.
 
   RecordDecoder decoder_;
-  std::optional<std::uint64_t> next_offset_;
   RecordTotals totals_;
   DecodedRun run_;
   std::uint64_t run_offset_ = 0;

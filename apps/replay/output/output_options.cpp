@@ -69,7 +69,8 @@ OutputOptions make_output_options(const ReplayConfig& config, const EventSource&
           .added_identity = added_identity,
           .copy_count = config.output_copy_count,
           .has_complete_identity = true,
-          .allows_other_input = true};
+          .allows_other_input = true,
+          .has_partition_groups = true};
 }
 
 std::uint64_t get_number(const RunIdentity& identity, const char* name) {

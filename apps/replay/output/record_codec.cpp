@@ -1,12 +1,12 @@
 #include "replay/output/record_codec.hpp"
 
+#include <fmt/core.h>
+
 #include <algorithm>
-#include <bitset>
+#include <array>
 #include <cstring>
-#include <numeric>
 #include <utility>
 
-#include "base/assert.hpp"
 #include "replay/input/binary/packed_column.hpp"
 #include "replay/input/input_error.hpp"
 
@@ -15,15 +15,10 @@ namespace {
 
 using Unsigned128 = __uint128_t;
 
-static_assert(kMaxRunRecordCount <= kMaxPackedValueCount);
-
-// The first word is the first event's index with this in its high byte, which is 0 in an array of Record.
-constexpr std::uint64_t kEncodingVersion = 3;
-constexpr unsigned kVersionShift = 56;
-static_assert(kMaxEventCount <= std::uint64_t{1} << kVersionShift);
-
-// A run takes more bytes than this for each kMaxRunRecordCount records.
-constexpr std::uint64_t kMinRunBytes = 3;
+// The first word has the digest's low bytes, and the form in its high byte. In an array of Record it is an event index.
+constexpr unsigned kFormShift = 56;
+constexpr std::uint64_t kDigestMask = (std::uint64_t{1} << kFormShift) - 1;
+static_assert(kMaxEventCount <= kDigestMask);
 
 Int128 add_wrapping(Int128 left, Int128 right) {
   return static_cast<Int128>(static_cast<Unsigned128>(left) + static_cast<Unsigned128>(right));
@@ -33,14 +28,13 @@ Int128 add_product(Int128 sum, Int128 value, std::int64_t factor) {
   return add_wrapping(sum, static_cast<Int128>(static_cast<Unsigned128>(value) * static_cast<Unsigned128>(factor)));
 }
 
-// Applies one leg of `event` without a surcharge, modulo 2^128. This is a part of the format, whatever the rules of the
-// replay become.
-void predict_state(AffineState& state, const Event& event, std::uint16_t leg, FeeRate fee_rate) {
-  auto& [position, cash, fees] = state;
+// Applies one leg of `event`, modulo 2^128. Stored output depends on it, so other rules need another ExtentForm.
+void apply_leg(ListedBook& book, const Event& event, std::uint16_t leg, FeeRate base_fee_rate) {
+  auto& [position, cash, fees] = book.state;
   if (event.kind == EventKind::kTrade) [[likely]] {
     position = add_wrapping(position, event.quantity);
     cash = add_wrapping(cash, -(Int128{event.quantity} * event.price));
-    fees = add_wrapping(fees, compute_trade_fee(event, fee_rate, fee_rate));
+    fees = add_wrapping(fees, compute_trade_fee(event, book.fee_rate, base_fee_rate));
   } else if (leg != 0) {
     (event.kind == EventKind::kCloseOut ? position : fees) = 0;
   } else if (event.kind == EventKind::kFinancing) {
@@ -54,145 +48,109 @@ void predict_state(AffineState& state, const Event& event, std::uint16_t leg, Fe
   }
 }
 
-// One column for each element of a state. Not initialized.
-struct StateColumns {
-  std::array<std::array<Int128, kMaxRunRecordCount>, kStateSize> columns;
+using WideValues = std::array<Int128, kMaxPackedValueCount>;
 
-  void add_row(std::size_t row, AffineState& state) const {
-    for (std::size_t index = 0; index < kStateSize; ++index) {
-      state[index] = add_wrapping(state[index], columns[index][row]);
-    }
+// Both take at most kMaxPackedValueCount books.
+void write_book_columns(std::span<const ListedBook> books, bool is_renumbered, PackedWriter& writer) {
+  PackedValues values;  // Not initialized, like the next.
+  WideValues wide_values;
+  if (is_renumbered) {
+    std::ranges::transform(books, values.begin(), &ListedBook::book);
+    writer.write_column(std::span(values).first(books.size()));
   }
-  void write_columns(std::size_t row_count, PackedWriter& writer) {
-    for (auto& column : columns) writer.write_wide_column(std::span(column).first(row_count));
-  }
-  void read_columns(std::size_t row_count, PackedReader& reader) {
-    for (auto& column : columns) reader.read_wide_column(std::span(column).first(row_count));
-  }
-};
-
-// What the decoder knows of each book.
-struct KnownStates {
-  struct Slot {
-    std::uint32_t event_book;
-    std::uint32_t record_book;
-    AffineState state;
-  };
-
-  std::bitset<RecordDecoder::kSlotCount> used_slots;
-  std::array<Slot, RecordDecoder::kSlotCount> slots;  // Not initialized.
-
-  Slot* find_slot(std::uint32_t event_book) {
-    const std::size_t index = event_book % slots.size();
-    return used_slots[index] && slots[index].event_book == event_book ? &slots[index] : nullptr;
-  }
-  void add_slot(std::uint32_t event_book, const Record& record) {
-    used_slots[event_book % slots.size()] = true;
-    slots[event_book % slots.size()] = {event_book, record.book, record.state};
-  }
-};
-
-// Removes the records of `events` from the start of `records`.
-void write_states(std::span<const Event> events, std::uint64_t event_index, FeeRate fee_rate,
-                  std::span<const Record>& records, KnownStates& known_states, PackedWriter& writer) {
-  PackedValues book_shifts;  // Not initialized, like the next three.
-  PackedValues residual_flags;
-  StateColumns first_states;
-  StateColumns residuals;
-  std::size_t first_count = 0;
-  std::size_t later_count = 0;
-  std::size_t residual_count = 0;
-  for (const Event& event : events) {
-    if (event.kind == EventKind::kFinancing) [[unlikely]] {
-      if (auto* const slot = known_states.find_slot(event.book)) predict_state(slot->state, event, 0, fee_rate);
-    }
-    for (std::uint16_t leg = 0; leg < get_record_count(event.kind); ++leg, records = records.subspan(1)) {
-      RANKSCAN_ASSERT(!records.empty() && records.front().event_index == event_index && records.front().leg == leg &&
-                      records.front().kind == static_cast<std::uint16_t>(event.kind));
-      const Record& record = records.front();
-      KnownStates::Slot* const slot = known_states.find_slot(event.book);
-      if (slot == nullptr) {
-        known_states.add_slot(event.book, record);
-        for (std::size_t index = 0; index < kStateSize; ++index) {
-          first_states.columns[index][first_count] = record.state[index];
-        }
-        book_shifts[first_count++] = std::int64_t{record.book} - event.book;
-        continue;
-      }
-      RANKSCAN_ASSERT(slot->record_book == record.book);
-      AffineState prediction = std::exchange(slot->state, record.state);
-      predict_state(prediction, event, leg, fee_rate);
-      Unsigned128 bits = 0;
-      for (std::size_t index = 0; index < kStateSize; ++index) {
-        const Unsigned128 residual =
-            static_cast<Unsigned128>(record.state[index]) - static_cast<Unsigned128>(prediction[index]);
-        residuals.columns[index][residual_count] = static_cast<Int128>(residual);
-        bits |= residual;
-      }
-      residual_count += residual_flags[later_count++] = static_cast<int>(bits != 0);
-    }
-    ++event_index;
-  }
-  writer.write_column(std::span(book_shifts).first(first_count));
-  first_states.write_columns(first_count, writer);
-  writer.write_column(std::span(residual_flags).first(later_count));
-  residuals.write_columns(residual_count, writer);
-}
-
-// write_events(writer, event_index, buffer) writes a run, and returns its events.
-template <typename EventWriter>
-void write_extent(const ExtentHeader& header, const EventGenerator* generator, std::span<const Record> records,
-                  std::vector<std::byte>& extent, const EventWriter& write_events) {
-  extent.clear();
-  if (records.empty()) return;
-  RANKSCAN_ASSERT(header.first_event_index >> kVersionShift == 0);
-  PackedWriter writer(extent);
-  const std::uint64_t first_word = header.first_event_index | kEncodingVersion << kVersionShift;
-  writer.write_bytes(std::as_bytes(std::span(&first_word, 1)));
-  writer.write_varint(header.first_offset);
-  writer.write_varint(records.size());
-  writer.write_varint(header.fee_rate.numerator);
-  writer.write_varint(generator != nullptr ? EventGenerator::kVersion : 0);
-  if (generator != nullptr) {
-    writer.write_varint(generator->get_seed());
-    writer.write_varint(generator->get_book_count());
-  }
-  KnownStates known_states;
-  thread_local std::vector<Event> buffer(kMaxRunEventCount);
-  // The runs after the last record are omitted.
-  for (std::uint64_t event_index = header.first_event_index; !records.empty();) {
-    const std::span<const Event> events = write_events(writer, event_index, buffer);
-    write_states(events, event_index, header.fee_rate, records, known_states, writer);
-    event_index += events.size();
+  std::ranges::transform(books, values.begin(), [](const ListedBook& book) { return book.fee_rate.numerator; });
+  writer.write_column(std::span(values).first(books.size()));
+  for (std::size_t element = 0; element < kStateSize; ++element) {
+    std::ranges::transform(books, wide_values.begin(), [&](const ListedBook& book) { return book.state[element]; });
+    writer.write_wide_column(std::span(wide_values).first(books.size()));
   }
 }
 
-std::span<const Event> generate_events(const EventGenerator& generator, std::uint64_t index, std::span<Event> events) {
-  for (Event& event : events) event = generator.get_event(index++);
-  return events;
+void read_book_columns(std::span<ListedBook> books, bool is_renumbered, PackedReader& reader) {
+  PackedValues values;  // Not initialized, like the next.
+  WideValues wide_values;
+  if (is_renumbered) {
+    reader.read_column(std::span(values).first(books.size()), UINT32_MAX);
+    for (std::size_t row = 0; row < books.size(); ++row) books[row].book = static_cast<std::uint32_t>(values[row]);
+  }
+  reader.read_column(std::span(values).first(books.size()), kFeeRateScale);
+  for (std::size_t row = 0; row < books.size(); ++row) books[row].fee_rate.numerator = values[row];
+  for (std::size_t element = 0; element < kStateSize; ++element) {
+    reader.read_wide_column(std::span(wide_values).first(books.size()));
+    for (std::size_t row = 0; row < books.size(); ++row) books[row].state[element] = wide_values[row];
+  }
 }
 
 }  // namespace
 
-[[gnu::hot]] void encode_records(const ExtentHeader& header, Bytes runs, std::span<const Record> records,
-                                 std::vector<std::byte>& extent) {
-  const auto write_run = [&](PackedWriter& writer, std::uint64_t /*event_index*/, std::span<Event> buffer) {
-    RANKSCAN_ASSERT(!runs.empty());
-    const EventRun run = EventRun::take_run(runs);
-    writer.write_bytes(run.get_bytes());
-    return run.decode_events(kMaxBookCount, buffer);
-  };
-  write_extent(header, nullptr, records, extent, write_run);
+[[gnu::hot]] void encode_extent_start(const ExtentHeader& header, std::span<const ListedBook> books,
+                                      std::vector<std::byte>& bytes) {
+  bytes.clear();
+  PackedWriter writer(bytes);
+  const std::uint64_t first_word = (header.digest & kDigestMask) | static_cast<std::uint64_t>(header.form)
+                                                                       << kFormShift;
+  writer.write_bytes(std::as_bytes(std::span(&first_word, 1)));
+  writer.write_varint(header.record_count);
+  if (header.form != ExtentForm::kContinuation) {
+    writer.write_varint(header.first_offset);
+    writer.write_varint(header.events.begin);
+    writer.write_varint(header.base_fee_rate.numerator);
+    writer.write_varint(header.generator != nullptr ? EventGenerator::kVersion : 0);
+    if (header.generator != nullptr) {
+      writer.write_varint(header.generator->get_seed());
+      writer.write_varint(header.generator->get_book_count());
+    }
+    writer.write_varint(2 * books.size() + (header.is_renumbered ? 1 : 0));
+    for (std::size_t first = 0; first < books.size(); first += kMaxPackedValueCount) {
+      write_book_columns(books.subspan(first, std::min(books.size() - first, kMaxPackedValueCount)),
+                         header.is_renumbered, writer);
+    }
+  }
+  if (header.generator != nullptr) writer.write_varint(header.events.end - header.events.begin);
 }
 
-[[gnu::hot]] void encode_records(const ExtentHeader& header, const EventGenerator& generator,
-                                 std::span<const Record> records, std::vector<std::byte>& extent) {
-  const auto write_count = [&](PackedWriter& writer, std::uint64_t event_index, std::span<Event> buffer) {
-    const std::size_t event_count = std::min(records.back().event_index + 1 - event_index, buffer.size());
-    writer.write_varint(event_count - 1);
-    return generate_events(generator, event_index, buffer.first(event_count));
-  };
-  write_extent(header, &generator, records, extent, write_count);
+void RecordDecoder::begin_extent(Bytes extent, std::optional<std::uint64_t> array_offset) {
+  can_continue_ = can_continue_ && phase_ == Phase::kEnd;
+  phase_ = Phase::kEnd;
+  form_ = ExtentForm::kRecordArray;
+  first_offset_.reset();
+  array_offset_ = array_offset;
+  bytes_ = extent;
+  record_count_ = 0;
+  if (extent.empty()) return;
+  PackedReader reader(extent);
+  std::uint64_t first_word = 0;
+  std::memcpy(&first_word, reader.read_bytes(sizeof(first_word)).data(), sizeof(first_word));
+  form_ = static_cast<ExtentForm>(first_word >> kFormShift);
+  if (form_ == ExtentForm::kRecordArray) {
+    if (extent.size() % sizeof(Record) != 0) PackedReader::throw_malformed();
+    record_count_ = extent.size() / sizeof(Record);
+  } else if (form_ < ExtentForm::kEventBooks || form_ > ExtentForm::kContinuation) {
+    throw InputError("the records have the encoding of a later release, or of a development version");
+  } else {
+    record_count_ = reader.read_varint(2 * kMaxEventCount);
+    if (form_ != ExtentForm::kContinuation) first_offset_ = reader.read_varint(INT64_MAX);
+    bytes_ = reader.get_remaining_bytes();
+  }
+  remaining_count_ = record_count_;
+  remaining_digest_ = first_word;
+  phase_ = Phase::kBooks;
+}
+
+DecodedRun RecordDecoder::decode_array_run() {
+  if (!array_offset_) {
+    throw InputError(
+        "records of version 0.3.0 or earlier have no offsets, so read them with `rankscan records` and the directories "
+        "of all hosts");
+  }
+  can_continue_ = false;
+  const std::span<Record> records = std::span(records_).first(std::min(remaining_count_, kMaxRunRecordCount));
+  std::ranges::copy(bytes_.first(records.size_bytes()), std::as_writable_bytes(records).begin());
+  bytes_ = bytes_.subspan(records.size_bytes());
+  remaining_count_ -= records.size();
+  if (remaining_count_ == 0) phase_ = Phase::kEnd;
+  const std::uint64_t first_offset = std::exchange(*array_offset_, *array_offset_ + records.size());
+  return {records, first_offset, hash_records(records, first_offset)};
 }
 
 void RecordDecoder::read_generator(PackedReader& reader) {
@@ -206,107 +164,87 @@ void RecordDecoder::read_generator(PackedReader& reader) {
   }
 }
 
+void RecordDecoder::read_books() {
+  PackedReader reader(bytes_);
+  const bool has_previous_books = std::exchange(can_continue_, false);
+  if (first_offset_) {
+    offset_ = *first_offset_;
+    event_index_ = reader.read_varint(kMaxEventCount);
+    base_fee_rate_.numerator = reader.read_varint(kFeeRateScale);
+    read_generator(reader);
+    const std::uint64_t word = reader.read_varint(2 * kMaxBookCount + 1);
+    is_renumbered_ = word % 2 != 0;
+    books_.resize(word / 2);
+    for (std::size_t first = 0; first < books_.size(); first += kMaxPackedValueCount) {
+      read_book_columns(std::span(books_).subspan(first, std::min(books_.size() - first, kMaxPackedValueCount)),
+                        is_renumbered_, reader);
+    }
+    // One more, so that the first book beyond the list can be refused.
+    if (form_ == ExtentForm::kEventBooks) book_index_.reset(books_.size() + 1);
+  } else if (!has_previous_books) {
+    throw InputError("an extent of records continues the previous partition's, which has not been read");
+  }
+  if (is_generated_) generated_count_ = reader.read_varint(kMaxEventCount);
+  bytes_ = reader.get_remaining_bytes();
+  phase_ = Phase::kRuns;
+}
+
 DecodedRun RecordDecoder::take_events() {
+  DecodedRun decoded{.first_offset = offset_, .first_event_index = event_index_};
   if (!is_generated_ || !generator_) {
-    const EventRun run = EventRun::take_run(bytes_);
-    return {{}, run, run.decode_events(kMaxBookCount, events_), event_index_};
+    decoded.events = decoded.run.emplace(EventRun::take_run(bytes_)).decode_events(kMaxBookCount, events_);
+    return decoded;
   }
-  PackedReader reader(bytes_);
-  const std::span<Event> events = std::span(events_).first(reader.read_varint(kMaxRunEventCount - 1) + 1);
-  bytes_ = reader.get_remaining_bytes();
-  return {{}, std::nullopt, generate_events(*generator_, event_index_, events), event_index_};
+  const std::span<Event> events = std::span(events_).first(std::min(generated_count_, kMaxRunEventCount));
+  for (std::size_t index = 0; index < events.size(); ++index)
+    events[index] = generator_->get_event(event_index_ + index);
+  generated_count_ -= events.size();
+  decoded.events = events;
+  return decoded;
 }
 
-void RecordDecoder::begin_extent(Bytes extent) {
-  bytes_ = extent;
-  first_offset_.reset();
-  remaining_count_ = 0;
-  if (extent.empty()) return;
-  PackedReader reader(extent);
-  std::uint64_t first_word = 0;
-  std::memcpy(&first_word, reader.read_bytes(sizeof(first_word)).data(), sizeof(first_word));
-  if (first_word >> kVersionShift == 0) {
-    if (extent.size() % sizeof(Record) != 0) PackedReader::throw_malformed();
-    remaining_count_ = extent.size() / sizeof(Record);
-    return;
-  }
-  if (first_word >> kVersionShift != kEncodingVersion) {
-    throw InputError("the records have the encoding of a later release, or of a development version");
-  }
-  event_index_ = first_word ^ kEncodingVersion << kVersionShift;
-  const std::uint64_t first_offset = reader.read_varint(INT64_MAX);
-  const std::uint64_t record_count = reader.read_varint(extent.size() / kMinRunBytes * kMaxRunRecordCount);
-  fee_rate_.numerator = reader.read_varint(kFeeRateScale);
-  read_generator(reader);
-  if (record_count == 0) PackedReader::throw_malformed();
-  bytes_ = reader.get_remaining_bytes();
-  first_offset_ = first_offset;
-  remaining_count_ = record_count;
-  extent_tag_ += kMaxBookCount;
+inline ListedBook& RecordDecoder::find_event_book(std::uint32_t book) {
+  const std::uint32_t index = form_ == ExtentForm::kEventBooks ? book_index_.add_book(book) : book;
+  if (index >= books_.size()) PackedReader::throw_malformed();
+  return books_[index];
 }
 
-DecodedRun RecordDecoder::decode_run() {
-  RANKSCAN_ASSERT(remaining_count_ != 0);
-  if (!first_offset_) {
-    const std::span<Record> records = std::span(records_).first(std::min(remaining_count_, kMaxRunRecordCount));
-    std::ranges::copy(bytes_.first(records.size_bytes()), std::as_writable_bytes(records).begin());
-    bytes_ = bytes_.subspan(records.size_bytes());
-    remaining_count_ -= records.size();
-    return {records};
+void RecordDecoder::end_extent() {
+  if (!bytes_.empty() || remaining_count_ != 0) PackedReader::throw_malformed();
+  if ((remaining_digest_ & kDigestMask) != 0) {
+    throw InputError(
+        fmt::format("the {} records before offset {} do not have their stored digest", record_count_, offset_));
   }
-  DecodedRun decoded = take_events();
-  const std::span<const Event> events = decoded.events;
-  std::array<bool, kMaxRunRecordCount> is_first;  // Not initialized, like the next.
-  std::array<bool, kMaxRunEventCount> is_known;   // Whether the event's book has a slot.
-  std::size_t record_count = 0;
-  std::size_t first_count = 0;
-  for (const Event& event : events) {
-    const std::int64_t tag = extent_tag_ + event.book;
-    is_known[&event - events.data()] = slot_tags_[event.book % kSlotCount] == tag;
-    for (std::uint16_t leg = 0; leg < get_record_count(event.kind); ++leg) {
-      first_count += is_first[record_count++] = std::exchange(slot_tags_[event.book % kSlotCount], tag) != tag;
-    }
-  }
-  if (record_count > remaining_count_) PackedReader::throw_malformed();
+  phase_ = Phase::kEnd;
+  can_continue_ = form_ != ExtentForm::kEventBooks;
+}
 
-  PackedReader reader(bytes_);
-  PackedValues book_shifts;  // Not initialized, like the next three.
-  PackedValues residual_flags;
-  StateColumns first_states;
-  StateColumns residuals;
-  reader.read_column(std::span(book_shifts).first(first_count));
-  first_states.read_columns(first_count, reader);
-  const std::span<std::int64_t> flags = std::span(residual_flags).first(record_count - first_count);
-  reader.read_column(flags, 1);
-  residuals.read_columns(std::reduce(flags.begin(), flags.end()), reader);
-  bytes_ = reader.get_remaining_bytes();
-  remaining_count_ -= record_count;
-  if (remaining_count_ == 0) reader.check_end();
-
-  std::size_t record_index = 0;
-  std::size_t first_index = 0;
-  std::size_t residual_index = 0;
-  for (const Event& event : events) {
-    Slot& slot = slots_[event.book % kSlotCount];
-    if (event.kind == EventKind::kFinancing && is_known[&event - events.data()]) {
-      predict_state(slot.state, event, 0, fee_rate_);
+[[gnu::hot]] std::optional<DecodedRun> RecordDecoder::decode_run() {
+  if (phase_ == Phase::kEnd) return std::nullopt;
+  if (form_ == ExtentForm::kRecordArray) return decode_array_run();
+  if (phase_ == Phase::kBooks) read_books();
+  DecodedRun decoded = has_events() ? take_events() : DecodedRun{.first_offset = offset_};
+  Record* record = records_.data();
+  std::uint64_t event_index = event_index_;
+  const FeeRate base_fee_rate = base_fee_rate_;
+  for (const Event& event : decoded.events) {
+    ListedBook& book = find_event_book(event.book);
+    if (event.kind == EventKind::kFinancing) apply_leg(book, event, 0, base_fee_rate);
+    for (std::uint16_t leg = 0; leg < replay::get_record_count(event.kind); ++leg) {
+      apply_leg(book, event, leg, base_fee_rate);
+      *record++ = {event_index, is_renumbered_ ? book.book : event.book, static_cast<std::uint16_t>(event.kind), leg,
+                   book.state};
     }
-    for (std::uint16_t leg = 0; leg < get_record_count(event.kind); ++leg, ++record_index) {
-      if (is_first[record_index]) {
-        const auto& columns = first_states.columns;
-        slot = {event.book + static_cast<std::uint32_t>(book_shifts[first_index]),
-                {columns[kPosition][first_index], columns[kCash][first_index], columns[kFees][first_index]}};
-        ++first_index;
-      } else {
-        predict_state(slot.state, event, leg, fee_rate_);
-        if (flags[record_index - first_index] != 0) residuals.add_row(residual_index++, slot.state);
-      }
-      records_[record_index] = {event_index_, slot.record_book, static_cast<std::uint16_t>(event.kind), leg,
-                                slot.state};
-    }
-    ++event_index_;
+    ++event_index;
   }
-  decoded.records = std::span(records_).first(record_count);
+  event_index_ = event_index;
+  decoded.records = {records_.data(), record};
+  if (decoded.records.size() > remaining_count_) PackedReader::throw_malformed();
+  decoded.digest = hash_records(decoded.records, offset_);
+  offset_ += decoded.records.size();
+  remaining_count_ -= decoded.records.size();
+  remaining_digest_ -= decoded.digest;
+  if (!has_events()) end_extent();
   return decoded;
 }
 

@@ -1,10 +1,12 @@
 // The one rule of the storage layer, as a pure function of what the nodes store: an extent, which is one partition's
-// output of one step, is saved if copy_count machines have it, or a shared directory.
+// output of one step, is saved if copy_count machines have it, or a shared directory. A directory counts only if it
+// also has that step's other extents of the partition's group.
 #pragma once
 
 #include <set>
 #include <span>
 
+#include "storage/catalog/input_placement.hpp"
 #include "storage/catalog/storage_layout.hpp"
 #include "storage/format/step_set.hpp"
 
@@ -42,9 +44,15 @@ struct Coverage {
   std::set<std::vector<std::uint32_t>> copy_sets;  // The distinct sets of nodes that store an extent, unless shared.
 };
 
+struct CopyRule {
+  std::uint32_t copy_count = 1;
+  std::uint32_t group_host_count = 0;  // See find_partition_group.
+  InputPlacement input{};              // Its hosts are the preferred targets.
+};
+
 // Considers the steps before end_step. A step that is complete in another partition count keeps that count.
 [[nodiscard]] Coverage compute_coverage(std::span<const StoredRange> ranges, const StorageLayout& layout,
-                                        std::uint32_t copy_count, std::uint64_t end_step);
+                                        const CopyRule& rule, std::uint64_t end_step);
 
 // Equal on all ranks.
 struct MissingOutput {

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <array>
 #include <map>
 #include <set>
 #include <stdexcept>
@@ -21,13 +22,15 @@ namespace rankscan::storage {
 bool check_files_belong_to_run(const Directory& directory, const std::vector<std::string>& names,
                                const Manifest& manifest) {
   bool is_proven = true;
+  Manifest run = manifest;
   for (const std::string& name : names) {
     std::optional<std::uint64_t> foreign_id;
     if (name == kVersion1CheckpointName && !manifest.version_1_parts) {
       foreign_id = 0;
     } else if (parse_part_name(name)) {
       const std::optional<StoredBlock> block = PartReader(directory, name).read_next_block();
-      if (block && !block->belongs_to(manifest)) foreign_id = block->header.run_id;
+      if (block) run.group_host_count = block->header.group_host_count;
+      if (block && !block->belongs_to(run)) foreign_id = block->header.run_id;
     } else if (parse_checkpoint_name(name, CheckpointKind::kSnapshot)) {
       const std::optional<CheckpointFile> file = read_checkpoint_file(directory, name);
       if (file && file->run_id != manifest.run_id) foreign_id = file->run_id;
@@ -41,6 +44,20 @@ bool check_files_belong_to_run(const Directory& directory, const std::vector<std
   return is_proven;
 }
 
+namespace {
+
+// Returns the start of a block of the run `run_id`, without an origin, or zeros if no file has one.
+RunStart find_start_of_blocks(const Directory& directory, const std::vector<std::string>& names, std::uint64_t run_id) {
+  for (const std::string& name : names) {
+    if (!parse_part_name(name)) continue;
+    const std::optional<StoredBlock> block = PartReader(directory, name).read_next_block();
+    if (block && block->header.run_id == run_id) return {run_id, 0, block->header.group_host_count};
+  }
+  return {};
+}
+
+}  // namespace
+
 struct DirectoryValidator::LeaderReport {
   std::uint32_t rank = 0;
   std::int32_t host_index = 0;
@@ -48,7 +65,7 @@ struct DirectoryValidator::LeaderReport {
   std::uint64_t launch_id = 0;
   std::uint64_t job_id = 0;         // See Launch.
   std::uint64_t directory_key = 0;  // Equal for a directory and its copies. 0 if it has no manifest.
-  RunStart run_start;               // Of the manifest.
+  RunStart run_start;               // Of the manifest, or else of the blocks.
   std::uint64_t checkpoint_step = 0;
   Version1Parts version_1_parts;
   // Flags, in fields that leave no padding.
@@ -136,6 +153,7 @@ DirectoryValidator::Inspection DirectoryValidator::inspect_directory(const Direc
     if (!manifest) {
       inspection.has_unproven_files =
           expected.has_program_identity() && !check_files_belong_to_run(directory, names, expected);
+      report.run_start = find_start_of_blocks(directory, names, expected.run_id);
       return inspection;
     }
     report.has_run = 1;
@@ -205,9 +223,9 @@ void DirectoryValidator::reject_ambiguous_run(std::vector<LeaderReport>& reports
 
 // Collective. Returns the run that some rank has joined already, or else a stored run that the job may continue.
 std::optional<RunStart> DirectoryValidator::select_run_start(const std::vector<LeaderReport>& reports) const {
-  if (const std::uint64_t run_id = io_.group.reduce_max(run_start_.run_id); run_id != 0) {
-    return RunStart{run_id, io_.group.reduce_max(run_start_.origin_id)};
-  }
+  std::array joined{run_start_.run_id, run_start_.origin_id, run_start_.group_host_count};
+  io_.group.reduce_maxima(joined);
+  if (joined[0] != 0) return RunStart{joined[0], joined[1], joined[2]};
   for (const LeaderReport& report : reports) {
     if (report.directory_key != 0 && report.is_from_this_job != 0) return report.run_start;
   }
@@ -290,7 +308,12 @@ void DirectoryValidator::create_directories(const Findings& findings, bool is_fi
       manifest_->has_program_identity()
           ? manifest_->run_id
           : compute_checksum(std::as_bytes(std::span(&proposed_origin_id_, 1)), manifest_->run_id) | 1U;
-  const RunStart start = findings.run_start.value_or(RunStart{new_run_id, proposed_origin_id_});
+  RunStart new_start{new_run_id, proposed_origin_id_, manifest_->group_host_count};
+  // The output of a run whose manifests were deleted stays usable only with its own groups.
+  for (const LeaderReport& report : findings.reports) {
+    if (report.run_start.run_id == new_run_id) new_start.group_host_count = report.run_start.group_host_count;
+  }
+  const RunStart start = findings.run_start.value_or(new_start);
   proposed_origin_id_ = start.origin_id;
   // A job that resumes joins the run of a concurrent job that creates the manifest first.
   if (!is_resumed) run_start_ = start;
@@ -304,8 +327,7 @@ void DirectoryValidator::create_directories(const Findings& findings, bool is_fi
       if (report.job_id != 0) launch_ids.insert(report.job_id);
     }
     manifest.emplace(*manifest_).launch_ids.assign(launch_ids.begin(), launch_ids.end());
-    manifest->run_id = start.run_id;
-    manifest->origin_id = start.origin_id;
+    manifest->set_start(start);
   }
   io_.run_task([directory = directory_, manifest = std::move(manifest)] {
     if (manifest) publish_manifest(*directory, *manifest);

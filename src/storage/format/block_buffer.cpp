@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <cstring>
 #include <new>
-#include <tuple>
 #include <utility>
 
 #include "base/assert.hpp"
@@ -35,12 +34,12 @@ BlockBuffer::~BlockBuffer() { ::munmap(data_, capacity_bytes_); }
 
 void BlockBuffer::reset(std::uint64_t first_step) noexcept {
   closed_bytes_ = 0;
-  open_bytes_ = 0;
+  open_bytes_ = open_input_bytes_ = 0;
   first_step_ = first_step;
   index_.clear();
 }
 
-[[gnu::hot]] std::span<std::byte> BlockBuffer::extend_extent(std::size_t byte_count) {
+[[gnu::hot]] void BlockBuffer::reserve_capacity(std::size_t byte_count) {
   if (byte_count > SIZE_MAX / 4) throw std::bad_alloc();
   const std::size_t required_bytes = get_block_bytes(closed_bytes_ + open_bytes_ + byte_count, index_.size() + 1);
   if (required_bytes > capacity_bytes_) [[unlikely]] {
@@ -50,40 +49,46 @@ void BlockBuffer::reset(std::uint64_t first_step) noexcept {
     data_ = check_mapping(::mremap(data_, capacity_bytes_, new_capacity_bytes, MREMAP_MAYMOVE | MREMAP_FIXED, target));
     capacity_bytes_ = new_capacity_bytes;
   }
+}
+
+[[gnu::hot]] std::span<std::byte> BlockBuffer::extend_extent(std::size_t byte_count, std::size_t input_bytes) {
+  reserve_capacity(byte_count);
+  open_input_bytes_ = input_bytes;
   std::byte* const begin = data_ + sizeof(BlockHeader) + closed_bytes_ + open_bytes_;
   open_bytes_ += byte_count;
   return {begin, byte_count};
 }
 
 [[gnu::hot]] void BlockBuffer::close_extent() {
-  std::ignore = extend_extent(0);  // Reserves the index entry.
-  index_.push_back({open_bytes_, compute_checksum(get_open_extent())});
+  reserve_capacity(0);  // For the index entry.
+  index_.emplace_back(open_bytes_, std::exchange(open_input_bytes_, 0), compute_checksum(get_open_extent()));
   closed_bytes_ += std::exchange(open_bytes_, 0);
 }
 
 void BlockBuffer::split_at(std::uint64_t step, BlockBuffer& tail) {
   RANKSCAN_ASSERT(first_step_ <= step && step < get_steps().end);
   const std::span<const IndexEntry> moved_entries = std::span(index_).subspan(step - first_step_);
-  for (const IndexEntry& entry : moved_entries) closed_bytes_ -= entry.byte_count;
+  for (const IndexEntry& entry : moved_entries) closed_bytes_ -= entry.get_byte_count();
   const std::byte* extent = data_ + sizeof(BlockHeader) + closed_bytes_;
   tail.reset(step);
   for (const IndexEntry& entry : moved_entries) {
-    std::copy_n(extent, entry.byte_count, tail.extend_extent(entry.byte_count).begin());
+    std::copy_n(extent, entry.get_byte_count(),
+                tail.extend_extent(entry.get_byte_count(), entry.get_input_bytes()).data());
     tail.close_extent();
-    extent += entry.byte_count;
+    extent += entry.get_byte_count();
   }
   index_.resize(step - first_step_);
-  open_bytes_ = 0;
+  open_bytes_ = open_input_bytes_ = 0;
 }
 
 std::span<const std::byte> BlockBuffer::encode_block(BlockHeader header, std::uint64_t file_offset) noexcept {
   RANKSCAN_ASSERT(index_.size() <= kMaxBlockStepCount && get_encoded_bytes() <= capacity_bytes_);
   RANKSCAN_ASSERT(file_offset % kBlockAlignment == 0);
   const std::span<const std::byte> index_bytes = std::as_bytes(std::span(index_));
-  header.step_count = static_cast<std::uint32_t>(index_.size());
+  header.step_count = static_cast<std::uint16_t>(index_.size());
   header.first_step = first_step_;
   header.payload_bytes = closed_bytes_;
-  header.index_checksum = compute_checksum(index_bytes);
+  header.index_checksum = compute_index_checksum();
   header.checksum = header.compute_header_checksum(file_offset);
   std::memcpy(data_, &header, sizeof(header));
   std::byte* const padding = std::ranges::copy(index_bytes, data_ + sizeof(header) + closed_bytes_).out;
@@ -91,30 +96,8 @@ std::span<const std::byte> BlockBuffer::encode_block(BlockHeader header, std::ui
   return {data_, get_encoded_bytes()};
 }
 
-std::optional<BlockHeader> BlockBuffer::decode_block(std::span<const std::byte>& bytes) {
-  BlockHeader header;
-  if (bytes.size() < sizeof(header)) return std::nullopt;
-  std::memcpy(&header, bytes.data(), sizeof(header));
-  if (!header.is_valid(0) || header.step_count == 0 || header.first_step > UINT64_MAX - header.step_count ||
-      header.partition >= header.partition_count || header.partition_count > kMaxPartitionCount ||
-      get_block_bytes(header.payload_bytes, header.step_count) > bytes.size()) {
-    return std::nullopt;
-  }
-  std::span<const std::byte> payload = bytes.subspan(sizeof(header), header.payload_bytes);
-  std::vector<IndexEntry> index(header.step_count);
-  const std::span<std::byte> index_bytes = std::as_writable_bytes(std::span(index));
-  std::ranges::copy(bytes.subspan(sizeof(header) + payload.size(), index_bytes.size()), index_bytes.begin());
-  if (compute_checksum(index_bytes) != header.index_checksum) return std::nullopt;
-  reset(header.first_step);
-  for (const IndexEntry& entry : index) {
-    if (entry.byte_count > payload.size()) return std::nullopt;
-    std::copy_n(payload.data(), entry.byte_count, extend_extent(entry.byte_count).data());
-    close_extent();
-    if (index_.back().checksum != entry.checksum) return std::nullopt;
-    payload = payload.subspan(entry.byte_count);
-  }
-  bytes = bytes.subspan(get_block_bytes(header.payload_bytes, header.step_count));
-  return header;
+std::uint64_t BlockBuffer::compute_index_checksum() const noexcept {
+  return compute_checksum(std::as_bytes(std::span(index_)));
 }
 
 }  // namespace rankscan::storage

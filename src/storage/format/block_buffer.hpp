@@ -31,23 +31,25 @@ class BlockBuffer {
            get_block_bytes(closed_bytes_ + open_bytes_ + byte_count, index_.size() + 1) <= capacity_bytes_;
   }
 
-  // Extends the open extent, and the capacity if necessary. Returns the new bytes.
-  [[nodiscard]] std::span<std::byte> extend_extent(std::size_t byte_count);
+  // Extends the open extent, and the capacity if necessary. Returns the new bytes, the last `input_bytes` of which are
+  // the step's cell of the input.
+  [[nodiscard]] std::span<std::byte> extend_extent(std::size_t byte_count, std::size_t input_bytes = 0);
   void close_extent();
   // Moves the closed extents from `step` on into `tail`, and discards the open extent. `step` is one of get_steps().
   void split_at(std::uint64_t step, BlockBuffer& tail);
 
   // Returns the block of the closed extents. `header` supplies the run, the partition and the partition count.
   [[nodiscard]] std::span<const std::byte> encode_block(BlockHeader header, std::uint64_t file_offset) noexcept;
-  // Takes the first block from `bytes`, which was encoded for file offset 0. Returns nullopt unless it is intact, and
-  // has steps of a valid partition.
-  [[nodiscard]] std::optional<BlockHeader> decode_block(std::span<const std::byte>& bytes);
+  [[nodiscard]] std::uint64_t compute_index_checksum() const noexcept;
 
  private:
+  void reserve_capacity(std::size_t byte_count);
+
   std::byte* data_;
   std::size_t capacity_bytes_;
   std::size_t closed_bytes_ = 0;
   std::size_t open_bytes_ = 0;
+  std::size_t open_input_bytes_ = 0;
   std::uint64_t first_step_ = 0;
   std::vector<IndexEntry> index_;
 };

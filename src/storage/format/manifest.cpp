@@ -71,6 +71,7 @@ Manifest parse_fields(const Json& object) {
                     .origin_id = is_version_2 ? 0 : parse_id(object.at("origin_id")),
                     .step_count = object.at("step_count"),
                     .partition_count = object.value("partition_count", 0U),
+                    .group_host_count = object.value("group_host_count", std::uint16_t{0}),
                     .needs_commit_record = object.value("needs_commit_record", false),
                     .directory_id = parse_id(object.at("directory_id"))};
   for (const auto& parameter : object.at("identity").items()) {
@@ -197,6 +198,11 @@ void check_same_start(RunStart found, RunStart expected, const Manifest& run, st
     throw std::runtime_error(fmt::format("{} belongs to another run: its run_id is {}, not {}", origin,
                                          format_id(found.run_id), format_id(expected.run_id)));
   }
+  if (found.group_host_count != expected.group_host_count) {
+    throw std::runtime_error(
+        fmt::format("{} belongs to another run: another job started it, and its group_host_count is {}, not {}", origin,
+                    found.group_host_count, expected.group_host_count));
+  }
   if (found.origin_id != expected.origin_id && !run.has_program_identity()) {
     throw std::runtime_error(fmt::format(
         "{} belongs to another run: another job started it, and no identity names the input of either", origin));
@@ -211,6 +217,7 @@ std::vector<std::byte> encode_manifest(const Manifest& manifest) {
               {"origin_id", format_id(manifest.origin_id)},
               {"step_count", manifest.step_count},
               {"partition_count", manifest.partition_count},
+              {"group_host_count", manifest.group_host_count},
               {"needs_commit_record", manifest.needs_commit_record},
               {"identity", Json::object()}};
   for (const auto& [name, value] : manifest.identity) object["identity"][name] = value;

@@ -27,6 +27,7 @@ struct Version1Parts {
 struct RunStart {
   std::uint64_t run_id = 0;
   std::uint64_t origin_id = 0;
+  std::uint64_t group_host_count = 0;
 };
 
 struct Manifest {
@@ -40,6 +41,8 @@ struct Manifest {
   std::uint64_t step_count = 0;
   // Of the job that created the directory. Each block has its own, which a later job may change. 0 before version 4.
   std::uint32_t partition_count = 0;
+  // Determines the groups of partitions; see find_partition_group. Every block carries it, like run_id.
+  std::uint32_t group_host_count = 0;
   // False before version 4, and in a directory that was migrated: its last checkpoint alone may finish the run.
   bool needs_commit_record = false;
   std::string metadata;
@@ -50,7 +53,12 @@ struct Manifest {
   RunIdentity added_identity;          // Of the options that made this manifest. It is stored as a part of `identity`.
   bool has_complete_identity = false;  // Likewise. It is not stored.
 
-  [[nodiscard]] RunStart get_start() const noexcept { return {run_id, origin_id}; }
+  [[nodiscard]] RunStart get_start() const noexcept { return {run_id, origin_id, group_host_count}; }
+  void set_start(const RunStart& start) noexcept {
+    run_id = start.run_id;
+    origin_id = start.origin_id;
+    group_host_count = static_cast<std::uint32_t>(start.group_host_count);
+  }
   // True if the program has named a parameter.
   [[nodiscard]] bool has_program_identity() const noexcept;
 };

@@ -22,9 +22,25 @@ inline constexpr std::uint32_t kMaxBlockStepCount = 1024;
 inline constexpr std::uint32_t kMaxPartitionCount = 1U << 20U;
 
 // Describes an extent: one partition's output of one step.
-struct IndexEntry {
-  std::uint64_t byte_count = 0;
-  std::uint64_t checksum = 0;
+class IndexEntry {
+ public:
+  IndexEntry() = default;
+  // The extent's last `input_bytes` are said to be its cell of the loop's input. A huge extent does not record that.
+  IndexEntry(std::uint64_t byte_count, std::uint64_t input_bytes, std::uint64_t checksum) noexcept
+      : sizes_(input_bytes != 0 && byte_count <= INT32_MAX ? kHasInput | input_bytes << 32U | byte_count : byte_count),
+        checksum_(checksum) {}
+
+  [[nodiscard]] std::uint64_t get_byte_count() const noexcept { return has_input() ? sizes_ & UINT32_MAX : sizes_; }
+  [[nodiscard]] std::uint64_t get_input_bytes() const noexcept { return has_input() ? (sizes_ ^ kHasInput) >> 32U : 0; }
+  [[nodiscard]] std::uint64_t get_checksum() const noexcept { return checksum_; }
+
+ private:
+  static constexpr std::uint64_t kHasInput = std::uint64_t{1} << 63U;
+
+  [[nodiscard]] bool has_input() const noexcept { return sizes_ >= kHasInput; }
+
+  std::uint64_t sizes_ = 0;
+  std::uint64_t checksum_ = 0;
 };
 
 // A block is this header, the extents of consecutive steps, an IndexEntry for each, and padding. Earlier versions also
@@ -32,7 +48,8 @@ struct IndexEntry {
 struct BlockHeader {
   std::array<char, 8> magic{'R', 'S', 'O', 'U', 'T', 'P', 'U', 'T'};
   std::uint32_t version = kFormatVersion;
-  std::uint32_t step_count = 0;
+  std::uint16_t step_count = 0;
+  std::uint16_t group_host_count = 0;  // As in the manifest.
   std::uint64_t run_id = 0;
   std::uint32_t partition = 0;
   std::uint32_t partition_count = 0;

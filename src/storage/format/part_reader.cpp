@@ -42,7 +42,8 @@ bool StoredBlock::belongs_to(const Manifest& manifest) const noexcept {
       header.version == kFormatVersion
           ? header.run_id == manifest.run_id
           : manifest.version_1_parts && header.run_id == manifest.version_1_parts->identity_checksum;
-  return has_run_id && header.partition < header.partition_count && header.first_step <= manifest.step_count &&
+  return has_run_id && header.group_host_count == manifest.group_host_count &&
+         header.partition < header.partition_count && header.first_step <= manifest.step_count &&
          header.step_count <= manifest.step_count - header.first_step;
 }
 
@@ -131,9 +132,10 @@ std::vector<Extent> PartReader::read_index(const StoredBlock& block) {
   std::vector<Extent> extents;
   extents.reserve(index.size());
   for (const IndexEntry& entry : index) {
-    if (entry.byte_count > index_offset - offset) return {};
-    extents.push_back({offset, entry.byte_count, entry.checksum});
-    offset += entry.byte_count;
+    const std::uint64_t byte_count = entry.get_byte_count();
+    if (byte_count > index_offset - offset || entry.get_input_bytes() > byte_count) return {};
+    extents.push_back({offset, byte_count, entry.get_checksum(), entry.get_input_bytes()});
+    offset += byte_count;
   }
   return extents;
 }
@@ -152,11 +154,6 @@ bool PartReader::verify_extent(const StoredBlock& block, Extent extent) {
     checksum = compute_stream_checksum([&] { return read_chunk(extent); });
   }
   return extent.byte_count == 0 && checksum == extent.checksum;
-}
-
-std::span<const std::byte> PartReader::find_prefetched_block(const StoredBlock& block) const {
-  if (!device_reader_ || block.header.version != kFormatVersion) return {};
-  return device_reader_->find_bytes(block.file_offset, block.get_end_offset() - block.file_offset);
 }
 
 std::span<const std::byte> PartReader::read_buffered(std::uint64_t offset, std::size_t byte_count) {

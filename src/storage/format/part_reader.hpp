@@ -31,6 +31,7 @@ struct Extent {
   std::uint64_t file_offset = 0;
   std::uint64_t byte_count = 0;
   std::uint64_t checksum = 0;
+  std::uint64_t input_bytes = 0;  // See IndexEntry.
 };
 
 class PartReader {
@@ -60,8 +61,6 @@ class PartReader {
   // Returns the next bytes of `extent` and removes them from it. They are valid until the next call of any method, and
   // empty only if the extent is empty or unreadable.
   [[nodiscard]] std::span<const std::byte> read_chunk(Extent& extent);
-  // Returns the bytes of a whole block of the current version, if the latest request to the device has included them.
-  [[nodiscard]] std::span<const std::byte> find_prefetched_block(const StoredBlock& block) const;
 
  private:
   std::size_t read_file(std::uint64_t offset, std::span<std::byte> bytes);

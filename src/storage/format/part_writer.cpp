@@ -29,7 +29,10 @@ void PartWriter::append_block(BlockBuffer& block, std::uint32_t partition, std::
   const bool keeps_file_open =
       kind_ == PartKind::kOutput && partition - parts_.begin()->first.second < kMaxOpenPartitionCount;
   if (settings_.uses_direct_io && (!keeps_file_open || part.status.byte_count == 0)) part.file->request_direct_io();
-  const BlockHeader header{.run_id = settings_.run_id, .partition = partition, .partition_count = partition_count};
+  const BlockHeader header{.group_host_count = static_cast<std::uint16_t>(settings_.run.group_host_count),
+                           .run_id = settings_.run.run_id,
+                           .partition = partition,
+                           .partition_count = partition_count};
   const std::uint64_t byte_count = part.status.byte_count + block.get_encoded_bytes();
   part.file->append(block.encode_block(header, part.status.byte_count));
   if (!keeps_file_open) part.file.reset();

@@ -14,7 +14,7 @@ namespace rankscan::storage {
 class PartWriter {
  public:
   struct Settings {
-    std::uint64_t run_id = 0;
+    RunStart run;
     bool uses_direct_io = false;
     bool is_new_run = false;  // The next file of kOutput of each partition may then have generation 0.
   };

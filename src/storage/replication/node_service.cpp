@@ -61,8 +61,9 @@ void NodeService::begin_epoch(const Manifest& manifest, const StorageLayout& lay
 
 ServerAddress NodeService::listen(const Manifest& manifest, const detail::HostDescription& host) {
   if (!server_) {
+    const auto& make_cell_reader = environment_.input.make_cell_reader;
     server_ = std::make_unique<ReplicaServer>(*environment_.file_system, environment_.path, environment_.io_timeout,
-                                              environment_.reporter);
+                                              environment_.reporter, make_cell_reader ? make_cell_reader() : nullptr);
   }
   return server_->listen(manifest, host);
 }

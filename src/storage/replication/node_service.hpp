@@ -7,6 +7,14 @@
 
 namespace rankscan::storage {
 
+// A loop's input. Both functions are empty if there is none.
+struct InputAccess {
+  // Equal on all leaders of an epoch.
+  std::function<std::vector<InputHost>()> list_hosts{};
+  // A leader calls it at most once. One other thread uses the result, which can outlive the loop.
+  std::function<LocalCellReader()> make_cell_reader{};
+};
+
 class NodeService {
  public:
   struct Environment {
@@ -15,6 +23,7 @@ class NodeService {
     std::chrono::nanoseconds io_timeout{};
     std::shared_ptr<LoopReporter> reporter;
     std::size_t thread_count = 1;  // Each has its own share of the partitions.
+    InputAccess input{};
   };
 
   explicit NodeService(Environment environment);

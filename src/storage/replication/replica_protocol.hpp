@@ -1,6 +1,8 @@
-// A node sends blocks to another node's server as messages. A message is a sequence of encoded blocks, each as if it
-// were at file offset 0. It travels in requests of at most kMaxChunkBytes, each after a ChunkHeader. The empty reply to
-// the last one means that the blocks are written. Whether they are durable is up to the receiver's catalog.
+// A node sends blocks to another node's server as messages. A message has blocks of one partition with ascending steps,
+// as block_message.hpp describes. It travels in requests of at most kMaxChunkBytes, each after a ChunkHeader. An empty
+// reply to the last one means that the blocks are written. Whether they are durable is up to the receiver's catalog.
+// If the receiver cannot supply the omitted input of a block, the reply is that block's first step, and only the
+// earlier blocks are written.
 #pragma once
 
 #include <cstdint>
@@ -15,6 +17,7 @@ struct ChunkHeader {
   std::uint64_t sender_id = 0;  // A sender has one message in progress.
   std::uint64_t offset = 0;     // In the message. 0 discards the sender's incomplete message.
   std::uint64_t message_bytes = 0;
+  std::uint64_t omits_input = 0;
 };
 
 // Of one node in one epoch. The key is random, so no request of an earlier epoch is accepted.

@@ -4,25 +4,21 @@
 
 #include <algorithm>
 #include <array>
-#include <cstring>
 #include <utility>
 
+#include "base/field_codec.hpp"
+#include "storage/replication/block_message.hpp"
 #include "transport/address.hpp"
 #include "transport/request_server.hpp"
 
 namespace rankscan::storage {
 namespace {
 
-constexpr Nanoseconds kConnectTimeoutNs = 3'000'000'000;
+using Clock = std::chrono::steady_clock;
 
-// In a message, each block is sealed for file offset 0.
-void append_block(std::vector<std::byte>& message, Bytes block) {
-  BlockHeader header;
-  std::memcpy(&header, block.data(), sizeof header);
-  header.checksum = header.compute_header_checksum(0);
-  message.insert(message.end(), block.begin(), block.end());
-  std::memcpy(&message[message.size() - block.size()], &header, sizeof header);
-}
+constexpr Nanoseconds kConnectTimeoutNs = 3'000'000'000;
+constexpr std::size_t kMaxReplyBytes = 16;
+constexpr std::chrono::seconds kOmissionRetryDelay{2};
 
 }  // namespace
 
@@ -73,51 +69,32 @@ bool ReplicaSender::needs_segment(const Segment& segment) const {
 void ReplicaSender::add_block(PartReader& reader, const StoredBlock& block, std::span<const Extent> extents) {
   const auto routes = routes_.find({block.header.partition_count, block.header.partition});
   if (routes == routes_.end()) return;
-  Bytes encoded = reader.find_prefetched_block(block);
   for (Route& route : routes->second) {
     if (!needs_steps(route, block.get_steps())) continue;
     if (route.message_steps.get_ranges().empty()) {
       pending_routes_.push_back(&route);
       route.message = message_buffers_.take_buffer();
       route.message.clear();
+      route.omits_input = Clock::now() >= route.omission_time;
     }
     // A block that cannot be read again counts as sent too. The next coverage shows that its copy is missing.
     route.message_steps.insert(block.get_steps());
-    if (encoded.empty() && load_block(reader, block, extents)) {
-      encoded = block_.encode_block({.run_id = network_->run_id,
-                                     .partition = block.header.partition,
-                                     .partition_count = block.header.partition_count},
-                                    0);
-    }
-    if (!encoded.empty()) append_block(route.message, encoded);
+    append_block_message(reader, block, extents, network_->run_id, route.omits_input, route.message);
   }
-}
-
-// For a block of an earlier version, or one that exceeds a request. The new block has new checksums, so its bytes must
-// match the stored ones.
-bool ReplicaSender::load_block(PartReader& reader, const StoredBlock& block, std::span<const Extent> extents) {
-  block_.reset(block.header.first_step);
-  for (Extent extent : extents) {
-    for (Bytes chunk = reader.read_chunk(extent); !chunk.empty(); chunk = reader.read_chunk(extent))
-      std::copy_n(chunk.data(), chunk.size(), block_.extend_extent(chunk.size()).data());
-    if (extent.byte_count != 0 || block.compute_extent_checksum(block_.get_open_extent()) != extent.checksum)
-      return false;
-    block_.close_extent();
-  }
-  return true;
 }
 
 void ReplicaSender::end_segment() {
   for (Route* const route : std::exchange(pending_routes_, {})) {
-    const StepSet steps = std::exchange(route->message_steps, {});
-    if (send_message(route->target_node, route->message)) route->unneeded_steps.insert(steps);
+    const StepRange written_steps{0, send_message(*route)};
+    for (const StepSet steps = std::exchange(route->message_steps, {}); const StepRange range : steps.get_ranges())
+      route->unneeded_steps.insert(range.intersect(written_steps));
     message_buffers_.return_buffer(std::exchange(route->message, {}));
   }
 }
 
-bool ReplicaSender::send_message(std::uint32_t target_node, Bytes message) {
-  Target& target = targets_.at(target_node);
-  const ServerAddress& server = network_->servers.at(target_node);
+std::uint64_t ReplicaSender::send_message(Route& route) {
+  Target& target = targets_.at(route.target_node);
+  const ServerAddress& server = network_->servers.at(route.target_node);
   std::string error;
   // A healthy server closes idle connections too, so only a new one shows whether it has failed.
   for (bool is_new = false; !is_new;) {
@@ -127,9 +104,14 @@ bool ReplicaSender::send_message(std::uint32_t target_node, Bytes message) {
         target.stream = transport::SecureStream::connect(server.address, network_->link_local_interface, server.key,
                                                          {kConnectTimeoutNs, network_->stop_token});
       }
-      send_chunks(*target.stream, message);
+      const std::uint64_t end_step = send_chunks(*target.stream, route);
       target.failure.reset();
-      return true;
+      if (end_step != UINT64_MAX) {
+        route.omission_time = Clock::time_point::max();
+      } else if (route.omission_time == Clock::time_point::max()) {
+        route.omission_time = Clock::now() + kOmissionRetryDelay;
+      }
+      return end_step;
     } catch (const std::runtime_error& failure) {
       error = failure.what();
       target.stream.reset();
@@ -137,18 +119,22 @@ bool ReplicaSender::send_message(std::uint32_t target_node, Bytes message) {
   }
   target.is_suspended = true;
   target.failure = {
-      target.failure ? target.failure->start_time : std::chrono::steady_clock::now(),
+      target.failure ? target.failure->start_time : Clock::now(),
       fmt::format("cannot copy output to TCP address {}: {}", transport::format_address(server.address), error)};
-  return false;
+  return 0;
 }
 
-void ReplicaSender::send_chunks(transport::SecureStream& stream, Bytes message) const {
-  for (ChunkHeader header{sender_id_, 0, message.size()}; header.offset < message.size();
+std::uint64_t ReplicaSender::send_chunks(transport::SecureStream& stream, const Route& route) const {
+  const Bytes message = route.message;
+  std::vector<std::byte> reply;
+  for (ChunkHeader header{sender_id_, 0, message.size(), route.omits_input ? 1U : 0U}; header.offset < message.size();
        header.offset += kMaxChunkBytes) {
     const std::array parts{Bytes(std::as_bytes(std::span(&header, 1))),
                            message.subspan(header.offset, std::min(kMaxChunkBytes, message.size() - header.offset))};
-    transport::send_request_parts(stream, parts, 0, {network_->reply_timeout.count(), network_->stop_token});
+    reply = transport::send_request_parts(stream, parts, kMaxReplyBytes,
+                                          {network_->reply_timeout.count(), network_->stop_token});
   }
+  return reply.empty() ? UINT64_MAX : decode_fields<std::uint64_t>(reply).value_or(0);
 }
 
 }  // namespace rankscan::storage

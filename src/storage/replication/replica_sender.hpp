@@ -6,7 +6,6 @@
 
 #include "base/buffer_pool.hpp"
 #include "storage/catalog/file_catalog.hpp"
-#include "storage/format/block_buffer.hpp"
 #include "storage/replication/replica_protocol.hpp"
 #include "transport/secure_stream.hpp"
 
@@ -48,6 +47,9 @@ class ReplicaSender final : public BlockConsumer {
     StepSet unneeded_steps;  // Sent already, or in no transfer.
     std::vector<std::byte> message;
     StepSet message_steps;
+    bool omits_input = false;  // In `message`.
+    // Messages omit the input from this time on. After the target has lacked it, at least one includes it.
+    std::chrono::steady_clock::time_point omission_time{};
   };
   struct Target {
     std::optional<transport::SecureStream> stream;
@@ -56,16 +58,15 @@ class ReplicaSender final : public BlockConsumer {
   };
 
   [[nodiscard]] bool needs_steps(const Route& route, StepRange steps) const;
-  bool load_block(PartReader& reader, const StoredBlock& block, std::span<const Extent> extents);
-  bool send_message(std::uint32_t target_node, Bytes message);
-  void send_chunks(transport::SecureStream& stream, Bytes message) const;
+  // Both return the step before which the target has written the route's message.
+  std::uint64_t send_message(Route& route);
+  std::uint64_t send_chunks(transport::SecureStream& stream, const Route& route) const;
 
   std::shared_ptr<const ReplicaNetwork> network_;
   std::uint64_t sender_id_ = generate_unique_id();
   std::map<std::pair<std::uint32_t, std::uint32_t>, std::vector<Route>> routes_;  // By partition count and partition.
   std::vector<Route*> pending_routes_;                                            // Those with a message.
   std::map<std::uint32_t, Target> targets_;                                       // By node.
-  BlockBuffer block_;
   BufferPool message_buffers_;
 };
 

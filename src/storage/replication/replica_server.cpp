@@ -5,6 +5,7 @@
 #include <cstring>
 #include <future>
 
+#include "base/field_codec.hpp"
 #include "transport/keys.hpp"
 #include "transport/udp_socket.hpp"
 
@@ -22,25 +23,25 @@ FileDescriptor open_listener(const protocol::Address& preferred) try {
 }  // namespace
 
 ReplicaServer::ReplicaServer(FileSystem& file_system, const std::filesystem::path& path,
-                             std::chrono::nanoseconds io_timeout, std::shared_ptr<LoopReporter> reporter)
+                             std::chrono::nanoseconds io_timeout, std::shared_ptr<LoopReporter> reporter,
+                             LocalCellReader read_cell)
     : files_(std::make_shared<Files>(file_system, path, io_timeout)),
-      io_thread_(files_->watchdog, std::move(reporter)) {}
+      io_thread_(files_->watchdog, std::move(reporter)) {
+  files_->read_cell = std::move(read_cell);
+}
 
 ServerAddress ReplicaServer::listen(const Manifest& manifest, const detail::HostDescription& host) {
   const protocol::Address preferred{host.ip, host.port};
-  run_id_ = manifest.run_id;
+  run_ = manifest.get_start();
   is_closing_ = false;
-  io_thread_.submit_task([files = files_, run_id = run_id_, host] {
+  io_thread_.submit_task([files = files_, run = run_, host] {
     enter_host_thread(host.resources);
-    files->writer.configure({run_id, host.has_shared_cores});
+    files->writer.configure({run, host.has_shared_cores});
   });
   FileDescriptor listener = open_listener(preferred);
   const ServerAddress address{{preferred.ip, transport::get_bound_address(listener.get()).port},
                               transport::generate_key()};
-  const auto handle_request = [this](Bytes request) {
-    on_request(request);
-    return std::vector<std::byte>();
-  };
+  const auto handle_request = [this](Bytes request) { return on_request(request); };
   // The server's threads inherit the signal mask and the cores.
   std::async(std::launch::async, [&] {
     enter_host_thread(host.resources);
@@ -56,7 +57,7 @@ void ReplicaServer::close() noexcept {
   messages_.clear();
 }
 
-void ReplicaServer::on_request(Bytes request) {
+std::vector<std::byte> ReplicaServer::on_request(Bytes request) {
   ChunkHeader header;
   if (request.size() < sizeof(header)) throw transport::RequestRefusal("the request has no header");
   std::memcpy(&header, request.data(), sizeof(header));
@@ -70,27 +71,38 @@ void ReplicaServer::on_request(Bytes request) {
   }
   if (header.offset != message.size()) throw transport::RequestRefusal("a chunk is out of order");
   message.insert(message.end(), request.begin() + sizeof(header), request.end());
-  if (message.size() >= header.message_bytes) return write_message(std::move(message));
+  if (message.size() >= header.message_bytes) return write_message(std::move(message), header.omits_input != 0);
   lock.lock();
   messages_[header.sender_id] = std::move(message);
+  return {};
 }
 
-void ReplicaServer::write_message(std::vector<std::byte> message) {
-  const auto is_valid = std::make_shared<bool>(false);
+std::vector<std::byte> ReplicaServer::write_message(std::vector<std::byte> message, bool omits_input) {
+  const auto reply = std::make_shared<std::optional<std::vector<std::byte>>>();
   const IoThread::Ticket ticket =
-      io_thread_.submit_task([files = files_, run_id = run_id_, message = std::move(message), is_valid]() mutable {
-        for (Bytes rest = message; !rest.empty();) {
-          const std::optional<BlockHeader> header = files->block.decode_block(rest);
-          if (!header || header->run_id != run_id) return;
-          files->writer.append_block(files->block, header->partition, header->partition_count);
-        }
+      io_thread_.submit_task([files = files_, run = run_, message = std::move(message), omits_input, reply]() mutable {
+        *reply = files->write_blocks(message, run, omits_input);
         files->message_buffers.return_buffer(std::move(message));
-        *is_valid = true;
       });
   while (!io_thread_.wait_for_task(ticket, kClosePollInterval)) {
     if (is_closing_) throw transport::RequestRefusal("its epoch has ended");
   }
-  if (!*is_valid) throw transport::RequestRefusal("a block is corrupt or belongs to another run");
+  if (!*reply) throw transport::RequestRefusal("a block is corrupt or belongs to another run");
+  return std::move(**reply);
+}
+
+std::optional<std::vector<std::byte>> ReplicaServer::Files::write_blocks(Bytes message, const RunStart& run,
+                                                                         bool omits_input) {
+  while (!message.empty()) {
+    const std::optional<ReceivedBlock> received =
+        take_block_message(message, omits_input ? &read_cell : nullptr, block);
+    if (!received) return std::nullopt;
+    const BlockHeader& header = received->header;
+    if (header.run_id != run.run_id || header.group_host_count != run.group_host_count) return std::nullopt;
+    if (!received->is_intact) return omits_input ? std::optional(encode_fields(header.first_step)) : std::nullopt;
+    writer.append_block(block, header.partition, header.partition_count);
+  }
+  return std::vector<std::byte>();
 }
 
 }  // namespace rankscan::storage

@@ -8,6 +8,7 @@
 #include "storage/format/manifest.hpp"
 #include "storage/format/part_writer.hpp"
 #include "storage/io/io_thread.hpp"
+#include "storage/replication/block_message.hpp"
 #include "storage/replication/replica_protocol.hpp"
 #include "transport/request_server.hpp"
 
@@ -17,7 +18,7 @@ namespace rankscan::storage {
 class ReplicaServer {
  public:
   ReplicaServer(FileSystem& file_system, const std::filesystem::path& path, std::chrono::nanoseconds io_timeout,
-                std::shared_ptr<LoopReporter> reporter);
+                std::shared_ptr<LoopReporter> reporter, LocalCellReader read_cell);
   ReplicaServer(const ReplicaServer&) = delete;
   ReplicaServer& operator=(const ReplicaServer&) = delete;
   ~ReplicaServer() { close(); }
@@ -36,19 +37,24 @@ class ReplicaServer {
     Files(FileSystem& file_system, const std::filesystem::path& path, std::chrono::nanoseconds io_timeout)
         : watchdog(std::make_shared<IoWatchdog>(io_timeout)), directory(file_system, path, watchdog) {}
 
+    // Returns the reply, or nullopt if the message is invalid.
+    std::optional<std::vector<std::byte>> write_blocks(Bytes message, const RunStart& run, bool omits_input);
+
     std::shared_ptr<IoWatchdog> watchdog;
     Directory directory;
     PartWriter writer{directory, PartKind::kReplica};
     BlockBuffer block;
+    LocalCellReader read_cell;  // Empty if the loop has no input.
     BufferPool message_buffers;
   };
 
-  void on_request(Bytes request);
-  void write_message(std::vector<std::byte> message);
+  // Both return the reply.
+  std::vector<std::byte> on_request(Bytes request);
+  std::vector<std::byte> write_message(std::vector<std::byte> message, bool omits_input);
 
   std::shared_ptr<Files> files_;
   IoThread io_thread_;
-  std::uint64_t run_id_ = 0;
+  RunStart run_;
   std::atomic<bool> is_closing_ = false;
   std::mutex mutex_;                                          // Guards messages_.
   std::map<std::uint64_t, std::vector<std::byte>> messages_;  // The incomplete ones, by sender.

@@ -32,6 +32,7 @@ void Replicator::end_epoch() noexcept {
 std::vector<StoredRange> Replicator::begin_epoch(const Manifest& manifest, StorageLayout layout,
                                                  const detail::HostDescription& host, std::uint64_t checkpoint_step) {
   step_count_ = manifest.step_count;
+  rule_.group_host_count = manifest.group_host_count;
   layout_ = std::move(layout);
   node_index_ = layout_.find_node(io_.group.get_rank());
   if (layout_.get_nodes()[node_index_].leader_rank != io_.group.get_rank()) {
@@ -39,6 +40,7 @@ std::vector<StoredRange> Replicator::begin_epoch(const Manifest& manifest, Stora
   } else {
     if (!service_) service_ = std::make_unique<NodeService>(environment_);
     service_->begin_epoch(manifest, layout_, node_index_, host.resources);
+    if (can_send() && environment_.input.list_hosts) rule_.input = InputPlacement(environment_.input.list_hosts());
   }
   if (can_send()) exchange_server_addresses(manifest, host);
   run_scan(ScanDepth::kList, checkpoint_step);
@@ -103,7 +105,7 @@ Coverage Replicator::gather_coverage(bool is_only_durable, std::uint64_t end_ste
     }
   }
   ranges = io_.group.all_gather<StoredRange>(merge_ranges(ranges, end_step));
-  return is_leader() ? compute_coverage(ranges, layout_, copy_count_, end_step) : Coverage();
+  return is_leader() ? compute_coverage(ranges, layout_, rule_, end_step) : Coverage();
 }
 
 std::vector<StoredRange> Replicator::plan_transfers() {
@@ -126,7 +128,7 @@ Replicator::Evaluation Replicator::evaluate_copies(std::uint64_t end_step) {
 }
 
 void Replicator::invalidate_only_copy() {
-  if (is_leader() && (copy_count_ == 1 || layout_.get_nodes()[node_index_].is_shared)) service_->clear_catalogs();
+  if (is_leader() && (rule_.copy_count == 1 || layout_.get_nodes()[node_index_].is_shared)) service_->clear_catalogs();
 }
 
 OutputState Replicator::complete_copies(const Completion& completion) {

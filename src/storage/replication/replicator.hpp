@@ -17,7 +17,7 @@ struct OutputState {
 class Replicator {
  public:
   Replicator(const CollectiveIo& io, NodeService::Environment environment, std::uint32_t copy_count)
-      : io_(io), environment_(std::move(environment)), copy_count_(copy_count) {}
+      : io_(io), environment_(std::move(environment)), rule_{copy_count} {}
 
   void end_epoch() noexcept;
   // Collective, once all ranks' writes have ended. Before checkpoint_step it reads only the headers of blocks. Returns
@@ -26,13 +26,13 @@ class Replicator {
                                        const detail::HostDescription& host, std::uint64_t checkpoint_step);
   [[nodiscard]] const StorageLayout& get_layout() const noexcept { return layout_; }
   [[nodiscard]] bool is_leader() const noexcept { return service_ != nullptr; }
-  [[nodiscard]] std::uint32_t get_copy_count() const noexcept { return copy_count_; }
+  [[nodiscard]] std::uint32_t get_copy_count() const noexcept { return rule_.copy_count; }
   // False if no output can be saved in this epoch.
   [[nodiscard]] bool has_enough_machines() const noexcept {
-    return layout_.get_machine_count() >= copy_count_ || layout_.has_shared_directory();
+    return layout_.get_machine_count() >= rule_.copy_count || layout_.has_shared_directory();
   }
   [[nodiscard]] bool can_send() const noexcept {
-    return layout_.get_machine_count() > 1 && layout_.get_directory_count() > 1;
+    return (layout_.get_machine_count() > 1 || rule_.group_host_count != 0) && layout_.get_directory_count() > 1;
   }
   [[nodiscard]] bool has_disk_failed() const { return service_ && service_->has_failed(); }
 
@@ -85,7 +85,7 @@ class Replicator {
 
   CollectiveIo io_;
   NodeService::Environment environment_;
-  std::uint32_t copy_count_;
+  CopyRule rule_;
   std::uint64_t step_count_ = 0;
   StorageLayout layout_;
   std::uint32_t node_index_ = 0;

@@ -120,9 +120,10 @@ TEST_F(ChangedInput, AnEarlierRunWhoseRecordsDoNotShowTheirDivisionResumesOnlyIf
   EXPECT_EQ(describe_records(get_path("output")), records);
 }
 
-// Host 0 has no intact record of the earlier run, and completes it from shards without host 1.
+// Host 0 has no intact record of the earlier run, and completes it from shards without host 1. With so few books
+// each extent can be read alone, as in any run of an earlier release.
 TEST_F(ChangedInput, AReaderDoesNotMixTheTwoDivisionsOfAnEarlierRun) {
-  const std::string generated = "-n 2 --steps 1 --generate 400";
+  const std::string generated = "-n 2 --steps 1 --generate 400 --books 3";
   run_replay(generated, {"--output", get_path("output")});
   const std::string expected = run_rankscan("records", {get_path("output")}).standard_output;
   remove_stored_parameter("division");

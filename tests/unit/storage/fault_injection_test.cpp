@@ -63,7 +63,8 @@ class StorageFaults : public testing::TestWithParam<Storage> {
       return {.disks = {disk, is_shared() ? disk : std::make_shared<ModelDisk>()}};
     return {.disks = {disk, std::make_shared<ModelDisk>(), std::make_shared<ModelDisk>()},
             .hosts = {0, 1, 2},
-            .copy_count = 2};
+            .copy_count = 2,
+            .input_hosts = {0, 1}};
   }
 
   // Calls check(job, rank) with a job that has not run yet, and in which fault(job, rank) precedes one file operation.

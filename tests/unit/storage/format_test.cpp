@@ -1,10 +1,12 @@
-// The encodings of checkpoints, manifests and file names.
+// The encodings of checkpoints, manifests, transferred blocks and file names.
 #include <gmock/gmock.h>
 
-#include "storage/format/block_buffer.hpp"
+#include "base/rank_placement.hpp"
 #include "storage/format/checkpoint_file.hpp"
 #include "storage/format/commit_record.hpp"
-#include "storage/format/part_format.hpp"
+#include "storage/format/partition_groups.hpp"
+#include "storage/replication/block_message.hpp"
+#include "unit/storage/model_file_system.hpp"
 
 namespace rankscan::storage {
 namespace {
@@ -39,19 +41,90 @@ TEST(CommitFormat, DecodesToTheEncodedValueAndRefusesEveryCorruption) {
                       [](std::span<const std::byte> corrupt) { EXPECT_FALSE(decode_commit_record(corrupt)); });
 }
 
-// The block has no padding, which no checksum covers.
-TEST(BlockFormat, DecodesToTheEncodedValueAndRefusesEveryCorruption) {
-  BlockBuffer block;
-  block.reset(5);
-  std::ranges::fill(block.extend_extent(kBlockAlignment - sizeof(BlockHeader) - sizeof(IndexEntry)), std::byte{7});
-  block.close_extent();
-  std::span<const std::byte> rest = block.encode_block({.run_id = 11, .partition = 1, .partition_count = 2}, 0);
-  const std::vector<std::byte> bytes(rest.begin(), rest.end());
-  BlockBuffer decoded;
-  const BlockHeader header = decoded.decode_block(rest).value_or(BlockHeader());
-  EXPECT_TRUE(rest.empty());
-  EXPECT_TRUE(std::ranges::equal(decoded.encode_block(header, 0), bytes));
-  for_each_corruption(bytes, [&](std::span<const std::byte> corrupt) { EXPECT_FALSE(decoded.decode_block(corrupt)); });
+class BlockMessage : public testing::Test {
+ protected:
+  // Each step's output ends with its cell, apart from that of the second step.
+  BlockMessage() {
+    BlockBuffer block;
+    block.reset(5);
+    for (const std::size_t start_bytes : {130, 3, 0}) {
+      std::ranges::fill(block.extend_extent(start_bytes), std::byte{7});
+      if (start_bytes != 3) std::ranges::copy(cell, block.extend_extent(cell.size(), cell.size()).begin());
+      block.close_extent();
+    }
+    const Bytes bytes =
+        block.encode_block({.group_host_count = 2, .run_id = 11, .partition = 1, .partition_count = 2}, 0);
+    stored_bytes.assign(bytes.begin(), bytes.end());
+    directory.create();
+    directory.publish_file("part", stored_bytes);
+  }
+
+  std::vector<std::byte> make_message(bool omits_input) {
+    PartReader reader(directory, "part");
+    const StoredBlock block = reader.read_next_block().value();
+    std::vector<std::byte> message;
+    append_block_message(reader, block, reader.read_index(block), 11, omits_input, message);
+    return message;
+  }
+
+  // Returns the block that the receiver writes, or nothing.
+  static std::vector<std::byte> receive_block(Bytes message, const LocalCellReader* read_cell) {
+    BlockBuffer block;
+    const std::optional<ReceivedBlock> received = take_block_message(message, read_cell, block);
+    if (!received || !received->is_intact) return {};
+    EXPECT_TRUE(message.empty());
+    const Bytes bytes = block.encode_block(received->header, 0);
+    return {bytes.begin(), bytes.end()};
+  }
+
+  std::vector<std::byte> cell = std::vector(200, std::byte{9});
+  test::ModelFileSystem file_system{std::make_shared<test::ModelDisk>()};
+  Directory directory{file_system, "/data/output"};
+  std::vector<std::byte> stored_bytes;
+};
+
+TEST_F(BlockMessage, GivesTheStoredBlockAndRefusesEveryCorruption) {
+  const std::vector<std::byte> message = make_message(false);
+  EXPECT_EQ(receive_block(message, nullptr), stored_bytes);
+  for_each_corruption(message, [](Bytes corrupt) { EXPECT_TRUE(receive_block(corrupt, nullptr).empty()); });
+}
+
+TEST_F(BlockMessage, WithoutTheInputNeedsTheSameCellsOnTheReceiver) {
+  const std::vector<std::byte> message = make_message(true);
+  EXPECT_EQ(message.size(), make_message(false).size() - 2 * cell.size());
+  LocalCellReader read_cell = [this](std::uint64_t step, std::uint32_t partition) {
+    return step != 6 && partition == 1 ? std::optional<Bytes>(cell) : std::nullopt;
+  };
+  EXPECT_EQ(receive_block(message, &read_cell), stored_bytes);
+  for_each_corruption(message, [&](Bytes corrupt) { EXPECT_TRUE(receive_block(corrupt, &read_cell).empty()); });
+  cell.back() = std::byte{8};
+  EXPECT_TRUE(receive_block(message, &read_cell).empty());
+  read_cell = nullptr;
+  EXPECT_TRUE(receive_block(message, &read_cell).empty());
+}
+
+// Stored output depends on the groups, and copies are cheap only if they are the chunks that hosts take over.
+TEST(PartitionGroups, AreTheBackupChunksOfTheDefaultPlacementInPartsOfUpTo32) {
+  for (const int host_count : {1, 2, 3, 4, 5, 8, 64}) {
+    for (const int partition_count : {1, 7, 64, 200, 3000, 4096}) {
+      const auto find_hosts = [&](std::uint32_t partition) {
+        const auto rank = static_cast<int>(partition);
+        return std::pair(find_block(partition_count, host_count, rank),
+                         get_default_backup_host(partition_count, host_count, rank));
+      };
+      for (PartitionGroup group; std::cmp_less(group.end_partition, partition_count);) {
+        const std::uint32_t first = group.end_partition;
+        group = find_partition_group(partition_count, host_count, first);
+        ASSERT_TRUE(group.first_partition == first && group.get_length() >= 1 && group.get_length() <= 32);
+        ASSERT_EQ(find_partition_group(partition_count, host_count, group.end_partition - 1), group);
+        ASSERT_EQ(find_hosts(first), find_hosts(group.end_partition - 1));
+      }
+    }
+  }
+  EXPECT_EQ(find_partition_group(4096, 64, 100), (PartitionGroup{96, 112}));
+  EXPECT_EQ(find_partition_group(3000, 64, 100), (PartitionGroup{93, 104}));
+  EXPECT_EQ(find_partition_group(100, 1, 50), (PartitionGroup{50, 75}));
+  EXPECT_EQ(find_partition_group(100, 0, 50), (PartitionGroup{50, 51}));
 }
 
 TEST(ManifestFormat, DecodesToTheEncodedValueAndRefusesEveryCorruption) {

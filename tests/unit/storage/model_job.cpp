@@ -7,6 +7,7 @@
 
 #include "storage/catalog/directory_check.hpp"
 #include "storage/merged_output.hpp"
+#include "storage/output_ranges.hpp"
 #include "transport/address.hpp"
 
 namespace rankscan::test {
@@ -23,6 +24,15 @@ std::vector<std::byte> make_step_output(const ModelJobConfig& config, std::uint6
     value = static_cast<std::byte>(state >> 56U);
   }
   return bytes;
+}
+
+// Each rank has two consecutive halves of an extent.
+std::vector<std::byte> make_extent_half(const ModelJobConfig& config, std::uint64_t step, std::size_t half) {
+  const std::vector<std::byte> output = make_step_output(config, step);
+  const auto get_position = [&](std::size_t index) {
+    return output.begin() + static_cast<std::ptrdiff_t>(output.size() * index / (2 * config.hosts.size()));
+  };
+  return {get_position(half), get_position(half + 1)};
 }
 
 storage::Checkpoint make_checkpoint(const ModelJobConfig& config, std::uint64_t step) {
@@ -99,7 +109,12 @@ void expect_committed_output(const ModelJobConfig& config) {
   for (const int host : config.hosts) disks.insert(durable.disks[host]);
   for (const auto& disk : disks) {
     ModelFileSystem file_system(disk);
-    EXPECT_NO_THROW(storage::check_committed_directory({file_system, kModelDirectory}));
+    const storage::Directory directory(file_system, kModelDirectory);
+    EXPECT_NO_THROW(storage::check_committed_directory(directory));
+    const storage::Manifest manifest = storage::read_manifest(directory).value();
+    const storage::CommitRecord record = storage::find_commit_record(directory, manifest.run_id).value();
+    for (const StoredOutputRange& stored : storage::divide_committed_output(record, manifest.group_host_count, 100))
+      EXPECT_GE(stored.copy_count, std::min<std::size_t>(config.copy_count, disks.size()));
     ModelJobConfig remaining = durable;
     remaining.disks.assign(disks.begin(), disks.end());
     if (config.copy_count > 1 && disks.size() > 1) std::erase(remaining.disks, disk);
@@ -141,6 +156,18 @@ void ModelJob::inject_fault(std::uint32_t rank, std::uint64_t operation_index, s
   faults_[{rank, operation_index}] = std::move(fault);
 }
 
+storage::InputAccess ModelJob::make_input_access(int host) {
+  if (!config.input_hosts.contains(host)) return {};
+  const auto read_cell = [this, input = config, cell = std::vector<std::byte>()](std::uint64_t step,
+                                                                                 std::uint32_t partition) mutable {
+    ++read_cell_count;
+    // A block of another partition count gets wrong bytes.
+    cell = make_extent_half(input, step, 2 * (partition % input.hosts.size()) + 1);
+    return Bytes(cell);
+  };
+  return {.make_cell_reader = [read_cell] { return storage::LocalCellReader(read_cell); }};
+}
+
 void ModelJob::start_process(std::uint32_t rank) {
   const int host = config.hosts[rank];
   auto process = std::make_unique<Process>(config.disks[host]);
@@ -164,20 +191,22 @@ void ModelJob::start_process(std::uint32_t rank) {
       .io_timeout = config.io_timeout,
       .added_identity = config.added_identity,
       .copy_count = config.copy_count,
-      .has_complete_identity = config.has_complete_identity};
+      .has_complete_identity = config.has_complete_identity,
+      .has_partition_groups = config.has_partition_groups};
   const auto describe_host = [this, host, host_count = static_cast<int>(config.disks.size())] {
     return detail::HostDescription{.ip = transport::get_loopback_address().ip,
                                    .job_machine_count = host_count,
                                    .has_shared_cores = host == 1,
                                    .is_draining = draining_host == host};
   };
-  process->store =
-      std::make_unique<storage::OutputStore>(storage::StoreEnvironment{std::move(group),
-                                                                       &process->file_system,
-                                                                       {launch_id_, processes_[rank] != nullptr},
-                                                                       std::chrono::milliseconds(1),
-                                                                       describe_host},
-                                             options, kModelStepCount);
+  process->store = std::make_unique<storage::OutputStore>(
+      storage::StoreEnvironment{.group = std::move(group),
+                                .file_system = &process->file_system,
+                                .launch = {launch_id_, processes_[rank] != nullptr},
+                                .max_blocking_time = std::chrono::milliseconds(1),
+                                .describe_host = describe_host,
+                                .input = make_input_access(host)},
+      options, kModelStepCount);
   if (processes_[rank]) replaced_processes_.push_back(std::move(processes_[rank]));
   processes_[rank] = std::move(process);
 }
@@ -248,11 +277,9 @@ std::uint64_t ModelJob::run_steps(Process& process, storage::StepRange steps) {
     const std::uint64_t committed_step = step;
     if (step >= stop_step.value_or(UINT64_MAX)) return step;
     for (; step < std::min(committed_step + kBatchStepCount, steps.end); ++step) {
-      const std::vector<std::byte> output = make_step_output(config, step);
       for (const std::size_t half : {2 * rank, 2 * rank + 1}) {
-        const std::size_t begin = output.size() * half / (2 * processes_.size());
-        const std::size_t end = output.size() * (half + 1) / (2 * processes_.size());
-        std::ranges::copy(std::span(output).subspan(begin, end - begin), store.append(end - begin).begin());
+        const std::vector<std::byte> bytes = make_extent_half(config, step, half);
+        std::ranges::copy(bytes, store.append(bytes.size(), 0, half % 2 == 1 && !config.input_hosts.empty()).begin());
       }
       if (store.needs_output(step)) ++written_step_counts[rank];
       store.end_step();

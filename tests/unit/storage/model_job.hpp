@@ -26,6 +26,9 @@ struct ModelJobConfig {
   RunIdentity added_identity{};
   bool has_complete_identity = false;
   int copy_count = 1;
+  bool has_partition_groups = false;
+  // The second half of each extent is the partition's input, of which these hosts have copies.
+  std::set<int> input_hosts{};
 };
 
 // The output of all ranks in the steps before step_count.
@@ -75,6 +78,7 @@ class ModelJob {
   std::atomic<std::size_t> repair_count = 0;  // Passes that commit() requested.
   std::atomic<bool> has_committed = false;    // The job then commits again, as a replay does after its on_finish.
   std::atomic<std::size_t> pause_count = 0;
+  std::atomic<std::size_t> read_cell_count = 0;  // By the receivers of copies.
   std::vector<std::size_t> written_step_counts;  // By rank.
 
  private:
@@ -89,6 +93,7 @@ class ModelJob {
     bool has_gap = false;  // The start of this epoch has found one.
   };
 
+  storage::InputAccess make_input_access(int host);
   void start_process(std::uint32_t rank);
   void run_attempt(Process& process);
   std::uint64_t run_steps(Process& process, storage::StepRange steps);

@@ -37,7 +37,7 @@ TEST(OutputRanges, CoverEachStepOnceWithRangesOfEqualCopies) {
       }
     }
     std::map<std::uint64_t, std::multiset<ExtentKey>> extents;  // By step.
-    for (const auto& [range, copy_count] : divide_committed_output(record, 1 + random() % 500)) {
+    for (const auto& [range, copy_count] : divide_committed_output(record, 0, 1 + random() % 500)) {
       ASSERT_TRUE(!range.partitions.empty() && std::ranges::is_sorted(range.partitions) && copy_count > 0);
       const auto& expected = directories[{range.first_step, range.partition_count, range.partitions.front()}];
       ASSERT_EQ(expected.size(), copy_count);
@@ -59,9 +59,26 @@ TEST(OutputRanges, CoverEachStepOnceWithRangesOfEqualCopies) {
   }
 }
 
+TEST(OutputRanges, ConsistOfWholeGroupsAndCountOnlyDirectoriesThatHaveThem) {
+  CommitRecord record{.step_count = 4};
+  for (std::uint32_t partition = 0; partition < 6; ++partition) {
+    record.ranges.push_back({partition / 3, 6, partition, 0, 4});
+    record.ranges.push_back({2, 6, partition, 0, partition == 1 ? 3U : 4U});
+  }
+  std::set<std::tuple<std::uint64_t, std::vector<std::uint32_t>, std::size_t>> ranges;
+  for (const auto& [range, copy_count] : divide_committed_output(record, 2, 1)) {
+    EXPECT_EQ(range.end_step, range.first_step + 1);
+    ranges.emplace(range.first_step, range.partitions, copy_count);
+  }
+  EXPECT_EQ(ranges.size(), 8);
+  for (std::uint64_t step = 0; step < 4; ++step)
+    EXPECT_TRUE(ranges.contains({step, {0, 1, 2}, step < 3 ? 2U : 1U}) && ranges.contains({step, {3, 4, 5}, 2}))
+        << step;
+}
+
 TEST(OutputRanges, RefuseARecordThatLacksAnExtent) {
   const CommitRecord record{.step_count = 4, .ranges = {{0, 2, 0, 0, 4}, {0, 2, 1, 0, 3}}};
-  EXPECT_THROW(static_cast<void>(divide_committed_output(record, 10)), std::runtime_error);
+  EXPECT_THROW(static_cast<void>(divide_committed_output(record, 0, 10)), std::runtime_error);
 }
 
 }  // namespace

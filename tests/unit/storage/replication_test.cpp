@@ -75,6 +75,54 @@ TEST_F(Replication, HostsThatAreLostOneAfterTheOtherCostNoRecomputation) {
   expect_committed_output(job.config);
 }
 
+TEST_F(Replication, HostsWithTheInputCompleteTheirCopiesFromItAndOthersGetAllBytes) {
+  config.input_hosts = {0, 2};
+  ModelJob job(config);
+  ASSERT_EQ(job.run().message(), "");
+  EXPECT_GE(job.read_cell_count, kModelStepCount / 2);
+  expect_committed_output(config);
+}
+
+TEST_F(Replication, GroupsThatSpanHostsAreStoredWholeAfterAnyLoss) {
+  config.has_partition_groups = true;
+  config.input_hosts = {0, 1};
+  config.hosts = {0, 1, 2, 0, 1, 2, 0, 1, 2, 0, 1, 2};
+  for (const int copy_count : {1, 2}) {
+    for (std::uint64_t index = 0; index < 1000; index += 97) {
+      SCOPED_TRACE(index);
+      ModelJob job(lose_power(config));
+      job.config.copy_count = copy_count;
+      job.inject_fault(0, index, [&] {
+        job.kill_host(1, [&] { job.config.disks[1] = std::make_shared<ModelDisk>(); });
+        return 0;
+      });
+      ASSERT_EQ(job.run().message(), "");
+      expect_committed_output(job.config);
+    }
+  }
+}
+
+TEST_F(Replication, ARunKeepsItsGroupsOnOtherHostsAndWithoutItsManifests) {
+  config.has_partition_groups = true;
+  ASSERT_EQ(ModelJob(config).run().message(), "");
+  config.disks.push_back(std::make_shared<ModelDisk>());
+  config.hosts = {3, 2, 1, 0};
+  for (const auto& disk : disks) disk->remove_file("/data/output/manifest.json");
+  ModelJob job(config);
+  ASSERT_EQ(job.run().message(), "");
+  EXPECT_THAT(job.written_step_counts, testing::Each(0));
+  expect_committed_output(config);
+}
+
+TEST_F(Replication, ADirectoryOfAStartWithOtherGroupsIsRefused) {
+  ModelJobConfig other = lose_power(config);
+  other.has_partition_groups = true;
+  ASSERT_EQ(ModelJob(other).run().message(), "");
+  ASSERT_EQ(ModelJob(config).run().message(), "");
+  config.disks[2] = other.disks[2];
+  EXPECT_THAT(ModelJob(config).run().message(), HasSubstr("its group_host_count is 3, not 0"));
+}
+
 TEST_F(Replication, ADrainLeavesAllCopiesOnTheOtherHosts) {
   for (const int copy_count : {1, 2}) {
     ModelJob job(lose_power(config));

@@ -60,8 +60,10 @@ class ThreadGroup final : public storage::RankGroup {
   [[nodiscard]] std::uint32_t get_rank_count() const override { return rank_count_; }
   [[nodiscard]] int get_host_index() const override { return host_index_; }
 
-  std::uint64_t reduce_max(std::uint64_t value) override {
-    return std::ranges::max(all_gather<std::uint64_t>({&value, 1}));
+  void reduce_maxima(std::span<std::uint64_t> values) override {
+    const std::vector<std::uint64_t> all_values = all_gather<std::uint64_t>(values);
+    for (std::size_t index = 0; index < all_values.size(); ++index)
+      values[index % values.size()] = std::max(values[index % values.size()], all_values[index]);
   }
 
   std::uint64_t scan_last(std::uint64_t value) override {

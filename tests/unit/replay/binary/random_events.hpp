@@ -1,13 +1,10 @@
-// Random events, annotations and records, with extreme values and texts of every shape that the codecs distinguish.
+// Random events and annotations, with extreme values and texts of every shape that the codecs distinguish.
 #pragma once
 
-#include <map>
 #include <random>
 #include <string>
 
 #include "replay/input/event_batch.hpp"
-#include "replay/input/fee.hpp"
-#include "replay/record.hpp"
 
 namespace rankscan::replay {
 
@@ -87,31 +84,6 @@ inline EventBatch draw_event_batch(std::mt19937_64& random, std::size_t row_coun
   annotations.kept_columns.resize(random() % 3);
   for (TextColumn& column : annotations.kept_columns) column = draw_text_column(random, row_count);
   return batch;
-}
-
-// Most trades change their book as the rules say, modulo 2^128. All other states are arbitrary. The books are
-// renumbered.
-inline std::vector<Record> draw_records(std::mt19937_64& random, const EventBatch& batch, FeeRate fee_rate) {
-  std::map<std::uint32_t, std::array<__uint128_t, kStateSize>> states;
-  const auto zero_count = static_cast<unsigned>(random() % 20);
-  const auto book_mask = static_cast<std::uint32_t>(random() % 2 * random());
-  std::vector<Record> records;
-  std::uint64_t event_index = batch.first_index;
-  for (const Event& event : batch.events) {
-    for (std::uint16_t leg = 0; leg < get_record_count(event.kind); ++leg) {
-      auto& state = states[event.book];
-      state[kPosition] += event.quantity;
-      state[kCash] -= Int128{event.quantity} * event.price;
-      state[kFees] += compute_trade_fee(event, fee_rate, fee_rate);
-      if (random() % 8 == 0) {
-        state[random() % kStateSize] = static_cast<__uint128_t>(draw_decimal(random, zero_count)) << random() % 128;
-      }
-      records.push_back({event_index, event.book ^ book_mask, static_cast<std::uint16_t>(event.kind), leg,
-                         std::bit_cast<AffineState>(state)});
-    }
-    ++event_index;
-  }
-  return records;
 }
 
 }  // namespace rankscan::replay
