@@ -25,7 +25,7 @@ target_link_libraries(bulk_benchmark PRIVATE rankscan_core CLI11::CLI11)
 
 add_executable(input_probe input_probe.cpp)
 target_link_libraries(input_probe PRIVATE rankscan_replay rankscan_core CLI11::CLI11)
-foreach(program IN ITEMS feedback_loop user_loop)
+foreach(program IN ITEMS feedback_loop stage_costs user_loop)
   add_executable(${program} ${program}.cpp)
   target_link_libraries(${program} PRIVATE rankscan_apps_common rankscan_core CLI11::CLI11)
 endforeach()

@@ -163,4 +163,29 @@ struct OpenDataSetOptions {
 RANKSCAN_EXPORT std::optional<DataSet> open_data_set(Communicator& communicator, const std::filesystem::path& directory,
                                                      const OpenDataSetOptions& options = {});
 
+struct LeaderOptions {
+  std::string stage{};  // These three are as in TaskOptions. An inner stage's is_stop_requested is not called.
+  RunIdentity identity{};
+  std::function<bool()> is_stop_requested{};
+  // Called on the ranks that only wait, with the progress of the current inner stage. On the others, that stage calls
+  // its own on_progress, on a thread of the library.
+  std::function<void(const StageProgress&)> on_progress{};
+  // Of the data set that the function returns, on this host.
+  std::filesystem::path directory{};
+  std::chrono::nanoseconds io_timeout = std::chrono::seconds(60);
+};
+
+struct LeaderResult {
+  std::vector<std::byte> summary{};
+  std::optional<DataSet> data_set{};  // It must not be recomputable.
+};
+
+// Collective, and a stage. Only the process that runs each host's tasks calls `function`, on a thread of the library.
+// All ranks get the summary of host 0, and a handle of the set. An exception becomes the Error of all ranks.
+// `function` may call run_tasks, write_data_set and open_data_set, which then cost the other ranks nothing. It makes no
+// other collective call, and its calls depend only on the results of earlier ones. An Error of such a call is final. A
+// process that takes over after a failure calls `function` too, and gets the results of the stages that have finished.
+RANKSCAN_EXPORT LeaderResult run_on_leaders(Communicator& communicator, const LeaderOptions& options,
+                                            const std::function<LeaderResult()>& function);
+
 }  // namespace rankscan

@@ -1,6 +1,7 @@
 // Independent tasks that the hosts of a job divide among themselves. docs/data-sets.md describes them.
 #pragma once
 
+#include <chrono>
 #include <cstddef>
 #include <cstdint>
 #include <functional>
@@ -48,6 +49,21 @@ struct StageProgress {
   std::uint64_t total_cost = 0;
 };
 
+// Of one host. After a recovery, only busy_time includes the earlier attempts.
+struct HostStatistics {
+  int host_id = 0;  // As in messages.
+  std::uint64_t task_count = 0;
+  std::uint64_t thread_count = 0;
+  std::chrono::nanoseconds busy_time{};    // The sum of its tasks' durations.
+  std::chrono::nanoseconds finish_time{};  // From the stage's start to the end of its last task.
+};
+
+struct StageStatistics {
+  std::string_view stage;
+  std::chrono::nanoseconds elapsed_time{};
+  std::span<const HostStatistics> hosts;  // By host index. Empty if the stage had no task to run.
+};
+
 // A stage is one collective call of run_tasks, write_data_set or run_stage. A restarted rank recognises it by `stage`,
 // `identity` and the tasks' names, as it recognises a step loop, so no two stages of a program may be equal in all
 // three. Callbacks are optional, and an exception in one fails the stage on all ranks.
@@ -68,6 +84,8 @@ struct TaskOptions {
   // when all those calls have returned. After a recovery it is called again, possibly with other results.
   std::function<void(std::span<const TaskResult>)> commit_results{};
   std::size_t threads_per_core = 1;  // Unless thread_count is set. Tasks that wait for a disk need more.
+  // Called at the end of the stage, as get_locality is. A recovery at that point can repeat the call.
+  std::function<void(const StageStatistics&)> on_statistics{};
 };
 
 // Returns the task's summary. All ranks keep all summaries, so they should take a few MiB together at most.

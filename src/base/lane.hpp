@@ -25,6 +25,8 @@ class Lane {
   // recover(), and only touched pages are resident. It has room for kLaneMemoryBatchCount of the longest batches with
   // BatchScope::kLane, plus kLaneMemoryBytesPerRank for each rank of the lane.
   [[nodiscard]] std::span<std::byte> get_memory() const noexcept { return memory_; }
+  // The same for all ranks of the host. Stages use it. It has at least a page.
+  [[nodiscard]] std::span<std::byte> get_host_memory() const;
 
   // Like the methods of Communicator. Every rank starts every batch and completes its request. Once the leader has a
   // value, the followers get it without sleeping. With kLedRanks they should, because an unread value is copied.

@@ -104,8 +104,8 @@ void BlockedTransfer::wait(const std::string& description, Nanoseconds timeout_n
   pause_ = std::min(2 * pause_, kMaxPause);
 }
 
-void append_request_trailer(std::vector<std::byte>& body, std::uint64_t set_id, RequestKind kind) {
-  const RequestTrailer trailer{set_id, kind};
+void append_request_trailer(std::vector<std::byte>& body, std::uint64_t target_id, RequestKind kind) {
+  const RequestTrailer trailer{target_id, kind};
   const Bytes bytes = std::as_bytes(std::span(&trailer, 1));
   body.insert(body.end(), bytes.begin(), bytes.end());
 }

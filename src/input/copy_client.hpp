@@ -66,7 +66,7 @@ class BlockedTransfer {
   std::chrono::milliseconds pause_{5};
 };
 
-void append_request_trailer(std::vector<std::byte>& body, std::uint64_t set_id, RequestKind kind);
+void append_request_trailer(std::vector<std::byte>& body, std::uint64_t target_id, RequestKind kind);
 // The message of a wait that has exceeded the recover timeout.
 [[nodiscard]] Status make_wait_failure(const std::string& description, Nanoseconds timeout_ns);
 

@@ -10,11 +10,12 @@
 namespace rankscan::input {
 
 // The body of a kStore request is fragments, and its reply is empty. The body of a kRead request is ChunkRanges.
-enum class RequestKind : std::uint64_t { kStore, kRead };
+// A kLeader request is for a LeaderGroup.
+enum class RequestKind : std::uint64_t { kStore, kRead, kLeader };
 
 // It follows the body, which a sender then does not have to move.
 struct RequestTrailer {
-  std::uint64_t set_id = 0;
+  std::uint64_t target_id = 0;  // Of the set, or of the group's run.
   RequestKind kind = RequestKind::kRead;
 };
 
@@ -28,8 +29,7 @@ struct ReadReplyHeader {
 
 inline constexpr std::size_t kMaxReadRangeCount = 4096;
 inline constexpr std::size_t kReadReplyBytes = std::size_t{2} << 20U;  // A reply ends with the range that exceeds it.
-// In the worst case each partition of a chunk is a fragment of its own.
-inline constexpr std::size_t kMaxMessageBytes =
-    2 * kReadReplyBytes + kMaxFragmentBytes + kMaxDataSetPartitionCount * sizeof(FragmentHeader);
+// Far more than a chunk. The log of a stage, with all its summaries, is one message.
+inline constexpr std::size_t kMaxMessageBytes = std::size_t{1} << 30U;
 
 }  // namespace rankscan::input

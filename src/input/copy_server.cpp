@@ -1,6 +1,7 @@
 #include "input/copy_server.hpp"
 
 #include <fmt/core.h>
+#include <sys/resource.h>
 
 #include <map>
 #include <mutex>
@@ -18,6 +19,7 @@ namespace {
 using transport::RequestRefusal;
 
 constexpr std::chrono::seconds kCloseTimeout{1};
+constexpr std::chrono::milliseconds kGroupTimeout{100};
 
 void store_fragments(SetFiles& files, Bytes fragments, const std::stop_token& stop_token) {
   if (!split_fragments(fragments)) throw RequestRefusal("the request has an invalid fragment");
@@ -53,16 +55,31 @@ std::vector<std::byte> read_fragments(SetFiles& files, Bytes body) {
   return reply;
 }
 
+RequestTrailer read_trailer(Bytes request) {
+  RequestTrailer trailer;
+  if (request.size() < sizeof trailer) throw RequestRefusal("the request is truncated");
+  FieldReader(request.last(sizeof trailer)).read(trailer);
+  return trailer;
+}
+
+// The coordinator of a stage has a connection to each host, and a connection takes two descriptors.
+std::size_t choose_max_connection_count() {
+  constexpr std::size_t kOtherDescriptorCount = 512;
+  constexpr std::size_t kMaxCount = 4096;
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  const std::size_t count = (std::max<std::size_t>(limit.rlim_cur, kOtherDescriptorCount) - kOtherDescriptorCount) / 2;
+  return std::clamp(count, transport::RequestServer::kMaxConnectionCount, kMaxCount);
+}
+
 }  // namespace
 
 std::vector<std::byte> handle_copy_request(Bytes request,
                                            const std::function<std::shared_ptr<SetFiles>(std::uint64_t)>& find_files,
                                            const std::stop_token& stop_token) {
-  RequestTrailer trailer;
-  if (request.size() < sizeof trailer) throw RequestRefusal("the request is truncated");
-  FieldReader(request.last(sizeof trailer)).read(trailer);
+  const RequestTrailer trailer = read_trailer(request);
   const Bytes body = request.first(request.size() - sizeof trailer);
-  const std::shared_ptr<SetFiles> files = find_files(trailer.set_id);
+  const std::shared_ptr<SetFiles> files = find_files(trailer.target_id);
   if (!files) throw RequestRefusal("it has closed the data set");
   if (trailer.kind == RequestKind::kRead) return read_fragments(*files, body);
   if (trailer.kind != RequestKind::kStore) throw RequestRefusal("the request has an unknown kind");
@@ -77,7 +94,30 @@ struct CopyServer::State {
     return entry == sets.end() ? nullptr : entry->second.lock();
   }
 
+  // The sender may have begun the run before this host, or may not know yet that it has ended.
+  std::vector<std::byte> handle_leader_request(std::uint64_t run_id, Bytes body) {
+    std::unique_lock lock(mutex);
+    std::shared_ptr<LeaderGroup> current;
+    const bool is_found = group_changed.wait_for(lock, kGroupTimeout, [&] {
+      if (group_run_id == run_id) current = group.lock();
+      return current && !current->get_stop_token().stop_requested();
+    });
+    lock.unlock();
+    return is_found ? current->handle_request(body) : std::vector<std::byte>();
+  }
+
+  std::vector<std::byte> handle_request(Bytes request) {
+    const RequestTrailer trailer = read_trailer(request);
+    if (trailer.kind == RequestKind::kLeader) {
+      return handle_leader_request(trailer.target_id, request.first(request.size() - sizeof trailer));
+    }
+    return handle_copy_request(request, std::bind_front(&State::find_files, this), stop_source.get_token());
+  }
+
   std::mutex mutex;
+  std::condition_variable group_changed;
+  std::uint64_t group_run_id = 0;
+  std::weak_ptr<LeaderGroup> group;
   std::map<std::uint64_t, std::weak_ptr<SetFiles>> sets;
   std::stop_source stop_source;
   std::optional<transport::RequestServer> server;
@@ -89,17 +129,14 @@ CopyServer::CopyServer(const detail::HostDescription& host)
   try {
     listener = transport::listen_on_any_port({host.ip, host.agent_port});
   } catch (const transport::StreamError& error) {
-    throw std::runtime_error(fmt::format("cannot listen for requests for data sets: {}", error.what()));
+    throw std::runtime_error(fmt::format("cannot listen for the requests of stages and data sets: {}", error.what()));
   }
   address_ = {{host.ip, transport::get_bound_address(listener.get()).port}, transport::generate_key()};
   // The server's threads inherit the signal mask and the cores.
   const storage::IoThread::Ticket ticket = thread_.submit_task([&] {
     enter_host_thread(host.resources);
-    const auto handle_request = [state = state_.get()](Bytes request) {
-      return handle_copy_request(request, std::bind_front(&State::find_files, state), state->stop_source.get_token());
-    };
-    state_->server.emplace(std::move(listener), address_.key, handle_request,
-                           transport::RequestServer::kMaxConnectionCount, kMaxMessageBytes);
+    state_->server.emplace(std::move(listener), address_.key, std::bind_front(&State::handle_request, state_.get()),
+                           choose_max_connection_count(), kMaxMessageBytes);
   });
   while (!thread_.wait_for_task(ticket, kCloseTimeout)) {
   }
@@ -114,6 +151,13 @@ void CopyServer::add_set(std::uint64_t set_id, std::weak_ptr<SetFiles> files) {
   const std::scoped_lock lock(state_->mutex);
   std::erase_if(state_->sets, [](const auto& entry) { return entry.second.expired(); });
   state_->sets[set_id] = std::move(files);
+}
+
+void CopyServer::set_group(std::uint64_t run_id, std::weak_ptr<LeaderGroup> group) {
+  const std::scoped_lock lock(state_->mutex);
+  state_->group_run_id = run_id;
+  state_->group = std::move(group);
+  state_->group_changed.notify_all();
 }
 
 }  // namespace rankscan::input

@@ -1,4 +1,4 @@
-// A host's server for all data sets of a communicator. It runs in the host's leader.
+// A host's server for the stages and all data sets of a communicator. It runs in the host's leader.
 #pragma once
 
 #include <memory>
@@ -6,6 +6,7 @@
 
 #include "base/host_description.hpp"
 #include "input/host_layout.hpp"
+#include "input/leader_group.hpp"
 #include "input/set_files.hpp"
 
 namespace rankscan::input {
@@ -26,6 +27,7 @@ class CopyServer {
 
   [[nodiscard]] const ServerAddress& get_address() const noexcept { return address_; }
   void add_set(std::uint64_t set_id, std::weak_ptr<SetFiles> files);
+  void set_group(std::uint64_t run_id, std::weak_ptr<LeaderGroup> group);
 
  private:
   struct State;

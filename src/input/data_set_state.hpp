@@ -6,7 +6,7 @@
 #include <memory>
 #include <optional>
 
-#include "input/host_rounds.hpp"
+#include "input/leader_run.hpp"
 #include "input/remote_copies.hpp"
 #include "input/set_files.hpp"
 #include "input/set_record.hpp"
@@ -14,7 +14,6 @@
 namespace rankscan::input {
 
 class CopyServer;
-class HostNetwork;
 
 struct SetOptions {
   std::vector<std::filesystem::path> directories;
@@ -41,7 +40,7 @@ struct CopyReport {
   }
 };
 
-// Only the communicator's thread calls the methods that are not const, and remove().
+// The thread that uses the HostNetwork calls the methods that are not const, and remove().
 class DataSetState {
  public:
   // `network` is null without a job.
@@ -75,8 +74,8 @@ class DataSetState {
   void remove();
   [[nodiscard]] bool is_removed() const noexcept { return is_removed_; }
 
-  // Collective: writes the cells again that no host has. It is set if the set is recomputable.
-  std::function<void(HostRounds&, const std::shared_ptr<const HostLayout>&)> recompute_cells;
+  // Collective among the leaders: writes the cells again that no host has. It is set if the set is recomputable.
+  std::function<void(const LeaderContext&)> recompute_cells;
 
  private:
   SetOptions options_;

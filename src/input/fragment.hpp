@@ -59,9 +59,6 @@ struct PieceEntry {
   std::uint32_t byte_count = 0;
 };
 
-inline constexpr std::size_t kMaxFragmentBytes =
-    sizeof(FragmentHeader) + kMaxDataSetPartitionCount * sizeof(PieceEntry) + kMaxChunkBytes;
-
 struct FragmentView {
   FragmentHeader header;
   Bytes bytes;  // With the header.

@@ -15,12 +15,20 @@
 
 namespace rankscan::input {
 
+struct ServerAddress {
+  protocol::Address address{};  // Its port is 0 if the host has no server.
+  protocol::Key key{};
+
+  static auto get_fields(auto& self) { return std::tie(self.address, self.key); }
+};
+
 // The one process of a host that runs its tasks, and stores and serves its copies. It keeps that role while it lives.
 struct HostLeader {
   std::uint64_t process_id = 0;  // Random.
   int rank = 0;
   int host_id = 0;  // As in messages.
   bool is_draining = false;
+  ServerAddress server{};
 };
 
 struct RankRun {
@@ -32,22 +40,19 @@ struct HostLayout {
   std::vector<HostLeader> leaders;  // By host index.
   std::vector<RankRun> rank_runs;   // Ascending from rank 0. Each lasts until the next one.
   int rank_count = 1;
+  std::uint64_t recovery_count = 0;
+  bool is_subgroup = false;
   // The members before these are equal on all ranks.
   std::size_t own_index = 0;
   bool is_leader = false;
+  bool is_deputy = false;      // It has a backup of the leader's state, and succeeds it.
+  bool has_followers = false;  // This host has ranks besides its leader, and thus a deputy.
   detail::HostDescription own_host{};
 
   // Returns leaders.size() if the process has left the job.
   [[nodiscard]] std::size_t find_host(std::uint64_t process_id) const {
     return static_cast<std::size_t>(std::ranges::find(leaders, process_id, &HostLeader::process_id) - leaders.begin());
   }
-};
-
-struct ServerAddress {
-  protocol::Address address{};  // Its port is 0 if the host has no server.
-  protocol::Key key{};
-
-  static auto get_fields(auto& self) { return std::tie(self.address, self.key); }
 };
 
 struct HostCopies {

@@ -3,12 +3,10 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <array>
 #include <thread>
 
 #include "base/lane.hpp"
 #include "base/loop_state.hpp"
-#include "rankscan/builtin_operators.hpp"
 #include "system/clock.hpp"
 #include "system/diagnostic.hpp"
 
@@ -17,20 +15,6 @@ namespace {
 
 // A drain waits this long for copies other than the only ones. It leaves most of the default grace period.
 constexpr Nanoseconds kMaxFurtherCopyTimeNs = 8'000'000'000;
-
-// Of the first rank of each lane, and of each host's previous leader.
-struct Candidate {
-  std::uint64_t process_id = 0;
-  int rank = 0;
-  int host_id = 0;
-  bool is_leader = false;
-  bool is_draining = false;
-  bool has_sets = false;
-
-  static auto get_fields(auto& self) {
-    return std::tie(self.process_id, self.rank, self.host_id, self.is_leader, self.is_draining, self.has_sets);
-  }
-};
 
 // A leader's inspections of its directories. One that fails has no copy, because the job can read those of other hosts.
 class Inspections {
@@ -41,12 +25,11 @@ class Inspections {
     entries_.push_back({set, &set->get_worker(resources), set->start_inspection(resources, set->get_record()), server});
   }
 
-  std::optional<std::vector<CopyReport>> poll_reports(std::chrono::nanoseconds timeout) {
-    const auto deadline = std::chrono::steady_clock::now() + timeout;
+  std::optional<std::vector<CopyReport>> poll_reports() {
     while (reports_.size() < entries_.size()) {
       Entry& entry = entries_[reports_.size()];
       try {
-        auto report = poll_job(*entry.worker, entry.result, deadline - std::chrono::steady_clock::now());
+        auto report = poll_job(*entry.worker, entry.result);
         if (!report) return std::nullopt;
         reports_.push_back(std::move(*report));
       } catch (const std::exception& error) {
@@ -95,7 +78,17 @@ PartitionSet find_draining_partitions(const SetPlacement& placement) {
 
 }  // namespace
 
-void HostNetwork::add_set(const std::shared_ptr<DataSetState>& set) { sets_.push_back(set); }
+struct HostNetwork::RunResult {
+  std::vector<std::byte> bytes;
+  std::vector<SharedPlacement> placements;
+
+  static auto get_fields(auto& self) { return std::tie(self.bytes, self.placements); }
+};
+
+void HostNetwork::add_set(const std::shared_ptr<DataSetState>& set) {
+  sets_.push_back(set);
+  apply_received_placement(*set);
+}
 
 std::vector<std::shared_ptr<DataSetState>> HostNetwork::list_sets() {
   std::vector<std::shared_ptr<DataSetState>> sets;
@@ -115,58 +108,115 @@ std::vector<std::uint64_t> HostNetwork::list_keys() {
 
 ServerAddress HostNetwork::serve_set(DataSetState& set, const HostLayout& layout) {
   if (layout.leaders.size() == 1) return {};
-  std::shared_ptr<CopyServer> server = server_.lock();
-  if (!server) server_ = server = std::make_shared<CopyServer>(layout.own_host);
-  server->add_set(set.get_options().set_id, set.get_files());
-  set.keep_server(server);
-  return server->get_address();
+  server_->add_set(set.get_options().set_id, set.get_files());
+  set.keep_server(server_);
+  return server_->get_address();
 }
 
-HostNetwork::Election HostNetwork::elect_leaders(HostRounds& rounds) {
-  Communicator& communicator = rounds.get_communicator();
-  const detail::Lane lane(communicator);
-  HostLayout layout{.leaders = std::vector<HostLeader>(communicator.get_host_count()),
-                    .rank_count = communicator.size(),
-                    .own_index = static_cast<std::size_t>(communicator.get_host_index()),
-                    .own_host = lane.describe_host()};
-  const Candidate own{
-      process_id_, communicator.rank(),         detail::get_loop_state(communicator).storage_host.host_id,
-      is_leader_,  layout.own_host.is_draining, !list_sets().empty()};
-  rounds.set_leader(false);  // So that the candidates arrive in rank order.
-  std::vector<int> priorities(layout.leaders.size());
-  bool has_sets = false;
-  for (const HostRounds::Message& message :
-       rounds.exchange_messages(lane.is_leader() || is_leader_ ? encode_fields(own) : std::vector<std::byte>())) {
-    const auto candidate = HostRounds::decode_message<Candidate>(message.bytes);
-    has_sets = has_sets || candidate.has_sets;
-    if (layout.rank_runs.empty() || layout.rank_runs.back().host_index != message.host_index) {
-      layout.rank_runs.push_back({candidate.rank, message.host_index});
-    }
-    if (const int priority = candidate.is_leader ? 2 : 1; priority > priorities.at(message.host_index)) {
-      priorities[message.host_index] = priority;
-      layout.leaders[message.host_index] = {candidate.process_id, candidate.rank, candidate.host_id,
-                                            candidate.is_draining};
+void HostNetwork::set_placement(DataSetState& set, std::shared_ptr<const HostLayout> layout,
+                                std::vector<HostCopies> copies, std::uint64_t partition_count) {
+  set.get_remote()->set_placement(std::move(layout), std::move(copies), partition_count);
+  placed_sets_[set.get_options().set_id] = {set.get_remote(), partition_count};
+}
+
+std::vector<HostNetwork::SharedPlacement> HostNetwork::list_new_placements() const {
+  std::vector<SharedPlacement> placements;
+  for (const auto& [set_id, entry] : placed_sets_) {
+    const std::shared_ptr<RemoteCopies> remote = entry.first.lock();
+    if (!remote) continue;
+    SharedPlacement& shared = placements.emplace_back(SharedPlacement{entry.second});
+    for (const HostCopies& host : remote->get_placement()->copies) {
+      shared.copies.push_back({set_id, host.server, list_ranges(host.held), list_ranges(host.complete)});
     }
   }
-  is_leader_ = layout.is_leader = layout.leaders[layout.own_index].rank == communicator.rank();
-  rounds.set_leader(is_leader_);
-  return {std::make_shared<const HostLayout>(std::move(layout)), has_sets};
+  return placements;
 }
 
-std::vector<std::uint64_t> HostNetwork::locate_copies(HostRounds& rounds,
-                                                      const std::shared_ptr<const HostLayout>& layout) {
+void HostNetwork::apply_received_placement(DataSetState& set) {
+  for (const SharedPlacement& placement : received_placements_) {
+    if (placement.copies.at(0).set_id != set.get_options().set_id) continue;
+    std::vector<HostCopies> copies;
+    copies.reserve(placement.copies.size());
+    for (const CopyReport& report : placement.copies) copies.push_back(report.get_copies());
+    set.get_remote()->set_placement(election_.layout, std::move(copies), placement.partition_count);
+  }
+}
+
+void HostNetwork::hold_election(HostRounds& rounds) {
+  const std::shared_ptr<const HostLayout>& previous = election_.layout;
+  const Candidacy own{process_id_, previous && previous->is_leader, previous && previous->is_deputy,
+                      !list_sets().empty()};
+  election_ = elect_leaders(rounds, own, [&] {
+    if (!server_) server_ = std::make_shared<CopyServer>(detail::Lane(rounds.get_communicator()).describe_host());
+    return server_->get_address();
+  });
+}
+
+void HostNetwork::begin_epoch(HostRounds& rounds) {
+  const std::uint64_t epoch_id = detail::Lane(rounds.get_communicator()).describe_host().epoch_id;
+  if (election_.layout && election_.layout->own_host.epoch_id == epoch_id) return;
+  drain_signal_.reset();
+  received_placements_.clear();
+  for (const std::shared_ptr<DataSetState>& set : list_sets()) set->get_remote()->outdate_placement();
+  hold_election(rounds);
+  run_count_ = round_count_ = 0;
+  are_sets_located_ = false;
+}
+
+std::vector<std::byte> HostNetwork::run_function(HostRounds& rounds, const LeaderFunction& function,
+                                                 const BackupHandler& on_backup) {
+  const std::shared_ptr<const HostLayout> layout = election_.layout;
+  rounds.set_leader(layout->is_leader);
+  needs_location_ = !are_sets_located_;
+  placed_sets_.clear();
+  received_placements_.clear();
+  const std::uint64_t run_id = layout->own_host.epoch_id + run_count_++;
+  FollowerChannel channel(detail::Lane(rounds.get_communicator()).get_host_memory(), round_count_);
+  const auto group = layout->is_leader ? std::make_shared<LeaderGroup>(layout, client_, run_id) : nullptr;
+  if (group && server_) server_->set_group(run_id, group);
+  const auto run_and_encode = [&] {
+    std::vector<std::byte> bytes = function({*this, rounds, *group, channel, layout});
+    return encode_fields(RunResult{std::move(bytes), list_new_placements()});
+  };
+  auto result =
+      decode_message<RunResult>(run_leader_function(rounds, channel, *layout, group.get(), run_and_encode, on_backup));
+  if (!layout->is_leader) {
+    received_placements_ = std::move(result.placements);
+    for (const std::shared_ptr<DataSetState>& set : list_sets()) apply_received_placement(*set);
+  }
+  return std::move(result.bytes);
+}
+
+std::vector<std::byte> HostNetwork::run_leaders(HostRounds& rounds, const LeaderFunction& function,
+                                                const BackupHandler& on_backup) {
+  begin_epoch(rounds);
+  std::vector<std::byte> bytes = run_function(rounds, function, on_backup);
+  are_sets_located_ = true;
+  return bytes;
+}
+
+void HostNetwork::synchronize(HostRounds& rounds) {
+  begin_epoch(rounds);
+  rounds.set_leader(election_.layout->is_leader);
+  if (are_sets_located_ || !election_.has_sets) return;
+  run_leaders(rounds, [this](const LeaderContext& context) {
+    locate_sets(context);
+    return std::vector<std::byte>();
+  });
+}
+
+std::vector<std::uint64_t> HostNetwork::locate_copies(const LeaderContext& context) {
   const std::vector<std::shared_ptr<DataSetState>> sets = list_sets();
   Inspections inspections;
   for (const std::shared_ptr<DataSetState>& set : sets) {
     set->get_remote()->outdate_placement();
-    if (is_leader_) inspections.start_inspection(set, *layout, serve_set(*set, *layout));
+    inspections.start_inspection(set, *context.layout, serve_set(*set, *context.layout));
   }
-  std::function<std::optional<std::vector<CopyReport>>()> poll;
-  if (is_leader_) poll = [&] { return inspections.poll_reports(rounds.get_interval()); };
-  const std::vector<std::vector<CopyReport>> reports = rounds.gather_reports(poll);
+  const auto reports =
+      context.group.gather_reports<std::vector<CopyReport>>([&] { return inspections.poll_reports(); });
   for (const std::shared_ptr<DataSetState>& set : sets) {
-    set->get_remote()->set_placement(layout, select_copies(reports, set->get_options().set_id),
-                                     set->get_record()->definition.partition_count);
+    set_placement(*set, context.layout, select_copies(reports, set->get_options().set_id),
+                  set->get_record()->definition.partition_count);
   }
   std::vector<std::uint64_t> incomplete_ids;
   for (const CopyReport& report : reports.front()) {
@@ -177,71 +227,65 @@ std::vector<std::uint64_t> HostNetwork::locate_copies(HostRounds& rounds,
   return incomplete_ids;
 }
 
-void HostNetwork::recompute_set(HostRounds& rounds, const std::shared_ptr<const HostLayout>& layout,
-                                std::uint64_t set_id) {
+void HostNetwork::recompute_set(const LeaderContext& context, std::uint64_t set_id) {
   const std::vector<std::shared_ptr<DataSetState>> sets = list_sets();
   const auto set = std::find_if(sets.rbegin(), sets.rend(), [&](const std::shared_ptr<DataSetState>& other) {
     return other->get_options().set_id == set_id && other->recompute_cells;
   });
-  std::array<std::uint64_t, 1> has_handle{set != sets.rend() ? 1U : 0U};
-  rounds.get_communicator().all_reduce(has_handle, has_handle, make_min_operator<std::uint64_t>()).throw_if_failed();
-  if (has_handle[0] != 0) (*set)->recompute_cells(rounds, layout);
+  if (!context.group.is_true_anywhere(set == sets.rend())) (*set)->recompute_cells(context);
 }
 
-std::shared_ptr<const HostLayout> HostNetwork::synchronize(HostRounds& rounds) {
-  rounds.set_leader(is_leader_);
-  const detail::HostDescription host = detail::Lane(rounds.get_communicator()).describe_host();
-  if (layout_ && layout_->own_host.epoch_id == host.epoch_id) return layout_;
-  drain_signal_.reset();
-  const auto [layout, has_sets] = elect_leaders(rounds);
-  if (has_sets) {
-    for (const std::uint64_t set_id : locate_copies(rounds, layout)) recompute_set(rounds, layout, set_id);
-    for (const std::shared_ptr<DataSetState>& set : list_sets()) {
-      if (is_leader_) set->start_restoration(set->get_record()->copy_count);
-    }
-  }
-  return layout_ = layout;
+void HostNetwork::locate_sets(const LeaderContext& context) {
+  if (!std::exchange(needs_location_, false)) return;
+  for (const std::uint64_t set_id : locate_copies(context)) recompute_set(context, set_id);
+  for (const std::shared_ptr<DataSetState>& set : list_sets()) set->start_restoration(set->get_record()->copy_count);
 }
 
 void HostNetwork::copy_from_draining_hosts(HostRounds& rounds) {
-  const auto [layout, has_sets] = elect_leaders(rounds);
-  if (!has_sets || std::ranges::none_of(layout->leaders, &HostLeader::is_draining)) return;
-  const auto needs_draining_hosts = [&, &layout = layout] {
-    std::ignore = locate_copies(rounds, layout);
-    return std::ranges::any_of(list_sets(), [](const std::shared_ptr<DataSetState>& set) {
-      return !find_draining_partitions(*set->get_remote()->get_placement()).get_ranges().empty();
-    });
+  begin_epoch(rounds);
+  hold_election(rounds);  // It shows which hosts are draining.
+  if (!election_.has_sets || std::ranges::none_of(election_.layout->leaders, &HostLeader::is_draining)) return;
+  const auto replace_copies = [this](const LeaderContext& context) {
+    replace_draining_copies(context);
+    return std::vector<std::byte>();
+  };
+  run_function(rounds, replace_copies, {});
+}
+
+void HostNetwork::replace_draining_copies(const LeaderContext& context) {
+  const auto needs_draining_hosts = [&] {
+    std::ignore = locate_copies(context);
+    return context.group.is_true_anywhere(
+        std::ranges::any_of(list_sets(), [](const std::shared_ptr<DataSetState>& set) {
+          return !find_draining_partitions(*set->get_remote()->get_placement()).get_ranges().empty();
+        }));
   };
   if (needs_draining_hosts()) {
     // Raised before the transfer, because the drain's time limit or a failure can end the epoch during it.
-    drain_signal_.emplace(detail::get_loop_state(rounds.get_communicator()).reporter, LoopSignal::kNeedsDrainingHosts);
-    restore_copies(rounds, 1, kNever);
+    drain_signal_.emplace(context.rounds.get_reporter(), LoopSignal::kNeedsDrainingHosts);
+    restore_copies(context, 1, kNever);
     if (needs_draining_hosts()) {
-      if (is_leader_) print_diagnostic("warning: the job stops, because only draining hosts have some partitions");
-      return;
+      return print_diagnostic("warning: the job stops, because only draining hosts have some partitions");
     }
     drain_signal_.reset();
   }
-  restore_copies(rounds, SIZE_MAX, get_monotonic_time() + kMaxFurtherCopyTimeNs);
+  restore_copies(context, SIZE_MAX, get_monotonic_time() + kMaxFurtherCopyTimeNs);
 }
 
-void HostNetwork::restore_copies(HostRounds& rounds, std::size_t max_copy_count, Nanoseconds end_time) {
+void HostNetwork::restore_copies(const LeaderContext& context, std::size_t max_copy_count, Nanoseconds end_time) {
   std::vector<std::future<bool>> restorations;
   for (const std::shared_ptr<DataSetState>& set : list_sets()) {
-    if (is_leader_)
-      restorations.push_back(set->start_restoration(std::min(max_copy_count, set->get_record()->copy_count)));
+    restorations.push_back(set->start_restoration(std::min(max_copy_count, set->get_record()->copy_count)));
   }
-  std::function<std::optional<bool>()> poll = [&]() -> std::optional<bool> {
-    const auto deadline = std::chrono::steady_clock::now() + rounds.get_interval();
+  context.group.gather_reports<bool>([&]() -> std::optional<bool> {
+    const auto deadline = std::chrono::steady_clock::now() + kLeaderPollInterval;
     const bool is_finished = std::ranges::all_of(restorations, [&](const std::future<bool>& restoration) {
       return !restoration.valid() || restoration.wait_until(deadline) == std::future_status::ready;
     });
-    return is_finished || rounds.get_request() == JobRequest::kStop || get_monotonic_time() >= end_time
+    return is_finished || context.rounds.get_request() == JobRequest::kStop || get_monotonic_time() >= end_time
                ? std::optional(true)
                : std::nullopt;
-  };
-  if (!is_leader_) poll = nullptr;
-  rounds.gather_reports(poll);
+  });
 }
 
 std::shared_ptr<HostNetwork> get_host_network(Communicator& communicator) {
@@ -256,7 +300,7 @@ JobRequest synchronize_data_sets(Communicator& communicator) {
   network->synchronize(rounds);
   if (communicator.get_recovery_count() == 0) return JobRequest::kNone;
   while (true) {
-    rounds.exchange_messages({});
+    rounds.run_round();
     if (!rounds.is_waiting()) return JobRequest::kNone;
     if (rounds.get_request() != JobRequest::kNone) return rounds.get_request();
     std::this_thread::sleep_for(rounds.get_interval() / 4);

@@ -1,6 +1,7 @@
 // What the stages and loops of one communicator share: each host's leader, its server, and the open data sets.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -8,48 +9,83 @@
 #include "base/loop_reporter.hpp"
 #include "input/copy_server.hpp"
 #include "input/data_set_state.hpp"
+#include "input/leader_election.hpp"
 
 namespace rankscan::input {
 
-// Only the communicator's thread uses it.
+// Returns the same bytes on all leaders.
+using LeaderFunction = std::function<std::vector<std::byte>(const LeaderContext&)>;
+
+// The communicator's thread uses it between runs, and the leader's function during a run.
 class HostNetwork {
  public:
   [[nodiscard]] const std::shared_ptr<CopyClient>& get_client() const noexcept { return client_; }
-  // Later epochs find the copies of this committed set.
+  // True on a rank that has lost no election yet, and so may be a leader.
+  [[nodiscard]] bool may_lead() const noexcept { return !election_.layout || election_.layout->is_leader; }
+  // For a committed set. It gets its placement from the latest run, and later epochs find its copies.
   void add_set(const std::shared_ptr<DataSetState>& set);
   [[nodiscard]] std::vector<std::uint64_t> list_keys();
 
-  // Collective, at the start of each attempt. The first call of an epoch elects the leaders, finds the copies of all
-  // sets, recomputes what it can, and starts to replace lost copies.
-  std::shared_ptr<const HostLayout> synchronize(HostRounds& rounds);
+  // Collective: a run, after an election if the epoch is new. `function` must call locate_sets() before it reads a set,
+  // and before it returns. Its backups go to the deputy's `on_backup`.
+  std::vector<std::byte> run_leaders(HostRounds& rounds, const LeaderFunction& function,
+                                     const BackupHandler& on_backup = {});
+  // Collective, before all ranks read data sets: a run that only calls locate_sets(), if one is needed.
+  void synchronize(HostRounds& rounds);
   // Collective: replaces the copies of draining hosts, the only ones first. If one of those is not replaced before the
   // epoch ends, the job stops instead of completing the drain.
   void copy_from_draining_hosts(HostRounds& rounds);
-  // On a leader: lets other hosts read from `set`, and store into it. A job of one host has no server.
+
+  // The rest is for a run. This one is collective: once in each epoch it finds the copies of all sets, recomputes what
+  // it can, and starts to replace lost copies.
+  void locate_sets(const LeaderContext& context);
+  // Lets other hosts read from `set`, and store into it. A job of one host has no server.
   ServerAddress serve_set(DataSetState& set, const HostLayout& layout);
+  // The host's other ranks get it at the end of the run.
+  void set_placement(DataSetState& set, std::shared_ptr<const HostLayout> layout, std::vector<HostCopies> copies,
+                     std::uint64_t partition_count);
 
  private:
-  struct Election {
-    std::shared_ptr<const HostLayout> layout;
-    bool has_sets = false;
+  struct SharedPlacement {
+    std::uint64_t partition_count = 0;
+    std::vector<CopyReport> copies{};  // By host index.
+
+    static auto get_fields(auto& self) { return std::tie(self.partition_count, self.copies); }
   };
+  struct RunResult;
 
   [[nodiscard]] std::vector<std::shared_ptr<DataSetState>> list_sets();
-  Election elect_leaders(HostRounds& rounds);
+  void hold_election(HostRounds& rounds);
+  void begin_epoch(HostRounds& rounds);
+  std::vector<std::byte> run_function(HostRounds& rounds, const LeaderFunction& function,
+                                      const BackupHandler& on_backup);
+  [[nodiscard]] std::vector<SharedPlacement> list_new_placements() const;
+  void apply_received_placement(DataSetState& set);
   // Returns the ids of the recomputable sets that lack a partition.
-  std::vector<std::uint64_t> locate_copies(HostRounds& rounds, const std::shared_ptr<const HostLayout>& layout);
+  std::vector<std::uint64_t> locate_copies(const LeaderContext& context);
+  void recompute_set(const LeaderContext& context, std::uint64_t set_id);
   // After locate_copies(). Waits until the remaining hosts have stored their copies or have failed, or until
   // `end_time`.
-  void restore_copies(HostRounds& rounds, std::size_t max_copy_count, Nanoseconds end_time);
-  void recompute_set(HostRounds& rounds, const std::shared_ptr<const HostLayout>& layout, std::uint64_t set_id);
+  void restore_copies(const LeaderContext& context, std::size_t max_copy_count, Nanoseconds end_time);
+  void replace_draining_copies(const LeaderContext& context);
 
   std::uint64_t process_id_ = storage::generate_unique_id();
-  bool is_leader_ = false;
   std::shared_ptr<CopyClient> client_ = std::make_shared<CopyClient>();
-  std::shared_ptr<const HostLayout> layout_;       // Of the latest synchronize() that has returned.
+  std::shared_ptr<CopyServer> server_;
   std::vector<std::weak_ptr<DataSetState>> sets_;  // In the order of their commits.
-  std::weak_ptr<CopyServer> server_;               // The sets own it.
   std::optional<ScopedLoopSignal> drain_signal_;   // LoopSignal::kNeedsDrainingHosts.
+
+  // Of the epoch of the latest election, and equal on all ranks.
+  Election election_;
+  std::uint64_t run_count_ = 0;
+  std::uint64_t round_count_ = 0;  // Of the FollowerChannel.
+  bool are_sets_located_ = false;  // By a run that has returned.
+
+  // Of the latest run.
+  bool needs_location_ = false;
+  std::map<std::uint64_t, std::pair<std::weak_ptr<RemoteCopies>, std::uint64_t>>
+      placed_sets_;  // With partition counts.
+  std::vector<SharedPlacement> received_placements_;
 };
 
 [[nodiscard]] std::shared_ptr<HostNetwork> get_host_network(Communicator& communicator);

@@ -3,9 +3,12 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <bit>
+#include <cstring>
 #include <utility>
 
 #include "base/duration.hpp"
+#include "base/field_codec.hpp"
 #include "base/lane.hpp"
 #include "base/loop_state.hpp"
 #include "rankscan/builtin_operators.hpp"
@@ -16,28 +19,23 @@
 namespace rankscan::input {
 namespace {
 
-// A round wakes all ranks, and a host gets new tasks only in a round.
 constexpr std::chrono::nanoseconds kMaxInterval = std::chrono::milliseconds(100);
 constexpr int kIntervalsPerTimeout = 8;
-constexpr std::size_t kSlotWordCount = 2048;  // Of all hosts.
-constexpr std::size_t kMaxHostWordCount = 64;
 constexpr Nanoseconds kWarningDelayNs = 1'000'000'000;
 
-// A rank that has nothing to say sends none.
-struct Envelope {
-  std::uint32_t host_index = 0;
-  JobRequest request = JobRequest::kNone;
+constexpr std::uint64_t kIsBusy = 1U << 0U;
+constexpr std::uint64_t kHasStopRequest = 1U << 1U;
+constexpr std::uint64_t kHasDrainRequest = 1U << 2U;
+constexpr std::uint64_t kHasText = 1U << 3U;
+constexpr std::uint64_t kHasProgress = 1U << 4U;
+
+// A rank that has neither a wait nor a failure sends none.
+struct RoundText {
   std::string wait{};
   StatusCode failure_code = StatusCode::kOk;
   std::string failure_message{};
-  std::vector<std::byte> bytes{};
 
-  [[nodiscard]] bool is_empty() const {
-    return request == JobRequest::kNone && wait.empty() && failure_code == StatusCode::kOk && bytes.empty();
-  }
-  static auto get_fields(auto& self) {
-    return std::tie(self.host_index, self.request, self.wait, self.failure_code, self.failure_message, self.bytes);
-  }
+  static auto get_fields(auto& self) { return std::tie(self.wait, self.failure_code, self.failure_message); }
 };
 
 }  // namespace
@@ -46,99 +44,120 @@ HostRounds::HostRounds(Communicator& communicator, std::shared_ptr<const CopyCli
     : communicator_(communicator),
       group_(storage::make_rank_group(communicator)),
       client_(std::move(client)),
+      reporter_(detail::get_loop_state(communicator).reporter),
       options_(std::move(options)),
-      interval_(std::min(communicator.get_timeout() / kIntervalsPerTimeout, kMaxInterval)) {}
+      interval_(std::min(communicator.get_timeout() / kIntervalsPerTimeout, kMaxInterval)),
+      recover_timeout_ns_(detail::Lane(communicator).describe_host().resources.recover_timeout_ns) {
+  begin_attempt();
+}
 
 HostRounds::~HostRounds() {
   if (wait_signal_) communicator_.report_wait({});
 }
 
-// Each leader has a slot for its envelope's size and, if they fit, its bytes. Most rounds thus take one call.
-std::vector<std::byte> HostRounds::gather_envelopes(Bytes own) {
-  const auto reduce_words = [this](std::vector<std::uint64_t>& words) {
-    communicator_.all_reduce(words, words, make_bitwise_or_operator<std::uint64_t>()).throw_if_failed();
-  };
-  const auto host_count = static_cast<std::size_t>(communicator_.get_host_count());
-  const auto own_host = static_cast<std::size_t>(communicator_.get_host_index());
-  const std::size_t word_count = std::clamp<std::size_t>(kSlotWordCount / host_count, 1, kMaxHostWordCount);
-  std::vector<std::uint64_t> slots(host_count * word_count + 1);
-  const auto get_slot_bytes = [&](std::size_t host) {
-    return std::as_writable_bytes(std::span(slots).subspan(host * word_count + 1, word_count - 1));
-  };
-  if (is_leader_) {
-    slots[own_host * word_count] = own.size();
-    if (own.size() <= get_slot_bytes(own_host).size()) std::ranges::copy(own, get_slot_bytes(own_host).begin());
-  }
-  slots.back() = !is_leader_ && !own.empty() ? 1 : 0;
-  reduce_words(slots);
-  if (slots.back() != 0) return group_->all_gather_bytes(own);
-
-  std::vector<std::size_t> offsets{0};
-  bool do_all_fit = true;
-  for (std::size_t host = 0; host < host_count; ++host) {
-    offsets.push_back(offsets.back() + slots[host * word_count]);
-    do_all_fit = do_all_fit && slots[host * word_count] <= get_slot_bytes(host).size();
-  }
-  std::vector<std::uint64_t> words((offsets.back() + sizeof(std::uint64_t) - 1) / sizeof(std::uint64_t));
-  const std::span<std::byte> bytes = std::as_writable_bytes(std::span(words)).first(offsets.back());
-  if (do_all_fit) {
-    for (std::size_t host = 0; host < host_count; ++host) {
-      std::ranges::copy(get_slot_bytes(host).first(slots[host * word_count]), bytes.subspan(offsets[host]).begin());
-    }
-  } else {
-    std::ranges::copy(own, bytes.subspan(offsets[own_host]).begin());
-    reduce_words(words);
-  }
-  return {bytes.begin(), bytes.end()};
+void HostRounds::begin_attempt() {
+  can_evict_ = !detail::get_loop_state(communicator_).is_subgroup && communicator_.get_host_count() > 1;
+  own_failure_ = {};
+  own_wait_.clear();
+  own_progress_ = {};
+  activity_.has_run_task = activity_.has_finished_task = false;
 }
 
-std::vector<HostRounds::Message> HostRounds::exchange_messages(std::vector<std::byte> bytes) {
+bool HostRounds::poll_own_stop_request() {
+  has_own_stop_request_ = has_own_stop_request_ || communicator_.poll_job_request() == JobRequest::kStop ||
+                          (options_.is_stop_requested && options_.is_stop_requested());
+  return has_own_stop_request_ && options_.throws_on_request;
+}
+
+bool HostRounds::run_round(bool is_busy) {
   if (const std::string fault = client_->find_timed_out_read(); !fault.empty()) {
     request_eviction(fault);
     throw std::runtime_error(fault);
   }
+  poll_own_stop_request();
+  std::unique_lock lock(mutex_);
+  RoundValue value = own_progress_;
+  std::string own_wait = own_wait_;
+  lock.unlock();
+  if (own_wait.empty()) own_wait = client_->describe_blocked_transfer();
   const Status own_failure = std::exchange(own_failure_, {});
-  Envelope own{static_cast<std::uint32_t>(communicator_.get_host_index()),
-               communicator_.poll_job_request(),
-               own_wait_,
-               own_failure.code(),
-               own_failure.message(),
-               std::move(bytes)};
-  if (options_.is_stop_requested && options_.is_stop_requested()) own.request = JobRequest::kStop;
-  if (own.wait.empty()) own.wait = client_->describe_blocked_transfer();
-  const std::vector<std::byte> envelopes = gather_envelopes(own.is_empty() ? Bytes() : encode_fields(own));
+  value.flags |= (is_busy ? kIsBusy : 0) | (has_own_stop_request_ ? kHasStopRequest : 0) |
+                 (communicator_.poll_job_request() == JobRequest::kDrain ? kHasDrainRequest : 0) |
+                 (own_wait.empty() && own_failure.ok() ? 0 : kHasText);
+  auto words = std::bit_cast<std::array<std::uint64_t, sizeof value / sizeof(std::uint64_t)>>(value);
+  communicator_.all_reduce(words, words, make_bitwise_or_operator<std::uint64_t>()).throw_if_failed();
+  value = std::bit_cast<RoundValue>(words);
 
-  std::vector<Message> messages;
-  std::string wait;
-  request_ = JobRequest::kNone;
-  for (FieldReader reader(envelopes); !reader.get_remaining_bytes().empty();) {
-    Envelope envelope;
-    if (!reader.read(envelope)) throw std::runtime_error("the ranks run different versions of the library");
-    if (envelope.failure_code != StatusCode::kOk) throw AgreedError(envelope.failure_code, envelope.failure_message);
-    request_ = std::max(request_, envelope.request);
-    if (wait.empty()) wait = std::move(envelope.wait);
-    if (!envelope.bytes.empty()) messages.push_back({envelope.host_index, std::move(envelope.bytes)});
-  }
-  show_wait(wait);
+  show_wait((value.flags & kHasText) != 0 ? gather_texts(own_wait, own_failure) : std::string());
+  request_ = (value.flags & kHasStopRequest) != 0    ? JobRequest::kStop
+             : (value.flags & kHasDrainRequest) != 0 ? JobRequest::kDrain
+                                                     : JobRequest::kNone;
   if (options_.throws_on_request && request_ == JobRequest::kStop) {
     throw AgreedError(StatusCode::kInterrupted, "the job was stopped");
   }
   if (options_.throws_on_request && request_ == JobRequest::kDrain) throw DrainRequest();
-  return messages;
+  if ((value.flags & kHasProgress) != 0) show_progress(value);
+  return (value.flags & kIsBusy) != 0;
+}
+
+// Throws the failure of the lowest rank that has one. Otherwise it returns the first wait.
+std::string HostRounds::gather_texts(const std::string& own_wait, const Status& own_failure) {
+  const RoundText own{own_wait, own_failure.code(), own_failure.message()};
+  const std::vector<std::byte> texts =
+      gather_bytes(own_wait.empty() && own_failure.ok() ? std::vector<std::byte>() : encode_fields(own));
+  std::string wait;
+  for (FieldReader reader(texts); !reader.get_remaining_bytes().empty();) {
+    RoundText text;
+    if (!reader.read(text)) throw std::runtime_error("the ranks run different versions of the library");
+    if (text.failure_code != StatusCode::kOk) throw AgreedError(text.failure_code, text.failure_message);
+    if (wait.empty()) wait = std::move(text.wait);
+  }
+  return wait;
+}
+
+void HostRounds::wait_for_interval() {
+  std::unique_lock lock(mutex_);
+  woken_.wait_for(lock, interval_, [this] { return is_woken_; });
+  is_woken_ = false;
+}
+
+void HostRounds::wake_rounds() {
+  const std::scoped_lock lock(mutex_);
+  is_woken_ = true;
+  woken_.notify_one();
+}
+
+void HostRounds::set_wait(std::string description) {
+  const std::scoped_lock lock(mutex_);
+  own_wait_ = std::move(description);
+}
+
+void HostRounds::set_progress(const StageProgress& progress) {
+  const std::scoped_lock lock(mutex_);
+  own_progress_ = {kHasProgress,
+                   {progress.finished_task_count, progress.task_count, progress.finished_cost, progress.total_cost}};
+  progress.stage.copy(own_progress_.stage_name.data(), kMaxStageNameBytes);
+}
+
+void HostRounds::show_progress(const RoundValue& value) const {
+  const std::string_view stage(value.stage_name.data(), ::strnlen(value.stage_name.data(), kMaxStageNameBytes));
+  const std::array<std::uint64_t, 4>& counts = value.progress_counts;
+  communicator_.report_progress(counts[0], counts[1], stage.empty() ? "tasks" : stage);
+  if (options_.on_progress) options_.on_progress({stage, counts[0], counts[1], counts[2], counts[3]});
 }
 
 void HostRounds::request_eviction(const std::string& fault) {
-  const detail::LoopState& state = detail::get_loop_state(communicator_);
-  if (disk_failure_signal_ || state.is_subgroup || communicator_.get_host_count() == 1) return;
-  disk_failure_signal_.emplace(state.reporter, LoopSignal::kDiskFailure);
+  const std::scoped_lock lock(mutex_);
+  if (disk_failure_signal_ || !can_evict_) return;
+  disk_failure_signal_.emplace(reporter_, LoopSignal::kDiskFailure);
   print_diagnostic(fmt::format("warning: {}", fault));
   throw RecoveryRequest(fault);
 }
 
 void HostRounds::limit_wait(std::optional<Nanoseconds>& deadline) {
-  const Nanoseconds timeout_ns = detail::Lane(communicator_).describe_host().resources.recover_timeout_ns;
-  if (!deadline) deadline = add_duration(get_monotonic_time(), timeout_ns);
-  if (get_monotonic_time() >= *deadline) announce_failure(make_wait_failure(own_wait_, timeout_ns));
+  if (!deadline) deadline = add_duration(get_monotonic_time(), recover_timeout_ns_);
+  const std::scoped_lock lock(mutex_);
+  if (get_monotonic_time() >= *deadline) throw AgreedError(make_wait_failure(own_wait_, recover_timeout_ns_));
 }
 
 void HostRounds::show_wait(const std::string& description) {
@@ -147,14 +166,13 @@ void HostRounds::show_wait(const std::string& description) {
   if (description.empty()) return wait_signal_.reset();
   const Nanoseconds now = get_monotonic_time();
   if (!wait_signal_) {
-    wait_signal_.emplace(detail::get_loop_state(communicator_).reporter, LoopSignal::kNeedsIdleHosts);
+    wait_signal_.emplace(reporter_, LoopSignal::kNeedsIdleHosts);
     warning_time_ = now + kWarningDelayNs;
   }
   if (!is_leader_ || now < warning_time_) return;
   warning_time_ = kNever;
-  const Nanoseconds timeout_ns = detail::Lane(communicator_).describe_host().resources.recover_timeout_ns;
-  print_diagnostic(fmt::format("warning: waiting up to {} (--recover-timeout), because {}", format_duration(timeout_ns),
-                               description));
+  print_diagnostic(fmt::format("warning: waiting up to {} (--recover-timeout), because {}",
+                               format_duration(recover_timeout_ns_), description));
 }
 
 }  // namespace rankscan::input

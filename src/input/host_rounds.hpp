@@ -1,24 +1,25 @@
-// The collective calls of stages. Hosts work on their own threads for any time, and all ranks meet in short rounds,
-// which carry the hosts' reports and let the job notice failures and requests.
+// The collective calls of stages. The leaders work on their own threads for any time, and all ranks meet in rounds of
+// one small call. No task waits for a round: the rounds let the job notice failures and requests, and end the stage.
 #pragma once
 
+#include <atomic>
 #include <chrono>
+#include <condition_variable>
 #include <functional>
-#include <future>
+#include <mutex>
 #include <optional>
 #include <string>
 #include <utility>
 #include <vector>
 
-#include "base/field_codec.hpp"
 #include "base/loop_reporter.hpp"
 #include "input/copy_client.hpp"
-#include "input/host_thread.hpp"
+#include "rankscan/tasks.hpp"
 #include "storage/rank_group.hpp"
 
 namespace rankscan::input {
 
-// All ranks throw it at the same point.
+// If a leader's thread throws it, all ranks throw it in the next round.
 class AgreedError : public Error {
  public:
   using Error::Error;
@@ -33,19 +34,18 @@ class DrainRequest : public std::runtime_error {
 struct RoundOptions {
   bool throws_on_request = true;  // A stop gives AgreedError(kInterrupted), and a drain DrainRequest.
   std::function<bool()> is_stop_requested{};
+  std::function<void(const StageProgress&)> on_progress{};
 };
 
-struct RoundProgress {
-  bool has_run_task = false;
-  bool has_finished_task = false;
+// What a leader has seen of the tasks in one attempt.
+struct TaskActivity {
+  std::atomic<bool> has_run_task = false;
+  std::atomic<bool> has_finished_task = false;
 };
 
 class HostRounds {
  public:
-  struct Message {
-    std::size_t host_index = 0;
-    std::vector<std::byte> bytes;
-  };
+  static constexpr std::size_t kMaxStageNameBytes = 88;
 
   // The rounds report the blocked transfers and reads of `client`.
   HostRounds(Communicator& communicator, std::shared_ptr<const CopyClient> client, RoundOptions options);
@@ -53,80 +53,77 @@ class HostRounds {
   HostRounds& operator=(const HostRounds&) = delete;
   ~HostRounds();
 
+  // The next ones are for the communicator's thread.
   [[nodiscard]] Communicator& get_communicator() const noexcept { return communicator_; }
-  // The longest time that a rank may spend between two rounds.
-  [[nodiscard]] std::chrono::nanoseconds get_interval() const noexcept { return interval_; }
-
-  // One round. Returns the ranks' non-empty `bytes`. They are in rank order if any comes from a rank that is no leader.
-  // Throws Error if a call fails.
-  std::vector<Message> exchange_messages(std::vector<std::byte> bytes);
-
-  // Rounds until each host has reported. `poll` is set on one rank of each, and waits for up to get_interval().
-  template <typename Report>
-  std::vector<Report> gather_reports(std::function<std::optional<Report>()> poll) {
-    std::vector<Report> reports(communicator_.get_host_count());
-    for (std::size_t count = 0; count < reports.size();) {
-      const std::optional<Report> report = poll ? poll() : std::nullopt;
-      if (report) poll = nullptr;
-      for (const Message& message : exchange_messages(report ? encode_fields(report) : std::vector<std::byte>())) {
-        reports.at(message.host_index) = decode_message<std::optional<Report>>(message.bytes).value_or(Report());
-        ++count;
-      }
-    }
-    return reports;
-  }
-
-  template <typename Value>
-  static Value decode_message(Bytes bytes) {
-    std::optional<Value> value = decode_fields<Value>(bytes);
-    if (!value) throw std::runtime_error("the ranks run different versions of the library");
-    return std::move(*value);
-  }
-
-  // While any rank has a description, the job shows it, and asks for idle hosts.
-  void set_wait(std::string description) { own_wait_ = std::move(description); }
+  // Collective. Returns the concatenation of all ranks' `bytes`, in rank order.
+  std::vector<std::byte> gather_bytes(Bytes bytes) { return group_->all_gather_bytes(bytes); }
+  // Collective. Returns true if any rank `is_busy`. Throws Error if a call fails.
+  bool run_round(bool is_busy = false);
+  // True if the next round will throw, because of a request to this rank.
+  bool poll_own_stop_request();
+  // Returns after get_interval(), or after wake_rounds().
+  void wait_for_interval();
   // All ranks throw it as an AgreedError in the next round.
   void announce_failure(Status failure) { own_failure_ = std::move(failure); }
+  // Of the latest round.
+  [[nodiscard]] bool is_waiting() const noexcept { return wait_signal_.has_value(); }
+  // Only a leader prints the warnings.
+  void set_leader(bool is_leader) noexcept { is_leader_ = is_leader; }
+  // Forgets the wait, the progress and the activity of the previous attempt.
+  void begin_attempt();
+
+  // The rest is for any thread.
+  // The longest time that a rank may spend between two rounds.
+  [[nodiscard]] std::chrono::nanoseconds get_interval() const noexcept { return interval_; }
+  void wake_rounds();
+  // While any rank has a description, the job shows it, and asks for idle hosts.
+  void set_wait(std::string description);
+  // Throws AgreedError once `deadline` has passed, which the first call sets to the end of the recover timeout.
+  void limit_wait(std::optional<Nanoseconds>& deadline);
+  // Only on one rank. The rounds give it to all.
+  void set_progress(const StageProgress& progress);
   // For a fault of this host's own disk. The first call throws RecoveryRequest, and the job can then move this host's
   // ranks. It returns if that has not happened, or cannot.
   void request_eviction(const std::string& fault);
-  // Announces a failure once `deadline` has passed, which the first call sets to the end of the recover timeout.
-  void limit_wait(std::optional<Nanoseconds>& deadline);
+  [[nodiscard]] const std::shared_ptr<LoopReporter>& get_reporter() const noexcept { return reporter_; }
   // Of the latest round.
-  [[nodiscard]] bool is_waiting() const noexcept { return wait_signal_.has_value(); }
   [[nodiscard]] JobRequest get_request() const noexcept { return request_; }
-  // What has happened since the previous take_progress().
-  [[nodiscard]] RoundProgress& get_progress() noexcept { return progress_; }
-  RoundProgress take_progress() noexcept { return std::exchange(progress_, {}); }
-  // Each host has at most one. Its messages need fewer calls, and it prints the warnings.
-  void set_leader(bool is_leader) noexcept { is_leader_ = is_leader; }
+  [[nodiscard]] TaskActivity& get_activity() noexcept { return activity_; }
 
  private:
-  std::vector<std::byte> gather_envelopes(Bytes own);
+  // The bitwise OR of all ranks' values.
+  struct RoundValue {
+    std::uint64_t flags = 0;
+    std::array<std::uint64_t, 4> progress_counts{};
+    std::array<char, kMaxStageNameBytes> stage_name{};
+  };
+
+  std::string gather_texts(const std::string& own_wait, const Status& own_failure);
   void show_wait(const std::string& description);
+  void show_progress(const RoundValue& value) const;
 
   Communicator& communicator_;
   std::unique_ptr<storage::RankGroup> group_;
   std::shared_ptr<const CopyClient> client_;
+  std::shared_ptr<LoopReporter> reporter_;
   RoundOptions options_;
   std::chrono::nanoseconds interval_;
+  Nanoseconds recover_timeout_ns_;
   bool is_leader_ = false;
-  RoundProgress progress_;
-  std::string own_wait_;
+  bool can_evict_ = false;
+  bool has_own_stop_request_ = false;
   Status own_failure_;
-  JobRequest request_ = JobRequest::kNone;
   std::optional<ScopedLoopSignal> wait_signal_;
-  std::optional<ScopedLoopSignal> disk_failure_signal_;
   Nanoseconds warning_time_ = kNever;
-};
+  std::atomic<JobRequest> request_ = JobRequest::kNone;
+  TaskActivity activity_;
 
-// For gather_reports: the result of a job of `worker`, or nullopt if it has none after `timeout`.
-template <typename Result>
-std::optional<Result> poll_job(const DirectoryWorker& worker, std::future<Result>& result,
-                               std::chrono::nanoseconds timeout) {
-  if (result.wait_for(timeout) == std::future_status::ready) return result.get();
-  worker.throw_if_failed();
-  return std::nullopt;
-}
+  std::mutex mutex_;  // Guards the rest.
+  std::condition_variable woken_;
+  bool is_woken_ = false;
+  std::string own_wait_;
+  RoundValue own_progress_;
+  std::optional<ScopedLoopSignal> disk_failure_signal_;
+};
 
 }  // namespace rankscan::input

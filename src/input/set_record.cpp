@@ -49,6 +49,12 @@ std::string find_values(const RunIdentity& identity, const std::string& name) {
 
 }  // namespace
 
+std::vector<IdentityEntry> make_identity_entries(const RunIdentity& identity) {
+  std::vector<IdentityEntry> entries;
+  for (const auto& [name, value] : identity) entries.push_back({name, value});
+  return entries;
+}
+
 std::uint64_t SetDefinition::compute_key() const {
   SetDefinition sorted = *this;
   std::ranges::stable_sort(sorted.identity, {}, &IdentityEntry::name);

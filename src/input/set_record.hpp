@@ -19,6 +19,8 @@ struct IdentityEntry {
   static auto get_fields(auto& self) { return std::tie(self.name, self.value); }
 };
 
+[[nodiscard]] std::vector<IdentityEntry> make_identity_entries(const RunIdentity& identity);
+
 // What is known before any task has run.
 struct SetDefinition {
   std::vector<IdentityEntry> identity{};

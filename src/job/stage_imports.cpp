@@ -12,9 +12,10 @@ namespace rankscan::job {
 namespace {
 
 // Those of the C++ API, as prefixes of their mangled names, and those of the C API.
-constexpr std::array<std::string_view, 6> kStageSymbols = {
-    "_ZN8rankscan9run_tasksE",      "_ZN8rankscan9run_stageE", "_ZN8rankscan14write_data_setE",
-    "_ZN8rankscan13open_data_setE", "rankscan_write_data_set", "rankscan_open_data_set"};
+constexpr std::array<std::string_view, 7> kStageSymbols = {
+    "_ZN8rankscan9run_tasksE",      "_ZN8rankscan9run_stageE",       "_ZN8rankscan14write_data_setE",
+    "_ZN8rankscan13open_data_setE", "_ZN8rankscan14run_on_leadersE", "rankscan_write_data_set",
+    "rankscan_open_data_set"};
 
 // Returns the names of the object's dynamic symbols, each with a null byte.
 std::string_view read_symbol_names(const dl_phdr_info& object) {

@@ -33,6 +33,10 @@ Lane::Lane(Communicator& communicator) : communicator_(communicator) {
   memory_ = region.get_lane_memory(communicator.rank());
 }
 
+std::span<std::byte> Lane::get_host_memory() const {
+  return communicator_.state_->get_epoch().get_region().get_host_memory();
+}
+
 HostDescription Lane::describe_host() const {
   const protocol::SharedRegion& region = communicator_.state_->get_epoch().get_region();
   const protocol::EpochSettings& settings = region.get_settings();

@@ -2,8 +2,6 @@
 
 #include <fmt/core.h>
 
-#include "loop/broadcast_fields.hpp"
-
 namespace rankscan::stage {
 
 RunIdentity RecordSummary::list_settings() const { return input::SetDefinition{settings}.get_identity(); }
@@ -13,13 +11,13 @@ std::vector<RecordSummary> summarize_records(std::span<const input::SetRecord> r
   for (const input::SetRecord& record : records) {
     RecordSummary& summary = summaries.emplace_back(
         RecordSummary{record.definition.compute_key(), record.compute_content_hash(), record.origin_id});
-    for (const auto& [name, value] : record.definition.list_settings()) summary.settings.push_back({name, value});
+    summary.settings = input::make_identity_entries(record.definition.list_settings());
     summary.identity_count = record.definition.identity.size();
   }
   return summaries;
 }
 
-std::shared_ptr<const input::SetRecord> select_record(const StageContext& context, const std::string& path,
+std::shared_ptr<const input::SetRecord> select_record(const input::LeaderContext& context, const std::string& path,
                                                       std::span<const std::vector<RecordSummary>> summaries,
                                                       std::span<const input::SetRecord> own_records,
                                                       const std::function<bool(const RecordSummary&)>& is_selected) {
@@ -39,12 +37,11 @@ std::shared_ptr<const input::SetRecord> select_record(const StageContext& contex
     }
   }
   if (selected == nullptr) return nullptr;
-  const int root = context.layout->leaders[selected_host].rank;
-  Communicator& communicator = context.get_communicator();
   const input::SetRecord empty_record;
-  const input::SetRecord& record =
-      communicator.rank() == root ? own_records[selected - summaries[selected_host].data()] : empty_record;
-  return std::make_shared<const input::SetRecord>(loop::broadcast_fields(communicator, record, root));
+  const input::SetRecord& record = selected_host == context.layout->own_index
+                                       ? own_records[selected - summaries[selected_host].data()]
+                                       : empty_record;
+  return std::make_shared<const input::SetRecord>(context.group.broadcast_value(record, selected_host));
 }
 
 std::string describe_location(const input::HostLayout& layout, const std::string& path, std::size_t host) {

@@ -24,9 +24,9 @@ struct RecordSummary {
 
 [[nodiscard]] std::vector<RecordSummary> summarize_records(std::span<const input::SetRecord> records);
 
-// Collective. `summaries` is by host index, and on each leader `own_records` are those that it has summarised. Returns
+// Collective. `summaries` is by host index, and `own_records` are those that this leader has summarised. Returns
 // the record that `is_selected` accepts, or null. Throws input::AgreedError if that accepts two different sets.
-std::shared_ptr<const input::SetRecord> select_record(const StageContext& context, const std::string& path,
+std::shared_ptr<const input::SetRecord> select_record(const input::LeaderContext& context, const std::string& path,
                                                       std::span<const std::vector<RecordSummary>> summaries,
                                                       std::span<const input::SetRecord> own_records,
                                                       const std::function<bool(const RecordSummary&)>& is_selected);

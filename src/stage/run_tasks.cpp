@@ -1,5 +1,6 @@
 #include <fmt/core.h>
 
+#include "stage/stage.hpp"
 #include "stage/task_runner.hpp"
 
 namespace rankscan {
@@ -32,7 +33,7 @@ std::vector<std::byte> encode_results(const stage::TaskLog& log, const input::Ho
 
 std::vector<TaskResult> decode_results(Bytes bytes) {
   std::vector<TaskResult> results;
-  for (EncodedResult& result : input::HostRounds::decode_message<std::vector<EncodedResult>>(bytes)) {
+  for (EncodedResult& result : input::decode_message<std::vector<EncodedResult>>(bytes)) {
     results.push_back({std::move(result.summary), result.host_index});
   }
   return results;
@@ -45,22 +46,24 @@ std::vector<TaskResult> run_tasks(Communicator& communicator, std::span<const Ta
   stage::StageDescription description{options.stage,
                                       options.identity,
                                       {{"has_local_effects option", options.has_local_effects ? "set" : "not set"}},
-                                      options.is_stop_requested};
+                                      options.is_stop_requested,
+                                      options.on_progress};
   description.key_settings.insert(description.key_settings.end(),
                                   {{"task count", std::to_string(tasks.size())},
                                    {"hash of the task names", fmt::format("{:016x}", stage::hash_task_names(tasks))}});
   const stage::RetainedTaskLog retained_log(communicator, description.compute_key(), tasks.size());
   stage::TaskLog& log = *retained_log.get_log();
   stage::TaskRunner runner(tasks, options, run_task, log, false);
-  const auto run_attempt = [&](const stage::StageContext& context) {
-    log.synchronize(communicator);
+  const auto run_attempt = [&](const input::LeaderContext& context) {
+    log.synchronize(context);
     if (options.has_local_effects) revoke_tasks_of_lost_hosts(log, *context.layout);
     runner.run_tasks(context);
     std::vector<std::byte> bytes = encode_results(log, *context.layout);
     if (options.commit_results) runner.commit_results(context, decode_results(bytes));
+    runner.report_statistics();
     return bytes;
   };
-  return decode_results(stage::run_stage_attempts(communicator, description, run_attempt));
+  return decode_results(stage::run_leader_stage(communicator, description, &log, run_attempt));
 }
 
 }  // namespace rankscan

@@ -3,9 +3,6 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <thread>
-
-#include "base/loop_state.hpp"
 
 namespace rankscan::stage {
 namespace {
@@ -93,45 +90,42 @@ std::vector<std::byte> SetBuilder::run_task(const TaskContext& context) {
   return encode_fields(writer.finish_task());
 }
 
-void SetBuilder::run_disk_check(const StageContext& context, const std::function<void()>& check) {
+void SetBuilder::run_disk_check(const input::LeaderContext& context, const std::function<void()>& check) {
   try {
     check();
   } catch (const Error& error) {
-    context.rounds.announce_failure(error.status());
+    throw input::AgreedError(error.status());
   } catch (const std::runtime_error& error) {
     if (has_started_ && !is_shared_) context.rounds.request_eviction(error.what());
     throw;
   }
 }
 
-void SetBuilder::check_transfers(const StageContext& context) {
-  if (const Status status = sender_ ? sender_->get_status() : Status(); !status.ok())
-    context.rounds.announce_failure(status);
+void SetBuilder::check_transfers(const input::LeaderContext& context) {
+  if (const Status status = sender_ ? sender_->get_status() : Status(); !status.ok()) {
+    throw input::AgreedError(status);
+  }
   const std::shared_ptr<input::FragmentStore> store = state_.get_files()->find_store();
   if (store) run_disk_check(context, [&] { store->poll(); });
 }
 
 template <typename Result>
-std::optional<Result> SetBuilder::poll_job(const StageContext& context, std::future<Result>& result) {
+std::optional<Result> SetBuilder::poll_job(const input::LeaderContext& context, std::future<Result>& result) {
   std::optional<Result> value;
-  run_disk_check(context, [&] {
-    value =
-        input::poll_job(state_.get_worker(context.layout->own_host.resources), result, context.rounds.get_interval());
-  });
+  run_disk_check(context,
+                 [&] { value = input::poll_job(state_.get_worker(context.layout->own_host.resources), result); });
   return value;
 }
 
 // Collective: each leader runs `job` on its directory.
 template <typename Job>
-auto SetBuilder::gather_job_results(const StageContext& context, Job job) {
+auto SetBuilder::gather_job_results(const input::LeaderContext& context, Job job) {
   using Result = std::invoke_result_t<Job&, const storage::Directory&>;
-  std::future<Result> result;
-  if (context.layout->is_leader)
-    result = state_.get_worker(context.layout->own_host.resources).submit_job(std::move(job));
-  return context.gather_reports<Result>([&] { return poll_job(context, result); });
+  std::future<Result> result = state_.get_worker(context.layout->own_host.resources).submit_job(std::move(job));
+  return context.group.gather_reports<Result>([&] { return poll_job(context, result); });
 }
 
-std::vector<std::uint64_t> SetBuilder::examine_records(const StageContext& context,
+std::vector<std::uint64_t> SetBuilder::examine_records(const input::LeaderContext& context,
                                                        std::span<const DirectoryReport> reports,
                                                        std::span<const input::SetRecord> own_records, bool is_new) {
   const std::uint64_t key = state_.get_options().key;
@@ -182,7 +176,7 @@ bool SetBuilder::adopt_record(const input::SetRecord& record) {
   return is_equal;
 }
 
-bool SetBuilder::open_directories(const StageContext& context) {
+bool SetBuilder::open_directories(const input::LeaderContext& context) {
   const input::HostLayout& layout = *context.layout;
   const auto records = std::make_shared<std::vector<input::SetRecord>>();
   const bool is_durable = options_.is_durable;
@@ -200,7 +194,7 @@ bool SetBuilder::open_directories(const StageContext& context) {
   // The plan of the copies depends on it, so a restarted rank needs the same value.
   is_committed_ = std::ranges::any_of(reports, &DirectoryReport::is_committed);
   const std::vector<std::uint64_t> replaced_keys = examine_records(context, reports, *records, is_new);
-  const std::vector<std::uint64_t> open_keys = input::get_host_network(context.get_communicator())->list_keys();
+  const std::vector<std::uint64_t> open_keys = context.network.list_keys();
   const std::string probe_name = format_probe_name(reports.front().probe_id);
   const std::vector<SharingReport> sharing_reports = gather_job_results(
       context, [probe_name, replaced_keys, open_keys, must_clean = is_new && !is_committed_,
@@ -214,7 +208,7 @@ bool SetBuilder::open_directories(const StageContext& context) {
         return SharingReport{directory.is_on_network_file_system()};
       });
   is_shared_ = std::ranges::all_of(sharing_reports, &SharingReport::is_shared);
-  if (layout.is_leader && layout.own_index == 0 && reports.front().probe_id != 0) {
+  if (layout.own_index == 0 && reports.front().probe_id != 0) {
     state_.get_worker(layout.own_host.resources).submit_job([probe_name](const storage::Directory& directory) {
       directory.remove_file(probe_name);
     });
@@ -242,7 +236,7 @@ std::shared_ptr<const input::SetRecord> SetBuilder::make_record(const input::Hos
   if (!log_->has_all_results()) return nullptr;
   input::SetRecord record{definition_, origin_id_, count_required_copies(layout)};
   for (const TaskEntry& entry : log_->get_entries()) {
-    auto output = input::HostRounds::decode_message<TaskOutput>(entry.result);
+    auto output = input::decode_message<TaskOutput>(entry.result);
     record.chunks.insert(record.chunks.end(), output.chunks.begin(), output.chunks.end());
     record.chunk_counts.push_back(static_cast<std::uint32_t>(output.chunks.size()));
     record.summaries.push_back(std::move(output.summary));
@@ -250,13 +244,12 @@ std::shared_ptr<const input::SetRecord> SetBuilder::make_record(const input::Hos
   return std::make_shared<const input::SetRecord>(std::move(record));
 }
 
-void SetBuilder::locate_copies(const StageContext& context) {
+void SetBuilder::locate_copies(const input::LeaderContext& context) {
   const input::HostLayout& layout = *context.layout;
   record_ = make_record(layout);
-  std::future<input::CopyReport> result;
-  if (layout.is_leader) result = state_.start_inspection(layout.own_host.resources, record_);
+  std::future<input::CopyReport> result = state_.start_inspection(layout.own_host.resources, record_);
   std::vector<input::HostCopies> copies;
-  for (const input::CopyReport& report : context.gather_reports<input::CopyReport>([&] {
+  for (const input::CopyReport& report : context.group.gather_reports<input::CopyReport>([&] {
          std::optional<input::CopyReport> own = poll_job(context, result);
          if (own) own->server = server_;
          return own;
@@ -274,19 +267,19 @@ void SetBuilder::locate_copies(const StageContext& context) {
     targets.assign(copies.size(), {});
     for (const input::PartitionSet& partitions : missing_) targets[layout.own_index].insert(partitions);
   }
-  state_.get_remote()->set_placement(context.layout, std::move(copies), definition_.partition_count);
+  context.network.set_placement(state_, context.layout, std::move(copies), definition_.partition_count);
   if (sender_) sender_->set_targets(context.layout, std::move(targets));
 }
 
-void SetBuilder::run_missing_tasks(const StageContext& context) {
+void SetBuilder::run_missing_tasks(const input::LeaderContext& context) {
   has_started_ = true;
   runner_.run_tasks(context, [&] { check_transfers(context); });
   chunk_builders_.clear();
   // The inspection flushes each store, but on a shared file system another host's inspection may precede that.
   std::future<bool> flush;
-  context.gather_reports<bool>([&]() -> std::optional<bool> {
+  context.group.gather_reports<bool>([&]() -> std::optional<bool> {
     check_transfers(context);
-    if (!sender_.value().wait_until_idle(context.rounds.get_interval())) return std::nullopt;
+    if (!sender_.value().wait_until_idle(input::kLeaderPollInterval)) return std::nullopt;
     if (!is_shared_) return true;
     if (!flush.valid()) {
       flush = state_.get_worker(context.layout->own_host.resources)
@@ -304,7 +297,7 @@ bool SetBuilder::has_all_copies() const {
                              [](const input::PartitionSet& partitions) { return partitions.get_ranges().empty(); });
 }
 
-void SetBuilder::fetch_missing_pieces(const StageContext& context) {
+void SetBuilder::fetch_missing_pieces(const input::LeaderContext& context) {
   has_started_ = true;
   const auto fetch_pieces = [files = state_.get_files(), remote = state_.get_remote(), record = record_,
                              placement = state_.get_remote()->get_placement(), store = state_.get_files()->find_store(),
@@ -320,29 +313,20 @@ void SetBuilder::fetch_missing_pieces(const StageContext& context) {
   }
 }
 
-void SetBuilder::wait_for_machines(const StageContext& context) {
+void SetBuilder::wait_for_machines(const input::LeaderContext& context) {
   const input::HostLayout& layout = *context.layout;
-  const bool is_subgroup = detail::get_loop_state(context.get_communicator()).is_subgroup;
   // A subgroup cannot gain a machine, although its job has more.
-  const std::size_t copy_count =
-      is_subgroup ? std::min(options_.copy_count, layout.own_host.job_machine_count) : count_required_copies(layout);
+  const std::size_t copy_count = layout.is_subgroup ? std::min(options_.copy_count, layout.own_host.job_machine_count)
+                                                    : count_required_copies(layout);
   if (is_shared_ || is_committed_ || !options_.is_durable || layout.leaders.size() >= copy_count) return;
   const std::string description = fmt::format(
       "the data set in {} needs copies on {} machines, but its ranks run on {}; use more, or a lower copy_count",
       options_.directory.native(), copy_count, layout.leaders.size());
-  // Only a recovery brings a further host.
-  while (true) {
-    if (layout.is_leader) {
-      context.rounds.set_wait(description);
-      is_subgroup ? context.rounds.announce_failure({StatusCode::kInvalidArgument, description})
-                  : context.rounds.limit_wait(wait_deadline_);
-    }
-    context.rounds.exchange_messages({});
-    std::this_thread::sleep_for(context.rounds.get_interval());
-  }
+  if (layout.is_subgroup) throw input::AgreedError(StatusCode::kInvalidArgument, description);
+  context.wait_for_recovery(description, wait_deadline_);
 }
 
-void SetBuilder::commit_set(const StageContext& context) {
+void SetBuilder::commit_set(const input::LeaderContext& context) {
   is_committed_ = true;
   if (!options_.is_durable) return;
   const bool is_writer = !is_shared_ || context.layout->own_index == 0;
@@ -356,15 +340,13 @@ void SetBuilder::commit_set(const StageContext& context) {
       });
 }
 
-std::shared_ptr<const input::SetRecord> SetBuilder::build_set(const StageContext& context) {
+std::shared_ptr<const input::SetRecord> SetBuilder::build_set(const input::LeaderContext& context) {
   const input::HostLayout& layout = *context.layout;
   state_.get_remote()->outdate_placement();
-  log_->synchronize(context.get_communicator());
+  log_->synchronize(context);
   bool has_running_tasks = open_directories(context);
-  if (layout.is_leader) {
-    open_store(layout);
-    server_ = input::get_host_network(context.get_communicator())->serve_set(state_, layout);
-  }
+  open_store(layout);
+  server_ = context.network.serve_set(state_, layout);
   locate_copies(context);
   for (int repair_count = 0;; ++repair_count) {
     if (std::exchange(has_running_tasks, false) || log_->needs_any_task() || !record_) {

@@ -21,8 +21,9 @@ class SetBuilder {
              std::function<void(DataSetWriter&)> write_task, DataSetOptions options, std::shared_ptr<TaskLog> log,
              std::uint64_t origin_id);
 
-  // Collective. Returns the record once it is committed.
-  std::shared_ptr<const input::SetRecord> build_set(const StageContext& context);
+  // Collective among the leaders. Returns the record once it is committed.
+  std::shared_ptr<const input::SetRecord> build_set(const input::LeaderContext& context);
+  void report_statistics() { runner_.report_statistics(); }
   // After the stage has returned. A restarted rank has no other source for its log.
   void finish_stage(const input::SetRecord& record);
   [[nodiscard]] bool has_uncommitted_files() const noexcept { return !is_committed_ && !missing_.empty(); }
@@ -31,26 +32,27 @@ class SetBuilder {
   struct DirectoryReport;
 
   template <typename Result>
-  std::optional<Result> poll_job(const StageContext& context, std::future<Result>& result);
+  std::optional<Result> poll_job(const input::LeaderContext& context, std::future<Result>& result);
   template <typename Job>
-  auto gather_job_results(const StageContext& context, Job job);
-  void run_disk_check(const StageContext& context, const std::function<void()>& check);
-  void check_transfers(const StageContext& context);
+  auto gather_job_results(const input::LeaderContext& context, Job job);
+  void run_disk_check(const input::LeaderContext& context, const std::function<void()>& check);
+  void check_transfers(const input::LeaderContext& context);
 
   // Returns true if any host has started a task.
-  bool open_directories(const StageContext& context);
+  bool open_directories(const input::LeaderContext& context);
   // Adopts the set that the stage may reuse, or refuses another one. Returns the keys of this host's sets to remove.
-  std::vector<std::uint64_t> examine_records(const StageContext& context, std::span<const DirectoryReport> reports,
+  std::vector<std::uint64_t> examine_records(const input::LeaderContext& context,
+                                             std::span<const DirectoryReport> reports,
                                              std::span<const input::SetRecord> own_records, bool is_new);
   // Returns false if the log has another result for a task.
   bool adopt_record(const input::SetRecord& record);
   void open_store(const input::HostLayout& layout);
-  void locate_copies(const StageContext& context);
-  void run_missing_tasks(const StageContext& context);
+  void locate_copies(const input::LeaderContext& context);
+  void run_missing_tasks(const input::LeaderContext& context);
   [[nodiscard]] bool has_all_copies() const;
-  void fetch_missing_pieces(const StageContext& context);
-  void wait_for_machines(const StageContext& context);
-  void commit_set(const StageContext& context);
+  void fetch_missing_pieces(const input::LeaderContext& context);
+  void wait_for_machines(const input::LeaderContext& context);
+  void commit_set(const input::LeaderContext& context);
 
   [[nodiscard]] std::size_t count_required_copies(const input::HostLayout& layout) const;
   [[nodiscard]] std::shared_ptr<const input::SetRecord> make_record(const input::HostLayout& layout) const;

@@ -13,14 +13,14 @@
 #include "loop/loop_scope.hpp"
 #include "loop/recovery_policy.hpp"
 #include "rankscan/recovery.hpp"
-#include "stage/task_log.hpp"
+#include "stage/leader_program.hpp"
 #include "storage/format/checksum.hpp"
 
 namespace rankscan {
 namespace stage {
 namespace {
 
-using Attempt = std::function<std::vector<std::byte>(const StageContext&)>;
+using Attempt = std::function<std::vector<std::byte>(input::HostRounds&, input::HostNetwork&)>;
 
 // A broken link, or a task that always requests a recovery, fails every attempt.
 constexpr int kMaxTimeoutCount = 10;
@@ -34,6 +34,16 @@ loop::LoopConfiguration describe_configuration(const StageDescription& descripti
   return configuration;
 }
 
+// A round carries only the beginning of a long name.
+std::function<void(const StageProgress&)> make_progress_callback(const StageDescription& description) {
+  if (!description.on_progress) return nullptr;
+  return [&description](StageProgress progress) {
+    const std::string_view name = description.name;
+    if (progress.stage == name.substr(0, input::HostRounds::kMaxStageNameBytes)) progress.stage = name;
+    description.on_progress(progress);
+  };
+}
+
 class StageRunner {
  public:
   StageRunner(Communicator& communicator, const StageDescription& description, const Attempt& attempt)
@@ -41,7 +51,9 @@ class StageRunner {
         description_(description),
         attempt_(attempt),
         network_(input::get_host_network(communicator)),
-        rounds_(communicator, network_->get_client(), {.is_stop_requested = description.is_stop_requested}) {}
+        rounds_(
+            communicator, network_->get_client(),
+            {.is_stop_requested = description.is_stop_requested, .on_progress = make_progress_callback(description)}) {}
 
   std::vector<std::byte> run_with_recovery() {
     loop::LoopEntry entry(communicator_, describe_configuration(description_), {});
@@ -75,10 +87,11 @@ class StageRunner {
   bool try_attempt() {
     const ScopedLoopSignal signal(detail::get_loop_state(communicator_).reporter, LoopSignal::kRecoverable);
     const ScopedLoopSignal stage_signal(detail::get_loop_state(communicator_).reporter, LoopSignal::kInStage);
-    rounds_.set_wait({});
+    rounds_.begin_attempt();
     is_in_attempt_ = true;
     try {
-      result_ = attempt_({rounds_, network_->synchronize(rounds_)});
+      if (description_.check_arguments) description_.check_arguments();
+      result_ = attempt_(rounds_, *network_);
     } catch (const input::DrainRequest&) {
       is_in_attempt_ = false;
       input::prepare_drain(communicator_);
@@ -86,6 +99,7 @@ class StageRunner {
       return false;
     } catch (const input::AgreedError& error) {
       agreed_message_ = error.status().message();
+      if (description_.on_agreed_error) description_.on_agreed_error();
       throw;
     }
     is_in_attempt_ = false;
@@ -98,10 +112,12 @@ class StageRunner {
     // A new policy has counted no timeouts, and only knows that a subgroup cannot replace a rank.
     if (!loop::RecoveryPolicy(policy_).should_recover(failure, 0)) return false;
     const bool is_requested = failure.cause() == FailureCause::kRecoveryRequested;
-    const input::RoundProgress progress = rounds_.take_progress();
-    // Tasks can be long, so an attempt in which they have run counts as progress, unless they have ended it.
-    if (failure.code() != StatusCode::kTimeout || progress.has_finished_task ||
-        (progress.has_run_task && !is_requested)) {
+    const bool has_finished_task = rounds_.get_activity().has_finished_task.exchange(false);
+    const bool has_run_task = rounds_.get_activity().has_run_task.exchange(false);
+    // Tasks can be long, so an attempt in which they have run counts as progress, unless they have ended it. Only a
+    // leader knows that.
+    if (failure.code() != StatusCode::kTimeout || !network_->may_lead() || has_finished_task ||
+        (has_run_task && !is_requested)) {
       timeout_count_ = 0;
     }
     if (++timeout_count_ < kMaxTimeoutCount) return true;
@@ -126,8 +142,20 @@ class StageRunner {
 
 std::uint64_t StageDescription::compute_key() const { return describe_configuration(*this).result_hash; }
 
+RunIdentity StageDescription::list_settings() const {
+  RunIdentity settings;
+  for (const auto& [setting_name, value] : describe_configuration(*this).settings)
+    settings.emplace_back(setting_name, value);
+  return settings;
+}
+
 std::vector<std::byte> run_stage_attempts(Communicator& communicator, const StageDescription& description,
                                           const Attempt& attempt) {
+  if (LeaderProgram::find_current(communicator) != nullptr) {
+    throw Error(
+        StatusCode::kInvalidArgument,
+        fmt::format("the stage \"{}\" needs all ranks, so it cannot run inside run_on_leaders", description.name));
+  }
   const detail::RelocatableScope relocatable_scope(communicator);
   const detail::LoopState& state = detail::get_loop_state(communicator);
   const std::uint64_t call_key = description.compute_key() + hash_position(state);
@@ -137,7 +165,7 @@ std::vector<std::byte> run_stage_attempts(Communicator& communicator, const Stag
   const auto earlier = returned_stages.find(call_key);
   const bool is_duplicate =
       needs_unique_key && earlier != returned_stages.end() && earlier->second == communicator.get_recovery_count();
-  const Attempt refuse_duplicate = [&](const StageContext& /*context*/) -> std::vector<std::byte> {
+  const Attempt refuse_duplicate = [&](input::HostRounds&, input::HostNetwork&) -> std::vector<std::byte> {
     throw std::invalid_argument(
         fmt::format("the stage \"{}\" has the name, identity and task names of an earlier one, so a recovery could "
                     "not tell them apart; give each stage its own name or identity",
@@ -150,6 +178,32 @@ std::vector<std::byte> run_stage_attempts(Communicator& communicator, const Stag
   return result;
 }
 
+std::vector<std::byte> run_leader_stage(Communicator& communicator, const StageDescription& description, TaskLog* log,
+                                        const input::LeaderFunction& attempt) {
+  if (LeaderProgram* const program = LeaderProgram::find_current(communicator)) {
+    return program->run_stage(description, log, attempt);
+  }
+  const auto run_on_leader = [&](const input::LeaderContext& context) {
+    context.network.locate_sets(context);
+    const ScopedLogBackup backup(context.layout->has_followers ? log : nullptr,
+                                 [&](const std::vector<std::byte>& bytes) { context.send_backup(bytes); });
+    return attempt(context);
+  };
+  return run_stage_attempts(communicator, description, [&](input::HostRounds& rounds, input::HostNetwork& network) {
+    return network.run_leaders(rounds, run_on_leader, [log](Bytes bytes) { log->apply_backup(bytes); });
+  });
+}
+
+std::uint64_t allocate_origin_id(Communicator& communicator, std::uint64_t stage_key) {
+  if (LeaderProgram* const program = LeaderProgram::find_current(communicator)) {
+    return program->allocate_origin_id(stage_key);
+  }
+  const detail::LoopState& state = detail::get_loop_state(communicator);
+  // A loop repeats its callbacks without a mark.
+  if (state.is_in_loop) return state.job_id + hash_position(state);
+  return state.job_id + state.history->directory_keys->allocate_key(std::to_string(stage_key));
+}
+
 std::uint64_t hash_task_names(std::span<const Task> tasks) {
   std::uint64_t hash = tasks.size();
   for (const Task& task : tasks) hash = storage::compute_checksum(std::as_bytes(std::span(task.name)), hash);
@@ -160,7 +214,8 @@ std::uint64_t hash_task_names(std::span<const Task> tasks) {
 
 std::vector<std::byte> run_stage(Communicator& communicator, const StageOptions& options,
                                  const std::function<std::vector<std::byte>()>& attempt) {
-  return stage::run_stage_attempts(communicator, {options.stage, options.identity}, [&](const stage::StageContext&) {
+  const auto run_attempt = [&](input::HostRounds& rounds, input::HostNetwork& network) {
+    network.synchronize(rounds);
     if (!options.is_relocatable && detail::get_loop_state(communicator).has_unrequested_placement) {
       throw std::invalid_argument(
           fmt::format("ranks have moved to hosts that may lack the input of the stage \"{}\"; if it gives the same "
@@ -168,7 +223,8 @@ std::vector<std::byte> run_stage(Communicator& communicator, const StageOptions&
                       options.stage));
     }
     return loop::broadcast_fields(communicator, attempt(), 0);
-  });
+  };
+  return stage::run_stage_attempts(communicator, {options.stage, options.identity}, run_attempt);
 }
 
 }  // namespace rankscan

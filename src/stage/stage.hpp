@@ -9,6 +9,7 @@
 
 #include "input/host_network.hpp"
 #include "rankscan/tasks.hpp"
+#include "stage/task_log.hpp"
 
 namespace rankscan::stage {
 
@@ -17,28 +18,27 @@ struct StageDescription {
   RunIdentity key_settings{};    // With the name, they select the stage.
   RunIdentity other_settings{};  // They too must be equal on all ranks.
   std::function<bool()> is_stop_requested{};
+  std::function<void(const StageProgress&)> on_progress{};
+  std::function<void()> check_arguments{};  // Called on all ranks, in each attempt.
+  std::function<void()> on_agreed_error{};  // Called on a leader, if all ranks fail alike.
 
   [[nodiscard]] std::uint64_t compute_key() const;
+  [[nodiscard]] RunIdentity list_settings() const;
 };
 
-// Of one attempt.
-struct StageContext {
-  input::HostRounds& rounds;
-  std::shared_ptr<const input::HostLayout> layout;
+// Collective. `attempt` is called on all ranks, and returns the same bytes. A restarted rank can get the result without
+// a call. Throws Error.
+std::vector<std::byte> run_stage_attempts(
+    Communicator& communicator, const StageDescription& description,
+    const std::function<std::vector<std::byte>(input::HostRounds&, input::HostNetwork&)>& attempt);
 
-  [[nodiscard]] Communicator& get_communicator() const noexcept { return rounds.get_communicator(); }
-  // Collective: calls `poll` on each leader, until all have reported.
-  template <typename Report>
-  std::vector<Report> gather_reports(const std::function<std::optional<Report>()>& poll) const {
-    return rounds.gather_reports<Report>(layout->is_leader ? poll : nullptr);
-  }
-};
+// The same, but `attempt` is called on each leader. The deputy's `log`, which may be null, follows the leader's. Inside
+// run_on_leaders, only the leaders call this.
+std::vector<std::byte> run_leader_stage(Communicator& communicator, const StageDescription& description, TaskLog* log,
+                                        const input::LeaderFunction& attempt);
 
-// Collective. `attempt` returns the same bytes on all ranks, and may throw input::AgreedError. A restarted rank can get
-// the result without a call of `attempt`. Throws Error.
-std::vector<std::byte> run_stage_attempts(Communicator& communicator, const StageDescription& description,
-                                          const std::function<std::vector<std::byte>(const StageContext&)>& attempt);
-
+// Equal for a call and its repetitions after a restart, and different for any other call, in this job or a later one.
+[[nodiscard]] std::uint64_t allocate_origin_id(Communicator& communicator, std::uint64_t stage_key);
 [[nodiscard]] std::uint64_t hash_task_names(std::span<const Task> tasks);
 
 }  // namespace rankscan::stage

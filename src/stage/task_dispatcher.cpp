@@ -8,8 +8,12 @@
 namespace rankscan::stage {
 namespace {
 
-// A host that prefers a task keeps it, unless it would not start it within this many rounds, which take about a second.
-constexpr std::uint64_t kPreferenceRoundCount = 12;
+// A host that prefers a task keeps it, unless it would not start it within this time.
+constexpr std::chrono::milliseconds kPreferenceTime{1200};
+// A host may take this multiple of its share at once if the tasks are short, so that few requests exhaust them. A queue
+// of longer tasks stays this many times shorter than the share, so that a slow host does not end the stage with it.
+constexpr std::uint64_t kShareFactor = 4;
+constexpr std::int64_t kShareScale = 1 << 20;
 // Backlogs have no overflow for a million tasks.
 constexpr std::uint64_t kMaxCost = std::uint64_t{1} << 36U;
 constexpr std::uint64_t kBacklogScale = 64;
@@ -21,6 +25,7 @@ TaskDispatcher::TaskDispatcher(std::span<const std::uint64_t> costs,
     : costs_(costs.begin(), costs.end()),
       host_groups_(localities.size()),
       backlogs_(localities.size()),
+      shares_(localities.size()),
       preferred_counts_(localities.size()),
       assigned_counts_(localities.size()) {
   std::map<std::vector<TaskLocality>, std::uint32_t> indices;
@@ -44,6 +49,7 @@ TaskDispatcher::TaskDispatcher(std::span<const std::uint64_t> costs,
       host_groups_[host].push_back(entry->second);
       if (signature[host] == TaskLocality::kPreferred) group.preferring_hosts.push_back(host);
     }
+    if (group.hosts.empty()) unavailable_group_ = entry->second;
   }
 }
 
@@ -62,7 +68,9 @@ void TaskDispatcher::add_to_backlogs(std::size_t task_index, std::int64_t sign) 
   for (const std::size_t host : group.hosts)
     backlogs_[host] += sign * (get_scaled_cost(task_index) / std::ssize(group.hosts));
   for (const std::size_t host : group.preferring_hosts) preferred_counts_[host] += sign;
-  waiting_count_ += sign;
+  const std::vector<std::size_t>& owners = group.preferring_hosts.empty() ? group.hosts : group.preferring_hosts;
+  for (const std::size_t host : owners) shares_[host] += sign * (kShareScale / std::ssize(owners));
+  available_count_ += sign;
 }
 
 void TaskDispatcher::add_task(std::size_t task_index) {
@@ -75,10 +83,8 @@ void TaskDispatcher::remove_task(std::size_t task_index) {
 
 std::vector<std::size_t> TaskDispatcher::list_unavailable_tasks() const {
   std::vector<std::size_t> task_indices;
-  for (const Group& group : groups_) {
-    if (!group.hosts.empty()) continue;
-    for (const auto& [order, task_index] : group.tasks) task_indices.push_back(task_index);
-  }
+  if (!unavailable_group_) return task_indices;
+  for (const auto& [order, task_index] : groups_[*unavailable_group_].tasks) task_indices.push_back(task_index);
   std::ranges::sort(task_indices);
   return task_indices;
 }
@@ -86,8 +92,9 @@ std::vector<std::size_t> TaskDispatcher::list_unavailable_tasks() const {
 // True if a host that prefers the group's tasks will soon start them, at its rate so far.
 bool TaskDispatcher::is_backlog_short(const Group& group) const {
   return std::ranges::any_of(group.preferring_hosts, [this](std::size_t host) {
-    return round_count_ < kPreferenceRoundCount ||
-           preferred_counts_[host] * round_count_ <= assigned_counts_[host] * kPreferenceRoundCount;
+    return elapsed_ < kPreferenceTime ||
+           preferred_counts_[host] * (elapsed_ / std::chrono::milliseconds(1)) <=
+               static_cast<std::int64_t>(assigned_counts_[host]) * kPreferenceTime.count();
   });
 }
 
@@ -121,24 +128,32 @@ std::optional<std::size_t> TaskDispatcher::take_task(std::size_t host, bool is_i
   return task_index;
 }
 
-std::vector<std::vector<std::size_t>> TaskDispatcher::assign_tasks(std::span<const TaskDemand> demands) {
+std::uint64_t TaskDispatcher::count_queued_tasks(std::size_t host, const TaskDemand& demand) const {
+  const auto share = static_cast<std::uint64_t>(shares_[host] / kShareScale);
+  const std::uint64_t held_count = demand.held_count + demand.idle_count;
+  const std::uint64_t max_lookahead_count = std::max(share / kShareFactor, held_count) - held_count;
+  return std::max(std::min(demand.next_count, kShareFactor * (share + 1)),
+                  std::min(demand.lookahead_count, max_lookahead_count));
+}
+
+std::vector<std::vector<std::size_t>> TaskDispatcher::assign_tasks(std::span<const TaskDemand> demands,
+                                                                   std::chrono::nanoseconds elapsed) {
+  elapsed_ = elapsed;
   std::vector<std::vector<std::size_t>> assignments(demands.size());
   for (const bool is_idle : {true, false}) {
-    std::vector<std::uint64_t> counts;
-    counts.reserve(demands.size());
-    for (const TaskDemand& demand : demands) counts.push_back(is_idle ? demand.idle_count : demand.lookahead_count);
-    // The last tasks go to the hosts that are idle first, and not into a queue.
-    const std::uint64_t reserved_count = is_idle ? 0 : demands.size() - 1;
-    for (bool has_assigned = true; std::exchange(has_assigned, false);) {
-      for (std::size_t host = 0; host < demands.size() && waiting_count_ > reserved_count; ++host) {
-        const std::optional<std::size_t> task_index = counts[host] > 0 ? take_task(host, is_idle) : std::nullopt;
-        counts[host] = task_index ? counts[host] - 1 : 0;
-        if (task_index) assignments[host].push_back(*task_index);
-        has_assigned = has_assigned || task_index;
+    std::map<std::size_t, std::uint64_t> counts;  // By host.
+    for (std::size_t host = 0; host < demands.size(); ++host) {
+      const std::uint64_t count = is_idle ? demands[host].idle_count : count_queued_tasks(host, demands[host]);
+      if (count > 0) counts[host] = count;
+    }
+    while (!counts.empty() && has_available_task()) {
+      for (auto entry = counts.begin(); entry != counts.end();) {
+        const std::optional<std::size_t> task_index = take_task(entry->first, is_idle);
+        if (task_index) assignments[entry->first].push_back(*task_index);
+        entry = task_index && --entry->second > 0 ? std::next(entry) : counts.erase(entry);
       }
     }
   }
-  ++round_count_;
   return assignments;
 }
 

@@ -1,7 +1,7 @@
-// Assigns tasks to the hosts that ask for them. Each leader runs it on the same inputs, and so gets the same decisions
-// without a coordinator. It uses no clock and no floating point.
+// Decides which host gets which task. It uses no clock and no floating point.
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <optional>
 #include <set>
@@ -22,8 +22,12 @@ struct LocalityRun {
 };
 
 struct TaskDemand {
-  std::uint64_t idle_count = 0;       // Threads without a task.
-  std::uint64_t lookahead_count = 0;  // Further tasks that the host expects to start before its next round.
+  std::uint64_t idle_count = 0;  // Threads without a task.
+  std::uint64_t held_count = 0;  // The tasks that it runs or has queued.
+  // Further tasks that it expects to start before its next request is answered, and those that would also cover a stall
+  // of the coordinator. It gets the latter only while the end of the stage is far.
+  std::uint64_t next_count = 0;
+  std::uint64_t lookahead_count = 0;
 };
 
 class TaskDispatcher {
@@ -36,9 +40,12 @@ class TaskDispatcher {
   void remove_task(std::size_t task_index);
   // The waiting tasks that no host has, ascending.
   [[nodiscard]] std::vector<std::size_t> list_unavailable_tasks() const;
+  [[nodiscard]] bool has_available_task() const noexcept { return available_count_ > 0; }
 
-  // One round: returns the tasks of each host, in the order in which it should start them. Costly tasks come first.
-  std::vector<std::vector<std::size_t>> assign_tasks(std::span<const TaskDemand> demands);
+  // Returns the tasks of each host, in the order in which it should start them. Costly tasks come first. `elapsed` is
+  // the time since the first call.
+  std::vector<std::vector<std::size_t>> assign_tasks(std::span<const TaskDemand> demands,
+                                                     std::chrono::nanoseconds elapsed);
 
  private:
   // The tasks with equal localities on all hosts.
@@ -52,18 +59,21 @@ class TaskDispatcher {
   [[nodiscard]] std::int64_t get_scaled_cost(std::size_t task_index) const;
   void add_to_backlogs(std::size_t task_index, std::int64_t sign);
   [[nodiscard]] bool is_backlog_short(const Group& group) const;
+  [[nodiscard]] std::uint64_t count_queued_tasks(std::size_t host, const TaskDemand& demand) const;
   std::optional<std::size_t> take_task(std::size_t host, bool is_idle);
 
   std::vector<std::uint64_t> costs_;
   std::vector<std::uint32_t> group_indices_;  // By task.
   std::vector<Group> groups_;
+  std::optional<std::uint32_t> unavailable_group_;
   // By host.
   std::vector<std::vector<std::uint32_t>> host_groups_;
-  std::vector<std::int64_t> backlogs_;          // Its share of the waiting tasks' cost.
+  std::vector<std::int64_t> backlogs_;  // Its share of the waiting tasks' cost.
+  std::vector<std::int64_t> shares_;    // The same for their number, where a preferred task counts only for its hosts.
   std::vector<std::int64_t> preferred_counts_;  // The waiting tasks that it prefers.
   std::vector<std::uint64_t> assigned_counts_;
-  std::uint64_t waiting_count_ = 0;
-  std::uint64_t round_count_ = 0;
+  std::uint64_t available_count_ = 0;
+  std::chrono::nanoseconds elapsed_{};
 };
 
 }  // namespace rankscan::stage

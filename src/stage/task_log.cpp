@@ -5,22 +5,11 @@
 #include <map>
 
 #include "base/loop_state.hpp"
-#include "loop/broadcast_fields.hpp"
+#include "stage/leader_program.hpp"
 #include "storage/format/checksum.hpp"
 
 namespace rankscan::stage {
 namespace {
-
-struct VersionRange {
-  std::array<std::uint64_t, 2> least{UINT64_MAX, UINT64_MAX};
-  std::array<std::uint64_t, 2> greatest{};
-  std::int64_t greatest_rank = 0;
-};
-
-VersionRange merge_ranges(const VersionRange& lower, const VersionRange& upper) noexcept {
-  const VersionRange& later = upper.greatest > lower.greatest ? upper : lower;
-  return {std::min(lower.least, upper.least), later.greatest, later.greatest_rank};
-}
 
 struct RetainedLog {
   std::uint64_t position_hash = 0;
@@ -50,41 +39,63 @@ bool is_repeated_by_program(const detail::LoopState& state) {
   return state.is_in_loop || state.position.get_state_size().has_value();
 }
 
-void TaskLog::synchronize(Communicator& communicator) {
-  if (communicator.get_recovery_count() > 0) {
-    const std::array version{version_.recovery_count, version_.change_count};
-    VersionRange range{version, version, communicator.rank()};
-    const auto operation = make_operator("latest-task-log", VersionRange{}, &merge_ranges, {.is_exact = true});
-    communicator.all_reduce({&range, 1}, {&range, 1}, operation).throw_if_failed();
-    if (range.least != range.greatest) {
-      const auto root = static_cast<int>(range.greatest_rank);
-      TaskLog latest = loop::broadcast_fields(communicator, communicator.rank() == root ? *this : TaskLog(), root);
-      latest.disk_signal_ = disk_signal_;
-      *this = std::move(latest);
+// It replaces the entries from `first_index` on.
+struct TaskLog::Backup {
+  Version version;
+  TaskOutcome failure;
+  std::uint64_t first_index = 0;
+  std::vector<TaskEntry> entries;
+
+  static auto get_fields(auto& self) { return std::tie(self.version, self.failure, self.first_index, self.entries); }
+};
+
+void TaskLog::synchronize(const input::LeaderContext& context) {
+  const auto encode_all = [this] { return encode_fields(Backup{version_, failure_, 0, entries_}); };
+  if (context.layout->recovery_count > 0) {
+    const auto versions = context.group.gather_values(std::array{version_.recovery_count, version_.change_count});
+    const auto root = static_cast<std::size_t>(std::ranges::max_element(versions) - versions.begin());
+    if (std::ranges::min(versions) != versions[root]) {
+      const bool is_root = root == context.layout->own_index;
+      apply_backup(context.group.broadcast_value(is_root ? encode_all() : std::vector<std::byte>(), root));
+      context.rounds.get_activity().has_finished_task = true;
     }
   }
-  recovery_count_ = communicator.get_recovery_count();
+  recovery_count_ = context.layout->recovery_count;
+  if (send_backup_ && !is_empty()) send_backup_(encode_all());
+}
+
+void TaskLog::apply_backup(Bytes bytes) {
+  auto backup = input::decode_message<Backup>(bytes);
+  version_ = backup.version;
+  failure_ = std::move(backup.failure);
+  for (TaskEntry& entry : backup.entries) entries_.at(backup.first_index++) = std::move(entry);
+}
+
+void TaskLog::count_change(std::size_t task_index) {
+  version_ = {recovery_count_, version_.change_count + 1};
+  if (send_backup_) send_backup_(encode_fields(Backup{version_, failure_, task_index, {entries_[task_index]}}));
 }
 
 bool TaskLog::record_outcome(TaskOutcome outcome, std::uint64_t process_id) {
-  TaskEntry& entry = entries_.at(outcome.task_index);
+  const std::size_t task_index = outcome.task_index;
+  TaskEntry& entry = entries_.at(task_index);
   if (outcome.code != StatusCode::kOk) {
-    if (!needs_task(outcome.task_index)) return true;
-    count_change();
+    if (!needs_task(task_index)) return true;
     failure_ = std::move(outcome);
+    count_change(task_index);
     return true;
   }
   const bool is_equal = entry.state == TaskState::kPending || entry.result == outcome.result;
   if (entry.state != TaskState::kFinished && is_equal) {
-    count_change();
     entry = {TaskState::kFinished, process_id, std::move(outcome.result)};
+    count_change(task_index);
   }
   return is_equal;
 }
 
 void TaskLog::revoke_task(std::size_t task_index, TaskState state) {
-  count_change();
   entries_.at(task_index).state = state;
+  count_change(task_index);
 }
 
 bool TaskLog::has_all_results() const {
@@ -102,6 +113,11 @@ bool TaskLog::needs_any_task() const {
 
 RetainedTaskLog::RetainedTaskLog(Communicator& communicator, std::uint64_t stage_key, std::size_t task_count)
     : communicator_(communicator), stage_key_(stage_key) {
+  // The function of run_on_leaders calls each stage once.
+  if (LeaderProgram::find_current(communicator) != nullptr) {
+    log_ = std::make_shared<TaskLog>(task_count);
+    return;
+  }
   const detail::LoopState& state = detail::get_loop_state(communicator);
   position_hash_ = hash_position(state);
   is_retained_ = is_repeated_by_program(state);

@@ -1,4 +1,5 @@
-// The outcomes of a stage's tasks. Every rank has them, and applies the same changes in the same rounds.
+// The outcomes of a stage's tasks. Every leader has them, and applies the same changes in the same order. Its deputy
+// follows it.
 #pragma once
 
 #include <cstdint>
@@ -8,6 +9,7 @@
 #include <vector>
 
 #include "base/loop_reporter.hpp"
+#include "input/leader_run.hpp"
 #include "rankscan/communicator.hpp"
 
 namespace rankscan::stage {
@@ -36,8 +38,10 @@ class TaskLog {
  public:
   explicit TaskLog(std::size_t task_count = 0) : entries_(task_count) {}
 
-  // Collective: after a recovery, gives all ranks the latest log of any. The changes of an epoch must follow it.
-  void synchronize(Communicator& communicator);
+  // Collective: after a recovery, gives all leaders the latest log of any. The changes of an epoch must follow it.
+  void synchronize(const input::LeaderContext& context);
+  // For the bytes that a ScopedLogBackup of another log has sent.
+  void apply_backup(Bytes bytes);
 
   // The first outcome of a task counts. Returns false if an earlier one has another result.
   [[nodiscard]] bool record_outcome(TaskOutcome outcome, std::uint64_t process_id);
@@ -60,21 +64,40 @@ class TaskLog {
   // log does.
   [[nodiscard]] std::shared_ptr<ScopedLoopSignal>& get_disk_signal() noexcept { return disk_signal_; }
 
-  static auto get_fields(auto& self) { return std::tie(self.version_, self.entries_, self.failure_); }
-
  private:
+  friend class ScopedLogBackup;
+  struct Backup;
+
   struct Version {
     std::uint64_t recovery_count = 0;  // Of the latest change.
     std::uint64_t change_count = 0;
   };
 
-  void count_change() { version_ = {recovery_count_, version_.change_count + 1}; }
+  // After a change of that task's entry, or of the failure.
+  void count_change(std::size_t task_index);
 
   std::uint64_t recovery_count_ = 0;
   Version version_;
   std::vector<TaskEntry> entries_;
   TaskOutcome failure_;
   std::shared_ptr<ScopedLoopSignal> disk_signal_;
+  std::function<void(std::vector<std::byte>)> send_backup_;
+};
+
+// While it exists, `log` passes its content to `send_backup` in synchronize(), and then each change. `log` may be null.
+class ScopedLogBackup {
+ public:
+  ScopedLogBackup(TaskLog* log, std::function<void(std::vector<std::byte>)> send_backup) : log_(log) {
+    if (log_ != nullptr) log_->send_backup_ = std::move(send_backup);
+  }
+  ScopedLogBackup(const ScopedLogBackup&) = delete;
+  ScopedLogBackup& operator=(const ScopedLogBackup&) = delete;
+  ~ScopedLogBackup() {
+    if (log_ != nullptr) log_->send_backup_ = nullptr;
+  }
+
+ private:
+  TaskLog* log_;
 };
 
 // Equal for a call and its repetition, and different for another day's call with the same identity.
@@ -98,8 +121,8 @@ class RetainedTaskLog {
  private:
   Communicator& communicator_;
   std::uint64_t stage_key_;
-  std::uint64_t position_hash_;
-  bool is_retained_;
+  std::uint64_t position_hash_ = 0;
+  bool is_retained_ = false;
   std::shared_ptr<TaskLog> log_;
 };
 

@@ -13,10 +13,11 @@
 namespace rankscan::stage {
 namespace {
 
-// A task that waits longer in a queue may have an idle host elsewhere.
-constexpr std::chrono::seconds kMaxQueueTime{1};
-// A thread whose tasks are this much longer than the horizon loses little by waiting for a round.
-constexpr int kLongTaskFactor = 4;
+// The queue lasts this long if the coordinator stalls.
+constexpr std::chrono::milliseconds kLookaheadTime{100};
+// A thread whose tasks are this much longer loses little in such a stall.
+constexpr int kLongTaskFactor = 10;
+constexpr std::size_t kMaxReportBytes = std::size_t{1} << 20U;
 constexpr std::uint64_t kMaxLookaheadCount = std::uint64_t{1} << 16U;
 
 bool is_disk_error(const std::error_code& code) {
@@ -42,6 +43,7 @@ std::vector<std::uint64_t> TaskPool::begin_attempt(bool recovers_from_disk_error
   const std::scoped_lock lock(mutex_);
   ++attempt_count_;
   queue_.clear();
+  reported_count_ = refill_length_ = 0;
   returned_tasks_.clear();
   recovery_request_.reset();
   disk_error_.reset();
@@ -57,6 +59,8 @@ void TaskPool::add_tasks(std::span<const std::size_t> task_indices) {
   std::unique_lock lock(mutex_);
   for (const std::size_t task_index : task_indices) queue_.push_back({task_index, Clock::now()});
   const std::size_t thread_count = std::min(thread_count_, queue_.size() + running_tasks_.size());
+  refill_length_ = (queue_.size() + running_tasks_.size() - thread_count) / 2;
+  if (task_indices.empty()) return;
   lock.unlock();
   while (threads_.size() < thread_count) threads_.emplace_back(&TaskPool::run_thread, this, threads_.size());
   task_added_.notify_all();
@@ -73,36 +77,54 @@ void TaskPool::cancel_tasks_from(std::size_t task_index) {
   for (std::stop_source& stop_source : stop_sources) stop_source.request_stop();
 }
 
-void TaskPool::wait_for_tasks(std::chrono::nanoseconds timeout) {
-  std::unique_lock lock(mutex_);
-  task_ended_.wait_for(lock, timeout,
-                       [this] { return has_new_failure_ || (queue_.empty() && running_tasks_.empty()); });
-  has_new_failure_ = false;
+bool TaskPool::needs_report() const {
+  const bool has_news = reported_count_ < outcomes_.size();
+  return has_new_failure_ || (queue_.empty() && running_tasks_.empty()) ||
+         (has_news && queue_.size() <= refill_length_);
 }
 
-PoolReport TaskPool::make_report(std::optional<std::chrono::nanoseconds> horizon, std::size_t max_bytes) {
+void TaskPool::wait_for_report(const std::stop_token& stop_token) {
+  std::unique_lock lock(mutex_);
+  task_ended_.wait_for(lock, stop_token, kReportInterval, [this] { return needs_report(); });
+}
+
+TaskDemand TaskPool::make_demand(std::chrono::nanoseconds call_time) const {
+  const std::size_t task_count = queue_.size() + running_tasks_.size();
+  TaskDemand demand{thread_count_ - std::min(thread_count_, task_count), task_count};
+  if (!mean_duration_ || is_blocked_) return demand;
+  const std::uint64_t queued_count = task_count - std::min(task_count, thread_count_);
+  const auto count_further_tasks = [&](std::chrono::nanoseconds horizon, std::uint64_t extra_count) {
+    const std::uint64_t length = thread_count_ * horizon / *mean_duration_ + extra_count;
+    return std::max(std::min(length, kMaxLookaheadCount), queued_count) - queued_count;
+  };
+  demand.next_count = count_further_tasks(std::min<std::chrono::nanoseconds>(2 * call_time, kReportInterval), 0);
+  if (*mean_duration_ < kLongTaskFactor * kLookaheadTime)
+    demand.lookahead_count = count_further_tasks(kLookaheadTime, 1);
+  return demand;
+}
+
+PoolReport TaskPool::make_report(std::chrono::nanoseconds call_time) {
   const std::scoped_lock lock(mutex_);
   if (recovery_request_) throw RecoveryRequest(*recovery_request_);
-  PoolReport report{.returned_tasks = std::exchange(returned_tasks_, {})};
-  for (std::size_t byte_count = 0; report.outcomes.size() < outcomes_.size() && byte_count < max_bytes;) {
-    const TaskOutcome& outcome = report.outcomes.emplace_back(outcomes_[report.outcomes.size()]);
+  has_new_failure_ = false;
+  PoolReport report{.returned_tasks = std::exchange(returned_tasks_, {}),
+                    .thread_count = thread_count_,
+                    .busy_ns = busy_time_.count()};
+  for (std::size_t byte_count = 0; reported_count_ < outcomes_.size() && byte_count < kMaxReportBytes;) {
+    const TaskOutcome& outcome = report.outcomes.emplace_back(outcomes_[reported_count_++]);
     byte_count += sizeof outcome + outcome.message.size() + outcome.result.size();
   }
-  const bool is_blocked = horizon && !queue_.empty() && Clock::now() - queue_.front().time > kMaxQueueTime &&
-                          running_tasks_.size() == thread_count_;
-  if (is_blocked) {
+  // The tasks are longer than expected, so another host may start the queued ones earlier.
+  const std::chrono::nanoseconds max_queue_time =
+      2 * std::max<std::chrono::nanoseconds>(kLookaheadTime, mean_duration_.value_or(kLookaheadTime));
+  if (!queue_.empty() && running_tasks_.size() == thread_count_ &&
+      Clock::now() - queue_.front().time > max_queue_time) {
     for (const QueuedTask& task : std::exchange(queue_, {})) report.returned_tasks.push_back(task.task_index);
-    mean_duration_.reset();
+    is_blocked_ = true;
   }
-  const std::size_t task_count = queue_.size() + running_tasks_.size();
-  report.busy_count = task_count + (disk_error_ ? 1 : 0) + outcomes_.size() - report.outcomes.size();
-  report.demand.idle_count = horizon ? thread_count_ - std::min(thread_count_, task_count) : UINT64_MAX;
-  if (horizon && mean_duration_ && *mean_duration_ < kLongTaskFactor * *horizon) {
-    const std::uint64_t queue_length =
-        std::min<std::uint64_t>(thread_count_ * *horizon / *mean_duration_ + 1, kMaxLookaheadCount);
-    report.demand.lookahead_count =
-        queue_length - std::min(queue_length, task_count - std::min(task_count, thread_count_));
-  }
+  report.busy_count =
+      queue_.size() + running_tasks_.size() + (disk_error_ ? 1 : 0) + outcomes_.size() - reported_count_;
+  report.demand = make_demand(call_time);
   return report;
 }
 
@@ -114,6 +136,7 @@ std::optional<std::string> TaskPool::get_disk_error() {
 void TaskPool::acknowledge_outcomes(std::size_t count) {
   const std::scoped_lock lock(mutex_);
   outcomes_.erase(outcomes_.begin(), outcomes_.begin() + static_cast<std::ptrdiff_t>(count));
+  reported_count_ -= count;
 }
 
 void TaskPool::run_thread(std::size_t thread_index) {
@@ -123,7 +146,7 @@ void TaskPool::run_thread(std::size_t thread_index) {
     task_added_.wait(lock, [this] { return is_closing_ || !queue_.empty(); });
     if (is_closing_) return;
     run_next_task(lock, thread_index);
-    if (has_new_failure_ || (queue_.empty() && running_tasks_.empty())) task_ended_.notify_one();
+    if (queue_.empty() && needs_report()) task_ended_.notify_one();
   }
 }
 
@@ -132,6 +155,7 @@ void TaskPool::run_next_task(std::unique_lock<std::mutex>& lock, std::size_t thr
   queue_.pop_front();
   const std::stop_token stop_token = running_tasks_[task_index].get_token();
   const std::uint64_t attempt_count = attempt_count_;
+  if (needs_report()) task_ended_.notify_one();
   lock.unlock();
   const Clock::time_point start_time = Clock::now();
   TaskOutcome outcome{task_index};
@@ -153,6 +177,8 @@ void TaskPool::run_next_task(std::unique_lock<std::mutex>& lock, std::size_t thr
       std::max<std::chrono::nanoseconds>(Clock::now() - start_time, std::chrono::microseconds(1));
   lock.lock();
   running_tasks_.erase(task_index);
+  busy_time_ += duration;
+  is_blocked_ = false;
   if (has_disk_error && recovers_from_disk_errors_ && !stop_token.stop_requested()) {
     disk_error_ = failure.message();  // The next attempt assigns the task again.
   } else if (stop_token.stop_requested() || failure.is_transient()) {

@@ -16,16 +16,20 @@
 
 namespace rankscan::stage {
 
-// What a leader says in each round.
+// The longest time between two reports of a host.
+inline constexpr std::chrono::milliseconds kReportInterval{50};
+
+// What a leader tells the coordinator.
 struct PoolReport {
-  std::vector<TaskOutcome> outcomes{};
+  std::vector<TaskOutcome> outcomes{};          // Since its previous report in this attempt.
   std::vector<std::uint64_t> returned_tasks{};  // They need another assignment.
   TaskDemand demand{};
   std::uint64_t busy_count = 0;  // The tasks that it still has.
-  bool is_stalled = false;       // The remaining tasks are unavailable.
+  std::uint64_t thread_count = 0;
+  std::int64_t busy_ns = 0;  // The sum of the durations of all its tasks that have ended.
 
   static auto get_fields(auto& self) {
-    return std::tie(self.outcomes, self.returned_tasks, self.demand, self.busy_count, self.is_stalled);
+    return std::tie(self.outcomes, self.returned_tasks, self.demand, self.busy_count, self.thread_count, self.busy_ns);
   }
 };
 
@@ -44,14 +48,14 @@ class TaskPool {
   void add_tasks(std::span<const std::size_t> task_indices);
   void cancel_tasks_from(std::size_t task_index);
 
-  // Returns early once it has no task left, or a task has thrown.
-  void wait_for_tasks(std::chrono::nanoseconds timeout);
-  // `horizon` is the time for which its queue should last, or nullopt to ask for all tasks. The outcomes take about
-  // `max_bytes` at most. Throws the RecoveryRequest of a task of this attempt.
-  PoolReport make_report(std::optional<std::chrono::nanoseconds> horizon, std::size_t max_bytes);
+  // Returns once the pool needs tasks and has news, has no task at all, or a task has thrown. Otherwise it returns
+  // after kReportInterval, or at a stop request.
+  void wait_for_report(const std::stop_token& stop_token);
+  // The answer takes about `call_time`. Throws the RecoveryRequest of a task of this attempt.
+  PoolReport make_report(std::chrono::nanoseconds call_time);
   // The message of such a transient disk error in this attempt, if any.
   [[nodiscard]] std::optional<std::string> get_disk_error();
-  // All ranks have the first outcomes.
+  // This leader's log has the first outcomes.
   void acknowledge_outcomes(std::size_t count);
 
  private:
@@ -62,6 +66,9 @@ class TaskPool {
     Clock::time_point time;
   };
 
+  // These two need the mutex.
+  [[nodiscard]] bool needs_report() const;
+  [[nodiscard]] TaskDemand make_demand(std::chrono::nanoseconds call_time) const;
   void run_thread(std::size_t thread_index);
   void run_next_task(std::unique_lock<std::mutex>& lock, std::size_t thread_index);
 
@@ -70,16 +77,20 @@ class TaskPool {
   detail::HostResources resources_;
   std::mutex mutex_;  // Guards all but threads_.
   std::condition_variable task_added_;
-  std::condition_variable task_ended_;
+  std::condition_variable_any task_ended_;
   std::deque<QueuedTask> queue_;
   std::map<std::size_t, std::stop_source> running_tasks_;
   std::deque<TaskOutcome> outcomes_;
+  std::size_t reported_count_ = 0;  // Of outcomes_, in this attempt.
+  std::size_t refill_length_ = 0;   // Of the queue.
+  std::chrono::nanoseconds busy_time_{};
   std::vector<std::uint64_t> returned_tasks_;
   std::optional<std::string> recovery_request_;
   std::optional<std::string> disk_error_;
   std::optional<std::chrono::nanoseconds> mean_duration_;  // Of recent tasks.
   std::uint64_t attempt_count_ = 0;
   bool recovers_from_disk_errors_ = false;
+  bool is_blocked_ = false;  // It has returned its queue, and no task has ended since.
   bool has_new_failure_ = false;
   bool is_closing_ = false;
   std::vector<std::jthread> threads_;

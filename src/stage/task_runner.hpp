@@ -5,44 +5,50 @@
 #include <memory>
 #include <optional>
 
-#include "stage/stage.hpp"
-#include "stage/task_pool.hpp"
+#include "input/leader_run.hpp"
+#include "stage/task_coordinator.hpp"
 
 namespace rankscan::stage {
 
-// It lasts through the attempts of a stage, so that a recovery interrupts no task.
+// It lasts through the attempts of a stage, so that a recovery interrupts no task. Only a leader calls its methods.
 class TaskRunner {
  public:
   // All arguments must outlive it. With `must_repeat_results`, two different results of one task fail the stage.
   TaskRunner(std::span<const Task> tasks, const TaskOptions& options, TaskFunction run_task, TaskLog& log,
              bool must_repeat_results);
 
-  // Collective, after TaskLog::synchronize. Returns once the log has all tasks and none is running. `on_round` is
-  // called on each leader before each round. Throws input::AgreedError for the lowest task that has failed.
-  void run_tasks(const StageContext& context, const std::function<void()>& on_round = {});
-  // Collective, after run_tasks: calls TaskOptions::commit_results on each leader. Throws input::AgreedError.
-  void commit_results(const StageContext& context, std::vector<TaskResult> results);
+  // Collective, after TaskLog::synchronize. Returns once the log has all tasks and none is running. `on_report` is
+  // called before each report to the coordinator. Throws input::AgreedError for the lowest task that has failed.
+  void run_tasks(const input::LeaderContext& context, const std::function<void()>& on_report = {});
+  // Collective, after run_tasks: calls TaskOptions::commit_results. Throws input::AgreedError.
+  void commit_results(const input::LeaderContext& context, std::vector<TaskResult> results);
+  // At the end of the stage: calls TaskOptions::on_statistics.
+  void report_statistics();
 
  private:
-  std::optional<TaskDispatcher> gather_offers(const StageContext& context);
+  using Clock = std::chrono::steady_clock;
+
+  TaskOffer make_offer(const input::LeaderContext& context);
   [[nodiscard]] std::vector<LocalityRun> list_localities() const;
-  // Returns false if only unavailable tasks are left.
-  bool run_rounds(const StageContext& context, std::optional<TaskDispatcher>& dispatcher,
-                  const std::function<void()>& on_round);
-  void request_eviction_after_disk_error(const StageContext& context);
-  void record_outcomes(const StageContext& context, std::size_t host, std::vector<TaskOutcome> outcomes,
-                       std::optional<TaskDispatcher>& dispatcher);
-  // Returns true if some task is unavailable.
-  bool report_unavailable_tasks(const StageContext& context, const TaskDispatcher& dispatcher) const;
-  std::vector<std::string> wait_for_commits(const StageContext& context);
-  void report_progress(Communicator& communicator) const;
+  // Returns once all tasks that are needed and available have finished.
+  void run_available_tasks(const input::LeaderContext& context, const std::function<void()>& on_report);
+  std::shared_ptr<TaskCoordinator> begin_service(const input::LeaderContext& context) const;
+  // Returns true for the last message.
+  bool apply_message(const input::LeaderContext& context, Bytes bytes);
+  void request_eviction_after_disk_error(const input::LeaderContext& context);
+  void report_progress(const input::LeaderContext& context, const TaskCounts& counts, bool is_last);
+  void report_unavailable_tasks(const input::LeaderContext& context, const TaskCoordinator& coordinator) const;
+  void wait_for_commits(const input::LeaderContext& context, bool are_errors_ignored);
 
   std::span<const Task> tasks_;
   const TaskOptions& options_;
   TaskFunction run_task_;
   TaskLog& log_;
   bool must_repeat_results_;
-  std::vector<std::uint64_t> costs_;
+  Clock::time_point creation_time_ = Clock::now();
+  Clock::time_point service_time_;
+  Clock::time_point next_progress_time_;
+  std::vector<HostStatistics> host_statistics_;
   std::optional<Nanoseconds> wait_deadline_;
   std::future<std::vector<LocalityRun>> localities_;
   std::future<std::string> commit_;  // An error message, or none.

@@ -1,6 +1,5 @@
 #include <fmt/core.h>
 
-#include "base/loop_state.hpp"
 #include "stage/set_builder.hpp"
 
 namespace rankscan {
@@ -15,7 +14,7 @@ input::SetDefinition define_set(const Communicator& communicator, std::span<cons
                                   .task_count = tasks.size(),
                                   .task_name_hash = stage::hash_task_names(tasks),
                                   .metadata = options.metadata};
-  for (const auto& [name, value] : options.identity) definition.identity.push_back({name, value});
+  definition.identity = input::make_identity_entries(options.identity);
   return definition;
 }
 
@@ -33,27 +32,20 @@ void check_options(const input::SetDefinition& definition, const DataSetOptions&
   if (options.io_timeout < std::chrono::milliseconds(1)) throw std::invalid_argument("io_timeout is less than 1 ms");
 }
 
-// Equal for a call and its repetitions after a restart, and different for any other call, in this job or a later one.
-std::uint64_t allocate_origin_id(Communicator& communicator, std::uint64_t stage_key) {
-  const detail::LoopState& state = detail::get_loop_state(communicator);
-  // A loop repeats its callbacks without a mark.
-  if (state.is_in_loop) return state.job_id + stage::hash_position(state);
-  return state.job_id + state.history->directory_keys->allocate_key(std::to_string(stage_key));
-}
-
 }  // namespace
 
 DataSet write_data_set(Communicator& communicator, std::span<const Task> tasks,
                        const std::function<void(DataSetWriter&)>& write_task, const DataSetOptions& options) {
   const input::SetDefinition definition = define_set(communicator, tasks, options);
   const auto format_flag = [](bool is_set) { return is_set ? "set" : "not set"; };
-  const stage::StageDescription description{options.stage,
-                                            definition.list_settings(),
-                                            {{"copy count", std::to_string(options.copy_count)},
-                                             {"is_durable option", format_flag(options.is_durable)},
-
-                                             {"is_recomputable option", format_flag(options.is_recomputable)}},
-                                            options.is_stop_requested};
+  stage::StageDescription description{options.stage,
+                                      definition.list_settings(),
+                                      {{"copy count", std::to_string(options.copy_count)},
+                                       {"is_durable option", format_flag(options.is_durable)},
+                                       {"is_recomputable option", format_flag(options.is_recomputable)}},
+                                      options.is_stop_requested,
+                                      options.on_progress,
+                                      [&] { check_options(definition, options); }};
   const std::uint64_t stage_key = description.compute_key();
   // Only a durable set must find its files under another stage name.
   const std::uint64_t key = options.is_durable ? definition.compute_key() : stage_key;
@@ -67,32 +59,28 @@ DataSet write_data_set(Communicator& communicator, std::span<const Task> tasks,
                                             input::get_host_network(communicator));
   const stage::RetainedTaskLog log(communicator, stage_key, tasks.size());
   auto builder = std::make_shared<stage::SetBuilder>(*state, definition, tasks, write_task, options, log.get_log(),
-                                                     allocate_origin_id(communicator, stage_key));
+                                                     stage::allocate_origin_id(communicator, stage_key));
   bool must_remove_files = false;
-  const auto run_attempt = [&](const stage::StageContext& context) {
-    check_options(definition, options);
-    try {
-      return encode_fields(*builder->build_set(context));
-    } catch (const input::AgreedError&) {
-      // After any other failure, the other hosts may continue with the files of a shared directory.
-      must_remove_files = context.layout->is_leader && builder->has_uncommitted_files();
-      throw;
-    }
+  // After any other failure, the other hosts may continue with the files of a shared directory.
+  description.on_agreed_error = [&] { must_remove_files = builder->has_uncommitted_files(); };
+  const auto run_attempt = [&](const input::LeaderContext& context) {
+    std::vector<std::byte> record = encode_fields(*builder->build_set(context));
+    builder->report_statistics();
+    return record;
   };
   std::vector<std::byte> bytes;
   try {
-    bytes = stage::run_stage_attempts(communicator, description, run_attempt);
+    bytes = stage::run_leader_stage(communicator, description, log.get_log().get(), run_attempt);
   } catch (const Error&) {
     builder.reset();
     if (must_remove_files) state->remove();
     throw;
   }
-  auto record = input::HostRounds::decode_message<input::SetRecord>(bytes);
+  auto record = input::decode_message<input::SetRecord>(bytes);
   builder->finish_stage(record);
   if (options.is_recomputable) {
-    state->recompute_cells = [builder](input::HostRounds& rounds,
-                                       const std::shared_ptr<const input::HostLayout>& layout) {
-      builder->finish_stage(*builder->build_set({rounds, layout}));
+    state->recompute_cells = [builder](const input::LeaderContext& context) {
+      builder->finish_stage(*builder->build_set(context));
     };
   }
   return stage::adopt_set(communicator, state, std::move(record));

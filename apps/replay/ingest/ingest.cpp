@@ -83,6 +83,45 @@ IngestedInput run_stages(Communicator& communicator, const IngestOptions& option
   return write_events(stages, stage, input.get_description(), pack_block);
 }
 
+// Only each host's leader derives the layouts between the stages. Any other rank gets the notices at the end.
+IngestedInput run_stages_on_leaders(Communicator& communicator, const IngestOptions& options) {
+  bool is_leader = false;
+  std::exception_ptr own_error;
+  const auto convert_input = [&]() -> LeaderResult {
+    is_leader = true;
+    std::vector<std::string> notices;
+    IngestOptions leader_options = options;
+    leader_options.input.on_notice = [&](std::string_view notice) {
+      notices.emplace_back(notice);
+      if (options.input.on_notice) options.input.on_notice(notice);
+    };
+    try {
+      DataSet events = run_stages(communicator, leader_options).events;
+      return {encode_fields(notices), std::move(events)};
+    } catch (...) {
+      own_error = std::current_exception();
+      throw;
+    }
+  };
+  LeaderResult result;
+  try {
+    result = run_on_leaders(communicator,
+                            {.stage = "convert",
+                             .is_stop_requested = options.is_stop_requested,
+                             .on_progress = options.on_progress,
+                             .directory = options.directory},
+                            convert_input);
+  } catch (const Error& error) {
+    if (communicator.size() == 1 && own_error) std::rethrow_exception(own_error);
+    if (error.status().code() == StatusCode::kInvalidArgument) throw InputError(error.status().message());
+    throw;
+  }
+  for (const std::string& notice : decode_intermediate<std::vector<std::string>>(result.summary)) {
+    if (!is_leader && options.input.on_notice) options.input.on_notice(notice);
+  }
+  return describe_event_set(std::move(result.data_set.value()));
+}
+
 }  // namespace
 
 IngestedInput ingest_trades(Communicator& communicator, const IngestOptions& options) {
@@ -90,7 +129,7 @@ IngestedInput ingest_trades(Communicator& communicator, const IngestOptions& opt
   IngestOptions resolved_options = options;
   resolved_options.input = input.get_input();
   try {
-    IngestedInput result = run_stages(communicator, resolved_options);
+    IngestedInput result = run_stages_on_leaders(communicator, resolved_options);
     if (std::optional<File> lock = lock_scratch_directory(options.scratch_directory)) {
       result.cleanup = std::make_shared<std::jthread>(
           [lock = std::move(lock), path = options.scratch_directory] { remove_directory(path); });

@@ -33,10 +33,11 @@ struct IngestOptions {
   // Whether an earlier job may have left events or checkpoints. All files are then hashed first, to find those. Equal
   // on all ranks.
   bool resumes = false;
-  // Called on all ranks. By default, the standard step count.
+  // Called on one rank of each host, or on all. By default, the standard step count.
   std::function<std::uint64_t(std::uint64_t event_count, std::uint64_t book_count)> choose_step_count{};
   std::function<bool()> is_stop_requested{};
   std::function<void(const StageProgress&)> on_progress{};
+  std::function<void(const StageStatistics&)> on_statistics{};
 };
 
 struct IngestedInput {

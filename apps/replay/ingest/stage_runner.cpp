@@ -85,7 +85,8 @@ TaskOptions StageRunner::make_task_options(const Stage& stage) {
                       .on_progress = options_.on_progress,
                       .thread_count = options_.input.limits.thread_count,
                       .commit_results = stage.check_results,
-                      .threads_per_core = stage.waits_for_disk ? 2U : 1U};
+                      .threads_per_core = stage.waits_for_disk ? 2U : 1U,
+                      .on_statistics = options_.on_statistics};
   options.identity.emplace_back("stage number", std::to_string(++stage_count_));
   return options;
 }

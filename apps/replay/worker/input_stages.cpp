@@ -65,7 +65,8 @@ IngestOptions InputStages::make_ingest_options(const std::string& directory) con
           .copy_count = config_.output_copy_count,
           .has_other_hosts = config_.input.host_count > 1,
           .is_stop_requested = callbacks_.is_stop_requested,
-          .on_progress = callbacks_.on_progress};
+          .on_progress = callbacks_.on_progress,
+          .on_statistics = callbacks_.on_statistics};
 }
 
 IngestedInput InputStages::ingest_files() {

@@ -15,6 +15,7 @@ namespace {
 constexpr std::uint64_t kLaneEntryScalePerRank = 3;
 constexpr std::uint64_t kMaxSingleHostShare = 16;
 constexpr std::uint64_t kSubgroupScale = 8;  // An agent maps the subgroups of all its ranks, possibly thousands.
+constexpr std::uint64_t kHostMemorySegmentCount = 4;
 constexpr std::uint64_t kOutboxIndexBytes = 2 * kPageBytes;
 
 std::uint64_t find_max_host_lane_count(const EpochConfig& config) {
@@ -57,7 +58,7 @@ class OffsetCounter {
 
 struct TableOffsets {
   std::uint64_t endpoints, lane_endpoints, endpoint_addresses, agent_addresses, path_limits, endpoint_bases,
-      failed_ranks, repair_mailbox, end;
+      failed_ranks, repair_mailbox, host_memory, end;
 };
 
 // Offsets inside a lane's control block, then inside the endpoint's part.
@@ -133,6 +134,10 @@ struct SharedRegion::Header {
 
 namespace {
 
+std::uint64_t get_host_memory_bytes(const EpochSettings& settings) {
+  return round_up(kHostMemorySegmentCount * settings.max_segment_bytes, kPageBytes);
+}
+
 TableOffsets compute_table_offsets(const EpochConfig& config) {
   const std::size_t endpoint_count = config.endpoints.size();
   const bool has_survivors = config.settings.plan.agreement == Agreement::kSurvivors;
@@ -146,6 +151,7 @@ TableOffsets compute_table_offsets(const EpochConfig& config) {
           .endpoint_bases = counter.reserve(endpoint_count * sizeof(std::uint64_t)),
           .failed_ranks = counter.reserve(plan::Topology{config.endpoints}.get_rank_count() * sizeof(int)),
           .repair_mailbox = counter.reserve(has_survivors ? get_mailbox_bytes(derive_settings(config)) : 0),
+          .host_memory = counter.reserve(get_host_memory_bytes(config.settings), kPageBytes),
           .end = counter.get_page_aligned_end()};
 }
 
@@ -338,6 +344,10 @@ std::span<std::byte> SharedRegion::get_outbox(int endpoint, int entry) const {
   const std::uint64_t outboxes = base + EndpointOffsets(get_topology(), endpoint, get_settings()).outboxes;
   return {get_address<std::byte>(outboxes + inbox.offset + entry * kOutboxIndexBytes),
           inbox.byte_count + kOutboxIndexBytes};
+}
+
+std::span<std::byte> SharedRegion::get_host_memory() const {
+  return {get_address<std::byte>(header_->offsets.host_memory), get_host_memory_bytes(header_->settings)};
 }
 
 std::span<std::byte> SharedRegion::get_lane_memory(int rank) const {

@@ -1,7 +1,7 @@
 // The layout of one epoch's shared memory on one host.
 //
-//   header | tables | repair mailbox | for each local endpoint: lane blocks, rank records, mailbox, lane slots,
-//   batch areas, lane memory, lane entries, outboxes
+//   header | tables | repair mailbox | host memory | for each local endpoint: lane blocks, rank records, mailbox,
+//   lane slots, batch areas, lane memory, lane entries, outboxes
 //   lane block: packed area 1 | lane controls | packed area 0
 //
 // Capacities are for the largest execution. Small executions touch only a few pages around each entry's origin.
@@ -108,6 +108,8 @@ class SharedRegion {
   // For the encoded messages that `endpoint` sends in the execution that uses `entry`. It is a little larger than the
   // inbox.
   [[nodiscard]] std::span<std::byte> get_outbox(int endpoint, int entry) const;
+  // What all ranks of this host share for their own use.
+  [[nodiscard]] std::span<std::byte> get_host_memory() const;
   // What the ranks of the lane of `rank` share for their own use.
   [[nodiscard]] std::span<std::byte> get_lane_memory(int rank) const;
   // Indexed by plan::ValueRef::lane: the endpoint's lanes, then the network lanes of its linked endpoints.

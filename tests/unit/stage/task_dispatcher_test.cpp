@@ -31,7 +31,7 @@ std::uint64_t simulate_rounds(const std::vector<std::uint64_t>& costs, std::size
   for (std::uint64_t round = 0; assigned.size() < costs.size() && round < 100'000; ++round) {
     std::vector<TaskDemand> demands(host_count);
     for (std::size_t host = 0; host < host_count; ++host) demands[host].idle_count = end_rounds[host] <= round ? 1 : 0;
-    const auto assignments = dispatcher.assign_tasks(demands);
+    const auto assignments = dispatcher.assign_tasks(demands, round * std::chrono::milliseconds(100));
     for (std::size_t host = 0; host < host_count; ++host) {
       for (const std::size_t index : assignments[host]) {
         EXPECT_NE(get_locality(host, index), TaskLocality::kUnavailable);

@@ -148,6 +148,23 @@ DataSet write_set(rankscan::Communicator& job) {
   return set;
 }
 
+// The function logs its calls as the tasks of the stage "function". Its summary can exceed a round's capacity.
+DataSet write_set_on_leaders(rankscan::Communicator& job) {
+  Cell summary(get_number("SUMMARY_BYTES", 100));
+  for (std::size_t index = 0; index < summary.size(); ++index) summary[index] = std::byte(index % 251);
+  const rankscan::LeaderResult result = run_on_leaders(job, {.stage = "convert", .directory = kDirectory}, [&] {
+    begin_task("function", {});
+    if (get_number("FAILING_HOST", UINT64_MAX) == get_number("HOST", 0)) throw std::runtime_error("bad manifest");
+    const DataSet set = write_set(job);
+    run_tasks(job, list_tasks("item-", get_number("LAST_TASKS", 1)),
+              [](const rankscan::TaskContext& context) { return begin_task("last", context), Cell(); },
+              {.stage = "last"});
+    return rankscan::LeaderResult{summary, set};
+  });
+  if (result.summary != summary) throw std::runtime_error("WRONG summary of the leaders");
+  return result.data_set.value();
+}
+
 void check_set(rankscan::Communicator& job, const DataSet& set) {
   const auto check_partition = [&](const rankscan::TaskContext& context) {
     begin_task("check", context);
@@ -178,9 +195,10 @@ void check_set(rankscan::Communicator& job, const DataSet& set) {
 }
 
 void run_stages(rankscan::Communicator& job) {
-  const DataSet set = get_number("OPEN", 0) == 0
-                          ? write_set(job)
-                          : open_data_set(job, kDirectory, {.waits_for_partitions = true}).value();
+  const DataSet set = get_number("OPEN", 0) != 0
+                          ? open_data_set(job, kDirectory, {.waits_for_partitions = true}).value()
+                      : get_number("LEADERS", 0) != 0 ? write_set_on_leaders(job)
+                                                      : write_set(job);
   if (get_number("IN_LOOP", 0) == 0) {
     check_set(job, set);
   } else {

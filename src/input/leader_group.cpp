@@ -1,0 +1,235 @@
+#include "input/leader_group.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "input/host_thread.hpp"
+#include "transport/request_server.hpp"
+
+namespace rankscan::input {
+namespace {
+
+constexpr std::chrono::milliseconds kBatchInterval{50};
+// A request for messages is answered without any after this many intervals, so that its connection is not idle.
+constexpr int kMaxBatchIntervalCount = 10;
+constexpr std::size_t kMaxBatchBytes = std::size_t{4} << 20U;
+// The rounds notice a paused host. This only replaces a connection that has broken silently.
+constexpr Nanoseconds kIdleTimeoutNs = 10'000'000'000;
+
+using ServiceReply = std::optional<std::vector<std::byte>>;
+
+}  // namespace
+
+struct LeaderGroup::Request {
+  enum class Kind : std::uint8_t { kFetch, kGather, kCall };
+
+  Kind kind = Kind::kFetch;
+  std::uint64_t host_index = 0;
+  std::uint64_t index = 0;     // Of the first message, of the gather, or of the service.
+  std::uint64_t sequence = 0;  // Of a call, from 1.
+  std::vector<std::byte> body{};
+
+  static auto get_fields(auto& self) {
+    return std::tie(self.kind, self.host_index, self.index, self.sequence, self.body);
+  }
+};
+
+LeaderGroup::LeaderGroup(std::shared_ptr<const HostLayout> layout, std::shared_ptr<CopyClient> client,
+                         std::uint64_t run_id)
+    : layout_(std::move(layout)),
+      client_(std::move(client)),
+      run_id_(run_id),
+      service_clients_(is_coordinator() ? layout_->leaders.size() : 0) {
+  const std::size_t first_child = layout_->own_index * kFanOut + 1;
+  for (std::size_t child = first_child; child < std::min(first_child + kFanOut, layout_->leaders.size()); ++child) {
+    child_indices_[child] = 0;
+  }
+  if (!is_coordinator()) fetcher_ = std::jthread(&LeaderGroup::fetch_messages, this);
+}
+
+void LeaderGroup::cancel() { stop_source_.request_stop(); }
+
+void LeaderGroup::throw_if_cancelled() const {
+  if (stop_source_.stop_requested()) throw RunCancellation();
+}
+
+void LeaderGroup::sleep_for(std::chrono::nanoseconds duration) {
+  std::unique_lock lock(mutex_);
+  changed_.wait_for(lock, stop_source_.get_token(), duration, [] { return false; });
+  throw_if_cancelled();
+}
+
+std::vector<std::byte> LeaderGroup::send_request(std::size_t host_index, const Request& request) {
+  std::vector<std::byte> reply;
+  if (host_index == layout_->own_index) {
+    reply = answer_request(request);
+    if (reply.empty()) throw RunCancellation();
+    return reply;
+  }
+  std::vector<std::byte> bytes = encode_fields(request);
+  append_request_trailer(bytes, run_id_, RequestKind::kLeader);
+  const HostLeader& leader = layout_->leaders[host_index];
+  const detail::HostDescription& own_host = layout_->own_host;
+  BlockedTransfer blocked(*client_);
+  while (reply.empty()) {
+    throw_if_cancelled();
+    try {
+      reply = client_->send_request(leader.server, own_host.link_local_interface, bytes,
+                                    {kIdleTimeoutNs, stop_source_.get_token()});
+    } catch (const transport::StreamError& error) {
+      throw_if_cancelled();
+      blocked.wait(fmt::format("host {} cannot reach host {} for a stage: TCP port {}: {}",
+                               layout_->leaders[layout_->own_index].host_id, leader.host_id, leader.server.address.port,
+                               error.what()),
+                   own_host.resources.recover_timeout_ns, stop_source_.get_token());
+    }
+  }
+  return reply;
+}
+
+void LeaderGroup::fetch_messages() try {
+  enter_host_thread(layout_->own_host.resources);
+  Request request{Request::Kind::kFetch, layout_->own_index};
+  for (bool is_finished = false; !is_finished;) {
+    auto messages = decode_message<std::vector<Message>>(send_request((layout_->own_index - 1) / kFanOut, request));
+    request.index += messages.size();
+    is_finished = !messages.empty() && messages.back().is_last;
+    const std::scoped_lock lock(mutex_);
+    for (Message& message : messages) append_message(std::move(message));
+  }
+} catch (const std::exception&) {
+  const std::scoped_lock lock(mutex_);
+  fetch_error_ = std::current_exception();
+  changed_.notify_all();
+}
+
+void LeaderGroup::append_message(Message message) {
+  const bool is_urgent = messages_.emplace_back(std::move(message)).is_urgent;
+  if (!is_urgent) return;
+  urgent_end_index_ = get_end_index();
+  changed_.notify_all();
+}
+
+void LeaderGroup::post_message(std::vector<std::byte> bytes, bool is_urgent) {
+  const std::scoped_lock lock(mutex_);
+  append_message({std::move(bytes), is_urgent});
+}
+
+void LeaderGroup::finish_run() {
+  const std::scoped_lock lock(mutex_);
+  if (is_coordinator()) append_message({.is_urgent = true, .is_last = true});
+}
+
+void LeaderGroup::drop_delivered_messages() {
+  std::uint64_t index = next_index_;
+  for (const auto& [child, child_index] : child_indices_) index = std::min(index, child_index);
+  for (; first_index_ < index; ++first_index_) messages_.pop_front();
+}
+
+std::vector<std::byte> LeaderGroup::take_message() {
+  Message& message = messages_[next_index_++ - first_index_];
+  std::vector<std::byte> bytes = child_indices_.empty() ? std::move(message.bytes) : message.bytes;
+  drop_delivered_messages();
+  return bytes;
+}
+
+std::vector<std::byte> LeaderGroup::receive_message() {
+  std::unique_lock lock(mutex_);
+  changed_.wait(lock, stop_source_.get_token(), [this] { return next_index_ < get_end_index() || fetch_error_; });
+  throw_if_cancelled();
+  if (fetch_error_) std::rethrow_exception(fetch_error_);
+  return take_message();
+}
+
+std::optional<std::vector<std::byte>> LeaderGroup::try_receive_message() {
+  throw_if_cancelled();
+  const std::scoped_lock lock(mutex_);
+  if (fetch_error_) std::rethrow_exception(fetch_error_);
+  return next_index_ < get_end_index() ? std::optional(take_message()) : std::nullopt;
+}
+
+std::vector<std::vector<std::byte>> LeaderGroup::gather_bytes(std::vector<std::byte> own) {
+  send_request(0, {Request::Kind::kGather, layout_->own_index, sent_gather_count_++, 0, std::move(own)});
+  return decode_message<std::vector<std::vector<std::byte>>>(receive_message());
+}
+
+void LeaderGroup::begin_service(Service service) {
+  const std::scoped_lock lock(mutex_);
+  ++service_count_;
+  service_ = std::move(service);
+  changed_.notify_all();
+}
+
+std::optional<std::vector<std::byte>> LeaderGroup::call_service(std::vector<std::byte> request) {
+  return decode_message<ServiceReply>(
+      send_request(0, {Request::Kind::kCall, layout_->own_index, service_count_, ++call_count_, std::move(request)}));
+}
+
+std::vector<std::byte> LeaderGroup::handle_request(Bytes bytes) {
+  const std::optional<Request> request = decode_fields<Request>(bytes);
+  if (!request || request->host_index >= layout_->leaders.size() ||
+      (request->kind != Request::Kind::kFetch && !is_coordinator())) {
+    throw transport::RequestRefusal("the request of a stage is invalid");
+  }
+  return answer_request(*request);
+}
+
+std::vector<std::byte> LeaderGroup::answer_request(const Request& request) {
+  if (stop_source_.stop_requested()) return {};
+  if (request.kind == Request::Kind::kFetch) return answer_fetch(request);
+  return request.kind == Request::Kind::kCall ? answer_call(request) : answer_gather(request);
+}
+
+std::vector<std::byte> LeaderGroup::answer_fetch(const Request& request) {
+  std::unique_lock lock(mutex_);
+  const auto child = child_indices_.find(request.host_index);
+  if (child == child_indices_.end()) throw transport::RequestRefusal("the request of a stage is invalid");
+  child->second = std::clamp(request.index, child->second, get_end_index());
+  drop_delivered_messages();
+  const std::stop_token stop_token = stop_source_.get_token();
+  for (int count = 0; count < kMaxBatchIntervalCount; ++count) {
+    changed_.wait_for(lock, stop_token, kBatchInterval, [&] { return request.index < urgent_end_index_; });
+    if (request.index < get_end_index()) break;
+  }
+  // The child may have repeated this request on another connection, and gone on.
+  if (request.index < first_index_) return {};
+  std::vector<Message> batch;
+  std::size_t byte_count = 0;
+  for (std::uint64_t index = request.index; index < get_end_index() && byte_count < kMaxBatchBytes; ++index) {
+    byte_count += batch.emplace_back(messages_[index - first_index_]).bytes.size();
+  }
+  lock.unlock();
+  return encode_fields(batch);
+}
+
+// No leader begins a gather before the previous one has finished, so another index belongs to a repeated request.
+std::vector<std::byte> LeaderGroup::answer_gather(const Request& request) {
+  const std::scoped_lock lock(mutex_);
+  if (request.index == finished_gather_count_) gathered_bytes_.try_emplace(request.host_index, request.body);
+  if (gathered_bytes_.size() == layout_->leaders.size()) {
+    std::vector<std::vector<std::byte>> values;
+    for (auto& [host_index, bytes] : std::exchange(gathered_bytes_, {})) values.push_back(std::move(bytes));
+    ++finished_gather_count_;
+    append_message({encode_fields(values), true});
+  }
+  return encode_fields(true);
+}
+
+std::vector<std::byte> LeaderGroup::answer_call(const Request& request) {
+  ServiceClient& client = service_clients_[request.host_index];
+  const std::scoped_lock client_lock(client.mutex);
+  if (request.sequence <= client.sequence) return client.reply;
+  std::unique_lock lock(mutex_);
+  if (!changed_.wait_for(lock, stop_source_.get_token(), kBatchInterval,
+                         [&] { return request.index <= service_count_; })) {
+    return {};
+  }
+  const Service service = request.index == service_count_ ? service_ : nullptr;
+  lock.unlock();
+  client.reply = encode_fields(service ? ServiceReply(service(request.host_index, request.body)) : std::nullopt);
+  client.sequence = request.sequence;
+  return client.reply;
+}
+
+}  // namespace rankscan::input

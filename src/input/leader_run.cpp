@@ -1,0 +1,91 @@
+#include "input/leader_run.hpp"
+
+#include <thread>
+
+namespace rankscan::input {
+namespace {
+
+class LeaderThread {
+ public:
+  LeaderThread(HostRounds& rounds, LeaderGroup& group, const HostLayout& layout,
+               const std::function<std::vector<std::byte>()>& function)
+      : group_(group) {
+    std::packaged_task task([&] {
+      std::vector<std::byte> bytes = function();
+      group.finish_run();
+      return bytes;
+    });
+    result_ = task.get_future();
+    thread_ = std::jthread([&rounds, &layout, task = std::move(task)]() mutable {
+      enter_host_thread(layout.own_host.resources);
+      task();
+      rounds.wake_rounds();
+    });
+  }
+  LeaderThread(const LeaderThread&) = delete;
+  LeaderThread& operator=(const LeaderThread&) = delete;
+  ~LeaderThread() { group_.cancel(); }
+
+  // Returns the result once, or throws the function's exception.
+  std::optional<std::vector<std::byte>> poll_result() {
+    if (result_.wait_for(std::chrono::seconds(0)) != std::future_status::ready) return std::nullopt;
+    return result_.get();
+  }
+
+ private:
+  LeaderGroup& group_;
+  std::future<std::vector<std::byte>> result_;
+  std::jthread thread_;
+};
+
+std::vector<std::byte> lead_run(HostRounds& rounds, FollowerChannel& channel, const HostLayout& layout,
+                                LeaderGroup& group, const std::function<std::vector<std::byte>()>& function) {
+  std::optional<LeaderThread> thread;
+  if (!rounds.poll_own_stop_request()) thread.emplace(rounds, group, layout, function);
+  bool is_running = thread.has_value();
+  std::vector<std::byte> result;
+  for (bool is_any_host_busy = true; is_any_host_busy;) {
+    if (is_running && !channel.needs_round()) rounds.wait_for_interval();
+    try {
+      if (std::optional<std::vector<std::byte>> bytes = is_running ? thread->poll_result() : std::nullopt) {
+        is_running = false;
+        result = std::move(*bytes);
+        if (layout.has_followers) channel.send_result(result);
+      }
+    } catch (const AgreedError& error) {
+      rounds.announce_failure(error.status());
+    }
+    const bool is_written = channel.write_window();
+    is_any_host_busy = rounds.run_round(is_running || !is_written);
+    channel.acknowledge_window();
+  }
+  return result;
+}
+
+}  // namespace
+
+void LeaderContext::wait_for_backups() const {
+  channel.wait_for_backups([this] { rounds.wake_rounds(); }, group.get_stop_token());
+  group.throw_if_cancelled();
+}
+
+void LeaderContext::wait_for_recovery(const std::string& description, std::optional<Nanoseconds>& deadline) const {
+  rounds.set_wait(description);
+  while (true) {
+    rounds.limit_wait(deadline);
+    group.sleep_for(rounds.get_interval());
+  }
+}
+
+std::vector<std::byte> run_leader_function(HostRounds& rounds, FollowerChannel& channel, const HostLayout& layout,
+                                           LeaderGroup* group, const std::function<std::vector<std::byte>()>& function,
+                                           const BackupHandler& on_backup) {
+  if (layout.is_leader) return lead_run(rounds, channel, layout, *group, function);
+  for (bool is_any_host_busy = true; is_any_host_busy;) {
+    is_any_host_busy = rounds.run_round();
+    channel.read_window(layout.is_deputy ? on_backup : nullptr);
+  }
+  return channel.take_result();
+}
+
+}  // namespace rankscan::input

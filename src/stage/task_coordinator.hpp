@@ -1,0 +1,114 @@
+// Answers each leader's report with its next tasks, and passes the outcomes to all leaders. It runs on host 0, for one
+// attempt. All that a later attempt needs is in the leaders' logs and pools.
+#pragma once
+
+#include <condition_variable>
+#include <functional>
+#include <mutex>
+#include <optional>
+#include <set>
+
+#include "stage/task_pool.hpp"
+
+namespace rankscan::stage {
+
+struct TaskOffer {
+  std::vector<LocalityRun> localities{};
+  std::vector<std::uint64_t> costs{};          // Empty if all are 1.
+  std::vector<std::uint64_t> started_tasks{};  // In an earlier attempt.
+
+  static auto get_fields(auto& self) { return std::tie(self.localities, self.costs, self.started_tasks); }
+};
+
+struct TaskRequest {
+  std::optional<TaskOffer> offer{};  // In a host's first request.
+  PoolReport report{};
+
+  static auto get_fields(auto& self) { return std::tie(self.offer, self.report); }
+};
+
+struct TaskCounts {
+  std::uint64_t finished_count = 0;
+  std::uint64_t finished_cost = 0;
+  std::uint64_t total_cost = 0;
+};
+
+struct TaskReply {
+  std::vector<std::size_t> task_indices{};
+  std::uint64_t end_index = 0;  // The tasks from this one on are no longer needed.
+  bool is_last = false;
+  bool was_delayed = false;            // It has waited for other hosts.
+  bool has_running_tasks = false;      // On any host.
+  std::optional<TaskCounts> counts{};  // Once all hosts have made their offers.
+
+  static auto get_fields(auto& self) {
+    return std::tie(self.task_indices, self.end_index, self.is_last, self.was_delayed, self.has_running_tasks,
+                    self.counts);
+  }
+};
+
+struct HostTimes {
+  std::int64_t busy_ns = 0;
+  std::int64_t finish_ns = 0;  // Of its last task, from the coordinator's creation.
+  std::uint64_t task_count = 0;
+  std::uint64_t thread_count = 0;
+};
+
+// What all leaders receive, in one order.
+struct TaskMessage {
+  std::uint64_t host_index = 0;
+  std::vector<TaskOutcome> outcomes{};
+  // Only in the last message. No task is running then, and any that are still needed are unavailable.
+  std::vector<HostTimes> host_times{};
+  TaskCounts counts{};
+
+  static auto get_fields(auto& self) { return std::tie(self.host_index, self.outcomes, self.host_times, self.counts); }
+};
+
+// Thread-safe.
+class TaskCoordinator {
+ public:
+  using PostFunction = std::function<void(const TaskMessage& message)>;
+
+  TaskCoordinator(const TaskLog& log, std::size_t host_count, PostFunction post_message);
+
+  // A host without any task waits here for one, for up to kReportInterval.
+  TaskReply answer_request(std::size_t host, TaskRequest request);
+
+  // The needed tasks that no host has, ascending.
+  [[nodiscard]] std::vector<std::size_t> list_unavailable_tasks() const;
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  void record_offer(std::size_t host, TaskOffer offer);
+  void create_dispatcher();
+  void record_report(std::size_t host, PoolReport report);
+  void record_outcome(const TaskOutcome& outcome);
+  void drop_task(std::size_t task_index);
+  void assign_tasks();
+
+  PostFunction post_message_;
+  Clock::time_point creation_time_ = Clock::now();
+  Clock::time_point dispatch_time_;
+  mutable std::mutex mutex_;
+  // By task.
+  std::vector<bool> is_needed_;
+  std::vector<std::uint64_t> costs_;
+  std::size_t needed_count_ = 0;
+  std::size_t end_index_;
+  std::set<std::size_t> started_tasks_;  // Until there is a dispatcher.
+  TaskCounts counts_;
+  // By host. One has a demand only while its request is in progress.
+  std::vector<std::vector<LocalityRun>> localities_;
+  std::vector<TaskDemand> demands_;
+  std::vector<std::vector<std::size_t>> assignments_;
+  std::vector<std::uint64_t> busy_counts_;
+  std::vector<HostTimes> host_times_;
+  std::vector<std::condition_variable> answered_;
+  std::size_t offer_count_ = 0;
+  std::optional<TaskDispatcher> dispatcher_;
+  bool is_finished_ = false;
+};
+
+}  // namespace rankscan::stage
