@@ -84,9 +84,10 @@ InputDescription decode_input_description(std::string_view text) {
   return description;
 }
 
-void CellPacker::append_batch(const EventBatch& batch) {
+template <typename Batch>
+void CellPacker::append_runs(const Batch& batch, std::size_t event_count) {
   annotation_hash_ += hash_annotations(batch);
-  const std::uint64_t end_index = batch.first_index + batch.events.size();
+  const std::uint64_t end_index = batch.first_index + event_count;
   for (std::uint64_t index = batch.first_index; index < end_index;) {
     const std::uint64_t step = partition_.find_step(index);
     const std::uint64_t step_begin = partition_.get_step_begin(step);
@@ -102,6 +103,10 @@ void CellPacker::append_batch(const EventBatch& batch) {
     }
   }
 }
+
+void CellPacker::append_batch(const EventBatch& batch) { append_runs(batch, batch.events.size()); }
+
+void CellPacker::append_batch(const EventColumns& columns) { append_runs(columns, columns.row_count); }
 
 void CellPacker::finish_task() { writer_.set_summary(encode_fields(annotation_hash_)); }
 

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "rankscan/data_set.hpp"
-#include "replay/input/event_batch.hpp"
+#include "replay/input/event_columns.hpp"
 #include "replay/input/event_stream.hpp"
 
 namespace rankscan::replay {
@@ -28,10 +28,14 @@ class CellPacker {
   CellPacker(const Partition& partition, DataSetWriter& writer) : partition_(partition), writer_(writer) {}
 
   void append_batch(const EventBatch& batch);
+  void append_batch(const EventColumns& columns);
   // Stores the hash of the task's annotations as its summary.
   void finish_task();
 
  private:
+  template <typename Batch>
+  void append_runs(const Batch& batch, std::size_t event_count);
+
   Partition partition_;
   DataSetWriter& writer_;
   std::vector<std::byte> runs_;

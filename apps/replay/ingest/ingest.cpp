@@ -72,11 +72,12 @@ IngestedInput run_stages(Communicator& communicator, const IngestOptions& option
   const FinalBlocks& blocks = input.get_blocks();
   const auto pack_block = [&](const TaskContext& context, CellPacker& packer) {
     const EditedBlock block = blocks.open_block(context.task_index, context);
-    EventBatch events{.first_index = input.get_first_event_index(context.task_index)};
+    EventColumns events{.first_index = input.get_first_event_index(context.task_index)};
     for (const BlockIndex::Batch& batch : block.rows.get_batches()) {
-      unpack_final_events(block, batch, events);
+      const PackedBatch rows = block.rows.load_batch(batch);
+      unpack_final_events(block, batch, rows, Scaling::kWithExponents, events);
       packer.append_batch(events);
-      events.first_index += events.events.size();
+      events.first_index += events.row_count;
     }
   };
   const Stage stage = blocks.make_stage("pack", blocks.layout.list_block_indices());

@@ -1,10 +1,12 @@
 #include "replay/ingest/join_stages.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <span>
 #include <utility>
 
 #include "replay/reconciliation/file_boundaries.hpp"
+#include "replay/reconciliation/key_folding.hpp"
 
 namespace rankscan::replay {
 namespace {
@@ -40,30 +42,73 @@ void send_row(const InputLayout& layout, const Candidates& candidates, std::uint
   }
 }
 
+// Finds the rows that candidates of the kind kKeyLookup name.
+class KeyLookup {
+ public:
+  // `values` ascend.
+  KeyLookup(const Schema& schema, std::vector<std::uint32_t> values)
+      : key_part_count_(count_key_parts(schema)),
+        values_(std::move(values)),
+        filter_(std::bit_ceil(std::min(kFilterBytesForEachValue * values_.size(), kMaxFilterBytes))) {
+    for (const std::uint32_t value : values_) filter_[value & (filter_.size() - 1)] = 1;
+  }
+
+  [[nodiscard]] bool empty() const noexcept { return values_.empty(); }
+
+  void add_rows(const BlockIndex::Batch& batch, const PackedBatch& rows, std::vector<Candidate>& candidates) {
+    if (empty()) return;
+    rows.unpack_keys({{{0, batch.row_count}}, batch.row_count}, keys_);
+    fold_keys(keys_, key_part_count_, row_values_);
+    const std::uint8_t* const filter = filter_.data();
+    const std::size_t mask = filter_.size() - 1;
+    for (std::uint32_t row = 0; const std::uint64_t value : row_values_) {
+      if (filter[value & mask] != 0 && std::ranges::binary_search(values_, static_cast<std::uint32_t>(value)) &&
+          rows.has_key(row)) [[unlikely]] {
+        candidates.push_back({batch.first_row + row, kKeyComparison});
+      }
+      ++row;
+    }
+  }
+
+ private:
+  static constexpr std::size_t kFilterBytesForEachValue = 128;
+  static constexpr std::size_t kMaxFilterBytes = std::size_t{1} << kBlockRowBits;
+
+  std::size_t key_part_count_;
+  std::vector<std::uint32_t> values_;
+  std::vector<std::uint8_t> filter_;  // By the low bits of a value.
+  TextValues keys_;
+  std::vector<std::uint64_t> row_values_;
+};
+
 void send_candidate_rows(ParsedInput& input, const Candidates& candidates, ShuffleWriter& writer) {
   const InputLayout& layout = input.get_layout();
   const std::size_t block_index = writer.get_task_index();
   std::vector<Candidate> selected;
+  std::vector<std::uint32_t> key_values;
   if (candidates.shuffle) {
-    candidates.shuffle->visit_records<Candidate>(0, block_index, writer.get_context(),
-                                                 [&](Candidate candidate) { selected.push_back(candidate); });
+    candidates.shuffle->visit_records<Candidate>(0, block_index, writer.get_context(), [&](Candidate candidate) {
+      candidate.comparison == kKeyLookup ? key_values.push_back(candidate.row) : selected.push_back(candidate);
+    });
   }
   const bool has_amendments = layout.blocks[block_index].summary.amendment_count > 0;
-  if (selected.empty() && !has_amendments) return;
+  if (selected.empty() && key_values.empty() && !has_amendments) return;
   std::ranges::sort(selected);
+  std::ranges::sort(key_values);
+  KeyLookup lookup(layout.schema, std::move(key_values));
   const NumberedBlock block(layout, block_index, input.open_block(block_index, writer.get_context()));
   auto next = selected.begin();
   for (const BlockIndex::Batch& batch : block.get_batches()) {
     const auto end = std::lower_bound(next, selected.end(), Candidate{batch.first_row + batch.row_count});
     std::vector<Candidate> batch_candidates(std::exchange(next, end), end);
-    if (batch_candidates.empty() && batch.amendment_count == 0) continue;
+    if (batch_candidates.empty() && batch.amendment_count == 0 && lookup.empty()) continue;
     const PackedBatch rows = block.load_batch(batch);
-    const auto selected_count = std::ssize(batch_candidates);
+    lookup.add_rows(batch, rows, batch_candidates);
     for (const Amendment& amendment : rows.get_amendments()) {
       if (amendment.row < batch.row_count)
         batch_candidates.push_back({batch.first_row + amendment.row, kKeyComparison});
     }
-    std::ranges::inplace_merge(batch_candidates, batch_candidates.begin() + selected_count);
+    std::ranges::sort(batch_candidates);
     batch_candidates.erase(std::unique(batch_candidates.begin(), batch_candidates.end()), batch_candidates.end());
     for (const auto [row, comparison] : batch_candidates) {
       send_row(layout, candidates, comparison, block.get_row(batch, rows, row - batch.first_row), writer);

@@ -29,7 +29,12 @@ void copy_events(const FinalBlocks& blocks, std::size_t thread_count, const Batc
       while (count < rest.size() && rest[count].first_row - rest[0].first_row < kTaskRowCount) ++count;
       tasks.submit_task([block, batches = std::exchange(rest, rest.subspan(count)).first(count)] {
         std::vector<EventBatch> events;
-        for (const BlockIndex::Batch& batch : batches) unpack_final_events(*block, batch, events.emplace_back());
+        EventColumns columns;
+        for (const BlockIndex::Batch& batch : batches) {
+          const PackedBatch rows = block->rows.load_batch(batch);
+          unpack_final_events(*block, batch, rows, Scaling::kNone, columns);
+          events.push_back(columns.take_batch());
+        }
         return events;
       });
     }

@@ -6,6 +6,7 @@
 #include <unordered_map>
 
 #include "replay/migration/legacy_amounts.hpp"
+#include "replay/reconciliation/key_hashes.hpp"
 #include "replay/reconciliation/key_spelling.hpp"
 
 namespace rankscan::replay {
@@ -26,35 +27,106 @@ struct MatchSummary {
   static auto get_fields(auto& self) { return std::tie(self.books, self.candidate_count); }
 };
 
-// It has a channel for each comparison.
-std::optional<Shuffle> send_value_hashes(StageRunner& stages, ParsedInput& input,
-                                         const std::vector<ValueComparison>& comparisons, std::size_t partition_count) {
-  const InputLayout& layout = input.get_layout();
-  std::vector<std::size_t> blocks;
-  for (std::size_t block = 0; block < layout.blocks.size(); ++block) {
-    const auto selects = [&](const ValueComparison& comparison) {
-      return comparison.selects_block(layout.blocks[block].summary);
-    };
-    if (std::ranges::any_of(comparisons, selects)) blocks.push_back(block);
+KeyRangeIndex index_key_ranges(const InputLayout& layout) {
+  const auto has_amendments = [](const LayoutBlock& block) { return block.summary.amendment_count > 0; };
+  const bool compares_keys =
+      layout.schema.duplicate_policy != DuplicatePolicy::kKeep || std::ranges::any_of(layout.blocks, has_amendments);
+  const BlockKeys no_keys;
+  std::vector<const BlockKeys*> keys;
+  for (const LayoutBlock& block : layout.blocks) keys.push_back(compares_keys ? &block.summary.keys : &no_keys);
+  return KeyRangeIndex(keys);
+}
+
+// The rows of the blocks whose key ranges prove nothing, and those that are compared by their values. Its shuffle has a
+// channel for each comparison.
+class HashStage {
+ public:
+  HashStage(ParsedInput& input, const KeyRangeIndex& key_ranges, std::vector<ValueComparison> value_comparisons)
+      : input_(input),
+        layout_(input.get_layout()),
+        key_ranges_(key_ranges),
+        value_comparisons_(std::move(value_comparisons)) {
+    const std::vector<std::size_t> all_blocks = layout_.list_block_indices();
+    hashes_keys_ = std::ranges::any_of(all_blocks, std::bind_front(&KeyRangeIndex::needs_hashes, &key_ranges));
+    for (const std::size_t block : all_blocks) {
+      const BlockSummary& summary = layout_.blocks[block].summary;
+      const auto selects_block = [&](const ValueComparison& comparison) { return comparison.selects_block(summary); };
+      const bool hashes_rows = key_ranges.needs_hashes(block) || std::ranges::any_of(value_comparisons_, selects_block);
+      if (hashes_rows || (hashes_keys_ && summary.amendment_count > 0)) blocks_.push_back(block);
+      row_count_ += hashes_rows ? summary.row_count : hashes_keys_ ? summary.amendment_count : 0;
+    }
   }
-  if (blocks.empty()) return std::nullopt;
-  const auto hash_block = [&input, &layout, comparisons, blocks](ShuffleWriter& writer) {
-    const std::size_t block_index = blocks[writer.get_task_index()];
-    const RowBlock block = input.open_block(block_index, writer.get_context());
-    for (std::size_t channel = 0; channel < comparisons.size(); ++channel) {
+
+  // Collective. The shuffle refers to this object. There is none if no block needs it.
+  [[nodiscard]] std::optional<Shuffle> send_hashes(StageRunner& stages, std::size_t min_partition_count) const {
+    if (blocks_.empty()) return std::nullopt;
+    const std::uint64_t byte_count = row_count_ * sizeof(std::uint64_t);
+    const std::size_t partition_count =
+        std::max(min_partition_count, count_partitions(byte_count, layout_.limits.partition_bytes));
+    return stages.send_shuffle(
+        input_.make_block_stage("hash rows", blocks_),
+        {std::vector(kFirstValueComparison + value_comparisons_.size(), partition_count), byte_count},
+        std::bind_front(&HashStage::hash_block, this));
+  }
+
+  void find_candidates(const Shuffle& hashes, const TaskContext& context,
+                       const std::function<void(std::uint32_t block, Candidate)>& add_candidate) const {
+    for (std::uint32_t channel = hashes_keys_ ? kKeyComparison : kFirstValueComparison;
+         channel < kFirstValueComparison + value_comparisons_.size(); ++channel) {
+      find_repeated_hashes(
+          {.visit_runs = std::bind_front(&Shuffle::visit_bytes, &hashes, channel, context.task_index, context),
+           .report_row =
+               [&](std::uint32_t block, std::uint32_t row) {
+                 add_candidate(block, {row, channel});
+               },
+           .expected_entry_count = row_count_ / hashes.get_partition_count(channel),
+           .finds_similar_rows = checks_spellings_});
+    }
+  }
+
+ private:
+  void hash_block(ShuffleWriter& writer) const {
+    const auto block_index = static_cast<std::uint32_t>(blocks_[writer.get_task_index()]);
+    const BlockSummary& summary = layout_.blocks[block_index].summary;
+    const RowBlock block = input_.open_block(block_index, writer.get_context());
+    const auto make_writer = [&](std::size_t channel, std::size_t row_count) {
       HashWriter hashes(writer.get_partition_count(channel),
                         std::bind_front(&ShuffleWriter::append_bytes, &writer, channel));
-      hashes.begin_block(block_index, layout.blocks[block_index].summary.row_count);
+      hashes.begin_block(block_index, row_count);
+      return hashes;
+    };
+    if (hashes_keys_) {
+      const bool hashes_new_rows = key_ranges_.needs_hashes(block_index);
+      HashWriter hashes = make_writer(kKeyComparison, hashes_new_rows ? summary.row_count : summary.amendment_count);
+      KeyHasher hasher(layout_.schema, layout_.limits.hash_mask, block, hashes);
       for (const BlockIndex::Batch& batch : block.get_batches()) {
-        comparisons[channel].add_value_hashes(block, batch, block.load_batch(batch), layout.limits.hash_mask, hashes);
+        if (!hashes_new_rows && batch.amendment_count == 0) continue;
+        const PackedBatch rows = block.load_batch(batch);
+        if (hashes_new_rows) hasher.add_new_rows(batch, rows);
+        hasher.add_amendments(batch, rows);
       }
       hashes.finish_block();
     }
-  };
-  return stages.send_shuffle(
-      input.make_block_stage("hash values", blocks),
-      {std::vector(comparisons.size(), partition_count), layout.get_row_count() * sizeof(std::uint64_t)}, hash_block);
-}
+    for (std::size_t index = 0; index < value_comparisons_.size(); ++index) {
+      const ValueComparison& comparison = value_comparisons_[index];
+      if (!comparison.selects_block(summary)) continue;
+      HashWriter hashes = make_writer(kFirstValueComparison + index, summary.row_count);
+      for (const BlockIndex::Batch& batch : block.get_batches()) {
+        comparison.add_value_hashes(block, batch, block.load_batch(batch), layout_.limits.hash_mask, hashes);
+      }
+      hashes.finish_block();
+    }
+  }
+
+  ParsedInput& input_;
+  const InputLayout& layout_;
+  const KeyRangeIndex& key_ranges_;
+  std::vector<ValueComparison> value_comparisons_;
+  bool checks_spellings_ = needs_spelling_check(layout_);
+  bool hashes_keys_ = false;  // The amendments of all blocks then take part.
+  std::vector<std::size_t> blocks_;
+  std::uint64_t row_count_ = 0;
+};
 
 // One more than the limit suffices to find the row that exceeds it.
 std::vector<FirstUse> keep_first_books(std::unordered_map<std::string, FirstUse>& first_uses) {
@@ -66,52 +138,45 @@ std::vector<FirstUse> keep_first_books(std::unordered_map<std::string, FirstUse>
   return books;
 }
 
-std::vector<FirstUse> find_first_uses(ParsedInput& input, const TaskContext& context) {
-  if (context.task_index % kNamePartitionStride != 0) return {};
+std::vector<FirstUse> find_first_uses(ParsedInput& input, std::size_t partition, const TaskContext& context) {
   std::unordered_map<std::string, FirstUse> first_uses;
   for (const Shuffle& shuffle : input.get_shuffles()) {
-    shuffle.visit_records<NameUse>(
-        kNameChannel, context.task_index / kNamePartitionStride, context, [&](const NameUse& use) {
-          const std::optional<std::uint32_t> block = input.find_block(use.block_id);
-          if (!block) return;
-          const std::uint64_t row_index = input.get_layout().blocks[*block].rows.begin + use.row;
-          FirstUse& first = first_uses[use.name];
-          if (first.name.empty() || row_index < first.row_index) first = {row_index, use.line, use.name};
-          if (first_uses.size() > 2 * kMaxBookCount) keep_first_books(first_uses);
-        });
+    shuffle.visit_records<NameUse>(kNameChannel, partition, context, [&](const NameUse& use) {
+      const std::optional<std::uint32_t> block = input.find_block(use.block_id);
+      if (!block) return;
+      const std::uint64_t row_index = input.get_layout().blocks[*block].rows.begin + use.row;
+      FirstUse& first = first_uses[use.name];
+      if (first.name.empty() || row_index < first.row_index) first = {row_index, use.line, use.name};
+      if (first_uses.size() > 2 * kMaxBookCount) keep_first_books(first_uses);
+    });
   }
   return keep_first_books(first_uses);
 }
 
-MatchSummary match_partition(ParsedInput& input, const std::optional<Shuffle>& value_hashes,
-                             std::size_t value_comparison_count, bool checks_spellings, ShuffleWriter& writer) {
+// The partitions of the parse's shuffles are spread over the tasks, which are at least as many.
+MatchSummary match_partition(ParsedInput& input, const KeyRangeIndex& key_ranges, const HashStage& hash_stage,
+                             const std::optional<Shuffle>& hashes, ShuffleWriter& writer) {
   const TaskContext& context = writer.get_context();
   input.get_copy_comparison().start_hashing();
-  MatchSummary summary{find_first_uses(input, context)};
-  std::uint32_t comparison = kKeyComparison;
-  HashSearch search{.visit_runs =
-                        [&](const std::function<void(Bytes)>& visit) {
-                          for (const Shuffle& keys : input.get_shuffles()) {
-                            keys.visit_bytes(kHashChannel, context.task_index, context, visit);
-                          }
-                        },
-                    .find_block = std::bind_front(&ParsedInput::find_block, &input),
-                    .report_row =
-                        [&](std::uint32_t block, std::uint32_t row) {
-                          const Candidate candidate{row, comparison};
-                          writer.append_record(0, block, candidate);
-                          ++summary.candidate_count;
-                        },
-                    .expected_entry_count = input.get_layout().get_row_count() /
-                                            input.get_shuffles().front().get_partition_count(kHashChannel),
-                    .finds_similar_rows = checks_spellings};
-  find_repeated_hashes(search);
-  search.find_block = [](std::uint64_t block_index) { return static_cast<std::uint32_t>(block_index); };
-  for (std::uint32_t channel = 0; value_hashes && channel < value_comparison_count; ++channel) {
-    comparison = kFirstValueComparison + channel;
-    search.visit_runs = std::bind_front(&Shuffle::visit_bytes, &*value_hashes, channel, context.task_index, context);
-    find_repeated_hashes(search);
+  MatchSummary summary;
+  const auto add_candidate = [&](std::uint32_t block, Candidate candidate) {
+    writer.append_record(0, block, candidate);
+    ++summary.candidate_count;
+  };
+  const std::size_t partition_count = input.get_shuffles().front().get_partition_count(kNameChannel);
+  const std::size_t stride = hashes ? hashes->get_partition_count(kKeyComparison) / partition_count : 1;
+  if (const std::size_t partition = context.task_index / stride;
+      context.task_index % stride == 0 && partition < partition_count) {
+    summary.books = find_first_uses(input, partition, context);
+    for (const Shuffle& shuffle : input.get_shuffles()) {
+      shuffle.visit_records<std::uint64_t>(kAmendmentChannel, partition, context, [&](std::uint64_t value) {
+        if (const std::optional<std::uint32_t> block = key_ranges.find_block(value)) {
+          add_candidate(*block, {static_cast<std::uint32_t>(value), kKeyLookup});
+        }
+      });
+    }
   }
+  if (hashes) hash_stage.find_candidates(*hashes, context, add_candidate);
   return summary;
 }
 
@@ -161,15 +226,15 @@ Candidates match_rows(StageRunner& stages, ParsedInput& input, EarliestError& er
   Candidates result{plan_value_comparisons(layout)};
   std::vector<FirstUse> first_uses;
   if (!layout.blocks.empty()) {
-    const Shuffle& keys = input.get_shuffles().front();
-    const std::optional<Shuffle> value_hashes =
-        send_value_hashes(stages, input, result.value_comparisons, keys.get_partition_count(kHashChannel));
-    const bool checks_spellings = needs_spelling_check(layout);
+    const Shuffle& names = input.get_shuffles().front();
+    const KeyRangeIndex key_ranges = index_key_ranges(layout);
+    const HashStage hash_stage(input, key_ranges, result.value_comparisons);
+    const std::optional<Shuffle> hashes = hash_stage.send_hashes(stages, names.get_partition_count(kNameChannel));
+    const Stage stage = hashes ? make_partition_stage("match", *hashes, kKeyComparison)
+                               : make_partition_stage("match", names, kNameChannel);
     auto [summaries, shuffle] = stages.write_shuffle(
-        make_partition_stage("match", keys, kHashChannel), {{layout.blocks.size()}}, ShuffleRetention::kReplicated,
-        [&](ShuffleWriter& writer) {
-          return match_partition(input, value_hashes, result.value_comparisons.size(), checks_spellings, writer);
-        });
+        stage, {{layout.blocks.size()}}, ShuffleRetention::kReplicated,
+        [&](ShuffleWriter& writer) { return match_partition(input, key_ranges, hash_stage, hashes, writer); });
     for (MatchSummary& summary : summaries) {
       std::ranges::move(summary.books, std::back_inserter(first_uses));
       result.candidate_count += summary.candidate_count;

@@ -1,5 +1,5 @@
-// The stage in which the owners of hashes find the rows that may equal others, and the owners of names find the first
-// row of each book. The books are then numbered.
+// The stages that find the rows that may equal others or be amended, and the first row of each book. The books are then
+// numbered.
 #pragma once
 
 #include <array>
@@ -15,6 +15,9 @@ namespace rankscan::replay {
 // The comparisons for which a row can be a candidate. Those of values follow, as in Candidates::value_comparisons.
 inline constexpr std::uint32_t kKeyComparison = 0;
 inline constexpr std::uint32_t kFirstValueComparison = 1;
+// In place of a comparison: Candidate::row has the low bits of the value of a key, as fold_key returns it. Each row
+// with such a key is a candidate for kKeyComparison.
+inline constexpr std::uint32_t kKeyLookup = UINT32_MAX;
 
 struct Candidate {
   std::uint32_t row = 0;  // In its block.

@@ -8,40 +8,43 @@
 #include <algorithm>
 #include <utility>
 
-#include "replay/reconciliation/key_hashes.hpp"
+#include "replay/reconciliation/key_folding.hpp"
 
 namespace rankscan::replay {
 namespace {
 
 constexpr unsigned kBlockNumberBits = 24;  // Of a block's id. The others are its part's id.
 
-// Sends the hashes of a part's keys, and the first row of each book in each of its blocks.
+// The usual size of the stage's shuffle. Many books or amendments only make its partitions longer.
+constexpr std::uint64_t kRowsForEachByte = 128;
+
+// Sends the keys of a part's amendments, and the first row of each book in each of its blocks.
 class PartSender {
  public:
-  PartSender(const InputPlan& plan, std::size_t part_id, std::uint64_t row_count, bool sends_names,
-             ShuffleWriter& writer)
-      : part_id_(part_id),
-        block_row_count_(std::min(row_count, plan.limits.block_row_count)),
-        sends_names_(sends_names),
-        writer_(writer),
-        hasher_(plan.schema, plan.limits.hash_mask),
-        hashes_(writer.get_partition_count(kHashChannel),
-                std::bind_front(&ShuffleWriter::append_bytes, &writer, kHashChannel)) {}
+  PartSender(const Schema& schema, std::size_t part_id, ShuffleWriter& writer)
+      : key_part_count_(count_key_parts(schema)), part_id_(part_id), writer_(writer) {}
 
   void send_batch(std::size_t block_number, const BlockBatch& batch) {
-    const std::uint64_t block_id = part_id_ << kBlockNumberBits | block_number;
     if (batch.entry.first_row == 0) {
-      hashes_.finish_block();
-      hashes_.begin_block(block_id, block_row_count_);
       is_book_used_.clear();
       used_book_count_ = 0;
     }
-    hasher_.add_key_hashes(batch, hashes_);
-    if (sends_names_) send_names(block_id, batch);
+    send_names(part_id_ << kBlockNumberBits | block_number, batch);
+    for (const Amendment& amendment : batch.rows.get_amendments()) {
+      const std::string_view key = batch.rows.get_key(amendment.row, key_buffer_);
+      if (key != amendment.referenced_key) send_key(key);
+      send_key(amendment.referenced_key);
+    }
   }
-  void finish_part() { hashes_.finish_block(); }
 
  private:
+  // Any task can find the block of a key, so all keys of a part take one piece.
+  void send_key(std::string_view key) {
+    if (key.empty()) return;
+    writer_.append_record(kAmendmentChannel, part_id_ % writer_.get_partition_count(kAmendmentChannel),
+                          fold_key(key, key_part_count_));
+  }
+
   void send_names(std::uint64_t block_id, const BlockBatch& batch) {
     const PackedBatch& rows = batch.rows;
     is_book_used_.resize(batch.book_names.size());
@@ -57,12 +60,10 @@ class PartSender {
     }
   }
 
+  std::size_t key_part_count_;
   std::size_t part_id_;
-  std::uint64_t block_row_count_;  // An estimate.
-  bool sends_names_;
   ShuffleWriter& writer_;
-  KeyHasher hasher_;
-  HashWriter hashes_;
+  std::string key_buffer_;
   // Of the current block.
   std::vector<bool> is_book_used_;
   std::size_t used_book_count_ = 0;
@@ -126,11 +127,11 @@ void ParsedInput::parse_parts(const std::vector<std::size_t>& part_ids) {
     const std::string& path = plan_.files[spool_.get_part(part_id).file_index].input.path;
     stage.tasks.push_back({path, spool_.estimate_row_count(part_id) + 1});
   }
-  const std::uint64_t byte_count = plan_.estimated_row_count * sizeof(std::uint64_t);
-  const std::size_t partition_count = count_partitions(byte_count, plan_.limits.partition_bytes);
-  const std::size_t name_partition_count = (partition_count + kNamePartitionStride - 1) / kNamePartitionStride;
+  const std::uint64_t row_count = plan_.estimated_row_count;
+  const std::size_t partition_count = count_partitions(row_count / kRowsForEachByte, plan_.limits.partition_bytes);
   auto [summaries, shuffle] = stages_.write_shuffle(
-      stage, {{partition_count, name_partition_count}, byte_count}, ShuffleRetention::kRecomputed,
+      stage, {{partition_count, partition_count}, row_count * sizeof(std::uint64_t) / partition_count},
+      ShuffleRetention::kRecomputed,
       [this, part_ids](ShuffleWriter& writer) { return parse_and_send(part_ids[writer.get_task_index()], writer); });
   summaries_.insert(summaries_.end(), std::move_iterator(summaries.begin()), std::move_iterator(summaries.end()));
   shuffles_.push_back(std::move(shuffle));
@@ -138,14 +139,10 @@ void ParsedInput::parse_parts(const std::vector<std::size_t>& part_ids) {
 
 PartSummary ParsedInput::parse_and_send(std::size_t part_id, ShuffleWriter& writer) {
   const bool is_stored = plan_.files[spool_.get_part(part_id).file_index].stored != nullptr;
-  const bool has_comparisons = !is_stored || input_.paths.size() > 1;  // A stored file alone keeps its duplicates.
-  PartSender sender(plan_, part_id, spool_.estimate_row_count(part_id), !is_stored, writer);
-  PartSummary summary =
-      spool_.load_part(part_id, writer.get_context(), [&](std::size_t number, const BlockBatch& batch) {
-        if (has_comparisons) sender.send_batch(number, batch);
-      });
-  sender.finish_part();
-  return summary;
+  PartSender sender(plan_.schema, part_id, writer);
+  return spool_.load_part(part_id, writer.get_context(), [&](std::size_t block_number, const BlockBatch& batch) {
+    if (!is_stored) sender.send_batch(block_number, batch);  // A stored file lists its books, and has no amendment.
+  });
 }
 
 // Returns the part that the file needs next, if any.
@@ -249,6 +246,7 @@ Stage ParsedInput::make_block_stage(std::string name, std::vector<std::size_t> b
 }
 
 RowBlock ParsedInput::open_block(std::size_t block_index, const TaskContext& context) {
+  get_copy_comparison().start_hashing();
   const auto [part_id, number] = block_sources_[block_index];
   return spool_.open_block(part_id, number, layout_.blocks[block_index].summary, context);
 }

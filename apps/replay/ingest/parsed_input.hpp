@@ -1,5 +1,5 @@
-// The stage that parses all parts into the hosts' spools, and sends the hashes of their keys and the names of their
-// books to the owners of these.
+// The stage that parses all parts into the hosts' spools, and sends the names of their books and the keys of their
+// amendments to the tasks that match them.
 #pragma once
 
 #include <cstddef>
@@ -15,10 +15,9 @@
 
 namespace rankscan::replay {
 
-// The channels of the parse's shuffles.
-inline constexpr std::size_t kHashChannel = 0;  // The runs of HashWriter.
+// The channels of the parse's shuffles. Both have the same partition count.
+inline constexpr std::size_t kAmendmentChannel = 0;  // The values that fold_key gives the keys that they have or name.
 inline constexpr std::size_t kNameChannel = 1;
-inline constexpr std::size_t kNamePartitionStride = 8;  // The names have one partition for this many of the hashes.
 
 // The first row of a block that has a book.
 struct NameUse {

@@ -202,7 +202,7 @@ PartSummary RowSpool::load_part(std::size_t part_id, const TaskContext& context,
   for (std::size_t number = 0; number < summary->blocks.size(); ++number) {
     const RowBlock block = open_block(part_id, number, summary->blocks[number], context);
     for (const BlockIndex::Batch& batch : block.get_batches()) {
-      visit_batch(number, {batch, block.load_batch(batch), block.get_book_names(), block.get_name_hashes()});
+      visit_batch(number, {batch, block.load_batch(batch), block.get_book_names()});
     }
   }
   return std::move(*summary);
@@ -241,7 +241,7 @@ PartSummary RowSpool::parse_and_store(std::size_t part_id, FileVersion version, 
   };
   std::function<void(const BlockBatch&)> visit_new_batch;
   if (visit_batch) visit_new_batch = [&](const BlockBatch& batch) { visit_batch(blocks.size(), batch); };
-  BlockBuilder builder(schema_.row_order == RowOrder::kReverse, write_bytes, visit_new_batch);
+  BlockBuilder builder(schema_, schema_.row_order == RowOrder::kReverse, write_bytes, visit_new_batch);
   // A block of changed contents may be stored, but no summary has its checksum.
   const auto finish_block = [&] {
     blocks.push_back(builder.finish_block());

@@ -27,13 +27,6 @@ class TextColumn {
     bytes_.append(value);
     end_offsets_.push_back(static_cast<std::uint32_t>(bytes_.size()));
   }
-  // Replaces the values by `count` of `length` bytes. The caller gives the result their bytes, and that size.
-  [[nodiscard]] std::string& assign_equal_lengths(std::size_t count, std::uint32_t length) {
-    if (count * length > UINT32_MAX) throw_too_long();
-    end_offsets_.resize(count);
-    for (std::uint32_t end = 0; std::uint32_t & offset : end_offsets_) offset = end += length;
-    return bytes_;
-  }
   // Appends the values bytes[offsets[i], offsets[i + 1]).
   void append_values(std::string_view bytes, std::span<const std::uint32_t> offsets) {
     bytes = bytes.substr(offsets.front(), offsets.back() - offsets.front());

@@ -17,7 +17,7 @@ struct FileHistory {
   std::int64_t greatest_sequence_number = kNoSequenceNumber;
   // The remaining members are of the final events.
   std::uint64_t event_count = 0;
-  std::uint64_t event_hash = 0;  // A sum, so their order does not count. It is computed only for several files.
+  std::uint64_t event_hash = 0;  // A sum, so their order does not count.
   EventTime first_event_time;
   EventTime last_event_time;
   bool has_time_increase = false;  // From one event to the next, in any books.

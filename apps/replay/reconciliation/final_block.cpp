@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "base/prefetch.hpp"
+#include "replay/input/vectorized_call.hpp"
 
 namespace rankscan::replay {
 namespace {
@@ -18,26 +19,51 @@ Event reverse_trade(Event trade) noexcept {
   return trade;
 }
 
-void unpack_events(const NumberedBlock& block, const PackedBatch& rows, const FinalRows& selected,
-                   std::vector<Event>& events) {
-  block.unpack_events(rows, selected.event_rows, events);
+void unpack_events(const NumberedBlock& block, const PackedBatch& rows, const FinalRows& selected, Scaling scaling,
+                   EventColumns& result) {
+  block.unpack_events(rows, selected.selection, selected.edited_events.empty() ? scaling : Scaling::kNone, result);
   for (const auto& [index, replacement] : selected.edited_events) {
-    events[index] = replacement != nullptr ? replacement->event : reverse_trade(events[index]);
+    result.set_event(index, replacement != nullptr ? replacement->event : reverse_trade(result.get_events()[index]));
   }
 }
 
-void unpack_kept_column(const PackedBatch& rows, const FinalRows& selected, std::size_t column, TextColumn& values) {
-  values.clear();
-  auto edited = selected.edited_events.begin();
-  for (const std::uint32_t row : selected.event_rows) {
-    const bool is_edited = edited != selected.edited_events.end() && edited->event_index == values.size();
-    const Row* const replacement = is_edited ? (edited++)->replacement : nullptr;
-    if (replacement != nullptr && column < replacement->kept_values.size()) {
-      values.push_back(replacement->kept_values[column]);
-    } else {
-      values.push_back(column < rows.get_kept_column_count() ? rows.get_kept_value(column, row) : "");
-    }
+void replace_kept_values(const FinalRows& selected, std::size_t column, TextValues& values) {
+  std::string buffer;
+  const auto get_own_value = [&](std::size_t index) { return values.empty() ? "" : values.get_text(index, buffer); };
+  const auto changes_value = [&](const FinalRows::EditedEvent& edited) {
+    return edited.replacement != nullptr && column < edited.replacement->kept_values.size() &&
+           edited.replacement->kept_values[column] != get_own_value(edited.event_index);
+  };
+  if (std::ranges::none_of(selected.edited_events, changes_value)) return;
+  TextColumn texts;
+  for (const FinalRows::EditedEvent& edited : selected.edited_events) {
+    while (texts.size() < edited.event_index) texts.push_back(get_own_value(texts.size()));
+    if (changes_value(edited)) texts.push_back(edited.replacement->kept_values[column]);
   }
+  while (texts.size() < selected.event_rows.size()) texts.push_back(get_own_value(texts.size()));
+  values.patterns.clear();
+  values.texts = std::move(texts);
+}
+
+// What a row must have in order to continue its book.
+struct OrderValues {
+  std::int64_t nanoseconds = 0;
+  std::int64_t sequence_number = kNoSequenceNumber;
+  std::int64_t currency = 0;  // Its bytes.
+
+  [[nodiscard]] bool continue_values(const OrderValues& last) const noexcept {
+    return nanoseconds >= last.nanoseconds && currency == last.currency && sequence_number >= last.sequence_number &&
+           (sequence_number == kNoSequenceNumber) == (last.sequence_number == kNoSequenceNumber);
+  }
+};
+
+// A term of FileHistory::event_hash. Fees do not count.
+std::uint64_t hash_file_event(const Event& event) noexcept {
+  const std::uint64_t labels = std::uint64_t{event.book} << 8U | static_cast<std::uint64_t>(event.kind);
+  const __uint128_t product =
+      static_cast<__uint128_t>(static_cast<std::uint64_t>(event.quantity) ^ 0xa076'1d64'78bd'642f) *
+      ((static_cast<std::uint64_t>(event.price) ^ 0xe703'7ed1'a0b4'28db) + labels * 0x9e37'79b9'7f4a'7c15);
+  return static_cast<std::uint64_t>(product) ^ static_cast<std::uint64_t>(product >> 64U);
 }
 
 // A trade whose values continue those of its book's previous event cannot conflict with it. Of several such trades, the
@@ -61,12 +87,15 @@ class BlockSummarizer {
     for (const BlockIndex::Batch& entry : block_.rows.get_batches()) {
       const PackedBatch rows = block_.rows.load_batch(entry);
       const Batch batch{entry, rows, select_final_rows(block_, entry, rows)};
-      unpack_events(block_.rows, rows, batch.selected, events_);
-      rows.unpack_order_values(batch.selected.event_rows, order_values_);
+      const RowSelection& selection = batch.selected.selection;
+      unpack_events(block_.rows, rows, batch.selected, Scaling::kNone, columns_);
+      rows.unpack_column(&PackedBatch::Columns::nanoseconds, selection, columns_.nanoseconds);
+      rows.unpack_column(&PackedBatch::Columns::sequence_numbers, selection, sequence_numbers_);
+      rows.unpack_column(&PackedBatch::Columns::currencies, selection, currencies_);
       if (!append_events(batch)) return std::move(result_);
       finish_books(batch);
       summarize_file(batch);
-      result_.fingerprinter.append_events(events_);
+      hash_events();
     }
     for (const IndexedHistory& book : result_.books) result_.file.row_times.span.add_span(book.history.times);
     result_.file.event_count = result_.fingerprinter.get_event_count();
@@ -116,31 +145,84 @@ class BlockSummarizer {
     return rows.has_one_time_form() && !rows.get_time(0).is_ambiguous();
   }
 
+  [[nodiscard]] OrderValues get_order_values(std::size_t index) const noexcept {
+    return {columns_.nanoseconds.get_view()[index], sequence_numbers_.get_view()[index], currencies_.get_view()[index]};
+  }
+
+  // Returns the index of the first event that cannot be skipped, or `end_index`.
+  template <bool kPrefetches>
+  [[gnu::noinline]] std::uint32_t skip_trades(std::uint32_t index, std::size_t end_index) {
+    const EventColumns::EventView events = columns_.get_events();
+    const IntegerView nanoseconds = columns_.nanoseconds.get_view();
+    const IntegerView sequence_numbers = sequence_numbers_.get_view();
+    const IntegerView currencies = currencies_.get_view();
+    // A book's last values are of this batch, so constant columns need no comparison.
+    const bool has_plain_columns = sequence_numbers_.values.size() == 1 && currencies_.values.size() == 1 &&
+                                   columns_.codes.values.size() == 1 && events[0].kind == EventKind::kTrade;
+    const std::uint32_t* const slots = slots_.data();
+    BookEvents* const book_events = book_events_.data();
+    for (; index < end_index; ++index) {
+      if (kPrefetches && index + kPrefetchDistance < columns_.row_count) {
+        prefetch_book(events[index + kPrefetchDistance].book);
+      }
+      const std::uint32_t slot = slots[events.books[index]];
+      if (slot == 0) break;
+      BookEvents& book = book_events[slot - 1];
+      if (!book.can_skip || nanoseconds[index] < book.last_values.nanoseconds) break;
+      if (!has_plain_columns) {
+        const OrderValues values{nanoseconds[index], sequence_numbers[index], currencies[index]};
+        if (events[index].kind != EventKind::kTrade || !values.continue_values(book.last_values)) break;
+        book.last_values.sequence_number = values.sequence_number;
+      }
+      book.last_values.nanoseconds = nanoseconds[index];
+      book.skipped_quantity += events.quantities[index];
+      book.last = index;
+    }
+    return index;
+  }
+
+  void hash_events() {
+    const EventColumns::EventView events = columns_.get_events();
+    const auto hash_all = [&](const auto get_event) {
+      std::tie(result_.fingerprinter, result_.file.event_hash) = call_vectorized(
+          [get_event, count = columns_.row_count, first = result_.fingerprinter, first_sum = result_.file.event_hash] {
+            Fingerprinter fingerprinter = first;
+            std::uint64_t sum = first_sum;
+            for (std::size_t index = 0; index < count; ++index) {
+              const Event event = get_event(index);
+              fingerprinter.append_event(event);
+              sum += hash_file_event(event);
+            }
+            return std::pair(fingerprinter, sum);
+          });
+    };
+    const std::vector<std::int64_t> zero{0};
+    if (columns_.codes.values != zero || columns_.declared_fees.values != zero) {
+      return hash_all([events](std::size_t index) { return events[index]; });
+    }
+    hash_all([events](std::size_t index) {
+      return Event{events.quantities[index], events.prices[index], static_cast<std::uint32_t>(events.books[index])};
+    });
+  }
+
   // Returns false after an error.
   bool append_events(const Batch& batch) {
     const bool may_skip = has_plain_times(batch.rows);
     const bool has_many_books = result_.books.size() > kMaxCachedBookCount;
+    const std::size_t event_count = columns_.row_count;
     auto next_edited = batch.selected.edited_events.begin();
-    for (std::uint32_t index = 0; index < events_.size(); ++index) {
-      if (has_many_books && index + kPrefetchDistance < events_.size())
-        prefetch_book(events_[index + kPrefetchDistance].book);
-      const Event& event = events_[index];
-      const OrderValues& values = order_values_[index];
-      const bool is_edited = next_edited != batch.selected.edited_events.end() && next_edited->event_index == index;
-      const std::size_t slot = find_slot(event.book);
+    for (std::uint32_t index = 0; index < event_count; ++index) {
+      const std::size_t edited_index =
+          next_edited != batch.selected.edited_events.end() ? next_edited->event_index : event_count;
+      index = has_many_books ? skip_trades<true>(index, edited_index) : skip_trades<false>(index, edited_index);
+      if (index == event_count) break;
+      const std::size_t slot = find_slot(columns_.get_events()[index].book);
+      if (!append_skipped_trades(batch, slot)) return false;
+      if (!append_event(batch, slot, index, index == edited_index ? &*next_edited++ : nullptr)) return false;
       BookEvents& book = book_events_[slot];
-      const OrderValues& last = book.last_values;
-      if (book.can_skip && !is_edited && event.kind == EventKind::kTrade && values.nanoseconds >= last.nanoseconds &&
-          values.currency == last.currency && values.sequence_number >= last.sequence_number &&
-          (values.sequence_number == kNoSequenceNumber) == (last.sequence_number == kNoSequenceNumber)) [[likely]] {
-        book.skipped_quantity += event.quantity;
-      } else {
-        if (!append_skipped_trades(batch, slot)) return false;
-        if (!append_event(batch, slot, index, is_edited ? &*next_edited++ : nullptr)) return false;
-        book.can_skip = may_skip && !is_edited;
-      }
+      book.can_skip = may_skip && index != edited_index;
       book.last = index;
-      book.last_values = values;
+      book.last_values = get_order_values(index);
     }
     return std::ranges::all_of(batch_slots_, [&](std::size_t slot) { return append_skipped_trades(batch, slot); });
   }
@@ -149,17 +231,18 @@ class BlockSummarizer {
     BookEvents& book = book_events_[slot];
     if (book.last == book.last_appended) return true;
     result_.books[slot].history.position.append_trades(std::exchange(book.skipped_quantity, 0) -
-                                                       events_[book.last].quantity);
+                                                       columns_.get_events()[book.last].quantity);
     return append_event(batch, slot, book.last, nullptr);
   }
 
   // Returns false after an error.
   bool append_event(const Batch& batch, std::size_t slot, std::uint32_t index, const FinalRows::EditedEvent* edited) {
     const std::uint32_t row = batch.selected.event_rows[index];
-    const Event& event = events_[index];
+    const Event event = columns_.get_events()[index];
+    const OrderValues values = get_order_values(index);
     SourceRow source = block_.rows.get_source_row(batch.rows, row);
     const EventTime time = get_order_time(batch, row, edited);
-    Currency currency = order_values_[index].currency;
+    auto currency = std::bit_cast<Currency>(values.currency);
     std::optional<Reversals> reversal;
     if (edited != nullptr && edited->replacement != nullptr) {
       source = edited->replacement->source;
@@ -169,7 +252,7 @@ class BlockSummarizer {
       reversal = {amendment.original_time, source, !amendment.referenced_key.empty()};
     }
     BookHistory& history = result_.books[slot].history;
-    const RangeStart start{time, order_values_[index].sequence_number, currency, reversal ? &*reversal : nullptr};
+    const RangeStart start{time, values.sequence_number, currency, reversal ? &*reversal : nullptr};
     if (const BookConflict conflict = history.find_conflict(start, checks_order_); conflict != BookConflict::kNone) {
       const std::uint64_t row_index = block_.rows.get_entry().rows.begin + batch.entry.first_row + row;
       result_.error.report_error({row_index, ErrorPosition::Check::kHistory}, [&] {
@@ -214,7 +297,8 @@ class BlockSummarizer {
       const BookEvents book = std::exchange(book_events_[slot], {});
       const auto hash_event_at = [&](std::uint32_t index) {
         const std::uint32_t row = batch.selected.event_rows[index];
-        return hash_final_event(events_[index], rows.get_time(row), rows.get_key(row, key_buffer_), name_hashes_[slot]);
+        return hash_final_event(columns_.get_events()[index], rows.get_time(row), rows.get_key(row, key_buffer_),
+                                name_hashes_[slot]);
       };
       const std::uint32_t first_row = batch.selected.event_rows[book.first];
       if (history.last_event_hash == 0 && (rows.has_key(first_row) || has_date(rows.get_time(first_row)))) {
@@ -237,7 +321,7 @@ class BlockSummarizer {
     const bool needs_only_last_row =
         rows.has_one_time_form() && (file.has_time_increase || !rows.has_times()) && selected.edited_events.empty();
     auto next_edited = selected.edited_events.begin();
-    for (std::size_t index = needs_only_last_row ? events_.size() - 1 : 0; index < events_.size(); ++index) {
+    for (std::size_t index = needs_only_last_row ? columns_.row_count - 1 : 0; index < columns_.row_count; ++index) {
       const std::uint32_t row = selected.event_rows[index];
       const bool is_edited = next_edited != selected.edited_events.end() && next_edited->event_index == index;
       const EventTime time = get_order_time(batch, row, is_edited ? &*next_edited++ : nullptr);
@@ -251,11 +335,6 @@ class BlockSummarizer {
       file.has_keyless_event =
           std::ranges::any_of(selected.event_rows, [&](std::uint32_t row) { return !rows.has_key(row); });
     }
-    if (layout_.files.size() > 1) {
-      std::uint64_t sum = 0;
-      for (const Event& event : events_) sum += hash_event(event, std::uint64_t{event.book} << 8U);
-      file.event_hash += sum;
-    }
   }
 
   const EditedBlock& block_;
@@ -268,8 +347,9 @@ class BlockSummarizer {
   std::vector<BookEvents> book_events_;     // Likewise.
   // Of the current batch.
   std::vector<std::size_t> batch_slots_;
-  std::vector<Event> events_;
-  std::vector<OrderValues> order_values_;
+  EventColumns columns_;  // Of its annotations, only the nanoseconds.
+  IntegerColumn sequence_numbers_;
+  IntegerColumn currencies_;
   std::string key_buffer_;
 };
 
@@ -288,6 +368,7 @@ FinalRows select_final_rows(const EditedBlock& block, const BlockIndex::Batch& b
         std::min<std::uint64_t>({edited_row, batch.row_count, amendments.empty() ? UINT64_MAX : amendments[0].row});
     result.event_rows.resize(result.event_rows.size() + end_row - row);
     std::iota(result.event_rows.end() - static_cast<std::ptrdiff_t>(end_row - row), result.event_rows.end(), row);
+    result.selection.add_rows({row, end_row});
     row = static_cast<std::uint32_t>(end_row);
     if (row == batch.row_count) return result;
     result.special_rows.push_back(row);
@@ -297,6 +378,7 @@ FinalRows select_final_rows(const EditedBlock& block, const BlockIndex::Batch& b
       result.edited_events.push_back(
           {result.event_rows.size(), edits[0].replacement.empty() ? nullptr : edits[0].replacement.data()});
       result.event_rows.push_back(row);
+      result.selection.add_rows({row, row + 1});
     }
     edits = edits.subspan(1);
   }
@@ -306,21 +388,18 @@ BlockHistory summarize_block(const EditedBlock& block, std::span<const BookHisto
   return BlockSummarizer(block, earlier_books).summarize_batches();
 }
 
-void unpack_final_events(const EditedBlock& block, const BlockIndex::Batch& batch, EventBatch& result) {
-  const PackedBatch rows = block.rows.load_batch(batch);
+void unpack_final_events(const EditedBlock& block, const BlockIndex::Batch& batch, const PackedBatch& rows,
+                         Scaling scaling, EventColumns& result) {
   const FinalRows selected = select_final_rows(block, batch, rows);
-  unpack_events(block.rows, rows, selected, result.events);
-  EventAnnotations& annotations = result.annotations;
-  block.rows.unpack_source_rows(rows, selected.event_rows, annotations.source_rows);
+  unpack_events(block.rows, rows, selected, scaling, result);
+  block.rows.unpack_annotations(rows, selected.selection, result);
   for (const auto& [index, replacement] : selected.edited_events) {
-    if (replacement != nullptr) annotations.source_rows[index] = replacement->source;
+    if (replacement == nullptr) continue;
+    result.file_indices.set_value(result.row_count, index, replacement->source.file_index);
+    result.lines.set_value(result.row_count, index, static_cast<std::int64_t>(replacement->source.line));
   }
-  rows.unpack_times(std::span(selected.event_rows).first(rows.has_times() ? result.events.size() : 0),
-                    annotations.times);
-  rows.unpack_keys(selected.event_rows, annotations.keys);
-  annotations.kept_columns.resize(block.rows.get_layout().kept_column_count);
-  for (std::size_t column = 0; column < annotations.kept_columns.size(); ++column) {
-    unpack_kept_column(rows, selected, column, annotations.kept_columns[column]);
+  for (std::size_t column = 0; column < result.kept_columns.size(); ++column) {
+    replace_kept_values(selected, column, result.kept_columns[column]);
   }
 }
 

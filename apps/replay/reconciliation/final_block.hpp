@@ -26,6 +26,7 @@ struct FinalRows {
   };
 
   std::vector<std::uint32_t> event_rows;
+  RowSelection selection;  // The same rows.
   std::vector<EditedEvent> edited_events;
   std::vector<std::uint32_t> special_rows;  // The amendments and the rows with an edit.
 };
@@ -43,7 +44,8 @@ struct BlockHistory {
 // If `earlier_books` is not empty, each history continues the one there, which locates a conflict with earlier blocks.
 [[nodiscard]] BlockHistory summarize_block(const EditedBlock& block, std::span<const BookHistory> earlier_books = {});
 
-// Replaces the events and annotations of `result` by those of one batch of `block`.
-void unpack_final_events(const EditedBlock& block, const BlockIndex::Batch& batch, EventBatch& result);
+// Replaces the events and annotations of `result` by those of one batch of `block`. Its patterns refer to `rows`.
+void unpack_final_events(const EditedBlock& block, const BlockIndex::Batch& batch, const PackedBatch& rows,
+                         Scaling scaling, EventColumns& result);
 
 }  // namespace rankscan::replay

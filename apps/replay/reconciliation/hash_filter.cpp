@@ -10,7 +10,7 @@
 namespace rankscan::replay {
 namespace {
 
-// A run is a header with its block's id and its entry count, and the entries.
+// A run is a header with its block's index and its entry count, and the entries.
 constexpr unsigned kCountBits = 16;
 constexpr std::size_t kMaxRunEntryCount = 639;
 constexpr std::uint64_t kRowMask = (std::uint64_t{1} << kBlockRowBits) - 1;
@@ -100,16 +100,16 @@ void visit_entries(const HashSearch& search, RepetitionFilter& filter, const Vis
       const auto header = take_intermediate<std::uint64_t>(runs);
       const std::size_t byte_count = (header & ((1U << kCountBits) - 1)) * sizeof(std::uint64_t);
       if (byte_count > runs.size()) throw_corrupt_intermediate();
-      const std::optional<std::uint32_t> block = search.find_block(header >> kCountBits);
+      const auto block = static_cast<std::uint32_t>(header >> kCountBits);
       const auto load_entry = [bytes = runs.data()](std::size_t offset) {
         std::uint64_t entry = 0;
         std::memcpy(&entry, bytes + offset, sizeof entry);
         return entry;
       };
       const std::size_t last_offset = runs.size() - sizeof(std::uint64_t);
-      for (std::size_t offset = 0; block && offset < byte_count; offset += sizeof(std::uint64_t)) {
+      for (std::size_t offset = 0; offset < byte_count; offset += sizeof(std::uint64_t)) {
         filter.prefetch_word(load_entry(std::min(offset + kPrefetchBytes, last_offset)) >> HashWriter::kCoarseShift);
-        visit(*block, load_entry(offset));
+        visit(block, load_entry(offset));
       }
       runs = runs.subspan(byte_count);
     }
@@ -121,8 +121,8 @@ void visit_entries(const HashSearch& search, RepetitionFilter& filter, const Vis
 HashWriter::HashWriter(std::size_t partition_count, WriteFunction write_run)
     : write_run_(std::move(write_run)), entry_counts_(partition_count) {}
 
-void HashWriter::begin_block(std::uint64_t block_id, std::size_t row_count) {
-  block_id_ = block_id;
+void HashWriter::begin_block(std::uint32_t block_index, std::size_t row_count) {
+  block_index_ = block_index;
   run_capacity_ = std::min(kMaxRunEntryCount, 2 * row_count / entry_counts_.size() + 6);
   runs_.resize(std::max(runs_.size(), entry_counts_.size() * (run_capacity_ + 1)));
 }
@@ -130,7 +130,7 @@ void HashWriter::begin_block(std::uint64_t block_id, std::size_t row_count) {
 void HashWriter::flush_run(std::size_t partition) {
   const std::size_t entry_count = std::exchange(entry_counts_[partition], 0);
   const std::span run = std::span(runs_).subspan(partition * (run_capacity_ + 1), entry_count + 1);
-  run[0] = block_id_ << kCountBits | entry_count;
+  run[0] = block_index_ << kCountBits | entry_count;
   write_run_(partition, std::as_bytes(run));
 }
 

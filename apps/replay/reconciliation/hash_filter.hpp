@@ -8,7 +8,6 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
-#include <optional>
 #include <span>
 #include <vector>
 
@@ -33,8 +32,8 @@ class HashWriter {
 
   HashWriter(std::size_t partition_count, WriteFunction write_run);
 
-  // `block_id` is less than 2^48, and `row_count` is an estimate.
-  void begin_block(std::uint64_t block_id, std::size_t row_count);
+  // `row_count` is an estimate.
+  void begin_block(std::uint32_t block_index, std::size_t row_count);
   void add_hash(const RowHash& hash, std::uint32_t row) {
     const std::size_t partition = (hash.coarse_hash & UINT32_MAX) * entry_counts_.size() >> 32U;
     std::uint32_t& entry_count = entry_counts_[partition];
@@ -52,7 +51,7 @@ class HashWriter {
   void flush_run(std::size_t partition);
 
   WriteFunction write_run_;
-  std::uint64_t block_id_ = 0;
+  std::uint64_t block_index_ = 0;
   std::size_t run_capacity_ = 0;
   std::vector<std::uint32_t> entry_counts_;  // By partition.
   std::vector<std::uint64_t> runs_;          // For each partition, a header and run_capacity_ entries.
@@ -61,8 +60,6 @@ class HashWriter {
 struct HashSearch {
   // Passes all bytes of the partition, as whole runs. It is called twice.
   std::function<void(const std::function<void(Bytes runs)>&)> visit_runs;
-  // Translates a block's id to the number that `report_row` gets, or to nullopt to omit the block.
-  std::function<std::optional<std::uint32_t>(std::uint64_t block_id)> find_block;
   // Called once or twice for each entry that matches another or is similar to one, in an order that depends only on the
   // runs.
   std::function<void(std::uint32_t block, std::uint32_t row)> report_row;

@@ -48,16 +48,16 @@ NumberedBlock::NumberedBlock(const InputLayout& layout, std::size_t block_index,
                          [&](const std::string& name) { return layout.books.find_book(name).value_or(0); });
 }
 
-void NumberedBlock::unpack_events(const PackedBatch& batch, std::span<const std::uint32_t> rows,
-                                  std::vector<Event>& events) const {
-  batch.unpack_events(rows, events);
-  for (const std::uint32_t* const books = books_.data(); Event & event : events) event.book = books[event.book];
+void NumberedBlock::unpack_events(const PackedBatch& batch, const RowSelection& rows, Scaling scaling,
+                                  EventColumns& result) const {
+  batch.unpack_events(rows, scaling, result);
+  for (const std::uint32_t* const books = books_.data(); std::int64_t & book : result.books.values) book = books[book];
 }
 
-void NumberedBlock::unpack_source_rows(const PackedBatch& batch, std::span<const std::uint32_t> rows,
-                                       std::vector<SourceRow>& source_rows) const {
-  batch.unpack_source_rows(rows, source_rows);
-  for (const std::uint32_t offset = first_source_file_; SourceRow & source : source_rows) source.file_index += offset;
+void NumberedBlock::unpack_annotations(const PackedBatch& batch, const RowSelection& rows, EventColumns& result) const {
+  batch.unpack_annotations(rows, result);
+  for (std::int64_t& file_index : result.file_indices.values) file_index += first_source_file_;
+  result.kept_columns.resize(layout_.kept_column_count);
 }
 
 std::uint64_t NumberedBlock::hash_values(const PackedBatch& rows, std::size_t row) const noexcept {
@@ -80,7 +80,7 @@ Row NumberedBlock::get_row(const BlockIndex::Batch& batch, const PackedBatch& ro
   if (const Amendment* const amendment = rows.find_amendment(row)) result.amendment = *amendment;
   if (!result.amendment.has_book) result.event.book = 0;
   for (std::size_t column = 0; column < rows.get_kept_column_count(); ++column) {
-    result.kept_values.emplace_back(rows.get_kept_value(column, row));
+    result.kept_values.emplace_back(rows.get_kept_value(column, row, buffer));
   }
   return result;
 }

@@ -84,9 +84,8 @@ class NumberedBlock {
     return source;
   }
   // As those of PackedBatch.
-  void unpack_events(const PackedBatch& batch, std::span<const std::uint32_t> rows, std::vector<Event>& events) const;
-  void unpack_source_rows(const PackedBatch& batch, std::span<const std::uint32_t> rows,
-                          std::vector<SourceRow>& source_rows) const;
+  void unpack_events(const PackedBatch& batch, const RowSelection& rows, Scaling scaling, EventColumns& result) const;
+  void unpack_annotations(const PackedBatch& batch, const RowSelection& rows, EventColumns& result) const;
   // Of the event and the time of a row, without its key.
   [[nodiscard]] std::uint64_t hash_values(const PackedBatch& rows, std::size_t row) const noexcept;
   [[nodiscard]] Row get_row(const BlockIndex::Batch& batch, const PackedBatch& rows, std::size_t row) const;

@@ -11,20 +11,26 @@ namespace rankscan::replay {
 // Two rows match if they have or name one key, and are similar if they may be one trade with two spellings of its key.
 class KeyHasher {
  public:
-  KeyHasher(const Schema& schema, std::uint64_t hash_mask);
+  // Both references outlive the hasher.
+  KeyHasher(const Schema& schema, std::uint64_t hash_mask, const RowBlock& block, HashWriter& writer);
 
-  void add_key_hashes(const BlockBatch& block_batch, HashWriter& writer);
+  // Of the rows that amend no trade.
+  void add_new_rows(const BlockIndex::Batch& batch, const PackedBatch& rows);
+  void add_amendments(const BlockIndex::Batch& batch, const PackedBatch& rows);
 
  private:
-  [[nodiscard]] RowHash hash_key(std::string_view key, std::uint64_t scope) const noexcept;
+  [[nodiscard]] RowHash combine_hashes(std::uint64_t folded_value, std::uint64_t exact_hash, const Event& event,
+                                       bool is_opposite_side) const noexcept;
 
   bool has_global_keys_;
   std::size_t key_part_count_;
   std::uint64_t hash_mask_;
+  std::span<const std::uint64_t> name_hashes_;
+  HashWriter& writer_;
   // Of the current batch.
-  std::vector<std::uint32_t> rows_;
-  std::vector<Event> events_;
-  TextColumn keys_;
+  EventColumns columns_;
+  std::vector<std::uint64_t> folded_values_;
+  std::vector<std::uint64_t> exact_hashes_;
 };
 
 }  // namespace rankscan::replay

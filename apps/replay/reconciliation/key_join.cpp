@@ -10,6 +10,7 @@
 
 #include "replay/hash.hpp"
 #include "replay/input/text.hpp"
+#include "replay/reconciliation/key_folding.hpp"
 #include "replay/reconciliation/key_spelling.hpp"
 #include "replay/schema/time_relation.hpp"
 
@@ -427,7 +428,7 @@ void add_key_uses(const InputLayout& layout, Row row, const std::function<void(c
     use.is_reference = is_reference;
     // A reversal without a key meets no other row, and may go to any partition.
     const std::uint64_t seed = use.get_key().empty() ? use.row.index : use.scope;
-    use.hash = hash_folded_key(use.get_key(), count_key_parts(layout.schema), seed) & layout.limits.hash_mask;
+    use.hash = hash_object(fold_key(use.get_key(), count_key_parts(layout.schema)), seed) & layout.limits.hash_mask;
     add_use(use);
   };
   if (defines_key(use.row)) add_key(false);

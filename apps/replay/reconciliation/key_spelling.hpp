@@ -12,11 +12,6 @@
 
 namespace rankscan::replay {
 
-// Of the parts of a key that precede its scope.
-[[nodiscard]] std::size_t count_key_parts(const Schema& schema);
-// Of the first `part_count` parts. It is equal for all spellings of them.
-[[nodiscard]] std::uint64_t hash_folded_key(std::string_view key, std::size_t part_count, std::uint64_t seed) noexcept;
-
 [[nodiscard]] bool needs_spelling_check(const InputLayout& layout);
 
 // Reports a row with the event of an earlier row, a time that may be the same, and a key that differs only

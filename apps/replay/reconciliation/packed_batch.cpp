@@ -5,33 +5,23 @@
 #include <functional>
 #include <utility>
 
+#include "replay/input/vectorized_call.hpp"
 #include "replay/reconciliation/intermediate_codec.hpp"
-#include "replay/schema/short_text.hpp"
 
 namespace rankscan::replay {
 namespace {
 
-constexpr std::size_t kMaxKeyWordCount = 8;
-
-// Returns the dictionary, and replaces each value by its index, unless there are many distinct values.
-std::vector<std::uint64_t> replace_by_indices(std::vector<std::uint64_t>& values) {
-  constexpr std::size_t kMaxEntryCount = 64;
-  std::vector<std::uint64_t> dictionary;
-  std::array<std::uint8_t, 256> slots{};  // 1 + an index, or 0.
-  for (std::size_t row = 0; row < values.size(); ++row) {
-    auto slot = static_cast<std::uint8_t>(values[row] * 0x9e37'79b9'7f4a'7c15 >> 56U);
-    while (slots[slot] != 0 && dictionary[slots[slot] - 1] != values[row]) ++slot;
-    if (slots[slot] == 0) [[unlikely]] {
-      if (dictionary.size() == kMaxEntryCount) {
-        for (std::uint64_t& index : std::span(values).first(row)) index = dictionary[index];
-        return {};
-      }
-      dictionary.push_back(values[row]);
-      slots[slot] = static_cast<std::uint8_t>(dictionary.size());
-    }
-    values[row] = slots[slot] - 1;
+// The greatest power of ten that divides all values of a column, as far as its base and scale show that.
+unsigned find_exponent(std::uint64_t base, std::uint64_t scale, unsigned value_bits) {
+  const auto is_small = [](std::uint64_t value, unsigned bits) { return std::bit_width(value) + bits <= 62; };
+  const auto signed_base = static_cast<std::int64_t>(base);
+  if (!is_small(scale, value_bits) || !is_small(signed_base < 0 ? 0 - base : base, 0)) return 0;
+  unsigned exponent = 0;
+  for (std::int64_t power = 10; signed_base % power == 0 && static_cast<std::int64_t>(scale) % power == 0;
+       power *= 10) {
+    ++exponent;
   }
-  return dictionary;
+  return exponent;
 }
 
 class ColumnWriter {
@@ -58,28 +48,18 @@ class ColumnWriter {
     return {column, stride};
   }
 
-  // Most keys have a constant prefix, a counter and a scope with few values.
-  PackedBatch::Text write_keys(const TextColumn& keys, std::vector<PackedBatch::KeyWord>& words) {
-    const std::size_t length = keys.get_bytes().size() / row_count_;
-    std::size_t differences = 0;
-    for (std::size_t row = 0; row < keys.size(); ++row) differences |= keys.get_end_offsets()[row] - (row + 1) * length;
-    if (differences != 0 || length < kWordBytes || length > kMaxKeyWordCount * kWordBytes) return write_text(keys);
-    std::vector<std::uint64_t> values(row_count_);
-    for (std::size_t offset = 0; offset < length; offset += kWordBytes) {
-      const std::size_t load_offset = std::min(offset, length - kWordBytes);
-      const char* bytes = keys.get_bytes().data() + load_offset;
-      for (std::uint64_t& value : values) {
-        std::memcpy(&value, std::exchange(bytes, bytes + length), sizeof value);
-        value = __builtin_bswap64(value) << 8 * (offset - load_offset);
+  // It leaves the patterns of `column` in `split`.
+  PackedBatch::Text write_text(const TextColumn& column, TextValues& split) {
+    split.patterns.clear();
+    if (column.get_bytes().empty()) return {};
+    if (split.try_split(column)) {
+      PackedBatch::Text text{
+          {}, write_column(split.pattern_indices, std::identity()), write_column(split.numbers, std::identity())};
+      for (const auto& [prefix, digit_count, suffix] : split.patterns) {
+        text.patterns.push_back({std::string(prefix), static_cast<std::uint8_t>(digit_count), std::string(suffix)});
       }
-      std::vector<std::uint64_t> dictionary = replace_by_indices(values);
-      words.push_back({write_column(values, std::identity()), std::move(dictionary)});
+      return text;
     }
-    return {.end_offsets = {}, .mean_length = static_cast<std::uint32_t>(length)};
-  }
-
-  PackedBatch::Text write_text(const TextColumn& column) {
-    if (column.empty()) return {};
     TextColumn reversed;
     for (std::size_t row = is_reversed_ ? row_count_ : 0; row > 0; --row) reversed.push_back(column[row - 1]);
     const TextColumn& values = is_reversed_ ? reversed : column;
@@ -89,7 +69,7 @@ class ColumnWriter {
     const auto get_end = [ends = values.get_end_offsets().data(), mean_length](std::size_t row) {
       return ends[row] - (row + 1) * mean_length;
     };
-    return {write_values(false, get_end), offset, mean_length};
+    return {.end_offsets = write_values(false, get_end), .offset = offset, .mean_length = mean_length};
   }
 
   void append_bytes(Bytes bytes) { std::ranges::copy(bytes, extend_buffer(bytes.size())); }
@@ -112,8 +92,7 @@ class ColumnWriter {
     constexpr std::size_t kSampleRowCount = 16;
     const std::size_t row_count = row_count_;
     const std::uint64_t first = get_value(0);
-    std::size_t first_other_row = 1;
-    while (first_other_row < row_count && get_value(first_other_row) == first) ++first_other_row;
+    const std::size_t first_other_row = find_other_value(row_count, first, get_value);
     if (first_other_row == row_count) return {.base = first};
     std::int64_t divisor = kMaxDivisor;
     for (std::size_t row = first_other_row; row < std::min(row_count, first_other_row + kSampleRowCount); ++row) {
@@ -121,50 +100,72 @@ class ColumnWriter {
     }
     std::uint64_t inverse = 1;
     for (std::int64_t rest = divisor; rest > 1; rest /= 5) inverse *= kInverseOfFive;
+    quotients_.resize(row_count);
+    std::uint64_t* const quotients = quotients_.data();
     std::uint64_t distances = 0;
     std::uint64_t magnitudes = 0;
-    for (;; divisor /= 5, inverse *= 5, magnitudes = 0) {
-      for (std::size_t row = 0; row < row_count; ++row) {
-        const std::uint64_t distance = (get_value(row) - first) * inverse;
-        distances |= distance;
-        magnitudes |= distance ^ (0 - (distance >> 63U));
-      }
+    for (;; divisor /= 5, inverse *= 5) {
+#pragma GCC unroll 4
+      for (std::size_t row = 0; row < row_count; ++row) quotients[row] = (get_value(row) - first) * inverse;
+      std::tie(distances, magnitudes) = merge_bits(quotients_);
       if (divisor == 1 || magnitudes <= UINT64_MAX / 4 / divisor) break;
     }
+    if (is_reversed) std::ranges::reverse(quotients_);
     const auto shift = static_cast<unsigned>(std::countr_zero(distances));
     const auto sign_bit = static_cast<unsigned>(std::bit_width(magnitudes >> shift));
     const std::uint32_t width = sign_bit / 8 + 1;
     const std::uint64_t scale = static_cast<std::uint64_t>(divisor) << shift;
     const std::uint64_t base = first - (scale << sign_bit);
     const auto offset = static_cast<std::uint32_t>(size_);
-    std::byte* const output = extend_buffer(row_count * width);
-    for (std::size_t row = 0; row < row_count; ++row) {
-      const std::uint64_t bits = (get_value(is_reversed ? row_count - 1 - row : row) - base) * inverse >> shift;
-      std::memcpy(output + row * width, &bits, sizeof bits);
-    }
-    return {base, scale, UINT64_MAX >> (64 - 8 * width), offset, width};
+    store_values(quotients_, std::uint64_t{1} << shift << sign_bit, shift, width, extend_buffer(row_count * width));
+    return {base, scale, UINT64_MAX >> (64 - 8 * width), offset, width, find_exponent(base, scale, sign_bit + 1)};
   }
 
+  // Returns `row_count` if there is none.
+  template <typename Function>
+  static std::size_t find_other_value(std::size_t row_count, std::uint64_t value, const Function& get_value) {
+    constexpr std::size_t kGroupSize = 8;
+    std::size_t row = 0;
+    for (; row + kGroupSize <= row_count; row += kGroupSize) {
+      std::uint64_t differences = 0;
+#pragma GCC unroll 8
+      for (std::size_t index = 0; index < kGroupSize; ++index) differences |= get_value(row + index) ^ value;
+      if (differences != 0) break;
+    }
+    while (row < row_count && get_value(row) == value) ++row;
+    return row;
+  }
+
+  // The union of the bits of the signed values, and that of their magnitudes.
+  static std::pair<std::uint64_t, std::uint64_t> merge_bits(std::span<const std::uint64_t> values) {
+    return call_vectorized([values] {
+      std::uint64_t bits = 0;
+      std::uint64_t magnitudes = 0;
+      for (const std::uint64_t value : values) {
+        bits |= value;
+        magnitudes |= value ^ (0 - (value >> 63U));
+      }
+      return std::pair(bits, magnitudes);
+    });
+  }
+
+  static void store_values(std::span<const std::uint64_t> values, std::uint64_t bias, unsigned shift, std::size_t width,
+                           std::byte* output) {
+    call_vectorized([=] {
+#pragma GCC unroll 4
+      for (std::size_t row = 0; row < values.size(); ++row) {
+        const std::uint64_t bits = (values[row] + bias) >> shift;
+        std::memcpy(output + row * width, &bits, sizeof bits);
+      }
+    });
+  }
+
+  std::vector<std::uint64_t> quotients_;
   std::size_t row_count_;
   bool is_reversed_;
   std::vector<std::byte>& buffer_;
   std::size_t size_ = 0;
 };
-
-std::uint64_t encode_time_form(const EventTime& time) noexcept {
-  return static_cast<std::uint64_t>(time.base) | std::uint64_t{time.date_layouts} << 8U |
-         std::uint64_t{static_cast<std::uint16_t>(time.zone_minutes)} << 16U | std::uint64_t{time.zone_hash} << 32U;
-}
-
-// For vector::assign, GCC assembles the value on the stack for each element, and stalls on loading it.
-template <typename Element>
-void fill_elements(std::vector<Element>& elements, std::size_t count, const Element& value) {
-  elements.resize(count);
-  if (count > 0) elements[0] = value;
-  for (std::size_t filled = 1; filled < count; filled *= 2) {
-    std::memcpy(&elements[filled], elements.data(), std::min(filled, count - filled) * sizeof value);
-  }
-}
 
 template <typename Entry>
 void reverse_rows(std::vector<Entry>& entries, std::size_t row_count) {
@@ -187,11 +188,8 @@ Bytes BatchPacker::pack_batch(const RowBatch& batch, std::span<const SourceRow> 
   columns.quantities = writer.write_column(batch.events, [](const Event& event) { return event.quantity; });
   columns.prices = writer.write_column(batch.events, [](const Event& event) { return event.price; });
   columns.books = writer.write_column(batch.events, [](const Event& event) { return event.book; });
-  columns.kinds = writer.write_column(
-      batch.events, [events = batch.events.data(), actions = batch.actions.data()](const Event& event) {
-        return static_cast<unsigned>(event.kind) | static_cast<unsigned>(event.fee_kind) << 3U |
-               static_cast<unsigned>(actions[&event - events]) << 5U;
-      });
+  columns.codes = writer.write_column(batch.events, [](const Event& event) { return get_event_code(event); });
+  columns.actions = writer.write_column(batch.actions, std::identity());
   columns.declared_fees = writer.write_column(batch.events, [](const Event& event) { return event.declared_fee; });
   columns.files = writer.write_column(source_rows, [](const SourceRow& source) { return source.file_index; });
   if (!source_rows.empty()) {
@@ -204,12 +202,14 @@ Bytes BatchPacker::pack_batch(const RowBatch& batch, std::span<const SourceRow> 
   columns.nanoseconds = writer.write_column(batch.times, [](const EventTime& time) { return time.nanoseconds; });
   columns.precisions = writer.write_column(
       batch.times, [](const EventTime& time) { return time.precision_ns; }, 1);
-  columns.time_forms = writer.write_column(batch.times, [](const EventTime& time) { return encode_time_form(time); });
+  columns.time_formats = writer.write_column(batch.times, [](const EventTime& time) { return get_time_format(time); });
   columns.sequence_numbers = writer.write_column(batch.sequence_numbers, std::identity(), kNoSequenceNumber);
   columns.currencies =
       writer.write_column(batch.currencies, [](Currency currency) { return std::bit_cast<std::uint64_t>(currency); });
-  columns.keys = writer.write_keys(batch.keys, header.key_words);
-  for (const TextColumn& column : batch.kept_columns) header.kept_columns.push_back(writer.write_text(column));
+  header.keys = writer.write_text(batch.keys, keys_);
+  for (const TextColumn& column : batch.kept_columns) {
+    header.kept_columns.push_back(writer.write_text(column, kept_values_));
+  }
   if (is_reversed) {
     reverse_rows(header.amendments, batch.get_row_count());
     reverse_rows(header.payments, batch.get_row_count());
@@ -231,103 +231,94 @@ PackedBatch::PackedBatch(std::size_t byte_count, const std::function<void(std::s
   header_ = decode_intermediate<Header>(bytes.first(header_end).subspan(header_offset));
 }
 
-template <typename Element, typename Function>
-void PackedBatch::assign_values(Column column, std::span<const std::uint32_t> rows, std::vector<Element>& elements,
-                                const Function& assign) const {
-  if (column.mask == 0) return;
-  const char* const values = bytes_.get() + column.offset;
-  Element* element = elements.data();
-  for (const std::size_t row : rows) {
-    std::uint64_t bits = 0;
-    std::memcpy(&bits, values + row * column.width, sizeof bits);
-    assign(*element++, column.base + (bits & column.mask) * column.scale);
+std::string_view PackedBatch::get_text(const Text& text, std::size_t row, std::string& buffer) const {
+  if (!text.patterns.empty()) {
+    return text.patterns[get_value(text.pattern_indices, row)].get_view().format_text(get_value(text.numbers, row),
+                                                                                      buffer);
   }
+  const char* const bytes = bytes_.get() + text.offset;
+  return {bytes + get_text_offset(text, row), bytes + get_text_offset(text, row + 1)};
 }
 
-void PackedBatch::unpack_events(std::span<const std::uint32_t> rows, std::vector<Event>& events) const {
-  const Columns& columns = header_.columns;
-  fill_elements(events, rows.size(), get_event(0));
-  assign_values(columns.quantities, rows, events, [](Event& event, std::int64_t value) { event.quantity = value; });
-  assign_values(columns.prices, rows, events, [](Event& event, std::int64_t value) { event.price = value; });
-  assign_values(columns.books, rows, events, [](Event& event, std::uint32_t value) { event.book = value; });
-  assign_values(columns.kinds, rows, events, [](Event& event, std::uint64_t value) { assign_kinds(event, value); });
-  assign_values(columns.declared_fees, rows, events,
-                [](Event& event, std::int64_t value) { event.declared_fee = value; });
+bool PackedBatch::has_key(std::size_t row) const noexcept {
+  const Text& keys = header_.keys;
+  if (keys.patterns.empty()) return get_text_offset(keys, row) != get_text_offset(keys, row + 1);
+  const Pattern& pattern = keys.patterns[get_value(keys.pattern_indices, row)];
+  return pattern.digit_count != 0 || !pattern.suffix.empty();
 }
 
-void PackedBatch::unpack_source_rows(std::span<const std::uint32_t> rows, std::vector<SourceRow>& source_rows) const {
-  fill_elements(source_rows, rows.size(), get_source_row(0));
-  assign_values(header_.columns.files, rows, source_rows,
-                [](SourceRow& source, std::uint32_t value) { source.file_index = value; });
-  const Column lines = header_.columns.lines;
-  const std::uint64_t stride = header_.columns.line_stride;
-  SourceRow* source = source_rows.data();
-  for (const std::size_t row : rows) source++->line = get_value(lines, row) + row * stride;
-}
-
-void PackedBatch::unpack_times(std::span<const std::uint32_t> rows, std::vector<EventTime>& times) const {
-  const Columns& columns = header_.columns;
-  fill_elements(times, rows.size(), get_time(0));
-  assign_values(columns.nanoseconds, rows, times,
-                [](EventTime& time, std::int64_t value) { time.nanoseconds = value; });
-  assign_values(columns.precisions, rows, times,
-                [](EventTime& time, std::int64_t value) { time.precision_ns = value; });
-  assign_values(columns.time_forms, rows, times,
-                [](EventTime& time, std::uint64_t value) { assign_time_form(time, value); });
-}
-
-void PackedBatch::unpack_order_values(std::span<const std::uint32_t> rows, std::vector<OrderValues>& values) const {
-  const Columns& columns = header_.columns;
-  fill_elements(values, rows.size(), OrderValues{get_time(0).nanoseconds, get_sequence_number(0), get_currency(0)});
-  assign_values(columns.nanoseconds, rows, values,
-                [](OrderValues& row, std::int64_t value) { row.nanoseconds = value; });
-  assign_values(columns.sequence_numbers, rows, values,
-                [](OrderValues& row, std::int64_t value) { row.sequence_number = value; });
-  assign_values(columns.currencies, rows, values,
-                [](OrderValues& row, std::uint64_t value) { row.currency = std::bit_cast<Currency>(value); });
-}
-
-// The padding of a last word overlaps the next key, so the first words are stored last.
-void PackedBatch::unpack_key_words(std::span<const std::uint32_t> rows, std::string& bytes) const {
-  const std::size_t length = header_.columns.keys.mean_length;
-  bytes.resize(rows.size() * length + kWordBytes);
-  for (std::size_t index = header_.key_words.size(); index-- > 0;) {
-    const Column values = header_.key_words[index].values;
-    const std::span<const std::uint64_t> dictionary = header_.key_words[index].dictionary;
-    char* output = bytes.data() + index * kWordBytes;
-    for (const std::size_t row : rows) {
-      const std::uint64_t value = get_value(values, row);
-      const std::uint64_t word = __builtin_bswap64(dictionary.empty() ? value : dictionary[value]);
-      std::memcpy(std::exchange(output, output + length), &word, sizeof word);
+void PackedBatch::unpack_values(const Column& column, const RowSelection& rows, std::vector<std::int64_t>& values,
+                                std::uint64_t stride) const {
+  values.resize(rows.row_count);
+  std::int64_t* value = values.data();
+  const auto [base, scale, mask, offset, width, exponent] = column;
+  for (const auto [begin, end] : rows.ranges) {
+    const char* bytes = bytes_.get() + offset + begin * width;
+    std::uint64_t row_base = base + begin * stride;
+#pragma GCC unroll 4
+    for (std::size_t row = begin; row < end; ++row, bytes += width, row_base += stride) {
+      std::uint64_t bits = 0;
+      std::memcpy(&bits, bytes, sizeof bits);
+      *value++ = static_cast<std::int64_t>(row_base + (bits & mask) * scale);
     }
   }
-  bytes.resize(rows.size() * length);
 }
 
-std::string_view PackedBatch::get_key(std::size_t row, std::string& buffer) const {
-  if (header_.key_words.empty()) return get_text(header_.columns.keys, row);
-  unpack_key_words(std::array{static_cast<std::uint32_t>(row)}, buffer);
-  return buffer;
+void PackedBatch::unpack_column(Column Columns::*column, const RowSelection& rows, IntegerColumn& result) const {
+  const Column& packed = header_.columns.*column;
+  result.exponent = 0;
+  packed.mask == 0 ? result.values.assign(1, static_cast<std::int64_t>(packed.base))
+                   : unpack_values(packed, rows, result.values);
 }
 
-// The bytes of consecutive rows are copied together.
-void PackedBatch::unpack_keys(std::span<const std::uint32_t> rows, TextColumn& keys) const {
-  keys.clear();
-  if (!has_keys() || rows.empty()) return;
-  const Text text = header_.columns.keys;
-  if (!header_.key_words.empty()) {
-    unpack_key_words(rows, keys.assign_equal_lengths(rows.size(), text.mean_length));
-    return;
+void PackedBatch::unpack_events(const RowSelection& rows, Scaling scaling, EventColumns& result) const {
+  const auto unpack_decimals = [&](Column Columns::*column, IntegerColumn& decimals) {
+    Column packed = header_.columns.*column;
+    if (scaling == Scaling::kNone || packed.exponent == 0) return unpack_column(column, rows, decimals);
+    for (decimals.exponent = 0; decimals.exponent < packed.exponent; ++decimals.exponent) {
+      packed.base = static_cast<std::uint64_t>(static_cast<std::int64_t>(packed.base) / 10);
+      packed.scale /= 10;
+    }
+    unpack_values(packed, rows, decimals.values);
+  };
+  result.row_count = rows.row_count;
+  unpack_column(&Columns::codes, rows, result.codes);
+  unpack_column(&Columns::books, rows, result.books);
+  unpack_decimals(&Columns::quantities, result.quantities);
+  unpack_decimals(&Columns::prices, result.prices);
+  unpack_decimals(&Columns::declared_fees, result.declared_fees);
+}
+
+void PackedBatch::unpack_annotations(const RowSelection& rows, EventColumns& result) const {
+  unpack_column(&Columns::files, rows, result.file_indices);
+  unpack_values(header_.columns.lines, rows, result.lines.values, header_.columns.line_stride);
+  result.has_times = has_times();
+  unpack_column(&Columns::time_formats, rows, result.time_formats);
+  unpack_column(&Columns::precisions, rows, result.precisions);
+  unpack_column(&Columns::nanoseconds, rows, result.nanoseconds);
+  unpack_text(header_.keys, rows, result.keys);
+  result.kept_columns.resize(header_.kept_columns.size());
+  for (std::size_t column = 0; column < header_.kept_columns.size(); ++column) {
+    unpack_text(header_.kept_columns[column], rows, result.kept_columns[column]);
   }
-  std::vector<std::uint32_t> offsets(rows.back() + 2);
-  for (std::size_t row = 1; row < offsets.size(); ++row)
-    offsets[row] = static_cast<std::uint32_t>(get_text_offset(text, row));
-  keys.reserve(rows.size(), offsets.back());
-  while (!rows.empty()) {
-    const auto is_consecutive = [&](const std::uint32_t& row) { return row - rows[0] == &row - rows.data(); };
-    const std::size_t count = std::ranges::partition_point(rows, is_consecutive) - rows.begin();
-    keys.append_values({bytes_.get() + text.offset, offsets.back()}, std::span(offsets).subspan(rows[0], count + 1));
-    rows = rows.subspan(count);
+}
+
+void PackedBatch::unpack_text(const Text& text, const RowSelection& rows, TextValues& result) const {
+  result.patterns.clear();
+  result.texts.clear();
+  if (!text.has_values() || rows.row_count == 0) return;
+  if (!text.patterns.empty()) {
+    std::ranges::transform(text.patterns, std::back_inserter(result.patterns), &Pattern::get_view);
+    unpack_values(text.pattern_indices, rows, result.pattern_indices);
+    return unpack_values(text.numbers, rows, result.numbers);
+  }
+  std::vector<std::uint32_t> offsets;
+  for (const auto [begin, end] : rows.ranges) {
+    offsets.resize(end - begin + 1);
+    for (std::size_t row = begin; row <= end; ++row) {
+      offsets[row - begin] = static_cast<std::uint32_t>(get_text_offset(text, row));
+    }
+    result.texts.append_values({bytes_.get() + text.offset, offsets.back()}, offsets);
   }
 }
 

@@ -20,9 +20,10 @@ void BlockBuilder::append_batch(RowBatch& batch, std::span<const SourceRow> sour
   RANKSCAN_ASSERT(summary_.row_count >> kBlockRowBits == 0);
   const Bytes bytes = packer_.pack_batch(batch, source_rows, is_reversed_);
   index_.batches.push_back({write_extent(bytes), summary_.row_count - row_count, row_count, batch.amendments.size()});
+  key_ranges_.append_batch(batch, packer_.get_split_keys());
   if (!visit_batch_) return;
   const PackedBatch rows(bytes.size(), [&](std::span<std::byte> buffer) { std::ranges::copy(bytes, buffer.begin()); });
-  visit_batch_({index_.batches.back(), rows, index_.book_names, name_hashes_});
+  visit_batch_({index_.batches.back(), rows, index_.book_names});
 }
 
 void BlockBuilder::renumber_books(RowBatch& batch) {
@@ -38,8 +39,6 @@ void BlockBuilder::renumber_books(RowBatch& batch) {
         if (book = books_by_name_.find(name); book == TextIndex::kAbsent) {
           book = static_cast<std::uint32_t>(index_.book_names.size());
           books_by_name_.insert(index_.book_names.emplace_back(name), 0, book);
-          name_hashes_.resize(book + 1);
-          name_hashes_[book] = hash_book_name(name);
         }
       }
       event.book = book;
@@ -87,7 +86,7 @@ BlockSummary BlockBuilder::finish_block() {
   summary_.book_count = static_cast<std::uint32_t>(index_.book_names.size());
   summary_.index = write_extent(encode_fields(std::exchange(index_, {})));
   for (ParserBooks& parser : parsers_) std::ranges::fill(parser.block_books, kUnnumbered);
-  name_hashes_.assign(1, 0);
+  summary_.keys = key_ranges_.finish_block();
   books_by_name_ = {};
   byte_count_ = 0;
   return std::exchange(summary_, {});

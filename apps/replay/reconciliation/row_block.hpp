@@ -10,6 +10,8 @@
 #include <tuple>
 #include <vector>
 
+#include "replay/reconciliation/key_folding.hpp"
+#include "replay/reconciliation/key_ranges.hpp"
 #include "replay/reconciliation/packed_batch.hpp"
 #include "replay/schema/text_index.hpp"
 
@@ -37,11 +39,12 @@ struct BlockSummary {
   // Of the row that applies first.
   bool begins_with_sequence_number = false;
   TimeResolution first_time_resolution = TimeResolution::kNone;
+  BlockKeys keys{};
 
   [[nodiscard]] std::uint64_t get_byte_count() const noexcept { return index.offset + index.byte_count; }
   static auto get_fields(auto& self) {
     return std::tie(self.index, self.row_count, self.amendment_count, self.book_count, self.has_keyless_row,
-                    self.has_other_event, self.begins_with_sequence_number, self.first_time_resolution);
+                    self.has_other_event, self.begins_with_sequence_number, self.first_time_resolution, self.keys);
   }
 };
 
@@ -64,7 +67,6 @@ struct BlockBatch {
   const BlockIndex::Batch& entry;
   const PackedBatch& rows;
   std::span<const std::string> book_names;
-  std::span<const std::uint64_t> name_hashes;  // As in RowBlock.
 };
 
 // Makes blocks of the batches of one parser, which may have several threads.
@@ -72,9 +74,12 @@ class BlockBuilder {
  public:
   // `write_bytes` appends to the current block. If `is_reversed`, a block's last row applies first.
   // Otherwise `visit_batch` may be set, and then gets each batch while it is in the processor's cache.
-  BlockBuilder(bool is_reversed, std::function<void(Bytes)> write_bytes,
+  BlockBuilder(const Schema& schema, bool is_reversed, std::function<void(Bytes)> write_bytes,
                std::function<void(const BlockBatch&)> visit_batch = {})
-      : is_reversed_(is_reversed), write_bytes_(std::move(write_bytes)), visit_batch_(std::move(visit_batch)) {}
+      : is_reversed_(is_reversed),
+        write_bytes_(std::move(write_bytes)),
+        visit_batch_(std::move(visit_batch)),
+        key_ranges_(count_key_parts(schema)) {}
 
   // Renumbers the books of `batch`. `source_rows` is as in BatchPacker::pack_batch.
   void append_batch(RowBatch& batch, std::span<const SourceRow> source_rows = {});
@@ -99,9 +104,9 @@ class BlockBuilder {
   BatchPacker packer_;
   std::vector<ParserBooks> parsers_;  // By RowBatch::parser_index.
   // Of the current block.
+  KeyRangeBuilder key_ranges_;
   BlockSummary summary_;
   BlockIndex index_;
-  std::vector<std::uint64_t> name_hashes_{0};
   TextIndex books_by_name_;
   std::uint64_t byte_count_ = 0;
 };

@@ -41,7 +41,7 @@ void visit_final_rows(const EditedBlock& block, const Visitor& visit) {
 struct CollectedRows {
   RowBatch batch;
   std::vector<SourceRow> source_rows;
-  std::string key_buffer;
+  std::string text_buffer;
 
   // `event` and `source` are the row's own, with the numbers of the whole input.
   void append_row(const PackedBatch& rows, std::size_t row, const Event& event, const SourceRow& source,
@@ -50,14 +50,14 @@ struct CollectedRows {
     batch.events.push_back(replacement != nullptr ? replacement->event : event);
     source_rows.push_back(replacement != nullptr ? replacement->source : source);
     batch.actions.push_back(rows.get_action(row));
-    batch.keys.push_back(rows.get_key(row, key_buffer));
+    batch.keys.push_back(rows.get_key(row, text_buffer));
     batch.times.push_back(rows.get_time(row));
     const bool replaces_currency = replacement != nullptr && !replacement->currency.empty();
     batch.currencies.push_back(replaces_currency ? replacement->currency : rows.get_currency(row));
     batch.kept_columns.resize(rows.get_kept_column_count());
     for (std::size_t column = 0; column < batch.kept_columns.size(); ++column) {
       batch.kept_columns[column].push_back(replacement != nullptr ? replacement->kept_values.at(column)
-                                                                  : rows.get_kept_value(column, row));
+                                                                  : rows.get_kept_value(column, row, text_buffer));
     }
     if (batch.actions.back() != RowAction::kBook) batch.amendments.emplace_back(*rows.find_amendment(row)).row = index;
     if (const StatedPayment* const payment = event.kind != EventKind::kTrade ? rows.find_payment(row) : nullptr) {
@@ -147,7 +147,7 @@ std::optional<BlockSummary> PieceMerger::write_block(const InputLayout& layout,
                                                      std::function<void(Bytes)> write_bytes) {
   if (entries_.empty()) return std::nullopt;
   std::ranges::stable_sort(entries_, {}, &Entry::nanoseconds);
-  BlockBuilder builder(false, std::move(write_bytes));
+  BlockBuilder builder(layout.schema, false, std::move(write_bytes));
   CollectedRows collected;
   collected.batch.new_book_names = layout.books.get_names();
   for (const Entry& entry : entries_) {

@@ -2,6 +2,8 @@
 #pragma once
 
 #include <array>
+#include <bit>
+#include <cstdint>
 #include <optional>
 #include <string_view>
 
@@ -13,7 +15,10 @@ struct Currency {
 
   [[nodiscard]] bool empty() const noexcept { return bytes[0] == '\0'; }
   [[nodiscard]] std::string_view get_text() const noexcept;
-  friend bool operator==(const Currency&, const Currency&) = default;
+  // The default one calls memcmp.
+  friend bool operator==(const Currency& left, const Currency& right) noexcept {
+    return std::bit_cast<std::uint64_t>(left) == std::bit_cast<std::uint64_t>(right);
+  }
 };
 
 // Returns nullopt unless `text` is a currency sign, or a code of up to 8 letters and digits.

@@ -14,22 +14,10 @@ namespace {
 
 static_assert(kMaxRunEventCount <= kMaxPackedValueCount);
 
-// The codes after those of EventKind are trades with the other values of FeeKind.
-constexpr unsigned kLastKindCode = static_cast<unsigned>(kLastEventKind);
-constexpr unsigned kLastEventCode = kLastKindCode + static_cast<unsigned>(kLastFeeKind);
-
 // The first byte of the annotations, together with kKeptColumnFactor times the number of kept columns.
 constexpr std::uint64_t kHasSourceRows = 1;
 constexpr std::uint64_t kHasTimes = 2;
 constexpr std::uint64_t kKeptColumnFactor = 4;
-
-template <typename Row, typename Getter>
-std::span<std::int64_t> gather_values(std::span<const Row> rows, PackedValues& values, const Getter& get_value) {
-  for (std::size_t index = 0; index < rows.size(); ++index) {
-    values[index] = static_cast<std::int64_t>(std::invoke(get_value, rows[index]));
-  }
-  return std::span(values).first(rows.size());
-}
 
 bool are_all_zero(std::span<const std::int64_t> values) {
   return std::reduce(values.begin(), values.end(), std::int64_t{0}, std::bit_or()) == 0;
@@ -38,10 +26,11 @@ bool are_all_zero(std::span<const std::int64_t> values) {
 // Trades have their own columns, because another event's quantity and price have other magnitudes.
 class EventGroups {
  public:
-  explicit EventGroups(std::span<const Event> events) {
-    for (std::size_t row = 0; row < events.size(); ++row) {
-      const std::array is_member{events[row].kind == EventKind::kTrade, events[row].kind != EventKind::kTrade,
-                                 events[row].fee_kind == FeeKind::kDeclared};
+  EventGroups(IntegerView codes, std::size_t row_count) {
+    constexpr std::int64_t kDeclaredFeeCode = get_event_code({.fee_kind = FeeKind::kDeclared});
+    for (std::size_t row = 0; row < row_count; ++row) {
+      const bool is_trade = codes[row] == 0 || codes[row] > kLastKindCode;
+      const std::array is_member{is_trade, !is_trade, codes[row] == kDeclaredFeeCode};
       for (std::size_t group = 0; group < is_member.size(); ++group) {
         rows_[group][counts_[group]] = static_cast<std::uint8_t>(row);
         counts_[group] += static_cast<std::size_t>(is_member[group]);
@@ -50,13 +39,13 @@ class EventGroups {
   }
 
   // Calls visit(rows, field) for each column, in the stored order.
-  template <typename Visitor>
-  void visit_columns(const Visitor& visit) const {
+  template <typename Field, typename Visitor>
+  void visit_columns(Field quantity, Field price, Field declared_fee, const Visitor& visit) const {
     for (std::size_t group = 0; group < 2; ++group) {
-      visit(std::span(rows_[group]).first(counts_[group]), &Event::quantity);
-      visit(std::span(rows_[group]).first(counts_[group]), &Event::price);
+      visit(std::span(rows_[group]).first(counts_[group]), quantity);
+      visit(std::span(rows_[group]).first(counts_[group]), price);
     }
-    visit(std::span(rows_[2]).first(counts_[2]), &Event::declared_fee);
+    visit(std::span(rows_[2]).first(counts_[2]), declared_fee);
   }
 
  private:
@@ -64,24 +53,80 @@ class EventGroups {
   std::array<std::size_t, 3> counts_{};
 };
 
-unsigned get_event_code(const Event& event) {
-  if (event.fee_kind == FeeKind::kComputed) return static_cast<unsigned>(event.kind);
-  RANKSCAN_ASSERT(event.kind == EventKind::kTrade);
-  return kLastKindCode + static_cast<unsigned>(event.fee_kind);
+// One column of a run, as PackedWriter::write_column takes it.
+struct RunColumn {
+  std::span<const std::int64_t> values;
+  unsigned exponent = 0;
+
+  [[nodiscard]] IntegerView get_view() const noexcept { return {values.data(), values.size() == 1}; }
+  void write_values(PackedWriter& writer) const { writer.write_column(values, exponent); }
+  void write_differences(std::size_t row_count, PackedWriter& writer) const {
+    if (values.size() == row_count) return writer.write_differences(values);
+    writer.write_differences(std::array{values[0], values[0]});
+  }
+};
+
+RunColumn select_rows(const IntegerColumn& column, EventRange rows) {
+  return {column.get_view().select_rows(rows), column.exponent};
 }
 
-void write_events(std::span<const Event> events, PackedWriter& writer) {
-  PackedValues values;  // Not initialized.
-  const bool has_only_plain_trades = are_all_zero(gather_values(events, values, get_event_code));
-  writer.write_column(std::span(values).first(events.size()));
-  writer.write_column(gather_values(events, values, &Event::book));
-  if (has_only_plain_trades) {
-    writer.write_column(gather_values(events, values, &Event::quantity));
-    return writer.write_column(gather_values(events, values, &Event::price));
+// Copies fields of the rows of one run. Each result is valid until the buffer is destroyed.
+template <std::size_t kColumnCount>
+class ColumnBuffer {
+ public:
+  explicit ColumnBuffer(EventRange rows) : rows_(rows) {}
+
+  template <typename Rows, typename Getter>
+  RunColumn gather_column(const Rows& all_rows, const Getter& get_value) {
+    const auto values = std::span(columns_[column_count_++]).first(rows_.end - rows_.begin);
+    const auto* row = all_rows.data() + rows_.begin;
+    for (std::int64_t& value : values) value = static_cast<std::int64_t>(std::invoke(get_value, *row++));
+    return {values};
   }
-  EventGroups(events).visit_columns([&](std::span<const std::uint8_t> rows, std::int64_t Event::*field) {
-    writer.write_column(gather_values(rows, values, [&](std::size_t row) { return events[row].*field; }));
-  });
+
+ private:
+  EventRange rows_;
+  std::size_t column_count_ = 0;
+  std::array<std::array<std::int64_t, kMaxRunEventCount>, kColumnCount> columns_;  // Not initialized.
+};
+
+// `get_declared_fees` returns a RunColumn.
+template <typename Function>
+void write_event_columns(std::size_t row_count, RunColumn codes, RunColumn books, RunColumn quantities,
+                         RunColumn prices, const Function& get_declared_fees, PackedWriter& writer) {
+  codes.write_values(writer);
+  books.write_values(writer);
+  if (are_all_zero(codes.values)) {
+    quantities.write_values(writer);
+    return prices.write_values(writer);
+  }
+  const auto write_group = [&](std::span<const std::uint8_t> rows, RunColumn column) {
+    if (rows.size() == row_count) return column.write_values(writer);
+    PackedValues values;  // Not initialized.
+    std::ranges::transform(rows, values.begin(), [view = column.get_view()](std::size_t row) { return view[row]; });
+    writer.write_column(std::span(values).first(rows.size()), column.exponent);
+  };
+  EventGroups(codes.get_view(), row_count).visit_columns(quantities, prices, get_declared_fees(), write_group);
+}
+
+void write_events(std::span<const Event> events, EventRange rows, PackedWriter& writer) {
+  if (events.empty()) return;
+  ColumnBuffer<5> buffer(rows);
+  const auto get_code = [](const Event& event) {
+    RANKSCAN_ASSERT(event.fee_kind == FeeKind::kComputed || event.kind == EventKind::kTrade);
+    return get_event_code(event);
+  };
+  write_event_columns(
+      rows.end - rows.begin, buffer.gather_column(events, get_code), buffer.gather_column(events, &Event::book),
+      buffer.gather_column(events, &Event::quantity), buffer.gather_column(events, &Event::price),
+      [&] { return buffer.gather_column(events, &Event::declared_fee); }, writer);
+}
+
+void write_events(const EventColumns& columns, EventRange rows, PackedWriter& writer) {
+  write_event_columns(
+      rows.end - rows.begin, select_rows(columns.codes, rows), select_rows(columns.books, rows),
+      select_rows(columns.quantities, rows), select_rows(columns.prices, rows),
+      [&] { return select_rows(columns.declared_fees, rows); }, writer);
 }
 
 // What the general case reads if all events are trades with a computed fee.
@@ -101,48 +146,64 @@ void read_plain_trades(PackedReader& reader, const PackedValues& books, std::siz
   }
 }
 
-std::uint64_t pack_time_format(const EventTime& time) {
-  return static_cast<std::uint64_t>(time.base) | std::uint64_t{time.date_layouts} << 3U |
-         std::uint64_t{static_cast<std::uint16_t>(time.zone_minutes)} << 11U | std::uint64_t{time.zone_hash} << 27U;
-}
+// Those that are absent have no values.
+struct AnnotationColumns {
+  RunColumn file_indices{}, lines{}, time_formats{}, precisions{}, nanoseconds{};
+};
 
-void unpack_time_format(std::uint64_t format, EventTime& time) {
-  time.base = static_cast<TimeBase>(format & 7U);
-  if (time.base > kLastTimeBase) PackedReader::throw_malformed();
-  time.date_layouts = static_cast<std::uint8_t>(format >> 3U);
-  time.zone_minutes = static_cast<std::int16_t>(format >> 11U);
-  time.zone_hash = static_cast<std::uint16_t>(format >> 27U);
+template <typename Texts>
+void write_annotation_columns(const AnnotationColumns& columns, const Texts& keys,
+                              const std::vector<Texts>& kept_columns, EventRange rows, PackedWriter& writer) {
+  const std::uint64_t header = (columns.lines.values.empty() ? 0 : kHasSourceRows) +
+                               (columns.nanoseconds.values.empty() ? 0 : kHasTimes) +
+                               kKeptColumnFactor * kept_columns.size();
+  if (header == 0 && keys.empty()) return;
+  writer.write_varint(header);
+  if ((header & kHasSourceRows) != 0) {
+    columns.file_indices.write_values(writer);
+    columns.lines.write_differences(rows.end - rows.begin, writer);
+  }
+  if ((header & kHasTimes) != 0) {
+    columns.time_formats.write_values(writer);
+    columns.precisions.write_values(writer);
+    columns.nanoseconds.write_differences(rows.end - rows.begin, writer);
+  }
+  write_texts(keys, rows, writer);
+  for (const Texts& column : kept_columns) write_texts(column, rows, writer);
 }
 
 void write_annotations(const EventAnnotations& annotations, EventRange rows, PackedWriter& writer) {
-  const std::uint64_t header = (annotations.source_rows.empty() ? 0 : kHasSourceRows) +
-                               (annotations.times.empty() ? 0 : kHasTimes) +
-                               kKeptColumnFactor * annotations.kept_columns.size();
-  if (header == 0 && annotations.keys.empty()) return;
-  writer.write_varint(header);
-  PackedValues values;  // Not initialized.
+  ColumnBuffer<5> buffer(rows);
+  AnnotationColumns columns;
   if (!annotations.source_rows.empty()) {
-    const auto source_rows = std::span(annotations.source_rows).subspan(rows.begin, rows.end - rows.begin);
-    writer.write_column(gather_values(source_rows, values, &SourceRow::file_index));
-    writer.write_differences(gather_values(source_rows, values, &SourceRow::line));
+    columns.file_indices = buffer.gather_column(annotations.source_rows, &SourceRow::file_index);
+    columns.lines = buffer.gather_column(annotations.source_rows, &SourceRow::line);
   }
   if (!annotations.times.empty()) {
-    const auto times = std::span(annotations.times).subspan(rows.begin, rows.end - rows.begin);
-    writer.write_column(gather_values(times, values, pack_time_format));
-    writer.write_column(gather_values(times, values, &EventTime::precision_ns));
-    writer.write_differences(gather_values(times, values, &EventTime::nanoseconds));
+    columns.time_formats = buffer.gather_column(annotations.times, get_time_format);
+    columns.precisions = buffer.gather_column(annotations.times, &EventTime::precision_ns);
+    columns.nanoseconds = buffer.gather_column(annotations.times, &EventTime::nanoseconds);
   }
-  write_texts(annotations.keys, rows, writer);
-  for (const TextColumn& column : annotations.kept_columns) write_texts(column, rows, writer);
+  write_annotation_columns(columns, annotations.keys, annotations.kept_columns, rows, writer);
 }
 
-void write_runs(std::span<const Event> events, const EventAnnotations& annotations, EventRange rows,
-                std::vector<std::byte>& bytes) {
+void write_annotations(const EventColumns& annotations, EventRange rows, PackedWriter& writer) {
+  AnnotationColumns columns{select_rows(annotations.file_indices, rows), select_rows(annotations.lines, rows)};
+  if (annotations.has_times) {
+    columns.time_formats = select_rows(annotations.time_formats, rows);
+    columns.precisions = select_rows(annotations.precisions, rows);
+    columns.nanoseconds = select_rows(annotations.nanoseconds, rows);
+  }
+  write_annotation_columns(columns, annotations.keys, annotations.kept_columns, rows, writer);
+}
+
+template <typename Events, typename Annotations>
+void write_runs(const Events& events, const Annotations& annotations, EventRange rows, std::vector<std::byte>& bytes) {
   PackedWriter writer(bytes);
   while (rows.begin < rows.end) {
     const std::size_t event_count = std::min(rows.end - rows.begin, kMaxRunEventCount);
     const std::size_t event_offset = writer.get_size();
-    if (!events.empty()) write_events(events.subspan(rows.begin, event_count), writer);
+    write_events(events, {rows.begin, rows.begin + event_count}, writer);
     const std::size_t annotation_offset = writer.get_size();
     write_annotations(annotations, {rows.begin, rows.begin + event_count}, writer);
     const std::size_t end_offset = writer.get_size();
@@ -167,12 +228,16 @@ void append_event_run(const EventBatch& batch, EventRange rows, std::vector<std:
   write_runs(batch.events, batch.annotations, rows, bytes);
 }
 
+void append_event_run(const EventColumns& columns, EventRange rows, std::vector<std::byte>& bytes) {
+  write_runs(columns, columns, rows, bytes);
+}
+
 void append_event_run(std::span<const Event> events, std::vector<std::byte>& bytes) {
-  write_runs(events, {}, {0, events.size()}, bytes);
+  write_runs(events, EventAnnotations(), {0, events.size()}, bytes);
 }
 
 void append_annotation_run(const EventAnnotations& annotations, EventRange rows, std::vector<std::byte>& bytes) {
-  write_runs({}, annotations, rows, bytes);
+  write_runs(std::span<const Event>(), annotations, rows, bytes);
 }
 
 EventRun EventRun::take_run(Bytes& bytes) {
@@ -201,15 +266,15 @@ std::span<Event> EventRun::decode_events(std::size_t book_count, std::span<Event
     return events;
   }
   for (std::size_t row = 0; row < event_count_; ++row) {
-    const bool has_fee = codes[row] > kLastKindCode;
-    events[row] = {.book = static_cast<std::uint32_t>(values[row]),
-                   .kind = static_cast<EventKind>(has_fee ? 0 : codes[row]),
-                   .fee_kind = static_cast<FeeKind>(has_fee ? codes[row] - kLastKindCode : 0)};
+    events[row] = {.book = static_cast<std::uint32_t>(values[row])};
+    assign_event_code(codes[row], events[row]);
   }
-  EventGroups(events).visit_columns([&](std::span<const std::uint8_t> rows, std::int64_t Event::*field) {
+  const auto read_group = [&](std::span<const std::uint8_t> rows, std::int64_t Event::*field) {
     reader.read_column(std::span(values).first(rows.size()));
     for (std::size_t index = 0; index < rows.size(); ++index) events[rows[index]].*field = values[index];
-  });
+  };
+  EventGroups({codes.data(), false}, event_count_)
+      .visit_columns(&Event::quantity, &Event::price, &Event::declared_fee, read_group);
   reader.check_end();
   for (const Event& event : events) {
     if (!is_valid_event(event, book_count)) PackedReader::throw_malformed();
@@ -250,7 +315,10 @@ void EventRun::decode_annotations(EventAnnotations& target, std::size_t target_r
 
   const auto times = extend_column(target.times, target_row_count, event_count_, (header & kHasTimes) != 0);
   reader.read_column(std::span(values).first(times.size()));
-  for (std::size_t row = 0; row < times.size(); ++row) unpack_time_format(values[row], times[row]);
+  for (std::size_t row = 0; row < times.size(); ++row) {
+    assign_time_format(values[row], times[row]);
+    if (times[row].base > kLastTimeBase) PackedReader::throw_malformed();
+  }
   reader.read_column(std::span(values).first(times.size()));
   for (std::size_t row = 0; row < times.size(); ++row) times[row].precision_ns = values[row];
   reader.read_differences(std::span(values).first(times.size()));

@@ -12,7 +12,7 @@
 
 #include "base/bytes.hpp"
 #include "replay/input/binary/packed_column.hpp"
-#include "replay/input/event_batch.hpp"
+#include "replay/input/event_columns.hpp"
 
 namespace rankscan::replay {
 
@@ -21,6 +21,7 @@ inline constexpr std::size_t kMaxRunEventCount = 256;
 // Appends the `rows` of `batch`, which index batch.events, as one run for each kMaxRunEventCount of them. The events
 // are valid, and only a trade has a fee.
 void append_event_run(const EventBatch& batch, EventRange rows, std::vector<std::byte>& bytes);
+void append_event_run(const EventColumns& columns, EventRange rows, std::vector<std::byte>& bytes);
 // Likewise for events without annotations.
 void append_event_run(std::span<const Event> events, std::vector<std::byte>& bytes);
 // Likewise for the `rows` of annotations alone. Only decode_annotations can read such a run.

@@ -7,6 +7,7 @@
 #include "base/assert.hpp"
 #include "base/instruction_set.hpp"
 #include "replay/input/input_error.hpp"
+#include "replay/input/vectorized_call.hpp"
 #include "replay/kernel/word_vector.hpp"
 
 namespace rankscan::replay {
@@ -31,7 +32,39 @@ void put_varint(std::byte*& cursor, std::uint64_t value) {
   *cursor++ = static_cast<std::byte>(value);
 }
 
-// It stores up to a word after the returned end.
+// Appends bits from the lowest. It stores up to a word after its end.
+class BitWriter {
+ public:
+  explicit BitWriter(std::byte* cursor) noexcept : cursor_(cursor) {}
+
+  // Appends the values of each whole group of kGroupSize with one store, and returns the others.
+  template <std::size_t kGroupSize>
+  std::span<const std::int64_t> write_groups(std::span<const std::int64_t> values, std::uint64_t base, unsigned width) {
+    std::uint64_t group_base = 0;
+    for (std::size_t index = 0; index < kGroupSize; ++index) group_base = (group_base << width) + base;
+    for (; values.size() >= kGroupSize; values = values.subspan(kGroupSize)) {
+      std::uint64_t bits = 0;
+#pragma GCC unroll 8
+      for (std::size_t index = 1; index <= kGroupSize; ++index) {
+        bits = (bits << width) + static_cast<std::uint64_t>(values[kGroupSize - index]);
+      }
+      word_ |= (bits - group_base) << bit_count_;
+      bit_count_ += kGroupSize * width;
+      std::memcpy(cursor_, &word_, kWordBytes);
+      cursor_ += bit_count_ / 8;
+      word_ >>= bit_count_ & ~7U;
+      bit_count_ %= 8;
+    }
+    return values;
+  }
+  [[nodiscard]] std::byte* get_end() const noexcept { return cursor_ + static_cast<int>(bit_count_ != 0); }
+
+ private:
+  std::byte* cursor_;
+  std::uint64_t word_ = 0;
+  std::size_t bit_count_ = 0;
+};
+
 std::byte* pack_bits(std::span<const std::int64_t> values, std::uint64_t base, unsigned width, std::byte* cursor) {
   if (width > kMaxShiftedWidth) {
     for (const std::int64_t value : values) {
@@ -40,24 +73,37 @@ std::byte* pack_bits(std::span<const std::int64_t> values, std::uint64_t base, u
     }
     return cursor;
   }
-  std::uint64_t word = 0;
-  unsigned bit_count = 0;
-  for (const std::int64_t value : values) {
-    word |= (static_cast<std::uint64_t>(value) - base) << bit_count;
-    bit_count += width;
-    std::memcpy(cursor, &word, kWordBytes);
-    cursor += bit_count / 8;
-    word >>= bit_count & ~7U;
-    bit_count %= 8;
+  BitWriter writer(cursor);
+  if (width <= kMaxShiftedWidth / 6) {
+    values = writer.write_groups<6>(values, base, width);
+  } else if (width <= kMaxShiftedWidth / 3) {
+    values = writer.write_groups<3>(values, base, width);
   }
-  return cursor + static_cast<int>(bit_count != 0);
+  writer.write_groups<1>(values, base, width);
+  return writer.get_end();
 }
 
-std::byte* pack_column(std::span<std::int64_t> values, std::byte* cursor) {
-  std::int64_t differing_bits = 0;
-  for (const std::int64_t value : values) differing_bits |= value ^ values.front();
-  if (differing_bits == 0) values = values.first(1);
-  const unsigned exponent = remove_common_zeros<std::uint64_t>(values);
+std::byte* pack_constant(std::int64_t value, unsigned exponent, std::byte* cursor) {
+  exponent = value == 0 ? 0 : exponent + remove_common_zeros<std::uint64_t>(std::span<std::int64_t>(&value, 1));
+  put_varint(cursor, kWidthCount * exponent);
+  put_varint(cursor, encode_zigzag(value));
+  return cursor;
+}
+
+std::byte* pack_column(std::span<const std::int64_t> values, unsigned exponent, std::byte* cursor) {
+  std::int64_t any_bits = 0;
+  std::int64_t all_bits = -1;
+  for (const std::int64_t value : values) {
+    any_bits |= value;
+    all_bits &= value;
+  }
+  if (any_bits == all_bits) return pack_constant(any_bits, exponent, cursor);
+  PackedValues quotients;  // Not initialized.
+  if (any_bits % 2 == 0) {
+    const std::span<std::int64_t> copy(quotients.begin(), std::ranges::copy(values, quotients.begin()).out);
+    exponent += remove_common_zeros<std::uint64_t>(copy);
+    values = copy;
+  }
   std::int64_t least = INT64_MAX;
   std::int64_t greatest = INT64_MIN;
   for (const std::int64_t value : values) {
@@ -70,11 +116,6 @@ std::byte* pack_column(std::span<std::int64_t> values, std::byte* cursor) {
   put_varint(cursor, width + kWidthCount * exponent);
   put_varint(cursor, encode_zigzag(least));
   return pack_bits(values, base, width, cursor);
-}
-
-[[gnu::flatten]] RANKSCAN_TARGET_AVX512 std::byte* pack_column_avx512(std::span<std::int64_t> values,
-                                                                      std::byte* cursor) {
-  return pack_column(values, cursor);
 }
 
 #if defined(__x86_64__)
@@ -124,22 +165,28 @@ void PackedWriter::write_bytes(Bytes bytes) {
   size_ += bytes.size();
 }
 
-void PackedWriter::write_column(std::span<std::int64_t> values) {
+void PackedWriter::write_column(std::span<const std::int64_t> values, unsigned exponent) {
   if (values.empty()) return;
   RANKSCAN_ASSERT(values.size() <= kMaxPackedValueCount);
   std::byte* const cursor = reserve_bytes(2 * kMaxVarintBytes + (values.size() + 1) * kWordBytes);
-  const auto pack = has_instruction_set(InstructionSet::kAvx512) ? pack_column_avx512 : pack_column;
-  size_ = pack(values, cursor) - bytes_.data();
+  const std::byte* const end = values.size() == 1
+                                   ? pack_constant(values[0], exponent, cursor)
+                                   : call_vectorized([=] { return pack_column(values, exponent, cursor); });
+  size_ = end - bytes_.data();
 }
 
-void PackedWriter::write_differences(std::span<std::int64_t> values) {
+void PackedWriter::write_differences(std::span<const std::int64_t> values) {
   if (values.empty()) return;
+  RANKSCAN_ASSERT(values.size() <= kMaxPackedValueCount);
   write_varint(encode_zigzag(values.front()));
-  for (std::size_t index = 1; index < values.size(); ++index) {
-    values[index - 1] = static_cast<std::int64_t>(static_cast<std::uint64_t>(values[index]) -
-                                                  static_cast<std::uint64_t>(values[index - 1]));
-  }
-  write_column(values.first(values.size() - 1));
+  PackedValues differences;  // Not initialized.
+  call_vectorized([&differences, values] {
+    for (std::size_t index = 1; index < values.size(); ++index) {
+      differences[index - 1] = static_cast<std::int64_t>(static_cast<std::uint64_t>(values[index]) -
+                                                         static_cast<std::uint64_t>(values[index - 1]));
+    }
+  });
+  write_column(std::span(differences).first(values.size() - 1));
 }
 
 void PackedWriter::write_wide_column(std::span<Int128> values) {

@@ -20,7 +20,7 @@ inline constexpr std::size_t kMaxPackedValueCount = 512;
 using PackedValues = std::array<std::int64_t, kMaxPackedValueCount>;
 
 // Appends to a vector, which has unspecified bytes after get_size() until the writer is destroyed. A column has at most
-// kMaxPackedValueCount values, which the writer overwrites, and its reader must know their count.
+// kMaxPackedValueCount values, and its reader must know their count.
 class PackedWriter {
  public:
   explicit PackedWriter(std::vector<std::byte>& bytes) noexcept : bytes_(bytes), size_(bytes.size()) {}
@@ -37,9 +37,11 @@ class PackedWriter {
   void write_varint(std::uint64_t value);
   void write_bytes(Bytes bytes);
   void write_text(std::string_view text) { write_bytes(std::as_bytes(std::span(text))); }
-  void write_column(std::span<std::int64_t> values);
+  // The values have been divided by 10^exponent. One value can stand for any number of equal ones.
+  void write_column(std::span<const std::int64_t> values, unsigned exponent = 0);
   // The first value, and a column of the differences between neighbours.
-  void write_differences(std::span<std::int64_t> values);
+  void write_differences(std::span<const std::int64_t> values);
+  // It overwrites the values.
   void write_wide_column(std::span<Int128> values);
 
  private:

@@ -4,12 +4,13 @@
 #include <cstddef>
 
 #include "replay/input/binary/packed_column.hpp"
-#include "replay/input/event_batch.hpp"
+#include "replay/input/text_pattern.hpp"
 
 namespace rankscan::replay {
 
 // `column` is empty or has the `rows`, which are from 1 to kMaxPackedValueCount.
 void write_texts(const TextColumn& column, EventRange rows, PackedWriter& writer);
+void write_texts(const TextValues& values, EventRange rows, PackedWriter& writer);
 // Appends `row_count` values to `column`, which is empty or has `column_row_count` values, as append_annotations does.
 void read_texts(PackedReader& reader, std::size_t row_count, TextColumn& column, std::size_t column_row_count);
 
