@@ -24,10 +24,8 @@ ACTIVITIES = ("user", "kernel", "network", "disk", "idle", "stolen")
 Counters = dict[str, float]
 
 
-def read_sent_bytes() -> int:
-    """Of all TCP and UDP traffic of this machine, with headers."""
-    lines = [line.split() for line in Path("/proc/net/netstat").read_text().splitlines() if line.startswith("IpExt")]
-    return int(lines[1][lines[0].index("OutOctets")])
+def read_sent_bytes(interface: str) -> int:
+    return int(Path("/sys/class/net", interface, "statistics/tx_bytes").read_text())
 
 
 def read_process_ticks(directory: Path) -> tuple[int, int]:
@@ -43,7 +41,8 @@ def read_process_ticks(directory: Path) -> tuple[int, int]:
 class TimelineRecorder:
     """Samples this machine's counters on a thread, from its construction."""
 
-    def __init__(self) -> None:
+    def __init__(self, interface: str) -> None:
+        self.interface = interface
         self.other_processes = [path for path in Path("/proc").glob("[0-9]*")
                                 if path.name != str(os.getpid()) and any(read_process_ticks(path))]
         self.process_ticks: dict[Path, tuple[int, int]] = {}
@@ -61,7 +60,7 @@ class TimelineRecorder:
         other_user, other_system = (sum(ticks[index] for ticks in self.process_ticks.values()) for index in (0, 1))
         ticks = (user + nice - other_user, system + interrupt - other_system,
                  soft_interrupt + other_user + other_system, io_wait, idle, stolen)
-        return {"time": time.monotonic() - self.start_s, "sent_bytes": read_sent_bytes(),
+        return {"time": time.monotonic() - self.start_s, "sent_bytes": read_sent_bytes(self.interface),
                 **{name: count / TICKS_PER_SECOND for name, count in zip(ACTIVITIES, ticks)}}
 
     def record_samples(self) -> None:

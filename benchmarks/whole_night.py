@@ -100,7 +100,7 @@ class Night:
         return subprocess.Popen(command, cwd=self.get_directory(host), stdout=subprocess.PIPE, text=True)
 
     def run_rankscan(self) -> Record:
-        recorder = TimelineRecorder() if self.arguments.timeline else None
+        recorder = TimelineRecorder(self.arguments.interface) if self.arguments.timeline else None
         processes = [self.start_host(host) for host in self.hosts]
         outputs = [process.communicate()[0] for process in processes]
         if statuses := [process.returncode for process in processes if process.returncode != 0]:
@@ -121,10 +121,11 @@ class Night:
     def measure_run(self, name: str, run: Callable[[], Record], directories: list[Path]) -> None:
         for directory in directories:
             remove_results(directory)
-        start_s, start_cpu_s, start_bytes = time.monotonic(), read_child_cpu_seconds(), read_sent_bytes()
+        start_bytes = read_sent_bytes(self.arguments.interface)
+        start_s, start_cpu_s = time.monotonic(), read_child_cpu_seconds()
         details = run()
         seconds, cpu_seconds = time.monotonic() - start_s, read_child_cpu_seconds() - start_cpu_s
-        sent_bytes = read_sent_bytes() - start_bytes
+        sent_bytes = read_sent_bytes(self.arguments.interface) - start_bytes
         for path in (directory / "closing.csv" for directory in directories):
             if read_books(path) != read_books(self.books_path):
                 raise RuntimeError(f"the books of {path} differ from those of {self.books_path}")
@@ -154,6 +155,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--node-rank", type=int, help="run only this host")
     parser.add_argument("--rendezvous", default="127.0.0.1:7000", help="the address of host 0")
     parser.add_argument("--key-file", type=Path, help="the job key")
+    parser.add_argument("--interface", default="lo", help="the network interface whose sent bytes are counted")
     parser.add_argument("--options", default="", help="further options of 'rankscan replay'")
     parser.add_argument("--timeline", type=Path, help="write the last run's timeline there, for night_timeline.py")
     parser.add_argument("--duckdb", metavar="PYTHON", help="an interpreter with DuckDB, which then runs alternately")
