@@ -37,11 +37,9 @@ HostMonitor::HostMonitor(const protocol::EpochConfig& config, int local_rank_cou
 
 void HostMonitor::on_tick(Nanoseconds now, const HostEpoch& epoch) {
   if (now < get_next_deadline()) return;
-  if (epoch.get_region().get_loop_signals().get_count(LoopSignal::kInStage) > 0) {
-    sample_time_ = load_sample_time_ = now;
-    return;
-  }
-  sample_load(now, epoch);
+  const bool is_in_stage = epoch.get_region().get_loop_signals().get_count(LoopSignal::kInStage) > 0;
+  sample_load(now, epoch, is_in_stage);
+  if (is_in_stage) sample_time_ = now;
   if (now < sample_time_ + interval_ns_) return;
   const protocol::HostControl& control = epoch.get_control();
   const protocol::ProgressSample sample = control.sample_progress();
@@ -59,16 +57,21 @@ void HostMonitor::on_tick(Nanoseconds now, const HostEpoch& epoch) {
   if (balancer_->record_sample(now, sample.execution, late_lanes) || is_placement_stale_) apply_placement(control);
 }
 
-void HostMonitor::sample_load(Nanoseconds now, const HostEpoch& epoch) {
+// A stage keeps all hosts busy, and balances them by itself. So only a pause counts in it.
+void HostMonitor::sample_load(Nanoseconds now, const HostEpoch& epoch, bool is_in_stage) {
   const LoopSignalCounts& signals = epoch.get_region().get_loop_signals();
-  protocol::LoadSample sample{.is_busy = true,
-                              .is_disk_active = signals.get_count(LoopSignal::kDiskOperation) > 0,
-                              .is_waiting_for_disk = signals.get_count(LoopSignal::kDiskWait) > 0};
-  // If this agent did not run in time, the host was paused or overloaded.
+  protocol::LoadSample sample;
+  if (!is_in_stage) {
+    sample = {.is_busy = !epoch.is_waiting_for_peers(),
+              .is_disk_active = signals.get_count(LoopSignal::kDiskOperation) > 0,
+              .is_waiting_for_disk = signals.get_count(LoopSignal::kDiskWait) > 0};
+  }
   const Nanoseconds delay_ns = now - get_next_deadline();
-  if (std::exchange(load_sample_time_, now) != 0 && delay_ns > interval_ns_) load_.add_sample(delay_ns, sample);
-  sample.is_busy = !epoch.is_waiting_for_peers();
-  load_.add_sample(load_interval_ns_, sample);
+  const bool was_paused = std::exchange(load_sample_time_, now) != 0 && delay_ns > interval_ns_;
+  // On average a pause begins in the middle of the interval.
+  load_.add_sample(was_paused ? load_interval_ns_ / 2 : load_interval_ns_, sample);
+  sample.is_busy = sample.is_paused = true;
+  if (was_paused) load_.add_sample(delay_ns + load_interval_ns_ / 2, sample);
 }
 
 protocol::HostActivity HostMonitor::describe_activity() const {

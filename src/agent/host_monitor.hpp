@@ -34,7 +34,7 @@ class HostMonitor {
   [[nodiscard]] protocol::HostActivity describe_activity() const;
 
  private:
-  void sample_load(Nanoseconds now, const HostEpoch& epoch);
+  void sample_load(Nanoseconds now, const HostEpoch& epoch, bool is_in_stage);
   [[nodiscard]] Nanoseconds read_lane_cpu_time(int lane) const;
   void apply_placement(const protocol::HostControl& control);
 

@@ -64,8 +64,9 @@ void ConditionTracker::record_message(const FormationMessage& message, const For
 void ConditionTracker::observe_performance(Nanoseconds now, const JobPerformance& performance,
                                            const HostedCommunicator& job) {
   if (!condition_.is_epoch_running || action_ != JobAction::kNone) return;
-  requester_.observe_performance(now, performance, has_signal(job, LoopSignal::kRecoverable),
-                                 has_signal(job, LoopSignal::kNeedsIdleHosts));
+  requester_.observe_performance(now, performance,
+                                 {has_signal(job, LoopSignal::kRecoverable), has_signal(job, LoopSignal::kInStage),
+                                  has_signal(job, LoopSignal::kNeedsIdleHosts)});
   if (requester_.get_report() != condition_.speed) deadline_ = now;
 }
 

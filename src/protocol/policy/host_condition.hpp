@@ -25,9 +25,12 @@ struct SlowHostReport {
   int host_id = 0;
   EvictionReason reason = EvictionReason::kSlowCompute;
   std::uint16_t slowdown_percent = 0;
+  Nanoseconds expected_duration_ns = 0;  // For how much longer the host will probably be slow, or kNever.
 
   bool operator==(const SlowHostReport&) const = default;
-  static auto get_fields(auto& self) { return std::tie(self.host_id, self.reason, self.slowdown_percent); }
+  static auto get_fields(auto& self) {
+    return std::tie(self.host_id, self.reason, self.slowdown_percent, self.expected_duration_ns);
+  }
 };
 
 // Asks the coordinator for a move without a failure. Unless it is required, the coordinator decides whether it saves

@@ -14,13 +14,17 @@ constexpr Nanoseconds kMaxRetryIntervalNs = 600'000'000'000;
 constexpr int kRetryBackoffFactor = 4;
 // A host that is still slow renews its finding four times a second.
 constexpr Nanoseconds kMaxFindingAgeNs = 750'000'000;
-// No longer than the confirmation of a slow host, so that the rate is that of the slowed job.
-constexpr Nanoseconds kRateIntervalNs = 1'250'000'000;
-constexpr Nanoseconds kSampleIntervalNs = 100'000'000;
+// The first steps of an epoch are slower than the rest.
+constexpr Nanoseconds kWarmUpNs = 1'250'000'000;
+// From the beginning of slowness to the first comparison that shows it.
+constexpr Nanoseconds kDetectionDelayNs = 1'000'000'000;
 // While there is a coordinator, each change of the report is a message to it.
 constexpr Nanoseconds kBusyReportIntervalNs = 250'000'000;
 constexpr Nanoseconds kMinFinalDiskWaitNs = 5'000'000'000;
-constexpr double kMaxRemainingNs = 1e15;
+// Other tenants make a machine up to three times as slow as its peers, for seconds or tens of seconds.
+constexpr double kSevereSlowdown = 4;
+// Without a measured rate, the slowdown assumes that the other hosts could be busy all the time.
+constexpr double kSevereEstimatedSlowdown = 6;
 
 EvictionReason get_eviction_reason(SlowCause cause) {
   if (cause == SlowCause::kCompute) return EvictionReason::kSlowCompute;
@@ -53,8 +57,8 @@ void MoveRequester::observe_membership(Nanoseconds now, const Membership& member
   }
 }
 
-void MoveRequester::observe_performance(Nanoseconds now, const JobPerformance& performance, bool is_recoverable,
-                                        bool needs_machines) {
+void MoveRequester::observe_performance(Nanoseconds now, const JobPerformance& performance, ProgramPhase phase) {
+  const ProgramPhase previous_phase = std::exchange(phase_, phase);
   report_.suspected_slowness.reset();
   if (performance.suspected_cause) report_.suspected_slowness = get_eviction_reason(*performance.suspected_cause);
   if (now - busy_report_time_ >= kBusyReportIntervalNs) {
@@ -63,22 +67,25 @@ void MoveRequester::observe_performance(Nanoseconds now, const JobPerformance& p
   }
   const JobProgress& progress = performance.progress;
   const bool has_remaining_steps = progress.completed_step_count < progress.step_count;
-  if (!is_recoverable || !has_remaining_steps) {
-    if (first_sample_) step_duration_ns_ = now - first_sample_->time;
-    first_sample_.reset();
-  } else {
-    record_progress(now, progress);
+  if (history_ && (!phase.is_recoverable || !has_remaining_steps)) {
+    step_duration_ns_ = history_->get_duration();
+    history_.reset();
+  } else if (history_ && history_->is_continued_by(progress)) {
+    history_->add_sample(now, progress);
+  } else if (phase.is_recoverable && has_remaining_steps) {
+    history_.emplace(now, progress);
   }
-  const bool waits_for_disk = is_recoverable && !has_remaining_steps && !list_slow_hosts(performance).empty();
+  const bool waits_for_disk =
+      phase.is_recoverable && !phase.is_in_stage && !has_remaining_steps && !list_slow_hosts(now, performance).empty();
   final_wait_time_ = waits_for_disk ? std::min(final_wait_time_, now) : kNever;
   // Nobody knows when the final fsync will end. At worst an eviction repeats the steps, so the job waits as long first.
-  if (!first_sample_ && !needs_machines &&
+  if (!history_ && !phase.is_in_stage && !phase.needs_idle_hosts &&
       now < add_duration(final_wait_time_, std::max(step_duration_ns_, kMinFinalDiskWaitNs))) {
     report_.move_request.reset();
     return;
   }
   // A move that saved no time can end a wait.
-  if (std::exchange(needs_machines_, needs_machines) != needs_machines) {
+  if (phase.needs_idle_hosts != previous_phase.needs_idle_hosts) {
     report_.move_request.reset();
     refused_host_ids_.clear();
   }
@@ -90,7 +97,7 @@ void MoveRequester::observe_performance(Nanoseconds now, const JobPerformance& p
                       std::back_inserter(refused_host_ids_));
     refused_host_ids_ = normalize_indices(refused_host_ids_);
   }
-  std::optional<MoveRequest> request = needs_machines ? request_machines(now) : make_request(now, performance);
+  std::optional<MoveRequest> request = phase.needs_idle_hosts ? request_machines(now) : make_request(now, performance);
   if (!request) return;
   const bool is_repeated = std::ranges::includes(refused_host_ids_, list_host_ids(*request));
   if (is_repeated && now - request_time_ < retry_interval_ns_) return;
@@ -98,34 +105,30 @@ void MoveRequester::observe_performance(Nanoseconds now, const JobPerformance& p
   request_time_ = now;
 }
 
-void MoveRequester::record_progress(Nanoseconds now, const JobProgress& progress) {
-  const ProgressSample sample{now, progress.completed_step_count};
-  if (!first_sample_ || sample.step_count < recent_samples_.back().step_count) {
-    first_sample_ = sample;
-    recent_samples_ = {sample};
+SlowHostReport MoveRequester::make_report(Nanoseconds now, const SlowHost& host) const {
+  double slowdown = host.slowdown_percent / 100.0;
+  bool is_severe = slowdown >= kSevereEstimatedSlowdown;
+  if (phase_.is_in_stage) {
+    // A stage's hosts send to each other at full speed, so a long round trip does not measure the delay of the stage.
+    is_severe = host.cause == SlowCause::kCompute && slowdown >= kSevereSlowdown;
+  } else if (const std::optional<double> measured_slowdown =
+                 history_ ? history_->measure_slowdown(now - host.age_ns - host.duration_ns - kDetectionDelayNs)
+                          : std::nullopt) {
+    slowdown = std::min(slowdown, *measured_slowdown);
+    is_severe = slowdown >= kSevereSlowdown;
   }
-  if (now - recent_samples_.back().time >= kSampleIntervalNs) recent_samples_.push_back(sample);
-  while (now - recent_samples_.front().time > kRateIntervalNs) recent_samples_.pop_front();
+  // Moderate slowness is expected to last as long again. An eviction then never costs more than the wait for it has.
+  return {host.activity.host_id, get_eviction_reason(host.cause), static_cast<std::uint16_t>(100 * slowdown),
+          is_severe ? kNever : host.duration_ns};
 }
 
-Nanoseconds MoveRequester::estimate_remaining_time(Nanoseconds now, const JobProgress& progress) const {
-  const std::uint64_t step_count = progress.completed_step_count;
-  const ProgressSample& start =
-      recent_samples_.front().step_count < step_count ? recent_samples_.front() : first_sample_.value();
-  const double step_ns = static_cast<double>(now - start.time) /
-                         static_cast<double>(std::max<std::uint64_t>(step_count - start.step_count, 1));
-  return static_cast<Nanoseconds>(
-      std::min(step_ns * static_cast<double>(progress.step_count - step_count), kMaxRemainingNs));
-}
-
-// After the last step only a disk delays the job.
-std::vector<SlowHostReport> MoveRequester::list_slow_hosts(const JobPerformance& performance) const {
-  const bool has_remaining_steps = performance.progress.completed_step_count < performance.progress.step_count;
+// After a loop's last step only a disk delays the job.
+std::vector<SlowHostReport> MoveRequester::list_slow_hosts(Nanoseconds now, const JobPerformance& performance) const {
   std::vector<SlowHostReport> reports;
   for (const SlowHost& host : performance.slow_hosts) {
     if (!is_eviction_enabled_ || !host.is_recurring || host.age_ns > kMaxFindingAgeNs) continue;
-    if (!has_remaining_steps && host.cause != SlowCause::kDisk) continue;
-    reports.push_back({host.activity.host_id, get_eviction_reason(host.cause), host.slowdown_percent});
+    if (!history_ && !phase_.is_in_stage && host.cause != SlowCause::kDisk) continue;
+    reports.push_back(make_report(now, host));
   }
   return reports;
 }
@@ -147,14 +150,26 @@ std::optional<MoveRequest> MoveRequester::request_machines(Nanoseconds now) cons
 
 // Every host that knows of a slow host asks, because that host's own response may wait for its disk.
 std::optional<MoveRequest> MoveRequester::make_request(Nanoseconds now, const JobPerformance& performance) const {
-  if (!first_sample_) return MoveRequest{.slow_hosts = list_slow_hosts(performance)};
-  const JobProgress& progress = performance.progress;
-  MoveRequest request{.slow_hosts = list_slow_hosts(performance),
-                      .remaining_ns = estimate_remaining_time(now, progress),
-                      .completed_step_count = progress.completed_step_count,
-                      .remaining_step_count = progress.step_count - progress.completed_step_count};
-  // The first steps of an epoch are slower than the rest.
-  if (has_displaced_block_ && now - first_sample_.value().time >= kRateIntervalNs)
+  MoveRequest request{.slow_hosts = list_slow_hosts(now, performance)};
+  if (phase_.is_in_stage) {
+    // Further stages follow, whose work nobody knows yet.
+    request.remaining_ns = ProgressHistory::kMaxRemainingNs;
+    request.remaining_step_count = 1;
+  } else if (history_) {
+    request.remaining_ns = history_->estimate_remaining_time();
+    request.completed_step_count = performance.progress.completed_step_count;
+    request.remaining_step_count = performance.progress.step_count - request.completed_step_count;
+  } else {
+    return request;
+  }
+  // The coordinator knows the other hosts' loads, and can only lower this estimate.
+  const auto is_profitable = [&](const SlowHostReport& report) {
+    return is_eviction_profitable(request, {.host_count = host_count_,
+                                            .slowdown = report.slowdown_percent / 100.0,
+                                            .slow_duration_ns = report.expected_duration_ns});
+  };
+  if (std::ranges::none_of(request.slow_hosts, is_profitable)) request.slow_hosts.clear();
+  if (has_displaced_block_ && !phase_.is_in_stage && history_->get_duration() >= kWarmUpNs)
     request.idle_host_ids = list_eligible_hosts(now);
   if (request.slow_hosts.empty() && request.idle_host_ids.empty()) return std::nullopt;
   if (request.remaining_ns <= estimate_move_cost(host_count_)) return std::nullopt;

@@ -5,10 +5,10 @@
 // rank is repeated with a growing delay.
 #pragma once
 
-#include <deque>
 #include <map>
 
 #include "protocol/policy/host_condition.hpp"
+#include "protocol/policy/progress_history.hpp"
 #include "protocol/status/status_messages.hpp"
 
 namespace rankscan::protocol {
@@ -22,30 +22,31 @@ struct JobPerformance {
   std::uint8_t busy_percent = 0;
 };
 
+// The LoopSignal values of this host's ranks.
+struct ProgramPhase {
+  bool is_recoverable = false;
+  bool is_in_stage = false;
+  bool needs_idle_hosts = false;
+};
+
 class MoveRequester {
  public:
   // Call it whenever the membership or `relocation` changes, and for a new epoch.
   void observe_membership(Nanoseconds now, const Membership& membership, int own_host_id, Relocation relocation = {});
   // Call it at least once a second while the epoch runs, unless the ranks have been directed to leave it. The request
-  // then remains until the next placement. The flags are LoopSignal::kRecoverable and kNeedsIdleHosts.
-  void observe_performance(Nanoseconds now, const JobPerformance& performance, bool is_recoverable,
-                           bool needs_machines);
+  // then remains until the next placement.
+  void observe_performance(Nanoseconds now, const JobPerformance& performance, ProgramPhase phase);
 
   [[nodiscard]] const SpeedReport& get_report() const { return report_; }
 
  private:
-  struct ProgressSample {
-    Nanoseconds time = 0;
-    std::uint64_t step_count = 0;
-  };
   struct Candidate {
     std::uint64_t incarnation = 0;
     Nanoseconds eligibility_time = 0;
   };
 
-  void record_progress(Nanoseconds now, const JobProgress& progress);
-  [[nodiscard]] Nanoseconds estimate_remaining_time(Nanoseconds now, const JobProgress& progress) const;
-  [[nodiscard]] std::vector<SlowHostReport> list_slow_hosts(const JobPerformance& performance) const;
+  [[nodiscard]] SlowHostReport make_report(Nanoseconds now, const SlowHost& host) const;
+  [[nodiscard]] std::vector<SlowHostReport> list_slow_hosts(Nanoseconds now, const JobPerformance& performance) const;
   [[nodiscard]] std::optional<MoveRequest> make_request(Nanoseconds now, const JobPerformance& performance) const;
   [[nodiscard]] std::optional<MoveRequest> request_machines(Nanoseconds now) const;
   [[nodiscard]] std::vector<int> list_eligible_hosts(Nanoseconds now) const;
@@ -54,12 +55,11 @@ class MoveRequester {
   int host_count_ = 0;
   bool is_eviction_enabled_ = false;
   bool has_displaced_block_ = false;
-  std::map<int, Candidate> idle_hosts_;         // By identifier. Only the first host has them.
-  std::optional<ProgressSample> first_sample_;  // Of the current loop in this epoch.
-  std::deque<ProgressSample> recent_samples_;
+  std::map<int, Candidate> idle_hosts_;     // By identifier. Only the first host has them.
+  std::optional<ProgressHistory> history_;  // Of the current loop or stage in this epoch, while steps remain.
+  ProgramPhase phase_;
   Nanoseconds step_duration_ns_ = 0;      // Of all steps of the latest loop in this epoch.
   Nanoseconds final_wait_time_ = kNever;  // Since when a disk is slow although no step remains.
-  bool needs_machines_ = false;
   SpeedReport report_;
   Nanoseconds busy_report_time_ = 0;
   Nanoseconds request_time_ = 0;

@@ -57,7 +57,10 @@ std::map<int, SlowHostReport> collect_slow_hosts(const HostSurvey& survey) {
     const int host_id = response->peer.host_id;
     if (speed.suspected_slowness) reports.try_emplace(host_id, SlowHostReport{host_id, *speed.suspected_slowness});
     if (!speed.move_request) continue;
-    for (const SlowHostReport& report : speed.move_request->slow_hosts) reports[report.host_id] = report;
+    for (const SlowHostReport& report : speed.move_request->slow_hosts) {
+      SlowHostReport& known = reports[report.host_id];
+      if (report.expected_duration_ns >= known.expected_duration_ns) known = report;
+    }
   }
   return reports;
 }
@@ -80,6 +83,20 @@ Nanoseconds estimate_move_cost(int host_count) { return kMoveCostNs + host_count
 
 bool is_move_profitable(Nanoseconds remaining_ns, double time_factor, Nanoseconds cost_ns) {
   return time_factor < 1 && static_cast<double>(remaining_ns) * (1 - time_factor) > static_cast<double>(cost_ns);
+}
+
+bool is_eviction_profitable(const MoveRequest& request, const EvictionEstimate& estimate) {
+  const double completed_ratio =
+      static_cast<double>(request.completed_step_count) / static_cast<double>(request.remaining_step_count);
+  // The others also compute the evicted hosts' share of the completed steps again, or copy its output.
+  const double step_factor = 1 + completed_ratio * estimate.slow_host_count / estimate.host_count;
+  const double time_factor = step_factor * estimate.load_factor / estimate.slowdown;
+  const double healthy_loop_ns = static_cast<double>(request.remaining_ns) / estimate.slowdown * (1 + completed_ratio);
+  const Nanoseconds cost_ns =
+      estimate_move_cost(estimate.host_count) +
+      static_cast<Nanoseconds>(std::min(kRestorationShare * healthy_loop_ns, kMaxRestorationNs));
+  return time_factor <= kMaxEvictionTimeFactor &&
+         is_move_profitable(std::min(request.remaining_ns, estimate.slow_duration_ns), time_factor, cost_ns);
 }
 
 Nanoseconds get_probation_time(const HostRecord& record) {
@@ -112,6 +129,7 @@ std::optional<Membership> evict_slow_hosts(const Membership& current, const Poli
   std::set<int> slow_ids;
   std::vector<Eviction> evictions;
   double slowdown = 1;
+  Nanoseconds slow_duration_ns = 0;
   for (const auto& [host_id, report] : collect_slow_hosts(survey)) {
     if (!current.find_host(host_id) || !is_slowness(report.reason)) continue;
     if (report.reason == EvictionReason::kSlowCompute && has_inherited_slow_rank(current, state, host_id)) continue;
@@ -119,6 +137,7 @@ std::optional<Membership> evict_slow_hosts(const Membership& current, const Poli
     slow_ids.insert(host_id);
     evictions.push_back({host_id, report.reason});
     slowdown = std::max(slowdown, report.slowdown_percent / 100.0);
+    slow_duration_ns = std::max(slow_duration_ns, report.expected_duration_ns);
   }
   // A host compares itself with its median peer, but the busiest remaining host will limit the job next.
   for (const HostResponse* response : survey.hosts) {
@@ -134,20 +153,9 @@ std::optional<Membership> evict_slow_hosts(const Membership& current, const Poli
   std::optional<Membership> next = evict_hosts(current, state, survey, evictions);
   // After the last step, the requester has already waited for as long as the move can take.
   if (!next || !has_remaining_steps) return next;
-  // The others also compute the evicted hosts' share of the completed steps again, or copy its output.
-  const double repeated_step_count = static_cast<double>(least_urgent->completed_step_count) *
-                                     static_cast<double>(slow_ids.size()) / static_cast<double>(current.hosts.size());
-  const double step_factor = 1 + repeated_step_count / static_cast<double>(least_urgent->remaining_step_count);
-  const double time_factor = step_factor * estimate_load_factor(current, *next) / slowdown;
-  const double healthy_loop_ns =
-      static_cast<double>(least_urgent->remaining_ns) / slowdown *
-      static_cast<double>(least_urgent->completed_step_count + least_urgent->remaining_step_count) /
-      static_cast<double>(least_urgent->remaining_step_count);
-  const Nanoseconds cost_ns =
-      estimate_move_cost(static_cast<int>(current.hosts.size())) +
-      static_cast<Nanoseconds>(std::min(kRestorationShare * healthy_loop_ns, kMaxRestorationNs));
-  if (time_factor > kMaxEvictionTimeFactor || !is_move_profitable(least_urgent->remaining_ns, time_factor, cost_ns))
-    return std::nullopt;
+  const EvictionEstimate estimate{static_cast<int>(current.hosts.size()), static_cast<int>(slow_ids.size()), slowdown,
+                                  slow_duration_ns, estimate_load_factor(current, *next)};
+  if (!is_eviction_profitable(*least_urgent, estimate)) return std::nullopt;
   return next;
 }
 

@@ -14,6 +14,17 @@ Nanoseconds estimate_move_cost(int host_count);
 // `time_factor` is the time of the remaining steps after the move, relative to `remaining_ns`.
 bool is_move_profitable(Nanoseconds remaining_ns, double time_factor, Nanoseconds cost_ns);
 
+struct EvictionEstimate {
+  int host_count = 0;
+  int slow_host_count = 1;
+  double slowdown = 1;               // The factor by which the slow hosts lengthen a step.
+  Nanoseconds slow_duration_ns = 0;  // See SlowHostReport::expected_duration_ns.
+  double load_factor = 1;            // By which the ranks of the busiest host increase.
+};
+
+// Whether an eviction shortens the remaining steps of `request`, of which there must be some.
+bool is_eviction_profitable(const MoveRequest& request, const EvictionEstimate& estimate);
+
 // How long a host must have been idle before it gets ranks. It grows if the host keeps losing the ranks that it gets.
 Nanoseconds get_probation_time(const HostRecord& record);
 

@@ -14,8 +14,11 @@ struct HostLoad {
   std::uint8_t busy_percent = 0;       // The host was not waiting for other hosts.
   std::uint8_t disk_percent = 0;       // An operation on an output file was in progress.
   std::uint8_t disk_wait_percent = 0;  // A rank was blocked by such an operation.
+  std::uint8_t pause_percent = 0;      // Not even the agent ran, as under a processor quota. It counts as busy too.
 
-  static auto get_fields(auto& self) { return std::tie(self.busy_percent, self.disk_percent, self.disk_wait_percent); }
+  static auto get_fields(auto& self) {
+    return std::tie(self.busy_percent, self.disk_percent, self.disk_wait_percent, self.pause_percent);
+  }
 };
 
 // The exponentially weighted share of the time in which a condition held.
@@ -42,6 +45,7 @@ struct LoadSample {
   bool is_busy = false;
   bool is_disk_active = false;
   bool is_waiting_for_disk = false;
+  bool is_paused = false;
 };
 
 class LoadMeter {
@@ -53,9 +57,10 @@ class LoadMeter {
     busy_.add_sample(duration_ns, sample.is_busy);
     disk_.add_sample(duration_ns, sample.is_disk_active);
     disk_wait_.add_sample(duration_ns, sample.is_waiting_for_disk);
+    pause_.add_sample(duration_ns, sample.is_paused);
   }
   [[nodiscard]] HostLoad get_load() const {
-    return {busy_.get_percent(), disk_.get_percent(), disk_wait_.get_percent()};
+    return {busy_.get_percent(), disk_.get_percent(), disk_wait_.get_percent(), pause_.get_percent()};
   }
   // Over the last seconds.
   [[nodiscard]] std::uint8_t get_average_busy_percent() const { return average_busy_.get_percent(); }
@@ -68,6 +73,7 @@ class LoadMeter {
   DecayingShare busy_{kTimeConstantNs};
   DecayingShare disk_{kTimeConstantNs};
   DecayingShare disk_wait_{kTimeConstantNs};
+  DecayingShare pause_{kTimeConstantNs};
 };
 
 }  // namespace rankscan::protocol

@@ -20,8 +20,8 @@ constexpr Nanoseconds kFindingLifetimeNs = 6'000'000'000;
 constexpr std::size_t kLeastAnswerCount = 3;
 
 std::string format_measurement(const HostMeasurement& host) {
-  return fmt::format("{}/{}/{}/{}/{:.2f}", host.load.busy_percent, host.load.disk_percent, host.load.disk_wait_percent,
-                     host.round_trip_us, host.rank_load);
+  return fmt::format("{}/{}/{}/{}/{}/{:.2f}", host.load.busy_percent, host.load.disk_percent,
+                     host.load.disk_wait_percent, host.load.pause_percent, host.round_trip_us, host.rank_load);
 }
 
 }  // namespace
@@ -88,7 +88,8 @@ void SlowHostDetector::compare_with_neighbors(Nanoseconds now, const HostActivit
     own_finding_.reset();
   } else if (is_suspicious) {
     const auto slowdown_percent = static_cast<std::uint16_t>(std::min<double>(100 * slowness.slowdown, UINT16_MAX));
-    own_finding_ = {{own_activity, slowness.cause, slowdown_percent, evidence_.is_recurring()}, now};
+    own_finding_ = {
+        {own_activity, slowness.cause, slowdown_percent, evidence_.is_recurring(), 0, evidence_.get_duration()}, now};
     add_finding(own_finding_->host, now);
   }
   probe_interval_ns_ = is_suspicious && !own_finding_ ? kConfirmationIntervalNs : kProbeIntervalNs;

@@ -47,6 +47,13 @@ bool is_saturated(const HostLoad& load) { return load.busy_percent >= kLeastUtil
 
 Slowness compare_with_peers(const HostMeasurement& host, std::span<const HostMeasurement> peers) {
   if (peers.empty()) return {};
+  if (host.load.pause_percent >= kLeastUtilizationPercent) {
+    // This needs no recent answers, unlike the peers' utilization, which falls only after this host has become slow.
+    const auto get_running_percent = [](const HostMeasurement& peer) { return 100.0 - peer.load.pause_percent; };
+    const double ratio =
+        find_median(peers, get_running_percent) / std::max(get_running_percent(host), kUtilizationResolutionPercent);
+    return {SlowCause::kCompute, ratio, ratio, true};
+  }
   const double peer_utilization = std::max(find_median(peers, get_utilization), kUtilizationResolutionPercent);
   Slowness slowness;
   if (is_saturated(host.load)) {
@@ -78,6 +85,8 @@ void SlownessEvidence::add_observation(Nanoseconds duration_ns, const Slowness& 
     }
     level.score_ns = std::min(level.score_ns + duration_ns, level.confirmation_ns + kMaxExcessScoreNs);
   }
+  pause_count_ = slowness.is_paused ? std::min(pause_count_ + 1, kLeastProgressCount) : 0;
+  duration_ns_ = levels_.back().score_ns > 0 ? duration_ns_ + duration_ns : 0;
 }
 
 std::optional<SlowCause> SlownessEvidence::get_suspected_cause() const {
@@ -95,11 +104,13 @@ bool SlownessEvidence::is_confirmed() const {
 
 // One batch can take seconds on a slow disk, so only the cause kCompute needs progress. After a stall the peers'
 // answers still say that they wait, so the ratio must persist until all answers are newer than the first progress.
+// Repeated pauses are no long step either.
 bool SlownessEvidence::is_recurring() const {
   return std::ranges::any_of(levels_, [this](const Level& level) {
     const bool spans_steps =
         level.progress_count >= kLeastProgressCount && level.later_observation_count >= kPeerAnswerCount;
-    return level.score_ns >= level.confirmation_ns && (cause_ != SlowCause::kCompute || spans_steps);
+    return level.score_ns >= level.confirmation_ns &&
+           (cause_ != SlowCause::kCompute || spans_steps || pause_count_ >= kLeastProgressCount);
   });
 }
 

@@ -18,8 +18,9 @@ struct HostMeasurement {
 
 struct Slowness {
   SlowCause cause = SlowCause::kCompute;
-  double ratio = 0;     // The host's time for the same work or round trip, relative to that of its median peer.
-  double slowdown = 0;  // The estimated factor by which that lengthens each step.
+  double ratio = 0;        // The host's time for the same work or round trip, relative to that of its median peer.
+  double slowdown = 0;     // The estimated factor by which that lengthens each step.
+  bool is_paused = false;  // The ratio is that of the times in which the hosts run at all.
 };
 
 // A host compares itself with this many answers of its peers, of which each observation renews one.
@@ -42,6 +43,8 @@ class SlownessEvidence {
   [[nodiscard]] bool is_confirmed() const;
   // Confirmed, and not by a single long step or a stopped rank, which say nothing about the remaining steps.
   [[nodiscard]] bool is_recurring() const;
+  // For how long the least ratio has held, apart from brief interruptions.
+  [[nodiscard]] Nanoseconds get_duration() const { return duration_ns_; }
   [[nodiscard]] std::string format_scores() const;
 
  private:
@@ -56,6 +59,8 @@ class SlownessEvidence {
   // Healthy virtual machines stall for some hundred milliseconds, and their processors differ by up to a factor of 2.
   std::array<Level, 4> levels_{{{6, 1'250'000'000}, {4, 2'250'000'000}, {3, 5'000'000'000}, {2.5, 15'000'000'000}}};
   SlowCause cause_ = SlowCause::kCompute;
+  int pause_count_ = 0;  // The latest consecutive observations with Slowness::is_paused.
+  Nanoseconds duration_ns_ = 0;
 };
 
 }  // namespace rankscan::protocol

@@ -39,9 +39,10 @@ struct SlowHost {
   std::uint16_t slowdown_percent = 0;  // The time of a step, relative to the estimate without this host.
   bool is_recurring = false;           // See SlownessEvidence.
   Nanoseconds age_ns = 0;
+  Nanoseconds duration_ns = 0;  // Of the slowness, when it was found.
 
   static auto get_fields(auto& self) {
-    return std::tie(self.activity, self.cause, self.slowdown_percent, self.is_recurring, self.age_ns);
+    return std::tie(self.activity, self.cause, self.slowdown_percent, self.is_recurring, self.age_ns, self.duration_ns);
   }
 };
 

@@ -59,6 +59,31 @@ TEST(SlowHost, NoisyClusterEvictsNobody) {
   }
 }
 
+// The network limits the job, so the peers seem mostly idle. Every few seconds another host triples the time of a step.
+TEST(SlowHost, SlownessThatMovesBetweenHostsEvictsNobody) {
+  for (int seed = 1; seed <= 10; ++seed) {
+    TimedJob job(16, 25'000, make_network(seed));
+    job.run_for(2 * kSecondNs);
+    for (int round = 0; round < 6; ++round) {
+      HostSpeed& speed = job.get_speed(static_cast<int>(job.draw_below(16)));
+      speed.compute_ms = 3;
+      job.run_for(3 * kSecondNs + job.draw_below(3 * kSecondNs));
+      speed = {};
+      job.run_for(kSecondNs);
+    }
+    EXPECT_EQ(job.count_recoveries(), 0) << "seed " << seed;
+  }
+}
+
+TEST(SlowHost, ModerateSlownessEvictsOnceItHasCostAsMuchAsAnEviction) {
+  TimedJob job(16, 100'000);
+  job.run_for(2 * kSecondNs);
+  job.get_speed(5).compute_ms = 3;
+  job.run_for(12 * kSecondNs);
+  EXPECT_EQ(job.count_evictions(), 0);
+  EXPECT_TRUE(job.run_until([&] { return !has_ranks(job, 5); }, 20 * kSecondNs));
+}
+
 TEST(SlowHost, IsNotEvictedIfAnotherHostWouldLimitTheJobAlmostAsMuch) {
   TimedJob job(16, 10'000'000);
   job.get_speed(3).compute_ms = 1.9;
