@@ -1,13 +1,10 @@
 #!/usr/bin/python3
-"""Measures what a pause, a killed rank and packet loss cost on this machine."""
+"""Measures what a pause, a killed rank and packet loss cost plain calls on this machine. See also failover.py."""
 
 import argparse
 import json
-import os
-import signal
 import statistics
 import subprocess
-import time
 from pathlib import Path
 from typing import Callable, Iterator
 
@@ -21,10 +18,6 @@ LOSS_LAYOUTS = ("-n 8 --virtual-nodes 8", "-n 16 --virtual-nodes 16 --link-delay
 STEP_OPTIONS = "--collective exclusive-scan-with-total --commit deferred"
 
 
-def list_children(pid: int) -> list[int]:
-    return [int(child) for child in Path(f"/proc/{pid}/task/{pid}/children").read_text().split()]
-
-
 class Benchmark:
     def __init__(self, binary_directory: Path, trial_count: int) -> None:
         self._rankscan = str(binary_directory / "rankscan")
@@ -36,22 +29,6 @@ class Benchmark:
 
     def measure_kill(self, layout: str) -> Iterator[Sample]:
         return self._run_probe(layout, "kill")
-
-    def measure_replay(self, layout: str) -> Iterator[Sample]:
-        """Kills one rank of a replay. recovery_seconds ends at the first step that had not been computed before."""
-        step_count = self._count_steps(layout, duration_s=3)
-        command = [self._rankscan, "replay", *layout.split(), "--generate", str(1000 * step_count),
-                   "--steps", str(step_count), "--window", "1", "--json"]
-        clean = json.loads(self._run_command(command))
-        for trial in range(self._trial_count):
-            with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True) as launcher:
-                time.sleep(clean["startup_seconds"] + clean["replay_seconds"] / 3)
-                ranks = [rank for agent in list_children(launcher.pid) for rank in list_children(agent)]
-                os.kill(ranks[trial * len(ranks) // self._trial_count], signal.SIGKILL)
-                result = json.loads(launcher.communicate(timeout=COMMAND_TIMEOUT_S)[0])
-            if result["digest"] != clean["digest"] or result["recovery_count"] != 1 or not result["recovery_seconds"]:
-                raise RuntimeError(f"expected digest {clean['digest']} and one recovery between steps, got {result}")
-            yield {"replay_recovery_ms": 1e3 * result["recovery_seconds"]}
 
     def measure_loss(self, layout: str) -> Iterator[Sample]:
         """Alternates between runs without and with loss."""
@@ -90,7 +67,7 @@ def format_samples(samples: list[Sample]) -> str:
 def main() -> None:
     groups: dict[str, tuple[Callable[[Benchmark, str], Iterator[Sample]], tuple[str, ...]]] = {
         "pause": (Benchmark.measure_pause, LAYOUTS), "kill": (Benchmark.measure_kill, LAYOUTS),
-        "replay": (Benchmark.measure_replay, LAYOUTS), "loss": (Benchmark.measure_loss, LOSS_LAYOUTS)}
+        "loss": (Benchmark.measure_loss, LOSS_LAYOUTS)}
     parser = argparse.ArgumentParser(description=__doc__, epilog="Each figure is the median and the range of trials.")
     parser.add_argument("--group", action="append", choices=groups, help="repeatable (default: all)")
     parser.add_argument("--layout", action="append", help="launch options such as '-n 8'; repeatable")

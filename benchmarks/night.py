@@ -48,9 +48,7 @@ def list_cluster_cases(night: Case, launch: list[str]) -> list[Case]:
     scripts = Path(__file__).resolve().parent
     disk_command = ["env", f"RANK_COUNT={layout.n}", str(scripts / "disk_to_disk.sh"), night.command[0],
                     f"{tempfile.gettempdir()}/rankscan-night", layout.nodes, layout.node_rank, *other_options]
-    fault_command = [str(scripts / "faulty_night.py"), *night.command, "--metrics", "127.0.0.1:9464"]
-    return [Case("disk-to-disk", disk_command, workload=night.workload),
-            Case("20-faults", fault_command, workload=night.workload)]
+    return [Case("disk-to-disk", disk_command, workload=night.workload)]
 
 
 def list_cases(arguments: argparse.Namespace) -> list[Case]:
@@ -116,7 +114,7 @@ def measure_case(case: Case, digests: dict[str, str]) -> None:
     if not records:
         return  # Some programs print only on the host of rank 0.
     record = min(records, key=compute_night_seconds)
-    is_plain_night = case.name in ("default", "disk-to-disk", "20-faults")
+    is_plain_night = case.name in ("default", "disk-to-disk")
     expected = NIGHT_DIGEST if is_plain_night else digests.setdefault(case.workload, record.get("digest", ""))
     if case.workload and record["digest"] != expected:
         raise RuntimeError(f"case {case.name} has the digest {record['digest']}; expected {expected}")

@@ -17,7 +17,7 @@ import time
 from pathlib import Path
 
 from comparison.options import BINARY_DIRECTORY
-from fault_costs import list_children
+from faults.host import list_children
 
 
 def signal_host(agent: int, signal_number: int) -> None:

@@ -66,17 +66,25 @@ class Night:
 
     def generate_files(self, directory: Path, *options: str) -> None:
         """Keeps the files of an earlier run."""
-        list_path = directory / "files.txt"
-        if not list_path.exists():
+        if not (directory / "files.txt").exists():
             subprocess.run([*self.generator, "--directory", directory / "trades", *options], check=True)
-            list_path.write_text("".join(f"trades/part-{file:05}.csv.zst\n" for file in range(self.arguments.files)))
+            self.list_files(directory)
+
+    def list_files(self, directory: Path) -> None:
+        directory.mkdir(parents=True, exist_ok=True)
+        (directory / "files.txt").write_text(
+            "".join(f"trades/part-{file:05}.csv.zst\n" for file in range(self.arguments.files)))
 
     def prepare_input(self) -> None:
-        for host in self.hosts:
+        for host in (host for host in self.hosts if host < self.arguments.nodes):
             self.generate_files(self.get_directory(host), f"--nodes={self.arguments.nodes}", f"--node-rank={host}")
         if not self.books_path.exists():
             self.books_path.write_bytes(subprocess.check_output([*self.generator, "--books"]))
+        self.prepare_key()
+
+    def prepare_key(self) -> None:
         if not self.arguments.key_file:
+            self.root.mkdir(parents=True, exist_ok=True)
             self.arguments.key_file = self.root / "job.key"
             self.arguments.key_file.unlink(missing_ok=True)
             subprocess.run([self.rankscan, "keygen", self.arguments.key_file], check=True, stdout=sys.stderr)
@@ -88,16 +96,20 @@ class Night:
         indices = range(first_host * self.arguments.cores, (first_host + host_count) * self.arguments.cores)
         return ["taskset", "--cpu-list", ",".join(str(cores[index % len(cores)]) for index in indices)]
 
-    def start_host(self, host: int) -> "subprocess.Popen[str]":
+    def make_command(self, host: int) -> list[str]:
+        """Without the input. A host beyond the node ranks is added to the running job."""
         arguments = self.arguments
-        command = [*self.pin_to_cores(host, 1), self.rankscan, "replay",
-                   "-n", str(arguments.ranks or 64 * arguments.nodes), "--nodes", str(arguments.nodes),
-                   "--node-rank", str(host), "--rendezvous", arguments.rendezvous,
-                   "--key-file", str(arguments.key_file.resolve()), "--trades-from", "files.txt",
-                   "--steps", str(arguments.steps or -(-self.row_count * 64 // (150_000 * arguments.nodes))),
-                   "--output", "output", "--closing", "closing.csv", "--export", "export", "--json",
-                   *shlex.split(arguments.options)]
-        return subprocess.Popen(command, cwd=self.get_directory(host), stdout=subprocess.PIPE, text=True)
+        role = ["--node-rank", str(host)] if host < arguments.nodes else ["--join"]
+        return [*self.pin_to_cores(host, 1), self.rankscan, "replay",
+                "-n", str(arguments.ranks or 64 * arguments.nodes), "--nodes", str(arguments.nodes), *role,
+                "--rendezvous", arguments.rendezvous, "--key-file", str(arguments.key_file.resolve()),
+                "--steps", str(arguments.steps or -(-self.row_count * 64 // (150_000 * arguments.nodes))),
+                "--output", "output", "--closing", "closing.csv", "--export", "export", "--json",
+                *shlex.split(arguments.options)]
+
+    def start_host(self, host: int) -> "subprocess.Popen[str]":
+        return subprocess.Popen([*self.make_command(host), "--trades-from", "files.txt"], cwd=self.get_directory(host),
+                                stdout=subprocess.PIPE, text=True)
 
     def run_rankscan(self) -> Record:
         recorder = TimelineRecorder(self.arguments.interface) if self.arguments.timeline else None
@@ -140,8 +152,7 @@ class Night:
               flush=True)
 
 
-def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+def add_night_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("directory", type=Path, help="for the input, which later runs reuse, and the results")
     parser.add_argument("--files", type=int, default=36, help="3,000 in the full night")
     parser.add_argument("--rows-per-file", type=int, default=1_000_000, help="the mean")
@@ -157,10 +168,15 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--key-file", type=Path, help="the job key")
     parser.add_argument("--interface", default="lo", help="the network interface whose sent bytes are counted")
     parser.add_argument("--options", default="", help="further options of 'rankscan replay'")
-    parser.add_argument("--timeline", type=Path, help="write the last run's timeline there, for night_timeline.py")
-    parser.add_argument("--duckdb", metavar="PYTHON", help="an interpreter with DuckDB, which then runs alternately")
     parser.add_argument("--repetitions", type=int, default=3, help="runs of each program; 0 only generates the input")
     parser.add_argument("--binaries", type=Path, default=BINARY_DIRECTORY, help="directory of the built programs")
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    add_night_arguments(parser)
+    parser.add_argument("--timeline", type=Path, help="write the last run's timeline there, for night_timeline.py")
+    parser.add_argument("--duckdb", metavar="PYTHON", help="an interpreter with DuckDB, which then runs alternately")
     return parser.parse_args()
 
 
