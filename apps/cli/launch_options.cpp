@@ -40,6 +40,23 @@ std::string describe_default(const LaunchOptions& options, std::string_view plai
              : fmt::format(" (default: {} for a program of stages, otherwise {})", stage_value, plain_value);
 }
 
+void add_takeover_option(CLI::App& command, LaunchOptions& options) {
+  static constexpr Nanoseconds kAutomatic = -1;
+  const auto parse = [](const std::string& text) { return text == "auto" ? kAutomatic : parse_duration(text); };
+  const auto store = [&options](Nanoseconds duration_ns) {
+    options.has_takeover_after = true;
+    options.takeover_after_ns = duration_ns;
+    options.is_takeover_automatic = false;
+    if (duration_ns == kAutomatic) job::select_automatic_takeover(options);
+  };
+  add_parsed_option(command, "--takeover-after", "auto, or a duration with a unit, such as 500us, 2s or 5min",
+                    "Time for which a host must be silent before the surviving hosts take its ranks in a recovery, "
+                    "never, or auto: about 0.5s in a step loop or a stage, and 2s elsewhere" +
+                        describe_default(options, "never", "auto"),
+                    parse, store)
+      ->type_name("DURATION");
+}
+
 // Options that are added to `command` from now on appear under `title` in the help text.
 void begin_help_section(CLI::App& command, const std::string& title) { command.option_defaults()->group(title); }
 
@@ -185,11 +202,8 @@ void add_launch_options(CLI::App& command, LaunchOptions& options) {
       "Time until a hung rank or agent is killed and restarted, if restarts are allowed, or never" +
           describe_default(options, "shortly before --recover-timeout", format_duration(stage_defaults.kill_after_ns)) +
           (options.is_idempotent ? "" : ". A rank that is not stopped always has the longer default"));
-  add_duration_option(
-      command, "--takeover-after", options.takeover_after_ns,
-      "Time for which a host must be silent before the surviving hosts take its ranks in a recovery, or never" +
-          describe_default(options, "never", format_duration(stage_defaults.takeover_after_ns)))
-      ->each([&options](const std::string&) { options.has_takeover_after = true; });
+  command.get_option("--kill-after")->each([&options](const std::string&) { options.has_default_kill_after = false; });
+  add_takeover_option(command, options);
   command
       .add_option_function<std::string>(
           "--evict-slow-hosts",

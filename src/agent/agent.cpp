@@ -28,6 +28,8 @@ protocol::JobSettings resolve_settings(const AgentOptions& options, const job::H
                                  job.timeout_ns, job.takeover_after_ns, job.should_evict_slow_hosts};
   settings.needs_node_majority = !job.is_idempotent && job::get_start_timeout(job) != kNever;
   settings.has_default_takeover = options.host_count > 0 && !job.has_takeover_after;
+  settings.is_takeover_automatic = job.is_takeover_automatic;
+  settings.has_default_timeout = job.timeout_ns == 0 && !hello.timeout_ns;
   if (job.timeout_ns == 0) settings.timeout_ns = hello.timeout_ns.value_or(job::kDefaultTimeoutNs);
   if (!job.has_agreement && hello.agreement) settings.plan.agreement = *hello.agreement;
   if (settings.plan.parenthesisation == Parenthesisation::kAuto)
@@ -307,6 +309,11 @@ protocol::ConnectionState Agent::on_rank_exit(int job_rank, const std::string& d
 
 bool Agent::is_blocking_recovery(int job_rank) const {
   return core_.get_job().get_formation().is_any_host_waiting() && core_.get_job().is_attached(job_rank);
+}
+
+bool Agent::is_supervised() const {
+  const auto* const resources = static_cast<const EpochResources*>(core_.get_job().get_epoch());
+  return resources != nullptr && resources->get_epoch()->is_supervised();
 }
 
 bool Agent::have_foreign_ranks_exited() const {

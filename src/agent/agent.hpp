@@ -42,6 +42,8 @@ class Agent final : private protocol::AgentPlatform {
 
   [[nodiscard]] protocol::JobReport make_local_report(Nanoseconds now) const { return status_.make_local_report(now); }
   [[nodiscard]] bool is_job_running() const { return core_.get_job().is_running(); }
+  // The ranks of the latest epoch are in a step loop or a stage, with the default timeout.
+  [[nodiscard]] bool is_supervised() const;
   // Another rank waits in recover(), which this one has not called.
   [[nodiscard]] bool is_blocking_recovery(int job_rank) const;
   [[nodiscard]] bool is_blocking_subgroup(int job_rank) const { return core_.is_blocking_subgroup(job_rank); }

@@ -11,6 +11,9 @@
 namespace rankscan::agent {
 namespace {
 
+// A waking agent may have to wait for one time slice of each rank on its core.
+constexpr double kTimeSliceNs = 3'000'000;
+
 std::string describe_failure(const protocol::Decision& decision) {
   const bool is_requested = decision.failure_cause == FailureCause::kRecoveryRequested;
   return fmt::format("{}: {}", is_requested ? "recovering after an error" : get_code_name(decision.code),
@@ -89,20 +92,21 @@ std::set<int> EpochResources::begin_epoch(Nanoseconds /*now*/, const protocol::M
   if (options.network.spans_machines) {
     for (const protocol::Peer& peer : membership.hosts) host_names.push_back(transport::format_address(peer.address));
   }
-  const auto is_rank_stopped = [this](int rank) {
-    const auto process = job_ranks_.contains(rank) ? host_.server.get_process(job_ranks_.at(rank)) : std::nullopt;
-    return process && is_process_stopped(*process);
-  };
   protocol::EpochConfig config = make_config(membership, host);
   const int socket = options.network.socket.get();
   std::shared_ptr<JobOverlay> overlay = host_.overlays.get_overlay(membership);
   epoch_ = std::make_unique<HostEpoch>(std::move(config), std::move(overlay), socket,
-                                       std::exchange(offered_sockets_, {}), std::move(host_names), is_rank_stopped,
+                                       std::exchange(offered_sockets_, {}), std::move(host_names), std::bind_front(&EpochResources::is_rank_stopped, this),
                                        protocol::describe_remaining_links(membership));
   if (is_job_communicator_ && !monitor_) {
     monitor_.emplace(epoch_->get_config(), static_cast<int>(job_ranks_.size()), host_.cores, host_.server);
   }
   if (monitor_) monitor_->on_new_epoch();
+  if (is_job_communicator_) {
+    const double ranks_per_core =
+        static_cast<double>(job_ranks_.size()) * host_.cores.users_per_core / static_cast<double>(host_.cores.cores.size());
+    get_detector().set_scheduling_delay(static_cast<Nanoseconds>(ranks_per_core * kTimeSliceNs));
+  }
   if (!options.network.spans_machines || membership.hosts.size() == 1) return {};
   return list_peer_hosts(epoch_->get_config());
 }
@@ -120,6 +124,7 @@ std::set<int> EpochResources::predict_peers(const protocol::Membership& placemen
 
 void EpochResources::end_epoch() {
   closure_monitor_.reset();
+  stall_monitor_.reset();
   epoch_.reset();
 }
 
@@ -157,6 +162,34 @@ void EpochResources::on_tick(Nanoseconds now) {
                                  describe_failure(*decision));
   }
   if (is_monitored()) monitor_->on_tick(now, *epoch_);
+  monitor_stall(now);
+}
+
+bool EpochResources::is_rank_stopped(int rank) const {
+  const auto process = job_ranks_.contains(rank) ? host_.server.get_process(job_ranks_.at(rank)) : std::nullopt;
+  return process && is_process_stopped(*process);
+}
+
+void EpochResources::monitor_stall(Nanoseconds now) {
+  if (epoch_->is_frozen() || !epoch_->is_supervised()) return stall_monitor_.reset();
+  if (!stall_monitor_) {
+    std::vector<int> ranks;
+    ranks.reserve(job_ranks_.size());
+    for (const auto& [rank, job_rank] : job_ranks_) ranks.push_back(rank);
+    stall_monitor_.emplace(now, std::move(ranks), std::bind_front(&EpochResources::is_rank_stopped, this));
+  }
+  if (now < stall_monitor_->get_next_deadline()) return;
+  stall_monitor_->record_sample(now, epoch_->get_control().sample_progress().execution);
+  const std::optional<protocol::StoppedRank>& stopped = stall_monitor_->get_stopped_rank();
+  epoch_->set_stopped_rank(stopped ? std::optional(stopped->rank) : std::nullopt);
+  protocol::FailureDetector& detector = get_detector();
+  if (!stall_monitor_->is_stalled()) {
+    detector.end_stall();
+  } else if (!detector.is_stalled()) {
+    std::set<int> peers = list_data_peers();
+    peers.erase(epoch_->get_config().settings.host);
+    detector.begin_stall(now, peers);
+  }
 }
 
 // The ranks leave the epoch in a drain by calling recover(), which is no failure.
@@ -179,8 +212,10 @@ std::set<int> EpochResources::list_data_peers() const {
 }
 
 Nanoseconds EpochResources::get_next_deadline() const {
+  // The detector runs after the tick that acts on its result.
+  if (stall_monitor_ && get_detector().find_failed_host()) return 0;
   return std::min({epoch_->get_next_deadline(), closure_monitor_ ? closure_monitor_->get_next_deadline() : kNever,
-                   is_monitored() ? monitor_->get_next_deadline() : kNever});
+                   is_monitored() ? monitor_->get_next_deadline() : kNever, stall_monitor_ ? stall_monitor_->get_next_deadline() : kNever});
 }
 
 }  // namespace rankscan::agent

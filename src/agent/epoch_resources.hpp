@@ -5,6 +5,7 @@
 #include "agent/closure_monitor.hpp"
 #include "agent/host_epoch.hpp"
 #include "agent/host_monitor.hpp"
+#include "agent/stall_monitor.hpp"
 #include "protocol/membership/agent_platform.hpp"
 
 namespace rankscan::agent {
@@ -46,8 +47,12 @@ class EpochResources final : public protocol::EpochDriver {
   [[nodiscard]] const std::optional<protocol::Decision>& get_decision() const override {
     return epoch_->get_decision();
   }
-  [[nodiscard]] std::vector<int> list_suspected_hosts() const override { return epoch_->list_silent_hosts(); }
-  [[nodiscard]] Nanoseconds get_heartbeat_time(int host) const override { return epoch_->get_heartbeat_time(host); }
+  [[nodiscard]] protocol::FailureDetector& get_detector() const override {
+    return host_.overlays.get_heartbeat_overlay().get_node().get_detector();
+  }
+  [[nodiscard]] std::optional<protocol::StoppedRank> find_stopped_rank() const override {
+    return stall_monitor_ ? stall_monitor_->get_stopped_rank() : std::nullopt;
+  }
   void publish_drain() override;
   void publish_action(protocol::JobAction action) override;
   [[nodiscard]] bool is_action_polled() const override { return epoch_->get_region().get_job_request().is_polled; }
@@ -67,6 +72,8 @@ class EpochResources final : public protocol::EpochDriver {
  private:
   [[nodiscard]] protocol::EpochConfig make_config(const protocol::Membership& membership, int host) const;
   [[nodiscard]] bool is_caused_by_drain(const protocol::Decision& decision) const;
+  [[nodiscard]] bool is_rank_stopped(int rank) const;
+  void monitor_stall(Nanoseconds now);
   void bind_endpoint_sockets(std::size_t count);
   [[nodiscard]] bool is_monitored() const { return monitor_ && !epoch_->is_frozen(); }
 
@@ -79,6 +86,7 @@ class EpochResources final : public protocol::EpochDriver {
   std::vector<plan::EndpointLayout> local_endpoints_;
   std::optional<HostMonitor> monitor_;  // For the job's communicator, until the host's ranks change or finish.
   std::optional<ClosureMonitor> closure_monitor_;  // From the first local closure until the epoch fails.
+  std::optional<StallMonitor> stall_monitor_;  // While the epoch runs and is supervised.
 };
 
 }  // namespace rankscan::agent

@@ -71,6 +71,7 @@ protocol::EpochSettings make_epoch_settings(const protocol::Membership& membersh
   settings.tie_breaker = membership.tie_breaker;
   settings.sender_count = plan::Topology{membership.endpoints}.get_rank_count() + settings.host_count;
   settings.timeout_ns = membership.settings.timeout_ns;
+  settings.has_default_timeout = membership.settings.has_default_timeout;
   settings.view_change_timeout_ns =
       protocol::compute_view_change_timeout(settings.timeout_ns, static_cast<Nanoseconds>(membership.costs.latency_ns));
   settings.max_datagram_bytes = membership.max_payload_bytes - transport::kEpochOverheadBytes;

@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
+#include "base/duration.hpp"
 #include "system/clock.hpp"
-
 #include "system/polling.hpp"
 
 namespace rankscan::agent {
@@ -81,6 +81,10 @@ void HostEpoch::update_quorum_possibility() {
 protocol::HostReport HostEpoch::freeze_host() {
   protocol::HostReport report = control_.freeze();
   std::ranges::copy_if(report.leader_ranks, std::back_inserter(report.stopped_ranks), is_rank_stopped_);
+  if (stopped_rank_ && is_rank_stopped_(*stopped_rank_)) report.stopped_ranks.push_back(*stopped_rank_);
+  if (report.cause.code == StatusCode::kTimeout && is_supervised()) {
+    report.cause.message = "timeout of " + format_duration(protocol::kSupervisedTimeoutNs);
+  }
   return report;
 }
 
@@ -154,12 +158,9 @@ std::optional<protocol::Decision> HostEpoch::on_tick(Nanoseconds now) {
   return decision;
 }
 
-std::vector<int> HostEpoch::list_silent_hosts() const {
-  const protocol::OverlayNode& node = overlay_->get_node();
-  const Nanoseconds now = get_monotonic_time();
-  std::vector<int> hosts = node.get_neighbors();
-  std::erase_if(hosts, [&](int host) { return !node.get_detector().is_silent(now, host); });
-  return hosts;
+bool HostEpoch::is_supervised() const {
+  return !config_.is_subgroup && config_.settings.has_default_timeout &&
+         get_region().get_loop_signals().get_count(LoopSignal::kSupervised) > 0;
 }
 
 bool HostEpoch::is_waiting_for_peers() const {

@@ -32,6 +32,9 @@ class HostEpoch final : public EpochReceiver, private protocol::Platform {
   // Runs timers and publishes the decision. Returns the decision the first time that there is one.
   std::optional<protocol::Decision> on_tick(Nanoseconds now);
 
+  // A timeout then names `rank` as stopped, even if it leads no lane.
+  void set_stopped_rank(std::optional<int> rank) { stopped_rank_ = rank; }
+
   // See EpochDriver.
   void enable_view_change_timeout(Nanoseconds start_time) {
     timeout_start_time_ = std::min(timeout_start_time_, start_time);
@@ -50,11 +53,8 @@ class HostEpoch final : public EpochReceiver, private protocol::Platform {
   [[nodiscard]] protocol::SharedRegion get_region() const { return protocol::SharedRegion(mapping_.get_address()); }
   // The ranks can do nothing until a message from another host arrives.
   [[nodiscard]] bool is_waiting_for_peers() const;
-  // The overlay neighbors whose heartbeats are overdue, as hosts of the job.
-  [[nodiscard]] std::vector<int> list_silent_hosts() const;
-  [[nodiscard]] Nanoseconds get_heartbeat_time(int host) const {
-    return overlay_->get_node().get_detector().get_receive_time(host);
-  }
+  // The ranks raise LoopSignal::kSupervised, and the timeout is the default.
+  [[nodiscard]] bool is_supervised() const;
   // The shared memory, then the socket if there is one. `local_endpoint` counts this host's endpoints.
   [[nodiscard]] std::vector<int> get_descriptors(std::size_t local_endpoint) const;
 
@@ -86,6 +86,7 @@ class HostEpoch final : public EpochReceiver, private protocol::Platform {
   bool is_quorum_possible_ = true;             // On overlay_, without lost_incarnations_.
   protocol::ViewChange view_change_;
   std::vector<protocol::LinkProbe> probe_replies_;  // They arrive at the agent's socket.
+  std::optional<int> stopped_rank_;
   bool is_published_ = false;
 };
 

@@ -36,6 +36,10 @@ void JobOverlay::on_tick(Nanoseconds now) {
     link_.send(voters_[datagram.host].address, std::array{Bytes(datagram.bytes)});
   }
   link_.flush();
+  protocol::FailureDetector& detector = node_.get_detector();
+  for (const int host : port_prober_.find_closed_ports(detector.list_probed_hosts(), voters_)) {
+    detector.record_closed_port(host);
+  }
 }
 
 std::vector<int> JobOverlay::find_job_hosts(const protocol::EpochConfig& config) const {
@@ -61,6 +65,9 @@ void JobOverlays::add_overlay(std::shared_ptr<JobOverlay> overlay, const protoco
   // The wait for a takeover counts from the heartbeats of the failed epoch, so these continue until the next epoch.
   if (membership.get_placement_version().id == membership.get_job_epoch_id()) {
     for (const auto& [count, earlier] : overlays_) earlier->get_node().stop_heartbeats();
+    if (const auto previous = std::exchange(heartbeat_overlay_, overlay)) {
+      overlay->get_node().get_detector().inherit_load(previous->get_node().get_detector());
+    }
   } else {
     overlay->get_node().stop_heartbeats();
   }

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 
+#include "agent/port_prober.hpp"
 #include "protocol/membership/membership.hpp"
 #include "protocol/view_change/overlay_node.hpp"
 #include "transport/epoch_link.hpp"
@@ -45,6 +46,7 @@ class JobOverlay final : public EpochReceiver {
   std::weak_ptr<JobOverlay> successor_;
   transport::EpochLink link_;
   protocol::OverlayNode node_;
+  PortProber port_prober_;
 };
 
 // Earlier overlays remain, because a view change needs a quorum on one to move to the next.
@@ -54,6 +56,8 @@ class JobOverlays {
   // The overlay on which the epoch of `membership` begins. Throws Error(kUnavailable) if this agent did not take part
   // in the job's epoch.
   [[nodiscard]] std::shared_ptr<JobOverlay> get_overlay(const protocol::Membership& membership) const;
+  // The overlay that has the heartbeats of the job's latest epoch. Requires such an epoch.
+  [[nodiscard]] JobOverlay& get_heartbeat_overlay() const { return *heartbeat_overlay_; }
   // HostOffer::overlay_count.
   [[nodiscard]] std::uint32_t find_adopted_overlay_count() const;
   // By the identifier in a sealed datagram. May return null.
@@ -64,6 +68,7 @@ class JobOverlays {
 
  private:
   std::map<std::uint32_t, std::shared_ptr<JobOverlay>, std::greater<>> overlays_;  // By Membership::overlay_count.
+  std::shared_ptr<JobOverlay> heartbeat_overlay_;
 };
 
 }  // namespace rankscan::agent

@@ -34,8 +34,9 @@ void RecoveryTimeline::begin_recovery(Nanoseconds now, const protocol::HostedCom
   failure_time_ = now;
   recorded_events_.clear();
   entries_.clear();
-  for (const int host : job.get_epoch()->list_suspected_hosts()) {
-    record_event(job.get_epoch()->get_heartbeat_time(host), "last heartbeat of a silent neighbor");
+  const protocol::FailureDetector& detector = job.get_epoch()->get_detector();
+  for (const int host : detector.list_silent_hosts(now)) {
+    record_event(detector.get_receive_time(host), "last heartbeat of a silent neighbor");
   }
   record_event(now, "epoch failed");
 }

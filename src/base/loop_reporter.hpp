@@ -21,8 +21,9 @@ enum class LoopSignal : std::uint8_t {
   kInStage,  // A stage runs. Ranks are late for its calls by design, and it balances the hosts by itself.
   // Only draining hosts have some partition of a data set. If the epoch ends meanwhile, the job stops.
   kNeedsDrainingHosts,
+  kSupervised,  // See SupervisedScope.
 };
-inline constexpr std::size_t kLoopSignalCount = 7;
+inline constexpr std::size_t kLoopSignalCount = 8;
 
 // In a host's shared memory: for each signal, how often the host's ranks currently raise it.
 struct LoopSignalCounts {

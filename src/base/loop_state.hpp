@@ -55,12 +55,14 @@ struct LoopState {
   Status (*finish_recovery)(Communicator&) = nullptr;
   int group_depth = 0;                                  // The open call groups.
   std::atomic<int> relocatable_depth = 0;               // See RelocatableScope.
+  int supervised_depth = 0;  // See SupervisedScope.
   std::atomic<bool> has_unrequested_placement = false;  // That of the epoch's settings.
   std::uint64_t job_id = 0;                             // Random. It outlives the job's launchers.
   std::uint64_t member_hash = 0;                        // Of a subgroup's job ranks.
   std::shared_ptr<LoopReporter> reporter = std::make_shared<LoopReporter>();
   StorageHost storage_host{};  // This rank's, without a disk. It has no launcher under a foreign one.
   std::function<void()> allow_relocation{};
+  std::function<void()> update_timeout{};  // After a change of `supervised_depth`.
   std::function<StatusCode(const OutputReport&, Nanoseconds timeout_ns)>
       send_output_report{};  // See job::OutputNotice.
   // See job::DiskQuery. Returns nullopt after the timeout, and throws Error if the agent is lost.

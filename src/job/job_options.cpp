@@ -7,12 +7,20 @@
 
 namespace rankscan::job {
 
+void select_automatic_takeover(LaunchOptions& options) {
+  options.takeover_after_ns = protocol::kDefaultTakeoverAfterNs;
+  options.is_takeover_automatic = true;
+}
+
 LaunchOptions apply_relocation_defaults(LaunchOptions options) {
   constexpr int kDefaultMaxRestarts = 100;
   constexpr Nanoseconds kDefaultKillAfterNs = 10'000'000'000;
   if (!std::exchange(options.has_max_restarts, true)) options.max_restarts = kDefaultMaxRestarts;
-  if (options.kill_after_ns == 0) options.kill_after_ns = kDefaultKillAfterNs;
-  if (!std::exchange(options.has_takeover_after, true)) options.takeover_after_ns = protocol::kDefaultTakeoverAfterNs;
+  if (options.kill_after_ns == 0) {
+    options.kill_after_ns = kDefaultKillAfterNs;
+    options.has_default_kill_after = true;
+  }
+  if (!std::exchange(options.has_takeover_after, true)) select_automatic_takeover(options);
   // Such a program writes the same bytes in each run. A start without a host moves that host's ranks.
   options.is_idempotent = options.takeover_after_ns != kNever;
   return options;

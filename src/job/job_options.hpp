@@ -34,6 +34,8 @@ struct LaunchOptions {
   Nanoseconds takeover_after_ns = kNever;        // From a host's first missed heartbeat until it loses its ranks.
   bool has_max_restarts = false;  // These two are true if the option is given. See apply_relocation_defaults.
   bool has_takeover_after = false;
+  bool is_takeover_automatic = false;  // See protocol::JobSettings.
+  bool has_default_kill_after = false;  // `kill_after_ns` is that of apply_relocation_defaults.
   bool should_evict_slow_hosts = true;
   std::optional<Nanoseconds> start_timeout_ns;  // Absent unless --start-timeout is given.
   bool is_idempotent = false;  // A second copy of the job is harmless, because it writes the same bytes.
@@ -66,6 +68,9 @@ struct LaunchOptions {
 };
 
 inline constexpr Nanoseconds kDefaultTimeoutNs = 2'000'000'000;
+
+// For --takeover-after auto.
+void select_automatic_takeover(LaunchOptions& options);
 
 // The options that apply while the program has Relocation::kAllowed: those that are not given get other defaults.
 LaunchOptions apply_relocation_defaults(LaunchOptions options);

@@ -8,6 +8,7 @@ namespace rankscan::launcher {
 namespace {
 
 constexpr Nanoseconds kSampleIntervalNs = 250'000'000;
+constexpr Nanoseconds kLoopStopTimeNs = 2 * kSampleIntervalNs;
 // The end of the recover timeout, or its second half if that is shorter, is left for the restart.
 constexpr Nanoseconds kRestartTimeNs = 10'000'000'000;
 constexpr Nanoseconds kFinalReapTimeoutNs = 3'000'000'000;
@@ -27,12 +28,14 @@ HangPolicy::HangPolicy(const job::LaunchOptions& options, const std::atomic<Relo
 HangPolicy::Limits HangPolicy::compute_limits(const job::LaunchOptions& options, bool has_kill_after_option) const {
   Limits limits{{options.max_restarts, options.max_restarts > 0 && options.kill_after_ns != kNever},
                 recover_timeout_ns_,
+                recover_timeout_ns_,
                 recover_timeout_ns_};
   if (!limits.restart_policy.should_restart_hung_processes) return limits;
   if (limits.hang_ns != kNever) limits.hang_ns -= std::min(kRestartTimeNs, limits.hang_ns / 2);
   limits.work_ns = limits.hang_ns;
   if (options.kill_after_ns != 0) limits.hang_ns = std::min(limits.hang_ns, options.kill_after_ns);
   if (has_kill_after_option) limits.work_ns = limits.hang_ns;
+  limits.loop_stop_ns = std::min(limits.hang_ns, options.has_default_kill_after ? kLoopStopTimeNs : kNever);
   return limits;
 }
 
@@ -47,8 +50,8 @@ bool HangPolicy::begin_sample(Nanoseconds now) {
   return true;
 }
 
-bool HangPolicy::should_kill(int hung_sample_count, bool may_be_working) const {
-  return (hung_sample_count - 1) * kSampleIntervalNs >= get_limits().get_kill_delay(may_be_working);
+bool HangPolicy::should_kill(int hung_sample_count, HangKind kind) const {
+  return (hung_sample_count - 1) * kSampleIntervalNs >= get_limits().get_kill_delay(kind);
 }
 
 Nanoseconds HangPolicy::get_reap_timeout(bool is_job_ending) const {
@@ -65,9 +68,9 @@ bool HangPolicy::is_exit_blocked(int idle_sample_count, bool is_job_stopping) co
                           : std::clamp(get_limits().hang_ns, kMinBlockedTimeNs, kMaxBlockedExitTimeNs));
 }
 
-std::string HangPolicy::describe_kill(bool may_be_working) const {
+std::string HangPolicy::describe_kill(HangKind kind) const {
   return fmt::format("was stopped or hung for {} ({}), and was killed",
-                     format_duration(get_limits().get_kill_delay(may_be_working)),
+                     format_duration(get_limits().get_kill_delay(kind)),
                      should_restart() ? "--kill-after" : "--recover-timeout");
 }
 

@@ -12,6 +12,14 @@ namespace rankscan::launcher {
 // Follows the name of an abandoned process.
 inline constexpr const char* kBlockedExitText = "has ended, but is still blocked in the kernel, probably on a disk";
 
+enum class HangKind : std::uint8_t {
+  kStopped,  // Or an agent that does not run.
+  // A rank that is not stopped. The default of --kill-after does not apply to it, because its program may compute
+  // between two stages, and would do so again after each restart.
+  kMayBeWorking,
+  kStoppedInLoop,  // A rank in a step loop or a stage, whose stop has already failed the epoch or blocks its recovery.
+};
+
 // Hung time is counted in consecutive samples and not by the clock, so a pause of the whole machine counts as one.
 class HangPolicy {
  public:
@@ -22,9 +30,7 @@ class HangPolicy {
   bool begin_sample(Nanoseconds now);
   [[nodiscard]] Nanoseconds get_next_sample_time() const { return next_sample_time_; }
 
-  // `may_be_working` is true for a rank that is not stopped. The default of --kill-after does not apply to it, because
-  // its program may compute between two stages, and would do so again after each restart.
-  [[nodiscard]] bool should_kill(int hung_sample_count, bool may_be_working = false) const;
+  [[nodiscard]] bool should_kill(int hung_sample_count, HangKind kind = HangKind::kStopped) const;
   // If false, killing a hung process ends the job.
   [[nodiscard]] bool should_restart() const { return get_restart_policy().should_restart_hung_processes; }
   [[nodiscard]] const protocol::RestartPolicy& get_restart_policy() const { return get_limits().restart_policy; }
@@ -38,15 +44,19 @@ class HangPolicy {
   // For a write of the state file. It expires before an agent that waits for the write counts as hung.
   [[nodiscard]] Nanoseconds get_store_timeout() const;
   // Follows the name of the process.
-  [[nodiscard]] std::string describe_kill(bool may_be_working = false) const;
+  [[nodiscard]] std::string describe_kill(HangKind kind = HangKind::kStopped) const;
 
  private:
   struct Limits {
     protocol::RestartPolicy restart_policy;
     Nanoseconds hang_ns = 0;
-    Nanoseconds work_ns = 0;  // For a rank that may be working.
+    Nanoseconds work_ns = 0;
+    Nanoseconds loop_stop_ns = 0;
 
-    [[nodiscard]] Nanoseconds get_kill_delay(bool may_be_working) const { return may_be_working ? work_ns : hang_ns; }
+    [[nodiscard]] Nanoseconds get_kill_delay(HangKind kind) const {
+      if (kind == HangKind::kStopped) return hang_ns;
+      return kind == HangKind::kMayBeWorking ? work_ns : loop_stop_ns;
+    }
   };
 
   [[nodiscard]] Limits compute_limits(const job::LaunchOptions& options, bool has_kill_after_option) const;

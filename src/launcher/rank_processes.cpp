@@ -118,11 +118,11 @@ std::optional<RankExit> RankProcesses::reap_rank() {
     if (node.empty()) continue;
     const Rank& entry = ranks_.at(node.mapped());
     const ProcessExit exit = decode_wait_status(wait_status);
-    const bool was_hung = hang_policy_.should_kill(entry.hung_sample_count, entry.may_be_working);
+    const bool was_hung = hang_policy_.should_kill(entry.hung_sample_count, entry.hang_kind);
     return RankExit{.rank = node.mapped(),
                     .exit_status = exit.exit_status,
                     .is_signal = exit.is_signal,
-                    .description = was_hung ? hang_policy_.describe_kill(entry.may_be_working) : exit.description,
+                    .description = was_hung ? hang_policy_.describe_kill(entry.hang_kind) : exit.description,
                     .restart_count = entry.restart_count,
                     .was_hung = was_hung};
   }
@@ -182,19 +182,20 @@ void RankProcesses::kill_hung_ranks() {
       continue;
     }
     int& sample_count = ranks_.at(rank).hung_sample_count;
-    bool& may_be_working = ranks_.at(rank).may_be_working;
-    if (hang_policy_.should_kill(sample_count, may_be_working)) continue;
+    HangKind& kind = ranks_.at(rank).hang_kind;
+    if (hang_policy_.should_kill(sample_count, kind)) continue;
     const pid_t connected_process = agent_.get_process(rank).value_or(process);
     const bool is_hung =
         agent_.is_blocking_subgroup(rank) ||
         (is_job_stalled && (agent_.is_blocking_recovery(rank) || is_process_stopped(connected_process)));
     sample_count = is_hung ? sample_count + 1 : 0;
-    if (!hang_policy_.should_kill(sample_count)) continue;
-    may_be_working = !is_process_stopped(connected_process);
-    if (!hang_policy_.should_kill(sample_count, may_be_working)) continue;
+    kind = agent_.is_supervised() ? HangKind::kStoppedInLoop : HangKind::kStopped;
+    if (!hang_policy_.should_kill(sample_count, kind)) continue;
+    if (!is_process_stopped(connected_process)) kind = HangKind::kMayBeWorking;
+    if (!hang_policy_.should_kill(sample_count, kind)) continue;
     kill_rank(rank, process);
     if (hang_policy_.should_restart()) {
-      print_diagnostic(fmt::format("rank {} {}", rank, hang_policy_.describe_kill(may_be_working)));
+      print_diagnostic(fmt::format("rank {} {}", rank, hang_policy_.describe_kill(kind)));
     }
   }
 }

@@ -71,7 +71,7 @@ class RankProcesses {
     int restart_count = 0;            // Against --max-restarts.
     int uncounted_restart_count = 0;  // After a takeover or during a drain.
     int hung_sample_count = 0;
-    bool may_be_working = false;  // It was not stopped in the latest of those samples.
+    HangKind hang_kind = HangKind::kStopped;  // In the latest of those samples.
     bool needs_lost_input = false;
     int exiting_sample_count = 0;
     int idle_sample_count = 0;  // The latest of those in which it has neither used nor waited for a core.

@@ -11,6 +11,7 @@
 #include "base/lane.hpp"
 #include "base/loop_state.hpp"
 #include "base/relocatable_scope.hpp"
+#include "base/supervised_scope.hpp"
 #include "input/host_network.hpp"
 #include "loop/attempts.hpp"
 #include "loop/batch_pipeline.hpp"
@@ -315,6 +316,7 @@ Status LoopRunner::explain_verification_error(const VerificationError& error) {
 StepLoopSummary run_step_loop(Communicator& communicator, const OperatorView& operation, StepProgram& program,
                               std::span<std::byte> carry, const StepLoopOptions& options) {
   const loop::LoopScope scope(communicator);
+  const detail::SupervisedScope supervised_scope(communicator);
   std::optional<detail::RelocatableScope> relocatable_scope;
   if (options.input) relocatable_scope.emplace(communicator);
   const StepLoopOptions resolved_options = loop::resolve_options(options, program.get_traits());

@@ -21,7 +21,7 @@ inline constexpr std::size_t kMaxMessageBytes = 1000;  // Longer error messages 
 // Why a host asks for a view change.
 struct Cause {
   StatusCode code = StatusCode::kOk;  // kOk if the host froze because a peer asked.
-  std::string message;                // Empty for kTimeout, whose message the coordinator composes from all reports.
+  std::string message;                // For kTimeout: what has expired, or empty for the epoch's timeout.
   std::vector<int> ranks;             // The ranks at fault, if this host knows them.
   // An execution that no rank can ever commit, as after a mismatch. The commit index stays below it.
   ExecutionIndex invalid_execution = kNoExecution;

@@ -40,6 +40,9 @@ using Key = std::array<std::uint8_t, 32>;
 // The plaintext that fits the least MTU of IPv6, 1,280 bytes. Every path must carry it.
 inline constexpr std::uint32_t kBaseDatagramBytes = 1184;
 
+// Replaces the default timeout while the ranks raise LoopSignal::kSupervised.
+inline constexpr Nanoseconds kSupervisedTimeoutNs = 30'000'000'000;
+
 // Trivially copyable; the ranks read it from shared memory.
 struct EpochSettings {
   std::uint64_t epoch_id = 0;  // Random. It identifies the job and the communicator too.
@@ -53,6 +56,7 @@ struct EpochSettings {
   int tie_breaker = 0;   // The membership's, so that the half that may take over is the half that decides.
   int sender_count = 1;  // Ranks and agents. They share the limit on the bytes that one key encrypts.
   Nanoseconds timeout_ns = 2'000'000'000;  // Or kNever.
+  bool has_default_timeout = false;
   // The end of the timeout that is reserved for the view change. A rank returns kNoQuorum by itself if its agent
   // publishes nothing within it.
   Nanoseconds view_change_timeout_ns = 500'000'000;

@@ -38,6 +38,7 @@ CommunicatorState::CommunicatorState(std::shared_ptr<Session> session, Communica
       loop_state_{detail::PositionTracker(std::move(origin), history->connection_count), std::move(history)} {
   trace_ = job::TraceWriter::open(session_->get_job_rank(), spec_.id);
   loop_state_.allow_relocation = [this] { raise_relocation(Relocation::kAllowed); };
+  loop_state_.update_timeout = [this] { extend_timeout(min_timeout_ns_); };
   if (spec_.id == 0 && (options_.has_stages || job::imports_stage_function())) raise_relocation(Relocation::kAllowed);
   attach();
   rank_ = epoch_->get_rank();
@@ -105,7 +106,9 @@ void CommunicatorState::attach() {
 }
 
 Nanoseconds CommunicatorState::get_timeout() const noexcept {
-  return std::max(epoch_->get_region().get_settings().timeout_ns, min_timeout_ns_);
+  const protocol::EpochSettings& settings = epoch_->get_region().get_settings();
+  const bool is_supervised = spec_.id == 0 && loop_state_.supervised_depth != 0 && settings.has_default_timeout;
+  return std::max(is_supervised ? protocol::kSupervisedTimeoutNs : settings.timeout_ns, min_timeout_ns_);
 }
 
 void CommunicatorState::extend_timeout(Nanoseconds timeout_ns) noexcept {

@@ -6,6 +6,7 @@
 
 #include "base/loop_state.hpp"
 #include "base/relocatable_scope.hpp"
+#include "base/supervised_scope.hpp"
 #include "loop/attempts.hpp"
 #include "loop/broadcast_fields.hpp"
 #include "loop/exception_status.hpp"
@@ -157,6 +158,7 @@ std::vector<std::byte> run_stage_attempts(Communicator& communicator, const Stag
         fmt::format("the stage \"{}\" needs all ranks, so it cannot run inside run_on_leaders", description.name));
   }
   const detail::RelocatableScope relocatable_scope(communicator);
+  const detail::SupervisedScope supervised_scope(communicator);
   const detail::LoopState& state = detail::get_loop_state(communicator);
   const std::uint64_t call_key = description.compute_key() + hash_position(state);
   // A restarted rank selects a result by the stage's key, and a repeated call continues the task log with that key.

@@ -9,8 +9,14 @@
 #include "base/loop_reporter.hpp"
 #include "protocol/membership/formation_messages.hpp"
 #include "protocol/policy/link_prober.hpp"
+#include "protocol/view_change/failure_detector.hpp"
 
 namespace rankscan::protocol {
+
+struct StoppedRank {
+  int rank = 0;
+  Nanoseconds duration_ns = 0;  // Since the agent first saw it stopped.
+};
 
 // The sockets, the shared memory and the view change of one communicator's epochs on this host.
 class EpochDriver {
@@ -44,10 +50,10 @@ class EpochDriver {
   [[nodiscard]] virtual Nanoseconds get_next_deadline() const = 0;
   [[nodiscard]] virtual bool is_frozen() const = 0;
   [[nodiscard]] virtual const std::optional<Decision>& get_decision() const = 0;
-  // The indexes of the overlay neighbors whose heartbeats are overdue.
-  [[nodiscard]] virtual std::vector<int> list_suspected_hosts() const = 0;
-  // When the latest heartbeat of one of those arrived.
-  [[nodiscard]] virtual Nanoseconds get_heartbeat_time(int host) const = 0;
+  // For the job's communicator. Its host indexes are those of the epoch.
+  [[nodiscard]] virtual FailureDetector& get_detector() const = 0;
+  // A rank of this host that the kernel has stopped, while the ranks raise LoopSignal::kSupervised.
+  [[nodiscard]] virtual std::optional<StoppedRank> find_stopped_rank() const { return std::nullopt; }
 
   // Shows `action`, which is not kNone, to the ranks.
   virtual void publish_action(JobAction /*action*/) {}

@@ -196,7 +196,7 @@ void HostedCommunicator::on_tick(Nanoseconds now) {
     formation_.exclude_host(termination_->message);
   }
   update_host_state(now);
-  report_silent_neighbors();
+  report_silent_neighbors(now);
   formation_.on_tick(now);
   adopt_membership(now);
   if (epoch_membership_) {
@@ -215,13 +215,14 @@ void HostedCommunicator::on_tick(Nanoseconds now) {
   check_wait(now);
 }
 
-void HostedCommunicator::report_silent_neighbors() {
+void HostedCommunicator::report_silent_neighbors(Nanoseconds now) {
   if (!is_job_communicator() || !epoch_membership_ || !driver_->is_frozen()) return;
   std::map<int, Nanoseconds> heartbeat_times;
-  for (const int host : driver_->list_suspected_hosts()) {
+  const FailureDetector& detector = driver_->get_detector();
+  for (const int host : detector.list_silent_hosts(now)) {
     const Peer& peer = epoch_membership_->hosts[host];
     if (formation_.get_membership()->find_member(peer))
-      heartbeat_times[peer.host_id] = driver_->get_heartbeat_time(host);
+      heartbeat_times[peer.host_id] = detector.get_receive_time(host);
   }
   formation_.set_heartbeat_times(std::move(heartbeat_times));
 }

@@ -121,7 +121,7 @@ class HostedCommunicator {
   void report_missing_hosts(const Membership& membership) const;
   void update_members(const Membership& membership);
   void begin_epoch(Nanoseconds now);
-  void report_silent_neighbors();
+  void report_silent_neighbors(Nanoseconds now);
   void prepare_takeover(const Decision& decision);
   void attach_assigned_members();
   void check_wait(Nanoseconds now);

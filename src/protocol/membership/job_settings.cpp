@@ -12,12 +12,17 @@ std::string format_seconds(Nanoseconds duration_ns, std::string_view infinite_na
                                : fmt::format("{}s", static_cast<double>(duration_ns) / 1e9);
 }
 
+std::string format_takeover(const JobSettings& settings) {
+  if (settings.has_default_takeover) return "not set";
+  return settings.is_takeover_automatic ? "auto" : format_seconds(settings.takeover_after_ns, "never");
+}
+
 std::vector<std::pair<std::string_view, std::string>> list_settings(const JobSettings& settings) {
   return {{"the rank count", std::to_string(settings.rank_count)},
           {"--nodes", std::to_string(settings.host_count)},
-          {"--timeout", format_seconds(settings.timeout_ns, "none")},
+          {"--timeout", format_seconds(settings.timeout_ns, "none") + (settings.has_default_timeout ? " by default" : "")},
           {"--takeover-after",
-           settings.has_default_takeover ? "not set" : format_seconds(settings.takeover_after_ns, "never")},
+ format_takeover(settings)},
           {"--evict-slow-hosts", settings.should_evict_slow_hosts ? "auto" : "never"},
           {"--start-timeout", settings.needs_node_majority ? "a duration" : "never"},
           {"--algorithm", std::string(plan::get_algorithm_name(settings.plan.algorithm))},
@@ -38,6 +43,8 @@ JobSettings inherit_placement_settings(JobSettings settings, const JobSettings& 
   settings.should_evict_slow_hosts = job.should_evict_slow_hosts;
   settings.needs_node_majority = job.needs_node_majority;
   settings.has_default_takeover = job.has_default_takeover;
+  settings.is_takeover_automatic = job.is_takeover_automatic;
+  settings.has_default_timeout = job.has_default_timeout;
   return settings;
 }
 

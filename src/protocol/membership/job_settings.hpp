@@ -24,9 +24,15 @@ struct JobSettings {
   bool should_evict_slow_hosts = true;  // False for --evict-slow-hosts never.
   bool needs_node_majority = false;     // The hosts with ranks must always include a majority of the node ranks.
   bool has_default_takeover = false;    // --takeover-after is not given.
+  bool is_takeover_automatic = false;   // --takeover-after is `auto`.
+  bool has_default_timeout = false;     // Neither --timeout nor ConnectOptions::timeout is given.
 
   [[nodiscard]] bool moves_ranks_by_default(Relocation relocation) const {
     return has_default_takeover && relocation == Relocation::kAllowed;
+  }
+  // A suspected host loses its ranks without the takeover delay.
+  [[nodiscard]] bool has_automatic_takeover(Relocation relocation) const {
+    return is_takeover_automatic || moves_ranks_by_default(relocation);
   }
   // kNever if survivors get no ranks.
   [[nodiscard]] Nanoseconds get_takeover_delay(Relocation relocation) const {
@@ -40,7 +46,7 @@ struct JobSettings {
         std::tie(self.rank_count, self.host_count, algorithm, agreement, max_ports, radix, lane_shape, lane_radix,
                  segment_bytes, parenthesisation, self.is_flat, self.timeout_ns, self.takeover_after_ns),
         std::tuple(mark_added_in<2>(
-            pack_flags(self.should_evict_slow_hosts, self.needs_node_majority, self.has_default_takeover))));
+            pack_flags(self.should_evict_slow_hosts, self.needs_node_majority, self.has_default_takeover, self.is_takeover_automatic, self.has_default_timeout))));
   }
 };
 

@@ -1,5 +1,6 @@
 #include "protocol/policy/condition_tracker.hpp"
 
+#include "protocol/membership/supervision.hpp"
 #include "protocol/view_change/overlay.hpp"
 #include "protocol/view_change/timing.hpp"
 
@@ -93,6 +94,7 @@ void ConditionTracker::on_tick(Nanoseconds now, HostedCommunicator& job) {
   now_ = now;
   deadline_ = kNever;
   observe_membership(job);
+  supervise_job(job);
   observe_communicator(0, job);
   condition_.is_epoch_running = is_epoch_current_ && !job.get_epoch()->is_frozen();
   condition_.has_timed_out = is_epoch_current_ && has_timed_out_;
@@ -110,6 +112,14 @@ void ConditionTracker::on_tick(Nanoseconds now, HostedCommunicator& job) {
   job.set_condition(condition_);
   if (action_ == JobAction::kStop && job.is_waiting() && job.has_open_members() && !may_recover_during_stop(job)) {
     job.fail_waiting_members({StatusCode::kUnavailable, "the job is stopping"});
+  }
+}
+
+void ConditionTracker::supervise_job(const HostedCommunicator& job) {
+  condition_.suspected_host_ids.clear();
+  if (job.get_epoch() == nullptr) return;
+  for (const Peer& peer : supervise_epoch(now_, *job.get_epoch(), *job.get_epoch_membership(), condition_.relocation)) {
+    if (job.get_formation().get_membership()->find_member(peer)) condition_.suspected_host_ids.push_back(peer.host_id);
   }
 }
 

@@ -37,6 +37,7 @@ class ConditionTracker {
 
  private:
   void observe_membership(const HostedCommunicator& job);
+  void supervise_job(const HostedCommunicator& job);
   bool may_recover_during_stop(const HostedCommunicator& job);
   void update_action(const HostedCommunicator& job);
   void update_departure(const HostedCommunicator& job);

@@ -50,6 +50,17 @@ bool is_move_unrequested(const Membership& current, const HostSurvey& survey) {
                                      : settings.moves_ranks_by_default(survey.get_relocation());
 }
 
+// One observer may only have a broken link to the host.
+bool are_all_silent_hosts_suspected(const HostSurvey& survey) {
+  std::map<int, std::size_t> observer_counts;
+  for (const HostResponse* response : survey.hosts) {
+    for (const int host_id : response->state.condition.suspected_host_ids) ++observer_counts[host_id];
+  }
+  return std::ranges::all_of(survey.silent_hosts, [&](const auto& host) {
+    return observer_counts[host.first] >= std::clamp<std::size_t>(survey.hosts.size(), 1, 2);
+  });
+}
+
 // Maps the time from which a silent host may lose its ranks to its identifier.
 using ExpiryTimes = std::multimap<Nanoseconds, int>;
 
@@ -232,10 +243,16 @@ std::optional<Membership> PlacementPolicy::build_takeover(const HostSurvey& surv
   };
   const bool is_survey_complete =
       std::ranges::all_of(state_.silent_hosts, is_missing) && survey.spares.size() >= membership_.idle_hosts.size();
+  // Every other host with ranks has responded, so only the spares can still be late.
+  const bool are_suspected = are_all_silent_hosts_suspected(survey);
+  const Nanoseconds spare_wait_ns =
+      survey.spares.size() >= membership_.idle_hosts.size() ? 0 : options_.get_max_poll_interval();
   const auto list_expiry_times = [&](Nanoseconds delay_ns) {
     ExpiryTimes times;
     for (const SilentHost& host : state_.silent_hosts) {
-      if (is_missing(host)) {
+      if (are_suspected && delay_ns != kNever) {
+        times.emplace(add_duration(survey.quorum_time, spare_wait_ns), host.host_id);
+      } else if (is_missing(host)) {
         // --start-timeout has replaced the delay.
         times.emplace(is_survey_complete ? survey.quorum_time : earliest_time, host.host_id);
       } else if (delay_ns != kNever) {

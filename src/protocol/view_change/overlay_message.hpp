@@ -3,17 +3,18 @@
 #pragma once
 
 #include "protocol/view_change/consensus_state.hpp"
+#include "protocol/view_change/failure_detector.hpp"
 
 namespace rankscan::protocol {
 
 struct OverlayHeader {
   int sender = 0;
-  bool is_receiver_silent = false;  // The sender has stopped receiving the receiver's heartbeats.
+  Heartbeat heartbeat{};
   // In a heartbeat: the sender's communicators that have no decision, whether or not it knows of a view change.
   std::vector<std::uint64_t> undecided_epoch_ids{};
 
   static auto get_fields(auto& self) {
-    return std::tie(self.sender, self.is_receiver_silent, self.undecided_epoch_ids);
+    return std::tie(self.sender, self.heartbeat, self.undecided_epoch_ids);
   }
 };
 

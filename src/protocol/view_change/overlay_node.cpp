@@ -94,7 +94,7 @@ bool OverlayNode::is_decided(std::uint64_t epoch_id) const {
 }
 
 bool OverlayNode::needs_heartbeats() const {
-  return !detector_.is_stopped() ||
+  return !detector_.is_stopped() || detector_.has_pending_replies() ||
          !std::ranges::all_of(attached_epoch_ids_, [this](std::uint64_t epoch_id) { return is_decided(epoch_id); });
 }
 
@@ -104,7 +104,7 @@ bool OverlayNode::on_datagram(Nanoseconds now, Bytes datagram) {
   if (!message) return false;
   const OverlayHeader& header = message->header;
   if (header.sender < 0 || header.sender >= voter_count_ || header.sender == settings_.host) return false;
-  detector_.record_message(now, header.sender, header.is_receiver_silent);
+  detector_.record_message(now, header.sender, header.heartbeat);
   for (const auto& [epoch_id, state] : message->states) {
     find_or_add_voter(epoch_id, relay_peers_).on_state(now, header.sender, state);
   }
@@ -130,7 +130,7 @@ std::vector<OutgoingDatagram> OverlayNode::on_tick(Nanoseconds now) {
 }
 
 std::vector<int> OverlayNode::take_heartbeat_receivers(Nanoseconds now) {
-  std::vector<int> hosts = needs_heartbeats() ? detector_.take_due_neighbors(now) : std::vector<int>();
+  std::vector<int> hosts = needs_heartbeats() ? detector_.take_due_receivers(now) : std::vector<int>();
   if (extra_peers_.empty() || now < keepalive_time_) return hosts;
   keepalive_time_ = now + kKeepalivePeriodNs;
   IndexSet receivers(hosts);
@@ -159,8 +159,8 @@ void OverlayNode::send_queued_states(Nanoseconds now, std::vector<OutgoingDatagr
 // Several states share a datagram if they fit, so the loss of a datagram loses no state that it does not hold.
 void OverlayNode::send_message(Nanoseconds now, int host, bool is_heartbeat, std::vector<OutgoingDatagram>& datagrams) {
   RANKSCAN_ASSERT(host >= 0 && host < voter_count_ && host != settings_.host);
-  const bool is_silent = detector_.is_silent(now, host);
-  OverlayHeader fields{settings_.host, is_silent};
+  OverlayHeader fields{settings_.host, detector_.make_heartbeat(now, host)};
+  const bool is_silent = fields.heartbeat.is_receiver_silent;
   if (is_heartbeat) {
     std::ranges::copy_if(attached_epoch_ids_, std::back_inserter(fields.undecided_epoch_ids),
                          [this](std::uint64_t epoch_id) { return !is_decided(epoch_id); });
@@ -169,7 +169,7 @@ void OverlayNode::send_message(Nanoseconds now, int host, bool is_heartbeat, std
   // The list of a heartbeat can exceed a datagram, so only the first message has it.
   std::vector<std::vector<std::byte>> messages;
   if (is_heartbeat) messages.push_back(encode_fields(fields));
-  const std::vector<std::byte> header = encode_fields(OverlayHeader{settings_.host, is_silent});
+  const std::vector<std::byte> header = encode_fields(OverlayHeader{settings_.host, fields.heartbeat});
   for (auto& [epoch_id, voter] : voters_) {
     const ConsensusState* const state = voter.take_state(now, host, is_silent);
     if (state == nullptr) continue;

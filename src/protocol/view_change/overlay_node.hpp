@@ -52,6 +52,7 @@ class OverlayNode {
   [[nodiscard]] Nanoseconds get_timeout_extension() const { return timeout_extension_ns_; }
   [[nodiscard]] const std::vector<int>& get_neighbors() const { return neighbors_; }
   [[nodiscard]] const FailureDetector& get_detector() const { return detector_; }
+  [[nodiscard]] FailureDetector& get_detector() { return detector_; }
 
  private:
   Voter& find_or_add_voter(std::uint64_t epoch_id, const std::vector<int>& peers);

@@ -109,8 +109,11 @@ class ProposalComposer {
       proposal_.failure_cause = FailureCause::kBrokenLink;
     }
     const bool has_timeout = has_member_timed_out && epoch_.settings.timeout_ns != kNever;
-    clauses_.front().insert(0, has_timeout ? "timeout of " + format_duration(epoch_.settings.timeout_ns) + ": "
-                                           : "a host aborted the call: ");
+    std::string trigger = has_member_timed_out ? reports_.message : "";
+    if (trigger.empty()) {
+      trigger = has_timeout ? "timeout of " + format_duration(epoch_.settings.timeout_ns) : "a host aborted the call";
+    }
+    clauses_.front().insert(0, trigger + ": ");
   }
 
   void describe_silent_hosts() {

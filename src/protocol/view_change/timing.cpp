@@ -60,4 +60,12 @@ Nanoseconds compute_heartbeat_period(const EpochSettings& settings, int neighbor
   return std::min(std::max(settings.timeout_ns / 4, neighbor_count * kMinHeartbeatSpacingNs), kMaxHeartbeatPeriodNs);
 }
 
+Nanoseconds compute_short_heartbeat_period(int neighbor_count) {
+  return std::max(neighbor_count, 2) * kMinHeartbeatSpacingNs;
+}
+
+Nanoseconds compute_probe_interval(const EpochSettings& settings) {
+  return std::max(2 * kMinHeartbeatSpacingNs, kHopsPerInterval * get_latency(settings));
+}
+
 }  // namespace rankscan::protocol

@@ -32,4 +32,10 @@ Nanoseconds compute_datagram_spacing(const EpochSettings& settings);
 // The time between two heartbeats to the same neighbor.
 Nanoseconds compute_heartbeat_period(const EpochSettings& settings, int neighbor_count);
 
+// The same while the failure detector has a suspicion timeout.
+Nanoseconds compute_short_heartbeat_period(int neighbor_count);
+
+// The time between two probes of a host whose heartbeat is overdue. It exceeds a round trip.
+Nanoseconds compute_probe_interval(const EpochSettings& settings);
+
 }  // namespace rankscan::protocol

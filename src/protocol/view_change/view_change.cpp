@@ -173,7 +173,7 @@ void ViewChange::observe_state() {
 void ViewChange::run_periodic_tasks() {
   periodic_time_ = clock_ + interval_ns_;
   const bool is_stalled = clock_ >= change_time_ + kStallIntervalCount * interval_ns_;
-  update_state({.suspected_hosts = overlay_->get_detector().find_suspected_hosts(last_now_),
+  update_state({.suspected_hosts = overlay_->get_detector().find_unreachable_hosts(last_now_),
                 .confirmed_execution = host_.find_confirmed_execution()});
   if (!is_stalled) return;
   // A subgroup involves the job's other hosts only if its own do not all answer.

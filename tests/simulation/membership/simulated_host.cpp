@@ -115,15 +115,7 @@ class SimulatedHost::Driver final : public EpochDriver {
   [[nodiscard]] Nanoseconds get_next_deadline() const override { return view_change_->get_next_deadline(); }
   [[nodiscard]] bool is_frozen() const override { return view_change_->is_frozen(); }
   [[nodiscard]] const std::optional<Decision>& get_decision() const override { return view_change_->get_decision(); }
-  [[nodiscard]] std::vector<int> list_suspected_hosts() const override {
-    const OverlayNode& node = host_.get_overlay(epoch_id_).node;
-    std::vector<int> hosts = node.get_neighbors();
-    std::erase_if(hosts, [&](int host) { return !node.get_detector().is_silent(host_.job_.get_time(), host); });
-    return hosts;
-  }
-  [[nodiscard]] Nanoseconds get_heartbeat_time(int host) const override {
-    return host_.get_overlay(epoch_id_).node.get_detector().get_receive_time(host);
-  }
+  [[nodiscard]] FailureDetector& get_detector() const override { return host_.get_overlay(epoch_id_).node.get_detector(); }
   [[nodiscard]] std::set<int> predict_peers(const Membership& placement, int host) const override {
     const std::vector<int> neighbors = list_neighbors(host, static_cast<int>(placement.hosts.size()));
     return {neighbors.begin(), neighbors.end()};

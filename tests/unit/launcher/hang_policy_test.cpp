@@ -12,12 +12,12 @@ TEST(HangPolicy, TheDefaultForStagesKillsAWorkingRankOnlyShortlyBeforeTheRecover
   const std::atomic relocation = Relocation::kAllowed;
   job::LaunchOptions options;
   const HangPolicy default_policy(options, relocation);
-  EXPECT_TRUE(default_policy.should_kill(count_samples(10), /*may_be_working=*/false));
-  EXPECT_FALSE(default_policy.should_kill(count_samples(49), /*may_be_working=*/true));
-  EXPECT_TRUE(default_policy.should_kill(count_samples(50), /*may_be_working=*/true));
-  EXPECT_THAT(default_policy.describe_kill(/*may_be_working=*/true), testing::HasSubstr("for 50s"));
+  EXPECT_TRUE(default_policy.should_kill(count_samples(10), HangKind::kStopped));
+  EXPECT_FALSE(default_policy.should_kill(count_samples(49), HangKind::kMayBeWorking));
+  EXPECT_TRUE(default_policy.should_kill(count_samples(50), HangKind::kMayBeWorking));
+  EXPECT_THAT(default_policy.describe_kill(HangKind::kMayBeWorking), testing::HasSubstr("for 50s"));
   options.kill_after_ns = 10'000'000'000;
-  EXPECT_TRUE(HangPolicy(options, relocation).should_kill(count_samples(10), /*may_be_working=*/true));
+  EXPECT_TRUE(HangPolicy(options, relocation).should_kill(count_samples(10), HangKind::kMayBeWorking));
 }
 
 }  // namespace

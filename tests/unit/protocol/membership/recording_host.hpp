@@ -8,7 +8,7 @@ namespace rankscan::protocol {
 inline constexpr std::uint64_t kSubgroupId = 7;
 inline constexpr Nanoseconds kTickNs = 1'000'000;
 
-// Its epochs never fail; it only counts the attempts. It suspects hosts 0 to 2.
+// Its epochs never fail; it only counts the attempts.
 class RecordingDriver final : public EpochDriver {
  public:
   RecordingDriver(std::vector<std::uint64_t>& epoch_ids, int& view_change_count, bool can_make_offer = true)
@@ -34,14 +34,14 @@ class RecordingDriver final : public EpochDriver {
   [[nodiscard]] Nanoseconds get_next_deadline() const override { return kNever; }
   [[nodiscard]] bool is_frozen() const override { return false; }
   [[nodiscard]] const std::optional<Decision>& get_decision() const override { return decision_; }
-  [[nodiscard]] std::vector<int> list_suspected_hosts() const override { return {0, 1, 2}; }
-  [[nodiscard]] Nanoseconds get_heartbeat_time(int /*host*/) const override { return 0; }
+  [[nodiscard]] FailureDetector& get_detector() const override { return *detector_; }
 
  private:
   std::vector<std::uint64_t>& epoch_ids_;
   int& view_change_count_;
   bool can_make_offer_;
   std::optional<Decision> decision_;
+  std::unique_ptr<FailureDetector> detector_ = std::make_unique<FailureDetector>(0, EpochSettings{});
 };
 
 inline Address get_address(int host_id) { return {.port = static_cast<std::uint16_t>(host_id + 1)}; }

@@ -14,7 +14,7 @@ using testing::IsEmpty;
 
 std::vector<int> list_suspects(const ViewChangeCluster& cluster, int host) {
   const FailureDetector& detector = cluster.hosts[host].overlay->get_detector();
-  return detector.find_suspected_hosts(cluster.now).list_below(static_cast<int>(cluster.hosts.size()));
+  return detector.find_unreachable_hosts(cluster.now).list_below(static_cast<int>(cluster.hosts.size()));
 }
 
 ConsensusState make_state() {
