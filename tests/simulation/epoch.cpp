@@ -56,6 +56,8 @@ void Epoch::inject_fault(const Fault& fault, SimulatedProcess& process) {
   FaultRecord record{.fault = fault, .time = scheduler.get_time()};
   if (fault.kind == FaultKind::kLoss) {
     network.add_loss_burst(end_time);
+  } else if (fault.kind == FaultKind::kFalseSuspicion) {
+    get_agent(host).post_cause({.code = StatusCode::kTimeout, .message = "no heartbeat of a host"});
   } else if (fault.kind >= FaultKind::kPartition) {
     record.hosts = partition_network(fault.kind, host, end_time);
   } else if (fault.kind == FaultKind::kInterrupt) {

@@ -5,6 +5,7 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
   namespace simulation = rankscan::simulation;
   int endpoint_count = 0;
   bool is_survivors_only = false;
+  bool has_false_suspicions = false;
   CLI::App app("Deterministic fault simulation of the rankscan protocol");
   simulation::SeedSweep sweep(app, fmt::format("The first seed; jobs from seed {} run batches, and from {} exchanges",
                                                simulation::kFirstBatchSeed, simulation::kFirstExchangeSeed));
@@ -12,10 +13,13 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
       ->check(CLI::Range(0, 16'384));
   app.add_flag("--survivors-only", is_survivors_only, "Skip seeds without a plan for --agreement survivors")
       ->excludes("--endpoints");
+  app.add_flag("--false-suspicions", has_false_suspicions, "Let the failure detectors end epochs at random")
+      ->excludes("--endpoints");
   CLI11_PARSE(app, argument_count, arguments);
   return sweep.run_seeds([&](std::uint64_t seed, simulation::Coverage& coverage) {
     if (is_survivors_only && !simulation::uses_survivors(seed)) return;
     ++coverage["seeds"];
+    if (has_false_suspicions) return simulation::simulate_false_suspicions(seed, coverage);
     simulation::simulate_seed(seed, endpoint_count, coverage);
   });
 }

@@ -71,6 +71,7 @@ enum class FaultKind : std::uint8_t {
   kPartition,          // The host and a random set of others are cut off from the rest.
   kInboundPartition,   // They can still send to the rest.
   kOutboundPartition,  // They can still receive from the rest.
+  kFalseSuspicion,     // The failure detector of the host ends the epoch. draw_faulty_script never draws it.
 };
 
 // A boundary is a send, a receive, a wake-up or an operator application.

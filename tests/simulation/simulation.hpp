@@ -20,6 +20,9 @@ void simulate_seed(std::uint64_t seed, int endpoint_count, Coverage& coverage);
 // `duration_ns` at a random boundary. Throws Violation.
 void simulate_pauses(std::uint64_t seed, Nanoseconds duration_ns, Coverage& coverage);
 
+// A faulty epoch in which up to three hosts also suspect a failure at random times, and a rerun. Throws Violation.
+void simulate_false_suspicions(std::uint64_t seed, Coverage& coverage);
+
 // Whether the seed's small job has a call whose plan implements Agreement::kSurvivors.
 bool uses_survivors(std::uint64_t seed);
 

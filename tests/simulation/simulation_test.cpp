@@ -76,6 +76,14 @@ TEST(Simulation, APauseOf200MillisecondsFailsNoCall) {
   }
 }
 
+TEST(Simulation, FalseSuspicionsKeepAllPromises) {
+  for (const std::uint64_t first_seed : {std::uint64_t{0}, kFirstBatchSeed}) {
+    Coverage coverage;
+    for (std::uint64_t seed = first_seed; seed < first_seed + 300; ++seed) simulate_false_suspicions(seed, coverage);
+    EXPECT_GT(coverage["status timeout"], 0);
+  }
+}
+
 TEST(Simulation, ThousandEndpointsKeepAllPromises) { EXPECT_GT(simulate_seeds(0, 2, 1000)["faults"], 0); }
 
 // These seeds are too rare for the quick set. Each exposed a defect (journal/simulator.md, second-faults.md).

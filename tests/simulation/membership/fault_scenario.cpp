@@ -207,13 +207,28 @@ void keep_requesting_idle_hosts(SimulatedJob& job, const bool& is_varied) {
                      [&job, &is_varied] { keep_requesting_idle_hosts(job, is_varied); });
 }
 
+// While `is_varied` holds, some or all hosts stop receiving the heartbeats of a running host.
+void keep_misleading_detectors(SimulatedJob& job, const bool& is_varied) {
+  if (!is_varied) return;
+  job.schedule_event(1 + job.draw_below(4 * kSecondNs), [&job, &is_varied] { keep_misleading_detectors(job, is_varied); });
+  const auto victim = SimulatedJob::get_port(static_cast<int>(job.draw_below(job.get_settings().host_count)));
+  const Nanoseconds duration_ns = job.draw_below(kSecondNs);
+  const bool is_port_closed = job.draw_below(2) == 0;
+  const std::int64_t percent = job.draw_below(2) == 0 ? 50 : 100;
+  job.trace_event(fmt::format("lose {}% of the heartbeats of port {} for {} ns", percent, victim, duration_ns));
+  for (const auto& [port, host] : job.get_hosts()) {
+    if (job.draw_below(100) < percent) host->mislead_detector(victim, duration_ns, is_port_closed);
+  }
+}
+
 void run_phases(SimulatedJob& job, MachineSupervisor& supervisor, FaultInjector& injector, ScenarioCounts& counts,
-                bool& is_output_varied) {
+                bool& is_output_varied, bool& are_detectors_misled) {
   for (std::uint64_t fault = 0; fault < counts.fault_count; ++fault) {
     injector.wait_for_next_fault();
     injector.inject_fault();
   }
   job.trace_event("the last fault has begun");
+  are_detectors_misled = false;
   job.run_for(kMaxFaultDurationNs);
   if (check_majority_continues(job)) ++counts.majority_count;
   if (check_repaired_job_continues(job, supervisor, injector)) ++counts.forced_job_count;
@@ -232,6 +247,8 @@ ScenarioCounts run_fault_scenario(std::uint64_t seed, int host_count, bool is_tr
   settings.takeover_after_ns = draw_choice(random, {Nanoseconds{0}, 2 * kSecondNs, 2 * kSecondNs, kNever});
   if (has_stages) settings.takeover_after_ns = kNever;
   settings.has_default_takeover = has_stages;
+  settings.has_default_timeout = seed >= kFirstSupervisedSeed;
+  settings.is_takeover_automatic = settings.has_default_timeout && settings.takeover_after_ns == kDefaultTakeoverAfterNs;
   const NetworkModel model{.loss_probability = draw_choice(random, {0.0, 0.0, 0.02, 0.15}),
                            .jitter_ns = draw_choice(random, {0, 2, 40}) * kMillisecondNs,
                            .seed = random(),
@@ -246,7 +263,7 @@ ScenarioCounts run_fault_scenario(std::uint64_t seed, int host_count, bool is_tr
   settings.needs_node_majority = start_timeout_ns != kNever && random() % 3 == 0;
   const Nanoseconds max_store_ns = draw_choice(random, {0, 0, 10, 200}) * kMillisecondNs;
   SimulatedJob job(settings, model, subgroup);
-  job.set_program({.is_step_loop = random() % 2 == 0 || has_stages,
+  job.set_program({.is_step_loop = random() % 2 == 0 || has_stages || settings.has_default_timeout,
                    .recover_timeout_ns = draw_choice(random, {15, 60}) * kSecondNs,
                    .start_timeout_ns = start_timeout_ns,
                    .rendezvous_count =
@@ -280,8 +297,10 @@ ScenarioCounts run_fault_scenario(std::uint64_t seed, int host_count, bool is_tr
   bool is_output_varied = true;
   if (seed % 5 == 0) keep_committing_output(job, is_output_varied);
   if (has_stages) keep_requesting_idle_hosts(job, is_output_varied);
+  bool are_detectors_misled = settings.has_default_timeout;
+  keep_misleading_detectors(job, are_detectors_misled);
   try {
-    run_phases(job, supervisor, injector, counts, is_output_varied);
+    run_phases(job, supervisor, injector, counts, is_output_varied, are_detectors_misled);
   } catch (const StatelessRestart&) {
     check_property(injector.has_lost_state(), "only a lost state allows a second job");
     check_property(!settings.needs_node_majority || (injector.has_added_duplicate() && injector.has_damaged_state()),

@@ -16,6 +16,9 @@ struct ScenarioCounts {
   std::uint64_t stateless_restart_count = 0;
 };
 
+// From this seed on, the job is a step loop with the default timeout, and its failure detectors are wrong at random.
+inline constexpr std::uint64_t kFirstSupervisedSeed = 1'000'000'000;
+
 // The seed draws the job, the network and the faults. Safety is checked throughout. A connected majority must continue
 // while faults last, and all hosts once they are repaired. check_job_ending follows. A `host_count` of 0 is drawn too.
 // With `has_stages`, the program has Relocation::kAllowed instead of --takeover-after, and asks for idle hosts.

@@ -124,6 +124,7 @@ class SimulatedHost::Driver final : public EpochDriver {
   void publish_action(JobAction action) override { host_.published_action_ = action; }
   [[nodiscard]] bool is_action_polled() const override { return host_.job_.get_program().is_step_loop; }
   [[nodiscard]] bool has_loop_signal(LoopSignal signal) const override {
+    if (signal == LoopSignal::kSupervised) return is_action_polled();
     if (signal == LoopSignal::kNeedsIdleHosts) return host_.job_.needs_idle_hosts();
     return signal == LoopSignal::kDiskFailure ? host_.has_failed_disk_
                                               : signal == LoopSignal::kRecoverable && is_action_polled();
@@ -357,7 +358,7 @@ void SimulatedHost::end_process(const RankExit& rank_exit) {
 void SimulatedHost::on_message(const Address& source, Bytes message) {
   const AgentMessage decoded = decode_fields<AgentMessage>(message).value();
   if (const auto* const datagram = std::get_if<OverlayDatagram>(&decoded)) {
-    if (overlays_.contains(datagram->epoch_id))
+    if (overlays_.contains(datagram->epoch_id) && job_.get_time() >= heartbeat_loss_end_times_[source.port])
       get_overlay(datagram->epoch_id).node.on_datagram(job_.get_time(), datagram->bytes);
   } else if (const auto* const probe = std::get_if<ProbeDatagram>(&decoded)) {
     if (core_.find_epoch(probe->epoch_id) != nullptr)
@@ -386,6 +387,10 @@ Nanoseconds SimulatedHost::run_overlays(Nanoseconds now) {
         job_.send_message(command_.port, overlay.membership.hosts[datagram.host].address.port,
                           encode_fields(AgentMessage(OverlayDatagram{epoch_id, std::move(datagram.bytes)})));
       }
+    }
+    FailureDetector& detector = overlay.node.get_detector();
+    for (const int host : now < closed_port_end_time_ ? detector.list_probed_hosts() : std::vector<int>()) {
+      detector.record_closed_port(host);
     }
     deadline = std::min(deadline, overlay.node.get_next_deadline());
   }
@@ -416,6 +421,11 @@ void SimulatedHost::kill_rank() {
   job_.trace_event(fmt::format("kill a rank at port {}", command_.port));
   end_process({rank, 128 + SIGKILL, true, "was killed by signal 9"});
   job_.wake_agent(command_.port);
+}
+
+void SimulatedHost::mislead_detector(std::uint16_t port, Nanoseconds duration_ns, bool is_port_closed) {
+  heartbeat_loss_end_times_[port] = job_.get_time() + duration_ns;
+  if (is_port_closed) closed_port_end_time_ = job_.get_time() + duration_ns;
 }
 
 void SimulatedHost::request_drain() {

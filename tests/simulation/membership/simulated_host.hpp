@@ -47,6 +47,9 @@ class SimulatedHost final : public NetworkAgent, private AgentPlatform, private 
   Nanoseconds on_tick() override;
   // The rank is restarted, and counts as a crash.
   void kill_rank();
+  // For `duration_ns`, the overlay's datagrams from `port` are lost, although that host runs and answers all others.
+  // With `is_port_closed`, the port of each overdue host appears to be closed meanwhile.
+  void mislead_detector(std::uint16_t port, Nanoseconds duration_ns, bool is_port_closed);
   // The launcher gets SIGTERM.
   void request_drain();
   void request_stop();
@@ -173,6 +176,8 @@ class SimulatedHost final : public NetworkAgent, private AgentPlatform, private 
   std::vector<std::uint64_t> missing_disk_ids_;  // When that check began.
   DurableState pending_state_;                   // It is lost if the agent ends before store_end_time_.
   Nanoseconds store_end_time_ = 0;
+  std::map<std::uint16_t, Nanoseconds> heartbeat_loss_end_times_;  // By the sender's port.
+  Nanoseconds closed_port_end_time_ = 0;
   std::vector<LinkProbe> received_probes_;
   std::vector<int> completed_ranks_;  // Until the host has a job to report them for.
   std::vector<int> initial_ranks_;

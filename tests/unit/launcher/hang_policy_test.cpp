@@ -20,5 +20,15 @@ TEST(HangPolicy, TheDefaultForStagesKillsAWorkingRankOnlyShortlyBeforeTheRecover
   EXPECT_TRUE(HangPolicy(options, relocation).should_kill(count_samples(10), HangKind::kMayBeWorking));
 }
 
+TEST(HangPolicy, ARankThatIsStoppedInALoopIsKilledEarlyOnlyByDefault) {
+  const std::atomic relocation = Relocation::kAllowed;
+  job::LaunchOptions options;
+  EXPECT_FALSE(HangPolicy(options, relocation).should_kill(2, HangKind::kStoppedInLoop));
+  EXPECT_TRUE(HangPolicy(options, relocation).should_kill(3, HangKind::kStoppedInLoop));
+  EXPECT_FALSE(HangPolicy(options, relocation).should_kill(count_samples(9), HangKind::kStopped));
+  options.kill_after_ns = 10'000'000'000;
+  EXPECT_FALSE(HangPolicy(options, relocation).should_kill(count_samples(9), HangKind::kStoppedInLoop));
+}
+
 }  // namespace
 }  // namespace rankscan::launcher
