@@ -95,16 +95,16 @@ std::set<int> EpochResources::begin_epoch(Nanoseconds /*now*/, const protocol::M
   protocol::EpochConfig config = make_config(membership, host);
   const int socket = options.network.socket.get();
   std::shared_ptr<JobOverlay> overlay = host_.overlays.get_overlay(membership);
-  epoch_ = std::make_unique<HostEpoch>(std::move(config), std::move(overlay), socket,
-                                       std::exchange(offered_sockets_, {}), std::move(host_names), std::bind_front(&EpochResources::is_rank_stopped, this),
-                                       protocol::describe_remaining_links(membership));
+  epoch_ = std::make_unique<HostEpoch>(
+      std::move(config), std::move(overlay), socket, std::exchange(offered_sockets_, {}), std::move(host_names),
+      std::bind_front(&EpochResources::is_rank_stopped, this), protocol::describe_remaining_links(membership));
   if (is_job_communicator_ && !monitor_) {
     monitor_.emplace(epoch_->get_config(), static_cast<int>(job_ranks_.size()), host_.cores, host_.server);
   }
   if (monitor_) monitor_->on_new_epoch();
   if (is_job_communicator_) {
-    const double ranks_per_core =
-        static_cast<double>(job_ranks_.size()) * host_.cores.users_per_core / static_cast<double>(host_.cores.cores.size());
+    const double ranks_per_core = static_cast<double>(job_ranks_.size()) * host_.cores.users_per_core /
+                                  static_cast<double>(host_.cores.cores.size());
     get_detector().set_scheduling_delay(static_cast<Nanoseconds>(ranks_per_core * kTimeSliceNs));
   }
   if (!options.network.spans_machines || membership.hosts.size() == 1) return {};
@@ -215,7 +215,8 @@ Nanoseconds EpochResources::get_next_deadline() const {
   // The detector runs after the tick that acts on its result.
   if (stall_monitor_ && get_detector().find_failed_host()) return 0;
   return std::min({epoch_->get_next_deadline(), closure_monitor_ ? closure_monitor_->get_next_deadline() : kNever,
-                   is_monitored() ? monitor_->get_next_deadline() : kNever, stall_monitor_ ? stall_monitor_->get_next_deadline() : kNever});
+                   is_monitored() ? monitor_->get_next_deadline() : kNever,
+                   stall_monitor_ ? stall_monitor_->get_next_deadline() : kNever});
 }
 
 }  // namespace rankscan::agent

@@ -86,7 +86,7 @@ class EpochResources final : public protocol::EpochDriver {
   std::vector<plan::EndpointLayout> local_endpoints_;
   std::optional<HostMonitor> monitor_;  // For the job's communicator, until the host's ranks change or finish.
   std::optional<ClosureMonitor> closure_monitor_;  // From the first local closure until the epoch fails.
-  std::optional<StallMonitor> stall_monitor_;  // While the epoch runs and is supervised.
+  std::optional<StallMonitor> stall_monitor_;      // While the epoch runs and is supervised.
 };
 
 }  // namespace rankscan::agent

@@ -158,11 +158,6 @@ std::optional<protocol::Decision> HostEpoch::on_tick(Nanoseconds now) {
   return decision;
 }
 
-bool HostEpoch::is_supervised() const {
-  return !config_.is_subgroup && config_.settings.has_default_timeout &&
-         get_region().get_loop_signals().get_count(LoopSignal::kSupervised) > 0;
-}
-
 bool HostEpoch::is_waiting_for_peers() const {
   const auto has_unread_datagram = [](const FileDescriptor& socket) { return wait_until_readable(socket.get(), 0); };
   return config_.settings.host_count > 1 && control_.are_all_ranks_blocked() &&

@@ -53,8 +53,7 @@ class HostEpoch final : public EpochReceiver, private protocol::Platform {
   [[nodiscard]] protocol::SharedRegion get_region() const { return protocol::SharedRegion(mapping_.get_address()); }
   // The ranks can do nothing until a message from another host arrives.
   [[nodiscard]] bool is_waiting_for_peers() const;
-  // The ranks raise LoopSignal::kSupervised, and the timeout is the default.
-  [[nodiscard]] bool is_supervised() const;
+  [[nodiscard]] bool is_supervised() const { return !config_.is_subgroup && get_region().is_supervised(); }
   // The shared memory, then the socket if there is one. `local_endpoint` counts this host's endpoints.
   [[nodiscard]] std::vector<int> get_descriptors(std::size_t local_endpoint) const;
 

@@ -14,8 +14,8 @@ namespace rankscan::agent {
 // destination would fail the next datagram to any other.
 class PortProber {
  public:
-  // `silent_hosts` are indexes into `peers`. Returns those whose kernel has refused the datagram. A host is probed once,
-  // until a call omits it.
+  // `silent_hosts` are indexes into `peers`. Returns those whose kernel has refused the datagram. A host is probed
+  // once, until a call omits it.
   std::vector<int> find_closed_ports(const std::vector<int>& silent_hosts, std::span<const protocol::Peer> peers);
 
  private:

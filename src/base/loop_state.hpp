@@ -55,7 +55,7 @@ struct LoopState {
   Status (*finish_recovery)(Communicator&) = nullptr;
   int group_depth = 0;                                  // The open call groups.
   std::atomic<int> relocatable_depth = 0;               // See RelocatableScope.
-  int supervised_depth = 0;  // See SupervisedScope.
+  int supervised_depth = 0;                             // See SupervisedScope.
   std::atomic<bool> has_unrequested_placement = false;  // That of the epoch's settings.
   std::uint64_t job_id = 0;                             // Random. It outlives the job's launchers.
   std::uint64_t member_hash = 0;                        // Of a subgroup's job ranks.

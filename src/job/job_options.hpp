@@ -34,7 +34,7 @@ struct LaunchOptions {
   Nanoseconds takeover_after_ns = kNever;        // From a host's first missed heartbeat until it loses its ranks.
   bool has_max_restarts = false;  // These two are true if the option is given. See apply_relocation_defaults.
   bool has_takeover_after = false;
-  bool is_takeover_automatic = false;  // See protocol::JobSettings.
+  bool is_takeover_automatic = false;   // See protocol::JobSettings.
   bool has_default_kill_after = false;  // `kill_after_ns` is that of apply_relocation_defaults.
   bool should_evict_slow_hosts = true;
   std::optional<Nanoseconds> start_timeout_ns;  // Absent unless --start-timeout is given.

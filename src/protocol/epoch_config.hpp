@@ -40,6 +40,8 @@ using Key = std::array<std::uint8_t, 32>;
 // The plaintext that fits the least MTU of IPv6, 1,280 bytes. Every path must carry it.
 inline constexpr std::uint32_t kBaseDatagramBytes = 1184;
 
+// From the start of a wait to its deadline, with the default timeout.
+inline constexpr Nanoseconds kDefaultDeadlineNs = 1'440'000'000;
 // Replaces the default timeout while the ranks raise LoopSignal::kSupervised.
 inline constexpr Nanoseconds kSupervisedTimeoutNs = 30'000'000'000;
 

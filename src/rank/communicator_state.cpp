@@ -18,7 +18,7 @@ namespace {
 
 constexpr const char* kUnrequestedPlacementText =
     "ranks have moved to hosts that may lack their input, so only stages and step loops on a data set can run; if each "
-    "host has all input, pass --takeover-after 2s, and otherwise --takeover-after never";
+    "host has all input, pass --takeover-after auto, and otherwise --takeover-after never";
 
 // Otherwise a rank can finish a call without the inputs of some others.
 bool needs_all_ranks(const Call& call, Agreement agreement) {

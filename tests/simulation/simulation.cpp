@@ -140,8 +140,8 @@ void simulate_false_suspicions(std::uint64_t seed, Coverage& coverage) {
   EpochScript script =
       random.draw_percent(50) ? draw_faulty_script(random, job, boundary_count) : draw_fault_free_script(random, job);
   for (int count = random.draw_between(1, 3); count > 0; --count) {
-    script.faults.push_back({.kind = FaultKind::kFalseSuspicion,
-                             .boundary_index = random.draw_between<std::int64_t>(0, boundary_count)});
+    script.faults.push_back(
+        {.kind = FaultKind::kFalseSuspicion, .boundary_index = random.draw_between<std::int64_t>(0, boundary_count)});
   }
   const int first_failed_call = find_first_failed_call(runner.run_checked_epoch(script), 0);
   EpochScript rerun = draw_fault_free_script(random, job);

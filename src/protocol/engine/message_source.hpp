@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "protocol/messaging/grant_server.hpp"
+#include "protocol/policy/lost_answer_monitor.hpp"
 #include "protocol/shared_region/shared_region.hpp"
 
 namespace rankscan::protocol {
@@ -24,7 +25,8 @@ class MessageSource {
   // The greatest execution that a receiver has asked for.
   [[nodiscard]] ExecutionIndex get_requested_execution() const { return requested_execution_; }
 
-  // Ignores a datagram that is not a request. Returns a cause if the request shows mismatched calls.
+  // Ignores a datagram that is not a request. Returns a cause if the request shows mismatched calls, or a broken link
+  // while the ranks have a longer timeout than the epoch.
   std::optional<Cause> on_datagram(Nanoseconds now, Bytes datagram);
   void on_tick(Nanoseconds now) { server_.send_bursts(now); }
   [[nodiscard]] Nanoseconds get_next_deadline() const { return server_.get_next_deadline(); }
@@ -39,6 +41,7 @@ class MessageSource {
 
   SharedRegion region_;
   GrantServer server_;
+  LostAnswerMonitor lost_answers_;
   ExecutionIndex requested_execution_ = 0;
   ExecutionIndex committed_execution_ = 0;
   int committed_endpoint_ = 0;

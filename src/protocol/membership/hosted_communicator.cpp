@@ -221,8 +221,7 @@ void HostedCommunicator::report_silent_neighbors(Nanoseconds now) {
   const FailureDetector& detector = driver_->get_detector();
   for (const int host : detector.list_silent_hosts(now)) {
     const Peer& peer = epoch_membership_->hosts[host];
-    if (formation_.get_membership()->find_member(peer))
-      heartbeat_times[peer.host_id] = detector.get_receive_time(host);
+    if (formation_.get_membership()->find_member(peer)) heartbeat_times[peer.host_id] = detector.get_receive_time(host);
   }
   formation_.set_heartbeat_times(std::move(heartbeat_times));
 }

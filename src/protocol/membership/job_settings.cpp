@@ -18,22 +18,22 @@ std::string format_takeover(const JobSettings& settings) {
 }
 
 std::vector<std::pair<std::string_view, std::string>> list_settings(const JobSettings& settings) {
-  return {{"the rank count", std::to_string(settings.rank_count)},
-          {"--nodes", std::to_string(settings.host_count)},
-          {"--timeout", format_seconds(settings.timeout_ns, "none") + (settings.has_default_timeout ? " by default" : "")},
-          {"--takeover-after",
- format_takeover(settings)},
-          {"--evict-slow-hosts", settings.should_evict_slow_hosts ? "auto" : "never"},
-          {"--start-timeout", settings.needs_node_majority ? "a duration" : "never"},
-          {"--algorithm", std::string(plan::get_algorithm_name(settings.plan.algorithm))},
-          {"--agreement", std::string(get_agreement_name(settings.plan.agreement))},
-          {"--max-ports", std::to_string(settings.plan.max_ports)},
-          {"--radix", std::to_string(settings.plan.radix)},
-          {"--lane-shape", std::string(plan::get_lane_shape_name(settings.plan.lane_shape))},
-          {"--lane-radix", std::to_string(settings.plan.lane_radix)},
-          {"--segment-bytes", std::to_string(settings.plan.segment_bytes)},
-          {"--parenthesisation", std::string(plan::get_parenthesisation_name(settings.plan.parenthesisation))},
-          {"--flat", settings.is_flat ? "set" : "unset"}};
+  return {
+      {"the rank count", std::to_string(settings.rank_count)},
+      {"--nodes", std::to_string(settings.host_count)},
+      {"--timeout", format_seconds(settings.timeout_ns, "none") + (settings.has_default_timeout ? " by default" : "")},
+      {"--takeover-after", format_takeover(settings)},
+      {"--evict-slow-hosts", settings.should_evict_slow_hosts ? "auto" : "never"},
+      {"--start-timeout", settings.needs_node_majority ? "a duration" : "never"},
+      {"--algorithm", std::string(plan::get_algorithm_name(settings.plan.algorithm))},
+      {"--agreement", std::string(get_agreement_name(settings.plan.agreement))},
+      {"--max-ports", std::to_string(settings.plan.max_ports)},
+      {"--radix", std::to_string(settings.plan.radix)},
+      {"--lane-shape", std::string(plan::get_lane_shape_name(settings.plan.lane_shape))},
+      {"--lane-radix", std::to_string(settings.plan.lane_radix)},
+      {"--segment-bytes", std::to_string(settings.plan.segment_bytes)},
+      {"--parenthesisation", std::string(plan::get_parenthesisation_name(settings.plan.parenthesisation))},
+      {"--flat", settings.is_flat ? "set" : "unset"}};
 }
 
 }  // namespace

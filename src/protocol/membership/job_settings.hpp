@@ -45,8 +45,9 @@ struct JobSettings {
     return std::tuple_cat(
         std::tie(self.rank_count, self.host_count, algorithm, agreement, max_ports, radix, lane_shape, lane_radix,
                  segment_bytes, parenthesisation, self.is_flat, self.timeout_ns, self.takeover_after_ns),
-        std::tuple(mark_added_in<2>(
-            pack_flags(self.should_evict_slow_hosts, self.needs_node_majority, self.has_default_takeover, self.is_takeover_automatic, self.has_default_timeout))));
+        std::tuple(mark_added_in<2>(pack_flags(self.should_evict_slow_hosts, self.needs_node_majority,
+                                               self.has_default_takeover, self.is_takeover_automatic,
+                                               self.has_default_timeout))));
   }
 };
 

@@ -116,11 +116,11 @@ void ConditionTracker::on_tick(Nanoseconds now, HostedCommunicator& job) {
 }
 
 void ConditionTracker::supervise_job(const HostedCommunicator& job) {
-  condition_.suspected_host_ids.clear();
+  condition_.overdue_hosts.clear();
   if (job.get_epoch() == nullptr) return;
-  for (const Peer& peer : supervise_epoch(now_, *job.get_epoch(), *job.get_epoch_membership(), condition_.relocation)) {
-    if (job.get_formation().get_membership()->find_member(peer)) condition_.suspected_host_ids.push_back(peer.host_id);
-  }
+  std::vector<OverdueHost> hosts = supervise_epoch(now_, *job.get_epoch(), *job.get_epoch_membership(), condition_.relocation);
+  // Other hosts would have other neighbors, and a replacement sends no heartbeats on the epoch's overlay.
+  if (is_epoch_current_) condition_.overdue_hosts = std::move(hosts);
 }
 
 bool ConditionTracker::may_recover_during_stop(const HostedCommunicator& job) {

@@ -21,6 +21,15 @@ struct UnreachablePeer {
   static auto get_fields(auto& self) { return std::tie(self.host_id, self.is_received); }
 };
 
+// An overlay neighbor that does not answer this host's failure detector.
+struct OverdueHost {
+  int host_id = 0;
+  bool is_suspected = false;  // It has been silent for the suspicion timeout.
+
+  bool operator==(const OverdueHost&) const = default;
+  static auto get_fields(auto& self) { return std::tie(self.host_id, self.is_suspected); }
+};
+
 struct SlowHostReport {
   int host_id = 0;
   EvictionReason reason = EvictionReason::kSlowCompute;
@@ -69,14 +78,15 @@ struct HostCondition {
   bool has_failed_disk = false;
   Relocation relocation = Relocation::kUnknown;
   SpeedReport speed;
-  std::vector<int> suspected_host_ids;  // See supervise_epoch.
+  std::vector<OverdueHost> overdue_hosts;  // See supervise_epoch.
 
   [[nodiscard]] bool is_terminating() const { return is_draining || is_stop_requested; }
   [[nodiscard]] bool needs_coordinator() const { return is_terminating() || speed.move_request; }
   bool operator==(const HostCondition&) const = default;
   static auto get_fields(auto& self) {
     return std::tie(self.is_draining, self.is_stop_requested, self.crash_count, self.is_epoch_running,
-                    self.has_timed_out, self.unreachable_peers, self.has_failed_disk, self.relocation, self.speed, self.suspected_host_ids);
+                    self.has_timed_out, self.unreachable_peers, self.has_failed_disk, self.relocation, self.speed,
+                    self.overdue_hosts);
   }
 };
 

@@ -122,6 +122,10 @@ class SharedRegion {
   // Whether a rank has written a kTimeout.
   [[nodiscard]] bool has_timeout() const;
   // What the ranks add to the view change timeout, because their agent works on many view changes.
+  // The ranks raise LoopSignal::kSupervised, and the timeout is the default.
+  [[nodiscard]] bool is_supervised() const {
+    return get_settings().has_default_timeout && get_loop_signals().get_count(LoopSignal::kSupervised) > 0;
+  }
   void set_timeout_extension(Nanoseconds extension_ns) const;
   [[nodiscard]] Nanoseconds get_timeout_extension() const;
 

@@ -132,7 +132,8 @@ Heartbeat FailureDetector::make_heartbeat(Nanoseconds now, int receiver) const {
 }
 
 void FailureDetector::record_message(Nanoseconds now, int sender, const Heartbeat& heartbeat) {
-  if (heartbeat.is_probe && sender < host_count_ && std::ranges::count(reply_hosts_, sender) == 0) reply_hosts_.push_back(sender);
+  if (heartbeat.is_probe && sender < host_count_ && std::ranges::count(reply_hosts_, sender) == 0)
+    reply_hosts_.push_back(sender);
   MonitoredPeer* const peer = peers_.find_entry(sender);
   if (peer == nullptr || (!peer->is_neighbor() && !stall_peers_.contains(sender))) return;
   const Nanoseconds interval_ns = peer->is_neighbor() ? heartbeat.interval_ms * kMillisecondNs : kStallProbePeriodNs;
@@ -219,14 +220,6 @@ std::vector<int> FailureDetector::list_probed_hosts() const {
   std::vector<int> hosts;
   for (const MonitoredPeer& peer : peers_.get_entries()) {
     if (is_probing() && peer.is_neighbor() && peer.silence_ns != 0 && !is_suspected(peer)) hosts.push_back(peer.host);
-  }
-  return hosts;
-}
-
-std::vector<int> FailureDetector::list_suspected_hosts() const {
-  std::vector<int> hosts;
-  for (const MonitoredPeer& peer : peers_.get_entries()) {
-    if (is_suspected(peer)) hosts.push_back(peer.host);
   }
   return hosts;
 }

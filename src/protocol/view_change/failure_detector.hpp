@@ -79,8 +79,8 @@ class FailureDetector {
   [[nodiscard]] IndexSet find_unreachable_hosts(Nanoseconds now) const;
   // The neighbors that have not answered the latest probe, and are not suspected yet.
   [[nodiscard]] std::vector<int> list_probed_hosts() const;
-  // The neighbors that have been silent for the suspicion timeout, as this host alone has observed it.
-  [[nodiscard]] std::vector<int> list_suspected_hosts() const;
+  // `host`, which is a neighbor, has been silent for the suspicion timeout, as this host alone has observed it.
+  [[nodiscard]] bool is_suspected(int host) const { return is_suspected(*peers_.find_entry(host)); }
   // A host whose silence should end the epoch.
   [[nodiscard]] std::optional<Suspicion> find_failed_host() const;
 

@@ -30,14 +30,6 @@ class IndexSet {
     for (std::size_t index = 0; index < other.words_.size(); ++index) words_[index] |= other.words_[index];
   }
 
-  // Keeps the lowest `block_count` nonempty blocks of 64 indices. A union of truncated sets, truncated again, does not
-  // depend on the order of the merges; with a limit on the number of runs it would.
-  void truncate(std::size_t block_count) {
-    std::size_t word_count = 0;
-    for (; word_count < words_.size() && block_count > 0; ++word_count) block_count -= words_[word_count] != 0 ? 1 : 0;
-    words_.resize(word_count);
-  }
-
   [[nodiscard]] bool contains(int index) const { return (get_word(get_word_index(index)) & get_bit(index)) != 0; }
 
   [[nodiscard]] bool includes(const IndexSet& other) const {

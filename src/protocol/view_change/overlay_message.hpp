@@ -13,9 +13,7 @@ struct OverlayHeader {
   // In a heartbeat: the sender's communicators that have no decision, whether or not it knows of a view change.
   std::vector<std::uint64_t> undecided_epoch_ids{};
 
-  static auto get_fields(auto& self) {
-    return std::tie(self.sender, self.heartbeat, self.undecided_epoch_ids);
-  }
+  static auto get_fields(auto& self) { return std::tie(self.sender, self.heartbeat, self.undecided_epoch_ids); }
 };
 
 struct EpochState {

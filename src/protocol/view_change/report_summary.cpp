@@ -46,13 +46,12 @@ void merge_entered_executions(ReportSummary& summary, const ReportSummary& other
   if (other.least_entered == summary.least_entered) summary.least_entered_ranks.merge(other.least_entered_ranks);
 }
 
-void limit_size(ReportSummary& summary) {
-  summary.cause_ranks.truncate(kMaxRankBlockCount);
-  // These explain only a timeout.
-  const std::size_t block_count = precedes(summary.code, StatusCode::kTimeout) ? 0 : kMaxRankBlockCount;
-  for (IndexSet* ranks :
-       {&summary.leader_ranks, &summary.nonwaiting_ranks, &summary.least_entered_ranks, &summary.stopped_ranks}) {
-    ranks->truncate(block_count);
+// These sets explain only a timeout, and a stopped rank replaces the other explanations.
+void remove_unused_ranks(ReportSummary& summary) {
+  const bool has_other_cause = precedes(summary.code, StatusCode::kTimeout);
+  if (has_other_cause) summary.stopped_ranks = {};
+  if (has_other_cause || summary.stopped_ranks != IndexSet()) {
+    summary.leader_ranks = summary.nonwaiting_ranks = summary.least_entered_ranks = {};
   }
 }
 
@@ -78,7 +77,7 @@ ReportSummary summarize_report(int host, const HostReport& report) {
                         .greatest_entered = report.greatest_entered,
                         .least_entered_ranks = IndexSet(report.least_entered_ranks),
                         .stopped_ranks = IndexSet(report.stopped_ranks)};
-  limit_size(summary);
+  remove_unused_ranks(summary);
   return summary;
 }
 
@@ -94,7 +93,7 @@ void merge_summary(ReportSummary& summary, const ReportSummary& other) {
   merge_causes(summary, other);
   merge_entered_executions(summary, other);
   summary.stopped_ranks.merge(other.stopped_ranks);
-  limit_size(summary);
+  remove_unused_ranks(summary);
 }
 
 std::string truncate_text(std::string text, std::size_t max_bytes) {

@@ -11,7 +11,6 @@
 namespace rankscan::protocol {
 
 inline constexpr std::size_t kMaxCauseBytes = 420;     // A proposal appends hosts and ranks to a cause.
-inline constexpr std::size_t kMaxRankBlockCount = 64;  // See IndexSet::truncate. Exact up to 4,096 ranks.
 
 struct ReportSummary {
   IndexSet hosts;

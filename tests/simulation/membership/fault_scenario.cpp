@@ -210,7 +210,8 @@ void keep_requesting_idle_hosts(SimulatedJob& job, const bool& is_varied) {
 // While `is_varied` holds, some or all hosts stop receiving the heartbeats of a running host.
 void keep_misleading_detectors(SimulatedJob& job, const bool& is_varied) {
   if (!is_varied) return;
-  job.schedule_event(1 + job.draw_below(4 * kSecondNs), [&job, &is_varied] { keep_misleading_detectors(job, is_varied); });
+  job.schedule_event(1 + job.draw_below(4 * kSecondNs),
+                     [&job, &is_varied] { keep_misleading_detectors(job, is_varied); });
   const auto victim = SimulatedJob::get_port(static_cast<int>(job.draw_below(job.get_settings().host_count)));
   const Nanoseconds duration_ns = job.draw_below(kSecondNs);
   const bool is_port_closed = job.draw_below(2) == 0;
@@ -248,7 +249,8 @@ ScenarioCounts run_fault_scenario(std::uint64_t seed, int host_count, bool is_tr
   if (has_stages) settings.takeover_after_ns = kNever;
   settings.has_default_takeover = has_stages;
   settings.has_default_timeout = seed >= kFirstSupervisedSeed;
-  settings.is_takeover_automatic = settings.has_default_timeout && settings.takeover_after_ns == kDefaultTakeoverAfterNs;
+  settings.is_takeover_automatic =
+      settings.has_default_timeout && settings.takeover_after_ns == kDefaultTakeoverAfterNs;
   const NetworkModel model{.loss_probability = draw_choice(random, {0.0, 0.0, 0.02, 0.15}),
                            .jitter_ns = draw_choice(random, {0, 2, 40}) * kMillisecondNs,
                            .seed = random(),

@@ -115,7 +115,9 @@ class SimulatedHost::Driver final : public EpochDriver {
   [[nodiscard]] Nanoseconds get_next_deadline() const override { return view_change_->get_next_deadline(); }
   [[nodiscard]] bool is_frozen() const override { return view_change_->is_frozen(); }
   [[nodiscard]] const std::optional<Decision>& get_decision() const override { return view_change_->get_decision(); }
-  [[nodiscard]] FailureDetector& get_detector() const override { return host_.get_overlay(epoch_id_).node.get_detector(); }
+  [[nodiscard]] FailureDetector& get_detector() const override {
+    return host_.get_overlay(epoch_id_).node.get_detector();
+  }
   [[nodiscard]] std::set<int> predict_peers(const Membership& placement, int host) const override {
     const std::vector<int> neighbors = list_neighbors(host, static_cast<int>(placement.hosts.size()));
     return {neighbors.begin(), neighbors.end()};

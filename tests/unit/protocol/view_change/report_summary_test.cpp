@@ -1,16 +1,14 @@
 #include "protocol/view_change/report_summary.hpp"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
-#include <numeric>
 #include <random>
 
 namespace rankscan::protocol {
 namespace {
 
-// Few distinct values, so that ties are common; and ranks in many blocks, so that sets are truncated.
+// Few distinct values, so that ties are common.
 ReportSummary draw_summary(int host, std::mt19937& random) {
   const auto draw_ranks = [&] {
     std::vector<int> ranks(random() % 3 * 30);
@@ -48,17 +46,18 @@ TEST(ReportSummary, DoesNotDependOnTheOrderOrRepetitionOfMerges) {
   }
 }
 
-TEST(KnownIssueReportSummary, ListsEveryFailedRankOfMoreThan4096) {
-  const auto count_listed_ranks = [](int rank_count) {
-    HostReport report{};
-    report.cause.code = StatusCode::kRankFailed;
-    report.cause.ranks.resize(rank_count);
-    std::iota(report.cause.ranks.begin(), report.cause.ranks.end(), 0);
-    return summarize_report(0, report).cause_ranks.count_below(rank_count);
-  };
-  ASSERT_EQ(count_listed_ranks(4096), 4096);
-  const int listed_count = count_listed_ranks(4097);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(listed_count, 4097), "Which is: 4096");
+TEST(ReportSummary, ListsEveryFailedRankOfALargeJob) {
+  constexpr int kRankCount = 1 << 17;
+  ReportSummary summary;
+  std::vector<int> expected_ranks;
+  for (int host = 0; host < 128; ++host) {
+    HostReport report{.cause = {.code = StatusCode::kRankFailed}};
+    for (int rank = host * 1024; rank < (host + 1) * 1024; rank += 7) report.cause.ranks.push_back(rank);
+    expected_ranks.insert(expected_ranks.end(), report.cause.ranks.begin(), report.cause.ranks.end());
+    merge_summary(summary, summarize_report(host, report));
+  }
+  const ReportSummary decoded = decode_fields<ReportSummary>(encode_fields(summary)).value_or(ReportSummary());
+  EXPECT_EQ(decoded.cause_ranks.list_below(kRankCount), expected_ranks);
 }
 
 TEST(IndexSet, IgnoresIndicesFromTheEndOnwards) {
@@ -67,12 +66,6 @@ TEST(IndexSet, IgnoresIndicesFromTheEndOnwards) {
   EXPECT_EQ(indices.count_below(65), 3);
   EXPECT_EQ(indices.count_below(9000), 5);
   EXPECT_THAT(indices.list_below(65), testing::ElementsAre(0, 63, 64));
-}
-
-TEST(IndexSet, TruncationKeepsTheLowestNonemptyBlocks) {
-  IndexSet indices(std::array{70, 71, 900, 5000});
-  indices.truncate(2);
-  EXPECT_TRUE(indices == IndexSet(std::array{70, 71, 900}));
 }
 
 TEST(TruncateText, KeepsUtf8CharactersWhole) {
