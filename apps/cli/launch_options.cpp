@@ -178,7 +178,9 @@ void add_launch_options(CLI::App& command, LaunchOptions& options) {
       ->required()
       ->transform(make_integer_range(1, kMaxRankCount));
   begin_help_section(command, "Launch options");
-  add_timeout_option(command, "--timeout", options.timeout_ns, "Time limit of a call, or none (default: 2s, and 30s in step loops and stages, whose agents find lost hosts and stopped ranks)");
+  add_timeout_option(command, "--timeout", options.timeout_ns,
+                     "Time limit of a call, or none (default: 2s, and 30s in step loops and stages, whose agents find "
+                     "lost hosts and stopped ranks)");
   add_timeout_option(command, "--recover-timeout", options.recover_timeout_ns,
                      "Time limit of connect, split and recover (default: 1min, or 5min with --nodes)");
   command.add_option("--trace", options.trace_file, "Write a Perfetto timeline of calls, rounds and recoveries")

@@ -55,7 +55,8 @@ std::optional<Cause> MessageSource::on_datagram(Nanoseconds now, Bytes datagram)
       cause = find_mismatch(lane, region_.get_topology().endpoints[receiver].first_rank, grant);
     }
     if (!message) continue;
-    if (grant.signature && !cause && region_.is_supervised() && lost_answers_.record_answer(now, key, kDefaultDeadlineNs)) {
+    if (grant.signature && !cause && region_.is_supervised() &&
+        lost_answers_.record_answer(now, key, kDefaultDeadlineNs)) {
       cause = {.code = StatusCode::kTimeout};
     }
     message->destination = destination;

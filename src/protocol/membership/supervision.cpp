@@ -24,7 +24,8 @@ void fail_epoch(Nanoseconds now, EpochDriver& epoch, Nanoseconds elapsed_ns, std
   if (epoch.is_frozen()) return;
   constexpr Nanoseconds kPrintedUnitNs = 10'000'000;
   const std::string duration = format_duration(elapsed_ns / kPrintedUnitNs * kPrintedUnitNs);
-  epoch.start_view_change(now, {.code = StatusCode::kTimeout, .message = fmt::format("{} {} for {}", event, index, duration)});
+  epoch.start_view_change(
+      now, {.code = StatusCode::kTimeout, .message = fmt::format("{} {} for {}", event, index, duration)});
 }
 
 }  // namespace

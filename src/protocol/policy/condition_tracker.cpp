@@ -118,7 +118,8 @@ void ConditionTracker::on_tick(Nanoseconds now, HostedCommunicator& job) {
 void ConditionTracker::supervise_job(const HostedCommunicator& job) {
   condition_.overdue_hosts.clear();
   if (job.get_epoch() == nullptr) return;
-  std::vector<OverdueHost> hosts = supervise_epoch(now_, *job.get_epoch(), *job.get_epoch_membership(), condition_.relocation);
+  std::vector<OverdueHost> hosts =
+      supervise_epoch(now_, *job.get_epoch(), *job.get_epoch_membership(), condition_.relocation);
   // Other hosts would have other neighbors, and a replacement sends no heartbeats on the epoch's overlay.
   if (is_epoch_current_) condition_.overdue_hosts = std::move(hosts);
 }

@@ -54,11 +54,14 @@ bool is_move_unrequested(const Membership& current, const HostSurvey& survey) {
 // One neighbor suspects the host, and no responding one receives its heartbeats, as one would beside broken links.
 bool is_host_lost(const Membership& current, const HostSurvey& survey, int host_id) {
   bool is_suspected = false;
-  for (const int neighbor : list_neighbors(current.find_host(host_id).value(), static_cast<int>(current.hosts.size()))) {
+  for (const int neighbor :
+       list_neighbors(current.find_host(host_id).value(), static_cast<int>(current.hosts.size()))) {
     const auto get_host_id = [](const HostResponse* response) { return response->peer.host_id; };
     const int neighbor_id = current.hosts[neighbor].host_id;
     const auto response = std::ranges::lower_bound(survey.hosts, neighbor_id, {}, get_host_id);
-    if (response == survey.hosts.end() || !current.find_member((*response)->peer) || get_host_id(*response) != neighbor_id) continue;
+    if (response == survey.hosts.end() || !current.find_member((*response)->peer) ||
+        get_host_id(*response) != neighbor_id)
+      continue;
     const std::vector<OverdueHost>& overdue_hosts = (*response)->state.condition.overdue_hosts;
     const auto overdue = std::ranges::find(overdue_hosts, host_id, &OverdueHost::host_id);
     if (overdue == overdue_hosts.end()) return false;
@@ -250,7 +253,8 @@ std::optional<Membership> PlacementPolicy::build_takeover(const HostSurvey& surv
   const bool is_survey_complete =
       std::ranges::all_of(state_.silent_hosts, is_missing) && survey.spares.size() >= membership_.idle_hosts.size();
   // Every other host with ranks has responded, so only the spares can still be late.
-  const bool are_suspected = std::ranges::all_of(survey.silent_hosts, [&](const auto& host) { return is_host_lost(membership_, survey, host.first); });
+  const bool are_suspected = std::ranges::all_of(
+      survey.silent_hosts, [&](const auto& host) { return is_host_lost(membership_, survey, host.first); });
   const Nanoseconds spare_wait_ns =
       survey.spares.size() >= membership_.idle_hosts.size() ? 0 : options_.get_max_poll_interval();
   const auto list_expiry_times = [&](Nanoseconds delay_ns) {

@@ -10,7 +10,7 @@
 
 namespace rankscan::protocol {
 
-inline constexpr std::size_t kMaxCauseBytes = 420;     // A proposal appends hosts and ranks to a cause.
+inline constexpr std::size_t kMaxCauseBytes = 420;  // A proposal appends hosts and ranks to a cause.
 
 struct ReportSummary {
   IndexSet hosts;

@@ -25,6 +25,7 @@ int main(int argument_count, char** argument_values) try {
   auto job = rankscan::Communicator::connect({.has_stages = true});
   rankscan::run_stage(job, {.stage = "gate", .is_relocatable = true}, [&] {
     print_state(job, "stage");
+    job.report_progress(1, 2, "gate");
     if (arguments.size() > 2 && job.rank() == 0) std::this_thread::sleep_for(2500ms);
     for (std::array is_open{0}; is_open[0] == 0; std::this_thread::sleep_for(5ms)) {
       is_open[0] = std::filesystem::exists(arguments.at(0)) ? 1 : 0;
