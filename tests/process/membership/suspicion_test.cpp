@@ -26,8 +26,8 @@ TEST_F(SupervisedStage, ALateRankFailsNoCallAndTheTimeoutIsRestoredAfterwards) {
 }
 
 TEST_F(SupervisedStage, AnExplicitTimeoutApplies) {
-  start_stage("--timeout 2s", "late");
-  EXPECT_TRUE(wait_for_log(0, "timeout of 2s: rank 0"));
+  start_stage("--timeout 1s", "late");
+  EXPECT_TRUE(wait_for_log(0, "timeout of 1s: rank 0"));
 }
 
 TEST_F(SupervisedStage, AKilledHostIsTakenOver) {
