@@ -1,10 +1,16 @@
 #include "mpi_error.hpp"
 
+#include <sys/ioctl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
 #include <array>
+#include <chrono>
 #include <cstdio>
 #include <cstdlib>
 #include <mutex>
 #include <string>
+#include <thread>
 
 namespace rankscan::mpi {
 namespace {
@@ -14,6 +20,18 @@ std::string describe_code(int code) {
   int length = 0;
   if (PMPI_Error_string(code, text.data(), &length) != MPI_SUCCESS) return "error code " + std::to_string(code);
   return text.data();
+}
+
+// MPICH's launcher discards the output that it has not read when a rank aborts.
+void wait_until_standard_error_is_read() {
+  struct stat file {};
+  if (::fstat(STDERR_FILENO, &file) != 0 || !S_ISFIFO(file.st_mode)) return;
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(1);
+  int unread_bytes = 0;
+  while (::ioctl(STDERR_FILENO, FIONREAD, &unread_bytes) == 0 && unread_bytes != 0 &&
+         std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  }
 }
 
 }  // namespace
@@ -40,6 +58,7 @@ int make_error_code(const Status& status) {
 
 void abort_job(const std::exception& error) noexcept {
   std::fprintf(stderr, "rankscan_mpi: %s\n", error.what());
+  wait_until_standard_error_is_read();
   PMPI_Abort(MPI_COMM_WORLD, EXIT_FAILURE);
   std::abort();
 }
