@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Shows where a night's time went, from the timelines that `whole_night.py --timeline` has written on each host.
 
-A host has finished a stage once the job's processes have used 95% of the user time that they use in that stage.
+A host has finished a stage when its last task has ended. Stages without tasks end on all hosts together.
 """
 
 import argparse
@@ -14,8 +14,9 @@ import time
 from dataclasses import dataclass
 from pathlib import Path
 
+from comparison.commands import Record
+
 SAMPLE_INTERVAL_S = 0.1
-FINISHED_FRACTION = 0.95
 MIN_STAGE_S = 0.3
 TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
 # The shares of a machine's cores. Programs that ran before the job, such as a tunnel, count as network.
@@ -67,10 +68,10 @@ class TimelineRecorder:
         while not self.stop_event.wait(SAMPLE_INTERVAL_S):
             self.samples.append(self.read_counters())
 
-    def write_timeline(self, path: Path, stage_seconds: dict[str, float]) -> None:
+    def write_timeline(self, path: Path, report: Record) -> None:
         self.stop_event.set()
         self.thread.join()
-        path.write_text(json.dumps({"stage_seconds": stage_seconds, "samples": [*self.samples, self.read_counters()]}))
+        path.write_text(json.dumps({**report, "samples": [*self.samples, self.read_counters()]}))
 
 
 @dataclass
@@ -80,6 +81,7 @@ class HostStage:
     samples: list[Counters]
     start_s: float
     duration_s: float
+    idle_s: float = 0
 
     def interpolate_counter(self, name: str, seconds: float) -> float:
         seconds += self.start_s
@@ -93,12 +95,8 @@ class HostStage:
         return (self.interpolate_counter(name, self.duration_s if end_s is None else end_s) -
                 self.interpolate_counter(name, 0))
 
-    def find_finish_seconds(self) -> float:
-        threshold = FINISHED_FRACTION * self.get_increase("user")
-        times = (sample["time"] - self.start_s for sample in self.samples)
-        return next((seconds for seconds in times
-                     if 0 <= seconds <= self.duration_s and self.get_increase("user", seconds) >= threshold),
-                    self.duration_s)
+    def get_finish_seconds(self) -> float:
+        return max(self.duration_s - self.idle_s, 0)
 
 
 def read_stages(paths: list[Path]) -> dict[str, list[HostStage]]:
@@ -106,8 +104,9 @@ def read_stages(paths: list[Path]) -> dict[str, list[HostStage]]:
     whole_runs = []
     for timeline in (json.loads(path.read_text()) for path in paths):
         start_s = 0.0
-        for name, seconds in timeline["stage_seconds"].items():
-            stages.setdefault(name, []).append(HostStage(timeline["samples"], start_s, seconds))
+        for name, seconds in timeline.get("stage_seconds", {}).items():
+            idle_s = timeline.get("stage_idle_seconds", {}).get(name, 0)
+            stages.setdefault(name, []).append(HostStage(timeline["samples"], start_s, seconds, idle_s))
             start_s += seconds
         whole_runs.append(HostStage(timeline["samples"], 0, timeline["samples"][-1]["time"]))
     return stages | {"whole command": whole_runs}
@@ -119,9 +118,9 @@ def format_shares(hosts: list[HostStage], end_s: float | None) -> list[str]:
 
 
 def format_row(name: str, hosts: list[HostStage]) -> list[str]:
-    hosts = sorted(hosts, key=HostStage.find_finish_seconds)
+    hosts = sorted(hosts, key=HostStage.get_finish_seconds)
     last_index = (9 * len(hosts) - 1) // 10
-    half_s, most_s, last_s = (hosts[index].find_finish_seconds() for index in ((len(hosts) - 1) // 2, last_index, -1))
+    half_s, most_s, last_s = (hosts[index].get_finish_seconds() for index in ((len(hosts) - 1) // 2, last_index, -1))
     busy_s = statistics.mean(sum(host.get_increase(name) for name in ACTIVITIES[:3]) for host in hosts)
     return [name, f"{statistics.median(host.duration_s for host in hosts):.1f}", f"{busy_s:.1f}",
             f"{statistics.mean(host.get_increase('sent_bytes') for host in hosts) / 1e6:.0f}",

@@ -119,7 +119,7 @@ class Night:
             raise RuntimeError(f"launchers exited with the statuses {statuses}; expected 0")
         report: Record = json.loads(max(outputs, key=len) or "{}")  # A host without ranks prints nothing.
         if recorder:
-            recorder.write_timeline(self.arguments.timeline, report.get("stage_seconds", {}))
+            recorder.write_timeline(self.arguments.timeline, report)
         return {key: report.get(key) for key in ("stage_seconds", "record_count", "digest", "recovery_count")}
 
     def run_duckdb(self) -> Record:

@@ -40,6 +40,7 @@ void print_result(const ReplayOptions& options, const replay::ReplayMonitor& mon
   result["verified"] = options.config.is_verified && progress.verification != replay::Verification::kDifferent;
   if (options.config.is_verified) result["verify_seconds"] = progress.verify_seconds.load();
   for (const auto& [stage, seconds] : monitor.list_stage_seconds()) result["stage_seconds"][stage] = seconds;
+  for (const auto& [stage, seconds] : monitor.list_idle_seconds()) result["stage_idle_seconds"][stage] = seconds;
   fmt::print("{}", options.is_json ? replay::dump_json(result, 2) + "\n" : replay::format_replay_summary(result));
 }
 

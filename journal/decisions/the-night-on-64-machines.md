@@ -21,6 +21,9 @@ machine cost? On one machine, 16 hosts share memory bandwidth and physical cores
 Before choosing the next speed work: in each stage, are the machines busy, in a tail, or waiting, and in which functions do the kernel and the job spend their time? Emulated hosts
 have no tunnel, no stolen time and cheap pages. The table is in [Where the time goes](../where-the-time-goes.md).
 
+## The question for the fifth cluster
+Sleeping ranks, key ranges, small output copies, a long window and weighted hosts have all landed. What is the night's time now, and where is it spent? Do the weights help on real slow machines?
+
 ## Results
 All runs have 3 billion rows, the digest `e90f12eaf175d94c` and the generator's books. **The target of 60 s is missed.** The clusters differ in speed, so compare within one.
 

@@ -8,27 +8,28 @@
 
 namespace rankscan {
 
-// The ranks that get fewer partitions than the others, because their hosts are slow. In a job with another rank count,
-// each range stands for the same fraction of the ranks.
+// The ranks that get fewer or more partitions than the others, by their hosts' speeds. In a job with another rank
+// count, each range stands for the same fraction of the ranks.
 struct RankWeights {
-  static constexpr std::uint32_t kFullWeight = 64;
+  static constexpr std::uint32_t kDefaultWeight = 4;  // A unit is a chunk of a takeover, and a group of the output.
+  static constexpr std::uint32_t kMaxWeight = 6;
 
   struct Range {
     std::uint32_t first_rank = 0;
     std::uint32_t end_rank = 0;
-    std::uint32_t weight = kFullWeight;  // From 1 to kFullWeight.
+    std::uint32_t weight = kDefaultWeight;  // From 1 to kMaxWeight.
 
     static auto get_fields(auto& self) { return std::tie(self.first_rank, self.end_rank, self.weight); }
   };
 
   std::uint32_t rank_count = 1;
-  std::vector<Range> ranges{};  // Ascending and disjoint. All other ranks have kFullWeight.
+  std::vector<Range> ranges{};  // Ascending and disjoint. All other ranks have kDefaultWeight.
 
   [[nodiscard]] bool is_valid() const noexcept {
     std::uint32_t end_rank = 0;
     for (const Range& range : ranges) {
       if (range.first_rank < end_rank || range.end_rank <= range.first_rank) return false;
-      if (range.weight == 0 || range.weight > kFullWeight) return false;
+      if (range.weight == 0 || range.weight > kMaxWeight) return false;
       end_rank = range.end_rank;
     }
     return rank_count > 0 && end_rank <= rank_count;
@@ -75,11 +76,11 @@ struct PartitionMap {
   // In units that divide the ranks of both counts.
   [[nodiscard]] __uint128_t sum_weights_before(std::uint64_t rank) const noexcept {
     const std::uint64_t position = rank * weights.rank_count;
-    __uint128_t sum = __uint128_t{position} * RankWeights::kFullWeight;
+    __uint128_t sum = __uint128_t{position} * RankWeights::kDefaultWeight;
     for (const RankWeights::Range& range : weights.ranges) {
       const std::uint64_t begin = std::min(position, std::uint64_t{range.first_rank} * rank_count);
       const std::uint64_t end = std::min(position, std::uint64_t{range.end_rank} * rank_count);
-      sum -= __uint128_t{end - begin} * (RankWeights::kFullWeight - range.weight);
+      sum += __uint128_t{end - begin} * range.weight - __uint128_t{end - begin} * RankWeights::kDefaultWeight;
     }
     return sum;
   }

@@ -74,6 +74,7 @@ void TaskCoordinator::record_report(std::size_t host, PoolReport report) {
   times.busy_ns = report.busy_ns;
   times.thread_count = report.thread_count;
   if (report.outcomes.empty()) return;
+  for (const TaskOutcome& outcome : report.outcomes) times.finished_cost += costs_.at(outcome.task_index);
   times.task_count += report.outcomes.size();
   times.finish_ns = std::chrono::nanoseconds(Clock::now() - creation_time_).count();
   post_message_({host, std::move(report.outcomes)});

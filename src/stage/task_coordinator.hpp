@@ -52,6 +52,7 @@ struct HostTimes {
   std::int64_t finish_ns = 0;  // Of its last task, from the coordinator's creation.
   std::uint64_t task_count = 0;
   std::uint64_t thread_count = 0;
+  std::uint64_t finished_cost = 0;
 };
 
 // What all leaders receive, in one order.

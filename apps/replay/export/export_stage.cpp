@@ -247,7 +247,8 @@ TaskOptions make_task_options(const ExportOptions& options, std::string stage) {
   return {.stage = std::move(stage),
           .identity = {{"export's content", fmt::format("{:016x}", hash_bytes(encode_fields(options.content)))}},
           .is_stop_requested = options.is_stop_requested,
-          .on_progress = options.on_progress};
+          .on_progress = options.on_progress,
+          .on_statistics = options.on_statistics};
 }
 
 // Only a host with an output directory knows where the ranges are stored.

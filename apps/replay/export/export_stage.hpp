@@ -16,8 +16,9 @@ struct ExportOptions {
   std::filesystem::path directory;  // Local to each host, or shared.
   ExportContent content{};
   std::uint64_t range_bytes = std::uint64_t{16} << 20U;  // Of stored output, for one file.
-  std::function<bool()> is_stop_requested{};             // As in TaskOptions, like the next.
+  std::function<bool()> is_stop_requested{};             // As in TaskOptions, like the next two.
   std::function<void(const StageProgress&)> on_progress{};
+  std::function<void(const StageStatistics&)> on_statistics{};
   // In a loop's on_finish, the communicator's recovery count: each recovery there can move copies of the output.
   std::uint64_t attempt_number = 0;
 };

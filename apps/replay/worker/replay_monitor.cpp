@@ -120,6 +120,22 @@ std::vector<std::pair<std::string, double>> ReplayMonitor::list_stage_seconds() 
   return stages;
 }
 
+std::vector<std::pair<std::string, double>> ReplayMonitor::list_idle_seconds() const {
+  std::vector<std::pair<std::string, double>> stages;
+  for (const StageRecord& stage : progress_.stages) {
+    if (stage.idle_seconds > 0) stages.emplace_back(stage.name.data(), stage.idle_seconds);
+  }
+  return stages;
+}
+
+void ReplayMonitor::on_stage_end(const StageStatistics& statistics, std::size_t host_index) noexcept {
+  if (host_index >= statistics.hosts.size()) return;
+  const std::chrono::duration<double> idle_time = statistics.elapsed_time - statistics.hosts[host_index].finish_time;
+  for (StageRecord& stage : progress_.stages) {
+    if (statistics.stage == stage.name.data()) stage.idle_seconds = idle_time.count();
+  }
+}
+
 void ReplayMonitor::enter_stage(std::string_view name) noexcept {
   auto& stages = progress_.stages;
   name = name.substr(0, stages[0].name.size() - 1);

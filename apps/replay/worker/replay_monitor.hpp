@@ -48,8 +48,9 @@ enum class Verification : std::uint8_t { kNone, kEqual, kDifferent };
 inline constexpr std::string_view kStepsStage = "steps";
 
 struct StageRecord {
-  std::array<char, 32> name;    // It ends with a null character.
-  std::atomic<double> seconds;  // Without the time since the job last entered the stage.
+  std::array<char, 32> name;         // It ends with a null character.
+  std::atomic<double> seconds;       // Without the time since the job last entered the stage.
+  std::atomic<double> idle_seconds;  // From this host's last task to the stage's end.
 };
 
 // Zero bytes are its initial value. Times are seconds since the launch.
@@ -139,6 +140,8 @@ class ReplayMonitor {
 
   // The name and the seconds of each stage so far.
   [[nodiscard]] std::vector<std::pair<std::string, double>> list_stage_seconds() const;
+  // Of the stages that have tasks.
+  [[nodiscard]] std::vector<std::pair<std::string, double>> list_idle_seconds() const;
   // Every rank calls it before the steps.
   void set_loop_size(std::uint64_t step_count, std::uint64_t partition_count) noexcept {
     progress_.total_step_count = step_count;
@@ -149,6 +152,7 @@ class ReplayMonitor {
   void enter_stage(std::string_view name) noexcept;
   void on_stage_progress(const StageProgress& stage_progress) noexcept;
   void on_start(std::uint64_t step);
+  void on_stage_end(const StageStatistics& statistics, std::size_t host_index) noexcept;
   void on_progress(const StepLoopProgress& loop_progress);
   void on_stop() noexcept { progress_.is_stopped = true; }
   void require_verification() noexcept { progress_.is_verification_required = true; }

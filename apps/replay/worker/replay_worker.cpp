@@ -125,6 +125,7 @@ class ReplayWorker {
     TaskOptions callbacks;
     callbacks.is_stop_requested = is_stop_requested;
     callbacks.on_progress = std::bind_front(&ReplayWorker::on_stage_progress, this);
+    callbacks.on_statistics = std::bind_front(&ReplayWorker::on_stage_end, this);
     return callbacks;
   }
 
@@ -132,6 +133,10 @@ class ReplayWorker {
     const bool is_reporting = is_timer_started_ ? is_reporter_ : monitor_.claim_stage_reports(communicator_.rank());
     if (is_reporting) monitor_.on_stage_progress(progress);
     if (!is_timer_started_) show_progress(is_reporting);
+  }
+
+  void on_stage_end(const StageStatistics& statistics) {
+    monitor_.on_stage_end(statistics, static_cast<std::size_t>(communicator_.get_host_index()));
   }
 
   void show_progress(bool is_shown) {
@@ -293,6 +298,7 @@ class ReplayWorker {
                                    .content = {config_.export_format},
                                    .is_stop_requested = is_stop_requested,
                                    .on_progress = std::bind_front(&ReplayWorker::on_stage_progress, this),
+                                   .on_statistics = std::bind_front(&ReplayWorker::on_stage_end, this),
                                    .attempt_number = communicator_.get_recovery_count()});
   }
 

@@ -15,7 +15,7 @@ RankWeights make_random_weights(std::mt19937& random) {
   RankWeights weights{.rank_count = 1 + draw_below(100, random)};
   for (std::uint32_t rank = draw_below(20, random); rank < weights.rank_count; rank += draw_below(20, random)) {
     const std::uint32_t end_rank = std::min(rank + 1 + draw_below(20, random), weights.rank_count);
-    weights.ranges.push_back({rank, end_rank, 1 + draw_below(RankWeights::kFullWeight, random)});
+    weights.ranges.push_back({rank, end_rank, 1 + draw_below(RankWeights::kMaxWeight, random)});
     rank = end_rank;
   }
   return weights;
@@ -39,7 +39,7 @@ TEST(PartitionMap, EachPartitionHasExactlyOneRankForAnyWeights) {
 }
 
 TEST(PartitionMap, AHostKeepsItsPartitionsWithAnotherRankCount) {
-  const RankWeights weights{4096, {{1024, 2048, 16}}};
+  const RankWeights weights{4096, {{1024, 2048, 1}}};
   for (const std::uint32_t rank_count : {4U, 3000U, 4096U, 1U << 20U}) {
     const PartitionMap map{13'000, rank_count, weights};
     EXPECT_EQ(map.get_first_partition(rank_count / 4), 4000U);
