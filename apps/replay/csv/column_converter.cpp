@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "replay/schema/number_column.hpp"
 #include "replay/schema/vocabulary.hpp"
 
 namespace rankscan::replay::csv {
@@ -98,11 +99,13 @@ void ColumnConverter::read_events(const ParseState& state) {
   const char separator = layout_.numbers.get_confirmed_separator(state);
   const unsigned known_signs =
       get_known_signs(state, !binding_.get_columns(Role::kSide).empty() && !schema_.has_signed_quantities);
-  const FieldColumn quantities = block_.columns[binding_.get_column(Role::kQuantity)];
-  const FieldColumn prices = block_.columns[binding_.get_column(Role::kPrice)];
+  BlockValues<std::int64_t> quantities;  // Not initialized, like the next.
+  BlockValues<std::int64_t> prices;
+  parse_plain_numbers(block_.columns[binding_.get_column(Role::kQuantity)], block_.row_count, separator, quantities);
+  parse_plain_numbers(block_.columns[binding_.get_column(Role::kPrice)], block_.row_count, separator, prices);
   for (std::size_t row = 0, row_count = block_.row_count; row < row_count; ++row) {
-    const std::int64_t quantity = parse_plain_number<Padding::kPresent>(quantities[row], separator);
-    const std::int64_t price = parse_plain_number<Padding::kPresent>(prices[row], separator);
+    const std::int64_t quantity = quantities[row];
+    const std::int64_t price = prices[row];
     const int side_sign = results_.side_signs[row];
     const int quantity_sign = int{quantity > 0} - int{quantity < 0};
     if (quantity == kNoPlainNumber || price == kNoPlainNumber ||

@@ -33,6 +33,43 @@ class PortableBlock : public Block {
 };
 
 #if defined(__x86_64__)
+class Avx2Block {
+ public:
+  explicit Avx2Block(const char* bytes) noexcept : bytes_(reinterpret_cast<const __m256i*>(bytes)) {}
+
+  [[nodiscard]] RANKSCAN_TARGET_AVX2 std::uint64_t find_bytes(char character) const noexcept {
+    const __m256i pattern = _mm256_set1_epi8(character);
+    return join_masks(_mm256_cmpeq_epi8(_mm256_loadu_si256(bytes_), pattern),
+                      _mm256_cmpeq_epi8(_mm256_loadu_si256(bytes_ + 1), pattern));
+  }
+  [[nodiscard]] RANKSCAN_TARGET_AVX2 std::uint64_t find_invisible_bytes() const noexcept {
+    const __m256i limit = _mm256_set1_epi8('!');
+    return join_masks(_mm256_cmpgt_epi8(limit, _mm256_loadu_si256(bytes_)),
+                      _mm256_cmpgt_epi8(limit, _mm256_loadu_si256(bytes_ + 1)));
+  }
+  // As in PortableBlock. A table of the bit indices of each byte was slower.
+  RANKSCAN_TARGET_AVX2 static void write_offsets(std::uint64_t mask, std::uint32_t base,
+                                                 std::uint32_t* offsets) noexcept {
+    const auto write_group = [&](int count) RANKSCAN_TARGET_AVX2 {
+#pragma GCC unroll 9
+      for (int index = 0; index < count; ++index, mask &= mask - 1) {
+        *offsets++ = base + static_cast<std::uint32_t>(_tzcnt_u64(mask));
+        asm("" : "+r"(offsets));  // Joining the stores into a vector costs more than it saves.
+      }
+    };
+    write_group(9);
+    while (mask != 0) write_group(5);
+  }
+
+ private:
+  RANKSCAN_TARGET_AVX2 static std::uint64_t join_masks(__m256i low, __m256i high) noexcept {
+    return static_cast<std::uint32_t>(_mm256_movemask_epi8(low)) |
+           std::uint64_t{static_cast<std::uint32_t>(_mm256_movemask_epi8(high))} << 32U;
+  }
+
+  const __m256i* bytes_;
+};
+
 class Avx512Block {
  public:
   explicit Avx512Block(const char* bytes) noexcept : bytes_(bytes) {}
@@ -70,6 +107,7 @@ SeparatorSummary find_separators(std::string_view text, Dialect dialect, std::si
   std::uint64_t opening_carry = 0;
   std::uint64_t closing_carry = 0;
   std::uint64_t quoted_carry = 0;
+  std::uint64_t any_carry = 0;  // Of those that a plain block cannot follow.
   std::uint64_t padding = 0;
   for (std::size_t offset = 0; offset + kBlockBytes + kPaddingBytes <= text.size() && summary.count < max_count;
        offset += kBlockBytes) {
@@ -79,7 +117,7 @@ SeparatorSummary find_separators(std::string_view text, Dialect dialect, std::si
     std::uint64_t separators = line_feeds | block.find_bytes(dialect.delimiter);
     std::uint64_t invisible = block.find_invisible_bytes();
     std::uint64_t irregular = 0;
-    if ((quotes | (invisible & ~separators) | invisible_carry | return_carry | closing_carry | quoted_carry) == 0) {
+    if ((quotes | (invisible & ~separators) | any_carry) == 0) [[likely]] {
       separator_carry = separators >> (kBlockBytes - 1);
     } else {
       const std::uint64_t returns = block.find_bytes('\r');
@@ -97,6 +135,7 @@ SeparatorSummary find_separators(std::string_view text, Dialect dialect, std::si
                   (dialect.escape == Escape::kBackslash ? block.find_bytes('\\') & quoted : 0);
       padding |= (invisible & (field_starts | find_next_bytes(opening, opening_carry))) |
                  (find_next_bytes(invisible, invisible_carry) & (field_ends | closing));
+      any_carry = invisible_carry | return_carry | closing_carry | quoted_carry;
       summary.has_quotes |= quotes != 0;
       summary.has_returns |= returns != 0;
       separators &= (irregular - 1) & ~irregular;  // Those before the first irregular byte.
@@ -118,7 +157,7 @@ template <typename... Arguments>
 #if defined(__x86_64__)
 template <typename... Arguments>
 [[gnu::flatten]] RANKSCAN_TARGET_AVX2 SeparatorSummary find_separators_with_avx2(Arguments... arguments) noexcept {
-  return find_separators<PortableBlock>(arguments...);
+  return find_separators<Avx2Block>(arguments...);
 }
 
 template <typename... Arguments>

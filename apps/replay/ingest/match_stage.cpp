@@ -33,6 +33,7 @@ KeyRangeIndex index_key_ranges(const InputLayout& layout) {
       layout.schema.duplicate_policy != DuplicatePolicy::kKeep || std::ranges::any_of(layout.blocks, has_amendments);
   const BlockKeys no_keys;
   std::vector<const BlockKeys*> keys;
+  keys.reserve(layout.blocks.size());
   for (const LayoutBlock& block : layout.blocks) keys.push_back(compares_keys ? &block.summary.keys : &no_keys);
   return KeyRangeIndex(keys);
 }

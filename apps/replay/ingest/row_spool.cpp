@@ -112,7 +112,7 @@ class RowSpool::BlockReader {
   bool try_read(const BlockExtent& extent, std::span<std::byte> buffer) {
     std::unique_lock lock(mutex_);
     const Bytes bytes = reader_ ? reader_->read_range(extent.offset, buffer.size(), kIoWindowBytes) : Bytes();
-    std::ranges::copy(bytes, buffer.begin());
+    std::copy_n(bytes.data(), bytes.size(), buffer.data());
     lock.unlock();
     return bytes.size() == buffer.size() && hash_long_bytes(buffer) == extent.checksum;
   }

@@ -97,7 +97,7 @@ void WindowWriter::append_bytes(Bytes bytes) {
   while (!bytes.empty()) {
     const std::span<std::byte> rest = window_.subspan(byte_count_ % kIoWindowBytes);
     const std::size_t byte_count = std::min(bytes.size(), rest.size());
-    std::copy_n(bytes.begin(), byte_count, rest.begin());
+    std::copy_n(bytes.data(), byte_count, rest.data());
     bytes = bytes.subspan(byte_count);
     byte_count_ += byte_count;
     if (byte_count == rest.size()) write_window(kIoWindowBytes);

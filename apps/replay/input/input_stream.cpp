@@ -148,7 +148,7 @@ std::string_view InputStream::peek_text(std::size_t byte_count) {
 std::size_t InputStream::read_unpeeked(std::span<std::byte> buffer) {
   if (!decompressor_) {
     const std::size_t buffered_bytes = std::min(input_.size(), buffer.size());
-    std::copy_n(input_.begin(), buffered_bytes, buffer.begin());
+    std::copy_n(input_.data(), buffered_bytes, buffer.data());
     input_ = input_.subspan(buffered_bytes);
     const std::span<std::byte> rest = buffer.subspan(buffered_bytes);
     const std::size_t byte_count = regular_file_ ? file_.read_at(file_offset_, rest) : file_.read_next(rest);

@@ -5,8 +5,12 @@
 #include <bit>
 #include <cstring>
 
+#if defined(__x86_64__)
+#include <immintrin.h>
+#endif
+
+#include "base/instruction_set.hpp"
 #include "replay/input/digit_words.hpp"
-#include "replay/input/vectorized_call.hpp"
 #include "replay/schema/key_reader.hpp"
 #include "replay/schema/short_text.hpp"
 
@@ -63,7 +67,7 @@ TextPattern split_value(std::string_view value, std::size_t end, const char* beg
 }
 
 // A short text usually has its number where the previous one of its length has it. Its other bytes then select its
-// pattern, which takes two vector comparisons.
+// pattern with one vector comparison.
 class TextSplitter {
  public:
   TextSplitter(const TextColumn& column, std::span<TextPattern> patterns, bool searches_first_part)
@@ -71,68 +75,106 @@ class TextSplitter {
 
   // Returns the pattern count, or 0 if it is too high.
   std::size_t split_rows(EventRange rows, std::int64_t* indices, std::int64_t* numbers) {
-    const char* const bytes = column_.get_bytes().data();
-    const std::size_t byte_count = column_.get_bytes().size();
-    const std::uint32_t* const end_offsets = column_.get_end_offsets().data();
-    std::size_t offset = column_[rows.begin].data() - bytes;
-    for (std::size_t row = rows.begin; row < rows.end; offset = end_offsets[row++], ++indices, ++numbers) {
-      const std::string_view text(bytes + offset, end_offsets[row] - offset);
-      const bool is_short = text.size() <= kShortBytes && offset + kShortBytes + kWordBytes <= byte_count;
-      if (is_short && match_known_pattern(text, *indices, *numbers)) [[likely]]
-        continue;
-      *numbers = 0;
-      *indices = add_text(text, is_short, *numbers);
-      if (*indices < 0) return 0;
+    for (std::size_t row = rows.begin; row < rows.end; ++row) {
+#if defined(__x86_64__)
+      if (has_avx2_)
+        row = split_known_rows({row, rows.end}, indices + (row - rows.begin), numbers + (row - rows.begin));
+      if (row == rows.end) break;
+#endif
+      const std::size_t index = row - rows.begin;
+      numbers[index] = 0;
+      indices[index] = add_text(column_[row], numbers[index]);
+      if (indices[index] < 0) return 0;
     }
     return pattern_count_;
   }
 
  private:
-  static constexpr std::size_t kShortBytes = 2 * sizeof(ByteVector);
-  using ShortText = std::array<ByteVector, 2>;
+  static constexpr std::size_t kShortBytes = 32;
+  static constexpr unsigned kSlotBits = 10;
+  using ShortText = std::array<char, kShortBytes>;
   struct ShortPattern {
-    ShortText mask;  // Of the bytes outside the number.
-    ShortText bytes;
-    std::size_t shape;  // The length, and the place of the number.
-    std::size_t digit_offset;
-    std::size_t digit_count;
+    ShortText bytes;      // With zeros in its number, and after its end.
+    std::uint32_t shape;  // The length, and the offset and the length of the number.
+    std::uint8_t digit_offset;
+    std::uint8_t digit_count;
   };
 
-  static ShortText load_masked(const char* text, const ShortText& mask) noexcept {
-    return {load_vector(text) & mask[0], load_vector(text + sizeof(ByteVector)) & mask[1]};
-  }
-  static std::size_t find_slot(const ShortText& text) noexcept {
-    const auto words = std::bit_cast<std::array<std::uint64_t, 4>>(text);
-    return ((words[0] + std::rotl(words[1], 19)) * 0x9e37'79b9'7f4a'7c15 +
-            (words[2] + std::rotl(words[3], 19)) * 0xc2b2'ae3d'27d4'eb4f) >>
-           (64 - kSlotBits);
+#if defined(__x86_64__)
+  RANKSCAN_TARGET_AVX2 static std::size_t find_slot(__m256i bytes) noexcept {
+    const __m256i factors = _mm256_setr_epi16(0x1e37, 0x79b9, 0x7f4b, 0x7c15, 0x42b3, 0x2e3d, 0x27d5, 0x6b4f, 0x3f59,
+                                              0x476d, 0x1ce5, 0x65b9, 0x14d1, 0x49bb, 0x1331, 0x11eb);
+    const __m256i products = _mm256_madd_epi16(bytes, factors);
+    const __m128i half = _mm_add_epi32(_mm256_castsi256_si128(products), _mm256_extracti128_si256(products, 1));
+    const auto sum = static_cast<std::uint64_t>(_mm_cvtsi128_si64(_mm_add_epi32(half, _mm_srli_si128(half, 8))));
+    return sum * 0x9e37'79b9'7f4a'7c15 >> (64 - kSlotBits);
   }
 
-  bool match_known_pattern(std::string_view text, std::int64_t& index, std::int64_t& number) const noexcept {
-    if (latest_by_length_[text.size()] == 0) return false;
-    const ShortPattern& latest = short_patterns_[latest_by_length_[text.size()] - 1];
-    const ShortText bytes = load_masked(text.data(), latest.mask);
-    const std::size_t entry = slots_[find_slot(bytes)];
-    if (entry == 0) return false;
-    const ShortPattern& pattern = short_patterns_[entry - 1];
-    if (pattern.shape != latest.shape ||
-        !is_zero_vector((pattern.bytes[0] ^ bytes[0]) | (pattern.bytes[1] ^ bytes[1]))) {
-      return false;
+  // Splits the first of `rows` while their patterns are known, and returns the next row.
+  RANKSCAN_TARGET_AVX2 std::size_t split_known_rows(EventRange rows, std::int64_t* indices,
+                                                    std::int64_t* numbers) const noexcept {
+    const char* const bytes = column_.get_bytes().data();
+    const std::size_t byte_count = column_.get_bytes().size();
+    const std::uint32_t* const end_offsets = column_.get_end_offsets().data();
+    std::size_t offset = column_[rows.begin].data() - bytes;
+    std::size_t row = rows.begin;
+    while (row < rows.end) {
+      const std::size_t length = end_offsets[row] - offset;
+      if (length > kShortBytes || latest_by_length_[length] == 0) return row;
+      const ShortPattern& latest = short_patterns_[latest_by_length_[length] - 1];
+      const std::uint32_t shape = latest.shape;
+      const std::size_t digit_offset = latest.digit_offset;
+      const __m256i mask =
+          select_bytes(length) ^ select_bytes(digit_offset + latest.digit_count) ^ select_bytes(digit_offset);
+      // It moves the digits to the end of a vector. A negative index gives 0.
+      const __m128i digit_indices =
+          _mm_add_epi8(_mm_setr_epi8(-16, -15, -14, -13, -12, -11, -10, -9, -8, -7, -6, -5, -4, -3, -2, -1),
+                       _mm_set1_epi8(static_cast<char>(latest.digit_count)));
+      for (; row < rows.end && end_offsets[row] == offset + length; ++row, offset += length) {
+        if (offset + kShortBytes + kMaxPatternDigitCount > byte_count) return row;
+        const __m256i masked = load_bytes(bytes + offset) & mask;
+        const std::size_t entry = slots_[find_slot(masked)];
+        if (entry == 0) return row;
+        const ShortPattern& pattern = short_patterns_[entry - 1];
+        const __m128i text = _mm_loadu_si128(reinterpret_cast<const __m128i*>(bytes + offset + digit_offset));
+        const __m128i digits = _mm_shuffle_epi8(_mm_sub_epi8(text, _mm_set1_epi8('0')), digit_indices);
+        const __m256i errors = (masked ^ load_bytes(pattern.bytes.data())) |
+                               _mm256_zextsi128_si256(_mm_subs_epu8(digits, _mm_set1_epi8(9)));
+        if (_mm256_testz_si256(errors, errors) == 0 || pattern.shape != shape) return row;
+        const __m128i quads =
+            _mm_madd_epi16(_mm_maddubs_epi16(digits, _mm_set1_epi16(1 << 8 | 10)), _mm_set1_epi32(1 << 16 | 100));
+        const auto halves = static_cast<std::uint64_t>(
+            _mm_cvtsi128_si64(_mm_madd_epi16(_mm_packus_epi32(quads, quads), _mm_set1_epi32(1 << 16 | 10'000))));
+        *indices++ = static_cast<std::int64_t>(entry - 1);
+        *numbers++ = static_cast<std::int64_t>((halves & UINT32_MAX) * 100'000'000 + (halves >> 32U));
+      }
     }
-    const char* const digits = text.data() + latest.digit_offset;
-    const std::size_t low_count = std::min(latest.digit_count, kWordBytes);
-    const std::size_t high_count = latest.digit_count - low_count;
-    std::uint64_t low = 0;
-    std::uint64_t high = 0;
-    if (low_count != 0 && !parse_digit_word(load_word(digits + high_count), low_count, low)) return false;
-    if (high_count != 0 && !parse_digit_word(load_word(digits), high_count, high)) return false;
-    index = static_cast<std::int64_t>(entry - 1);
-    number = static_cast<std::int64_t>(high * 100'000'000 + low);
-    return true;
+    return row;
   }
+
+  RANKSCAN_TARGET_AVX2 static __m256i load_bytes(const char* bytes) noexcept {
+    return _mm256_loadu_si256(reinterpret_cast<const __m256i*>(bytes));
+  }
+  // A mask of the first `count` bytes.
+  RANKSCAN_TARGET_AVX2 static __m256i select_bytes(std::size_t count) noexcept {
+    static constexpr std::array<std::uint64_t, 8> kMasks{UINT64_MAX, UINT64_MAX, UINT64_MAX, UINT64_MAX};
+    return load_bytes(reinterpret_cast<const char*>(kMasks.data()) + kShortBytes - count);
+  }
+
+  RANKSCAN_TARGET_AVX2 void add_short_pattern(std::string_view text, const TextPattern& pattern, std::size_t shape) {
+    ShortPattern& added = short_patterns_[pattern_count_ - 1];
+    added = {{},
+             static_cast<std::uint32_t>(shape),
+             static_cast<std::uint8_t>(pattern.prefix.size()),
+             static_cast<std::uint8_t>(pattern.digit_count)};
+    text.copy(added.bytes.data(), text.size());
+    std::fill_n(added.bytes.begin() + added.digit_offset, added.digit_count, '\0');
+    slots_[find_slot(load_bytes(added.bytes.data()))] = static_cast<std::uint8_t>(pattern_count_);
+  }
+#endif
 
   // Returns the index of the text's pattern, or -1 if that is new and there is no room.
-  [[gnu::noinline]] int add_text(std::string_view text, bool is_short, std::int64_t& number) {
+  int add_text(std::string_view text, std::int64_t& number) {
     const char* const begin = column_.get_bytes().data();
     const std::size_t end = std::min(searches_first_part_ ? text.find(kKeySeparator) : SIZE_MAX, text.size());
     const TextPattern pattern = split_value(text, end, begin, number);
@@ -147,38 +189,23 @@ class TextSplitter {
         break;
       }
     }
+    const bool is_short = has_avx2_ && text.size() <= kShortBytes;
     if (pattern_slots_[slot] == 0) {
       if (pattern_count_ == patterns_.size()) return -1;
       patterns_[pattern_count_] = pattern;
       pattern_slots_[slot] = static_cast<std::uint8_t>(++pattern_count_);
-      // The texts that are too near the column's end follow all others, so a pattern is short if its first text is.
+#if defined(__x86_64__)
       if (is_short) add_short_pattern(text, pattern, shape);
+#endif
     }
     if (is_short) latest_by_length_[text.size()] = pattern_slots_[slot];
     return pattern_slots_[slot] - 1;
   }
 
-  void add_short_pattern(std::string_view text, const TextPattern& pattern, std::size_t shape) {
-    ShortPattern& added = short_patterns_[pattern_count_ - 1];
-    for (std::size_t part = 0; part < added.mask.size(); ++part) {
-      const auto select_before = [skipped_count = part * sizeof(ByteVector)](std::size_t end) {
-        return load_vector(get_prefix_mask(std::min(end - std::min(end, skipped_count), sizeof(ByteVector))));
-      };
-      added.mask[part] = select_before(text.size()) ^ select_before(pattern.prefix.size() + pattern.digit_count) ^
-                         select_before(pattern.prefix.size());
-    }
-    added.bytes = load_masked(text.data(), added.mask);
-    added.shape = shape;
-    added.digit_offset = pattern.prefix.size();
-    added.digit_count = pattern.digit_count;
-    slots_[find_slot(added.bytes)] = static_cast<std::uint8_t>(pattern_count_);
-  }
-
-  static constexpr unsigned kSlotBits = 10;
-
   const TextColumn& column_;
   std::span<TextPattern> patterns_;
   bool searches_first_part_;
+  bool has_avx2_ = has_instruction_set(InstructionSet::kAvx2);
   std::size_t pattern_count_ = 0;
   // Each of these three has the index of a pattern plus 1, or 0.
   std::array<std::uint8_t, 256> pattern_slots_{};                  // With open addressing.
@@ -211,8 +238,7 @@ std::string_view TextPattern::format_text(std::uint64_t number, std::string& tex
 std::span<TextPattern> split_texts(const TextColumn& column, EventRange rows, std::span<TextPattern> patterns,
                                    std::int64_t* indices, std::int64_t* numbers) {
   const auto split_rows = [&](bool searches_first_part) {
-    return call_vectorized(
-        [&] { return TextSplitter(column, patterns, searches_first_part).split_rows(rows, indices, numbers); });
+    return TextSplitter(column, patterns, searches_first_part).split_rows(rows, indices, numbers);
   };
   // A key's scope, such as a date, can have digits after the number that varies, and so can its first part before it.
   if (column[rows.begin].find(kKeySeparator) == std::string_view::npos) return patterns.first(split_rows(false));

@@ -5,9 +5,11 @@
 
 namespace rankscan::replay {
 
+// No store can change the captures of a local copy, so they stay in registers.
 template <typename Function>
 [[gnu::flatten]] RANKSCAN_TARGET_AVX2 auto call_with_avx2(const Function& function) {
-  return function();
+  const Function copy = function;
+  return copy();
 }
 
 // All that `function` calls is inlined where possible, so it should be a loop without a slow path.

@@ -24,6 +24,14 @@ unsigned find_exponent(std::uint64_t base, std::uint64_t scale, unsigned value_b
   return exponent;
 }
 
+// Calls visit(Integer()), with the unsigned type of `width` bytes.
+template <typename Visitor>
+void visit_width(std::size_t width, const Visitor& visit) {
+  if (width <= 1) return visit(std::uint8_t());
+  if (width == 2) return visit(std::uint16_t());
+  return width == 4 ? visit(std::uint32_t()) : visit(std::uint64_t());
+}
+
 class ColumnWriter {
  public:
   ColumnWriter(std::size_t row_count, bool is_reversed, std::vector<std::byte>& buffer)
@@ -72,7 +80,7 @@ class ColumnWriter {
     return {.end_offsets = write_values(false, get_end), .offset = offset, .mean_length = mean_length};
   }
 
-  void append_bytes(Bytes bytes) { std::ranges::copy(bytes, extend_buffer(bytes.size())); }
+  void append_bytes(Bytes bytes) { std::copy_n(bytes.data(), bytes.size(), extend_buffer(bytes.size())); }
   [[nodiscard]] Bytes get_bytes() const noexcept { return Bytes(buffer_).first(size_); }
 
  private:
@@ -113,7 +121,7 @@ class ColumnWriter {
     if (is_reversed) std::ranges::reverse(quotients_);
     const auto shift = static_cast<unsigned>(std::countr_zero(distances));
     const auto sign_bit = static_cast<unsigned>(std::bit_width(magnitudes >> shift));
-    const std::uint32_t width = sign_bit / 8 + 1;
+    const std::uint32_t width = std::bit_ceil(sign_bit / 8 + 1);
     const std::uint64_t scale = static_cast<std::uint64_t>(divisor) << shift;
     const std::uint64_t base = first - (scale << sign_bit);
     const auto offset = static_cast<std::uint32_t>(size_);
@@ -151,12 +159,13 @@ class ColumnWriter {
 
   static void store_values(std::span<const std::uint64_t> values, std::uint64_t bias, unsigned shift, std::size_t width,
                            std::byte* output) {
-    call_vectorized([=] {
-#pragma GCC unroll 4
-      for (std::size_t row = 0; row < values.size(); ++row) {
-        const std::uint64_t bits = (values[row] + bias) >> shift;
-        std::memcpy(output + row * width, &bits, sizeof bits);
-      }
+    visit_width(width, [&]<typename Integer>(Integer) {
+      call_vectorized([=] {
+        for (std::size_t row = 0; row < values.size(); ++row) {
+          const auto bits = static_cast<Integer>((values[row] + bias) >> shift);
+          std::memcpy(output + row * sizeof bits, &bits, sizeof bits);
+        }
+      });
     });
   }
 
@@ -250,17 +259,32 @@ bool PackedBatch::has_key(std::size_t row) const noexcept {
 void PackedBatch::unpack_values(const Column& column, const RowSelection& rows, std::vector<std::int64_t>& values,
                                 std::uint64_t stride) const {
   values.resize(rows.row_count);
-  std::int64_t* value = values.data();
-  const auto [base, scale, mask, offset, width, exponent] = column;
-  for (const auto [begin, end] : rows.ranges) {
-    const char* bytes = bytes_.get() + offset + begin * width;
-    std::uint64_t row_base = base + begin * stride;
-#pragma GCC unroll 4
-    for (std::size_t row = begin; row < end; ++row, bytes += width, row_base += stride) {
-      std::uint64_t bits = 0;
-      std::memcpy(&bits, bytes, sizeof bits);
-      *value++ = static_cast<std::int64_t>(row_base + (bits & mask) * scale);
+  std::int64_t* output = values.data();
+  for (const EventRange& range : rows.ranges) {
+    const std::size_t row_count = range.end - range.begin;
+    const char* const bytes = bytes_.get() + column.offset + range.begin * column.width;
+    const std::uint64_t base = column.base + range.begin * stride;
+    const auto unpack_rows = [&]<typename Integer, typename Scale>(Integer, Scale scale) {
+      call_vectorized([=] {
+        std::uint64_t row_base = base;
+        for (std::size_t row = 0; row < row_count; ++row, row_base += stride) {
+          Integer bits = 0;
+          std::memcpy(&bits, bytes + row * sizeof bits, sizeof bits);
+          output[row] = static_cast<std::int64_t>(row_base + std::uint64_t{bits} * scale);
+        }
+      });
+    };
+    if (column.width == 0) {
+      std::ranges::generate_n(
+          output, static_cast<std::ptrdiff_t>(row_count),
+          [value = base - stride, stride]() mutable { return static_cast<std::int64_t>(value += stride); });
+    } else if (column.scale == 1) {
+      visit_width(column.width,
+                  [&](auto integer) { unpack_rows(integer, std::integral_constant<std::uint64_t, 1>()); });
+    } else {
+      visit_width(column.width, [&](auto integer) { unpack_rows(integer, column.scale); });
     }
+    output += row_count;
   }
 }
 

@@ -22,7 +22,8 @@ void BlockBuilder::append_batch(RowBatch& batch, std::span<const SourceRow> sour
   index_.batches.push_back({write_extent(bytes), summary_.row_count - row_count, row_count, batch.amendments.size()});
   key_ranges_.append_batch(batch, packer_.get_split_keys());
   if (!visit_batch_) return;
-  const PackedBatch rows(bytes.size(), [&](std::span<std::byte> buffer) { std::ranges::copy(bytes, buffer.begin()); });
+  const PackedBatch rows(bytes.size(),
+                         [&](std::span<std::byte> buffer) { std::copy_n(bytes.data(), bytes.size(), buffer.data()); });
   visit_batch_({index_.batches.back(), rows, index_.book_names});
 }
 
@@ -119,7 +120,7 @@ RowBlock open_block_image(const BlockSummary& summary, std::vector<std::byte> im
   RANKSCAN_ASSERT(image.size() == summary.get_byte_count());
   return {summary, [bytes = std::make_shared<std::vector<std::byte>>(std::move(image))](const BlockExtent& extent,
                                                                                         std::span<std::byte> buffer) {
-            std::ranges::copy(Bytes(*bytes).subspan(extent.offset, extent.byte_count), buffer.begin());
+            std::copy_n(bytes->data() + extent.offset, extent.byte_count, buffer.data());
           }};
 }
 

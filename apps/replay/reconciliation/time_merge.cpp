@@ -135,7 +135,7 @@ void PieceMerger::add_pieces(Bytes pieces) {
     const auto [byte_count, row_count] = take_intermediate<std::array<std::uint64_t, 2>>(pieces);
     if (byte_count > pieces.size()) throw_corrupt_intermediate();
     const PackedBatch& piece = pieces_.emplace_back(
-        byte_count, [&](std::span<std::byte> bytes) { std::ranges::copy(pieces.first(bytes.size()), bytes.begin()); });
+        byte_count, [&](std::span<std::byte> bytes) { std::copy_n(pieces.data(), bytes.size(), bytes.data()); });
     pieces = pieces.subspan(byte_count);
     for (std::uint32_t row = 0; row < row_count; ++row) {
       entries_.push_back({piece.get_time(row).nanoseconds, static_cast<std::uint32_t>(pieces_.size() - 1), row});

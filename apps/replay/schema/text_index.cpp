@@ -3,6 +3,7 @@
 #include <span>
 
 #include "replay/hash.hpp"
+#include "replay/input/vectorized_call.hpp"
 
 namespace rankscan::replay {
 
@@ -19,7 +20,7 @@ inline std::uint64_t TextIndex::hash_key(const Key& key) noexcept {
   return (sum ^ sum >> 32U) * 0xD6E8'FEB8'6659'FD93;
 }
 
-std::uint32_t TextIndex::find(std::string_view text, std::uint32_t tag) const noexcept {
+[[gnu::noinline]] std::uint32_t TextIndex::find(std::string_view text, std::uint32_t tag) const noexcept {
   const Key key = make_key(text, tag);
   for (std::size_t index = hash_key(key) >> index_shift_;; index = (index + 1) & (slots_.size() - 1)) {
     const Slot& slot = slots_[index];
@@ -31,21 +32,31 @@ std::uint32_t TextIndex::find(std::string_view text, std::uint32_t tag) const no
 }
 
 void TextIndex::find_column(const FieldColumn fields, std::span<std::uint32_t> tags) const noexcept {
-  const Slot* const slots = slots_.data();
-  const unsigned index_shift = index_shift_;
-  for (std::size_t row = 0; row < tags.size(); ++row) {
-    const std::string_view text = fields[row];
-    if (text.size() <= kMaxInlineBytes) [[likely]] {
-      const char* const mask = get_prefix_mask(text.size());
-      const Key key{load_word(text.data()) & load_word(mask),
-                    load_word(text.data() + kWordBytes) & load_word(mask + kWordBytes), text.size() << 32U | tags[row]};
-      if (const Slot& slot = slots[hash_key(key) >> index_shift]; slot.key == key) [[likely]] {
-        tags[row] = slot.value;
-        continue;
+  call_vectorized([this, fields, tags, slots = slots_.data(), index_shift = index_shift_] {
+    const std::uint32_t* offsets = fields.offsets;
+    for (std::uint32_t& tag : tags) {
+      const std::string_view text(fields.text + offsets[0], offsets[1] - offsets[0] - 1);
+      offsets += fields.stride;
+      const std::uint64_t shape = text.size() << 32U | tag;
+      if (text.size() <= kWordBytes) [[likely]] {
+        const std::uint64_t low = load_word(text.data()) & load_word(get_prefix_mask(text.size()));
+        const Slot& slot = slots[hash_key({low, 0, shape}) >> index_shift];
+        if (slot.key.low == low && slot.key.shape == shape) [[likely]] {
+          tag = slot.value;
+          continue;
+        }
+      } else if (text.size() <= kMaxInlineBytes) {
+        const Key key{load_word(text.data()),
+                      load_word(text.data() + kWordBytes) & load_word(get_prefix_mask(text.size() - kWordBytes)),
+                      shape};
+        if (const Slot& slot = slots[hash_key(key) >> index_shift]; slot.key == key) [[likely]] {
+          tag = slot.value;
+          continue;
+        }
       }
+      tag = find(text, tag);
     }
-    tags[row] = find(text, tags[row]);
-  }
+  });
 }
 
 void TextIndex::store_slot(const Slot& slot) noexcept {

@@ -137,10 +137,7 @@ RANKSCAN_TARGET_AVX512 void unpack_bits_avx512(Bytes packed, std::size_t width, 
 
 }  // namespace
 
-std::byte* PackedWriter::reserve_bytes(std::size_t byte_count) {
-  if (bytes_.size() - size_ < byte_count) bytes_.resize(size_ + byte_count + 512);
-  return bytes_.data() + size_;
-}
+void PackedWriter::grow_buffer(std::size_t byte_count) { bytes_.resize(size_ + byte_count + 512); }
 
 void PackedWriter::erase_bytes(std::size_t begin, std::size_t end) noexcept {
   std::memmove(bytes_.data() + begin, bytes_.data() + end, size_ - end);
@@ -161,7 +158,7 @@ void PackedWriter::write_varint(std::uint64_t value) {
 }
 
 void PackedWriter::write_bytes(Bytes bytes) {
-  std::ranges::copy(bytes, reserve_bytes(bytes.size()));
+  std::copy_n(bytes.data(), bytes.size(), reserve_bytes(bytes.size()));
   size_ += bytes.size();
 }
 

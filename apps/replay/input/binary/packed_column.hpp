@@ -45,7 +45,12 @@ class PackedWriter {
   void write_wide_column(std::span<Int128> values);
 
  private:
-  std::byte* reserve_bytes(std::size_t byte_count);
+  std::byte* reserve_bytes(std::size_t byte_count) {
+    if (bytes_.size() - size_ < byte_count) [[unlikely]]
+      grow_buffer(byte_count);
+    return bytes_.data() + size_;
+  }
+  void grow_buffer(std::size_t byte_count);
 
   std::vector<std::byte>& bytes_;
   std::size_t size_;
