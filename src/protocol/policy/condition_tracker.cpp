@@ -157,7 +157,8 @@ void ConditionTracker::update_action(const HostedCommunicator& job) {
   const JobDirective& directive = formation.get_directive();
   // The coordinator may be lost before the directive has reached all hosts.
   condition_.is_stop_requested |= directive.action == JobAction::kStop;
-  if (std::ranges::binary_search(directive.draining_host_ids, formation.get_self().host_id))
+  // The directive may name this host for the drain of the agent that it replaces.
+  if (condition_.is_draining && std::ranges::binary_search(directive.draining_host_ids, formation.get_self().host_id))
     acknowledgement_time_ = now_;
   if (condition_.is_stop_requested && (acknowledgement_time_ == kNever || formation.has_had_quorum(now_, 0))) {
     acknowledgement_time_ = now_;

@@ -133,5 +133,10 @@ TEST(FalseSuspicion, SeededFaultsViolateNoProperty) {
   }
 }
 
+// In this scenario, a host replaces one that is draining, and is drained itself much later.
+TEST(Drain, ThatOfAPredecessorDoesNotShortenTheWaitForAnAcknowledgement) {
+  EXPECT_NO_THROW(run_fault_scenario(kFirstSupervisedSeed + 249));
+}
+
 }  // namespace
 }  // namespace rankscan::protocol
