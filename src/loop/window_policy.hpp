@@ -1,6 +1,7 @@
 // Chooses the window: the most steps in flight. It is a pure function of samples that are equal on all ranks.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <chrono>
 #include <cstdint>
@@ -51,9 +52,6 @@ class WindowPolicy {
   // A shorter batch costs mostly wake-ups and messages, which a second batch would double.
   static constexpr std::uint64_t kMinOverlappedWindow = 64;
 
-  // Between hosts, four batches keep a lane busy while some of them wait for a stalled host.
-  static constexpr std::uint64_t kMinDeepWindow = 512;
-
   struct Measurement {
     double round_trip_seconds = 0;
     // Validated in a round trip. Unlike the time, it does not drift with the machines' load, so it is a long average.
@@ -64,7 +62,9 @@ class WindowPolicy {
 
   [[nodiscard]] int find_concurrency(std::uint64_t window) const noexcept {
     if (!is_accurate_ || window < min_overlapped_window_) return 1;
-    return limits_.efficient_window > 1 && window >= kMinDeepWindow ? 4 : 2;
+    // Between hosts, four batches keep a lane busy while some of them wait for a stalled host.
+    const std::uint64_t min_deep_window = std::max(2 * kMinOverlappedWindow, 4 * limits_.efficient_window);
+    return limits_.efficient_window > 1 && window >= min_deep_window ? 4 : 2;
   }
   [[nodiscard]] bool is_measured(int level) const { return interval_count_ < measurements_.at(level).expiry_interval; }
   [[nodiscard]] double get_step_seconds(int level) const {

@@ -114,6 +114,7 @@ LoopSpec draw_loop(Random& random, int partition_count, ProgramOptions options) 
                 .touched_percent = random.draw_one_of<std::uint64_t>({100, 100, 30, 3}),
                 .change_percent = random.draw_one_of<std::uint64_t>({0, 0, 2, 10, 50, 100}),
                 .has_feedback = random.draw_percent(50)};
+  if (spec.window == 64 && spec.seed % 2 == 0) spec.window = 128;  // Several hosts then have four batches in flight.
   if (options.suits_chaining) {
     spec.step_count = std::max(spec.step_count, random.draw_between<std::uint64_t>(5, 100));
     if (spec.window == 1) spec.window = 12;
