@@ -18,7 +18,10 @@ namespace {
 // Small calls keep the report from enlarging the shared memory of a job with thousands of ranks.
 constexpr std::size_t kDurationsPerCall = 4096;
 
-struct Maxima {
+// Over all ranks. The first two are sums, and the others totals.
+struct Totals {
+  Statistics sums;
+  std::uint64_t sent_bytes = 0;
   Statistics statistics;
   std::uint64_t step_count = 0;
   std::uint64_t sample_count = 0;
@@ -46,10 +49,12 @@ void reduce_in_place(Communicator& communicator, const char* name, std::span<T> 
   communicator.all_reduce(values, values, make_operator<T>(name, T{}, function, {.is_exact = true})).throw_if_failed();
 }
 
-Maxima gather_maxima(Communicator& communicator, Maxima maxima) {
+Totals gather_totals(Communicator& communicator, Totals totals) {
   reduce_in_place(
-      communicator, "report-maxima", std::span(&maxima, 1), [](const Maxima& lower, const Maxima& upper) noexcept {
-        return Maxima{.statistics = combine_statistics(lower.statistics, upper.statistics, std::ranges::max),
+      communicator, "report-totals", std::span(&totals, 1), [](const Totals& lower, const Totals& upper) noexcept {
+        return Totals{.sums = combine_statistics(lower.sums, upper.sums, std::plus<>()),
+                      .sent_bytes = lower.sent_bytes + upper.sent_bytes,
+                      .statistics = combine_statistics(lower.statistics, upper.statistics, std::ranges::max),
                       .step_count = std::max(lower.step_count, upper.step_count),
                       .sample_count = std::max(lower.sample_count, upper.sample_count),
                       .max_interval_us = std::max(lower.max_interval_us, upper.max_interval_us),
@@ -57,15 +62,7 @@ Maxima gather_maxima(Communicator& communicator, Maxima maxima) {
                       .loop_seconds = std::max(lower.loop_seconds, upper.loop_seconds),
                       .startup_seconds = std::max(lower.startup_seconds, upper.startup_seconds)};
       });
-  return maxima;
-}
-
-Statistics gather_sums(Communicator& communicator, Statistics sums) {
-  reduce_in_place(communicator, "report-sums", std::span(&sums, 1),
-                  [](const Statistics& lower, const Statistics& upper) noexcept {
-                    return combine_statistics(lower, upper, std::plus<>());
-                  });
-  return sums;
+  return totals;
 }
 
 std::vector<float> gather_slowest_durations(Communicator& communicator, std::vector<float> durations_us,
@@ -88,42 +85,41 @@ LoopReport gather_loop_report(Communicator& communicator, const CallSummary& cal
   const std::uint64_t private_memory_bytes = get_private_memory_bytes();
   std::vector<float> durations_us = timer.get_step_durations_us();
 
-  const Maxima maxima = gather_maxima(communicator, {.statistics = calls.statistics,
+  const Totals totals = gather_totals(communicator, {.sums = calls.statistics,
+                                                     .sent_bytes = calls.earlier_sent_bytes + calls.statistics.bytes,
+                                                     .statistics = calls.statistics,
                                                      .step_count = timer.get_step_count(),
                                                      .sample_count = durations_us.size(),
                                                      .max_interval_us = timer.get_max_interval_us(),
                                                      .private_memory_bytes = private_memory_bytes,
                                                      .loop_seconds = timer.get_loop_seconds(),
                                                      .startup_seconds = startup_seconds});
-  const Statistics sums = gather_sums(communicator, calls.statistics);
-  std::uint64_t sent_bytes = calls.earlier_sent_bytes + calls.statistics.bytes;
-  reduce_in_place(communicator, "report-bytes", std::span(&sent_bytes, 1), std::plus<>());
-  durations_us = gather_slowest_durations(communicator, std::move(durations_us), maxima.sample_count);
-  Latency latency = compute_latency(maxima.loop_seconds, maxima.step_count, std::move(durations_us));
-  latency.max_us = std::max(latency.max_us, maxima.max_interval_us);
+  durations_us = gather_slowest_durations(communicator, std::move(durations_us), totals.sample_count);
+  Latency latency = compute_latency(totals.loop_seconds, totals.step_count, std::move(durations_us));
+  latency.max_us = std::max(latency.max_us, totals.max_interval_us);
 
-  const std::uint64_t call_count = std::max<std::uint64_t>(maxima.statistics.calls, 1);
+  const std::uint64_t call_count = std::max<std::uint64_t>(totals.statistics.calls, 1);
   const auto divide_by_call_count = [&](std::uint64_t sum) { return (sum + call_count / 2) / call_count; };
   return {.rank_count = communicator.size(),
           .host_count = communicator.get_host_count(),
           .algorithm = calls.algorithm,
           .element_bytes = element_bytes,
-          .rounds = maxima.statistics.max_rounds,
-          .hops = maxima.statistics.max_hops,
-          .ports = maxima.statistics.max_ports,
-          .shared_memory_steps = maxima.statistics.max_shared_memory_steps,
-          .max_applications = maxima.statistics.max_applications,
-          .total_applications = divide_by_call_count(sums.applications),
-          .total_messages = divide_by_call_count(sums.messages),
-          .total_bytes = divide_by_call_count(sums.bytes),
-          .mean_rounds = static_cast<double>(maxima.statistics.rounds) / static_cast<double>(call_count),
-          .barrier_count = maxima.statistics.barriers,
-          .retransmission_request_count = sums.retransmission_requests,
-          .sent_bytes = sent_bytes,
+          .rounds = totals.statistics.max_rounds,
+          .hops = totals.statistics.max_hops,
+          .ports = totals.statistics.max_ports,
+          .shared_memory_steps = totals.statistics.max_shared_memory_steps,
+          .max_applications = totals.statistics.max_applications,
+          .total_applications = divide_by_call_count(totals.sums.applications),
+          .total_messages = divide_by_call_count(totals.sums.messages),
+          .total_bytes = divide_by_call_count(totals.sums.bytes),
+          .mean_rounds = static_cast<double>(totals.statistics.rounds) / static_cast<double>(call_count),
+          .barrier_count = totals.statistics.barriers,
+          .retransmission_request_count = totals.sums.retransmission_requests,
+          .sent_bytes = totals.sent_bytes,
           .latency = latency,
-          .loop_seconds = maxima.loop_seconds,
-          .startup_seconds = maxima.startup_seconds,
-          .private_memory_bytes = maxima.private_memory_bytes};
+          .loop_seconds = totals.loop_seconds,
+          .startup_seconds = totals.startup_seconds,
+          .private_memory_bytes = totals.private_memory_bytes};
 }
 
 nlohmann::ordered_json convert_to_json(const LoopReport& report) {

@@ -2,6 +2,7 @@
 // leader, and the others are its followers. The rank layer implements this class. See journal/lane-batches.md.
 #pragma once
 
+#include <atomic>
 #include <cstddef>
 #include <cstdint>
 #include <span>
@@ -57,6 +58,8 @@ class Lane {
   // Advances the calls in flight without blocking. Other lanes wait for this one's leader, so the leader calls this
   // about every 200 µs of a long computation, but never in an InputWriter. The next wait reports any failure.
   void advance_calls();
+  // True once the agent has begun to fail this epoch. It reads one shared word.
+  [[nodiscard]] bool is_frozen() const noexcept;
   [[nodiscard]] HostDescription describe_host() const;
   // False if the communicator's last call has failed or is incomplete.
   [[nodiscard]] bool has_last_call_succeeded() const;
@@ -67,6 +70,7 @@ class Lane {
   Communicator& communicator_;
   LaneGeometry geometry_;
   std::span<std::byte> memory_;
+  const std::atomic<std::uint64_t>* control_state_;
 };
 
 }  // namespace rankscan::detail

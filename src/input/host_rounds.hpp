@@ -56,7 +56,7 @@ class HostRounds {
   // The next ones are for the communicator's thread.
   [[nodiscard]] Communicator& get_communicator() const noexcept { return communicator_; }
   // Collective. Returns the concatenation of all ranks' `bytes`, in rank order.
-  std::vector<std::byte> gather_bytes(Bytes bytes) { return group_->all_gather_bytes(bytes); }
+  std::vector<std::byte> gather_bytes(Bytes bytes) { return group_->all_gather_bytes(bytes, {}); }
   // Collective. Returns true if any rank `is_busy`. Throws Error if a call fails.
   bool run_round(bool is_busy = false);
   // True if the next round will throw, because of a request to this rank.

@@ -11,6 +11,23 @@ namespace rankscan::loop {
 
 using detail::BatchScope;
 
+BatchLayout choose_batch_layout(Communicator& communicator, const BlockOperator& operation, const PartitionMap& map) {
+  const detail::Lane lane(communicator);
+  const BlockCodec codec(operation);
+  Batch batch{.operation = operation.get_view(), .concurrency = kMaxBatchesInFlight};
+  BatchLayout layout{.can_scan_blocks = communicator.find_max_batch_count(batch) > 0};
+  // A leader that combined long dense vectors alone would lose the pipelining of ordinary calls.
+  if (operation.has_variable_blocks() ||
+      (layout.can_scan_blocks && (lane.get_geometry().max_rank_count > 1 || map.get_mean_range_length() > 1))) {
+    layout.scope = batch.operation.is_exact ? BatchScope::kLane : BatchScope::kLedRanks;
+  }
+  batch.format = &codec;
+  layout.max_batch_length = lane.find_max_batch_count(batch, layout.scope);
+  if (layout.max_batch_length == 0) layout.scope = BatchScope::kRanks;
+  layout.rank_index = layout.scope == BatchScope::kRanks ? 0 : lane.get_geometry().rank_index;
+  return layout;
+}
+
 BatchScanner::BatchScanner(Communicator& communicator, const BlockOperator& operation, WorkBudget& budget,
                            const PartitionMap& map)
     : communicator_(communicator),
@@ -19,19 +36,9 @@ BatchScanner::BatchScanner(Communicator& communicator, const BlockOperator& oper
       map_(map),
       lane_(communicator),
       view_(operation.get_view()),
-      can_scan_blocks_(communicator.find_max_batch_count({.operation = view_, .concurrency = kMaxBatchesInFlight}) >
-                       0) {
-  // A leader that combined long dense vectors alone would lose the pipelining of ordinary calls.
-  if (operation.has_variable_blocks() ||
-      (can_scan_blocks_ && (lane_.get_geometry().max_rank_count > 1 || map.get_mean_range_length() > 1))) {
-    scope_ = view_.is_exact ? BatchScope::kLane : BatchScope::kLedRanks;
-  }
-  max_batch_length_ = lane_.find_max_batch_count(make_batch(0, kMaxBatchesInFlight), scope_);
-  if (!is_fused()) {
-    scope_ = BatchScope::kRanks;
-    long_blocks_ = operation.allocate_blocks(2);
-  }
-  prefixes_.resize(scope_ == BatchScope::kLedRanks && lane_.is_leader() ? lane_.get_geometry().rank_count : 1,
+      layout_(choose_batch_layout(communicator, operation, map)) {
+  if (!is_fused()) long_blocks_ = operation.allocate_blocks(2);
+  prefixes_.resize(layout_.scope == BatchScope::kLedRanks && lane_.is_leader() ? lane_.get_geometry().rank_count : 1,
                    long_blocks_.get());
 }
 
@@ -49,7 +56,7 @@ BatchScanner::BatchScanner(Communicator& communicator, const BlockOperator& oper
     batch.operation.context = this;
     sampler_.request_sample();
   }
-  return lane_.start_batch(batch, scope_, write_input, turn.planning, std::exchange(next_chain_, nullptr));
+  return lane_.start_batch(batch, layout_.scope, write_input, turn.planning, std::exchange(next_chain_, nullptr));
 }
 
 [[gnu::hot]] Batch BatchScanner::make_batch(std::uint64_t step_count, int concurrency) const {
@@ -58,7 +65,7 @@ BatchScanner::BatchScanner(Communicator& communicator, const BlockOperator& oper
 
 bool BatchScanner::should_chain(std::uint64_t step_count, int concurrency, detail::BatchPlanning planning) const {
   return operation_.get_vector_operator().is_exact &&
-         lane_.should_chain(make_batch(step_count, concurrency), scope_, planning);
+         lane_.should_chain(make_batch(step_count, concurrency), layout_.scope, planning);
 }
 
 // The block operator, with checks of the budget in between.

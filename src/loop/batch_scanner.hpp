@@ -15,6 +15,18 @@
 
 namespace rankscan::loop {
 
+// How a loop's blocks are scanned until the next recovery.
+struct BatchLayout {
+  bool can_scan_blocks = false;  // A block is short enough to be an element of an ordinary call.
+  // With BatchScope::kRanks, each rank is the leader of a lane of its own.
+  detail::BatchScope scope = detail::BatchScope::kRanks;
+  std::uint64_t max_batch_length = 0;  // 0 if a block fits no batch.
+  int rank_index = 0;                  // In the lane. The other members are equal on all ranks.
+};
+
+[[nodiscard]] BatchLayout choose_batch_layout(Communicator& communicator, const BlockOperator& operation,
+                                              const PartitionMap& map);
+
 // A block that is too long for a fused call is scanned by ordinary blocking calls, one step at a time.
 // Methods throw Error if a call fails.
 class BatchScanner {
@@ -24,20 +36,18 @@ class BatchScanner {
   BatchScanner(const BatchScanner&) = delete;
   BatchScanner& operator=(const BatchScanner&) = delete;
 
-  [[nodiscard]] bool is_fused() const noexcept { return max_batch_length_ > 0; }
-  [[nodiscard]] std::uint64_t get_max_batch_length() const noexcept { return is_fused() ? max_batch_length_ : 1; }
+  [[nodiscard]] bool is_fused() const noexcept { return layout_.max_batch_length > 0; }
+  [[nodiscard]] std::uint64_t get_max_batch_length() const noexcept {
+    return is_fused() ? layout_.max_batch_length : 1;
+  }
   // More than two batches in flight are shorter ones.
   [[nodiscard]] std::uint64_t get_max_steps_in_flight() const noexcept {
-    return is_fused() ? 2 * max_batch_length_ : 1;
+    return is_fused() ? 2 * layout_.max_batch_length : 1;
   }
-  // True if a block is short enough to be an element of an ordinary call.
-  [[nodiscard]] bool can_scan_blocks() const noexcept { return can_scan_blocks_; }
+  [[nodiscard]] bool can_scan_blocks() const noexcept { return layout_.can_scan_blocks; }
   [[nodiscard]] detail::Lane& get_lane() noexcept { return lane_; }
-  // With BatchScope::kRanks, each rank is the leader of a lane of its own.
-  [[nodiscard]] detail::BatchScope get_scope() const noexcept { return scope_; }
-  [[nodiscard]] int get_rank_index() const noexcept {
-    return scope_ == detail::BatchScope::kRanks ? 0 : lane_.get_geometry().rank_index;
-  }
+  [[nodiscard]] detail::BatchScope get_scope() const noexcept { return layout_.scope; }
+  [[nodiscard]] int get_rank_index() const noexcept { return layout_.rank_index; }
 
   // Its totals have the same flags on all ranks, except that a lockstep batch has the fastest plan, and so can have
   // has_operator_failed on some ranks only.
@@ -64,10 +74,8 @@ class BatchScanner {
   PartitionMap map_;
   detail::Lane lane_;
   OperatorView view_;
-  bool can_scan_blocks_;
-  detail::BatchScope scope_ = detail::BatchScope::kRanks;
+  BatchLayout layout_;
   std::vector<const std::byte*> prefixes_;
-  std::uint64_t max_batch_length_ = 0;
   detail::BatchChain* next_chain_ = nullptr;
   AlignedBuffer long_blocks_;  // The prefix and the total, unless is_fused().
   BlockCodec codec_{operation_};

@@ -15,6 +15,11 @@
 
 namespace rankscan::loop {
 
+// Only a rank that writes checkpoints needs the carry.
+[[nodiscard]] inline storage::Checkpoint make_checkpoint(const storage::OutputStore& store, const Snapshot& snapshot) {
+  return {snapshot.step, store.writes_checkpoints() ? encode_checkpoint_state(snapshot) : std::vector<std::byte>()};
+}
+
 struct LoopContext {
   Communicator& communicator;
   StepProgram& program;

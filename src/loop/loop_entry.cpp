@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <stdexcept>
 #include <utility>
 
@@ -9,6 +10,7 @@
 #include "loop/broadcast_fields.hpp"
 #include "loop/loop_scope.hpp"
 #include "loop/recovery_policy.hpp"
+#include "storage/format/checksum.hpp"
 
 namespace rankscan::loop {
 namespace {
@@ -55,6 +57,7 @@ LoopEntry::LoopEntry(Communicator& communicator, LoopConfiguration configuration
       log_(get_result_log(communicator)),
       configuration_(std::move(configuration)),
       initial_carry_(initial_carry.begin(), initial_carry.end()),
+      initial_hash_(storage::compute_checksum(initial_carry)),
       recovery_count_(communicator.get_recovery_count()) {
   const detail::LoopState& state = detail::get_loop_state(communicator);
   if (log_.has_delivered(configuration_.result_hash)) repetition_path_ = state.position.hash_path();
@@ -111,7 +114,8 @@ bool LoopEntry::enter_loop() {
                       "one on all ranks, because rank 0 can move to another host",
                       carries.least_rank, carries.greatest_rank));
     }
-    share_initial_carry(range);
+    share_initial_carry(summary);
+    is_delivered_ = summary.has_undelivered_loop == 0;
     // A restarted rank may have omitted the connections of finished loops.
     const auto connection_index = static_cast<std::uint32_t>(summary.connections.greatest.value);
     state.history->connection_count = connection_index + 1;
@@ -124,12 +128,15 @@ bool LoopEntry::enter_loop() {
 PositionSummary LoopEntry::offer_position() try {
   const int rank = communicator_.rank();
   const LoopEntryOffer offer{log_.get_end_index(),         log_.get_failure_count(),     configuration_.settings_hash,
-                             has_initial_carry_ ? 1U : 0U, has_run_all_steps_ ? 1U : 0U, log_.get_first_index()};
+                             has_initial_carry_ ? 1U : 0U, has_run_all_steps_ ? 1U : 0U, log_.get_first_index(),
+                             log_.get_total_bytes(),       configuration_.result_hash};
   return exchange_positions(
       communicator_, {.loops = make_range(offer, rank),
                       .entered_loops = make_value_range(index_ ? std::optional(*index_ + 1) : std::nullopt, rank),
                       .repetition_paths = make_value_range(repetition_path_, rank),
-                      .initial_carries = make_value_range(configuration_.initial_checksum, rank)});
+                      .initial_carries = make_value_range(configuration_.initial_checksum, rank),
+                      .held_carries = make_value_range(initial_hash_, rank),
+                      .has_undelivered_loop = is_delivered_ ? 0U : 1U});
 } catch (const Error& error) {
   if (error.status().code() != StatusCode::kMismatch || communicator_.get_recovery_count() == recovery_count_) throw;
   throw Error(append_to_message(error.status(),
@@ -147,24 +154,28 @@ void LoopEntry::transfer_records(const OfferRange<LoopEntryOffer>& range) {
                             ResultLog::kDefaultMaxBytes >> 20U));
   }
   const int sender = static_cast<int>(range.greatest_rank);
-  const std::uint64_t running_key = broadcast_fields(communicator_, configuration_.result_hash, sender);
+  const std::size_t expected_bytes = std::min<std::size_t>(range.greatest.logged_bytes, kMaxTransferBytes);
   std::vector<LoopRecord> missing_records;
   for (std::uint64_t index = range.least.loop_index; index < range.greatest.loop_index;) {
     std::vector<LoopRecord> records;
     if (communicator_.rank() == sender) records = log_.copy_records(index, kMaxTransferBytes);
-    for (LoopRecord& record : broadcast_fields(communicator_, records, sender)) {
+    for (LoopRecord& record : broadcast_fields(communicator_, records, sender, expected_bytes)) {
       if (index++ >= log_.get_end_index()) missing_records.push_back(std::move(record));
     }
   }
-  if (!missing_records.empty()) log_.add_received_records(std::move(missing_records), running_key);
+  if (!missing_records.empty()) log_.add_received_records(std::move(missing_records), range.greatest.result_hash);
 }
 
 // If no rank has it yet, all offers are equal, so the sender is rank 0.
-void LoopEntry::share_initial_carry(const OfferRange<LoopEntryOffer>& range) {
+void LoopEntry::share_initial_carry(const PositionSummary& summary) {
+  const OfferRange<LoopEntryOffer>& range = summary.loops;
   if (range.least.has_initial_carry != 0) return;
-  std::vector<std::byte> carry = initial_carry_;
-  communicator_.broadcast(carry, static_cast<int>(range.greatest_rank)).throw_if_failed();
-  initial_carry_ = std::move(carry);
+  if (summary.held_carries.has_different_offers()) {
+    std::vector<std::byte> carry = initial_carry_;
+    communicator_.broadcast(carry, static_cast<int>(range.greatest_rank)).throw_if_failed();
+    initial_carry_ = std::move(carry);
+    initial_hash_ = storage::compute_checksum(initial_carry_);
+  }
   if (!std::exchange(has_initial_carry_, true) && range.greatest.has_run_all_steps != 0) {
     has_run_all_steps_ = true;
     log_.record_late_join(configuration_.result_hash);

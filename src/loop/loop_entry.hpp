@@ -35,6 +35,10 @@ class LoopEntry {
   // ranks.
   [[nodiscard]] bool enter_loop();
   void record_last_step() { has_run_all_steps_ = true; }
+  // This rank has reached the loop's final barrier, and only timeouts have followed. enter_loop() clears it unless all
+  // ranks have it.
+  void set_delivered(bool is_delivered) { is_delivered_ = is_delivered; }
+  [[nodiscard]] bool is_delivered() const { return is_delivered_; }
   // `record` has the outcome of the last attempt, and needs no key. Returns the loop's outcome, or throws its failure.
   const LoopRecord& leave_loop(LoopRecord record);
 
@@ -48,18 +52,20 @@ class LoopEntry {
  private:
   PositionSummary offer_position();
   void transfer_records(const OfferRange<LoopEntryOffer>& range);
-  void share_initial_carry(const OfferRange<LoopEntryOffer>& range);
+  void share_initial_carry(const PositionSummary& summary);
 
   Communicator& communicator_;
   ResultLog& log_;
   LoopConfiguration configuration_;
   std::vector<std::byte> initial_carry_;
+  std::uint64_t initial_hash_;          // Of its bytes.
   std::uint64_t recovery_count_;        // Of the communicator, when the program called the loop.
   std::optional<std::uint64_t> index_;  // In the log, once this rank has entered the loop or found its record.
   // Set if the loop equals an earlier one. Only the path to its call then tells a retry from the next loop.
   std::optional<std::uint64_t> repetition_path_;
   bool has_initial_carry_ = false;
   bool has_run_all_steps_ = false;
+  bool is_delivered_ = false;
   bool must_rewind_ = false;
 };
 

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <stdexcept>
 #include <thread>
 
@@ -41,14 +42,15 @@ std::uint64_t LoopOutput::open(std::uint64_t initial_checksum) {
 }
 
 Snapshot LoopOutput::load_later_state(Snapshot snapshot, std::uint64_t max_step) {
-  if (!context_.store || snapshot.step == max_step) return snapshot;
+  if (!context_.store || snapshot.step >= std::min(max_step, context_.store->get_max_checkpoint_step()))
+    return snapshot;
   const std::optional<storage::Checkpoint> checkpoint = context_.store->load_checkpoint(max_step);
   if (!checkpoint || checkpoint->step <= snapshot.step) return snapshot;
   Snapshot stored = decode_checkpoint_state(checkpoint->step, checkpoint->state);
-  if (stored.carry.size() != snapshot.carry.size()) {
+  if (stored.carry.size() != context_.operation.get_vector_bytes()) {
     throw std::runtime_error(fmt::format("the checkpoint in {} belongs to another run: its carry has {} bytes, not {}",
                                          context_.options.output.directory.string(), stored.carry.size(),
-                                         snapshot.carry.size()));
+                                         context_.operation.get_vector_bytes()));
   }
   return stored;
 }
@@ -58,7 +60,7 @@ bool LoopOutput::commit(const Snapshot& result, const RepeatSteps& repeat_steps)
   if (machine_signal_ && wait_for_halt_request(result)) return false;
   while (true) {
     const storage::StepRange steps =
-        try_commit({result.step, encode_checkpoint_state(result)}, !context_.options.checks_output_after_finish);
+        try_commit(make_checkpoint(*context_.store, result), !context_.options.checks_output_after_finish);
     context_.record_missing_output(context_.store->get_missing_output());
     if (steps.is_empty()) break;
     // An estimate, which takes the gaps to be spread evenly over `steps`.
@@ -99,7 +101,7 @@ bool LoopOutput::validate_commit(bool is_final) { return !context_.store || try_
 
 void LoopOutput::save(const Snapshot& state) {
   if (!context_.store) return;
-  const bool is_saved = context_.store->save({state.step, encode_checkpoint_state(state)});
+  const bool is_saved = context_.store->save(make_checkpoint(*context_.store, state));
   context_.record_missing_output(context_.store->get_missing_output());
   record_saved_step_count(is_saved ? state.step : context_.progress.saved_step_count);
 }

@@ -75,7 +75,7 @@ void report_copy_sets(Communicator& communicator, const storage::OutputStore& st
                       const std::optional<StorageHost>& own_disk, bool is_maintained) {
   const std::vector<std::byte> encoded_disks =
       storage::make_rank_group(communicator)
-          ->all_gather_bytes(own_disk ? encode_fields(*own_disk) : std::vector<std::byte>());
+          ->all_gather_bytes(own_disk ? encode_fields(*own_disk) : std::vector<std::byte>(), {sizeof(StorageHost)});
   std::vector<StorageHost> disks;  // By node.
   FieldReader reader(encoded_disks);
   for (StorageHost disk; reader.read(disk);) disks.push_back(disk);

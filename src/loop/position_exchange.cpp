@@ -30,8 +30,10 @@ PositionSummary merge_summaries(const PositionSummary& lower, const PositionSumm
           merge_ranges(lower.repetition_paths, upper.repetition_paths),
           merge_ranges(lower.mark_states, upper.mark_states),
           merge_ranges(lower.initial_carries, upper.initial_carries),
+          merge_ranges(lower.held_carries, upper.held_carries),
           merge_ranges(lower.connections, upper.connections),
-          lower.has_new_process | upper.has_new_process};
+          lower.has_new_process | upper.has_new_process,
+          lower.has_undelivered_loop | upper.has_undelivered_loop};
 }
 
 }  // namespace

@@ -17,6 +17,8 @@ struct LoopEntryOffer {
   std::uint32_t has_initial_carry = 0;
   std::uint32_t has_run_all_steps = 0;
   std::uint64_t first_logged_index = 0;
+  std::uint64_t logged_bytes = 0;  // See ResultLog::get_total_bytes().
+  std::uint64_t result_hash = 0;   // Of the loop that the rank has called.
 
   [[nodiscard]] auto get_order() const {
     return std::tie(loop_index, failure_count, settings_hash, has_initial_carry, has_run_all_steps);
@@ -58,8 +60,10 @@ struct PositionSummary {
   OfferRange<ValueOffer> repetition_paths{};  // hash_path() at the call of a loop that equals an earlier one.
   OfferRange<ValueOffer> mark_states{};       // The hash of the state of a MarkOffer.
   OfferRange<ValueOffer> initial_carries{};   // See LoopConfiguration::initial_checksum.
+  OfferRange<ValueOffer> held_carries{};      // The hash of the bytes of LoopEntry::get_initial_carry().
   OfferRange<ValueOffer> connections{};
-  std::uint64_t has_new_process = 0;  // A MarkOffer lacks has_restored.
+  std::uint64_t has_new_process = 0;       // A MarkOffer lacks has_restored.
+  std::uint64_t has_undelivered_loop = 0;  // A rank of `loops` lacks LoopEntry::is_delivered().
 
   // A loop has returned on some ranks, while others have lost contact in its final barrier.
   [[nodiscard]] bool has_late_rank() const {

@@ -26,11 +26,11 @@ void report_sequential_steps(const RankState& state, std::uint64_t previous_coun
 }
 
 WorkBudget make_budget(const LoopContext& context) {
+  const detail::Lane lane(context.communicator);
   // Even one step can be too long for ranks that work in rank order.
-  const bool has_turns =
-      context.partitions.is_in_place() && detail::Lane(context.communicator).get_geometry().rank_count > 1;
+  const bool has_turns = context.partitions.is_in_place() && lane.get_geometry().rank_count > 1;
   if (context.options.window == 1 && !has_turns) return {};
-  return WorkBudget(context.communicator.size() == 1 ? kNoTimeout : context.communicator.get_timeout());
+  return {context.communicator.size() == 1 ? kNoTimeout : context.communicator.get_timeout(), lane};
 }
 
 RankState make_rank_state(LoopContext& context, WorkBudget& budget, BatchScanner& scanner, std::uint64_t first_step) {
@@ -194,9 +194,7 @@ RankWorker::RankWorker(LoopContext& context, const Snapshot& start)
       continue;
     }
     if (std::exchange(must_checkpoint_, false)) {
-      context_.store->start_checkpoint({batch.snapshot->step, context_.store->writes_checkpoints()
-                                                                  ? encode_checkpoint_state(*batch.snapshot)
-                                                                  : std::vector<std::byte>()});
+      context_.store->start_checkpoint(make_checkpoint(*context_.store, *batch.snapshot));
     }
     batch.snapshot.reset();
   }

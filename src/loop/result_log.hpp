@@ -48,6 +48,8 @@ class ResultLog {
 
   [[nodiscard]] std::uint64_t get_first_index() const noexcept { return first_index_; }
   [[nodiscard]] std::uint64_t get_end_index() const noexcept { return first_index_ + records_.size(); }
+  // Of the records in memory. It exceeds the size of their encoding.
+  [[nodiscard]] std::size_t get_total_bytes() const noexcept { return total_bytes_; }
   // Evicted records count too.
   [[nodiscard]] std::uint64_t get_failure_count() const noexcept { return failure_count_; }
   [[nodiscard]] const LoopRecord& get_record(std::uint64_t index) const { return records_.at(index - first_index_); }

@@ -20,6 +20,7 @@
 #include "loop/loop_output.hpp"
 #include "loop/loop_scope.hpp"
 #include "loop/recovery_policy.hpp"
+#include "loop/snapshot_exchange.hpp"
 #include "loop/step_failure.hpp"
 #include "loop/verification/promise_check.hpp"
 #include "rankscan/builtin_operators.hpp"
@@ -31,14 +32,6 @@
 namespace rankscan {
 namespace loop {
 namespace {
-
-// A snapshot without its carry, and the rank that has it.
-struct SnapshotOffer {
-  std::uint64_t step = 0;
-  std::uint64_t digest = 0;
-  SpeculationStatistics statistics;
-  std::int64_t rank = 0;
-};
 
 BlockOperator make_block_operator(const OperatorView& operation, std::size_t carry_bytes, StepProgram& program,
                                   const StepLoopOptions& options, int rank_count) {
@@ -93,7 +86,7 @@ class LoopRunner {
   // Returns false if the loop must not recover from the transient `failure`.
   bool handle_failure(const Status& failure) {
     output_.report_disk_failure();
-    is_delivered_ = is_delivered_ && failure.code() == StatusCode::kTimeout;
+    if (failure.code() != StatusCode::kTimeout) entry_.set_delivered(false);
     return !entry_.must_rewind() && recovery_policy_.should_recover(failure, context_.progress.step_count);
   }
   // `status` is that of the last attempt. Returns the loop's record, or throws its failure.
@@ -107,12 +100,10 @@ class LoopRunner {
   [[nodiscard]] LoopConfiguration describe_entry(const OperatorView& operation,
                                                  std::span<const std::byte> initial) const;
   [[nodiscard]] std::uint64_t hash_carry(std::span<const std::byte> carry) const;
-  Snapshot select_snapshot(std::uint64_t max_step);
-  Snapshot restore_state(std::uint64_t max_step);
+  Snapshot restore_state(std::uint64_t max_step, bool is_for_all_ranks = false);
   Snapshot run_steps(Snapshot start, std::uint64_t end_step);
   Status explain_verification_error(const VerificationError& error);
   JobRequest agree_on_halt_request();
-  bool agree_on_delivery();
   void deliver_result(bool is_stopped);
 
   LoopContext context_;
@@ -123,7 +114,7 @@ class LoopRunner {
   RecoveryPolicy recovery_policy_;
   Snapshot result_;
   StepLoopSummary summary_;
-  bool is_delivered_ = false;  // This rank has reached the final barrier, and only timeouts have followed.
+  bool has_restored_state_ = false;
 };
 
 void LoopRunner::run_attempt() {
@@ -136,7 +127,8 @@ void LoopRunner::run_attempt() {
       context_.halt_request = request;
     }
     if (!entry_.enter_loop()) return;
-    if (agree_on_delivery()) {
+    // Repeating an on_finish that has outlasted the timeout would time out again.
+    if (entry_.is_delivered()) {
       communicator.barrier().throw_if_failed();
       return;
     }
@@ -171,8 +163,8 @@ bool LoopRunner::run_and_save_steps() {
   // A request of the job ends the wait for unreachable input, and no step can run then.
   const JobRequest request = options.input ? input::synchronize_data_sets(context_.communicator) : JobRequest::kNone;
   context_.halt_request = std::max(context_.halt_request, request);
-  Snapshot start =
-      restore_state(output_.open(options.output.directory.empty() ? 0 : hash_carry(entry_.get_initial_carry())));
+  const bool creates_store = !options.output.directory.empty() && !context_.store;
+  Snapshot start = restore_state(output_.open(creates_store ? hash_carry(entry_.get_initial_carry()) : 0));
   context_.progress.step_count = start.step;
   recovery_policy_.record_start(start.step);
   if (options.on_start) {
@@ -207,15 +199,6 @@ JobRequest LoopRunner::agree_on_halt_request() {
   return request;
 }
 
-// True if only the final barrier is left. Repeating an on_finish that has outlasted the timeout would time out again.
-bool LoopRunner::agree_on_delivery() {
-  if (context_.communicator.get_recovery_count() == 0) return false;
-  std::array<std::uint64_t, 1> is_delivered{is_delivered_ ? 1U : 0U};
-  context_.communicator.all_reduce(is_delivered, is_delivered, make_min_operator<std::uint64_t>()).throw_if_failed();
-  is_delivered_ = is_delivered[0] != 0;
-  return is_delivered_;
-}
-
 void LoopRunner::deliver_result(bool is_stopped) {
   summary_ = {result_.step, is_stopped, result_.digest, result_.statistics};
   const std::uint64_t failed_epoch_hash = detail::Lane::get_failed_epoch_hash();
@@ -231,8 +214,8 @@ void LoopRunner::deliver_result(bool is_stopped) {
     throw RecoveryRequest("output was lost after the last step");
   }
   // A recovery would outdate that audit, and must repeat the callback if it fails a call of it.
-  is_delivered_ = !must_audit && detail::Lane(context_.communicator).has_last_call_succeeded() &&
-                  detail::Lane::get_failed_epoch_hash() == failed_epoch_hash;
+  entry_.set_delivered(!must_audit && detail::Lane(context_.communicator).has_last_call_succeeded() &&
+                       detail::Lane::get_failed_epoch_hash() == failed_epoch_hash);
   // No rank leaves while another one could still die without having delivered the result.
   context_.communicator.barrier().throw_if_failed();
 }
@@ -253,29 +236,34 @@ LoopConfiguration LoopRunner::describe_entry(const OperatorView& operation, std:
 
 // Equal vectors have equal hashes if the program can clear their padding.
 std::uint64_t LoopRunner::hash_carry(std::span<const std::byte> carry) const {
-  const AlignedBuffer copy = context_.operation.copy_vector(carry.data());
-  context_.program.clear_padding({copy.get(), carry.size()});
-  return storage::compute_checksum({copy.get(), carry.size()});
+  constexpr std::size_t kChunkBytes = std::size_t{32} << 10U;
+  const OperatorView& operation = context_.operation.get_vector_operator();
+  const std::size_t chunk_bytes =
+      std::max<std::size_t>(kChunkBytes / operation.element_bytes, 1) * operation.element_bytes;
+  const AlignedBuffer buffer = allocate_aligned(chunk_bytes, context_.operation.get_view().element_alignment);
+  return storage::compute_stream_checksum([&]() -> std::span<const std::byte> {
+    const std::span chunk(buffer.get(), std::min(chunk_bytes, carry.size()));
+    std::copy_n(carry.begin(), chunk.size(), chunk.begin());
+    carry = carry.subspan(chunk.size());
+    context_.program.clear_padding(chunk);
+    return chunk;
+  });
 }
 
-// Returns the latest snapshot that any rank has in memory, or rank 0's initial state.
-Snapshot LoopRunner::select_snapshot(std::uint64_t max_step) {
-  const Snapshot* const latest = context_.history.find_latest(max_step);
-  Snapshot snapshot = latest != nullptr ? *latest : Snapshot{.carry = entry_.get_initial_carry()};
-  const auto select_later = [](const SnapshotOffer& lower, const SnapshotOffer& upper) noexcept {
-    return upper.step > lower.step ? upper : lower;
-  };
-  const auto operation = make_operator("latest-snapshot", SnapshotOffer{}, select_later, {.is_exact = true});
-  SnapshotOffer offer{snapshot.step, snapshot.digest, snapshot.statistics, context_.communicator.rank()};
-  context_.communicator.all_reduce({&offer, 1}, {&offer, 1}, operation).throw_if_failed();
-  if (offer.step > 0) {
-    context_.communicator.broadcast(snapshot.carry, static_cast<int>(offer.rank)).throw_if_failed();
+// Unless `is_for_all_ranks` is set, only the ranks that lead a lane get the carry.
+Snapshot LoopRunner::restore_state(std::uint64_t max_step, bool is_for_all_ranks) {
+  Communicator& communicator = context_.communicator;
+  const bool needs_carry =
+      is_for_all_ranks ||
+      choose_batch_layout(communicator, context_.operation, context_.partitions.get_map()).rank_index == 0;
+  std::optional<Snapshot> snapshot;
+  // No rank has a snapshot before the first steps of the first epoch.
+  if (std::exchange(has_restored_state_, true) || communicator.get_recovery_count() > 0) {
+    snapshot =
+        share_latest_snapshot(communicator, context_.operation, context_.history.find_latest(max_step), needs_carry);
   }
-  return {offer.step, offer.digest, offer.statistics, std::move(snapshot.carry)};
-}
-
-Snapshot LoopRunner::restore_state(std::uint64_t max_step) {
-  return output_.load_later_state(select_snapshot(max_step), max_step);
+  if (!snapshot) snapshot = {.carry = needs_carry ? entry_.get_initial_carry() : std::vector<std::byte>()};
+  return output_.load_later_state(*std::move(snapshot), max_step);
 }
 
 Snapshot LoopRunner::run_steps(Snapshot start, std::uint64_t end_step) {
@@ -298,7 +286,7 @@ Status LoopRunner::explain_verification_error(const VerificationError& error) {
   pipeline_.reset();  // All ranks have the same uncommitted batches.
   const std::uint64_t step = error.get_step();
   const StepLoopOptions& options = context_.options;
-  Snapshot snapshot = restore_state(step);
+  Snapshot snapshot = restore_state(step, /*is_for_all_ranks=*/true);
   if (options.on_start) context_.invoke_callback(options.on_start, snapshot.step);
   if (snapshot.step < step) {
     snapshot = pipeline_.emplace(silent_context_.emplace(context_).context, snapshot, step).run_steps();

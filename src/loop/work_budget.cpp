@@ -15,8 +15,10 @@ constexpr Nanoseconds kOverrunTimeoutCount = 2;
 
 }  // namespace
 
-WorkBudget::WorkBudget(std::chrono::nanoseconds timeout)
-    : timeout_ns_(timeout.count()), effective_timeout_ns_(std::min(timeout, kMaxEffectiveTimeout).count()) {
+WorkBudget::WorkBudget(std::chrono::nanoseconds timeout, const detail::Lane& lane)
+    : lane_(lane),
+      timeout_ns_(timeout.count()),
+      effective_timeout_ns_(std::min(timeout, kMaxEffectiveTimeout).count()) {
   restart_clock();
 }
 

@@ -8,8 +8,10 @@
 #include <algorithm>
 #include <chrono>
 #include <cstdint>
+#include <optional>
 #include <utility>
 
+#include "base/lane.hpp"
 #include "base/overrun_error.hpp"
 #include "base/time.hpp"
 #include "system/coarse_clock.hpp"
@@ -26,7 +28,8 @@ class WorkBudget {
  public:
   // Without a limit on time. It reads no clock in a period of one step.
   WorkBudget() = default;
-  explicit WorkBudget(std::chrono::nanoseconds timeout);
+  // The time also ends when the epoch of `lane` fails, so that the rank soon reaches a call, and recovers.
+  WorkBudget(std::chrono::nanoseconds timeout, const detail::Lane& lane);
 
   void start_period();
   // The same without reading the clock, for a rank that shares the period of its leader.
@@ -70,7 +73,7 @@ class WorkBudget {
 
   bool try_reserve(std::uint32_t& count, bool has_space) {
     const bool needs_check = follows_long_period_ || count < kStepsPerCheck || count % kStepsPerCheck == 0;
-    if ((count == 0 && has_grants_) || (has_space && (!needs_check || get_coarse_time() < deadline_))) [[likely]] {
+    if ((count == 0 && has_grants_) || (has_space && (!needs_check || has_time()))) [[likely]] {
       ++count;
       return true;
     }
@@ -78,8 +81,10 @@ class WorkBudget {
     window_limit_ = std::min(window_limit_, is_shared_ && has_space ? 1 : count);
     return false;
   }
+  [[nodiscard]] bool has_time() const { return get_coarse_time() < deadline_ && !(lane_ && lane_->is_frozen()); }
   void check_overrun();
 
+  std::optional<detail::Lane> lane_;
   Nanoseconds timeout_ns_ = kNever;
   Nanoseconds effective_timeout_ns_ = kNever;
   Nanoseconds start_time_ = 0;

@@ -31,6 +31,11 @@ Lane::Lane(Communicator& communicator) : communicator_(communicator) {
     geometry_.min_rank_count = std::min(geometry_.min_rank_count, endpoint.rank_count / endpoint.lane_count);
   }
   memory_ = region.get_lane_memory(communicator.rank());
+  control_state_ = &lane.control->state;
+}
+
+[[gnu::hot]] bool Lane::is_frozen() const noexcept {
+  return (control_state_->load(std::memory_order_relaxed) & protocol::LaneControl::kFrozen) != 0;
 }
 
 std::span<std::byte> Lane::get_host_memory() const {

@@ -30,7 +30,7 @@ std::optional<Checkpoint> Checkpointer::load_checkpoint(std::uint64_t max_step) 
   const std::uint64_t step = io_.group.reduce_max(found.step);
   if (step == 0) return std::nullopt;
   const bool is_sender = io_.group.reduce_max(found.step == step ? io_.group.get_rank() : 0) == io_.group.get_rank();
-  return Checkpoint{step, io_.group.all_gather_bytes(is_sender ? found.state : std::span<const std::byte>())};
+  return Checkpoint{step, io_.group.all_gather_bytes(is_sender ? found.state : std::span<const std::byte>(), {})};
 }
 
 OutputState Checkpointer::complete_output(const Checkpoint& checkpoint, bool is_host_leaving, bool is_commit) {

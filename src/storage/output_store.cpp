@@ -118,12 +118,14 @@ StepRange OutputStore::open() {
   // The page cache lets a few ranks keep a disk busy, but takes up to ten times the processor time of direct I/O.
   const detail::HostDescription host = environment_.describe_host();
   const PartWriter::Settings settings{opened.run_start, host.has_shared_cores, opened.is_new_run};
-  io_.run_task([files = files_, run = manifest_, settings, is_writer = writes_checkpoints()] {
-    files->open_files(run, settings, is_writer);
-  });
+  const IoThread::Ticket ticket =
+      io_thread_.submit_task([files = files_, run = manifest_, settings, is_writer = writes_checkpoints()] {
+        files->open_files(run, settings, is_writer);
+      });
 
   const std::vector<StoredRange> gaps =
-      replicator_.begin_epoch(manifest_, std::move(opened.layout), host, opened.checkpoint_step);
+      replicator_.begin_epoch(manifest_, std::move(opened.layout), host, opened.checkpoint_step, ticket);
+  max_checkpoint_step_ = opened.checkpoint_step;
   check_machine_count(false);
   // Gaps before the latest checkpoint or snapshot wait for the last step. Their host may return meanwhile.
   StepRange steps{manifest_.step_count, manifest_.step_count};
@@ -199,6 +201,7 @@ std::optional<Checkpoint> OutputStore::load_checkpoint(std::uint64_t max_step) {
 
 void OutputStore::begin_steps(std::uint64_t first_step) {
   RANKSCAN_ASSERT(stage_ != Stage::kClosed && first_step <= manifest_.step_count);
+  max_checkpoint_step_ = manifest_.step_count;
   queue_.begin_steps(first_step);
 }
 
@@ -289,7 +292,7 @@ void OutputStore::write_commit_record() {
   const StorageLayout& layout = replicator_.get_layout();
   CommitRecord record{manifest_.run_id, manifest_.step_count,
                       layout.get_nodes()[layout.find_node(io_.group.get_rank())].directory_index,
-                      replicator_.gather_committed_ranges()};
+                      replicator_.gather_committed_ranges(writes_checkpoints())};
   if (!writes_checkpoints()) return io_.run_task([] {});
   std::ranges::sort(record.ranges);
   io_.run_task([files = files_, record = std::move(record), checkpoint = last_checkpoint_] {

@@ -61,6 +61,8 @@ class OutputStore {
   StepRange open();
   // Collective. The latest stored checkpoint at or before max_step.
   std::optional<Checkpoint> load_checkpoint(std::uint64_t max_step);
+  // No stored checkpoint has a later step. Equal on all ranks.
+  [[nodiscard]] std::uint64_t get_max_checkpoint_step() const noexcept { return max_checkpoint_step_; }
 
   // The next end_step() is that of first_step.
   void begin_steps(std::uint64_t first_step);
@@ -151,6 +153,7 @@ class OutputStore {
   Stage stage_ = Stage::kClosed;
   bool is_directory_shared_ = false;
   bool is_any_disk_behind_ = false;  // Equal on all ranks.
+  std::uint64_t max_checkpoint_step_ = 0;
   MissingOutput missing_output_;
   // These are valid in kCommitting.
   Checkpoint last_checkpoint_;

@@ -81,7 +81,7 @@ struct ReplayProgress {
   std::atomic<bool> is_recovering;
   std::atomic<bool> is_stopped;  // By SIGTERM or `rankscan stop`.
   std::atomic<bool> has_error;
-  std::atomic<double> claimed_attempt_id;
+  std::atomic<std::uint64_t> claimed_attempt_id;
   std::atomic<ResultLocation> result;
   std::atomic<bool> is_verification_required;  // A host that has had ranks in this job has --verify.
   std::atomic<Verification> verification;
@@ -129,7 +129,7 @@ class ReplayMonitor {
   [[nodiscard]] std::string read_error() const { return {progress_.error.data(), progress_.error_bytes}; }
 
   // Returns true for one of the ranks that call it with the same nonzero `attempt_id`.
-  [[nodiscard]] bool claim_attempt(double attempt_id) noexcept {
+  [[nodiscard]] bool claim_attempt(std::uint64_t attempt_id) noexcept {
     return progress_.claimed_attempt_id.exchange(attempt_id) != attempt_id;
   }
 

@@ -184,17 +184,13 @@ class ReplayWorker {
     rules_->run_loop(communicator_, std::move(options), input_handler_, samples_);
   }
 
-  // Collective. A recovery can move ranks between hosts, so each attempt elects its own reporters.
-  bool elect_reporter() {
-    if (!options_.reports_on_each_host) {
-      return communicator_.rank() == 0;
-    }
-    std::array attempt_id{apps::get_monotonic_seconds()};
-    communicator_.broadcast(attempt_id, 0).throw_if_failed();
-    // A reporter that has survived stays one, because it may be running --closing.
-    const bool is_reelected = is_reporter_ && monitor_.claim_attempt(attempt_id[0]);
-    communicator_.barrier().throw_if_failed();
-    return is_reelected || monitor_.claim_attempt(attempt_id[0]);
+  // A recovery can move ranks between hosts, so each epoch has its own reporters. A collective call separates the
+  // claims of the reporters that have survived, which may be running --closing, from those of the other ranks.
+  void claim_reporting() {
+    const std::uint64_t attempt_id = communicator_.get_recovery_count() + 1;
+    if (reported_attempt_id_ == attempt_id) return;
+    is_reporter_ = options_.reports_on_each_host ? monitor_.claim_attempt(attempt_id) : communicator_.rank() == 0;
+    if (is_reporter_) reported_attempt_id_ = attempt_id;
   }
 
   // Collective. A host that joins later can add --verify, which then stays in force after that host has left.
@@ -210,8 +206,9 @@ class ReplayWorker {
   void on_start(std::uint64_t first_step) {
     check_job_memory({rules_->get_source().get_book_count(), config_.machine_rank_count},
                      config_.available_memory_bytes);
-    is_reporter_ = elect_reporter();
+    if (is_reporter_) claim_reporting();
     agree_on_verification();
+    claim_reporting();
     if (is_reporter_) monitor_.on_start(first_step);
     if (!std::exchange(is_timer_started_, true)) {
       progress_bar_.reset();  // That of an earlier stage lacks the partition count.
@@ -338,6 +335,7 @@ class ReplayWorker {
   bool is_timer_started_ = false;
   bool is_reporter_ = false;
   bool is_complete_ = false;
+  std::uint64_t reported_attempt_id_ = 0;
   std::uint64_t earlier_sent_bytes_ = 0;         // Before the latest recovery.
   std::optional<apps::CallSummary> step_calls_;  // Of the steps since the latest recovery; set after the last step.
   std::optional<ReplayProgressBar> progress_bar_;

@@ -182,50 +182,56 @@ DirectoryValidator::Inspection DirectoryValidator::inspect_directory(const Direc
 }
 
 DirectoryValidator::Findings DirectoryValidator::inspect_directories(bool is_leader, bool may_supersede) {
-  Inspection inspection = io_.run_task([is_leader, directory = directory_, manifest = manifest_, launch = launch_] {
-    return is_leader ? inspect_directory(*directory, *manifest, launch) : Inspection();
-  });
-  LeaderReport& report = inspection.report;
-  report.rank = io_.group.get_rank();
-  report.host_index = io_.group.get_host_index();
-  report.location_key = get_location_key();
-  if (is_directory_shared_) report.is_known_shared = 1;
-  report.launch_id = launch_.id;
-  report.job_id = launch_.job_id;
-  report.is_resumed = is_resumed_ ? 1 : 0;
-  report.is_from_this_job =
-      has_opened_directory_ || (may_have_created_directory_ && inspection.is_from_this_launch) ? 1 : 0;
-  Findings findings{.reports = io_.group.all_gather<LeaderReport>({&report, is_leader ? 1U : 0U})};
-  if (may_supersede) reject_ambiguous_run(findings.reports);
-  findings.run_start = select_run_start(findings.reports);
+  const auto result = std::make_shared<Inspection>();
+  const IoThread::Ticket ticket =
+      io_.io_thread.submit_task([result, is_leader, directory = directory_, manifest = manifest_, launch = launch_] {
+        if (is_leader) *result = inspect_directory(*directory, *manifest, launch);
+      });
+  const Inspection& inspection = *result;
+  LeaderReport& report = result->report;
+  const auto complete_report = [&] {
+    report.rank = io_.group.get_rank();
+    report.host_index = io_.group.get_host_index();
+    report.location_key = get_location_key();
+    if (is_directory_shared_) report.is_known_shared = 1;
+    report.launch_id = launch_.id;
+    report.job_id = launch_.job_id;
+    report.is_resumed = is_resumed_ ? 1 : 0;
+    report.is_from_this_job =
+        has_opened_directory_ || (may_have_created_directory_ && inspection.is_from_this_launch) ? 1 : 0;
+    return std::span<const LeaderReport>(&report, is_leader ? 1U : 0U);
+  };
+  std::array joined{run_start_.run_id, run_start_.origin_id, run_start_.group_host_count};
+  Findings findings{.reports = io_.gather_after_task<LeaderReport>(ticket, complete_report, joined)};
+  const bool has_joined_run = joined[0] != 0;  // Some rank has.
+  if (may_supersede && !has_joined_run) reject_ambiguous_run(findings.reports);
+  findings.run_start = has_joined_run ? RunStart{joined[0], joined[1], joined[2]} : select_stored_run(findings.reports);
 
   if (is_leader) report = *std::ranges::find(findings.reports, report.rank, &LeaderReport::rank);
   check_directory(inspection, findings.run_start, may_supersede);
-  // A rank that has thrown fails this call, so the others create nothing.
-  io_.group.reduce_max(0);
+  // A rank that has thrown fails this call, so the others create nothing. Directories that the job's run has already
+  // need no such protection, and the next call fails instead.
+  const auto needs_manifest = [&](const LeaderReport& other) {
+    return other.directory_key == 0 || must_supersede(other, findings.run_start);
+  };
+  if (!has_joined_run || std::ranges::any_of(findings.reports, needs_manifest)) io_.group.reduce_max(0);
   return findings;
 }
 
-// Collective. New processes may omit a finished loop, and without an identity or a mark the next loop equals it. So if
+// New processes may omit a finished loop, and without an identity or a mark the next loop equals it. So if
 // no process remembers a finished run, it counts as an earlier job's, and a new run supersedes it.
 void DirectoryValidator::reject_ambiguous_run(std::vector<LeaderReport>& reports) {
   const auto finished_report = std::ranges::find_if(reports, [this](const LeaderReport& report) {
     return report.is_from_this_job != 0 && report.directory_key != 0 && report.checkpoint_step == manifest_->step_count;
   });
-  if (manifest_->has_program_identity() || launch_.has_mark || finished_report == reports.end() ||
-      io_.group.reduce_max(run_start_.run_id) != 0) {
-    return;
-  }
+  if (manifest_->has_program_identity() || launch_.has_mark || finished_report == reports.end()) return;
   is_resumed_ = true;
   origin_offset_ = finished_report->run_start.run_id;
   for (LeaderReport& report : reports) report.is_from_this_job = 0;
 }
 
-// Collective. Returns the run that some rank has joined already, or else a stored run that the job may continue.
-std::optional<RunStart> DirectoryValidator::select_run_start(const std::vector<LeaderReport>& reports) const {
-  std::array joined{run_start_.run_id, run_start_.origin_id, run_start_.group_host_count};
-  io_.group.reduce_maxima(joined);
-  if (joined[0] != 0) return RunStart{joined[0], joined[1], joined[2]};
+// Returns a stored run that the job may continue.
+std::optional<RunStart> DirectoryValidator::select_stored_run(const std::vector<LeaderReport>& reports) const {
   for (const LeaderReport& report : reports) {
     if (report.directory_key != 0 && report.is_from_this_job != 0) return report.run_start;
   }

@@ -54,7 +54,7 @@ class DirectoryValidator {
   [[nodiscard]] std::uint64_t get_location_key() const;
   Findings inspect_directories(bool is_leader, bool may_supersede);
   void reject_ambiguous_run(std::vector<LeaderReport>& reports);
-  [[nodiscard]] std::optional<RunStart> select_run_start(const std::vector<LeaderReport>& reports) const;
+  [[nodiscard]] std::optional<RunStart> select_stored_run(const std::vector<LeaderReport>& reports) const;
   [[nodiscard]] static bool is_known_run(const LeaderReport& report, std::optional<RunStart> start);
   [[nodiscard]] bool must_supersede(const LeaderReport& report, std::optional<RunStart> start) const;
   void check_directory(const Inspection& inspection, std::optional<RunStart> start, bool may_supersede) const;

@@ -18,6 +18,13 @@ constexpr std::chrono::milliseconds kReadBackInterval{1000};
 // Ends a job whose copies are removed or corrupted as fast as they are written.
 constexpr int kMaxStalledRoundCount = 5;
 constexpr std::chrono::milliseconds kRetryDelay{50};
+// A rank notices a failure only in a call, so this wait can delay a failover.
+constexpr std::chrono::nanoseconds kMaxFirstScanWait = std::chrono::milliseconds(100);
+constexpr std::chrono::nanoseconds kScanSleepIncrement = std::chrono::milliseconds(5);
+constexpr std::chrono::microseconds kScanPollInterval{500};
+// For each host. It stores its own partitions and a part of each partner's.
+constexpr std::size_t kExpectedRangeCount = 12;
+constexpr std::size_t kExpectedGapCount = 3;
 constexpr int kWarningTimeDivisor = 6;
 // A partner whose disk is blocked fails after io_timeout, and is evicted. Its senders must outlast that.
 constexpr int kSendTimeoutFactor = 2;
@@ -30,7 +37,8 @@ void Replicator::end_epoch() noexcept {
 }
 
 std::vector<StoredRange> Replicator::begin_epoch(const Manifest& manifest, StorageLayout layout,
-                                                 const detail::HostDescription& host, std::uint64_t checkpoint_step) {
+                                                 const detail::HostDescription& host, std::uint64_t checkpoint_step,
+                                                 IoThread::Ticket ticket) {
   step_count_ = manifest.step_count;
   rule_.group_host_count = manifest.group_host_count;
   layout_ = std::move(layout);
@@ -42,17 +50,19 @@ std::vector<StoredRange> Replicator::begin_epoch(const Manifest& manifest, Stora
     service_->begin_epoch(manifest, layout_, node_index_, host.resources);
     if (can_send() && environment_.input.list_hosts) rule_.input = InputPlacement(environment_.input.list_hosts());
   }
-  if (can_send()) exchange_server_addresses(manifest, host);
-  run_scan(ScanDepth::kList, checkpoint_step);
+  exchange_server_addresses(manifest, host, ticket);
+  start_scan(ScanDepth::kList, checkpoint_step);
   next_scan_time_ = Clock::now();
   return plan_transfers();
 }
 
-void Replicator::exchange_server_addresses(const Manifest& manifest, const detail::HostDescription& host) {
-  ServerAddress own;
-  if (is_leader()) own = service_->listen(manifest, host);
-  std::vector<ServerAddress> servers = io_.group.all_gather<ServerAddress>({&own, is_leader() ? 1U : 0U});
-  if (!is_leader()) return;
+void Replicator::exchange_server_addresses(const Manifest& manifest, const detail::HostDescription& host,
+                                           IoThread::Ticket ticket) {
+  const bool has_server = can_send() && is_leader();
+  const ServerAddress own = has_server ? service_->listen(manifest, host) : ServerAddress();
+  std::vector<ServerAddress> servers =
+      io_.gather_after_task<ServerAddress>(ticket, [&] { return std::span(&own, has_server ? 1U : 0U); });
+  if (!has_server) return;
   service_->set_network(
       {manifest.run_id, std::move(servers), host.link_local_interface, kSendTimeoutFactor * environment_.io_timeout});
 }
@@ -76,17 +86,24 @@ bool Replicator::is_scan_complete() {
   return !is_scan_awaited_;
 }
 
-// All ranks sleep alike, whether or not they have work, so that the hosts that end last are not taken for slow ones.
+// A short scan takes one call. After that all ranks sleep alike, whether or not they have work, so that the hosts that
+// end last are not taken for slow ones.
+bool Replicator::wait_for_scan(int round) {
+  if (round > 0) {
+    std::this_thread::sleep_for(std::min(round * kScanSleepIncrement, io_.max_blocking_time));
+    return is_scan_complete();
+  }
+  const Clock::time_point deadline = Clock::now() + std::min(kMaxFirstScanWait, io_.max_blocking_time);
+  while (!is_scan_complete() && Clock::now() < deadline) std::this_thread::sleep_for(kScanPollInterval);
+  return is_scan_complete();
+}
+
 bool Replicator::run_scan(ScanDepth depth, std::uint64_t end_step, const std::function<bool()>& should_give_up) {
-  constexpr int kSleepGrowthDivisor = 4;
   enum : std::uint8_t { kComplete, kScanning, kAbandoned };
   start_scan(depth, end_step);
   std::uint64_t state = kScanning;
-  for (std::chrono::nanoseconds sleep_time = std::chrono::microseconds(500); state == kScanning;
-       sleep_time += sleep_time / kSleepGrowthDivisor) {
-    sleep_time = std::min(sleep_time, io_.max_blocking_time);
-    std::this_thread::sleep_for(sleep_time);
-    state = is_scan_complete() ? kComplete : kScanning;
+  for (int round = 0; state == kScanning; ++round) {
+    state = wait_for_scan(round) ? kComplete : kScanning;
     state = io_.group.reduce_max(should_give_up && should_give_up() ? std::uint64_t{kAbandoned} : state);
   }
   is_scan_awaited_ = false;
@@ -94,18 +111,21 @@ bool Replicator::run_scan(ScanDepth depth, std::uint64_t end_step, const std::fu
 }
 
 Coverage Replicator::gather_coverage(bool is_only_durable, std::uint64_t end_step) {
-  std::vector<StoredRange> ranges;
-  if (is_leader()) {
-    for (const CommittedRange& range : service_->list_ranges(is_only_durable)) {
-      ranges.push_back({range.partition_count,
-                        range.partition,
-                        range.partition + 1,
-                        node_index_,
-                        {range.first_step, range.end_step}});
+  for (int round = 0;; ++round) {
+    std::uint64_t is_scanning = wait_for_scan(round) ? 0 : 1;
+    std::vector<StoredRange> ranges;
+    if (is_leader() && is_scanning == 0) {
+      for (const CommittedRange& range : service_->list_ranges(is_only_durable)) {
+        ranges.push_back({range.partition_count,
+                          range.partition,
+                          range.partition + 1,
+                          node_index_,
+                          {range.first_step, range.end_step}});
+      }
     }
+    ranges = io_.group.all_gather<StoredRange>(merge_ranges(ranges, end_step), kExpectedRangeCount, {&is_scanning, 1});
+    if (is_scanning == 0) return is_leader() ? compute_coverage(ranges, layout_, rule_, end_step) : Coverage();
   }
-  ranges = io_.group.all_gather<StoredRange>(merge_ranges(ranges, end_step));
-  return is_leader() ? compute_coverage(ranges, layout_, rule_, end_step) : Coverage();
 }
 
 std::vector<StoredRange> Replicator::plan_transfers() {
@@ -113,7 +133,7 @@ std::vector<StoredRange> Replicator::plan_transfers() {
   std::erase_if(coverage.transfers, [this](const Transfer& transfer) { return transfer.source_node != node_index_; });
   if (is_leader()) service_->set_transfers(coverage.transfers);
   if (io_.group.get_rank() != 0) coverage.gaps.clear();
-  return io_.group.all_gather<StoredRange>(coverage.gaps);
+  return io_.group.all_gather<StoredRange>(coverage.gaps, kExpectedGapCount);
 }
 
 Replicator::Evaluation Replicator::evaluate_copies(std::uint64_t end_step) {
@@ -132,13 +152,13 @@ void Replicator::invalidate_only_copy() {
 }
 
 OutputState Replicator::complete_copies(const Completion& completion) {
-  const bool has_foreign_change = completion.has_foreign_change || (is_leader() && service_->take_foreign_change());
-  if (io_.group.reduce_max(has_foreign_change ? 1 : 0) != 0 && is_leader()) service_->clear_catalogs();
-  if (can_send()) {
-    const std::uint8_t is_leaving = completion.is_host_leaving ? 1 : 0;
-    const auto flags = io_.group.all_gather<std::uint8_t>({&is_leaving, is_leader() ? 1U : 0U});
-    for (std::uint32_t node = 0; node < flags.size(); ++node) layout_.set_leaving(node, flags[node] != 0);
-  }
+  std::uint64_t has_foreign_change =
+      completion.has_foreign_change || (is_leader() && service_->take_foreign_change()) ? 1 : 0;
+  const std::uint8_t is_leaving = completion.is_host_leaving ? 1 : 0;
+  const auto flags = io_.group.all_gather<std::uint8_t>({&is_leaving, can_send() && is_leader() ? 1U : 0U}, 1,
+                                                        {&has_foreign_change, 1});
+  if (has_foreign_change != 0 && is_leader()) service_->clear_catalogs();
+  for (std::uint32_t node = 0; node < flags.size(); ++node) layout_.set_leaving(node, flags[node] != 0);
   std::uint64_t min_uncopied_count = UINT64_MAX;
   for (int stalled_round_count = 0;;) {
     const std::uint64_t end_step = completion.end_step;
@@ -172,10 +192,10 @@ std::optional<SendFailure> Replicator::report_send_failure() {
   return failure;
 }
 
-std::vector<CommittedRange> Replicator::gather_committed_ranges() {
+std::vector<CommittedRange> Replicator::gather_committed_ranges(bool is_receiver) {
   std::vector<CommittedRange> ranges = is_leader() ? service_->list_ranges(true) : std::vector<CommittedRange>();
   for (CommittedRange& range : ranges) range.directory_index = layout_.get_nodes()[node_index_].directory_index;
-  return io_.group.all_gather<CommittedRange>(ranges);
+  return io_.group.gather<CommittedRange>(ranges, is_receiver);
 }
 
 }  // namespace rankscan::storage

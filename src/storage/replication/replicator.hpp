@@ -20,10 +20,11 @@ class Replicator {
       : io_(io), environment_(std::move(environment)), rule_{copy_count} {}
 
   void end_epoch() noexcept;
-  // Collective, once all ranks' writes have ended. Before checkpoint_step it reads only the headers of blocks. Returns
-  // the gaps.
+  // Collective, once all ranks' writes have ended. It lists the files after every rank's task `ticket`. Before
+  // checkpoint_step it reads only the headers of blocks. Returns the gaps.
   std::vector<StoredRange> begin_epoch(const Manifest& manifest, StorageLayout layout,
-                                       const detail::HostDescription& host, std::uint64_t checkpoint_step);
+                                       const detail::HostDescription& host, std::uint64_t checkpoint_step,
+                                       IoThread::Ticket ticket);
   [[nodiscard]] const StorageLayout& get_layout() const noexcept { return layout_; }
   [[nodiscard]] bool is_leader() const noexcept { return service_ != nullptr; }
   [[nodiscard]] std::uint32_t get_copy_count() const noexcept { return rule_.copy_count; }
@@ -59,8 +60,8 @@ class Replicator {
   // Collective, once all ranks' writes have ended: waits until every stored extent before end_step is verified,
   // durable and copied as often as the machines allow.
   OutputState complete_copies(const Completion& completion);
-  // Collective, after complete_copies() has found the last step saved.
-  [[nodiscard]] std::vector<CommittedRange> gather_committed_ranges();
+  // Collective, after complete_copies() has found the last step saved. Only receivers get the result.
+  [[nodiscard]] std::vector<CommittedRange> gather_committed_ranges(bool is_receiver);
   // On a leader, as of the latest evaluation: see Coverage::copy_sets.
   [[nodiscard]] const std::set<std::vector<std::uint32_t>>& get_copy_sets() const noexcept { return copy_sets_; }
 
@@ -72,10 +73,14 @@ class Replicator {
     std::uint64_t uncopied_extent_count = 0;
   };
 
-  void exchange_server_addresses(const Manifest& manifest, const detail::HostDescription& host);
+  void exchange_server_addresses(const Manifest& manifest, const detail::HostDescription& host,
+                                 IoThread::Ticket ticket);
+  // Precedes the call number `round`, from 0, that asks all ranks about a scan. Returns true if this rank's is
+  // complete.
+  bool wait_for_scan(int round);
   // Collective. Returns false if should_give_up has ended the wait.
   bool run_scan(ScanDepth depth, std::uint64_t end_step, const std::function<bool()>& should_give_up = nullptr);
-  // Collective. Only leaders get the result.
+  // Collective. It waits for the scans that are awaited. Only leaders get the result.
   Coverage gather_coverage(bool is_only_durable, std::uint64_t end_step);
   // Collective. Returns the gaps.
   std::vector<StoredRange> plan_transfers();

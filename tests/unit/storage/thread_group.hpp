@@ -73,10 +73,17 @@ class ThreadGroup final : public storage::RankGroup {
     return values.empty() ? 0 : values.back();
   }
 
-  std::vector<std::byte> all_gather_bytes(std::span<const std::byte> bytes) override {
+  std::vector<std::byte> all_gather_bytes(std::span<const std::byte> bytes,
+                                          const storage::GatherOptions& options) override {
+    if (!options.maxima.empty()) reduce_maxima(options.maxima);
+    return gather_bytes(bytes, true);
+  }
+
+  std::vector<std::byte> gather_bytes(std::span<const std::byte> bytes, bool is_receiver) override {
     std::vector<std::byte> all_bytes;
     for (const auto& part : epoch->exchange_bytes(rank_, bytes))
       all_bytes.insert(all_bytes.end(), part.begin(), part.end());
+    if (!is_receiver) all_bytes.clear();
     return all_bytes;
   }
 
