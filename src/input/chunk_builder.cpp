@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cstring>
 
-#include "input/copy_protocol.hpp"
 #include "storage/format/checksum.hpp"
 
 namespace rankscan::input {
@@ -28,7 +27,7 @@ std::vector<std::byte> Chunk::encode_fragments(const PartitionSet& partitions, B
     for (const Piece& piece : select_pieces(range)) byte_count += sizeof(PieceEntry) + piece.bytes.size();
   });
   if (byte_count == 0) return {};
-  std::vector<std::byte> fragments = pool.take_buffer(byte_count + sizeof(RequestTrailer));
+  std::vector<std::byte> fragments = pool.take_buffer(byte_count);
   visit_intersection(descriptor.partitions, partitions, [&](PartitionRange range) {
     append_fragment({descriptor.id, range}, select_pieces(range), fragments);
   });

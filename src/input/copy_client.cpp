@@ -29,8 +29,8 @@ std::optional<transport::SecureStream> CopyClient::take_idle_stream(const protoc
 }
 
 std::vector<std::byte> CopyClient::exchange_messages(transport::SecureStream stream, const protocol::Key& key,
-                                                     Bytes request, const transport::WaitLimit& limit) {
-  std::vector<std::byte> reply = transport::send_request(stream, request, kMaxMessageBytes, limit);
+                                                     std::span<const Bytes> parts, const transport::WaitLimit& limit) {
+  std::vector<std::byte> reply = transport::send_request_parts(stream, parts, kMaxMessageBytes, limit);
   const std::scoped_lock lock(mutex_);
   failure_times_.erase(key);
   if (idle_streams_.size() == kMaxIdleStreamCount) idle_streams_.pop_front();
@@ -38,12 +38,12 @@ std::vector<std::byte> CopyClient::exchange_messages(transport::SecureStream str
   return reply;
 }
 
-std::vector<std::byte> CopyClient::send_request(const ServerAddress& server, std::uint32_t link_local_interface,
-                                                Bytes request, const transport::WaitLimit& limit) try {
+std::vector<std::byte> CopyClient::send_request_parts(const ServerAddress& server, std::uint32_t link_local_interface,
+                                                std::span<const Bytes> parts, const transport::WaitLimit& limit) try {
   if (server.address.port == 0) throw transport::StreamError("it does not serve the data set");
   if (std::optional<transport::SecureStream> stream = take_idle_stream(server.key)) {
     try {
-      return exchange_messages(std::move(*stream), server.key, request, limit);
+      return exchange_messages(std::move(*stream), server.key, parts, limit);
     } catch (const transport::StreamTimeout&) {
       throw;
     } catch (const transport::StreamError&) {
@@ -52,7 +52,7 @@ std::vector<std::byte> CopyClient::send_request(const ServerAddress& server, std
     }
   }
   return exchange_messages(transport::SecureStream::connect(server.address, link_local_interface, server.key, limit),
-                           server.key, request, limit);
+                           server.key, parts, limit);
 } catch (const transport::StreamError&) {
   const std::scoped_lock lock(mutex_);
   if (!limit.stop_token.stop_requested()) failure_times_[server.key] = get_monotonic_time();

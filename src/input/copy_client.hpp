@@ -19,7 +19,12 @@ class CopyClient {
  public:
   // `request` ends with a RequestTrailer. Throws transport::StreamError or transport::RequestRefusal.
   std::vector<std::byte> send_request(const ServerAddress& server, std::uint32_t link_local_interface, Bytes request,
-                                      const transport::WaitLimit& limit);
+                                      const transport::WaitLimit& limit) {
+    return send_request_parts(server, link_local_interface, {&request, 1}, limit);
+  }
+  // The same for the concatenation of `parts`.
+  std::vector<std::byte> send_request_parts(const ServerAddress& server, std::uint32_t link_local_interface,
+    std::span<const Bytes> parts, const transport::WaitLimit& limit);
   // True if the server's latest request has failed, and not long ago.
   [[nodiscard]] bool is_suspected(const ServerAddress& server) const;
 
@@ -39,7 +44,7 @@ class CopyClient {
   };
 
   [[nodiscard]] std::optional<transport::SecureStream> take_idle_stream(const protocol::Key& key);
-  std::vector<std::byte> exchange_messages(transport::SecureStream stream, const protocol::Key& key, Bytes request,
+  std::vector<std::byte> exchange_messages(transport::SecureStream stream, const protocol::Key& key, std::span<const Bytes> parts,
                                            const transport::WaitLimit& limit);
 
   mutable std::mutex mutex_;

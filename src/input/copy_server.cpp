@@ -26,7 +26,7 @@ void store_fragments(SetFiles& files, Bytes fragments, const std::stop_token& st
   const std::shared_ptr<FragmentStore> store = files.find_store();
   if (!store) throw RequestRefusal("it is not writing the data set");
   try {
-    if (store->append_copy(fragments, stop_token)) return;
+    if (store->append_fragments(fragments, stop_token)) return;
   } catch (const std::exception& error) {
     throw RequestRefusal(error.what());
   }

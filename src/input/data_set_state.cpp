@@ -145,7 +145,7 @@ void DataSetState::remove() {
 std::vector<ChunkRange> copy_pieces(const RemoteCopies& remote, const std::shared_ptr<const SetPlacement>& placement,
                                     FragmentStore& store, std::vector<ChunkRange> missing, bool is_awaited) {
   const std::stop_token& stop_token = placement->replacement_token;
-  const auto store_fragment = [&](const FragmentView& fragment) { store.append_copy(fragment.bytes, stop_token); };
+  const auto store_fragment = [&](const FragmentView& fragment) { store.append_fragments(fragment.bytes, stop_token); };
   PieceFetch fetch(remote, placement);
   BlockedTransfer blocked(remote.get_client());
   while (!fetch.ask_hosts(missing, false, store_fragment, stop_token) && !stop_token.stop_requested()) {

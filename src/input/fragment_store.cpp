@@ -1,6 +1,8 @@
 #include "input/fragment_store.hpp"
 
 #include <atomic>
+#include <condition_variable>
+#include <cstring>
 #include <optional>
 
 #include "input/host_thread.hpp"
@@ -9,7 +11,10 @@
 namespace rankscan::input {
 namespace {
 
-constexpr std::size_t kMaxQueuedBytes = std::size_t{32} << 20U;
+constexpr std::size_t kSegmentBytes = std::size_t{2} << 20U;
+constexpr std::size_t kMaxQueuedCount = 16;
+// The rest of a synchronised file bypasses the page cache, whose new pages cost more than a read from the device.
+constexpr std::uint64_t kMaxCachedBytes = std::uint64_t{128} << 20U;
 constexpr Nanoseconds kSyncIntervalNs = 500'000'000;
 constexpr std::chrono::milliseconds kWatchdogInterval{20};
 
@@ -41,15 +46,21 @@ class FragmentStore::Files {
         options_(options),
         directory_(storage::get_kernel_file_system(), options.directory, watchdog) {}
 
-  void append_fragments(Bytes fragments) {
+  void write_segment(Segment& segment) {
     if (!cell_file_) create_files();
-    cell_file_->append(fragments);
-    const std::optional<std::vector<FragmentView>> views = split_fragments(fragments);
-    for (const FragmentView& fragment : views.value()) {
-      entries_.push_back({fragment.header, byte_count_});
-      byte_count_ += fragment.bytes.size();
+    if (options_.must_synchronise) {
+      const std::size_t padding_bytes = -segment.byte_count % storage::kDirectIoAlignment;
+      std::memset(segment.buffer.get() + segment.byte_count, 0, padding_bytes);
+      segment.byte_count += padding_bytes;
+      if (byte_count_ >= kMaxCachedBytes && !std::exchange(is_direct_, true)) cell_file_->request_direct_io();
     }
-    if (!options_.must_synchronise) write_index();
+    cell_file_->append({segment.buffer.get(), segment.byte_count});
+    for (const IndexEntry& entry : segment.entries) entries_.push_back({entry.header, byte_count_ + entry.offset});
+    byte_count_ += segment.byte_count;
+    const std::scoped_lock lock(mutex);
+    free_buffers.push_back(std::move(segment.buffer));
+    --queued_count;
+    segment_written.notify_all();
   }
 
   void write_index() {
@@ -70,9 +81,20 @@ class FragmentStore::Files {
     next_sync_time = get_monotonic_time() + kSyncIntervalNs;
   }
 
+  // For any thread.
+  AlignedBuffer take_buffer() {
+    const std::scoped_lock lock(mutex);
+    if (free_buffers.empty()) return allocate_aligned(kSegmentBytes, storage::kDirectIoAlignment);
+    AlignedBuffer buffer = std::move(free_buffers.back());
+    free_buffers.pop_back();
+    return buffer;
+  }
+
   std::shared_ptr<storage::IoWatchdog> watchdog;
-  BufferPool buffer_pool;
-  std::atomic<std::size_t> queued_bytes = 0;
+  std::mutex mutex;  // Guards the next three, which any thread uses.
+  std::condition_variable segment_written;
+  std::vector<AlignedBuffer> free_buffers;
+  std::size_t queued_count = 0;
   std::atomic<Nanoseconds> next_sync_time = get_monotonic_time() + kSyncIntervalNs;
 
  private:
@@ -81,6 +103,7 @@ class FragmentStore::Files {
     cell_file_ = create_unique_file(directory_, stem_ + std::string(kCellFileSuffix), options_.must_synchronise);
     index_file_ = create_unique_file(directory_, stem_ + std::string(kIndexFileSuffix), false);
     byte_count_ = 0;
+    is_direct_ = false;
     options_.must_synchronise ? directory_.sync() : cell_file_->disable_writeback();
   }
 
@@ -90,6 +113,7 @@ class FragmentStore::Files {
   std::optional<storage::File> cell_file_;
   std::optional<storage::File> index_file_;
   std::uint64_t byte_count_ = 0;
+  bool is_direct_ = false;
   std::vector<IndexEntry> entries_;  // That the index lacks.
 };
 
@@ -99,45 +123,60 @@ FragmentStore::FragmentStore(const StoreOptions& options)
 }
 
 bool FragmentStore::wait_for_queue(const std::stop_token& stop_token) {
-  for (poll(); files_->queued_bytes > kMaxQueuedBytes; poll()) {
-    if (stop_token.stop_requested()) return false;
-    std::this_thread::sleep_for(std::chrono::milliseconds(2));
+  do {
+    poll();
+    std::unique_lock lock(files_->mutex);
+    if (files_->segment_written.wait_for(lock, kWatchdogInterval,
+                                         [this] { return files_->queued_count < kMaxQueuedCount; })) {
+      return true;
+    }
+  } while (!stop_token.stop_requested());
+  return false;
+}
+
+bool FragmentStore::append_fragments(Bytes fragments, const std::stop_token& stop_token) {
+  if (!wait_for_queue(stop_token)) return false;
+  const std::optional<std::vector<FragmentView>> views = split_fragments(fragments);
+  const std::scoped_lock lock(mutex_);
+  for (const FragmentView& fragment : views.value()) {
+    segment_.entries.push_back({fragment.header, segment_.byte_count});
+    for (Bytes bytes = fragment.bytes; !bytes.empty();) {
+      if (!segment_.buffer) segment_.buffer = files_->take_buffer();
+      const std::size_t byte_count = std::min(bytes.size(), kSegmentBytes - segment_.byte_count);
+      std::memcpy(segment_.buffer.get() + segment_.byte_count, bytes.data(), byte_count);
+      segment_.byte_count += byte_count;
+      bytes = bytes.subspan(byte_count);
+      if (segment_.byte_count == kSegmentBytes) submit_segment();
+    }
   }
   return true;
 }
 
-bool FragmentStore::append_fragments(std::vector<std::byte> fragments, const std::stop_token& stop_token) {
-  if (!wait_for_queue(stop_token)) return false;
-  files_->queued_bytes += fragments.size();
-  thread_.submit_task([files = files_, fragments = std::move(fragments)]() mutable {
-    files->append_fragments(fragments);
-    const std::size_t byte_count = fragments.size();
-    files->buffer_pool.return_buffer(std::move(fragments));
-    files->queued_bytes -= byte_count;
+void FragmentStore::submit_segment() {
+  const std::scoped_lock lock(files_->mutex);
+  ++files_->queued_count;
+  thread_.submit_task([files = files_, segment = std::make_shared<Segment>(std::exchange(segment_, {}))] {
+    files->write_segment(*segment);
   });
-  return true;
 }
 
-bool FragmentStore::append_copy(Bytes fragments, const std::stop_token& stop_token) {
-  if (!wait_for_queue(stop_token)) return false;
-  std::vector<std::byte> copy = get_buffer_pool().take_buffer(fragments.size());
-  copy.assign(fragments.begin(), fragments.end());
-  return append_fragments(std::move(copy), stop_token);
+// No fragment is incomplete between two appends.
+storage::IoThread::Ticket FragmentStore::submit_index_update() {
+  const std::scoped_lock lock(mutex_);
+  if (segment_.byte_count > 0) submit_segment();
+  return thread_.submit_task([files = files_] { files->write_index_and_check_files(); });
 }
-
-BufferPool& FragmentStore::get_buffer_pool() const noexcept { return files_->buffer_pool; }
 
 void FragmentStore::poll() {
   thread_.throw_if_failed();
   Nanoseconds sync_time = files_->next_sync_time;
   if (get_monotonic_time() >= sync_time && files_->next_sync_time.compare_exchange_strong(sync_time, kNever)) {
-    thread_.submit_task([files = files_] { files->write_index_and_check_files(); });
+    submit_index_update();
   }
 }
 
 void FragmentStore::flush() {
-  const storage::IoThread::Ticket ticket =
-      thread_.submit_task([files = files_] { files->write_index_and_check_files(); });
+  const storage::IoThread::Ticket ticket = submit_index_update();
   while (!thread_.wait_for_task(ticket, kWatchdogInterval)) {
   }
 }

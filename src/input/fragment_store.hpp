@@ -3,11 +3,12 @@
 
 #include <filesystem>
 #include <memory>
+#include <mutex>
 #include <stop_token>
 #include <vector>
 
+#include "base/aligned_buffer.hpp"
 #include "base/host_description.hpp"
-#include "input/buffer_pool.hpp"
 #include "input/fragment_index.hpp"
 #include "storage/io/directory.hpp"
 #include "storage/io/io_thread.hpp"
@@ -31,10 +32,7 @@ class FragmentStore {
   explicit FragmentStore(const StoreOptions& options);
 
   // Waits while the disk is behind. Returns false if a stop is requested first. The fragments have valid headers.
-  bool append_fragments(std::vector<std::byte> fragments, const std::stop_token& stop_token);
-  bool append_copy(Bytes fragments, const std::stop_token& stop_token);
-  // It gets the buffers of append_fragments.
-  [[nodiscard]] BufferPool& get_buffer_pool() const noexcept;
+  bool append_fragments(Bytes fragments, const std::stop_token& stop_token);
   // Call it periodically. It bounds the work that the death of this process loses. It does not wait.
   void poll();
   // Returns once the index lists all earlier fragments.
@@ -43,9 +41,20 @@ class FragmentStore {
  private:
   class Files;
 
+  // The bytes of one write. A fragment can continue in the next segments.
+  struct Segment {
+    AlignedBuffer buffer;
+    std::size_t byte_count = 0;
+    std::vector<IndexEntry> entries;  // Of the fragments that begin in it, with offsets from its beginning.
+  };
+
   bool wait_for_queue(const std::stop_token& stop_token);
+  storage::IoThread::Ticket submit_index_update();
+  void submit_segment();  // It needs the mutex.
 
   std::shared_ptr<Files> files_;
+  std::mutex mutex_;  // Guards the open segment, and the order of the thread's tasks.
+  Segment segment_;
   storage::IoThread thread_;
 };
 

@@ -12,11 +12,21 @@ namespace {
 
 // Each has one message in flight. Together they fill a link whose round trip is several milliseconds.
 constexpr std::size_t kThreadCount = 8;
-constexpr std::size_t kMaxPendingBytes = 3 * input::kMaxChunkBytes;
+constexpr std::size_t kMaxPendingBytes = 4 * input::kMaxChunkBytes;
+constexpr std::size_t kMinMessageBytes = std::size_t{256} << 10U;
+// The receiver has a buffer for each sender's message. A single chunk can exceed it.
+constexpr std::size_t kMaxBatchBytes = std::size_t{512} << 10U;
+constexpr std::chrono::milliseconds kMaxQueueTime{250};
 // A receiver waits for its disk. A recovery ends the wait for a host that has failed.
 constexpr Nanoseconds kIdleTimeoutNs = 10'000'000'000;
 
 }  // namespace
+
+// A thread that has seen the request starts no other thread.
+ChunkSender::~ChunkSender() {
+  const std::scoped_lock lock(mutex_);
+  for (std::jthread& thread : threads_) thread.request_stop();
+}
 
 void ChunkSender::set_targets(std::shared_ptr<const input::HostLayout> layout,
                               std::vector<input::PartitionSet> partitions) {
@@ -32,73 +42,118 @@ void ChunkSender::send_chunk(const input::Chunk& chunk, const std::stop_token& s
   // Hosts that began with the same receiver would all overload that one.
   for (std::size_t offset = 0; offset < layout.leaders.size(); ++offset) {
     const std::size_t host = (chunk.descriptor.id % layout.leaders.size() + offset) % layout.leaders.size();
-    std::vector<std::byte> fragments = chunk.encode_fragments(targets->partitions[host], store_->get_buffer_pool());
+    std::vector<std::byte> fragments = chunk.encode_fragments(targets->partitions[host], buffer_pool_);
     if (fragments.empty()) continue;
     if (host != layout.own_index) {
-      input::append_request_trailer(fragments, remote_->get_set_id(), input::RequestKind::kStore);
-      enqueue_message({layout.leaders[host].process_id, std::move(fragments)}, layout.own_host.resources, stop_token);
-    } else {
-      try {
-        store_->append_fragments(std::move(fragments), stop_token);
-      } catch (const std::runtime_error&) {
-        // It is the host's fault and not the task's. The leader gets it when it polls the store.
-        continue;
-      }
+      enqueue_part(layout.leaders[host].process_id, std::move(fragments), stop_token);
+      continue;
     }
+    try {
+      store_->append_fragments(fragments, stop_token);
+    } catch (const std::runtime_error&) {
+      // It is the host's fault and not the task's. The leader gets it when it polls the store.
+      continue;
+    }
+    buffer_pool_.return_buffer(std::move(fragments));
   }
 }
 
-void ChunkSender::enqueue_message(Message message, const detail::HostResources& resources,
-                                  const std::stop_token& stop_token) {
+void ChunkSender::enqueue_part(std::uint64_t process_id, std::vector<std::byte> part,
+                               const std::stop_token& stop_token) {
   std::unique_lock lock(mutex_);
+  if (pending_bytes_ >= kMaxPendingBytes) schedule_queues(Clock::now());
   if (!message_ended_.wait(lock, stop_token, [this] { return pending_bytes_ < kMaxPendingBytes; })) return;
-  pending_bytes_ += message.request.size();
-  queue_.push_back(std::move(message));
-  if (threads_.size() < kThreadCount) {
-    threads_.emplace_back([this, resources](const std::stop_token& thread_stop_token) {
+  ReceiverQueue& queue = queues_[process_id];
+  if (queue.parts.empty()) queue.first_time = Clock::now();
+  pending_bytes_ += part.size();
+  queue.byte_count += part.size();
+  queue.parts.push_back(std::move(part));
+  schedule_if_due(process_id, queue);
+}
+
+void ChunkSender::schedule_if_due(std::uint64_t process_id, ReceiverQueue& queue) {
+  if (queue.is_scheduled || queue.parts.empty()) return;
+  if (queue.byte_count < kMinMessageBytes && queue.first_time > due_time_) return;
+  queue.is_scheduled = true;
+  ready_receivers_.push_back(process_id);
+  if (threads_.size() < std::min(++scheduled_count_, kThreadCount)) {
+    threads_.emplace_back([this, resources = targets_->layout->own_host.resources](const std::stop_token& stop_token) {
       input::enter_host_thread(resources);
-      run_thread(thread_stop_token);
+      run_thread(stop_token);
     });
   }
-  message_added_.notify_one();
+  receiver_scheduled_.notify_one();
+}
+
+// Hosts that began with the same receiver would all overload that one.
+void ChunkSender::schedule_queues(Clock::time_point due_time) {
+  due_time_ = std::max(due_time_, due_time);
+  if (queues_.empty()) return;
+  auto entry = queues_.upper_bound(targets_->layout->leaders[targets_->layout->own_index].process_id);
+  for (std::size_t count = 0; count < queues_.size(); ++count, ++entry) {
+    if (entry == queues_.end()) entry = queues_.begin();
+    schedule_if_due(entry->first, entry->second);
+  }
+}
+
+void ChunkSender::poll_queues(bool is_flushing) {
+  const std::scoped_lock lock(mutex_);
+  schedule_queues(is_flushing ? Clock::now() : Clock::now() - kMaxQueueTime);
 }
 
 void ChunkSender::run_thread(const std::stop_token& stop_token) {
   std::unique_lock lock(mutex_);
-  while (message_added_.wait(lock, stop_token, [this] { return !queue_.empty(); }) && !stop_token.stop_requested()) {
-    Message message = std::move(queue_.front());
-    queue_.pop_front();
-    lock.unlock();
-    Status status;
-    try {
-      deliver_message(message, stop_token);
-    } catch (const Error& error) {
-      status = error.status();
-    } catch (const std::exception&) {
-      status = loop::convert_current_exception(StatusCode::kResourceExhausted);
+  while (receiver_scheduled_.wait(lock, stop_token, [this] { return !ready_receivers_.empty(); }) &&
+         !stop_token.stop_requested()) {
+    const std::uint64_t process_id = ready_receivers_.front();
+    ready_receivers_.pop_front();
+    ReceiverQueue& queue = queues_[process_id];
+    std::vector<std::vector<std::byte>> parts;
+    std::size_t byte_count = 0;
+    for (; !queue.parts.empty() && byte_count < kMaxBatchBytes; queue.parts.pop_front()) {
+      byte_count += parts.emplace_back(std::move(queue.parts.front())).size();
     }
-    const std::size_t byte_count = message.request.size();
-    store_->get_buffer_pool().return_buffer(std::move(message.request));
+    queue.byte_count -= byte_count;
+    lock.unlock();
+    const Status status = send_message(process_id, parts, stop_token);
+    for (std::vector<std::byte>& part : parts) buffer_pool_.return_buffer(std::move(part));
     lock.lock();
     if (status_.ok()) status_ = status;
     pending_bytes_ -= byte_count;
+    queue.is_scheduled = false;
+    --scheduled_count_;
+    if (!stop_token.stop_requested()) schedule_if_due(process_id, queue);
     message_ended_.notify_all();
   }
 }
 
-void ChunkSender::deliver_message(const Message& message, const std::stop_token& stop_token) const {
+Status ChunkSender::send_message(std::uint64_t process_id, std::span<const std::vector<std::byte>> parts,
+                                 const std::stop_token& stop_token) const try {
+  const input::RequestTrailer trailer{remote_->get_set_id(), input::RequestKind::kStore};
+  std::vector<Bytes> views(parts.begin(), parts.end());
+  views.push_back(std::as_bytes(std::span(&trailer, 1)));
+  deliver_message(process_id, views, stop_token);
+  return {};
+} catch (const Error& error) {
+  return error.status();
+} catch (const std::exception&) {
+  return loop::convert_current_exception(StatusCode::kResourceExhausted);
+}
+
+void ChunkSender::deliver_message(std::uint64_t process_id, std::span<const Bytes> parts,
+                                  const std::stop_token& stop_token) const {
   input::BlockedTransfer blocked(remote_->get_client());
   while (!stop_token.stop_requested()) {
     const std::shared_ptr<const input::SetPlacement> placement = remote_->get_placement();
     const input::HostLayout& layout = *placement->layout;
-    const std::size_t host = layout.find_host(message.process_id);
+    const std::size_t host = layout.find_host(process_id);
     if (host == layout.leaders.size()) return;
     const input::ServerAddress& server = placement->copies[host].server;
     const input::LinkedStopSource transfer(stop_token, placement->replacement_token);
     std::string error_text;
     try {
       if (!transfer.get_token().stop_requested()) {
-        remote_->get_client().send_request(server, layout.own_host.link_local_interface, message.request,
+        remote_->get_client().send_request_parts(server, layout.own_host.link_local_interface, parts,
                                            {kIdleTimeoutNs, transfer.get_token()});
         return;
       }
@@ -119,6 +174,7 @@ void ChunkSender::deliver_message(const Message& message, const std::stop_token&
 
 bool ChunkSender::wait_until_idle(std::chrono::nanoseconds timeout) {
   std::unique_lock lock(mutex_);
+  schedule_queues(Clock::now());
   return message_ended_.wait_for(lock, timeout, [this] { return pending_bytes_ == 0; });
 }
 

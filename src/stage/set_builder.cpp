@@ -291,7 +291,10 @@ void SetBuilder::locate_copies(const input::LeaderContext& context) {
 
 void SetBuilder::run_missing_tasks(const input::LeaderContext& context) {
   has_started_ = true;
-  runner_.run_tasks(context, [&] { check_transfers(context); });
+  runner_.run_tasks(context, [&](bool is_idle) {
+    check_transfers(context);
+    sender_.value().poll_queues(is_idle);
+  });
   chunk_builders_.clear();
   // The inspection flushes each store, but on a shared file system another host's inspection may precede that.
   std::future<bool> flush;

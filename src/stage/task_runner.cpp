@@ -143,16 +143,17 @@ void TaskRunner::request_eviction_after_disk_error(const LeaderContext& context)
   throw RecoveryRequest(*error);
 }
 
-void TaskRunner::run_available_tasks(const LeaderContext& context, const std::function<void()>& on_report) {
+void TaskRunner::run_available_tasks(const LeaderContext& context, const ReportCallback& on_report) {
   service_time_ = Clock::now();
   const std::shared_ptr<TaskCoordinator> coordinator = begin_service(context);
   std::optional<TaskOffer> offer = make_offer(context);
   TaskPool& pool = pool_.value();
   std::chrono::nanoseconds call_time = kInitialCallTime;
   bool has_last_message = false;
+  bool is_idle = false;
   while (!has_last_message) {
     request_eviction_after_disk_error(context);
-    if (on_report) on_report();
+    if (on_report) on_report(is_idle);
     const TaskRequest request{std::exchange(offer, std::nullopt), pool.make_report(call_time)};
     const Clock::time_point start_time = Clock::now();
     const std::optional<std::vector<std::byte>> bytes = context.group.call_service(encode_fields(request));
@@ -160,6 +161,7 @@ void TaskRunner::run_available_tasks(const LeaderContext& context, const std::fu
     if (reply.is_last) break;
     if (!reply.was_delayed) call_time = (3 * call_time + (Clock::now() - start_time)) / 4;
     if (reply.has_running_tasks) context.rounds.get_activity().has_run_task = true;
+    is_idle = request.report.busy_count == 0 && reply.task_indices.empty();
     pool.add_tasks(reply.task_indices);
     pool.cancel_tasks_from(reply.end_index);
     if (reply.counts) report_progress(context, *reply.counts, false);
@@ -175,7 +177,7 @@ void TaskRunner::run_available_tasks(const LeaderContext& context, const std::fu
   if (coordinator) report_unavailable_tasks(context, *coordinator);
 }
 
-void TaskRunner::run_tasks(const LeaderContext& context, const std::function<void()>& on_report) {
+void TaskRunner::run_tasks(const LeaderContext& context, const ReportCallback& on_report) {
   // The commit of an earlier attempt ends before anything else runs.
   if (options_.commit_results && context.layout->recovery_count > 0) wait_for_commits(context, true);
   while (!tasks_.empty()) {

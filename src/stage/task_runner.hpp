@@ -13,13 +13,16 @@ namespace rankscan::stage {
 // It lasts through the attempts of a stage, so that a recovery interrupts no task. Only a leader calls its methods.
 class TaskRunner {
  public:
+  // `is_idle`: the host has no task, and has just got none.
+  using ReportCallback = std::function<void(bool is_idle)>;
+
   // All arguments must outlive it. With `must_repeat_results`, two different results of one task fail the stage.
   TaskRunner(std::span<const Task> tasks, const TaskOptions& options, TaskFunction run_task, TaskLog& log,
              bool must_repeat_results);
 
   // Collective, after TaskLog::synchronize. Returns once the log has all tasks and none is running. `on_report` is
   // called before each report to the coordinator. Throws input::AgreedError for the lowest task that has failed.
-  void run_tasks(const input::LeaderContext& context, const std::function<void()>& on_report = {});
+  void run_tasks(const input::LeaderContext& context, const ReportCallback& on_report = {});
   // Collective, after run_tasks: calls TaskOptions::commit_results. Throws input::AgreedError.
   void commit_results(const input::LeaderContext& context, std::vector<TaskResult> results);
   // At the end of the stage: calls TaskOptions::on_statistics.
@@ -31,7 +34,7 @@ class TaskRunner {
   TaskOffer make_offer(const input::LeaderContext& context);
   [[nodiscard]] std::vector<LocalityRun> list_localities() const;
   // Returns once all tasks that are needed and available have finished.
-  void run_available_tasks(const input::LeaderContext& context, const std::function<void()>& on_report);
+  void run_available_tasks(const input::LeaderContext& context, const ReportCallback& on_report);
   std::shared_ptr<TaskCoordinator> begin_service(const input::LeaderContext& context) const;
   // Returns true for the last message.
   bool apply_message(const input::LeaderContext& context, Bytes bytes);
