@@ -86,6 +86,9 @@ struct TaskOptions {
   std::size_t threads_per_core = 1;  // Unless thread_count is set. Tasks that wait for a disk need more.
   // Called at the end of the stage, as get_locality is. A recovery at that point can repeat the call.
   std::function<void(const StageStatistics&)> on_statistics{};
+  // An idle host also runs a task that another host is slow with. The first outcome counts, and the other run gets a
+  // stop request. Set it if two runs of a task may overlap, and if tasks soon heed that request.
+  bool repeats_slow_tasks = false;
 };
 
 // Returns the task's summary. All ranks keep all summaries, so they should take a few MiB together at most.

@@ -61,6 +61,8 @@ class Lane {
   // True once the agent has begun to fail this epoch. It reads one shared word.
   [[nodiscard]] bool is_frozen() const noexcept;
   [[nodiscard]] HostDescription describe_host() const;
+  // True once the agent has begun to end the epoch, so that the next call will fail. It only reads shared memory.
+  [[nodiscard]] bool is_epoch_ending() const;
   // False if the communicator's last call has failed or is incomplete.
   [[nodiscard]] bool has_last_call_succeeded() const;
   // Changes when a call of this process fails on any communicator. That communicator's recovery reverts the change.

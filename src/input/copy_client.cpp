@@ -39,7 +39,8 @@ std::vector<std::byte> CopyClient::exchange_messages(transport::SecureStream str
 }
 
 std::vector<std::byte> CopyClient::send_request_parts(const ServerAddress& server, std::uint32_t link_local_interface,
-                                                std::span<const Bytes> parts, const transport::WaitLimit& limit) try {
+                                                      std::span<const Bytes> parts,
+                                                      const transport::WaitLimit& limit) try {
   if (server.address.port == 0) throw transport::StreamError("it does not serve the data set");
   if (std::optional<transport::SecureStream> stream = take_idle_stream(server.key)) {
     try {

@@ -24,7 +24,7 @@ class CopyClient {
   }
   // The same for the concatenation of `parts`.
   std::vector<std::byte> send_request_parts(const ServerAddress& server, std::uint32_t link_local_interface,
-    std::span<const Bytes> parts, const transport::WaitLimit& limit);
+                                            std::span<const Bytes> parts, const transport::WaitLimit& limit);
   // True if the server's latest request has failed, and not long ago.
   [[nodiscard]] bool is_suspected(const ServerAddress& server) const;
 
@@ -44,8 +44,8 @@ class CopyClient {
   };
 
   [[nodiscard]] std::optional<transport::SecureStream> take_idle_stream(const protocol::Key& key);
-  std::vector<std::byte> exchange_messages(transport::SecureStream stream, const protocol::Key& key, std::span<const Bytes> parts,
-                                           const transport::WaitLimit& limit);
+  std::vector<std::byte> exchange_messages(transport::SecureStream stream, const protocol::Key& key,
+                                           std::span<const Bytes> parts, const transport::WaitLimit& limit);
 
   mutable std::mutex mutex_;
   std::deque<IdleStream> idle_streams_;  // The oldest first.

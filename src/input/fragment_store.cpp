@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <condition_variable>
+#include <cstddef>
 #include <cstring>
 #include <optional>
 
@@ -11,10 +12,8 @@
 namespace rankscan::input {
 namespace {
 
-constexpr std::size_t kSegmentBytes = std::size_t{2} << 20U;
-constexpr std::size_t kMaxQueuedCount = 16;
-// The rest of a synchronised file bypasses the page cache, whose new pages cost more than a read from the device.
-constexpr std::uint64_t kMaxCachedBytes = std::uint64_t{128} << 20U;
+constexpr std::size_t kSegmentBytes = std::size_t{1} << 20U;
+constexpr std::size_t kMaxQueuedCount = 32;
 constexpr Nanoseconds kSyncIntervalNs = 500'000'000;
 constexpr std::chrono::milliseconds kWatchdogInterval{20};
 
@@ -48,12 +47,6 @@ class FragmentStore::Files {
 
   void write_segment(Segment& segment) {
     if (!cell_file_) create_files();
-    if (options_.must_synchronise) {
-      const std::size_t padding_bytes = -segment.byte_count % storage::kDirectIoAlignment;
-      std::memset(segment.buffer.get() + segment.byte_count, 0, padding_bytes);
-      segment.byte_count += padding_bytes;
-      if (byte_count_ >= kMaxCachedBytes && !std::exchange(is_direct_, true)) cell_file_->request_direct_io();
-    }
     cell_file_->append({segment.buffer.get(), segment.byte_count});
     for (const IndexEntry& entry : segment.entries) entries_.push_back({entry.header, byte_count_ + entry.offset});
     byte_count_ += segment.byte_count;
@@ -84,7 +77,7 @@ class FragmentStore::Files {
   // For any thread.
   AlignedBuffer take_buffer() {
     const std::scoped_lock lock(mutex);
-    if (free_buffers.empty()) return allocate_aligned(kSegmentBytes, storage::kDirectIoAlignment);
+    if (free_buffers.empty()) return allocate_aligned(kSegmentBytes, alignof(std::max_align_t));
     AlignedBuffer buffer = std::move(free_buffers.back());
     free_buffers.pop_back();
     return buffer;
@@ -103,7 +96,6 @@ class FragmentStore::Files {
     cell_file_ = create_unique_file(directory_, stem_ + std::string(kCellFileSuffix), options_.must_synchronise);
     index_file_ = create_unique_file(directory_, stem_ + std::string(kIndexFileSuffix), false);
     byte_count_ = 0;
-    is_direct_ = false;
     options_.must_synchronise ? directory_.sync() : cell_file_->disable_writeback();
   }
 
@@ -113,7 +105,6 @@ class FragmentStore::Files {
   std::optional<storage::File> cell_file_;
   std::optional<storage::File> index_file_;
   std::uint64_t byte_count_ = 0;
-  bool is_direct_ = false;
   std::vector<IndexEntry> entries_;  // That the index lacks.
 };
 

@@ -21,6 +21,7 @@ namespace {
 
 constexpr std::chrono::nanoseconds kMaxInterval = std::chrono::milliseconds(100);
 constexpr int kIntervalsPerTimeout = 8;
+constexpr std::chrono::milliseconds kFailurePollInterval{20};
 constexpr Nanoseconds kWarningDelayNs = 1'000'000'000;
 
 constexpr std::uint64_t kIsBusy = 1U << 0U;
@@ -116,8 +117,13 @@ std::string HostRounds::gather_texts(const std::string& own_wait, const Status& 
 }
 
 void HostRounds::wait_for_interval() {
+  const detail::Lane lane(communicator_);
+  const auto end_time = std::chrono::steady_clock::now() + interval_;
   std::unique_lock lock(mutex_);
-  woken_.wait_for(lock, interval_, [this] { return is_woken_; });
+  for (auto now = end_time - interval_; now < end_time && !is_woken_ && !lane.is_epoch_ending();
+       now = std::chrono::steady_clock::now()) {
+    woken_.wait_until(lock, std::min(end_time, now + kFailurePollInterval));
+  }
   is_woken_ = false;
 }
 

@@ -61,7 +61,7 @@ class HostRounds {
   bool run_round(bool is_busy = false);
   // True if the next round will throw, because of a request to this rank.
   bool poll_own_stop_request();
-  // Returns after get_interval(), or after wake_rounds().
+  // Returns after get_interval(), after wake_rounds(), or once the epoch is ending.
   void wait_for_interval();
   // All ranks throw it as an AgreedError in the next round.
   void announce_failure(Status failure) { own_failure_ = std::move(failure); }

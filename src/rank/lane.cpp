@@ -58,6 +58,11 @@ HostDescription Lane::describe_host() const {
           settings.resources};
 }
 
+bool Lane::is_epoch_ending() const {
+  const protocol::LaneControl& control = communicator_.state_->get_epoch().get_engine().get_lane_control();
+  return (control.state.load() & protocol::LaneControl::kFrozen) != 0;
+}
+
 bool Lane::has_last_call_succeeded() const {
   return get_loop_state(communicator_).group_depth == 0 &&
          communicator_.state_->get_epoch().get_engine().has_last_call_succeeded();

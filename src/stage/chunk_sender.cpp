@@ -154,7 +154,7 @@ void ChunkSender::deliver_message(std::uint64_t process_id, std::span<const Byte
     try {
       if (!transfer.get_token().stop_requested()) {
         remote_->get_client().send_request_parts(server, layout.own_host.link_local_interface, parts,
-                                           {kIdleTimeoutNs, transfer.get_token()});
+                                                 {kIdleTimeoutNs, transfer.get_token()});
         return;
       }
     } catch (const transport::RequestRefusal& refusal) {

@@ -318,14 +318,31 @@ bool SetBuilder::has_all_copies() const {
                              [](const input::PartitionSet& partitions) { return partitions.get_ranges().empty(); });
 }
 
+auto SetBuilder::make_fetch_job(const input::HostLayout& layout, std::vector<input::ChunkDescriptor> chunks) const {
+  return [files = state_.get_files(), remote = state_.get_remote(), chunks = std::move(chunks),
+          placement = state_.get_remote()->get_placement(), store = state_.get_files()->find_store(),
+          partitions = missing_[layout.own_index]](const storage::Directory& /*directory*/) {
+    return input::copy_pieces(*remote, placement, *store, files->get_catalog()->list_missing_pieces(chunks, partitions),
+                              true);
+  };
+}
+
+// The next inspection waits for it, and finds whatever it has not fetched.
+void SetBuilder::start_fetch_of_finished_tasks(const input::HostLayout& layout) {
+  std::vector<input::ChunkDescriptor> chunks;
+  for (const TaskEntry& entry : log_->get_entries()) {
+    if (entry.state != TaskState::kFinished) continue;
+    std::ranges::copy(input::decode_message<TaskOutput>(entry.result).chunks, std::back_inserter(chunks));
+  }
+  if (!chunks.empty())
+    state_.get_worker(layout.own_host.resources).submit_job(make_fetch_job(layout, std::move(chunks)));
+}
+
 void SetBuilder::fetch_missing_pieces(const input::LeaderContext& context) {
   has_started_ = true;
-  const auto fetch_pieces = [files = state_.get_files(), remote = state_.get_remote(), record = record_,
-                             placement = state_.get_remote()->get_placement(), store = state_.get_files()->find_store(),
-                             partitions =
-                                 missing_[context.layout->own_index]](const storage::Directory& /*directory*/) {
-    const std::vector<input::ChunkRange> lost = input::copy_pieces(
-        *remote, placement, *store, files->get_catalog()->list_missing_pieces(record->chunks, partitions), true);
+  const auto fetch_pieces = [fetch = make_fetch_job(*context.layout, record_->chunks), record = record_,
+                             store = state_.get_files()->find_store()](const storage::Directory& directory) {
+    const std::vector<input::ChunkRange> lost = fetch(directory);
     store->flush();
     return list_tasks(*record, lost);
   };
@@ -369,6 +386,8 @@ std::shared_ptr<const input::SetRecord> SetBuilder::build_set(const input::Leade
   open_store(layout);
   server_ = context.network.serve_set(state_, layout);
   locate_copies(context);
+  // After a recovery, hosts have other partitions. They fetch those while the remaining tasks run.
+  if (!record_ && !is_shared_) start_fetch_of_finished_tasks(layout);
   for (int repair_count = 0;; ++repair_count) {
     if (std::exchange(has_running_tasks, false) || log_->needs_any_task() || !record_) {
       run_missing_tasks(context);

@@ -51,6 +51,9 @@ class SetBuilder {
   void locate_copies(const input::LeaderContext& context);
   void run_missing_tasks(const input::LeaderContext& context);
   [[nodiscard]] bool has_all_copies() const;
+  // The job stores what other hosts have of this host's missing pieces of `chunks`, and returns the rest.
+  [[nodiscard]] auto make_fetch_job(const input::HostLayout& layout, std::vector<input::ChunkDescriptor> chunks) const;
+  void start_fetch_of_finished_tasks(const input::HostLayout& layout);
   void fetch_missing_pieces(const input::LeaderContext& context);
   void wait_for_machines(const input::LeaderContext& context);
   void commit_set(const input::LeaderContext& context);

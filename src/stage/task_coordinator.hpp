@@ -6,8 +6,8 @@
 #include <functional>
 #include <mutex>
 #include <optional>
-#include <set>
 
+#include "stage/assigned_tasks.hpp"
 #include "stage/task_pool.hpp"
 
 namespace rankscan::stage {
@@ -35,24 +35,17 @@ struct TaskCounts {
 
 struct TaskReply {
   std::vector<std::size_t> task_indices{};
-  std::uint64_t end_index = 0;  // The tasks from this one on are no longer needed.
+  std::vector<std::size_t> cancelled_tasks{};  // Another host has finished them.
+  std::uint64_t end_index = 0;                 // The tasks from this one on are no longer needed.
   bool is_last = false;
   bool was_delayed = false;            // It has waited for other hosts.
   bool has_running_tasks = false;      // On any host.
   std::optional<TaskCounts> counts{};  // Once all hosts have made their offers.
 
   static auto get_fields(auto& self) {
-    return std::tie(self.task_indices, self.end_index, self.is_last, self.was_delayed, self.has_running_tasks,
-                    self.counts);
+    return std::tie(self.task_indices, self.cancelled_tasks, self.end_index, self.is_last, self.was_delayed,
+                    self.has_running_tasks, self.counts);
   }
-};
-
-struct HostTimes {
-  std::int64_t busy_ns = 0;
-  std::int64_t finish_ns = 0;  // Of its last task, from the coordinator's creation.
-  std::uint64_t task_count = 0;
-  std::uint64_t thread_count = 0;
-  std::uint64_t finished_cost = 0;
 };
 
 // What all leaders receive, in one order.
@@ -71,7 +64,7 @@ class TaskCoordinator {
  public:
   using PostFunction = std::function<void(const TaskMessage& message)>;
 
-  TaskCoordinator(const TaskLog& log, std::size_t host_count, PostFunction post_message);
+  TaskCoordinator(const TaskLog& log, std::size_t host_count, bool repeats_slow_tasks, PostFunction post_message);
 
   // A host without any task waits here for one, for up to kReportInterval.
   TaskReply answer_request(std::size_t host, TaskRequest request);
@@ -85,10 +78,12 @@ class TaskCoordinator {
   void record_offer(std::size_t host, TaskOffer offer);
   void create_dispatcher();
   void record_report(std::size_t host, PoolReport report);
-  void record_outcome(const TaskOutcome& outcome);
+  void record_outcome(std::size_t host, const TaskOutcome& outcome);
   void drop_task(std::size_t task_index);
   void assign_tasks();
+  void give_tasks(std::size_t host, std::vector<std::size_t> task_indices);
 
+  bool repeats_slow_tasks_;
   PostFunction post_message_;
   Clock::time_point creation_time_ = Clock::now();
   Clock::time_point dispatch_time_;
@@ -98,12 +93,13 @@ class TaskCoordinator {
   std::vector<std::uint64_t> costs_;
   std::size_t needed_count_ = 0;
   std::size_t end_index_;
-  std::set<std::size_t> started_tasks_;  // Until there is a dispatcher.
+  AssignedTasks assigned_tasks_;
   TaskCounts counts_;
-  // By host. One has a demand only while its request is in progress.
+  // By host. One has a demand only while its request is in progress, or until the first assignments.
   std::vector<std::vector<LocalityRun>> localities_;
   std::vector<TaskDemand> demands_;
   std::vector<std::vector<std::size_t>> assignments_;
+  std::vector<std::vector<std::size_t>> cancellations_;
   std::vector<std::uint64_t> busy_counts_;
   std::vector<HostTimes> host_times_;
   std::vector<std::condition_variable> answered_;

@@ -89,6 +89,13 @@ std::vector<std::size_t> TaskDispatcher::list_unavailable_tasks() const {
   return task_indices;
 }
 
+std::optional<std::chrono::nanoseconds> TaskDispatcher::estimate_delay(std::size_t host, std::size_t task_index) const {
+  const Group& group = groups_[group_indices_.at(task_index)];
+  if (!std::ranges::binary_search(group.hosts, host)) return std::nullopt;
+  const bool is_preferred = group.preferring_hosts.empty() || std::ranges::binary_search(group.preferring_hosts, host);
+  return is_preferred ? std::chrono::milliseconds(0) : kPreferenceTime;
+}
+
 // True if a host that prefers the group's tasks will soon start them, at its rate so far.
 bool TaskDispatcher::is_backlog_short(const Group& group) const {
   return std::ranges::any_of(group.preferring_hosts, [this](std::size_t host) {

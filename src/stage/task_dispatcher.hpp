@@ -40,6 +40,8 @@ class TaskDispatcher {
   void remove_task(std::size_t task_index);
   // The waiting tasks that no host has, ascending.
   [[nodiscard]] std::vector<std::size_t> list_unavailable_tasks() const;
+  // What the task may take longer on `host`, because other hosts prefer it. Returns nullopt if it is unavailable there.
+  [[nodiscard]] std::optional<std::chrono::nanoseconds> estimate_delay(std::size_t host, std::size_t task_index) const;
   [[nodiscard]] bool has_available_task() const noexcept { return available_count_ > 0; }
 
   // Returns the tasks of each host, in the order in which it should start them. Costly tasks come first. `elapsed` is

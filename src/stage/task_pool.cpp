@@ -32,7 +32,7 @@ TaskPool::TaskPool(TaskFunction run_task, std::size_t thread_count, const detail
     : run_task_(std::move(run_task)), thread_count_(thread_count), resources_(resources) {}
 
 TaskPool::~TaskPool() {
-  cancel_tasks_from(0);
+  cancel_tasks(0, SIZE_MAX);
   std::unique_lock lock(mutex_);
   is_closing_ = true;
   lock.unlock();
@@ -66,11 +66,12 @@ void TaskPool::add_tasks(std::span<const std::size_t> task_indices) {
   task_added_.notify_all();
 }
 
-void TaskPool::cancel_tasks_from(std::size_t task_index) {
+void TaskPool::cancel_tasks(std::size_t begin_index, std::size_t end_index) {
   std::vector<std::stop_source> stop_sources;
   std::unique_lock lock(mutex_);
-  std::erase_if(queue_, [&](const QueuedTask& task) { return task.task_index >= task_index; });
-  for (auto entry = running_tasks_.lower_bound(task_index); entry != running_tasks_.end(); ++entry) {
+  std::erase_if(queue_,
+                [&](const QueuedTask& task) { return begin_index <= task.task_index && task.task_index < end_index; });
+  for (auto entry = running_tasks_.lower_bound(begin_index); entry != running_tasks_.lower_bound(end_index); ++entry) {
     stop_sources.push_back(entry->second);
   }
   lock.unlock();

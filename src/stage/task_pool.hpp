@@ -46,7 +46,7 @@ class TaskPool {
   // `recovers_from_disk_errors`, such an error of a task is a transient failure.
   std::vector<std::uint64_t> begin_attempt(bool recovers_from_disk_errors);
   void add_tasks(std::span<const std::size_t> task_indices);
-  void cancel_tasks_from(std::size_t task_index);
+  void cancel_tasks(std::size_t begin_index, std::size_t end_index);
 
   // Returns once the pool needs tasks and has news, has no task at all, or a task has thrown. Otherwise it returns
   // after kReportInterval, or at a stop request.

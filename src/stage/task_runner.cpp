@@ -73,7 +73,8 @@ std::shared_ptr<TaskCoordinator> TaskRunner::begin_service(const LeaderContext& 
   const auto post_message = [&group](const TaskMessage& message) {
     group.post_message(encode_fields(message), !message.host_times.empty());
   };
-  auto coordinator = std::make_shared<TaskCoordinator>(log_, context.layout->leaders.size(), post_message);
+  auto coordinator = std::make_shared<TaskCoordinator>(log_, context.layout->leaders.size(),
+                                                       options_.repeats_slow_tasks, post_message);
   group.begin_service([coordinator](std::size_t host, Bytes request) {
     return encode_fields(coordinator->answer_request(host, input::decode_message<TaskRequest>(request)));
   });
@@ -163,7 +164,8 @@ void TaskRunner::run_available_tasks(const LeaderContext& context, const ReportC
     if (reply.has_running_tasks) context.rounds.get_activity().has_run_task = true;
     is_idle = request.report.busy_count == 0 && reply.task_indices.empty();
     pool.add_tasks(reply.task_indices);
-    pool.cancel_tasks_from(reply.end_index);
+    pool.cancel_tasks(reply.end_index, SIZE_MAX);
+    for (const std::size_t index : reply.cancelled_tasks) pool.cancel_tasks(index, index + 1);
     if (reply.counts) report_progress(context, *reply.counts, false);
     if (reply.counts && coordinator) report_unavailable_tasks(context, *coordinator);
     while (!has_last_message) {

@@ -305,6 +305,7 @@ std::vector<ExportedFile> run_file_stages(Communicator& communicator, const Expo
     task_options.get_locality = std::bind_front(&HostExport::get_locality, &host);
     task_options.has_local_effects = true;
     task_options.threads_per_core = 2;
+    task_options.repeats_slow_tasks = true;
     task_options.commit_results = std::bind_front(&HostExport::publish_files, &host);
     const auto run_task = [&](const TaskContext& context) { return host.run_task(context, round); };
     try {

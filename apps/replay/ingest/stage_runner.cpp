@@ -86,7 +86,8 @@ TaskOptions StageRunner::make_task_options(const Stage& stage) {
                       .thread_count = options_.input.limits.thread_count,
                       .commit_results = stage.check_results,
                       .threads_per_core = stage.waits_for_disk ? 2U : 1U,
-                      .on_statistics = options_.on_statistics};
+                      .on_statistics = options_.on_statistics,
+                      .repeats_slow_tasks = true};
   options.identity.emplace_back("stage number", std::to_string(++stage_count_));
   return options;
 }

@@ -44,6 +44,19 @@ TEST_F(DataSetFault, AHostThatIsLostWithItsDiskCostsOnlyItsOwnTasks) {
   EXPECT_LE(runs.size(), kTaskCount + std::ranges::count(runs, 1, &TaskRun::host));
 }
 
+// The gate never opens, and each host gets some of the first tasks. Only their stop requests end those of host 1.
+TEST_F(DataSetFault, IdleHostsRepeatTheTasksOfASlowHost) {
+  settings_ = {{"REPEAT", "1"}, {"GATE", "parse"}, {"GATE_HOST", "1"}};
+  start_job(3);
+  expect_success();
+  std::set<int> finished_indices;
+  for (const TaskRun& run : list_runs("parse")) {
+    if (run.host != 1) finished_indices.insert(run.task_index);
+  }
+  EXPECT_EQ(finished_indices.size(), kTaskCount);
+  EXPECT_EQ(count_min_copies({0, 1, 2}), 2);
+}
+
 TEST_F(DataSetFault, APausedHostCostsOnlyTime) {
   start_job_until_gate(3, "parse", 12);
   signal_host(2, SIGSTOP);

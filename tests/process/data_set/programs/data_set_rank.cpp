@@ -61,15 +61,17 @@ void check_cell(rankscan::DataSetReader& reader, std::uint64_t step, std::uint64
   }
 }
 
-// Logs the task's start. From the task SET_GATE_TASK on, the tasks of the stage SET_GATE wait for the file "gate".
+// Logs the task's start. From the task SET_GATE_TASK on, the tasks of the stage SET_GATE wait for the file "gate",
+// on all hosts or on SET_GATE_HOST.
 void begin_task(const std::string& stage, const rankscan::TaskContext& context) {
   const int log = ::open((kControlDirectory / "tasks").c_str(), O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, 0600);
   ::dprintf(log, "%s %zu host=%s pid=%d\n", stage.c_str(), context.task_index, get_text("HOST", "0").c_str(),
             ::getpid());
   ::close(log);
   std::this_thread::sleep_for(std::chrono::milliseconds(get_number("TASK_MS", 0)));
-  while (stage == get_text("GATE") && context.task_index >= get_number("GATE_TASK", 0) &&
-         !std::filesystem::exists(kControlDirectory / "gate") && !context.stop_token.stop_requested()) {
+  while (stage == get_text("GATE") && get_text("GATE_HOST", get_text("HOST")) == get_text("HOST") &&
+         context.task_index >= get_number("GATE_TASK", 0) && !std::filesystem::exists(kControlDirectory / "gate") &&
+         !context.stop_token.stop_requested()) {
     std::this_thread::sleep_for(std::chrono::milliseconds(5));
   }
 }
@@ -111,6 +113,7 @@ rankscan::DataSetOptions make_options(const std::string& stage) {
   options.copy_count = static_cast<int>(get_number("COPIES", 2));
   options.thread_count = get_number("THREADS", 2);
   options.io_timeout = std::chrono::milliseconds(get_number("IO_TIMEOUT_MS", 60'000));
+  options.repeats_slow_tasks = get_number("REPEAT", 0) != 0;
   options.replaces_other_set = get_number("REPLACE", 0) != 0;
   return options;
 }
