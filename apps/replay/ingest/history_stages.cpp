@@ -14,6 +14,8 @@ constexpr std::size_t kBookChannel = 0;
 constexpr std::size_t kFileChannel = 1;
 
 constexpr std::uint64_t kEncodedHistoryBytes = 192;
+// With more books, a task computes for longer than it reads, and needs tens of megabytes.
+constexpr std::size_t kFewBookCount = 2048;
 
 struct BlockResult {
   Fingerprinter fingerprinter;
@@ -115,7 +117,7 @@ CheckedEvents check_histories(StageRunner& stages, const FinalBlocks& blocks, Sh
     const std::size_t partition_count = std::clamp<std::size_t>(
         layout.books.get_names().size(), 1, count_partitions(byte_count, 4 * layout.limits.partition_bytes));
     Stage stage = blocks.make_stage("summarize", layout.list_block_indices());
-    stage.waits_for_disk = true;
+    stage.waits_for_disk = layout.books.get_names().size() <= kFewBookCount;
     auto [summaries, shuffle] =
         stages.write_shuffle(stage, {{partition_count, 1}, byte_count / partition_count}, retention,
                              [&](ShuffleWriter& writer) { return send_histories(blocks, writer); });

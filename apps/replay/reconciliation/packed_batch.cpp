@@ -29,7 +29,8 @@ template <typename Visitor>
 void visit_width(std::size_t width, const Visitor& visit) {
   if (width <= 1) return visit(std::uint8_t());
   if (width == 2) return visit(std::uint16_t());
-  return width == 4 ? visit(std::uint32_t()) : visit(std::uint64_t());
+  if (width == 4) return visit(std::uint32_t());
+  visit(std::uint64_t());
 }
 
 class ColumnWriter {
