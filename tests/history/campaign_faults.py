@@ -1,4 +1,4 @@
-"""The faults of the replay campaign. Each leaves a majority of the hosts, and a copy of all input."""
+"""The faults of the replay campaign. Each leaves a majority of the voters their state, and a copy of all input."""
 
 import random
 import shutil
@@ -13,6 +13,7 @@ FAULTS = ("kill-rank kill-agent kill-launcher reboot replace replace power-loss 
           "pause-agent partition one-way drain stop-all kill-all").split()
 # These hit the job's end, and no host starts afterwards: it could miss the job, and begin another.
 FINAL_FAULTS = "destroy destroy destroy-silently crash drain kill-rank kill-agent pause-host partition".split()
+STATE_LOSING_FAULTS = ("replace", "old-disk")
 DURATIONS_S = (0.2, 1.5, 2, 2.3, 3, 5)
 MAX_FINAL_DURATION_S = 3  # The others wait 5 s for a voter that has not received the outcome.
 EXIT_TIMEOUT_S = 40
@@ -40,6 +41,8 @@ class FaultDriver:
             return
         machine, fault = self._random.choice(job.machines), self._random.choice(FAULTS)
         duration_s = self._random.choice(DURATIONS_S)
+        if fault in STATE_LOSING_FAULTS:
+            self._wait_for_voters()
         job.record_event(f"{fault} {machine} {duration_s}" + (f" in {job.stage}" if stage else ""))
         self._has_injected_fault = True
         if fault.endswith("-all"):

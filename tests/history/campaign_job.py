@@ -16,6 +16,10 @@ RENDEZVOUS_MACHINES = (0, 1, 2)
 DISK_NAMES = ("output", "export", "state", INPUT_NAME)
 
 
+def count_voters(status: dict[str, Any]) -> int:
+    return len(status["hosts"]) + sum(spare["is_voter"] for spare in status["spares"])
+
+
 class CampaignJob:
     def __init__(self, program: str, replay_input: ReplayInput, network: Network, directory: Path) -> None:
         self.machines = list(range(replay_input.host_count))
@@ -105,17 +109,19 @@ class CampaignJob:
 
     def read_progress(self) -> tuple[str, float]:
         """Returns the stage and its completed fraction."""
-        if status := self._read_status():
+        if status := self._read_status(self.machines):
             return status["stage"] or "", status["completed_step_count"] / max(status["step_count"], 1)
         return "", 0
 
     def do_all_machines_vote(self) -> bool:
-        status = self._read_status()
-        hosts = status["hosts"] + status["spares"] if status else []
-        return len([host for host in hosts if host.get("is_voter", True)]) == len(self.machines)
+        """Asks each machine, because one that was cut off may not know yet that it has lost its vote."""
+        return all((status := self._read_status([machine])) and status["is_voter"]
+                   and status["state"] in ("running", "spare") and count_voters(status) == len(self.machines)
+                   for machine in self.machines)
 
-    def _read_status(self) -> Optional[dict[str, Any]]:
-        for machine in (machine for machine in self.machines if self.launchers[machine].is_running()):
+    def _read_status(self, machines: list[int]) -> Optional[dict[str, Any]]:
+        """Returns the first answer."""
+        for machine in (machine for machine in machines if self.launchers[machine].is_running()):
             result = subprocess.run([*self.network.get_command_prefix(machine), self._program, "status", "--json",
                                      "--timeout", "300ms", *make_rendezvous_options(machine), *self._key_options],
                                     capture_output=True, check=False)

@@ -25,5 +25,10 @@ Four jobs from shards exceeded the campaign's 70 s while they still made progres
 | Nights, seeds from 73, with those two seeds | de9c1ba9 | 69 | 0 | 0 |
 
 The target of 500 jobs without a failure is missed. Seeds 236 and 388 had three hosts. A partition cost host 1 its vote, and within about 0.15 s of its end, before host 1 was admitted
-again, host 0 was replaced with an empty disk. Host 0 broke the tie between the two remaining voters, so the job waited and asked for `--force-new-job`, as documented. Keeping an absent
-host's vote while only two would remain might survive that; it was not tried.
+again, host 0 was replaced with an empty disk. Host 0 broke the tie between the two remaining voters, so the job waited and asked for `--force-new-job`, as documented.
+
+The campaign was at fault. It promises to leave a majority, and these faults destroyed one: host 0 alone was a quorum of the two voters. Hosts 1 and 2 cannot tell an erased host 0 from a replacement
+beside one that still runs behind a partition, and may have finished the job alone. No rule can make both {0} and {1, 2} quorums, because they do not intersect. Keeping the absent host's vote would choose {1, 2}, and give
+up the promise that three hosts survive two successive losses. Today's rule fails only if the second loss falls in the 0.2 s before a returned host's admission, and then waits without a wrong result.
+
+The campaign waited for all votes only between the faults of a night. It now does so before every fault that erases or rolls back a state directory, and asks every machine instead of the first, which may have been cut off.
