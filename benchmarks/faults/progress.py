@@ -37,6 +37,18 @@ def read_sample(address: str) -> Sample | None:
                   values.get("hosts", 0))
 
 
+def format_changes(samples: Sequence[Sample], faults: Sequence[Sample]) -> str:
+    """One line for each fault, and for each sample whose state or progress differs from the previous one's."""
+    lines, previous = [], ""
+    for sample in samples:
+        text = (f"{'running' if sample.is_running else 'waiting'} on {sample.host_count} hosts: {sample.stage} "
+                f"{sample.completed_count}/{sample.step_count}{' fault' if sample in faults else ''}")
+        if text != previous:
+            lines.append(f"{sample.time_s - samples[0].time_s:.2f} {text}\n")
+        previous = text
+    return "".join(lines)
+
+
 def find_longest_gap(samples: Sequence[Sample], get_count: Callable[[Sample], int]) -> float:
     """The longest time in which the count has not exceeded its earlier maximum, so repeated work is no progress."""
     longest_s, record = 0.0, samples[0]

@@ -11,7 +11,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from comparison.commands import Record
 from faults.cases import Fault
 from faults.host import Host
-from faults.progress import Sample, measure_stall, read_sample
+from faults.progress import Sample, format_changes, measure_stall, read_sample
 from whole_night import Night, read_books
 
 POLL_INTERVAL_S = 0.02
@@ -31,6 +31,7 @@ class Trial:
         self._fault_samples: list[Sample] = []
         log_directory = arguments.logs or night.root / "logs"
         log_directory.mkdir(parents=True, exist_ok=True)
+        self._sample_path = log_directory / f"{label}-progress.txt"
         self._hosts = {
             host: Host(self._make_command(host), night.get_directory(host), log_directory / f"{label}-{host}.log",
                        self._job_ended) for host in [*night.hosts, *([arguments.nodes] if night.is_emulated else [])]}
@@ -58,6 +59,7 @@ class Trial:
                 return self._describe_job(seconds) if 0 in self._hosts else {}
             finally:
                 self._job_ended.set()
+                self._sample_path.write_text(format_changes(self._samples, self._fault_samples))
                 for host in self._hosts.values():
                     with host.lock:
                         host.kill_host()

@@ -3,8 +3,10 @@
 #include <sodium.h>
 
 #include <cstdlib>
+#include <set>
 
 #include "agent/epoch_resources.hpp"
+#include "base/index_ranges.hpp"
 #include "system/diagnostic.hpp"
 
 namespace rankscan::agent {
@@ -12,6 +14,21 @@ namespace {
 
 // If it is set, the agent logs each comparison of its host with the neighbors.
 constexpr const char* kLoadLogVariable = "RANKSCAN_LOG_LOAD";
+// As for a host that does not answer `rankscan status`.
+constexpr Nanoseconds kMinReportedSilenceNs = 1'000'000'000;
+
+std::string describe_silent_hosts(const std::vector<int>& host_ids) {
+  if (host_ids.empty()) return {};
+  return format_index_list("host", normalize_indices(host_ids)) +
+         (host_ids.size() == 1 ? ", which does not answer" : ", which do not answer");
+}
+
+std::vector<int> list_unreported_hosts(const protocol::JobReport& report) {
+  std::set<int> host_ids;
+  for (const protocol::Peer& host : report.membership.hosts) host_ids.insert(host.host_id);
+  for (const protocol::HostActivity& activity : report.activities) host_ids.erase(activity.host_id);
+  return {host_ids.begin(), host_ids.end()};
+}
 
 }  // namespace
 
@@ -49,6 +66,22 @@ void StatusService::observe_host(Nanoseconds now) {
   node_.observe_host(now, membership, activity, performance_.progress);
 }
 
+// In a recovery the coordinator tells all hosts. Before that, only the neighbors of a silent host know of it.
+std::string StatusService::describe_awaited_hosts(Nanoseconds now) const {
+  const protocol::Formation& formation = job_.get_formation();
+  if (formation.is_spare()) return {};
+  if (job_.is_waiting() || formation.is_any_host_waiting()) return formation.describe_missing_hosts();
+  const protocol::EpochDriver* const epoch = job_.get_epoch();
+  if (epoch == nullptr || job_.get_termination()) return {};
+  std::vector<int> host_ids;
+  const protocol::FailureDetector& detector = epoch->get_detector();
+  for (const int host : detector.list_silent_hosts(now)) {
+    if (now - detector.get_receive_time(host) >= kMinReportedSilenceNs)
+      host_ids.push_back(job_.get_epoch_membership()->hosts[host].host_id);
+  }
+  return describe_silent_hosts(host_ids);
+}
+
 void StatusService::on_request(Nanoseconds now, const protocol::Address& source,
                                const protocol::StatusRequest& request) {
   protocol::StatusResponse response{request.request_id};
@@ -63,7 +96,10 @@ void StatusService::on_request(Nanoseconds now, const protocol::Address& source,
   } else if (request.token == response.token) {
     response.report = node_.collect_report(now);
   }
-  if (response.report) complete_report(*response.report);
+  if (response.report) complete_report(now, *response.report);
+  if (response.report && response.report->progress.wait_description.empty() && !job_.get_formation().is_spare()) {
+    response.report->progress.wait_description = describe_silent_hosts(list_unreported_hosts(*response.report));
+  }
   socket_.send(source, response);
 }
 
@@ -97,15 +133,17 @@ void StatusService::on_tick(Nanoseconds now) {
 
 protocol::JobReport StatusService::make_local_report(Nanoseconds now) const {
   protocol::JobReport report = node_.make_local_report(now);
-  complete_report(report);
+  complete_report(now, report);
   return report;
 }
 
 // The node has the latest placement, after which the idle hosts may have changed.
-void StatusService::complete_report(protocol::JobReport& report) const {
+void StatusService::complete_report(Nanoseconds now, protocol::JobReport& report) const {
   const protocol::Formation& formation = job_.get_formation();
   report.rank_count = options_.job.rank_count;
   report.is_voter = formation.is_voter();
+  if (std::string hosts = describe_awaited_hosts(now); !hosts.empty())
+    report.progress.wait_description = std::move(hosts);
   // A spare does not learn of an epoch's failure.
   const bool has_running_epoch =
       formation.is_spare() ? report.membership.epoch_count > 0 : core_.get_condition().is_epoch_running;

@@ -25,8 +25,9 @@ class StatusService {
 
  private:
   void observe_host(Nanoseconds now);
+  [[nodiscard]] std::string describe_awaited_hosts(Nanoseconds now) const;
   void confirm_stop_requests(Nanoseconds now);
-  void complete_report(protocol::JobReport& report) const;
+  void complete_report(Nanoseconds now, protocol::JobReport& report) const;
 
   const AgentOptions& options_;
   AgentSocket& socket_;

@@ -168,7 +168,7 @@ std::string format_metrics(const JobReport& report) {
     if (!value.empty()) text += fmt::format("rankscan_{}{{{}={}}} 1\n", name, label, convert_text(value).dump());
   };
   add_text("stage", "name", progress.stage, "1 for the current stage.");
-  add_text("waiting", "for", progress.wait_description, "1 while the job waits, as for a file.");
+  add_text("waiting", "for", progress.wait_description, "1 while the job waits, as for a host or a file.");
   add_metric("steps", progress.step_count, "Steps of the stage, or 0 if the program reports none.");
   add_metric("completed_steps", progress.completed_step_count, "Completed steps of the stage.");
   if (const auto seconds = estimate_remaining_seconds(progress))

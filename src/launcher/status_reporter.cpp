@@ -6,6 +6,9 @@ namespace rankscan::launcher {
 
 void StatusReporter::publish_report(Nanoseconds now, protocol::JobReport report) {
   constexpr Nanoseconds kWarningIntervalNs = 60'000'000'000;
+  constexpr Nanoseconds kMetricsIntervalNs = 25'000'000;
+  constexpr Nanoseconds kLogIntervalNs = 200'000'000;
+  report_time_ = now + (metrics_listener_ ? kMetricsIntervalNs : kLogIntervalNs);
   std::erase_if(warning_times_, [now](const auto& entry) { return now - entry.second >= kWarningIntervalNs; });
   for (const protocol::SlowHost& host : report.slow_hosts) {
     if (!warning_times_.emplace(host.activity.host_id, now).second) continue;

@@ -73,6 +73,9 @@ void Supervisor::run() {
                                  {.message = *violation, .exit_status = EXIT_FAILURE, .is_root_cause = true});
     }
     if (const Nanoseconds now = get_monotonic_time(); hang_policy_.begin_sample(now)) sample_host(now);
+    if (const Nanoseconds now = get_monotonic_time(); status_reporter_.is_report_due(now)) {
+      status_reporter_.publish_report(now, agent_.make_local_report(now));
+    }
     termination_.on_tick(get_monotonic_time());
     if (termination_.get_exit()) break;
     const bool is_spawning = ranks_.has_pending_ranks();
@@ -131,7 +134,6 @@ void Supervisor::sample_host(Nanoseconds now) {
   // A rank that has ended cannot report its disk.
   agent_.get_core().set_disk_blocked(now, ranks_.has_blocked_rank(termination_.is_stopping()));
   flush_log_backlog(0);
-  status_reporter_.publish_report(now, agent_.make_local_report(now));
 }
 
 bool Supervisor::kill_ranks() {

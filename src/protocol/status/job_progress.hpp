@@ -14,7 +14,7 @@ struct JobProgress {
   double calls_per_second = 0;
   double steps_per_second = 0;
   std::string stage{};             // Whose steps are counted.
-  std::string wait_description{};  // Empty unless the job waits.
+  std::string wait_description{};  // Empty unless the job waits, as for a file or a host.
 
   static auto get_fields(auto& self) {
     return std::tie(self.call_count, self.completed_step_count, self.step_count, self.calls_per_second,

@@ -11,14 +11,17 @@ namespace {
 using nlohmann::json;
 using testing::HasSubstr;
 
-// Three hosts of two ranks each. Host i serves metrics at the port 9000 + i.
+// The hosts take TCP ports from 9000 on for themselves.
+constexpr int kMetricsPort = 8000;
+
+// Three hosts of two ranks each. Host i serves metrics at kMetricsPort + i.
 class RunningJob : public testing::Test {
  protected:
   void start_job(const std::string& subcommand, const std::vector<std::string>& arguments = {}) {
     for (int host = 0; host < 3; ++host) {
       const std::string options =
-          fmt::format("{} -n 6 --nodes 3 --node-rank {} --timeout 8s --rendezvous {} --key-file {} --metrics {}",
-                      subcommand, host, make_rendezvous(), key_file, make_rendezvous(9000 + host));
+          fmt::format("{} -n 6 --nodes 3 --node-rank {} --timeout {} --rendezvous {} --key-file {} --metrics {}",
+                      subcommand, host, timeout, make_rendezvous(), key_file, make_rendezvous(kMetricsPort + host));
       hosts.push_back(std::make_unique<Subprocess>(make_rankscan_command(options, arguments)));
       if (host == 0) {
         EXPECT_EQ(query_status(0).at("state"), "starting");
@@ -39,9 +42,10 @@ class RunningJob : public testing::Test {
     const std::string script =
         "import http.client, sys\nclient = http.client.HTTPConnection(sys.argv[1])\n"
         "client.request('GET', '/metrics')\nprint(client.getresponse().read().decode())";
-    return Subprocess({"python3", "-c", script, make_rendezvous(9000 + host)}).wait().standard_output;
+    return Subprocess({"python3", "-c", script, make_rendezvous(kMetricsPort + host)}).wait().standard_output;
   }
 
+  std::string timeout = "8s";
   TemporaryDirectory directory;
   std::string key_file = create_key_file(directory);
   std::vector<std::string> addresses = {make_rendezvous()};
@@ -83,12 +87,30 @@ TEST_F(RunningJob, ReportsProgressAcrossATakeover) {
   }
 }
 
+TEST_F(RunningJob, NamesTheHostThatACallWaitsFor) {
+  timeout = "5min";
+  start_job("run", {"--", get_program_path("late_rank"), "0", "1", "100000"});
+  hosts[2].reset();
+  EXPECT_TRUE(wait_until([&] { return query_status(1).at("waiting_for") == "host 2, which does not answer"; }));
+  EXPECT_TRUE(wait_until([&] { return fetch_metrics(0).find("rankscan_waiting{for=\"host 2") != std::string::npos; }));
+}
+
+TEST_F(RunningJob, NamesTheHostThatARecoveryWaitsFor) {
+  timeout = "1s";
+  start_job("replay --generate 16000000 --steps 16000000 --window 1 --takeover-after never");
+  ASSERT_TRUE(wait_until([&] { return query_status(1).at("remaining_seconds").is_number(); }));
+  hosts[2].reset();
+  EXPECT_TRUE(wait_until([&] { return query_status(1).at("waiting_for") == "host 2"; }));
+  EXPECT_TRUE(
+      wait_until([&] { return fetch_metrics(0).find(R"(rankscan_waiting{for="host 2"} 1)") != std::string::npos; }));
+}
+
 TEST_F(RunningJob, ASpareReportsThatTheJobRuns) {
   const std::string replay = "replay --generate 16000000 --steps 16000000 --window 1";
   start_job(replay);
   const Subprocess spare(make_rankscan_command(
       fmt::format("{} -n 6 --nodes 3 --spare --timeout 8s --rendezvous {} --key-file {} --metrics {}", replay,
-                  make_rendezvous(), key_file, make_rendezvous(9003))));
+                  make_rendezvous(), key_file, make_rendezvous(kMetricsPort + 3))));
   ASSERT_TRUE(wait_until([&] { return fetch_metrics(3).find("\nrankscan_hosts 3\n") != std::string::npos; }));
   EXPECT_TRUE(wait_until([&] { return fetch_metrics(3).find("\nrankscan_running 1\n") != std::string::npos; }));
   EXPECT_THAT(fetch_metrics(0),
