@@ -100,15 +100,21 @@ CLI::Option* add_real_node_options(CLI::App& command, LaunchOptions& options) {
   auto* const spare = command.add_flag("--spare", options.is_spare,
                                        "Instead of --node-rank: wait, and take over the ranks of a lost machine");
   spare->needs(nodes)->excludes(node_rank);
-  nodes->each([node_rank, spare](const std::string&) {
-    if (node_rank->empty() && spare->empty()) throw CLI::RequiresError("--nodes", "--node-rank or --spare");
+  auto* const join = command.add_flag_callback(
+      "--join", [&options] { options.is_spare = options.is_added = true; },
+      "Instead of --node-rank: join the running job, and take a share of the other machines' ranks");
+  join->needs(nodes)->excludes(node_rank)->excludes(spare);
+  nodes->each([node_rank, spare, join](const std::string&) {
+    if (node_rank->empty() && spare->empty() && join->empty())
+      throw CLI::RequiresError("--nodes", "--node-rank or --spare");
   });
   command
       .add_option("--local-ranks", options.local_rank_count,
                   "Number of ranks on this machine (default: an equal share)")
       ->transform(make_integer_range(1, kMaxRankCount))
       ->needs(nodes)
-      ->excludes(spare);
+      ->excludes(spare)
+      ->excludes(join);
   command
       .add_option("--state-directory", options.state_directory,
                   "Where this machine keeps its membership state (default: ~/.local/state/rankscan)")

@@ -45,6 +45,7 @@ struct LaunchOptions {
 
   int node_count = 0;  // 0 unless --nodes is given.
   int node_rank = 0;
+  bool is_added = false;     // With is_spare: the host takes a share of the ranks without waiting for a loss.
   bool is_spare = false;     // The host has no node rank, and waits to take over the ranks of a lost host.
   int local_rank_count = 0;  // 0 for an equal share.
   std::string rendezvous;    // HOST:PORT[,HOST:PORT...]

@@ -89,9 +89,10 @@ std::vector<int> list_initial_ranks(const job::LaunchOptions& options, int host_
   return ranks;
 }
 
-int generate_spare_host_id() {
+int generate_spare_host_id(bool is_added) {
   constexpr std::uint64_t kIdentifierCount = 999'000'000;
-  return protocol::kFirstSpareHostId + static_cast<int>(transport::generate_random_id() % kIdentifierCount);
+  return (is_added ? protocol::kFirstAddedHostId : protocol::kFirstSpareHostId) +
+         static_cast<int>(transport::generate_random_id() % kIdentifierCount);
 }
 
 // Unwinding would allocate again, and so would abort the agent, as would an exception in its output thread.
@@ -196,7 +197,7 @@ Launcher::Launcher(job::LaunchOptions options, RankCommand command, JobExtension
 
 void Launcher::bind_networks() {
   if (options_.node_count > 0) {
-    if (options_.is_spare) options_.node_rank = generate_spare_host_id();
+    if (options_.is_spare) options_.node_rank = generate_spare_host_id(options_.is_added);
     hosts_.push_back({options_.node_rank,
                       agent::bind_cluster_network(options_.rendezvous, rendezvous_addresses_, options_.node_rank)});
     return;

@@ -20,6 +20,8 @@
 namespace rankscan::protocol {
 
 inline constexpr int kFirstSpareHostId = 1'000'000;
+// From here on, a spare has been started with --join, and takes a share of the ranks although no host is lost.
+inline constexpr int kFirstAddedHostId = 1'100'000'000;
 
 struct Peer {
   int host_id = -1;

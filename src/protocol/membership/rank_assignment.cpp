@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <deque>
 #include <numeric>
 #include <span>
 
@@ -78,6 +79,32 @@ void move_ranks_to_survivors(const std::vector<int>& initial_rank_counts, const 
       *rank_host = chunk->second;
       loads.add_ranks(*rank_host, 1);
     }
+  }
+}
+
+// Each range of ranks is an endpoint, which costs messages. So donors with adjacent blocks give adjacent ranks.
+void move_share_to_host(int host_id, const std::vector<int>& initial_rank_counts, std::vector<int>& rank_hosts) {
+  constexpr std::size_t kMaxDonorCount = 8;
+  HostLoads loads(initial_rank_counts, static_cast<int>(rank_hosts.size()));
+  std::map<int, std::deque<int>> ranks;
+  for (int rank = 0; rank < std::ssize(rank_hosts); ++rank) {
+    loads.add_ranks(rank_hosts[rank], 1);
+    ranks[rank_hosts[rank]].push_back(rank);
+  }
+  const auto get_load = [&loads](int donor_id) { return loads.get_load(donor_id); };
+  std::vector<int> donor_ids;
+  donor_ids.reserve(ranks.size());
+  for (const auto& entry : ranks) donor_ids.push_back(entry.first);
+  std::ranges::stable_sort(donor_ids, std::greater<>(), get_load);
+  donor_ids.resize(std::min(donor_ids.size(), kMaxDonorCount));
+  for (std::size_t count = rank_hosts.size() / (ranks.size() + 1); count > 0; --count) {
+    const int donor_id = std::ranges::max(donor_ids, {}, get_load);
+    std::deque<int>& donor_ranks = ranks[donor_id];
+    if (donor_ranks.size() == 1) break;
+    const bool gives_last_rank = donor_id % 2 == 0;
+    rank_hosts[gives_last_rank ? donor_ranks.back() : donor_ranks.front()] = host_id;
+    gives_last_rank ? donor_ranks.pop_back() : donor_ranks.pop_front();
+    loads.add_ranks(donor_id, -1);
   }
 }
 
@@ -190,6 +217,9 @@ std::optional<Membership> restore_ranks(const Membership& current, const Respons
   }
   move_ranks_to_survivors(current.initial_rank_counts, {.for_survivors = {kNoHost}}, {}, rank_hosts);
   RANKSCAN_ASSERT(std::ranges::count(rank_hosts, kNoHost) == 0);
+  for (const int host_id : vacant_ids) {
+    if (host_id >= kFirstAddedHostId) move_share_to_host(host_id, current.initial_rank_counts, rank_hosts);
+  }
   return build_placement(current, rank_hosts, idle_hosts, {});
 }
 

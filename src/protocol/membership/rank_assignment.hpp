@@ -33,7 +33,8 @@ std::optional<Membership> reassign_ranks(const Membership& current, const LostHo
 
 // Returns the placement in which the current hosts and `idle_hosts` run whole blocks, or nullopt if no rank would move.
 // A block is the initial ranks of one host. It stays on a spare that has all of it. Otherwise it goes to its initial
-// host, or to an idle host that has no block, or in chunks to the others.
+// host, or to an idle host that has no block, or in chunks to the others. An added host that gets no block then takes
+// an equal share from the hosts with the most ranks.
 std::optional<Membership> restore_ranks(const Membership& current, const ResponseList& idle_hosts);
 
 // The same, but every current host keeps ranks, and each of `idle_hosts` gets some while a host has more than one.

@@ -59,6 +59,7 @@ void MoveRequester::observe_membership(Nanoseconds now, const Membership& member
 
 void MoveRequester::observe_performance(Nanoseconds now, const JobPerformance& performance, ProgramPhase phase) {
   const ProgramPhase previous_phase = std::exchange(phase_, phase);
+  start_time_ = std::min(start_time_, now);
   report_.suspected_slowness.reset();
   if (performance.suspected_cause) report_.suspected_slowness = get_eviction_reason(*performance.suspected_cause);
   if (now - busy_report_time_ >= kBusyReportIntervalNs) {
@@ -97,7 +98,9 @@ void MoveRequester::observe_performance(Nanoseconds now, const JobPerformance& p
                       std::back_inserter(refused_host_ids_));
     refused_host_ids_ = normalize_indices(refused_host_ids_);
   }
-  std::optional<MoveRequest> request = phase.needs_idle_hosts ? request_machines(now) : make_request(now, performance);
+  std::optional<MoveRequest> request =
+      phase.needs_idle_hosts ? request_machines(now) : request_eviction(now, performance);
+  if (!request && !phase.needs_idle_hosts) request = request_rebalancing(now, progress);
   if (!request) return;
   const bool is_repeated = std::ranges::includes(refused_host_ids_, list_host_ids(*request));
   if (is_repeated && now - request_time_ < retry_interval_ns_) return;
@@ -148,32 +151,41 @@ std::optional<MoveRequest> MoveRequester::request_machines(Nanoseconds now) cons
   return request.idle_host_ids.empty() ? std::nullopt : std::optional(request);
 }
 
+MoveRequest MoveRequester::describe_remaining_steps(const JobProgress& progress) const {
+  if (!history_) return {};
+  return {.remaining_ns = history_->estimate_remaining_time(),
+          .completed_step_count = progress.completed_step_count,
+          .remaining_step_count = progress.step_count - progress.completed_step_count};
+}
+
 // Every host that knows of a slow host asks, because that host's own response may wait for its disk.
-std::optional<MoveRequest> MoveRequester::make_request(Nanoseconds now, const JobPerformance& performance) const {
-  MoveRequest request{.slow_hosts = list_slow_hosts(now, performance)};
-  if (phase_.is_in_stage) {
-    // Further stages follow, whose work nobody knows yet.
-    request.remaining_ns = ProgressHistory::kMaxRemainingNs;
-    request.remaining_step_count = 1;
-  } else if (history_) {
-    request.remaining_ns = history_->estimate_remaining_time();
-    request.completed_step_count = performance.progress.completed_step_count;
-    request.remaining_step_count = performance.progress.step_count - request.completed_step_count;
-  } else {
-    return request;
-  }
+std::optional<MoveRequest> MoveRequester::request_eviction(Nanoseconds now, const JobPerformance& performance) const {
+  // Further stages follow a stage, whose work nobody knows yet.
+  MoveRequest request = phase_.is_in_stage
+                            ? MoveRequest{.remaining_ns = ProgressHistory::kMaxRemainingNs, .remaining_step_count = 1}
+                            : describe_remaining_steps(performance.progress);
+  request.slow_hosts = list_slow_hosts(now, performance);
   // The coordinator knows the other hosts' loads, and can only lower this estimate.
   const auto is_profitable = [&](const SlowHostReport& report) {
-    return is_eviction_profitable(request, {.host_count = host_count_,
+    return request.remaining_step_count == 0 ||
+           is_eviction_profitable(request, {.host_count = host_count_,
                                             .slowdown = report.slowdown_percent / 100.0,
                                             .slow_duration_ns = report.expected_duration_ns});
   };
-  if (std::ranges::none_of(request.slow_hosts, is_profitable)) request.slow_hosts.clear();
-  if (has_displaced_block_ && !phase_.is_in_stage && history_->get_duration() >= kWarmUpNs)
-    request.idle_host_ids = list_eligible_hosts(now);
-  if (request.slow_hosts.empty() && request.idle_host_ids.empty()) return std::nullopt;
-  if (request.remaining_ns <= estimate_move_cost(host_count_)) return std::nullopt;
-  return request;
+  return std::ranges::any_of(request.slow_hosts, is_profitable) ? std::optional(request) : std::nullopt;
+}
+
+std::optional<MoveRequest> MoveRequester::request_rebalancing(Nanoseconds now, const JobProgress& progress) const {
+  if (idle_hosts_.empty() || now < add_duration(start_time_, kWarmUpNs)) return std::nullopt;
+  MoveRequest request = describe_remaining_steps(progress);
+  const bool has_work = request.remaining_ns > estimate_move_cost(host_count_);
+  const bool is_rate_known = history_ && history_->get_duration() >= kWarmUpNs;
+  request.idle_host_ids = list_eligible_hosts(now);
+  std::erase_if(request.idle_host_ids, [&](int host_id) {
+    return host_id >= kFirstAddedHostId ? !has_work && !phase_.is_in_stage
+                                        : !has_displaced_block_ || !has_work || !is_rate_known;
+  });
+  return request.idle_host_ids.empty() ? std::nullopt : std::optional(request);
 }
 
 }  // namespace rankscan::protocol

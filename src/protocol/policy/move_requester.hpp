@@ -47,7 +47,9 @@ class MoveRequester {
 
   [[nodiscard]] SlowHostReport make_report(Nanoseconds now, const SlowHost& host) const;
   [[nodiscard]] std::vector<SlowHostReport> list_slow_hosts(Nanoseconds now, const JobPerformance& performance) const;
-  [[nodiscard]] std::optional<MoveRequest> make_request(Nanoseconds now, const JobPerformance& performance) const;
+  [[nodiscard]] MoveRequest describe_remaining_steps(const JobProgress& progress) const;
+  [[nodiscard]] std::optional<MoveRequest> request_eviction(Nanoseconds now, const JobPerformance& performance) const;
+  [[nodiscard]] std::optional<MoveRequest> request_rebalancing(Nanoseconds now, const JobProgress& progress) const;
   [[nodiscard]] std::optional<MoveRequest> request_machines(Nanoseconds now) const;
   [[nodiscard]] std::vector<int> list_eligible_hosts(Nanoseconds now) const;
 
@@ -58,6 +60,7 @@ class MoveRequester {
   std::map<int, Candidate> idle_hosts_;     // By identifier. Only the first host has them.
   std::optional<ProgressHistory> history_;  // Of the current loop or stage in this epoch, while steps remain.
   ProgramPhase phase_;
+  Nanoseconds start_time_ = kNever;       // Of the epoch.
   Nanoseconds step_duration_ns_ = 0;      // Of all steps of the latest loop in this epoch.
   Nanoseconds final_wait_time_ = kNever;  // Since when a disk is slow although no step remains.
   SpeedReport report_;

@@ -199,15 +199,20 @@ std::optional<Membership> rebalance_ranks(const Membership& current, const Polic
   if (!next) return std::nullopt;
   next->policy = state;
   int cost_factor = 1;
+  bool is_required = request->is_required;
   for (const HostResponse* host : idle_hosts) {
     if (!next->find_host(host->peer.host_id)) continue;
     next->policy.add_crashes(host->peer.host_id, 1);
-    if (state.get_record(host->peer.host_id).quarantine_count > 0) cost_factor = kQuarantinedHostCostFactor;
+    if (state.get_record(host->peer.host_id).quarantine_count > 0) {
+      cost_factor = kQuarantinedHostCostFactor;
+    } else if (host->peer.host_id >= kFirstAddedHostId) {
+      is_required = true;  // The operator has asked for the move.
+    }
   }
   const double time_factor = estimate_load_factor(current, *next) *
                              (next->hosts.size() > current.hosts.size() ? kFewerEndpointsTimeFactor : 1);
   const Nanoseconds cost_ns = cost_factor * estimate_move_cost(static_cast<int>(current.hosts.size()));
-  if (!request->is_required && !is_move_profitable(request->remaining_ns, time_factor, cost_ns)) return std::nullopt;
+  if (!is_required && !is_move_profitable(request->remaining_ns, time_factor, cost_ns)) return std::nullopt;
   return next;
 }
 

@@ -24,9 +24,9 @@ class DegradedJob : public testing::Test {
 
   void start_host(int host, const std::string& fault = "none") {
     const std::string words = fmt::format(
-        "run --job-name degraded -n 12 --nodes {} --node-rank {} --rendezvous {} --key-file {} --cores 1 --no-pin {} "
-        "--",
-        kHostCount, host, make_rendezvous(), key_file, options);
+        "run --job-name degraded -n 12 --nodes {} {} --rendezvous {} --key-file {} --cores 1 --no-pin {} --",
+        kHostCount, host < kHostCount ? fmt::format("--node-rank {}", host) : "--join", make_rendezvous(), key_file,
+        options);
     hosts[host] = std::make_unique<Subprocess>(
         make_rankscan_command(words,
                               {get_program_path("degraded_rank"), directory.get_path(), std::to_string(host), fault}),
@@ -108,6 +108,15 @@ TEST_F(DegradedJob, MovesARankThatIsSlowEverywhereOnce) {
   const int step = query_status().at("completed_step_count");
   ASSERT_TRUE(wait_until([&] { return query_status().at("completed_step_count") > step + 25; }));
   expect_completion(1);
+}
+
+TEST_F(DegradedJob, GivesAnAddedHostAShareOfTheRanks) {
+  options += " --evict-slow-hosts never";
+  start_job({"none", "none", "none", "none"});
+  ASSERT_TRUE(wait_for_matches(*hosts.at(2), "started", 3));
+  start_host(kHostCount);
+  ASSERT_TRUE(wait_for_matches(*hosts.at(kHostCount), "started rank=[23] hosts=5", 2));
+  expect_completion(0);
 }
 
 TEST_F(DegradedJob, GivesARebootedHostItsRanksBack) {

@@ -235,6 +235,19 @@ TEST(Rebalance, LateSpareTakesTheBlockOfALostHostWithoutATimeout) {
   EXPECT_EQ(job.get_timeout_count(), timeout_count);
 }
 
+TEST(Rebalance, AddedHostTakesAShareWhileASpareStaysIdle) {
+  TimedJob job(8, 1'000'000);
+  job.start_host({kFirstSpareHostId, 20000});
+  job.start_host({kFirstAddedHostId, 20001});
+  EXPECT_TRUE(job.run_until([&] { return has_ranks(job, kFirstAddedHostId); }, 5 * kSecondNs));
+  job.run_for(30 * kSecondNs);
+  EXPECT_EQ(job.get_latest_membership()->list_ranks(kFirstAddedHostId).size(), 32 / 9);
+  EXPECT_FALSE(has_ranks(job, kFirstSpareHostId));
+  EXPECT_EQ(job.count_recoveries(), 1);
+  job.kill_host(20001);
+  EXPECT_TRUE(job.run_until_step());
+}
+
 TEST(Rebalance, HostThatReturnsJustBeforeTheEndStaysIdle) {
   TimedJob job(8, 4000);
   lose_host(job, 3);

@@ -45,6 +45,13 @@ TEST_F(MoveRequests, AStageToleratesLongRoundTripsForAsLongAsAnEvictionCosts) {
   EXPECT_TRUE(requests_eviction_in_stage(SlowCause::kNetwork, 11, 15 * kSecondNs));
 }
 
+TEST_F(MoveRequests, AStageAsksForAnAddedHostButNotForASpare) {
+  membership.idle_hosts = {{{kFirstSpareHostId, 1}}, {{kFirstAddedHostId, 1}}};
+  requester.observe_membership(0, membership, 0);
+  for (const Nanoseconds time : {Nanoseconds{0}, 2 * kSecondNs}) requester.observe_performance(time, {}, kStage);
+  EXPECT_THAT(requester.get_report().move_request.value().idle_host_ids, testing::ElementsAre(kFirstAddedHostId));
+}
+
 TEST(PausedHost, IsConfirmedWithoutProgressUnlessItsPeersPauseToo) {
   const HostMeasurement host{.load = {.busy_percent = 100, .pause_percent = 90}};
   for (const std::uint8_t peer_pause_percent : std::array<std::uint8_t, 2>{0, 80}) {

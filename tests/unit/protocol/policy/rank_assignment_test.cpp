@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/copy_placement.hpp"
+#include "base/index_ranges.hpp"
 
 namespace rankscan::protocol {
 namespace {
@@ -60,6 +61,26 @@ TEST(RankAssignment, EightConsecutiveLostHostsAddAQuarterToTheLoadAndNoRemoteRea
     ASSERT_EQ(find_max_load(next), 1.25) << first;
     ASSERT_EQ(count_remote_readers(next), 0) << first;
   }
+}
+
+TEST(RankAssignment, AddedHostsTakeEqualSharesInFourRangesAndKeepThem) {
+  Membership membership = make_initial_placement();
+  for (int host_id = kFirstAddedHostId; host_id < kFirstAddedHostId + 8; ++host_id) {
+    const HostResponse added{.peer = {host_id, 1}};
+    membership = restore_ranks(membership, {&added}).value();
+    EXPECT_GE(membership.list_ranks(host_id).size(), kRankCount / (kHostCount + 8));
+    EXPECT_LE(find_ranges(membership.list_ranks(host_id)).size(), 8);
+    EXPECT_FALSE(restore_ranks(membership, {}));
+  }
+  EXPECT_EQ(find_ranges(membership.list_ranks(kFirstAddedHostId)).size(), 4);
+  EXPECT_LT(find_max_load(membership), 1);
+}
+
+TEST(RankAssignment, AnAddedHostPrefersTheBlockOfALostHost) {
+  const HostResponse added{.peer = {kFirstAddedHostId, 1}};
+  const Membership initial = make_initial_placement();
+  EXPECT_EQ(restore_ranks(lose_hosts(initial, {5}), {&added}).value().list_ranks(kFirstAddedHostId),
+            initial.list_ranks(5));
 }
 
 TEST(RankAssignment, RestoresTheBlockOfAHostThatHasReplacedAnother) {
