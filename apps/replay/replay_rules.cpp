@@ -72,7 +72,7 @@ StepLoopSummary ReplayRules::run_loop_on(Communicator& communicator, StepLoopOpt
       const EventRange range = select_events(context);
       const std::span<const FeeRate> fee_rates = get_fee_rates(list_books(parameters));
       if (!output.is_stored()) return output.add_to_digest(kernel_.replay_events(range, fee_rates, state, nullptr));
-      store_events(find_extent_events(partition, context, output.get_group()), fee_rates, state, output);
+      store_events(find_extent_events(partition, context, range, output.get_group()), fee_rates, state, output);
     });
     input_handler.record_applied_step(context.step);
   };

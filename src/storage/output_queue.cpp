@@ -9,16 +9,18 @@ namespace rankscan::storage {
 namespace {
 
 constexpr std::size_t kBlockCapacityBytes = std::size_t{512} << 10U;
-// A killed rank loses its current block, and the job repeats those steps. A small block is mostly padding, so it waits
-// longer.
+// A killed rank loses its current block, and the job repeats those steps. A block that is mostly padding waits longer.
 constexpr std::chrono::milliseconds kMaxBlockAge{200};
 constexpr std::chrono::milliseconds kMaxSmallBlockAge{800};
-constexpr std::size_t kSmallBlockBytes = std::size_t{16} << 10U;
+constexpr std::size_t kSmallBlockBytes = kBlockAlignment / 2;
+constexpr std::size_t kMinBlockCapacityBytes = std::size_t{16} << 10U;
+// For each unit of the memory scale. A disk that stalls for a second or so then delays no step of a replay.
+constexpr std::size_t kMaxQueuedBytes = std::size_t{2} << 20U;
 
 // A rank with more partitions than its memory scale has smaller blocks.
 std::size_t choose_block_capacity(const PartitionMap& map) {
   const std::size_t byte_count = kBlockCapacityBytes * map.get_memory_scale() / map.get_mean_range_length();
-  return std::max(byte_count / kBlockAlignment * kBlockAlignment, kSmallBlockBytes);
+  return std::max(byte_count / kBlockAlignment * kBlockAlignment, kMinBlockCapacityBytes);
 }
 
 }  // namespace
@@ -30,6 +32,7 @@ OutputQueue::OutputQueue(IoThread& io_thread, std::shared_ptr<PartWriter> parts,
       first_partition_(map.get_first_partition(rank)),
       partition_count_(map.partition_count),
       block_capacity_bytes_(choose_block_capacity(map)),
+      max_queued_bytes_(kMaxQueuedBytes * map.get_memory_scale()),
       max_blocking_time_(max_blocking_time),
       remaining_blocking_time_(max_blocking_time),
       turn_blocking_time_(max_blocking_time),
@@ -85,9 +88,9 @@ void OutputQueue::set_host_rank_count(std::uint32_t rank_count) noexcept {
 
 [[gnu::hot]] bool OutputQueue::poll_congestion() {
   remaining_blocking_time_ = max_blocking_time_;
-  if (holds_unverified_steps() && !submitted_blocks_.empty()) {
+  if (holds_unverified_steps()) {
     // A batch's blocks are submitted together. The disk has one batch's time for all but the last of them.
-    is_congested_ = !io_thread_.try_wait_for_task(due_ticket_, turn_blocking_time_);
+    is_congested_ = !wait_for_queue(due_ticket_, turn_blocking_time_);
     if (submitted_blocks_.size() > 1) due_ticket_ = submitted_blocks_[submitted_blocks_.size() - 2].ticket;
   }
   if (!wait_for_writes({})) {
@@ -97,7 +100,7 @@ void OutputQueue::set_host_rank_count(std::uint32_t rank_count) noexcept {
   is_congested_ = false;
   const Clock::time_point now = Clock::now();
   for (Partition& partition : partitions_) {
-    const bool is_small = partition.current_block->get_encoded_bytes() < kSmallBlockBytes;
+    const bool is_small = partition.current_block->get_used_bytes() < kSmallBlockBytes;
     if (now - partition.block_start_time >= (is_small ? kMaxSmallBlockAge : kMaxBlockAge)) close_block(partition);
   }
   return false;
@@ -106,10 +109,16 @@ void OutputQueue::set_host_rank_count(std::uint32_t rank_count) noexcept {
 bool OutputQueue::wait_for_writes(std::chrono::nanoseconds timeout) {
   if (!submitted_blocks_.empty()) io_thread_.try_wait_for_task(submitted_blocks_.back().ticket, timeout);
   while (!submitted_blocks_.empty() && io_thread_.try_wait_for_task(submitted_blocks_.front().ticket, {})) {
+    queued_bytes_ -= submitted_blocks_.front().byte_count;
     free_blocks_.push_back(std::move(submitted_blocks_.front().block));
     submitted_blocks_.pop_front();
   }
   return submitted_blocks_.empty();
+}
+
+bool OutputQueue::wait_for_queue(IoThread::Ticket ticket, std::chrono::nanoseconds timeout) {
+  wait_for_writes({});
+  return queued_bytes_ <= max_queued_bytes_ || io_thread_.try_wait_for_task(ticket, timeout);
 }
 
 OutputQueue::Block OutputQueue::take_free_block() {
@@ -122,9 +131,9 @@ OutputQueue::Block OutputQueue::take_free_block() {
 
 void OutputQueue::close_full_block(Partition& partition) {
   if (partition.current_block->get_steps().is_empty()) return;
-  if (!holds_unverified_steps()) {
+  if (!holds_unverified_steps() && !submitted_blocks_.empty()) {
     const Clock::time_point start_time = Clock::now();
-    is_congested_ = !wait_for_writes(remaining_blocking_time_);
+    is_congested_ = !wait_for_queue(submitted_blocks_.back().ticket, remaining_blocking_time_);
     remaining_blocking_time_ -= Clock::now() - start_time;
   }
   close_block(partition);
@@ -144,9 +153,11 @@ void OutputQueue::close_block(Partition& partition) {
 
 void OutputQueue::submit_block(const Partition& partition, Block block) {
   const auto number = static_cast<std::uint32_t>(first_partition_ + (&partition - partitions_.data()));
+  const std::size_t byte_count = block->get_encoded_bytes();
+  queued_bytes_ += byte_count;
   const IoThread::Ticket ticket = io_thread_.submit_task(
       [parts = parts_, block, number, count = partition_count_] { parts->append_block(*block, number, count); });
-  submitted_blocks_.push_back({std::move(block), ticket});
+  submitted_blocks_.push_back({std::move(block), byte_count, ticket});
 }
 
 void OutputQueue::submit_verified_blocks(Partition& partition) {

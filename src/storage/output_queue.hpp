@@ -16,8 +16,8 @@ namespace rankscan::storage {
 // OutputStore documents the methods that it forwards.
 class OutputQueue {
  public:
-  // When the disk is behind, the stepping thread waits for at most max_blocking_time between two poll_congestion().
-  // After that the queue grows.
+  // The disk is behind if a few MiB wait for it. The stepping thread then waits for at most max_blocking_time between
+  // two poll_congestion(). After that the queue grows.
   OutputQueue(IoThread& io_thread, std::shared_ptr<PartWriter> parts, const PartitionMap& map, std::uint32_t rank,
               std::chrono::nanoseconds max_blocking_time);
 
@@ -44,8 +44,6 @@ class OutputQueue {
   // Submits an old block. Returns true if the disk is still behind after the blocking time was used up.
   // It is the only method that throws the disk's failure, which inside `apply` would count as the program's.
   [[nodiscard]] bool poll_congestion();
-  // True if the blocking time was used up, and no poll_congestion() has found the disk idle since.
-  [[nodiscard]] bool is_congested() const noexcept { return is_congested_; }
   // Returns false if a submitted block is still unwritten after `timeout`.
   bool wait_for_writes(std::chrono::nanoseconds timeout);
 
@@ -55,6 +53,7 @@ class OutputQueue {
 
   struct SubmittedBlock {
     Block block;
+    std::size_t byte_count = 0;
     IoThread::Ticket ticket = 0;
   };
 
@@ -67,6 +66,8 @@ class OutputQueue {
   };
 
   [[nodiscard]] bool holds_unverified_steps() const noexcept { return verified_step_count_ != UINT64_MAX; }
+  // Returns false if the disk is behind, and has not completed `ticket` after `timeout`.
+  bool wait_for_queue(IoThread::Ticket ticket, std::chrono::nanoseconds timeout);
   Block take_free_block();
   void close_full_block(Partition& partition);
   void close_block(Partition& partition);
@@ -78,6 +79,8 @@ class OutputQueue {
   std::uint32_t first_partition_;
   std::uint32_t partition_count_;
   std::size_t block_capacity_bytes_;
+  std::size_t max_queued_bytes_;
+  std::size_t queued_bytes_ = 0;  // Of submitted_blocks_.
   std::chrono::nanoseconds max_blocking_time_;
   std::chrono::nanoseconds remaining_blocking_time_;
   std::chrono::nanoseconds turn_blocking_time_;

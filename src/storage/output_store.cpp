@@ -18,7 +18,8 @@ namespace {
 
 // A rank waits for its disk for this fraction of the timeout, between two calls.
 constexpr int kBlockingTimeDivisor = 8;
-constexpr std::chrono::nanoseconds kMaxBlockingTime = std::chrono::milliseconds(250);
+// A rank that waits does not notice a failure, so it delays the recovery.
+constexpr std::chrono::nanoseconds kMaxBlockingTime = std::chrono::milliseconds(100);
 // Enough requests in flight for a disk or a link whose latency is several milliseconds.
 constexpr int kMaxScanThreadCount = 4;
 // Ends a job whose files are removed as fast as it writes them.

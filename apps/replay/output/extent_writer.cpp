@@ -10,9 +10,9 @@ constexpr std::uint64_t kMaxContinuedEventsPerBook = 32;
 
 }  // namespace
 
-[[gnu::hot]] ExtentEvents find_extent_events(const Partition& partition, const StepContext& context,
+[[gnu::hot]] ExtentEvents find_extent_events(const Partition& partition, const StepContext& context, EventRange events,
                                              PartitionGroup group) {
-  return {partition.get_range(context.step, context.partition),
+  return {events,
           {partition.get_range(context.step, group.first_partition).begin,
            partition.get_range(context.step, group.end_partition - 1).end},
           context.partition == group.first_partition};

@@ -17,7 +17,7 @@ struct ExtentEvents {
   bool begins_group = true;
 };
 
-[[nodiscard]] ExtentEvents find_extent_events(const Partition& partition, const StepContext& context,
+[[nodiscard]] ExtentEvents find_extent_events(const Partition& partition, const StepContext& context, EventRange events,
                                               PartitionGroup group);
 
 // An extent lists all books only if the replay has at most this many, whose state must then be a span.

@@ -22,6 +22,8 @@ class BlockBuffer {
   [[nodiscard]] StepRange get_steps() const noexcept { return {first_step_, first_step_ + index_.size()}; }
   // The size of the closed extents' block in a file.
   [[nodiscard]] std::size_t get_encoded_bytes() const noexcept { return get_block_bytes(closed_bytes_, index_.size()); }
+  // Of the closed extents and their index.
+  [[nodiscard]] std::size_t get_used_bytes() const noexcept { return closed_bytes_ + std::span(index_).size_bytes(); }
   [[nodiscard]] std::span<const std::byte> get_open_extent() const noexcept {
     return {data_ + sizeof(BlockHeader) + closed_bytes_, open_bytes_};
   }

@@ -73,7 +73,8 @@ StoredReplay store_replay(const InputConfig& config, std::uint64_t step_count, s
       rates[book].numerator += 777;
     const auto first = static_cast<std::uint32_t>(context.partition / group_length * group_length);
     const ExtentEvents events =
-        find_extent_events(partition, context, {first, std::min(first + group_length, partition_count)});
+        find_extent_events(partition, context, partition.get_range(context.step, context.partition),
+                           {first, std::min(first + group_length, partition_count)});
     std::vector<Record> records;
     ExtentOutput output;
     writer.begin_extent(source, events, config.fee_rate, rates, state);
