@@ -121,8 +121,8 @@ def sum_csv_rows(paths: list[Path]) -> tuple[int, int]:
 class NightInput(ReplayInput):
     """Compressed CSV files, each on two hosts. The job also verifies, exports and writes the closing books."""
 
-    stages = ("start", "survey", "parse", "match", "fetch", "join", "summarize", "check order", "pack", "check",
-              "steps", "verify", "export plan", "export", "closing")
+    stages = ("start", "survey", "parse", "match", "summarize", "check order", "pack", "steps", "verify",
+              "export plan", "export", "closing")
     FILE_COUNT = 24
 
     def __init__(self, program: str, root: Path, step_count: int, rank_count: int, host_count: int) -> None:

@@ -19,18 +19,20 @@ constexpr std::size_t kFewBookCount = 2048;
 
 struct BlockResult {
   Fingerprinter fingerprinter;
-  bool has_error = false;
+  JoinSummary join_summary;
+  bool has_error = false;  // Of its histories.
 
-  static auto get_fields(auto& self) { return std::tie(self.fingerprinter, self.has_error); }
+  static auto get_fields(auto& self) { return std::tie(self.fingerprinter, self.join_summary, self.has_error); }
 };
 
 BlockResult send_histories(const FinalBlocks& blocks, ShuffleWriter& writer) {
   const auto block_index = static_cast<std::uint32_t>(writer.get_task_index());
-  BlockHistory history = summarize_block(blocks.open_block(block_index, writer.get_context()));
-  if (history.error.has_error()) return {.has_error = true};
+  const EditedBlock block = blocks.open_block(block_index, writer.get_context());
+  BlockHistory history = summarize_block(block);
+  if (history.error.has_error()) return {.join_summary = block.join_summary, .has_error = true};
   for (IndexedHistory& book : history.books) writer.send_record(kBookChannel, BookRange{block_index, std::move(book)});
   writer.append_record(kFileChannel, 0, FileRangeHistory{block_index, history.file});
-  return {history.fingerprinter};
+  return {history.fingerprinter, block.join_summary};
 }
 
 class HistoryScan {
@@ -122,6 +124,10 @@ CheckedEvents check_histories(StageRunner& stages, const FinalBlocks& blocks, Sh
         stages.write_shuffle(stage, {{partition_count, 1}, byte_count / partition_count}, retention,
                              [&](ShuffleWriter& writer) { return send_histories(blocks, writer); });
     histories.emplace(std::move(shuffle));
+    for (const BlockResult& block : summaries) {
+      error.add_error(block.join_summary.error);
+      result.join_counts.add_counts(block.join_summary.counts);
+    }
     for (; end_block < summaries.size() && !summaries[end_block].has_error; ++end_block) {
       result.first_event_indices.push_back(result.fingerprinter.get_event_count());
       result.fingerprinter.append_range(summaries[end_block].fingerprinter);

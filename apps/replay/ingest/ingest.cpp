@@ -84,6 +84,13 @@ IngestedInput run_stages(Communicator& communicator, const IngestOptions& option
   return write_events(stages, stage, input.get_description(), pack_block);
 }
 
+struct LeaderSummary {
+  std::vector<std::string> notices;
+  bool is_accepted = false;
+
+  static auto get_fields(auto& self) { return std::tie(self.notices, self.is_accepted); }
+};
+
 // Only each host's leader derives the layouts between the stages. Any other rank gets the notices at the end.
 IngestedInput run_stages_on_leaders(Communicator& communicator, const IngestOptions& options) {
   bool is_leader = false;
@@ -97,8 +104,9 @@ IngestedInput run_stages_on_leaders(Communicator& communicator, const IngestOpti
       if (options.input.on_notice) options.input.on_notice(notice);
     };
     try {
-      DataSet events = run_stages(communicator, leader_options).events;
-      return {encode_fields(notices), std::move(events)};
+      IngestedInput input = run_stages(communicator, leader_options);
+      const bool is_accepted = options.accept_input && options.accept_input(input);
+      return {encode_fields(LeaderSummary{std::move(notices), is_accepted}), std::move(input.events)};
     } catch (...) {
       own_error = std::current_exception();
       throw;
@@ -117,10 +125,13 @@ IngestedInput run_stages_on_leaders(Communicator& communicator, const IngestOpti
     if (error.status().code() == StatusCode::kInvalidArgument) throw InputError(error.status().message());
     throw;
   }
-  for (const std::string& notice : decode_intermediate<std::vector<std::string>>(result.summary)) {
+  const auto summary = decode_intermediate<LeaderSummary>(result.summary);
+  for (const std::string& notice : summary.notices) {
     if (!is_leader && options.input.on_notice) options.input.on_notice(notice);
   }
-  return describe_event_set(std::move(result.data_set.value()));
+  IngestedInput input = describe_event_set(std::move(result.data_set.value()));
+  input.is_accepted = summary.is_accepted;
+  return input;
 }
 
 }  // namespace

@@ -17,6 +17,8 @@
 
 namespace rankscan::replay {
 
+struct IngestedInput;
+
 struct IngestOptions {
   // Its paths are the job's complete list of files, and are equal on all hosts. A host may lack any of the files.
   TradeInput input;
@@ -35,6 +37,9 @@ struct IngestOptions {
   bool resumes = false;
   // Called on one rank of each host, or on all. By default, the standard step count.
   std::function<std::uint64_t(std::uint64_t event_count, std::uint64_t book_count)> choose_step_count{};
+  // For ingest_trades: called on one rank of each host once the events are committed, to save a stage of all ranks. It
+  // reads no event, and its result becomes IngestedInput::is_accepted.
+  std::function<bool(const IngestedInput&)> accept_input{};
   std::function<bool()> is_stop_requested{};
   std::function<void(const StageProgress&)> on_progress{};
   std::function<void(const StageStatistics&)> on_statistics{};
@@ -44,6 +49,7 @@ struct IngestedInput {
   DataSet events;
   EventSummary summary;
   InputMetadata metadata;
+  bool is_accepted = false;
   // Removes the scratch directory while the job continues. The last copy of this object waits for it.
   std::shared_ptr<std::jthread> cleanup{};
 };

@@ -5,6 +5,7 @@
 #include <span>
 #include <utility>
 
+#include "base/assert.hpp"
 #include "replay/reconciliation/file_boundaries.hpp"
 #include "replay/reconciliation/key_folding.hpp"
 
@@ -45,11 +46,11 @@ void send_row(const InputLayout& layout, const Candidates& candidates, std::uint
 // Finds the rows that candidates of the kind kKeyLookup name.
 class KeyLookup {
  public:
-  // `values` ascend.
   KeyLookup(const Schema& schema, std::vector<std::uint32_t> values)
       : key_part_count_(count_key_parts(schema)),
         values_(std::move(values)),
         filter_(std::bit_ceil(std::min(kFilterBytesForEachValue * values_.size(), kMaxFilterBytes))) {
+    std::ranges::sort(values_);
     for (const std::uint32_t value : values_) filter_[value & (filter_.size() - 1)] = 1;
   }
 
@@ -87,14 +88,15 @@ void send_candidate_rows(ParsedInput& input, const Candidates& candidates, Shuff
   std::vector<Candidate> selected;
   std::vector<std::uint32_t> key_values;
   if (candidates.shuffle) {
-    candidates.shuffle->visit_records<Candidate>(0, block_index, writer.get_context(), [&](Candidate candidate) {
-      candidate.comparison == kKeyLookup ? key_values.push_back(candidate.row) : selected.push_back(candidate);
-    });
+    candidates.shuffle->visit_records<CandidateRecord>(
+        0, block_index, writer.get_context(), [&](const CandidateRecord& record) {
+          const Candidate candidate = record.candidate;
+          candidate.comparison == kKeyLookup ? key_values.push_back(candidate.row) : selected.push_back(candidate);
+        });
   }
   const bool has_amendments = layout.blocks[block_index].summary.amendment_count > 0;
   if (selected.empty() && key_values.empty() && !has_amendments) return;
   std::ranges::sort(selected);
-  std::ranges::sort(key_values);
   KeyLookup lookup(layout.schema, std::move(key_values));
   const NumberedBlock block(layout, block_index, input.open_block(block_index, writer.get_context()));
   auto next = selected.begin();
@@ -114,6 +116,52 @@ void send_candidate_rows(ParsedInput& input, const Candidates& candidates, Shuff
       send_row(layout, candidates, comparison, block.get_row(batch, rows, row - batch.first_row), writer);
     }
   }
+}
+
+// The block's partition has the keys of all amendments with the values in its ranges.
+EditedBlock join_block(ParsedInput& input, const Shuffle& candidates, std::size_t block_index,
+                       const TaskContext& context) {
+  const InputLayout& layout = input.get_layout();
+  ExternalSorter<KeyUse> uses(layout.limits);
+  std::vector<std::uint32_t> key_values;
+  candidates.visit_records<CandidateRecord>(0, block_index, context, [&](CandidateRecord record) {
+    key_values.push_back(record.candidate.row);
+    AmendmentKey& key = record.key.value();
+    Row& row = key.amendment.row;
+    if (row.amendment.has_book) row.event.book = layout.books.find_book(key.amendment.book_name).value();
+    add_key_uses(layout, std::move(row), [&](const KeyUse& use) {
+      if (use.is_reference == key.is_reference) uses.add_record(KeyUse(use));
+    });
+  });
+  KeyLookup lookup(layout.schema, std::move(key_values));
+  const BlockPasses passes = lookup.empty() ? BlockPasses::kOne : BlockPasses::kTwo;
+  EditedBlock block{{layout, block_index, input.open_block(block_index, context, passes)}, {}};
+  if (lookup.empty()) return block;
+  for (const BlockIndex::Batch& batch : block.rows.get_batches()) {
+    const PackedBatch rows = block.rows.load_batch(batch);
+    std::vector<Candidate> found_rows;
+    lookup.add_rows(batch, rows, found_rows);
+    for (const Candidate& found : found_rows) {
+      const std::uint32_t row = found.row - batch.first_row;
+      if (rows.get_action(row) != RowAction::kBook) continue;
+      add_key_uses(layout, block.rows.get_row(batch, rows, row),
+                   [&](const KeyUse& use) { uses.add_record(KeyUse(use)); });
+    }
+  }
+  uses.finish_input();
+  ExternalSorter<TradeRow> trade_rows(layout.limits);
+  const EventRange own_rows = layout.blocks[block_index].rows;
+  const JoinOutput output{[&](const RowEdit& edit) {
+                            RANKSCAN_ASSERT(edit.row_index >= own_rows.begin && edit.row_index < own_rows.end);
+                            block.edits.push_back(edit);
+                          },
+                          {},  // Only an indirect amendment has a link.
+                          [&](const TradeRow& row) { trade_rows.add_record(TradeRow(row)); }};
+  block.join_summary = resolve_keys(layout, uses, output);
+  trade_rows.finish_input();
+  block.join_summary.add_summary(amend_trades(layout, trade_rows, output));
+  std::sort(block.edits.begin(), block.edits.end());
+  return block;
 }
 
 EarliestError compare_rows(const InputLayout& layout, const Candidates& candidates, const Shuffle& rows,
@@ -173,18 +221,21 @@ JoinSummary join_by_key(StageRunner& stages, ParsedInput& input, Candidates cand
 
 }  // namespace
 
-std::vector<RowEdit> JoinedRows::read_edits(std::size_t block_index, const TaskContext& context) const {
+EditedBlock JoinedRows::open_block(ParsedInput& input, std::size_t block_index, const TaskContext& context) const {
+  if (block_candidates && block_candidates->shuffle)
+    return join_block(input, *block_candidates->shuffle, block_index, context);
   std::vector<RowEdit> edits;
   for (const Shuffle& shuffle : shuffles) {
     shuffle.visit_records<RowEdit>(kEditChannel, block_index, context,
                                    [&](RowEdit&& edit) { edits.push_back(std::move(edit)); });
   }
   std::sort(edits.begin(), edits.end());
-  return edits;
+  return {{input.get_layout(), block_index, input.open_block(block_index, context)}, std::move(edits)};
 }
 
 JoinedRows join_rows(StageRunner& stages, ParsedInput& input, Candidates candidates) {
   const InputLayout& layout = input.get_layout();
+  if (candidates.is_joined_by_block) return {.block_candidates = std::move(candidates)};
   JoinedRows result{candidates.candidate_count};
   for (const LayoutBlock& block : layout.blocks) result.row_count += block.summary.amendment_count;
   if (result.row_count == 0 || layout.blocks.empty()) return result;

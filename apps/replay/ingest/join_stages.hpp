@@ -1,10 +1,12 @@
-// The stages that send the candidates' rows to their owners, compare them exactly, and return the edits to the blocks.
+// Compares the candidates' rows exactly, and gives the blocks their edits. If all rows of each key meet in one block,
+// the task that opens the block joins them. Otherwise stages send the rows to their owners, and the edits back.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "replay/ingest/match_stage.hpp"
-#include "replay/reconciliation/key_join.hpp"
+#include "replay/reconciliation/final_block.hpp"
 
 namespace rankscan::replay {
 
@@ -12,9 +14,10 @@ struct JoinedRows {
   std::uint64_t row_count = 0;  // At most this many rows take part.
   JoinSummary summary{};
   std::vector<Shuffle> shuffles{};
+  std::optional<Candidates> block_candidates{};  // If they are joined by block. The other members are then empty.
 
-  // Only for tasks. The result ascends by row.
-  [[nodiscard]] std::vector<RowEdit> read_edits(std::size_t block_index, const TaskContext& context) const;
+  // Only for tasks.
+  [[nodiscard]] EditedBlock open_block(ParsedInput& input, std::size_t block_index, const TaskContext& context) const;
 };
 
 // Collective.

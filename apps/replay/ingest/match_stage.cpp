@@ -154,31 +154,45 @@ std::vector<FirstUse> find_first_uses(ParsedInput& input, std::size_t partition,
   return keep_first_books(first_uses);
 }
 
-// The partitions of the parse's shuffles are spread over the tasks, which are at least as many.
-MatchSummary match_partition(ParsedInput& input, const KeyRangeIndex& key_ranges, const HashStage& hash_stage,
-                             const std::optional<Shuffle>& hashes, ShuffleWriter& writer) {
-  const TaskContext& context = writer.get_context();
-  input.get_copy_comparison().start_hashing();
-  MatchSummary summary;
-  const auto add_candidate = [&](std::uint32_t block, Candidate candidate) {
-    writer.append_record(0, block, candidate);
-    ++summary.candidate_count;
-  };
-  const std::size_t partition_count = input.get_shuffles().front().get_partition_count(kNameChannel);
-  const std::size_t stride = hashes ? hashes->get_partition_count(kKeyComparison) / partition_count : 1;
-  if (const std::size_t partition = context.task_index / stride;
-      context.task_index % stride == 0 && partition < partition_count) {
-    summary.books = find_first_uses(input, partition, context);
-    for (const Shuffle& shuffle : input.get_shuffles()) {
-      shuffle.visit_records<std::uint64_t>(kAmendmentChannel, partition, context, [&](std::uint64_t value) {
-        if (const std::optional<std::uint32_t> block = key_ranges.find_block(value)) {
-          add_candidate(*block, {static_cast<std::uint32_t>(value), kKeyLookup});
-        }
-      });
+// The partitions of a channel are spread over the tasks, which are at least as many.
+std::optional<std::size_t> find_partition(ParsedInput& input, std::size_t channel, std::size_t task,
+                                          std::size_t task_count) {
+  const std::size_t partition_count = input.get_shuffles().front().get_partition_count(channel);
+  const std::size_t partition = (task * partition_count + task_count - 1) / task_count;
+  return partition < partition_count && partition * task_count / partition_count == task ? std::optional(partition)
+                                                                                         : std::nullopt;
+}
+
+using RecordSink = std::function<void(std::uint32_t block, const CandidateRecord&)>;
+
+// Passes each key of the amendments to the block that may have a new trade with its value.
+void route_amendments(ParsedInput& input, const KeyRangeIndex& key_ranges, bool is_joined_by_block,
+                      std::size_t partition, const TaskContext& context, const RecordSink& add_record) {
+  const InputLayout& layout = input.get_layout();
+  const std::size_t key_part_count = count_key_parts(layout.schema);
+  const auto route_amendment = [&](ParsedAmendment parsed) {
+    const std::optional<std::uint32_t> own_block = input.find_block(parsed.block_id);
+    if (!own_block) return;
+    Row& row = parsed.amendment.row;
+    layout.number_row(layout.blocks[*own_block], row.index, row);
+    for (const bool is_reference : {false, true}) {
+      const std::string& key = is_reference ? row.amendment.referenced_key : row.key;
+      if (key.empty() || (!is_reference && key == row.amendment.referenced_key)) continue;
+      const std::uint64_t value = fold_key(key, key_part_count);
+      const std::optional<std::uint32_t> block = key_ranges.find_block(value);
+      const Candidate lookup{static_cast<std::uint32_t>(value), kKeyLookup};
+      if (is_joined_by_block) {
+        // The amendments with a value that no trade has must meet too.
+        add_record(block.value_or(hash_object(value) % layout.blocks.size()),
+                   {lookup, {{parsed.amendment, is_reference}}});
+      } else if (block) {
+        add_record(*block, {lookup});
+      }
     }
+  };
+  for (const Shuffle& shuffle : input.get_shuffles()) {
+    shuffle.visit_records<ParsedAmendment>(kAmendmentChannel, partition, context, route_amendment);
   }
-  if (hashes) hash_stage.find_candidates(*hashes, context, add_candidate);
-  return summary;
 }
 
 // Throws InputError.
@@ -227,15 +241,36 @@ Candidates match_rows(StageRunner& stages, ParsedInput& input, EarliestError& er
   Candidates result{plan_value_comparisons(layout)};
   std::vector<FirstUse> first_uses;
   if (!layout.blocks.empty()) {
-    const Shuffle& names = input.get_shuffles().front();
+    const Shuffle& parsed = input.get_shuffles().front();
     const KeyRangeIndex key_ranges = index_key_ranges(layout);
     const HashStage hash_stage(input, key_ranges, result.value_comparisons);
-    const std::optional<Shuffle> hashes = hash_stage.send_hashes(stages, names.get_partition_count(kNameChannel));
+    const std::optional<Shuffle> hashes = hash_stage.send_hashes(stages, parsed.get_partition_count(kAmendmentChannel));
+    const auto has_indirect_amendment = [](const LayoutBlock& block) { return block.summary.has_indirect_amendment; };
+    result.is_joined_by_block = !hashes && std::ranges::none_of(layout.blocks, has_indirect_amendment);
     const Stage stage = hashes ? make_partition_stage("match", *hashes, kKeyComparison)
-                               : make_partition_stage("match", names, kNameChannel);
-    auto [summaries, shuffle] = stages.write_shuffle(
-        stage, {{layout.blocks.size()}}, ShuffleRetention::kReplicated,
-        [&](ShuffleWriter& writer) { return match_partition(input, key_ranges, hash_stage, hashes, writer); });
+                               : make_partition_stage("match", parsed, kAmendmentChannel);
+    const auto match_partition = [&](ShuffleWriter& writer) {
+      const TaskContext& context = writer.get_context();
+      input.get_copy_comparison().start_hashing();
+      MatchSummary summary;
+      const auto add_record = [&](std::uint32_t block, const CandidateRecord& record) {
+        writer.append_record(0, block, record);
+        ++summary.candidate_count;
+      };
+      if (const auto partition = find_partition(input, kNameChannel, context.task_index, stage.tasks.size())) {
+        summary.books = find_first_uses(input, *partition, context);
+      }
+      if (const auto partition = find_partition(input, kAmendmentChannel, context.task_index, stage.tasks.size())) {
+        route_amendments(input, key_ranges, result.is_joined_by_block, *partition, context, add_record);
+      }
+      if (hashes) {
+        hash_stage.find_candidates(*hashes, context,
+                                   [&](std::uint32_t block, Candidate row) { add_record(block, {row}); });
+      }
+      return summary;
+    };
+    auto [summaries, shuffle] =
+        stages.write_shuffle(stage, {{layout.blocks.size()}}, ShuffleRetention::kReplicated, match_partition);
     for (MatchSummary& summary : summaries) {
       std::ranges::move(summary.books, std::back_inserter(first_uses));
       result.candidate_count += summary.candidate_count;
@@ -243,7 +278,9 @@ Candidates match_rows(StageRunner& stages, ParsedInput& input, EarliestError& er
     if (result.candidate_count > 0) result.shuffle.emplace(std::move(shuffle));
   }
   input.remove_shuffles();
+  const std::uint64_t row_count = layout.get_row_count();
   number_books(input.get_plan(), std::move(first_uses), layout, error);
+  result.is_joined_by_block &= layout.get_row_count() == row_count;  // A dropped block has no task.
   return result;
 }
 

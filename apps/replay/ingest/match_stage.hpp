@@ -26,10 +26,27 @@ struct Candidate {
   friend auto operator<=>(const Candidate&, const Candidate&) = default;
 };
 
+// A key that an amendment has or names.
+struct AmendmentKey {
+  NamedRow amendment;
+  bool is_reference = false;
+
+  static auto get_fields(auto& self) { return std::tie(self.amendment, self.is_reference); }
+};
+
+struct CandidateRecord {
+  Candidate candidate;
+  std::optional<AmendmentKey> key{};  // That of each kKeyLookup, if Candidates::is_joined_by_block.
+
+  static auto get_fields(auto& self) { return std::tie(self.candidate, self.key); }
+};
+
 struct Candidates {
   std::vector<ValueComparison> value_comparisons;
   std::uint64_t candidate_count = 0;
-  // Its only channel has a partition for each block. It is absent without candidates.
+  // No row was hashed and no amendment is indirect, so all rows with one key's value meet in one block's partition.
+  bool is_joined_by_block = false;
+  // Its only channel has a partition of CandidateRecord for each block. It is absent without candidates.
   std::optional<Shuffle> shuffle{};
 };
 

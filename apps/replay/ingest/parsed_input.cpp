@@ -8,43 +8,38 @@
 #include <algorithm>
 #include <utility>
 
-#include "replay/reconciliation/key_folding.hpp"
-
 namespace rankscan::replay {
 namespace {
 
 constexpr unsigned kBlockNumberBits = 24;  // Of a block's id. The others are its part's id.
 
-// The usual size of the stage's shuffle. Many books or amendments only make its partitions longer.
-constexpr std::uint64_t kRowsForEachByte = 128;
+// The rows of the input for each byte in the channels of the stage's shuffle. Many books or amendments only make their
+// partitions longer.
+constexpr std::uint64_t kRowsForEachAmendmentByte = 32;
+constexpr std::uint64_t kRowsForEachNameByte = 256;
 
-// Sends the keys of a part's amendments, and the first row of each book in each of its blocks.
+// Sends the amendments of a part, and the first row of each book in each of its blocks.
 class PartSender {
  public:
-  PartSender(const Schema& schema, std::size_t part_id, ShuffleWriter& writer)
-      : key_part_count_(count_key_parts(schema)), part_id_(part_id), writer_(writer) {}
+  PartSender(std::size_t part_id, std::size_t amendment_partition, ShuffleWriter& writer)
+      : part_id_(part_id), amendment_partition_(amendment_partition), writer_(writer) {}
 
   void send_batch(std::size_t block_number, const BlockBatch& batch) {
+    const std::uint64_t block_id = part_id_ << kBlockNumberBits | block_number;
     if (batch.entry.first_row == 0) {
       is_book_used_.clear();
       used_book_count_ = 0;
     }
-    send_names(part_id_ << kBlockNumberBits | block_number, batch);
+    send_names(block_id, batch);
     for (const Amendment& amendment : batch.rows.get_amendments()) {
-      const std::string_view key = batch.rows.get_key(amendment.row, key_buffer_);
-      if (key != amendment.referenced_key) send_key(key);
-      send_key(amendment.referenced_key);
+      NamedRow named{read_row(batch.rows, amendment.row)};
+      named.row.index = batch.entry.first_row + amendment.row;
+      if (amendment.has_book) named.book_name = batch.book_names[named.row.event.book];
+      writer_.append_record(kAmendmentChannel, amendment_partition_, ParsedAmendment{block_id, std::move(named)});
     }
   }
 
  private:
-  // Any task can find the block of a key, so all keys of a part take one piece.
-  void send_key(std::string_view key) {
-    if (key.empty()) return;
-    writer_.append_record(kAmendmentChannel, part_id_ % writer_.get_partition_count(kAmendmentChannel),
-                          fold_key(key, key_part_count_));
-  }
-
   void send_names(std::uint64_t block_id, const BlockBatch& batch) {
     const PackedBatch& rows = batch.rows;
     is_book_used_.resize(batch.book_names.size());
@@ -60,10 +55,9 @@ class PartSender {
     }
   }
 
-  std::size_t key_part_count_;
   std::size_t part_id_;
+  std::size_t amendment_partition_;
   ShuffleWriter& writer_;
-  std::string key_buffer_;
   // Of the current block.
   std::vector<bool> is_book_used_;
   std::size_t used_book_count_ = 0;
@@ -128,18 +122,23 @@ void ParsedInput::parse_parts(const std::vector<std::size_t>& part_ids) {
     stage.tasks.push_back({path, spool_.estimate_row_count(part_id) + 1});
   }
   const std::uint64_t row_count = plan_.estimated_row_count;
-  const std::size_t partition_count = count_partitions(row_count / kRowsForEachByte, plan_.limits.partition_bytes);
-  auto [summaries, shuffle] = stages_.write_shuffle(
-      stage, {{partition_count, partition_count}, row_count * sizeof(std::uint64_t) / partition_count},
-      ShuffleRetention::kRecomputed,
-      [this, part_ids](ShuffleWriter& writer) { return parse_and_send(part_ids[writer.get_task_index()], writer); });
+  const std::uint64_t partition_bytes = plan_.limits.partition_bytes;
+  const std::size_t partition_count = count_partitions(row_count / kRowsForEachAmendmentByte, partition_bytes);
+  const ShuffleSize size{{partition_count, count_partitions(row_count / kRowsForEachNameByte, partition_bytes)},
+                         row_count * sizeof(std::uint64_t) / partition_count};
+  // Any task can find the block of a key. Neighbouring parts mostly amend the same blocks, so they share a partition.
+  const auto parse_task = [this, part_ids, partition_count](ShuffleWriter& writer) {
+    const std::size_t task = writer.get_task_index();
+    return parse_and_send(part_ids[task], task * partition_count / part_ids.size(), writer);
+  };
+  auto [summaries, shuffle] = stages_.write_shuffle(stage, size, ShuffleRetention::kRecomputed, parse_task);
   summaries_.insert(summaries_.end(), std::move_iterator(summaries.begin()), std::move_iterator(summaries.end()));
   shuffles_.push_back(std::move(shuffle));
 }
 
-PartSummary ParsedInput::parse_and_send(std::size_t part_id, ShuffleWriter& writer) {
+PartSummary ParsedInput::parse_and_send(std::size_t part_id, std::size_t amendment_partition, ShuffleWriter& writer) {
   const bool is_stored = plan_.files[spool_.get_part(part_id).file_index].stored != nullptr;
-  PartSender sender(plan_.schema, part_id, writer);
+  PartSender sender(part_id, amendment_partition, writer);
   return spool_.load_part(part_id, writer.get_context(), [&](std::size_t block_number, const BlockBatch& batch) {
     if (!is_stored) sender.send_batch(block_number, batch);  // A stored file lists its books, and has no amendment.
   });
@@ -245,10 +244,10 @@ Stage ParsedInput::make_block_stage(std::string name, std::vector<std::size_t> b
   return stage;
 }
 
-RowBlock ParsedInput::open_block(std::size_t block_index, const TaskContext& context) {
+RowBlock ParsedInput::open_block(std::size_t block_index, const TaskContext& context, BlockPasses passes) {
   get_copy_comparison().start_hashing();
   const auto [part_id, number] = block_sources_[block_index];
-  return spool_.open_block(part_id, number, layout_.blocks[block_index].summary, context);
+  return spool_.open_block(part_id, number, layout_.blocks[block_index].summary, context, passes);
 }
 
 }  // namespace rankscan::replay

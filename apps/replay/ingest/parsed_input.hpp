@@ -1,4 +1,4 @@
-// The stage that parses all parts into the hosts' spools, and sends the names of their books and the keys of their
+// The stage that parses all parts into the hosts' spools, and sends the names of their books and their
 // amendments to the tasks that match them.
 #pragma once
 
@@ -15,9 +15,24 @@
 
 namespace rankscan::replay {
 
-// The channels of the parse's shuffles. Both have the same partition count.
-inline constexpr std::size_t kAmendmentChannel = 0;  // The values that fold_key gives the keys that they have or name.
-inline constexpr std::size_t kNameChannel = 1;
+// The channels of the parse's shuffles.
+inline constexpr std::size_t kAmendmentChannel = 0;
+inline constexpr std::size_t kNameChannel = 1;  // It has at most as many partitions.
+
+// A row before the books are numbered.
+struct NamedRow {
+  Row row;
+  std::string book_name;  // Unless it is an amendment without a book.
+
+  static auto get_fields(auto& self) { return std::tie(self.row, self.book_name); }
+};
+
+struct ParsedAmendment {
+  std::uint64_t block_id = 0;
+  NamedRow amendment;  // As read_row returns it, with its index in the block.
+
+  static auto get_fields(auto& self) { return std::tie(self.block_id, self.amendment); }
+};
 
 // The first row of a block that has a book.
 struct NameUse {
@@ -55,7 +70,8 @@ class ParsedInput {
   // A stage with a task for each of these blocks, which prefers the hosts that have it.
   [[nodiscard]] Stage make_block_stage(std::string name, std::vector<std::size_t> block_indices);
   // Only for tasks. It is thread-safe.
-  [[nodiscard]] RowBlock open_block(std::size_t block_index, const TaskContext& context);
+  [[nodiscard]] RowBlock open_block(std::size_t block_index, const TaskContext& context,
+                                    BlockPasses passes = BlockPasses::kOne);
 
  private:
   struct FileProgress;
@@ -65,7 +81,7 @@ class ParsedInput {
   };
 
   void parse_parts(const std::vector<std::size_t>& part_ids);
-  [[nodiscard]] PartSummary parse_and_send(std::size_t part_id, ShuffleWriter& writer);
+  [[nodiscard]] PartSummary parse_and_send(std::size_t part_id, std::size_t amendment_partition, ShuffleWriter& writer);
   [[nodiscard]] std::optional<std::size_t> append_parts(FileProgress& file);
   [[nodiscard]] std::string add_file(std::size_t file_index, const FileProgress& progress);
   [[nodiscard]] std::string finish_file(const std::string& path, const FileSummary& summary);

@@ -30,13 +30,13 @@ ReconciledInput::ReconciledInput(StageRunner& stages, InputPlan& plan)
       joined_(join_rows(stages, parsed_, match_rows(stages, parsed_, error_))),
       blocks_{parsed_.get_layout(), std::bind_front(&ParsedInput::make_block_stage, &parsed_),
               [this](std::size_t block, const TaskContext& context) {
-                return EditedBlock{{parsed_.get_layout(), block, parsed_.open_block(block, context)},
-                                   joined_.read_edits(block, context)};
+                return joined_.open_block(parsed_, block, context);
               }} {
   error_.add_error(joined_.summary.error);
   error_.add_error(compare_file_boundaries(stages, parsed_));
   CheckedEvents events = check_histories(stages, blocks_, ShuffleRetention::kReplicated,
                                          parsed_.get_copy_comparison().make_tasks(), error_);
+  joined_.summary.counts.add_counts(events.join_counts);
   if (!error_.has_error() && plan.schema.merges_by_time && !blocks_.layout.blocks.empty()) {
     InputHistory files = std::move(events.history);
     events = check_histories(stages, merged_.emplace(stages, blocks_).get_blocks(), ShuffleRetention::kRecomputed, {},

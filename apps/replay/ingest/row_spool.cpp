@@ -17,6 +17,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::uint64_t kMaxBlockBytes = std::uint64_t{256} << 20U;
+constexpr std::size_t kMaxRetainedBlockBytes = std::size_t{30} << 20U;
 
 // A file that gets its name once it is complete. Several hosts may write the same one on a shared file system.
 class PendingFile {
@@ -83,11 +84,13 @@ std::uint64_t hash_version(const PlannedFile& file, const FileVersion& version) 
 
 class RowSpool::BlockReader {
  public:
-  BlockReader(RowSpool& spool, std::size_t part_id, std::size_t block_number, TaskContext context)
+  BlockReader(RowSpool& spool, std::size_t part_id, std::size_t block_number, TaskContext context,
+              std::size_t window_bytes)
       : spool_(spool),
         part_id_(part_id),
         path_(spool.get_block_path(spool.parts_[part_id], block_number)),
-        context_(std::move(context)) {}
+        context_(std::move(context)),
+        window_bytes_(window_bytes) {}
 
   void read_extent(const BlockExtent& extent, std::span<std::byte> buffer) {
     check_stop_request(context_);
@@ -111,7 +114,7 @@ class RowSpool::BlockReader {
  private:
   bool try_read(const BlockExtent& extent, std::span<std::byte> buffer) {
     std::unique_lock lock(mutex_);
-    const Bytes bytes = reader_ ? reader_->read_range(extent.offset, buffer.size(), kIoWindowBytes) : Bytes();
+    const Bytes bytes = reader_ ? reader_->read_range(extent.offset, buffer.size(), window_bytes_) : Bytes();
     std::copy_n(bytes.data(), bytes.size(), buffer.data());
     lock.unlock();
     return bytes.size() == buffer.size() && hash_long_bytes(buffer) == extent.checksum;
@@ -121,6 +124,7 @@ class RowSpool::BlockReader {
   std::size_t part_id_;
   fs::path path_;
   TaskContext context_;
+  std::size_t window_bytes_;
   std::mutex mutex_;
   std::optional<File> file_;
   std::optional<WindowReader> reader_;
@@ -216,8 +220,9 @@ std::uint64_t RowSpool::verify_local_copy(std::size_t file_index) {
 }
 
 RowBlock RowSpool::open_block(std::size_t part_id, std::size_t block_number, const BlockSummary& summary,
-                              const TaskContext& context) {
-  const auto reader = std::make_shared<BlockReader>(*this, part_id, block_number, context);
+                              const TaskContext& context, BlockPasses passes) {
+  const auto reader = std::make_shared<BlockReader>(
+      *this, part_id, block_number, context, passes == BlockPasses::kOne ? kIoWindowBytes : kMaxRetainedBlockBytes);
   reader->open_file();
   return {summary, std::bind_front(&BlockReader::read_extent, reader)};
 }

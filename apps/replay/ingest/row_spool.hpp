@@ -46,6 +46,9 @@ struct PartSummary {
   }
 };
 
+// Over the batches of an open block. A block of the usual size stays in memory for a second one.
+enum class BlockPasses : std::uint8_t { kOne, kTwo };
+
 using BatchVisitor = std::function<void(std::size_t block_number, const BlockBatch&)>;
 
 // Only add_part is not thread-safe.
@@ -64,7 +67,7 @@ class RowSpool {
   // batches of each block in the order in which they apply. The block refers to the spool.
   [[nodiscard]] PartSummary load_part(std::size_t part_id, const TaskContext& context, const BatchVisitor& visit_batch);
   [[nodiscard]] RowBlock open_block(std::size_t part_id, std::size_t block_number, const BlockSummary& summary,
-                                    const TaskContext& context);
+                                    const TaskContext& context, BlockPasses passes = BlockPasses::kOne);
   // Throws InputError unless this host's copy has the plan's version, and returns its signature. It does not read a
   // copy that this process has parsed.
   [[nodiscard]] std::uint64_t verify_local_copy(std::size_t file_index);

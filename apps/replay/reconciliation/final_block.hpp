@@ -9,13 +9,14 @@
 #include "replay/input/binary/fingerprint.hpp"
 #include "replay/reconciliation/earliest_error.hpp"
 #include "replay/reconciliation/file_checks.hpp"
-#include "replay/reconciliation/input_layout.hpp"
+#include "replay/reconciliation/key_join.hpp"
 
 namespace rankscan::replay {
 
 struct EditedBlock {
   NumberedBlock rows;
   std::vector<RowEdit> edits;  // By ascending row.
+  JoinSummary join_summary{};  // Of the keys that were joined in order to find the edits, if any.
 };
 
 // The rows of a batch that become events.

@@ -31,6 +31,27 @@ void InputLayout::truncate_input(std::size_t file_count, std::uint64_t row_index
   }
 }
 
+void InputLayout::number_row(const LayoutBlock& block, std::uint64_t block_row, Row& row) const {
+  row.index = block.rows.begin + block_row;
+  row.file_index = block.file_index;
+  row.source.file_index += files[block.file_index].first_source_file;
+}
+
+Row read_row(const PackedBatch& rows, std::size_t row) {
+  std::string buffer;
+  Row result{.source = rows.get_source_row(row),
+             .event = rows.get_event(row),
+             .action = rows.get_action(row),
+             .time = rows.get_time(row),
+             .currency = rows.get_currency(row),
+             .key = std::string(rows.get_key(row, buffer))};
+  if (const Amendment* const amendment = rows.find_amendment(row)) result.amendment = *amendment;
+  for (std::size_t column = 0; column < rows.get_kept_column_count(); ++column) {
+    result.kept_values.emplace_back(rows.get_kept_value(column, row, buffer));
+  }
+  return result;
+}
+
 NumberedBlock::NumberedBlock(const InputLayout& layout, std::size_t block_index, RowBlock block)
     : layout_(layout),
       entry_(layout.blocks[block_index]),
@@ -68,20 +89,9 @@ std::uint64_t NumberedBlock::hash_values(const PackedBatch& rows, std::size_t ro
 }
 
 Row NumberedBlock::get_row(const BlockIndex::Batch& batch, const PackedBatch& rows, std::size_t row) const {
-  std::string buffer;
-  Row result{.index = entry_.rows.begin + batch.first_row + row,
-             .file_index = entry_.file_index,
-             .source = get_source_row(rows, row),
-             .event = get_event(rows, row),
-             .action = rows.get_action(row),
-             .time = rows.get_time(row),
-             .currency = rows.get_currency(row),
-             .key = std::string(rows.get_key(row, buffer))};
-  if (const Amendment* const amendment = rows.find_amendment(row)) result.amendment = *amendment;
-  if (!result.amendment.has_book) result.event.book = 0;
-  for (std::size_t column = 0; column < rows.get_kept_column_count(); ++column) {
-    result.kept_values.emplace_back(rows.get_kept_value(column, row, buffer));
-  }
+  Row result = read_row(rows, row);
+  layout_.number_row(entry_, batch.first_row + row, result);
+  if (result.amendment.has_book) result.event.book = books_[result.event.book];
   return result;
 }
 

@@ -57,9 +57,14 @@ struct InputLayout {
   [[nodiscard]] std::string describe_row(const SourceRow& source) const {
     return describe_source_row(source, source_files);
   }
+  // Gives a result of read_row all numbers of the whole input but that of its book.
+  void number_row(const LayoutBlock& block, std::uint64_t block_row, Row& row) const;
   // Drops the rows from `row_index` on, and the files from `file_count` on. A file that loses rows is incomplete.
   void truncate_input(std::size_t file_count, std::uint64_t row_index);
 };
+
+// With the numbers of its block, and without an index.
+[[nodiscard]] Row read_row(const PackedBatch& rows, std::size_t row);
 
 // A block with the numbers that its rows, books and source files have in the whole input.
 class NumberedBlock {

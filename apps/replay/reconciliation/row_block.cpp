@@ -66,6 +66,13 @@ void BlockBuilder::summarize_batch(const RowBatch& batch) {
   }
   summary_.row_count += static_cast<std::uint32_t>(batch.get_row_count());
   summary_.amendment_count += static_cast<std::uint32_t>(batch.amendments.size());
+  for (const Amendment& amendment : batch.amendments) {
+    const std::string_view key = batch.keys.empty() ? "" : batch.keys[amendment.row];
+    const RowAction action = batch.actions[amendment.row];
+    summary_.has_indirect_amendment |=
+        action == RowAction::kReverse ||
+        (action == RowAction::kCorrect && !key.empty() && key != amendment.referenced_key);
+  }
   const std::vector<std::uint32_t>& key_ends = batch.keys.get_end_offsets();
   summary_.has_keyless_row = summary_.has_keyless_row || key_ends.empty() || key_ends[0] == 0 ||
                              std::ranges::adjacent_find(key_ends) != key_ends.end();

@@ -36,6 +36,8 @@ struct BlockSummary {
   std::uint32_t book_count = 0;
   bool has_keyless_row = false;
   bool has_other_event = false;  // One that is no trade.
+  // A reversal, or a correction with a key of its own. Its effect does not follow from the rows of one key and block.
+  bool has_indirect_amendment = false;
   // Of the row that applies first.
   bool begins_with_sequence_number = false;
   TimeResolution first_time_resolution = TimeResolution::kNone;
@@ -44,7 +46,8 @@ struct BlockSummary {
   [[nodiscard]] std::uint64_t get_byte_count() const noexcept { return index.offset + index.byte_count; }
   static auto get_fields(auto& self) {
     return std::tie(self.index, self.row_count, self.amendment_count, self.book_count, self.has_keyless_row,
-                    self.has_other_event, self.begins_with_sequence_number, self.first_time_resolution, self.keys);
+                    self.has_other_event, self.has_indirect_amendment, self.begins_with_sequence_number,
+                    self.first_time_resolution, self.keys);
   }
 };
 

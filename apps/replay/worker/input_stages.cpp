@@ -35,7 +35,7 @@ std::shared_ptr<const IngestedInput> InputStages::prepare_event_set(bool has_oth
                                             : form == InputForm::kShards       ? open_shards()
                                                                          : import_legacy_shards(has_other_launchers));
   try {
-    check_events(input);
+    if (!input->is_accepted) check_events(input);
   } catch (const Error& error) {
     // Bad input commits nothing, but the events of a stored run stay.
     if (error.status().code() == StatusCode::kInvalidArgument && form == InputForm::kDeliveredFiles &&
@@ -88,6 +88,13 @@ IngestedInput InputStages::ingest_files() {
     return choose_default_step_count(config_.surcharge, event_count, std::max(book_count, opening_count),
                                      options.partition_count);
   };
+  options.accept_input = [this](const IngestedInput& input) {
+    try {
+      return !check_range(std::make_shared<const IngestedInput>(input), {}, {});
+    } catch (const std::runtime_error&) {
+      return false;  // The stage `check` meets it again, and reports it on all ranks.
+    }
+  };
   return ingest_trades(communicator_, options);
 }
 
@@ -125,22 +132,26 @@ IngestedInput InputStages::rearrange_events(const std::shared_ptr<const Ingested
   return result;
 }
 
-// Most inputs need only the first stage, which reads no event.
-void InputStages::check_events(const std::shared_ptr<const IngestedInput>& input) {
+bool InputStages::check_range(const std::shared_ptr<const IngestedInput>& input, EventRange events,
+                              const std::stop_token& stop_token) const {
+  check_event_count(input->summary.event_count, trade_input_.expected_event_count);
   InputConfig input_config = config_.input;
   input_config.event_set = input;
+  EventSource source(input_config, stop_token);
+  return check_input_against_books(source, trade_input_.schema, config_.opening_name, events);
+}
+
+// Most inputs need only the first stage, which reads no event.
+void InputStages::check_events(const std::shared_ptr<const IngestedInput>& input) {
   const auto check_ranges = [&](const char* stage, const Partition& ranges) {
-    const auto check_range = [&](const TaskContext& context) {
-      check_event_count(input->summary.event_count, trade_input_.expected_event_count);
-      EventSource source(input_config, context.stop_token);
-      const bool needs_events = check_input_against_books(source, trade_input_.schema, config_.opening_name,
-                                                          ranges.get_range(context.task_index, 0));
+    const auto run_task = [&](const TaskContext& context) {
+      const bool needs_events = check_range(input, ranges.get_range(context.task_index, 0), context.stop_token);
       return std::vector<std::byte>(needs_events ? 1 : 0);
     };
     TaskOptions options = callbacks_;
     options.stage = stage;
     const std::vector<Task> tasks(ranges.step_count, {"the opening books"});
-    return !run_tasks(communicator_, tasks, check_range, options).front().summary.empty();
+    return !run_tasks(communicator_, tasks, run_task, options).front().summary.empty();
   };
   const std::uint64_t event_count = input->summary.event_count;
   if (check_ranges("check", {})) {

@@ -29,6 +29,9 @@ class InputStages {
   [[nodiscard]] IngestedInput import_legacy_shards(bool has_other_launchers);
   [[nodiscard]] IngestedInput rearrange_events(const std::shared_ptr<const IngestedInput>& input);
   [[nodiscard]] IngestOptions make_ingest_options(const std::string& directory) const;
+  // Returns whether the check needs all events, of which it has read those in `events`.
+  [[nodiscard]] bool check_range(const std::shared_ptr<const IngestedInput>& input, EventRange events,
+                                 const std::stop_token& stop_token) const;
   void check_events(const std::shared_ptr<const IngestedInput>& input);
 
   Communicator& communicator_;

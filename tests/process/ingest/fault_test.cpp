@@ -158,6 +158,27 @@ INSTANTIATE_TEST_SUITE_P(Stages, IngestStage,
                          make_test_name);
 INSTANTIATE_TEST_SUITE_P(MergeStages, IngestStage, testing::ValuesIn(kMergeStages), make_test_name);
 
+// Without dividends, and with corrections under the keys of their trades, the tasks of the blocks join the keys.
+TEST_F(IngestJob, BlocksThatJoinTheirOwnKeysSurviveALostHost) {
+  for (int file = 0; file < kFileCount; ++file) {
+    std::string text = "id,ref,status,time,symbol,side,quantity,price\n";
+    for (int row = file * 100; row < (file + 1) * 100; ++row) {
+      const char* const status = file == 0 || row % 10 != 0 ? "" : row % 20 == 0 ? "Trade Cancel" : "Trade Correct";
+      const int trade = *status == '\0' ? row : row - 99;
+      text += fmt::format("T{},,{},2031-03-14 10:0{}:00,S{},buy,{},2.5\n", trade, status, file, trade % 5,
+                          1 + (row % 20 == 10 ? row : trade));
+    }
+    write_trades(file, text);
+  }
+  const std::string expected = run_reference();
+  ASSERT_THAT(expected, testing::StartsWith(std::to_string(kFileCount * 100 - (kFileCount - 1) * 15) + " "));
+  start_job("summarize");
+  kill_host(1);
+  std::filesystem::remove_all(get_path(1));
+  EXPECT_EQ(wait_for_result(), expected);
+  EXPECT_THAT(read_file(get_path(0, "stages")), testing::AllOf(HasSubstr("match"), testing::Not(HasSubstr("fetch"))));
+}
+
 TEST_F(IngestJob, AllHostsGetTheEarliestErrorAndCommitNothing) {
   const auto replace_text = [&](int file, const std::string& old_text, const std::string& new_text) {
     std::string text = make_trades(file);

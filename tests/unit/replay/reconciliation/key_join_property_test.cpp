@@ -80,8 +80,9 @@ class Oracle {
   std::map<std::string, Definition> definitions_;
 };
 
-// One row in about `fault_interval` is random, and so probably invalid.
-std::vector<FeedRow> make_feed(std::mt19937& random, std::size_t row_count, unsigned fault_interval) {
+// One row in about `fault_interval` is random, and so probably invalid. Without `has_chains`, no correction has a key
+// of its own, so that each block joins its keys unless one repeats.
+std::vector<FeedRow> make_feed(std::mt19937& random, std::size_t row_count, unsigned fault_interval, bool has_chains) {
   std::vector<FeedRow> rows;
   std::vector<std::vector<FeedRow>> live_trades;  // The rows of each.
   const auto draw = [&](std::size_t count) { return static_cast<int>(random() % count); };
@@ -91,6 +92,7 @@ std::vector<FeedRow> make_feed(std::mt19937& random, std::size_t row_count, unsi
     if (draw(fault_interval) == 0) {
       row.action = "NXC"[draw(3)];
       (row.action == 'N' || draw(2) == 0 ? row.key : row.reference) = fmt::format("K{}", draw(row_count));
+      if (!has_chains && row.action == 'C' && !row.reference.empty()) row.key = row.reference;
     } else if (live_trades.empty() || draw(5) < 2) {
       live_trades.push_back({row});
     } else {
@@ -99,6 +101,7 @@ std::vector<FeedRow> make_feed(std::mt19937& random, std::size_t row_count, unsi
       const std::string target = (draw(4) == 0 ? (*trade)[draw(trade->size())] : trade->back()).key;
       (draw(4) == 0 ? row.key : row.reference) = target;
       row.action = draw(6) == 0 ? 'X' : 'C';
+      if (!has_chains && row.action == 'C') row.key = target;
       if (row.action == 'X') {
         row.symbol = trade->back().symbol;
         row.quantity = trade->back().quantity;
@@ -152,12 +155,12 @@ ReconciliationLimits draw_limits(std::mt19937& random) {
 
 TEST(KeyJoinProperty, AgreesWithASequentialOracle) {
   int refusal_count = 0;
-  constexpr int kSeedCount = 300;
+  constexpr int kSeedCount = 450;
   for (int seed = 0; seed < kSeedCount; ++seed) {
     SCOPED_TRACE(seed);
     std::mt19937 random(seed);
     const bool skips_duplicates = seed % 2 == 0;
-    const std::vector<FeedRow> feed = make_feed(random, 1 + random() % 120, seed % 3 == 0 ? 25 : 100'000);
+    const std::vector<FeedRow> feed = make_feed(random, 1 + random() % 120, seed % 3 == 0 ? 25 : 100'000, seed < 300);
     const Delivery delivery = divide_into_files(random, feed, skips_duplicates);
     const Outcome expected = Oracle(skips_duplicates).apply_rows(delivery.rows);
     const Schema schema =
