@@ -30,6 +30,8 @@ lost task, and a run with other ids fails the stage.
 A partition's further copies are on the four hosts that would take it over, not on eight: the takeover has four chunks, and their ranks then read locally.
 
 ## Who assigns tasks
+This choice was later [replaced](stages-among-leaders.md).
+
 | Option | Verdict |
 |---|---|
 | A coordinator, over TCP | The shortest idle times. But `run_tasks` would need TCP and an election, and the results must reach all ranks anyway |
