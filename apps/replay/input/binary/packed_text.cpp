@@ -17,6 +17,109 @@ constexpr std::uint64_t kFirstPatternCode = 2;
 
 constexpr std::size_t kMaxPatternCount = 48;
 constexpr std::size_t kShortAffixBytes = 16;
+// From this code on, the patterns are variants of the first, and their count begins at 2.
+constexpr std::uint64_t kFirstVariantCode = 2 * kMaxPatternCount + 2;
+constexpr std::uint64_t kVariantCodeOffset = kFirstVariantCode - 4;
+constexpr std::size_t kMaxVariantBytes = 32;  // Of the prefix and the suffix together.
+
+using VariantText = std::array<char, kMaxVariantBytes>;
+
+VariantText join_affixes(const TextPattern& pattern) {
+  VariantText text{};
+  std::ranges::copy(pattern.suffix, std::ranges::copy(pattern.prefix, text.begin()).out);
+  return text;
+}
+
+void write_pattern(const TextPattern& pattern, PackedWriter& writer) {
+  writer.write_varint(2 * pattern.suffix.size() + static_cast<int>(pattern.digit_count != 0));
+  writer.write_text(pattern.suffix);
+  if (pattern.digit_count == 0) return;
+  writer.write_varint(pattern.prefix.size() * kMaxPatternDigitCount + pattern.digit_count - 1);
+  writer.write_text(pattern.prefix);
+}
+
+// The patterns of several venues usually differ only in the venue's name, which a key with a scope may have twice.
+// Returns the code of the table, for numbers that are not grouped.
+std::uint64_t write_pattern_table(std::span<const TextPattern> patterns, PackedWriter& writer) {
+  const TextPattern& first = patterns.front();
+  const auto has_first_shape = [&](const TextPattern& pattern) {
+    return pattern.digit_count == first.digit_count && pattern.prefix.size() == first.prefix.size() &&
+           pattern.suffix.size() == first.suffix.size();
+  };
+  const bool has_variants = patterns.size() > 1 && first.prefix.size() + first.suffix.size() <= kMaxVariantBytes &&
+                            std::ranges::all_of(patterns, has_first_shape);
+  const std::uint64_t code = 2 * patterns.size() + (has_variants ? kVariantCodeOffset : 0);
+  writer.write_varint(code);
+  for (const TextPattern& pattern : has_variants ? patterns.first(1) : patterns) write_pattern(pattern, writer);
+  if (!has_variants) return code;
+
+  std::array<VariantText, kMaxPatternCount> table;  // Not initialized, like `bytes`.
+  const std::span<VariantText> texts(table.begin(), std::ranges::transform(patterns, table.begin(), join_affixes).out);
+  VariantText differences{};
+  for (const VariantText& text : texts) {
+    for (std::size_t offset = 0; offset < kMaxVariantBytes; ++offset) {
+      differences[offset] = static_cast<char>(differences[offset] | (text[offset] ^ texts[0][offset]));
+    }
+  }
+  std::uint64_t varying_mask = 0;
+  std::array<std::uint8_t, kMaxVariantBytes> offsets{};
+  std::size_t varying_count = 0;
+  for (std::size_t offset = 0; offset < first.prefix.size() + first.suffix.size(); ++offset) {
+    if (differences[offset] == 0) continue;
+    varying_mask |= std::uint64_t{1} << offset;
+    offsets[varying_count++] = static_cast<std::uint8_t>(offset);
+  }
+  const std::size_t half_count = varying_count / 2;
+  bool has_equal_halves = varying_count % 2 == 0;
+  for (const VariantText& text : texts.subspan(1)) {
+    for (std::size_t index = 0; index < half_count; ++index) {
+      has_equal_halves &= text[offsets[index]] == text[offsets[half_count + index]];
+    }
+  }
+  writer.write_varint(2 * varying_mask + static_cast<int>(has_equal_halves));
+  std::array<char, kMaxPatternCount * kMaxVariantBytes> bytes;
+  char* end = bytes.data();
+  for (const VariantText& text : texts.subspan(1)) {
+    for (const std::size_t offset : std::span(offsets).first(has_equal_halves ? half_count : varying_count)) {
+      *end++ = text[offset];
+    }
+  }
+  writer.write_text({bytes.data(), end});
+  return code;
+}
+
+TextPattern read_pattern(PackedReader& reader) {
+  const std::uint64_t suffix_code = reader.read_varint();
+  TextPattern pattern{{}, 0, reader.read_text(suffix_code / 2)};
+  if (suffix_code % 2 != 0) {
+    const std::uint64_t prefix_code = reader.read_varint();
+    pattern.digit_count = prefix_code % kMaxPatternDigitCount + 1;
+    pattern.prefix = reader.read_text(prefix_code / kMaxPatternDigitCount);
+  }
+  return pattern;
+}
+
+// Reads the patterns after the first. Each refers to its element of `texts`.
+void read_variants(PackedReader& reader, std::span<TextPattern> patterns, std::span<VariantText> texts) {
+  const TextPattern& first = patterns.front();
+  const std::size_t byte_count = first.prefix.size() + first.suffix.size();
+  if (byte_count > kMaxVariantBytes) PackedReader::throw_malformed();
+  const std::uint64_t code = reader.read_varint((std::uint64_t{2} << byte_count) - 1);
+  const auto varying_count = static_cast<std::size_t>(std::popcount(code / 2));
+  if (code % 2 != 0 && varying_count % 2 != 0) PackedReader::throw_malformed();
+  const VariantText first_text = join_affixes(first);
+  for (std::size_t index = 1; index < patterns.size(); ++index) {
+    const std::string_view bytes = reader.read_text(varying_count >> code % 2);
+    VariantText& text = texts[index] = first_text;
+    std::size_t next = 0;
+    for (std::uint64_t mask = code / 2; mask != 0; mask &= mask - 1, next = next + 1 == bytes.size() ? 0 : next + 1) {
+      text[std::countr_zero(mask)] = bytes[next];
+    }
+    patterns[index] = {{text.data(), first.prefix.size()},
+                       first.digit_count,
+                       {text.data() + first.prefix.size(), first.suffix.size()}};
+  }
+}
 
 // Calls visit(rows) for each group of rows whose numbers are one sequence: those of each pattern, or all.
 template <typename Visitor>
@@ -46,14 +149,7 @@ void write_patterns(std::span<const TextPattern> patterns, std::span<const std::
                     std::span<const std::int64_t> numbers, PackedWriter& writer) {
   const std::size_t row_count = indices.size();
   const std::size_t code_offset = writer.get_size();
-  writer.write_varint(2 * patterns.size());
-  for (const TextPattern& pattern : patterns) {
-    writer.write_varint(2 * pattern.suffix.size() + static_cast<int>(pattern.digit_count != 0));
-    writer.write_text(pattern.suffix);
-    if (pattern.digit_count == 0) continue;
-    writer.write_varint(pattern.prefix.size() * kMaxPatternDigitCount + pattern.digit_count - 1);
-    writer.write_text(pattern.prefix);
-  }
+  const std::uint64_t code = write_pattern_table(patterns, writer);
   if (patterns.size() > 1) writer.write_column(indices);
   const auto write_numbers = [&](bool is_grouped) {
     if (!is_grouped && std::ranges::count(patterns, 0, &TextPattern::digit_count) == 0) {
@@ -74,7 +170,7 @@ void write_patterns(std::span<const TextPattern> patterns, std::span<const std::
   const std::size_t grouped_end = write_numbers(true);
   if (grouped_end - shared_end < shared_end - number_offset) {
     writer.erase_bytes(number_offset, shared_end);
-    writer.replace_byte(code_offset, static_cast<std::byte>(2 * patterns.size() + 1));
+    writer.replace_byte(code_offset, static_cast<std::byte>(code + 1));  // The first byte of any varint below 256.
   } else {
     writer.erase_bytes(shared_end, grouped_end);
   }
@@ -153,16 +249,13 @@ void append_short_values(std::span<const TextPattern> patterns, std::span<const 
 
 void read_patterns(PackedReader& reader, std::uint64_t code, std::size_t row_count, TextColumn& column) {
   std::array<TextPattern, kMaxPatternCount> table;
-  const std::span<TextPattern> patterns = std::span(table).first(code / 2);
+  std::array<VariantText, kMaxPatternCount> variant_texts;  // Not initialized.
+  const bool has_variants = code >= kFirstVariantCode;
+  const std::span<TextPattern> patterns = std::span(table).first((code - (has_variants ? kVariantCodeOffset : 0)) / 2);
+  for (TextPattern& pattern : has_variants ? patterns.first(1) : patterns) pattern = read_pattern(reader);
+  if (has_variants) read_variants(reader, patterns, variant_texts);
   std::size_t max_affix_bytes = 0;
-  for (TextPattern& pattern : patterns) {
-    const std::uint64_t suffix_code = reader.read_varint();
-    pattern = {{}, 0, reader.read_text(suffix_code / 2)};
-    if (suffix_code % 2 != 0) {
-      const std::uint64_t prefix_code = reader.read_varint();
-      pattern.digit_count = prefix_code % kMaxPatternDigitCount + 1;
-      pattern.prefix = reader.read_text(prefix_code / kMaxPatternDigitCount);
-    }
+  for (const TextPattern& pattern : patterns) {
     max_affix_bytes = std::max({max_affix_bytes, pattern.prefix.size(), pattern.suffix.size()});
   }
   PackedValues indices;  // Not initialized, like the next two.
@@ -223,7 +316,7 @@ void write_texts(const TextValues& values, EventRange rows, PackedWriter& writer
 }
 
 void read_texts(PackedReader& reader, std::size_t row_count, TextColumn& column, std::size_t column_row_count) {
-  const std::uint64_t code = reader.read_varint(2 * kMaxPatternCount + 1);
+  const std::uint64_t code = reader.read_varint(kVariantCodeOffset + 2 * kMaxPatternCount + 1);
   if (code == kAbsentCode && column.empty()) return;
   while (column.size() < column_row_count + (code == kAbsentCode ? row_count : 0)) column.push_back({});
   if (code == kFrontCodingCode) read_front_coded(reader, row_count, column);

@@ -34,6 +34,29 @@ TEST(EventRun, KeepsAnyRowsOfConcatenatedBatches) {
   }
 }
 
+TEST(EventRun, KeepsKeysWhosePatternsDifferInFewBytes) {
+  std::mt19937_64 random(4);
+  for (int trial = 0; trial < 3000; ++trial) {
+    const std::size_t label_bytes = 1 + random() % 17;
+    std::vector<std::string> labels(2 + random() % (trial % 10 == 0 ? 60 : 5), std::string(label_bytes, 'X'));
+    for (std::string& label : labels) label[random() % label_bytes] = static_cast<char>('A' + random() % 26);
+    const char* const format =
+        std::array{"{0}-{2:06}\x1f{0}", "{0}{2:06}/{1}", "{2:06}{0}", "{0}", "{0}{0}{2:09}"}[trial % 5];
+    std::vector<std::uint64_t> counters(trial % 2 == 0 ? 1 : labels.size());
+    for (std::uint64_t& counter : counters) counter = random() % 900'000;
+    EventBatch batch{.events = std::vector<Event>(1 + random() % 256)};
+    while (batch.annotations.keys.size() < batch.events.size()) {
+      const std::size_t label = random() % labels.size();
+      batch.annotations.keys.push_back(fmt::format(fmt::runtime(format), labels[label],
+                                                   labels[(label + 1) % labels.size()],
+                                                   counters[label % counters.size()]++));
+    }
+    std::vector<std::byte> bytes;
+    append_event_run(batch, {0, batch.events.size()}, bytes);
+    ASSERT_EQ(decode_runs(bytes).annotations, batch.annotations) << trial;
+  }
+}
+
 TEST(EventRun, RefusesEachTruncationAndAnUnknownBook) {
   std::mt19937_64 random(2);
   EventBatch batch = draw_event_batch(random, 9);
