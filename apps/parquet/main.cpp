@@ -8,7 +8,7 @@
 #include <string_view>
 
 #include "parquet/input_modes.hpp"
-#include "parquet/table_writer.hpp"
+#include "parquet/output_mode.hpp"
 
 namespace {
 

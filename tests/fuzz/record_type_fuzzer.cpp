@@ -35,7 +35,7 @@ class RecordTypeHarness {
     source->begin_extent({.bytes = extent}, 0);
     while (source->select_next_records(UINT64_MAX)) source->append_rows(batch);
     const std::unique_ptr<TableEncoder> encoder = make_csv_encoder(source->get_schema(), true);
-    const auto characters = view_values<char>(encoder->encode_batch(batch));
+    const auto characters = view_values<char>(encoder->encode_batch(batch).front());
     const std::string_view text(characters.data(), characters.size());
     bool is_quoted = false;
     const auto ends_line = [&](char character) { return !(is_quoted ^= character == '"') && character == '\n'; };

@@ -169,7 +169,7 @@ class CsvEncoder final : public TableEncoder {
   CsvEncoder(const TableSchema& schema, bool writes_header)
       : formatters_(schema.begin(), schema.end()), header_(writes_header ? format_csv_header(schema) : "") {}
 
-  [[gnu::flatten]] Bytes encode_batch(const TableBatch& batch) override {
+  [[gnu::flatten]] std::span<const Bytes> encode_batch(const TableBatch& batch) override {
     text_.truncate(0);
     if (!std::exchange(is_file_begun_, true)) text_.add_text(header_);
     for (std::size_t index = 0; index < formatters_.size(); ++index)
@@ -182,17 +182,20 @@ class CsvEncoder final : public TableEncoder {
       if (text_.get_size() == row_offset) text_.add_text("\"\"");
       text_.add_value('\n');
     }
-    return text_.get_bytes();
+    part_ = text_.get_bytes();
+    return {&part_, 1};
   }
 
-  Bytes finish_file() override {
-    return std::exchange(is_file_begun_, false) ? Bytes() : std::as_bytes(std::span(header_));
+  std::span<const Bytes> finish_file() override {
+    part_ = std::exchange(is_file_begun_, false) ? Bytes() : std::as_bytes(std::span(header_));
+    return {&part_, 1};
   }
 
  private:
   std::vector<ColumnFormatter> formatters_;
   std::string header_;
   bool is_file_begun_ = false;
+  Bytes part_;
   ValueBuffer text_;
 };
 

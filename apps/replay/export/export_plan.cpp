@@ -15,7 +15,7 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 // Change it with the bytes of the files, so that no file of another version is reused.
-constexpr std::string_view kExportVersion = "rankscan-export 2";
+constexpr std::string_view kExportVersion = "rankscan-export 3";
 
 const char* get_format_name(ExportFormat format) { return format == ExportFormat::kParquet ? "parquet" : "csv"; }
 

@@ -60,7 +60,7 @@ ExportedFile FileExporter::write_file(const SavedOutput& output, const ExportFil
   };
   std::uint64_t row_count = 0;
   const auto flush_batch = [&] {
-    append_bytes(encoder_->encode_batch(batch_));
+    std::ranges::for_each(encoder_->encode_batch(batch_), append_bytes);
     row_count += batch_.row_count;
     batch_.clear();
   };
@@ -72,11 +72,11 @@ ExportedFile FileExporter::write_file(const SavedOutput& output, const ExportFil
     while (source_->select_next_records(UINT64_MAX)) {
       if (stop_token.stop_requested()) throw Error(StatusCode::kInterrupted, "the export was stopped");
       source_->append_rows(batch_);
-      if (batch_.count_bytes() >= kBatchBytes) flush_batch();
+      if (batch_.is_full()) flush_batch();
     }
   }
   flush_batch();
-  append_bytes(encoder_->finish_file());
+  std::ranges::for_each(encoder_->finish_file(), append_bytes);
   file.write_next({write_buffer_.get(), checksum.get_byte_count() % kWriteBytes});
   file.sync();
   return {.row_count = row_count,

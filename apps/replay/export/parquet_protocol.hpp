@@ -1,59 +1,67 @@
-// The messages between a Parquet encoder and `rankscan-parquet write`. Each is in shared memory, and its size is sent
-// on the socket as a u64. The first request is the schema. Each later one is a batch, or empty to finish the file.
-// Each reply has the file's next bytes.
+// The messages between a Parquet encoder and `rankscan-parquet write`. The encoder makes the pages, and that program
+// their file's footer. Each message is its size as a u64, and then its bytes. The first request is the schema, which
+// has no reply.
 #pragma once
-
-#include <fcntl.h>
-#include <sys/mman.h>
-
-#include <bit>
-#include <system_error>
 
 #include "replay/export/table.hpp"
 
 namespace rankscan::replay {
 
-// The argument of `write`. Change it with the messages, or with the bytes of the files.
-inline constexpr std::string_view kParquetProtocolVersion = "2";
+// The argument of `write`. Change it with the messages.
+inline constexpr std::string_view kParquetProtocolVersion = "3";
 
-// Maps a memory file that two processes use in turns.
-class MessageMemory {
- public:
-  explicit MessageMemory(int descriptor) noexcept : descriptor_(descriptor) {}
-  MessageMemory(const MessageMemory&) = delete;
-  MessageMemory& operator=(const MessageMemory&) = delete;
-  ~MessageMemory() { unmap(); }
+// The values are those of the Parquet format.
+enum class PageEncoding : std::uint8_t { kPlain = 0, kRunLength = 3, kDelta = 5, kDictionary = 8 };
 
-  // Keeps the content, but invalidates earlier results.
-  [[nodiscard]] std::span<std::byte> map_bytes(std::size_t byte_count) {
-    if (byte_count <= mapping_.size()) return mapping_.first(byte_count);
-    unmap();
-    const std::size_t capacity = std::bit_ceil(byte_count);
-    // Unlike ftruncate, this never shrinks what the other process has mapped.
-    if (const int error_number = ::posix_fallocate(descriptor_, static_cast<off_t>(capacity - 1), 1)) {
-      throw std::system_error(error_number, std::generic_category(), "cannot allocate shared memory");
-    }
-    void* const address = ::mmap(nullptr, capacity, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor_, 0);
-    if (address == MAP_FAILED) throw std::system_error(errno, std::generic_category(), "cannot map shared memory");
-    mapping_ = {static_cast<std::byte*>(address), capacity};
-    return mapping_.first(byte_count);
+// One column's pages in a row group. Sizes include the pages' headers.
+struct ChunkSummary {
+  std::int64_t dictionary_bytes = 0;  // Of the first page, if that is a dictionary.
+  std::int64_t stored_bytes = 0;
+  std::int64_t uncompressed_bytes = 0;
+  std::int64_t null_count = 0;
+  std::vector<PageEncoding> encodings{};  // Of each page of values.
+  std::string least{};                    // The bounds in the PLAIN encoding, or empty.
+  std::string greatest{};
+
+  static auto get_fields(auto& self) {
+    return std::tie(self.dictionary_bytes, self.stored_bytes, self.uncompressed_bytes, self.null_count, self.encodings,
+                    self.least, self.greatest);
   }
-
- private:
-  void unmap() noexcept {
-    if (!mapping_.empty()) ::munmap(mapping_.data(), mapping_.size());
-    mapping_ = {};
-  }
-
-  int descriptor_;
-  std::span<std::byte> mapping_;
 };
 
-// A batch is its row count, and then each buffer of each column after its size. Each item begins at a multiple of this.
-inline constexpr std::size_t kMessageAlignment = 16;
+struct RowGroupSummary {
+  std::int64_t row_count = 0;
+  std::vector<ChunkSummary> chunks{};
 
-[[nodiscard]] constexpr std::size_t align_message_size(std::size_t byte_count) noexcept {
-  return (byte_count + kMessageAlignment - 1) / kMessageAlignment * kMessageAlignment;
+  static auto get_fields(auto& self) { return std::tie(self.row_count, self.chunks); }
+};
+
+// The reply is the Snappy stream of `page`. If that is empty, it is the footer of a file in which the row groups follow
+// kParquetMagic.
+struct ParquetRequest {
+  std::vector<std::byte> page{};
+  std::vector<RowGroupSummary> row_groups{};
+
+  static auto get_fields(auto& self) { return std::tie(self.page, self.row_groups); }
+};
+
+inline constexpr std::string_view kParquetMagic = "PAR1";
+
+// The other columns have no PLAIN pages of values.
+[[nodiscard]] inline bool has_snappy_pages(const Column& column) noexcept {
+  return column.type == ColumnType::kDecimal || column.type == ColumnType::kText || column.type == ColumnType::kFloat;
+}
+
+[[nodiscard]] constexpr Int128 get_max_decimal(int precision) noexcept {
+  Int128 value = 0;
+  while (precision-- > 0) value = 10 * value + 9;
+  return value;
+}
+
+[[nodiscard]] constexpr int get_decimal_bytes(int precision) noexcept {
+  int byte_count = 1;
+  while (get_max_decimal(precision) >> (8 * byte_count - 1) != 0) ++byte_count;
+  return byte_count;
 }
 
 }  // namespace rankscan::replay

@@ -59,13 +59,12 @@ struct Chunk {
     if (!encoder) encoder = make_csv_encoder(source->get_schema(), false);
     batch.columns.resize(source->get_schema().size());
     const auto flush_batch = [this] {
-      const Bytes text = encoder->encode_batch(batch);
-      result.insert(result.end(), text.begin(), text.end());
+      for (const Bytes text : encoder->encode_batch(batch)) result.insert(result.end(), text.begin(), text.end());
       batch.clear();
     };
     decode_records(max_row_count, [&] {
       source->append_rows(batch);
-      if (batch.count_bytes() >= kBatchBytes) flush_batch();
+      if (batch.is_full()) flush_batch();
     });
     flush_batch();
   }

@@ -83,22 +83,24 @@ template <typename Value>
   return {reinterpret_cast<const Value*>(bytes.data()), bytes.size() / sizeof(Value)};
 }
 
-template <typename Buffer>
-struct BasicColumnValues {
-  Buffer values;     // Of the rows that are not null.
-  Buffer text;       // The values of kText, concatenated.
-  Buffer null_rows;  // Ascending, as std::uint32_t.
+struct ColumnValues {
+  ValueBuffer values;     // Of the rows that are not null.
+  ValueBuffer text;       // The values of kText, concatenated.
+  ValueBuffer null_rows;  // Ascending, as std::uint32_t.
 };
-using ColumnValues = BasicColumnValues<ValueBuffer>;
+
+inline constexpr std::size_t kBatchBytes = std::size_t{1} << 20U;
 
 struct TableBatch {
   std::vector<ColumnValues> columns;
   std::size_t row_count = 0;
 
-  [[nodiscard]] std::size_t count_bytes() const noexcept {
+  // It then stays in a core's second-level cache, unless wide rows would make its pages short.
+  [[nodiscard]] bool is_full() const noexcept {
+    constexpr std::size_t kMinRowCount = 1024;
     std::size_t byte_count = 0;
     for (const ColumnValues& column : columns) byte_count += column.values.get_size() + column.text.get_size();
-    return byte_count;
+    return byte_count >= (row_count < kMinRowCount ? kBatchBytes : kBatchBytes / 4);
   }
   void clear() noexcept {
     for (ColumnValues& column : columns) {
@@ -107,8 +109,5 @@ struct TableBatch {
     row_count = 0;
   }
 };
-
-// A batch of this size stays in a core's second-level cache.
-inline constexpr std::size_t kBatchBytes = std::size_t{1} << 20U;
 
 }  // namespace rankscan::replay

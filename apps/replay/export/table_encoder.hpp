@@ -7,14 +7,14 @@
 
 namespace rankscan::replay {
 
-// Both functions return the file's next bytes, which are valid until the next call. After an exception the encoder
+// Both functions return the file's next parts, which are valid until the next call. After an exception the encoder
 // must not be used again.
 class TableEncoder {
  public:
   virtual ~TableEncoder() = default;
 
-  [[nodiscard]] virtual Bytes encode_batch(const TableBatch& batch) = 0;
-  [[nodiscard]] virtual Bytes finish_file() = 0;
+  [[nodiscard]] virtual std::span<const Bytes> encode_batch(const TableBatch& batch) = 0;
+  [[nodiscard]] virtual std::span<const Bytes> finish_file() = 0;
 };
 
 // The line of the column names.

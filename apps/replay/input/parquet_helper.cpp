@@ -17,8 +17,6 @@
 namespace rankscan::replay {
 namespace {
 
-constexpr int kSharedDescriptor = 3;
-
 // Returns 0 or an error number. descriptors[i] becomes the child's descriptor i.
 int spawn_process(const std::string& path, const std::vector<std::string>& arguments, std::span<const int> descriptors,
                   pid_t& process) {
@@ -46,16 +44,15 @@ int spawn_process(const std::string& path, const std::vector<std::string>& argum
 
 }  // namespace
 
-ParquetHelper::ParquetHelper(const std::vector<std::string>& arguments, int shared_descriptor)
+ParquetHelper::ParquetHelper(const std::vector<std::string>& arguments)
     : error_file_(check_system_call(::memfd_create("rankscan-parquet-errors", MFD_CLOEXEC), "create a memory file")) {
   std::array<int, 2> ends{};
   check_system_call(::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()), "create a socket pair");
   socket_ = FileDescriptor(ends[0]);
   const FileDescriptor child_end(ends[1]);
-  const std::array descriptors{child_end.get(), child_end.get(), error_file_.get(), shared_descriptor};
+  const std::array descriptors{child_end.get(), child_end.get(), error_file_.get()};
   const std::string path = std::filesystem::read_symlink("/proc/self/exe").replace_filename("rankscan-parquet");
-  const int error_number = spawn_process(
-      path, arguments, std::span(descriptors).first(kSharedDescriptor + (shared_descriptor >= 0 ? 1 : 0)), process_);
+  const int error_number = spawn_process(path, arguments, descriptors, process_);
   if (error_number != 0) throw std::system_error(error_number, std::generic_category(), "cannot start " + path);
 }
 

@@ -16,8 +16,7 @@ namespace rankscan::replay {
 // The child ignores the signals of a terminal, and ends when the socket is closed.
 class ParquetHelper {
  public:
-  // `shared_descriptor`, if any, becomes the child's descriptor 3.
-  explicit ParquetHelper(const std::vector<std::string>& arguments, int shared_descriptor = -1);
+  explicit ParquetHelper(const std::vector<std::string>& arguments);
   ParquetHelper(const ParquetHelper&) = delete;
   ParquetHelper& operator=(const ParquetHelper&) = delete;
   // Kills the child if it still runs.

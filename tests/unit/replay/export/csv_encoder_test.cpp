@@ -10,7 +10,7 @@ namespace {
 
 std::string encode_column(const Column& column, const TableBatch& batch) {
   const std::unique_ptr<TableEncoder> encoder = make_csv_encoder({column}, false);
-  const auto text = view_values<char>(encoder->encode_batch(batch));
+  const auto text = view_values<char>(encoder->encode_batch(batch).front());
   return {text.begin(), text.end()};
 }
 

@@ -1,4 +1,4 @@
-#include "parquet/page_encodings.hpp"
+#include "replay/export/parquet_encodings.hpp"
 
 #include <algorithm>
 #include <array>
@@ -6,12 +6,10 @@
 #include <limits>
 #include <utility>
 
-#include "base/instruction_set.hpp"
+#include "replay/input/vectorized_call.hpp"
 
-namespace rankscan::parquet_helper {
+namespace rankscan::replay {
 namespace {
-
-using replay::ValueBuffer;
 
 constexpr std::size_t kMiniblockCount = 4;
 constexpr std::size_t kMiniblockSize = 32;
@@ -77,31 +75,6 @@ void add_delta_blocks(std::span<const std::int64_t> values, ValueBuffer& page) {
   }
 }
 
-void add_deltas(std::span<const std::int64_t> values, bool is_int32, ValueBuffer& page) {
-  is_int32 ? add_delta_blocks<std::int32_t>(values, page) : add_delta_blocks<std::int64_t>(values, page);
-}
-
-[[gnu::flatten]] RANKSCAN_TARGET_AVX512 void add_deltas_avx512(std::span<const std::int64_t> values, bool is_int32,
-                                                               ValueBuffer& page) {
-  add_deltas(values, is_int32, page);
-}
-
-using Bounds = std::pair<std::int64_t, std::int64_t>;
-
-Bounds find_bounds(std::span<const std::int64_t> values, std::int64_t mask, std::int64_t least, std::int64_t greatest) {
-  for (const std::int64_t value : values) {
-    least = std::min(least, value ^ mask);
-    greatest = std::max(greatest, value ^ mask);
-  }
-  return {least, greatest};
-}
-
-[[gnu::flatten]] RANKSCAN_TARGET_AVX512 Bounds find_bounds_avx512(std::span<const std::int64_t> values,
-                                                                  std::int64_t mask, std::int64_t least,
-                                                                  std::int64_t greatest) {
-  return find_bounds(values, mask, least, greatest);
-}
-
 }  // namespace
 
 void add_varint(std::uint64_t value, ValueBuffer& page) {
@@ -119,18 +92,48 @@ void add_hybrid_run(std::span<const std::uint32_t> values, unsigned width, Value
   const std::size_t group_count = (values.size() + 7) / 8;
   add_varint(2 * group_count + 1, page);
   const std::size_t end = page.get_size() + group_count * width;
-  add_packed_bits(values, width, page);
+  call_vectorized([=, &page] { add_packed_bits(values, width, page); });
   while (page.get_size() < end) page.add_value(std::byte{0});
 }
 
 void add_delta_values(std::span<const std::int64_t> values, bool is_int32, ValueBuffer& page) {
-  (has_instruction_set(InstructionSet::kAvx512) ? add_deltas_avx512 : add_deltas)(values, is_int32, page);
+  call_vectorized([=, &page] {
+    is_int32 ? add_delta_blocks<std::int32_t>(values, page) : add_delta_blocks<std::int64_t>(values, page);
+  });
 }
 
 void extend_bounds(std::span<const std::int64_t> values, std::int64_t mask, std::int64_t& least,
                    std::int64_t& greatest) {
-  const auto find = has_instruction_set(InstructionSet::kAvx512) ? find_bounds_avx512 : find_bounds;
-  std::tie(least, greatest) = find(values, mask, least, greatest);
+  std::tie(least, greatest) = call_vectorized([=] {
+    std::int64_t new_least = least;
+    std::int64_t new_greatest = greatest;
+    for (const std::int64_t value : values) {
+      new_least = std::min(new_least, value ^ mask);
+      new_greatest = std::max(new_greatest, value ^ mask);
+    }
+    return std::pair(new_least, new_greatest);
+  });
+}
+
+// A structure in Thrift's compact protocol. Each field begins with the difference of its number and its type.
+void add_page_header(const PageHeader& header, ValueBuffer& page) {
+  constexpr unsigned kIntegerType = 5;
+  constexpr unsigned kStructureType = 12;
+  const auto add_next_integer = [&](std::uint64_t value) {
+    page.add_value(std::uint8_t{1U << 4U | kIntegerType});
+    add_varint(2 * value, page);
+  };
+  add_next_integer(header.is_dictionary ? 2 : 0);
+  add_next_integer(header.uncompressed_bytes);
+  add_next_integer(header.stored_bytes);
+  page.add_value(static_cast<std::uint8_t>((header.is_dictionary ? 4U : 2U) << 4U | kStructureType));
+  add_next_integer(header.value_count);
+  add_next_integer(static_cast<unsigned>(header.encoding));
+  if (!header.is_dictionary) {
+    add_next_integer(static_cast<unsigned>(PageEncoding::kRunLength));  // Of the definition levels.
+    add_next_integer(static_cast<unsigned>(PageEncoding::kRunLength));  // Of the repetition levels.
+  }
+  page.add_value(std::uint16_t{0});  // The ends of both structures.
 }
 
 // A Snappy stream is its decoded size and then elements, each with its kind in the low two bits of its first byte.
@@ -184,7 +187,7 @@ bool compress_keys(Bytes bytes, ValueBuffer& page) {
   const std::size_t base = page.get_size();
   char* const begin = page.add_values<char>(2 * bytes.size());
   char* cursor = begin;
-  const char* const input = replay::view_values<char>(bytes).data();
+  const char* const input = view_values<char>(bytes).data();
   const auto load_word = [input](std::size_t offset) {
     std::uint64_t word = 0;
     std::memcpy(&word, input + offset, sizeof(word));
@@ -216,10 +219,10 @@ bool compress_keys(Bytes bytes, ValueBuffer& page) {
     }
     if (copy_bytes == size) continue;
     *cursor = static_cast<char>((size - copy_bytes - 1) << 2U);
-    cursor = replay::copy_padded_text({input + offset + copy_bytes, size - copy_bytes}, cursor + 1);
+    cursor = copy_padded_text({input + offset + copy_bytes, size - copy_bytes}, cursor + 1);
   }
   page.truncate(base + (cursor - begin));
   return true;
 }
 
-}  // namespace rankscan::parquet_helper
+}  // namespace rankscan::replay
