@@ -89,15 +89,17 @@ void check_records(const RecordsOptions& options) {
 
 // Under `rankscan run`, all hosts export together.
 void export_records(const RecordsOptions& options) try {
+  const std::string encoder_version = replay::get_encoder_version(options.export_format);
   for (const std::string& directory : options.directories) {
-    replay::check_export(options.export_directory, options.export_format, directory, true);
+    replay::check_export(options.export_directory, directory, true);
   }
   const bool is_rank = std::getenv("RANKSCAN_LAUNCH_ID") != nullptr;
   Communicator communicator = is_rank ? Communicator::connect() : replay::connect_local_job();
   const replay::ExportSummary summary = replay::export_records(
       communicator, {.open_output = [&] { return open_output(options); },
                      .directory = options.export_directory,
-                     .content = {options.export_format, options.printing.selection, options.printing.is_local}});
+                     .content = {options.export_format, options.printing.selection, options.printing.is_local},
+                     .encoder_version = encoder_version});
   communicator.declare_job_complete();
   if (communicator.rank() != 0) return;
   fmt::print("exported {} records to {} files of {} bytes in {}\n", summary.row_count, summary.file_count,

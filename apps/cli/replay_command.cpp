@@ -111,7 +111,8 @@ int run_replay(ReplayOptions options) {
   replay::check_closing_directory_responds(config);
   replay::create_directory_for_closing_file(config);
   if (!config.export_directory.empty()) {
-    replay::check_export(config.export_directory, config.export_format, config.output_directory, config.is_resumed);
+    config.encoder_version = replay::get_encoder_version(config.export_format);
+    replay::check_export(config.export_directory, config.output_directory, config.is_resumed);
   }
   PreparedInput input(options.input, options.launch, config);
 

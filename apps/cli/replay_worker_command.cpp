@@ -43,6 +43,7 @@ void visit_fields(Options& options, Visitor&& visit) {
   visit("--output-copies", config.output_copy_count);
   visit("--export", config.export_directory);
   visit("--export-format", config.export_format);
+  visit("--encoder-version", config.encoder_version);
   visit("--mean-machine-ranks", config.mean_machine_rank_count);
   visit("--stored-steps", config.stored_run.step_count);
   visit("--output-is-absent", config.stored_run.is_absent);

@@ -74,6 +74,7 @@ struct ReplayConfig {
   int output_copy_count = 2;  // Also of the event sets.
   std::string export_directory;
   ExportFormat export_format = ExportFormat::kParquet;
+  std::string encoder_version;  // Of this host. The launcher has asked for it.
   std::uint64_t mean_machine_rank_count = 1;
 
   // The rest may differ between hosts.

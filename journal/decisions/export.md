@@ -32,6 +32,16 @@ On 64 virtual machines of two cores, the stage took 11 s for 3 billion records. 
 The files are now written directly from one reused buffer, and two threads for each core cover the waits. On the development machine, where pages are cheap, that gains nothing: 2.5 to 3.1 s against 2.5 to 2.7
 on two cores, in four alternating runs. Its gain on those virtual machines has not been measured yet.
 
+### Pages in the exporting process
+On 64 machines the copy of each batch to the helper was the third entry of the profile, and the helper's first reads of it seemed to miss the cache. So the page encoders, which used
+nothing of Arrow but its page headers, moved into the command. The helper now writes only footers, and compresses the rare page that needs a real Snappy search. Its shared memory is gone, and
+it loads its libraries while the first file is encoded.
+
+I expected a fifth less CPU time. On a loaded machine, in two alternating runs, it was 292 and 300 ns a record against 295 and 317, and the files grew by 4% because pages are shorter.
+The encoders were not waiting for the cache. Keys take about 55 ns in five functions, and no other column more than 12. It stays for the simpler protocol.
+
+The launcher now passes Arrow's version to its ranks, since starting the helper to ask took 0.3 s of the plan and again of the first task. Files are half as long, because the stage's tail was 1.4 s.
+
 ## Tasks
 Ranges cannot be derived from the step and partition counts: after a takeover, no host has all steps of a partition. So one host that has the commit record groups
 partitions and steps by the directories that store them, and its plan is a task's summary. It also has the metadata, so a host without a directory can take part.

@@ -69,8 +69,9 @@ std::string get_encoder_version(ExportFormat format) {
   return fmt::format("{}, {}", kExportVersion, format == ExportFormat::kParquet ? check_parquet_helper() : "CSV");
 }
 
-ExportPlan make_export_plan(const SavedOutput& output, const ExportContent& content, std::uint64_t range_bytes) {
-  ExportPlan plan{describe_run(output), get_encoder_version(content.format)};
+ExportPlan make_export_plan(const SavedOutput& output, const ExportContent& content, std::string encoder_version,
+                            std::uint64_t range_bytes) {
+  ExportPlan plan{describe_run(output), std::move(encoder_version)};
   const std::unique_ptr<RecordSource> source = make_record_source(plan.run, content.selection);
   // A replay's extents of an earlier format have not stored their offsets.
   if (content.is_local || (output.has_commit_record() && !(plan.run.totals && output.has_earlier_format()))) {

@@ -49,7 +49,7 @@ struct ExportPlan {
 [[nodiscard]] std::string get_encoder_version(ExportFormat format);
 // Each file has about `range_bytes` of stored output.
 [[nodiscard]] ExportPlan make_export_plan(const SavedOutput& output, const ExportContent& content,
-                                          std::uint64_t range_bytes);
+                                          std::string encoder_version, std::uint64_t range_bytes);
 [[nodiscard]] std::string format_file_name(const ExportPlan& plan, ExportFormat format, std::size_t file_index);
 
 struct ExportedFile {

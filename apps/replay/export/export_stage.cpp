@@ -176,9 +176,9 @@ class HostExport {
   }
 
   void open_directory() {
-    if (const std::string version = get_encoder_version(options_.content.format); version != plan_.encoder_version) {
+    if (options_.encoder_version != plan_.encoder_version) {
       throw InputError(fmt::format("{} exports with {}, but another host with {}; all hosts need the same version",
-                                   get_host_name(), version, plan_.encoder_version));
+                                   get_host_name(), options_.encoder_version, plan_.encoder_version));
     }
     directory_id_ = directory_.open_staging(plan_.export_id);
     const std::map<std::string, ExportedFile> files = parse_marker_files(directory_.read_marker().value_or(""));
@@ -270,7 +270,7 @@ Value run_on_output(Communicator& communicator, const ExportOptions& options, Ho
 // The plan of an earlier attempt keeps its finished files, so it stays while some host has all input of each file.
 ExportPlan run_plan_stages(Communicator& communicator, const ExportOptions& options, HostOutput& output) {
   const auto make_plan = [&](const SavedOutput& saved) {
-    ExportPlan plan = make_export_plan(saved, options.content, options.range_bytes);
+    ExportPlan plan = make_export_plan(saved, options.content, options.encoder_version, options.range_bytes);
     plan.attempt_number = options.attempt_number;
     return plan;
   };
@@ -322,8 +322,7 @@ std::vector<ExportedFile> run_file_stages(Communicator& communicator, const Expo
 
 }  // namespace
 
-void check_export(const fs::path& directory, ExportFormat format, const fs::path& output_directory, bool is_resumed) {
-  static_cast<void>(get_encoder_version(format));
+void check_export(const fs::path& directory, const fs::path& output_directory, bool is_resumed) {
   const auto resolve_path = [](const fs::path& path) { return fs::weakly_canonical(fs::absolute(path)) / ""; };
   if (resolve_path(output_directory).native().starts_with(resolve_path(directory).native())) {
     throw InputError(

@@ -15,8 +15,9 @@ struct ExportOptions {
   std::function<SavedOutput()> open_output;
   std::filesystem::path directory;  // Local to each host, or shared.
   ExportContent content{};
-  std::uint64_t range_bytes = std::uint64_t{16} << 20U;  // Of stored output, for one file.
-  std::function<bool()> is_stop_requested{};             // As in TaskOptions, like the next two.
+  std::string encoder_version = get_encoder_version(content.format);  // Of this host.
+  std::uint64_t range_bytes = std::uint64_t{8} << 20U;                // Of stored output, for one file.
+  std::function<bool()> is_stop_requested{};                          // As in TaskOptions, like the next two.
   std::function<void(const StageProgress&)> on_progress{};
   std::function<void(const StageStatistics&)> on_statistics{};
   // In a loop's on_finish, the communicator's recovery count: each recovery there can move copies of the output.
@@ -29,10 +30,10 @@ struct ExportSummary {
   std::uint64_t byte_count = 0;
 };
 
-// For the start of a job. Throws std::runtime_error if this host lacks the format's encoder, or if `directory` is not
+// For the start of a job. Throws std::runtime_error if `directory` is not
 // writable, is `output_directory`, has other files, or has a finished export although the job is no resume.
-void check_export(const std::filesystem::path& directory, ExportFormat format,
-                  const std::filesystem::path& output_directory, bool is_resumed);
+void check_export(const std::filesystem::path& directory, const std::filesystem::path& output_directory,
+                  bool is_resumed);
 
 // Collective and idempotent: it keeps the intact files of an earlier marker. Its stages are "export plan", "export" and
 // "export marker". Throws Error.

@@ -293,6 +293,7 @@ class ReplayWorker {
     export_records(communicator_, {.open_output = [&] { return SavedOutput(directories); },
                                    .directory = config_.export_directory,
                                    .content = {config_.export_format},
+                                   .encoder_version = config_.encoder_version,
                                    .is_stop_requested = is_stop_requested,
                                    .on_progress = std::bind_front(&ReplayWorker::on_stage_progress, this),
                                    .on_statistics = std::bind_front(&ReplayWorker::on_stage_end, this),
