@@ -1,6 +1,7 @@
 #include "protocol/view_change/failure_detector.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "protocol/view_change/overlay.hpp"
@@ -15,10 +16,11 @@ constexpr int kMissedHeartbeatCount = 2;
 constexpr Nanoseconds kOverdueIntervalCount = 3;
 // From then on, the heartbeats serve as probes.
 constexpr Nanoseconds kMaxProbedSilenceNs = 10'000'000'000;
-// A host that was late by some time is expected to be late by up to this multiple of it.
-constexpr Nanoseconds kLatenessFactor = 3;
-constexpr Nanoseconds kMaxLatenessNs = 500'000'000;
-constexpr Nanoseconds kLatenessDecayDivisor = 32;  // A lateness of 0.2 s is forgotten after 6.4 s.
+// The stalls of a shared machine recur for minutes, and the longest is several times the usual one.
+constexpr Nanoseconds kLatenessFactor = 4;
+constexpr Nanoseconds kMinToleranceNs = 300'000'000;
+constexpr Nanoseconds kMaxLatenessNs = 425'000'000;
+constexpr double kLatenessHalfLifeNs = 30e9;
 // What one observer needs in addition. A lost host gets its second observer well within that time.
 constexpr Nanoseconds kSingleObserverDelayNs = 500'000'000;
 constexpr Nanoseconds kStallProbePeriodNs = 250'000'000;  // For a peer that answers.
@@ -87,21 +89,31 @@ void FailureDetector::record_closed_port(int host) {
   if (peer != nullptr && peer->silence_ns != 0) peer->is_port_closed = true;
 }
 
-void FailureDetector::record_lateness(Nanoseconds now) {
-  lateness_ns_ -= std::min(lateness_ns_, (now - std::exchange(lateness_time_, now)) / kLatenessDecayDivisor);
-  for (const MonitoredPeer& peer : peers_.get_entries()) {
-    if (peer.send_time <= now) lateness_ns_ = std::max(lateness_ns_, std::min(now - peer.send_time, kMaxLatenessNs));
-  }
+void FailureDetector::record_lateness(Nanoseconds now, Nanoseconds lateness_ns) {
+  const auto elapsed_ns = static_cast<double>(now - std::exchange(lateness_time_, now));
+  const double earlier_ns = static_cast<double>(lateness_ns_) * std::exp2(-elapsed_ns / kLatenessHalfLifeNs);
+  lateness_ns_ = std::max(static_cast<Nanoseconds>(earlier_ns), std::min(lateness_ns, kMaxLatenessNs));
+}
+
+// A host cannot see the stalls of its network interface itself. A silence that only one observer reports may be that
+// observer's own.
+void FailureDetector::record_probe(Nanoseconds now, int sender, Nanoseconds silence_ns) {
+  if (std::ranges::count(reply_hosts_, sender) == 0) reply_hosts_.push_back(sender);
+  if (now - longest_probe_time_ > probe_interval_ns_) longest_probe_ = {};
+  if (longest_probe_.host != sender) record_lateness(now, std::min(silence_ns, longest_probe_.silence_ns));
+  if (silence_ns < longest_probe_.silence_ns) return;
+  longest_probe_ = {sender, silence_ns};
+  longest_probe_time_ = now;
 }
 
 std::vector<int> FailureDetector::take_due_receivers(Nanoseconds now) {
   IndexSet receivers(reply_hosts_);
   reply_hosts_.clear();
-  if (!is_stopped_) record_lateness(now);
   const Nanoseconds period_ns = is_probing() ? short_period_ns_ : period_ns_;
   for (MonitoredPeer& peer : peers_.get_entries()) {
     if (is_probing() && now >= peer.probe_time) probe_peer(now, peer, receivers);
     if (now < peer.send_time) continue;
+    record_lateness(now, now - peer.send_time);
     peer.send_time += ((now - peer.send_time) / period_ns + 1) * period_ns;
     peer.missed_heartbeat_count = std::min(peer.missed_heartbeat_count + 1, kMissedHeartbeatCount);
     receivers.insert(peer.host);
@@ -125,15 +137,15 @@ Heartbeat FailureDetector::make_heartbeat(Nanoseconds now, int receiver) const {
     if (peer.is_neighbor() && is_overdue(peer)) heartbeat.overdue_hosts.push_back(peer.host);
     if (peer.host != receiver) continue;
     heartbeat.is_receiver_silent = is_silent(now, peer);
-    heartbeat.is_probe = is_probing() && peer.silence_ns != 0;
+    heartbeat.silence_ms = is_probing() ? convert_to_milliseconds(peer.silence_ns) : 0;
     if (peer.is_neighbor()) heartbeat.interval_ms = convert_to_milliseconds(peer.send_time - now + kMillisecondNs);
   }
   return heartbeat;
 }
 
 void FailureDetector::record_message(Nanoseconds now, int sender, const Heartbeat& heartbeat) {
-  if (heartbeat.is_probe && sender < host_count_ && std::ranges::count(reply_hosts_, sender) == 0)
-    reply_hosts_.push_back(sender);
+  if (heartbeat.silence_ms != 0 && sender < host_count_)
+    record_probe(now, sender, heartbeat.silence_ms * kMillisecondNs);
   MonitoredPeer* const peer = peers_.find_entry(sender);
   if (peer == nullptr || (!peer->is_neighbor() && !stall_peers_.contains(sender))) return;
   const Nanoseconds interval_ns = peer->is_neighbor() ? heartbeat.interval_ms * kMillisecondNs : kStallProbePeriodNs;
@@ -153,7 +165,7 @@ Nanoseconds FailureDetector::get_next_deadline() const {
 }
 
 Nanoseconds FailureDetector::get_tolerance() const {
-  return std::max(kLatenessFactor * lateness_ns_, scheduling_delay_ns_);
+  return std::max(kMinToleranceNs + kLatenessFactor * lateness_ns_, scheduling_delay_ns_);
 }
 
 // Hosts that share a machine are late together, so this host's own load counts too.
@@ -190,14 +202,11 @@ std::vector<const FailureDetector::MonitoredPeer*> FailureDetector::list_other_o
   return observers;
 }
 
-// If no other observer is left, this host may be the one that is cut off, and its epoch has ended all the same.
 bool FailureDetector::is_confirmed(const MonitoredPeer& suspect) const {
-  std::vector<const MonitoredPeer*> observers = list_other_observers(suspect.host);
-  if (std::ranges::all_of(observers, [this](const MonitoredPeer* observer) { return is_suspected(*observer); }))
-    return true;
-  return std::ranges::any_of(observers, [&](const MonitoredPeer* observer) {
-    return !is_overdue(*observer) && std::ranges::count(observer->heartbeat.overdue_hosts, suspect.host) > 0;
-  });
+  const std::vector<const MonitoredPeer*> observers = list_other_observers(suspect.host);
+  return observers.empty() || std::ranges::any_of(observers, [&](const MonitoredPeer* observer) {
+           return !is_overdue(*observer) && std::ranges::count(observer->heartbeat.overdue_hosts, suspect.host) > 0;
+         });
 }
 
 IndexSet FailureDetector::find_unreachable_hosts(Nanoseconds now) const {
@@ -227,8 +236,12 @@ std::vector<int> FailureDetector::list_probed_hosts() const {
 std::optional<Suspicion> FailureDetector::find_failed_host() const {
   for (const MonitoredPeer& peer : peers_.get_entries()) {
     if (!is_overdue(peer)) continue;
-    const bool is_link_broken = is_stalled_ && peer.silence_ns >= get_silence_limit(peer) + kSingleObserverDelayNs;
-    if (is_link_broken || (is_suspected(peer) && is_confirmed(peer))) return Suspicion{peer.host, peer.silence_ns};
+    if (is_suspected(peer) && is_confirmed(peer)) return Suspicion{peer.host, peer.silence_ns};
+    if (peer.silence_ns < get_silence_limit(peer) + kSingleObserverDelayNs) continue;
+    // If no other observer is left, this host may be the one that is cut off.
+    const auto is_lost = [this](const MonitoredPeer* observer) { return is_overdue(*observer); };
+    if (is_stalled_ || std::ranges::all_of(list_other_observers(peer.host), is_lost))
+      return Suspicion{peer.host, peer.silence_ns};
   }
   return std::nullopt;
 }

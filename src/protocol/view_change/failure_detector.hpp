@@ -20,14 +20,13 @@ namespace rankscan::protocol {
 // The part of each overlay message that one detector addresses to another.
 struct Heartbeat {
   bool is_receiver_silent = false;  // The sender has stopped receiving the receiver's heartbeats.
-  bool is_probe = false;            // The receiver replies at once.
-  std::uint16_t interval_ms = 0;    // Until the sender's next heartbeat to this receiver.
-  std::uint16_t tolerance_ms = 0;   // For how long the sender's load may keep it silent.
-  std::vector<int> overdue_hosts;   // Those that have left several probes of the sender unanswered.
+  std::uint16_t silence_ms = 0;   // Of the receiver. If it is not 0, this is a probe, and the receiver replies at once.
+  std::uint16_t interval_ms = 0;  // Until the sender's next heartbeat to this receiver.
+  std::uint16_t tolerance_ms = 0;  // For how long the sender's load may keep it silent.
+  std::vector<int> overdue_hosts;  // Those that have left several probes of the sender unanswered.
 
   static auto get_fields(auto& self) {
-    return std::tuple_cat(std::tuple(pack_flags(self.is_receiver_silent, self.is_probe)),
-                          std::tie(self.interval_ms, self.tolerance_ms),
+    return std::tuple_cat(std::tie(self.is_receiver_silent, self.silence_ms, self.interval_ms, self.tolerance_ms),
                           std::tuple(OmittedIfDefault(self.overdue_hosts)));
   }
 };
@@ -100,7 +99,8 @@ class FailureDetector {
   };
 
   void spread_heartbeats(Nanoseconds now);
-  void record_lateness(Nanoseconds now);
+  void record_lateness(Nanoseconds now, Nanoseconds lateness_ns);
+  void record_probe(Nanoseconds now, int sender, Nanoseconds silence_ns);
   void probe_peer(Nanoseconds now, MonitoredPeer& peer, IndexSet& receivers);
   [[nodiscard]] bool is_probing() const { return !is_stopped_ && timeout_ns_ != kNever; }
   [[nodiscard]] Nanoseconds get_tolerance() const;
@@ -118,9 +118,11 @@ class FailureDetector {
   Nanoseconds probe_interval_ns_;
   Nanoseconds timeout_ns_ = kNever;
   Nanoseconds scheduling_delay_ns_ = 0;
-  Nanoseconds lateness_ns_ = 0;  // A decaying maximum of the delays of this host's heartbeats.
+  Nanoseconds lateness_ns_ = 0;  // A decaying maximum of the delays of this host's timers and heartbeats.
   Nanoseconds lateness_time_;    // Of its latest update.
   PeerTable<MonitoredPeer> peers_;
+  Suspicion longest_probe_;  // The sender and the silence of the recent probe that has the longest.
+  Nanoseconds longest_probe_time_ = 0;
   std::set<int> stall_peers_;
   std::vector<int> reply_hosts_;
   bool is_stalled_ = false;

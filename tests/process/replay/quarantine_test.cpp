@@ -25,7 +25,7 @@ class Quarantine : public testing::Test {
   void start_host(int host) {
     hosts.at(host) = std::make_unique<Subprocess>(make_rankscan_command(
         fmt::format("replay -n 3 --generate 16000000 --steps 16000000 --window 1 --no-pin --takeover-after 60s "
-                    "--nodes 3 --node-rank {} {}",
+                    "--kill-after 60s --nodes 3 --node-rank {} {}",
                     host, job_options)));
   }
   [[nodiscard]] json query_status() const {

@@ -80,6 +80,25 @@ TEST_P(EarlySuspicion, AHostThatHasBeenLateMayBeSilentForLonger) {
   EXPECT_EQ(get_epoch_count(), 1);
 }
 
+TEST_P(EarlySuspicion, AHostWhoseNetworkHasStalledMayBeSilentForLonger) {
+  start_job();
+  for (const int stall_ms : {350, 900}) {
+    partition_ports(*job_, {2}, /*directions=*/1);
+    job_->run_for(stall_ms * kMillisecondNs);
+    job_->set_partition(nullptr);
+    job_->run_for(5 * kSecondNs);
+  }
+  EXPECT_EQ(get_epoch_count(), 1);
+}
+
+TEST_P(EarlySuspicion, TheLatenessOfOneHostDoesNotDelayTheTakeoverOfAnother) {
+  start_job();
+  job_->pause_agent(2, 400 * kMillisecondNs);
+  job_->run_for(kSecondNs);
+  job_->kill_host(3);
+  EXPECT_TRUE(job_->run_until_step(kMaxFailoverNs));
+}
+
 TEST_P(EarlySuspicion, LostDatagramsEndNoEpoch) {
   NetworkModel model = kCloudNetwork;
   model.loss_probability = 0.1;
