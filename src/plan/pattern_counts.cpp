@@ -92,7 +92,9 @@ class BlockCounter {
     ++counts_.rounds;
     // A member that leads no slice receives from all leaders, but gathers nothing.
     counts_.received_messages += factor - 1;
-    counts_.received_vectors += get_share() * factor * (level.part_prefixes + total_count);
+    const double scattered_vectors = get_share() * factor * (level.part_prefixes + total_count);
+    counts_.received_vectors += scattered_vectors;
+    counts_.scattered_vectors += scattered_vectors;
     counts_.slots += level.block_prefixes + (factor > 1 ? level.part_prefixes + total_count : 0);
     const int part_totals = needs_.is_chained ? 0 : total_count;
     const int block_totals = needs_.is_reduce ? 1 : part_totals * level.radix;

@@ -27,7 +27,8 @@ struct PatternCounts {
   int ports = 0;
   int received_messages = 0;
   double received_vectors = 0;
-  double round_vectors = 0;  // Received in one round.
+  double scattered_vectors = 0;  // The part of received_vectors that comes down a tree.
+  double round_vectors = 0;      // Received in one round.
   double applications = 0;
   int slots = 0;
 

@@ -94,9 +94,11 @@ double compute_buffer_capacity(const CostParameters& costs, double received_vect
   return get_usable_buffer_bytes(costs) / std::max(1.0, received_vectors * vector_bytes);
 }
 
-// The segments of a two-tree alternate between its trees, so a pipeline receives the mean of both.
-double count_mean_received_vectors(const PatternCounts& counts) {
-  return counts.algorithm == Algorithm::kTwoTree ? counts.mean_endpoint.vectors : counts.received_vectors;
+// The segments of a two-tree alternate between its trees, so a pipeline receives the mean of both. A segment of
+// another tree is either on its way up or on its way down.
+double count_buffered_vectors(const PatternCounts& counts) {
+  if (counts.algorithm == Algorithm::kTwoTree) return counts.mean_endpoint.vectors;
+  return std::max(counts.scattered_vectors, counts.received_vectors - counts.scattered_vectors);
 }
 
 // The largest slice, as a multiple of the mean.
@@ -207,9 +209,8 @@ class PlanSearch {
     const Duration network = model.estimate_endpoints(largest_slices);
     const auto vector_bytes = static_cast<double>(prototype.segment_elements * shape_.element_bytes);
     // The pipeline depth affects no bit, so it follows the real buffer even if the estimate uses fixed costs.
-    const double actual_capacity =
-        compute_buffer_capacity(depth_costs_, count_mean_received_vectors(counts), vector_bytes);
-    const double capacity = compute_buffer_capacity(context_.costs, count_mean_received_vectors(counts), vector_bytes);
+    const double actual_capacity = compute_buffer_capacity(depth_costs_, count_buffered_vectors(counts), vector_bytes);
+    const double capacity = compute_buffer_capacity(context_.costs, count_buffered_vectors(counts), vector_bytes);
     std::optional<Candidate> best;
     for (const auto& [option, local, lane_applications] : lane_options) {
       const int max_depth = model.get_max_pipeline_depth(option);

@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <array>
+#include <string>
 #include <vector>
 
 #include "protocol/shared_region/shared_region.hpp"
@@ -21,7 +23,7 @@ class MailboxTest : public ::testing::Test {
   }
 
   [[nodiscard]] Nanoseconds get_gap_delay() const { return loss_estimator_.get_reordering_delay(); }
-  [[nodiscard]] const Mailbox& get_mailbox() const { return mailbox_; }
+  [[nodiscard]] Mailbox& get_mailbox() { return mailbox_; }
 
  private:
   EpochSettings settings_{.max_segment_bytes = 2048};
@@ -38,6 +40,37 @@ TEST_F(MailboxTest, OnlyALaterExecutionOfTheSameSenderAndRoundOvertakesAMessage)
   EXPECT_FALSE(get_mailbox().has_later_message(missing));
   ASSERT_TRUE(store_message({.execution = 7, .sender = 1, .round = 2, .entry = 3}, 8));
   EXPECT_TRUE(get_mailbox().has_later_message(missing));
+}
+
+TEST_F(MailboxTest, FindsEachOfManySendersAndNoneOfAnEarlierExecution) {
+  for (std::uint32_t sender = 0; sender < 200; ++sender)
+    ASSERT_TRUE(store_message({.execution = 1, .sender = sender}, 8));
+  for (std::uint32_t sender = 200; sender > 0; sender -= 2)
+    ASSERT_TRUE(store_message({.execution = 2, .sender = sender}, 8));
+  for (std::uint32_t sender = 1; sender <= 200; ++sender) {
+    EXPECT_EQ(get_mailbox().find({.execution = 1, .sender = sender}), nullptr);
+    EXPECT_EQ(get_mailbox().find({.execution = 2, .sender = sender}) != nullptr, sender % 2 == 0) << sender;
+  }
+}
+
+TEST_F(MailboxTest, APostedReceiveGetsEachByteOnceUnlessTheMessageHasAnotherSize) {
+  std::string first = "....";
+  std::string second = "....";
+  const std::array parts{reinterpret_cast<std::byte*>(first.data()), reinterpret_cast<std::byte*>(second.data())};
+  const auto store_text = [&](const MessageKey& key, FragmentPosition position, std::string_view text) {
+    const FragmentHeader header{.burst_end = position.message_bytes, .key = key, .position = position};
+    get_mailbox().store_fragment(header, std::as_bytes(std::span(text)), 0);
+  };
+  const MessageKey encoded{.execution = 1, .sender = 1};
+  const MessageKey plain{.execution = 1, .sender = 2};
+  for (const MessageKey& key : {encoded, plain}) get_mailbox().post_receive(key, parts, 4);
+  store_text(encoded, {3, 0}, "xyz");
+  EXPECT_FALSE(get_mailbox().find(encoded)->content.is_redirected());
+  store_text(plain, {8, 3}, "defgh");
+  EXPECT_EQ(first + second, "...defgh");
+  store_text(plain, {8, 0}, "abcDE");
+  EXPECT_EQ(first + second, "abcdefgh");
+  EXPECT_TRUE(get_mailbox().find(plain)->content.is_complete());
 }
 
 TEST_F(MailboxTest, ALateDuplicateKeepsTheMessagesOfALaterExecution) {
