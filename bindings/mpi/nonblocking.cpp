@@ -34,6 +34,12 @@ constexpr std::chrono::microseconds kProgressInterval{500};
 // Waking the thread would cost more than a short call, so it stays periodic for a while after the last call.
 constexpr int kMaxIdleIntervalCount = 100;
 
+// A call waits for its slowest rank, so the threads of a host interrupt their ranks at the same time, not in turn.
+void sleep_until_next_interval() {
+  const auto now = std::chrono::steady_clock::now();
+  std::this_thread::sleep_for(kProgressInterval - now.time_since_epoch() % kProgressInterval);
+}
+
 int release_call(void* address) {
   auto* call = static_cast<NonblockingCall*>(address);
   if (--call->reference_count == 0) delete call;
@@ -79,7 +85,7 @@ class ProgressEngine {
  private:
   void run_thread() {
     while (true) {
-      std::this_thread::sleep_for(kProgressInterval);
+      sleep_until_next_interval();
       std::unique_lock lock(mutex_, std::try_to_lock);
       if (!lock) continue;  // The program's thread is advancing the calls.
       std::fesetenv(&floating_point_environment_);
