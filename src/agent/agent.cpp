@@ -109,7 +109,7 @@ Agent::Agent(AgentOptions options)
       core_(make_core_options(options_, resources_.cores, disks_), *this) {
   options_.host_id = get_host_id();
   for (const int job_rank : options_.local_ranks) core_.add_rank(job_rank);
-  if (job::get_process_variable(kLogRecoveriesVariable) == "1") timeline_.emplace();
+  if (job::get_process_variable(kLogRecoveriesVariable) == "1") timeline_.emplace(get_monotonic_time());
 }
 
 void Agent::run_once(Nanoseconds deadline, int wake_descriptor) {
