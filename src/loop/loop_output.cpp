@@ -108,10 +108,9 @@ void LoopOutput::save(const Snapshot& state) {
 
 // After the commit, the job fails at its end if it has lost all disks of one copy set.
 storage::StepRange LoopOutput::try_commit(storage::Checkpoint checkpoint, bool is_final) {
-  const std::optional<StorageHost> disk = identify_disk(context_.communicator, *context_.store);
   const storage::StepRange steps = context_.store->commit(std::move(checkpoint));
   if (steps.is_empty())
-    report_copy_sets(context_.communicator, *context_.store, context_.options.output.directory, disk, !is_final);
+    report_copy_sets(context_.communicator, *context_.store, context_.options.output.directory, !is_final);
   return steps;
 }
 

@@ -59,26 +59,9 @@ std::vector<CopySet> group_by_disk(std::span<const StorageHost> disks) {
 
 }  // namespace
 
-std::optional<StorageHost> identify_disk(Communicator& communicator, storage::OutputStore& store) {
-  const detail::LoopState& state = detail::get_loop_state(communicator);
-  const MountKey mount = store.find_local_mount();
-  std::optional<std::uint64_t> disk_id;
-  if (mount == MountKey() || state.storage_host.launcher_id == StorageHost::kNoLauncher) disk_id = StorageHost::kNoDisk;
-  do {
-    if (!disk_id) disk_id = state.query_disk_id(mount, get_reply_timeout(communicator));
-  } while (storage::make_rank_group(communicator)->reduce_max(disk_id ? 0 : 1) != 0);
-  if (!store.is_node_leader()) return std::nullopt;
-  return StorageHost{state.storage_host.host_id, state.storage_host.launcher_id, disk_id.value()};
-}
-
 void report_copy_sets(Communicator& communicator, const storage::OutputStore& store, const std::string& directory,
-                      const std::optional<StorageHost>& own_disk, bool is_maintained) {
-  const std::vector<std::byte> encoded_disks =
-      storage::make_rank_group(communicator)
-          ->all_gather_bytes(own_disk ? encode_fields(*own_disk) : std::vector<std::byte>(), {sizeof(StorageHost)});
-  std::vector<StorageHost> disks;  // By node.
-  FieldReader reader(encoded_disks);
-  for (StorageHost disk; reader.read(disk);) disks.push_back(disk);
+                      bool is_maintained) {
+  const std::vector<StorageHost>& disks = store.get_disks();
   // One identity may be written to two directories, and neither replaces the other.
   const std::uint64_t seed = store.get_run_id() + detail::get_loop_state(communicator).member_hash;
   CommittedOutput output{.output_id = storage::compute_checksum(std::as_bytes(std::span(directory)), seed),

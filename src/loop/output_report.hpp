@@ -7,14 +7,9 @@
 
 namespace rankscan::loop {
 
-// Collective. Returns the disk that stores the directory of `store` on a node's leader, and nothing on other ranks. A
-// commit that follows proves that the output is on that disk.
-[[nodiscard]] std::optional<StorageHost> identify_disk(Communicator& communicator, storage::OutputStore& store);
-
-// Collective, after a commit of `store` in `directory` that has followed identify_disk. Returns once the job's
-// membership has the copy sets. Throws Error, with kUnavailable if no majority of the job's hosts accepts them within
-// --recover-timeout.
+// Collective, after a commit of `store` in `directory`. Returns once the job's membership has the copy sets. Throws
+// Error, with kUnavailable if no majority of the job's hosts accepts them within --recover-timeout.
 void report_copy_sets(Communicator& communicator, const storage::OutputStore& store, const std::string& directory,
-                      const std::optional<StorageHost>& own_disk, bool is_maintained);
+                      bool is_maintained);
 
 }  // namespace rankscan::loop

@@ -7,12 +7,12 @@
 #include "base/assert.hpp"
 #include "loop/snapshot.hpp"
 #include "rankscan/status.hpp"
+#include "storage/catalog/coverage.hpp"
 #include "storage/output_ranges.hpp"
 
 namespace rankscan {
 
-// By partition count and partition.
-using StepsByPartition = std::map<std::pair<std::uint32_t, std::uint32_t>, storage::StepSet>;
+using storage::StepsByPartition;
 
 struct detail::SavedOutputState {
   std::vector<storage::Directory> directories;

@@ -33,34 +33,37 @@ std::optional<Checkpoint> Checkpointer::load_checkpoint(std::uint64_t max_step) 
   return Checkpoint{step, io_.group.all_gather_bytes(is_sender ? found.state : std::span<const std::byte>(), {})};
 }
 
-OutputState Checkpointer::complete_output(const Checkpoint& checkpoint, bool is_host_leaving, bool is_commit) {
+OutputState Checkpointer::complete_output(const Checkpoint& checkpoint, bool is_host_leaving, bool is_commit,
+                                          const std::function<std::optional<StorageHost>()>& wait_for_writes) {
   phase_ = Phase::kIdle;
   const Clock::time_point start_time = Clock::now();
   const IoThread::Ticket ticket = io_.io_thread.submit_task([files = files_] { files->parts.sync_files(); });
-  Clock::time_point snapshot_time = Clock::time_point::max();
+  std::optional<Clock::time_point> sync_time;
   bool needs_snapshot = is_writer_;
-  const auto write_due_snapshot = [&] {
-    if (!needs_snapshot || Clock::now() < snapshot_time || !io_.is_job_stopping()) return;
-    needs_snapshot = false;
-    io_.io_thread.submit_task(make_write_task(checkpoint, CheckpointKind::kSnapshot, true));
-  };
-  bool is_synced = false;
-  do {
-    is_synced = io_.io_thread.wait_for_task(ticket, io_.max_blocking_time);
-    const Clock::time_point now = Clock::now();
+  const auto poll_sync = [&](std::chrono::nanoseconds timeout) {
+    if (!sync_time && io_.io_thread.wait_for_task(ticket, timeout)) sync_time = Clock::now();
     // A snapshot takes about as long as this rank's synchronisation, and can delay the checkpoint by that time.
-    if (is_synced) snapshot_time = std::min(snapshot_time, now + std::max(now - start_time, kMinSnapshotDelay));
-    write_due_snapshot();
-  } while (io_.group.reduce_max(is_synced ? 0 : 1) != 0);
-
-  const auto should_give_up = [&, deadline = Clock::now() + kMaxCopyTimeInStop] {
-    write_due_snapshot();
-    return !is_commit && Clock::now() >= deadline && io_.is_job_stopping();
+    if (sync_time && needs_snapshot && io_.is_job_stopping() &&
+        Clock::now() >= *sync_time + std::max(*sync_time - start_time, kMinSnapshotDelay)) {
+      needs_snapshot = false;
+      io_.io_thread.submit_task(make_write_task(checkpoint, CheckpointKind::kSnapshot, true));
+    }
+    return sync_time.has_value();
+  };
+  const auto poll_writes = [&] {
+    poll_sync({});
+    return wait_for_writes();
+  };
+  const auto should_give_up = [&](Clock::duration copy_time) {
+    poll_sync({});
+    return !is_commit && copy_time >= kMaxCopyTimeInStop && io_.is_job_stopping();
   };
   return replicator_.complete_copies({.end_step = checkpoint.step,
-                                      .has_foreign_change = files_->parts.take_foreign_change(),
                                       .is_host_leaving = is_host_leaving && !io_.is_job_stopping(),
                                       .returns_at_gap = is_commit,
+                                      .wait_for_writes = poll_writes,
+                                      .wait_for_sync = [&] { return poll_sync(io_.max_blocking_time); },
+                                      .take_foreign_change = [this] { return files_->parts.take_foreign_change(); },
                                       .should_give_up = should_give_up});
 }
 
@@ -71,6 +74,7 @@ CheckpointKind Checkpointer::write_final_checkpoint(const Checkpoint& checkpoint
 }
 
 [[gnu::hot]] std::uint64_t Checkpointer::get_signals(bool may_request_checkpoint) {
+  if (phase_ == Phase::kCheckingPlan) return get_phase_unit() | (is_plan_fulfilled_ ? 0 : kPausingRank);
   if (phase_ != Phase::kIdle) return is_own_work_complete() ? get_phase_unit() : 0;
   const bool is_due = io_.group.get_rank() == 0 && may_request_checkpoint && Clock::now() - saved_time_ >= interval_;
   return is_due ? kCheckpointRequest : 0;
@@ -100,6 +104,11 @@ bool Checkpointer::is_own_work_complete() {
     phase_ = Phase::kSyncingCopies;
     replicator_.start_scan(ScanDepth::kSync, pending_checkpoint_.step);
   } else if (phase_ == Phase::kSyncingCopies) {
+    phase_ = Phase::kCheckingPlan;
+    is_plan_fulfilled_ = replicator_.is_plan_fulfilled(pending_checkpoint_.step);
+  } else if (phase_ == Phase::kCheckingPlan && extract_count(total, kPausingRank) == 0) {
+    start_write(true);
+  } else if (phase_ == Phase::kCheckingPlan) {
     phase_ = Phase::kAwaitingPause;
     return {.must_pause = true};
   } else {
@@ -120,10 +129,14 @@ void Checkpointer::start_checkpoint(Checkpoint checkpoint) {
 
 bool Checkpointer::evaluate_checkpoint() {
   if (phase_ != Phase::kAwaitingPause) return false;
-  pending_kind_ = choose_kind(pending_checkpoint_.step, replicator_.evaluate_checkpoint(pending_checkpoint_.step));
+  start_write(replicator_.evaluate_checkpoint(pending_checkpoint_.step));
+  return true;
+}
+
+void Checkpointer::start_write(bool is_output_saved) {
+  pending_kind_ = choose_kind(pending_checkpoint_.step, is_output_saved);
   phase_ = Phase::kWritingCheckpoint;
   if (is_writer_) phase_ticket_ = io_.io_thread.submit_task(make_write_task(pending_checkpoint_, pending_kind_, false));
-  return true;
 }
 
 std::function<void()> Checkpointer::make_write_task(const Checkpoint& checkpoint, CheckpointKind kind,

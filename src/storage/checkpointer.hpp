@@ -23,11 +23,14 @@ class Checkpointer {
   // Collective: synchronises the output of all ranks, and completes its copies. It supersedes the checkpoint in
   // progress. If that takes long during a stop, each writer stores `checkpoint` as a snapshot, which claims no output,
   // so that a resume need not repeat the steps.
-  OutputState complete_output(const Checkpoint& checkpoint, bool is_host_leaving, bool is_commit);
+  // `wait_for_writes` is that of Replicator::Completion, for the tasks that were submitted before this call.
+  OutputState complete_output(const Checkpoint& checkpoint, bool is_host_leaving, bool is_commit,
+                              const std::function<std::optional<StorageHost>()>& wait_for_writes);
   // Collective: returns once every directory has the file, and whether that is a checkpoint or a snapshot.
   CheckpointKind write_final_checkpoint(const Checkpoint& checkpoint, bool is_output_saved);
 
-  // A periodic checkpoint advances with the signals of the batches. It needs one pause, for evaluate_checkpoint().
+  // A periodic checkpoint advances with the signals of the batches. It needs a pause, for evaluate_checkpoint(), only
+  // if some node lacks what the latest plan has assigned to it.
   [[nodiscard]] std::uint64_t get_signals(bool may_request_checkpoint);
   SignalActions on_signals(std::uint64_t total);
   void start_checkpoint(Checkpoint checkpoint);
@@ -42,6 +45,7 @@ class Checkpointer {
     kSyncingOutput,
     kSendingCopies,
     kSyncingCopies,
+    kCheckingPlan,
     kAwaitingPause,
     kWritingCheckpoint
   };
@@ -50,6 +54,7 @@ class Checkpointer {
     return completed_phase_count_ % 2 == 0 ? kEvenPhaseRank : kOddPhaseRank;
   }
   [[nodiscard]] bool is_own_work_complete();
+  void start_write(bool is_output_saved);
   // Only the commit writes the checkpoint of the last step.
   [[nodiscard]] CheckpointKind choose_kind(std::uint64_t step, bool is_output_saved) const noexcept {
     return is_output_saved && step < step_count_ ? CheckpointKind::kSaved : CheckpointKind::kSnapshot;
@@ -68,6 +73,7 @@ class Checkpointer {
   Phase phase_ = Phase::kIdle;
   std::uint64_t completed_phase_count_ = 0;
   IoThread::Ticket phase_ticket_ = 0;
+  bool is_plan_fulfilled_ = false;  // In kCheckingPlan.
   Checkpoint pending_checkpoint_;
   CheckpointKind pending_kind_ = CheckpointKind::kSaved;
 };

@@ -42,6 +42,15 @@ std::uint32_t get_required_copy_count(const OutputOptions& options, const detail
   return host.job_machine_count == 1 ? 1 : static_cast<std::uint32_t>(options.copy_count);
 }
 
+std::optional<StorageHost> identify_disk(Communicator& communicator, const MountKey& mount) {
+  const detail::LoopState& state = detail::get_loop_state(communicator);
+  std::optional<std::uint64_t> disk_id = StorageHost::kNoDisk;
+  if (mount != MountKey() && state.storage_host.launcher_id != StorageHost::kNoLauncher)
+    disk_id = state.query_disk_id(mount, get_max_blocking_time(communicator.get_timeout()).count());
+  if (!disk_id) return std::nullopt;
+  return StorageHost{state.storage_host.host_id, state.storage_host.launcher_id, *disk_id};
+}
+
 Manifest make_new_manifest(const OutputOptions& options, std::uint64_t step_count, const PartitionMap& map,
                            const detail::HostDescription& host) {
   Manifest manifest = make_manifest(options, step_count, static_cast<int>(map.partition_count));
@@ -63,17 +72,19 @@ std::optional<std::uint64_t> read_launch_id() {
 
 OutputStore::OutputStore(Communicator& communicator, const OutputOptions& options, std::uint64_t step_count,
                          const PartitionMap& map, std::uint64_t directory_key, InputAccess input)
-    : OutputStore({.group = make_rank_group(communicator),
-                   .launch = read_launch(communicator, directory_key),
-                   .max_blocking_time = get_max_blocking_time(communicator.get_timeout()),
-                   .describe_host = [&communicator] { return detail::Lane(communicator).describe_host(); },
-                   .scan_thread_count = static_cast<std::size_t>(std::min(communicator.size(), kMaxScanThreadCount)),
-                   .can_ranks_move = !detail::get_loop_state(communicator).is_subgroup,
-                   .weights = map.weights,
-                   .reporter = detail::get_loop_state(communicator).reporter,
-                   .is_job_stopping = [&communicator] { return communicator.poll_job_request() == JobRequest::kStop; },
-                   .input = std::move(input)},
-                  options, step_count, map.partition_count) {}
+    : OutputStore(
+          {.group = make_rank_group(communicator),
+           .launch = read_launch(communicator, directory_key),
+           .max_blocking_time = get_max_blocking_time(communicator.get_timeout()),
+           .describe_host = [&communicator] { return detail::Lane(communicator).describe_host(); },
+           .scan_thread_count = static_cast<std::size_t>(std::min(communicator.size(), kMaxScanThreadCount)),
+           .can_ranks_move = !detail::get_loop_state(communicator).is_subgroup,
+           .weights = map.weights,
+           .reporter = detail::get_loop_state(communicator).reporter,
+           .is_job_stopping = [&communicator] { return communicator.poll_job_request() == JobRequest::kStop; },
+           .input = std::move(input),
+           .identify_disk = [&communicator](const MountKey& mount) { return identify_disk(communicator, mount); }},
+          options, step_count, map.partition_count) {}
 
 OutputStore::OutputStore(StoreEnvironment environment, const OutputOptions& options, std::uint64_t step_count,
                          std::uint32_t partition_count)
@@ -99,6 +110,7 @@ OutputStore::OutputStore(StoreEnvironment environment, const OutputOptions& opti
 StepRange OutputStore::open() {
   stage_ = Stage::kClosed;
   is_any_disk_behind_ = false;
+  commit_task_ = nullptr;
   replicator_.end_epoch();
   queue_.discard_unverified_steps();
   OpenedDirectories opened = validator_.open_directories();
@@ -208,12 +220,12 @@ void OutputStore::begin_steps(std::uint64_t first_step) {
 
 [[gnu::hot]] std::uint64_t OutputStore::get_signals() {
   replicator_.poll();
-  return checkpointer_.get_signals(stage_ == Stage::kRunning) + (queue_.poll_congestion() ? kCongestedRank : 0);
+  return checkpointer_.get_signals(stage_ == Stage::kRunning) | (queue_.poll_congestion() ? kPausingRank : 0);
 }
 
 [[gnu::hot]] SignalActions OutputStore::on_signals(std::uint64_t total) {
   SignalActions actions = checkpointer_.on_signals(total);
-  if (extract_count(total, kCongestedRank) > 0) actions.must_pause = is_any_disk_behind_ = true;
+  if (extract_count(total, kPausingRank) > 0) actions.must_pause = is_any_disk_behind_ = true;
   return actions;
 }
 
@@ -245,12 +257,13 @@ void OutputStore::submit_output_before(std::uint64_t checkpoint_step) {
 
 bool OutputStore::save(const Checkpoint& checkpoint) {
   submit_output_before(checkpoint.step);
-  const OutputState state = checkpointer_.complete_output(checkpoint, environment_.describe_host().is_draining, false);
+  const OutputState state = complete_output(checkpoint, false);
   missing_output_ = summarize_gaps(state.gaps, checkpoint.step);
   return checkpointer_.write_final_checkpoint(checkpoint, state.is_saved) == CheckpointKind::kSaved;
 }
 
 StepRange OutputStore::commit(Checkpoint checkpoint) {
+  if (commit_task_ && confirm_commit()) return {};
   if (stage_ != Stage::kCommitting) {
     if (checkpoint.step != manifest_.step_count) throw std::logic_error("commit() was called before the last step");
     last_checkpoint_ = writes_checkpoints() ? std::move(checkpoint) : Checkpoint{.step = manifest_.step_count};
@@ -259,8 +272,7 @@ StepRange OutputStore::commit(Checkpoint checkpoint) {
   submit_output_before(manifest_.step_count);
   const bool is_first_call = std::exchange(stage_, Stage::kCommitting) != Stage::kCommitting;
   if (is_first_call) replicator_.invalidate_only_copy();
-  const OutputState state =
-      checkpointer_.complete_output(last_checkpoint_, environment_.describe_host().is_draining, true);
+  const OutputState state = complete_output(last_checkpoint_, true);
   if (state.is_saved) {
     missing_output_ = {};
     stalled_repair_count_ = 0;
@@ -281,23 +293,55 @@ StepRange OutputStore::commit(Checkpoint checkpoint) {
   return missing_count > 0 ? missing_output_.next_steps : StepRange{manifest_.step_count - 1, manifest_.step_count};
 }
 
-MountKey OutputStore::find_local_mount() {
+std::shared_ptr<const MountKey> OutputStore::submit_mount_query() {
   // The virtual nodes of one machine may share a directory on its own disk.
   const bool may_be_local = !is_directory_shared_ || environment_.describe_host().job_machine_count == 1;
-  return io_.run_task([files = files_, needs_mount = is_node_leader() && may_be_local] {
-    return needs_mount && !files->directory.is_on_network_file_system() ? files->directory.find_mount() : MountKey();
-  });
+  auto mount = std::make_shared<MountKey>();
+  if (replicator_.is_leader() && may_be_local) {
+    io_thread_.submit_task([files = files_, mount] {
+      if (!files->directory.is_on_network_file_system()) *mount = files->directory.find_mount();
+    });
+  }
+  return mount;
+}
+
+OutputState OutputStore::complete_output(const Checkpoint& checkpoint, bool is_commit) {
+  commit_task_ = nullptr;
+  const std::shared_ptr<const MountKey> mount = is_commit ? submit_mount_query() : nullptr;
+  const IoThread::Ticket ticket = io_thread_.submit_task([] {});
+  std::optional<StorageHost> disk;
+  const auto wait_for_writes = [&] {
+    if (disk || !io_thread_.wait_for_task(ticket, io_.max_blocking_time)) return disk;
+    if (mount) committed_mount_ = *mount;
+    return disk = mount ? environment_.identify_disk(*mount) : StorageHost();
+  };
+  return checkpointer_.complete_output(checkpoint, environment_.describe_host().is_draining, is_commit,
+                                       wait_for_writes);
 }
 
 void OutputStore::write_commit_record() {
   const StorageLayout& layout = replicator_.get_layout();
-  CommitRecord record{manifest_.run_id, manifest_.step_count,
-                      layout.get_nodes()[layout.find_node(io_.group.get_rank())].directory_index,
-                      replicator_.gather_committed_ranges(writes_checkpoints())};
-  if (!writes_checkpoints()) return io_.run_task([] {});
-  std::ranges::sort(record.ranges);
-  io_.run_task([files = files_, record = std::move(record), checkpoint = last_checkpoint_] {
-    files->commit_run(record, checkpoint);
+  auto record = std::make_shared<CommitRecord>(
+      CommitRecord{manifest_.run_id, manifest_.step_count,
+                   layout.get_nodes()[layout.find_node(io_.group.get_rank())].directory_index,
+                   replicator_.gather_committed_ranges(writes_checkpoints())});
+  std::ranges::sort(record->ranges);
+  std::function<void()> task = [] {};
+  if (writes_checkpoints())
+    task = [files = files_, record, checkpoint = last_checkpoint_] { files->commit_run(*record, checkpoint); };
+  io_.run_task(task);
+  commit_task_ = std::move(task);
+}
+
+// Collective. Returns false if anything that the commit depends on may have changed.
+bool OutputStore::confirm_commit() {
+  const std::shared_ptr<const MountKey> mount = submit_mount_query();
+  io_thread_.submit_task([files = files_] { files->parts.sync_files(); });
+  const IoThread::Ticket ticket = io_thread_.submit_task(commit_task_);
+  return replicator_.confirm_committed_ranges([&]() -> std::optional<bool> {
+    if (!io_thread_.wait_for_task(ticket, io_.max_blocking_time)) return std::nullopt;
+    return *mount == committed_mount_ && !files_->parts.has_foreign_change() &&
+           !environment_.describe_host().is_draining;
   });
 }
 

@@ -44,6 +44,10 @@ struct StoreEnvironment {
   std::shared_ptr<LoopReporter> reporter{};
   std::function<bool()> is_job_stopping = [] { return false; };
   InputAccess input{};
+  // Returns nullopt if it has no answer after about max_blocking_time. The mount is empty unless it is local.
+  std::function<std::optional<StorageHost>(const MountKey&)> identify_disk = [](const MountKey&) {
+    return StorageHost();
+  };
 };
 
 // It orders the work of its parts: DirectoryValidator, OutputQueue, Replicator and Checkpointer.
@@ -109,19 +113,17 @@ class OutputStore {
   // draining host stores is copied to the other hosts first.
   bool save(const Checkpoint& checkpoint);
   // Collective, after the last step: returns steps whose output has no intact copy. If there are none, all output is
-  // saved and every directory has the commit record. Only the first call after open() reads `checkpoint`.
+  // saved and every directory has the commit record. Only the first call after open() reads `checkpoint`. A call that
+  // follows a successful one and finds nothing changed is one collective call.
   StepRange commit(Checkpoint checkpoint);
-
-  // Collective. On a leader whose directory is not on a network file system, returns that directory's mount.
-  [[nodiscard]] MountKey find_local_mount();
 
   // What the latest open(), save() or commit() has found before its step.
   [[nodiscard]] const MissingOutput& get_missing_output() const noexcept { return missing_output_; }
   // True if no output can be saved in this epoch, but could be if idle or returning hosts got ranks.
   [[nodiscard]] bool needs_machines() const { return !replicator_.has_enough_machines() && can_gain_machines(); }
   [[nodiscard]] std::uint64_t get_run_id() const noexcept { return manifest_.run_id; }
-  // The leaders of the nodes ascend with the nodes' indices.
-  [[nodiscard]] bool is_node_leader() const noexcept { return replicator_.is_leader(); }
+  // After the commit, which proves that the output is on them: the disk of each node.
+  [[nodiscard]] const std::vector<StorageHost>& get_disks() const noexcept { return replicator_.get_disks(); }
   // On a leader, after the commit: see Coverage::copy_sets.
   [[nodiscard]] const std::set<std::vector<std::uint32_t>>& get_copy_sets() const noexcept {
     return replicator_.get_copy_sets();
@@ -136,7 +138,11 @@ class OutputStore {
   void set_gaps(std::span<const StoredRange> gaps, std::uint64_t end_step);
   void report_missing_output(std::span<const StoredRange> gaps) const;
   void submit_output_before(std::uint64_t checkpoint_step);
+  // Returns the task's result. It is empty except on a leader whose directory is not on a network file system.
+  [[nodiscard]] std::shared_ptr<const MountKey> submit_mount_query();
+  OutputState complete_output(const Checkpoint& checkpoint, bool is_commit);
   void write_commit_record();
+  bool confirm_commit();
 
   StoreEnvironment environment_;
   PartitionMap map_;
@@ -157,6 +163,8 @@ class OutputStore {
   MissingOutput missing_output_;
   // These are valid in kCommitting.
   Checkpoint last_checkpoint_;
+  std::function<void()> commit_task_;  // Set while the run is committed. It writes whatever of the commit is missing.
+  MountKey committed_mount_;
   std::uint64_t min_missing_extent_count_ = UINT64_MAX;
   int stalled_repair_count_ = 0;
 };

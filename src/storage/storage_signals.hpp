@@ -11,8 +11,8 @@ namespace rankscan::storage {
 inline constexpr unsigned kCountBits = 20;
 inline constexpr std::uint64_t kEvenPhaseRank = 1;
 inline constexpr std::uint64_t kOddPhaseRank = kEvenPhaseRank << kCountBits;
-inline constexpr std::uint64_t kCongestedRank = kOddPhaseRank << kCountBits;
-inline constexpr std::uint64_t kCheckpointRequest = kCongestedRank << kCountBits;
+inline constexpr std::uint64_t kPausingRank = kOddPhaseRank << kCountBits;  // It asks all ranks to pause.
+inline constexpr std::uint64_t kCheckpointRequest = kPausingRank << kCountBits;
 
 [[nodiscard]] constexpr std::uint64_t extract_count(std::uint64_t total, std::uint64_t unit) noexcept {
   return total / unit % (std::uint64_t{1} << kCountBits);

@@ -224,6 +224,7 @@ class CoverageBuilder {
       }
       if (!has_copies(copies, is_only_staying)) std::ranges::for_each(list_partners(home_node), add_copy);
     }
+    if (!has_copies(copies, false)) coverage_.is_plan_sufficient = false;
   }
 
   const StorageLayout& layout_;
@@ -243,7 +244,7 @@ class CoverageBuilder {
 }  // namespace
 
 std::vector<StoredRange> merge_ranges(std::span<const StoredRange> ranges, std::uint64_t end_step) {
-  std::map<std::pair<std::uint32_t, std::uint32_t>, StepSet> steps_by_partition;
+  StepsByPartition steps_by_partition;
   for (const StoredRange& range : ranges)
     steps_by_partition[{range.partition_count, range.first_partition}].insert(range.steps.intersect({0, end_step}));
   std::vector<StoredRange> merged;
@@ -283,6 +284,26 @@ Coverage compute_coverage(std::span<const StoredRange> ranges, const StorageLayo
   }
   builder.add_partitions(groups.at(own_count), other_steps.get_complement(end_step));
   return builder.take_coverage();
+}
+
+StepsByPartition list_planned_steps(std::span<const StoredRange> ranges, const Coverage& coverage,
+                                    const StorageLayout& layout, std::uint32_t node_index) {
+  StepsByPartition steps;
+  for (const StoredRange& range : ranges) {
+    if (range.node_index != node_index) continue;
+    for (std::uint32_t partition = range.first_partition; partition < range.end_partition; ++partition)
+      steps[{range.partition_count, partition}].insert(range.steps);
+  }
+  for (const StoredRange& gap : coverage.gaps) {
+    for (std::uint32_t partition = gap.first_partition; partition < gap.end_partition; ++partition) {
+      if (layout.find_writer(partition) == node_index) steps[{gap.partition_count, partition}].insert(gap.steps);
+    }
+  }
+  for (const Transfer& transfer : coverage.transfers) {
+    if (transfer.target_node == node_index)
+      steps[{transfer.partition_count, transfer.partition}].insert(transfer.steps);
+  }
+  return steps;
 }
 
 MissingOutput summarize_gaps(std::span<const StoredRange> gaps, std::uint64_t end_step) {

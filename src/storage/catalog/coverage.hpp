@@ -3,6 +3,7 @@
 // also has that step's other extents of the partition's group.
 #pragma once
 
+#include <map>
 #include <set>
 #include <span>
 
@@ -40,6 +41,7 @@ struct Coverage {
   // They give every extent the copies that the machines allow, none of which is on a leaving node if others can take
   // it. The source for a gap is the partition's writer.
   std::vector<Transfer> transfers;
+  bool is_plan_sufficient = true;                  // All extents are saved once the gaps and the transfers are written.
   std::uint64_t uncopied_extent_count = 0;         // In the transfers other than those for gaps.
   std::set<std::vector<std::uint32_t>> copy_sets;  // The distinct sets of nodes that store an extent, unless shared.
 };
@@ -53,6 +55,13 @@ struct CopyRule {
 // Considers the steps before end_step. A step that is complete in another partition count keeps that count.
 [[nodiscard]] Coverage compute_coverage(std::span<const StoredRange> ranges, const StorageLayout& layout,
                                         const CopyRule& rule, std::uint64_t end_step);
+
+// By partition count and partition.
+using StepsByPartition = std::map<std::pair<std::uint32_t, std::uint32_t>, StepSet>;
+
+// What a node has once the gaps and the transfers of `coverage`, which is that of `ranges`, are written.
+[[nodiscard]] StepsByPartition list_planned_steps(std::span<const StoredRange> ranges, const Coverage& coverage,
+                                                  const StorageLayout& layout, std::uint32_t node_index);
 
 // Equal on all ranks.
 struct MissingOutput {

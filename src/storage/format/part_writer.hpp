@@ -10,7 +10,7 @@
 
 namespace rankscan::storage {
 
-// Only one I/O thread uses it, apart from take_foreign_change().
+// Only one I/O thread uses it, apart from the two methods for foreign changes.
 class PartWriter {
  public:
   struct Settings {
@@ -34,6 +34,7 @@ class PartWriter {
   // True if another program has changed one of the files since the previous call. Blocks that were read back before
   // that change must be read again.
   [[nodiscard]] bool take_foreign_change() noexcept { return has_foreign_change_.exchange(false); }
+  [[nodiscard]] bool has_foreign_change() const noexcept { return has_foreign_change_; }
 
  private:
   struct OpenPart {

@@ -1,6 +1,7 @@
 #include "storage/replication/node_service.hpp"
 
 #include <algorithm>
+#include <condition_variable>
 
 namespace rankscan::storage {
 
@@ -10,7 +11,10 @@ struct NodeService::Share {
       : watchdog(std::make_shared<IoWatchdog>(environment.io_timeout)),
         directory(*environment.file_system, environment.path, watchdog) {}
 
-  void publish_results() {
+  void scan_files(ScanDepth depth, std::uint64_t end_step, const std::stop_token& stop_token) {
+    sender.retry_failed_targets();
+    catalog.scan_files({depth, end_step, [&] { return stop_token.stop_requested(); },
+                        depth == ScanDepth::kVerify ? &sender : nullptr});
     std::array ranges{catalog.list_ranges(false), catalog.list_ranges(true)};
     const std::scoped_lock lock(mutex);
     listed_ranges = std::move(ranges[0]);
@@ -61,9 +65,9 @@ void NodeService::begin_epoch(const Manifest& manifest, const StorageLayout& lay
 
 ServerAddress NodeService::listen(const Manifest& manifest, const detail::HostDescription& host) {
   if (!server_) {
-    const auto& make_cell_reader = environment_.input.make_cell_reader;
     server_ = std::make_unique<ReplicaServer>(*environment_.file_system, environment_.path, environment_.io_timeout,
-                                              environment_.reporter, make_cell_reader ? make_cell_reader() : nullptr);
+                                              environment_.reporter, environment_.input.make_cell_reader,
+                                              environment_.thread_count);
   }
   return server_->listen(manifest, host);
 }
@@ -82,30 +86,44 @@ void NodeService::set_transfers(const std::vector<Transfer>& transfers) {
     worker->thread.submit_task([share = worker->share, transfers] { share->sender.set_transfers(transfers); });
 }
 
-void NodeService::start_scan(ScanDepth depth, std::uint64_t end_step) {
+void NodeService::start_scan(ScanDepth depth, std::uint64_t end_step) { submit_scans(depth, end_step, std::nullopt); }
+
+void NodeService::repeat_scans(std::uint64_t end_step, std::chrono::milliseconds interval) {
+  if (!is_scan_repeated_ || scan_stop_source_.stop_requested()) submit_scans(ScanDepth::kVerify, end_step, interval);
+}
+
+void NodeService::submit_scans(ScanDepth depth, std::uint64_t end_step,
+                               std::optional<std::chrono::milliseconds> interval) {
   scan_stop_source_.request_stop();
   scan_stop_source_ = {};
-  const bool must_send = depth == ScanDepth::kVerify;
+  is_scan_repeated_ = interval.has_value();
   for (const auto& worker : workers_) {
     worker->scan_ticket = worker->thread.submit_task(
-        [share = worker->share, depth, end_step, must_send, stop_token = scan_stop_source_.get_token()] {
-          share->sender.retry_failed_targets();
-          share->catalog.scan_files(
-              {depth, end_step, [&] { return stop_token.stop_requested(); }, must_send ? &share->sender : nullptr});
-          share->publish_results();
+        [share = worker->share, depth, end_step, interval, stop_token = scan_stop_source_.get_token()] {
+          do {
+            const auto start_time = std::chrono::steady_clock::now();
+            share->scan_files(depth, end_step, stop_token);
+            if (!interval) return;
+            std::unique_lock lock(share->mutex);
+            std::condition_variable_any().wait_until(lock, stop_token, start_time + *interval, [] { return false; });
+          } while (!stop_token.stop_requested());
         });
   }
 }
 
 bool NodeService::is_scan_complete() {
-  if (server_) server_->get_io_thread().throw_if_failed();
-  bool is_complete = true;
-  for (const auto& worker : workers_) is_complete = worker->thread.is_complete(worker->scan_ticket) && is_complete;
-  return is_complete;
+  throw_if_failed();
+  return std::ranges::all_of(workers_,
+                             [](const auto& worker) { return worker->thread.is_complete(worker->scan_ticket); });
+}
+
+void NodeService::throw_if_failed() const {
+  if (server_) server_->throw_if_failed();
+  for (const auto& worker : workers_) worker->thread.throw_if_failed();
 }
 
 bool NodeService::has_failed() const {
-  return (server_ && server_->get_io_thread().has_failed()) ||
+  return (server_ && server_->has_failed()) ||
          std::ranges::any_of(workers_, [](const auto& worker) { return worker->thread.has_failed(); });
 }
 

@@ -11,7 +11,7 @@ namespace rankscan::storage {
 struct InputAccess {
   // Equal on all leaders of an epoch.
   std::function<std::vector<InputHost>()> list_hosts{};
-  // A leader calls it at most once. One other thread uses the result, which can outlive the loop.
+  // One other thread uses each result, which can outlive the loop.
   std::function<LocalCellReader()> make_cell_reader{};
 };
 
@@ -42,12 +42,16 @@ class NodeService {
 
   // Cancels the scan in progress. A scan of kVerify also sends.
   void start_scan(ScanDepth depth, std::uint64_t end_step);
-  // Throws the failure of any file operation of this node.
+  // Runs a scan of kVerify in each interval, until any other method changes the work.
+  void repeat_scans(std::uint64_t end_step, std::chrono::milliseconds interval);
+  // Both throw the failure of any file operation of this node.
   [[nodiscard]] bool is_scan_complete();
+  void throw_if_failed() const;
   [[nodiscard]] bool has_failed() const;
   // Lets the next scan read all files again.
   void clear_catalogs();
   [[nodiscard]] bool take_foreign_change() noexcept { return server_ && server_->take_foreign_change(); }
+  [[nodiscard]] bool has_foreign_change() const noexcept { return server_ && server_->has_foreign_change(); }
 
   // As of each thread's latest scan.
   [[nodiscard]] std::vector<CommittedRange> list_ranges(bool is_only_durable) const;
@@ -63,11 +67,14 @@ class NodeService {
     IoThread::Ticket scan_ticket = 0;
   };
 
+  void submit_scans(ScanDepth depth, std::uint64_t end_step, std::optional<std::chrono::milliseconds> interval);
+
   Environment environment_;
   std::vector<std::unique_ptr<Worker>> workers_;
   std::unique_ptr<ReplicaServer> server_;
   std::stop_source epoch_stop_source_;
   std::stop_source scan_stop_source_;
+  bool is_scan_repeated_ = false;  // The latest one.
 };
 
 }  // namespace rankscan::storage

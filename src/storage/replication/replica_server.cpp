@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <cstring>
 #include <future>
 
@@ -23,21 +24,42 @@ FileDescriptor open_listener(const protocol::Address& preferred) try {
 }  // namespace
 
 ReplicaServer::ReplicaServer(FileSystem& file_system, const std::filesystem::path& path,
-                             std::chrono::nanoseconds io_timeout, std::shared_ptr<LoopReporter> reporter,
-                             LocalCellReader read_cell)
-    : files_(std::make_shared<Files>(file_system, path, io_timeout)),
-      io_thread_(files_->watchdog, std::move(reporter)) {
-  files_->read_cell = std::move(read_cell);
+                             std::chrono::nanoseconds io_timeout, const std::shared_ptr<LoopReporter>& reporter,
+                             const std::function<LocalCellReader()>& make_cell_reader, std::size_t thread_count)
+    : writers_(thread_count) {
+  for (Writer& writer : writers_) {
+    writer.files = std::make_shared<Files>(file_system, path, io_timeout);
+    if (make_cell_reader) writer.files->read_cell = make_cell_reader();
+    writer.thread = std::make_unique<IoThread>(writer.files->watchdog, reporter);
+  }
+}
+
+bool ReplicaServer::has_failed() const {
+  return std::ranges::any_of(writers_, [](const Writer& writer) { return writer.thread->has_failed(); });
+}
+
+void ReplicaServer::throw_if_failed() const {
+  for (const Writer& writer : writers_) writer.thread->throw_if_failed();
+}
+
+bool ReplicaServer::take_foreign_change() noexcept {
+  return std::ranges::count_if(writers_, [](Writer& writer) { return writer.files->writer.take_foreign_change(); }) > 0;
+}
+
+bool ReplicaServer::has_foreign_change() const noexcept {
+  return std::ranges::any_of(writers_, [](const Writer& writer) { return writer.files->writer.has_foreign_change(); });
 }
 
 ServerAddress ReplicaServer::listen(const Manifest& manifest, const detail::HostDescription& host) {
   const protocol::Address preferred{host.ip, host.port};
   run_ = manifest.get_start();
   is_closing_ = false;
-  io_thread_.submit_task([files = files_, run = run_, host] {
-    enter_host_thread(host.resources);
-    files->writer.configure({run, host.has_shared_cores});
-  });
+  for (const Writer& writer : writers_) {
+    writer.thread->submit_task([files = writer.files, run = run_, host] {
+      enter_host_thread(host.resources);
+      files->writer.configure({run, host.has_shared_cores});
+    });
+  }
   FileDescriptor listener = open_listener(preferred);
   const ServerAddress address{{preferred.ip, transport::get_bound_address(listener.get()).port},
                               transport::generate_key()};
@@ -66,7 +88,7 @@ std::vector<std::byte> ReplicaServer::on_request(Bytes request) {
   messages_.erase(header.sender_id);
   lock.unlock();
   if (header.offset == 0) {
-    message = files_->message_buffers.take_buffer();
+    message = message_buffers_->take_buffer();
     message.clear();
   }
   if (header.offset != message.size()) throw transport::RequestRefusal("a chunk is out of order");
@@ -78,13 +100,18 @@ std::vector<std::byte> ReplicaServer::on_request(Bytes request) {
 }
 
 std::vector<std::byte> ReplicaServer::write_message(std::vector<std::byte> message, bool omits_input) {
+  BlockHeader first_header;
+  if (message.size() < sizeof first_header) throw transport::RequestRefusal("the message has no block");
+  std::memcpy(&first_header, message.data(), sizeof first_header);
+  const Writer& writer = writers_[first_header.partition % writers_.size()];
   const auto reply = std::make_shared<std::optional<std::vector<std::byte>>>();
   const IoThread::Ticket ticket =
-      io_thread_.submit_task([files = files_, run = run_, message = std::move(message), omits_input, reply]() mutable {
+      writer.thread->submit_task([files = writer.files, buffers = message_buffers_, run = run_,
+                                  message = std::move(message), omits_input, reply]() mutable {
         *reply = files->write_blocks(message, run, omits_input);
-        files->message_buffers.return_buffer(std::move(message));
+        buffers->return_buffer(std::move(message));
       });
-  while (!io_thread_.wait_for_task(ticket, kClosePollInterval)) {
+  while (!writer.thread->wait_for_task(ticket, kClosePollInterval)) {
     if (is_closing_) throw transport::RequestRefusal("its epoch has ended");
   }
   if (!*reply) throw transport::RequestRefusal("a block is corrupt or belongs to another run");

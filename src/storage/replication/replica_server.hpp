@@ -14,11 +14,13 @@
 
 namespace rankscan::storage {
 
-// Its writes have a thread of their own. If they shared one with the sends, two nodes could wait for each other.
+// Its writes have threads of their own, each for a share of the partitions. If they shared those of the sends, two
+// nodes could wait for each other.
 class ReplicaServer {
  public:
   ReplicaServer(FileSystem& file_system, const std::filesystem::path& path, std::chrono::nanoseconds io_timeout,
-                std::shared_ptr<LoopReporter> reporter, LocalCellReader read_cell);
+                const std::shared_ptr<LoopReporter>& reporter, const std::function<LocalCellReader()>& make_cell_reader,
+                std::size_t thread_count);
   ReplicaServer(const ReplicaServer&) = delete;
   ReplicaServer& operator=(const ReplicaServer&) = delete;
   ~ReplicaServer() { close(); }
@@ -28,9 +30,12 @@ class ReplicaServer {
   // Does not wait for the disk.
   void close() noexcept;
 
-  [[nodiscard]] IoThread& get_io_thread() noexcept { return io_thread_; }
-  // See PartWriter::take_foreign_change.
-  [[nodiscard]] bool take_foreign_change() noexcept { return files_->writer.take_foreign_change(); }
+  // See IoThread.
+  [[nodiscard]] bool has_failed() const;
+  void throw_if_failed() const;
+  // See PartWriter.
+  [[nodiscard]] bool take_foreign_change() noexcept;
+  [[nodiscard]] bool has_foreign_change() const noexcept;
 
  private:
   struct Files {
@@ -45,15 +50,18 @@ class ReplicaServer {
     PartWriter writer{directory, PartKind::kReplica};
     BlockBuffer block;
     LocalCellReader read_cell;  // Empty if the loop has no input.
-    BufferPool message_buffers;
+  };
+  struct Writer {
+    std::shared_ptr<Files> files;
+    std::unique_ptr<IoThread> thread;
   };
 
   // Both return the reply.
   std::vector<std::byte> on_request(Bytes request);
   std::vector<std::byte> write_message(std::vector<std::byte> message, bool omits_input);
 
-  std::shared_ptr<Files> files_;
-  IoThread io_thread_;
+  std::vector<Writer> writers_;
+  std::shared_ptr<BufferPool> message_buffers_ = std::make_shared<BufferPool>();
   RunStart run_;
   std::atomic<bool> is_closing_ = false;
   std::mutex mutex_;                                          // Guards messages_.

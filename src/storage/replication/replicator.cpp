@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <array>
 #include <stdexcept>
 #include <thread>
 #include <utility>
@@ -13,7 +14,7 @@ namespace rankscan::storage {
 namespace {
 
 // The job repeats the steps whose output a lost host had not sent yet.
-constexpr std::chrono::milliseconds kSendInterval{200};
+constexpr std::chrono::milliseconds kSendInterval{100};
 constexpr std::chrono::milliseconds kReadBackInterval{1000};
 // Ends a job whose copies are removed or corrupted as fast as they are written.
 constexpr int kMaxStalledRoundCount = 5;
@@ -52,7 +53,6 @@ std::vector<StoredRange> Replicator::begin_epoch(const Manifest& manifest, Stora
   }
   exchange_server_addresses(manifest, host, ticket);
   start_scan(ScanDepth::kList, checkpoint_step);
-  next_scan_time_ = Clock::now();
   return plan_transfers();
 }
 
@@ -68,11 +68,10 @@ void Replicator::exchange_server_addresses(const Manifest& manifest, const detai
 }
 
 [[gnu::hot]] void Replicator::poll() {
-  if (!is_leader() || is_scan_awaited_ || Clock::now() < next_scan_time_) return;
-  next_scan_time_ = Clock::now() + (can_send() ? kSendInterval : kReadBackInterval);
-  if (!service_->is_scan_complete()) return;
+  if (!is_leader() || is_scan_awaited_) return;
+  service_->throw_if_failed();
   report_send_failure();
-  service_->start_scan(ScanDepth::kVerify, step_count_);
+  service_->repeat_scans(step_count_, can_send() ? kSendInterval : kReadBackInterval);
 }
 
 void Replicator::start_scan(ScanDepth depth, std::uint64_t end_step) {
@@ -98,21 +97,16 @@ bool Replicator::wait_for_scan(int round) {
   return is_scan_complete();
 }
 
-bool Replicator::run_scan(ScanDepth depth, std::uint64_t end_step, const std::function<bool()>& should_give_up) {
-  enum : std::uint8_t { kComplete, kScanning, kAbandoned };
-  start_scan(depth, end_step);
-  std::uint64_t state = kScanning;
-  for (int round = 0; state == kScanning; ++round) {
-    state = wait_for_scan(round) ? kComplete : kScanning;
-    state = io_.group.reduce_max(should_give_up && should_give_up() ? std::uint64_t{kAbandoned} : state);
-  }
-  is_scan_awaited_ = false;
-  return state == kComplete;
+std::uint64_t Replicator::poll_give_up(const Completion* completion) const {
+  const Clock::duration copy_time = sync_time_ ? Clock::now() - *sync_time_ : Clock::duration();
+  return completion != nullptr && completion->should_give_up(copy_time) ? 1 : 0;
 }
 
-Coverage Replicator::gather_coverage(bool is_only_durable, std::uint64_t end_step) {
+std::vector<StoredRange> Replicator::gather_ranges(bool is_only_durable, std::uint64_t end_step,
+                                                   const Completion* completion) {
   for (int round = 0;; ++round) {
-    std::uint64_t is_scanning = wait_for_scan(round) ? 0 : 1;
+    std::array<std::uint64_t, 2> flags{wait_for_scan(round) ? 0U : 1U, poll_give_up(completion)};
+    const auto& [is_scanning, is_giving_up] = flags;
     std::vector<StoredRange> ranges;
     if (is_leader() && is_scanning == 0) {
       for (const CommittedRange& range : service_->list_ranges(is_only_durable)) {
@@ -123,21 +117,44 @@ Coverage Replicator::gather_coverage(bool is_only_durable, std::uint64_t end_ste
                           {range.first_step, range.end_step}});
       }
     }
-    ranges = io_.group.all_gather<StoredRange>(merge_ranges(ranges, end_step), kExpectedRangeCount, {&is_scanning, 1});
-    if (is_scanning == 0) return is_leader() ? compute_coverage(ranges, layout_, rule_, end_step) : Coverage();
+    ranges = io_.group.all_gather<StoredRange>(merge_ranges(ranges, end_step), kExpectedRangeCount, flags);
+    if (is_scanning == 0) return ranges;
+    if (is_giving_up == 0) continue;
+    has_given_up_ = true;
+    is_scan_awaited_ = false;
   }
 }
 
 std::vector<StoredRange> Replicator::plan_transfers() {
-  Coverage coverage = gather_coverage(false, step_count_);
-  std::erase_if(coverage.transfers, [this](const Transfer& transfer) { return transfer.source_node != node_index_; });
-  if (is_leader()) service_->set_transfers(coverage.transfers);
+  const std::vector<StoredRange> ranges = gather_ranges(false, step_count_);
+  Coverage coverage;
+  if (is_leader()) {
+    coverage = compute_coverage(ranges, layout_, rule_, step_count_);
+    planned_steps_.reset();
+    if (coverage.is_plan_sufficient) planned_steps_ = list_planned_steps(ranges, coverage, layout_, node_index_);
+    std::erase_if(coverage.transfers, [this](const Transfer& transfer) { return transfer.source_node != node_index_; });
+    service_->set_transfers(coverage.transfers);
+  }
   if (io_.group.get_rank() != 0) coverage.gaps.clear();
   return io_.group.all_gather<StoredRange>(coverage.gaps, kExpectedGapCount);
 }
 
-Replicator::Evaluation Replicator::evaluate_copies(std::uint64_t end_step) {
-  Coverage coverage = gather_coverage(true, end_step);
+bool Replicator::is_plan_fulfilled(std::uint64_t step) const {
+  if (!is_leader()) return true;
+  if (!planned_steps_) return false;
+  StepsByPartition durable_steps;
+  for (const CommittedRange& range : service_->list_ranges(true))
+    durable_steps[{range.partition_count, range.partition}].insert({range.first_step, range.end_step});
+  return std::ranges::all_of(*planned_steps_, [&](const auto& planned) {
+    return std::ranges::all_of(planned.second.get_ranges(), [&](StepRange steps) {
+      return durable_steps[planned.first].contains(steps.intersect({0, step}));
+    });
+  });
+}
+
+Replicator::Evaluation Replicator::evaluate_copies(std::uint64_t end_step, const Completion* completion) {
+  const std::vector<StoredRange> ranges = gather_ranges(true, end_step, completion);
+  Coverage coverage = is_leader() ? compute_coverage(ranges, layout_, rule_, end_step) : Coverage();
   copy_sets_ = std::move(coverage.copy_sets);
   const bool is_unsaved = is_leader() && coverage.saved_step_count < end_step;
   const std::uint64_t word = io_.group.reduce_max(coverage.uncopied_extent_count << 1U | (is_unsaved ? 1U : 0U));
@@ -151,23 +168,70 @@ void Replicator::invalidate_only_copy() {
   if (is_leader() && (rule_.copy_count == 1 || layout_.get_nodes()[node_index_].is_shared)) service_->clear_catalogs();
 }
 
+void Replicator::gather_node_reports(const Completion& completion) {
+  struct NodeReport {
+    std::int64_t host_id = 0;
+    std::uint64_t launcher_id = 0;
+    std::uint64_t disk_id = 0;
+    std::uint64_t is_leaving = 0;
+  };
+  std::vector<NodeReport> reports;
+  for (std::uint64_t is_writing = 1; is_writing != 0;) {
+    const std::optional<StorageHost> disk = completion.wait_for_writes();
+    reports.clear();
+    if (disk && is_leader())
+      reports.push_back({disk->host_id, disk->launcher_id, disk->disk_id, completion.is_host_leaving ? 1U : 0U});
+    is_writing = disk ? 0 : 1;
+    reports = io_.group.all_gather<NodeReport>(reports, 1, {&is_writing, 1});
+  }
+  disks_.clear();
+  for (const NodeReport& report : reports) {
+    if (can_send()) layout_.set_leaving(static_cast<std::uint32_t>(disks_.size()), report.is_leaving != 0);
+    disks_.push_back({static_cast<int>(report.host_id), report.launcher_id, report.disk_id});
+  }
+}
+
+void Replicator::send_copies(const Completion& completion) {
+  is_scan_awaited_ = false;
+  if (can_send()) start_scan(ScanDepth::kVerify, completion.end_step);
+  // While a rank waits for its disk, the others wait for it in the call, which shows whose disk is slow.
+  for (int round = 0;; round += sync_time_ ? 1 : 0) {
+    const bool is_synced = completion.wait_for_sync();
+    const bool is_scanned = is_synced && wait_for_scan(round);
+    const bool is_changed =
+        is_synced && (completion.take_foreign_change() || (is_leader() && service_->take_foreign_change()));
+    std::array<std::uint64_t, 4> flags{is_synced ? 0U : 1U, is_scanned ? 0U : 1U, is_changed ? 1U : 0U,
+                                       poll_give_up(&completion)};
+    io_.group.reduce_maxima(flags);
+    const auto& [is_syncing, is_scanning, has_foreign_change, is_giving_up] = flags;
+    if (is_syncing == 0 && !sync_time_) sync_time_ = Clock::now();
+    if (has_foreign_change != 0) {
+      if (is_leader()) service_->clear_catalogs();
+      if (can_send()) start_scan(ScanDepth::kVerify, completion.end_step);
+    } else if (is_syncing == 0 && is_scanning == 0) {
+      return;
+    }
+    if (is_syncing == 0 && is_giving_up != 0) {
+      has_given_up_ = true;
+      is_scan_awaited_ = false;
+      return;
+    }
+  }
+}
+
 OutputState Replicator::complete_copies(const Completion& completion) {
-  std::uint64_t has_foreign_change =
-      completion.has_foreign_change || (is_leader() && service_->take_foreign_change()) ? 1 : 0;
-  const std::uint8_t is_leaving = completion.is_host_leaving ? 1 : 0;
-  const auto flags = io_.group.all_gather<std::uint8_t>({&is_leaving, can_send() && is_leader() ? 1U : 0U}, 1,
-                                                        {&has_foreign_change, 1});
-  if (has_foreign_change != 0 && is_leader()) service_->clear_catalogs();
-  for (std::uint32_t node = 0; node < flags.size(); ++node) layout_.set_leaving(node, flags[node] != 0);
+  sync_time_.reset();
+  has_given_up_ = false;
+  gather_node_reports(completion);
   std::uint64_t min_uncopied_count = UINT64_MAX;
   for (int stalled_round_count = 0;;) {
     const std::uint64_t end_step = completion.end_step;
-    const bool is_scanned = (!can_send() || run_scan(ScanDepth::kVerify, end_step, completion.should_give_up)) &&
-                            run_scan(ScanDepth::kSyncQuiescent, end_step, completion.should_give_up);
+    send_copies(completion);
     const std::optional<SendFailure> failure = report_send_failure();
-    Evaluation evaluation = evaluate_copies(end_step);
+    if (!has_given_up_) start_scan(ScanDepth::kSyncQuiescent, end_step);
+    Evaluation evaluation = evaluate_copies(end_step, &completion);
     const bool has_gap = summarize_gaps(evaluation.state.gaps, end_step).extent_count > 0;
-    if (!is_scanned || evaluation.uncopied_extent_count == 0 || (has_gap && completion.returns_at_gap))
+    if (has_given_up_ || evaluation.uncopied_extent_count == 0 || (has_gap && completion.returns_at_gap))
       return std::move(evaluation.state);
     if (failure && Clock::now() - failure->start_time > kSendTimeoutFactor * environment_.io_timeout)
       throw std::runtime_error(failure->description + ". Allow TCP between the hosts, and resume the run");
@@ -192,10 +256,30 @@ std::optional<SendFailure> Replicator::report_send_failure() {
   return failure;
 }
 
-std::vector<CommittedRange> Replicator::gather_committed_ranges(bool is_receiver) {
+std::vector<CommittedRange> Replicator::list_committed_ranges() const {
   std::vector<CommittedRange> ranges = is_leader() ? service_->list_ranges(true) : std::vector<CommittedRange>();
   for (CommittedRange& range : ranges) range.directory_index = layout_.get_nodes()[node_index_].directory_index;
-  return io_.group.gather<CommittedRange>(ranges, is_receiver);
+  return ranges;
+}
+
+std::vector<CommittedRange> Replicator::gather_committed_ranges(bool is_receiver) {
+  committed_ranges_ = list_committed_ranges();
+  return io_.group.gather<CommittedRange>(committed_ranges_, is_receiver);
+}
+
+bool Replicator::confirm_committed_ranges(const std::function<std::optional<bool>()>& wait_for_check) {
+  start_scan(ScanDepth::kSyncQuiescent, step_count_);
+  for (int round = 0;;) {
+    const std::optional<bool> is_intact = wait_for_check();
+    const bool is_complete = is_intact && wait_for_scan(round);
+    const bool is_changed = is_complete && (!*is_intact || (is_leader() && service_->has_foreign_change()) ||
+                                            list_committed_ranges() != committed_ranges_);
+    std::array<std::uint64_t, 3> flags{is_intact ? 0U : 1U, is_complete ? 0U : 1U, is_changed ? 1U : 0U};
+    io_.group.reduce_maxima(flags);
+    const auto& [is_checking, is_scanning, has_change] = flags;
+    if (is_scanning == 0 || has_change != 0) return has_change == 0;
+    if (is_checking == 0) ++round;
+  }
 }
 
 }  // namespace rankscan::storage

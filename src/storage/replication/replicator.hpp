@@ -2,6 +2,7 @@
 // says what follows from that, and the leaders carry out its transfers in the background.
 #pragma once
 
+#include "base/committed_output.hpp"
 #include "base/host_description.hpp"
 #include "storage/collective_io.hpp"
 #include "storage/replication/node_service.hpp"
@@ -16,6 +17,8 @@ struct OutputState {
 
 class Replicator {
  public:
+  using Clock = std::chrono::steady_clock;
+
   Replicator(const CollectiveIo& io, NodeService::Environment environment, std::uint32_t copy_count)
       : io_(io), environment_(std::move(environment)), rule_{copy_count} {}
 
@@ -42,6 +45,9 @@ class Replicator {
   // The same work for a checkpoint. poll() starts nothing until is_scan_complete() has returned true.
   void start_scan(ScanDepth depth, std::uint64_t end_step);
   [[nodiscard]] bool is_scan_complete();
+  // After a scan of kSync: true if this node durably has all that the latest plan has assigned to it before `step`, and
+  // that plan saves all output. If this holds on all ranks, evaluate_checkpoint() would return true.
+  [[nodiscard]] bool is_plan_fulfilled(std::uint64_t step) const;
   // Collective, after a scan of kSync. Plans the transfers again if some are lacking.
   bool evaluate_checkpoint(std::uint64_t step) { return evaluate_copies(step).state.is_saved; }
 
@@ -51,23 +57,30 @@ class Replicator {
 
   struct Completion {
     std::uint64_t end_step = 0;
-    bool has_foreign_change = false;  // See PartWriter.
     bool is_host_leaving = false;
     bool returns_at_gap = false;  // Otherwise it completes the copies of the other extents first.
-    // Polled while it waits. If it returns true on any rank, the wait ends.
-    std::function<bool()> should_give_up;
+    // Both wait briefly for this rank's own files. The first returns a value once the writes have ended. On a leader
+    // that is the directory's disk, on which the scans that follow then find the output.
+    std::function<std::optional<StorageHost>()> wait_for_writes;
+    std::function<bool()> wait_for_sync;
+    std::function<bool()> take_foreign_change;  // See PartWriter. It follows the synchronisation.
+    // Polled while it waits, with the time since all ranks have synchronised. True on any rank ends the wait.
+    std::function<bool(Clock::duration)> should_give_up;
   };
-  // Collective, once all ranks' writes have ended: waits until every stored extent before end_step is verified,
-  // durable and copied as often as the machines allow.
+  // Collective: waits until every stored extent before end_step is verified, durable and copied as often as the
+  // machines allow.
   OutputState complete_copies(const Completion& completion);
+  // Collective, after gather_committed_ranges(): returns true if every node still has exactly those ranges, and
+  // `wait_for_check` returns true on all ranks. It waits briefly, and returns nullopt if it has no result yet.
+  bool confirm_committed_ranges(const std::function<std::optional<bool>()>& wait_for_check);
   // Collective, after complete_copies() has found the last step saved. Only receivers get the result.
   [[nodiscard]] std::vector<CommittedRange> gather_committed_ranges(bool is_receiver);
+  // By node, as of the latest complete_copies().
+  [[nodiscard]] const std::vector<StorageHost>& get_disks() const noexcept { return disks_; }
   // On a leader, as of the latest evaluation: see Coverage::copy_sets.
   [[nodiscard]] const std::set<std::vector<std::uint32_t>>& get_copy_sets() const noexcept { return copy_sets_; }
 
  private:
-  using Clock = std::chrono::steady_clock;
-
   struct Evaluation {
     OutputState state;
     std::uint64_t uncopied_extent_count = 0;
@@ -78,13 +91,18 @@ class Replicator {
   // Precedes the call number `round`, from 0, that asks all ranks about a scan. Returns true if this rank's is
   // complete.
   bool wait_for_scan(int round);
-  // Collective. Returns false if should_give_up has ended the wait.
-  bool run_scan(ScanDepth depth, std::uint64_t end_step, const std::function<bool()>& should_give_up = nullptr);
-  // Collective. It waits for the scans that are awaited. Only leaders get the result.
-  Coverage gather_coverage(bool is_only_durable, std::uint64_t end_step);
-  // Collective. Returns the gaps.
+  // Collective, like the next three.
+  void gather_node_reports(const Completion& completion);
+  // Waits until all ranks have synchronised their files, and all leaders have sent what they have.
+  void send_copies(const Completion& completion);
+  // It waits for the scans that are awaited. Returns the ranges of all nodes.
+  std::vector<StoredRange> gather_ranges(bool is_only_durable, std::uint64_t end_step,
+                                         const Completion* completion = nullptr);
+  // Returns the gaps.
   std::vector<StoredRange> plan_transfers();
-  Evaluation evaluate_copies(std::uint64_t end_step);
+  Evaluation evaluate_copies(std::uint64_t end_step, const Completion* completion = nullptr);
+  [[nodiscard]] std::uint64_t poll_give_up(const Completion* completion) const;
+  [[nodiscard]] std::vector<CommittedRange> list_committed_ranges() const;
   // Warns of sends that have failed for a while. Returns the failure, if there is one.
   std::optional<SendFailure> report_send_failure();
 
@@ -96,7 +114,13 @@ class Replicator {
   std::uint32_t node_index_ = 0;
   std::unique_ptr<NodeService> service_;
   std::set<std::vector<std::uint32_t>> copy_sets_;
-  Clock::time_point next_scan_time_;
+  std::vector<StorageHost> disks_;
+  // On a leader: what it has after the latest plan, unless that plan is insufficient.
+  std::optional<StepsByPartition> planned_steps_;
+  std::vector<CommittedRange> committed_ranges_;  // A leader's own.
+  // Of the latest complete_copies(): when all ranks had synchronised their files, and whether any has given up.
+  std::optional<Clock::time_point> sync_time_;
+  bool has_given_up_ = false;
   bool is_scan_awaited_ = false;
   bool has_reported_send_failure_ = false;
 };

@@ -123,6 +123,14 @@ TEST_F(Replication, ADirectoryOfAStartWithOtherGroupsIsRefused) {
   EXPECT_THAT(ModelJob(config).run().message(), HasSubstr("its group_host_count is 3, not 0"));
 }
 
+TEST_F(Replication, CheckpointsWithoutAFaultNeedNoPause) {
+  config.has_partition_groups = true;
+  ModelJob job(config);
+  ASSERT_EQ(job.run().message(), "");
+  EXPECT_GT(job.saved_step, 0);
+  EXPECT_EQ(job.pause_count, 0);
+}
+
 TEST_F(Replication, ADrainLeavesAllCopiesOnTheOtherHosts) {
   for (const int copy_count : {1, 2}) {
     ModelJob job(lose_power(config));
