@@ -18,11 +18,15 @@ constexpr std::chrono::milliseconds kSnapshotInterval{50};
 // Two batches in flight then have a step for each host, up to this many steps.
 constexpr std::uint64_t kMaxEfficientWindow = 128;
 
+std::uint64_t get_efficient_window(const LoopContext& context) {
+  const auto host_count = static_cast<std::uint64_t>(context.communicator.get_host_count());
+  return host_count > 1 ? std::min(2 * host_count, kMaxEfficientWindow) : 1;
+}
+
 WindowLimits get_window_limits(const LoopContext& context, const RankState& state, const Snapshot& start) {
   const std::uint64_t max_window = state.memory.get_shape().max_window;
   const bool is_automatic = context.options.window == kAutoWindow;
   const bool has_recovered = context.communicator.get_recovery_count() > 0;
-  const auto host_count = static_cast<std::uint64_t>(context.communicator.get_host_count());
   const std::uint64_t mean_window =
       start.statistics.window_sum / std::max<std::uint64_t>(start.statistics.scanned_step_count, 1);
   // After a recovery the window starts small, because its size may have caused a timeout.
@@ -30,7 +34,7 @@ WindowLimits get_window_limits(const LoopContext& context, const RankState& stat
           .max_window = max_window,
           .adapts_to_mispredictions = is_automatic,
           .timeout = context.communicator.get_timeout(),
-          .efficient_window = host_count > 1 ? std::min(2 * host_count, kMaxEfficientWindow) : 1,
+          .efficient_window = get_efficient_window(context),
           .resumed_window = has_recovered ? std::clamp<std::uint64_t>(mean_window + mean_window / 2, 1, max_window) : 1,
           .has_constant_parameters = state.parameters.is_constant()};
 }
@@ -98,6 +102,7 @@ Snapshot LaneLeader::run_steps() {
                   .validated_step_count = carry_.get_next_step(),
                   .discarded_step_count = statistics_.discarded_step_count,
                   .parameter_change_count = statistics_.parameter_change_count};
+  folded_step_count_ += batch.steps.size();
   turn_.concurrency = concurrency;
   turn_.is_lockstep = batch.is_lockstep;
   turn_.planning = batch.is_lockstep ? detail::BatchPlanning() : planner_.plan_batch(batch.steps, window, concurrency);
@@ -148,9 +153,25 @@ Snapshot LaneLeader::run_steps() {
                                     state_.partitions.get_map().get_memory_scale(), blocks, block_count);
 }
 
+[[gnu::hot]] BatchResult LaneLeader::wait_for_result(const BatchInFlight& batch) {
+  if (state_.rank != 0 || context_.options.window != kAutoWindow) return worker_.wait_for_result();
+  const std::chrono::nanoseconds busy_time = std::chrono::steady_clock::now() - result_time_;
+  const BatchResult result = worker_.wait_for_result();
+  result_time_ = std::chrono::steady_clock::now();
+  const std::uint64_t applied_step_count = std::exchange(result_step_count_, batch.steps.size());
+  // While the pipeline drains, the steps are applied later.
+  if (const std::uint64_t fold_count = std::exchange(folded_step_count_, 0); fold_count > 0) {
+    const std::chrono::nanoseconds application_time(
+        detail::ElementCosts::convert_to_value(get_header(result.totals).signals.costs.application_level));
+    work_limit_.add_batch(busy_time, (fold_count + applied_step_count + 1) / 2, application_time);
+    worker_.set_window_limit(work_limit_.get_window_limit(policy_.get_window(), get_efficient_window(context_)));
+  }
+  return result;
+}
+
 [[gnu::hot]] void LaneLeader::finish_batch() {
   BatchInFlight& batch = batches_[worker_.get_finished_count() % batches_.size()];
-  const BatchResult result = worker_.wait_for_result();
+  const BatchResult result = wait_for_result(batch);
   prefetch_working_set(batch, result);
   state_.budget.start_period();
   ++turn_.result_count;

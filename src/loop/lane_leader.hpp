@@ -14,6 +14,7 @@
 #include "loop/speculator.hpp"
 #include "loop/true_carry.hpp"
 #include "loop/window_policy.hpp"
+#include "loop/work_limit.hpp"
 
 namespace rankscan::loop {
 
@@ -41,6 +42,7 @@ class LaneLeader {
   std::uint64_t prepare_snapshot();
   void start_lane_batch();
   [[nodiscard]] std::uint32_t find_memory_limit(const std::byte* blocks, std::size_t block_count) const noexcept;
+  BatchResult wait_for_result(const BatchInFlight& batch);
   void finish_batch();
   void prefetch_working_set(const BatchInFlight& batch, const BatchResult& result);
   void select_turn_order(TurnKind kind);
@@ -76,6 +78,10 @@ class LaneLeader {
   std::optional<Snapshot> snapshot_;  // For the next batch.
   WindowPolicy policy_;
   BatchPlanner planner_;
+  WorkLimit work_limit_;  // Only rank 0 measures its work.
+  std::chrono::steady_clock::time_point result_time_ = std::chrono::steady_clock::now();
+  std::uint64_t folded_step_count_ = 0;  // Since result_time_.
+  std::uint64_t result_step_count_ = 0;  // Of the batch that arrived then.
 };
 
 }  // namespace rankscan::loop

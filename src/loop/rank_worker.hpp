@@ -33,6 +33,9 @@ class RankWorker {
   // True if no batch may start before a turn of the kind kWaitForDisks.
   [[nodiscard]] bool must_pause() const noexcept { return must_pause_; }
 
+  // This rank's later batches ask for a window of at most step_count.
+  void set_window_limit(std::uint32_t step_count) noexcept { window_limit_ = step_count; }
+
   // This rank's work in the turn, before the rank starts a batch or passes the turn. It applies the steps before
   // end_step, and folds those of a batch in lane memory.
   void work_in_turn(std::uint64_t end_step, BatchParameters parameters = {});
@@ -80,6 +83,7 @@ class RankWorker {
   std::uint64_t committed_count_ = 0;
   std::uint64_t verified_step_count_ = 0;
   std::uint64_t reported_output_kib_ = 0;
+  std::uint32_t window_limit_ = kNoWindowLimit;
   // Both are equal on all ranks.
   bool must_pause_ = false;
   bool must_checkpoint_ = false;
