@@ -58,6 +58,7 @@ struct LoopState {
   int supervised_depth = 0;                             // See SupervisedScope.
   std::atomic<bool> has_unrequested_placement = false;  // That of the epoch's settings.
   std::uint64_t job_id = 0;                             // Random. It outlives the job's launchers.
+  std::uint64_t host_set_id = 0;                        // That of the epoch's settings.
   std::uint64_t member_hash = 0;                        // Of a subgroup's job ranks.
   std::shared_ptr<LoopReporter> reporter = std::make_shared<LoopReporter>();
   StorageHost storage_host{};  // This rank's, without a disk. It has no launcher under a foreign one.

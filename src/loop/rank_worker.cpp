@@ -150,7 +150,7 @@ RankWorker::RankWorker(LoopContext& context, const Snapshot& start)
 
 [[gnu::hot]] std::uint32_t RankWorker::take_window_limit() {
   return std::min({budget_.take_window_limit(), window_limit_,
-                  context_.timeouts.get_window_limit(state_.memory.get_turn().accepted_step_count)});
+                   context_.timeouts.get_window_limit(state_.memory.get_turn().accepted_step_count)});
 }
 
 [[gnu::hot]] bool RankWorker::finish_batch(const BatchSignals& signals) {

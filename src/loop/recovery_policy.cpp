@@ -42,6 +42,11 @@ void RecoveryPolicy::record_missing_output(std::uint64_t missing_count) {
   missing_count_ = missing_count;
 }
 
+void RecoveryPolicy::record_hosts(std::uint64_t host_set_id) {
+  if (host_set_id != host_set_id_) timeout_count_ = 0;
+  host_set_id_ = host_set_id;
+}
+
 bool RecoveryPolicy::should_recover(const Status& failure, std::uint64_t step) {
   if (is_subgroup_ && is_process_lost(failure)) return false;
   timeout_count_ = failure.code() == StatusCode::kTimeout ? timeout_count_ + 1 : 0;

@@ -87,6 +87,7 @@ class LoopRunner {
   bool handle_failure(const Status& failure) {
     output_.report_disk_failure();
     if (failure.code() != StatusCode::kTimeout) entry_.set_delivered(false);
+    recovery_policy_.record_hosts(detail::get_loop_state(context_.communicator).host_set_id);
     return !entry_.must_rewind() && recovery_policy_.should_recover(failure, context_.progress.step_count);
   }
   // `status` is that of the last attempt. Returns the loop's record, or throws its failure.

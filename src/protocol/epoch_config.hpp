@@ -51,7 +51,8 @@ struct EpochSettings {
   std::uint64_t job_id = 0;    // Equal in all epochs of a job.
   std::uint64_t recovery_count = 0;
   std::uint64_t eviction_count = 0;
-  Key key{};  // Derived from the job key and epoch_id.
+  std::uint64_t host_set_id = 0;  // It changes if a host that has ranks leaves, joins or restarts.
+  Key key{};                      // Derived from the job key and epoch_id.
   Cipher cipher = Cipher::kChaCha20Poly1305;
   int host = 0;  // This host's index among the communicator's hosts.
   int host_count = 1;

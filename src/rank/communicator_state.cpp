@@ -71,6 +71,7 @@ void CommunicatorState::attach() {
       loop_state_.position.record_recovery(rank_, epoch->get_region().get_settings().has_new_process);
     }
     epoch_ = std::move(epoch);
+    loop_state_.host_set_id = epoch_->get_region().get_settings().host_set_id;
     loop_state_.has_unrequested_placement = epoch_->get_region().get_settings().has_unrequested_placement;
   } catch (const std::exception& error) {
     // The other members have the epoch already, and would wait for this rank until their timeout.

@@ -41,6 +41,17 @@ TEST(RecoveryPolicy, LessMissingOutputIsProgress) {
   EXPECT_NE(add_timeouts(policy, 1), "");
 }
 
+TEST(RecoveryPolicy, OnlyTheTimeoutsOfTheSameHostsCount) {
+  RecoveryPolicy policy(false);
+  policy.record_start(40'000);
+  for (const std::uint64_t host_set_id : {7, 8}) {
+    policy.record_hosts(host_set_id);
+    EXPECT_EQ(add_timeouts(policy, 9), "");
+  }
+  policy.record_hosts(8);
+  EXPECT_NE(add_timeouts(policy, 1), "");
+}
+
 TEST(RecoveryPolicy, ARecoveryRequestGetsNoAdviceToRaiseTheTimeout) {
   RecoveryPolicy policy(false);
   policy.record_start(0);
