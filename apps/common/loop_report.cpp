@@ -16,7 +16,8 @@ namespace rankscan::apps {
 namespace {
 
 // Small calls keep the report from enlarging the shared memory of a job with thousands of ranks.
-constexpr std::size_t kDurationsPerCall = 4096;
+constexpr std::size_t kMinDurationsPerCall = 4096;
+constexpr std::size_t kHostDurationsPerCall = std::size_t{2} << 20U;
 
 // Over all ranks. The first two are sums, and the others totals.
 struct Totals {
@@ -68,9 +69,11 @@ Totals gather_totals(Communicator& communicator, Totals totals) {
 std::vector<float> gather_slowest_durations(Communicator& communicator, std::vector<float> durations_us,
                                             std::size_t sample_count) {
   durations_us.resize(sample_count);
-  for (std::size_t offset = 0; offset < sample_count; offset += kDurationsPerCall) {
+  const std::size_t call_size =
+      std::max(kMinDurationsPerCall, kHostDurationsPerCall * communicator.get_host_count() / communicator.size());
+  for (std::size_t offset = 0; offset < sample_count; offset += call_size) {
     reduce_in_place(communicator, "report-durations",
-                    std::span(durations_us).subspan(offset, std::min(kDurationsPerCall, sample_count - offset)),
+                    std::span(durations_us).subspan(offset, std::min(call_size, sample_count - offset)),
                     [](float lower, float upper) noexcept { return std::max(lower, upper); });
   }
   return durations_us;

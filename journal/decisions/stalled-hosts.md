@@ -31,7 +31,7 @@ the most stolen time were never idle. That run also had the [cheaper step](cost-
 |---|---|
 | Grow the window while a lane is idle | One slow host makes all others idle at any window, so the window would always reach its limit |
 | Estimate a step's work from the shortest interval between results | After a stall, results arrive in a burst |
-| Let a late host's steps be taken over | A host's events and output are on its own disks. The [weights](weighted-placement.md) move work away from a host that stays slow |
+| Let a late host's steps be taken over | A host's events and output are on its own disks. Weights move work away from a host that stays slow |
 
 ## Wrong guesses
 - That the limit of the added time could serve as the limit of repeated work. With a long timeout, an operator of 16 µs got a window of several seconds.

@@ -47,15 +47,15 @@ void FinalTasks::check_output(bool is_reporter, std::function<void()> check) {
   }
 }
 
-// Collective. `phase` owns its data, because it outlives a recovery.
-void FinalTasks::run_closing_phase(bool is_writer, std::function<void()> phase) {
+// Collective. `phase` owns its data, because it outlives a recovery. Returns whether all writers' books are confirmed.
+bool FinalTasks::run_closing_phase(bool is_writer, std::function<void()> phase, const bool& is_confirmed) {
   if (is_writer) {
     closing_write_ = start_task([previous = closing_write_, phase = std::move(phase)] {
       if (previous.valid()) previous.get();
       phase();
     });
   }
-  wait_for_all_hosts(closing_write_, add_duration(get_monotonic_time(), config_.io_timeout_ns));
+  return wait_for_all_hosts(closing_write_, add_duration(get_monotonic_time(), config_.io_timeout_ns), is_confirmed);
 }
 
 // After a recovery all hosts write again, because a new reporting rank has staged a file that they must revoke.
@@ -76,34 +76,32 @@ void FinalTasks::write_closing_file(const Snapshot* result, const EventSource& s
     *is_confirmed = write->value().confirm_books(job_id);
     if (*is_confirmed) ReplayMonitor(path).on_closing_file_written();
   };
-  for (int attempt = 0;; ++attempt) {
-    std::array<std::uint64_t, 1> is_missing{*is_confirmed ? 0U : 1U};
-    communicator_.all_reduce(is_missing, is_missing, make_max_operator<std::uint64_t>()).throw_if_failed();
-    if (is_missing[0] == 0) return;
-    if (attempt == kMaxClosingAttemptCount) {
-      throw std::runtime_error(
-          fmt::format("other writers have interfered with {} attempts to write the file of --closing", attempt));
-    }
+  for (int attempt = 0; attempt < kMaxClosingAttemptCount; ++attempt) {
     // The collective call that ends the first phase proves that the job was still running after each file was staged.
-    run_closing_phase(is_writer, stage_file);
-    run_closing_phase(is_writer, publish_books);
-    run_closing_phase(is_writer, confirm_books);
+    if (run_closing_phase(is_writer, stage_file, *is_confirmed)) return;  // No host has --closing.
+    run_closing_phase(is_writer, publish_books, *is_confirmed);
+    if (run_closing_phase(is_writer, confirm_books, *is_confirmed)) return;
   }
+  throw std::runtime_error(fmt::format("other writers have interfered with {} attempts to write the file of --closing",
+                                       kMaxClosingAttemptCount));
 }
 
-// A rank with a task waits for it briefly before each call, so a short task costs one call of all ranks.
-void FinalTasks::wait_for_all_hosts(const std::shared_future<void>& task, Nanoseconds closing_deadline) {
+// A rank with a task waits for it briefly before each call, so a short task costs one call of all ranks. Returns
+// whether `task_result` is true on all ranks. It is read only after the task has ended.
+bool FinalTasks::wait_for_all_hosts(const std::shared_future<void>& task, Nanoseconds closing_deadline,
+                                    const bool& task_result) {
   const Nanoseconds request_time = get_monotonic_time() + kRequestDelayNs;
   const std::chrono::nanoseconds interval = std::min(kMaxPollInterval, communicator_.get_timeout() / 8);
   while (true) {
     const bool is_complete = !task.valid() || wait_for_task(task, interval);
     if (!is_complete && get_monotonic_time() >= closing_deadline) throw_closing_timeout(config_);
     const JobRequest request = is_stop_requested_() ? JobRequest::kStop : communicator_.poll_job_request();
-    std::array<std::uint64_t, 2> values{
+    std::array<std::uint64_t, 3> values{
         is_complete ? 0U : 1U,
-        static_cast<std::uint64_t>(get_monotonic_time() < request_time ? JobRequest::kNone : request)};
+        static_cast<std::uint64_t>(get_monotonic_time() < request_time ? JobRequest::kNone : request),
+        is_complete && task_result ? 0U : 1U};
     communicator_.all_reduce(values, values, make_max_operator<std::uint64_t>()).throw_if_failed();
-    if (values[0] == 0) return;
+    if (values[0] == 0) return values[2] == 0;
     if (static_cast<JobRequest>(values[1]) == JobRequest::kStop) {
       throw Error(StatusCode::kInterrupted, "the job was stopped after its last step");
     }

@@ -32,8 +32,9 @@ class FinalTasks {
   void write_closing_file(const Snapshot* result, const EventSource& source);
 
  private:
-  void run_closing_phase(bool is_writer, std::function<void()> phase);
-  void wait_for_all_hosts(const std::shared_future<void>& task, Nanoseconds closing_deadline = kNever);
+  bool run_closing_phase(bool is_writer, std::function<void()> phase, const bool& is_confirmed);
+  bool wait_for_all_hosts(const std::shared_future<void>& task, Nanoseconds closing_deadline = kNever,
+                          const bool& task_result = true);
 
   Communicator& communicator_;
   const ReplayConfig& config_;

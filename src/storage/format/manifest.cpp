@@ -85,13 +85,26 @@ Manifest parse_fields(const Json& object) {
   return manifest;
 }
 
-// The JSON library reads an integer of more than 64 bits as a floating-point number.
-struct IntegerRangeCheck : nlohmann::detail::json_sax_acceptor<Json> {
+// Builds no value, because every rank checks the metadata, which may name thousands of files or books.
+class MetadataCheck : public nlohmann::detail::json_sax_acceptor<Json> {
+ public:
+  bool start_object(std::size_t /*size*/) { return enter_level(); }
+  bool start_array(std::size_t /*size*/) { return enter_level(); }
+  bool end_object() { return leave_level(); }
+  bool end_array() { return leave_level(); }
+
+  // The JSON library reads an integer of more than 64 bits as a floating-point number.
   static bool number_float(double /*value*/, const std::string& text) {
     if (text.find_first_not_of("-0123456789") != std::string::npos) return true;
     throw std::invalid_argument(
         fmt::format("the integer {} in the output's metadata exceeds 64 bits; store it as a string", text));
   }
+
+ private:
+  bool enter_level() { return ++depth_ <= kMaxJsonDepth; }
+  bool leave_level() { return --depth_ >= 0; }
+
+  int depth_ = 0;
 };
 
 }  // namespace
@@ -113,12 +126,11 @@ bool Manifest::has_program_identity() const noexcept {
 }
 
 Manifest make_manifest(const OutputOptions& options, std::uint64_t step_count, int partition_count) {
-  if (!options.metadata.empty() && parse_json(options.metadata, kMaxJsonDepth).is_discarded()) {
+  MetadataCheck check;
+  if (!options.metadata.empty() && !Json::sax_parse(options.metadata, &check)) {
     throw std::invalid_argument(
         fmt::format("the output's metadata is not valid JSON of at most {} levels", kMaxJsonDepth));
   }
-  IntegerRangeCheck range_check;
-  if (!options.metadata.empty()) Json::sax_parse(options.metadata, &range_check);
   Manifest manifest{.identity = options.identity,
                     .step_count = step_count,
                     .partition_count = static_cast<std::uint32_t>(partition_count),
