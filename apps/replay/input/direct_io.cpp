@@ -13,12 +13,13 @@ namespace {
 constexpr std::uint64_t align_down(std::uint64_t offset) noexcept { return offset - offset % kDirectIoAlignment; }
 constexpr std::uint64_t align_up(std::uint64_t offset) noexcept { return align_down(offset + kDirectIoAlignment - 1); }
 
-// Times the direct transfers of this process, and ends them once three quarters of the recent ones were slow.
+// Times the direct transfers of this process, and ends them once many in a row were slow. Single ones also wait
+// for the processor.
 class DiskSpeedMonitor {
  public:
   [[nodiscard]] bool is_disk_fast() {
     const std::scoped_lock lock(mutex_);
-    return slow_score_ < kMaxSlowScore;
+    return slow_count_ < kMaxSlowCount;
   }
 
   template <typename Transfer>
@@ -32,7 +33,7 @@ class DiskSpeedMonitor {
     const auto active_count = static_cast<double>(std::max(active.initial_count, active_count_.load()));
     const bool is_slow = static_cast<double>(byte_count) * active_count < duration.count() * min_bytes_per_second_;
     const std::scoped_lock lock(mutex_);
-    if (slow_score_ < kMaxSlowScore) slow_score_ = std::max(0, slow_score_ + (is_slow ? 1 : -3));
+    if (slow_count_ < kMaxSlowCount) slow_count_ = is_slow ? slow_count_ + 1 : 0;
   }
 
  private:
@@ -48,12 +49,12 @@ class DiskSpeedMonitor {
 
   // At this rate, a core waits about as long for the transfers of a row as it computes.
   static constexpr double kMinCoreBytesPerSecond = 150e6;
-  static constexpr int kMaxSlowScore = 32;
+  static constexpr int kMaxSlowCount = 32;
 
   double min_bytes_per_second_ = kMinCoreBytesPerSecond * static_cast<double>(get_allowed_cores().size());
   std::atomic<int> active_count_ = 0;
   std::mutex mutex_;
-  int slow_score_ = 0;
+  int slow_count_ = 0;
 };
 
 DiskSpeedMonitor& get_monitor() {
