@@ -59,3 +59,5 @@ hashing and matching keys 70, packing and unpacking the spool 70, and the kernel
 
 With 3,000 files, each rank spends about 44 ms on the results of the stages, a third of it in the library. At 64 ranks on 2 cores that is over a second.
 Only ranks that run tasks need the layout, but any rank can become one of them after a recovery.
+
+Later entries replace parts of this one: [ranges of keys](key-ranges.md), and [the conversion's CPU time, pages and stages](conversion-cpu-time.md).
