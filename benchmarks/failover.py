@@ -43,7 +43,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--fraction", type=float, default=0.4, help="of that stage, after which the fault occurs")
     parser.add_argument("--victims", type=int, default=1, help="hosts that have the fault at once")
     parser.add_argument("--interval", type=float, default=3, help="seconds between the replacements of 'churn'")
-    parser.add_argument("--generate", type=int, help="replay this many generated events instead of files")
+    parser.add_argument("--generate", type=int, help="replay this many generated events, without an export")
     parser.add_argument("--metrics-port", type=int, default=9464, help="the first of 50 TCP ports on host 0")
     parser.add_argument("--time-limit", type=float, default=600, help="of a run, in seconds")
     parser.add_argument("--logs", type=Path, help="directory of the launchers' logs; by default beside the input")

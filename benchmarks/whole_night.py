@@ -24,6 +24,7 @@ from comparison.options import BINARY_DIRECTORY
 from night_timeline import TimelineRecorder, read_sent_bytes
 
 Books = dict[tuple[str, str], tuple[Decimal, Decimal]]
+FILE_OPTIONS = ("--trades-from", "files.txt", "--export", "export")
 RESULT_NAMES = ("output", "export", "closing.csv")
 
 
@@ -97,18 +98,17 @@ class Night:
         return ["taskset", "--cpu-list", ",".join(str(cores[index % len(cores)]) for index in indices)]
 
     def make_command(self, host: int) -> list[str]:
-        """Without the input. A host beyond the node ranks is added to the running job."""
+        """Without FILE_OPTIONS. A host beyond the node ranks is added to the running job."""
         arguments = self.arguments
         role = ["--node-rank", str(host)] if host < arguments.nodes else ["--join"]
         return [*self.pin_to_cores(host, 1), self.rankscan, "replay",
                 "-n", str(arguments.ranks or 64 * arguments.nodes), "--nodes", str(arguments.nodes), *role,
                 "--rendezvous", arguments.rendezvous, "--key-file", str(arguments.key_file.resolve()),
                 "--steps", str(arguments.steps or -(-self.row_count * 64 // (150_000 * arguments.nodes))),
-                "--output", "output", "--closing", "closing.csv", "--export", "export", "--json",
-                *shlex.split(arguments.options)]
+                "--output", "output", "--closing", "closing.csv", "--json", *shlex.split(arguments.options)]
 
     def start_host(self, host: int) -> "subprocess.Popen[str]":
-        return subprocess.Popen([*self.make_command(host), "--trades-from", "files.txt"], cwd=self.get_directory(host),
+        return subprocess.Popen([*self.make_command(host), *FILE_OPTIONS], cwd=self.get_directory(host),
                                 stdout=subprocess.PIPE, text=True)
 
     def run_rankscan(self) -> Record:

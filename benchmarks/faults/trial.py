@@ -12,7 +12,7 @@ from comparison.commands import Record
 from faults.cases import Fault
 from faults.host import Host
 from faults.progress import Sample, format_changes, measure_stall, read_sample
-from whole_night import Night, read_books
+from whole_night import FILE_OPTIONS, Night, read_books
 
 POLL_INTERVAL_S = 0.02
 IDLE_POLL_INTERVAL_S = 0.5
@@ -38,7 +38,7 @@ class Trial:
 
     def _make_command(self, host: int) -> list[str]:
         generated_count = self._night.arguments.generate
-        workload = ["--generate", str(generated_count)] if generated_count else ["--trades-from", "files.txt"]
+        workload = ["--generate", str(generated_count)] if generated_count else list(FILE_OPTIONS)
         return [*self._night.make_command(host), *workload, "--log-format", "text",
                 *(["--metrics", self._metrics] if host == 0 else [])]
 

@@ -42,7 +42,10 @@ std::vector<int> list_host_ids(const MoveRequest& request) {
 void MoveRequester::observe_membership(Nanoseconds now, const Membership& membership, int own_host_id,
                                        Relocation relocation) {
   const std::map<int, Candidate> earlier_hosts = std::exchange(idle_hosts_, {});
+  LossHistory losses = std::move(losses_);
   if (placement_version_ != membership.get_placement_version()) *this = {};
+  losses_ = std::move(losses);
+  losses_.observe_membership(now, membership);
   placement_version_ = membership.get_placement_version();
   host_count_ = static_cast<int>(membership.hosts.size());
   is_eviction_enabled_ = is_eviction_enabled(membership, relocation);
@@ -176,7 +179,8 @@ std::optional<MoveRequest> MoveRequester::request_eviction(Nanoseconds now, cons
 }
 
 std::optional<MoveRequest> MoveRequester::request_rebalancing(Nanoseconds now, const JobProgress& progress) const {
-  if (idle_hosts_.empty() || now < add_duration(start_time_, kWarmUpNs)) return std::nullopt;
+  if (idle_hosts_.empty() || now < add_duration(start_time_, kWarmUpNs) || losses_.is_loss_expected(now))
+    return std::nullopt;
   MoveRequest request = describe_remaining_steps(progress);
   const bool has_work = request.remaining_ns > estimate_move_cost(host_count_);
   const bool is_rate_known = history_ && history_->get_duration() >= kWarmUpNs;

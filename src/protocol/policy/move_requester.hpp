@@ -8,6 +8,7 @@
 #include <map>
 
 #include "protocol/policy/host_condition.hpp"
+#include "protocol/policy/loss_history.hpp"
 #include "protocol/policy/progress_history.hpp"
 #include "protocol/status/status_messages.hpp"
 
@@ -60,6 +61,7 @@ class MoveRequester {
   std::map<int, Candidate> idle_hosts_;     // By identifier. Only the first host has them.
   std::optional<ProgressHistory> history_;  // Of the current loop or stage in this epoch, while steps remain.
   ProgramPhase phase_;
+  LossHistory losses_;                    // It outlasts a placement.
   Nanoseconds start_time_ = kNever;       // Of the epoch.
   Nanoseconds step_duration_ns_ = 0;      // Of all steps of the latest loop in this epoch.
   Nanoseconds final_wait_time_ = kNever;  // Since when a disk is slow although no step remains.

@@ -256,6 +256,20 @@ TEST(Rebalance, HostThatReturnsJustBeforeTheEndStaysIdle) {
   EXPECT_EQ(job.count_recoveries(), 1);
 }
 
+TEST(Rebalance, AReturnedHostStaysASpareWhileHostsAreLostEveryFewSeconds) {
+  TimedJob job(8, 1'000'000);
+  const auto replace_host = [&](int host_id) {
+    lose_host(job, host_id);
+    job.start_host(host_id);
+    job.run_for(3 * kSecondNs);
+  };
+  for (const int host_id : {1, 2}) replace_host(host_id);
+  const std::uint32_t recovery_count = job.count_recoveries();
+  for (const int host_id : {3, 4, 5, 6, 7}) replace_host(host_id);
+  EXPECT_EQ(job.count_recoveries(), recovery_count + 5);
+  EXPECT_TRUE(job.run_until([&] { return job.get_latest_membership()->hosts.size() == 8; }, 10 * kSecondNs));
+}
+
 TEST(Rebalance, FlappingHostCostsLittle) {
   TimedJob job(8, 10'000'000);
   const Nanoseconds end_time = job.get_time() + 300 * kSecondNs;
