@@ -1,5 +1,5 @@
 // A stream sends its share or the minimum quota, whichever is greater, so a segment has at most twice the budget of a
-// source or an endpoint, and the headers. Both budgets are well below half of a slot and of an inbox.
+// source or an endpoint, and the headers. The budgets leave room for that in a slot and in an inbox.
 #include "protocol/exchange/segment_budget.hpp"
 
 #include <fmt/format.h>
@@ -54,15 +54,21 @@ SegmentBudget::SegmentBudget(const plan::Topology& topology, const EpochSettings
   const auto buffer_bytes = static_cast<std::uint64_t>(plan::get_usable_buffer_bytes(settings.costs));
   endpoint_bytes_ =
       std::min(std::max(buffer_bytes / plan.pipeline_depth, (endpoint_count - 1) * kMinMessageBytes), inbox_bytes / 4);
-  min_quota_ = std::min(source_bytes_, kMaxFirstEndpointSlotSegments * slot_bytes / local_source_count) / stream_count_;
+  std::uint64_t first_source_bytes =
+      std::min(source_bytes_, kMaxFirstEndpointSlotSegments * slot_bytes / local_source_count);
+  if (stream_count_ > 1) {
+    const std::uint64_t wide_bytes =
+        std::min({kMaxWideSourceSegments * slot_bytes, kMaxWideEndpointSegments * slot_bytes / local_source_count,
+                  endpoint_bytes_, stream_count_ * 2 * kMinMessageBytes});
+    source_bytes_ = std::max(source_bytes_, wide_bytes);
+    // Until the first segment has finished, another rank of the lane may hold a result where the wide slots are. And
+    // that segment needs the summaries of ranks that are not sources.
+    if (find_max_lane_rank_count(topology.endpoints) == 1 && plan.collective == Collective::kAllToAll)
+      first_source_bytes = source_bytes_;
+  }
+  min_quota_ = first_source_bytes / stream_count_;
   if (endpoint_count > 1) min_quota_ = std::min(min_quota_, endpoint_bytes_ / source_count);
   min_quota_ = std::max(min_quota_, kLeastQuotaBytes);
-
-  const std::uint64_t wide_bytes =
-      std::min({kMaxWideSourceSegments * slot_bytes, kMaxWideEndpointSegments * slot_bytes / local_source_count,
-                endpoint_bytes_});
-  if (stream_count_ > 1)
-    source_bytes_ = std::max(source_bytes_, std::min(wide_bytes, stream_count_ * 2 * kMinMessageBytes));
 }
 
 std::uint64_t SegmentBudget::get_first_stride() const {
