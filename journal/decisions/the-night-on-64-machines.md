@@ -24,6 +24,10 @@ have no tunnel, no stolen time and cheap pages. The table is in [Where the time 
 ## The question for the fifth cluster
 Sleeping ranks, key ranges, small output copies, a long window and weighted hosts have all landed. What is the night's time now, and where is it spent? Do the weights help on real slow machines?
 
+## The question for the sixth cluster
+The night took 64 to 70 s, with 20 s in short stages and round trips, and a lost host sent the steps back to the start. Do the fixes hold where hosts stall? What do short and long calls
+take between 64 real hosts, beside MPI's patterns and plain TCP?
+
 ## Results
 All runs have 3 billion rows, the digest `e90f12eaf175d94c` and the generator's books. **The target of 60 s is missed.** The clusters differ in speed, so compare within one.
 
