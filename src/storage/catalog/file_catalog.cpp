@@ -53,9 +53,10 @@ void FileCatalog::scan_files(const Scan& scan) {
     update_names();
     if (scan.depth >= ScanDepth::kSync && !files_.empty() && !std::exchange(are_names_synced_, true)) directory_.sync();
     for (auto& [name, file] : files_) {
-      if (scan.is_cancelled()) return;
+      if (scan.is_cancelled()) break;
       has_work = scan_file(name, file, scan) || has_work;
     }
+    if (scan.consumer != nullptr) has_work = scan.consumer->end_pass() || has_work;
   }
 }
 
@@ -140,9 +141,6 @@ bool FileCatalog::read_segments(PartReader& reader, CatalogFile& file, const Sca
   const auto needs_read = [&](const Segment& segment) {
     return !segment.is_verified || (scan.consumer != nullptr && scan.consumer->needs_segment(segment));
   };
-  const auto is_awaited = [&](const Segment& segment) {
-    return needs_read(segment) && segment.steps.begin < scan.step;
-  };
   const auto backlog_count = std::ranges::count_if(file.segments, needs_read);
   if (backlog_count == 0) return false;
   const std::vector<Segment> segments = std::exchange(file.segments, {});
@@ -153,14 +151,10 @@ bool FileCatalog::read_segments(PartReader& reader, CatalogFile& file, const Sca
     if (!needs_read(segment)) {
       append_segment(file.segments, segment, file.synced_bytes);
     } else if ((read_count++ < kTurnSegmentCount || &segment == urgent_segment) && !scan.is_cancelled()) {
-      const std::size_t old_count = file.segments.size();
       read_segment(reader, segment, scan.consumer, file);
-      // The consumer can ask for the blocks again.
-      const auto intact_segments = std::span(file.segments).subspan(std::max<std::size_t>(old_count, 1) - 1);
-      has_work = has_work || std::ranges::any_of(intact_segments, is_awaited);
     } else {
       file.segments.push_back(segment);
-      has_work = has_work || is_awaited(segment);
+      has_work = has_work || segment.steps.begin < scan.step;
     }
   }
   return has_work;
@@ -182,7 +176,6 @@ void FileCatalog::read_segment(PartReader& reader, const Segment& segment, Block
     append_segment(file.segments, intact, file.synced_bytes);
     if (consumer != nullptr) consumer->add_block(reader, *block, extents);
   }
-  if (consumer != nullptr) consumer->end_segment();
 }
 
 std::vector<CommittedRange> FileCatalog::list_ranges(bool is_only_durable) const {

@@ -30,9 +30,10 @@ class BlockConsumer {
 
   // True if the catalog must read the segment even if it is verified.
   [[nodiscard]] virtual bool needs_segment(const Segment& segment) const = 0;
-  // For each intact block of a segment in order, and then end_segment().
+  // For each intact block of a segment, in order.
   virtual void add_block(PartReader& reader, const StoredBlock& block, std::span<const Extent> extents) = 0;
-  virtual void end_segment() = 0;
+  // After each pass over the files. Returns true if it needs some of the added blocks again.
+  virtual bool end_pass() = 0;
 };
 
 enum class ScanDepth : std::uint8_t {

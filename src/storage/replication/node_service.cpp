@@ -51,9 +51,9 @@ void NodeService::begin_epoch(const Manifest& manifest, const StorageLayout& lay
                               const detail::HostResources& resources) {
   epoch_stop_source_ = {};
   for (std::size_t index = 0; index < workers_.size(); ++index) {
-    auto includes_partition = [layout, node_index, index, thread_count = workers_.size()](std::uint32_t partition) {
+    auto includes_partition = [layout, node_index, index, threads = assign_threads(manifest)](std::uint32_t partition) {
       const std::uint32_t directory_index = layout.get_nodes()[node_index].directory_index;
-      return partition % thread_count == index && layout.find_owner(directory_index, partition) == node_index;
+      return threads.find_thread(partition) == index && layout.find_owner(directory_index, partition) == node_index;
     };
     workers_[index]->thread.submit_task([share = workers_[index]->share, manifest, includes_partition, resources] {
       enter_host_thread(resources);
@@ -67,7 +67,7 @@ ServerAddress NodeService::listen(const Manifest& manifest, const detail::HostDe
   if (!server_) {
     server_ = std::make_unique<ReplicaServer>(*environment_.file_system, environment_.path, environment_.io_timeout,
                                               environment_.reporter, environment_.input.make_cell_reader,
-                                              environment_.thread_count);
+                                              assign_threads(manifest));
   }
   return server_->listen(manifest, host);
 }

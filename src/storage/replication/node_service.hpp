@@ -67,6 +67,9 @@ class NodeService {
     IoThread::Ticket scan_ticket = 0;
   };
 
+  [[nodiscard]] ThreadAssignment assign_threads(const Manifest& manifest) const noexcept {
+    return {manifest.partition_count, manifest.group_host_count, workers_.size()};
+  }
   void submit_scans(ScanDepth depth, std::uint64_t end_step, std::optional<std::chrono::milliseconds> interval);
 
   Environment environment_;

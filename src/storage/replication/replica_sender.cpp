@@ -4,9 +4,9 @@
 
 #include <algorithm>
 #include <array>
+#include <cstring>
 #include <utility>
 
-#include "base/field_codec.hpp"
 #include "storage/replication/block_message.hpp"
 #include "transport/address.hpp"
 #include "transport/request_server.hpp"
@@ -17,7 +17,8 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 constexpr Nanoseconds kConnectTimeoutNs = 3'000'000'000;
-constexpr std::size_t kMaxReplyBytes = 16;
+// A message is sent once it has this size, which leaves room in its request for a typical block.
+constexpr std::size_t kMaxMessageBytes = kMaxChunkBytes * 3 / 4;
 constexpr std::chrono::seconds kOmissionRetryDelay{2};
 
 }  // namespace
@@ -71,30 +72,58 @@ void ReplicaSender::add_block(PartReader& reader, const StoredBlock& block, std:
   if (routes == routes_.end()) return;
   for (Route& route : routes->second) {
     if (!needs_steps(route, block.get_steps())) continue;
-    if (route.message_steps.get_ranges().empty()) {
-      pending_routes_.push_back(&route);
-      route.message = message_buffers_.take_buffer();
-      route.message.clear();
-      route.omits_input = Clock::now() >= route.omission_time;
-    }
     // A block that cannot be read again counts as sent too. The next coverage shows that its copy is missing.
-    route.message_steps.insert(block.get_steps());
-    append_block_message(reader, block, extents, network_->run_id, route.omits_input, route.message);
+    route.unneeded_steps.insert(block.get_steps());
+    Target& target = targets_.at(route.target_node);
+    std::vector<std::byte>& message = target.message;
+    if (message.capacity() == 0) (message = message_buffers_.take_buffer()).clear();
+    const bool omits_input = Clock::now() >= route.omission_time;
+    const std::size_t frame_offset = message.size();
+    message.resize(frame_offset + sizeof(BlockFrame));
+    append_block_message(reader, block, extents, network_->run_id, omits_input, message);
+    const BlockFrame frame{message.size() - frame_offset - sizeof(BlockFrame), omits_input ? 1U : 0U};
+    std::memcpy(&message[frame_offset], &frame, sizeof frame);
+    if (frame.byte_count == 0) {
+      message.resize(frame_offset);
+    } else {
+      target.blocks.push_back({&route, block.get_steps(), omits_input});
+    }
+    if (message.size() >= kMaxMessageBytes) flush_message(route.target_node);
   }
 }
 
-void ReplicaSender::end_segment() {
-  for (Route* const route : std::exchange(pending_routes_, {})) {
-    const StepRange written_steps{0, send_message(*route)};
-    for (const StepSet steps = std::exchange(route->message_steps, {}); const StepRange range : steps.get_ranges())
-      route->unneeded_steps.insert(range.intersect(written_steps));
-    message_buffers_.return_buffer(std::exchange(route->message, {}));
+bool ReplicaSender::end_pass() {
+  for (const auto& [node, target] : targets_) {
+    if (!target.blocks.empty()) flush_message(node);
   }
+  return std::exchange(needs_blocks_again_, false);
 }
 
-std::uint64_t ReplicaSender::send_message(Route& route) {
-  Target& target = targets_.at(route.target_node);
-  const ServerAddress& server = network_->servers.at(route.target_node);
+void ReplicaSender::flush_message(std::uint32_t target_node) {
+  const std::vector<std::byte> reply = send_message(target_node);
+  Target& target = targets_.at(target_node);
+  const bool is_answered = reply.size() == target.blocks.size();
+  for (std::size_t index = 0; index < target.blocks.size(); ++index) {
+    const auto& [route, steps, omits_input] = target.blocks[index];
+    if (is_answered && reply[index] != std::byte{0}) {
+      if (!omits_input && route->omission_time == Clock::time_point::max())
+        route->omission_time = Clock::now() + kOmissionRetryDelay;
+      continue;
+    }
+    StepSet needed_steps = route->unneeded_steps.get_complement(UINT64_MAX);
+    needed_steps.insert(steps);
+    route->unneeded_steps = needed_steps.get_complement(UINT64_MAX);
+    if (!is_answered || !omits_input) continue;
+    route->omission_time = Clock::time_point::max();
+    needs_blocks_again_ = true;
+  }
+  target.blocks.clear();
+  message_buffers_.return_buffer(std::exchange(target.message, {}));
+}
+
+std::vector<std::byte> ReplicaSender::send_message(std::uint32_t target_node) {
+  Target& target = targets_.at(target_node);
+  const ServerAddress& server = network_->servers.at(target_node);
   std::string error;
   // A healthy server closes idle connections too, so only a new one shows whether it has failed.
   for (bool is_new = false; !is_new;) {
@@ -104,14 +133,9 @@ std::uint64_t ReplicaSender::send_message(Route& route) {
         target.stream = transport::SecureStream::connect(server.address, network_->link_local_interface, server.key,
                                                          {kConnectTimeoutNs, network_->stop_token});
       }
-      const std::uint64_t end_step = send_chunks(*target.stream, route);
+      std::vector<std::byte> reply = send_chunks(*target.stream, target);
       target.failure.reset();
-      if (end_step != UINT64_MAX) {
-        route.omission_time = Clock::time_point::max();
-      } else if (route.omission_time == Clock::time_point::max()) {
-        route.omission_time = Clock::now() + kOmissionRetryDelay;
-      }
-      return end_step;
+      return reply;
     } catch (const std::runtime_error& failure) {
       error = failure.what();
       target.stream.reset();
@@ -121,20 +145,20 @@ std::uint64_t ReplicaSender::send_message(Route& route) {
   target.failure = {
       target.failure ? target.failure->start_time : Clock::now(),
       fmt::format("cannot copy output to TCP address {}: {}", transport::format_address(server.address), error)};
-  return 0;
+  return {};
 }
 
-std::uint64_t ReplicaSender::send_chunks(transport::SecureStream& stream, const Route& route) const {
-  const Bytes message = route.message;
+std::vector<std::byte> ReplicaSender::send_chunks(transport::SecureStream& stream, const Target& target) const {
+  const Bytes message = target.message;
   std::vector<std::byte> reply;
-  for (ChunkHeader header{sender_id_, 0, message.size(), route.omits_input ? 1U : 0U}; header.offset < message.size();
+  for (ChunkHeader header{sender_id_, 0, message.size()}; header.offset < message.size();
        header.offset += kMaxChunkBytes) {
     const std::array parts{Bytes(std::as_bytes(std::span(&header, 1))),
                            message.subspan(header.offset, std::min(kMaxChunkBytes, message.size() - header.offset))};
-    reply = transport::send_request_parts(stream, parts, kMaxReplyBytes,
+    reply = transport::send_request_parts(stream, parts, target.blocks.size(),
                                           {network_->reply_timeout.count(), network_->stop_token});
   }
-  return reply.empty() ? UINT64_MAX : decode_fields<std::uint64_t>(reply).value_or(0);
+  return reply;
 }
 
 }  // namespace rankscan::storage

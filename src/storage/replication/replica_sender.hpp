@@ -38,36 +38,41 @@ class ReplicaSender final : public BlockConsumer {
 
   [[nodiscard]] bool needs_segment(const Segment& segment) const override;
   void add_block(PartReader& reader, const StoredBlock& block, std::span<const Extent> extents) override;
-  void end_segment() override;
+  bool end_pass() override;
 
  private:
   // The transfers of one partition to one target.
   struct Route {
     std::uint32_t target_node = 0;
-    StepSet unneeded_steps;  // Sent already, or in no transfer.
-    std::vector<std::byte> message;
-    StepSet message_steps;
-    bool omits_input = false;  // In `message`.
-    // Messages omit the input from this time on. After the target has lacked it, at least one includes it.
+    StepSet unneeded_steps;  // Sent already, in the target's message, or in no transfer.
+    // Blocks omit the input from this time on. After the target has lacked it, at least one includes it.
     std::chrono::steady_clock::time_point omission_time{};
+  };
+  struct AddedBlock {
+    Route* route = nullptr;
+    StepRange steps;
+    bool omits_input = false;
   };
   struct Target {
     std::optional<transport::SecureStream> stream;
     std::optional<SendFailure> failure;
     bool is_suspended = false;
+    std::vector<std::byte> message;
+    std::vector<AddedBlock> blocks;  // Those of `message`.
   };
 
   [[nodiscard]] bool needs_steps(const Route& route, StepRange steps) const;
-  // Both return the step before which the target has written the route's message.
-  std::uint64_t send_message(Route& route);
-  std::uint64_t send_chunks(transport::SecureStream& stream, const Route& route) const;
+  void flush_message(std::uint32_t target_node);
+  // Returns the reply, which is empty after a failure.
+  std::vector<std::byte> send_message(std::uint32_t target_node);
+  [[nodiscard]] std::vector<std::byte> send_chunks(transport::SecureStream& stream, const Target& target) const;
 
   std::shared_ptr<const ReplicaNetwork> network_;
   std::uint64_t sender_id_ = generate_unique_id();
   std::map<std::pair<std::uint32_t, std::uint32_t>, std::vector<Route>> routes_;  // By partition count and partition.
-  std::vector<Route*> pending_routes_;                                            // Those with a message.
   std::map<std::uint32_t, Target> targets_;                                       // By node.
   BufferPool message_buffers_;
+  bool needs_blocks_again_ = false;  // Of this pass.
 };
 
 }  // namespace rankscan::storage

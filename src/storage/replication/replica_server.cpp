@@ -6,7 +6,6 @@
 #include <cstring>
 #include <future>
 
-#include "base/field_codec.hpp"
 #include "transport/keys.hpp"
 #include "transport/udp_socket.hpp"
 
@@ -23,10 +22,19 @@ FileDescriptor open_listener(const protocol::Address& preferred) try {
 
 }  // namespace
 
+struct ReplicaServer::FramedBlock {
+  enum class Outcome : std::uint8_t { kLacksInput, kWritten, kInvalid };  // The first two are bytes of the reply.
+
+  Bytes bytes;
+  bool omits_input = false;
+  std::size_t thread_index = 0;
+  Outcome outcome = Outcome::kInvalid;
+};
+
 ReplicaServer::ReplicaServer(FileSystem& file_system, const std::filesystem::path& path,
                              std::chrono::nanoseconds io_timeout, const std::shared_ptr<LoopReporter>& reporter,
-                             const std::function<LocalCellReader()>& make_cell_reader, std::size_t thread_count)
-    : writers_(thread_count) {
+                             const std::function<LocalCellReader()>& make_cell_reader, ThreadAssignment threads)
+    : threads_(threads), writers_(threads.thread_count) {
   for (Writer& writer : writers_) {
     writer.files = std::make_shared<Files>(file_system, path, io_timeout);
     if (make_cell_reader) writer.files->read_cell = make_cell_reader();
@@ -88,48 +96,73 @@ std::vector<std::byte> ReplicaServer::on_request(Bytes request) {
   messages_.erase(header.sender_id);
   lock.unlock();
   if (header.offset == 0) {
-    message = message_buffers_->take_buffer();
+    message = message_buffers_.take_buffer();
     message.clear();
   }
   if (header.offset != message.size()) throw transport::RequestRefusal("a chunk is out of order");
   message.insert(message.end(), request.begin() + sizeof(header), request.end());
-  if (message.size() >= header.message_bytes) return write_message(std::move(message), header.omits_input != 0);
+  if (message.size() >= header.message_bytes) return write_message(std::move(message));
   lock.lock();
   messages_[header.sender_id] = std::move(message);
   return {};
 }
 
-std::vector<std::byte> ReplicaServer::write_message(std::vector<std::byte> message, bool omits_input) {
-  BlockHeader first_header;
-  if (message.size() < sizeof first_header) throw transport::RequestRefusal("the message has no block");
-  std::memcpy(&first_header, message.data(), sizeof first_header);
-  const Writer& writer = writers_[first_header.partition % writers_.size()];
-  const auto reply = std::make_shared<std::optional<std::vector<std::byte>>>();
-  const IoThread::Ticket ticket =
-      writer.thread->submit_task([files = writer.files, buffers = message_buffers_, run = run_,
-                                  message = std::move(message), omits_input, reply]() mutable {
-        *reply = files->write_blocks(message, run, omits_input);
-        buffers->return_buffer(std::move(message));
-      });
-  while (!writer.thread->wait_for_task(ticket, kClosePollInterval)) {
-    if (is_closing_) throw transport::RequestRefusal("its epoch has ended");
+std::vector<std::byte> ReplicaServer::write_message(std::vector<std::byte> bytes) {
+  struct Message {
+    std::vector<std::byte> bytes;
+    std::vector<FramedBlock> blocks{};
+  };
+  const auto message = std::make_shared<Message>(Message{std::move(bytes)});
+  std::map<std::size_t, IoThread::Ticket> tickets;  // By thread.
+  for (Bytes rest = message->bytes; !rest.empty();) {
+    struct {
+      BlockFrame frame;
+      BlockHeader header;
+    } start;
+    if (rest.size() >= sizeof start) std::memcpy(&start, rest.data(), sizeof start);
+    if (start.frame.byte_count < sizeof start.header || start.frame.byte_count > rest.size() - sizeof start.frame)
+      throw transport::RequestRefusal("a block is truncated");
+    const std::size_t thread_index = threads_.find_thread(start.header.partition);
+    message->blocks.push_back(
+        {rest.subspan(sizeof start.frame, start.frame.byte_count), start.frame.omits_input != 0, thread_index});
+    tickets.try_emplace(thread_index);
+    rest = rest.subspan(sizeof start.frame + start.frame.byte_count);
   }
-  if (!*reply) throw transport::RequestRefusal("a block is corrupt or belongs to another run");
-  return std::move(**reply);
+  for (auto& [thread_index, ticket] : tickets) {
+    const Writer& writer = writers_[thread_index];
+    ticket = writer.thread->submit_task([files = writer.files, run = run_, message, index = thread_index] {
+      for (FramedBlock& block : message->blocks) {
+        if (block.thread_index == index) files->write_block(block, run);
+      }
+    });
+  }
+  for (const auto& [thread_index, ticket] : tickets) {
+    while (!writers_[thread_index].thread->wait_for_task(ticket, kClosePollInterval)) {
+      if (is_closing_) throw transport::RequestRefusal("its epoch has ended");
+    }
+  }
+  std::vector<std::byte> reply;
+  for (const FramedBlock& block : message->blocks) {
+    if (block.outcome == FramedBlock::Outcome::kInvalid)
+      throw transport::RequestRefusal("a block is corrupt or belongs to another run");
+    reply.push_back(static_cast<std::byte>(block.outcome));
+  }
+  message_buffers_.return_buffer(std::move(message->bytes));
+  return reply;
 }
 
-std::optional<std::vector<std::byte>> ReplicaServer::Files::write_blocks(Bytes message, const RunStart& run,
-                                                                         bool omits_input) {
-  while (!message.empty()) {
-    const std::optional<ReceivedBlock> received =
-        take_block_message(message, omits_input ? &read_cell : nullptr, block);
-    if (!received) return std::nullopt;
-    const BlockHeader& header = received->header;
-    if (header.run_id != run.run_id || header.group_host_count != run.group_host_count) return std::nullopt;
-    if (!received->is_intact) return omits_input ? std::optional(encode_fields(header.first_step)) : std::nullopt;
+void ReplicaServer::Files::write_block(FramedBlock& framed, const RunStart& run) {
+  const std::optional<ReceivedBlock> received =
+      take_block_message(framed.bytes, framed.omits_input ? &read_cell : nullptr, block);
+  if (!received) return;
+  const BlockHeader& header = received->header;
+  if (header.run_id != run.run_id || header.group_host_count != run.group_host_count) return;
+  if (received->is_intact) {
     writer.append_block(block, header.partition, header.partition_count);
+    framed.outcome = FramedBlock::Outcome::kWritten;
+  } else if (framed.omits_input) {
+    framed.outcome = FramedBlock::Outcome::kLacksInput;
   }
-  return std::vector<std::byte>();
 }
 
 }  // namespace rankscan::storage

@@ -20,7 +20,7 @@ class ReplicaServer {
  public:
   ReplicaServer(FileSystem& file_system, const std::filesystem::path& path, std::chrono::nanoseconds io_timeout,
                 const std::shared_ptr<LoopReporter>& reporter, const std::function<LocalCellReader()>& make_cell_reader,
-                std::size_t thread_count);
+                ThreadAssignment threads);
   ReplicaServer(const ReplicaServer&) = delete;
   ReplicaServer& operator=(const ReplicaServer&) = delete;
   ~ReplicaServer() { close(); }
@@ -38,12 +38,13 @@ class ReplicaServer {
   [[nodiscard]] bool has_foreign_change() const noexcept;
 
  private:
+  struct FramedBlock;
+
   struct Files {
     Files(FileSystem& file_system, const std::filesystem::path& path, std::chrono::nanoseconds io_timeout)
         : watchdog(std::make_shared<IoWatchdog>(io_timeout)), directory(file_system, path, watchdog) {}
 
-    // Returns the reply, or nullopt if the message is invalid.
-    std::optional<std::vector<std::byte>> write_blocks(Bytes message, const RunStart& run, bool omits_input);
+    void write_block(FramedBlock& framed, const RunStart& run);
 
     std::shared_ptr<IoWatchdog> watchdog;
     Directory directory;
@@ -58,10 +59,11 @@ class ReplicaServer {
 
   // Both return the reply.
   std::vector<std::byte> on_request(Bytes request);
-  std::vector<std::byte> write_message(std::vector<std::byte> message, bool omits_input);
+  std::vector<std::byte> write_message(std::vector<std::byte> bytes);
 
+  ThreadAssignment threads_;
   std::vector<Writer> writers_;
-  std::shared_ptr<BufferPool> message_buffers_ = std::make_shared<BufferPool>();
+  BufferPool message_buffers_;
   RunStart run_;
   std::atomic<bool> is_closing_ = false;
   std::mutex mutex_;                                          // Guards messages_.
