@@ -155,6 +155,7 @@ void ModelDisk::remove_file(const std::string& path) {
 }
 
 Result ModelFileSystem::run_operation(const std::function<Result()>& operation, const std::function<void()>& on_fault) {
+  const std::shared_lock operation_lock(operation_mutex_);
   if (is_killed) return -ESRCH;
   const int error = before_operation();
   const std::scoped_lock lock(disk_->mutex_);

@@ -9,6 +9,7 @@
 #include <mutex>
 #include <random>
 #include <set>
+#include <shared_mutex>
 
 #include "storage/io/file_system.hpp"
 
@@ -100,6 +101,9 @@ class ModelFileSystem final : public storage::FileSystem {
   Result rename_exclusively(const std::string& old_path, const std::string& new_path) override;
   Result remove_file(const std::string& path) override;
 
+  // After is_killed is set: returns once the operations that it interrupts have had their effect.
+  void wait_for_exit() { const std::scoped_lock lock(operation_mutex_); }
+
  private:
   // Calls `operation` under the disk's lock, or `on_fault` if the operation fails or the process is killed in it.
   Result run_operation(
@@ -110,6 +114,7 @@ class ModelFileSystem final : public storage::FileSystem {
   std::shared_ptr<ModelDisk> disk_;
   std::vector<std::shared_ptr<ModelDisk::Inode>> descriptors_;
   std::set<int> direct_descriptors_;
+  std::shared_mutex operation_mutex_;
 };
 
 }  // namespace rankscan::test

@@ -234,7 +234,18 @@ Status ModelJob::run() {
     }
     lock.unlock();
     threads.clear();
+    wait_for_killed_processes();
     if (Status status = epoch_->get_status(); !status.is_transient()) return status;
+  }
+}
+
+// A launcher restarts a rank only after its process has exited. Stopped processes model those that do not exit.
+void ModelJob::wait_for_killed_processes() {
+  for (const auto& process : processes_) {
+    std::unique_lock lock(mutex_);
+    const bool is_exiting = process->file_system.is_killed && !process->is_stopped;
+    lock.unlock();
+    if (is_exiting) process->file_system.wait_for_exit();
   }
 }
 

@@ -95,6 +95,7 @@ class ModelJob {
 
   storage::InputAccess make_input_access(int host);
   void start_process(std::uint32_t rank);
+  void wait_for_killed_processes();
   void run_attempt(Process& process);
   std::uint64_t run_steps(Process& process, storage::StepRange steps);
   // Fails the test unless the disks lack output before `end_step`, which is the only reason for a snapshot, and an
