@@ -13,4 +13,5 @@ A machine that joined a healthy job stayed idle, because only the blocks of lost
 | Take an equal share from the eight busiest hosts | Chosen. The first version took each donor's last ranks, which gave eight endpoints. Adjacent donors now give adjacent ranks, which gives four |
 | Move only if the estimate shows a gain | Rejected for an added host. One host more than 64 never shortens a step, but the eighth does, and stages gain from each |
 
-Returned hosts now get ranks in a stage too, by the same estimate as in a loop, from that stage's own remaining time. Assuming that more stages follow would move ranks at the end of the export.
+Returned hosts now get ranks in a stage too, from that stage's own remaining time. Assuming that more stages follow would move ranks at the end of the export. The first version used the loop's
+estimate, a fifth of the time, and moved ranks in an export of 7 s, which then had to commit its output again. A stage gains only the share of one host.

@@ -51,11 +51,12 @@ struct MoveRequest {
   std::uint64_t completed_step_count = 0;
   std::uint64_t remaining_step_count = 0;
   bool is_required = false;  // See LoopSignal::kNeedsIdleHosts.
+  bool is_in_stage = false;  // Hosts take tasks as they finish others, so their count matters and not their ranks.
 
   bool operator==(const MoveRequest&) const = default;
   static auto get_fields(auto& self) {
     return std::tie(self.slow_hosts, self.idle_host_ids, self.remaining_ns, self.completed_step_count,
-                    self.remaining_step_count, self.is_required);
+                    self.remaining_step_count, self.is_required, self.is_in_stage);
   }
 };
 

@@ -182,6 +182,7 @@ std::optional<MoveRequest> MoveRequester::request_rebalancing(Nanoseconds now, c
   if (idle_hosts_.empty() || now < add_duration(start_time_, kWarmUpNs) || losses_.is_loss_expected(now))
     return std::nullopt;
   MoveRequest request = describe_remaining_steps(progress);
+  request.is_in_stage = phase_.is_in_stage;
   const bool has_work = request.remaining_ns > estimate_move_cost(host_count_);
   const bool is_rate_known = history_ && history_->get_duration() >= kWarmUpNs;
   request.idle_host_ids = list_eligible_hosts(now);

@@ -209,8 +209,10 @@ std::optional<Membership> rebalance_ranks(const Membership& current, const Polic
       is_required = true;  // The operator has asked for the move.
     }
   }
-  const double time_factor = estimate_load_factor(current, *next) *
-                             (next->hosts.size() > current.hosts.size() ? kFewerEndpointsTimeFactor : 1);
+  const double host_factor = static_cast<double>(current.hosts.size()) / static_cast<double>(next->hosts.size());
+  const double time_factor =
+      request->is_in_stage ? host_factor
+                           : estimate_load_factor(current, *next) * (host_factor < 1 ? kFewerEndpointsTimeFactor : 1);
   const Nanoseconds cost_ns = cost_factor * estimate_move_cost(static_cast<int>(current.hosts.size()));
   if (!is_required && !is_move_profitable(request->remaining_ns, time_factor, cost_ns)) return std::nullopt;
   return next;

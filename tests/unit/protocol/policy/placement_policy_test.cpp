@@ -376,5 +376,16 @@ TEST(PolicyState, EachQuarantineIsTwiceAsLongUpToTheMaximum) {
   EXPECT_EQ(decode_fields<PolicyState>(encode_fields(state)), state);
 }
 
+// One of four hosts has half as many ranks again. A loop gains a third of its time, and a stage a fifth.
+TEST_F(Policy, AReturnedHostGainsLessInAStageThanInALoop) {
+  set_placement(membership, {0, 0, 0, 0, 1, 1, 1, 1, 2, 2, 2, 2, 3, 3, 3, 3, 2, 2, 3, 3});
+  membership.hosts.pop_back();
+  for (const bool is_in_stage : {true, false}) {
+    get_condition(0).speed.move_request = {
+        .idle_host_ids = {4}, .remaining_ns = 3 * kSecondNs, .is_in_stage = is_in_stage};
+    EXPECT_EQ(decide_after(0).directive.action, is_in_stage ? JobAction::kNone : JobAction::kDrain);
+  }
+}
+
 }  // namespace
 }  // namespace rankscan::protocol
