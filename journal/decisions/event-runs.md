@@ -36,7 +36,7 @@ With the events at hand, a record needs only its book's state. The extent stores
 zero unless a surcharge applies. The prediction is the format's own function, so a later change of the replay's rules only costs bytes. Tests fix its bytes.
 
 The first states take 9.5 of the 18.3 bytes, since more than half of 37 records are their book's first. Chaining the partitions of a host would remove most of that, but an extent could then
-not be copied, recomputed or read alone. That was not built.
+not be copied, recomputed or read alone. That was not built then; [groups of partitions](groups-and-computed-copies.md) later replaced this encoding.
 
 At first generated events were stored too, to have one path, and only trades were predicted. That took 9.8 bytes with 8 books, against 15.7 before. But on 64 machines each byte of an extent cost about 10 ns, and
 two copies of a generated night saturated the slowest hosts. Now the decoder regenerates those events, and all kinds are predicted. With 40 million events of 64 books, in three alternating runs, the two changes together

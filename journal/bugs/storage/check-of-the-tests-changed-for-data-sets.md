@@ -39,7 +39,8 @@ A drain that the ranks never answer, as when their epoch has already failed, sti
 | `InputProbe` | `DataSetFault.AHostWhoseReadsNeverReturnLosesItsRanks` |
 | `HostService`, `ShardBuffer`, the page cache probe | None: their mechanisms are gone |
 
-No test now checks that a cell file stays open from its first write until it is synchronised, or that a taken TCP port gives a warning.
+`FragmentStore.ACellFileStaysOpenFromItsFirstWriteUntilItIsSynchronised` restores the test of that name. A taken TCP port no longer gives a warning: the server listens on any other
+port, as `docs/cluster.md` says, and `RemoteShards.ATakenTcpPortIsOnlyAWarning` checks that the job succeeds.
 
 ## Changed limits and workloads
 | Change | Verdict |

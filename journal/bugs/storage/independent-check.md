@@ -41,7 +41,7 @@ The order of `fsync` calls held in a review: a block counts after its file and d
 device; a checkpoint follows its output, and the last one follows the commit record. This check did not cut real power.
 
 Of the changed and removed tests, one had lost a promise, and is restored. The test of a stop during a recomputation went with
-the background repair, and no direct replacement was found.
+the background repair; `LostDisk.AStopInterruptsARepairAndAResumeCompletesIt` now holds its promise.
 
 ## A hang at the start
 Five times in these 839 jobs, no job formed, and all hosts printed "still missing: rank R on host H". R was always the first rank of
