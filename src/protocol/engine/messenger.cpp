@@ -113,10 +113,10 @@ Messenger::EagerBurst Messenger::load_message(const ExecutionState& run, const p
   const std::uint32_t message_bytes = message_.get_byte_count();
 
   // The messages that can be in flight together share the limits of both links.
-  constexpr int kOverlappingRoundCount = 4;
+  const int overlapping_round_count = is_exchange(run.cached->plan.collective) ? 1 : 4;
   const int execution_count = std::max<int>(run.cached->plan.pipeline_depth, run.cached->signature.batch_concurrency);
   const std::size_t message_count =
-      round_send_count * (execution_count > 1 ? execution_count * kOverlappingRoundCount : 1);
+      round_send_count * (execution_count > 1 ? execution_count * overlapping_round_count : 1);
   const PathLimits path = region_.get_path_limits(instruction.peer).load(std::memory_order_relaxed);
   const std::uint64_t limit_bytes = std::min(path.credit_bytes, send_limit);
   const auto share_bytes = static_cast<std::uint32_t>(std::max(limit_bytes / message_count, kMinEagerBytes));
@@ -240,11 +240,21 @@ void Messenger::probe_after_silence(Nanoseconds now, std::span<const ExecutionSt
   }
   if (!silence_timer_.consume_expiry(now)) return;
   if (!std::exchange(has_probed_, true)) estimator.record_request();
+  // In an exchange all endpoints can wait for all others, and their probes would keep the late ones from running. The
+  // first missing messages suffice for progress, after which the next ones are probed.
+  constexpr int kMinExchangeProbeCount = 16;
+  constexpr int kMaxExchangeProbeRounds = 32;
+  int probe_count =
+      is_exchange(waiting_runs.front()->cached->plan.collective)
+          ? std::max(kMinExchangeProbeCount, region_.get_topology().get_endpoint_count() / kMaxExchangeProbeRounds)
+          : INT32_MAX;
   for (const ExecutionState* run : waiting_runs) {
     for (const plan::Instruction& instruction : get_round_instructions(*run)) {
       const MessageKey key = make_key(*run, instruction);
       const ReceivedMessage* message = receiver_.get_mailbox().find(key);
-      if (message == nullptr || !message->content.is_complete()) receiver_.queue_probe(key, run->get_signature());
+      if (message != nullptr && message->content.is_complete()) continue;
+      receiver_.queue_probe(key, run->get_signature());
+      if (--probe_count == 0) return;
     }
   }
 }

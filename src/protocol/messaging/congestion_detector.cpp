@@ -10,6 +10,9 @@ constexpr Nanoseconds kMinNoiseNs = 1'000'000;
 constexpr Nanoseconds kMaxNoiseNs = 3'000'000;
 // A queue that stays longer than this would delay the agents' votes, which share the link.
 constexpr Nanoseconds kMaxStandingDelayNs = 100'000'000;
+// A sender that stalls after taking a timestamp delays one burst. A queue also delays those between two such bursts.
+constexpr int kMinStandingSampleCount = 4;
+constexpr Nanoseconds kStandingSampleIntervalNs = kMaxStandingDelayNs / kMinStandingSampleCount;
 // A long delay that outlasts this is a new route, or an execution of a clock.
 constexpr Nanoseconds kRouteChangeNs = 5'000'000'000;
 // Transit times come from clocks that no time daemon slews. Their oscillators differ by less than 500 ppm.
@@ -34,10 +37,18 @@ CongestionSample CongestionDetector::record_delivery(Nanoseconds now, Nanosecond
   constexpr double kAveragedBytes = 1 << 20;
   mean_delay_ns_ += (static_cast<double>(delay_ns_) - mean_delay_ns_) * byte_count / kAveragedBytes;
   long_delay_start_time_ = delay_ns_ > kMaxStandingDelayNs ? std::min(long_delay_start_time_, now) : kNever;
+  if (long_delay_start_time_ == kNever) {
+    long_delay_sample_count_ = 0;
+  } else if (long_delay_sample_count_ == 0 || now - long_delay_sample_time_ >= kStandingSampleIntervalNs) {
+    long_delay_sample_count_ = std::min(long_delay_sample_count_ + 1, kMinStandingSampleCount);
+    long_delay_sample_time_ = now;
+  }
+  const bool is_queue_standing =
+      long_delay_sample_count_ == kMinStandingSampleCount && now - long_delay_start_time_ > kMaxStandingDelayNs;
   return {.delivered_bytes = byte_count,
           .undelayed_bytes = delay_ns_ < noise_ns_ ? byte_count : 0,
           .round_trip_ns = get_round_trip_time(),
-          .congestion = now - long_delay_start_time_ > kMaxStandingDelayNs ? Congestion::kDelay : Congestion::kNone};
+          .congestion = is_queue_standing ? Congestion::kDelay : Congestion::kNone};
 }
 
 // A queue drops datagrams only while it is full. So if many losses occur at other times, the path loses datagrams at

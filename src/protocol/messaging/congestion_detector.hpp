@@ -33,6 +33,8 @@ class CongestionDetector {
   Nanoseconds delay_ns_ = 0;
   Nanoseconds previous_delay_ns_ = 0;
   Nanoseconds long_delay_start_time_ = kNever;
+  int long_delay_sample_count_ = 0;  // Since then, of samples that are well apart.
+  Nanoseconds long_delay_sample_time_ = 0;
   double mean_delay_ns_ = 0;
   double random_loss_fraction_ = 0;  // Of recent losses, those that occurred while the queue was not full.
 };

@@ -61,8 +61,12 @@ void MessageReceiver::queue_probe(const MessageKey& key, const Signature& signat
 // The oldest execution comes first, because the later ones cannot finish before it.
 void MessageReceiver::queue_grants(Nanoseconds now) {
   std::uint64_t credit_bytes = controller_.get_max_bytes_in_flight();
+  // Each path with a grant is probed while its sender is late. Hundreds of them would overload the senders' agents.
+  constexpr int kMaxGrantedPathCount = 32;
+  int granted_path_count = 0;
   for (const std::uint32_t sender : active_senders_) {
     const InboundPath& path = paths_.at(sender);
+    granted_path_count += path.count_granted_bytes() != 0 ? 1 : 0;
     if (!path.is_silent()) credit_bytes -= std::min(credit_bytes, path.count_granted_bytes());
   }
   std::ranges::sort(ungranted_ranges_, {}, [](const UngrantedRange& ungranted) {
@@ -75,6 +79,7 @@ void MessageReceiver::queue_grants(Nanoseconds now) {
     if (message == nullptr || message->content.find_missing_range(range).is_empty()) range = {};
     if (range.is_empty() || paths_.at(key.sender).is_silent()) continue;
     if (credit_bytes < std::min(range.get_size(), controller_.get_burst_bytes())) break;
+    if (paths_.at(key.sender).count_granted_bytes() == 0 && ++granted_path_count > kMaxGrantedPathCount) break;
     InboundPath& path = activate_path(key.sender);
     const auto max_bytes = static_cast<std::uint32_t>(credit_bytes);
     const OffsetRange granted = range.take_prefix(

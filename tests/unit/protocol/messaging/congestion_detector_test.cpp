@@ -28,6 +28,22 @@ TEST(CongestionDetector, RandomLossWithSchedulingDelaysIsRarelyCongestion) {
   EXPECT_LT(congestion_count, 60);
 }
 
+TEST(CongestionDetector, AStandingQueueIsCongestionButTwoBurstsOfAStalledSenderAreNot) {
+  constexpr Nanoseconds kMillisecond = 1'000'000;
+  CongestionDetector detector({});
+  detector.record_delivery(0, 0, 1400);
+  for (const Nanoseconds start_time : {200 * kMillisecond, 400 * kMillisecond}) {
+    for (int index = 0; index < 40; ++index) {
+      EXPECT_EQ(detector.record_delivery(start_time + index, 150 * kMillisecond, 1400).congestion, Congestion::kNone);
+    }
+  }
+  detector.record_delivery(500 * kMillisecond, 0, 1400);
+  for (int index = 0; index <= 11; ++index) {
+    EXPECT_EQ(detector.record_delivery((700 + 10 * index) * kMillisecond, 150 * kMillisecond, 1400).congestion,
+              index == 11 ? Congestion::kDelay : Congestion::kNone);
+  }
+}
+
 TEST(CongestionDetector, OneLossInALongQueueIsCongestion) {
   CongestionDetector detector({});
   detector.record_delivery(0, 0, 1400);
