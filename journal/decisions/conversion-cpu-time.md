@@ -41,7 +41,21 @@ Figures are ns a row in one profile of 10 million rows each, on a machine at a l
 | Separators with AVX2 and BMI1, on a processor without AVX-512 | 34 on the cluster | 16 here |
 | Lookups of codes and names of up to 8 bytes | 25 | 17 |
 
-MEASUREMENTS
+All changes together, and those of the stages' runtime, on 4 cores of an idle AMD EPYC without AVX-512. These are three alternating runs of `rankscan convert`, with equal fingerprints.
+
+| Input | Before, ns a row | After | Before, s | After |
+|---|---|---|---|---|
+| Plain files | 348 to 383 | 186 to 190 | 1.5 to 1.6 | 0.8 |
+| zstd | 417 to 561 | 248 to 292 | 1.8 to 2.5 | 1.1 to 1.3 |
+| Counters out of order | 444 to 503 | 299 to 354 | 1.0 to 1.2 | 0.7 to 0.9 |
+| UUIDs | 580 to 594 | 564 to 635 | 1.3 | 1.8 to 2.2 |
+| 62,000 books | 914 to 971 | 778 to 828 | 2.2 to 2.4 | 2.4 to 2.5 |
+| A file twice | 1,955 to 2,320 | 2,315 to 2,485 | 1.1 to 1.3 | 1.4 |
+
+**Three cases became slower.** UUIDs take 50 bytes a row in the spool, whose direct reads waited for the disk. Two tasks for each core gained nothing, since
+the disk was the limit. Such blocks now use the page cache: 4 million rows then took 0.9 to 1.2 s instead of 2.0 to 2.2 s, and 0.9 to 1.1 s before all changes, in four runs under load.
+The peak memory rose from 300 to 525 MiB with many books, and from 220 to 350 MiB for the repeated file.
+The whole night on two emulated hosts took 0.24 and 0.26 of DuckDB's CPU time on the loaded machine, so the target of 0.2 was still missed then.
 
 A run takes 0.6 bytes a row less, because patterns that differ in few bytes are stored as variants of the first. That costs 4 ns, and saves about 9 on the network.
 

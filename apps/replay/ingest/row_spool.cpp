@@ -17,6 +17,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::uint64_t kMaxBlockBytes = std::uint64_t{256} << 20U;
+// Later stages would wait longer for the disk than they compute if rows are longer, as they are with random keys.
+constexpr std::uint64_t kMaxUncachedRowBytes = 32;
 constexpr std::size_t kMaxRetainedBlockBytes = std::size_t{30} << 20U;
 
 // A file that gets its name once it is complete. Several hosts may write the same one on a shared file system.
@@ -28,6 +30,7 @@ class PendingFile {
 
   void append_bytes(Bytes bytes) { writer_.append_bytes(bytes); }
   [[nodiscard]] std::uint64_t get_byte_count() const noexcept { return writer_.get_byte_count(); }
+  void use_page_cache() noexcept { writer_.use_page_cache(); }
   void publish_file() {
     writer_.finish_file();
     fs::rename(file_.get_name(), path_);
@@ -255,6 +258,7 @@ PartSummary RowSpool::parse_and_store(std::size_t part_id, FileVersion version, 
   const auto append_batch = [&](RowBatch& batch, std::span<const SourceRow> source_rows) {
     check_stop_request(context);
     builder.append_batch(batch, source_rows);
+    if (output && output->get_byte_count() > kMaxUncachedRowBytes * builder.get_row_count()) output->use_page_cache();
     if (output &&
         (builder.get_row_count() >= plan_.limits.block_row_count || output->get_byte_count() >= kMaxBlockBytes)) {
       finish_block();

@@ -113,7 +113,7 @@ void WindowWriter::finish_file() {
 }
 
 void WindowWriter::write_window(std::size_t byte_count) {
-  if (!get_monitor().is_disk_fast()) return file_.write_next(window_.first(byte_count));
+  if (uses_page_cache_ || !get_monitor().is_disk_fast()) return file_.write_next(window_.first(byte_count));
   get_monitor().time_transfer(byte_count, [&] { file_.write_next_directly(window_.first(byte_count)); });
 }
 

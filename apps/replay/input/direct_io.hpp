@@ -51,6 +51,8 @@ class WindowWriter {
   explicit WindowWriter(File& file) : file_(file), window_(buffer_.reserve_bytes(kIoWindowBytes)) {}
 
   void append_bytes(Bytes bytes);
+  // For all later windows.
+  void use_page_cache() noexcept { uses_page_cache_ = true; }
   [[nodiscard]] std::uint64_t get_byte_count() const noexcept { return byte_count_; }
   // It pads a file of more than one window with zeros to a multiple of kDirectIoAlignment.
   void finish_file();
@@ -62,6 +64,7 @@ class WindowWriter {
   AlignedBuffer buffer_;
   std::span<std::byte> window_;
   std::uint64_t byte_count_ = 0;
+  bool uses_page_cache_ = false;
 };
 
 }  // namespace rankscan::replay
