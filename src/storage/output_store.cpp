@@ -100,7 +100,7 @@ OutputStore::OutputStore(StoreEnvironment environment, const OutputOptions& opti
       validator_(io_, {files_, &files_->directory}, manifest_, map_, options.resume, environment_.launch),
       replicator_(io_,
                   {environment_.file_system, files_->directory.get_path(), options.io_timeout, environment_.reporter,
-                   environment_.scan_thread_count, environment_.input},
+                   environment_.scan_thread_count, environment_.input, environment_.max_send_time},
                   get_required_copy_count(options, environment_.describe_host())),
       checkpointer_(io_, files_, replicator_, options.checkpoint_interval, step_count) {
   if (options.io_timeout < std::chrono::milliseconds(1)) throw std::invalid_argument("io_timeout is less than 1 ms");
@@ -220,7 +220,8 @@ void OutputStore::begin_steps(std::uint64_t first_step) {
 
 [[gnu::hot]] std::uint64_t OutputStore::get_signals() {
   replicator_.poll();
-  return checkpointer_.get_signals(stage_ == Stage::kRunning) | (queue_.poll_congestion() ? kPausingRank : 0);
+  const bool is_behind = queue_.poll_congestion() || replicator_.are_copies_behind();
+  return checkpointer_.get_signals(stage_ == Stage::kRunning) | (is_behind ? kPausingRank : 0);
 }
 
 [[gnu::hot]] SignalActions OutputStore::on_signals(std::uint64_t total) {
@@ -236,6 +237,7 @@ void OutputStore::wait_for_disks() {
   enum : std::uint8_t { kWritten, kWriting, kStopping } state = kWriting;
   do {
     state = queue_.wait_for_writes(io_.max_blocking_time) ? kWritten : kWriting;
+    if (state == kWritten && !replicator_.wait_for_copies()) state = kWriting;
     if (io_.is_job_stopping()) state = kStopping;
     std::ignore = queue_.poll_congestion();
     replicator_.poll();

@@ -44,6 +44,9 @@ struct StoreEnvironment {
   std::shared_ptr<LoopReporter> reporter{};
   std::function<bool()> is_job_stopping = [] { return false; };
   InputAccess input{};
+  // The steps pause while a scan of new output takes longer. Each scan would otherwise leave more to the next one, and
+  // the loss of a host repeats all steps that it has not sent.
+  std::chrono::nanoseconds max_send_time = std::chrono::seconds(1);
   // Returns nullopt if it has no answer after about max_blocking_time. The mount is empty unless it is local.
   std::function<std::optional<StorageHost>(const MountKey&)> identify_disk = [](const MountKey&) {
     return StorageHost();

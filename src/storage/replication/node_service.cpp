@@ -1,20 +1,26 @@
 #include "storage/replication/node_service.hpp"
 
 #include <algorithm>
+#include <atomic>
 #include <condition_variable>
 
 namespace rankscan::storage {
 
 // Only its thread uses it, apart from the members after the mutex.
 struct NodeService::Share {
+  using Clock = std::chrono::steady_clock;
+
   explicit Share(const Environment& environment)
       : watchdog(std::make_shared<IoWatchdog>(environment.io_timeout)),
         directory(*environment.file_system, environment.path, watchdog) {}
 
   void scan_files(ScanDepth depth, std::uint64_t end_step, const std::stop_token& stop_token) {
     sender.retry_failed_targets();
+    if (depth == ScanDepth::kVerify && has_sent_backlog) send_start_time = Clock::now();
     catalog.scan_files({depth, end_step, [&] { return stop_token.stop_requested(); },
                         depth == ScanDepth::kVerify ? &sender : nullptr});
+    send_start_time = Clock::time_point::max();
+    if (depth == ScanDepth::kVerify && !stop_token.stop_requested()) has_sent_backlog = !sender.find_oldest_failure();
     std::array ranges{catalog.list_ranges(false), catalog.list_ranges(true)};
     const std::scoped_lock lock(mutex);
     listed_ranges = std::move(ranges[0]);
@@ -26,8 +32,11 @@ struct NodeService::Share {
   Directory directory;
   FileCatalog catalog{directory};
   ReplicaSender sender;
+  // A scan has fulfilled the latest transfers, so later ones send only new output.
+  bool has_sent_backlog = false;
 
   std::mutex mutex;
+  std::atomic<Clock::time_point> send_start_time = Clock::time_point::max();  // Of such a later scan, while it runs.
   std::vector<CommittedRange> listed_ranges;
   std::vector<CommittedRange> durable_ranges;
   std::optional<SendFailure> send_failure;
@@ -83,7 +92,10 @@ void NodeService::set_network(ReplicaNetwork network) {
 void NodeService::set_transfers(const std::vector<Transfer>& transfers) {
   scan_stop_source_.request_stop();
   for (const auto& worker : workers_)
-    worker->thread.submit_task([share = worker->share, transfers] { share->sender.set_transfers(transfers); });
+    worker->thread.submit_task([share = worker->share, transfers] {
+      share->sender.set_transfers(transfers);
+      share->has_sent_backlog = false;
+    });
 }
 
 void NodeService::start_scan(ScanDepth depth, std::uint64_t end_step) { submit_scans(depth, end_step, std::nullopt); }
@@ -109,6 +121,11 @@ void NodeService::submit_scans(ScanDepth depth, std::uint64_t end_step,
           } while (!stop_token.stop_requested());
         });
   }
+}
+
+bool NodeService::is_sending_since(std::chrono::steady_clock::time_point time) const noexcept {
+  return std::ranges::any_of(workers_,
+                             [&](const auto& worker) { return worker->share->send_start_time.load() <= time; });
 }
 
 bool NodeService::is_scan_complete() {

@@ -24,6 +24,7 @@ class NodeService {
     std::shared_ptr<LoopReporter> reporter;
     std::size_t thread_count = 1;  // Each has its own share of the partitions.
     InputAccess input{};
+    std::chrono::nanoseconds max_send_time{};  // See StoreEnvironment.
   };
 
   explicit NodeService(Environment environment);
@@ -44,6 +45,9 @@ class NodeService {
   void start_scan(ScanDepth depth, std::uint64_t end_step);
   // Runs a scan of kVerify in each interval, until any other method changes the work.
   void repeat_scans(std::uint64_t end_step, std::chrono::milliseconds interval);
+  // True if a scan that began at `time` or earlier is still sending new output. One that restores earlier copies, or
+  // follows a failed send, does not count.
+  [[nodiscard]] bool is_sending_since(std::chrono::steady_clock::time_point time) const noexcept;
   // Both throw the failure of any file operation of this node.
   [[nodiscard]] bool is_scan_complete();
   void throw_if_failed() const;

@@ -15,6 +15,8 @@ namespace {
 
 // The job repeats the steps whose output a lost host had not sent yet.
 constexpr std::chrono::milliseconds kSendInterval{100};
+// For one scan. A longer one has met a faulty disk or host, which the steps must not wait for.
+constexpr std::chrono::seconds kMaxSendPause{2};
 constexpr std::chrono::milliseconds kReadBackInterval{1000};
 // Ends a job whose copies are removed or corrupted as fast as they are written.
 constexpr int kMaxStalledRoundCount = 5;
@@ -72,6 +74,18 @@ void Replicator::exchange_server_addresses(const Manifest& manifest, const detai
   service_->throw_if_failed();
   report_send_failure();
   service_->repeat_scans(step_count_, can_send() ? kSendInterval : kReadBackInterval);
+}
+
+bool Replicator::are_copies_behind() const noexcept {
+  if (!is_leader() || !can_send()) return false;
+  const Clock::time_point start_time = Clock::now() - environment_.max_send_time;
+  return service_->is_sending_since(start_time) && !service_->is_sending_since(start_time - kMaxSendPause);
+}
+
+bool Replicator::wait_for_copies() const {
+  const Clock::time_point deadline = Clock::now() + io_.max_blocking_time;
+  while (are_copies_behind() && Clock::now() < deadline) std::this_thread::sleep_for(kScanPollInterval);
+  return !are_copies_behind();
 }
 
 void Replicator::start_scan(ScanDepth depth, std::uint64_t end_step) {

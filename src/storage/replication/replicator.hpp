@@ -42,6 +42,10 @@ class Replicator {
 
   // During the steps: keeps the background work going. Throws the failure of a file operation.
   void poll();
+  // True if the steps must wait, so that the loss of this node repeats few of them.
+  [[nodiscard]] bool are_copies_behind() const noexcept;
+  // Returns false if that is still so after the blocking time.
+  [[nodiscard]] bool wait_for_copies() const;
   // The same work for a checkpoint. poll() starts nothing until is_scan_complete() has returned true.
   void start_scan(ScanDepth depth, std::uint64_t end_step);
   [[nodiscard]] bool is_scan_complete();

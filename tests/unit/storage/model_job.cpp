@@ -205,7 +205,8 @@ void ModelJob::start_process(std::uint32_t rank) {
                                 .launch = {launch_id_, processes_[rank] != nullptr},
                                 .max_blocking_time = std::chrono::milliseconds(1),
                                 .describe_host = describe_host,
-                                .input = make_input_access(host)},
+                                .input = make_input_access(host),
+                                .max_send_time = config.max_send_time},
       options, kModelStepCount);
   if (processes_[rank]) replaced_processes_.push_back(std::move(processes_[rank]));
   processes_[rank] = std::move(process);

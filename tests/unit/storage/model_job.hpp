@@ -29,6 +29,7 @@ struct ModelJobConfig {
   bool has_partition_groups = false;
   // The second half of each extent is the partition's input, of which these hosts have copies.
   std::set<int> input_hosts{};
+  std::chrono::nanoseconds max_send_time = std::chrono::hours(1);
 };
 
 // The output of all ranks in the steps before step_count.

@@ -131,6 +131,13 @@ TEST_F(Replication, CheckpointsWithoutAFaultNeedNoPause) {
   EXPECT_EQ(job.pause_count, 0);
 }
 
+TEST_F(Replication, AJobThatPausesForEachScanCommitsItsOutput) {
+  config.max_send_time = {};
+  ModelJob job(config);
+  ASSERT_EQ(job.run().message(), "");
+  expect_committed_output(config);
+}
+
 TEST_F(Replication, ADrainLeavesAllCopiesOnTheOtherHosts) {
   for (const int copy_count : {1, 2}) {
     ModelJob job(lose_power(config));
