@@ -3,11 +3,11 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <cstring>
 #include <numeric>
 #include <unordered_map>
 #include <utility>
 
+#include "base/field_codec.hpp"
 #include "input/linked_stop_source.hpp"
 #include "rankscan/recovery.hpp"
 #include "system/clock.hpp"
@@ -39,16 +39,18 @@ struct Run {
 };
 
 void append_runs(Bytes piece, StepRange steps, std::vector<Run>& runs) {
-  while (!piece.empty()) {
-    RunHeader header;
-    if (piece.size() >= sizeof header) std::memcpy(&header, piece.data(), sizeof header);
-    if (piece.size() < sizeof header + header.byte_count) {
+  for (RunStep step = 0; !piece.empty();) {
+    FieldReader reader(piece);
+    std::uint8_t distance = 0;
+    RunLength length = 0;
+    reader.read(distance);
+    step += distance;
+    if ((distance == kExplicitStep && !reader.read(step)) || !reader.read(length) ||
+        reader.get_remaining_bytes().size() < length) {
       throw Error(StatusCode::kInvalidArgument, "a piece of the data set has a valid checksum, but an invalid format");
     }
-    if (steps.begin <= header.step && header.step < steps.end) {
-      runs.push_back({header.step, piece.subspan(sizeof header, header.byte_count)});
-    }
-    piece = piece.subspan(sizeof header + header.byte_count);
+    if (steps.begin <= step && step < steps.end) runs.push_back({step, reader.get_remaining_bytes().first(length)});
+    piece = reader.get_remaining_bytes().subspan(length);
   }
 }
 

@@ -32,11 +32,14 @@ class ChunkBuilder {
   struct Buffer {
     std::vector<std::byte> storage;
     std::uint32_t byte_count = 0;
-    std::uint32_t run_offset = 0;  // Of the last run's header, which is written when the run ends.
-    std::uint32_t run_step = 0;
+    std::uint32_t run_offset = 0;  // Of the last run's bytes. Its length is written when it ends.
+    RunStep run_step = 0;
 
+    void begin_run(RunStep step, bool is_step_explicit);
     void end_run();
   };
+
+  std::size_t append_to_run(RunStep step, std::uint64_t partition, Bytes bytes);
 
   std::vector<Buffer> buffers_;
   ChunkDescriptor descriptor_{.steps = {UINT64_MAX, 0}, .partitions = {UINT64_MAX, 0}};

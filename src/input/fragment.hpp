@@ -28,11 +28,12 @@ struct ChunkDescriptor {
   PartitionRange partitions;  // It has a piece, which may be empty, for each.
 };
 
-// A piece is a sequence of runs, in the order of the appends. The run's bytes follow this.
-struct RunHeader {
-  std::uint32_t step = 0;
-  std::uint32_t byte_count = 0;
-};
+// A piece is a sequence of runs, in the order of the appends. A run begins with one byte: its step's distance from the
+// previous run's step, or from 0. If that is kExplicitStep, a RunStep follows instead. Then come a RunLength and the
+// run's bytes.
+using RunStep = std::uint32_t;
+using RunLength = std::uint16_t;
+inline constexpr std::uint8_t kExplicitStep = UINT8_MAX;
 
 struct Piece {
   std::uint64_t checksum = 0;

@@ -14,7 +14,7 @@
 namespace rankscan::input {
 namespace {
 
-constexpr std::uint64_t kFormatVersion = 1;  // Of the record, and of the index and cell files.
+constexpr std::uint64_t kFormatVersion = 2;  // Of the record, and of the index and cell files.
 constexpr std::string_view kNamePrefix = "set-";
 constexpr std::size_t kKeyDigitCount = 16;
 

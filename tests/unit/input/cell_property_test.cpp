@@ -88,6 +88,22 @@ TEST_F(CellProperty, ACellIsItsAppendsInTaskOrder) {
   }
 }
 
+TEST_F(CellProperty, RunsKeepTheirBytesAtTheLimitsOfTheirLengthAndOfTheirStepDistance) {
+  options_.step_count = 2000;
+  appends_.resize(1);
+  for (const auto& [step, byte_count] : std::vector<std::pair<std::uint64_t, std::size_t>>{
+           {254, 65'535}, {254, 1}, {509, 65'536}, {765, 65'534}, {765, 2}, {764, 3 * 65'535}, {0, 1}, {255, 1}}) {
+    Append& append = appends_[0].emplace_back(Append{step, 0, Cell(byte_count)});
+    for (std::size_t index = 0; index < byte_count; ++index) append.bytes[index] = std::byte((index + step) % 251);
+    Cell& cell = cells_[{step, 0}];
+    cell.insert(cell.end(), append.bytes.begin(), append.bytes.end());
+  }
+  DataSetReader reader = write_set("limits").make_reader();
+  for (std::uint64_t step = 0; step < options_.step_count; ++step) {
+    ASSERT_TRUE(std::ranges::equal(reader.read(step, 0), cells_[{step, 0}])) << "step " << step;
+  }
+}
+
 TEST_F(CellProperty, ADamagedFileGivesTheRightCellOrAnError) {
   int error_count = 0;
   for (int seed = 0; seed < 40; ++seed) {
