@@ -35,7 +35,7 @@ CellReader::CellReader(std::shared_ptr<const DataSetState> set, const DataSetRea
       max_cached_bytes_(std::max(kMinCachedBytes, 8 * partition_count_ * choose_block_bytes(partition_count_))),
       loader_(std::make_shared<const BlockLoader>(*set_, choose_block_bytes(partition_count_))),
       buffers_(loader_->create_buffers()) {
-  if (options.is_lockstep) host_read_ahead_.emplace(*set_, loader_->get_plan());
+  if (options.is_lockstep) host_read_ahead_.emplace(*set_, loader_->get_plan(), HostReadAhead::Scope::kRunning);
 }
 
 CellReader::~CellReader() { stop_source_.request_stop(); }

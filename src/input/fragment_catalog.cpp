@@ -158,7 +158,7 @@ void FragmentCatalog::read_fragment(const Fragment& fragment, PartitionRange par
 }
 
 // Only the table has the pieces' offsets, so this assumes pieces of equal size.
-void FragmentCatalog::start_read(const ChunkRange& range, std::uint64_t alignment_bytes) const try {
+void FragmentCatalog::append_extents(const ChunkRange& range, std::uint64_t alignment_bytes, std::vector<Extent>& extents) const {
   for (const Fragment& fragment : find_fragments(range.chunk_id)) {
     const FragmentHeader& header = fragment.entry.header;
     const PartitionRange stored = header.range.partitions;
@@ -170,16 +170,37 @@ void FragmentCatalog::start_read(const ChunkRange& range, std::uint64_t alignmen
     };
     const std::uint64_t begin = estimate_block(common.begin) * alignment_bytes;
     const std::uint64_t end = std::min(end_offset, (estimate_block(common.end) + 1) * alignment_bytes);
-    const std::shared_ptr<const storage::File> file = open_file(fragment.file_index);
-    if (begin > 0) {
-      file->start_read(fragment.entry.offset + sizeof header + (common.begin - stored.begin) * sizeof(PieceEntry),
-                       common.get_length() * sizeof(PieceEntry));
-    }
-    file->start_read(fragment.entry.offset + begin, end - begin);
+    const std::uint64_t offset = fragment.entry.offset;
+    const std::uint64_t table_offset = offset + sizeof header + (common.begin - stored.begin) * sizeof(PieceEntry);
+    extents.push_back({fragment.file_index, table_offset, table_offset + common.get_length() * sizeof(PieceEntry)});
+    extents.push_back({fragment.file_index, common.begin == stored.begin ? offset : offset + begin, offset + end});
     if (common == range.partitions) return;
+  }
+}
+
+void FragmentCatalog::give_hints(std::span<const ChunkRange> ranges, std::uint64_t alignment_bytes,
+                                 void (storage::File::*give_hint)(std::uint64_t, std::uint64_t) const noexcept) const try {
+  std::vector<Extent> extents;
+  for (const ChunkRange& range : ranges) append_extents(range, alignment_bytes, extents);
+  std::ranges::sort(extents, {}, [](const Extent& extent) { return std::pair(extent.file_index, extent.begin_offset); });
+  for (auto next = extents.begin(); next != extents.end();) {
+    Extent extent = *next;
+    for (; next != extents.end() && next->file_index == extent.file_index && next->begin_offset <= extent.end_offset;
+         ++next) {
+      extent.end_offset = std::max(extent.end_offset, next->end_offset);
+    }
+    std::invoke(give_hint, *open_file(extent.file_index), extent.begin_offset, extent.end_offset - extent.begin_offset);
   }
 } catch (const std::system_error&) {
   return;  // The read itself reports it.
+}
+
+void FragmentCatalog::start_read(std::span<const ChunkRange> ranges, std::uint64_t alignment_bytes) const {
+  give_hints(ranges, alignment_bytes, &storage::File::start_read);
+}
+
+void FragmentCatalog::finish_read(std::span<const ChunkRange> ranges) const {
+  give_hints(ranges, 1, &storage::File::finish_read);
 }
 
 void FragmentCatalog::read_pieces(std::span<const ChunkRange> ranges, PieceReadState& state,
@@ -203,9 +224,10 @@ void FragmentCatalog::read_pieces(std::span<const ChunkRange> ranges, PieceReadS
   }
   if (state.started_count > 0) --state.started_count;
   if (get_monotonic_time() - start_time < kSlowReadNs) return;
-  while (state.started_count < std::min(ranges.size() - 1, kMaxStartedCount)) {
-    start_read(ranges[++state.started_count], kDeviceReadBytes);
-  }
+  const std::size_t end_count = std::min(ranges.size() - 1, kMaxStartedCount);
+  if (state.started_count >= end_count) return;
+  start_read(ranges.subspan(1 + state.started_count, end_count - state.started_count), kDeviceReadBytes);
+  state.started_count = end_count;
 }
 
 }  // namespace rankscan::input

@@ -44,7 +44,9 @@ class FragmentCatalog {
   // other ranges next, so if the device had to supply this one, it is asked for those at once.
   void read_pieces(std::span<const ChunkRange> ranges, PieceReadState& state, const PieceVisitor& visit) const;
   // Lets the device read pieces in the background, with the neighboring ones up to a multiple of `alignment_bytes`.
-  void start_read(const ChunkRange& range, std::uint64_t alignment_bytes) const;
+  void start_read(std::span<const ChunkRange> ranges, std::uint64_t alignment_bytes) const;
+  // Removes pieces from the page cache.
+  void finish_read(std::span<const ChunkRange> ranges) const;
 
  private:
   struct CellFile {
@@ -56,6 +58,16 @@ class FragmentCatalog {
     std::size_t file_index = 0;
   };
 
+  struct Extent {
+    std::size_t file_index = 0;
+    std::uint64_t begin_offset = 0;
+    std::uint64_t end_offset = 0;
+  };
+
+  void append_extents(const ChunkRange& range, std::uint64_t alignment_bytes, std::vector<Extent>& extents) const;
+  // Calls `give_hint` once for adjacent pieces.
+  void give_hints(std::span<const ChunkRange> ranges, std::uint64_t alignment_bytes,
+                  void (storage::File::*give_hint)(std::uint64_t, std::uint64_t) const noexcept) const;
   void add_file(const storage::Directory& directory, const std::string& stem);
   void build_hash_table();
   [[nodiscard]] std::size_t find_bucket(std::uint64_t chunk_id) const noexcept {

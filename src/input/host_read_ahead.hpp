@@ -1,5 +1,6 @@
 // Reads a host's partitions into the page cache well before its ranks need them. In a step loop, one rank that waits
 // for the device stalls all hosts. The ranks' pieces are adjacent, so one process requests them all, in large reads.
+// Of a streamed set it also drops the pages that are well behind, and the next reads then reuse those.
 #pragma once
 
 #include <memory>
@@ -10,10 +11,17 @@
 
 namespace rankscan::input {
 
-// It has an effect only in a host's leader, whose position stands for that of the other ranks.
+// It does not keep the set open.
 class HostReadAhead {
  public:
-  HostReadAhead(const DataSetState& set, const BlockPlan& plan) : set_(set), plan_(plan) {}
+  enum class Scope : std::uint8_t {
+    kRunning,  // The partitions that this host runs. It has an effect only in the leader, which stands for all ranks.
+    kFurtherCopies,  // The others that this host has.
+  };
+
+  // `plan` must outlive it.
+  HostReadAhead(const DataSetState& set, const BlockPlan& plan, Scope scope)
+      : record_(set.get_record()), files_(set.get_files()), remote_(set.get_remote()), plan_(plan), scope_(scope) {}
   HostReadAhead(const HostReadAhead&) = delete;
   HostReadAhead& operator=(const HostReadAhead&) = delete;
   ~HostReadAhead() { stop_source_.request_stop(); }
@@ -23,13 +31,21 @@ class HostReadAhead {
 
  private:
   void begin_placement(std::shared_ptr<const SetPlacement> placement);
+  // Of the chunks that overlap `block`, or with `is_last_use` of those that also end in it.
+  [[nodiscard]] std::vector<ChunkRange> list_pieces(std::size_t block, bool is_last_use) const;
+  void submit_hint(std::size_t block, bool is_finished);
 
-  const DataSetState& set_;
+  std::shared_ptr<const SetRecord> record_;
+  std::shared_ptr<SetFiles> files_;
+  std::shared_ptr<RemoteCopies> remote_;
   const BlockPlan& plan_;
+  Scope scope_;
   std::shared_ptr<const SetPlacement> placement_;
-  PartitionSet partitions_;             // Those that this host runs.
+  PartitionSet partitions_;
   std::vector<std::uint64_t> offsets_;  // By block: about how many of their bytes precede it.
-  std::size_t end_block_ = 0;           // Of the requests so far.
+  // The blocks that have been requested, and not dropped.
+  std::size_t begin_block_ = 0;
+  std::size_t end_block_ = 0;
   std::stop_source stop_source_;
   std::optional<storage::IoThread> thread_;
 };

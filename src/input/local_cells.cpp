@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "input/block_loader.hpp"
+#include "input/host_read_ahead.hpp"
 #include "system/clock.hpp"
 
 namespace rankscan::input {
@@ -19,7 +19,8 @@ class LocalCells {
       : record_(set.get_record()),
         files_(set.get_files()),
         loader_(set, kBlockBytes),
-        buffers_(loader_.create_buffers()) {}
+        buffers_(loader_.create_buffers()),
+        read_ahead_(set, loader_.get_plan(), HostReadAhead::Scope::kFurtherCopies) {}
 
   std::optional<Bytes> read_cell(std::uint64_t step, std::uint32_t partition) {
     if (step >= record_->definition.step_count || partition >= record_->definition.partition_count) return std::nullopt;
@@ -39,6 +40,7 @@ class LocalCells {
 
   bool load_block(std::uint64_t step, std::uint32_t partition) {
     const std::size_t block = loader_.get_plan().find_block(step);
+    read_ahead_.advance_to(block);
     std::optional<CellBlock> cells = loader_.load_locally(partition, block, buffers_);
     if (!cells) {
       std::ignore = files_->get_catalog(get_monotonic_time() - kMaxCatalogAgeNs);
@@ -59,6 +61,7 @@ class LocalCells {
   std::shared_ptr<SetFiles> files_;
   BlockLoader loader_;
   LoadBuffers buffers_;
+  HostReadAhead read_ahead_;
   std::map<std::uint32_t, CachedBlock> blocks_;  // The latest of each partition.
   std::size_t cached_bytes_ = 0;
 };
