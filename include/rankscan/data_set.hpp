@@ -46,9 +46,6 @@ struct DataSetOptions : TaskOptions {
   bool replaces_other_set = false;  // A durable set that is not reused is removed first. Otherwise it is refused.
   std::string metadata{};           // Opaque to the library.
   std::chrono::nanoseconds io_timeout = std::chrono::seconds(60);  // As in OutputOptions.
-  // For a set that one step loop reads once. It is written past the page cache, and the loop keeps only the steps near
-  // its position there. That pays in virtual machines, in which an unused page costs more than a read from the disk.
-  bool is_streamed = false;
 };
 
 // Collects the output of one task. A cell is the concatenation of what the tasks have appended to it, in task order.

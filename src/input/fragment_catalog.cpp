@@ -178,8 +178,8 @@ void FragmentCatalog::append_extents(const ChunkRange& range, std::uint64_t alig
   }
 }
 
-void FragmentCatalog::give_hints(std::span<const ChunkRange> ranges, std::uint64_t alignment_bytes,
-                                 void (storage::File::*give_hint)(std::uint64_t, std::uint64_t) const noexcept) const try {
+// Adjacent pieces become one request.
+void FragmentCatalog::start_read(std::span<const ChunkRange> ranges, std::uint64_t alignment_bytes) const try {
   std::vector<Extent> extents;
   for (const ChunkRange& range : ranges) append_extents(range, alignment_bytes, extents);
   std::ranges::sort(extents, {}, [](const Extent& extent) { return std::pair(extent.file_index, extent.begin_offset); });
@@ -189,18 +189,10 @@ void FragmentCatalog::give_hints(std::span<const ChunkRange> ranges, std::uint64
          ++next) {
       extent.end_offset = std::max(extent.end_offset, next->end_offset);
     }
-    std::invoke(give_hint, *open_file(extent.file_index), extent.begin_offset, extent.end_offset - extent.begin_offset);
+    open_file(extent.file_index)->start_read(extent.begin_offset, extent.end_offset - extent.begin_offset);
   }
 } catch (const std::system_error&) {
   return;  // The read itself reports it.
-}
-
-void FragmentCatalog::start_read(std::span<const ChunkRange> ranges, std::uint64_t alignment_bytes) const {
-  give_hints(ranges, alignment_bytes, &storage::File::start_read);
-}
-
-void FragmentCatalog::finish_read(std::span<const ChunkRange> ranges) const {
-  give_hints(ranges, 1, &storage::File::finish_read);
 }
 
 void FragmentCatalog::read_pieces(std::span<const ChunkRange> ranges, PieceReadState& state,

@@ -45,8 +45,6 @@ class FragmentCatalog {
   void read_pieces(std::span<const ChunkRange> ranges, PieceReadState& state, const PieceVisitor& visit) const;
   // Lets the device read pieces in the background, with the neighboring ones up to a multiple of `alignment_bytes`.
   void start_read(std::span<const ChunkRange> ranges, std::uint64_t alignment_bytes) const;
-  // Removes pieces from the page cache.
-  void finish_read(std::span<const ChunkRange> ranges) const;
 
  private:
   struct CellFile {
@@ -65,9 +63,6 @@ class FragmentCatalog {
   };
 
   void append_extents(const ChunkRange& range, std::uint64_t alignment_bytes, std::vector<Extent>& extents) const;
-  // Calls `give_hint` once for adjacent pieces.
-  void give_hints(std::span<const ChunkRange> ranges, std::uint64_t alignment_bytes,
-                  void (storage::File::*give_hint)(std::uint64_t, std::uint64_t) const noexcept) const;
   void add_file(const storage::Directory& directory, const std::string& stem);
   void build_hash_table();
   [[nodiscard]] std::size_t find_bucket(std::uint64_t chunk_id) const noexcept {

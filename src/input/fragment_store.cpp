@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <condition_variable>
+#include <cstddef>
 #include <cstring>
 #include <optional>
 
@@ -11,10 +12,8 @@
 namespace rankscan::input {
 namespace {
 
-constexpr std::size_t kSegmentBytes = std::size_t{2} << 20U;
-constexpr std::size_t kMaxQueuedCount = 16;
-// Of a streamed set. The reader needs these first, and then reuses their pages.
-constexpr std::uint64_t kMaxCachedBytes = std::uint64_t{64} << 20U;
+constexpr std::size_t kSegmentBytes = std::size_t{1} << 20U;
+constexpr std::size_t kMaxQueuedCount = 32;
 constexpr Nanoseconds kSyncIntervalNs = 500'000'000;
 constexpr std::chrono::milliseconds kWatchdogInterval{20};
 
@@ -48,7 +47,6 @@ class FragmentStore::Files {
 
   void write_segment(Segment& segment) {
     if (!cell_file_) create_files();
-    if (options_.is_streamed) prepare_direct_write(segment);
     cell_file_->append({segment.buffer.get(), segment.byte_count});
     for (const IndexEntry& entry : segment.entries) entries_.push_back({entry.header, byte_count_ + entry.offset});
     byte_count_ += segment.byte_count;
@@ -79,7 +77,7 @@ class FragmentStore::Files {
   // For any thread.
   AlignedBuffer take_buffer() {
     const std::scoped_lock lock(mutex);
-    if (free_buffers.empty()) return allocate_aligned(kSegmentBytes, storage::kDirectIoAlignment);
+    if (free_buffers.empty()) return allocate_aligned(kSegmentBytes, alignof(std::max_align_t));
     AlignedBuffer buffer = std::move(free_buffers.back());
     free_buffers.pop_back();
     return buffer;
@@ -93,15 +91,6 @@ class FragmentStore::Files {
   std::atomic<Nanoseconds> next_sync_time = get_monotonic_time() + kSyncIntervalNs;
 
  private:
-  void prepare_direct_write(Segment& segment) {
-    const std::size_t padding_bytes = -segment.byte_count % storage::kDirectIoAlignment;
-    std::memset(segment.buffer.get() + segment.byte_count, 0, padding_bytes);
-    segment.byte_count += padding_bytes;
-    if (byte_count_ <= kMaxCachedBytes && kMaxCachedBytes < byte_count_ + segment.byte_count) {
-      cell_file_->request_direct_io();
-    }
-  }
-
   void create_files() {
     stem_ = format_file_stem(options_.key, storage::generate_unique_id());
     cell_file_ = create_unique_file(directory_, stem_ + std::string(kCellFileSuffix), options_.must_synchronise);

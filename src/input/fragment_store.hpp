@@ -21,7 +21,6 @@ struct StoreOptions {
   bool must_synchronise = true;
   std::chrono::nanoseconds io_timeout{};
   detail::HostResources resources{};
-  bool is_streamed = false;  // As in DataSetOptions.
 };
 
 // It also creates the directory, with `is_durable` durably. `name` is random. Throws std::system_error.

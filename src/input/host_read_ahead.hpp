@@ -1,6 +1,5 @@
 // Reads a host's partitions into the page cache well before its ranks need them. In a step loop, one rank that waits
 // for the device stalls all hosts. The ranks' pieces are adjacent, so one process requests them all, in large reads.
-// Of a streamed set it also drops the pages that are well behind, and the next reads then reuse those.
 #pragma once
 
 #include <memory>
@@ -31,9 +30,7 @@ class HostReadAhead {
 
  private:
   void begin_placement(std::shared_ptr<const SetPlacement> placement);
-  // Of the chunks that overlap `block`, or with `is_last_use` of those that also end in it.
-  [[nodiscard]] std::vector<ChunkRange> list_pieces(std::size_t block, bool is_last_use) const;
-  void submit_hint(std::size_t block, bool is_finished);
+  void request_block(std::size_t block);
 
   std::shared_ptr<const SetRecord> record_;
   std::shared_ptr<SetFiles> files_;
@@ -43,9 +40,7 @@ class HostReadAhead {
   std::shared_ptr<const SetPlacement> placement_;
   PartitionSet partitions_;
   std::vector<std::uint64_t> offsets_;  // By block: about how many of their bytes precede it.
-  // The blocks that have been requested, and not dropped.
-  std::size_t begin_block_ = 0;
-  std::size_t end_block_ = 0;
+  std::size_t end_block_ = 0;  // Of the requests so far.
   std::stop_source stop_source_;
   std::optional<storage::IoThread> thread_;
 };

@@ -50,7 +50,6 @@ struct SetRecord {
   std::vector<std::uint32_t> chunk_counts{};        // By task.
   std::vector<std::vector<std::byte>> summaries{};  // By task.
   RankWeights weights{};                            // Loops run the partitions where these have put them.
-  bool is_streamed = false;                         // As in DataSetOptions.
 
   [[nodiscard]] PartitionMap make_partition_map(int rank_count) const {
     return {static_cast<std::uint32_t>(definition.partition_count), static_cast<std::uint32_t>(rank_count), weights};
@@ -61,7 +60,7 @@ struct SetRecord {
 
   static auto get_fields(auto& self) {
     return std::tie(self.definition, self.origin_id, self.copy_count, self.chunks, self.chunk_counts, self.summaries,
-                    self.weights, self.is_streamed);
+                    self.weights);
   }
 };
 

@@ -235,7 +235,6 @@ bool SetBuilder::open_directories(const input::LeaderContext& context) {
 
 void SetBuilder::open_store(const input::HostLayout& layout) {
   input::StoreOptions options = state_.make_store_options(layout.own_host.resources);
-  options.is_streamed = options_.is_streamed;
   // Other machines see a file's bytes on a shared file system only after that.
   options.must_synchronise = options.must_synchronise || (is_shared_ && layout.own_host.job_machine_count > 1);
   const std::shared_ptr<input::FragmentStore> store = state_.get_files()->open_store(options);
@@ -253,7 +252,6 @@ std::size_t SetBuilder::count_required_copies(const input::HostLayout& layout) c
 std::shared_ptr<const input::SetRecord> SetBuilder::make_record(const input::HostLayout& layout) const {
   if (!log_->has_all_results()) return nullptr;
   input::SetRecord record{definition_, origin_id_, count_required_copies(layout)};
-  record.is_streamed = options_.is_streamed;
   record.weights = weights_.value();
   for (const TaskEntry& entry : log_->get_entries()) {
     auto output = input::decode_message<TaskOutput>(entry.result);

@@ -213,7 +213,6 @@ DataSet StageRunner::write_result_set(const Stage& stage, std::uint64_t step_cou
   options.copy_count = options_.copy_count;
   options.metadata = std::move(metadata);
   options.resume = true;
-  options.is_streamed = !has_one_host_;
   options.replaces_other_set = options_.replaces_other_set;
   return write_set(stage, options, write_task);
 }

@@ -64,10 +64,6 @@ void File::start_read(std::uint64_t offset, std::uint64_t byte_count) const noex
   directory_->file_system_->start_read(descriptor_, offset, byte_count);
 }
 
-void File::finish_read(std::uint64_t offset, std::uint64_t byte_count) const noexcept {
-  directory_->file_system_->finish_read(descriptor_, offset, byte_count);
-}
-
 bool File::request_direct_io() {
   is_direct_ = directory_->file_system_->set_direct_io(descriptor_, true) == 0;
   return is_direct_;

@@ -32,8 +32,6 @@ class File {
   [[nodiscard]] std::size_t read_at(std::uint64_t offset, std::span<std::byte> buffer) const;
   // A hint, which starts to read the bytes into the page cache.
   void start_read(std::uint64_t offset, std::uint64_t byte_count) const noexcept;
-  // A hint, which removes the pages that have only those bytes from the page cache. `byte_count` is positive.
-  void finish_read(std::uint64_t offset, std::uint64_t byte_count) const noexcept;
   // Lets later operations bypass the page cache. Returns false if the file system cannot. A read must then be aligned,
   // whereas an append falls back to the page cache.
   bool request_direct_io();

@@ -61,10 +61,6 @@ class KernelFileSystem final : public FileSystem {
     }
   }
 
-  void finish_read(int descriptor, std::uint64_t offset, std::uint64_t byte_count) noexcept override {
-    ::posix_fadvise(descriptor, static_cast<off_t>(offset), static_cast<off_t>(byte_count), POSIX_FADV_DONTNEED);
-  }
-
   Result drop_cached_pages(int descriptor) override { return -::posix_fadvise(descriptor, 0, 0, POSIX_FADV_DONTNEED); }
 
   Result read_status(const std::string& path, FileStatus& status) override {

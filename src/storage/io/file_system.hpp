@@ -38,8 +38,6 @@ class FileSystem {
   virtual Result sync_file(int descriptor) = 0;
   // A hint, which starts to read the bytes into the page cache.
   virtual void start_read(int /*descriptor*/, std::uint64_t /*offset*/, std::uint64_t /*byte_count*/) noexcept {}
-  // A hint, which removes the pages that have only those bytes from the page cache.
-  virtual void finish_read(int /*descriptor*/, std::uint64_t /*offset*/, std::uint64_t /*byte_count*/) noexcept {}
   // Removes the file's clean pages from the page cache.
   virtual Result drop_cached_pages(int descriptor) = 0;
 
