@@ -158,7 +158,8 @@ void FragmentCatalog::read_fragment(const Fragment& fragment, PartitionRange par
 }
 
 // Only the table has the pieces' offsets, so this assumes pieces of equal size.
-void FragmentCatalog::append_extents(const ChunkRange& range, std::uint64_t alignment_bytes, std::vector<Extent>& extents) const {
+void FragmentCatalog::append_extents(const ChunkRange& range, std::uint64_t alignment_bytes,
+                                     std::vector<Extent>& extents) const {
   for (const Fragment& fragment : find_fragments(range.chunk_id)) {
     const FragmentHeader& header = fragment.entry.header;
     const PartitionRange stored = header.range.partitions;
@@ -182,7 +183,8 @@ void FragmentCatalog::append_extents(const ChunkRange& range, std::uint64_t alig
 void FragmentCatalog::start_read(std::span<const ChunkRange> ranges, std::uint64_t alignment_bytes) const try {
   std::vector<Extent> extents;
   for (const ChunkRange& range : ranges) append_extents(range, alignment_bytes, extents);
-  std::ranges::sort(extents, {}, [](const Extent& extent) { return std::pair(extent.file_index, extent.begin_offset); });
+  std::ranges::sort(extents, {},
+                    [](const Extent& extent) { return std::pair(extent.file_index, extent.begin_offset); });
   for (auto next = extents.begin(); next != extents.end();) {
     Extent extent = *next;
     for (; next != extents.end() && next->file_index == extent.file_index && next->begin_offset <= extent.end_offset;

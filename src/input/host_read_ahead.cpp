@@ -37,7 +37,9 @@ void HostReadAhead::request_block(std::size_t block) {
   std::vector<ChunkRange> ranges;
   for (const std::uint32_t index : plan_.get_chunks(block)) {
     const ChunkDescriptor& chunk = record_->chunks[index];
-    visit_intersection(chunk.partitions, partitions_, [&](PartitionRange range) { ranges.push_back({chunk.id, range}); });
+    visit_intersection(chunk.partitions, partitions_, [&](PartitionRange range) {
+      ranges.push_back({chunk.id, range});
+    });
   }
   if (ranges.empty()) return;
   // The kernel's hint itself blocks while the device's queue is full.

@@ -40,7 +40,7 @@ class HostReadAhead {
   std::shared_ptr<const SetPlacement> placement_;
   PartitionSet partitions_;
   std::vector<std::uint64_t> offsets_;  // By block: about how many of their bytes precede it.
-  std::size_t end_block_ = 0;  // Of the requests so far.
+  std::size_t end_block_ = 0;           // Of the requests so far.
   std::stop_source stop_source_;
   std::optional<storage::IoThread> thread_;
 };

@@ -115,6 +115,8 @@ class StageRunner {
     const bool is_requested = failure.cause() == FailureCause::kRecoveryRequested;
     const bool has_finished_task = rounds_.get_activity().has_finished_task.exchange(false);
     const bool has_run_task = rounds_.get_activity().has_run_task.exchange(false);
+    const std::uint64_t host_set_id = detail::get_loop_state(communicator_).host_set_id;
+    if (std::exchange(host_set_id_, host_set_id) != host_set_id) timeout_count_ = 0;
     // Tasks can be long, so an attempt in which they have run counts as progress, unless they have ended it. Only a
     // leader knows that.
     if (failure.code() != StatusCode::kTimeout || !network_->may_lead() || has_finished_task ||
@@ -137,6 +139,7 @@ class StageRunner {
   bool is_in_attempt_ = false;
   std::optional<std::string> agreed_message_;
   int timeout_count_ = 0;
+  std::uint64_t host_set_id_ = 0;  // Of the attempts that timeout_count_ counts.
 };
 
 }  // namespace

@@ -1,0 +1,99 @@
+// The leaders of many hosts as threads. Their servers close connections after they have handled a request, so that the
+// client repeats it.
+#include "input/leader_group.hpp"
+
+#include <gmock/gmock.h>
+
+#include <atomic>
+#include <future>
+#include <numeric>
+
+#include "transport/address.hpp"
+#include "transport/keys.hpp"
+#include "transport/request_server.hpp"
+#include "transport/udp_socket.hpp"
+
+namespace rankscan::input {
+namespace {
+
+// The last two hosts are on the third level of the tree.
+constexpr std::size_t kHostCount = 1 + LeaderGroup::kFanOut + LeaderGroup::kFanOut * LeaderGroup::kFanOut + 2;
+constexpr int kRequestsPerLostReply = 7;
+
+class LeaderGroupTest : public testing::Test {
+ protected:
+  LeaderGroupTest() {
+    HostLayout layout;
+    std::vector<FileDescriptor> listeners;
+    for (std::size_t host = 0; host < kHostCount; ++host) {
+      listeners.push_back(transport::listen_for_streams(transport::get_loopback_address()));
+      layout.leaders.push_back(
+          {.server = {transport::get_bound_address(listeners.back().get()), transport::generate_key()}});
+    }
+    for (layout.own_index = 0; layout.own_index < kHostCount; ++layout.own_index) {
+      LeaderGroup& group =
+          groups_.emplace_back(std::make_shared<HostLayout>(layout), std::make_shared<CopyClient>(), 1);
+      servers_.emplace_back(std::move(listeners[layout.own_index]), layout.leaders[layout.own_index].server.key,
+                            [this, &group](Bytes request) {
+                              std::vector<std::byte> reply =
+                                  group.handle_request(request.first(request.size() - sizeof(RequestTrailer)));
+                              if (++request_count_ % kRequestsPerLostReply == 0) throw std::runtime_error("disconnect");
+                              return reply;
+                            });
+    }
+  }
+  ~LeaderGroupTest() override {
+    for (LeaderGroup& group : groups_) group.cancel();
+  }
+
+  void run_on_all_hosts(const std::function<void(std::size_t host, LeaderGroup& group)>& function) {
+    std::vector<std::jthread> threads;
+    threads.reserve(kHostCount);
+    for (std::size_t host = 0; host < kHostCount; ++host) threads.emplace_back(function, host, std::ref(groups_[host]));
+  }
+
+  std::atomic<int> request_count_ = 0;
+  std::deque<LeaderGroup> groups_;
+  std::deque<transport::RequestServer> servers_;
+};
+
+TEST_F(LeaderGroupTest, EachGatherGivesAllLeadersTheValuesOfThatGather) {
+  run_on_all_hosts([](std::size_t host, LeaderGroup& group) {
+    for (std::size_t offset = 0; offset < 4000; offset += 1000) {
+      std::vector<std::size_t> expected(kHostCount);
+      std::iota(expected.begin(), expected.end(), offset);
+      EXPECT_EQ(group.gather_values(offset + host), expected);
+    }
+    EXPECT_EQ(group.broadcast_value(host, kHostCount - 1), kHostCount - 1);
+  });
+}
+
+TEST_F(LeaderGroupTest, AServiceGetsEachRequestOnceAndAllLeadersGetItsMessagesInOneOrder) {
+  std::mutex mutex;
+  std::vector<std::vector<std::byte>> posted;
+  const auto service = [&](std::size_t /*host*/, Bytes request) {
+    const std::scoped_lock lock(mutex);
+    posted.emplace_back(request.begin(), request.end());
+    groups_[0].post_message(posted.back(), posted.size() == 2 * kHostCount);
+    return posted.back();
+  };
+  std::vector<std::vector<std::vector<std::byte>>> received(kHostCount);
+  run_on_all_hosts([&](std::size_t host, LeaderGroup& group) {
+    group.begin_service(service);
+    for (const std::size_t value : {host, host + kHostCount}) {
+      EXPECT_EQ(group.call_service(encode_fields(value)), encode_fields(value));
+    }
+    while (received[host].size() < 2 * kHostCount) received[host].push_back(group.receive_message());
+  });
+  EXPECT_EQ(posted.size(), 2 * kHostCount);
+  EXPECT_THAT(received, testing::Each(posted));
+}
+
+TEST_F(LeaderGroupTest, ACancellationEndsAGatherThatAnotherLeaderNeverJoins) {
+  auto gather = std::async(std::launch::async, [&] { return groups_[1].gather_values(1); });
+  groups_[1].cancel();
+  EXPECT_THROW(gather.get(), RunCancellation);
+}
+
+}  // namespace
+}  // namespace rankscan::input
