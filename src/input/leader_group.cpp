@@ -134,6 +134,14 @@ std::vector<std::byte> LeaderGroup::take_message() {
   return bytes;
 }
 
+bool LeaderGroup::wait_for_message(std::chrono::nanoseconds timeout) {
+  std::unique_lock lock(mutex_);
+  const bool has_ended = changed_.wait_for(lock, stop_source_.get_token(), timeout,
+                                           [this] { return next_index_ < get_end_index() || fetch_error_; });
+  throw_if_cancelled();
+  return has_ended;
+}
+
 std::vector<std::byte> LeaderGroup::receive_message() {
   std::unique_lock lock(mutex_);
   changed_.wait(lock, stop_source_.get_token(), [this] { return next_index_ < get_end_index() || fetch_error_; });
@@ -149,8 +157,10 @@ std::optional<std::vector<std::byte>> LeaderGroup::try_receive_message() {
   return next_index_ < get_end_index() ? std::optional(take_message()) : std::nullopt;
 }
 
-std::vector<std::vector<std::byte>> LeaderGroup::gather_bytes(std::vector<std::byte> own) {
+std::vector<std::vector<std::byte>> LeaderGroup::gather_bytes(std::vector<std::byte> own,
+                                                              const std::function<void()>& on_wait) {
   send_request(0, {Request::Kind::kGather, layout_->own_index, sent_gather_count_++, 0, std::move(own)});
+  while (on_wait && !wait_for_message(kLeaderPollInterval)) on_wait();
   return decode_message<std::vector<std::vector<std::byte>>>(receive_message());
 }
 

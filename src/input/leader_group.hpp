@@ -51,20 +51,21 @@ class LeaderGroup {
 
   [[nodiscard]] bool is_coordinator() const noexcept { return layout_->own_index == 0; }
 
-  // Collective. Returns all leaders' values, by host index.
+  // Collective. Returns all leaders' values, by host index. It calls `on_wait` periodically while it waits for them.
   template <typename Value>
-  std::vector<Value> gather_values(const Value& own) {
+  std::vector<Value> gather_values(const Value& own, const std::function<void()>& on_wait = {}) {
     std::vector<Value> values;
-    for (const std::vector<std::byte>& bytes : gather_bytes(encode_fields(own))) {
+    for (const std::vector<std::byte>& bytes : gather_bytes(encode_fields(own), on_wait)) {
       values.push_back(decode_message<Value>(bytes));
     }
     return values;
   }
   // The same, once `poll` has returned a value. It waits for up to kLeaderPollInterval.
   template <typename Value>
-  std::vector<Value> gather_reports(const std::function<std::optional<Value>()>& poll) {
+  std::vector<Value> gather_reports(const std::function<std::optional<Value>()>& poll,
+                                    const std::function<void()>& on_wait = {}) {
     for (;; throw_if_cancelled()) {
-      if (const std::optional<Value> own = poll()) return gather_values(*own);
+      if (const std::optional<Value> own = poll()) return gather_values(*own, on_wait);
     }
   }
   // Collective.
@@ -114,8 +115,11 @@ class LeaderGroup {
     std::vector<std::byte> reply;
   };
 
-  std::vector<std::vector<std::byte>> gather_bytes(std::vector<std::byte> own);
+  std::vector<std::vector<std::byte>> gather_bytes(std::vector<std::byte> own,
+                                                   const std::function<void()>& on_wait = {});
   std::vector<std::byte> send_request(std::size_t host_index, const Request& request);
+  // Returns true if receive_message would not block.
+  bool wait_for_message(std::chrono::nanoseconds timeout);
   void fetch_messages();
   std::vector<std::byte> answer_request(const Request& request);
   std::vector<std::byte> answer_fetch(const Request& request);

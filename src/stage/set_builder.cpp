@@ -298,7 +298,7 @@ void SetBuilder::run_missing_tasks(const input::LeaderContext& context) {
   chunk_builders_.clear();
   // The inspection flushes each store, but on a shared file system another host's inspection may precede that.
   std::future<bool> flush;
-  context.group.gather_reports<bool>([&]() -> std::optional<bool> {
+  const auto poll_sender = [&]() -> std::optional<bool> {
     check_transfers(context);
     if (!sender_.value().wait_until_idle(input::kLeaderPollInterval)) return std::nullopt;
     if (!is_shared_) return true;
@@ -310,7 +310,9 @@ void SetBuilder::run_missing_tasks(const input::LeaderContext& context) {
                   });
     }
     return poll_job(context, flush);
-  });
+  };
+  // Another host's last message can be the one that this host's disk refuses, and that host then waits for an eviction.
+  context.group.gather_reports<bool>(poll_sender, [&] { check_transfers(context); });
 }
 
 bool SetBuilder::has_all_copies() const {

@@ -89,6 +89,10 @@ TEST_F(LeaderGroupTest, AServiceGetsEachRequestOnceAndAllLeadersGetItsMessagesIn
   EXPECT_THAT(received, testing::Each(posted));
 }
 
+TEST_F(LeaderGroupTest, ALeaderThatWaitsInAGatherStillChecksItsOwnHost) {
+  EXPECT_THROW(groups_[1].gather_values(1, [] { throw std::range_error("the disk has failed"); }), std::range_error);
+}
+
 TEST_F(LeaderGroupTest, ACancellationEndsAGatherThatAnotherLeaderNeverJoins) {
   auto gather = std::async(std::launch::async, [&] { return groups_[1].gather_values(1); });
   groups_[1].cancel();
