@@ -54,11 +54,39 @@ also runs a task that it is expected to finish 0.1 s earlier, by the two hosts' 
 | Writing a cell of 450 bytes with two copies, 4 hosts, two runs | 1,657 and 1,769 ns | 1,645 and 1,689 ns | 1,470 and 1,497 ns |
 | Reading it | 487 and 492 ns | 477 and 481 ns | 1,055 and 1,073 ns |
 
-**Direct writes lost**, and were removed. A piece has about 3 KB, so ranks must read through the page cache anyway. The new pages then only move from the writing to the steps,
-where one host's wait stalls all. Direct writes would need readers that drop the pages behind them; that was not built.
+The first night on 64 machines with the leaders' group took 67 and 70 s, after 158 s on a slower cluster. Many other changes came between the two, and this one was not timed there alone.
+Its shortest stages, `survey` and `check order`, took 0.4 to 0.6 s with their work, instead of 0.8 to 5.3 s.
+
+A run's header then went from 8 bytes to 3, or 7 for the first of a piece. By calculation that saves 1.5% of the night's cells.
+
+## Direct I/O for cells lost twice
+New pages were 2.0 to 2.5 s of a host's CPU time in `pack` on the cluster. But a piece has about 2 KB, so ranks must read through the page cache. Direct writes alone,
+as in the table above, only move the new pages into the steps, where one host's wait stalls all.
+
+Commit 82b4a1ba therefore also drops the pages that are 32 MiB behind the loop, so that later reads reuse them. The night had 72 million rows, on 2 hosts of 2 cores, at a load average of 40 to 160.
+
+| Seconds | Pack | Steps |
+|---|---|---|
+| The page cache, three runs | 3.0 to 3.2 | 3.4 to 4.1 |
+| Direct writes, and pages dropped behind the loop; four runs | 2.7 to 3.8 | 12.3 to 13.6 |
+| Direct writes only, one run | 2.6 | 4.2 |
+
+The cause was not isolated. Either readers lag by more than 32 MiB, or the hint that drops pages delays the read-ahead on its thread. A distance that is safe for both copies would keep
+about 320 of a host's 840 MB cached, and save about 1 s of CPU time a host. That did not justify steps that depend on the disk, so it was removed. Neither form ran on the cluster.
+
+## Faults
+A script ran 351 jobs of 1 to 10 hosts, two thirds of them in `run_on_leaders`, under up to six random faults each: killed ranks, the first rank of every host at once, pauses, and a host lost with its disk.
+All gave the right cells. One took 17 s instead of at most 6, and its seed did not repeat that.
+
+With `benchmarks/failover.py` on 6 hosts that shared 4 cores, a host that was killed or replaced in `parse` or `pack` added 0.5 to 1.4 s to a night of 6.8 s. The progress stood still for 0.27 to 0.49 s,
+detection included. Each case ran once. After a recovery, a host now fetches the finished tasks' cells of its new partitions while the other tasks run; that was not timed by itself.
+
+With a host replaced every 2 s, one night took 2.0 times as long. Another, at a load average above 200, made no progress in the export: a stage in `on_finish` stops its running tasks
+at each recovery, and a replaced host takes its exported files with it.
 
 ## Wrong guesses
 - The page cache seemed to be evicted within seconds. Of a file of 800 MiB, 744 MiB were resident after 30 s, and 620 MiB after 60 s. The events are read sooner than that.
 - Progress was at first reported only by the rounds. Most stages of a small conversion then ended unseen, and the tests that stop a host in each stage waited forever.
   Inner stages now call their own `on_progress` on each leader.
+- A host stopped to poll its store once its own messages had arrived. If its disk refused only another host's last message, it was never evicted. Batching made that likely enough to see.
 - A host whose first request had timed out missed the first assignments. Its demand now stays until all hosts have made their offers.
