@@ -64,3 +64,16 @@ A run takes 0.6 bytes a row less, because patterns that differ in few bytes are 
   pages. That needs an unstable API. Release 1.5.7 took 155. zstd is now about 40% of the conversion.
 - **A table of the bit indices of each byte** for the separators took 30 ns, because its eight vector stores cross cache lines. Nine unconditional `tzcnt` take 16.
 - **Two tasks for each core** hide the reads of `summarize`, but doubled the peak memory with 62,000 books. They are used only with few books.
+
+## On 64 machines
+Two nights with all changes but the page cache for long rows, and with the new runtime of the stages:
+
+| Stage | Budget, s | First night | Second night |
+|---|---|---|---|
+| `survey` | 1 | 0.5 | 0.5 |
+| `parse` | 13 | 10.4 | 10.7 |
+| `match`, `summarize` and `check order` | 4 | 3.6 | 2.2, without a separate figure for the last |
+| `pack` | 8 | 15.3 | 10.7 |
+| Together | 28 | 29.8 | 24.1 |
+
+**`pack` misses its budget.** A host sends 795 MB, and its own tasks are less than a quarter of the stage's time. zstd is about two thirds of the parse's user time.
