@@ -55,9 +55,13 @@ also runs a task that it is expected to finish 0.1 s earlier, by the two hosts' 
 | Reading it | 487 and 492 ns | 477 and 481 ns | 1,055 and 1,073 ns |
 
 The first night on 64 machines with the leaders' group took 67 and 70 s, after 158 s on a slower cluster. Many other changes came between the two, and this one was not timed there alone.
-Its shortest stages, `survey` and `check order`, took 0.4 to 0.6 s with their work, instead of 0.8 to 5.3 s.
+Its shortest stages, `survey` and `check order`, took 0.4 to 0.6 s with their work, instead of 0.8 to 5.3 s. With the queues and the repeated tasks, `pack` took 10.7 and 15.3 s, against 11.0 and 17.1 s
+on the previous cluster. **Its budget of 8 s is missed.** In the slower run, the median host's cores were busy for the first 9 s, and the rest was the wait for slow receivers and the commit.
 
 A run's header then went from 8 bytes to 3, or 7 for the first of a piece. By calculation that saves 1.5% of the night's cells.
+
+Every rank builds its host's catalog when a loop starts. With entries of 32 bytes that are sorted in place, 15,000 fragments take 273 page faults instead of 841,
+and 1.8 to 1.9 ms instead of 2.7 to 3.0.
 
 ## Direct I/O for cells lost twice
 New pages were 2.0 to 2.5 s of a host's CPU time in `pack` on the cluster. But a piece has about 2 KB, so ranks must read through the page cache. Direct writes alone,

@@ -1,7 +1,6 @@
 #include "input/fragment_catalog.hpp"
 
 #include <algorithm>
-#include <bit>
 #include <numeric>
 #include <system_error>
 
@@ -15,6 +14,7 @@ namespace {
 constexpr std::size_t kMaxOpenFileCount = 128;
 // A piece has a few KiB, and a device has a limit on its operations too.
 constexpr std::uint64_t kDeviceReadBytes = 256 << 10U;
+constexpr std::size_t kFragmentsPerBucket = 2;
 constexpr std::size_t kMaxStartedCount = 32;
 constexpr Nanoseconds kSlowReadNs = 50'000;  // The page cache supplies a typical piece in far less.
 
@@ -37,21 +37,12 @@ FragmentCatalog::FragmentCatalog(std::span<const storage::Directory> directories
 
 // Every rank builds it, and then finds each chunk with cold caches. Chunk ids are hashes.
 void FragmentCatalog::build_hash_table() {
-  const auto get_chunk_id = [](const Fragment& fragment) { return fragment.entry.header.range.chunk_id; };
-  bucket_offsets_.assign(std::bit_ceil(fragments_.size()) + 1, 0);
-  for (const Fragment& fragment : fragments_) ++bucket_offsets_[find_bucket(get_chunk_id(fragment))];
+  std::ranges::sort(fragments_, {}, [](const Fragment& fragment) {
+    return std::tie(fragment.chunk_id, fragment.file_index, fragment.offset);
+  });
+  bucket_offsets_.assign(fragments_.size() / kFragmentsPerBucket + 2, 0);
+  for (const Fragment& fragment : fragments_) ++bucket_offsets_[find_bucket(fragment.chunk_id) + 1];
   std::partial_sum(bucket_offsets_.begin(), bucket_offsets_.end(), bucket_offsets_.begin());
-  std::vector<Fragment> ordered(fragments_.size());
-  for (std::size_t count = fragments_.size(); count > 0; --count) {
-    const Fragment& fragment = fragments_[count - 1];
-    ordered[--bucket_offsets_[find_bucket(get_chunk_id(fragment))]] = fragment;
-  }
-  fragments_ = std::move(ordered);
-  for (std::size_t bucket = 0; bucket + 1 < bucket_offsets_.size(); ++bucket) {
-    const std::span<Fragment> fragments(fragments_.begin() + bucket_offsets_[bucket],
-                                        fragments_.begin() + bucket_offsets_[bucket + 1]);
-    if (!std::ranges::is_sorted(fragments, {}, get_chunk_id)) std::ranges::sort(fragments, {}, get_chunk_id);
-  }
 }
 
 void FragmentCatalog::add_file(const storage::Directory& directory, const std::string& stem) {
@@ -62,24 +53,28 @@ void FragmentCatalog::add_file(const storage::Directory& directory, const std::s
   const std::uint64_t byte_count = directory.read_status(name).value_or(storage::FileStatus()).byte_count;
   if (!index) return;
   files_.push_back({directories_.size() - 1, name});
-  for (const IndexEntry& entry : decode_index(*index)) {
+  if (fragments_.empty()) fragments_.reserve(index->size() / sizeof(IndexEntry));
+  decode_index(*index, [&](const IndexEntry& entry) {
     if (entry.offset > byte_count || entry.header.count_encoded_bytes() > byte_count - entry.offset) {
       fault_ = directory.get_path(name) + (is_present ? " is truncated" : " is missing");
-      return;
+      return false;
     }
-    fragments_.push_back({entry, files_.size() - 1});
     const PartitionRange partitions = entry.header.range.partitions;
+    fragments_.push_back({entry.header.range.chunk_id, entry.offset, static_cast<std::uint32_t>(partitions.begin),
+                          static_cast<std::uint32_t>(partitions.end),
+                          static_cast<std::uint32_t>(entry.header.byte_count),
+                          static_cast<std::uint32_t>(files_.size() - 1)});
     if (!held_partitions_.contains(partitions)) held_partitions_.insert(partitions);
-  }
+    return true;
+  });
 }
 
 std::span<const FragmentCatalog::Fragment> FragmentCatalog::find_fragments(std::uint64_t chunk_id) const {
   const std::size_t bucket = find_bucket(chunk_id);
   const std::span fragments(fragments_.data() + bucket_offsets_[bucket],
                             fragments_.data() + bucket_offsets_[bucket + 1]);
-  const auto get_chunk_id = [](const Fragment& fragment) { return fragment.entry.header.range.chunk_id; };
-  return {std::ranges::lower_bound(fragments, chunk_id, {}, get_chunk_id),
-          std::ranges::upper_bound(fragments, chunk_id, {}, get_chunk_id)};
+  return {std::ranges::lower_bound(fragments, chunk_id, {}, &Fragment::chunk_id),
+          std::ranges::upper_bound(fragments, chunk_id, {}, &Fragment::chunk_id)};
 }
 
 std::vector<ChunkRange> FragmentCatalog::list_missing_pieces(std::span<const ChunkDescriptor> chunks,
@@ -87,7 +82,7 @@ std::vector<ChunkRange> FragmentCatalog::list_missing_pieces(std::span<const Chu
   std::vector<ChunkRange> missing;
   for (const ChunkDescriptor& chunk : chunks) {
     PartitionSet listed;
-    for (const Fragment& fragment : find_fragments(chunk.id)) listed.insert(fragment.entry.header.range.partitions);
+    for (const Fragment& fragment : find_fragments(chunk.id)) listed.insert(fragment.get_partitions());
     visit_intersection(chunk.partitions, partitions, [&](PartitionRange range) {
       visit_difference(range, listed, [&](PartitionRange part) { missing.push_back({chunk.id, part}); });
     });
@@ -122,9 +117,9 @@ std::shared_ptr<const storage::File> FragmentCatalog::open_file(std::size_t file
 
 void FragmentCatalog::read_fragment(const Fragment& fragment, PartitionRange partitions, PieceReadState& state,
                                     const PieceVisitor& visit) const {
-  const FragmentHeader& header = fragment.entry.header;
+  const FragmentHeader header = fragment.get_header();
   const std::shared_ptr<const storage::File> file = open_file(fragment.file_index);
-  const std::uint64_t table_offset = fragment.entry.offset + sizeof header;
+  const std::uint64_t table_offset = fragment.offset + sizeof header;
   state.entries.assign(partitions.get_length(), {});
   // What a short read leaves fails the checksums.
   std::ignore = file->read_at(table_offset + (partitions.begin - header.range.partitions.begin) * sizeof(PieceEntry),
@@ -161,7 +156,7 @@ void FragmentCatalog::read_fragment(const Fragment& fragment, PartitionRange par
 void FragmentCatalog::append_extents(const ChunkRange& range, std::uint64_t alignment_bytes,
                                      std::vector<Extent>& extents) const {
   for (const Fragment& fragment : find_fragments(range.chunk_id)) {
-    const FragmentHeader& header = fragment.entry.header;
+    const FragmentHeader header = fragment.get_header();
     const PartitionRange stored = header.range.partitions;
     const PartitionRange common = stored.intersect(range.partitions);
     if (common.is_empty()) continue;
@@ -171,7 +166,7 @@ void FragmentCatalog::append_extents(const ChunkRange& range, std::uint64_t alig
     };
     const std::uint64_t begin = estimate_block(common.begin) * alignment_bytes;
     const std::uint64_t end = std::min(end_offset, (estimate_block(common.end) + 1) * alignment_bytes);
-    const std::uint64_t offset = fragment.entry.offset;
+    const std::uint64_t offset = fragment.offset;
     const std::uint64_t table_offset = offset + sizeof header + (common.begin - stored.begin) * sizeof(PieceEntry);
     extents.push_back({fragment.file_index, table_offset, table_offset + common.get_length() * sizeof(PieceEntry)});
     extents.push_back({fragment.file_index, common.begin == stored.begin ? offset : offset + begin, offset + end});
@@ -207,7 +202,7 @@ void FragmentCatalog::read_pieces(std::span<const ChunkRange> ranges, PieceReadS
     visited.insert(part.partitions);
   };
   for (const Fragment& fragment : find_fragments(range.chunk_id)) {
-    const PartitionRange common = range.partitions.intersect(fragment.entry.header.range.partitions);
+    const PartitionRange common = range.partitions.intersect(fragment.get_partitions());
     if (visited.contains(common)) continue;
     try {
       visit_difference(common, PartitionSet(visited),

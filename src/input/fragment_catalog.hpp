@@ -51,9 +51,17 @@ class FragmentCatalog {
     std::size_t directory_index = 0;
     std::string name;
   };
+  // A compact IndexEntry, since every rank has all of its host's.
   struct Fragment {
-    IndexEntry entry;
-    std::size_t file_index = 0;
+    std::uint64_t chunk_id = 0;
+    std::uint64_t offset = 0;
+    std::uint32_t first_partition = 0;
+    std::uint32_t end_partition = 0;
+    std::uint32_t byte_count = 0;
+    std::uint32_t file_index = 0;
+
+    [[nodiscard]] PartitionRange get_partitions() const noexcept { return {first_partition, end_partition}; }
+    [[nodiscard]] FragmentHeader get_header() const noexcept { return {{chunk_id, get_partitions()}, byte_count}; }
   };
 
   struct Extent {
@@ -66,7 +74,7 @@ class FragmentCatalog {
   void add_file(const storage::Directory& directory, const std::string& stem);
   void build_hash_table();
   [[nodiscard]] std::size_t find_bucket(std::uint64_t chunk_id) const noexcept {
-    return chunk_id & (bucket_offsets_.size() - 2);
+    return (chunk_id >> 32U) * (bucket_offsets_.size() - 1) >> 32U;
   }
   [[nodiscard]] std::span<const Fragment> find_fragments(std::uint64_t chunk_id) const;
   [[nodiscard]] std::shared_ptr<const storage::File> open_file(std::size_t file_index) const;
@@ -75,7 +83,7 @@ class FragmentCatalog {
 
   std::vector<storage::Directory> directories_;  // Without watchdogs, which serve one thread each.
   std::vector<CellFile> files_;
-  // A hash table: the fragments are ordered by bucket, and these are the buckets' first indices.
+  // A hash table: the fragments are ordered by chunk id, and these are the buckets' first indices.
   std::vector<Fragment> fragments_;
   std::vector<std::uint32_t> bucket_offsets_;
   PartitionSet held_partitions_;

@@ -43,9 +43,7 @@ std::vector<std::byte> encode_index_batch(std::span<const IndexEntry> entries, b
   return bytes;
 }
 
-std::vector<IndexEntry> decode_index(Bytes bytes) {
-  std::vector<IndexEntry> entries;
-  entries.reserve(bytes.size() / sizeof(IndexEntry));
+void decode_index(Bytes bytes, const std::function<bool(const IndexEntry&)>& visit) {
   while (true) {
     FieldReader reader(bytes);
     BatchHeader header;
@@ -56,10 +54,9 @@ std::vector<IndexEntry> decode_index(Bytes bytes) {
     if (header.boot_hash != kAnyBoot && header.boot_hash != get_boot_hash()) continue;
     FieldReader body_reader(body);
     for (IndexEntry entry; body_reader.read(entry);) {
-      if (entry.header.is_valid()) entries.push_back(entry);
+      if (entry.header.is_valid() && !visit(entry)) return;
     }
   }
-  return entries;
 }
 
 }  // namespace rankscan::input

@@ -2,6 +2,7 @@
 // only once its fragments are stored, so that no reader ever scans a cell file.
 #pragma once
 
+#include <functional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -22,7 +23,7 @@ struct IndexEntry {
 
 // Fragments that are not synchronised count only until the machine restarts.
 [[nodiscard]] std::vector<std::byte> encode_index_batch(std::span<const IndexEntry> entries, bool is_synchronised);
-// Returns the entries that count, up to the first incomplete or damaged batch.
-[[nodiscard]] std::vector<IndexEntry> decode_index(Bytes bytes);
+// Passes the entries that count to `visit`, up to the first incomplete or damaged batch, or until it returns false.
+void decode_index(Bytes bytes, const std::function<bool(const IndexEntry&)>& visit);
 
 }  // namespace rankscan::input

@@ -52,9 +52,10 @@ class DataSetHarness {
     const std::optional<SetRecord> record = decode_set_record(input.take_datagram({record_}));
     check_property(!record || encode_set_record(*record) == record_, "a modified record is refused");
     const IndexEntry entry{{{chunk_.descriptor.id, {0, 2}}, 9}, 40};
-    for (const IndexEntry& decoded : decode_index(input.take_datagram({encode_index_batch({&entry, 1}, true)}))) {
+    decode_index(input.take_datagram({encode_index_batch({&entry, 1}, true)}), [&](const IndexEntry& decoded) {
       check_property(encode_fields(decoded) == encode_fields(entry), "a modified index lists no other fragment");
-    }
+      return true;
+    });
     check_request(input.take_datagram({request_}));
   }
 
