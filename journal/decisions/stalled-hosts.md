@@ -36,3 +36,5 @@ the most stolen time were never idle. That run also had the [cheaper step](cost-
 ## Wrong guesses
 - That the limit of the added time could serve as the limit of repeated work. With a long timeout, an operator of 16 µs got a window of several seconds.
 - That waking ranks without a partition was a large part of the kernel time. It is fresh pages: 372 MB of shared memory on each host at a window of 2,048.
+- That 1.5 MiB of output for each rank and window would do. The night's busiest ranks store an estimated 1.2 to 1.6 KB a step. Two later runs on the 64 machines discarded three and six batches, and had
+  mean windows near 800. The likely cause is that a rank reached the limit. It is now 3 MiB between hosts, and a window grows only to three quarters of it.

@@ -36,7 +36,8 @@ WindowLimits get_window_limits(const LoopContext& context, const RankState& stat
           .timeout = context.communicator.get_timeout(),
           .efficient_window = get_efficient_window(context),
           .resumed_window = has_recovered ? std::clamp<std::uint64_t>(mean_window + mean_window / 2, 1, max_window) : 1,
-          .has_constant_parameters = state.parameters.is_constant()};
+          .has_constant_parameters = state.parameters.is_constant(),
+          .max_output_bytes = get_max_window_output_bytes(context.communicator.get_host_count())};
 }
 
 }  // namespace

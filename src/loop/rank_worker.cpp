@@ -30,7 +30,8 @@ WorkBudget make_budget(const LoopContext& context) {
   // Even one step can be too long for ranks that work in rank order.
   const bool has_turns = context.partitions.is_in_place() && lane.get_geometry().rank_count > 1;
   if (context.options.window == 1 && !has_turns) return {};
-  return {context.communicator.size() == 1 ? kNoTimeout : context.communicator.get_timeout(), lane};
+  return {context.communicator.size() == 1 ? kNoTimeout : context.communicator.get_timeout(), lane,
+          get_max_window_output_bytes(context.communicator.get_host_count())};
 }
 
 RankState make_rank_state(LoopContext& context, WorkBudget& budget, BatchScanner& scanner, std::uint64_t first_step) {

@@ -6,8 +6,6 @@
 #include <numeric>
 #include <utility>
 
-#include "loop/work_budget.hpp"
-
 namespace rankscan::loop {
 namespace {
 
@@ -32,6 +30,9 @@ constexpr double kMaxRoundTripFraction = 1.0 / 4;
 constexpr double kMaxAddedTimeFraction = 1.0 / 12;
 // A window shrinks only beyond this multiple of those limits, because shrinking stalls the pipeline for a batch.
 constexpr double kTimeHysteresis = 1.5;
+// A window grows only to this fraction of its output limit. A rank that reaches the limit discards the batches in
+// flight.
+constexpr double kGrowthOutputFraction = 0.75;
 // With a costly operator a short batch is mostly work, in which the lanes of a host alternate unless batches overlap.
 constexpr std::uint64_t kMinCostlyWindow = 16;
 constexpr double kMinCostlyRoundTripSeconds = 0.1;
@@ -125,12 +126,13 @@ int WindowPolicy::find_max_level(double round_trip_seconds, double output_bytes)
       round_trip_seconds / (kMaxRoundTripFraction * std::min<Seconds>(limits_.timeout, kMaxEffectiveTimeout).count());
   const double added_time_load =
       (round_trip_seconds - latency_seconds_) / (kMaxAddedTimeFraction * Seconds(limits_.timeout).count());
+  const double output_load = output_bytes / static_cast<double>(limits_.max_output_bytes);
   const auto is_within_limits = [&](int level) {
     const int batch_pair_count = (find_concurrency(std::uint64_t{1} << static_cast<unsigned>(level)) + 1) / 2;
     const double time_load =
         std::max(round_trip_load, level > get_level(limits_.efficient_window) ? added_time_load / batch_pair_count : 0);
-    const double load =
-        std::max(level > level_ ? time_load : time_load / kTimeHysteresis, output_bytes / kMaxWindowOutputBytes);
+    const double load = level > level_ ? std::max(time_load, output_load / kGrowthOutputFraction)
+                                       : std::max(time_load / kTimeHysteresis, output_load);
     return std::ldexp(load, level - level_) <= 1;
   };
   int level = get_level(limits_.max_window);

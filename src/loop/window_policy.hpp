@@ -8,6 +8,8 @@
 #include <optional>
 #include <vector>
 
+#include "loop/work_budget.hpp"
+
 namespace rankscan::loop {
 
 // The state of the loop at the start of a batch. Counts are cumulative.
@@ -33,6 +35,7 @@ struct WindowLimits {
   std::uint64_t resumed_window = 1;
   // No prediction can fail, so the window grows at once to what its time allows.
   bool has_constant_parameters = false;
+  std::uint64_t max_output_bytes = kMaxWindowOutputBytes;
 };
 
 // The window is a power of two, or max_window. It grows while few steps are discarded. Otherwise the best window

@@ -15,10 +15,11 @@ constexpr Nanoseconds kOverrunTimeoutCount = 2;
 
 }  // namespace
 
-WorkBudget::WorkBudget(std::chrono::nanoseconds timeout, const detail::Lane& lane)
+WorkBudget::WorkBudget(std::chrono::nanoseconds timeout, const detail::Lane& lane, std::uint64_t max_output_bytes)
     : lane_(lane),
       timeout_ns_(timeout.count()),
-      effective_timeout_ns_(std::min(timeout, kMaxEffectiveTimeout).count()) {
+      effective_timeout_ns_(std::min(timeout, kMaxEffectiveTimeout).count()),
+      max_output_bytes_(max_output_bytes) {
   restart_clock();
 }
 

@@ -20,6 +20,10 @@ namespace rankscan::loop {
 
 // If a disk stalls, the output of the steps in flight stays in memory.
 inline constexpr std::uint64_t kMaxWindowOutputBytes = std::uint64_t{1536} << 10U;
+// A window between hosts is longer, because it hides their stalls.
+constexpr std::uint64_t get_max_window_output_bytes(int host_count) {
+  return host_count > 1 ? 2 * kMaxWindowOutputBytes : kMaxWindowOutputBytes;
+}
 // A longer timeout would only delay progress reports, checkpoints and stop requests.
 inline constexpr std::chrono::nanoseconds kMaxEffectiveTimeout = std::chrono::seconds(8);
 inline constexpr std::uint32_t kNoWindowLimit = UINT32_MAX;
@@ -29,7 +33,7 @@ class WorkBudget {
   // Without a limit on time. It reads no clock in a period of one step.
   WorkBudget() = default;
   // The time also ends when the epoch of `lane` fails, so that the rank soon reaches a call, and recovers.
-  WorkBudget(std::chrono::nanoseconds timeout, const detail::Lane& lane);
+  WorkBudget(std::chrono::nanoseconds timeout, const detail::Lane& lane, std::uint64_t max_output_bytes);
 
   void start_period();
   // The same without reading the clock, for a rank that shares the period of its leader.
@@ -50,7 +54,7 @@ class WorkBudget {
   [[nodiscard]] bool try_reserve_fold() { return try_reserve(fold_count_, true); }
   // `output_bytes` is all of this rank's output so far. A refusal lasts until start_backlog_period().
   [[nodiscard]] bool try_reserve_apply(std::uint64_t output_bytes) {
-    if (apply_count_ == 0) end_output_bytes_ = output_bytes + kMaxWindowOutputBytes;
+    if (apply_count_ == 0) end_output_bytes_ = output_bytes + max_output_bytes_;
     may_apply_ = may_apply_ && try_reserve(apply_count_, output_bytes <= end_output_bytes_);
     return may_apply_;
   }
@@ -91,6 +95,7 @@ class WorkBudget {
   Nanoseconds deadline_ = kNever;
   Nanoseconds check_time_ = 0;
   Nanoseconds elapsed_ns_ = 0;  // Of this period, up to check_time_.
+  std::uint64_t max_output_bytes_ = kMaxWindowOutputBytes;
   std::uint64_t end_output_bytes_ = 0;
   std::uint32_t fold_count_ = 0;
   std::uint32_t apply_count_ = 0;

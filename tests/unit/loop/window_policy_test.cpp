@@ -165,5 +165,13 @@ TEST(WindowPolicy, BoundsTheOutputOfAWindowEvenIfItIsFixed) {
   EXPECT_EQ(simulate_run(workload, {100, 100, false, kAutomatic.timeout}).last_window, 4U);
 }
 
+TEST(WindowPolicy, GrowsOnlyToAWindowWhoseOutputLeavesAMargin) {
+  const Workload workload{.step_output_bytes = kMaxWindowOutputBytes / 8};
+  EXPECT_EQ(simulate_run(workload, kAutomatic).max_window, 4U);
+  WindowLimits limits = kAutomatic;
+  limits.max_output_bytes = get_max_window_output_bytes(2);
+  EXPECT_EQ(simulate_run(workload, limits).max_window, 8U);
+}
+
 }  // namespace
 }  // namespace rankscan::loop
