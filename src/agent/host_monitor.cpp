@@ -38,7 +38,10 @@ HostMonitor::HostMonitor(const protocol::EpochConfig& config, int local_rank_cou
 void HostMonitor::on_tick(Nanoseconds now, const HostEpoch& epoch) {
   if (now < get_next_deadline()) return;
   const bool is_in_stage = epoch.get_region().get_loop_signals().get_count(LoopSignal::kInStage) > 0;
-  sample_load(now, epoch, is_in_stage);
+  // The samples of a stage would make every host seem idle at the start of a loop.
+  if (std::exchange(is_in_stage_, is_in_stage) && !is_in_stage) load_ = {};
+  sample_load(now, epoch);
+  steal_.on_tick(now);
   if (is_in_stage) sample_time_ = now;
   if (now < sample_time_ + interval_ns_) return;
   const protocol::HostControl& control = epoch.get_control();
@@ -58,10 +61,10 @@ void HostMonitor::on_tick(Nanoseconds now, const HostEpoch& epoch) {
 }
 
 // A stage keeps all hosts busy, and balances them by itself. So only a pause counts in it.
-void HostMonitor::sample_load(Nanoseconds now, const HostEpoch& epoch, bool is_in_stage) {
+void HostMonitor::sample_load(Nanoseconds now, const HostEpoch& epoch) {
   const LoopSignalCounts& signals = epoch.get_region().get_loop_signals();
   protocol::LoadSample sample;
-  if (!is_in_stage) {
+  if (!is_in_stage_) {
     sample = {.is_busy = !epoch.is_waiting_for_peers(),
               .is_disk_active = signals.get_count(LoopSignal::kDiskOperation) > 0,
               .is_waiting_for_disk = signals.get_count(LoopSignal::kDiskWait) > 0};
@@ -76,6 +79,7 @@ void HostMonitor::sample_load(Nanoseconds now, const HostEpoch& epoch, bool is_i
 
 protocol::HostActivity HostMonitor::describe_activity() const {
   protocol::HostActivity activity{.busy_percent = load_.get_average_busy_percent(), .load = load_.get_load()};
+  activity.stolen_percent = steal_.get_percent();
   if (const auto straggler = stragglers_.find_costliest_rank()) {
     activity.late_rank = straggler->rank;
     activity.late_percent = static_cast<std::uint8_t>(straggler->cost_percent);

@@ -8,6 +8,7 @@
 #include "agent/host_epoch.hpp"
 #include "agent/placement.hpp"
 #include "agent/rank_server.hpp"
+#include "agent/steal_meter.hpp"
 #include "agent/straggler_log.hpp"
 #include "protocol/status/status_messages.hpp"
 
@@ -34,7 +35,7 @@ class HostMonitor {
   [[nodiscard]] protocol::HostActivity describe_activity() const;
 
  private:
-  void sample_load(Nanoseconds now, const HostEpoch& epoch, bool is_in_stage);
+  void sample_load(Nanoseconds now, const HostEpoch& epoch);
   [[nodiscard]] Nanoseconds read_lane_cpu_time(int lane) const;
   void apply_placement(const protocol::HostControl& control);
 
@@ -50,6 +51,8 @@ class HostMonitor {
   Nanoseconds load_interval_ns_;  // It divides interval_ns_.
   Nanoseconds load_sample_time_ = 0;
   protocol::LoadMeter load_;
+  bool is_in_stage_ = false;
+  StealMeter steal_;
 };
 
 }  // namespace rankscan::agent

@@ -23,6 +23,8 @@ constexpr Nanoseconds kBusyReportIntervalNs = 250'000'000;
 constexpr Nanoseconds kMinFinalDiskWaitNs = 5'000'000'000;
 // Other tenants make a machine up to three times as slow as its peers, for seconds or tens of seconds.
 constexpr double kSevereSlowdown = 4;
+// A hypervisor can take 80% of a machine's time, but such bursts end after a few seconds.
+constexpr int kMinBurstStolenPercent = 40;
 // Without a measured rate, the slowdown assumes that the other hosts could be busy all the time.
 constexpr double kSevereEstimatedSlowdown = 6;
 
@@ -123,6 +125,7 @@ SlowHostReport MoveRequester::make_report(Nanoseconds now, const SlowHost& host)
     slowdown = std::min(slowdown, *measured_slowdown);
     is_severe = slowdown >= kSevereSlowdown;
   }
+  if (host.cause != SlowCause::kDisk && host.activity.stolen_percent >= kMinBurstStolenPercent) is_severe = false;
   // Moderate slowness is expected to last as long again. An eviction then never costs more than the wait for it has.
   return {host.activity.host_id, get_eviction_reason(host.cause), static_cast<std::uint16_t>(100 * slowdown),
           is_severe ? kNever : host.duration_ns};

@@ -26,8 +26,14 @@ class MoveRequests : public testing::Test {
     requester.observe_membership(0, membership, 0);
   }
 
-  bool requests_eviction_in_stage(SlowCause cause, int slowdown, Nanoseconds duration_ns) {
-    const SlowHost host{{.host_id = 3}, cause, static_cast<std::uint16_t>(100 * slowdown), true, 0, duration_ns};
+  bool requests_eviction_in_stage(SlowCause cause, int slowdown, Nanoseconds duration_ns,
+                                  std::uint8_t stolen_percent = 0) {
+    const SlowHost host{{.host_id = 3, .stolen_percent = stolen_percent},
+                        cause,
+                        static_cast<std::uint16_t>(100 * slowdown),
+                        true,
+                        0,
+                        duration_ns};
     requester.observe_performance(duration_ns, {.slow_hosts = {host}}, kStage);
     return requester.get_report().move_request.has_value();
   }
@@ -43,6 +49,11 @@ TEST_F(MoveRequests, AStageEvictsAPausedHostWithoutAnyProgress) {
 TEST_F(MoveRequests, AStageToleratesLongRoundTripsForAsLongAsAnEvictionCosts) {
   EXPECT_FALSE(requests_eviction_in_stage(SlowCause::kNetwork, 11, 10 * kSecondNs));
   EXPECT_TRUE(requests_eviction_in_stage(SlowCause::kNetwork, 11, 15 * kSecondNs));
+}
+
+TEST_F(MoveRequests, StolenTimeIsToleratedForAsLongAsAnEvictionCosts) {
+  EXPECT_FALSE(requests_eviction_in_stage(SlowCause::kCompute, 8, 10 * kSecondNs, 80));
+  EXPECT_TRUE(requests_eviction_in_stage(SlowCause::kCompute, 8, 15 * kSecondNs, 80));
 }
 
 TEST_F(MoveRequests, AStageAsksForAnAddedHostButNotForASpare) {
