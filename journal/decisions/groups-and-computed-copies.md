@@ -57,6 +57,10 @@ On the cluster a call of all ranks took 55 ms, a round trip to a busy host up to
 
 The overlap first kept a host with a blocked `fsync` from being evicted. The other ranks slept between their calls, and so looked as busy as that host.
 
+## Reading ranges
+An export's cursors read 284 MB of 157 MB of files, because each read ahead beyond its range, and all of it entered the page cache. They now stop at the range's end, and read 32 KiB and more
+directly: 166 MB. In three alternating exports of 16 million records the system time fell from 0.38 to 0.41 s to 0.25 to 0.29 s. The wall time did not change on that machine, where fresh pages are cheap.
+
 ## A fault of the storage model
 The sweep of killed ranks once found a committed block missing after a power loss. The model applied a killed process's interrupted `fsync`, which discards dirty pages, whenever that thread next ran. On a loaded
 machine that was after its successor had verified the pages. A random delay of up to 8 ms there failed every sweep; with the restart waiting for the exit, as a launcher does, 12 of 12 passed with that delay.

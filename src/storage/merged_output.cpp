@@ -139,6 +139,8 @@ void MergedOutput::open_parts() {
       continue;
     }
     PartCursor cursor(make_reader(index, index < max_open_file_count));
+    // Such a range is a part of the output that one thread reads once, such as a file of an export.
+    if (selects_partitions && ranges_.size() == 1) cursor.end_step = ranges_.front().end_step;
     if (const std::optional<StoredBlock> block = cursor.block; block && block->belongs_to(manifest_)) {
       PartitionFiles& parts = layouts_[block->header.partition_count][block->header.partition];
       parts.cursors.push_back(std::move(cursor));

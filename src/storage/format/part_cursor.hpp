@@ -17,6 +17,7 @@ struct PartCursor {
   std::optional<StoredBlock> block;  // The first that ends after the latest step.
   std::vector<Extent> extents;       // Of `block`.
   bool has_read_index = false;
+  std::optional<std::uint64_t> end_step;  // If it is set, no output from this step on is read ahead.
 };
 
 struct FoundExtent {

@@ -14,6 +14,9 @@ static_assert(sizeof(Version1ExtentHeader) == sizeof(BlockHeader));
 
 namespace {
 
+// A shorter read takes less time from the page cache than a request to the device.
+constexpr std::size_t kMinDirectReadBytes = std::size_t{32} << 10U;
+
 // Does nothing if the file is damaged. One error can be transient, and would cause a needless recomputation.
 template <typename Operation>
 void run_unless_damaged(const Operation& operation) {
@@ -156,18 +159,36 @@ bool PartReader::verify_extent(const StoredBlock& block, Extent extent) {
   return extent.byte_count == 0 && checksum == extent.checksum;
 }
 
+void PartReader::read_directly(std::uint64_t offset, std::size_t byte_count) try {
+  std::optional<File> file = directory_->open_file(name_);
+  if (!file || !file->request_direct_io()) return;
+  const std::size_t end = offset % kDirectIoAlignment + byte_count;
+  const std::span<std::byte> window =
+      buffer_.resize((end - 1) / kDirectIoAlignment * kDirectIoAlignment + kDirectIoAlignment);
+  if (file->read_at(offset - offset % kDirectIoAlignment, window) >= end)
+    buffered_bytes_ = window.subspan(offset % kDirectIoAlignment, byte_count);
+} catch (const std::system_error&) {
+  return;  // The ordinary read that follows tells damage from other errors.
+}
+
 std::span<const std::byte> PartReader::read_buffered(std::uint64_t offset, std::size_t byte_count) {
-  if (offset < buffer_offset_ || offset + byte_count > buffer_offset_ + buffer_.size()) {
+  if (offset < buffer_offset_ || offset + byte_count > buffer_offset_ + buffered_bytes_.size()) {
+    const std::uint64_t end =
+        std::min(file_bytes_, std::max(read_ahead_end_.value_or(UINT64_MAX), offset + byte_count));
+    const std::size_t request_bytes = std::min(std::clamp(kReadAheadBytes, byte_count, buffer_bytes_), end - offset);
     buffer_offset_ = offset;
-    buffer_.resize(
-        std::min<std::uint64_t>(std::clamp(kReadAheadBytes, byte_count, buffer_bytes_), file_bytes_ - buffer_offset_));
-    std::size_t read_bytes = read_file(buffer_offset_, buffer_);
-    // An unreadable sector may lie in the read-ahead only.
-    if (read_bytes < byte_count) read_bytes = read_file(buffer_offset_, std::span(buffer_).first(byte_count));
-    buffer_.resize(read_bytes);
-    if (read_bytes < byte_count) return {};
+    buffered_bytes_ = {};
+    if (read_ahead_end_ && request_bytes >= kMinDirectReadBytes) read_directly(offset, request_bytes);
+    if (buffered_bytes_.empty()) {
+      const std::span<std::byte> buffer = buffer_.resize(request_bytes);
+      std::size_t read_bytes = read_file(offset, buffer);
+      // An unreadable sector may lie in the read-ahead only.
+      if (read_bytes < byte_count) read_bytes = read_file(offset, buffer.first(byte_count));
+      buffered_bytes_ = buffer.first(read_bytes);
+      if (read_bytes < byte_count) return {};
+    }
   }
-  return std::span(buffer_).subspan(offset - buffer_offset_, byte_count);
+  return buffered_bytes_.subspan(offset - buffer_offset_, byte_count);
 }
 
 std::span<const std::byte> PartReader::read_chunk(Extent& extent) {

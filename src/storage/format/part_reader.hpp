@@ -50,6 +50,8 @@ class PartReader {
   // Lets all later reads come from the device. prefetch() then reads a range with one request.
   void bypass_page_cache(DeviceBuffer& buffer) { device_reader_.emplace(*directory_, name_, buffer); }
   void prefetch(std::uint64_t offset, std::size_t byte_count);
+  // Later extents are read ahead only up to end_offset, and long reads do not fill the page cache.
+  void limit_read_ahead(std::uint64_t end_offset) noexcept { read_ahead_end_ = end_offset; }
   // Continues with the blocks that begin between two file offsets.
   void select_blocks(std::uint64_t begin_offset, std::uint64_t end_offset, bool is_version_1 = false);
 
@@ -65,6 +67,8 @@ class PartReader {
  private:
   std::size_t read_file(std::uint64_t offset, std::span<std::byte> bytes);
   std::span<const std::byte> read_buffered(std::uint64_t offset, std::size_t byte_count);
+  // Fills buffered_bytes_ with at least the given range, or leaves it empty.
+  void read_directly(std::uint64_t offset, std::size_t byte_count);
   bool read_version_1_header();
   std::optional<StoredBlock> read_version_1_block();
 
@@ -77,7 +81,9 @@ class PartReader {
   std::uint64_t end_offset_ = UINT64_MAX;
   std::optional<File> file_;
   std::optional<DeviceReader> device_reader_;
-  std::vector<std::byte> buffer_;
+  std::optional<std::uint64_t> read_ahead_end_;
+  DeviceBuffer buffer_;
+  std::span<const std::byte> buffered_bytes_;
   std::uint64_t buffer_offset_ = 0;
   std::uint64_t next_block_offset_ = 0;
   std::optional<BlockHeader> version_1_header_;  // Its run_id is the checksum of the file's identity.

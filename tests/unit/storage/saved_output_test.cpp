@@ -1,6 +1,7 @@
 // What a job reports as saved is whole, and is so on the devices.
 #include <gmock/gmock.h>
 
+#include "storage/merged_output.hpp"
 #include "unit/storage/model_job.hpp"
 
 namespace rankscan::test {
@@ -40,6 +41,28 @@ class SavedOutput : public testing::Test {
   ModelJobConfig config{.disks = {disk, disk}, .resume = true};
   std::atomic<bool> has_fault = false;
 };
+
+// Extents have up to a tenth of the read-ahead, or more than all of it.
+TEST_F(SavedOutput, ARangeOfStepsHasItsBytesWithAndWithoutDirectIo) {
+  for (const std::size_t max_step_bytes : {75'000, 1'000'000}) {
+    disk = std::make_shared<ModelDisk>();
+    config = {.disks = {disk, disk}, .max_step_bytes = max_step_bytes, .checkpoint_interval = std::chrono::hours(1)};
+    run_until_step(kModelStepCount);
+    ModelFileSystem file_system(disk);
+    const std::vector<storage::Directory> directories{{file_system, kModelDirectory}};
+    for (const auto& [first_step, end_step] :
+         {std::pair<std::uint64_t, std::uint64_t>{0, 14}, {3, 9}, {4, 5}, {6, 8}}) {
+      disk->has_direct_io = first_step != 6;
+      std::vector<std::byte> expected = make_expected_output(config, end_step);
+      expected.erase(expected.begin(), expected.begin() + std::ssize(make_expected_output(config, first_step)));
+      storage::MergedOutput output(directories, storage::read_saved_run(directories), false,
+                                   {{first_step, end_step, 3, {0, 1, 2}}});
+      std::vector<std::byte> actual(expected.size() + 1);
+      actual.resize(output.read(actual));
+      EXPECT_TRUE(actual == expected) << first_step;
+    }
+  }
+}
 
 TEST_F(SavedOutput, NoStepIsSavedWhileOutputOfAMovedRankIsMissing) {
   config.disks[0] = std::make_shared<ModelDisk>();
