@@ -1,0 +1,68 @@
+# Early suspicion
+
+## The problem
+One timer did three jobs. A call's deadline, 1.44 s, found lost hosts, found stopped ranks, and failed the calls of a job that was only slow. So it could
+become neither shorter nor longer. A lost host's ranks moved after 2.2 s, although the votes take 0.05 to 0.2 s. A stopped rank cost 12 s, and the step loop's window could add only a twelfth of the timeout.
+
+## The design
+In a step loop or a stage with the default timeout, each fault has its own evidence, and the deadline is a backstop of 30 s.
+
+| Fault | Evidence | Time |
+|---|---|---|
+| Lost host | Unanswered probes at two observers | 0.44 s, or more for a host that has stalled before |
+| Killed launcher | The same, and ICMP "port unreachable" | 0.12 s |
+| Stopped rank | The process state, read only while no rank enters a call | 1.3 s, and the kill after 0.5 s more |
+| Broken link | No call for 1 s, and unanswered probes at one observer | 2 s |
+| Only the calls' datagrams are dropped | The sender's agent keeps answering one request | 1.44 s |
+
+The protocols did not change. A suspicion starts the view change that a deadline starts, and `spec/view_change.pml` already lets any host freeze at any time. The takeover is an ordinary placement.
+
+## What each change gained
+A host of 8 was frozen during a replay, on 4 loaded cores. The time is from the loss until `recover()` returns.
+
+| | Seconds |
+|---|---|
+| Before, by the timers: 2 s of silence, and the votes | 2.2 |
+| Suspicion alone, by the timers: the takeover still waits for that silence | 2.2 |
+| Suspected hosts move as soon as all others have responded | 0.50 to 0.53 |
+| The same for a killed host, whose port is closed | 0.23 to 0.26 |
+| 64 emulated hosts with a round trip of 2 ms: one host, host 0, or hosts 8 to 15 | 0.59 to 0.63 |
+| The same for hosts 0 to 7, which costs an election timeout | 0.78 to 0.81 |
+
+## Options that lost
+- **The move and the epoch in one vote.** With 64 hosts and 2 ms, the failure is agreed after 55 ms, the move after 100 ms and the epoch after 130 ms. The second vote, with the start of the ranks, thus takes
+  25 to 35 ms. One vote would need the ports and the program of ranks that do not exist yet, and a rule for an epoch whose ranks never start. It was not built.
+- **A placement that is chosen ahead.** Computing one takes no measurable time. Opening its network paths already begins when the failure is agreed.
+- **Faster heartbeats instead of probes.** With 11 neighbors and 50 heartbeats a second, each one gets a heartbeat every 220 ms. At a loss of 10%, two observers would both miss three in a row
+  within minutes. Probes cost nothing without a fault, and make eleven attempts.
+- **`IP_RECVERR` on the agent's socket.** The error of one destination then fails the next datagram to any other. A connected socket for each silent host has no such effect.
+- **Early suspicion with an explicit `--timeout`.** That option is documented as the longest pause to tolerate, and `none` as the way to use a debugger.
+- **A short time slice for the agent** (`sched_setattr`). Beside 32 busy processes it cut the worst delay from 36 to 24 ms, which is far below the limit.
+- **One limit for the whole job,** from its worst host. On the shared cluster some host always has stalls, so every takeover would wait for 1 s or more.
+
+## Wrong guesses
+- "Healthy machines are silent for up to 196 ms." Two of the first seven nights on 64 machines suspected a live host, which was silent for 0.5 to 0.7 s. Each cost about 3 s. One of them lost 40 to 70% of its time to other tenants,
+  and the other had a slow disk in a later run. The first version took three times the lateness of the agent's own timers, and forgot 0.1 s of it in about 3 s. Now the memory is a minute, and a host also learns of the stalls that only its neighbors see.
+  A first stall of that length on a host without any history still costs a recovery.
+- Two observers seemed enough for a takeover. With two pairs of hosts that are connected only through a third, both hosts of a pair suspect the others, whose responses were only a moment late.
+  Now no responding neighbor may still receive the host's heartbeats.
+- Probes between agents seemed to cover broken links. A firewall that passes only the agents' port then cost 30 s, which an existing test showed.
+- The votes seemed to be the next part to cut. After `recover()` has returned, repeating the steps that were in flight or unsaved takes longer than the suspicion and both votes together.
+
+## Load and scale
+No call failed with 4,096 ranks and 64 emulated hosts on 2 cores, nor in three nights of 512 ranks beside 48 busy processes on 4 cores, two of them with a pause of 200 ms.
+
+A rank that only connects, makes barriers and recovers costs the same at any size. The hosts had 64 ranks each. 65,536 ranks do not fit beside the other work on this machine, and were not run.
+
+| Ranks | 256 | 1,024 | 4,096 | 16,384 |
+|---|---|---|---|---|
+| CPU time of `connect`, in ms | 0.48 | 0.45 | 0.55 | 0.59 |
+| CPU time of `recover`, in ms | 0.17 | 0.21 | 0.20 | 0.36 |
+| Private memory, in KiB | 308 | 320 | 324 | 328 |
+
+`failed_ranks()` was limited to 64 blocks of 64 ranks, to bound the messages of a view change. The sets are now complete. They are run-length encoded, and those that cannot explain the failure are dropped.
+The worst case is a bit for each rank, which is 7 datagrams for 65,536 ranks that are late at random.
+
+## A bug that the wrong detector found
+Seed 1000000249 replaces a host that is draining. The replacement took the directive for its predecessor as the acknowledgement of a request of its own. When it was drained a minute later,
+that acknowledgement had expired, so it stopped alone. The bug did not depend on suspicion.
