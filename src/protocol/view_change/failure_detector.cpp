@@ -32,7 +32,10 @@ std::uint16_t convert_to_milliseconds(Nanoseconds duration_ns) {
 }  // namespace
 
 FailureDetector::FailureDetector(Nanoseconds now, const EpochSettings& settings)
-    : host_count_(settings.host_count), probe_interval_ns_(compute_probe_interval(settings)), lateness_time_(now) {
+    : own_host_(settings.host),
+      host_count_(settings.host_count),
+      probe_interval_ns_(compute_probe_interval(settings)),
+      lateness_time_(now) {
   const std::vector<int> hosts = list_neighbors(settings.host, settings.host_count);
   period_ns_ = compute_heartbeat_period(settings, static_cast<int>(hosts.size()));
   short_period_ns_ = std::min(period_ns_, compute_short_heartbeat_period(static_cast<int>(hosts.size())));
@@ -128,6 +131,12 @@ void FailureDetector::probe_peer(Nanoseconds now, MonitoredPeer& peer, IndexSet&
   peer.probe_time = peer.silence_ns < kMaxProbedSilenceNs ? now + probe_interval_ns_ : kNever;
   receivers.insert(peer.host);
   if (was_overdue || !is_overdue(peer)) return;
+  // Its other neighbors may not expect a heartbeat for most of a period. An observer that was told need not tell them.
+  if (peer.is_neighbor() && !peer.is_reported) {
+    for (const int observer : list_neighbors(peer.host, host_count_)) {
+      if (observer != own_host_) receivers.insert(observer);
+    }
+  }
   for (const MonitoredPeer* const observer : list_other_observers(peer.host)) receivers.insert(observer->host);
 }
 
@@ -146,6 +155,12 @@ Heartbeat FailureDetector::make_heartbeat(Nanoseconds now, int receiver) const {
 void FailureDetector::record_message(Nanoseconds now, int sender, const Heartbeat& heartbeat) {
   if (heartbeat.silence_ms != 0 && sender < host_count_)
     record_probe(now, sender, heartbeat.silence_ms * kMillisecondNs);
+  for (const int host : heartbeat.overdue_hosts) {
+    MonitoredPeer* const overdue = peers_.find_entry(host);
+    if (overdue == nullptr || !overdue->is_neighbor()) continue;
+    overdue->is_reported = true;
+    if (overdue->silence_ns == 0) overdue->probe_time = std::min(overdue->probe_time, now);
+  }
   MonitoredPeer* const peer = peers_.find_entry(sender);
   if (peer == nullptr || (!peer->is_neighbor() && !stall_peers_.contains(sender))) return;
   const Nanoseconds interval_ns = peer->is_neighbor() ? heartbeat.interval_ms * kMillisecondNs : kStallProbePeriodNs;

@@ -23,7 +23,8 @@ struct Heartbeat {
   std::uint16_t silence_ms = 0;   // Of the receiver. If it is not 0, this is a probe, and the receiver replies at once.
   std::uint16_t interval_ms = 0;  // Until the sender's next heartbeat to this receiver.
   std::uint16_t tolerance_ms = 0;  // For how long the sender's load may keep it silent.
-  std::vector<int> overdue_hosts;  // Those that have left several probes of the sender unanswered.
+  std::vector<int>
+      overdue_hosts;  // Those that have left several probes of the sender unanswered. The receiver probes them too.
 
   static auto get_fields(auto& self) {
     return std::tuple_cat(std::tie(self.is_receiver_silent, self.silence_ms, self.interval_ms, self.tolerance_ms),
@@ -93,7 +94,8 @@ class FailureDetector {
     // From the first missed heartbeat to the latest probe, without the time in which this host did not run.
     Nanoseconds silence_ns = 0;
     bool is_port_closed = false;
-    Heartbeat heartbeat;  // The latest.
+    bool is_reported = false;  // As overdue, by another observer.
+    Heartbeat heartbeat;       // The latest.
 
     [[nodiscard]] bool is_neighbor() const { return send_time != kNever; }
   };
@@ -112,6 +114,7 @@ class FailureDetector {
   // The neighbors that are neighbors of `host` too.
   [[nodiscard]] std::vector<const MonitoredPeer*> list_other_observers(int host) const;
 
+  int own_host_;
   int host_count_;
   Nanoseconds period_ns_ = 0;        // Of the heartbeats to one neighbor, without a suspicion timeout.
   Nanoseconds short_period_ns_ = 0;  // With one.

@@ -61,7 +61,9 @@ Nanoseconds compute_heartbeat_period(const EpochSettings& settings, int neighbor
 }
 
 Nanoseconds compute_short_heartbeat_period(int neighbor_count) {
-  return std::max(neighbor_count, 2) * kMinHeartbeatSpacingNs;
+  // The first observer of a loss misses a heartbeat within this time.
+  constexpr Nanoseconds kSpacingNs = 50'000'000;
+  return neighbor_count * kSpacingNs;
 }
 
 Nanoseconds compute_probe_interval(const EpochSettings& settings) {
