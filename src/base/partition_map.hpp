@@ -12,7 +12,7 @@ namespace rankscan {
 // count, each range stands for the same fraction of the ranks.
 struct RankWeights {
   static constexpr std::uint32_t kDefaultWeight = 4;  // A unit is a chunk of a takeover, and a group of the output.
-  static constexpr std::uint32_t kMaxWeight = 6;
+  static constexpr std::uint32_t kMaxWeight = 5;
 
   struct Range {
     std::uint32_t first_rank = 0;

@@ -11,8 +11,8 @@ namespace {
 constexpr double kMinBusySeconds = 2;
 constexpr double kMinTaskCount = 4;
 
-// A smaller gain is within the error of the speeds.
-constexpr double kMinSpeedup = 1.1;
+// Speeds change within seconds, so smaller differences predict little.
+constexpr double kMaxSlowSpeed = 0.7;
 
 template <typename Function>
 double find_median(std::span<const HostTimes> hosts, const Function& get_value) {
@@ -56,25 +56,18 @@ std::optional<double> estimate_host_speed(std::span<const HostTimes> hosts, std:
 }
 
 RankWeights choose_rank_weights(const input::HostLayout& layout, std::span<const double> speeds) {
-  std::vector<double> unit_times(speeds.size());  // That one unit of weight takes on each host.
-  for (std::size_t index = 0; index < layout.rank_runs.size(); ++index) {
-    const input::RankRun& run = layout.rank_runs[index];
-    unit_times[run.host_index] += (get_end_rank(layout, index) - run.first_rank) / speeds[run.host_index];
-  }
-  std::vector<std::size_t> hosts(speeds.size());
+  std::vector<std::size_t> hosts(speeds.size());  // Slowest first.
   std::iota(hosts.begin(), hosts.end(), 0);
+  std::ranges::stable_sort(hosts, {}, [&](std::size_t host) { return speeds[host]; });
   std::vector<std::uint32_t> weights(speeds.size(), RankWeights::kDefaultWeight);
-  while (true) {
-    // Both are such that the host is never chosen if its weight is at the limit.
-    const auto get_time = [&](std::size_t host) { return weights[host] > 1 ? weights[host] * unit_times[host] : 0; };
-    const auto get_next_time = [&](std::size_t host) {
-      return weights[host] < RankWeights::kMaxWeight ? (weights[host] + 1) * unit_times[host] : HUGE_VAL;
-    };
-    const std::size_t source = std::ranges::max(hosts, {}, get_time);
-    const std::size_t target = std::ranges::min(hosts, {}, get_next_time);
-    if (get_time(source) <= kMinSpeedup * get_next_time(target)) break;
-    --weights[source];
-    ++weights[target];
+  auto target = hosts.rbegin();
+  for (const std::size_t host : hosts) {
+    if (speeds[host] > kMaxSlowSpeed) break;
+    const double weight = std::max(std::floor(speeds[host] * RankWeights::kDefaultWeight), 1.0);
+    for (; weights[host] > weight && speeds[*target] > kMaxSlowSpeed; ++target) {
+      --weights[host];
+      ++weights[*target];
+    }
   }
   RankWeights result{.rank_count = static_cast<std::uint32_t>(layout.rank_count)};
   for (std::size_t index = 0; index < layout.rank_runs.size(); ++index) {

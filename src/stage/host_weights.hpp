@@ -14,7 +14,8 @@ namespace rankscan::stage {
 // to tell.
 [[nodiscard]] std::optional<double> estimate_host_speed(std::span<const HostTimes> hosts, std::size_t host);
 
-// `speeds` are positive, and by host index. Quarters of a host's share move from the slowest hosts to the fastest.
+// `speeds` are relative to the median, and by host index. Slow hosts give quarters of their shares to the fastest ones,
+// each of which gets one at most.
 [[nodiscard]] RankWeights choose_rank_weights(const input::HostLayout& layout, std::span<const double> speeds);
 
 }  // namespace rankscan::stage

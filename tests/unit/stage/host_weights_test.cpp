@@ -32,7 +32,7 @@ TEST(HostWeights, WholeQuartersMoveFromTheSlowestHostsToTheFastest) {
 }
 
 TEST(HostWeights, EachShareStaysWithinItsLimits) {
-  EXPECT_THAT(count_host_partitions({1, 0.001}), testing::ElementsAre(96, 32));
+  EXPECT_THAT(count_host_partitions({1, 0.001}), testing::ElementsAre(80, 48));
   EXPECT_THAT(count_host_partitions({1, 0.001, 1, 1}), testing::ElementsAre(80, 16, 80, 80));
 }
 
