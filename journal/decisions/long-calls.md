@@ -1,0 +1,71 @@
+# Long calls: copies, the cipher, and UDP against TCP
+
+## Problem
+An all-reduce of a sum over sockets had half of MPI's speed at 1 and 16 MiB, and on one host 0.86 of it at 16 MiB. The targets were 1.5 times the
+faster MPI in every such row, and 80% of TCP's rate between real hosts.
+
+## Roofline
+Passes over each byte of the vector, on each of 8 ranks, for an all-reduce over sockets. A rank sends and receives 1.75 vectors.
+
+| Pass | Before | Now | MPI |
+|---|---|---|---|
+| Input to shared memory, so that the agent can resend it | 1 | 1 | |
+| To the send buffer | 1.75 | | |
+| Encrypt, decrypt | 3.5 | 3.5 | |
+| The kernel's two copies | 3.5 | 3.5 | 3.5 |
+| To the mailbox, and to the slot | 3.5 | 1.75 | |
+| The operator, and copies of own slices | 1.75 | 1.75 | about 1.9 |
+| To the staging memory, and after the agreement to the output | 2 | 1 | |
+| Sum | 17 | 12.5 | 5.4 |
+
+Even without any copy of ours, the cipher and the kernel are 8.75 passes against MPI's 5.4. **An encrypted sum over the loopback cannot reach 1.5
+times an unencrypted MPI that sends the same bytes**, on UDP or on TCP. It wins only where MPI's algorithm is worse.
+
+## What each change gained
+Microseconds of CPU for each call and rank, in copies, the cipher, the operator and the kernel's copies and page faults. They are from `perf`, for an
+all-reduce of a sum on 4 ranks, in two runs on a loaded Xeon. Each row adds one change; the switches are in commit 7f665916 and its successors on `bulk-tuning`.
+
+| Change | Sockets, 1 MiB | Sockets, 16 MiB | One host, 1 MiB | One host, 16 MiB |
+|---|---|---|---|---|
+| The cipher reads the slots (the start of this table) | 1,296, 1,417 | 31,200, 26,300 | 375, 369 | 11,000, 10,800 |
+| Repeated calls keep their staging memory | 1,421, 1,334 | 28,200, 26,100 | 388, 372 | 8,500, 8,700 |
+| Fragments go to their slots | 1,269, 1,338 | 25,700, 23,600 | | |
+| Programs write private outputs to the staging memory | 1,076, 1,242 | 22,600, 22,700 | 348, 326 | 8,000, 8,900 |
+| Sliced lanes share one total | | | 235, 236 | 5,200, 5,200 |
+
+Nanoseconds to seal a datagram whose source is not in the cache, best of seven, on that Xeon:
+
+| Implementation | 1,400 bytes | 60,000, copied first | 60,000, from the source |
+|---|---|---|---|
+| libsodium, which processors without 512-bit VAES used | 1,426 | 47,000 | |
+| libipsec-mb, AVX2 | 563 | 20,800 | 17,500 |
+| libipsec-mb, VAES | 392 | 12,600 | 11,100 |
+
+On a cluster of AVX2 machines, libsodium had taken 3.6 of a host's 139 CPU seconds in the night. Segmentation and receive offload existed already.
+
+## What gained nothing
+On a quiet AMD EPYC with AVX2, 8 ranks, all-reduce of a sum, best of two medians:
+
+- Segments of 128 KiB to 1 MiB, 1 to 4 in flight, radix 2, 3 and 8, the two-tree and the chain: 3.1 to 5.2 ms at 1 MiB over sockets, against the default's 3.5, and
+  46 to 79 ms at 16 MiB against 59. The guess that segments within the L2 cache would win was wrong. The best at 16 MiB was the two-tree with 8 segments of 32 KiB, in one
+  of 54 settings, and its neighbors had 56 ms; the planner was not fitted to it.
+- Ordinary instead of non-temporal stores: 18.7 against 17.2 ms on one host at 16 MiB.
+- An exchange's segment size over the loopback. On one host, 64 to 128 KiB a rank took 0.27 to 0.30 ms at 1 MiB instead of 0.44, and is now the limit there.
+
+## A collapse with 300 endpoints
+An all-to-all of 3 MB between 300 endpoints on 3 cores failed by timeout in most runs, with millions of dropped requests. A sender that is descheduled between its
+timestamp and its system call looks like a long queue, and two such datagrams on any of 90,000 paths counted as congestion. All bytes then went through the one agent.
+Limiting the probes of a silent receiver failed in 2 of 3 runs. Granting to 32 senders at a time failed in 3 of 4, but with a fifth of the drops and an agreed timeout instead of
+`kNoQuorum`. Requiring four separate samples of a standing queue passed 5 of 5. All three are kept. Real congestion with hundreds of endpoints behind one agent can still be that slow.
+
+## UDP or streams
+`bulk_benchmark --tcp` runs the same all-to-all on plain TCP, without encryption or staging, and then the same barrier. That is the floor of a bulk path on streams.
+
+In network namespaces with links of 400 Mbit/s, a queue of 20 ms and an MTU of 1,500, on 6 hosts, one run:
+
+| All-to-all | Library, UDP | Plain TCP |
+|---|---|---|
+| 1 MiB | 26 ms | 32 ms |
+| 8 MiB | 217 ms | 240 ms |
+
+Against a continuous TCP transfer between 4 such hosts (44.7 MB/s), calls of 1 and 8 MiB reached 80 to 88%, and 74 to 81% with a queue of 3 ms. The headers alone allow 94%.
