@@ -69,3 +69,38 @@ In network namespaces with links of 400 Mbit/s, a queue of 20 ms and an MTU of 1
 | 8 MiB | 217 ms | 240 ms |
 
 Against a continuous TCP transfer between 4 such hosts (44.7 MB/s), calls of 1 and 8 MiB reached 80 to 88%, and 74 to 81% with a queue of 3 ms. The headers alone allow 94%.
+
+On 64 virtual machines with an MTU of 60,000, one rank each, in one job; the median of at least three calls:
+
+| All-to-all | Library, UDP | Plain TCP | TCP's time / the library's |
+|---|---|---|---|
+| 64 KiB | 41 ms | 80 ms | 1.95 |
+| 1 MiB | 70 ms | 96 ms | 1.37 |
+| 16 MiB | 251 ms (66 MB/s) | 285 ms | 1.14 |
+| 64 MiB | 1,027 ms (63 MB/s) | 760 ms | 0.74 |
+
+Streams would lose up to 16 MiB even without a cipher, and gain at most a quarter at 64 MiB. So the bulk path stays on UDP, where the agent resends a dead rank's
+messages and the simulator runs it. A wrong guess: on an earlier cluster the all-to-all seemed to reach 30% of TCP. That probe timed one host's own transfer (176 MB/s), whereas
+a collective waits for the slowest host (98 MB/s) and then for a barrier.
+
+An exchange's default is 4 segments of 2 MiB in flight. At 16 MiB the first cluster gave 294 ms for it, 264 for 4 of 1 MiB, 331 for 2 of 3.5 MiB and 503 for 4 of 3.5 MiB. The second gave 251 for it, and 577 and
+573 for 8 of 1 MiB and of 0.5 MiB, which is not explained. Those runs still divided the eager bytes by four rounds, although an exchange has one.
+
+## The window of a pipeline between machines
+The planner chose radix 2, which has the fewest messages, because it assumed that two segments in flight hide 11 hops. Under load a hop took about 5 ms, not 1.
+All-reduce of 16 MiB on 64 machines, with the sliced tree unless stated:
+
+| Radix, segment, in flight | First cluster | Second cluster |
+|---|---|---|
+| The former default | 1,065 ms | 1,110 ms |
+| 2, 1 MiB, 4 | 874 | |
+| 4, 1 MiB, 8; 16 | 796 | 731 |
+| 8, 256 KiB, 16 | | 666 |
+| 8, 1 MiB, 4 | | 484 |
+| **8, 1 MiB, 8** | | **353 (90 MB/s)** |
+| Two-tree, 256 KiB, 16 | | 1,158 |
+
+Between machines the model now charges a pipelined hop eight times its idle latency, hides waits only in part, and lets a sliced tree fill the socket buffer. It chooses radix 8 with 7 segments of 1 MiB.
+The cost is on capped links in namespaces: 8 hosts and 12 MB took 1 to 5% longer with queues of 3 and 20 ms, and 2 to 5% less with one of 100 ms.
+
+**Open question:** does the new default reach the forced plan's time on real hosts, and TCP's rate at an MTU of 1,500 there?

@@ -244,7 +244,9 @@ Duration CostModel::estimate_endpoints(const PatternCounts& counts) const {
   // Endpoints that share a core wait for each other's work, whether or not it is on the critical path.
   const double contention_ns =
       std::max(0.0, costs_.lanes_per_core / counts.endpoints_per_member - 1) * estimate_load(counts.mean_endpoint);
-  const double transit_ns = std::max(0.0, costs_.load_factor * costs_.latency_ns - costs_.message_overhead_ns);
+  // A pipeline keeps the links busy, so each hop also waits in queues. See journal/decisions/long-calls.md.
+  const double hop_factor = costs_.load_factor * (is_pipelined_ ? costs_.load_factor * costs_.load_factor : 1);
+  const double transit_ns = std::max(0.0, hop_factor * costs_.latency_ns - costs_.message_overhead_ns);
   const double fabric_ns = (costs_.load_factor - 1) * counts.endpoint_count * counts.mean_endpoint.messages *
                            costs_.message_overhead_ns / kFabricParallelism;
   return {counts.hops * transit_ns + estimate_load(counts.critical_path) + contention_ns + fabric_ns,

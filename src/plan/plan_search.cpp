@@ -89,6 +89,8 @@ Plan complete_plan(Plan plan, const PatternCounts& counts, LaneOption lanes, int
   return plan;
 }
 
+bool is_between_machines(const CostParameters& costs) { return costs.load_factor > 1; }
+
 // The number of segments whose messages fit the socket buffer.
 double compute_buffer_capacity(const CostParameters& costs, double received_vectors, double vector_bytes) {
   return get_usable_buffer_bytes(costs) / std::max(1.0, received_vectors * vector_bytes);
@@ -96,9 +98,11 @@ double compute_buffer_capacity(const CostParameters& costs, double received_vect
 
 // The segments of a two-tree alternate between its trees, so a pipeline receives the mean of both. A segment of
 // another tree is either on its way up or on its way down.
-double count_buffered_vectors(const PatternCounts& counts) {
+// Between machines, half of a sliced tree's segments are assumed to wait at other endpoints.
+double count_buffered_vectors(const CostParameters& costs, const PatternCounts& counts) {
   if (counts.algorithm == Algorithm::kTwoTree) return counts.mean_endpoint.vectors;
-  return std::max(counts.scattered_vectors, counts.received_vectors - counts.scattered_vectors);
+  const double share = is_between_machines(costs) && counts.slice_count > 1 ? 0.5 : 1;
+  return share * std::max(counts.scattered_vectors, counts.received_vectors - counts.scattered_vectors);
 }
 
 // The largest slice, as a multiple of the mean.
@@ -209,8 +213,10 @@ class PlanSearch {
     const Duration network = model.estimate_endpoints(largest_slices);
     const auto vector_bytes = static_cast<double>(prototype.segment_elements * shape_.element_bytes);
     // The pipeline depth affects no bit, so it follows the real buffer even if the estimate uses fixed costs.
-    const double actual_capacity = compute_buffer_capacity(depth_costs_, count_buffered_vectors(counts), vector_bytes);
-    const double capacity = compute_buffer_capacity(context_.costs, count_buffered_vectors(counts), vector_bytes);
+    const double actual_capacity =
+        compute_buffer_capacity(depth_costs_, count_buffered_vectors(depth_costs_, counts), vector_bytes);
+    const double capacity =
+        compute_buffer_capacity(context_.costs, count_buffered_vectors(context_.costs, counts), vector_bytes);
     std::optional<Candidate> best;
     for (const auto& [option, local, lane_applications] : lane_options) {
       const int max_depth = model.get_max_pipeline_depth(option);
@@ -263,7 +269,10 @@ class PlanSearch {
                                      int pipeline_depth) const {
     // Calls in flight hide part of each other's waits.
     if (!plan.is_pipelined) return segment.busy_ns + (segment.latency_ns - segment.busy_ns) / shape_.concurrency;
-    const double interval_ns = std::max(segment.busy_ns, segment.latency_ns / pipeline_depth);
+    // Between machines the waits vary widely, so the same holds for the segments in flight.
+    const double interval_ns = is_between_machines(context_.costs)
+                                   ? segment.busy_ns + (segment.latency_ns - segment.busy_ns) / pipeline_depth
+                                   : std::max(segment.busy_ns, segment.latency_ns / pipeline_depth);
     const auto interval_count = static_cast<double>(plan.segment_count - 1);
     // Each endpoint of a two-tree is a leaf in half of the segments, so it works while the pipeline fills.
     const bool overlaps_fill = counts.algorithm == Algorithm::kTwoTree;
