@@ -52,6 +52,7 @@ On the cluster a call of all ranks took 55 ms, a round trip to a busy host up to
 | After `on_finish`, each leader compares its ranges with its committed ones | 2 calls instead of 13 |
 | A checkpoint asks whether each leader has what the latest plan gave it | No pause, which drained all batches in flight, but one more phase. The plan comes from `compute_coverage`, so "saved" still has one definition |
 | A disk counts as behind only after 2 MiB | A short stall pauses nobody |
+| A block is closed at its age even if the same turn has just submitted one | It had grown by further batches, all of which a loss repeats |
 | Scans repeat by themselves every 100 ms | They had waited for the next batch |
 | One message for each target and pass, and four receiving threads | 1 round trip in a thread's pass instead of 16 |
 

@@ -93,11 +93,14 @@ void OutputQueue::set_host_rank_count(std::uint32_t rank_count) noexcept {
     is_congested_ = !wait_for_queue(due_ticket_, turn_blocking_time_);
     if (submitted_blocks_.size() > 1) due_ticket_ = submitted_blocks_[submitted_blocks_.size() - 2].ticket;
   }
-  if (!wait_for_writes({})) {
+  if (wait_for_writes({})) is_congested_ = false;
+  if (!submitted_blocks_.empty()) {
     io_thread_.throw_if_failed();
-    return is_congested_;
+    // A slow disk gets larger blocks. One that has only just been submitted says nothing about the disk.
+    const bool is_late = submitted_blocks_.front().ticket <= polled_ticket_;
+    polled_ticket_ = submitted_blocks_.back().ticket;
+    if (is_late || is_congested_) return is_congested_;
   }
-  is_congested_ = false;
   const Clock::time_point now = Clock::now();
   for (Partition& partition : partitions_) {
     const bool is_small = partition.current_block->get_used_bytes() < kSmallBlockBytes;

@@ -88,6 +88,7 @@ class OutputQueue {
   std::uint64_t verified_step_count_ = UINT64_MAX;
   IoThread::Ticket due_ticket_ =
       0;  // With unverified steps: the disk is behind unless this is complete at the next poll.
+  IoThread::Ticket polled_ticket_ = 0;  // The latest block that was pending at a poll.
   std::uint64_t next_step_ = 0;
   std::vector<Partition> partitions_;
   std::vector<Block> free_blocks_;
