@@ -35,7 +35,7 @@ WindowLimits get_window_limits(const LoopContext& context, const RankState& stat
           .adapts_to_mispredictions = is_automatic,
           .timeout = context.communicator.get_timeout(),
           .efficient_window = get_efficient_window(context),
-          .resumed_window = has_recovered ? std::clamp<std::uint64_t>(mean_window + mean_window / 2, 1, max_window) : 1,
+          .resumed_window = has_recovered ? std::clamp<std::uint64_t>(mean_window + mean_window / 2, 1, max_window) : 0,
           .has_constant_parameters = state.parameters.is_constant(),
           .max_output_bytes = get_max_window_output_bytes(context.communicator.get_host_count())};
 }

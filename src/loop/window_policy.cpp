@@ -51,6 +51,11 @@ double compute_trimmed_mean(std::vector<double>& values) {
 
 WindowPolicy::WindowPolicy(const WindowLimits& limits) : limits_(limits) {
   set_level(get_level(limits.initial_window));
+  // Each measurement takes two round trips. If the steps are too long for this window, WorkBudget defers them.
+  if (limits.has_constant_parameters && limits.efficient_window > 1 && limits.resumed_window == 0 &&
+      limits.timeout >= kMaxEffectiveTimeout) {
+    limits_.resumed_window = 4 * limits.efficient_window;
+  }
 }
 
 [[gnu::hot]] void WindowPolicy::add_sample(const WindowSample& sample) {
@@ -59,7 +64,7 @@ WindowPolicy::WindowPolicy(const WindowLimits& limits) : limits_(limits) {
     is_slow_start_ = true;
     set_level(limit_level);
   }
-  if (const std::uint64_t window = std::exchange(limits_.resumed_window, 1); window > window_) {
+  if (const std::uint64_t window = std::exchange(limits_.resumed_window, 0); window > window_) {
     set_level(std::min(limit_level, get_level(std::min(std::bit_floor(window), limits_.max_window))));
   }
   if (limits_.max_window == 1 || sample.window != window_) {

@@ -31,8 +31,9 @@ struct WindowLimits {
   std::chrono::nanoseconds timeout{};
   // A batch is divided among the hosts by steps, so a smaller window leaves hosts idle.
   std::uint64_t efficient_window = 1;
-  // The window before a recovery. It follows the first batch, whose signals tell whether it has caused the failure.
-  std::uint64_t resumed_window = 1;
+  // The window before a recovery, or 0. It follows the first batch, whose signals tell whether it has caused the
+  // failure.
+  std::uint64_t resumed_window = 0;
   // No prediction can fail, so the window grows at once to what its time allows.
   bool has_constant_parameters = false;
   std::uint64_t max_output_bytes = kMaxWindowOutputBytes;

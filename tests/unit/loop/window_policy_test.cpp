@@ -159,6 +159,23 @@ TEST(WindowPolicy, ReachesFourLongBatchesInAFewRoundTripsIfHostsStall) {
   }
 }
 
+TEST(WindowPolicy, FillsThePipelineBetweenHostsAfterOneBatchUnlessThatIsRisky) {
+  const auto get_second_window = [](std::chrono::seconds timeout, bool has_constant_parameters,
+                                    std::uint64_t resumed_window) {
+    WindowPolicy policy({.max_window = 2048,
+                         .timeout = timeout,
+                         .efficient_window = 128,
+                         .resumed_window = resumed_window,
+                         .has_constant_parameters = has_constant_parameters});
+    policy.add_sample({});
+    return policy.get_window();
+  };
+  EXPECT_EQ(get_second_window(std::chrono::seconds(30), true, 0), 512U);
+  EXPECT_EQ(get_second_window(std::chrono::seconds(2), true, 0), 1U);
+  EXPECT_EQ(get_second_window(std::chrono::seconds(30), false, 0), 1U);
+  EXPECT_EQ(get_second_window(std::chrono::seconds(30), true, 1), 1U);
+}
+
 TEST(WindowPolicy, BoundsTheOutputOfAWindowEvenIfItIsFixed) {
   const Workload workload{.step_output_bytes = 200'000};
   EXPECT_EQ(simulate_run(workload, kAutomatic).max_window, 4U);
