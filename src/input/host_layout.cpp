@@ -4,7 +4,6 @@
 #include <numeric>
 
 #include "base/copy_placement.hpp"
-#include "storage/format/partition_groups.hpp"
 
 namespace rankscan::input {
 namespace {
@@ -77,13 +76,7 @@ std::vector<PartitionSet> plan_copies(const HostLayout& layout, std::span<const 
     int local_index = 0;
     for (PartitionRange range : running[home].get_ranges()) {
       while (!range.is_empty()) {
-        std::uint64_t backup_end = range.begin + count_equal_backups(host_count, home, local_count, local_index);
-        // The copy of a group's output goes to one host, which should have all its input.
-        if (!map.weights.ranges.empty()) {
-          backup_end =
-              storage::find_partition_group(map.partition_count, host_count, static_cast<std::uint32_t>(range.begin))
-                  .end_partition;
-        }
+        const std::uint64_t backup_end = range.begin + count_equal_backups(host_count, home, local_count, local_index);
         const PartitionRange part =
             range.intersect({0, std::min(backup_end, *std::ranges::upper_bound(boundaries, range.begin))});
         chosen.clear();

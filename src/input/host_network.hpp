@@ -44,9 +44,6 @@ class HostNetwork {
   // The host's other ranks get it at the end of the run.
   void set_placement(DataSetState& set, std::shared_ptr<const HostLayout> layout, std::vector<HostCopies> copies,
                      std::uint64_t partition_count);
-  // Relative to the median host, in the latest stage that has measured it.
-  [[nodiscard]] double get_host_speed() const noexcept { return host_speed_; }
-  void set_host_speed(double speed) noexcept { host_speed_ = speed; }
 
  private:
   struct SharedPlacement {
@@ -76,8 +73,7 @@ class HostNetwork {
   std::shared_ptr<CopyClient> client_ = std::make_shared<CopyClient>();
   std::shared_ptr<CopyServer> server_;
   std::vector<std::weak_ptr<DataSetState>> sets_;  // In the order of their commits.
-  double host_speed_ = 1;
-  std::optional<ScopedLoopSignal> drain_signal_;  // LoopSignal::kNeedsDrainingHosts.
+  std::optional<ScopedLoopSignal> drain_signal_;   // LoopSignal::kNeedsDrainingHosts.
 
   // Of the epoch of the latest election, and equal on all ranks.
   Election election_;

@@ -33,8 +33,7 @@ bool is_consistent(const SetRecord& record) {
   };
   return definition.step_count <= kMaxStepCount && definition.partition_count > 0 &&
          definition.partition_count <= kMaxDataSetPartitionCount && record.copy_count > 0 &&
-         record.weights.is_valid() && record.chunk_counts.size() == definition.task_count &&
-         record.summaries.size() == definition.task_count &&
+         record.chunk_counts.size() == definition.task_count && record.summaries.size() == definition.task_count &&
          std::accumulate(record.chunk_counts.begin(), record.chunk_counts.end(), 0UL) == record.chunks.size() &&
          std::ranges::all_of(record.chunks, is_in_range);
 }

@@ -49,18 +49,16 @@ struct SetRecord {
   std::vector<ChunkDescriptor> chunks{};            // In the order of the cells' bytes.
   std::vector<std::uint32_t> chunk_counts{};        // By task.
   std::vector<std::vector<std::byte>> summaries{};  // By task.
-  RankWeights weights{};                            // Loops run the partitions where these have put them.
 
   [[nodiscard]] PartitionMap make_partition_map(int rank_count) const {
-    return {static_cast<std::uint32_t>(definition.partition_count), static_cast<std::uint32_t>(rank_count), weights};
+    return {static_cast<std::uint32_t>(definition.partition_count), static_cast<std::uint32_t>(rank_count)};
   }
   [[nodiscard]] std::uint64_t compute_fingerprint() const;
   // It also covers the definition and the summaries.
   [[nodiscard]] std::uint64_t compute_content_hash() const;
 
   static auto get_fields(auto& self) {
-    return std::tie(self.definition, self.origin_id, self.copy_count, self.chunks, self.chunk_counts, self.summaries,
-                    self.weights);
+    return std::tie(self.definition, self.origin_id, self.copy_count, self.chunks, self.chunk_counts, self.summaries);
   }
 };
 

@@ -18,7 +18,7 @@ BatchLayout choose_batch_layout(Communicator& communicator, const BlockOperator&
   BatchLayout layout{.can_scan_blocks = communicator.find_max_batch_count(batch) > 0};
   // A leader that combined long dense vectors alone would lose the pipelining of ordinary calls.
   if (operation.has_variable_blocks() ||
-      (layout.can_scan_blocks && (lane.get_geometry().max_rank_count > 1 || map.get_mean_range_length() > 1))) {
+      (layout.can_scan_blocks && (lane.get_geometry().max_rank_count > 1 || map.get_max_range_length() > 1))) {
     layout.scope = batch.operation.is_exact ? BatchScope::kLane : BatchScope::kLedRanks;
   }
   batch.format = &codec;

@@ -6,7 +6,6 @@
 #include <bit>
 #include <stdexcept>
 
-#include "input/data_set_state.hpp"
 #include "loop/broadcast_fields.hpp"
 #include "storage/format/checksum.hpp"
 #include "storage/format/manifest.hpp"
@@ -111,11 +110,6 @@ LoopConfiguration describe_configuration(const OperatorView& operation, std::siz
                 {"commit mode", options.commit == Commit::kBlocking ? "blocking" : "deferred"},
                 {"is_in_place option", options.is_in_place ? "set" : "not set"},
                 {"has_uniform_parameters option", options.has_uniform_parameters ? "set" : "not set"}});
-  if (options.input) {
-    // Ranks with other weights would run a partition twice, or not at all.
-    const std::vector<std::byte> weights = encode_fields(options.input->get_state()->get_record()->weights);
-    add_settings({{"hash of the input's placement", fmt::format("{:016x}", storage::compute_checksum(weights))}});
-  }
   configuration.settings_hash = hash_settings(settings);
   return configuration;
 }

@@ -8,7 +8,6 @@
 #include <stdexcept>
 
 #include "base/assert.hpp"
-#include "input/data_set_state.hpp"
 #include "loop/exception_status.hpp"
 
 namespace rankscan::loop {
@@ -61,7 +60,6 @@ class TrackedOutput final : public RangeOutput {
 }  // namespace
 
 PartitionMap make_partition_map(const StepLoopOptions& options, int rank_count) {
-  if (options.input) return options.input->get_state()->get_record()->make_partition_map(rank_count);
   const auto count = static_cast<std::uint32_t>(rank_count);
   return {options.partition_count == 0 ? count : static_cast<std::uint32_t>(options.partition_count), count};
 }

@@ -4,8 +4,6 @@
 
 #include <algorithm>
 
-#include "stage/host_weights.hpp"
-
 namespace rankscan::stage {
 namespace {
 
@@ -61,14 +59,12 @@ struct SetBuilder::DirectoryReport {
   bool is_committed = false;
   bool is_resumed = false;
   bool replaces_other_set = false;
-  std::optional<RankWeights> weights{};
-  double host_speed = 1;
   std::vector<RecordSummary> records{};
   std::uint64_t probe_id = 0;
 
   static auto get_fields(auto& self) {
     return std::tie(self.origin_id, self.has_started, self.is_committed, self.is_resumed, self.replaces_other_set,
-                    self.weights, self.host_speed, self.records, self.probe_id);
+                    self.records, self.probe_id);
   }
 };
 
@@ -177,18 +173,7 @@ bool SetBuilder::adopt_record(const input::SetRecord& record) {
     is_equal = log_->record_outcome({.task_index = index, .result = encode_fields(output)}, 0) && is_equal;
   }
   is_committed_ = true;
-  weights_ = record.weights;
   return is_equal;
-}
-
-// An earlier attempt's weights stay, since its copies have followed them.
-RankWeights SetBuilder::agree_on_weights(const input::HostLayout& layout, std::span<const DirectoryReport> reports) {
-  std::vector<double> speeds;
-  for (const DirectoryReport& report : reports) {
-    if (report.weights) return *report.weights;
-    speeds.push_back(report.host_speed);
-  }
-  return choose_rank_weights(layout, speeds);
 }
 
 bool SetBuilder::open_directories(const input::LeaderContext& context) {
@@ -198,8 +183,7 @@ bool SetBuilder::open_directories(const input::LeaderContext& context) {
   const std::vector<DirectoryReport> reports = gather_job_results(
       context, [records, is_durable, needs_probe = layout.own_index == 0 && layout.leaders.size() > 1,
                 report = DirectoryReport{origin_id_, has_started_, is_committed_, options_.resume,
-                                         options_.replaces_other_set, weights_, context.network.get_host_speed()}](
-                   const storage::Directory& directory) mutable {
+                                         options_.replaces_other_set}](const storage::Directory& directory) mutable {
         if (is_durable) *records = input::read_set_records(directory);
         report.records = summarize_records(*records);
         if (needs_probe) report.probe_id = create_probe(directory, is_durable);
@@ -209,7 +193,6 @@ bool SetBuilder::open_directories(const input::LeaderContext& context) {
   const bool is_new = !has_started && log_->is_empty();
   // The plan of the copies depends on it, so a restarted rank needs the same value.
   is_committed_ = std::ranges::any_of(reports, &DirectoryReport::is_committed);
-  weights_ = agree_on_weights(layout, reports);
   const std::vector<std::uint64_t> replaced_keys = examine_records(context, reports, *records, is_new);
   const std::vector<std::uint64_t> open_keys = context.network.list_keys();
   const std::string probe_name = format_probe_name(reports.front().probe_id);
@@ -252,7 +235,6 @@ std::size_t SetBuilder::count_required_copies(const input::HostLayout& layout) c
 std::shared_ptr<const input::SetRecord> SetBuilder::make_record(const input::HostLayout& layout) const {
   if (!log_->has_all_results()) return nullptr;
   input::SetRecord record{definition_, origin_id_, count_required_copies(layout)};
-  record.weights = weights_.value();
   for (const TaskEntry& entry : log_->get_entries()) {
     auto output = input::decode_message<TaskOutput>(entry.result);
     record.chunks.insert(record.chunks.end(), output.chunks.begin(), output.chunks.end());
@@ -275,7 +257,7 @@ void SetBuilder::locate_copies(const input::LeaderContext& context) {
     copies.push_back(report.get_copies());
   }
   const PartitionMap map{static_cast<std::uint32_t>(definition_.partition_count),
-                         static_cast<std::uint32_t>(layout.rank_count), weights_.value()};
+                         static_cast<std::uint32_t>(layout.rank_count)};
   missing_ = input::plan_copies(layout, copies, map, is_shared_ ? 1 : count_required_copies(layout), !is_committed_);
   for (std::size_t host = 0; host < copies.size(); ++host) {
     missing_[host] = input::subtract_partitions(missing_[host], copies[host].complete);

@@ -45,7 +45,6 @@ class SetBuilder {
                                              std::span<const DirectoryReport> reports,
                                              std::span<const input::SetRecord> own_records, bool is_new);
   // Returns false if the log has another result for a task.
-  static RankWeights agree_on_weights(const input::HostLayout& layout, std::span<const DirectoryReport> reports);
   bool adopt_record(const input::SetRecord& record);
   void open_store(const input::HostLayout& layout);
   void locate_copies(const input::LeaderContext& context);
@@ -68,7 +67,6 @@ class SetBuilder {
   std::function<void(DataSetWriter&)> write_task_;
   DataSetOptions options_;
   std::shared_ptr<TaskLog> log_;
-  std::optional<RankWeights> weights_;
   std::uint64_t origin_id_;
 
   std::shared_ptr<const input::SetRecord> record_;  // Of the latest inspection, if the log then had all results.

@@ -4,9 +4,7 @@
 
 #include <algorithm>
 
-#include "input/host_network.hpp"
 #include "rankscan/recovery.hpp"
-#include "stage/host_weights.hpp"
 #include "system/diagnostic.hpp"
 
 namespace rankscan::stage {
@@ -123,9 +121,6 @@ bool TaskRunner::apply_message(const LeaderContext& context, Bytes bytes) {
   if (message.host_index == layout.own_index) pool_.value().acknowledge_outcomes(message.outcomes.size());
   if (message.host_times.empty()) return false;
   report_progress(context, message.counts, true);
-  if (const std::optional<double> speed = estimate_host_speed(message.host_times, layout.own_index)) {
-    context.network.set_host_speed(*speed);
-  }
   host_statistics_.clear();
   for (const HostTimes& times : message.host_times) {
     host_statistics_.push_back({layout.leaders.at(host_statistics_.size()).host_id, times.task_count,

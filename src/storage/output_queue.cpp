@@ -19,7 +19,7 @@ constexpr std::size_t kMaxQueuedBytes = std::size_t{2} << 20U;
 
 // A rank with more partitions than its memory scale has smaller blocks.
 std::size_t choose_block_capacity(const PartitionMap& map) {
-  const std::size_t byte_count = kBlockCapacityBytes * map.get_memory_scale() / map.get_mean_range_length();
+  const std::size_t byte_count = kBlockCapacityBytes * map.get_memory_scale() / map.get_max_range_length();
   return std::max(byte_count / kBlockAlignment * kBlockAlignment, kMinBlockCapacityBytes);
 }
 

@@ -40,7 +40,6 @@ struct StoreEnvironment {
   std::function<detail::HostDescription()> describe_host;
   std::size_t scan_thread_count = 1;  // On a node's leader.
   bool can_ranks_move = true;         // False on a subgroup.
-  RankWeights weights{};
   std::shared_ptr<LoopReporter> reporter{};
   std::function<bool()> is_job_stopping = [] { return false; };
   InputAccess input{};

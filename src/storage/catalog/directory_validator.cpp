@@ -91,11 +91,10 @@ struct DirectoryValidator::Findings {
 };
 
 DirectoryValidator::DirectoryValidator(const CollectiveIo& io, std::shared_ptr<const Directory> directory,
-                                       Manifest manifest, PartitionMap map, bool is_resumed, Launch launch)
+                                       Manifest manifest, bool is_resumed, Launch launch)
     : io_(io),
       directory_(std::move(directory)),
       manifest_(std::make_shared<Manifest>(std::move(manifest))),
-      map_(std::move(map)),
       launch_(launch),
       is_resumed_(is_resumed),
       may_have_created_directory_(launch.is_restarted) {}
@@ -354,7 +353,10 @@ StorageLayout DirectoryValidator::find_layout(const std::vector<LeaderReport>& r
     first_ranks.push_back(report.rank);
     node_indices.push_back(node->second);
   }
-  return {find_shared_directories(io_, directory_, users), std::move(first_ranks), std::move(node_indices), map_};
+  return {find_shared_directories(io_, directory_, users),
+          std::move(first_ranks),
+          std::move(node_indices),
+          {manifest_->partition_count, io_.group.get_rank_count()}};
 }
 
 }  // namespace rankscan::storage

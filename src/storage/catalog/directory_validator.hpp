@@ -39,7 +39,7 @@ bool check_files_belong_to_run(const Directory& directory, const std::vector<std
 class DirectoryValidator {
  public:
   DirectoryValidator(const CollectiveIo& io, std::shared_ptr<const Directory> directory, Manifest manifest,
-                     PartitionMap map, bool is_resumed, Launch launch);
+                     bool is_resumed, Launch launch);
 
   // Collective. Throws on a leader whose directory holds another run, or an earlier run unless is_resumed.
   // Without a program identity, nothing shows that an earlier run has this job's input, so a new run supersedes it.
@@ -66,7 +66,6 @@ class DirectoryValidator {
   CollectiveIo io_;
   std::shared_ptr<const Directory> directory_;
   std::shared_ptr<const Manifest> manifest_;
-  PartitionMap map_;
   Launch launch_;
   bool is_resumed_;
   bool may_have_created_directory_;

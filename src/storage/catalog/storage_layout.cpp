@@ -11,7 +11,7 @@ StorageLayout::StorageLayout(std::vector<StorageNode> nodes, std::vector<std::ui
     : nodes_(std::move(nodes)),
       first_ranks_(std::move(first_ranks)),
       node_indices_(std::move(node_indices)),
-      map_(std::move(map)) {
+      map_(map) {
   RANKSCAN_ASSERT(first_ranks_.size() == node_indices_.size() && first_ranks_.at(0) == 0);
   for (std::uint32_t index = 0; index < nodes_.size(); ++index) {
     if (nodes_[index].machine_index == machine_nodes_.size()) machine_nodes_.push_back(index);

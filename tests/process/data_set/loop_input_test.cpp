@@ -72,19 +72,6 @@ TEST_F(LoopInput, SurvivesAHostThatIsLostWithItsDisk) {
   expect_result_and_output({0, 2, 3});
 }
 
-TEST_F(LoopInput, ASlowHostRunsFewerPartitionsAndTheResultSurvivesTheLossOfAnother) {
-  settings_["SLOW_HOST"] = "1";
-  start_job_until_steps(4);
-  wait_for_runs("partition", kPartitionCount);
-  std::vector<TaskRun> runs = list_runs("partition");
-  runs.resize(kPartitionCount);
-  EXPECT_LE(std::ranges::count(runs, 1, &TaskRun::host), 2);
-  for (const TaskRun& run : runs) EXPECT_THAT(find_hosts(run.task_index), testing::Contains(run.host));
-  destroy_host(2);
-  open_gate();
-  expect_result_and_output({0, 1, 3});
-}
-
 TEST_F(LoopInput, ResumesOnOtherHostsThatLackTheCells) {
   start_job_until_steps(2);
   kill_host(0);

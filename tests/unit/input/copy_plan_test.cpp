@@ -73,14 +73,6 @@ TEST(CopyPlan, EveryPartitionGetsItsCopiesForAnyCounts) {
   }
 }
 
-TEST(CopyPlan, WithWeightsEachGroupOfTheOutputHasTheSameTwoHosts) {
-  const PartitionMap map{4096, 4096, {4096, {{64, 128, 1}, {640, 704, 5}, {960, 1024, 6}}}};
-  const auto plan = plan_copies(make_layout(4096, 64), std::vector<HostCopies>(64), map, 2, true);
-  for (std::uint64_t partition = 0; partition < 4096; ++partition) {
-    ASSERT_THAT(find_hosts(plan, partition), testing::AllOf(testing::SizeIs(2), find_hosts(plan, partition / 16 * 16)));
-  }
-}
-
 TEST(CopyPlan, OnlyTheCopiesOfADrainingHostMoveAndTheirLoadIsSpread) {
   HostLayout layout = make_layout(4096, 64);
   const auto first_plan = plan_copies(layout, std::vector<HostCopies>(64), {4096, 4096}, 2, true);

@@ -39,15 +39,6 @@ std::vector<Line> make_cell(std::uint64_t step, std::uint64_t partition) {
   return lines;
 }
 
-// With SET_SLOW_HOST, a first stage shows that this host has a fifth of the others' speed.
-void run_uneven_stage(rankscan::Communicator& job) {
-  const auto run_task = [](const rankscan::TaskContext& /*context*/) {
-    std::this_thread::sleep_for(std::chrono::milliseconds(get_text("SLOW_HOST") == get_text("HOST") ? 500 : 100));
-    return std::vector<std::byte>();
-  };
-  run_tasks(job, std::vector<rankscan::Task>(80, {.name = "item"}), run_task, {.stage = "uneven", .thread_count = 1});
-}
-
 rankscan::DataSet write_input(rankscan::Communicator& job) {
   const std::vector<rankscan::Task> tasks(kStepCount / kStepsPerTask, {.name = "steps"});
   rankscan::DataSetOptions options;
@@ -94,10 +85,6 @@ void run_loop(rankscan::Communicator& job, const rankscan::DataSet& input) {
                [&](const rankscan::StepContext& context, std::span<Line> state, rankscan::StepOutput& output) {
                  const std::vector<Line> lines = make_cell(context.step, context.partition);
                  if (!std::ranges::equal(context.input, std::as_bytes(std::span(lines)))) std::puts("WRONG cell");
-                 if (context.step == 0 && !context.is_prediction) {
-                   std::ofstream(control_directory / "tasks", std::ios::app)
-                       << "partition " + std::to_string(context.partition) + " host=" + get_text("HOST") + " pid=0\n";
-                 }
                  for (const Line& line : lines) state[0] = compose_lines(state[0], line);
                  output.append_record(state[0].offset);
                  output.add_to_digest(state[0].offset);
@@ -119,7 +106,6 @@ void run_loop(rankscan::Communicator& job, const rankscan::DataSet& input) {
 
 int main() try {
   rankscan::Communicator job = rankscan::Communicator::connect();
-  if (!get_text("SLOW_HOST").empty()) run_uneven_stage(job);
   const rankscan::DataSet input = write_input(job);
   run_loop(job, input);
   if (!get_text("SECOND_LOOP").empty()) run_loop(job, input);
