@@ -62,6 +62,11 @@ The overlap first kept a host with a blocked `fsync` from being evicted. The oth
 An export's cursors read 284 MB of 157 MB of files, because each read ahead beyond its range, and all of it entered the page cache. They now stop at the range's end, and read 32 KiB and more
 directly: 166 MB. In three alternating exports of 16 million records the system time fell from 0.38 to 0.41 s to 0.25 to 0.29 s. The wall time did not change on that machine, where fresh pages are cheap.
 
+## Restoration under churn misses its target
+8 emulated hosts on 4 loaded cores replayed 1.5 billion generated rows in 150,000 steps, once each: 24.6 s without faults, and 89.6 s with a host replaced every 3 s (29 losses). That is 3.65 times, against
+issue 40's 2.5. The digest was right. Some ranges lost both copies, and the passes that recomputed them took about the last 35 s. A run from files, beside a campaign on the same cores, failed because a
+partition of the input lost both copies. The steps do not wait for restoration: `are_copies_behind` leaves it out. Including it is the next thing to try.
+
 ## A fault of the storage model
 The sweep of killed ranks once found a committed block missing after a power loss. The model applied a killed process's interrupted `fsync`, which discards dirty pages, whenever that thread next ran. On a loaded
 machine that was after its successor had verified the pages. A random delay of up to 8 ms there failed every sweep; with the restart waiting for the exit, as a launcher does, 12 of 12 passed with that delay.
