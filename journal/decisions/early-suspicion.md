@@ -35,6 +35,9 @@ A host of 8 was frozen during a replay, on 4 loaded cores. The time is from the 
 - **A placement that is chosen ahead.** Computing one takes no measurable time. Opening its network paths already begins when the failure is agreed.
 - **Faster heartbeats instead of probes.** With 11 neighbors and 50 heartbeats a second, each one gets a heartbeat every 220 ms. At a loss of 10%, two observers would both miss three in a row
   within minutes. Probes cost nothing without a fault, and make eleven attempts.
+- **50 heartbeats a second,** the first version, and the one in the table above. They were a third of the 160 datagrams a second that a host of an idle stage sent, and that traffic cost the cluster 9% of its CPU time.
+  Now there are 22 with 64 hosts, and the first observer tells all other neighbors to probe. With 64 emulated hosts `recover()` returns after 0.60 to 0.67 s, in 15 faults, which is about 25 ms later.
+- **Calibrating the network while hosts still arrive** would shorten the start by 0.25 s. Node 0 answers no joins meanwhile, so with 1,000 simulated hosts it received 939 kB, against a bound of 550. It was not committed.
 - **`IP_RECVERR` on the agent's socket.** The error of one destination then fails the next datagram to any other. A connected socket for each silent host has no such effect.
 - **Early suspicion with an explicit `--timeout`.** That option is documented as the longest pause to tolerate, and `none` as the way to use a debugger.
 - **A short time slice for the agent** (`sched_setattr`). Beside 32 busy processes it cut the worst delay from 36 to 24 ms, which is far below the limit.
