@@ -42,6 +42,7 @@ struct ExecutionState : ExecutionPosition {
   bool is_awaited = false;    // The caller waits for this execution's call, or for a later one.
   bool is_prepared = false;
   bool is_confirm_skipped = false;  // A decision has replaced the rest of the confirm barrier.
+  bool is_bound = false;            // It executes CachedPlan::bound_programs.
   bool is_recomputed = false;       // The outputs are in the call's staging memory, not in the lane's slots.
 
   // The leader's execution state.

@@ -76,6 +76,8 @@ void LaneExecutor::start(ExecutionState& run) {
   entry.started_execution.store(run.execution, std::memory_order_release);
   // Fixed before the first signal, so that the minimum over all lanes is the same wherever the execution ends.
   run.application_ns = cached.measured_application_ns;
+  run.is_bound = can_bind(run);
+  if (run.is_bound && cached.bound_programs[run.entry].empty()) bind_program(run, run.cached->bound_programs[run.entry]);
   run.is_started = true;
 }
 
@@ -87,6 +89,8 @@ WaitReason LaneExecutor::execute(ExecutionState& run, const plan::Instruction& i
   const bool is_confirmed = run.is_prepared && run.can_skip_confirm(commit_index);
   run.is_confirm_skipped |= is_confirmed;
   WaitReason reason = WaitReason::kNone;
+  if (run.is_bound && run.cached->bound_programs[run.entry][run.instruction_index].result != nullptr)
+    return execute_bound(run, commit_index);
   if (can_tile(run, instruction)) {
     execute_tiled(run);
     return reason;
@@ -222,6 +226,57 @@ WaitReason LaneExecutor::call_chain(ExecutionState& run, const plan::Instruction
   return WaitReason::kNone;
 }
 
+// Finding the operands of a short vector takes longer than a builtin operator does. Their addresses must depend only on
+// the plan, the count and the entry.
+bool LaneExecutor::can_bind(const ExecutionState& run) const {
+  const CachedPlan& cached = *run.cached;
+  return cached.signature.is_builtin != 0 && cached.signature.batch_concurrency == 0 && !cached.plan.is_pipelined &&
+         !cached.is_in_place && !cached.is_calibrating && observer_ == nullptr &&
+         run.entry < std::ssize(cached.bound_programs);
+}
+
+void LaneExecutor::bind_program(const ExecutionState& run, std::vector<BoundInstruction>& bound_program) const {
+  const std::vector<plan::Instruction>& instructions = run.get_program().instructions;
+  bound_program.resize(instructions.size());
+  for (std::size_t index = 0; index < instructions.size(); ++index) {
+    const plan::Instruction& instruction = instructions[index];
+    const bool is_combine = instruction.opcode == plan::Opcode::kCombine;
+    if (!is_combine && instruction.opcode != plan::Opcode::kCopy) continue;
+    const plan::Extent extent = run.get_extent(instruction);
+    bound_program[index] = {.lower = get_value(run, instruction.lower) + extent.offset,
+                            .upper = is_combine ? get_value(run, instruction.upper) + extent.offset : nullptr,
+                            .result = get_value(run, instruction.result) + extent.offset,
+                            .element_count = static_cast<std::uint32_t>(extent.element_count),
+                            .is_lower_remote = instruction.lower.lane != instruction.result.lane,
+                            .is_upper_remote = is_combine && instruction.upper.lane != instruction.result.lane};
+  }
+}
+
+WaitReason LaneExecutor::execute_bound(ExecutionState& run, ExecutionIndex commit_index) const {
+  const OperatorView& operation = *run.operation;
+  const auto instructions = std::span(run.cached->bound_programs[run.entry]).subspan(run.instruction_index);
+  for (const BoundInstruction& instruction : instructions) {
+    if (instruction.result == nullptr) break;
+    const std::uint64_t byte_count = std::min(instruction.element_count * operation.element_bytes, kMaxPrefetchBytes);
+    if (instruction.is_lower_remote) prefetch<false>(instruction.lower, byte_count);
+    if (instruction.is_upper_remote) prefetch<false>(instruction.upper, byte_count);
+  }
+  if (run.cached->plan.lane_shape == plan::LaneShape::kAllGather) prefetch_next_input(run);
+  for (const BoundInstruction& instruction : instructions) {
+    if (instruction.result == nullptr) break;
+    if (instruction.upper == nullptr) {
+      std::memcpy(instruction.result, instruction.lower, instruction.element_count * operation.element_bytes);
+    } else if (instruction.element_count != 0) {
+      if (is_excluded_by_decision(run, commit_index)) return WaitReason::kLeader;
+      operation.apply(operation.context, instruction.lower, instruction.upper, instruction.result,
+                      instruction.element_count);
+      ++run.application_count;
+    }
+    ++run.instruction_index;
+  }
+  return WaitReason::kNone;
+}
+
 // Only batches, because an operator may have a high cost for each invocation.
 bool LaneExecutor::can_tile(const ExecutionState& run, const plan::Instruction& instruction) const {
   return run.is_long && run.cached->signature.batch_concurrency != 0 &&
@@ -301,6 +356,7 @@ WaitReason LaneExecutor::await_batch(ExecutionState& run, int max_signal_count) 
     ++run.instruction_index;
   }
   if (is_blocked) return WaitReason::kSignal;
+  if (run.is_bound) return WaitReason::kNone;  // execute_bound() prefetches.
   prefetch_operands(run);
   if (run.cached->plan.lane_shape == plan::LaneShape::kAllGather) prefetch_next_input(run);
   return WaitReason::kNone;

@@ -59,6 +59,10 @@ class LaneExecutor {
   void apply_operator(const ExecutionState& run, operators::Combination vectors);
   void combine(ExecutionState& run, const plan::Instruction& instruction, RoundingDetector& rounding);
   WaitReason call_chain(ExecutionState& run, const plan::Instruction& instruction) const;
+  [[nodiscard]] bool can_bind(const ExecutionState& run) const;
+  void bind_program(const ExecutionState& run, std::vector<BoundInstruction>& bound_program) const;
+  // Executes the consecutive applications and copies at the run's position.
+  WaitReason execute_bound(ExecutionState& run, ExecutionIndex commit_index) const;
   [[nodiscard]] bool can_tile(const ExecutionState& run, const plan::Instruction& instruction) const;
   void execute_tiled(ExecutionState& run);
   void signal(ExecutionState& run);

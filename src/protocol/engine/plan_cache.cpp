@@ -203,6 +203,7 @@ void PlanCache::update_derived_fields(CachedPlan& cached) const {
   cached.stride = round_up(cached.segment_elements * signature.element_bytes,
                            std::max<std::uint64_t>(kCacheLineBytes, signature.element_alignment));
   cached.is_in_place = plan::is_lane_in_place(cached.plan, lane_rank_count_);
+  for (std::vector<BoundInstruction>& program : cached.bound_programs) program.clear();
   cached.first_outputs = get_output_slots(cached, 0);
 }
 

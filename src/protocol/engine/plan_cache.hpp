@@ -2,6 +2,7 @@
 // so all caches hold the same plans.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <memory>
 #include <random>
@@ -20,6 +21,16 @@ namespace rankscan::protocol {
 struct OutputSlots {
   int prefix = plan::ValueRef::kAbsent;
   int total = plan::ValueRef::kAbsent;
+};
+
+// A kCombine or kCopy with the addresses of its operands in one entry. For any other instruction, `result` is null.
+struct BoundInstruction {
+  const std::byte* lower = nullptr;
+  const std::byte* upper = nullptr;  // Null for a copy.
+  std::byte* result = nullptr;
+  std::uint32_t element_count = 0;
+  bool is_lower_remote = false;  // It is another lane's slot.
+  bool is_upper_remote = false;
 };
 
 struct CachedPlan {
@@ -45,6 +56,8 @@ struct CachedPlan {
   std::vector<plan::LaneProgram> programs;
   // For each variant of a pipelined plan on a lane of one rank: the outputs that are not sent, and that no lane reads.
   std::vector<OutputSlots> private_outputs;
+  // For the two entries between which consecutive calls alternate. Empty until the leader binds the program.
+  std::array<std::vector<BoundInstruction>, 2> bound_programs;
   std::unique_ptr<operators::SelectiveCombiner> combiner;  // Null until a leader needs it.
 };
 
