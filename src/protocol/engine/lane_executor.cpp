@@ -77,7 +77,8 @@ void LaneExecutor::start(ExecutionState& run) {
   // Fixed before the first signal, so that the minimum over all lanes is the same wherever the execution ends.
   run.application_ns = cached.measured_application_ns;
   run.is_bound = can_bind(run);
-  if (run.is_bound && cached.bound_programs[run.entry].empty()) bind_program(run, run.cached->bound_programs[run.entry]);
+  if (run.is_bound && cached.bound_programs[run.entry].empty())
+    bind_program(run, run.cached->bound_programs[run.entry]);
   run.is_started = true;
 }
 

@@ -56,6 +56,25 @@ TEST_P(Arithmetic, RoundedSumsHaveTheSameBitsInEveryRunAndTotalsOnEveryRank) {
   EXPECT_EQ(run_on_ranks(launch, record_rounded_sums), records);
 }
 
+// The counts share one plan, and each is repeated in both entries of shared memory after the calibration has ended.
+TEST_P(Arithmetic, RepeatedBuiltinCallsFollowTheirCountsAndInputs) {
+  run_on_ranks("-n 3 --timeout 20s " + GetParam(), [](Communicator& communicator) {
+    const auto rank = static_cast<std::uint64_t>(communicator.rank());
+    for (std::uint64_t call = 0; call < 60; ++call) {
+      std::vector<std::uint64_t> input(17 + call / 3 % 4);
+      std::iota(input.begin(), input.end(), call + 100 * rank);
+      std::vector<std::uint64_t> prefix(input.size());
+      std::vector<std::uint64_t> total(input.size());
+      communicator.exclusive_scan_with_total(input, prefix, total, make_sum_operator<std::uint64_t>())
+          .throw_if_failed();
+      for (std::uint64_t index = 0; index < input.size(); ++index) {
+        ASSERT_EQ(prefix[index], rank * (call + index) + 50 * rank * (rank - 1)) << "call " << call;
+        ASSERT_EQ(total[index], 3 * (call + index) + 300) << "call " << call;
+      }
+    }
+  });
+}
+
 // The terms have many magnitudes, so that nearly every addition rounds.
 double make_term(int rank, std::size_t index) {
   return std::ldexp(1.0 / static_cast<double>(3 + index % 101 + rank), static_cast<int>((index + 1) * rank % 7));
