@@ -11,6 +11,10 @@ from job import Process, wait_until
 
 FAULTS = ("kill-rank kill-agent kill-launcher reboot replace replace power-loss old-disk pause-host pause-rank "
           "pause-agent partition one-way drain stop-all kill-all").split()
+# Only a job that converts its files can have these. Pauses near the detector's threshold cause false suspicions.
+NIGHT_FAULTS = ("join join resize-all pause-series pause-series pause-series kill-leader kill-leader kill-leader "
+                "kill-ranks kill-ranks pause-leader drop-tcp drop-tcp").split()
+SERIES_DURATIONS_S = (0.2, 0.4, 0.5, 0.6, 0.8, 1.2)
 # These hit the job's end, and no host starts afterwards: it could miss the job, and begin another.
 FINAL_FAULTS = "destroy destroy destroy-silently crash drain kill-rank kill-agent pause-host partition".split()
 STATE_LOSING_FAULTS = ("replace", "old-disk")
@@ -39,7 +43,8 @@ class FaultDriver:
             wait_until(lambda: job.has_reached_stage(stage) or self.is_job_ending(), END_TIMEOUT_S)
         if self.is_job_ending():
             return
-        machine, fault = self._random.choice(job.machines), self._random.choice(FAULTS)
+        machine = self._random.choice([0, *job.machines] if stage else job.machines)  # Host 0 assigns the tasks.
+        fault = self._random.choice(FAULTS + NIGHT_FAULTS * bool(stage))
         duration_s = self._random.choice(DURATIONS_S)
         if fault in STATE_LOSING_FAULTS:
             self._wait_for_voters()
@@ -47,6 +52,10 @@ class FaultDriver:
         self._has_injected_fault = True
         if fault.endswith("-all"):
             self._restart_job(fault)
+        elif fault == "join":
+            job.add_machine()
+        elif fault == "pause-series":
+            self._pause_machines()
         elif not self._disturb_machine(fault, machine, duration_s):
             self._restart_machine(fault, machine, duration_s)
         time.sleep(0 if stage else self._random.uniform(0, 1.5))
@@ -85,7 +94,10 @@ class FaultDriver:
         launcher = self._job.launchers[machine]
         if role == "host":
             return [launcher.get_process(), *launcher.list_agents(), *launcher.list_ranks()]
-        return launcher.list_agents() if role == "agent" else launcher.list_ranks()[-1:]
+        if role == "agent":
+            return launcher.list_agents()
+        ranks = launcher.list_ranks()  # The oldest is usually the host's leader.
+        return {"leader": ranks[:1], "ranks": ranks[:1 + len(ranks) // 2], "rank": ranks[-1:]}[role]
 
     def _cut_off_machines(self, machines: list[int], is_one_way: bool = False) -> None:
         others = [machine for machine in self._job.machines if machine not in machines]
@@ -96,7 +108,7 @@ class FaultDriver:
     def _disturb_machine(self, fault: str, machine: int, duration_s: float) -> bool:
         """Returns False if `fault` ends a launcher."""
         verb, _, role = fault.partition("-")
-        if fault in ("kill-rank", "kill-agent"):
+        if fault in ("kill-rank", "kill-agent", "kill-leader", "kill-ranks"):
             for process in self._list_processes(machine, role):
                 process.send_signal(signal.SIGKILL)
         elif verb == "pause":
@@ -111,9 +123,19 @@ class FaultDriver:
             self._cut_off_machines(machines, fault == "one-way")
             time.sleep(duration_s)
             self._job.network.heal_links()
+        elif fault == "drop-tcp":
+            self._job.network.drop_tcp_packets(machine, duration_s)
         else:
             return False
         return True
+
+    def _pause_machines(self) -> None:
+        for _ in range(self._random.randint(2, 6)):
+            machine, duration_s = self._random.choice(self._job.machines), self._random.choice(SERIES_DURATIONS_S)
+            if not self.is_job_ending():
+                self._job.record_event(f"pause-host {machine} {duration_s}")
+                self._disturb_machine("pause-host", machine, duration_s)
+                time.sleep(self._random.uniform(0, 0.3))
 
     def _end_launcher(self, fault: str, machine: int) -> None:
         job = self._job
@@ -162,6 +184,9 @@ class FaultDriver:
         for launcher in job.launchers.values():
             launcher.kill() if fault == "kill-all" else launcher.terminate()
         job.wait_for_exits(job.machines, EXIT_TIMEOUT_S)
+        if fault == "resize-all":
+            job.rank_count = self._random.randint(len(job.machines), 2 * job.rank_count)
+            job.record_event(f"{job.rank_count} ranks")
         if not job.has_ended():
             for machine in job.machines:
                 job.start_machine(machine)

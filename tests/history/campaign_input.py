@@ -1,5 +1,6 @@
 """The inputs of the replay campaign, each with the result of a verified replay on one rank."""
 
+import collections
 import hashlib
 import json
 import shutil
@@ -9,9 +10,12 @@ from pathlib import Path
 from typing import Any, Optional
 
 from cluster import create_network, make_rendezvous_options
+from night_model import Night
 
 FEE_OPTIONS = ["--fee-bps", "2.5"]
 INPUT_NAME = "input"
+RECORD_BYTES = 64
+ARROW_PYTHON = Path(__file__).resolve().parents[2] / "build/arrow/bin/python3"  # It has DuckDB.
 
 
 def run_command(*command: object, directory: Optional[Path] = None) -> bytes:
@@ -22,6 +26,7 @@ class ReplayInput:
     """`directory` keeps the files for later campaigns with the same program."""
 
     stages: tuple[str, ...] = ()  # Those at which faults are aimed, in their order.
+    has_slow_host = False
 
     def __init__(self, program: str, directory: Path, rank_count: int, host_count: int) -> None:
         self.rank_count = rank_count
@@ -79,6 +84,21 @@ class ReplayInput:
         except RuntimeError as error:
             return f"rankscan records failed: {error}"
 
+    def check_local_records(self, directories: list[Path], copy_count: int) -> list[str]:
+        """Each directory must be readable by itself, and `copy_count` of them must have each record of book 1."""
+        def read_records(*arguments: object) -> set[bytes]:
+            records = run_command(self._program, "records", "--binary", "--book", 1, *arguments)
+            return {records[offset:offset + RECORD_BYTES] for offset in range(0, len(records), RECORD_BYTES)}
+
+        try:
+            run_command(self._program, "records", "--check-directory", *directories)
+            counts = collections.Counter(record for path in directories for record in read_records("--local", path))
+            if counts.keys() != read_records(*directories) or min(counts.values()) < copy_count:
+                return [f"the local records are wrong, or have fewer than {copy_count} copies"]
+        except subprocess.CalledProcessError as error:
+            return [f"{error.cmd} failed: {error.stderr.decode()}"]
+        return []
+
 
 class ShardInput(ReplayInput):
     """Generated events, of which each host has its share."""
@@ -124,19 +144,25 @@ class NightInput(ReplayInput):
     stages = ("start", "survey", "parse", "match", "summarize", "check order", "pack", "steps", "verify",
               "export plan", "export", "closing")
     FILE_COUNT = 24
+    FILE_NAME = "part-{:05}.csv.zst"
+    ROWS_PER_FILE = 50_000
+    EXPORT_FORMAT = "csv"
 
     def __init__(self, program: str, root: Path, step_count: int, rank_count: int, host_count: int) -> None:
         self._step_count = step_count
         super().__init__(program, root / f"night-{step_count}-{rank_count}-{host_count}", rank_count, host_count)
-        self._export_rows = sum_csv_rows(list((self._directory / "export").glob("part-*")))
+        self._export_rows = self._sum_rows(list((self._directory / "export").glob("part-*")))
+
+    def _sum_rows(self, paths: list[Path]) -> tuple[int, int]:
+        return sum_csv_rows(paths)
 
     def _list_file_options(self) -> list[str]:
-        return ["--trades", *(f"{INPUT_NAME}/part-{index:05}.csv.zst" for index in range(self.FILE_COUNT)),
-                "--closing", "closing.csv", "--export", "export", "--export-format", "csv"]
+        return ["--trades", *(f"{INPUT_NAME}/{self.FILE_NAME.format(index)}" for index in range(self.FILE_COUNT)),
+                "--closing", "closing.csv", "--export", "export", "--export-format", self.EXPORT_FORMAT]
 
     def _create_files(self) -> list[str]:
         generator = [Path(self._program).with_name("generate_trades"), "--files", self.FILE_COUNT, "--rows-per-file",
-                     50_000, "--uneven", "--directory"]
+                     self.ROWS_PER_FILE, "--uneven", "--directory"]
         run_command(*generator, self._directory / INPUT_NAME)
         for machine in range(self.host_count):
             run_command(*generator, self._directory / f"machine-{machine}", "--nodes", self.host_count, "--node-rank",
@@ -155,6 +181,45 @@ class NightInput(ReplayInput):
             return [*violations, "the export's markers are missing or differ"]
         # The export has one copy.
         paths = [path for directory in directories for path in (directory / "export").glob("part-*")]
-        if not has_erased_disk and sum_csv_rows(paths) != self._export_rows:
+        if not has_erased_disk and self._sum_rows(paths) != self._export_rows:
             violations.append("the exported rows are wrong, missing or repeated")
         return violations
+
+
+class AmendedInput(NightInput):
+    """Its keys need hashes, and its corrections form chains, so that the conversion has all stages of the key join."""
+
+    stages = (*NightInput.stages[:3], "hash rows", "match", "fetch", "join", "follow corrections", "amend",
+              *NightInput.stages[4:])
+    FILE_NAME = "part-{}.csv"
+    ROWS_PER_FILE = 25_000
+
+    def _list_file_options(self) -> list[str]:
+        return ["--schema", str(self._directory / INPUT_NAME / "schema.json"), *super()._list_file_options()]
+
+    def _create_files(self) -> list[str]:
+        source = self._directory / INPUT_NAME
+        source.mkdir()
+        night = Night(self.rank_count, [self.ROWS_PER_FILE] * self.FILE_COUNT)
+        night.write_files(source)
+        for index, name in enumerate(night.files):
+            for machine in (index % self.host_count, (index + 1) % self.host_count):
+                (directory := self._directory / f"machine-{machine}").mkdir(exist_ok=True)
+                (directory / name).hardlink_to(source / name)
+        return self._list_file_options()
+
+
+class SlowHostInput(NightInput):
+    """All hosts share one core, so that each stage lasts for several faults, and others repeat a slow host's tasks."""
+
+    has_slow_host = True
+    FILE_COUNT = 64
+    ROWS_PER_FILE = 50_000
+    EXPORT_FORMAT = "parquet"
+
+    def _sum_rows(self, paths: list[Path]) -> tuple[int, int]:
+        script = ("import duckdb, sys; print(*duckdb.connect(config={'threads': 1}).execute('SELECT count(*), "
+                  "sum(hash(record)) FROM read_parquet(?) record', [sys.argv[1:]]).fetchone())")
+        # DuckDB may print a progress bar first.
+        row_count, checksum = map(int, run_command(ARROW_PYTHON, "-c", script, *paths).split()[-2:])
+        return row_count, checksum

@@ -1,6 +1,8 @@
 """A replay on machines in network namespaces, each with its own files, and the check of its result."""
 
 import json
+import os
+import random
 import re
 import shutil
 import subprocess
@@ -20,9 +22,24 @@ def count_voters(status: dict[str, Any]) -> int:
     return len(status["hosts"]) + sum(spare["is_voter"] for spare in status["spares"])
 
 
+def corrupt_files(directory: Path, generator: random.Random) -> None:
+    """Inverts a byte of most files, and truncates the others."""
+    for path in sorted(path for path in directory.iterdir() if path.is_file() and path.stat().st_size > 0):
+        with path.open("r+b") as file:
+            file.seek(offset := generator.randrange(path.stat().st_size))
+            if generator.random() < 0.8:
+                os.pwrite(file.fileno(), bytes([file.read(1)[0] ^ 0xFF]), offset)
+            else:
+                file.truncate()
+
+
 class CampaignJob:
+    """The machine with the index `host_count` is one that joins."""
+
     def __init__(self, program: str, replay_input: ReplayInput, network: Network, directory: Path) -> None:
         self.machines = list(range(replay_input.host_count))
+        self.rank_count = replay_input.rank_count  # Of the launchers that start from now on.
+        self.slow_machine: Optional[int] = None  # It has a lower priority.
         self.network = network
         self.launchers: dict[int, Job] = {}  # Each machine's latest.
         self.events: list[str] = []
@@ -59,14 +76,23 @@ class CampaignJob:
         directory = self.get_directory(machine)
         directory.mkdir(exist_ok=True)
         self._erased_machines.discard(machine)
-        self._input.install_input(machine, directory, has_input)
+        is_added = machine == self._input.host_count
+        self._input.install_input(machine, directory, has_input and not is_added)
         self.record_event(f"start {machine}")
         self.launchers[machine] = Job(
-            [*self.network.get_command_prefix(machine), "env", "-C", str(directory), "RANKSCAN_LOG_RECOVERIES=1",
-             self._program, "replay", "-n", str(self._input.rank_count), "--nodes", str(len(self.machines)),
-             "--node-rank", str(machine), *make_rendezvous_options(*RENDEZVOUS_MACHINES), *self._key_options,
+            [*self.network.get_command_prefix(machine), "nice", "-n", "5" if machine == self.slow_machine else "0",
+             "env", "-C", str(directory), "RANKSCAN_LOG_RECOVERIES=1", self._program, "replay", "-n",
+             str(self.rank_count), "--nodes", str(self._input.host_count),
+             *(["--join"] if is_added else ["--node-rank", str(machine)]),
+             *make_rendezvous_options(*RENDEZVOUS_MACHINES), *self._key_options,
              "--state-directory", "state", "--output", "output", "--resume", "--json", "--cores", "1", "--no-pin",
              "--log-format", "text", *self._input.get_options()], directory)
+
+    def add_machine(self) -> None:
+        """Does nothing if the job has had one added."""
+        if self._input.host_count not in self.machines:
+            self.start_machine(self._input.host_count)
+            self.machines.append(self._input.host_count)
 
     def record_loss(self, machine: int) -> None:
         """Precedes the end of the machine's launcher."""
@@ -138,11 +164,11 @@ class CampaignJob:
         result: Optional[dict[str, Any]] = json.loads(text[text.rfind("\n{") + 1:]) if text else None
         return result
 
-    def check_result(self, deletion_index: int) -> list[str]:
+    def check_result(self, generator: random.Random) -> list[str]:
         """Returns the violations. The output must survive the loss of one directory after the job's last call.
 
         That is the directory of a machine that was erased without any later recovery, or else one that this function
-        omits. A drained machine's disk is never used, nor that of a machine whose loss a recovery has followed.
+        omits and then corrupts. A drained machine's disk is never used, nor that of a machine whose loss a recovery has followed.
         """
         statuses = self.get_exit_statuses()
         violations = [] if 0 in statuses and 1 not in statuses else ["no status 0, or a status 1"]
@@ -165,8 +191,15 @@ class CampaignJob:
         machines = sorted({*results, *(machine for machine, is_erased in late_losses.items() if not is_erased)})
         violations += self._input.check_derived_files([self.get_directory(machine) for machine in machines],
                                                       any(late_losses.values()))
+        directories = [self.get_directory(machine) / "output" for machine in machines]
+        if not late_losses:
+            violations += self._input.check_local_records(directories, 2)
+        selections = [directories]
         if machines and not any(late_losses.values()):
-            self.record_event(f"omit {machines.pop(deletion_index % len(machines))}")
-        if error := self._input.check_records([self.get_directory(machine) / "output" for machine in machines]):
-            violations.append(f"the records of machines {machines} are wrong or missing: {error}")
-        return violations
+            omitted = generator.choice(directories)
+            self.record_event(f"omit {omitted.parent.name}")
+            corrupt_files(omitted, generator)
+            others = [directory for directory in directories if directory != omitted]
+            selections = [others, [omitted, *others]]
+        return violations + [f"the records of {[path.parent.name for path in selection]} are wrong or missing: {error}"
+                             for selection in selections if (error := self._input.check_records(selection))]

@@ -60,6 +60,13 @@ class Network:
         for sender, receivers in self._blocked_receivers.items():
             self._unblock_links([sender], sorted(receivers))
 
+    def drop_tcp_packets(self, machine: int, duration_s: float) -> None:
+        """Those that the machine sends. Its datagrams still arrive."""
+        for verb, delay_s in (("add", duration_s), ("delete", 0)):
+            subprocess.run([*self.get_command_prefix(machine), "ip", "rule", verb, "ipproto", "tcp", "blackhole"],
+                           check=True)
+            time.sleep(delay_s)
+
     def move_machine(self, machine: int, new_side: list[int], old_side: list[int]) -> None:
         """The two sides of the partition are connected at no time."""
         self.block_links([machine], old_side)

@@ -8,6 +8,7 @@ import argparse
 import concurrent.futures
 import functools
 import json
+import os
 import random
 import shutil
 import sys
@@ -16,7 +17,7 @@ import time
 from pathlib import Path
 
 from campaign_faults import END_TIMEOUT_S, FaultDriver
-from campaign_input import NightInput, ReplayInput, ShardInput
+from campaign_input import AmendedInput, NightInput, ReplayInput, ShardInput, SlowHostInput
 from campaign_job import CampaignJob
 from cluster import create_network
 from job import wait_until
@@ -25,6 +26,8 @@ from job import wait_until
 SHARD_INPUTS = [(8, 200_000, 64, 8), (64, 60_000, 50, 5), (8, 200_000, 24, 3), (512, 4_000, 32, 4)]
 # The counts of steps, ranks and hosts. A rank has about 37 events in a step, as in the full night.
 NIGHT_INPUTS = [(500, 64, 8), (650, 50, 5), (1_300, 24, 3), (1_000, 32, 4)]
+AMENDED_INPUTS = [(700, 12, 4), (600, 20, 5)]
+SLOW_HOST_INPUTS = [(2_000, 12, 3), (1_500, 20, 5)]
 MAX_FAULT_COUNT = 7
 
 
@@ -32,10 +35,15 @@ def run_job(program: str, inputs: list[ReplayInput], root: Path, seed: int) -> b
     generator = random.Random(seed)
     replay_input = generator.choice(inputs)
     directory = Path(tempfile.mkdtemp(prefix=f"job-{seed}-", dir=root))
-    with create_network(replay_input.host_count) as network, CampaignJob(program, replay_input, network,
-                                                                         directory) as job:
+    with create_network(replay_input.host_count + 1) as network, CampaignJob(program, replay_input, network,
+                                                                             directory) as job:
+        cores = sorted(os.sched_getaffinity(0))
+        if replay_input.has_slow_host:
+            job.slow_machine = generator.choice(job.machines)
+            os.sched_setaffinity(0, [cores[seed % len(cores)]])  # The launchers inherit it.
         for machine in job.machines:
             job.start_machine(machine)
+        os.sched_setaffinity(0, cores)
         if seed % 2 or replay_input.stages:
             time.sleep(generator.uniform(0, 0.3))
         else:
@@ -50,7 +58,7 @@ def run_job(program: str, inputs: list[ReplayInput], root: Path, seed: int) -> b
         wait_until(job.has_ended, END_TIMEOUT_S)
         job.wait_for_exits(job.machines, 10)
         statuses = job.get_exit_statuses()
-        violations = job.check_result(generator.randrange(1 << 20))
+        violations = job.check_result(generator)
     print(json.dumps({"seed": seed, "input": replay_input.name, "statuses": statuses, "violations": violations,
                       "events": job.events[replay_input.host_count:]}), flush=True)
     if not violations:
@@ -63,6 +71,9 @@ def main() -> int:
     parser.add_argument("directory", type=Path, help="for the inputs, which later campaigns reuse, and the jobs")
     parser.add_argument("--night", action="store_true",
                         help="go from CSV files to an export and closing books, with faults in every stage")
+    parser.add_argument("--amended", action="store_true", help="as --night, but with all stages of the key join")
+    parser.add_argument("--slow-host", action="store_true",
+                        help="as --night, but larger, on one core, with a slow host, and to Parquet")
     parser.add_argument("--jobs", type=int, default=500, help="the number of jobs")
     parser.add_argument("--seed", type=int, default=1, help="of the first job")
     parser.add_argument("--parallel", type=int, default=4, help="the number of jobs that run at once")
@@ -70,8 +81,11 @@ def main() -> int:
     arguments = parser.parse_args()
     program = str(arguments.binary_directory.resolve() / "rankscan")
     root = arguments.directory.resolve()
-    inputs: list[ReplayInput] = ([NightInput(program, root, *counts) for counts in NIGHT_INPUTS] if arguments.night
-                                 else [ShardInput(program, root, *counts) for counts in SHARD_INPUTS])
+    inputs: list[ReplayInput] = (
+        [SlowHostInput(program, root, *counts) for counts in SLOW_HOST_INPUTS] if arguments.slow_host
+        else [AmendedInput(program, root, *counts) for counts in AMENDED_INPUTS] if arguments.amended
+        else [NightInput(program, root, *counts) for counts in NIGHT_INPUTS] if arguments.night
+        else [ShardInput(program, root, *counts) for counts in SHARD_INPUTS])
     with concurrent.futures.ProcessPoolExecutor(arguments.parallel) as executor:
         results = list(executor.map(functools.partial(run_job, program, inputs, root),
                                     range(arguments.seed, arguments.seed + arguments.jobs)))

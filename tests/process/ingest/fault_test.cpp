@@ -248,7 +248,7 @@ TEST_F(IngestJob, ALaterJobReusesTheEventsOnlyIfNoFileHasChanged) {
 TEST_F(IngestJob, ALaterJobRepeatsNoStageBeforeTheLastCheckpoint) {
   const std::string expected = run_reference();
   for (const auto& [paused_stage, finished_stage] :
-       {std::pair{"fetch", "match"}, {"amend", "join"}, {"check order", "summarize"}}) {
+       {std::pair{"fetch", "match"}, {"amend", "join"}, {"check order", "summarize"}, {"pack", "check order"}}) {
     std::filesystem::remove(get_path(1, "paused"));
     start_job(paused_stage);
     EXPECT_THAT(read_file(get_path(1, "stages")), HasSubstr(finished_stage));

@@ -138,6 +138,18 @@ TEST(RecordCodec, KeepsStatesOfEveryLengthAndExponent) {
   }
 }
 
+TEST(RecordCodec, KeepsEventIndicesAndOffsetsOfEveryLength) {
+  RecordDecoder decoder;
+  for (unsigned shift = 1; shift < 64; ++shift) {
+    const std::uint64_t first_index = (kMaxEventCount - 2) >> (shift - 1);
+    const ExtentHeader header{.events = {first_index, first_index + 2}, .first_offset = UINT64_MAX >> shift};
+    const std::vector<Record> records{{first_index}, {first_index + 1}};
+    const Extent extent = encode_extent(header, std::vector<ListedBook>(1), std::vector<Event>(2), records);
+    ASSERT_TRUE(decode_extent(decoder, extent) == records) << shift;
+    EXPECT_EQ(decoder.get_first_offset(), header.first_offset);
+  }
+}
+
 // The bytes are fixed, because a change of the arithmetic would change the records that stored output decodes to.
 TEST(RecordCodec, AppliesEachKindOfTradeAsTheFormatSpecifies) {
   const std::vector<Event> events{{},

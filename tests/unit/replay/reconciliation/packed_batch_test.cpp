@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <random>
 
@@ -93,6 +94,8 @@ TEST(PackedBatch, ReturnsEveryValueInEitherDirection) {
     const EventBatch unpacked = columns.take_batch();
     IntegerColumn sequence_numbers;
     packed.unpack_column(&PackedBatch::Columns::sequence_numbers, selection, sequence_numbers);
+    IntegerColumn currencies;
+    packed.unpack_column(&PackedBatch::Columns::currencies, selection, currencies);
     for (std::size_t index = 0; index < rows.size(); ++index) {
       const std::uint32_t row = rows[index];
       ASSERT_EQ(unpacked.events.at(index), packed.get_event(row));
@@ -102,6 +105,7 @@ TEST(PackedBatch, ReturnsEveryValueInEitherDirection) {
       ASSERT_EQ(packed.has_keys() ? unpacked.annotations.keys[index] : "", packed.get_key(row, buffer));
       ASSERT_EQ(unpacked.annotations.kept_columns.at(0)[index], packed.get_kept_value(0, row, buffer));
       ASSERT_EQ(sequence_numbers.get_view()[index], packed.get_sequence_number(row));
+      ASSERT_EQ(std::bit_cast<Currency>(currencies.get_view()[index]), packed.get_currency(row));
     }
   }
 }
