@@ -168,7 +168,8 @@ class CampaignJob:
         """Returns the violations. The output must survive the loss of one directory after the job's last call.
 
         That is the directory of a machine that was erased without any later recovery, or else one that this function
-        omits and then corrupts. A drained machine's disk is never used, nor that of a machine whose loss a recovery has followed.
+        omits and then corrupts. A drained machine's disk is never used, nor that of a machine whose loss a recovery has
+        followed.
         """
         statuses = self.get_exit_statuses()
         violations = [] if 0 in statuses and 1 not in statuses else ["no status 0, or a status 1"]
