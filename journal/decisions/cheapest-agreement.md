@@ -76,6 +76,20 @@ We expected the second row to gain most, since it removes two of four dependent 
 
 With the first row, the shape took 1.7 µs on 8 idle cores against 1.9 for `sliced`, and 3.9 against 4.5 on 24. They tie near 256 bytes on 8 ranks and below that on 24, and the cost model's choice was within the noise of the better one at ten points.
 
+### Result
+[docs/mpi.md](../../docs/mpi.md#speed) has the final figures. That machine lost much time to other tenants in five of six runs, and more under the earlier commit, so we compare each commit with MPI in its own runs. The medians of
+preloaded over plain time for an all-reduce of 8 bytes, before and after:
+
+| Ranks | 2 | 8 | 24 |
+|---|---|---|---|
+| Open MPI | 2.1, 1.6 | 1.05, 0.91 | 1.24, 0.88 |
+| MPICH | 1.8, 0.98 | 1.38, 1.06 | 2.0, 1.27 |
+
+**The target for the MPI library is missed** on two ranks of Open MPI, and on many ranks of MPICH. Our guess is that MPICH keeps most transfers within one cache domain, while our lanes ignore the topology.
+
+An exclusive scan of 3 sums on 11 ranks, a size that was not tuned, went from 2.9 to 1.7 µs in C++, from 2.5 to 1.5 in C, and from 6.1 to 5.2 in Python; the earlier commit's least disturbed run had 2.2, 2.2 and 4.0.
+With 21 sums, which are sliced, nothing changed beyond the noise.
+
 ### Nonblocking MPI calls
 `MPI_Iallreduce` took 13.7 µs on 24 ranks, and 3.6 on 8. Each rank's progress thread wakes every 500 µs and preempts its rank, and a call waits for all ranks, so 24 unaligned threads stalled the job most of the time. They now
 wake at the same multiples of the monotonic clock. Together with the new shape that gave 6.0 µs, of which the shape explains at most 0.6.

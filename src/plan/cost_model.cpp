@@ -33,6 +33,12 @@ constexpr int kSlicedPipelineDepth = 2;
 // shared links, and it is one more chance of a slow delivery. Fitted on 64 and 256 machines; see
 // journal/network-patterns.md.
 constexpr double kFabricParallelism = 128;
+// If is_bound_by_stalls(), a further message in a burst costs the first share of the latency. The calibration finds up
+// to 40 times as much, because its bursts include stalls. Each message of a typical endpoint costs the second share,
+// since the slowest of kStallingEndpointCount is a typical one. Fitted on 64 machines.
+constexpr double kBurstMessageLatencyShare = 1.0 / 64;
+constexpr double kStallLatencyShare = 0.4;
+constexpr double kStallingEndpointCount = 64;
 constexpr double kMaxDatagramBytes = 65'536;
 constexpr int kMaxAllToAllLaneCount = 48;
 
@@ -237,19 +243,23 @@ Duration CostModel::estimate_endpoints(const PatternCounts& counts) const {
   // A batch cannot be cut into segments that fit the buffer. Its receivers' grants pace it instead.
   const bool overflows = !is_batch_ && counts.round_vectors * bytes_ > get_usable_buffer_bytes(costs_);
   const double vector_ns = bytes_ * get_link_byte_ns() * (overflows ? kOverflowFactor : 1) + codec_ns_;
+  const bool has_stalls = !is_sustained_ && is_bound_by_stalls(costs_, counts.endpoint_count);
+  const double overhead_ns = has_stalls ? kBurstMessageLatencyShare * costs_.latency_ns : costs_.message_overhead_ns;
+  const double stall_ns = has_stalls ? kStallLatencyShare * costs_.latency_ns * counts.mean_endpoint.messages *
+                                           std::min(1.0, counts.endpoint_count / kStallingEndpointCount)
+                                     : 0;
   const auto estimate_load = [&](const PatternCounts::Load& load) {
-    return load.messages * costs_.message_overhead_ns + load.vectors * vector_ns +
-           load.applications * network_application_ns_;
+    return load.messages * overhead_ns + load.vectors * vector_ns + load.applications * network_application_ns_;
   };
   // Endpoints that share a core wait for each other's work, whether or not it is on the critical path.
   const double contention_ns =
       std::max(0.0, costs_.lanes_per_core / counts.endpoints_per_member - 1) * estimate_load(counts.mean_endpoint);
   // A pipeline keeps the links busy, so each hop also waits in queues. See journal/decisions/long-calls.md.
   const double hop_factor = costs_.load_factor * (is_pipelined_ ? costs_.load_factor * costs_.load_factor : 1);
-  const double transit_ns = std::max(0.0, hop_factor * costs_.latency_ns - costs_.message_overhead_ns);
+  const double transit_ns = std::max(0.0, hop_factor * costs_.latency_ns - overhead_ns);
   const double fabric_ns = (costs_.load_factor - 1) * counts.endpoint_count * counts.mean_endpoint.messages *
-                           costs_.message_overhead_ns / kFabricParallelism;
-  return {counts.hops * transit_ns + estimate_load(counts.critical_path) + contention_ns + fabric_ns,
+                           overhead_ns / kFabricParallelism;
+  return {counts.hops * transit_ns + estimate_load(counts.critical_path) + contention_ns + fabric_ns + stall_ns,
           estimate_load(counts.busiest_endpoint) + contention_ns};
 }
 

@@ -16,6 +16,16 @@ inline double get_usable_buffer_bytes(const CostParameters& costs) {
   return static_cast<double>(costs.receive_buffer_bytes) / 2;
 }
 
+// A star leaves room for the messages of a confirm barrier.
+inline constexpr int kMaxStarRadix = kMaxReceiveCount / 2;
+
+// On a measured network this slow, a short call mostly waits for the host that stalls longest, and not for the busiest
+// one. Beyond one star, the root's messages do matter. See journal/decisions/star-between-machines.md.
+inline bool is_bound_by_stalls(const CostParameters& costs, int member_count) {
+  constexpr double kMinLatencyNs = 500'000;
+  return costs.load_factor > 1 && costs.latency_ns >= kMinLatencyNs && member_count <= kMaxStarRadix;
+}
+
 struct Duration {
   double latency_ns = 0;  // Of one segment by itself.
   double busy_ns = 0;     // On the busiest core: the least interval between the segments of a pipeline.

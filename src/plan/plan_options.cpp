@@ -13,8 +13,6 @@ constexpr std::uint64_t kMinSegmentBytes = 8192;
 constexpr std::uint64_t kMinNetworkSegmentBytes = 16384;  // Shorter ones were slower; see journal/cost-model.md.
 // More slices save under 5% of the bytes, and the verifier executes each.
 constexpr std::uint64_t kMaxSliceCount = 64;
-// It leaves room for the messages of a confirm barrier.
-constexpr int kMaxStarRadix = kMaxReceiveCount / 2;
 
 // The least radix for each round count, since a greater one only adds messages.
 std::vector<int> list_radices(int member_count, int forced_radix) {
@@ -179,6 +177,9 @@ std::vector<PatternCounts> list_confirm_patterns(const PlanningContext& context,
     for (const int radix : radices) {
       add_pattern(context.settings, count_pattern(algorithm, geometry, radix, {.total = true}), patterns);
     }
+  }
+  if (is_bound_by_stalls(context.costs, geometry.get_member_count())) {
+    add_pattern(context.settings, count_pattern(Algorithm::kStar, geometry, radices.back(), {.total = true}), patterns);
   }
   return patterns;
 }

@@ -28,6 +28,7 @@ CostParameters draw_costs() {
   return {.latency_ns = 1000.0 * draw_integer(1, 2000),
           .message_overhead_ns = 100.0 * draw_integer(1, 2000),
           .byte_ns = 0.1 * draw_integer(1, 100),
+          .load_factor = draw_boolean() ? 1.0 : 2.0,
           .lanes_per_core = draw_boolean() ? 1.0 : draw_integer(1, 100),
           .receive_buffer_bytes = std::uint64_t{1} << draw_integer(16, 26)};
 }
@@ -274,6 +275,29 @@ TEST(Planner, LongScanOnSharedCoresHasOneSegmentInFlight) {
   const Plan plan = choose_plan({{layouts}, {}, kLoopbackCosts}, shape);
   EXPECT_TRUE(plan.is_pipelined);
   EXPECT_EQ(plan.pipeline_depth, 1);
+}
+
+TEST(Planner, ShortCallBetween64MachinesIsAStarWhateverOverheadTheCalibrationFinds) {
+  for (const int ranks_per_host : {47, 64}) {
+    std::vector<EndpointLayout> layouts;
+    for (int host = 0; host < 64; ++host)
+      layouts.push_back({host * ranks_per_host, ranks_per_host, std::min(ranks_per_host, 2), host});
+    for (const auto& [overhead_ns, byte_ns] : {std::pair(5e4, 5.0), std::pair(3.3e5, 9.5), std::pair(8.8e5, 1.0)}) {
+      const CostParameters costs{
+          .latency_ns = 1.2e6, .message_overhead_ns = overhead_ns, .byte_ns = byte_ns, .load_factor = 2};
+      CallShape shape{.collective = Collective::kExclusiveScanWithTotal, .count = 8, .element_bytes = 128};
+      for (const Commit commit : {Commit::kBlocking, Commit::kDeferred}) {
+        shape.commit = commit;
+        shape.is_batch = shape.can_fail = commit == Commit::kDeferred;  // A step in lockstep.
+        const Plan plan = choose_plan({{layouts}, {}, costs}, shape);
+        const Verification verification = verify_plan({layouts}, plan, shape);
+        EXPECT_EQ(verification.messages.size(), (commit == Commit::kBlocking ? 4U : 2U) * 63) << overhead_ns;
+        EXPECT_LE(verification.counts.rounds, compute_round_bound(shape.collective, 64 * ranks_per_host));
+        EXPECT_LE(verification.counts.max_extra_applications,
+                  compute_application_bound(64 * ranks_per_host, plan.payload));
+      }
+    }
+  }
 }
 
 TEST(Planner, MebibyteBetweenMachinesIsSplitEvenIfTheCalibrationFindsNoByteCost) {
