@@ -5,7 +5,7 @@
 
 ## The experiment
 One launch alternated between patterns and scheduling policies, in blocks of 20 exclusive scans with total of 1 KiB, five times. The cluster had 64 machines of 2 cores, and was slow: the raw star took 14 ms, against 7 on earlier ones.
-Milliseconds a call on rank 0. "Local" is the time from a host's last datagram to its next call's first one.
+The commit "Alternate patterns and scheduling policies within one launch" has the code. Milliseconds a call on rank 0. "Local" is the time from a host's last datagram to its next call's first one.
 
 | 4,096 ranks | Messages | Mean | p50 | p95 | Local: mean; median of the slowest host |
 |---|---|---|---|---|---|

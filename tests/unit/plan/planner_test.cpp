@@ -279,9 +279,8 @@ TEST(Planner, LongScanOnSharedCoresHasOneSegmentInFlight) {
 
 TEST(Planner, ShortCallBetween64MachinesIsAStarWhateverOverheadTheCalibrationFinds) {
   for (const int ranks_per_host : {47, 64}) {
-    std::vector<EndpointLayout> layouts;
-    for (int host = 0; host < 64; ++host)
-      layouts.push_back({host * ranks_per_host, ranks_per_host, std::min(ranks_per_host, 2), host});
+    std::vector<EndpointLayout> layouts(64);
+    for (int host = 0; host < 64; ++host) layouts[host] = {host * ranks_per_host, ranks_per_host, 2, host};
     for (const auto& [overhead_ns, byte_ns] : {std::pair(5e4, 5.0), std::pair(3.3e5, 9.5), std::pair(8.8e5, 1.0)}) {
       const CostParameters costs{
           .latency_ns = 1.2e6, .message_overhead_ns = overhead_ns, .byte_ns = byte_ns, .load_factor = 2};
