@@ -18,7 +18,6 @@
 #include "plan/plan_search.hpp"
 #include "rankscan/status.hpp"
 
-#include "base/experiment.hpp"
 namespace rankscan::plan {
 namespace {
 
@@ -221,13 +220,7 @@ std::vector<Candidate> rank_candidates(const PlanningContext& context, const Cal
 }
 
 Plan choose_plan(const PlanningContext& context, const CallShape& shape) {
-  PlanningContext forced = context;
-  if (experiment.algorithm != 0) forced.settings.algorithm = static_cast<Algorithm>(experiment.algorithm), forced.settings.radix = experiment.radix;
-  Plan plan = rank_candidates(forced, shape).front().plan;
-  if (experiment.confirm != 0) plan.confirm_algorithm = static_cast<Algorithm>(experiment.confirm), plan.confirm_radix = experiment.confirm_radix;
-  if (experiment.root_count != 0) plan.radix = -experiment.root_count;
-  if (experiment.confirm_root_count != 0) plan.confirm_radix = -experiment.confirm_root_count;
-  return plan;
+  return rank_candidates(context, shape).front().plan;
 }
 
 bool should_chain(const PlanningContext& context, const CallShape& shape) {

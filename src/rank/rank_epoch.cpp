@@ -16,7 +16,6 @@
 #include "transport/udp_socket.hpp"
 #include "transport/vector_state.hpp"
 
-#include "base/experiment.hpp"
 namespace rankscan::runtime {
 namespace {
 
@@ -125,7 +124,6 @@ template <typename Function>
       progress_time = now;
     }
     if (wake_time <= now || (may_spin && continue_spinning(now, now - progress_time))) continue;
-    if (blocker.is_leader && now - progress_time < (blocker.word == nullptr ? experiment.socket_spin_ns : experiment.signal_spin_ns)) { ::sched_yield(); continue; }
     sleep(pending, goal, blocker, wake_time, caller_memory);
   }
   if (is_wait_published) engine_.get_lane_control().is_awaiting_call.store(false, std::memory_order_relaxed);

@@ -215,35 +215,7 @@ class TreeScan {
 
 }  // namespace
 
-// Every member sends to the first member of each part, which returns the results to its own part.
-ScanResult emit_multiple_stars(EndpointGroup& group, const ScanRequest& request) {
-  PartialAlgebra& algebra = group.get_algebra();
-  const int own = group.get_index();
-  const Block block = make_block({0, group.get_size()}, -request.radix);
-  const int own_part = block.find_part(own);
-  const Range members = block.get_part(own_part);
-  group.advance_rounds(1);
-  for (int offset = 0; offset < block.part_count; ++offset) {
-    const int root = block.get_part((own_part + offset) % block.part_count).first;
-    if (root != own) group.send(root, {request.input});
-  }
-  const auto get_prefix_ranks = [&](int member) { return request.needs_prefix ? group.get_ranks({0, member}) : Range{}; };
-  if (own != members.first) {
-    group.advance_rounds(1);
-    const auto [prefix, total] = group.receive(members.first, get_prefix_ranks(own), group.get_all_ranks());
-    return {.prefix = prefix, .total = total};
-  }
-  std::vector<Partial> folds(1);
-  for (int member = 0; member < group.get_size(); ++member) {
-    folds.push_back(algebra.combine(folds.back(), member == own ? request.input : group.fetch(member, group.get_ranks({member, member + 1}))));
-  }
-  group.advance_rounds(1);
-  for (int member = own + 1; member < members.end; ++member) group.send(member, {request.needs_prefix ? folds[member] : Partial{}, folds.back()});
-  return {.prefix = folds[own], .total = folds.back()};
-}
-
 ScanResult emit_tree(EndpointGroup& group, const ScanRequest& request, Algorithm algorithm) {
-  if (request.radix < 0) return emit_multiple_stars(group, request);
   const int leader = request.slice_count == 1 ? request.root : -1;
   TreeScan tree(group, request, leader);
   const bool only_gathers = leader >= 0 && !request.must_synchronize;

@@ -8,7 +8,6 @@
 #include "protocol/engine/plan_cache.hpp"
 #include "protocol/shared_region/shared_region.hpp"
 
-#include "base/experiment.hpp"
 namespace rankscan::protocol {
 
 // What an execution, or a rank, is waiting for.
@@ -77,7 +76,7 @@ struct ExecutionState : ExecutionPosition {
   }
   // Its ranks are woken one by one. All at once, they would starve the leader and the network stack.
   [[nodiscard]] std::uint32_t get_chain_mask() const {
-    return is_long_overlapping_batch() || experiment.chain ? 2U << (execution % kMaxBatchConcurrency) : 0;
+    return is_long_overlapping_batch() ? 2U << (execution % kMaxBatchConcurrency) : 0;
   }
   [[nodiscard]] bool is_last_of_call() const { return pending != nullptr && execution == pending->outcome_execution; }
   // `lane` is the rank's own.

@@ -1,16 +1,11 @@
 #include "protocol/engine/messenger.hpp"
 
-#include <sched.h>
 #include <algorithm>
 #include <cstring>
 #include <utility>
 
-#include "base/experiment.hpp"
 namespace rankscan::protocol {
 namespace {
-
-std::array<Nanoseconds, 256> delays{}, send_times{};
-constexpr Nanoseconds send_interval_ns = 40'000;
 
 // The instructions from the run's position on that have the same opcode and round.
 std::span<const plan::Instruction> get_round_instructions(const ExecutionState& run) {
@@ -134,8 +129,6 @@ Messenger::EagerBurst Messenger::load_message(const ExecutionState& run, const p
 
 void Messenger::send_round(ExecutionState& run) {
   const std::span<const plan::Instruction> instructions = get_round_instructions(run);
-  const Nanoseconds send_time = platform_.get_time();
-  if (std::exchange(experiment.last_execution, run.execution) != run.execution) experiment.local_ns = send_time - experiment.last_receive_time;
   if (run.format != nullptr) encode_messages(run, instructions);
   run.instruction_index += static_cast<std::uint32_t>(instructions.size());
   EntryControl& entry = lanes_[plan::kNetworkLane].entries[run.entry];
@@ -152,12 +145,7 @@ void Messenger::send_round(ExecutionState& run) {
             .hop_count = static_cast<std::uint16_t>(std::min<std::uint32_t>(run.hop_count + 1, UINT16_MAX)),
             .application_ns = run.application_ns,
             .sequence = sent_message_count_};
-  std::vector<const plan::Instruction*> order;
-  for (const plan::Instruction& instruction : instructions) order.push_back(&instruction);
-  if (experiment.is_ordered) std::ranges::stable_sort(order, std::greater<>(), [](const plan::Instruction* send) { return delays[send->peer]; });
-  for (const plan::Instruction* const& next : order) {
-    const plan::Instruction& instruction = *next;
-    send_times[instruction.peer] = send_time + (&next - order.data()) * send_interval_ns;
+  for (const plan::Instruction& instruction : instructions) {
     const EagerBurst burst = load_message(run, instruction, instructions.size(), send_limit);
     ++header.sequence;
     header.burst_end = burst.byte_count;
@@ -179,9 +167,6 @@ void Messenger::send_round(ExecutionState& run) {
   sent_message_count_ = header.sequence;
   network_.flush();
   entry.sent_instruction_count.store(run.instruction_index, std::memory_order_release);
-  if (experiment.yield_after_send) ::sched_yield();
-  experiment.last_receive_time = platform_.get_time();
-  experiment.send_ns += experiment.last_receive_time - send_time;
 }
 
 void Messenger::post_receives(ExecutionState& run) {
@@ -231,16 +216,8 @@ bool Messenger::drain_socket() {
   std::optional<Datagram> datagram = network_.receive();
   if (!datagram) return false;
   const Nanoseconds now = platform_.get_time();
-  experiment.last_receive_time = now;
   bool has_new_fragment = false;
-  for (; datagram; datagram = network_.receive()) {
-    const auto header = read_header<FragmentHeader>(datagram->bytes);
-    if (experiment.is_ordered && header && header->key.sender < 256 && header->key.round == 0) {
-      const std::uint32_t peer = header->key.sender;
-      delays[peer] += (std::min<Nanoseconds>(now - send_times[peer], 20'000'000) - delays[peer]) / 16;
-    }
-    has_new_fragment |= receiver_.store_datagram(now, *datagram);
-  }
+  for (; datagram; datagram = network_.receive()) has_new_fragment |= receiver_.store_datagram(now, *datagram);
   // The rank may now return to the application, and senders wait for the acknowledgements.
   send_requests(now);
   return has_new_fragment;

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/experiment.hpp"
 namespace rankscan::protocol {
 namespace {
 
@@ -99,7 +98,6 @@ plan::CostParameters Calibrator::get_costs() const {
   if (large_bursts.empty()) return costs;
   const double byte_ns = (compute_median(large_bursts) - burst_ns) / (kBurstSize * kPaddingKibibytes * 1024);
   costs.byte_ns = std::max(costs.byte_ns, byte_ns);
-  std::fprintf(stderr, "costs %.0f %.0f %.1f\n", costs.latency_ns, costs.message_overhead_ns, costs.byte_ns);
   return costs;
 }
 
