@@ -28,6 +28,10 @@ Sleeping ranks, key ranges, small output copies, a long window and weighted host
 The night took 64 to 70 s, with 20 s in short stages and round trips, and a lost host sent the steps back to the start. Do the fixes hold where hosts stall? What do short and long calls
 take between 64 real hosts, beside MPI's patterns and plain TCP?
 
+## The question for the seventh cluster
+What does the final code take: the night three times, with 3,000 ranks and uneven files, and at a tenth of its size; shards to two copies; a user's loop; a lost host in each stage; 65,536 ranks;
+and short and long calls with their new default plans? A smaller cluster with an MTU of 1,500 then repeats the long calls.
+
 ## Results
 All runs have 3 billion rows, the digest `e90f12eaf175d94c` and the generator's books. **The target of 60 s is missed.** The clusters differ in speed, so compare within one.
 
