@@ -249,6 +249,11 @@ Job draw_job(std::uint64_t seed, int endpoint_count) {
     draw_layout(random, endpoint_count, job.config);
   }
   draw_settings(random, settings);
+  if (seed >= kFirstSlowNetworkSeed && seed < kFirstOneHostSeed) {
+    settings.costs = {.latency_ns = 600 * kMicrosecond, .load_factor = 2};
+    settings.plan.max_ports = 0;
+    set_timeout(settings, kLongTimeoutNs);
+  }
   if (is_one_host_seed(seed) && random.draw_percent(70)) settings.plan.lane_shape = plan::LaneShape::kAllGather;
   if (seed >= kFirstPipelineSeed) force_aligned_segments(random, job.config);
   const bool has_exchanges = seed >= kFirstExchangeSeed && seed < kFirstPipelineSeed;

@@ -14,6 +14,8 @@
 namespace rankscan::simulation {
 
 inline constexpr int kMaxSmallEndpointCount = 9;
+// The jobs from this seed up to kFirstOneHostSeed have a network on which the planner prefers stars.
+inline constexpr std::uint64_t kFirstSlowNetworkSeed = 400'000'000;
 // The jobs from this seed up to kFirstBatchSeed have one host with a lane for each rank, and builtin operators.
 inline constexpr std::uint64_t kFirstOneHostSeed = 500'000'000;
 // Most calls of the jobs from this seed on are batches. Lower seeds have none.

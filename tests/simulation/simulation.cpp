@@ -45,6 +45,7 @@ class JobRunner {
       const plan::Plan plan = choose_plan(job, call);
       ++coverage[fmt::format("plan {}", plan::get_algorithm_name(plan.algorithm))];
       if (is_exchange(call.collective)) ++coverage["exchanges"];
+      if (plan.confirm_algorithm == plan::Algorithm::kStar) ++coverage["plan that confirms by a star"];
       if (plan.prepares_first()) ++coverage["plan that prepares first"];
       if (plan.segment_count > 1) ++coverage["plan with several segments"];
     }

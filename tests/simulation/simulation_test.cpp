@@ -93,6 +93,11 @@ TEST(Simulation, FalseSuspicionsKeepAllPromises) {
 
 TEST(Simulation, ThousandEndpointsKeepAllPromises) { EXPECT_GT(simulate_seeds(0, 2, 1000)["faults"], 0); }
 
+TEST(Simulation, CallsThatConfirmByAStarKeepAllPromises) {
+  Coverage coverage = simulate_seeds(kFirstSlowNetworkSeed, 20, 64);
+  for (const char* name : {"plan that confirms by a star", "status timeout"}) EXPECT_GT(coverage[name], 0) << name;
+}
+
 // These seeds are too rare for the quick set. Each exposed a defect (journal/simulator.md, second-faults.md).
 TEST(Simulation, RareInterleavingsKeepAllPromises) {
   for (const std::uint64_t seed : {51'539, 103'651, 568'535, 641'536, 709'560, 2'051'534})
