@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "harness/subprocess.hpp"
+#include "loopback_host.hpp"
 #include "transport/keys.hpp"
 
 namespace rankscan::test {
@@ -47,11 +48,6 @@ inline std::string create_key_file(const TemporaryDirectory& directory, const st
   return directory.get_path() / name;
 }
 
-// A loopback address that belongs to this test process, so that concurrent tests do not share ports.
-inline std::string make_rendezvous(int port = 9000) {
-  const pid_t process = ::getpid();
-  return "127." + std::to_string(1 + (process >> 16)) + "." + std::to_string((process >> 8) & 255) + "." +
-         std::to_string(process & 255) + ":" + std::to_string(port);
-}
+inline std::string make_rendezvous(int port = 9000) { return get_loopback_host() + ":" + std::to_string(port); }
 
 }  // namespace rankscan::test

@@ -5,6 +5,7 @@
 #include <numeric>
 #include <thread>
 
+#include "loopback_host.hpp"
 #include "storage/catalog/directory_check.hpp"
 #include "storage/merged_output.hpp"
 #include "storage/output_ranges.hpp"
@@ -14,6 +15,13 @@ namespace rankscan::test {
 namespace {
 
 constexpr std::uint64_t kBatchStepCount = 2;
+
+// A closed server's port stays in TIME_WAIT for a minute. On 127.0.0.1, parallel fault sweeps would exhaust the
+// ephemeral ports of all tests.
+const protocol::Address& get_server_address() {
+  static const protocol::Address kAddress = transport::resolve_address(get_loopback_host(), 0);
+  return kAddress;
+}
 
 // Every fifth step has no output.
 std::vector<std::byte> make_step_output(const ModelJobConfig& config, std::uint64_t step) {
@@ -194,7 +202,7 @@ void ModelJob::start_process(std::uint32_t rank) {
       .has_complete_identity = config.has_complete_identity,
       .has_partition_groups = config.has_partition_groups};
   const auto describe_host = [this, host, host_count = static_cast<int>(config.disks.size())] {
-    return detail::HostDescription{.ip = transport::get_loopback_address().ip,
+    return detail::HostDescription{.ip = get_server_address().ip,
                                    .job_machine_count = host_count,
                                    .has_shared_cores = host == 1,
                                    .is_draining = draining_host == host};
