@@ -35,5 +35,7 @@ more than the previous one, and a recovery returns to the partition that is furt
 - A local wait of the sending host was rejected, unbuilt. That host would be taken for a slow one if its partner's disk is slow.
 
 ## What remains
+- On the 64 machines, before the pause and the four batches of [the work limit](stalled-hosts.md#wrong-guesses), a kill stopped the steps for 4.2 s: 0.4 s until the new epoch, 1.6 s until the first
+  step, and 2.2 s to repeat 2,816 steps. No trace shows which part of the 1.6 s is the loop's calls, and which the start of the new ranks.
 - With 65,536 books, the re-entry takes about 0.8 s, most of it for the start of the new ranks.
 - Deferred commits for the calls of the output store were rejected, unbuilt. Each of those calls decides what the next one does to the disk.

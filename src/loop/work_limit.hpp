@@ -23,7 +23,8 @@ class WorkLimit {
 
   // It is below `window` only if that is far too large, because shrinking stalls the pipeline for a batch.
   [[nodiscard]] std::uint32_t get_window_limit(std::uint64_t window, std::uint64_t min_window) const noexcept {
-    if (batch_count_ == 0) return kNoWindowLimit;
+    // The first batches of an epoch also build plans and map pages.
+    if (batch_count_ < step_times_.size()) return kNoWindowLimit;
     // A stall of this lane lengthens single batches.
     const std::chrono::nanoseconds step_time = std::max(std::ranges::min(step_times_), std::chrono::nanoseconds(1));
     const std::uint64_t limit = std::max<std::uint64_t>(kMaxWindowWork / step_time, min_window);
