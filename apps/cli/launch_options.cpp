@@ -158,8 +158,8 @@ void add_plan_options(CLI::App& command, PlanOptions& options) {
   command.add_flag("--flat", options.is_flat, "Make each rank an endpoint");
   command.add_option("--radix", settings.radix, "Radix of the pattern between endpoints")
       ->transform(make_integer_range(2, kMaxRankCount));
-  add_parsed_option(command, "--lane-shape", "auto, central, butterfly, sklansky, chain, fenwick or sliced",
-                    "Pattern between cores: auto, central, butterfly, sklansky, chain, fenwick, sliced",
+  add_parsed_option(command, "--lane-shape", "auto, central, butterfly, sklansky, chain, fenwick, sliced or all-gather",
+                    "Pattern between cores: auto, central, butterfly, sklansky, chain, fenwick, sliced, all-gather",
                     plan::parse_lane_shape, [&settings](plan::LaneShape value) { settings.lane_shape = value; });
   command.add_option("--lane-radix", settings.lane_radix, "Radix of the butterfly between cores")
       ->transform(make_integer_range(2, kMaxRankCount));
