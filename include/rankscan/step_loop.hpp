@@ -213,8 +213,8 @@ class StepLoop {
       const auto expected_elements = detail::cast_elements<const ElementType>(expected);
       const auto actual_elements = detail::cast_elements<const ElementType>(actual);
       for (std::size_t index = 0; index < expected_elements.size(); ++index) {
-        const bool is_identical =
-            std::memcmp(&expected_elements[index], &actual_elements[index], sizeof(ElementType)) == 0;
+        const std::size_t offset = index * sizeof(ElementType);
+        const bool is_identical = std::memcmp(&expected[offset], &actual[offset], sizeof(ElementType)) == 0;
         if (!is_identical && !are_close(expected_elements[index], actual_elements[index])) return index;
       }
       return std::nullopt;
