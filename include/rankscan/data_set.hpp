@@ -149,7 +149,9 @@ RANKSCAN_EXPORT DataSet write_data_set(Communicator& communicator, std::span<con
                                        const DataSetOptions& options);
 
 struct OpenDataSetOptions {
-  std::optional<RunIdentity> identity{};  // If it is set, any other set counts as absent.
+  // If it is set, any other set counts as absent. So do several sets with this identity, such as one for each of two
+  // partition counts.
+  std::optional<RunIdentity> identity{};
   // If the set is committed but no host has some partition: wait for such a host up to the recover timeout, and then
   // throw Error(kUnavailable), instead of returning nullopt.
   bool waits_for_partitions = false;

@@ -1,5 +1,7 @@
 #include <fmt/core.h>
 
+#include <set>
+
 #include "stage/record_search.hpp"
 #include "system/diagnostic.hpp"
 
@@ -56,6 +58,17 @@ class SetOpener {
     return !options_.identity || input::describe_difference(identity, *options_.identity).empty();
   }
 
+  // A host that was absent while a job wrote the set again, as with another partition count, has the earlier one.
+  [[nodiscard]] bool is_identity_ambiguous(std::span<const std::vector<RecordSummary>> summaries) const {
+    std::set<std::uint64_t> keys;
+    for (const std::vector<RecordSummary>& host_summaries : summaries) {
+      for (const RecordSummary& summary : host_summaries) {
+        if (has_expected_identity(summary)) keys.insert(summary.key);
+      }
+    }
+    return options_.identity && keys.size() > 1;
+  }
+
   std::shared_ptr<const input::SetRecord> find_record(const input::LeaderContext& context) const {
     input::DirectoryWorker worker(directory_, options_.io_timeout, context.layout->own_host.resources);
     std::future<std::vector<input::SetRecord>> result = worker.submit_job(&input::read_set_records);
@@ -65,6 +78,7 @@ class SetOpener {
       if (found) records = std::move(*found);
       return found ? std::optional(summarize_records(records)) : std::nullopt;
     });
+    if (is_identity_ambiguous(summaries)) return nullptr;
     return select_record(context, directory_, summaries, records,
                          std::bind_front(&SetOpener::has_expected_identity, this));
   }

@@ -105,6 +105,11 @@ class FaultDriver:
         if not is_one_way:
             self._job.network.block_links(others, machines)
 
+    def _record_absence(self, machines: list[int], duration_s: float) -> None:
+        """If the job ends meanwhile, such a machine has its part of the output, but may never print a result."""
+        for machine in machines if duration_s > MAX_FINAL_DURATION_S else []:
+            self._job.record_loss(machine)
+
     def _disturb_machine(self, fault: str, machine: int, duration_s: float) -> bool:
         """Returns False if `fault` ends a launcher."""
         verb, _, role = fault.partition("-")
@@ -113,6 +118,7 @@ class FaultDriver:
                 process.send_signal(signal.SIGKILL)
         elif verb == "pause":
             processes = self._list_processes(machine, role)
+            self._record_absence([machine], duration_s)
             for number, delay_s in ((signal.SIGSTOP, duration_s), (signal.SIGCONT, 0)):
                 for process in processes:
                     process.send_signal(number)
@@ -120,6 +126,7 @@ class FaultDriver:
         elif fault in ("partition", "one-way"):
             machines = self._random.sample(self._job.machines, self._random.randint(1, len(self._job.machines) // 2))
             self._job.record_event(f"cut off {machines}")
+            self._record_absence(machines, duration_s)
             self._cut_off_machines(machines, fault == "one-way")
             time.sleep(duration_s)
             self._job.network.heal_links()

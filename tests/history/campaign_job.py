@@ -95,7 +95,7 @@ class CampaignJob:
             self.machines.append(self._input.host_count)
 
     def record_loss(self, machine: int) -> None:
-        """Precedes the end of the machine's launcher."""
+        """Precedes the end of the machine's launcher, or its absence."""
         self._losses.pop(machine, None)  # The latest loss is the last entry.
         self._losses[machine] = (self._count_recoveries(), False)
 
@@ -193,10 +193,9 @@ class CampaignJob:
         violations += self._input.check_derived_files([self.get_directory(machine) for machine in machines],
                                                       any(late_losses.values()))
         directories = [self.get_directory(machine) / "output" for machine in machines]
-        if not late_losses:
-            violations += self._input.check_local_records(directories, 2)
         selections = [directories]
         if machines and not any(late_losses.values()):
+            violations += self._input.check_local_records(directories, 2)
             omitted = generator.choice(directories)
             self.record_event(f"omit {omitted.parent.name}")
             corrupt_files(omitted, generator)

@@ -120,6 +120,22 @@ TEST_F(ChangedInput, AnEarlierRunWhoseRecordsDoNotShowTheirDivisionResumesOnlyIf
   EXPECT_EQ(describe_records(get_path("output")), records);
 }
 
+// The host with the directory "absent" misses the resume that converts the file for another rank count.
+TEST_F(ChangedInput, AResumeReplacesTheEventsThatAReturnedHostHasForAnotherRankCount) {
+  std::ofstream(get_path("trades.csv")) << "symbol,side,quantity,price\nA,buy,1,2\nB,sell,3,4\nA,buy,5,6\n";
+  const std::string trades = " --trades " + get_path("trades.csv");
+  for (const ProcessResult& result : resume_on_two_hosts("-n 2" + trades, "absent")) {
+    ASSERT_EQ(result.exit_status, 0) << result;
+  }
+  const std::string records = describe_records(get_path("output"));
+  std::filesystem::remove_all(get_path("output/events"));
+  run_replay("-n 3 --resume" + trades, {"--output", get_path("output")});
+  for (const ProcessResult& result : resume_on_two_hosts("-n 3" + trades, "absent")) {
+    EXPECT_EQ(result.exit_status, 0) << result;
+  }
+  EXPECT_EQ(describe_records(get_path("absent")), records);
+}
+
 // Host 0 has no intact record of the earlier run, and completes it from shards without host 1. With so few books
 // each extent can be read alone, as in any run of an earlier release.
 TEST_F(ChangedInput, AReaderDoesNotMixTheTwoDivisionsOfAnEarlierRun) {
