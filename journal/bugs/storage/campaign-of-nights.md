@@ -32,3 +32,5 @@ beside one that still runs behind a partition, and may have finished the job alo
 up the promise that three hosts survive two successive losses. Today's rule fails only if the second loss falls in the 0.2 s before a returned host's admission, and then waits without a wrong result.
 
 The campaign waited for all votes only between the faults of a night. It now does so before every fault that erases or rolls back a state directory, and asks every machine instead of the first, which may have been cut off.
+
+With that change 234 jobs from shards passed, from seed 1 on, and none failed. The run was ended there for lack of time, so 500 jobs are still owed. Seeds 236 and 388 passed by themselves on a later build.
