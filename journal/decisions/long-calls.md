@@ -23,7 +23,7 @@ times an unencrypted MPI that sends the same bytes**, on UDP or on TCP. It wins 
 
 ## What each change gained
 Microseconds of CPU for each call and rank, in copies, the cipher, the operator and the kernel's copies and page faults. They are from `perf`, for an
-all-reduce of a sum on 4 ranks, in two runs on a loaded Xeon. Each row adds one change; the switches are in commit 7f665916 and its successors on `bulk-tuning`.
+all-reduce of a sum on 4 ranks, in two runs on a loaded Xeon. Each row adds one change; the branch `bulk-tuning` has a switch for each.
 
 | Change | Sockets, 1 MiB | Sockets, 16 MiB | One host, 1 MiB | One host, 16 MiB |
 |---|---|---|---|---|
@@ -42,6 +42,35 @@ Nanoseconds to seal a datagram whose source is not in the cache, best of seven, 
 | libipsec-mb, VAES | 392 | 12,600 | 11,100 |
 
 On a cluster of AVX2 machines, libsodium had taken 3.6 of a host's 139 CPU seconds in the night. Segmentation and receive offload existed already.
+
+## Against MPI
+8 ranks on a quiet AMD EPYC with AVX2, at sizes that were not tuned (the script is in commit 78c911a2, on `bulk-final-bench`); medians of three alternating launches. A cell has the ms before and now, the ms of the faster of Open MPI 5 and MPICH 5
+with their default algorithms, and the speedup. MPI's scans and reduce are followed by a barrier, and its all-reduce is not. Launches differed by up to 40%. 21 of 32 rows reach 1.5, against 14 before.
+
+| Transport, operator | KiB | All-reduce | Exclusive scan | With total | Reduce |
+|---|---|---|---|---|---|
+| Shared memory, sum | 1,100 | 0.74 → 0.66; 1.27; 1.92 | 0.65 → 0.66; 1.51; 2.29 | 0.89 → 0.84; 2.65; 3.15 | 0.68 → 0.62; 1.09; 1.76 |
+| Shared memory, sum | 15,000 | 19.55 → 10.83; 14.92; **1.38** | 19.58 → 13.45; 38.31; 2.85 | 27.06 → 20.7; 48.14; 2.33 | 13.15 → 9.8; 12.74; **1.30** |
+| Shared memory, affine | 1,100 | 0.82 → 0.73; 2.41; 3.30 | 0.93 → 0.81; 2.69; 3.32 | 1.3 → 1.24; 4.43; 3.57 | 0.75 → 0.68; 2.66; 3.91 |
+| Shared memory, affine | 15,000 | 22.05 → 13.09; 54.41; 4.16 | 19.48 → 16.3; 56.88; 3.49 | 30.52 → 21.29; 63.69; 2.99 | 14.87 → 12.08; 47.55; 3.94 |
+| Sockets, sum | 1,100 | 5.71 → 4.04; 1.91; **0.47** | 3.85 → 2.39; 2.54; **1.06** | 7.96 → 5.22; 5.15; **0.99** | 5.22 → 2.81; 2.98; **1.06** |
+| Sockets, sum | 15,000 | 77.49 → 42.35; 32.09; **0.76** | 51.8 → 32.52; 46.87; **1.44** | 86.82 → 54.63; 81.37; **1.49** | 58.89 → 35.08; 44.24; **1.26** |
+| Sockets, affine | 1,100 | 5.33 → 3.94; 6.93; 1.76 | 3.95 → 2.55; 3.97; 1.56 | 7.41 → 4.86; 6.22; **1.28** | 6.28 → 3.74; 6.12; 1.64 |
+| Sockets, affine | 15,000 | 83.07 → 52.45; 123.32; 2.35 | 53.33 → 35.89; 62.71; 1.75 | 86.07 → 51.36; 95.37; 1.86 | 59.82 → 34.29; 78.16; 2.28 |
+
+The sums over sockets have the roofline above; Open MPI is the faster peer there, and MPICH is slower than the library in every row. The sums of 15,000 KiB on one host are probably bound by memory: the input is copied to a
+slot before the lanes read it, which MPI's read of another process's memory avoids.
+
+The exchanges against MPI with a barrier, in the same session:
+
+| Transport | KiB | All-to-all | All-gather | Gather | Scatter |
+|---|---|---|---|---|---|
+| Shared memory | 1,100 | 0.501 ms, 0.45x | 0.212 ms, 2.27x | 0.117 ms, 1.93x | 0.205 ms, 0.69x |
+| Shared memory | 15,000 | 12.3 ms, 0.34x | 6.29 ms, 1.14x | 2.38 ms, 1.32x | 2.41 ms, 0.67x |
+| Sockets | 1,100 | 1.75 ms, 0.49x | 1.38 ms, 0.55x | 0.611 ms, 0.67x | 0.71 ms, 0.71x |
+| Sockets | 15,000 | 26 ms, 0.41x | 22.3 ms, 0.49x | 9.33 ms, 0.46x | 9.83 ms, 0.45x |
+
+An exchange copies each byte three times on one host (slot, staging memory, output), and MPI once. Over sockets it has eight passes against two. It is faster than MPICH over sockets in 7 of 8 rows.
 
 ## What gained nothing
 On a quiet AMD EPYC with AVX2, 8 ranks, all-reduce of a sum, best of two medians:
