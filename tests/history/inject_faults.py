@@ -13,6 +13,8 @@ import tempfile
 from pathlib import Path
 
 from cluster import NamespacesUnavailable
+from dense_run import run_dense_recorder
+from exchange_run import run_exchange_recorder
 from faults import FaultInjector
 from loop_run import run_loops
 from recorder_run import run_recorder
@@ -31,6 +33,10 @@ def run_scenario(name: str, seed: int, fault_count: int, first_fault: int, binar
         injector = FaultInjector(scenario.faults, scenario.max_pause_s, seed, log)
         if scenario.spare_count > 0:
             run_job = run_cluster_loops if scenario.loop_arithmetic else run_cluster_recorders
+        elif scenario.dense_calls:
+            run_job = run_dense_recorder
+        elif scenario.has_exchanges:
+            run_job = run_exchange_recorder
         elif scenario.loop_arithmetic:
             run_job = run_loops
         else:

@@ -46,10 +46,10 @@ def wait_for_progress(job: Job, directory: Path, rank_count: int, continues_proc
     return wait_until(lambda: not job.is_running() or has_progressed(), PROGRESS_TIMEOUT_S) and job.is_running()
 
 
-def run_recorder(scenario: Scenario, injector: FaultInjector, fault_count: int, binary_directory: Path,
-                 directory: Path) -> Report:
-    command = [str(binary_directory / "rankscan"), "run", *scenario.get_launch_options(), "--",
-               str(binary_directory / "history_recorder"), str(directory)]
+def run_until_stopped(program: list[str], scenario: Scenario, injector: FaultInjector, fault_count: int,
+                      binary_directory: Path, directory: Path) -> list[Violation]:
+    """`program` writes its logs to `directory`, and finishes once the file "stop" exists there."""
+    command = [str(binary_directory / "rankscan"), "run", *scenario.get_launch_options(), "--", *program]
     with Job(command, directory) as job:
         while (is_progressing := wait_for_progress(job, directory, scenario.rank_count,
                                                    scenario.continues_processes)) and \
@@ -59,7 +59,15 @@ def run_recorder(scenario: Scenario, injector: FaultInjector, fault_count: int, 
             injector.inject_burst(job, max(1, scenario.host_count - 1), scenario.continues_processes)
         (directory / "stop").touch()
         exit_status = job.wait_for_exit(PROGRESS_TIMEOUT_S if is_progressing else 0)
-    report = check_history(directory, scenario.rank_count, scenario.timeout_ms * 10**6, scenario.allowed_failures)
     if exit_status != 0 or not is_progressing:
-        report.violations.append(Violation("progress", f"the job stalled or failed; exit status {exit_status}"))
+        return [Violation("progress", f"the job stalled or failed; exit status {exit_status}")]
+    return []
+
+
+def run_recorder(scenario: Scenario, injector: FaultInjector, fault_count: int, binary_directory: Path,
+                 directory: Path) -> Report:
+    violations = run_until_stopped([str(binary_directory / "history_recorder"), str(directory)], scenario, injector,
+                                   fault_count, binary_directory, directory)
+    report = check_history(directory, scenario.rank_count, scenario.timeout_ms * 10**6, scenario.allowed_failures)
+    report.violations += violations
     return report

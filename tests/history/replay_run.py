@@ -58,7 +58,7 @@ def run_replays(scenario: Scenario, injector: FaultInjector, fault_count: int, b
                 directory: Path) -> Report:
     output_directory = directory / "output"
     replay = [str(binary_directory / "rankscan"), "replay", *REPLAY_OPTIONS, "--output", str(output_directory),
-              "--steps", str(scenario.replay_step_count),
+              "--steps", str(scenario.replay_step_count), *scenario.replay_options.split(),
               "--generate", str(STEP_EVENT_COUNT * scenario.replay_step_count)]
     with Job([*replay, "-n", str(scenario.rank_count), "--verify"], directory) as job:
         expected = describe_result(job, replay[0], output_directory)

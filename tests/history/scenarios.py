@@ -29,6 +29,7 @@ START_PARTITION_FAULTS = ("partitioned start", "restarted partition", "short par
                           "no sending", "missing hosts")
 
 CHAINED = "--algorithm chained-tree"
+ONE_SIGNAL = "--cores 5 --no-pin --lane-shape all-gather"
 
 
 @dataclasses.dataclass(frozen=True)
@@ -39,8 +40,12 @@ class Scenario:
     faults: tuple[Fault, ...] = ALL_FAULTS
     allowed_failures: frozenset[str] = AGREED_FAILURES | LOCAL_FAILURES
     timeout_ms: int = 600
+    passes_timeout: bool = True  # Otherwise the job has the default timeout, and early suspicion in a step loop.
     max_pause_s: float = 0.9
+    dense_calls: str = ""  # If it is set, the job is the dense recorder, with this arithmetic and count.
+    has_exchanges: bool = False  # The job is exchange_recorder.py.
     replay_step_count: int = 0  # If positive, the job is `rankscan replay` instead of the recorder.
+    replay_options: str = ""  # Those that change the result.
     loop_arithmetic: str = ""  # If it is set, the job is the loop recorder.
     loop_mode: str = "vectors"  # See LoopSettings.
     continues_processes: bool = True  # Otherwise the job must kill and restart a stopped process.
@@ -51,9 +56,9 @@ class Scenario:
 
     def get_launch_options(self) -> list[str]:
         hosts = f"--virtual-nodes {self.host_count}" if self.host_count > 1 and self.spare_count == 0 else ""
-        limits = f"--timeout {self.timeout_ms}ms --max-restarts 100000"
+        timeout = f"--timeout {self.timeout_ms}ms" if self.passes_timeout else ""
         start = "--start-timeout 2s" if self.has_start_timeout else ""
-        return f"-n {self.rank_count} {hosts} {limits} {start} {self.options}".split()
+        return f"-n {self.rank_count} {hosts} {timeout} --max-restarts 100000 {start} {self.options}".split()
 
 
 def make_cluster_scenario(rank_count: int, host_count: int, loop_arithmetic: str = "",
@@ -62,6 +67,10 @@ def make_cluster_scenario(rank_count: int, host_count: int, loop_arithmetic: str
     return Scenario(rank_count, host_count, f"--takeover-after 300ms {options} --no-pin", timeout_ms=2000,
                     max_pause_s=3, loop_arithmetic=loop_arithmetic, loop_mode=loop_mode, spare_count=1,
                     cluster_faults=faults, has_start_timeout="missing hosts" in faults)
+
+
+def make_dense_scenario(rank_count: int, host_count: int, options: str, calls: str) -> Scenario:
+    return Scenario(rank_count, host_count, options, (*RANK_KILLS * 3, *RANK_STOPS), AGREED_FAILURES, dense_calls=calls)
 
 
 SCENARIOS = {
@@ -83,6 +92,20 @@ SCENARIOS = {
                        max_pause_s=0.3),
     "survivors": Scenario(6, 3, "--agreement survivors", (*RANK_KILLS, LEADER_KILL),
                           frozenset({"rank-failed", "evicted"})),
+    "exchanges": Scenario(7, 3, "--cores 2 --link-loss 2 --link-delay 100us --link-jitter 300us", REPLAY_FAULTS,
+                          timeout_ms=2000, max_pause_s=2.5, has_exchanges=True),
+    "exchanges-shared-lanes": Scenario(11, 2, "--cores 2", REPLAY_FAULTS, timeout_ms=2000, max_pause_s=2.5,
+                                       has_exchanges=True),
+    # With a lane for each rank, a short call commits with one signal, and the ranks share a long total.
+    "exchanges-one-host": Scenario(5, 1, ONE_SIGNAL, (*RANK_KILLS, *RANK_STOPS), AGREED_FAILURES,
+                                   timeout_ms=2000, max_pause_s=2.5, has_exchanges=True),
+    "one-signal": make_dense_scenario(5, 1, ONE_SIGNAL, "sum 8"),
+    # A user's operator has this shape only in a job without a timeout.
+    "one-signal-rounding": dataclasses.replace(make_dense_scenario(3, 1, f"{ONE_SIGNAL} --timeout none", "rounding 8"),
+                                               passes_timeout=False, max_pause_s=0.02),
+    "long-one-host": make_dense_scenario(3, 1, "--cores 3 --no-pin", "exact 300000"),
+    "long-hosts": make_dense_scenario(5, 3, "--cores 2 --link-loss 0.5", "exact 300000"),
+    "long-rounding": make_dense_scenario(3, 3, "", "rounding 100001"),
     "replay-one-host": Scenario(7, faults=REPLAY_FAULTS, replay_step_count=1500),
     "replay-hosts": Scenario(7, 3, "--link-loss 1", REPLAY_FAULTS, replay_step_count=1500),
     "replay-shared-lanes": Scenario(23, 3, "--cores 2", REPLAY_FAULTS, replay_step_count=1500),
@@ -95,6 +118,14 @@ SCENARIOS = {
     "loop-shared-lanes": Scenario(23, 3, "--cores 2 --link-delay 200us", loop_arithmetic="exact"),
     "loop-in-place": Scenario(23, 3, "--cores 2 --link-loss 1", loop_arithmetic="exact", loop_mode="in-place"),
     "loop-touched": Scenario(23, 4, f"--cores 2 {CHAINED}", loop_arithmetic="exact", loop_mode="touched"),
+    # The pauses end before, at and after the suspicion of a host, which then loses its ranks.
+    "suspected-loop": Scenario(13, 4, "--cores 2 --link-loss 1 --takeover-after auto", (*HOST_STOPS, *RANK_STOPS),
+                               passes_timeout=False, max_pause_s=1.6, loop_arithmetic="exact", loop_mode="in-place"),
+    "suspected-rounding-loop": Scenario(7, 3, "--takeover-after auto", passes_timeout=False, max_pause_s=1.6,
+                                        loop_arithmetic="rounding"),
+    "suspected-replay": Scenario(13, 4, "--cores 2 --link-delay 300us", REPLAY_FAULTS, passes_timeout=False,
+                                 max_pause_s=1.6, replay_options="--position-limit 5000 --surcharge-bps 3",
+                                 replay_step_count=6000),
     "hung-ranks": Scenario(6, 3, "--kill-after 500ms", (*RANK_STOPS, LEADER_STOP), max_pause_s=0,
                            continues_processes=False),
     "hung-loop": Scenario(6, 3, "--kill-after 500ms", (*RANK_STOPS, *HOST_STOPS, LEADER_STOP), max_pause_s=2,
