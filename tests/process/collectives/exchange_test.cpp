@@ -1,7 +1,10 @@
 // All-gather, gather, scatter and all-to-all through the typed API.
 #include <gmock/gmock.h>
+#include <sys/mman.h>
+#include <unistd.h>
 
 #include <csignal>
+#include <memory>
 #include <numeric>
 
 #include "collectives/rank_job.hpp"
@@ -162,17 +165,30 @@ TEST(ExchangeRequests, WorkInPlaceInGroupsAndInSubgroups) {
   });
 }
 
+// The process gets SIGKILL when it reads the last whole page of `values`.
+void kill_on_last_page(Values& values) {
+  const auto page_bytes = static_cast<std::size_t>(::getpagesize());
+  std::size_t free_bytes = 2 * page_bytes;
+  void* page = std::as_writable_bytes(std::span(values)).last(free_bytes).data();
+  std::align(page_bytes, page_bytes, page, free_bytes);
+  std::signal(SIGSEGV, [](int) { std::raise(SIGKILL); });
+  ASSERT_EQ(::mprotect(page, page_bytes, PROT_NONE), 0);
+}
+
+// Rank 2 dies in the last segment, when the other ranks have received nearly all of their blocks.
 TEST(ExchangeFaults, AKilledRankFailsTheCallAndLeavesAnInPlaceBufferUnchanged) {
   run_on_ranks("-n 4 --virtual-nodes 2 --timeout 60s --max-restarts 1", [](Communicator& communicator) {
     const BlockCount get_count = [](int, int) { return 200'000; };
     const Values input = make_sent_blocks(communicator.rank(), 4, get_count).values;
     Values buffer = input;
+    restore_mark(communicator);  // The first call of a process would read its whole input for a hash.
     if (communicator.get_recovery_count() == 0) {
-      if (communicator.rank() == 2) std::raise(SIGKILL);
+      if (communicator.rank() == 2) kill_on_last_page(buffer);
       const Status status = communicator.all_to_all(buffer, buffer);
       EXPECT_EQ(status.code(), StatusCode::kRankFailed);
       EXPECT_TRUE(buffer == input);
       communicator.recover().throw_if_failed();
+      restore_mark(communicator);
     }
     communicator.all_to_all(buffer, buffer).throw_if_failed();
     EXPECT_TRUE(buffer == make_received_blocks(communicator.rank(), 4, get_count).values);

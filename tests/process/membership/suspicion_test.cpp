@@ -30,6 +30,11 @@ TEST_F(SupervisedStage, AnExplicitTimeoutApplies) {
   EXPECT_TRUE(wait_for_log(0, "timeout of 1s: rank 0"));
 }
 
+TEST_F(SupervisedStage, AnExplicitTimeoutThatEqualsTheDefaultApplies) {
+  start_stage("--timeout 2s");
+  EXPECT_TRUE(wait_for_log(0, R"(stage rank=0 hosts=\d timeout=2 )"));
+}
+
 TEST_F(SupervisedStage, AKilledHostIsTakenOver) {
   start_stage();
   crash_machine(2);
