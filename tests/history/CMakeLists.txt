@@ -17,6 +17,7 @@ set_tests_properties(history.checker PROPERTIES LABELS history PROCESSORS 2
 
 # Each entry is NAME:FAULT_COUNT, or NAME:FAULT_COUNT:FIRST_FAULT. Together they inject every kind of fault.
 set(scenarios one-host:8 two-hosts:8 hosts:8 lossy-hosts:8 flat:8 shared-lanes:8 rank-faults:8 kills:8 one-host-kills:8
+              one-signal:16 one-signal-rounding:16
               pauses:8 survivors:8 replay-one-host:8 replay-hosts:8 replay-shared-lanes:8 replay-kills:8 short-replays:8
               short-one-host-replays:8 loop-one-host:8 loop-hosts:8 loop-shared-lanes:8 loop-in-place:8 loop-touched:8
               hung-ranks:2 hung-loop:2 takeover:4 takeover-loop:3 takeover-rounding-loop:3:4 shutdown:4 shutdown-loop:3
