@@ -51,8 +51,8 @@ def check_exchanges(directory: Path, rank_count: int, allowed_failures: frozense
 
 def run_exchange_recorder(scenario: Scenario, injector: FaultInjector, fault_count: int, binary_directory: Path,
                           directory: Path) -> Report:
-    program = ["env", f"PYTHONPATH={binary_directory.parent / 'python'}", "OPENBLAS_NUM_THREADS=1", sys.executable, "-B",
-               str(Path(__file__).with_name("exchange_recorder.py")), str(directory),
+    program = ["env", f"PYTHONPATH={binary_directory.parent / 'python'}", "OPENBLAS_NUM_THREADS=1", sys.executable,
+               "-B", str(Path(__file__).with_name("exchange_recorder.py")), str(directory),
                str(injector.random.randrange(10**9))]
     violations = run_until_stopped(program, scenario, injector, fault_count, binary_directory, directory)
     report = check_exchanges(directory, scenario.rank_count, scenario.allowed_failures)

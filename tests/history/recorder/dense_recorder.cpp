@@ -62,7 +62,8 @@ class DenseRecorder {
       for (int rank = 0; rank < communicator_.size(); ++rank) {
         std::vector<T> input(count);
         const std::uint64_t seed = mix_bits(rank * kInputCount + index + 1);
-        for (std::size_t element = 0; element < count; ++element) input[element] = make_element(mix_bits(seed + element));
+        for (std::size_t element = 0; element < count; ++element)
+          input[element] = make_element(mix_bits(seed + element));
         if (rank == communicator_.rank()) {
           item.input = input;
           item.prefix = item.total;
@@ -74,9 +75,9 @@ class DenseRecorder {
 
   void run_epochs() {
     for (Status status = run_epoch(); !status.ok(); status = run_epoch()) {
-      write_event("failure", {{"status", get_code_name(status.code())},
-                              {"message", status.message()},
-                              {"sequence", status.sequence()}});
+      write_event(
+          "failure",
+          {{"status", get_code_name(status.code())}, {"message", status.message()}, {"sequence", status.sequence()}});
       if (!status.is_transient()) status.throw_if_failed();
       communicator_.recover().throw_if_failed();
     }
