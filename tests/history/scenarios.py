@@ -133,6 +133,8 @@ SCENARIOS = {
     "takeover": make_cluster_scenario(9, 5),
     "takeover-loop": make_cluster_scenario(9, 5, "exact"),
     "takeover-rounding-loop": make_cluster_scenario(13, 4, "rounding"),
+    "suspected-hosts": dataclasses.replace(make_cluster_scenario(13, 5, "exact", loop_mode="in-place"),
+                                           options="--takeover-after auto --cores 1 --no-pin", passes_timeout=False),
     "shutdown": make_cluster_scenario(9, 5, faults=SHUTDOWN_FAULTS),
     "shutdown-loop": make_cluster_scenario(9, 5, "exact", SHUTDOWN_FAULTS),
     "restarts": make_cluster_scenario(9, 5, faults=RESTART_FAULTS),
