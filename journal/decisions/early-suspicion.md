@@ -29,6 +29,22 @@ A host of 8 was frozen during a replay, on 4 loaded cores. The time is from the 
 | 64 emulated hosts with a round trip of 2 ms: one host, host 0, or hosts 8 to 15 | 0.59 to 0.63 |
 | The same for hosts 0 to 7, which costs an election timeout | 0.78 to 0.81 |
 
+## The whole cost of a fault
+`benchmarks/failover.py --nodes 8 --cores 1 --ranks 64` ran ten faults for each row, on 4 cores of a heavily loaded machine. The first four rows have `--files 16`, and the others
+`--generate 250000000 --steps 20000 --fraction 0.2`. Progress in the steps is a step beyond the earlier ones. The table has the median and the worst run.
+
+| Fault | Stage | Time without progress, in s | Time added, in s |
+|---|---|---|---|
+| A host is frozen | Parse | 0.59 (0.62) | 1.45 (2.54) |
+| | Steps | 0.94 (1.32) | 1.72 (3.21) |
+| A host is killed | Parse | 0.34 (0.43) | 1.42 (2.49) |
+| | Steps | 0.63 (0.72) | 1.45 (2.63) |
+| A rank stays stopped | Steps | 2.92 (3.03) | 2.91 (4.57) |
+| A host runs for 20 ms of every 200 | Steps | 1.10 (1.26) | 2.60 (3.32) |
+| A host pauses for 200 ms | Steps | 0.20 (0.22), and no recovery | 0.21 (0.52) |
+
+**The target of 0.8 s is missed for a frozen host in the steps,** where the window is repeated after `recover()`. The stopped rank is at its target of 3 s, and above it in the worst runs.
+
 ## Options that lost
 - **The move and the epoch in one vote.** With 64 hosts and 2 ms, the failure is agreed after 55 ms, the move after 100 ms and the epoch after 130 ms. The second vote, with the start of the ranks, thus takes
   25 to 35 ms. One vote would need the ports and the program of ranks that do not exist yet, and a rule for an epoch whose ranks never start. It was not built.
