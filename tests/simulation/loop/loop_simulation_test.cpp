@@ -53,12 +53,22 @@ TEST_P(PositionSimulation, NoValueCombinesTwoStepsAndMarksSurviveAllFaults) {
 INSTANTIATE_TEST_SUITE_P(Seeds, PositionSimulation,
                          testing::Range<std::uint64_t>(0, 10 * kSeedsPerTest, kPositionSeedsPerTest));
 
-TEST(LoopSimulationSeeds, LanesOfSeveralRanksEqualTheSequentialProgramOrFailAlike) {
+// With sanitizers these seeds take minutes, so two tests share them.
+constexpr std::uint64_t kSharedLaneSeedsPerTest = kSeedsPerTest / 2;
+
+Coverage simulate_shared_lane_seeds(std::uint64_t first_seed) {
   Coverage coverage;
-  for (std::uint64_t index = 0; index < kSeedsPerTest; ++index)
-    simulate_loop_seed(kFirstSharedLaneSeed + index, coverage);
-  EXPECT_GT(coverage["completed in-place loops"], 0);
-  EXPECT_GT(coverage["broken promises"], 0);
+  for (std::uint64_t index = 0; index < kSharedLaneSeedsPerTest; ++index)
+    simulate_loop_seed(first_seed + index, coverage);
+  return coverage;
+}
+
+TEST(LoopSimulationSeeds, LanesOfSeveralRanksEqualTheSequentialProgramOrFailAlike) {
+  EXPECT_GT(simulate_shared_lane_seeds(kFirstSharedLaneSeed)["completed in-place loops"], 0);
+}
+
+TEST(LoopSimulationSeeds, LanesOfSeveralRanksAlsoDetectBrokenPromises) {
+  EXPECT_GT(simulate_shared_lane_seeds(kFirstSharedLaneSeed + kSharedLaneSeedsPerTest)["broken promises"], 0);
 }
 
 TEST(LoopSimulationSeeds, AFalsePromiseGivesTheSequentialResultOrOneFailure) {
