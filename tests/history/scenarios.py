@@ -30,6 +30,7 @@ START_PARTITION_FAULTS = ("partitioned start", "restarted partition", "short par
 
 CHAINED = "--algorithm chained-tree"
 ONE_SIGNAL = "--cores 5 --no-pin --lane-shape all-gather"
+STAR = "--cores 1 --link-delay 1ms --link-loss 0.2"
 
 
 @dataclasses.dataclass(frozen=True)
@@ -103,6 +104,9 @@ SCENARIOS = {
     # A user's operator has this shape only in a job without a timeout.
     "one-signal-rounding": dataclasses.replace(make_dense_scenario(3, 1, f"{ONE_SIGNAL} --timeout none", "rounding 8"),
                                                passes_timeout=False, max_pause_s=0.02),
+    # With this many hosts and this latency, the planner takes a star for a short call and for its confirm barrier.
+    "star": dataclasses.replace(make_dense_scenario(96, 48, STAR, "exact 8"), timeout_ms=2000, max_pause_s=2.5),
+    "star-hosts": Scenario(96, 48, STAR, timeout_ms=4000, max_pause_s=5),
     "long-one-host": make_dense_scenario(3, 1, "--cores 3 --no-pin", "exact 300000"),
     "long-hosts": make_dense_scenario(5, 3, "--cores 2 --link-loss 0.5", "exact 300000"),
     "long-rounding": make_dense_scenario(3, 3, "", "rounding 100001"),

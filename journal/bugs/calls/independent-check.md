@@ -6,6 +6,7 @@ A tester who wrote none of the code ran these checks on four cores of a machine 
 |---|---|
 | Exchanges | The scenarios `exchanges*` of `inject_faults.py`. Without faults, exchanges queued among batches, deferred calls and groups in 15 jobs of 1 to 301 ranks, at all three agreement levels. 29 unusual arguments in Python |
 | One signal, long calls | The scenarios `one-signal*` and `long*`. Without faults, 24,000 builtin calls whose counts share plans, on 8 layouts |
+| The star as a confirm barrier | The scenarios `star` and `star-hosts`, on 48 hosts. The message counts showed that the planner took it by itself |
 | Early suspicion | The scenarios `suspected*`. A late rank, a stopped rank and a paused host before, between and after loops and stages, in a callback and on subgroups |
 | The step loop | A user's loop with a position limit and a non-commutative operator, exact and rounding, with windows of 1 to 512. Its output has the same bits on every layout. `are_close` names the step, partition and element of a planted deviation |
 
