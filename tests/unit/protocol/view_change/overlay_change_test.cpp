@@ -40,12 +40,15 @@ TEST(OverlayChange, HostThatMissedADecisionOnTheEarlierOverlayLearnsIt) {
   EXPECT_EQ(cluster.get_decision(3, subgroup).code, StatusCode::kRankFailed);
 }
 
+constexpr int kRaceSeedsPerTest = 600;
+
+using RacingViewChanges = testing::TestWithParam<int>;
+
 // Each host that starts the view change has its own cause, so independent decisions would differ.
-TEST(OverlayChange, RacingViewChangesHaveOneDecision) {
-  constexpr int kSeedCount = 3000;
+TEST_P(RacingViewChanges, HaveOneDecision) {
   const std::vector<int> members = {0, 2, 4};
   int moved_decision_count = 0;
-  for (int seed = 0; seed < kSeedCount; ++seed) {
+  for (int seed = GetParam(); seed < GetParam() + kRaceSeedsPerTest; ++seed) {
     std::mt19937 random(seed);
     ViewChangeCluster cluster(kHostCount, seed);
     const int subgroup = cluster.add_subgroup(members);
@@ -76,8 +79,10 @@ TEST(OverlayChange, RacingViewChangesHaveOneDecision) {
     }
     ASSERT_LE(messages.size(), 1U) << "seed " << seed;
   }
-  EXPECT_GT(moved_decision_count, kSeedCount / 10);
+  EXPECT_GT(moved_decision_count, kRaceSeedsPerTest / 10);
 }
+
+INSTANTIATE_TEST_SUITE_P(OverlayChange, RacingViewChanges, testing::Range(0, 3000, kRaceSeedsPerTest));
 
 // Some hosts never adopt a later overlay. Each host that starts the view change has its own cause.
 TEST(OverlayChange, AllHostsOfAConnectedMajorityDecideTheSame) {
