@@ -14,6 +14,8 @@ A tester that wrote none of this code ran release builds on a machine with a loa
 | A resume works on other host and rank counts, without manifests, and with cells that are damaged during the steps | Three jobs in a row, with opening books and a surcharge; then `--offset` and `--count` | 43 nights; see below |
 | Parquet equals CSV in PyArrow and DuckDB | Null times, invalid UTF-8, texts of 300 KB, empty selections, two row groups, filters | 40 nights |
 
+After the fix below, commit 75d52119 passed 50 jobs of `--night`, 50 of `--amended` and 18 of `--slow-host`, with about 520 faults, and two series of resumes with 3,000 partitions.
+
 ## A resume was refused because a returned host had earlier events
 
 Five of the 43 nights ended with `output/events on host 3 has another data set: the partition count is "21", but "11" was expected`.
