@@ -435,6 +435,8 @@ TEST_P(TransientReadErrors, AHostSurvivesSeveralAndTakesOverRanksAfterwards) {
     create_directory(trigger_path);
     ASSERT_TRUE(wait_until([&] { return !exists(trigger_path); })) << hosts[kLastHost]->read_standard_error();
   }
+  // The trigger is removed before the read returns, and the disk counts as failed until the step has been applied.
+  ASSERT_NO_FATAL_FAILURE(wait_for_step_after(query_step_count() + 200));
   ::kill(hosts[kFaultyHost]->get_pid(), SIGTERM);
   EXPECT_TRUE(wait_until([&] { return hosts[0]->read_standard_error().find("drain: ") != std::string::npos; }));
   EXPECT_THAT(hosts[0]->read_standard_error(), HasSubstr("from host 2 to hosts 0, 3"));
