@@ -3,6 +3,7 @@
 import contextlib
 import http.client
 import re
+import socket
 import time
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
@@ -22,8 +23,17 @@ class Sample:
         return self.is_running and self.stage == stage and self.completed_count >= fraction * self.step_count
 
 
+def is_port_closed(address: str) -> bool:
+    host, port = address.rsplit(":", 1)
+    try:
+        socket.create_connection((host, int(port)), timeout=10).close()
+    except ConnectionError as error:
+        return isinstance(error, ConnectionRefusedError)
+    return False
+
+
 def read_sample(address: str) -> Sample | None:
-    """Returns None if nothing listens at `address`. Raises TimeoutError if the launcher does not answer."""
+    """Returns None if the connection is refused or dropped. Raises TimeoutError if the launcher does not answer."""
     try:
         with contextlib.closing(http.client.HTTPConnection(address, timeout=10)) as connection:
             connection.request("GET", "/metrics")

@@ -11,7 +11,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from comparison.commands import Record
 from faults.cases import Fault
 from faults.host import Host
-from faults.progress import Sample, format_changes, measure_stall, read_sample
+from faults.progress import Sample, format_changes, is_port_closed, measure_stall, read_sample
 from whole_night import FILE_OPTIONS, Night, read_books
 
 POLL_INTERVAL_S = 0.02
@@ -76,7 +76,7 @@ class Trial:
                 raise RuntimeError(f"the job has exceeded --time-limit; its last sample is {self._samples[-1:]}")
             if sample := read_sample(self._metrics):
                 self._samples.append(sample)
-            elif self._samples and observer is None:
+            elif self._samples and observer is None and is_port_closed(self._metrics):
                 break
             while sample and fault and self._is_due(fault, sample):
                 self._fault_samples.append(sample)
