@@ -3,7 +3,8 @@
 The night of [the benchmark](../docs/benchmarks.md#the-whole-night): 3 billion rows, 4,096 ranks, 64 virtual machines of 2 cores, default options. Each table is one run, from
 `benchmarks/night_timeline.py`, which samples each machine's counters ten times a second.
 
-- A host has **finished** a stage once it has used 95% of the user time that it uses in it. The **tail** is from the 90% to the stage's end.
+- A host has **finished** a stage when its last task has ended. The first table precedes that measurement, and takes the time at which a host had used 95% of its user time.
+  The **tail** is from the 90% to the stage's end.
 - The shares are of all cores, from the stage's start to the 90%. **User** and **kernel** are the job's. **Network** is the tunnel's process and soft interrupts; the job's own
   system calls for sockets are in the kernel's share. **Disk** is idle time with I/O outstanding. **Stolen** is the time for which the hypervisor ran other tenants.
 
@@ -49,3 +50,60 @@ each. Parse and export, whose tasks go to whichever host is free, kept all hosts
 
 So what counts is a host's **fixed share**, times three. Three kinds of change follow: less fixed work for every host (smaller copies, fewer stages, sleeping ranks), fewer partitions
 for a slow host, and less CPU time in parse and export.
+
+## After the first redesigns: 67 s, against a limit of 29 s
+Sleeping ranks, key ranges, small output copies and the long window had landed. The hosts sent 98 to 150 MB/s at 7.5 ns a byte, so the processor's limit is 25 s and the network's 29 s. Two hosts ran under `perf`.
+
+| Stage | Seconds | CPU seconds a host | MB sent a host | Finished: half / 90% / last | User % | Kernel % | Network % | Disk % | Idle % | Stolen % | Those shares on the last tenth of the hosts |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| start | 2.0 | 0.6 | 0 | 2.0 / 2.0 / 2.1 | 4 | 7 | 4 | 1 | 80 | 4 | 4 / 5 / 3 / 0 / 88 / 0 |
+| survey | 0.6 | 0.2 | 1 | 0.4 / 0.4 / 0.4 | 6 | 4 | 5 | 0 | 80 | 5 | 7 / 4 / 5 / 0 / 80 / 3 |
+| parse | 10.3 | 17.5 | 2 | 9.8 / 10.0 / 10.2 | 72 | 4 | 10 | 1 | 6 | 6 | 67 / 7 / 11 / 1 / 5 / 10 |
+| match | 0.5 | 0.2 | 0 | 0.1 / 0.2 / 0.3 | 3 | 6 | 8 | 4 | 71 | 7 | 4 / 14 / 10 / 9 / 41 / 22 |
+| fetch | 4.2 | 2.8 | 6 | 1.1 / 1.4 / 2.4 | 18 | 11 | 33 | 3 | 23 | 11 | 8 / 6 / 21 / 1 / 42 / 22 |
+| join | 0.7 | 0.3 | 0 | 0.4 / 0.5 / 0.5 | 2 | 2 | 5 | 0 | 84 | 6 | 8 / 5 / 8 / 1 / 52 / 26 |
+| summarize | 2.4 | 1.8 | 2 | 1.3 / 1.8 / 2.3 | 28 | 5 | 13 | 2 | 44 | 8 | 19 / 6 / 16 / 1 / 28 / 31 |
+| check order | 0.5 | 0.4 | 11 | 0.4 / 0.5 / 0.5 | 13 | 8 | 10 | 1 | 60 | 8 | 12 / 11 / 13 / 1 / 46 / 16 |
+| pack | 17.1 | 17.5 | 838 | 15.6 / 16.4 / 16.7 | 15 | 13 | 24 | 1 | 34 | 14 | 11 / 16 / 24 / 1 / 34 / 14 |
+| check | 1.7 | 0.7 | 0 | 1.7 / 1.7 / 1.7 | 10 | 5 | 6 | 0 | 73 | 6 | 9 / 5 / 7 / 0 / 66 / 13 |
+| steps | 14.7 | 12.6 | 143 | 14.7 / 14.7 / 14.7 | 18 | 16 | 9 | 1 | 51 | 5 | 18 / 16 / 9 / 1 / 51 / 6 |
+| export plan | 0.8 | 0.4 | 0 | 0.8 / 0.8 / 0.8 | 13 | 11 | 4 | 1 | 67 | 4 | 14 / 9 / 4 / 1 / 69 / 3 |
+| export | 10.2 | 15.5 | 1 | 8.8 / 9.1 / 10.1 | 59 | 16 | 5 | 2 | 12 | 5 | 45 / 17 / 8 / 3 / 11 / 16 |
+| closing | 1.7 | 0.7 | 1 | 1.7 / 1.7 / 1.8 | 4 | 8 | 8 | 0 | 76 | 5 | 4 / 11 / 10 / 0 / 50 / 26 |
+| whole command | 67.5 | 70.9 | 1007 | 67.5 / 67.5 / 67.5 | 28 | 11 | 13 | 1 | 39 | 8 | 27 / 11 / 12 / 1 / 39 / 10 |
+
+A fifth of the time was in stages with almost no work. `fetch` ended 2 to 4 s after its last task, and each round trip of all hosts took 50 to 300 ms because some host was always stalled. So stages and calls were
+removed next, and heartbeats, which took 9% of the cores in the parse, became rarer.
+
+## Now: 54 s
+This is the median of three runs, of 60.4, 50.3 and 54.0 s.
+
+| Stage | Seconds | CPU seconds a host | MB sent a host | Finished: half / 90% / last | User % | Kernel % | Network % | Disk % | Idle % | Stolen % | Those shares on the last tenth of the hosts |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| start | 1.8 | 0.5 | 1 | 1.8 / 1.8 / 1.8 | 5 | 7 | 3 | 0 | 81 | 4 | 4 / 6 / 2 / 0 / 86 / 2 |
+| survey | 0.5 | 0.2 | 1 | 0.4 / 0.4 / 0.4 | 6 | 5 | 5 | 1 | 77 | 6 | 5 / 5 / 4 / 1 / 64 / 20 |
+| parse | 10.0 | 16.4 | 4 | 9.3 / 9.5 / 9.8 | 73 | 5 | 8 | 3 | 6 | 5 | 63 / 6 / 12 / 2 / 6 / 11 |
+| match | 0.7 | 0.3 | 3 | 0.4 / 0.4 / 0.6 | 6 | 11 | 9 | 15 | 50 | 9 | 6 / 12 / 10 / 8 / 49 / 15 |
+| summarize | 2.0 | 1.8 | 4 | 1.0 / 1.2 / 1.9 | 53 | 8 | 8 | 2 | 23 | 6 | 43 / 6 / 7 / 1 / 38 / 5 |
+| check order | 0.3 | 0.1 | 0 | 0.2 / 0.2 / 0.3 | 3 | 4 | 8 | 0 | 78 | 7 | 5 / 6 / 8 / 0 / 67 / 13 |
+| pack | 10.3 | 11.5 | 781 | 8.9 / 9.4 / 9.9 | 21 | 9 | 30 | 1 | 24 | 15 | 18 / 9 / 31 / 1 / 19 / 22 |
+| steps | 17.0 | 12.7 | 86 | 17.0 / 17.0 / 17.0 | 17 | 14 | 6 | 1 | 56 | 5 | 19 / 14 / 7 / 2 / 45 / 13 |
+| export plan | 1.0 | 0.8 | 0 | 1.0 / 1.0 / 1.0 | 12 | 21 | 4 | 0 | 59 | 5 | 11 / 22 / 3 / 0 / 60 / 4 |
+| export | 9.2 | 13.5 | 2 | 8.3 / 8.5 / 9.0 | 60 | 12 | 5 | 3 | 15 | 5 | 46 / 14 / 10 / 2 / 12 / 16 |
+| closing | 1.1 | 0.5 | 0 | 1.1 / 1.1 / 1.2 | 4 | 14 | 6 | 0 | 69 | 7 | 4 / 16 / 7 / 0 / 54 / 20 |
+| whole command | 54.0 | 58.4 | 882 | 54.0 / 54.0 / 54.0 | 33 | 10 | 10 | 2 | 37 | 7 | 33 / 10 / 10 / 2 / 36 / 9 |
+
+| Stage | The hosts were | Why the last ones were last |
+|---|---|---|
+| Parse, export | Busy. zstd is 45% of the parse's user time, and the export's profile is flat | The tail is under 1 s |
+| Pack | Sending, which also makes the hypervisor take time | Hosts with 30% stolen time still had to receive their share |
+| Steps | **Waiting for one machine**, for 56% of the time | Host 22 needed 26 core-seconds for what the median host did in 12, and lost 5 more. It was idle for 8% of the stage |
+| Start, plan, closing and the three short stages | Waiting for round trips, 5.4 s together | A stalled host in each of several dozen calls |
+
+A single request here is a batch of the steps. This run had 63, each of about 1,500 steps, four at a time.
+
+## What stands in the way
+- **CPU time.** A host uses 58 core-seconds, which is 29 s even if none ever waited. That is 1,240 ns a row, against the budget's 1,050 with the tunnel.
+- **The slowest machine in the steps,** about 10 s. Its share is fixed, and half of its cost is the kernel's: fresh pages, and the page cache. [Weights](decisions/weights-of-hosts.md) gained nothing where slowness
+  moved between hosts. They were not tried on this cluster, where one host stayed slow and yet too fast to be evicted.
+- **Stages in sequence.** The export could use the cores that idle in the steps, which would hide most of its 9 s. That needs files of uncommitted output, and was not built.

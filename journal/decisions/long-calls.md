@@ -132,4 +132,5 @@ All-reduce of 16 MiB on 64 machines, with the sliced tree unless stated:
 Between machines the model now charges a pipelined hop eight times its idle latency, hides waits only in part, and lets a sliced tree fill the socket buffer. It chooses radix 8 with 7 segments of 1 MiB.
 The cost is on capped links in namespaces: 8 hosts and 12 MB took 1 to 5% longer with queues of 3 and 20 ms, and 2 to 5% less with one of 100 ms.
 
-**Open question:** does the new default reach the forced plan's time on real hosts, and TCP's rate at an MTU of 1,500 there?
+On a third cluster, with one machine of half the others' speed, the default took 634 ms for an all-reduce of 14 MiB, and 625 ms for an all-to-all. The reference on plain TCP did not finish within the script's 25 s there, so those
+figures have no floor beside them. An MTU of 1,500 has not been run on real hosts.

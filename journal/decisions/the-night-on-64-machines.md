@@ -32,7 +32,35 @@ take between 64 real hosts, beside MPI's patterns and plain TCP?
 What does the final code take: the night three times, with 3,000 ranks and uneven files, and at a tenth of its size; shards to two copies; a user's loop; a lost host in each stage; 65,536 ranks;
 and short and long calls with their new default plans? A smaller cluster with an MTU of 1,500 then repeats the long calls.
 
-## Results
+## Results of the fourth to seventh clusters
+[Where the time goes](../where-the-time-goes.md) has the stages. All runs have the digest `e90f12eaf175d94c` and the generator's books. The changes between two clusters were not timed one by one there; their own entries
+have what each gained on one machine. From the fifth cluster on, the launchers start together after a barrier, and the previous run's files are removed before it.
+
+| Cluster; MB/s of a machine | Code | Seconds |
+|---|---|---|
+| 4; 62 to 90 | As for the third | 158 |
+| 5; 98 to 150 | [Stages among leaders](stages-among-leaders.md), key ranges, [computed copies](groups-and-computed-copies.md), [a long window](stalled-hosts.md), weights | 67, 70, 64 |
+| 6; 108 to 155 | Six stages instead of twelve, and fewer calls at both ends of the loop | 61, 61, 50 |
+| | Shorter cell headers, and a pause for lagging copies; without and with [weights](weights-of-hosts.md) | 46, 56, 54; 60, 51, 51 |
+| 7 | **No weights, fewer heartbeats, a star for short calls, later evictions** | **60.4, 50.3, 54.0** |
+
+**The target of 60 s is met by the median, and missed by 0.4 s in the worst run.** The first run of a cluster was the slowest or nearly so each time.
+
+| On the seventh cluster | Measured | Target |
+|---|---|---|
+| Cold shards to two copies | 14.4, 15.5, 17.6 s | 23 s; aim 15 |
+| 300 million rows, 2,000 steps | 15.5 s, so ten times the rows take 3.5 times as long | At most linear |
+| 65,536 ranks, 2,000 steps | 16.6 s, no recovery (25.6 and 44.9 s with 3 and 7 in release 0.3) | No failed call |
+| `user_loop`, 1.6 µs | 25, 32, 32 s | 20 s, **missed** |
+| A host killed; frozen in the steps of generated trades, 5 faults each | 2.2 to 2.9 s without a new step; 2.2 to 4.9 s added | 1.2 s, **missed**; 4 s, by the median |
+
+A lost host's new epoch starts after 0.3 s, plus 0.1 to 0.4 s for the suspicion. The rest is the loop's re-entry, and the steps between the last copied output and the fault. On the fifth cluster that was the whole
+loop, 8.5 s, because the copies lagged.
+
+The benchmark itself killed twelve hosts in one fault-free run on the seventh cluster: it took a dropped scrape of the metrics for the job's end. They came back with empty disks after the events were committed, and the
+job failed at its first step, naming a partition that had lost both copies.
+
+## Results of the first three clusters
 All runs have 3 billion rows, the digest `e90f12eaf175d94c` and the generator's books. **The target of 60 s is missed.** The clusters differ in speed, so compare within one.
 
 | Cluster; MB/s of a machine | Run | Seconds | Parse | Keys and order | Pack | Steps | Export |

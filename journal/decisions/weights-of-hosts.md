@@ -36,3 +36,5 @@ A second version (c5d70f4c) took work only from hosts below 70% of the median sp
 
 The runs marked * had an eviction. **No gain shows, so the weights are removed.** My guess had been that slowness lasts, as it had for one host of the first run. But it is mostly stolen time, which moves between
 hosts within seconds, so the parse predicts little about the steps. A host that stays slow is evicted. Weights might pay on machines of different types, which was not measured.
+
+The next cluster did have one host that needed twice the CPU time in all runs, which bounded the steps and was not evicted. The comparison was not repeated there.
