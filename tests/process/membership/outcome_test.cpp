@@ -22,6 +22,7 @@ class ClusterOutcome : public ClusterTest {
   }
 
   // Stops the agent of machine 1, and lets its ranks finish.
+  // The job needs an explicit --timeout. Otherwise early suspicion ends the epoch if the steps take over 1.44 s.
   void finish_under_stopped_agent() {
     start_job(3);
     ASSERT_TRUE(wait_for_log(1, "started step", 2));
@@ -82,7 +83,7 @@ TEST_F(ClusterOutcome, ARankThatIsKilledWhileItMayHaveWorkFailsTheJobOnAllHosts)
 }
 
 TEST_F(ClusterOutcome, AnAgentThatIsStoppedAtTheEndLosesNeitherTheResultNorTheOutput) {
-  define_loop(3, "--max-restarts 3 --kill-after 8s");
+  define_loop(3, "--timeout 2s --max-restarts 3 --kill-after 8s");
   finish_under_stopped_agent();
   const ProcessResult result = wait_for_exit(1);
   EXPECT_EQ(result.exit_status, 0);
@@ -91,14 +92,14 @@ TEST_F(ClusterOutcome, AnAgentThatIsStoppedAtTheEndLosesNeitherTheResultNorTheOu
 }
 
 TEST_F(ClusterOutcome, AnAgentThatIsKilledAtTheEndDoesNotRunItsRanksAgain) {
-  define_loop(3, "--no-label");
+  define_loop(3, "--timeout 2s --no-label");
   finish_under_stopped_agent();
   signal_agent(1, SIGKILL);
   expect_exit_status({0, 1, 2}, 0);
 }
 
 TEST_F(ClusterOutcome, AHostFailsIfItsAgentIsKilledWithTheLastOutputOfItsRanks) {
-  define_loop(3);
+  define_loop(3, "--timeout 2s");
   finish_under_stopped_agent();
   signal_agent(1, SIGKILL);
   const ProcessResult result = wait_for_exit(1);
