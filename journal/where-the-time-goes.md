@@ -104,6 +104,6 @@ A single request here is a batch of the steps. This run had 63, each of about 1,
 
 ## What stands in the way
 - **CPU time.** A host uses 58 core-seconds, which is 29 s even if none ever waited. That is 1,240 ns a row, against the budget's 1,050 with the tunnel.
-- **The slowest machine in the steps,** about 10 s. Its share is fixed, and half of its cost is the kernel's: fresh pages, and the page cache. [Weights](decisions/weights-of-hosts.md) gained nothing where slowness
+- **The slowest machine in the steps,** about 10 s. Its share is fixed, and over a third of its cost is the kernel's, such as fresh pages and the page cache. [Weights](decisions/weights-of-hosts.md) gained nothing where slowness
   moved between hosts. They were not tried on this cluster, where one host stayed slow and yet too fast to be evicted.
 - **Stages in sequence.** The export could use the cores that idle in the steps, which would hide most of its 9 s. That needs files of uncommitted output, and was not built.

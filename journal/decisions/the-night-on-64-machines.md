@@ -57,8 +57,8 @@ have what each gained on one machine. From the fifth cluster on, the launchers s
 A lost host's new epoch starts after 0.3 s, plus 0.1 to 0.4 s for the suspicion. The rest is the loop's re-entry, and the steps between the last copied output and the fault. On the fifth cluster that was the whole
 loop, 8.5 s, because the copies lagged.
 
-The benchmark itself killed twelve hosts in one fault-free run on the seventh cluster: it took a dropped scrape of the metrics for the job's end. They came back with empty disks after the events were committed, and the
-job failed at its first step, naming a partition that had lost both copies.
+The benchmark itself killed twelve hosts in one fault-free run on the seventh cluster: it took a dropped scrape of the metrics for the job's end. They came back with empty disks, apparently just after the events
+were committed, and the job failed at its first step, naming a partition without any copy. That is a known issue: the trade files are not parsed again then.
 
 ## Results of the first three clusters
 All runs have 3 billion rows, the digest `e90f12eaf175d94c` and the generator's books. **The target of 60 s is missed.** The clusters differ in speed, so compare within one.
