@@ -42,13 +42,14 @@ have what each gained on one machine. From the fifth cluster on, the launchers s
 | 5; 98 to 150 | [Stages among leaders](stages-among-leaders.md), key ranges, [computed copies](groups-and-computed-copies.md), [a long window](stalled-hosts.md), weights | 67, 70, 64 |
 | 6; 108 to 155 | Six stages instead of twelve, and fewer calls at both ends of the loop | 61, 61, 50 |
 | | Shorter cell headers, and a pause for lagging copies; without and with [weights](weights-of-hosts.md) | 46, 56, 54; 60, 51, 51 |
-| 7 | **No weights, fewer heartbeats, a star for short calls, later evictions** | **60.4, 50.3, 54.0** |
+| 7; 77 on host 0 | **No weights, fewer heartbeats, a star for short calls, later evictions** | **60.4, 50.3, 54.0** |
 
 **The target of 60 s is met by the median, and missed by 0.4 s in the worst run.** The first run of a cluster was the slowest or nearly so each time.
 
 | On the seventh cluster | Measured | Target |
 |---|---|---|
 | Cold shards to two copies | 14.4, 15.5, 17.6 s | 23 s; aim 15 |
+| 3,000 ranks, and files whose sizes differ by a factor of 15 | 55.6 s | |
 | 300 million rows, 2,000 steps | 15.5 s, so ten times the rows take 3.5 times as long | At most linear |
 | 65,536 ranks, 2,000 steps | 16.6 s, no recovery (25.6 and 44.9 s with 3 and 7 in release 0.3) | No failed call |
 | `user_loop`, 1.6 µs | 25, 32, 32 s | 20 s, **missed** |
