@@ -32,6 +32,9 @@ take between 64 real hosts, beside MPI's patterns and plain TCP?
 What does the final code take: the night three times, with 3,000 ranks and uneven files, and at a tenth of its size; shards to two copies; a user's loop; a lost host in each stage; 65,536 ranks;
 and short and long calls with their new default plans? A smaller cluster with an MTU of 1,500 then repeats the long calls.
 
+## The question for two small clusters
+Does the night now scale from 4 machines to 16? Emulated hosts share physical cores, so one machine cannot tell. And what do long calls reach on 8 machines with an MTU of 1,500?
+
 ## Results of the fourth to seventh clusters
 [Where the time goes](../where-the-time-goes.md) has the stages. All runs have the digest `e90f12eaf175d94c` and the generator's books. The changes between two clusters were not timed one by one there; their own entries
 have what each gained on one machine. From the fifth cluster on, the launchers start together after a barrier, and the previous run's files are removed before it.
