@@ -75,8 +75,9 @@ Sleeping ranks, key ranges, small output copies and the long window had landed. 
 A fifth of the time was in stages with almost no work. `fetch` ended 2 to 4 s after its last task, and each round trip of all hosts took 50 to 300 ms because some host was always stalled. So stages and calls were
 removed next, and heartbeats, which took 9% of the cores in the parse, became rarer.
 
-## Now: 54 s
-This is the median of three runs, of 60.4, 50.3 and 54.0 s.
+## Now: 54 s, against a limit of 37 s
+This is the median of three runs, of 60.4, 50.3 and 54.0 s. The hosts sent 76 to 111 MB/s at 7.4 ns a byte, so the processor's limit is 25 s and the network's 37 s. The night sends only 19 of the
+budget's 60 bytes, which takes 12 s at that rate, so the processor's limit is the one to compare with: we are at 2.2 times that.
 
 | Stage | Seconds | CPU seconds a host | MB sent a host | Finished: half / 90% / last | User % | Kernel % | Network % | Disk % | Idle % | Stolen % | Those shares on the last tenth of the hosts |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |

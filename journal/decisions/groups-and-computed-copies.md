@@ -64,7 +64,7 @@ directly: 166 MB. In three alternating exports of 16 million records the system 
 
 ## Restoration under churn misses its target
 8 emulated hosts on 4 loaded cores replayed 1.5 billion generated rows in 150,000 steps, once each: 24.6 s without faults, and 89.6 s with a host replaced every 3 s (29 losses). That is 3.65 times, against
-issue 40's 2.5. The digest was right. Some ranges lost both copies, and the passes that recomputed them took about the last 35 s. A run from files, beside a campaign on the same cores, failed because a
+the target of 2.5. The digest was right. Some ranges lost both copies, and the passes that recomputed them took about the last 35 s. A run from files, beside a campaign on the same cores, failed because a
 partition of the input lost both copies. The steps do not wait for restoration: `are_copies_behind` leaves it out. Including it is the next thing to try.
 
 ## A fault of the storage model

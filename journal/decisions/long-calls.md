@@ -23,7 +23,7 @@ times an unencrypted MPI that sends the same bytes**, on UDP or on TCP. It wins 
 
 ## What each change gained
 Microseconds of CPU for each call and rank, in copies, the cipher, the operator and the kernel's copies and page faults. They are from `perf`, for an
-all-reduce of a sum on 4 ranks, in two runs on a loaded Xeon. Each row adds one change; the branch `bulk-tuning` has a switch for each.
+all-reduce of a sum on 4 ranks, in two runs on a loaded Xeon. Each row adds one change; commit 6e5867f9 has a switch for each.
 
 | Change | Sockets, 1 MiB | Sockets, 16 MiB | One host, 1 MiB | One host, 16 MiB |
 |---|---|---|---|---|
@@ -61,7 +61,7 @@ with their default algorithms, and the speedup. MPI's scans and reduce are follo
 The sums over sockets have the roofline above; Open MPI is the faster peer there, and MPICH is slower than the library in every row. The sums of 15,000 KiB on one host are probably bound by memory: the input is copied to a
 slot before the lanes read it, which MPI's read of another process's memory avoids.
 
-The exchanges against MPI with a barrier, in the same session:
+The exchanges against MPI with a barrier, in the same runs:
 
 | Transport | KiB | All-to-all | All-gather | Gather | Scatter |
 |---|---|---|---|---|---|
@@ -133,4 +133,7 @@ Between machines the model now charges a pipelined hop eight times its idle late
 The cost is on capped links in namespaces: 8 hosts and 12 MB took 1 to 5% longer with queues of 3 and 20 ms, and 2 to 5% less with one of 100 ms.
 
 On a third cluster, with one machine of half the others' speed, the default took 634 ms for an all-reduce of 14 MiB, and 625 ms for an all-to-all. The reference on plain TCP did not finish within the script's 25 s there, so those
-figures have no floor beside them. An MTU of 1,500 has not been run on real hosts.
+figures have no floor beside them.
+
+On 8 machines with an MTU of 1,500, in one run, an all-to-all of 1.1, 3.5 and 12 MiB took 20, 46 and 120 ms, and on plain TCP 22, 52 and 161 ms. An all-reduce of 12 MiB took 254 ms, at 83 MB/s a host.
+The continuous rate of TCP was not measured there.

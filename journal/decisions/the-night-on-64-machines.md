@@ -45,7 +45,7 @@ have what each gained on one machine. From the fifth cluster on, the launchers s
 | 5; 98 to 150 | [Stages among leaders](stages-among-leaders.md), key ranges, [computed copies](groups-and-computed-copies.md), [a long window](stalled-hosts.md), weights | 67, 70, 64 |
 | 6; 108 to 155 | Six stages instead of twelve, and fewer calls at both ends of the loop | 61, 61, 50 |
 | | Shorter cell headers, and a pause for lagging copies; without and with [weights](weights-of-hosts.md) | 46, 56, 54; 60, 51, 51 |
-| 7; 77 on host 0 | **No weights, fewer heartbeats, a star for short calls, later evictions** | **60.4, 50.3, 54.0** |
+| 7; 76 to 111 | **No weights, fewer heartbeats, a star for short calls, later evictions** | **60.4, 50.3, 54.0** |
 
 **The target of 60 s is met by the median, and missed by 0.4 s in the worst run.** The first run of a cluster was the slowest or nearly so each time.
 
@@ -55,8 +55,17 @@ have what each gained on one machine. From the fifth cluster on, the launchers s
 | 3,000 ranks, and files whose sizes differ by a factor of 15 | 55.6 s | |
 | 300 million rows, 2,000 steps | 15.5 s, so ten times the rows take 3.5 times as long | At most linear |
 | 65,536 ranks, 2,000 steps | 16.6 s, no recovery (25.6 and 44.9 s with 3 and 7 in release 0.3) | No failed call |
-| `user_loop`, 1.6 µs | 25, 32, 32 s | 20 s, **missed** |
+| `user_loop`, 1.6 µs | 25, 32, 32 s. Alternating: 28 and 25 s, against 46 and 48 s before this work | 20 s, **missed** |
 | A host killed; frozen in the steps of generated trades, 5 faults each | 2.2 to 2.9 s without a new step; 2.2 to 4.9 s added | 1.2 s, **missed**; 4 s, by the median |
+| A host killed in the parse; pack; steps; export of a night from uneven files, one run each | 1.6; 1.7; 5.1; 0.8 s without progress. 72; 62; 62; 68 s, against 62 s for the one run without a fault | 1.2 s, **missed** |
+
+That run of 62 s had 4,096 ranks and the benchmark's polling of the metrics, so one more night exceeded 60 s.
+
+**The scaling of 3.4 from 4 machines to 16 is missed.** With 192 million rows, alternating, 4 machines took 28.1, 27.1 and 28.1 s, and 16 took 12.8, 16.9 and 12.3 s: 2.2 by the medians. The parse scales by 3.1 and
+the export by 2.8. The steps and the pack scale by 2; probably more of the cells cross the network, and the slowest of more machines sets the pace. About 2 s of start and short stages do not shrink, and
+with them a perfect division of the rest would give 3.3.
+
+On one loaded machine the night took 0.24 to 0.26 of DuckDB's CPU time, **against a target of 0.2**. The decompression and the export take about 120 and 290 ns a row; [the export's entry](export.md) has the attempts.
 
 A lost host's new epoch starts after 0.3 s, plus 0.1 to 0.4 s for the suspicion. The rest is the loop's re-entry, and the steps between the last copied output and the fault. On the fifth cluster that was the whole
 loop, 8.5 s, because the copies lagged.

@@ -43,3 +43,8 @@ That launcher was still running 10 s after the others had exited with status 0.
 | `Quarantine` with `--kill-after 60s`; `ChangedInput` with `--books 3`; `ModelJob`; the wait for voters in the campaign; the metrics ports | Yes: the preconditions changed, and no assertion |
 | `BlockMessage`, `ReportSummary`, `KeyJoinProperty`, the typed causes, `generated_loop`, `partition_test` | Yes, or stricter |
 | `stored/0.4.0/file-run` | The last release does not have it |
+
+## A host that joins as the job ends
+A later campaign from shards passed 304 of 305 jobs, on 9511eed3. In seed 347 a drained host started again while the outcome was being proposed, and exited with 1; the other hosts' records were right. A launcher
+takes no outcome that precedes its first report, because it might belong to a later night. But it prints "waits as a spare" before that report has arrived. The same race failed
+`LocalDisks.AHostWithoutRanksWhoseClosingFileBlocksFailsAlone` once, now that a job ends faster. The tests that end a job right after that message now wait until `status` lists the spare. The launcher is unchanged.
