@@ -20,6 +20,7 @@ static_assert(sizeof(FragmentHeader) == kFragmentHeaderBytes);
 
 void PartialMessage::reset(std::span<std::byte> buffer) {
   buffer_ = buffer;
+  parts_.clear();
   missing_ranges_.assign(buffer.empty() ? 0 : 1, {0, static_cast<std::uint32_t>(buffer.size())});
 }
 
@@ -29,12 +30,26 @@ OffsetRange PartialMessage::find_missing_range(OffsetRange range) const {
   return {std::max(missing->begin, range.begin), std::min(missing->end, range.end)};
 }
 
+void PartialMessage::store_bytes(std::uint32_t offset, Bytes bytes) const {
+  if (parts_.empty()) {
+    std::memcpy(&buffer_[offset], bytes.data(), bytes.size());
+    return;
+  }
+  const std::size_t part_bytes = buffer_.size() / parts_.size();
+  for (std::size_t position = offset; !bytes.empty();) {
+    const std::size_t byte_count = std::min(bytes.size(), part_bytes - position % part_bytes);
+    std::memcpy(parts_[position / part_bytes] + position % part_bytes, bytes.data(), byte_count);
+    bytes = bytes.subspan(byte_count);
+    position += byte_count;
+  }
+}
+
 std::uint32_t PartialMessage::add_fragment(FragmentPosition position, Bytes fragment) {
   if (position.message_bytes != buffer_.size() || position.offset + fragment.size() > buffer_.size()) return 0;
   const OffsetRange range{position.offset, static_cast<std::uint32_t>(position.offset + fragment.size())};
   std::uint32_t added_bytes = 0;
   for (OffsetRange added = find_missing_range(range); !added.is_empty(); added = find_missing_range(range)) {
-    std::memcpy(&buffer_[added.begin], &fragment[added.begin - range.begin], added.get_size());
+    store_bytes(added.begin, fragment.subspan(added.begin - range.begin, added.get_size()));
     added_bytes += added.get_size();
     auto missing = std::ranges::upper_bound(missing_ranges_, added.begin, {}, &OffsetRange::end);
     if (const OffsetRange lower{missing->begin, added.begin}; !lower.is_empty()) {

@@ -40,6 +40,9 @@ class PartialMessage {
  public:
   // The message has the size of `buffer`, and all of it is missing.
   void reset(std::span<std::byte> buffer);
+  // Follows reset(). Stores the message in `parts` instead of the buffer. They have equal shares of its size.
+  void redirect(std::span<std::byte* const> parts) { parts_.assign(parts.begin(), parts.end()); }
+  [[nodiscard]] bool is_redirected() const { return !parts_.empty(); }
 
   // Returns the number of bytes that were missing. It overwrites no others, and ignores a fragment that does not fit.
   std::uint32_t add_fragment(FragmentPosition position, Bytes fragment);
@@ -50,7 +53,10 @@ class PartialMessage {
   [[nodiscard]] Bytes get_bytes() const { return buffer_; }
 
  private:
+  void store_bytes(std::uint32_t offset, Bytes bytes) const;
+
   std::span<std::byte> buffer_;
+  std::vector<std::byte*> parts_;
   std::vector<OffsetRange> missing_ranges_;  // Disjoint and ascending.
 };
 

@@ -71,7 +71,7 @@ Plan complete_plan(Plan plan, const PatternCounts& counts, LaneOption lanes, int
   plan.radix = counts.radix;
   plan.endpoint_slice_count = counts.slice_count;
   plan.summary_radix = counts.summary_radix;
-  plan.pipeline_depth = pipeline_depth;
+  plan.pipeline_depth = plan.is_pipelined && getenv("RS_DEPTH") ? atoi(getenv("RS_DEPTH")) : pipeline_depth;
   plan.variant_count = plan.is_pipelined && counts.algorithm == Algorithm::kTwoTree ? 2 : 1;
   plan.lane_shape = lanes.shape;
   plan.lane_radix = lanes.radix;

@@ -132,7 +132,7 @@ void CommunicatorState::report_disk_failure(bool has_failed) noexcept {
   }
   protocol::PendingCall& pending = *free_calls_.back();
   free_calls_.pop_back();
-  retained_bytes_ -= pending.staging.get_capacity();
+  staging_cache_.record_reuse(pending.staging);
   pending.argument_error_kind = argument_error_kind;
   if (trace_) pending.start_time = get_monotonic_time();
   return pending;
@@ -187,6 +187,7 @@ void CommunicatorState::report_disk_failure(bool has_failed) noexcept {
     loop_state_.position.record_first_call(batch.write_input == nullptr ? hash_call(call, rank_) : std::nullopt, rank_);
   }
   if (may_have_local_input(call)) raise_relocation(Relocation::kForbidden);
+  staging_cache_.prepare_buffer(pending.staging, call);
   pending.position = loop_state_.position.get_position();
   epoch_->get_engine().start(pending, call, batch);
   loop_state_.position.record_start(pending.sequence);

@@ -11,6 +11,7 @@
 #include "rank/pending_outputs.hpp"
 #include "rank/rank_epoch.hpp"
 #include "rank/session.hpp"
+#include "rank/staging_cache.hpp"
 #include "rankscan/options.hpp"
 #include "system/clock.hpp"
 
@@ -41,12 +42,7 @@ class CommunicatorState {
   void release(protocol::PendingCall& pending) noexcept {
     pending.group.reset();
     pending_outputs_.remove_call(pending);
-    const std::uint64_t staging_bytes = pending.staging.get_capacity();
-    if (staging_bytes > kMaxRetainedBytesPerCall || retained_bytes_ + staging_bytes > kMaxRetainedBytes) {
-      pending.staging = {};
-    } else {
-      retained_bytes_ += staging_bytes;
-    }
+    staging_cache_.release_buffer(pending.staging);
     free_calls_.push_back(&pending);
   }
 
@@ -71,10 +67,6 @@ class CommunicatorState {
   [[nodiscard]] std::uint64_t make_split_tag(int color) const;
 
  private:
-  // Of the staging memory that free calls keep for reuse. A program can have many communicators.
-  static constexpr std::uint64_t kMaxRetainedBytesPerCall = std::uint64_t{4} << 20U;
-  static constexpr std::uint64_t kMaxRetainedBytes = std::uint64_t{16} << 20U;
-
   void attach();
   [[nodiscard]] bool may_have_local_input(const Call& call) const;
   void raise_relocation(Relocation relocation);
@@ -91,7 +83,7 @@ class CommunicatorState {
   std::unique_ptr<RankEpoch> epoch_;
   protocol::PublishedProgress* progress_ = nullptr;  // Null unless this is the host's first rank.
   std::vector<protocol::PendingCall*> free_calls_;   // Its capacity covers calls_, so release() cannot throw.
-  std::uint64_t retained_bytes_ = 0;                 // The staging memory of free_calls_.
+  StagingCache staging_cache_;
   int recovered_group_count_ = 0;  // The groups that recover() has ended. The program may still end each of them.
   PendingOutputs pending_outputs_;
   Statistics statistics_;

@@ -50,7 +50,7 @@ Plan choose_exchange_plan(const Topology& topology, Collective collective, int r
           .root = root,
           .is_synchronizing = true,
           .is_pipelined = true,
-          .pipeline_depth = topology.get_endpoint_count() > 1 ? kNetworkPipelineDepth : kLocalPipelineDepth,
+          .pipeline_depth = getenv("RS_DEPTH") ? atoi(getenv("RS_DEPTH")) : topology.get_endpoint_count() > 1 ? kNetworkPipelineDepth : kLocalPipelineDepth,
           .synchronizes_compute = true,
           .radix = topology.get_endpoint_count()};
 }

@@ -30,10 +30,13 @@ struct ExecutionState : ExecutionPosition {
   std::uint64_t element_count = 0;
   std::uint64_t value_bytes = 0;
   int variant = 0;
+  // The slots that pending->destinations replace, so that the program writes these outputs to the staging memory.
+  OutputSlots staged_slots;
   InPlaceArea area;
   WaitReason wait_reason = WaitReason::kLeader;
   bool is_long = false;  // The ranks' work on the vector takes longer than waking them.
   bool is_started = false;
+  bool are_receives_posted = false;
   bool is_postponed = false;  // It stops before kPrepare.
   bool is_awaited = false;    // The caller waits for this execution's call, or for a later one.
   bool is_prepared = false;
@@ -77,7 +80,13 @@ struct ExecutionState : ExecutionPosition {
   // `lane` is the rank's own.
   [[nodiscard]] std::byte* get_slot(const LaneView& lane, int slot) const {
     return cached->is_in_place && slot <= lane.rank_count ? lane.get_slot(area, slot, cached->stride)
-                                                          : lane.get_slot(entry, slot, cached->stride);
+                                                          : get_unpacked_slot(lane, slot);
+  }
+  // The same for a slot that is never in an in-place area.
+  [[nodiscard]] std::byte* get_unpacked_slot(const LaneView& lane, int slot) const {
+    if (slot != staged_slots.prefix && slot != staged_slots.total) return lane.get_slot(entry, slot, cached->stride);
+    const auto [prefix, total] = pending->destinations;
+    return (slot == staged_slots.prefix ? prefix : total) + first_element * cached->signature.element_bytes;
   }
   [[nodiscard]] const plan::LaneProgram& get_program() const { return cached->programs[variant]; }
   [[nodiscard]] plan::Extent get_extent(const plan::Instruction& instruction) const {

@@ -124,7 +124,7 @@ WaitReason LaneExecutor::execute(ExecutionState& run, const plan::Instruction& i
       reason = call_chain(run, instruction);
       break;
     case plan::Opcode::kRoute:
-      messenger_.get_segment(run).route_local_pieces(run.cached->plan.collective);
+      messenger_.get_segment(run).route_local_pieces();
       break;
   }
   if (reason == WaitReason::kNone) ++run.instruction_index;

@@ -98,7 +98,7 @@ std::optional<OutboundMessage> MessageSource::find_sent_message(const Grant& gra
                    descriptor.get_extent(*instruction));
   if (is_exchange(descriptor.plan.collective)) {
     const std::vector<LaneView> lanes = region_.list_lanes(sender);
-    const SegmentView segment(region_.get_topology(), sender, lanes, static_cast<int>(key.entry), descriptor.stride);
+    const SegmentView segment(region_, descriptor.plan, sender, lanes, static_cast<int>(key.entry), descriptor.stride);
     segment.collect_message(instruction->round, instruction->peer, message.values);
   } else if (descriptor.signature.has_format) {
     const MessageOutbox outbox(region_.get_outbox(sender, static_cast<int>(key.entry)), key.execution);

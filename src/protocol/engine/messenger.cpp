@@ -169,7 +169,23 @@ void Messenger::send_round(ExecutionState& run) {
   entry.sent_instruction_count.store(run.instruction_index, std::memory_order_release);
 }
 
+void Messenger::post_receives(ExecutionState& run) {
+  run.are_receives_posted = true;
+  const plan::LaneProgram& program = run.get_program();
+  for (const plan::Instruction& instruction : std::span(program.instructions).subspan(run.instruction_index)) {
+    if (instruction.opcode != plan::Opcode::kReceive || instruction.value_count == 0) continue;
+    const plan::Extent extent = run.get_extent(instruction);
+    posted_parts_.clear();
+    for (const plan::ValueRef& value : get_message_values(program, instruction)) {
+      posted_parts_.push_back(get_received_value(run, value) + extent.offset);
+    }
+    receiver_.get_mailbox().post_receive(make_key(run, instruction), posted_parts_, extent.byte_count);
+  }
+}
+
 WaitReason Messenger::receive(ExecutionState& run, const plan::Instruction& instruction) {
+  static const bool nopost = getenv("RS_NOPOST");//EXP
+  if (!nopost && run.is_long && !run.are_receives_posted) post_receives(run);
   const ReceivedMessage* message = receiver_.get_mailbox().find(make_key(run, instruction));
   const plan::Extent extent = run.get_extent(instruction);
   if (message == nullptr || !message->content.is_complete()) return WaitReason::kMessage;
@@ -182,7 +198,8 @@ WaitReason Messenger::receive(ExecutionState& run, const plan::Instruction& inst
 
   if (has_pieces && !get_segment(run).route_message(instruction.round, payload)) return WaitReason::kMessage;
   for (const plan::ValueRef& value : get_message_values(run.get_program(), instruction)) {
-    std::byte* const elements = lanes_[value.lane].get_slot(run.entry, value.slot, run.cached->stride) + extent.offset;
+    if (message->content.is_redirected()) break;
+    std::byte* const elements = get_received_value(run, value) + extent.offset;
     if (is_encoded) {
       payload = payload.subspan(run.format->decode_elements(payload, extent.element_count, elements));
     } else {

@@ -37,7 +37,7 @@ class Messenger {
   WaitReason receive(ExecutionState& run, const plan::Instruction& instruction);
   // `run` belongs to an exchange.
   [[nodiscard]] SegmentView get_segment(const ExecutionState& run) const {
-    return {region_.get_topology(), endpoint_, lanes_, run.entry, run.cached->stride};
+    return {region_, run.cached->plan, endpoint_, lanes_, run.entry, run.cached->stride};
   }
   // Moves datagrams from the socket to the mailbox. Returns true if one was new.
   bool drain_socket();
@@ -62,6 +62,11 @@ class Messenger {
   // Loads the instruction's message into message_, and returns how much of it needs no grant.
   EagerBurst load_message(const ExecutionState& run, const plan::Instruction& instruction, std::size_t round_send_count,
                           std::uint32_t send_limit);
+  [[nodiscard]] std::byte* get_received_value(const ExecutionState& run, const plan::ValueRef& value) const {
+    return run.get_unpacked_slot(lanes_[value.lane], value.slot);
+  }
+  // Lets the mailbox store the run's remaining messages in their slots, which nothing else writes.
+  void post_receives(ExecutionState& run);
   void count_message(ExecutionState& run, const plan::Instruction& instruction);
   void probe_after_silence(Nanoseconds now, std::span<const ExecutionState* const> waiting_runs);
   void probe_overtaken_messages(std::span<const ExecutionState* const> waiting_runs);
@@ -79,6 +84,7 @@ class Messenger {
   std::uint32_t sent_message_count_ = 0;
   MessageWriter writer_;
   OutboundMessage message_;
+  std::vector<std::byte*> posted_parts_;
   std::vector<MessageKey> overtaken_keys_;  // Missing messages that have had their early probe.
   MessageReceiver receiver_;
 };

@@ -94,15 +94,23 @@ std::byte* StagingBuffer::reserve(std::uint64_t byte_count) {
   if (byte_count <= capacity_) return memory_.get();
   memory_.reset();
   capacity_ = 0;
+  constexpr std::size_t kHugePageBytes = std::size_t{2} << 20U;
+  const bool is_long = byte_count >= kHugePageBytes;
   try {
-    memory_ = allocate_aligned(byte_count, kMaxElementAlignment);
+    memory_ = allocate_aligned(byte_count, is_long ? kHugePageBytes : kMaxElementAlignment);
   } catch (const std::bad_alloc&) {
     throw Error(StatusCode::kResourceExhausted, fmt::format("cannot allocate {} bytes to stage a result", byte_count));
   }
   // Only a hint: it saves page faults in the first call, and TLB misses in all.
-  if (byte_count >= kMinStreamedResultBytes) ::madvise(memory_.get(), byte_count, MADV_HUGEPAGE);
+  if (is_long) ::madvise(memory_.get(), byte_count, MADV_HUGEPAGE);
   capacity_ = byte_count;
   return memory_.get();
+}
+
+void StagingBuffer::allow_reclaim() noexcept {
+  // The allocator may use the rest of the last page, whose size is at most this.
+  constexpr std::uint64_t kMaxPageBytes = 65'536;
+  ::madvise(memory_.get(), capacity_ / kMaxPageBytes * kMaxPageBytes, MADV_FREE);
 }
 
 [[gnu::hot]] void PendingCall::reset(const Call& new_call, BatchInput new_batch, std::uint64_t new_sequence) {

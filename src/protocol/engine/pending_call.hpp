@@ -22,6 +22,8 @@ class StagingBuffer {
  public:
   // Discards the contents. Throws Error(kResourceExhausted).
   std::byte* reserve(std::uint64_t byte_count);
+  // Discards the contents, and lets the kernel take the pages if it lacks memory before they are written again.
+  void allow_reclaim() noexcept;
   [[nodiscard]] const std::byte* get_data() const noexcept { return memory_.get(); }
   [[nodiscard]] std::uint64_t get_capacity() const noexcept { return capacity_; }
 
@@ -29,6 +31,17 @@ class StagingBuffer {
   AlignedBuffer memory_;
   std::uint64_t capacity_ = 0;
 };
+
+// Of each output.
+inline std::uint64_t count_output_bytes(const Call& call) {
+  if (call.collective == Collective::kBarrier) return 0;
+  return (is_exchange(call.collective) ? call.output_count : call.count) * call.operation.element_bytes;
+}
+
+// Of all outputs, without their alignment.
+inline std::uint64_t count_staging_bytes(const Call& call) {
+  return count_output_bytes(call) * (call.collective == Collective::kExclusiveScanWithTotal ? 2 : 1);
+}
 
 struct CallGroup;
 struct PendingCall;
@@ -105,11 +118,7 @@ struct PendingCall : CallProgress {
   // The most calls in flight, this one included, when it begins.
   [[nodiscard]] int get_max_depth() const { return std::clamp(batch.concurrency, 1, kMaxBatchConcurrency); }
 
-  // Of each output.
-  [[nodiscard]] std::uint64_t get_byte_count() const {
-    if (call.collective == Collective::kBarrier) return 0;
-    return (is_exchange(call.collective) ? call.output_count : call.count) * call.operation.element_bytes;
-  }
+  [[nodiscard]] std::uint64_t get_byte_count() const { return count_output_bytes(call); }
 
   // Room for each output of the collective. Throws Error(kResourceExhausted).
   Destinations reserve_staging();

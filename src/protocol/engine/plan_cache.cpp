@@ -24,6 +24,19 @@ bool uses_operator(Collective collective) {
 
 bool can_calibrate(const plan::Plan& plan) { return plan.is_synchronizing && !plan.is_pipelined; }
 
+// Another lane reads a value only after a signal that follows its write.
+bool is_slot_private(const plan::LaneProgram& program, plan::ValueRef slot) {
+  bool is_written = false;
+  for (const plan::Instruction& instruction : program.instructions) {
+    const auto values = std::span(program.message_values).subspan(instruction.first_value, instruction.value_count);
+    const bool is_in_message = std::ranges::find(values, slot) != values.end();
+    if (instruction.opcode == plan::Opcode::kSend && is_in_message) return false;
+    if (instruction.opcode == plan::Opcode::kSignal && is_written) return false;
+    is_written |= is_in_message || instruction.result == slot;
+  }
+  return is_written;
+}
+
 plan::CallShape make_planned_shape(const CachedPlan& cached, std::uint64_t lane_entry_scale) {
   plan::CallShape shape = make_call_shape(cached.signature, lane_entry_scale);
   shape.count = cached.planned_count;
@@ -169,6 +182,15 @@ void PlanCache::install_plan(CachedPlan& cached, const plan::Plan& chosen) const
   if (cached.programs.empty() || chosen != cached.plan) cached.programs = build_programs(chosen);
   cached.plan = chosen;
   update_derived_fields(cached);
+  cached.private_outputs.clear();
+  for (int variant = 0; chosen.is_pipelined && lane_rank_count_ == 1 && variant < chosen.variant_count; ++variant) {
+    OutputSlots& outputs = cached.private_outputs.emplace_back(get_output_slots(cached, variant));
+    const bool is_one_slot = outputs.prefix == outputs.total;
+    for (int* slot : {&outputs.prefix, &outputs.total}) {
+      if (*slot < 0 || is_one_slot || !is_slot_private(cached.programs[variant], {lane_, *slot}))
+        *slot = plan::ValueRef::kAbsent;
+    }
+  }
   if (!keeps_programs_) cached.programs.clear();
 }
 

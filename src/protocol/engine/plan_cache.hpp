@@ -43,6 +43,8 @@ struct CachedPlan {
   plan::Plan plan;
   // One for each variant. Only the leader has in-place programs, whose output slots are fixed.
   std::vector<plan::LaneProgram> programs;
+  // For each variant of a pipelined plan on a lane of one rank: the outputs that are not sent, and that no lane reads.
+  std::vector<OutputSlots> private_outputs;
   std::unique_ptr<operators::SelectiveCombiner> combiner;  // Null until a leader needs it.
 };
 

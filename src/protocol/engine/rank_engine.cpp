@@ -260,6 +260,7 @@ void RankEngine::halt_at(ExecutionIndex execution, const Cause& cause) {
   latest_algorithm_ = plan.algorithm;
   const Call& call = pending.call;
   if (is_exchange(call.collective)) {
+    values_.release_entries();
     exchange_->begin_call(pending);
     return;
   }
@@ -309,7 +310,6 @@ bool RankEngine::enter_exchange_execution(PendingCall& pending) {
                      &pending.call.operation};
   run.program_position = pending.position;
   if (exchange_->is_first_segment()) sequencer_.add_fence();
-  values_.release_slots(run);
   exchange_->write_segment(run);
   enter_execution(run);
   return true;

@@ -10,6 +10,16 @@
 #include "protocol/shared_region/vector_copy.hpp"
 
 namespace rankscan::protocol {
+namespace {
+
+// The caller's outputs may be the initial value, and segments need the alignment of slots.
+bool can_stage_directly(const ExecutionState& run) {
+  const CachedPlan& cached = *run.cached;
+  return run.pending->staging.get_data() != nullptr && run.pending->destinations.prefix == run.pending->staging.get_data() &&
+         cached.segment_elements * cached.signature.element_bytes == cached.stride;
+}
+
+}  // namespace
 
 [[gnu::hot]] InPlaceArea ValueTransfer::choose_area(const ExecutionState& run) {
   const CachedPlan& cached = *run.cached;
@@ -31,15 +41,20 @@ namespace rankscan::protocol {
   return run.area.is_batch_area ? batch_area_holders_[run.area.index] : packed_area_holder_;
 }
 
-// The lane overwrites the previous outputs only after all its ranks have entered this execution.
-[[gnu::hot]] void ValueTransfer::release_slots(const ExecutionState& run) {
-  if (PendingCall* holder = entry_holders_[run.entry]) holder->release_shared_memory();
-  if (PendingCall* holder = get_holder(run)) holder->release_shared_memory();
+void ValueTransfer::release_entries() {
+  for (PendingCall* holder : entry_holders_) {
+    if (holder != nullptr) holder->release_shared_memory();
+  }
 }
 
 [[gnu::hot]] void ValueTransfer::write_input(ExecutionState& run) {
   if (run.cached->is_in_place) run.area = choose_area(run);
-  release_slots(run);
+  // The lane overwrites the previous outputs only after all its ranks have entered this execution.
+  if (PendingCall* holder = entry_holders_[run.entry]) holder->release_shared_memory();
+  if (PendingCall* holder = get_holder(run)) holder->release_shared_memory();
+  if (!run.cached->private_outputs.empty() && can_stage_directly(run) && !getenv("RS_NOSTAGE")) {
+    run.staged_slots = run.cached->private_outputs[run.variant];
+  }
 
   const Call& call = run.pending->call;
   if (call.collective == Collective::kBroadcast && call.root != rank_) return;
@@ -96,6 +111,7 @@ void ValueTransfer::copy_segment_result(const ExecutionState& run, OutputSlots s
   const std::uint64_t offset = run.first_element * cached.signature.element_bytes;
   const auto copy_output = [&](int slot, std::byte* destination) {
     if (slot < 0) return false;
+    if (slot == run.staged_slots.prefix || slot == run.staged_slots.total) return true;
     copy_result(destination + offset, lane_.get_slot(run.entry, slot, cached.stride), run.value_bytes,
                 pending.get_byte_count());
     return true;

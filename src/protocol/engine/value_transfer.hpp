@@ -17,8 +17,8 @@ class ValueTransfer {
   ValueTransfer(const LaneView& lane, int rank, Statistics& statistics)
       : lane_(lane), statistics_(statistics), rank_(rank) {}
 
-  // Stages the earlier results that `run` would overwrite. write_input() does this too.
-  void release_slots(const ExecutionState& run);
+  // Stages the results in all entries. After an exchange's first segment, other ranks write there without waiting.
+  void release_entries();
   // Sets run.area. Exceptions of the operator and of the input writer propagate.
   void write_input(ExecutionState& run);
 

@@ -49,8 +49,7 @@ CachedPlan& Exchange::find_plan(const Call& call) {
     cached.signature = signature;
     cached.plan = plan;
     cached.hash = XXH3_64bits_withSeed(&signature, sizeof signature, plan::hash_plan(plan));
-    cached.input_slot = rank_ - lanes_[lane_index_].first_rank;
-    if (cached.input_slot == 0)
+    if (rank_ == lanes_[lane_index_].first_rank)
       cached.programs.push_back(plan::build_exchange_program(topology, plan, endpoint_, lane_index_));
   }
   current_ = latest.get();
@@ -145,13 +144,15 @@ std::optional<Cause> Exchange::compare_sizes() const {
 void Exchange::write_segment(ExecutionState& run) {
   const CachedPlan& cached = current_->cached;
   run.value_bytes = cached.stride;
-  sender_.write_segment({run.get_slot(lanes_[lane_index_], cached.input_slot), cached.stride},
-                        is_first_segment() ? 0 : unwritten_segment_count_, current_->budget.get_min_quota(), summary_);
+  if (std::byte* slot = get_segment(run).find_slot(lanes_[lane_index_], rank_)) {
+    sender_.write_segment({slot, cached.stride}, is_first_segment() ? 0 : unwritten_segment_count_,
+                          current_->budget.get_min_quota(), summary_);
+  }
   --unwritten_segment_count_;
 }
 
 std::optional<Cause> Exchange::read_segment(const ExecutionState& run) {
-  const SegmentView segment(region_.get_topology(), endpoint_, lanes_, run.entry, current_->cached.stride);
+  const SegmentView segment = get_segment(run);
   if (phase_ == Phase::kFirstBlockSegment && segment.get_summary().checksum != 0) {
     begin_size_transfer();
     return std::nullopt;

@@ -50,6 +50,9 @@ class Exchange {
   };
 
   [[nodiscard]] plan::ExchangeRoles get_roles() const;
+  [[nodiscard]] SegmentView get_segment(const ExecutionState& run) const {
+    return {region_, current_->cached.plan, endpoint_, lanes_, run.entry, current_->cached.stride};
+  }
   void begin_transfer(const std::byte* input, BlockLayout send_layout, std::byte* output, BlockLayout receive_layout);
   void begin_size_transfer();
   [[nodiscard]] std::optional<Cause> compare_sizes() const;

@@ -17,6 +17,10 @@ constexpr std::uint64_t kLeastQuotaBytes = 16;
 // slots, in segments of the greatest size. Short calls have only a first segment, which therefore is denser.
 constexpr std::uint64_t kMaxEndpointSlotSegments = 16;
 constexpr std::uint64_t kMaxFirstEndpointSlotSegments = 1;
+// Wide slots serve endpoints with few sources and many peers. With the headers and the directory, twice this budget fits
+// the spare memory of a lane.
+constexpr std::uint64_t kMaxWideEndpointSegments = 8;
+constexpr std::uint64_t kMaxWideSourceSegments = 4;
 // A smaller socket buffer does not shorten the messages further. The receivers' grants then pace them.
 constexpr std::uint64_t kMinMessageBytes = 32'768;
 
@@ -48,10 +52,14 @@ SegmentBudget::SegmentBudget(const plan::Topology& topology, const EpochSettings
   const auto buffer_bytes = static_cast<std::uint64_t>(plan::get_usable_buffer_bytes(settings.costs));
   endpoint_bytes_ =
       std::min(std::max(buffer_bytes / plan.pipeline_depth, (endpoint_count - 1) * kMinMessageBytes), inbox_bytes / 4);
-
+  if (getenv("RS_END")) endpoint_bytes_ = 1024 * atoi(getenv("RS_END"));//EXP
+  if (getenv("RS_SRC")) source_bytes_ = std::min<std::uint64_t>(source_bytes_, 1024 * atoi(getenv("RS_SRC")));//EXP
   min_quota_ = std::min(source_bytes_, kMaxFirstEndpointSlotSegments * slot_bytes / local_source_count) / stream_count_;
   if (endpoint_count > 1) min_quota_ = std::min(min_quota_, endpoint_bytes_ / source_count);
   min_quota_ = std::max(min_quota_, kLeastQuotaBytes);
+
+  const std::uint64_t wide_bytes = std::min({kMaxWideSourceSegments * slot_bytes, kMaxWideEndpointSegments * slot_bytes / local_source_count, endpoint_bytes_});
+  if (stream_count_ > 1) source_bytes_ = std::max(source_bytes_, std::min(wide_bytes, stream_count_ * 2 * kMinMessageBytes));
 }
 
 std::uint64_t SegmentBudget::get_first_stride() const {

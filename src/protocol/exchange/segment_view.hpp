@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "plan/generators/exchange.hpp"
 #include "protocol/exchange/segment_format.hpp"
 #include "protocol/shared_region/shared_region.hpp"
 
@@ -18,12 +19,16 @@ class SegmentView {
     std::int64_t offset = 0;  // Of the piece, from the directory.
   };
 
-  // `lanes` begins with those of `endpoint`.
-  SegmentView(const plan::Topology& topology, int endpoint, std::span<const LaneView> lanes, int entry,
-              std::uint64_t stride);
+  // `lanes` begins with those of `endpoint`. A `stride` above that of input slots selects wide slots, which follow the
+  // directory, and which only the sources have.
+  SegmentView(const SharedRegion& region, const plan::Plan& plan, int endpoint, std::span<const LaneView> lanes,
+              int entry, std::uint64_t stride);
+
+  // Null if `rank`, which belongs to `lane`, has none.
+  [[nodiscard]] std::byte* find_slot(const LaneView& lane, int rank) const;
 
   // Requires the inputs of all lanes. Begins the directory with the pieces that stay in this endpoint.
-  void route_local_pieces(Collective collective) const;
+  void route_local_pieces() const;
   // Requires route_local_pieces(). `message` stays in the mailbox. Returns false if it is malformed.
   [[nodiscard]] bool route_message(int round, Bytes message) const;
   // Replaces `parts` with the message for endpoint `receiver`. The agent may read slots that a later execution has
@@ -52,7 +57,8 @@ class SegmentView {
   int endpoint_;
   int entry_;
   std::uint64_t stride_;
-  std::uint64_t rank_count_;
+  bool has_wide_slots_;
+  plan::ExchangeRoles roles_;
   Directory* directory_;
   DirectoryEntry* entries_;
 };

@@ -33,6 +33,16 @@ bool Mailbox::has_later_message(const MessageKey& key) const {
   });
 }
 
+void Mailbox::post_receive(const MessageKey& key, std::span<std::byte* const> parts, std::uint64_t part_bytes) {
+  Inbox& inbox = inboxes_[key.entry];
+  if (!inbox.posted_receives.empty() && inbox.posted_receives.front().key.execution != key.execution) {
+    inbox.posted_receives.clear();
+    inbox.posted_parts.clear();
+  }
+  inbox.posted_receives.push_back({key, parts.size() * part_bytes, inbox.posted_parts.size(), parts.size()});
+  inbox.posted_parts.insert(inbox.posted_parts.end(), parts.begin(), parts.end());
+}
+
 void Mailbox::reset_inbox(Inbox& inbox, ExecutionIndex execution) {
   const auto had_loss = [](const ReceivedMessage& message) {
     return message.repaired_bytes > 0 || message.burst_end_count == 1;
@@ -54,6 +64,10 @@ bool Mailbox::add_message(const FragmentHeader& header) {
   message = {.key = header.key, .eager_bytes = message_bytes, .content = std::move(message.content)};
   message.content.reset({memory_ + inbox.offset + inbox.used_bytes, message_bytes});
   inbox.used_bytes += slot_bytes;
+  const auto posted = std::ranges::find(inbox.posted_receives, header.key, &PostedReceive::key);
+  if (posted != inbox.posted_receives.end() && posted->message_bytes == message_bytes) {
+    message.content.redirect(std::span(inbox.posted_parts).subspan(posted->first_part, posted->part_count));
+  }
   return true;
 }
 

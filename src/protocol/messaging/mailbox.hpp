@@ -38,12 +38,23 @@ class Mailbox {
   // Invalidates the pointers to messages.
   StoreResult store_fragment(const FragmentHeader& header, Bytes fragment, Nanoseconds delivery_time);
 
+  // If nothing of the message has arrived, and it has `part_bytes` for each of `parts`, it will be stored there instead
+  // of in the mailbox. They stay valid while fragments are stored, or until the message is complete.
+  void post_receive(const MessageKey& key, std::span<std::byte* const> parts, std::uint64_t part_bytes);
+
   // Returns null if nothing of the message has arrived.
   [[nodiscard]] const ReceivedMessage* find(const MessageKey& key) const;
   // True if part of a message with the same sender and round has arrived for a later execution.
   [[nodiscard]] bool has_later_message(const MessageKey& key) const;
 
  private:
+  struct PostedReceive {
+    MessageKey key;
+    std::uint64_t message_bytes = 0;
+    std::size_t first_part = 0;  // In Inbox::posted_parts.
+    std::size_t part_count = 0;
+  };
+
   // The messages of the execution that uses one entry. A message of a later execution proves that all endpoints have
   // finished this one, since a sender reuses an entry only when it knows that.
   struct Inbox {
@@ -53,6 +64,8 @@ class Mailbox {
     std::uint64_t used_bytes = 0;
     std::size_t message_count = 0;
     std::vector<ReceivedMessage> slots;  // Those from message_count on keep their allocations for later executions.
+    std::vector<PostedReceive> posted_receives;  // Of one execution, which may be later than `execution`.
+    std::vector<std::byte*> posted_parts;
 
     [[nodiscard]] std::span<const ReceivedMessage> get_messages() const { return {slots.data(), message_count}; }
   };

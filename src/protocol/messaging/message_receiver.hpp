@@ -34,6 +34,7 @@ class MessageReceiver {
   std::uint64_t take_retransmission_count() { return std::exchange(retransmission_count_, 0); }
 
   [[nodiscard]] const Mailbox& get_mailbox() const { return mailbox_; }
+  [[nodiscard]] Mailbox& get_mailbox() { return mailbox_; }
   [[nodiscard]] LossEstimator& get_loss_estimator() { return loss_estimator_; }
 
  private:

@@ -40,7 +40,8 @@ void stream_bytes(std::byte* destination, const std::byte* source, std::uint64_t
 }  // namespace
 
 void copy_result(void* destination, const std::byte* source, std::uint64_t byte_count, std::uint64_t result_bytes) {
-  if (result_bytes < kMinStreamedResultBytes) {
+  static const int mode = getenv("RS_NT") ? atoi(getenv("RS_NT")) : 3;//EXP
+  if (result_bytes < kMinStreamedResultBytes || !(mode & (byte_count == result_bytes ? 1 : 2))) {
     std::memcpy(destination, source, byte_count);
   } else {
     stream_bytes(static_cast<std::byte*>(destination), source, byte_count);
