@@ -42,7 +42,7 @@ bool can_stage_directly(const ExecutionState& run) {
 }
 
 void ValueTransfer::release_entries() {
-  for (PendingCall* holder : entry_holders_) {
+  for (PendingCall* holder : std::span(entry_holders_).first(kOrdinaryEntryCount)) {
     if (holder != nullptr) holder->release_shared_memory();
   }
 }

@@ -17,7 +17,7 @@ class ValueTransfer {
   ValueTransfer(const LaneView& lane, int rank, Statistics& statistics)
       : lane_(lane), statistics_(statistics), rank_(rank) {}
 
-  // Stages the results in all entries. After an exchange's first segment, other ranks write there without waiting.
+  // Stages the results in all ordinary entries. After an exchange's first segment, other ranks write there without waiting.
   void release_entries();
   // Sets run.area. Exceptions of the operator and of the input writer propagate.
   void write_input(ExecutionState& run);
