@@ -72,6 +72,18 @@ void draw_settings(Random& random, protocol::EpochSettings& settings) {
   settings.plan.parenthesisation = draw_enumerator(random, Parenthesisation::kLayout);
 }
 
+// Half of the jobs become one endpoint with sliced lanes, which share their total.
+void force_aligned_segments(Random& random, protocol::EpochConfig& config) {
+  config.settings.plan.segment_bytes = 8 * sizeof(Element);
+  if (random.draw_percent(50)) return;
+  const int rank_count = random.draw_between(2, 7);
+  config.endpoints = {{0, rank_count, rank_count, 0}};
+  config.endpoint_addresses.resize(1);
+  config.agent_addresses = {make_address(1)};
+  config.settings.host_count = 1;
+  config.settings.plan.lane_shape = plan::LaneShape::kSliced;
+}
+
 CallSpec draw_call(Random& random, const Job& job) {
   const bool is_survivors = job.config.settings.plan.agreement == Agreement::kSurvivors;
   CallSpec call{.collective = draw_enumerator(random, Collective::kBarrier),
@@ -238,8 +250,9 @@ Job draw_job(std::uint64_t seed, int endpoint_count) {
   }
   draw_settings(random, settings);
   if (is_one_host_seed(seed) && random.draw_percent(70)) settings.plan.lane_shape = plan::LaneShape::kAllGather;
-  const bool has_exchanges = seed >= kFirstExchangeSeed;
-  const bool has_batches = seed >= kFirstBatchSeed && !has_exchanges;
+  if (seed >= kFirstPipelineSeed) force_aligned_segments(random, job.config);
+  const bool has_exchanges = seed >= kFirstExchangeSeed && seed < kFirstPipelineSeed;
+  const bool has_batches = seed >= kFirstBatchSeed && seed < kFirstExchangeSeed;
   const auto draw_other_calls = has_exchanges ? draw_exchange_calls : draw_calls;
   (has_batches ? draw_batch_calls : draw_other_calls)(random, job);
   (has_batches ? draw_batch_actions : draw_actions)(random, job);

@@ -20,6 +20,8 @@ inline constexpr std::uint64_t kFirstOneHostSeed = 500'000'000;
 inline constexpr std::uint64_t kFirstBatchSeed = 1'000'000'000;
 // From this seed on, most calls are exchanges instead.
 inline constexpr std::uint64_t kFirstExchangeSeed = 2'000'000'000;
+// From this seed on, calls are pipelined in segments of whole cache lines, which programs write to the staging memory.
+inline constexpr std::uint64_t kFirstPipelineSeed = 3'000'000'000;
 
 // How the counts of an exchange's blocks derive from CallSpec::count.
 enum class BlockPattern : std::uint8_t { kEqual, kRandom, kSparse, kSkewed };

@@ -162,6 +162,8 @@ std::uint64_t choose_slice_elements(std::uint64_t element_count, std::uint64_t e
   return ((element_count - 1) / (granule * lane_count) + 1) * granule;
 }
 
+int get_total_slices_slot(int lane_count) { return locate_prefix(0, lane_count).slot; }
+
 int count_slices(const Plan& plan) {
   return plan.slice_elements == 0 ? plan.endpoint_slice_count
                                   : static_cast<int>((plan.segment_elements - 1) / plan.slice_elements + 1);

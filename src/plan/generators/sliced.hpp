@@ -10,6 +10,9 @@ std::uint64_t choose_slice_elements(std::uint64_t element_count, std::uint64_t e
 
 int count_slices(const Plan& plan);
 
+// The slot in which each lane of an unchained plan computes its slice of the total, and writes nothing else.
+int get_total_slices_slot(int lane_count);
+
 LaneProgram build_sliced_program(const Plan& plan, int lane_count, int lane);
 
 }  // namespace rankscan::plan

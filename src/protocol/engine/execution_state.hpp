@@ -32,6 +32,7 @@ struct ExecutionState : ExecutionPosition {
   int variant = 0;
   // The slots that pending->destinations replace, so that the program writes these outputs to the staging memory.
   OutputSlots staged_slots;
+  int shared_total_slot = plan::ValueRef::kAbsent;  // If set, the total area replaces this slot of every lane.
   InPlaceArea area;
   WaitReason wait_reason = WaitReason::kLeader;
   bool is_long = false;  // The ranks' work on the vector takes longer than waking them.
@@ -84,7 +85,7 @@ struct ExecutionState : ExecutionPosition {
   }
   // The same for a slot that is never in an in-place area.
   [[nodiscard]] std::byte* get_unpacked_slot(const LaneView& lane, int slot) const {
-    if (slot != staged_slots.prefix && slot != staged_slots.total) return lane.get_slot(entry, slot, cached->stride);
+    if (slot != staged_slots.prefix && slot != staged_slots.total && slot != shared_total_slot) return lane.get_slot(entry, slot, cached->stride);
     const auto [prefix, total] = pending->destinations;
     return (slot == staged_slots.prefix ? prefix : total) + first_element * cached->signature.element_bytes;
   }

@@ -143,6 +143,7 @@ void LaneExecutor::copy(const ExecutionState& run, const plan::Instruction& inst
   const plan::Extent extent = run.get_extent(instruction);
   const std::byte* source = get_value(run, instruction.lower) + extent.offset;
   std::byte* destination = get_value(run, instruction.result) + extent.offset;
+  if (source == destination) return;  // Both slots are in the total area.
   if (run.format != nullptr) {
     run.format->copy_elements(source, destination, extent.element_count);
   } else {

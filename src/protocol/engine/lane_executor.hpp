@@ -42,7 +42,7 @@ class LaneExecutor {
  private:
   [[nodiscard]] std::byte* get_value(const ExecutionState& run, const plan::ValueRef& value) const {
     const LaneView& owner = lanes_[value.lane];
-    return &owner == &lane_ ? run.get_slot(owner, value.slot)
+    return &owner == &lane_ || value.slot == run.shared_total_slot ? run.get_slot(owner, value.slot)
                             : owner.get_slot(run.entry, value.slot, run.cached->stride);
   }
 

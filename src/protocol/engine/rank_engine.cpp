@@ -16,7 +16,7 @@ RankEngine::RankEngine(const SharedRegion& region, int rank, Platform& platform,
       rank_count_(region.get_topology().get_rank_count()),
       statistics_(statistics),
       lane_(region.find_lane(rank)),
-      values_(lane_, rank, statistics),
+      values_(region, lane_, rank, statistics),
       failure_(region, *lane_.control, rank, platform),
       turns_(region, lane_, rank, platform, network),
       plans_(region.get_planning_context(), rank),
@@ -269,12 +269,7 @@ void RankEngine::halt_at(ExecutionIndex execution, const Cause& cause) {
   pending.outcome_execution = sequencer_.get_last_execution() + plan.segment_count + (has_commit_barrier ? 1 : 0);
   if (pending.last_call_before_wait != nullptr)
     pending.last_call_before_wait->awaited_execution = pending.outcome_execution;
-  if (!plan.is_pipelined) return;
-  pending.destinations = {static_cast<std::byte*>(call.prefix), static_cast<std::byte*>(call.total)};
-  if ((has_commit_barrier || !call.output_mask.empty()) &&
-      (call.collective != Collective::kReduce || call.root == rank_)) {
-    pending.destinations = pending.reserve_staging();
-  }
+  if (plan.is_pipelined) values_.choose_destinations(pending, cached, has_commit_barrier);
 }
 
 [[gnu::hot]] void RankEngine::enter_segment(PendingCall& pending, int max_depth) {

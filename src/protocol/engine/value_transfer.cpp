@@ -6,20 +6,28 @@
 #include <utility>
 
 #include "base/assert.hpp"
+#include "plan/collective_traits.hpp"
 #include "protocol/shared_region/streaming_copy.hpp"
 #include "protocol/shared_region/vector_copy.hpp"
 
 namespace rankscan::protocol {
-namespace {
 
-// The caller's outputs may be the initial value, and segments need the alignment of slots.
-bool can_stage_directly(const ExecutionState& run) {
-  const CachedPlan& cached = *run.cached;
-  return run.pending->staging.get_data() != nullptr && run.pending->destinations.prefix == run.pending->staging.get_data() &&
-         cached.segment_elements * cached.signature.element_bytes == cached.stride;
+void ValueTransfer::choose_destinations(PendingCall& pending, const CachedPlan& cached, bool has_commit_barrier) {
+  const Call& call = pending.call;
+  const bool is_staged = (has_commit_barrier || !call.output_mask.empty()) &&
+                         (call.collective != Collective::kReduce || call.root == rank_);
+  pending.destinations = is_staged ? pending.reserve_staging()
+                                   : PendingCall::Destinations{static_cast<std::byte*>(call.prefix),
+                                                               static_cast<std::byte*>(call.total)};
+  // The operator needs the alignment of slots. It never writes the caller's outputs, which may be the initial value.
+  can_stage_directly_ = has_commit_barrier && cached.segment_elements * call.operation.element_bytes == cached.stride && !getenv("RS_NOSTAGE");
+  // All ranks decide alike. No lane writes the area before all ranks have entered the first segment.
+  if (can_stage_directly_ && cached.plan.lane_shape == plan::LaneShape::kSliced && plan::has_total(call.collective) &&
+      pending.get_byte_count() <= total_area_.size() && !getenv("RS_NOSHARE")) {
+    if (total_area_holder_ != nullptr) total_area_holder_->release_shared_memory();
+    pending.destinations.total = total_area_.data();
+  }
 }
-
-}  // namespace
 
 [[gnu::hot]] InPlaceArea ValueTransfer::choose_area(const ExecutionState& run) {
   const CachedPlan& cached = *run.cached;
@@ -52,8 +60,9 @@ void ValueTransfer::release_entries() {
   // The lane overwrites the previous outputs only after all its ranks have entered this execution.
   if (PendingCall* holder = entry_holders_[run.entry]) holder->release_shared_memory();
   if (PendingCall* holder = get_holder(run)) holder->release_shared_memory();
-  if (!run.cached->private_outputs.empty() && can_stage_directly(run) && !getenv("RS_NOSTAGE")) {
+  if (run.cached->plan.is_pipelined && can_stage_directly_ && lane_.rank_count == 1) {
     run.staged_slots = run.cached->private_outputs[run.variant];
+    if (!total_area_.empty() && run.pending->destinations.total == total_area_.data()) run.shared_total_slot = total_slices_slot_;
   }
 
   const Call& call = run.pending->call;
@@ -104,7 +113,7 @@ void ValueTransfer::list_rank_prefixes(const ExecutionState& run) const {
   }
 }
 
-void ValueTransfer::copy_segment_result(const ExecutionState& run, OutputSlots slots) const {
+void ValueTransfer::copy_segment_result(const ExecutionState& run, OutputSlots slots) {
   PendingCall& pending = *run.pending;
   const CachedPlan& cached = *run.cached;
   const auto [prefix, total] = pending.destinations;
@@ -123,6 +132,11 @@ void ValueTransfer::copy_segment_result(const ExecutionState& run, OutputSlots s
   const bool has_total = copy_output(slots.total, total);
   pending.prefix_value = has_prefix && prefix != pending.call.prefix ? prefix : nullptr;
   pending.total_value = has_total && total != pending.call.total ? total : nullptr;
+  if (has_total && run.shared_total_slot >= 0) {
+    RANKSCAN_ASSERT(slots.total == run.staged_slots.total);
+    pending.holder = &total_area_holder_;
+    total_area_holder_ = &pending;
+  }
 }
 
 }  // namespace rankscan::protocol

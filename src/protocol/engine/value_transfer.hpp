@@ -3,6 +3,7 @@
 
 #include <array>
 
+#include "plan/generators/sliced.hpp"
 #include "protocol/engine/execution_state.hpp"
 #include "protocol/engine/pending_call.hpp"
 #include "protocol/shared_region/working_set.hpp"
@@ -11,11 +12,19 @@
 namespace rankscan::protocol {
 
 // The result of an unpipelined call stays in shared memory, which the call then holds. It is copied to the call's
-// staging memory only if a later execution needs the slots first.
+// staging memory only if a later execution needs the slots first. A pipelined call collects its result in the staging
+// memory, or in the total area, which it holds in the same way.
 class ValueTransfer {
  public:
-  ValueTransfer(const LaneView& lane, int rank, Statistics& statistics)
-      : lane_(lane), statistics_(statistics), rank_(rank) {}
+  ValueTransfer(const SharedRegion& region, const LaneView& lane, int rank, Statistics& statistics)
+      : lane_(lane),
+        statistics_(statistics),
+        rank_(rank),
+        total_area_(region.get_total_area()),
+        total_slices_slot_(plan::get_total_slices_slot(region.get_topology().get_rank_count())) {}
+
+  // Decides where the segments of a pipelined call go. Throws Error(kResourceExhausted).
+  void choose_destinations(PendingCall& pending, const CachedPlan& cached, bool has_commit_barrier);
 
   // Stages the results in all ordinary entries. After an exchange's first segment, other ranks write there without waiting.
   void release_entries();
@@ -24,7 +33,7 @@ class ValueTransfer {
 
   // Each requires a finished execution. They throw Error(kResourceExhausted).
   void hold_result(const ExecutionState& run);
-  void copy_segment_result(const ExecutionState& run, OutputSlots slots) const;
+  void copy_segment_result(const ExecutionState& run, OutputSlots slots);
 
   void list_working_set(WorkingSet& working_set) const { working_set.add_members(*this, entry_holders_[1]); }
 
@@ -44,6 +53,10 @@ class ValueTransfer {
   std::array<ExecutionIndex, kMaxBatchConcurrency> batch_area_executions_{};  // The latest execution of each area.
   StagingBuffer initial_operands_;
   StagingBuffer batch_input_;
+  std::span<std::byte> total_area_;
+  int total_slices_slot_;
+  PendingCall* total_area_holder_ = nullptr;
+  bool can_stage_directly_ = false;  // The programs of the current pipelined call may write to its destinations.
 };
 
 }  // namespace rankscan::protocol

@@ -21,6 +21,7 @@ constexpr std::uint64_t kMaxFirstEndpointSlotSegments = 1;
 // the spare memory of a lane.
 constexpr std::uint64_t kMaxWideEndpointSegments = 8;
 constexpr std::uint64_t kMaxWideSourceSegments = 4;
+constexpr std::uint64_t kMaxLocalSourceBytes = 131'072;  // Without messages, the slots should stay in the caches.
 // A smaller socket buffer does not shorten the messages further. The receivers' grants then pace them.
 constexpr std::uint64_t kMinMessageBytes = 32'768;
 
@@ -49,6 +50,7 @@ SegmentBudget::SegmentBudget(const plan::Topology& topology, const EpochSettings
   const std::uint64_t free_slot_bytes =
       slot_bytes - sizeof(SlotHeader) - kCacheLineBytes - stream_count_ * (kPieceOverheadBytes + 1);
   source_bytes_ = std::min(free_slot_bytes / 2, kMaxEndpointSlotSegments * slot_bytes / local_source_count);
+  if (endpoint_count == 1) source_bytes_ = std::min(source_bytes_, kMaxLocalSourceBytes);
   const auto buffer_bytes = static_cast<std::uint64_t>(plan::get_usable_buffer_bytes(settings.costs));
   endpoint_bytes_ =
       std::min(std::max(buffer_bytes / plan.pipeline_depth, (endpoint_count - 1) * kMinMessageBytes), inbox_bytes / 4);

@@ -16,6 +16,7 @@ constexpr std::uint64_t kLaneEntryScalePerRank = 3;
 constexpr std::uint64_t kMaxSingleHostShare = 16;
 constexpr std::uint64_t kSubgroupScale = 8;  // An agent maps the subgroups of all its ranks, possibly thousands.
 constexpr std::uint64_t kHostMemorySegmentCount = 4;
+constexpr std::uint64_t kTotalAreaSegments = 64;  // The pages that a call has used stay allocated.
 constexpr std::uint64_t kOutboxIndexBytes = 2 * kPageBytes;
 
 std::uint64_t find_max_host_lane_count(const EpochConfig& config) {
@@ -65,7 +66,8 @@ struct TableOffsets {
 struct EndpointOffsets {
   std::uint64_t entered_executions, turns, entries, descriptors, control_bytes, area_bytes, block_bytes;
   std::uint64_t records, mailbox, slots, input_bytes, entry_bytes, batch_areas, batch_slot_bytes, lane_batch_bytes;
-  std::uint64_t lane_memory, lane_memory_bytes, lane_entries, lane_input_bytes, lane_entry_bytes, outboxes, end;
+  std::uint64_t lane_memory, lane_memory_bytes, lane_entries, lane_input_bytes, lane_entry_bytes, outboxes;
+  std::uint64_t total_area, total_area_bytes, end;
 
   EndpointOffsets(const plan::Topology& topology, std::size_t endpoint_index, const EpochSettings& settings) {
     const plan::EndpointLayout& endpoint = topology.endpoints[endpoint_index];
@@ -102,6 +104,9 @@ struct EndpointOffsets {
     lane_memory = counter.reserve(lane_memory_bytes * endpoint.lane_count, kPageBytes);
     lane_entries = counter.reserve(lane_entry_bytes * kLaneEntryCount * endpoint.lane_count, kPageBytes);
     outboxes = counter.reserve(mailbox_bytes + kEntryCount * kOutboxIndexBytes, kPageBytes);
+    const bool can_slice = topology.get_endpoint_count() == 1 && max_lane_ranks == 1 && endpoint.lane_count > 1;
+    total_area_bytes = can_slice ? kTotalAreaSegments * settings.max_segment_bytes : 0;
+    total_area = counter.reserve(total_area_bytes, kPageBytes);
     end = counter.get_page_aligned_end();
   }
 
@@ -357,6 +362,13 @@ std::span<std::byte> SharedRegion::get_lane_memory(int rank) const {
   const int lane = get_topology().endpoints[endpoint].find_lane(rank);
   return {get_address<std::byte>(base + offsets.lane_memory + lane * offsets.lane_memory_bytes),
           offsets.lane_memory_bytes};
+}
+
+std::span<std::byte> SharedRegion::get_total_area() const {
+  if (header_->endpoint_count > 1) return {};
+  const EndpointOffsets offsets(get_topology(), 0, get_settings());
+  const std::uint64_t base = *get_address<std::uint64_t>(header_->offsets.endpoint_bases);
+  return {get_address<std::byte>(base + offsets.total_area), offsets.total_area_bytes};
 }
 
 std::vector<LaneView> SharedRegion::list_lanes(int endpoint) const {

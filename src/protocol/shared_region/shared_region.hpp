@@ -1,7 +1,7 @@
 // The layout of one epoch's shared memory on one host.
 //
 //   header | tables | repair mailbox | host memory | for each local endpoint: lane blocks, rank records, mailbox,
-//   lane slots, batch areas, lane memory, lane entries, outboxes
+//   lane slots, batch areas, lane memory, lane entries, outboxes, total area
 //   lane block: packed area 1 | lane controls | packed area 0
 //
 // Capacities are for the largest execution. Small executions touch only a few pages around each entry's origin.
@@ -112,6 +112,8 @@ class SharedRegion {
   [[nodiscard]] std::span<std::byte> get_host_memory() const;
   // What the ranks of the lane of `rank` share for their own use.
   [[nodiscard]] std::span<std::byte> get_lane_memory(int rank) const;
+  // The whole total of a pipelined call with LaneShape::kSliced, which all ranks share until their outputs are written.
+  [[nodiscard]] std::span<std::byte> get_total_area() const;
   // Indexed by plan::ValueRef::lane: the endpoint's lanes, then the network lanes of its linked endpoints.
   [[nodiscard]] std::vector<LaneView> list_lanes(int endpoint) const;
   [[nodiscard]] std::vector<LaneView> list_local_lanes() const;
