@@ -20,7 +20,7 @@ target_link_libraries(fault_probe PRIVATE rankscan_core)
 add_executable(fusion_benchmark fusion_benchmark.cpp)
 target_link_libraries(fusion_benchmark PRIVATE rankscan_core CLI11::CLI11)
 
-add_executable(bulk_benchmark bulk/rankscan_main.cpp)
+add_executable(bulk_benchmark bulk/rankscan_main.cpp bulk/tcp_exchange.cpp)
 target_link_libraries(bulk_benchmark PRIVATE rankscan_core CLI11::CLI11)
 
 add_executable(input_probe input_probe.cpp)

@@ -1,6 +1,7 @@
 #include "plan/plan_options.hpp"
 
 #include <algorithm>
+#include <numeric>
 
 #include "plan/generators/sliced.hpp"
 #include "plan/limits.hpp"
@@ -229,7 +230,10 @@ std::vector<std::uint64_t> list_segment_sizes(const PlanningContext& context, co
     const bool has_network = context.topology.get_endpoint_count() > 1;
     const std::uint64_t min_bytes = has_network ? kMinNetworkSegmentBytes : kMinSegmentBytes;
     for (std::uint64_t segment_bytes = min_bytes; segment_bytes <= kMaxSegmentBytes; segment_bytes *= 2) {
-      sizes.push_back(count_segment_elements(shape, segment_bytes));
+      // A segment of whole cache lines can be computed in the call's staging memory.
+      const std::uint64_t granule = 64 / std::gcd<std::uint64_t>(64, shape.element_bytes);
+      const std::uint64_t element_count = count_segment_elements(shape, segment_bytes);
+      sizes.push_back(element_count < 8 * granule ? element_count : element_count / granule * granule);
     }
   }
   std::erase_if(sizes, [&](std::uint64_t element_count) { return element_count >= shape.count; });

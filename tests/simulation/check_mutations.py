@@ -36,7 +36,7 @@ class Simulator(NamedTuple):
 
 LOOP_VIOLATION_PATTERN = r"violation of (?P<property>.*)\nseed (?P<seed>\d+)"
 SIMULATORS = [
-    Simulator("rankscan_simulator", CALL_MUTATIONS, (0, 500_000_000, 1_000_000_000), 100,
+    Simulator("rankscan_simulator", CALL_MUTATIONS, (0, 500_000_000, 1_000_000_000, 2_000_000_000, 3_000_000_000), 100,
               r"violation of (?P<property>\w+):.*\nseed (?P<seed>\d+)"),
     Simulator("membership_simulator", MEMBERSHIP_MUTATIONS, (1,), 20,
               r"seed (?P<seed>\d+): violated: (?P<property>.*)"),

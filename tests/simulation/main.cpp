@@ -7,8 +7,8 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
   bool is_survivors_only = false;
   bool has_false_suspicions = false;
   CLI::App app("Deterministic fault simulation of the rankscan protocol");
-  simulation::SeedSweep sweep(app, fmt::format("The first seed; jobs from seed {} run batches, and from {} exchanges",
-                                               simulation::kFirstBatchSeed, simulation::kFirstExchangeSeed));
+  simulation::SeedSweep sweep(app, fmt::format("The first seed; jobs from seed {} run batches, from {} exchanges, and from {} aligned pipelines",
+                                               simulation::kFirstBatchSeed, simulation::kFirstExchangeSeed, simulation::kFirstPipelineSeed));
   app.add_option("--endpoints", endpoint_count, "The number of endpoints; 0 draws small layouts")
       ->check(CLI::Range(0, 16'384));
   app.add_flag("--survivors-only", is_survivors_only, "Skip seeds without a plan for --agreement survivors")

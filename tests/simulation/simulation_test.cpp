@@ -32,6 +32,13 @@ TEST(Simulation, BatchesKeepAllPromises) {
   }
 }
 
+TEST(Simulation, PipelinesThatWriteTheirStagingMemoryKeepAllPromises) {
+  Coverage coverage = simulate_seeds(kFirstPipelineSeed, 400, 0);
+  for (const char* name : {"plan with several segments", "status rank-failed", "status timeout"}) {
+    EXPECT_GT(coverage[name], 0) << name;
+  }
+}
+
 TEST(Simulation, AFaultAtAnyPointOfABatchKeepsAllPromises) {
   for (const FaultKind kind : {FaultKind::kProcess, FaultKind::kHost, FaultKind::kPartition}) {
     for (const Nanoseconds duration_ns : {kNever, 600 * kMillisecond}) {

@@ -18,18 +18,30 @@ Mailbox::Mailbox(std::byte* memory, const EpochSettings& settings, LossEstimator
   }
 }
 
+std::uint32_t Mailbox::Inbox::get_bucket(std::uint32_t sender) const {
+  const std::uint32_t end = message_count == 0 ? 0 : buckets[sender % kBucketCount];
+  const bool is_current = end != 0 && end <= message_count && (slots[end - 1].key.sender - sender) % kBucketCount == 0;
+  return is_current ? end : 0;
+}
+
+template <typename Predicate>
+const ReceivedMessage* Mailbox::Inbox::find_message(std::uint32_t sender, const Predicate& is_match) const {
+  for (std::uint32_t end = get_bucket(sender); end != 0; end = slots[end - 1].previous_in_bucket) {
+    const ReceivedMessage& message = slots[end - 1];
+    if (message.key.sender == sender && is_match(message.key)) return &message;
+  }
+  return nullptr;
+}
+
 const ReceivedMessage* Mailbox::find(const MessageKey& key) const {
-  const std::span<const ReceivedMessage> messages = inboxes_[key.entry].get_messages();
-  const auto found = std::ranges::find(messages, key, &ReceivedMessage::key);
-  return found == messages.end() ? nullptr : &*found;
+  return inboxes_[key.entry].find_message(key.sender, [&](const MessageKey& other) { return other == key; });
 }
 
 bool Mailbox::has_later_message(const MessageKey& key) const {
-  const auto is_counterpart = [&](const ReceivedMessage& message) {
-    return message.key.sender == key.sender && message.key.round == key.round;
-  };
+  if (latest_executions_[key.sender % kBucketCount] <= key.execution) return false;
+  const auto has_same_round = [&](const MessageKey& other) { return other.round == key.round; };
   return std::ranges::any_of(inboxes_, [&](const Inbox& inbox) {
-    return inbox.execution > key.execution && std::ranges::any_of(inbox.get_messages(), is_counterpart);
+    return inbox.execution > key.execution && inbox.find_message(key.sender, has_same_round) != nullptr;
   });
 }
 
@@ -60,8 +72,13 @@ bool Mailbox::add_message(const FragmentHeader& header) {
   const std::uint64_t slot_bytes = round_up(message_bytes, kCacheLineBytes);
   if (inbox.message_count == max_message_count_ || slot_bytes > inbox.capacity_bytes - inbox.used_bytes) return false;
   if (inbox.message_count == inbox.slots.size()) inbox.slots.emplace_back();
+  inbox.buckets.resize(kBucketCount);
+  const std::uint32_t previous = inbox.get_bucket(header.key.sender);
   ReceivedMessage& message = inbox.slots[inbox.message_count++];
-  message = {.key = header.key, .eager_bytes = message_bytes, .content = std::move(message.content)};
+  const std::uint32_t bucket = header.key.sender % kBucketCount;
+  inbox.buckets[bucket] = static_cast<std::uint32_t>(inbox.message_count);
+  latest_executions_[bucket] = std::max(latest_executions_[bucket], header.key.execution);
+  message = {.key = header.key, .eager_bytes = message_bytes, .previous_in_bucket = previous, .content = std::move(message.content)};
   message.content.reset({memory_ + inbox.offset + inbox.used_bytes, message_bytes});
   inbox.used_bytes += slot_bytes;
   const auto posted = std::ranges::find(inbox.posted_receives, header.key, &PostedReceive::key);

@@ -20,6 +20,7 @@ struct ReceivedMessage {
   std::uint32_t eager_bytes = 0;    // What the sender's leader has sent; the whole message if that is unknown.
   std::int64_t repaired_bytes = 0;  // Eager bytes that the agent supplied, less those that arrived after all.
   int burst_end_count = 0;          // With redundancy, two datagrams end the eager burst.
+  std::uint32_t previous_in_bucket = 0;  // For the mailbox: one more than the index of a slot, or 0.
   PartialMessage content;
 };
 
@@ -48,6 +49,8 @@ class Mailbox {
   [[nodiscard]] bool has_later_message(const MessageKey& key) const;
 
  private:
+  static constexpr std::uint32_t kBucketCount = 64;
+
   struct PostedReceive {
     MessageKey key;
     std::uint64_t message_bytes = 0;
@@ -64,10 +67,16 @@ class Mailbox {
     std::uint64_t used_bytes = 0;
     std::size_t message_count = 0;
     std::vector<ReceivedMessage> slots;  // Those from message_count on keep their allocations for later executions.
+    // By sender modulo kBucketCount: one more than the index of the latest slot. Those of earlier executions remain.
+    std::vector<std::uint32_t> buckets;
     std::vector<PostedReceive> posted_receives;  // Of one execution, which may be later than `execution`.
     std::vector<std::byte*> posted_parts;
 
     [[nodiscard]] std::span<const ReceivedMessage> get_messages() const { return {slots.data(), message_count}; }
+    // Returns the latest message of `sender` that `is_match` accepts, or null.
+    template <typename Predicate>
+    [[nodiscard]] const ReceivedMessage* find_message(std::uint32_t sender, const Predicate& is_match) const;
+    [[nodiscard]] std::uint32_t get_bucket(std::uint32_t sender) const;
   };
 
   void reset_inbox(Inbox& inbox, ExecutionIndex execution);
@@ -78,6 +87,7 @@ class Mailbox {
   std::byte* memory_;
   std::size_t max_message_count_;
   LossEstimator& loss_estimator_;
+  std::array<ExecutionIndex, kBucketCount> latest_executions_{};  // Of the messages of each bucket.
   std::array<Inbox, kEntryCount> inboxes_;
 };
 
