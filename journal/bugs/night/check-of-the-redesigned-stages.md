@@ -47,4 +47,4 @@ That launcher was still running 10 s after the others had exited with status 0.
 ## A host that joins as the job ends
 A later campaign from shards passed 304 of 305 jobs, on 9511eed3. In seed 347 a drained host started again while the outcome was being proposed, and exited with 1; the other hosts' records were right. A launcher
 takes no outcome that precedes its first report, because it might belong to a later night. But it prints "waits as a spare" before that report has arrived. The same race failed
-`LocalDisks.AHostWithoutRanksWhoseClosingFileBlocksFailsAlone` once, now that a job ends faster. The tests that end a job right after that message now wait until `status` lists the spare. The launcher is unchanged.
+`LocalDisks.AHostWithoutRanksWhoseClosingFileBlocksFailsAlone` once, now that a job ends faster. Two fixtures that end a job right after that message now wait until `status` lists the spare. That wait never ended in `ReplacementStepCount`, which keeps the race. The launcher is unchanged.

@@ -87,7 +87,6 @@ TEST_P(ReplacementStepCount, AReplacementWithAnEmptyDirectoryTakesTheStoredStepC
   ::kill(second_host.get_pid(), SIGKILL);
   second_host.wait();
   Subprocess replacement(make_command(options + "--node-rank 1 --verify" + (GetParam() ? " --resume" : ""), "2"));
-  wait_for_listed_spare(make_rendezvous(), key_file);
   const Subprocess reader({"sh", "-c", R"(while cat "$0"; do :; done)", closing_path});
   for (Subprocess* host : {&replacement, &first_host}) {
     const ProcessResult result = host->wait();
