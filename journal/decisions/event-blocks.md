@@ -16,7 +16,7 @@ One core of a loaded virtual Xeon, `-O3`, segments of 4,096 events, best of ten 
 | zstd -1 of the fixed form | 10.5, 11.5, 12.0 | 130 to 140 | 37 to 46 | The whole segment |
 | **Tags and mantissas, no state** | 6.85, 7.85, 11.8 | 20 to 22 | 8 to 11 | The table and one or two blocks |
 | The same, then zstd -1 | 4.9, 5.7, 9.4 | 33 to 56 more | not measured | The whole segment |
-| The earlier wire codec, with price differences for each book | 7 to 8 ([earlier](../wire-codec.md)) | | | Needs a table of all books for each block |
+| The earlier wire codec, with price differences for each book | 7 to 8 ([earlier](wire-codec.md)) | | | Needs a table of all books for each block |
 
 The wire codec's differences need long runs, and a table that 32-bit books rule out. Without them a generated event is no larger, so the stored
 codec replaces it on the network too. zstd on top saves 2 bytes, at more than twice the CPU time and without access to a block. Fixed bit widths for each block were

@@ -3,7 +3,7 @@
 ## The problem
 Five options made the loop faster, and each gave a wrong stored result when it was false. Tests pinned three cases: errors of `apply` that cancel
 inside a lane, an integer subtraction that was declared exact, and a parameter that differed on one rank in one step. Three separate guards
-existed ([in place](../loop-false-in-place-promise.md), [exactness](../loop-false-exactness.md), [identities](../loop-placeholder-identity.md)). The only
+existed ([in place](../bugs/loop/loop-false-in-place-promise.md), [exactness](../bugs/loop/loop-false-exactness.md), [identities](../bugs/loop/loop-placeholder-identity.md)). The only
 complete one made `is_in_place` slower than no promise, so the replay and the benchmarks turned it off with `in_place_check_interval = 128`.
 
 Each guard compared a result with the operator, so the operator defined what was right, and a check cost what the option saved.
@@ -26,7 +26,7 @@ takes a call for each rank. A program with a false option would then succeed, th
 | Lanes had applied different numbers of steps at a batch's start | A lane of one rank deferred its last step, and a lane of several did not | It defers only if every lane has one rank |
 | The verifying application copied identities too | A false `has_exact_identity` was then invisible | It omits an application only if the previous rank had the same two operands |
 | `is_element_wise` of a whole-vector function | Gathering pairs relies on it | The verifying application gets whole vectors, unless the C++ function takes one element. Every C and Python operator is such a function |
-| Equal values with different bytes | 0.0 and −0.0, NaNs, an empty `std::optional`. This is why a sum of hashes was [once rejected](../loop-false-exactness.md) | The hasher clears each candidate byte whose clearing `operator==` does not notice. Without a union, candidates are only words that look like −0.0 or a NaN |
+| Equal values with different bytes | 0.0 and −0.0, NaNs, an empty `std::optional`. This is why a sum of hashes was [once rejected](../bugs/loop/loop-false-exactness.md) | The hasher clears each candidate byte whose clearing `operator==` does not notice. Without a union, candidates are only words that look like −0.0 or a NaN |
 
 The sum needed 16 bytes of a block header that was full. Its flags became bits, and the output signal became 16 bits of KiB since the previous batch. A header of
 two cache lines would have halved the window of 8 affine maps.

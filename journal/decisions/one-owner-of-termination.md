@@ -24,7 +24,7 @@ signal, and a restart changes whether the host has ranks within the same tick. T
 - The grace period, and the 10 s after a failure.
 
 The move found no bug in the decisions themselves: the process tests of launchers and membership passed unchanged. Two known issues lost their seeds. One has a new seed, and
-[the other](../two-first-memberships.md) has none.
+[the other](../bugs/membership/two-first-memberships.md) has none.
 
 ## Not done
 The launcher's handling of an agent that hangs or cannot be reaped is still only in process tests. No decision in `termination` reads a message; see also [typed failure causes](typed-failure-causes.md).

@@ -3,7 +3,7 @@
 ## The problem
 A rank's script could run several programs, and retry them. The agent decided from a process's arguments, standard input, directory,
 environment and predecessor's exit status whether it was a retry or another run. That took 13 flags and a file in `$TMPDIR`
-([history](../runs-and-exit-statuses.md)). Four ways to mix two runs with status 0 remained, because each made the same processes and
+([history](../bugs/processes/runs-and-exit-statuses.md)). Four ways to mix two runs with status 0 remained, because each made the same processes and
 messages as a valid job, and four more ways to fail a valid one. Exit statuses also needed Linux 6.15.
 
 Four further inferences gave wrong results:
@@ -78,7 +78,7 @@ completed, and refuses them. Two nights with one command thus fail in their firs
 | Option | Result |
 |---|---|
 | Require `--job-name` with `--nodes` | Rejected. It breaks every command, and a constant name would be as ambiguous as before |
-| Compare environments | Rejected, as [before](../job-identity.md): schedulers set variables that differ on each host |
+| Compare environments | Rejected, as [before](../bugs/processes/job-identity.md): schedulers set variables that differ on each host |
 
 The replay is exempt, because its identity has the fingerprint of its input.
 
@@ -86,7 +86,7 @@ The replay is exempt, because its identity has the fingerprint of its input.
 - `DAY=1 ./program || DAY=2 ./program`, where the first fails on one rank before `connect()`. It equals a job whose ranks have their own input.
 - Two jobs that run at the same time with one key, rendezvous and name or command. The second's hosts equal replacements.
 - A script that exports the rank's variables itself and starts two programs. It equals a launcher that starts a job again.
-- A majority that loses or rolls back its state behind a partition equals a first start ([details](../second-job-after-a-majority-lost-its-state.md)). It is outside the fault model.
+- A majority that loses or rolls back its state behind a partition equals a first start ([details](../bugs/membership/second-job-after-a-majority-lost-its-state.md)). It is outside the fault model.
 
 ## Size
 The change deleted 1020 lines of source and added 1023. Most new lines serve the four further inferences and the other launchers.

@@ -3,7 +3,7 @@
 ## The problem
 A restarted rank begins its program again. Three ranks that retried each scan with `run_with_recovery` got the prefix 300 instead
 of 600, with status 0: the new process's step 0 paired with the others' step 3. Loops on subgroups mixed two days in three more ways
-([order](../order-of-subgroup-loops.md), [columns](../days-mixed-on-columns.md), [carry](../unhashed-carry-mixed-two-days.md)).
+([order](../bugs/positions/order-of-subgroup-loops.md), [columns](../bugs/positions/days-mixed-on-columns.md), [carry](../bugs/positions/unhashed-carry-mixed-two-days.md)).
 
 The library guessed where a process was from hashes of its paths, its fold of step 0, its results and the order of its calls, and
 accepted when that evidence was ambiguous. After a restart it also queued an all-reduce before each call, which doubled a short call's time.

@@ -33,7 +33,7 @@ With one rank a host, 20 calls of each gave p50 values of 16.0 for the butterfly
 
 ## Choice
 If the measured latency is at least 0.5 ms, and there are at most 128 hosts, the cost model of a short call ignores the calibrated overhead. A further message costs 1/64 of the latency, and each message of a typical host 0.4 of it.
-That selects the star, also for the confirm barrier. On earlier, quieter clusters the star tied with the butterfly of radix 8 ([network-patterns.md](../network-patterns.md)).
+That selects the star, also for the confirm barrier. On earlier, quieter clusters the star tied with the butterfly of radix 8 ([network-patterns.md](network-patterns.md)).
 Larger jobs keep the earlier model, because on 1,000 machines a tree of radix 10 had beaten one of radix 32. Overlapping batches and long vectors keep it too.
 
 With one rank on each of 64 hosts the application bound excludes the star, and the planner takes the tree. A slow host 0 costs more than before, which was not measured.

@@ -1,0 +1,81 @@
+# Several loops in one program
+
+## The problem
+
+A restarted rank runs its program from the beginning. With two loops, its first loop paired with the second loop of the
+other ranks, because both passed the comparison of settings. Three ranks that deposit 1 in each of 100 steps, and then
+1,000, ended with 200,100 instead of 300,000. With output directories, day 1's checkpoint was copied into day 2's
+directory, so that every later resume returned 300.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Compare a loop counter, and fail if it differs | Safe, but any fault after the first loop ends the job |
+| Restart all ranks | It repeats all earlier loops that have no directory, and the side effects of healthy ranks |
+| Let the restarted rank read the final checkpoints | Loops need no directory, and a rank that has moved has another disk |
+| Log the results of plain calls too | A prefix exists only on its own rank, so it dies with that rank |
+| Keep each loop's outcome on every rank, and send it to a rank that lacks it | Kept. The outcome is equal on all ranks, so any one survivor suffices |
+
+Every attempt begins with an all-reduce of the log's length. Its operator has a name of its own. The earlier first call
+was a broadcast of eight bytes, with which a program's own broadcast could have paired. The all-reduce also carries a
+hash of the settings.
+
+The whole log is sent at once, and the restarted rank then passes its loops without a call. If its own work between them
+exceeds the timeout, the other ranks time out once and wait in `recover()`. Sending each result on demand would have cost
+one timeout for each loop, and ten of them end the job.
+
+## What the order alone gets wrong
+
+- **A program that omits finished loops** worked before, because its restarted rank went straight to the running loop. By
+  order alone it would get day 1's result for day 2. The next section describes how a loop is recognised instead.
+- **A failed loop** must be replayed too, or a program that catches the error would be one loop behind. But a rank that
+  failed the loop from outside, with `fail_call`, has no record and has already seen the failure. The epoch of the failure
+  tells the two cases apart.
+- **A directory that this launch has created** was continued without `resume` after any recovery, so a second loop with the
+  same directory returned the first one's result. The launch's id now includes the loop's index.
+
+## Recognising a loop
+
+| Option | Verdict |
+|---|---|
+| Replay the first record with the same configuration, preferring the same path | The first version. A rank that omitted a loop without a directory returned that loop's carry for the next one |
+| Fail whenever two loops have the same configuration | Safe, but the two loops of the problem above would not recover |
+| Keep a hash of all folds | A new process needs every step's carry to compute it again |
+| Keep each rank's hashes of its path or its `fold` of step 0, and of its `initial`; require one match | Kept. It costs an all-reduce of 12 bytes a rank, and without a directory one more `fold` |
+
+`initial` was later removed from that comparison: see [loop-wrong-record.md](../bugs/positions/loop-wrong-record.md).
+
+The hashes belong to a rank, because hosts have their own paths and only rank 0's `initial` counts. The `fold` uses rank
+0's `initial`, so the record keeps that too. A tie is not resolved by order: the program that omits a loop and the one that
+does not make the same call. It fails on all ranks, unless the tied loops are known to have the same result. The loop
+simulator found the case of loops without steps, whose result is their `initial`.
+
+`on_start` may load the data of `fold`, and a replayed loop cannot call it, so such a loop has no hash of its input.
+
+A rank that dies between two loops has no hashes for the second. The sender then compares its own call with the records,
+and reports a tie if it finds one. A different hash does not prove a different loop, since C elements can have padding and a
+moved rank can have another path. A program's only loop with some configuration is therefore joined without a match. The
+exception is a loop that has run all its steps, which the program may take for finished: there a reproducible hash must match.
+
+## The initial carry
+
+For a while all ranks had to pass the same `initial`, which made it a part of the configuration. That broke the documented
+rule that only rank 0's value counts. It is now broadcast once, and a restarted rank, rank 0 included, gets it from the others.
+
+A checksum of `initial` in the run's id would have made every stored directory foreign, so it is a parameter of the
+manifest that an older manifest may lack. Padding bytes would make equal values differ between runs. GCC has
+`__builtin_clear_padding`. Clang has not, but reading a padding byte after `std::bit_cast` is no constant expression,
+which a concept can detect for each byte.
+
+## Subgroups
+
+The new process of a killed rank waits in `connect()` for all ranks of the job, while its subgroup waited for it in
+`recover()`. A loop cannot recover the job's communicator, since the other subgroups are in their own loops. So it returns
+the transient failure at once, and an outer `run_with_recovery` can act on it.
+
+## Stop requests
+
+The loop used to give up after a failure if a stop had been requested, since the ranks of a stopping job were not
+restarted. That lost the checkpoint even after a mere timeout. It now always calls `recover()`, and the agent, which knows
+whether the ranks can return, refuses if they cannot.
