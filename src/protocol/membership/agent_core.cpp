@@ -84,6 +84,11 @@ std::optional<LostOutput> find_removed_output(const Membership& membership, std:
   });
 }
 
+bool is_listed_as_idle(const Membership& membership, const Peer& agent) {
+  const IdleHost* const entry = membership.find_idle_host(agent.host_id);
+  return entry != nullptr && entry->peer.incarnation == agent.incarnation;
+}
+
 Nanoseconds get_split_check_interval(const JobSettings& settings) {
   constexpr Nanoseconds kIntervalWithoutTimeoutNs = 100'000'000;
   return settings.timeout_ns == kNever ? kIntervalWithoutTimeoutNs : settings.timeout_ns / kSplitChecksPerTimeout;
@@ -424,11 +429,12 @@ void AgentCore::observe_job_membership() {
         "warning: the job will fail at its end unless the loop runs again or a host returns: " + lost->describe_loss());
   }
   std::vector<int> ranks = get_job().list_job_ranks();
-  const int host_id = formation.get_self().host_id;
-  if (formation.is_spare() && !formation.is_excluded() &&
-      (!previous || previous->find_host(host_id) || !local_ranks_.empty())) {
-    context_.platform.report_event(observed_membership_->version.id + job_options_.self.incarnation,
-                                   fmt::format("the job runs without host {}, which waits as a spare", host_id));
+  // Only a listed host can count on the job's outcome, so the message follows the listing and not the first contact.
+  const Peer& self = formation.get_self();
+  if (!formation.is_excluded() && is_listed_as_idle(*observed_membership_, self) &&
+      !(previous && is_listed_as_idle(*previous, self))) {
+    context_.platform.report_event(observed_membership_->version.id + self.incarnation,
+                                   fmt::format("the job runs without host {}, which waits as a spare", self.host_id));
   }
   has_rank_change_ |= ranks != local_ranks_;
   local_ranks_ = std::move(ranks);

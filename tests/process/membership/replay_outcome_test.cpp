@@ -51,7 +51,6 @@ class ReplayOutcome : public testing::Test {
   void start_spare(const std::string& options = "") {
     start_host(kSpare, options);
     ASSERT_TRUE(wait_for_log(kSpare, "waits as a spare"));
-    wait_for_listed_spare(rendezvous_, key_file_);
   }
   [[nodiscard]] std::string read_fifo() const {
     const FileDescriptor fifo(::open(get_closing_path(0).c_str(), O_RDONLY | O_NONBLOCK));

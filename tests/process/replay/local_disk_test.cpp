@@ -47,7 +47,6 @@ class LocalDisks : public testing::Test {
     start_host(kSpare, "--timeout 30s " + options);
     EXPECT_TRUE(
         wait_until([&] { return hosts[kSpare]->read_standard_error().find("waits as a spare") != std::string::npos; }));
-    wait_for_listed_spare(make_rendezvous(), key_file);
   }
 
   // The faulty host's launcher runs under `wrapper`.

@@ -104,13 +104,6 @@ std::uint64_t read_saved_step(const std::filesystem::path& directory) {
   return names.empty() ? 0 : storage::parse_checkpoint_name(*names.rbegin()).value_or(0);
 }
 
-void wait_for_listed_spare(const std::string& rendezvous, const std::string& key_file) {
-  EXPECT_TRUE(wait_until([&] {
-    const ProcessResult status = run_rankscan("status --json --rendezvous " + rendezvous, {"--key-file", key_file});
-    return !nlohmann::json::parse(status.standard_output).value("spares", nlohmann::json::array()).empty();
-  }));
-}
-
 void wait_for_next_checkpoint(const std::filesystem::path& directory) {
   const std::uint64_t saved_step = read_saved_step(directory);
   ASSERT_TRUE(wait_until([&] { return read_saved_step(directory) > saved_step; }));

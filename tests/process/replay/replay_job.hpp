@@ -35,8 +35,6 @@ std::set<std::string> list_checkpoint_names(const std::filesystem::path& directo
 // The step of the directory's latest checkpoint, or 0.
 std::uint64_t read_saved_step(const std::filesystem::path& directory);
 void wait_for_next_checkpoint(const std::filesystem::path& directory);
-// A spare prints that it waits before the job has heard its report, and it gets no outcome that precedes that report.
-void wait_for_listed_spare(const std::string& rendezvous, const std::string& key_file);
 // The summary that `rankscan records --check` prints, and a hash of all records.
 std::string describe_records(const std::filesystem::path& directory);
 // Overwrites a few bytes at `offset`.

@@ -77,12 +77,13 @@ class RecordingHost final : public AgentPlatform {
   void refuse_attachment(int /*job_rank*/, std::uint64_t /*request_id*/, const Status& failure) override {
     refusals.push_back(failure.code());
   }
-  void report_event(std::uint64_t /*identifier*/, const std::string& /*message*/) override {}
+  void report_event(std::uint64_t /*identifier*/, const std::string& message) override { events.push_back(message); }
   [[nodiscard]] std::optional<NetworkProblem> find_network_problem() const override { return std::nullopt; }
 
   std::vector<std::uint64_t> epoch_ids;
   std::vector<AddressedMessage> outbox;
   std::vector<StatusCode> refusals;
+  std::vector<std::string> events;
   int view_change_count = 0;
   bool can_make_offer = true;  // For the communicators that are created afterwards.
   AgentCore core;
