@@ -164,7 +164,8 @@ class Cluster:
         source, destination = (self._get_directory(machine) / name for name in (source_name, destination_name))
         if source.exists():
             shutil.rmtree(destination, ignore_errors=True)
-            shutil.copytree(source, destination)
+            # A running agent may rename its temporary file between the listing and the copy.
+            shutil.copytree(source, destination, ignore=shutil.ignore_patterns("*.tmp"))
 
     def pause_machine(self, machine: int) -> None:
         for agent in self.jobs[machine].list_agents():
