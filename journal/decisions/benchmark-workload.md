@@ -53,3 +53,17 @@ in any byte, rank and iteration.
   comparison keeps that row, and adds one with a barrier after each call.
 - With other jobs on the machine, pinned ranks that have "a core each" do not. One such run had p50 7.8 µs and a mean
   of 34 µs; another, under thousands of competing processes, took 4.3 ms a call. The driver stores the load average.
+
+## The generated events
+
+Generated event i depends only on the seed, the book count and i. Books follow a Zipf distribution. In each step a
+quarter of the partitions are empty and one in 16 has four times the mean load. A file's partitions are even.
+
+| Event | Effect | Records | In 256 generated events |
+|---|---|---|---|
+| 0 trade | position += quantity; cash −= quantity × price; fees += fee | 1 | 232 |
+| 1 financing | fees += position × rate | 0 | 8 |
+| 2 dividend | cash += position × amount, or quantity × amount if it has a quantity | 1 | 4 |
+| 3 split | position ×= ratio | 1 | 1 |
+| 4 fee settlement | cash −= fees, then fees = 0 | 2 | 4 |
+| 5 close-out | cash += position × price, then position = 0 | 2 | 7 |

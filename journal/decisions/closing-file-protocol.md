@@ -49,3 +49,11 @@ that job. A launcher's own receipt still counts whichever job has left it, becau
 
 **Tests.** `ReplayOutcome.ASpareWritesItsClosingFileDespiteTheReceiptOfAnEarlierJob`, `BooksReplacement.TheReceiptOfAKilledLauncherDoesNotCountForARerun` and
 `BooksReplacement.APausedSpareAcceptsTheReceiptOfARerunWithEqualBooks`.
+
+## A host without ranks in release 0.4.0
+
+A host without ranks at the end, such as a spare, checks its closing file against a hash from the job. After a recovery it also gets the books,
+if their file compresses to 16 KiB. Otherwise it recomputes them from the whole input with a sequential replay. It does that for `--verify` too, if no host that has had
+ranks has that option. If that fails, for example because it has only some of the files, it alone exits with 1.
+It also does so instead of writing a path that has had other books written to it since its start, because a later job may have done that.
+It does not recreate a shared file that its job has written, so a script may move that file as soon as any host has exited with 0.

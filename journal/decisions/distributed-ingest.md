@@ -61,3 +61,38 @@ With 3,000 files, each rank spends about 44 ms on the results of the stages, a t
 Only ranks that run tasks need the layout, but any rank can become one of them after a recovery.
 
 Later entries replace parts of this one: [ranges of keys](key-ranges.md), and [the conversion's CPU time, pages and stages](conversion-cpu-time.md).
+
+## The stages of release 0.4.0
+
+| Stage | Work |
+|---|---|
+| `survey` | Reads the header of each file |
+| `scan` | Only for plain or Parquet files beyond 8 to 100 MB, depending on the input's size: counts the quotes and lines of each byte range |
+| `parse` | Parses each range or whole file into **blocks** of rows on the host's disk, notes the ranges of their keys, and sends the amendments |
+| `hash rows` | Only if those ranges leave repetitions open, or for rows without keys: sends eight bytes for each such row to the host that owns its hash |
+| `match` | Finds the hashes that repeat, the blocks whose keys an amendment may name, and the first row of each book |
+| `fetch`, `join` | Only after `hash rows`, or with reversals or corrections that have keys of their own: send those rows and the amendments, compare their keys exactly, and return the edits. Otherwise each block's task compares them with its own rows |
+| `summarize`, `check order` | Summarise each book in each block, and combine the summaries in order. On several hosts, the latter also compares the copies that were not parsed, whose hashing begins after `parse` |
+| `pack` | Sends the final events to the hosts of their shards |
+
+Some inputs need further stages: `follow corrections` and `amend` for corrections with keys of their own; `send files` and
+`compare files` for rows without keys; `sample times`, `send events` and `merge` for `--merge-by time`. A compressed file is parsed by one host, and so
+are two consecutive files without keys compared, so deliver a large night in many files.
+
+Blocks and shuffles take about 15 bytes a row with keys such as `XNYS-00000123456`, and about 60 with UUIDs.
+
+Blocks and compressed files of 2 MiB or more bypass the page cache, unless they are already in it. Blocks with more than 32 bytes a row
+use it, and so does a process whose disks deliver less than 150 MB/s for each core.
+
+| `rankscan convert` of `generate_trades` files | CPU time a row, ns | Peak memory, MiB |
+|---|---|---|
+| 16 million rows in 16 plain files, to shards | 186 to 190 | 63 |
+| The same to a binary trade file | 310 to 320 | 127 |
+| 16 million rows in 16 zstd files, to shards | 250 to 290 | 78 |
+| The same with `--merge-by time` | 510 to 540 | 418 |
+| 8 million rows, zstd, with counters that are out of order | 300 to 350 | 83 |
+| The same with UUIDs as keys | 560 to 640 | 147 |
+| The same with counters, and 62,000 books | 780 to 830 | 527 |
+| A zstd file of a million rows twice, with `--duplicates skip` | 2,320 to 2,490 | 354 |
+
+These are three runs each, with `--ranks 4096` for shards, on 4 cores of an idle virtual AMD EPYC with AVX2.

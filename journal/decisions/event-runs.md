@@ -45,3 +45,16 @@ took the output from 13.8 to 7.7 bytes a record, and the replay's CPU time from 
 The least record size is gone, on which `--offset` relied to skip bytes. It now makes a binary search over the steps.
 
 Trade files keep their event blocks, in which a rank decodes only its own events. Their annotations are runs.
+
+## The cost of a stored event
+
+| Stored item, 37 at a time | Bytes | Encoding, ns | Decoding, ns |
+|---|---|---|---|
+| A row of `generate_trades`, 64 books: the event | 4.7 | 12 | 4 |
+| The same with its source row, time and key | 8.2 | 53 | 28 |
+
+Times are the best of 40 runs on one core of a virtual Intel Xeon with AVX-512, while other jobs were running. A conversion has its rows
+as columns, and encodes one in about 30 ns.
+
+A record of `generate_trades` takes 10.4 bytes with 64 books and 37 records in an extent,
+of which 8.8 are its event and annotations.

@@ -66,3 +66,13 @@ A fault campaign killed a rank during a replay's export, and the job failed with
 tasks' results, but the first call had removed its staged files. My tests had run the export only after the loop. The commit now depends on the results alone, and the tests run both ways.
 
 The first plan counted offsets only if the metadata named no events. A migrated run of 0.1.0 has new metadata and old extents, so its export failed. The manifest's version now decides.
+
+## The cost of a record
+
+| Format | Bytes a record | CPU time a record |
+|---|---|---|
+| Parquet | 47 | 0.31 to 0.45 µs |
+| CSV | 154 | 0.58 to 0.65 µs |
+
+These are for `rankscan records --export` of 10 million rows of `generate_trades` with 64 books, fees and 18 columns, on two to four cores of a virtual Intel Xeon, while other jobs were running.
+A file has about half a million rows, and is written past the page cache.

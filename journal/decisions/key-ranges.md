@@ -33,3 +33,16 @@ On 64 machines, in different clusters and together with a new runtime: the parse
 `fetch` still took 4 to 6 s for 6 MB, because each of its 3,000 tasks sent a few rows to each host. That was the reason for the join by block.
 
 On one machine, splitting the keys, the ranges and the columns of [the conversion's CPU time](conversion-cpu-time.md) together took 678 to 480 ns a row, in one profile each. They were one change.
+
+## Which blocks send hashes
+
+Most keys are a constant text with a counter, such as `XNYS-00000123456`. A block records the least and the greatest number of each
+such text. If each counter only rises or only falls within the block, and no other block's range overlaps it, none of its keys can
+repeat. Such a block sends no hashes. The result and the messages are the same either way.
+
+| Keys | Blocks that send hashes |
+|---|---|
+| One counter, or one for each prefix; up to 64 prefixes in 256 KiB of text, and 128 in a block | None |
+| A counter that steps back, or files that overlap | Only the blocks concerned |
+| Venues, books or days that count in the same range without a prefix; both sides of a trade under one key | All that overlap |
+| Any block with other keys, such as UUIDs | All |

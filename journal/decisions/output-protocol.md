@@ -125,3 +125,11 @@ blocks; the two have not been measured together on 64 machines.
 | A trade file, or cold shards | 1,661 | 4,384 | 3,955 to 4,054 |
 
 Reading shards in chunks of 192 KiB instead of 288, with one ahead instead of two, gives 3,484 KiB. Its speed is unmeasured.
+
+## Resuming a manifest of version 2
+
+A manifest of version 2 has only `run_id`, which equals its `identity_id`. Such a run keeps that id when it resumes. A replay
+of generated events then compares the directory's content with its input, because the manifest can lack `--books` and the division of a
+step among the ranks. If `--opening` names the generated books, it compares all records with a replay on one core, and refuses a directory with records of fewer than 256 events and no
+checkpoint. It also refuses one whose host has the shards of fewer than 256 of those events, and cannot replay its checkpoint. A host with shards, or with
+a new directory of such a run, repeats the comparison before the job completes, and reads other hosts' shards for it.

@@ -71,3 +71,14 @@ output. This was before the faster encoder. Seconds, in three alternating runs:
 | None | 1.63, 1.45, 1.28 |
 | 8 of 32 | 1.22, 1.63, 1.46 |
 | All 32 | 1.46, 2.13, 2.15 |
+
+## Losses that three copies survive
+
+Each host's copies are spread over about eight distant hosts, which are those that would take over its ranks. Choose `--copies` for the hosts
+that can fail together. With three copies:
+
+| Hosts that are lost at once, with their disks | Every partition still has a copy |
+|---|---|
+| Any two | Always |
+| Of 64, eight consecutive ones and any one other | Always |
+| Of 1,000, ten at random | In 99.7% of all cases |

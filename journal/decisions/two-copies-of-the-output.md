@@ -101,3 +101,29 @@ exited with 0 and had every record. In 28 they also had two copies again; in the
 
 Storage and repair had 6,596 lines, and `src/storage` has about 6,400. Deleted: the repairs (1,344 lines), state logs, the
 part sets and the audit. Added: the catalog, the coverage, the commit record and the replication.
+
+## The transfers of release 0.4.0
+
+Each rank appends the output of each of its partitions to a file on its own host. The lowest rank of a host, its **leader**, reads new blocks back
+with direct I/O while the steps continue, verifies their checksums, and sends them to other hosts' leaders. Those append
+them to replica files, and read them back too. A host has up to eight such partners. Among more than 16 hosts they lie in
+the far half of the node ranks, so that they are in another rack.
+
+If the loop has an `input`, the partners are the hosts that store its other copies. What a partition has appended last with
+`append_input` is then not sent: the receiver takes it from its own cell, and compares the block's checksums. If it lacks that cell or has another, it gets all
+bytes. Both files are complete in either case, and readers need no input. A replay of `generate_trades` thus sends 1.2 bytes for each record of 10.4.
+
+After each recovery, the leaders exchange which ranges they have, and plan the transfers. They do so again at a checkpoint if one of them lacks
+something of that plan. Whatever has too few copies is sent again in the background, from any host that has it. Only the hosts that have ranks count, so **the hosts that have
+ranks at the end of a loop hold both copies.**
+
+Once 2 MiB of a partition wait for a disk, all ranks pause between two batches. If a host's copies take more than a second longer than its output, they pause for up to
+2 s, so that its loss repeats few steps. The restoration of earlier copies causes no pause. A block is read back again if another program has changed its file.
+
+Each of two copies is written once and read once, and the second crosses the network once. An only copy is read twice. Without a fault, a checkpoint does not pause the steps. The commit takes about
+8 calls, and the check after `on_finish` 2.
+
+For each partition, a rank fills one block of 512 KiB while its I/O thread writes another, so output takes about 1 MiB a partition unless one step's
+output is larger, and up to 3 MiB while the disk is behind. Beyond 32 partitions the blocks shrink, down to 16 KiB, and a rank keeps the files of 64 open. It also holds the output of about two batches until their states are verified. Where ranks outnumber
+the cores that the job may use, the thread writes with direct I/O, because the page cache costs processor time.
+A leader reads and sends on up to four threads, and writes received blocks on as many, with a few MiB of buffers each. Every 100 ms a thread sends its new blocks, in one message for each partner.
