@@ -18,11 +18,18 @@ configure_file(cmake/rankscan.pc.in rankscan.pc @ONLY)
 install(FILES ${PROJECT_BINARY_DIR}/rankscan.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig)
 
 if(PROJECT_IS_TOP_LEVEL)
+  # The manual keeps the layout of the source tree, so that the links among its pages and to the examples resolve.
+  # examples/CMakeLists.txt only registers tests.
+  install(FILES README.md CHANGELOG.md TYPE DOC)
+  install(DIRECTORY docs examples TYPE DOC USE_SOURCE_PERMISSIONS
+          PATTERN CMakeLists.txt EXCLUDE PATTERN __pycache__ EXCLUDE)
+  install(SCRIPT cmake/rewrite_source_links.cmake)
+
   set(CPACK_GENERATOR DEB)
   set(CPACK_PACKAGE_CONTACT "The rankscan authors")
   set(CPACK_STRIP_FILES ON)
   set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
-  set(CPACK_DEBIAN_PACKAGE_DESCRIPTION "The rankscan command, the shared library, and its C and C++ headers.")
+  set(CPACK_DEBIAN_PACKAGE_DESCRIPTION "The rankscan command, the library, its headers, the manual and examples.")
   set(CPACK_DEBIAN_PACKAGE_SECTION science)
   set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
   # The bindings have components of their own, so that the package depends on neither MPI nor Python.
