@@ -6,7 +6,7 @@ find_library(RANKSCAN_PARQUET_LIBRARY parquet HINTS ${arrow_prefixes} PATH_SUFFI
 find_library(RANKSCAN_ARROW_LIBRARY arrow HINTS ${arrow_prefixes} PATH_SUFFIXES lib)
 find_path(RANKSCAN_PARQUET_INCLUDE_DIRECTORY parquet/api/writer.h HINTS ${arrow_prefixes} PATH_SUFFIXES include)
 if(NOT (RANKSCAN_PARQUET_LIBRARY AND RANKSCAN_ARROW_LIBRARY AND RANKSCAN_PARQUET_INCLUDE_DIRECTORY))
-  message(STATUS "Arrow was not found, so there is no Parquet support; see docs/export.md")
+  message(STATUS "Arrow was not found, so there is no Parquet support; see docs/reference/trade-files.md")
   return()
 endif()
 cmake_path(GET RANKSCAN_PARQUET_LIBRARY PARENT_PATH library_directory)

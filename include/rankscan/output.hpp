@@ -1,4 +1,4 @@
-// The output directory of a StepLoop: its options, and a reader. docs/output-directory.md describes the files.
+// The output directory of a StepLoop: its options, and a reader. See docs/reference/output-directory.md.
 #pragma once
 
 #include <chrono>

@@ -1,4 +1,4 @@
-// Describes a step loop's fixed-size records, so that `rankscan records` prints and exports them. See docs/export.md.
+// Describes a step loop's fixed-size records for `rankscan records`; see docs/reference/output-directory.md.
 #pragma once
 
 #include <array>

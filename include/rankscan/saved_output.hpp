@@ -1,4 +1,4 @@
-// Reads ranges of a step loop's saved output, on many threads or hosts. docs/output-directory.md has an example.
+// Reads ranges of a step loop's saved output, on many threads or hosts. See docs/reference/output-directory.md.
 #pragma once
 
 #include <cstddef>

@@ -80,4 +80,4 @@ column at a time, and leave to the present converter each chunk that has an unus
 - 148 respellings of two sample files (separators, titles, dates, number formats) gave no other books. An added column is refused by design.
 
 ## Lines
-The reader and the schema have 6,400 lines with their commands. They and the [checks across rows](../../docs/reconciliation.md) replace the 10,861, and libcsv.
+The reader and the schema have 6,400 lines with their commands. They and the [checks across rows](../../docs/reference/reconciliation.md) replace the 10,861, and libcsv.

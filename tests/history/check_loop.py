@@ -1,4 +1,4 @@
-"""Checks the loop recorder's logs and output against the promises in docs/step-loop.md and docs/output-directory.md.
+"""Checks a recorded loop against the promises in docs/guides/step-loop.md and docs/reference/output-directory.md.
 
 Between the "start" and "finish" lines that history.py describes, a log has these events, each with "start_ns":
 

@@ -1,4 +1,4 @@
-"""Seeded trade files with amendments and irregular keys, and a sequential model of docs/reconciliation.md."""
+"""Seeded trade files with amendments and irregular keys, and a sequential model of docs/reference/reconciliation.md."""
 
 import csv
 import dataclasses

@@ -1,4 +1,4 @@
-// The division of an export into files, and the marker that lists them. docs/export.md specifies the marker.
+// The division of an export into files, and the marker that lists them; see docs/reference/output-directory.md.
 #pragma once
 
 #include <map>

@@ -1,4 +1,4 @@
-// Exports committed output as Parquet or CSV files, on all hosts of a job. docs/export.md states what a reader sees.
+// Exports committed output as Parquet or CSV files, on all hosts of a job; see docs/reference/output-directory.md.
 #pragma once
 
 #include <filesystem>

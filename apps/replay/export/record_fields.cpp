@@ -131,7 +131,7 @@ RecordFields parse_record_fields(std::string_view metadata) {
   if (!object.contains("record_type") || !object["record_type"].is_array()) {
     throw InputError(
         "the output directory was not written by `rankscan replay`, and its metadata has no record_type "
-        "list (see docs/export.md); read it with rankscan::OutputReader");
+        "list (see docs/reference/output-directory.md); read it with rankscan::OutputReader");
   }
   Json& decimals = object["decimals"];
   if (!decimals.is_null() && !decimals.is_object()) throw InputError("the output's decimals must be a JSON object");

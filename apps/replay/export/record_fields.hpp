@@ -1,4 +1,4 @@
-// The record type in the metadata of a user's step loop. docs/export.md specifies it.
+// The record type in the metadata of a user's step loop. docs/reference/output-directory.md specifies it.
 #pragma once
 
 #include "replay/export/table.hpp"

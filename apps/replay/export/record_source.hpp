@@ -1,4 +1,4 @@
-// Decodes the extents of a saved run, a replay's or another program's, into rows. docs/export.md lists the columns.
+// Decodes the extents of any saved run into rows. docs/reference/output-directory.md lists the columns.
 #pragma once
 
 #include <memory>

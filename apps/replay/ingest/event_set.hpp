@@ -1,4 +1,4 @@
-// The metadata and the cells of a data set of events. docs/binary-format.md specifies them.
+// The metadata and the cells of a data set of events. docs/reference/stored-formats.md specifies them.
 #pragma once
 
 #include <cstddef>

@@ -1,5 +1,5 @@
-// The stored form of one partition's records of one step, which is an extent of the output. docs/binary-format.md
-// specifies it.
+// The stored form of one partition's records of one step, which is an extent of the output.
+// docs/reference/stored-formats.md specifies it.
 //
 // An extent has its events, or their generator, and the books' states before them. The decoder applies the events, and
 // compares the records with the digest of those that the replay has computed.

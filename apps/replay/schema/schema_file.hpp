@@ -1,4 +1,4 @@
-// A schema as JSON with comments. docs/schemas.md describes its keys.
+// A schema as JSON with comments. docs/reference/schemas.md describes its keys.
 #pragma once
 
 #include <filesystem>

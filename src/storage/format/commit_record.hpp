@@ -1,5 +1,5 @@
 // The commit record of a finished run, in files named commit-SEQUENCE.ID. It lists every stored range of every
-// directory. docs/output-directory.md specifies the format.
+// directory. docs/reference/stored-formats.md specifies the format.
 #pragma once
 
 #include <compare>

@@ -1,5 +1,5 @@
 // A part file holds output of one partition, in blocks of ascending steps. One process creates it and appends to it,
-// and no other ever writes to it. docs/output-directory.md specifies the format.
+// and no other ever writes to it. docs/reference/stored-formats.md specifies the format.
 #pragma once
 
 #include <array>

@@ -1,5 +1,5 @@
 // The groups of consecutive partitions whose extents of one step are stored, copied and read together. Stored output
-// depends on this function, so docs/output-directory.md specifies it.
+// depends on this function, so docs/reference/stored-formats.md specifies it.
 #pragma once
 
 #include <algorithm>

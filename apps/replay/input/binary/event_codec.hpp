@@ -1,4 +1,4 @@
-// The encoding of events in a trade file. docs/binary-format.md specifies it.
+// The encoding of events in a trade file. docs/reference/stored-formats.md specifies it.
 //
 // A segment is a table and then blocks of kBlockEventCount events. The table has the size and the checksum of each
 // block, so a reader of a few events decodes only their block. No event depends on another.

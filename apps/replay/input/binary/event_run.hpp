@@ -1,5 +1,5 @@
 // Consecutive events with their annotations, as a cell of the replay's data set and a record extent store them.
-// docs/binary-format.md specifies the encoding.
+// docs/reference/stored-formats.md specifies the encoding.
 //
 // A run is self-delimiting and depends on no other, so runs may be concatenated freely. It has no checksum.
 #pragma once

@@ -1,5 +1,5 @@
-// Short columns of integers, packed with one bit width and one decimal exponent each. docs/binary-format.md specifies
-// the encoding. All arithmetic is modulo 2^64, so every value is kept exactly.
+// Short columns of integers, packed with one bit width and one decimal exponent each. All arithmetic is modulo 2^64,
+// so every value is kept exactly. docs/reference/stored-formats.md specifies the encoding.
 #pragma once
 
 #include <array>

@@ -1,4 +1,4 @@
-// The keys or the kept column of one run. docs/binary-format.md specifies the encoding.
+// The keys or the kept column of one run. docs/reference/stored-formats.md specifies the encoding.
 #pragma once
 
 #include <cstddef>

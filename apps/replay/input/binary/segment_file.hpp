@@ -1,5 +1,5 @@
 // The body of a trade file: segments of events, their compressed annotations, and an index.
-// docs/binary-format.md specifies it.
+// docs/reference/stored-formats.md specifies it.
 //
 // The file's header has a hash of the contents, which seeds the checksums of the index entries. An entry has the
 // checksum of its segment's table, and the table those of the blocks. A block is thus valid only under its own header.

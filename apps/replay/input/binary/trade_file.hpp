@@ -1,4 +1,4 @@
-// Random access to a binary trade file of any version, with bounded memory. docs/binary-format.md specifies the format.
+// Random access to a binary trade file of any version, with bounded memory; see docs/reference/stored-formats.md.
 #pragma once
 
 #include <cstdint>
