@@ -81,3 +81,20 @@ With 128 ranks a core the affine operator was 29% of the profile, at four times 
 
 Not built: letting each rank add its own input to the lane's fold while it is in the cache. That saves one of five passes
 over memory, but moves applications out of the verified program.
+
+## Details, as of release 0.4.0
+The manual stated these until it was shortened.
+
+### Several executions in flight
+A batch is one execution too, and batches can overlap. Each execution therefore has a **predecessor**:
+the latest execution that a rank must have finished before it enters this one. For an ordinary call that is the previous
+execution, and for a batch with a concurrency of 2 it is the one before that.
+
+An execution with a total cannot finish anywhere until every rank has entered it. A rank that finishes it thus knows
+that every rank has finished its predecessor. This one fact commits deferred calls and frees shared memory, without any
+further message. It does not hold for an execution that was finished by the decision after a failure, so each finished
+execution records which of the two happened.
+
+Two rules make long batches overlap the ranks' work. The leader holds a result back until the lane has sent the batch
+that the previous result enabled, so that two batches do not travel together. And the ranks wake each other one by one, so
+that the leader and the network stack compete with few processes for the core.

@@ -55,3 +55,23 @@ and after 4.8 s for 100 hosts behind a bridge. Exactly those 100 left, and no ho
 - Each host probed only the receivers of its messages. If the other end never probes, a one-way fault is reported as two-way.
 - The seeded simulator found a link that only a subgroup's formation needed. The subgroup never had an epoch, so it had no
   steps, and the job timed out every 4 s for ever. Its overlay neighbors are probed too now.
+
+## Details, as of release 0.4.0
+The manual stated these until it was shortened.
+
+### Broken links
+1. Each agent sends a **probe** to the hosts with which the failed calls exchanged messages. It uses the sockets of those
+   calls, so it also finds a fault that affects only their ports.
+2. It repeats an unanswered probe every 20 ms. After 50 probes without a reply the link is broken, as it is after 300 with
+   too few replies. A host with such a link also probes up to
+   64 further hosts, which shows whether it has lost one link or many.
+3. The coordinator removes the fewest hosts without which no broken link remains. If either end of a link would do, it keeps
+   node 0 or the host that has inherited its role. Otherwise it removes the one that has been quarantined more often, or
+   the one with the higher node rank. With dozens of hosts that each have several broken links, it may remove more than the
+   minimum.
+
+The probes have these limits:
+
+- A link that answers over a quarter of its probes counts as working. A host whose links are all slow is a slow host.
+- They use one data port of each host. With `--flat`, or after a takeover, a host can have several.
+- They run when the job's communicator recovers. A program that recovers only a communicator from `split` gets none.

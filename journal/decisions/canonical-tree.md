@@ -107,3 +107,20 @@ next launches, against 17.5 ms here. What remains is bytes: a host of 47 ranks h
 Aligned blocks avoid most of that, and the fullest host then has 48 ranks instead of 47. The default placement was left alone,
 since input shards follow it; `--local-ranks` can align the blocks. Passing edge nodes to the neighbouring host first would
 save about 40% of the bytes for one more round. That is an estimate, and it was not built.
+
+## Details, as of release 0.4.0
+The manual stated these until it was shortened.
+
+### Batches and partitions
+Batches always use the canonical tree, so that no bit depends on the batch size. A batch of an exact operator that can
+throw also gets one parenthesisation of its total, so it uses `circulant` only in the canonical form. The step loop's lockstep
+batches are exempt from that.
+
+In a step loop, the tree is that of the partitions. Unless each rank has one, a rank's input is the list of its range's maximal nodes. Joining such lists is exactly
+associative, so the loop scans them with the plans of an exact operator.
+
+The canonical tree costs nothing extra if each host has the same power of two of ranks. At 3,000 ranks on 64 hosts, a
+long vector sends about 4 times the bytes of `layout`. Giving each host a multiple of 16 ranks with `--local-ranks`
+avoids most of that. Choose `layout` for long vectors whose bits need not be reproduced on other hosts. So that timing
+cannot change its bits, `layout` plans for a fast network instead of the measured one. On a slow network, raise
+`--segment-bytes`.

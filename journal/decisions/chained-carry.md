@@ -101,3 +101,53 @@ matter: 1.68, 1.74 and 1.74 s with 4,608, 16,896 and 18,432 chained steps.
 A fold that is skipped in the first step of a slice voids the earlier slices too, because none of their reports holds a carry.
 
 Every batch still broadcasts the whole carry once. With far more elements than a batch touches, it could carry only those.
+
+## Details, as of release 0.4.0
+The manual stated these until it was shortened.
+
+### The chained tree
+In the step loop, a lane needs its **state** in each step: the **carry**, which combines all earlier steps,
+followed by the lane's prefix. An ordinary batch returns each step's prefix and total, and every lane computes the carries
+itself. A chained batch computes each carry once for the whole job, and returns the states. Its vector has one element for
+each step, so a slice is a run of steps. Only a loop with uniform parameters chains, because most ranks get no carry
+with which they could check their parameters.
+
+1. The sliced tree gathers at every level. One endpoint, the slice's **owner**, then has the totals of that slice's steps.
+2. Each owner combines its totals into one **summary**. The S owners run an exclusive scan of the summaries, with the
+   `two-phase` schedule and a radix j of its own.
+3. Each owner combines the carry before the batch with the summaries before its slice, and then with its totals one by one. That
+   gives each step's carry, on which it calls `get_parameters` to check the prediction.
+4. The tree scatters prefixes that begin with the carry. In place of a total, every host gets a **report** of a few bytes,
+   with the step's error flags and the result of the check. Only the last valid step's report also holds the next carry.
+
+**Invariant.** After step 2, owner i has the combination of all totals before slice i, so its carries are the true ones if
+all earlier steps were folded with true parameters. Every host has all reports, and accepts steps only up to the first that
+is not valid. On the way down the carry acts as the input of a rank below rank 0, so the tree's proof applies. ∎
+
+Rank 0's state is the carry, so it repeats the owners' checks, and its parameters count. Every leader also calls `get_parameters`
+on the carry in the last report. A disagreement fails the loop with `kMismatch`. For verification, the owner of a
+step hashes its next carry, and two owners both hash the carry between their slices.
+
+On one host the lanes take the role of the hosts. Lane j folds slice j of all lanes' inputs, owns that slice, and passes the summary up to it to lane j + 1. Each lane then combines
+the carries with its prefixes. That makes about 2 applications on each lane.
+
+With touched elements, a leader sends each part only the elements of its prefix that the part's own total contains. The
+way down then carries as many elements as the way up.
+
+| For each step and host, 64 hosts of two lanes, B steps a batch | `sliced-tree` | Chained |
+|---|---|---|
+| Rounds | 2R − 1 or 2R | 2R + ⌈log_j S⌉ |
+| Vectors sent | 3 | 2, and up to 14 / B for the summaries |
+| Applications on lane 0 and on lane 1 | 4 and 4 | 2 + about 16 / B, and 2 |
+
+The loop chains a batch if all of the following hold:
+
+- The operator is exact, and the job has several hosts or, without touched elements, several lanes.
+- A chained plan fits the round bound, the application bound and the memory.
+- The planner estimates that it is faster. It is not for short batches, nor for whole vectors that are mostly the identity, whose
+  totals take far fewer bytes than their states.
+- The last two windows of steps had no misprediction and no exception. Either discards all later chained steps in flight,
+  so the required distance doubles, up to 64 windows, each time that a chain ends within two.
+
+`chained_step_count` in the loop's statistics counts the chained steps. `--algorithm chained-tree` omits the estimate, and any
+other named algorithm prevents chaining.

@@ -77,7 +77,7 @@ We expected the second row to gain most, since it removes two of four dependent 
 With the first row, the shape took 1.7 µs on 8 idle cores against 1.9 for `sliced`, and 3.9 against 4.5 on 24. They tie near 256 bytes on 8 ranks and below that on 24, and the cost model's choice was within the noise of the better one at ten points.
 
 ### Result
-[docs/mpi.md](../../docs/mpi.md#speed) has the final figures. That machine lost much time to other tenants in five of six runs, and more under the earlier commit, so we compare each commit with MPI in its own runs. The medians of
+[The last section](#the-mpi-library-against-mpi-alone) has the final figures. That machine lost much time to other tenants in five of six runs, and more under the earlier commit, so we compare each commit with MPI in its own runs. The medians of
 preloaded over plain time for an all-reduce of 8 bytes, before and after:
 
 | Ranks | 2 | 8 | 24 |
@@ -93,3 +93,38 @@ With 21 sums, which are sliced, nothing changed beyond the noise.
 ### Nonblocking MPI calls
 `MPI_Iallreduce` took 13.7 µs on 24 ranks, and 3.6 on 8. Each rank's progress thread wakes every 500 µs and preempts its rank, and a call waits for all ranks, so 24 unaligned threads stalled the job most of the time. They now
 wake at the same multiples of the monotonic clock. Together with the new shape that gave 6.0 µs, of which the shape explains at most 0.6.
+
+## Details, as of release 0.4.0
+The manual stated these until it was shortened.
+
+### The MPI library against MPI alone
+The table gives microseconds a call in a loop on one host, with a vCPU for each rank and the default settings. Each cell is "MPI alone / preloaded", as the medians of nine alternating launches on
+a virtual machine with 32 AMD EPYC vCPUs. The MPIs are Open MPI 5.0.11 and MPICH 5.0.2 with their default algorithms. Launches of one program differ by up to a factor of two.
+Bold marks the cases in which the library is over 10% slower.
+
+| Calls | Vector | Open MPI, 2 ranks | 8 ranks | 24 ranks | MPICH, 2 ranks | 8 ranks | 24 ranks |
+|---|---|---|---|---|---|---|---|
+| `MPI_Allreduce` | 8 B of doubles | **0.545 / 0.78** | 2.02 / 1.88 | 3.97 / 3.48 | 0.763 / 0.73 | 1.78 / 1.86 | **2.69 / 3.23** |
+| `MPI_Allreduce` | 320 B of doubles | 1.18 / 0.927 | 4.76 / 2.7 | 8.35 / 4.85 | 0.828 / 0.787 | **1.84 / 2.86** | **3.12 / 4.7** |
+| `MPI_Allreduce` | 4 KiB of doubles | 4.77 / 3.29 | 36.1 / 5.86 | 32.8 / 10.5 | 2.34 / 1.48 | **5.23 / 5.97** | 9.76 / 10.3 |
+| `MPI_Iallreduce`, `MPI_Wait` | 8 B of doubles | **1.36 / 1.52** | 3.41 / 2.9 | 5.76 / 5.08 | 3.29 / 1.4 | 11.7 / 3.31 | 18.4 / 5.25 |
+| `MPI_Exscan`, `MPI_Allreduce` | 768 B, user's operator | 2.51 / 2.71 | 11.3 / 9.19 | 35.6 / 22 | 4.99 / 1.93 | 19.7 / 8.71 | 36.6 / 20.4 |
+| `MPI_Comm_dup`, `MPI_Allreduce`, `MPI_Comm_free` | 8 B of integers | **10 / 13.3** | **25 / 29** | **43 / 54.2** | **11.4 / 14.1** | **34.6 / 46.2** | **63.4 / 74.1** |
+| `MPI_Exscan` | 8 B of integers | **0.145 / 0.8** | **0.409 / 1.56** | **0.468 / 3.29** | 2.03 / 0.695 | 8.38 / 1.68 | 15 / 3 |
+| `MPI_Reduce` | 8 B of integers | **0.178 / 0.768** | **0.524 / 1.51** | **0.76 / 2.32** | 0.857 / 0.66 | 1.96 / 1.3 | 3.19 / 2.54 |
+
+The library loses in these cases:
+
+| Case | Cause |
+|---|---|
+| Independent short scans and reduces under Open MPI, by 3 to 7 times | Open MPI overlaps consecutive calls, and a call with agreement cannot. `RANKSCAN_MPI_EXECUTE=auto` forwards them |
+| All-reduces of up to 4 KiB on many ranks under MPICH, by up to 1.6 times | MPICH's own all-reduce in shared memory is faster |
+| The shortest calls of two ranks, by 0.2 µs | The fixed cost of a call |
+| A communicator that lives for one call, by up to a third | Creating it takes one more all-reduce |
+| Short all-reduces between hosts | Agreement takes a second phase. Over loopback sockets, a native all-reduce of 1 to 8 KiB takes 1.6 to 2.5 times as long as `MPI_Allreduce` over TCP |
+
+The library itself has not been timed on several hosts. It does not use RDMA, so compare both on such a network.
+
+```sh
+benchmarks/interfaces/compare-mpi build/release openmpi 24 allreduce:real:512:10000 step:user:96:10000
+```

@@ -125,3 +125,16 @@ the step with loss divided by the step without:
 
 What remains on loopback is the cost of sending everything twice. A minimum of 80 µs, or 3 latencies instead of 8, changed
 the step by at most 12% in one run, so the safer values stay.
+
+## Details, as of release 0.4.0
+The manual stated these until it was shortened.
+
+### Loss
+Bytes count as lost once a datagram that was sent after them has arrived. If nothing arrives, the receiver sends a
+**probe**, and the agent answers with a **marker**: a small datagram that follows the message through the same queues. A
+timeout alone thus never repeats a long message that is only waiting on a slow link. In an exchange, which waits for all endpoints, a
+receiver probes only its first 16 missing messages at a time, or a 32nd of the endpoints if that is more.
+
+After two losses within 64 executions, all endpoints add redundancy until 1,024 executions pass without such losses. A
+message of at most 16 KiB is then sent twice. A longer message, or one of several executions in flight, is followed by a
+marker instead, so that its loss shows at once.

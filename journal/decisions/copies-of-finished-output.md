@@ -103,3 +103,26 @@ lost, and 2 with output whose last copy was on a host that had drained or was cu
 | Intact output survives a restart of all launchers | Only if the loop runs again |
 | A host may leave once its ranks have exited with 0 | Only if each of its sets has another host |
 | A drain of all hosts with output fails the job | It stops the job |
+
+## Details, as of release 0.4.0
+The manual stated these until it was shortened.
+
+### Committed output
+Before it calls `on_finish`, a loop adds its copy sets to the membership, which takes the stored votes of a majority. A set names each
+host's launcher, and the file system that has its directory. A shared directory has no sets. Once all work is complete or declared
+complete, the coordinator polls the hosts again. **The job is complete only if each copy set has a host that answers that poll, and that
+still has that file system mounted.** The files are not inspected, so the program may move or delete its output.
+
+| A host of a copy set | Its copy |
+|---|---|
+| Has a restarted agent, or still runs without ranks | Counts |
+| Is silent, and still in the membership | Is awaited for `--recover-timeout` if the set has no other host. A stop does not wait, and does not fail |
+| Is silent, and its ranks have moved | Counts only if the host answers within about 1 s |
+| Has a new launcher, as after a reboot | Does not count, because its disk may be empty |
+| Has unmounted, formatted or replaced the file system, or mounted another over it | Does not count. Mounting the same device again, at any path, loses nothing |
+| Has a file system that blocks | Is awaited like a silent host |
+| Was evicted for a failed disk | Does not count |
+| Gets SIGTERM | Drains if each of its sets has another responding host, or belongs to a loop that will check its output after `on_finish`. Otherwise the job stops |
+
+A loop that runs again, with the same ranks, run and directory path, replaces its copy sets. That holds for the latest 1,024 loops. A new job depends
+only on the loops that it calls. On one machine, each local file system with output is a copy set. A job under another launcher keeps none.

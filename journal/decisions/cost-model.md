@@ -136,3 +136,32 @@ vectors up to 64 KiB gave p50 values of 80 µs instead of 98 (scan) and 81 inste
 alternating runs on a disturbed machine; six other sizes and collectives did not change. The other two misses are 64
 elements at 256 and 1,000 ranks, where a radix-2 butterfly is 15% and 11% slower than Sklansky's shape. The model counts
 one signal fewer for it, and not its doubled transfers. It was left, because that bound is not fitted for shared cores.
+
+## Details, as of release 0.4.0
+The manual stated these until it was shortened.
+
+### The planner
+The planner estimates every pattern at the least radix for each round count, with every lane shape and segment size,
+and takes the fastest within the round bound and the application bound. For one segment it uses
+
+    hops · (latency − overhead) + messages · overhead + bytes · byte cost + applications · operator cost
+
+along the critical path, plus the mean endpoint's work for each further lane on a core. A pipeline of S segments adds (S
+− 1) · max(the busiest core's work, that latency / the segments in flight). Between machines its hops count eight times, for their queues,
+and the waits of a segment divided by the segments in flight add to the work, so it prefers few rounds. The network costs are measured when the job starts. The
+ranks measure the operator's cost during the first calls of each **shape**, which is a combination of collective,
+operator and vector length. It affects the pattern between endpoints only above about 1.5 µs + 1 ns a byte. A costly
+operator is timed on slices and on whole vectors, so that it is sliced only if its cost is per element. With a core for
+each rank, the traffic between caches also bounds a plan's speed, and with shared cores the traffic to memory does.
+`sweep_plans.py` checks its choices.
+
+If the measured latency is at least 0.5 ms, a short call on up to 128 hosts mostly waits for the host that stalls longest. The planner then charges each message of a
+typical host, and little for those of the busiest. On 64 hosts that selects the `star`, in which all hosts but host 0 send and receive one message, and two in a blocking call.
+
+The step loop tells the planner what one of its steps costs: the time of an application, and the encoded sizes of an input and of
+the carry. It samples them in its batches, and all ranks use the greatest of their values. With two batches in flight, the planner
+prefers a lane shape that leaves the applications between lanes to the other lanes, because lane 0 makes those between hosts.
+
+### The plan cache
+Each rank keeps 128 plans. Below 64 KiB, vector lengths within about a quarter of each other share one, so all lengths of
+one operator and collective need at most 60. If more shapes are in use, a random plan is evicted.

@@ -62,3 +62,61 @@ Random bytes almost never pass a header check, so the harnesses edit valid datag
 need no seed corpus, and the same code runs as an ordinary test. In three minutes each, the transport (1,073,277 inputs),
 view-change (541,209), mailbox (99,486) and retransmission (69,544) targets found nothing. After 81,000 inputs the
 rendezvous target found that an unknown algorithm number in an authenticated message ended the agent with an exception.
+
+## Details, as of release 0.4.0
+The manual stated these until it was shortened.
+
+### Datagrams
+| | Control datagrams | Epoch datagrams |
+|---|---|---|
+| Key (BLAKE2b key derivation) | From the job key | From the job key, 192 random bits of the epoch and a key index |
+| Cipher | XChaCha20-Poly1305 | AES-256-GCM if all hosts have AES instructions, otherwise ChaCha20-Poly1305 |
+| Nonce | Random: 64 bits for each agent and 128 for each datagram | The sender's identifier and a 64-bit counter |
+| Added bytes | 52 | 48 |
+| Readable header | Protocol version, nonce | Protocol version, nonce, epoch identifier, sending time |
+| Defence against replay | A message takes effect only if it contains a random number that the receiving agent drew at its start | Another epoch has another key. Within an epoch, each message names its step and receiver, and has one slot. |
+
+Heartbeats and votes use a key of their own, derived from that of the job's epoch. A replayed vote changes nothing, and a
+replayed heartbeat can only make a view change wait longer for a lost host. The record of a finished step loop names the random identifier
+of the job's epoch instead of the receiver's number, and has an index, so it takes effect once.
+
+The counter's high bits are the key index. Each sender moves to the next key after its share of 275 GB, which is below
+libsodium's limit for AES-GCM.
+
+A restarted process never continues an epoch, and an agent begins each epoch once, so no nonce repeats under one key.
+A datagram is authenticated before any
+field beyond its fixed header is parsed. The ciphers come from libsodium and, on x86-64 CPUs with AVX2, from Intel's
+libipsec-mb. The release build links both into the `rankscan` command, so rebuild it after a security update of either.
+
+An agent answers a control datagram that has another key or protocol version with an unauthenticated notice of 12 bytes,
+so that both sides can name the cause. The notice counts only if it echoes 8 random bytes of the rejected datagram. A host
+that has received such a notice, and never an authenticated reply, ends its rendezvous after 5 seconds.
+
+`rankscan status` and `rankscan stop` need the job key. A request takes effect only with a token that the agent derives
+from the client's address and a secret that it drew at its start. So a recorded request cannot stop a later job.
+
+### Transfers
+Hosts coordinate the tasks of stages, and send and read the cells of data sets, over TCP. Each host's server has a random key, which the ranks exchange in an
+encrypted call. Both sides begin a connection by sending the protocol version, their best cipher and 128 random bits, to which
+the client adds a 64-bit tag made with the key. A key for each
+direction is derived from the server's key and both random values, so recorded traffic is invalid on any other connection.
+Messages are encrypted in records of up to 120 KiB, with AES-256-GCM if both processors have it, and otherwise with ChaCha20-Poly1305.
+The nonce counts the records, and only a message's length is readable.
+
+Copies of the output travel in the same way. Their server has a new key in each epoch.
+A request names no path, and can only append verified blocks of the run.
+
+A request names an open data set and pieces of its chunks, but no path. It can append to the set only while that is being written. Both the
+server and the reader verify each piece that is read.
+
+| Limit of a server | Value |
+|---|---|
+| Connections, each with one thread | 256 |
+| A request or a reply | A chunk of 16 MiB with its table; 68 MiB at most. Only 120 KiB are allocated before it has begun to authenticate |
+| A connection without traffic | It is closed after 60 s |
+
+A connection gets a thread only after its first 32 bytes have shown the key. Until then it waits for at most 2 s among 256
+others, of which a new one replaces the oldest, so senders without the key neither delay nor replace a client. At the limit,
+a client replaces one that is idle, or one that has not sent its first request or taken its reply within 1 s. Whoever records
+a client's first bytes can replay them to occupy a thread for that second. Ranks then ask other hosts, or
+wait.

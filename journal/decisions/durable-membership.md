@@ -65,3 +65,30 @@ tree would add an `fsync`.
 - Node 0 used a whole core: a host reported an ended job only while asked, so the question vanished and returned in turn.
 - A duplicate node rank caused 200 epochs in 15 s. Each of its queries failed the epoch, and each recovery was complete
   before its status had arrived.
+
+## Details, as of release 0.4.0
+The manual stated these until it was shortened.
+
+### Kinds of membership
+| Kind of membership | When it is proposed |
+|---|---|
+| It begins an epoch | All ranks wait in `connect()` or `recover()` |
+| It moves ranks | A host is lost, drained or evicted. The following membership begins the epoch |
+| It admits learners | One has responded for 0.2 s while no epoch can begin, as when another host is down |
+| It amends its predecessor | A loop has committed its output. Calls continue meanwhile |
+| It changes the idle hosts | One has arrived or has been silent for about 3 s. Calls continue meanwhile |
+
+### Starting a new job
+A restarted agent continues its launcher's job. A new launcher goes to the rendezvous. If a running host of an
+earlier job with the same identity answers it, it joins that job instead, unless that job is
+failing or stopping. The answer of a spare without a
+vote counts only if the new launcher has a vote in that job, or names the spare in `--rendezvous`.
+
+Once enough node ranks have arrived, the rendezvous host examines each job that one of them has stored without an
+outcome. It starts the new job only if, for each of those, one of these conditions holds:
+
+- Another host knows that the job has ended.
+- Hosts that are a majority of its newest membership have **retired**: each has stored a promise to take no further part
+  in that membership. At least one of them must have had ranks. If one has accepted a later membership, the same applies
+  to that one.
+- A host with a node rank was started with `--force-new-job`.

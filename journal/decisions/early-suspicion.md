@@ -85,3 +85,27 @@ The worst case is a bit for each rank, which is 7 datagrams for 65,536 ranks tha
 ## A bug that the wrong detector found
 Seed 1000000249 replaces a host that is draining. The replacement took the directive for its predecessor as the acknowledgement of a request of its own. When it was drained a minute later,
 that acknowledgement had expired, so it stopped alone. The bug did not depend on suspicion.
+
+## Details, as of release 0.4.0
+The manual stated these until it was shortened.
+
+### Early suspicion
+| Fault | The calls fail with `kTimeout` after | Then |
+|---|---|---|
+| A host is lost, cut off or paused | 0.44 s with `--takeover-after auto`, which stages have by default; otherwise 1.44 s | With `auto` its ranks move, unless it has answered meanwhile |
+| A host's launcher has ended, and its machine refuses datagrams to the agent's port | 0.12 s | The same |
+| A rank is stopped, as by SIGSTOP | About 1.3 s with `auto`; otherwise 1.7 s | It is killed |
+| The link between two hosts is broken, and no call has begun for 1 s | 2 to 3 s | One of them loses its ranks |
+| A message does not arrive, although its sender keeps repeating it | 1.44 s | The same |
+| A rank hangs without being stopped | 29.4 s, the deadline | As after any timeout |
+
+A host counts as silent from its first missed heartbeat. The neighbor then probes it every 40 ms, or every two round trips if that is longer,
+and after three probes it asks the other neighbors to do the same.
+These rules keep a healthy host from being suspected:
+
+- Two neighbors must miss it. One that reaches no second one waits 0.5 s longer, except in a job of two hosts.
+- An observer counts only the time in which it ran itself, so a pause of the whole job ends no epoch.
+- Each agent measures its **lateness**: the longest delay of its own timers, or the longest silence that the probes of two neighbors have reported.
+  It halves in 30 s, and heartbeats carry it. The limit is at least 0.3 s plus four times the lateness of the observer or of the silent host, up
+  to 2 s. So a machine that has just stalled for 0.2 s may be silent for 1.1 s, while the others keep their short limit.
+- The limit is also at least 3 ms for each rank that shares a core, which is 1.5 s with 1,024 ranks on 2 cores.

@@ -54,3 +54,18 @@ A wrong first design: the slot of 1 MiB also limited a host with one rank to mes
 ## Checks
 15,000 simulated seeds (67,543 epochs, 40,603 faults) found no violation in the first version. One process test was wrong: it started the call
 before the rank killed itself, and the call could complete within its start.
+
+## Details, as of release 0.4.0
+The manual stated these until it was shortened.
+
+### Exchanges
+The blocks of one rank for one endpoint are a **stream**. The first segment carries the start of every stream, so a short call is
+that segment and a confirm barrier. It also tells all ranks the most bytes that any rank has left and that any endpoint receives,
+from which they compute the number N of further segments. Each of those carries 1 / N of every stream, so all links are busy for the
+whole call, and no inbox overflows however uneven the counts are. The shared memory is bounded; it does not grow with the counts.
+
+Every rank adds a 64-bit hash of (source, destination, count) to a sum for each block that it sends, and subtracts one for each that it
+expects. The first segment carries the sum. If it is not zero, the ranks exchange their counts instead of their blocks, to name the two ranks.
+
+A rank's own work is proportional to its blocks and bytes: constant on a rank of a gather or scatter other than the root, and otherwise
+O(p) beside the copies. A short all-gather between hundreds of hosts is slower than an all-reduce, which sends O(log h) messages from each.

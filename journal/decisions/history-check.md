@@ -249,3 +249,58 @@ algorithm with its iterator form, was only read.
 - 1% loss costs 2.3 times at 8 virtual nodes without delay. Under loss every datagram is sent twice, and on loopback
   the step is little but system calls. Sending both copies as one offloaded buffer would be cheaper, but they could
   then be lost together; it was not tried.
+
+## Details, as of release 0.4.0
+The manual stated these until it was shortened.
+
+### Recorded histories
+`tests/history` checks real processes from the outside. Its **recorder** is a program on the public API that logs every
+call, and recovers after a failure. It mixes all collectives, call groups and batches, from 16 bytes to 640 KB, with an
+exact and a floating-point operator that do not commute. A second recorder runs a step loop with mispredictions, and
+logs the arguments of its callbacks. It has three modes: a vector for each rank, in-place steps
+and touched elements. Its scenarios put several ranks on each core, and some force
+chained batches.
+
+The **dense recorder** makes blocking calls of one size with almost no work between them, so that faults hit the commit. It also counts the
+successes of a rank that is killed. `exchange_recorder.py` mixes exchanges and scans on the job and on subgroups, with uneven
+counts, overlapping buffers, and a wrong argument on one rank. It needs the Python package of the build.
+
+One driver kills and stops ranks, agents and whole jobs, in bursts that also hit recoveries. Another runs each host in a
+network namespace, beside a spare. It partitions, pauses, slows, drains and kills hosts, removes their output directories,
+breaks links, stops whole jobs, and starts jobs with two hosts absent or cut off. Hosts return with their disks, with old copies of their
+state, or with empty disks. Those scenarios are skipped if the kernel refuses user namespaces. The checker then reads only
+the logs, the output, the launchers' exit statuses and the times of the faults. Its summary counts the evictions and the
+chained and recomputed steps, which shows the paths that a run has reached.
+
+| Promise | Check |
+|---|---|
+| Exact | Every output and provisional value equals that of a sequential computation. |
+| One outcome | All ranks have the same status, except those with `kNoQuorum` or `kEvicted`. No success follows a failure before `recover()`. |
+| The table of faults | Kills alone give only `kRankFailed`, short pauses give no failure, and every rank is live while all agents run. |
+| Unchanged buffers | Inputs and prefilled outputs are compared after a failure. |
+| Reproducible | Floating-point results have the same bits after every recovery, and totals on every rank. |
+| Timeout | No wait exceeds it, apart from the time in which the process did not run. |
+| Bounded | No call below 64 KiB exceeds the round bound. The simulator checks operator applications. |
+| Progress | After each burst of faults, every rank completes a new call. |
+| A live majority | Only ranks that were not live get `kNoQuorum` or `kEvicted`. |
+| Takeover | A majority continues without the other hosts or with a broken link, and a returning host votes again. No rank runs twice between two recoveries, and no earlier membership continues beside a later one. |
+| Durable state | The job continues after a majority has restarted. Hosts that restart behind a partition complete no call. |
+| Exit status | A launcher exits with 0 only after every rank has completed its work. All connected launchers, spares included, exit with the same status. |
+| Drain | A launcher that gets SIGTERM exits with 143. No call times out, and no step is repeated. |
+| Eviction | A slow host, or one whose output directory is removed, loses its ranks. No launcher fails, and all ranks have the same eviction count. |
+| Missing hosts | A job starts without two of its hosts, and gives ranks back when they arrive. |
+| Stop | All ranks stop at the same step, and the next job begins at that step. |
+| Hung processes | The job continues although nobody resumes its stopped ranks and agents. |
+| The step loop | For each window and mode, the result, the output (recomputed or not) and every argument of `apply` equal those of the sequential program. Steps that were reported as saved can be read after the job is killed. |
+| The replay | The digest, the books and the records equal those of a fault-free run. |
+
+`replay_campaign.py` runs whole replays with default options on three to eight hosts. Each job gets up to seven random faults, from a killed rank to
+a restored disk image, and one aimed at its last checkpoint, its commit or its exit. After a success it compares all records without one host's
+directory and with that directory corrupt, and reads each directory by itself. CI does not run it: a job takes about 30 s of processor time.
+
+| Option | Input and further faults |
+|---|---|
+| None | Shards |
+| `--night` | CSV files, to an export and closing books. Faults hit every stage, and include killed leaders, series of short pauses, dropped TCP packets, `--join`, and a resume with another `-n` |
+| `--amended` | As `--night`, with keys and chains of corrections that need all stages of the key join |
+| `--slow-host` | As `--night`, on one core, with a host of lower priority and a Parquet export |

@@ -42,3 +42,21 @@ The last option alone has a gap: that agent exits a few seconds after its ranks,
 again, perhaps without a majority. So the agent also starts the view change when the communicator outlives the closure by
 1 s. That cannot fail an earlier call, because the closed rank had completed it. The launcher does not print this
 decision, since a program whose rank 0 goes on to write a report has done nothing wrong.
+
+## Details, as of release 0.4.0
+The manual stated these until it was shortened.
+
+### Hung processes
+A stopped or hung rank fails the current call at the timeout. If restarts are allowed, its agent kills and restarts it
+once the other ranks have waited for it in `recover`, of the job or of a subgroup, for `--kill-after`. The launcher does the same with an agent that
+has not run for that long, and with that agent's ranks. The wait always ends 10 s before `--recover-timeout`, or at half
+of it if that is later, so that the restart can still join the recovery. If a rank has already exited with status 0, a
+stopped agent gets SIGCONT instead, because only it can relay that rank's last output.
+
+Before `connect` and after its last call a rank may compute for any time. There it is killed only if the kernel reports
+it as stopped while other ranks wait for it or have exited.
+
+A disk can block a process in the kernel even after its exit or SIGKILL. The launcher abandons it after 3 s if the job is ending, and
+otherwise after `--recover-timeout`, which fails the job unless the host has been evicted.
+A host whose write of the state file has blocked for half of the wait above
+has no vote until that write ends.

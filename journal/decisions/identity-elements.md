@@ -56,3 +56,45 @@ loaded AMD EPYC. The percentage is the share of each vector that differs from th
 | The affine map, and 3.6 µs for an invocation | 64 | 61.2, 62.1 | 61.8, 61.7 |
 
 A vector of one element hardly gains at 1.2 µs, because each pair without an identity counts as a selection that did not pay.
+
+## Details, as of release 0.4.0
+The manual stated these until it was shortened.
+
+### Identities are copied
+| Operator | An element is copied if |
+|---|---|
+| With `.has_exact_identity = true` | Either operand is the identity; in a step loop, only for the predictions of an exact operator |
+| Without it | Both operands are the identity, and one application has shown that their result is the identity too |
+| Exact, in a step loop whose ranks share cores | Also if a rank's input is the identity, and an application has shown that it leaves the previous rank's input unchanged |
+| In the verification of a step loop | Only if the previous rank had the same operands, and the function takes one element |
+| Built-in, not element-wise, or without an identity | Never |
+
+With the flag, the library still applies the operator to the first identities that it finds, and stops copying if one of them
+changes the other operand. That is a sample, so it does not prove that the flag is right.
+
+An element counts as the identity if it has the same bytes, apart from padding. Comparing costs more than a cheap
+operator, so the library times both methods and uses the faster. A whole-vector function is still called once for
+each 32 KiB of the vector, with the remaining elements next to each other.
+
+These are the times for one element with `has_exact_identity`, in vectors of 64 elements of 128 bytes, on one core of an
+AMD EPYC:
+
+| One application | 30% of each vector differs from the identity | No identities |
+|---|---|---|
+| 15 ns | 15 ns | 15 ns |
+| 54 ns | 23 ns | 54 ns |
+| 240 ns | 41 ns | 244 ns |
+| 1,240 ns | 138 ns | 1,247 ns |
+
+### The test of `is_exact` in plain calls
+Set `is_exact` only if (a·b)·c always equals a·(b·c). A step loop verifies or ignores each option of its
+operator, but a plain call can only sample them, and a false one can give it a wrong result. If the element is a floating-point number, or an array or a plain
+struct that may contain one and has `==`, each core tests the flag on one triple of operands in each call. That takes two
+more applications, on at most 16 elements if the operator is element-wise. A difference fails the call on all ranks with
+`kInvalidArgument`.
+
+If the processor reports that an application has rounded, the core also compares other groupings of the operands that it
+has. It spends at most 64 applications on that for each shape of call, and none if it has
+measured more than 1 ms for one. Both tests combine only the values of adjacent ranks. They are samples, so passing them
+does not prove that the flag is right. They find nothing in a chain, where each core has two operands; a chain combines
+the inputs one by one.

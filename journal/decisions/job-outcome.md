@@ -39,3 +39,33 @@ learned the outcome from an answer that asked for no acknowledgement. Such answe
 
 The simulator also found that a coordinator which sends but does not receive kept its followers, because its polls counted a
 host with a final result as responding. Only recent statuses count now.
+
+## Details, as of release 0.4.0
+The manual stated these until it was shortened.
+
+### The outcome
+A stop on another host can fail a call before this host learns of that stop. So a rank that fails after its epoch has failed counts as
+stopped if its host learns of a stop within 0.25 s.
+
+Hosts whose ranks have exited wait for the others for as long as those answer. If a host with ranks stays silent for
+`--recover-timeout`, the job fails, because its ranks may have had work left. After a declaration or a failure, the
+coordinator waits at most 3.75 s for the remaining hosts, or 1.5 times `--timeout` if that is longer, up to 45 s.
+
+The coordinator's polls list the hosts whose ranks have all exited with status 0, and the next coordinator inherits that
+list. So the job still completes if such a host is lost, provided that a majority remains and that a poll, sent about every
+0.2 s, had listed it. The list is kept in memory only. If such a host reboots, its new launcher runs the ranks again, and their
+`connect()` fails. The job ignores that failure, and the launcher votes and exits with the job's outcome. It waits
+`--recover-timeout` for a silent host, and then exits with the status of those ranks.
+
+A host whose `--recover-timeout` expires fails the job only if it has been in contact with a majority for the last 10 s, or for half
+of that timeout. Otherwise it exits with status 1 alone, and is lost to the others.
+
+Each host stores the outcome and passes it to its neighbors. It waits until 5 s after the end for a voter that does not
+acknowledge it, and for 0.8 s for a lost host or a spare. It does not wait for a host that has drained.
+A host that is cut off for longer exits with status 1, although the job
+may be complete. No host exits with status 0 unless the job is complete. With `--virtual-nodes`, the launcher takes the outcome
+from any of its agents. An agent that has missed it then waits 5 s after its ranks have exited, or twice `--timeout` if that
+is longer, up to 60 s.
+
+A launcher takes the outcome only if a membership has listed it, or the coordinator had its report before proposing the
+outcome. A launcher that starts later begins a new job.

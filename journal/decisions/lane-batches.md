@@ -115,3 +115,17 @@ touched. Milliseconds a step, and the time for which each lane's leader applied 
 The two lanes are balanced, so dividing the network's applications among them was not built. Pausing gains at most 3%, and was
 removed. With the slower operator the timeout kept the window at 32, where batches did not overlap, and the lanes took turns
 being idle.
+
+## Details, as of release 0.4.0
+The manual stated these until it was shortened.
+
+### Turns and lane batches
+A **lane batch** has one input and one prefix for each lane. It is planned and verified as if each lane were one rank, and it
+has larger slots than other calls. Every rank still enters it, so it commits and fails like any batch.
+
+For turns, each rank has a counter in shared memory, and publishes whose counter it waits for. Such a wait has the timeout
+of a call, and ends when a failure is decided. The agent reads the same words, so it blames the rank that keeps the turn and
+not those that wait for it. A follower sleeps only there, usually once for each batch.
+
+The leader keeps executing its batches while it waits for its followers. It sleeps on its socket if a batch needs a message,
+and the last follower or another lane then wakes it with an empty datagram. Otherwise it sleeps on a futex of its own.

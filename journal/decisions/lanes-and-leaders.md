@@ -50,3 +50,48 @@ This was later measured and reversed: the first rank now leads every step ([work
 Small calls use the last rank to arrive: a fixed rank would have to be woken, and then wake the others, which is one
 more context switch on the critical path. Pipelined calls use the lane's first rank, because with several segments in
 flight two last arrivers would share one socket and mailbox at the same time.
+
+## Details, as of release 0.4.0
+The manual stated these until it was shortened.
+
+### Lane shapes
+| `--lane-shape` | Dependent signals | Applications on one lane | Chosen for |
+|---|---|---|---|
+| `central` | 2 | L − 1 on lane 0 | Few lanes; lanes that sleep |
+| `butterfly` | ⌈log_k L⌉ | k a level | Cheap operators that are not element-wise; many lanes |
+| `sklansky` | ⌈log₂ L⌉ + 1 | ⌈log₂ L⌉ | Operators with a high cost per call |
+| `chain` | L | 1 | Long vectors with a core for each rank |
+| `sliced` | 2, agreement included | L − 1 (canonical: 2L), each on one slice | Shorter element-wise vectors on one host, a core for each rank |
+| `all-gather` | 1, agreement included | L − 1 (canonical: ⌈log₂ L⌉ more) | The shortest vectors and barriers on one host, a core for each rank |
+| `fenwick` | ⌈log₂ L⌉ + 1 | at most 3q | Canonical plans that are not sliced |
+
+- **Sklansky.** After level i, a lane has the inclusive prefix within its aligned block of 2^i lanes: the upper half
+  prepends the last value of the lower half. The exclusive prefix and the total are the values of the previous and the
+  last lane. So both have a depth of exactly ⌈log₂ L⌉ applications, the least possible.
+- **Sliced.** Lane j scans slice j of all inputs, and every lane copies its outputs from all slices. With L slices, a
+  lane does the work of one application on a whole vector. Copies cannot fail, so they follow the agreement. In a pipeline, the
+  lanes compute one shared total of up to 64 MiB, from which each rank copies its output after the commit.
+- **All-gather.** Every lane folds all inputs by itself. A host's shared memory outlives its ranks, so a blocking call is
+  prepared as soon as its input is there, and needs no second barrier. The applications then follow the
+  commit, so they must neither fail nor outlast a timeout. The shape therefore serves blocking calls with a builtin operator that cannot fail,
+  and, in a job without a timeout, those with any rounding operator that cannot fail. The MPI library has such operators.
+- **Fenwick.** Each canonical node is computed once, by the lane of its last rank. A lane publishes the nodes of its own
+  ranks before it waits for any other lane.
+
+### The straggler summary
+The cost is the sampled time for which that rank was late, shared equally among the ranks that were late together. A rank
+is named only with at least 10 samples and 5% of the run. A sample is ignored if more than four ranks, or more than half
+of the host's ranks, are late. Samples are 50 ms apart, 10 ms with core balancing, and further apart if virtual nodes share
+a core, so a short job prints nothing.
+
+In a step loop, the ranks of a core work in turns. A rank is then late only if it has the turn while its core is behind
+another one.
+
+### Core balancing
+An unrelated busy process on one core would delay every step of the job. The agent therefore migrates that core's ranks
+to the other cores. It does so when their lane has been late in about four consecutive samples, and gets under 70% of
+the core. They return once the core is at least half idle, which is checked after 200 ms, and after up to 5 s if the
+lane is moved repeatedly.
+
+Balancing applies to a host of one endpoint with at least four lanes, whose ranks are bound to cores that no other virtual
+node uses. At most a quarter of the lanes are moved at a time. Plans and results do not change. `--no-pin` turns it off.

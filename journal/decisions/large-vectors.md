@@ -107,3 +107,23 @@ Each row is from one run, so its ratio is approximate. MPICH runs over TCP, with
 | 32, MTU 1,500 | Exclusive scan of 64-bit sums, 32 ranks | 1 MiB | 57 ms | 154 ms | Exscan |
 
 Open MPI was not part of these runs. Expect its linear scan to be much closer at 1 MiB, as it is on one machine.
+
+## Details, as of release 0.4.0
+The manual stated these until it was shortened.
+
+### Pipelines
+A large element-wise vector is cut into segments of 8 KiB to 1 MiB. Each segment runs the whole pattern, up to 16 at a
+time, and as many as fit the socket buffer. No lane can finish a segment before every lane has started it, so a fast
+sender cannot overrun a slow receiver. On a single host whose ranks share cores, one segment is in flight, so that it
+stays in the cache.
+
+The transport adapts the sending rate to the network.
+`--timeout` covers the whole call, so it must exceed the transfer time.
+
+Any pattern can be pipelined; these three have constant work for each segment:
+
+- `binary-tree` (doubly pipelined; Sanders and Träff 2006). The tree is in rank order. A node sends left·x·right up. It
+  receives P, the prefix before its subtree, and sends P to the left and P·left·x to the right. Its prefix is P·left.
+- `two-tree` (Sanders, Speck and Träff 2009) alternates between two such trees. An inner node of one is a leaf of the
+  other, so an endpoint's mean load is two thirds of an inner node's.
+- `linear` passes prefix·x along the endpoints, and the total or an acknowledgement back.

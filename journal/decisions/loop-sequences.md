@@ -79,3 +79,33 @@ the transient failure at once, and an outer `run_with_recovery` can act on it.
 The loop used to give up after a failure if a stop had been requested, since the ranks of a stopping job were not
 restarted. That lost the checkpoint even after a mere timeout. It now always calls `recover()`, and the agent, which knows
 whether the ranks can return, refuses if they cannot.
+
+## Details, as of release 0.4.0
+The manual stated these until it was shortened.
+
+### Several loops in one program
+The new process may also omit finished loops, as with `if (is_done(day)) continue;`. It therefore selects a loop by its
+`identity`, input, counts, operator and carry size, and not by its order. Neither the directory's path nor `initial` counts.
+
+| Rule | Reason, and what happens otherwise |
+|---|---|
+| Give each loop its own `output.identity`. | If ranks can restart (`--max-restarts`, `--takeover-after`, `--nodes` or an `input`), a second loop with the same settings and no identity is refused with `kInvalidArgument`, even without a fault. A retry after `recover()`, an exception or a stop is accepted if all ranks make it. With a repeated identity, a restart fails. |
+| Omit a loop only if it has an identity, and its `run` has returned. | A loop that has called `on_finish` still needs all ranks. If the new process calls the next loop instead, all ranks fail. |
+| Make other collective calls only in `on_start` and `on_finish`, or use marks. | The restarted rank would make such a call alone. All ranks then get `kMismatch`, and the directories can still be resumed. |
+| Do not run a loop in a callback of another loop of the same communicator. | The restarted rank would be in the outer one. The inner loop is refused with `kInvalidArgument`. |
+| Keep all results together below 16 MiB plus four times the largest one. | A result takes the size of its carry and about 200 bytes. Beyond that limit the oldest are dropped, and a restart fails on all ranks with `kResourceExhausted`. |
+
+Plain calls may follow the last loop. If a partition separates ranks in its final barrier, the first such call fails on all ranks, and
+can be repeated after `recover()`. Only marks let those calls survive a restart.
+
+A program that sets a mark for each day needs none of these rules but the fourth. Its loops still recover
+from timeouts by themselves. After a restart, `run` throws `kRankFailed`, and all ranks return to the mark. The day's loops then run again, and
+each one with a directory continues from its checkpoint. After `restore_mark` without a state, that needs `output.resume` and an identity.
+
+### Loops on a subgroup
+Without marks, and if ranks can restart, a loop with `output.resume` and no identity is refused at the path of an earlier loop.
+
+The other subgroups learn of a failure in their next call of the job, here `split` or the barrier. The recovery waits for them, so
+`--recover-timeout` must cover their loops. That call also times out if one subgroup is slower than another by more than the timeout, and all
+then repeat the day. Loops that resume from their directories return at once. Otherwise the job fails after ten such attempts, as it does if a
+member always closes the subgroup instead of calling the loop.

@@ -117,3 +117,40 @@ operator that was merely not declared exact had the same defect, and that was th
 | **Refuse `step` without `is_exact` or `are_close`, and compare what it leaves with state·input** | Chosen. The check is local to a partition, so its outcome does not depend on the layout. It costs a third call of `step`, and one more application |
 
 Both examples with a rounding operator needed a tolerance. The generated programs' rounding `step` had overwritten its state with garbage, which the three-function form allows; it now keeps the rule.
+
+## Details, as of release 0.4.0
+The manual stated these until it was shortened.
+
+### The hashes
+With touched elements there is one term for each element that a lane reads or writes. Its position is the step, the index and the last lane
+that has touched the element, which the scan computes beside the value. Without that lane, a wrong value that is only read would cancel itself.
+
+A batch's header carries the sum of the steps that all ranks have applied, so verification adds no message. If it is not zero, one all-reduce of each
+step's sum finds the first wrong step. A step that runs rank after rank has a term for each rank, and a lane that has applied it already compares its recorded hashes.
+
+### The diagnosis, and the limits
+Before it throws, the loop calls `on_start` and repeats the steps since its latest snapshot, without storing them. It then tests every
+option on each partition's state and input. The error names the first counterexample, or only the step if there is none:
+
+```
+step 7: verification failed on partition 2: element 0: what step makes of the state differs from state * (what it makes ...
+```
+
+| Limit | Consequence |
+|---|---|
+| The check follows `step` or `apply` | With a false option, the functions can see wrong states of that step and of later ones. Only their own side effects keep those. |
+| States are compared by their bytes, without padding | Equal states need equal bytes. So an exact operator must reduce a fraction, and add 0.0 to a product that can be −0.0. |
+| If T has a union, or padding that the compiler cannot identify, a byte that its `operator==` ignores counts as unused | Compare all fields there, or a difference in one can go unnoticed. |
+| A rounding operator has no sequential result to compare with | The loop relies on neither its `has_exact_identity` nor its `is_element_wise`. It checks a `step` with `are_close`, on each partition by itself, and takes the operator to be associative except for rounding. |
+| The functions and the operator must be pure, and the operator the same on all ranks | That is not checked. |
+
+### Uniform parameters
+With `step` or `has_uniform_parameters`, the parameters of all ranks are by definition those that rank 0 gets. The other ranks of a lane call the function only when the value changes, no
+core copies the carry for each step, and batches can be chained.
+
+Values then count as equal only if their bytes are equal too, and all ranks compare a hash of the bytes that they use. A difference fails
+the loop with `kMismatch`. This takes effect only if P is a trivially copyable type without a pointer or a union, a
+`std::vector` of such a type, or a `std::string`.
+
+In a chained batch of touched elements, rank 0 lacks the carry, and could not check the parameters. Such a loop
+therefore chains only if it has no `get_parameters`, or if P is an empty type.

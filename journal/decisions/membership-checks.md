@@ -101,3 +101,23 @@ be the cause.
 
 Two guards keep idle voters from ending a job whose ranks may run. The mutation removes both, because removing only the one in
 `build_end` was not found in 6,500 seeds, nor by two directed scenarios. That guard has no test of its own.
+
+## Details, as of release 0.4.0
+The manual stated these until it was shortened.
+
+### Simulated recoveries
+`tests/simulation/membership` runs the agents' production code through the life of a job. That includes the
+decisions to restart and signal ranks, and the exit status. Ranks, calls and disks are models there. A simulated service manager restarts every launcher that fails, so one scenario
+can have several jobs. A seed determines the hosts, which of them start late, the network, the speed of the disks and four
+phases:
+
+| Phase | What happens | What must hold |
+|---|---|---|
+| 1 | Up to 20 faults: kills, pauses, partitions, broken links, crash loops, drains, stops, duplicate node ranks and failed writes of the state. Hosts return with their state, an old copy or none | A job stops only on request, and fails only after its recover timeout |
+| 2 | The last partition may remain, and machines may stay off | A connected majority continues |
+| 3 | Everything is repaired | A job runs, and every returned host votes. `--force-new-job` is needed only if state was lost |
+| 4 | One more fault hits the healthy job, or its end | Every connected launcher exits with the documented status |
+
+In all phases, each generation has one membership, each job has one outcome, status 0 means that the job is complete and has a copy of its output,
+and two sets of hosts never both continue. The protocol has one exception, which is a new job whose hosts all know
+nothing of the old one. A seed that reaches it ends there, and the simulator prints how many did.

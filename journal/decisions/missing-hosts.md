@@ -36,3 +36,28 @@ previous choice can arrive.
   each side sees a valid start. It is a documented limit, and the checker counts it as lost state if both machines have
   joined their jobs. It still checks, without exception, that an incarnation votes in one job only. "No rule" was wrong, and
   the exception is gone: see `duplicate-node-ranks.md`.
+
+## Details, as of release 0.4.0
+The manual stated these until it was shortened.
+
+### Starting without some hosts
+With a start timeout, each host of `--rendezvous` acts as the rendezvous host while no
+listed host with a lower node rank does. A host whose timeout has expired votes for the lowest one that answers it. With the
+votes of a majority of the node ranks, that one builds the first membership.
+
+A partition at that moment can leave two first memberships. At most one of them ever runs a call:
+
+- Each lists all node ranks as voters, including the missing ones, and begins no epoch.
+- Moving the missing hosts' ranks therefore needs the stored votes of a majority of the node ranks. An incarnation votes in
+  one job only.
+- A host that has voted in one job reports it at any later rendezvous, where the rules above apply.
+
+A restarted host may leave one unfinished job for another that answers it. Until a membership lists it again, it does not
+count towards a start without other hosts, because it no longer remembers the first job.
+
+Under `run`, the hosts with ranks must always include a majority of the node ranks, and each recovery needs responses from such a majority
+with the job's state. A returned host counts if it has kept its state since a membership listed it, even before it has a vote again.
+
+Two majorities of the node ranks need not share a machine if a replacement runs beside the machine that it replaces. An address has
+only one machine, so with a start timeout the hosts at the rendezvous addresses are **witnesses**. The first membership lists them and begins
+no epoch, and the second needs the stored votes of a majority of them too. Later ones do not. A single address needs no such round.

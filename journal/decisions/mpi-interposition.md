@@ -64,3 +64,49 @@ cause was not found. The two differ in being exact and element-wise, which chang
 
 MPICH 4.0 accepts `MPI_Add_error_code` on a predefined class, but `MPI_Error_string` then returns an unrelated internal
 message. With a class from `MPI_Add_error_class`, both MPIs return the text.
+
+## Details, as of release 0.4.0
+The manual stated these until it was shortened.
+
+### Semantics
+- An `MPI_Op_create` function gets the lower ranks' operand as `invec`, whether or not it is declared commutative. It must
+  be the same pure function on all ranks, because one rank applies it for others.
+- `MPI_IN_PLACE` works, and rank 0's `MPI_Exscan` buffer is untouched.
+- Any datatype works with a user's operator, and ranks may use different layouts of one type signature. `MPI_BOTTOM`
+  works too. The gaps of a sparse datatype cost address space, but no memory beyond the pages that hold its elements.
+- An executed call succeeds on all ranks or on none, so it returns only after all ranks have entered it. MPI allows any
+  collective to do that.
+- `MPI_Allreduce` gives all ranks the same bits. Floating-point results follow the
+  canonical tree, so they depend only on the inputs and the rank count, and may differ
+  from MPI's own in the last bits.
+- Fortran works through `mpif.h`, `use mpi` and `use mpi_f08`. The ranks of one call may use different languages.
+- By default there is no timeout. A waiting rank advances its other MPI traffic: continuously if each rank has a core, and otherwise at
+  least every millisecond.
+- A nonblocking call returns an ordinary `MPI_Request`. The first executed one starts a thread, which advances such calls
+  while the program computes, and never calls MPI. The wait reports a failure, as for a generalized request; MPICH replaces its text.
+- In an executed call, a null buffer gives `MPI_ERR_BUFFER`, and an uncommitted datatype `MPI_ERR_TYPE`, through the
+  communicator's error handler. As in MPI, only the rank that made the mistake gets the error, and later calls work.
+- Passing one buffer as both `sendbuf` and `recvbuf` has the same outcome as without this library. MPICH refuses it, and
+  Open MPI accepts it in some calls.
+- Any other failure, such as different counts, also calls the error handler. The code has an error class of its own, and
+  `MPI_Error_string` names the cause. After a mismatch, valid calls work again, unless `RANKSCAN_AGREEMENT` is `none`. After any other failure, the later executed calls on
+  that communicator return the same one. Other communicators are not affected.
+- An attribute's delete callback may reduce. If a request outlives `MPI_Comm_free`, MPICH postpones the callbacks, and the library
+  then changes the communicator's name.
+- `MPI_THREAD_MULTIPLE` is supported.
+- The library replaces `mlockall`, so that it makes the program's memory resident, but not the library's sparse shared memory.
+  A call through libc's handle bypasses it, so in Python use `ctypes.CDLL(None)`.
+
+### Attachments
+Executing needs an **attachment**: shared memory and sockets for the communicator's ranks. `MPI_Init` attaches
+`MPI_COMM_WORLD`. Any other communicator gets its attachment in its first executed call, which takes a few milliseconds longer;
+a nonblocking call leaves that wait to a thread. A new communicator reuses the attachment of a freed one with the same members, which
+costs one all-reduce in the function that creates it. `MPI_Comm_idup` reuses none.
+
+| Limit | Value |
+|---|---|
+| Attachments that a rank keeps | 64, within half of its `ulimit -v`. Each call of a further communicator creates an attachment of its own, and has the same result |
+| Unused attachments among those | 8. `MPI_Init` creates two for copies of `MPI_COMM_WORLD`, unless a rank runs under `ulimit -v` |
+| Address space of an attachment, for each rank of the host | 1.2 GB under `ulimit -v`, and otherwise 1.5 to 2.4 GB; 6.6 GB on each of two hosts with two ranks. `MPI_Init` needs room for two attachments |
+| Communicators with an unfinished nonblocking call | Each has an attachment, also beyond the 64, and a thread until that exists. An attachment takes one descriptor of a rank, or two with several hosts, so more than a few hundred need a higher `ulimit -n` than 1024 |
+| A lack of memory, descriptors or ports, or a lost agent | The communicator's calls fail on all its ranks. Without `RANKSCAN_TIMEOUT`, a host counts as lost after a minute of silence |

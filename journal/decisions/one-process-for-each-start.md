@@ -90,3 +90,24 @@ The replay is exempt, because its identity has the fingerprint of its input.
 
 ## Size
 The change deleted 1020 lines of source and added 1023. Most new lines serve the four further inferences and the other launchers.
+
+## Details, as of release 0.4.0
+The manual stated these until it was shortened.
+
+### Other launchers
+`Communicator::connect()` recognises these launchers, with any placement of ranks. `torchrun` may run inside any of the
+others, and `mpirun` or `mpiexec` inside Slurm. Otherwise the variables of two launchers must give the same rank and size,
+or `connect` fails and names them. Variables that describe a job of one rank, such as an exported `WORLD_SIZE=1`, yield to
+a launcher with more ranks. `connect` fails under a launcher that does not describe the placement, such as `mpiexec -pmi-port`.
+Ranks of `mpiexec` that have their own PID namespaces need a `RANKSCAN_RENDEZVOUS` that no other job uses, even on one host.
+So do ranks whose wrapper closes `PMI_FD` and detaches them, as `setsid -f` does.
+
+A program may call `connect()` several times, equally often on all ranks. Each call has its own agents. The second uses the
+rendezvous port plus 2048, and later ones the following multiples of 64, in a cycle of 32 that skips the ports of open
+communicators. So a job on several hosts can have 32 open besides the first, and all ranks must keep the same ones open.
+
+One program for each rank holds here too, except with a bootstrap, whose all-gather chooses the processes.
+`connect()` fails in a second process, and the launcher decides what that means for the job. A start of a rank is the outermost ancestor
+that was started with that rank's variables, and an empty file in `/dev/shm` records its program. A program with its own rendezvous
+belongs to another job. A script that sets the rank's variables itself is the launcher, and must give each job that it starts its own rendezvous. A wrapper that hides the ancestors
+hides a second process and a lost environment too: a new PID namespace with its own `/proc`, or one that detaches the program, as `setsid -f` does.

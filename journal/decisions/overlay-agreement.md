@@ -200,3 +200,46 @@ neighbors of 1,000 hosts if they had two cores too. It was not measured at that 
 On one machine of 32 cores the noise hid the cost too. In five alternating runs, a step of 16 ranks on 16 virtual nodes took a median
 of 62.7 µs without heartbeats (55 to 67) and 63.0 µs with them (53 to 109). With 4,096 ranks on 64 it took 4.3 ms (2.9 to 5.9) and
 3.5 ms (2.7 to 7.1). The slow runs were those in which the hypervisor withheld the cores.
+
+## Details, as of release 0.4.0
+The manual stated these until it was shortened.
+
+### Moving to a new overlay
+Each membership of the job begins a new overlay. Idle voters have no neighbors, and are asked when a view change stalls. An open
+communicator moves to the new overlay in two exchanges, during which calls continue:
+
+1. Its hosts find out that every voter of the new overlay, or of a later one, has adopted that overlay. If a job of two voters
+   gains more, the host that was a majority by itself omits this step.
+2. All its hosts, or a majority of the earlier voters, promise to accept nothing further on the earlier one.
+
+Until then its majority is that of the earlier voters. So a voter that is lost just before a membership lists it delays the move until
+it returns or is removed. A new subgroup begins on the newest overlay that all voters have adopted.
+
+### The time of a view change
+With the default timeout of 2 s, a call's deadline is at 1.44 s. The remainder has two parts:
+
+- The **view change timeout** is a quarter of the timeout and at most 2 s, or up to half of the timeout on a slow network.
+  It begins at the deadline, also if an error has frozen the host earlier, so no host gives up while its calls have time left.
+  A restarted agent has no vote in the old epoch, so it also begins once the voters that were neither restarted nor removed are no
+  majority. Otherwise it begins at the latest a quarter of `--recover-timeout` (75 s if that is `none`) after the host learns that another
+  was lost or waits in `recover()`, which leaves the job time to recover.
+  The death of a rank starts one view change for each of its open communicators. If an agent works on more than 32 at once,
+  each further one extends its view change timeout by 0.5 ms for each overlay neighbor, and by at least 1 ms. Such a call can
+  return after its timeout.
+- A reserve for scheduling delays is an eighth of the view change timeout. It is at least 60 ms, or an eighth of the
+  timeout if that is less. A rank that waits longer than that for a core can return late.
+
+A slow network moves the deadline: with the default timeout, to 1.28 s at a calibrated one-way latency of 5 ms, and to 0.875 s from 7.8 ms on.
+
+The table gives the median time from the deadline until every host of the majority has the decision, as
+`build/release/bin/view_change_sweep --hosts H` simulates it for one-core machines, with 1.5 to 2.25 ms a hop and
+0.15 ms of CPU time for each datagram. The view change timeout is 500 ms. The columns have 500, 100, 4 and 1 `--seeds`.
+
+| Hosts | 8 | 64 | 1,000 | 10,000 |
+|---|---|---|---|---|
+| All hosts answer | 11 ms | 18 ms | 27 ms | 41 ms |
+| One host is down | 40 ms | 54 ms | 77 ms | 104 ms |
+| One host stops at the deadline, so heartbeats have not revealed it | 112 ms | 123 ms | 141 ms | 158 ms |
+| Just under half of the hosts are down | 41 ms | 76 ms | 114 ms | 212 ms |
+| A tenth of the hosts send but do not receive | 40 ms | 57 ms | 81 ms | 106 ms |
+| A minority is cut off, and 10% of all datagrams are lost | 39 ms | 61 ms | 97 ms | 166 ms |

@@ -71,3 +71,63 @@ The view change let the highest host win a round, and the membership the lowest.
 `view_change_sweep` gives the same times within 5 ms in 12 of 14 scenarios. The other two, in which half of the hosts fail
 midway, fell from 209 and 218 ms to 93 and 101 ms. That is one seed, presumably one in which the new coordinator survives;
 at 64 hosts their slowest runs are unchanged. A test now ends the coordinator on purpose.
+
+## Details, as of release 0.4.0
+The manual stated these until it was shortened.
+
+### When ranks can move
+Ranks go to a spare first, and otherwise to the other hosts, unless `--takeover-after` is `never`. They do not wait for
+that duration. A host that is draining, quarantined or silent gets none. A running host loses its ranks only if all of
+these hold:
+
+- The job was started by `rankscan`, and not by another launcher.
+- After a drain, a responding host still has a copy of all committed output.
+- In a drain, the other hosts have stored each data set partition that only draining hosts had. If they cannot, or need more than
+  the 10 s of phase 2 below, the job stops. The ranks check this when a loop or a stage answers the drain, so not if their calls have already failed.
+- A majority remains. More than half of `--nodes` must have ranks and respond, unless spares replace all the removed hosts.
+  So a job of four hosts drains one, and stops instead of draining a second. For a broken link or a crash loop, a majority
+  of the hosts that have ranks now is enough.
+- If `run` has a `--start-timeout`, a majority of the node ranks keep ranks. Spares do not count.
+- The voters that respond are still a majority without that host's vote.
+- A drain does not prevent the eviction of another host's failed disk. That host is evicted first.
+- At least one host keeps its ranks. So a job stops if all its hosts drain at once, however many spares it has.
+
+Without a spare, a host's ranks are divided into four chunks. Each goes to the less loaded of the two other hosts that would
+store its shards, or to the least loaded host if those are unavailable or overloaded. If any two hosts of 64 are lost, or
+eight consecutive ones, no host gets more than a quarter more ranks, and all read local shards.
+
+### Draining a host
+Running on a cluster describes what an operator and a program see. A drain has these phases:
+
+1. The job runs on while the coordinator collects requests: until none has arrived for 0.5 s, and for at most 3 s.
+2. The coordinator directs all ranks to leave the current epoch. Ranks that poll for the request, as a step loop does,
+   have 10 s to save their state and call `recover`. Other programs get `kRankFailed` at once, with the message
+   "host 3 is draining".
+3. Once all ranks wait in `recover`, or 2 s after the epoch has ended, the next membership moves the ranks and drops the
+   host's vote.
+4. The host exits once another host has that membership. If its ranks had an open subgroup, it first stays for one
+   view change timeout, at most 2 s, to vote on that subgroup's failure.
+
+A drain does not wait for a lost host's takeover, and does not delay it. If the ranks could move only with a host that has
+not responded, and no call has failed, the coordinator waits up to 3 s for that host before it stops the job. A draining host
+that reaches no majority for 5 s fails its calls in flight, sends its ranks SIGTERM and exits. To the others it is then lost.
+
+If that happens after a step loop or a replay has committed output on this host's local disk, or the host loses its agent then,
+the job may be complete with a copy that no other host has. The launcher then exits with 1 instead of 143. Keep its directories until you
+know that the others are complete, as from `rankscan records --check`.
+
+### Crash loops
+A host **crashes** when its agent restarts and asks for its ranks again, or when one of its ranks is restarted. Ranks that
+fail together count once. The count ends after a minute without such a crash.
+
+A host is quarantined when it has three crashes more than the median of all hosts. So a job whose ranks crash on most hosts
+quarantines none, and `--max-restarts` ends it. While such a host has no ranks, a moved rank's crash counts only on a spare. A rank that crashes
+on every host therefore quarantines only its own and the spares, and then exhausts `--max-restarts` on a survivor.
+
+### Failed disks
+These faults also count as a failed disk, with the same message:
+
+| Fault | The host is evicted | If its ranks cannot move |
+|---|---|---|
+| A replay's read of its binary trade file fails with EIO, EUCLEAN or EBADMSG | At once | The job fails with that error if it recurs after eight recoveries, in which the failed step was never applied |
+| A rank has been killed or has exited, but is blocked in the kernel: it neither uses nor waits for a core | After `--kill-after`, limited to between 5 and 8 s; in a stop, after 3 s | The job waits for `--recover-timeout` |

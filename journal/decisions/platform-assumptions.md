@@ -65,3 +65,22 @@ already, and their first call times out and names that host.
 | Rank 0's receive buffer of `MPI_Exscan` is not significant | `MPI_Exscan` |
 | A user's function computes `inoutvec = invec op inoutvec` | `MPI_Op_create` |
 | `MPI_Add_error_string` replaces an earlier text, and only for added codes | `MPI_Add_error_string` |
+
+## Details, as of release 0.4.0
+The manual stated these until it was shortened.
+
+### Shortages of memory
+| Shortage | Result |
+|---|---|
+| An agent cannot create or map the memory (`ulimit -v`, `ulimit -f`), or allocate the pages for agreeing on a failure | `connect()`, `split()` or `recover()` gives that host's ranks the size and the limit. To the other hosts it is a host that does not answer, until those ranks exit. A spare that cannot map the memory of one rank exits at its start |
+| An agent cannot allocate private memory | It prints the cause and exits, and the job fails |
+| One rank cannot map the shared memory | That rank gets `kResourceExhausted` from `connect()`, `split()` or `recover()`, and the others get it from their first call |
+| A rank cannot allocate a call's private buffers | The call fails on all ranks with `kResourceExhausted` |
+| The host runs out of pages in a call | The kernel kills a rank, with `SIGBUS` under `vm.overcommit_memory=2`, and the call fails on all others |
+
+### Ports
+| Socket | Port |
+|---|---|
+| The agent | `PORT`. Node 0 fails if another program has it; other hosts take the next free port |
+| Each endpoint of each communicator | The first free port above `PORT`, except every 64th, which a later `connect()` may need. A host needs two for each block of its ranks, or two for each rank with `--flat` |
+| A rank whose agent publishes no decision in time | The first free port above its endpoint's, until `recover()` |

@@ -81,3 +81,17 @@ a restart and 57 after faults of survivors only, and 181 repeated their call at 
 Six ranks ran 20,000 plain scans with marks through 60 kills at random instants, on one host and on three, and under each agreement
 level. All 120,000 written prefixes were right in each of the four runs. On one rank, with -O1 on a loaded machine, a scan took 417 to
 523 ns without marks and 573 to 684 ns with one in each step (three runs each). The cost of a mark on several hosts was not measured.
+
+## Details, as of release 0.4.0
+The manual stated these until it was shortened.
+
+### When positions differ
+| Positions differ after a recovery if | Reason |
+|---|---|
+| A rank has restarted after a successful or permanently failed call, after creating a subgroup, or in a later `connect()` | It is at the start |
+| A rank has restarted before the first successful call, and the others' next call lacks the operator or the input of their first, or is a batch | They may have skipped that call |
+| A call has returned `kNoQuorum` or `kEvicted` on some ranks, and succeeded on others | The counts differ |
+| Only some ranks have returned from a `run_with_recovery`, throw `RecoveryRequest` after a call of their attempt, or call `recover()` before their next call has failed | They may repeat different steps |
+| A rank calls `recover()` after a subgroup's failure, before it has started another call of the parent | Only the members know of the failure, so the position is unknown |
+
+A subgroup inherits the position that its parent had after the latest recovery, so its calls are compared too.

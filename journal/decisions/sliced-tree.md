@@ -45,3 +45,21 @@ exact operators, 256 and 128 KiB for rounding operators on unaligned hosts, and 
 the slices would lift this, but needs an offset in each reference and aliasing rules in the verifier. It was not built.
 
 Choosing the limit by the best estimated time for each element failed: the cache term cut it to 64 KiB on one host.
+
+## Details, as of release 0.4.0
+The manual stated these until it was shortened.
+
+### The sliced tree
+A tree loads its leaders with all bytes, and a butterfly sends (k − 1)R vectors through every endpoint. For an element-wise
+operator, `sliced-tree` cuts the vector into up to 64 slices, and runs a tree with different leaders for each. At the lowest
+level, member j of a block leads the j-th of k ranges of slices. At the next level, the leaders of one range divide it
+again. The slices that one endpoint sends to another share a message. Each slice is an ordinary tree, so the tree's proof
+applies. The top level is an exchange or, if that saves enough bytes, is sliced too, for one more round.
+
+| 64 endpoints, exclusive scan with total | Rounds | Messages that an endpoint sends | Vectors that it sends |
+|---|---|---|---|
+| `butterfly`, radix 8 | 2 | 14 | 14 |
+| `star` | 2 | 63 on endpoint 0 | 126 on endpoint 0 |
+| `sliced-tree`, radix 8, 8 slices | 3 | 21 | 3.5 |
+| `sliced-tree`, radix 8, 64 slices | 4 | 28 | 2.95 |
+| `sliced-tree`, radix 4, 16 slices | 5 | 15 | 3 |

@@ -73,3 +73,40 @@ but each chunk is one more endpoint, and [takeover.md](takeover.md) found the ne
 
 Loss without delay has no signal, since measuring 10% needs far more probes than a round trip does. A disk that becomes slow only
 in the final synchronization is not evicted.
+
+## Details, as of release 0.4.0
+The manual stated these until it was shortened.
+
+### The comparison of loads
+Every scan waits for the slowest host. Each agent therefore samples its host 40 times a second: whether it is **busy**, which
+means not waiting for other hosts, and whether a step loop is writing to its disk. The greater of those two shares is the host's
+**utilization**. All hosts complete the same steps, so a host with five times the utilization of the others makes the job about
+five times as long. Each host compares itself with the median of five neighbors, which gives a **ratio**:
+
+| Cause | Condition | Ratio |
+|---|---|---|
+| `disk` | The output keeps its disk active 80% of the time, and ranks wait for it 40% of the time | Of the utilizations |
+| `compute` | It is busy 80% of the time. Its processor is slow or shared, or its ranks have more work or wait for their input, as from a slow disk | Of the utilizations |
+| `compute` | It is paused 80% of the time, as under a processor quota. A pause is a delay of the agent of over 50 ms | Of the times in which the hosts run |
+| `network` | The shortest of its last three round trips takes 15 ms longer than those of the neighbors | Of the round trips, taking the neighbors' to be at least 4 ms |
+
+A stage balances its hosts by itself, so only pauses and round trips count in it. Utilizations are divided by the host's share of the ranks, so a host is not slow only because it has taken over ranks. Healthy
+virtual machines stall briefly, and differ in speed. So the smaller the ratio is, the longer it must last:
+
+| Ratio of at least | 6 | 4 | 3 | 2.5 |
+|---|---|---|---|---|
+| The host is slow after | 1.25 s | 2.25 s | 5 s | 15 s |
+
+A step loop evicts a slow host if that saves time. A host that is busy while no step completes is
+named after 2.5 s, but not evicted, because one long step says nothing about the others. The cause `compute` evicts a host only once
+it has also lasted for five comparisons after steps have completed, or three have found it paused.
+
+With the environment variable `RANKSCAN_LOG_LOAD=1`, a launcher logs each comparison of its host:
+
+```
+rankscan: load of host 3: time_ms=13346585 step=19594 own=99/0/0/0/10024/1.00 peers=22/0/0/0/462/1.00,... cause=compute ratio=19.8 scores_ms=384/520/520/645
+```
+
+The six numbers of a host are the percentages of about the last half second in which it was busy, its disk was active, its
+ranks waited for the disk and it was paused, then its round trip in microseconds, and its ranks relative to its initial share. `scores_ms` shows for
+how long each of the four ratios has lasted. A score falls three times as fast as it rises.

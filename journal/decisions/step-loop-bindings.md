@@ -40,3 +40,31 @@ Python adds about 3 µs to a step, in which it makes three calls and three array
 fusion; behind a link of 1 ms it would not. Long vectors gain nothing from fusion here. C's plain and grouped calls on 64 KiB
 were slower than both C++'s and Python's in all three runs, although all three reach the same function. I did not find the
 cause; the programs differ in the alignment of their buffers.
+
+## Details, as of release 0.4.0
+The manual stated these until it was shortened.
+
+### Parameters and exceptions in Python
+- **Vectors** are copies with the dtype and shape of `initial`. `step` and `fold` either modify their array or return another. The
+  loop adds the dtype and shape to the run's identity as `carry type`. With only that entry, the identity still counts as empty.
+- **An operator that is not exact,** such as `SUM` on floats, needs `are_close` for `run_steps`. It gets two whole vectors, and all of its
+  result must be true. An example is `functools.partial(np.isclose, rtol=1e-12, atol=1e-6, equal_nan=True)`.
+- **Each of several loops** needs its own identity. `OutputOptions("", identity={"day": "1"})`
+  gives it one without a directory.
+- **Parameters** can be numbers, strings, arrays, and tuples, lists, dictionaries and dataclasses of them. The loop
+  compares every attribute of a dataclass or a subclass, and also calls a hand-written `__eq__`. Objects of other
+  classes need `__eq__` and must allow `copy.deepcopy`. `fold` and `apply` must not modify them, and must treat equal
+  ones alike, such as two times that differ only in their zone. An instance of a dataclass with `eq=False` equals only itself
+  if `get_parameters` returns it in two consecutive calls, like a constant; new instances are compared by their fields.
+  The order of a dictionary counts, so it must be equal on
+  all ranks: build it from a sorted set. If no step depends on
+  earlier ones, pass `None` as `get_parameters`, which saves its copies of the carry, and implies `has_uniform_parameters`.
+- **An exception** that the sequential program would raise becomes `OperatorFailedError` on all ranks. On the rank that
+  raised it, the original is its `__cause__`. `KeyboardInterrupt` ends the loop even in a speculated step, and
+  `MemoryError` becomes `ResourceExhaustedError`. `SystemExit` stays unchanged on the rank that raised it.
+- **A signal handler's exception** acts like `KeyboardInterrupt`: it ends the loop even in a speculated step, and stays unchanged on
+  its rank. The others raise `OperatorFailedError` or `CallInterruptedError`.
+  The loop finds the handler in the traceback, for `SystemExit` also in those of its `__cause__` and `__context__`.
+  A step's own call of a handler with a signal number counts too. If a handler is not written in Python, every `SystemExit` counts as a handler's.
+- **To save a checkpoint on SIGTERM,** let a `signal.signal` handler set a flag that `is_stop_requested` returns.
+  If the job is stopped and no rank has passed `is_stop_requested`, `run` raises `CallInterruptedError`.

@@ -71,3 +71,45 @@ A seeded family of programs is compared with its sequential definition on real p
 that occur only under misprediction, real exceptions, and ranks killed inside each function. A deterministic simulation of
 the speculation logic adds random windows, overlaps and restarts, 1,500 seeds in a second. It found three of three mutations,
 by seed 8 at the latest. The protocol simulator runs batches, but not the loop, which needs a `Communicator`.
+
+## Details, as of release 0.4.0
+The manual stated these until it was shortened.
+
+### The window
+The window is the same on all ranks. It starts at 1 and grows while predictions hold, or at once if there are no parameters: with a timeout of 8 s or more, the second window already has 8 steps for each of up to 64 hosts. On several hosts, a window of at least 128 steps, and of 8 for each of up to 64 hosts, has four
+batches in flight, so that the other hosts keep working while one stalls. When predictions often fail, the loop
+measures neighboring windows and keeps the fastest, down to lockstep. A window that you set does not adapt to
+mispredictions. These limits apply to every window. A rank with up to 32 partitions has the memory of as many ranks.
+
+| Limit | Value |
+|---|---|
+| Vectors in flight | 544 KiB, and 1,024 steps: 512 steps of 8 affine maps, or 64 steps of 64. In place, an eighth of those bytes for each partition of the largest lane, if that is more |
+| The same in place, on several hosts | All of those bytes for each partition of the largest lane, up to 4,096 steps and an eighth of the loop: 2,048 steps of 64 maps in a lane of 32 |
+| Memory of a rank | Those bytes in shared memory, or about ten times that in place on several hosts. With a rounding operator, also up to 128 KiB of states, or one state if that is more. A leader also keeps the results of later steps after a misprediction |
+| Time of a window | Three eighths of the timeout, and 3 s. Two batches take at most an eighth of the timeout more than one step |
+| Work of an automatic window, which a recovery repeats | About 0.6 s on the lane of rank 0, unless that leaves fewer than two steps for each of up to 64 hosts |
+| Output of a window | 1.5 MiB on a rank, or 3 MiB with several hosts, plus that of one step |
+| Carries that await `apply` | 4 MiB in a lane, or one carry if that is more. None with `has_uniform_parameters` |
+
+A vector above about 1 MiB runs in lockstep, with ordinary calls. If your own rounding operator is a function of whole vectors, as in C and
+Python, such a step takes up to 2·log₂ p + 3 calls instead of 2, so that the function always gets the whole vector.
+
+The window follows the cost of earlier steps, and later steps may suddenly cost far more. A rank therefore stops calling
+`step` once it has worked for a quarter of the timeout without a call, or has reached the output limit. It
+catches up over the next calls, and the window shrinks. A sudden rise in the cost of the operator or of `get_parameters`
+can still cause a timeout. The loop then recovers, and runs those steps with a smaller window, down to lockstep.
+
+### Errors
+| What throws | What the loop does |
+|---|---|
+| An exact operator | It runs the step **rank after rank**: rank 0's state is the carry, and each rank's state·input is the next rank's state. The step fails only if that chain throws too, whatever the window, the hosts and the plan. |
+| A rounding operator | The step fails, because another order would give other bits. Neither the bits nor the failure depend on the window. |
+| `step` on the identity, or `fold` | With an exact operator, `step` or an in-place `fold` runs rank after rank, and fails only if it also throws on the true state. Otherwise the step fails. |
+| `get_parameters`, `step` on its state, or `apply` | The step fails. |
+
+Running a step rank after rank takes about ten calls, and two more for each further range that throws. The loop warns if
+that is frequent with `step`: test `is_prediction` before a check such as that of an overdraft.
+
+The loop can discard an exception, but not a crash or an endless computation, so the functions must check
+predicted arguments as they would check input. A lack of memory in `get_parameters` or the operator always fails the loop,
+because the other ranks would not have the same exception.

@@ -72,3 +72,21 @@ A deferred, one-ported `uniform` exclusive scan took 3: 4.4, 3.4 at 8 hosts, 4: 
 
 Half the rounds halve the time of an all-reduce, but save only 33 to 38% of a scan's mean. At 24 hosts a one-ported scan
 sends 565 KB under `survivors` and 95 KB under `uniform`.
+
+## Details, as of release 0.4.0
+The manual stated these until it was shortened.
+
+### The repair
+Under `survivors`, a rank returns success as soon as it has its result. A fault can therefore interrupt a call that only
+some ranks have finished. That call then succeeds on all surviving hosts. A host that is behind fetches all endpoints'
+inputs from a **repair host**, which has finished the call. Each of its ranks then computes its own result, with the
+bits of a fault-free call, so dead or stopped ranks cannot block it.
+
+This level has these limits:
+
+- If the repair host is lost during the fetch, a rank that is behind can get `kEvicted`.
+- Such a rank applies the operator about once for each rank of its endpoint, and once for each other endpoint. The
+  timeout does not interrupt this.
+- Each endpoint receives the input of every other one, and sends one message in a round.
+- A call uses `uniform` instead if it is deferred, its operator can fail (as the exact affine operator can), or it would
+  gather more than about 16 MiB. `rankscan plan` shows which applies.

@@ -60,3 +60,21 @@ What remains is the rule that a quorum must have answered for 0.6 s, which ends 
   a second would fail a call that must only be delayed.
 - **A last message from the agent of a killed launcher.** That is safe, but the delay for a restarted launcher would still run,
   so with the defaults it gains the same 0.15 s. A killed agent is already noticed at once, because its launcher restarts it.
+
+## Details, as of release 0.4.0
+The manual stated these until it was shortened.
+
+### When and where ranks move
+With `auto`, the ranks of a suspected host move as soon as all other hosts have
+answered, unless one of them still receives its heartbeats. So with the replay's defaults, a lost host's ranks move about 0.5 s after the loss. Where early suspicion does not apply, `auto` means `2s`.
+
+For a duration, the silence counts from the host's first missed heartbeat, or from the start of the
+recovery if that is earlier. Ranks move only in a recovery, and no earlier than 0.6 s after its start. So a pause that ends
+before a call's deadline costs nothing, and with `2s` a lost host's ranks move about 2.2 s after the loss.
+If the delays of several hosts expire within 0.6 s, their ranks move together when the last one has expired.
+
+The survivors divide a lost host's ranks into four chunks. These go to four consecutive hosts whose node ranks are far
+from the lost host's. So if a rack with up to an eighth of the hosts is lost, no survivor's rank count grows by more
+than a quarter. If a chunk's host is lost too, or already has a chunk, the host with the third copy of its shards takes it,
+and otherwise the host with the least load. A spare keeps the job's speed
+better, because a survivor with two separate blocks of ranks also sends more data.

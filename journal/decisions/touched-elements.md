@@ -64,3 +64,53 @@ have a batch in flight, so sharing their intermediate slots is the next step. It
 - The first window was derived from the stride, and had 4 steps at 4,096 books.
 - Followers never read a batch's result, so the engine saved a private copy for each of them, in huge pages. That took 7 GiB
   on each host, and real machines timed out. The first fix covered overlapping batches only, which was not enough.
+
+## Details, as of release 0.4.0
+The manual stated these until it was shortened.
+
+### Rules
+A `step` is the `fold` of these rules when it runs on the identity, and the `apply` when it runs on its state. So which elements it touches must not depend on their values.
+
+| Rule | If a program breaks it |
+|---|---|
+| `fold` composes its changes onto the elements, as with `+=`, and `apply` makes the same changes to its state. A view thus implies `is_in_place`. | The result is what `apply` computes rank after rank, or verification fails on all ranks. |
+| `apply` touches only the elements that the same rank's `fold` touched in that step. | `apply` gets the right value if the loop happens to have it. Otherwise the step fails on all ranks. |
+| Combining an element with the identity leaves it unchanged, so a logical operator needs the values 0 and 1. | The same. An element that `apply` does not change keeps its value. |
+| An index is less than `size()`. | The step fails on all ranks. |
+
+If `apply` only reads an element, touch it in `fold` too: `std::ignore = input[index];`. Otherwise you can get this error,
+even if `apply` catches the exception:
+
+```
+step 12: apply failed on rank 3: apply accesses element 977, which fold has not touched in this step
+```
+
+The partitions of a core share their touched elements, so test a program with one partition for each core.
+
+### Costs and limits
+The operator must be exact and element-wise, and have an identity. With any other operator the views still work, but they
+refer to whole vectors.
+
+Each core keeps the touched elements of a step together with their indices, and with the last lane that has touched each, which
+verification needs. The operator is applied only where two
+operands have the same index, and the carry is updated in place.
+
+These are the microseconds for a step of a program like the example, on 4 ranks that touch 40 accounts each. Each rank has
+one core of a loaded AMD EPYC, and the figures are medians of three runs, with `has_uniform_parameters`.
+
+| Accounts | `std::span` | `SparseView` | Steps in flight with the view |
+|---|---|---|---|
+| 1,000 | 11 | 18 | 512 |
+| 10,000 | 87 | 29 | 128 |
+| 100,000 | 1,390 | 36 | 8 |
+| 1,000,000 | 33,000 | 175 | 1 |
+
+A span is thus faster for a short vector. Untouched elements are neither combined nor sent in a step, but they still have
+these costs:
+
+| Cost | When it matters |
+|---|---|
+| Every rank holds a few copies of the carry, and a core copies it about once for each batch. Without `has_uniform_parameters`, it also copies it for each step. If the carry is chained, one host does. | A carry of many MiB |
+| A step in flight reserves address space for the whole vector, plus 8 bytes for each element. A batch has up to 96 MiB of it, and less with few ranks on a core or many cores on a host. | Fewer steps are in flight. If not even one fits, the loop runs in lockstep on whole vectors. |
+
+The replay uses views if it has more than 256 books.

@@ -30,3 +30,38 @@ restarts there. Neither change has been measured on the cluster by itself.
 ## Measurements
 `failover.py --case throttle-host` on 8 hosts with 64 ranks, on 4 cores of a loaded machine, added 2.8 s to generated steps. In the night from files it added 2.3 s in `parse`, 3.2 s in the steps and 2.5 s in the
 export (one run each).
+
+## Details, as of release 0.4.0
+The manual stated these until it was shortened.
+
+### The decision
+Watching a running job explains how a host is found to be slow. A severe case takes about 2 s. Its **slowdown** is the
+factor by which it lengthens a step: the estimate from the hosts' loads, and at most the measured fall of the loop's rate. An eviction pays only if the
+slowness would have lasted:
+
+| Slowness | Condition | It is expected to last |
+|---|---|---|
+| Severe, in a loop | A slowdown of 4. Of 6 if no earlier rate is known, because the host has been slow from the start or for 15 s | Until the loop ends |
+| Severe, in a stage | The host runs a fifth of the time or less, in pauses of over 50 ms | Through the later stages too |
+| Moderate | Any other. Also any slowness, except of a disk, while the hypervisor has stolen 40% of the host's time in the last 3 s: other tenants slow a machine down for some seconds | As long again as it has lasted |
+
+So a moderately slow host stays until it has cost as much as its eviction will. The coordinator estimates the time without that host. The estimate accounts
+for the busiest remaining host, for the ranks that the others must take, and for computing the evicted host's output again. It evicts the host if all of
+these hold:
+
+- The steps would take at least 30% less time.
+- The time saved while the slowness lasts exceeds the cost of a move, which it takes to be 0.75 s plus 2 ms for each host. For replacing the host's copies of input
+  and output it adds a fifth of the whole loop's time at full speed, up to 10 s. In a stage it adds 10 s.
+- At most a quarter of `--nodes`, or one host, are slow or have been evicted as slow. All slow hosts leave in one move. If
+  there are more, evicting some would gain nothing, so none leaves.
+- The host is not computing slowly with ranks that it took over from another slowly computing host. A rank's own data is
+  then the likely cause, so such a rank does not evict one host after another.
+
+One long step or one stall of the processor evicts nobody. A single write that blocks the ranks for about 2 s can, because
+it looks like the first batch on a slow disk.
+
+After the last step there is no time to estimate, so the first two conditions do not apply. A host whose disk delays the final
+`fsync` is evicted once it has been slow for 5 s, or for as long as the steps since the latest move took, if that is longer.
+
+An eviction does not wait for the slow host to save its state. The calls in flight fail with the message "host 3 is being
+evicted", and the loop recovers as it does from a lost host, but without a timeout.
