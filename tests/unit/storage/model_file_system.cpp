@@ -154,13 +154,14 @@ void ModelDisk::remove_file(const std::string& path) {
   durable_names_.erase(path);
 }
 
-Result ModelFileSystem::run_operation(const std::function<Result()>& operation, const std::function<void()>& on_fault) {
+Result ModelFileSystem::run_operation(const std::function<Result()>& operation,
+                                      const std::function<void(int)>& on_fault) {
   const std::shared_lock operation_lock(operation_mutex_);
   if (is_killed) return -ESRCH;
   const int error = before_operation();
   const std::scoped_lock lock(disk_->mutex_);
   if (error == 0 && !is_killed) return operation();
-  on_fault();
+  on_fault(error);
   return error != 0 ? -error : -ESRCH;
 }
 
@@ -218,7 +219,8 @@ Result ModelFileSystem::append(int descriptor, std::span<const std::byte> bytes)
       inode.dirty_pages.insert(page);
     return byte_count;
   };
-  return run_operation([&] { return append_prefix(std::ssize(bytes)); }, [&] { append_prefix(std::ssize(bytes) / 3); });
+  return run_operation([&] { return append_prefix(std::ssize(bytes)); },
+                       [&](int) { append_prefix(std::ssize(bytes) / 3); });
 }
 
 Result ModelFileSystem::set_direct_io(int descriptor, bool is_enabled) {
@@ -244,9 +246,9 @@ Result ModelFileSystem::sync_file(int descriptor) {
     std::ranges::copy_if(disk_->names_, std::inserter(disk_->durable_names_, disk_->durable_names_.end()), is_child);
     return 0;
   };
-  // Linux reports the error once, and marks the pages clean.
-  return run_operation(sync_inode, [&] {
-    if (!std::exchange(descriptors_.at(descriptor)->dirty_pages, {}).empty()) disk_->is_damaged = true;
+  // Linux reports the error once, and marks the pages clean. They stay dirty if the process is only killed.
+  return run_operation(sync_inode, [&](int error) {
+    if (error != 0 && !std::exchange(descriptors_.at(descriptor)->dirty_pages, {}).empty()) disk_->is_damaged = true;
   });
 }
 

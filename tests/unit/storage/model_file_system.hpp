@@ -106,8 +106,9 @@ class ModelFileSystem final : public storage::FileSystem {
 
  private:
   // Calls `operation` under the disk's lock, or `on_fault` if the operation fails or the process is killed in it.
+  // The argument of `on_fault` is the errno of before_operation, which is 0 for a kill.
   Result run_operation(
-      const std::function<Result()>& operation, const std::function<void()>& on_fault = [] {});
+      const std::function<Result()>& operation, const std::function<void(int)>& on_fault = [](int) {});
   Result create_inode(const std::string& path, bool is_directory);
   Result open_inode(const std::string& path);
 

@@ -47,32 +47,47 @@ storage::Checkpoint make_checkpoint(const ModelJobConfig& config, std::uint64_t 
   return {step, std::vector(1500, static_cast<std::byte>(config.seed * 16 + step))};
 }
 
-// The number of leading steps for which the disks of the hosts with ranks have copy_count intact, durable copies of
-// each extent. It uses neither the catalogs nor any state of the job.
-std::uint64_t count_durable_steps(const ModelJobConfig& config, std::uint64_t run_id) {
-  std::map<std::pair<std::uint64_t, std::uint32_t>, std::map<std::uint32_t, std::set<int>>>
-      hosts;  // By step, rank count and rank.
-  std::set<std::uint64_t> complete_steps;
+struct DurableBlock {
+  int host = 0;
+  storage::StoredBlock block;
+  bool is_intact = false;  // Otherwise only its header is.
+};
+
+// The blocks of run_id that the disks of the hosts with ranks keep after a power loss. It uses neither the catalogs nor
+// any state of the job.
+std::vector<DurableBlock> list_durable_blocks(const ModelJobConfig& config, std::uint64_t run_id) {
+  std::vector<DurableBlock> blocks;
   for (const int host : std::set(config.hosts.begin(), config.hosts.end())) {
     ModelFileSystem file_system(config.disks[host]->copy_after_power_loss(nullptr));
     const storage::Directory directory(file_system, kModelDirectory);
     for (const std::string& name : directory.list_files()) {
-      const std::optional<storage::PartName> part = storage::parse_part_name(name);
-      if (!part) continue;
+      if (!storage::parse_part_name(name)) continue;
       // A job uses nothing of a file that another program truncates while it runs.
       if (config.disks[host]->was_truncated(directory.get_path(name))) continue;
+      const std::uint64_t file_bytes = directory.read_status(name).value().byte_count;
       storage::PartReader reader(directory, name);
       while (const std::optional<storage::StoredBlock> block = reader.read_next_block()) {
+        if (block->header.run_id != run_id || block->get_end_offset() > file_bytes) continue;
         const std::vector<storage::Extent> extents = reader.read_index(*block);
         const auto is_intact = [&](const storage::Extent& extent) { return reader.verify_extent(*block, extent); };
-        if (extents.empty() || block->header.run_id != run_id || !std::ranges::all_of(extents, is_intact)) continue;
-        for (std::uint64_t step = block->get_steps().begin; step < block->get_steps().end; ++step) {
-          auto& rank_hosts = hosts[{step, block->header.partition_count}];
-          rank_hosts[block->header.partition].insert(host);
-          const auto is_saved = [&](const auto& entry) { return std::ssize(entry.second) >= config.copy_count; };
-          if (std::ranges::count_if(rank_hosts, is_saved) == block->header.partition_count) complete_steps.insert(step);
-        }
+        blocks.push_back({host, *block, !extents.empty() && std::ranges::all_of(extents, is_intact)});
       }
+    }
+  }
+  return blocks;
+}
+
+// The number of leading steps for which `blocks` has intact copies of each extent on copy_count hosts.
+std::uint64_t count_durable_steps(const std::vector<DurableBlock>& blocks, int copy_count) {
+  std::map<std::pair<std::uint64_t, std::uint32_t>, std::map<std::uint32_t, std::set<int>>>
+      hosts;  // By step, rank count and rank.
+  std::set<std::uint64_t> complete_steps;
+  for (const auto& [host, block, is_intact] : blocks) {
+    for (std::uint64_t step = block.get_steps().begin; is_intact && step < block.get_steps().end; ++step) {
+      auto& rank_hosts = hosts[{step, block.header.partition_count}];
+      rank_hosts[block.header.partition].insert(host);
+      const auto is_saved = [&](const auto& entry) { return std::ssize(entry.second) >= copy_count; };
+      if (std::ranges::count_if(rank_hosts, is_saved) == block.header.partition_count) complete_steps.insert(step);
     }
   }
   std::uint64_t step_count = 0;
@@ -261,6 +276,7 @@ void ModelJob::wait_for_killed_processes() {
 void ModelJob::run_attempt(Process& process) {
   storage::OutputStore& store = *process.store;
   storage::StepRange steps = store.open();
+  process.opened_checkpoint_step = store.get_max_checkpoint_step();
   for (bool is_repair = false;; is_repair = true) {
     const std::optional<storage::Checkpoint> checkpoint = store.load_checkpoint(steps.begin);
     EXPECT_TRUE(!checkpoint ||
@@ -322,9 +338,16 @@ std::uint64_t ModelJob::run_steps(Process& process, storage::StepRange steps) {
 
 void ModelJob::expect_missing_output(const Process& process, std::uint64_t end_step) const {
   const bool is_damaged = std::ranges::any_of(config.disks, [](const auto& disk) { return disk->is_damaged.load(); });
-  EXPECT_TRUE(process.has_gap || is_damaged) << "the job wrote a snapshot, although it found no gap and no damage";
+  const std::vector<DurableBlock> blocks = list_durable_blocks(config, process.store->get_run_id());
+  // A power loss can tear a block before the checkpoint, if the block was being restored or the disk is an old one.
+  // open() reads only the headers there, so the job finds that damage in a later scan.
+  const bool has_torn_block = std::ranges::any_of(blocks, [&](const DurableBlock& durable) {
+    return !durable.is_intact && durable.block.get_steps().end <= process.opened_checkpoint_step;
+  });
+  EXPECT_TRUE(process.has_gap || is_damaged || has_torn_block)
+      << "the job wrote a snapshot, although it found no gap and no damage";
   if (is_damaged && config.copy_count > 1) return;  // The other copy may have replaced the damaged one by now.
-  EXPECT_LT(count_durable_steps(config, process.store->get_run_id()), end_step)
+  EXPECT_LT(count_durable_steps(blocks, config.copy_count), end_step)
       << "the job wrote a snapshot, although its disks have all output";
 }
 
@@ -349,6 +372,8 @@ void ModelJob::kill_rank(std::uint32_t rank) {
 void ModelJob::stop_rank(std::uint32_t rank) {
   {
     const std::scoped_lock lock(mutex_);
+    // Another thread's fault has come first, and wait_for_killed_processes() may be waiting for this operation.
+    if (processes_[rank]->file_system.is_killed) return;
     epoch_->fail_epoch({StatusCode::kTimeout, "a rank was stopped"});
     processes_[rank]->is_stopped = true;
   }

@@ -91,7 +91,8 @@ class ModelJob {
     std::unique_ptr<storage::OutputStore> store;
     std::set<std::uint64_t> snapshot_steps{0};
     std::atomic<bool> is_stopped = false;
-    bool has_gap = false;  // The start of this epoch has found one.
+    bool has_gap = false;                      // The start of this epoch has found one.
+    std::uint64_t opened_checkpoint_step = 0;  // The latest checkpoint or snapshot at the start of this epoch.
   };
 
   storage::InputAccess make_input_access(int host);
@@ -100,7 +101,7 @@ class ModelJob {
   void run_attempt(Process& process);
   std::uint64_t run_steps(Process& process, storage::StepRange steps);
   // Fails the test unless the disks lack output before `end_step`, which is the only reason for a snapshot, and an
-  // earlier gap or a damaged file explains that.
+  // earlier gap, a damaged file or a torn block before the checkpoint explains that.
   void expect_missing_output(const Process& process, std::uint64_t end_step) const;
   storage::SignalActions exchange_signals(Process& process, std::uint64_t& delayed_signals);
 
