@@ -64,8 +64,8 @@ std::vector<DurableBlock> list_durable_blocks(const ModelJobConfig& config, std:
       if (!storage::parse_part_name(name)) continue;
       // A job uses nothing of a file that another program truncates while it runs.
       if (config.disks[host]->was_truncated(directory.get_path(name))) continue;
-      const std::uint64_t file_bytes = directory.read_status(name).value().byte_count;
       storage::PartReader reader(directory, name);
+      const std::uint64_t file_bytes = reader.get_status().value_or(storage::FileStatus()).byte_count;
       while (const std::optional<storage::StoredBlock> block = reader.read_next_block()) {
         if (block->header.run_id != run_id || block->get_end_offset() > file_bytes) continue;
         const std::vector<storage::Extent> extents = reader.read_index(*block);
