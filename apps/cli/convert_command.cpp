@@ -89,7 +89,7 @@ void add_shard_options(CLI::App& command, ConvertOptions& options) {
   command.option_defaults()->group("Shards");
   command
       .add_option("--steps", options.shards.step_count,
-                  "The number of steps of the replay; by default one for 150,000 events")
+                  "The number of steps of the replay; by default one for 150,000 events, and fewer for over 256 books")
       ->transform(make_integer_range(std::uint64_t{1}, replay::kMaxStepCount))
       ->needs(ranks);
   command

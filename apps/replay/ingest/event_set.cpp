@@ -16,6 +16,7 @@ namespace {
 // A change of the fields or of the runs needs another version.
 constexpr std::string_view kFormatPrefix = "rankscan events ";
 constexpr std::string_view kFormatVersion = "1\n";
+constexpr const char* kLengthenedStepsName = "lengthened steps";  // An attachment without blocks.
 
 struct Attachment {
   std::string name;
@@ -43,7 +44,7 @@ struct StoredDescription {
 }  // namespace
 
 std::string encode_input_description(const InputDescription& description) {
-  const auto& [summary, metadata] = description;
+  const auto& [summary, metadata, has_lengthened_steps] = description;
   StoredDescription stored{summary.event_count,
                            summary.fingerprint,
                            encode_book_names(summary.book_names),
@@ -55,6 +56,7 @@ std::string encode_input_description(const InputDescription& description) {
     Attachment& attachment = stored.attachments.emplace_back(Attachment{name});
     while (blocks.has_next_block()) attachment.blocks.push_back(blocks.read_next_block());
   }
+  if (has_lengthened_steps) stored.attachments.push_back({kLengthenedStepsName});
   const std::vector<std::byte> bytes = encode_fields(stored);
   return std::string(kFormatPrefix)
       .append(kFormatVersion)
@@ -81,6 +83,7 @@ InputDescription decode_input_description(std::string_view text) {
     BlockList& list = description.metadata.attachments[name];
     for (const std::vector<std::byte>& block : blocks) list.append_block(block);
   }
+  description.has_lengthened_steps = description.metadata.attachments.erase(kLengthenedStepsName) != 0;
   return description;
 }
 

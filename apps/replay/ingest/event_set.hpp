@@ -16,6 +16,8 @@ namespace rankscan::replay {
 struct InputDescription {
   EventSummary summary;
   InputMetadata metadata;
+  bool has_lengthened_steps =
+      false;  // No step count was given, and the book count made the steps longer than standard.
 };
 
 [[nodiscard]] std::string encode_input_description(const InputDescription& description);

@@ -15,9 +15,12 @@ constexpr std::uint64_t kMinTaskEventCount = 1 << 18;
 constexpr std::uint64_t kMaxCopyTaskCount = 4096;
 
 Partition choose_partition(const IngestOptions& options, const EventSummary& summary) {
-  return {summary.event_count,
-          options.choose_step_count ? options.choose_step_count(summary.event_count, summary.book_names.size())
-                                    : get_standard_step_count(summary.event_count),
+  const std::uint64_t event_count = summary.event_count;
+  const std::uint64_t book_count = summary.book_names.size();
+  return {event_count,
+          options.choose_step_count ? options.choose_step_count(event_count, book_count)
+                                    : std::min(get_standard_step_count(event_count),
+                                               choose_step_count(event_count, options.partition_count, book_count)),
           options.partition_count};
 }
 
@@ -33,9 +36,11 @@ std::optional<IngestedInput> open_events(StageRunner& stages) {
   return input;
 }
 
-IngestedInput write_events(StageRunner& stages, const Stage& stage, const InputDescription& description,
+IngestedInput write_events(StageRunner& stages, const Stage& stage, InputDescription description,
                            const std::function<void(const TaskContext&, CellPacker&)>& pack_events) {
   const Partition partition = choose_partition(stages.get_options(), description.summary);
+  description.has_lengthened_steps =
+      !stages.get_options().choose_step_count && partition.step_count < get_standard_step_count(partition.event_count);
   const auto write_task = [&](DataSetWriter& writer) {
     CellPacker packer(partition, writer);
     pack_events(writer.get_context(), packer);
@@ -181,10 +186,10 @@ IngestedInput ingest_events(Communicator& communicator,
 }
 
 IngestedInput describe_event_set(DataSet events) {
-  auto [summary, metadata] = decode_input_description(events.get_metadata());
+  auto [summary, metadata, has_lengthened_steps] = decode_input_description(events.get_metadata());
   if (events.get_step_count() > kMaxStepCount) throw InputError("the step count of the events is out of range");
   metadata.annotation_hash = sum_annotation_hashes(events);
-  return {std::move(events), std::move(summary), std::move(metadata)};
+  return {std::move(events), std::move(summary), std::move(metadata), has_lengthened_steps};
 }
 
 }  // namespace rankscan::replay

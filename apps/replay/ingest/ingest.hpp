@@ -35,7 +35,7 @@ struct IngestOptions {
   // Whether an earlier job may have left events or checkpoints. All files are then hashed first, to find those. Equal
   // on all ranks.
   bool resumes = false;
-  // Called on one rank of each host, or on all. By default, the standard step count.
+  // Called on one rank of each host, or on all. By default, the standard steps, or longer ones for many books.
   std::function<std::uint64_t(std::uint64_t event_count, std::uint64_t book_count)> choose_step_count{};
   // For ingest_trades: called on one rank of each host once the events are committed, to save a stage of all ranks. It
   // reads no event, and its result becomes IngestedInput::is_accepted.
@@ -49,6 +49,7 @@ struct IngestedInput {
   DataSet events;
   EventSummary summary;
   InputMetadata metadata;
+  bool has_lengthened_steps = false;  // As in InputDescription.
   bool is_accepted = false;
   // Removes the scratch directory while the job continues. The last copy of this object waits for it.
   std::shared_ptr<std::jthread> cleanup{};

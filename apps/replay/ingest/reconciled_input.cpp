@@ -75,7 +75,8 @@ void ReconciledInput::describe_input(CheckedEvents events) {
       counts.cancellation_count + counts.correction_count + counts.reversal_count == 0;
   store_input_history(events.history, metadata);
   if (const StoredFile* const first = plan.files.empty() ? nullptr : plan.files[0].stored.get()) {
-    const auto& [stored_summary, stored_metadata] = first->description;
+    const EventSummary& stored_summary = first->description.summary;
+    const InputMetadata& stored_metadata = first->description.metadata;
     const auto amounts = stored_metadata.attachments.find(kLegacyAmountsAttachment);
     if (amounts != stored_metadata.attachments.end()) metadata.attachments.insert(*amounts);
     if (plan.files.size() == 1 && stored_summary.book_names == metadata.book_names) {

@@ -44,12 +44,20 @@ std::shared_ptr<const IngestedInput> InputStages::prepare_event_set(bool has_oth
     }
     throw;
   }
-  const auto differs = [](std::uint64_t required, std::uint64_t count) { return required != 0 && required != count; };
-  if (differs(config_.step_count, input->events.get_step_count()) ||
-      differs(config_.partition_count, input->events.get_partition_count())) {
-    input = std::make_shared<const IngestedInput>(rearrange_events(input));
+  const std::uint64_t step_count = select_step_count(*input);
+  if (step_count != input->events.get_step_count() ||
+      (config_.partition_count != 0 && config_.partition_count != input->events.get_partition_count())) {
+    input = std::make_shared<const IngestedInput>(rearrange_events(input, step_count));
   }
   return input;
+}
+
+// With a surcharge the result depends on the steps, so it must not depend on the partition count of a conversion.
+std::uint64_t InputStages::select_step_count(const IngestedInput& input) const {
+  if (config_.step_count != 0) return config_.step_count;
+  return input.has_lengthened_steps && config_.surcharge.is_enabled()
+             ? get_standard_step_count(input.summary.event_count)
+             : input.events.get_step_count();
 }
 
 void InputStages::remove_temporary_sets() const {
@@ -120,12 +128,11 @@ IngestedInput InputStages::import_legacy_shards(bool has_other_launchers) {
   return input;
 }
 
-IngestedInput InputStages::rearrange_events(const std::shared_ptr<const IngestedInput>& input) {
+IngestedInput InputStages::rearrange_events(const std::shared_ptr<const IngestedInput>& input,
+                                            std::uint64_t step_count) {
   IngestOptions options = make_ingest_options(config_.work_directory + "/rearranged.tmp");
   options.replaces_other_set = true;
-  options.choose_step_count = [&](std::uint64_t /*event_count*/, std::uint64_t /*book_count*/) {
-    return config_.step_count != 0 ? config_.step_count : input->events.get_step_count();
-  };
+  options.choose_step_count = [&](std::uint64_t /*event_count*/, std::uint64_t /*book_count*/) { return step_count; };
   IngestedInput result = ingest_events(
       communicator_, [input] { return std::make_unique<EventSetReader>(input); }, options);
   temporary_sets_.push_back(result.events);

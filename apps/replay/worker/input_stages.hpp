@@ -27,7 +27,9 @@ class InputStages {
   [[nodiscard]] IngestedInput ingest_files();
   [[nodiscard]] IngestedInput open_shards();
   [[nodiscard]] IngestedInput import_legacy_shards(bool has_other_launchers);
-  [[nodiscard]] IngestedInput rearrange_events(const std::shared_ptr<const IngestedInput>& input);
+  [[nodiscard]] std::uint64_t select_step_count(const IngestedInput& input) const;
+  [[nodiscard]] IngestedInput rearrange_events(const std::shared_ptr<const IngestedInput>& input,
+                                               std::uint64_t step_count);
   [[nodiscard]] IngestOptions make_ingest_options(const std::string& directory) const;
   // Returns whether the check needs all events, of which it has read those in `events`.
   [[nodiscard]] bool check_range(const std::shared_ptr<const IngestedInput>& input, EventRange events,

@@ -17,6 +17,28 @@ TEST(ReplayManyBooks, EqualsTheSequentialReplay) {
   }
 }
 
+// 400,000 events are 3 standard steps, but 1 step of 4,000 books and 128 partitions.
+TEST(ReplayManyBooks, ConvertLengthensTheStepsWithoutChangingTheFeesOfAPositionLimit) {
+  const TemporaryDirectory directory;
+  const auto convert_events = [&](const char* name, const std::string& options) {
+    std::string path = directory.get_path() / name;
+    EXPECT_EQ(run_rankscan("convert --generate 400000 --books 4000 --ranks 128" + options, {path}).exit_status, 0);
+    return path;
+  };
+  const std::string lengthened = convert_events("lengthened", "");
+  const std::string declared = convert_events("declared", " --steps 1");
+  const std::string limit = " --fee-bps 2.5 --position-limit 300 --surcharge-bps 1.5 --timeout 30s";
+
+  EXPECT_EQ(run_replay("-n 2 --timeout 30s", {"--trades", lengthened})["step_count"], 1);
+  const nlohmann::json expected = run_replay("-n 2 --generate 400000 --books 4000" + limit);
+  const nlohmann::json limited = run_replay("-n 2" + limit, {"--trades", lengthened});
+  EXPECT_EQ(limited["step_count"], 3);
+  EXPECT_EQ(limited["digest"], expected["digest"]);
+  const nlohmann::json single_step = run_replay("-n 2" + limit, {"--trades", declared});
+  EXPECT_EQ(single_step["step_count"], 1);
+  EXPECT_NE(single_step["digest"], expected["digest"]);
+}
+
 TEST(ReplayManyBooks, ResumeRecomputesLostOutput) {
   const TemporaryDirectory directory;
   const std::filesystem::path output = directory.get_path() / "output";
