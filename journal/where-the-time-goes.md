@@ -1,6 +1,6 @@
 # Where the time goes
 
-The night of [the benchmark](../docs/benchmarks.md#the-whole-night): 3 billion rows, 4,096 ranks, 64 virtual machines of 2 cores, default options. Each table is one run, from
+The night of [the benchmark](../docs/reference/benchmarks.md#the-whole-night): 3 billion rows, 4,096 ranks, 64 virtual machines of 2 cores, default options. Each table is one run, from
 `benchmarks/night_timeline.py`, which samples each machine's counters ten times a second.
 
 - A host has **finished** a stage when its last task has ended. The first table precedes that measurement, and takes the time at which a host had used 95% of its user time.

@@ -1,12 +1,12 @@
 # Measurements of version 0.1.0
 
-These runs predate the step loop, so every replay here is in lockstep. [The manual](../../docs/performance.md) has the current
+These runs predate the step loop, so every replay here is in lockstep. [The manual](../../docs/reference/performance.md) has the current
 figures.
 
 Every figure is with the defaults on: `uniform` agreement, encryption and checked arithmetic. Elements are affine maps
 of 128 bytes, and both sides of a comparison run the same operator code and check their results. Times are means unless
 stated. p50 and p99 are of the slowest rank in each step, so p50 can exceed the mean.
-[Benchmarks](../../docs/benchmarks.md) has the method, and [fault-test-logs.md](fault-test-logs.md) the cost of faults.
+[Benchmarks](../../docs/reference/benchmarks.md) has the method, and [fault-test-logs.md](fault-test-logs.md) the cost of faults.
 
 All machines are virtual, with AMD EPYC processors that they share with other virtual machines. Their speed drifts by up
 to 2x within minutes, so only the ratios within one run carry over. The peers are Open MPI 5.0.11 and MPICH 5.0.2.
