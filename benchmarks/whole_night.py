@@ -55,9 +55,11 @@ class Night:
         self.hosts = list(range(arguments.nodes)) if self.is_emulated else [arguments.node_rank]
         self.row_count = arguments.files * arguments.rows_per_file
         self.root: Path = arguments.directory.resolve() / (
-            f"{arguments.files}x{arguments.rows_per_file}-{arguments.nodes}-{arguments.seed}-{arguments.uneven}")
+            f"{arguments.files}x{arguments.rows_per_file}-{arguments.nodes}-{arguments.seed}-{arguments.uneven}"
+            f"-{arguments.accounts}x{arguments.symbols}")
         self.generator = [str(arguments.binaries.resolve() / "generate_trades"), "--files", str(arguments.files),
                           "--rows-per-file", str(arguments.rows_per_file), "--seed", str(arguments.seed),
+                          "--accounts", str(arguments.accounts), "--symbols", str(arguments.symbols),
                           *(["--uneven"] if arguments.uneven else [])]
         self.rankscan = str(arguments.binaries.resolve() / "rankscan")
         self.books_path: Path = arguments.books or self.root / "books.csv"
@@ -101,10 +103,11 @@ class Night:
         """Without FILE_OPTIONS. A host beyond the node ranks is added to the running job."""
         arguments = self.arguments
         role = ["--node-rank", str(host)] if host < arguments.nodes else ["--join"]
+        step_count = arguments.steps or -(-self.row_count * 64 // (150_000 * arguments.nodes))
         return [*self.pin_to_cores(host, 1), self.rankscan, "replay",
                 "-n", str(arguments.ranks or 64 * arguments.nodes), "--nodes", str(arguments.nodes), *role,
                 "--rendezvous", arguments.rendezvous, "--key-file", str(arguments.key_file.resolve()),
-                "--steps", str(arguments.steps or -(-self.row_count * 64 // (150_000 * arguments.nodes))),
+                *([] if arguments.default_steps else ["--steps", str(step_count)]),
                 "--output", "output", "--closing", "closing.csv", "--json", *shlex.split(arguments.options)]
 
     def start_host(self, host: int) -> "subprocess.Popen[str]":
@@ -120,7 +123,8 @@ class Night:
         report: Record = json.loads(max(outputs, key=len) or "{}")  # A host without ranks prints nothing.
         if recorder:
             recorder.write_timeline(self.arguments.timeline, report)
-        return {key: report.get(key) for key in ("stage_seconds", "record_count", "digest", "recovery_count")}
+        keys = ("stage_seconds", "step_count", "record_count", "digest", "recovery_count")
+        return {key: report.get(key) for key in keys}
 
     def run_duckdb(self) -> Record:
         script = f"import duckdb, sys; duckdb.sql('SET threads = {len(self.hosts) * self.arguments.cores};' + " \
@@ -157,12 +161,15 @@ def add_night_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--files", type=int, default=36, help="3,000 in the full night")
     parser.add_argument("--rows-per-file", type=int, default=1_000_000, help="the mean")
     parser.add_argument("--uneven", action="store_true", help="file sizes differ by a factor of 15")
+    parser.add_argument("--accounts", type=int, default=8, help="each has a book for each symbol")
+    parser.add_argument("--symbols", type=int, default=8, help="the symbol count")
     parser.add_argument("--seed", type=int, default=1, help="of the trades")
     parser.add_argument("--books", type=Path, help="the output of 'generate_trades --books', if it exists already")
     parser.add_argument("--nodes", type=int, default=4, help="the host count")
     parser.add_argument("--cores", type=int, default=2, help="of an emulated host")
     parser.add_argument("--ranks", type=int, help="by default 64 for each host")
     parser.add_argument("--steps", type=int, help="by default a host has 2,344 trades in a step, as in the full night")
+    parser.add_argument("--default-steps", action="store_true", help="let the replay choose the step count")
     parser.add_argument("--node-rank", type=int, help="run only this host")
     parser.add_argument("--rendezvous", default="127.0.0.1:7000", help="the address of host 0")
     parser.add_argument("--key-file", type=Path, help="the job key")

@@ -134,3 +134,11 @@ On one machine, 1,024 ranks take 2.07 to 2.40 s where `is_exact` alone took 14.3
 
 **Python misses its factor of 3 with 1.6 µs:** it takes 5.4 to 6.3 times as long as C++, and 2.1 times with 16 µs. A vectorized scan needs two matrix products for each event, and a prediction at least one.
 NumPy took 125 ns for an integer 4x4 product on a loaded machine, so those three alone take longer than the whole C++ step. `einsum` was 4.6 times slower, and with the events on the last axis it was equal.
+
+## The question for 1,000 machines
+Does the night finish on 1,000 machines, where each stage has a million pairs of hosts, and does it survive ten lost hosts and a partition there? Emulated hosts share one
+loopback interface and 32 cores, so they show whether the code works at that count, but not what a million connections and real silences do to the timers.
+
+## The question for the eighth cluster
+What do the release's figures come to: the night three times, eight hosts that are lost at once, and nights of 4,096 and 65,536 books? Their targets name 64 machines, and
+the vectors of many books cross the network there.
