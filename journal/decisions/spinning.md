@@ -21,7 +21,8 @@ Mean µs of a blocking scan with total on 8 elements, two alternating runs, on a
 
 The chosen policy (`ContentionPolicy`) reads the thread's count of involuntary context switches once a millisecond.
 While the count grows, the rank yields after every poll. A stall of 50 µs yields too, which finds a rank that is
-runnable on the same core. After seven yields that each lasted a time slice, the rank sleeps in its waits for 100 ms.
+runnable on the same core. After seven yields that each lasted a time slice, the rank sleeps in its waits for 100 ms
+([a later fix](../bugs/tests/yields-beside-busy-processes.md) extends that period).
 
 Two later runs, on hosts with more steal time, were slower throughout. In one, 32 ranks took 17 to 24 µs, with one busy
 process 32 to 46, 24 ranks with ten busy processes 29 to 34, and two jobs 28 to 50.

@@ -3,6 +3,7 @@
 #include <sched.h>
 #include <sys/resource.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "system/clock.hpp"
@@ -16,10 +17,9 @@ constexpr std::uint64_t kMinPreemptionsForSleep = 4;  // In one sample. Kernel t
 constexpr Nanoseconds kMaxSpinWithoutYieldNs = 50'000;
 // Below the scheduler's shortest time slice, and far above one execution of another rank.
 constexpr Nanoseconds kSlowYieldNs = 500'000;
-// The load balancer usually separates a rank from a CPU-bound process within a series of this many slow yields.
-constexpr int kMaxSlowYieldCount = 6;
-constexpr Nanoseconds kMaxSlowYieldGapNs = 20'000'000;  // A longer gap starts a new series.
-constexpr Nanoseconds kSleepPeriodNs = 100'000'000;
+// Each further slow yield of the series doubles the period, because one rank's yield delays all ranks.
+constexpr Nanoseconds kMinSleepPeriodNs = 100'000'000;
+constexpr Nanoseconds kMaxSleepPeriodNs = 800'000'000;
 constexpr Nanoseconds kSpinBeforeSleepNs = 5'000;
 
 class SystemScheduler final : public Scheduler {
@@ -44,17 +44,22 @@ Scheduler& get_system_scheduler() {
 }
 
 bool ContentionPolicy::continue_spinning(Nanoseconds now, Nanoseconds stall_ns) {
-  if (now < sleep_end_) return stall_ns < kSpinBeforeSleepNs;
+  if (!may_yield(now)) return stall_ns < kSpinBeforeSleepNs;
   // The kernel moves a thread to an idle core when it wakes, but leaves two that yield to each other together.
   if (other_lanes_ns_ == 0 && now - sample_time_ >= kSampleIntervalNs &&
       sample_preemptions(now) >= kMinPreemptionsForSleep)
     return false;
   if (!is_core_shared() && stall_ns < kMaxSpinWithoutYieldNs) return true;
-  const Nanoseconds resume_time = scheduler_.yield_core();
-  if (resume_time - now < kSlowYieldNs + other_lanes_ns_) return true;
-  // Without a preemption, the delay was the hypervisor's or a stop signal's.
-  if (sample_preemptions(resume_time) != 0) record_slow_yield(resume_time);
+  record_yield(now, scheduler_.yield_core());
   return true;
+}
+
+void ContentionPolicy::record_yield(Nanoseconds start_time, Nanoseconds resume_time) {
+  if (resume_time - start_time < kSlowYieldNs + other_lanes_ns_) {
+    ++fast_yield_count_;
+  } else if (sample_preemptions(resume_time) != 0) {  // Otherwise the delay was the hypervisor's or a stop signal's.
+    record_slow_yield(start_time, resume_time);
+  }
 }
 
 std::uint64_t ContentionPolicy::sample_preemptions(Nanoseconds now) {
@@ -65,10 +70,17 @@ std::uint64_t ContentionPolicy::sample_preemptions(Nanoseconds now) {
   return new_count;
 }
 
-void ContentionPolicy::record_slow_yield(Nanoseconds now) {
-  const bool is_same_series = now - std::exchange(slow_yield_time_, now) < kMaxSlowYieldGapNs;
-  slow_yield_count_ = is_same_series ? slow_yield_count_ + 1 : 1;
-  if (slow_yield_count_ > kMaxSlowYieldCount) sleep_end_ = now + kSleepPeriodNs;
+void ContentionPolicy::record_slow_yield(Nanoseconds start_time, Nanoseconds resume_time) {
+  if (std::exchange(fast_yield_count_, 0) > kMaxFastYieldCount || start_time - sleep_end_ >= series_.max_gap_ns) {
+    slow_yield_count_ = 0;
+    sleep_period_ns_ = 0;
+  }
+  if (slow_yield_count_ < series_.max_count) {
+    ++slow_yield_count_;
+  } else {
+    sleep_period_ns_ = std::clamp(2 * sleep_period_ns_, kMinSleepPeriodNs, kMaxSleepPeriodNs);
+  }
+  sleep_end_ = resume_time + sleep_period_ns_;
 }
 
 }  // namespace rankscan::runtime

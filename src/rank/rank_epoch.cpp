@@ -88,8 +88,19 @@ template <typename Function>
   working_set.prefetch_all();
 }
 
+template <typename Function>
+[[gnu::always_inline]] inline bool RankEpoch::try_yield(const Function& yield) {
+  const bool is_timed = policy_.are_yields_timed && lane_contention_.must_time_yield();
+  const Nanoseconds start_time = is_timed ? get_time() : 0;
+  if (is_timed && !lane_contention_.may_yield(start_time)) return false;
+  yield();
+  if (is_timed) lane_contention_.record_yield(start_time, get_time());
+  return true;
+}
+
 [[gnu::hot]] void RankEpoch::wait_until(protocol::PendingCall& pending, protocol::Goal goal,
                                         std::span<const Bytes> caller_memory) {
+  const auto yield_core = [] { invoke_system_call(SYS_sched_yield); };
   Nanoseconds idle_time = 0;
   Nanoseconds progress_time = 0;
   std::uint64_t spin_progress = UINT64_MAX;
@@ -97,15 +108,15 @@ template <typename Function>
   for (unsigned poll_count = 0; !engine_.poll(pending, goal); ++poll_count) {
     const protocol::Blocker blocker = engine_.get_blocker();
     if (!blocker.is_leader && blocker.chain_mask == 0 &&
-        poll_count < std::min<unsigned>(policy_.max_yield_count, blocker.max_yield_count)) {
-      switch_context(caller_memory, [] { invoke_system_call(SYS_sched_yield); });
+        poll_count < std::min<unsigned>(policy_.max_yield_count, blocker.max_yield_count) &&
+        try_yield([&] { switch_context(caller_memory, yield_core); })) {
       continue;
     }
-    const bool may_spin = blocker.is_leader && policy_.spin_ns != 0;
+    bool may_spin = blocker.is_leader && policy_.spin_ns != 0;
     // Ranks that the agent has moved here need the core while this leader waits for them.
     const bool has_migrated_ranks =
         may_spin && engine_.get_lane_control().has_migrated_ranks.load(std::memory_order_relaxed);
-    if (has_migrated_ranks) invoke_system_call(SYS_sched_yield);
+    if (has_migrated_ranks) may_spin = try_yield(yield_core);
     // A wait that ends within the first polls reads no clock.
     constexpr unsigned kPollsPerClockRead = 32;
     const bool is_core_shared = has_migrated_ranks || (contention_ && contention_->is_core_shared());

@@ -49,6 +49,9 @@ class RankEpoch final : public protocol::Platform {
   // Makes a system call that runs other ranks, and limits the cache misses that follow it.
   template <typename Function>
   void switch_context(std::span<const Bytes> caller_memory, const Function& system_call);
+  // Calls `yield` to run the core's other ranks, or returns false if recent yields have run a busy process instead.
+  template <typename Function>
+  bool try_yield(const Function& yield);
   // May yield the core. `stall_ns` is the time since the wait last progressed.
   bool continue_spinning(Nanoseconds now, Nanoseconds stall_ns);
   // Returns when `blocker` may have changed, or at `wake_time`.
@@ -70,6 +73,7 @@ class RankEpoch final : public protocol::Platform {
   std::exception_ptr idle_exception_;
   WaitPolicy policy_;
   std::optional<ContentionPolicy> contention_;  // Unless the lane is bound to a core of its own.
+  ContentionPolicy lane_contention_{get_system_scheduler(), policy_.core_execution_ns, kBoundRankSeries};
   protocol::RankEngine engine_;
   std::optional<DecisionFetcher> fetcher_;
 };

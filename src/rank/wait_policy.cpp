@@ -40,9 +40,14 @@ unsigned choose_yield_count(const protocol::SharedRegion& region) {
 }  // namespace
 
 WaitPolicy choose_wait_policy(const protocol::SharedRegion& region) {
-  return {.core_execution_ns = estimate_core_execution_time(region),
+  // A yield to a busy process loses a time slice, which is many executions of a short lane. In a long lane it is few,
+  // and each rank's reading of the clock would miss the cache.
+  constexpr Nanoseconds kMaxTimedExecutionNs = 1'500'000;
+  const Nanoseconds core_execution_ns = estimate_core_execution_time(region);
+  return {.core_execution_ns = core_execution_ns,
           .spin_ns = choose_spin_duration(region),
-          .max_yield_count = choose_yield_count(region)};
+          .max_yield_count = choose_yield_count(region),
+          .are_yields_timed = core_execution_ns <= kMaxTimedExecutionNs};
 }
 
 }  // namespace rankscan::runtime
