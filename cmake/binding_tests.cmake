@@ -26,7 +26,8 @@ function(add_binding_test name)
     list(PREPEND test_COMMAND sh -c [["$@" || echo "nonzero exit status"]] sh)
   endif()
   add_test(NAME ${name} COMMAND ${test_COMMAND})
-  set_tests_properties(${name} PROPERTIES LABELS bindings TIMEOUT 120 PROCESSORS 2
+  # The timeout bounds a hang. The longest tests wait for 90 s, or start 50 jobs.
+  set_tests_properties(${name} PROPERTIES LABELS bindings TIMEOUT 400 PROCESSORS 2
                        ENVIRONMENT "PYTHONPATH=${PROJECT_BINARY_DIR}/python;PYTHONDONTWRITEBYTECODE=1")
   if(test_EXPECT)
     set_tests_properties(${name} PROPERTIES PASS_REGULAR_EXPRESSION "${test_EXPECT}"

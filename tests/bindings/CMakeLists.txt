@@ -44,7 +44,7 @@ add_binding_test(c_api.exported_symbols COMMAND ${CMAKE_COMMAND} -DNM=${CMAKE_NM
 set_property(TEST c_api.exported_symbols APPEND PROPERTY LABELS no-sanitizer)
 
 if(RANKSCAN_PYTHON)
-  # Three parts, because each test has a timeout of 120 s, which the whole suite can exceed on loaded cores.
+  # Three parts, which run in parallel. Each job in them has a timeout of its own.
   set(pytest env RANKSCAN_BUILD_DIRECTORY=${PROJECT_BINARY_DIR} ${RANKSCAN_PYTHON} -m pytest -p no:cacheprovider
              ${CMAKE_CURRENT_SOURCE_DIR}/python)
   add_binding_test(python.package.calls COMMAND ${pytest} -k three_ranks)

@@ -13,8 +13,12 @@
 
 namespace rankscan::test {
 
-// Bounds a hang. It is no assertion about speed.
+// Bounds a hang. It is no assertion about speed, and a sanitizer makes the same job 3 to 12 times slower.
+#ifdef RANKSCAN_HAS_SANITIZERS
+inline constexpr std::chrono::seconds kProcessTimeout{180};
+#else
 inline constexpr std::chrono::seconds kProcessTimeout{60};
+#endif
 
 // A fresh directory that is removed with its contents.
 class TemporaryDirectory {
