@@ -2,7 +2,7 @@
 // argument is the book count.
 #include <benchmark/benchmark.h>
 
-#include "loop/block_operator.hpp"
+#include "loop/block/block_operator.hpp"
 #include "rankscan/step_loop.hpp"
 #include "replay/kernel/step_kernel.hpp"
 
@@ -42,7 +42,7 @@ void run_kernel(benchmark::State& state) {
     operation.initialize_input(step, block.get());
     for (std::uint64_t rank = 0; rank < kLaneRankCount; ++rank)
       operation.fold_block(program, {.step = step}, &rank, block.get());
-    if constexpr (kIsFold) operation.seal_block(block.get());
+    if constexpr (kIsFold) operation.finish_block(block.get());
   }
   state.counters["event_time"] = {static_cast<double>(event_count),
                                   benchmark::Counter::kIsRate | benchmark::Counter::kInvert};

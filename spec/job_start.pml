@@ -1,4 +1,4 @@
-/* The start of a job without some of its hosts (src/protocol/membership/rendezvous.hpp). Two rendezvous hosts each
+/* The start of a job without some of its hosts (src/protocol/bootstrap/rendezvous.hpp). Two rendezvous hosts each
  * collect joins, and may both build a first membership. A job is confirmed once a majority of all node ranks has
  * accepted the successor of that membership. membership.pml continues from there, and has the retirement by which a
  * remembered job ends; here such a job simply prevents the start.

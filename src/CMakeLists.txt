@@ -3,7 +3,8 @@ include(${PROJECT_SOURCE_DIR}/cmake/layers.cmake)
 add_layer(base fmt::fmt PkgConfig::xxhash)
 add_layer(system rankscan_base nlohmann_json::nlohmann_json Threads::Threads)
 add_layer(operators rankscan_base)
-add_layer(plan rankscan_base)
+add_layer(context rankscan_base)
+add_layer(plan rankscan_context)
 add_layer(protocol rankscan_plan rankscan_operators)
 add_layer(transport rankscan_protocol rankscan_system PkgConfig::sodium)
 add_layer(job rankscan_transport nlohmann_json::nlohmann_json)
@@ -16,8 +17,8 @@ add_layer(loop rankscan_input rankscan_operators rankscan_system nlohmann_json::
 target_link_libraries(rankscan_loop INTERFACE $<LINK_ONLY:rankscan_rank>)
 add_layer(stage rankscan_loop)
 add_layer(c_api)
-add_layer(agent rankscan_job)
-add_layer(launcher rankscan_agent ${RANKSCAN_EVENT_LIBRARY})
+add_layer(agent rankscan_job ${RANKSCAN_EVENT_LIBRARY})
+add_layer(launcher rankscan_agent)
 
 if(RANKSCAN_IPSEC_MB_LIBRARY)
   set_source_files_properties(transport/ipsec_aead.cpp PROPERTIES COMPILE_DEFINITIONS RANKSCAN_HAS_IPSEC_MB)
@@ -34,9 +35,9 @@ add_header_subset(rankscan_support
   base/duration.hpp
   base/field_codec.hpp base/hash_avx2.hpp base/instruction_set.hpp base/prefetch.hpp base/rank_placement.hpp
   base/time.hpp
-  system/clock.hpp system/cpu_quota.hpp system/diagnostic.hpp system/file_descriptor.hpp system/file_io.hpp
-  system/probe_process.hpp system/process_info.hpp system/shared_memory.hpp system/system_call.hpp
-  system/system_error.hpp)
+  system/clock.hpp system/cpu_quota.hpp system/detached_task.hpp system/diagnostic.hpp system/file.hpp
+  system/file_descriptor.hpp system/file_io.hpp system/probe_process.hpp system/process_info.hpp system/random_id.hpp
+  system/shared_memory.hpp system/system_call.hpp system/system_error.hpp)
 target_link_libraries(rankscan_support INTERFACE fmt::fmt PkgConfig::xxhash nlohmann_json::nlohmann_json Threads::Threads
                                                  $<LINK_ONLY:rankscan_stage>)
 

@@ -6,6 +6,7 @@
 #include "cli/launch_options.hpp"
 #include "system/clock.hpp"
 #include "system/polling.hpp"
+#include "system/random_id.hpp"
 #include "transport/address.hpp"
 #include "transport/keys.hpp"
 
@@ -43,7 +44,7 @@ protocol::StatusResponse request_report(const JobClientOptions& options) {
   std::vector<AgentRequest> requests;
   for (const protocol::Address& address : agent::list_contacts(agent::resolve_rendezvous(options.rendezvous, 0))) {
     requests.push_back({address,
-                        {.request_id = transport::generate_random_id(), .should_stop = options.should_stop},
+                        {.request_id = generate_random_id(), .should_stop = options.should_stop},
                         get_monotonic_time() + std::ssize(requests) * kFailoverDelayNs});
   }
   agent::AgentOptions client;

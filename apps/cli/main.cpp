@@ -10,6 +10,7 @@
 #include <system_error>
 
 #include "agent/standalone_agent.hpp"
+#include "agent/supervisor/signal_source.hpp"
 #include "cli/bench_command.hpp"
 #include "cli/convert_command.hpp"
 #include "cli/error_report.hpp"
@@ -25,7 +26,6 @@
 #include "cli/status_command.hpp"
 #include "cli/stop_command.hpp"
 #include "job/rank_messages.hpp"
-#include "launcher/signal_source.hpp"
 #include "rank/agent_spawner.hpp"
 #include "system/error_stream.hpp"
 #include "system/file_descriptor.hpp"
@@ -60,7 +60,7 @@ void flush_standard_output() {
 void handle_termination_as_init() {
   if (::getpid() != 1) return;
   for (int signal = 1; signal < NSIG; ++signal) {
-    if (!launcher::is_termination_signal(signal)) continue;
+    if (!agent::is_termination_signal(signal)) continue;
     const auto exit_process = [](int signal_number) { ::_exit(kSignalStatusOffset + signal_number); };
     if (std::signal(signal, exit_process) == SIG_IGN) std::signal(signal, SIG_IGN);
   }

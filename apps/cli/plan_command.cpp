@@ -22,7 +22,7 @@
 namespace rankscan::cli {
 namespace {
 
-// The verifier executes the programs of all ranks, and tracks dependencies between all pairs of lanes.
+// The verifier executes the routines of all ranks, and tracks dependencies between all pairs of lanes.
 constexpr int kMaxLaneCount = 1 << 15;
 
 struct PlanCommandOptions {

@@ -23,14 +23,14 @@ struct RoundSummary {
   int ports = 0;
   double max_message_vectors = 0;
   int receiver = 0;  // The highest endpoint that receives, whose messages are the example.
-  std::vector<const plan::MessageRecord*> received;
+  std::vector<const plan::MessageDescription*> received;
 };
 
 std::vector<RoundSummary> summarize_rounds(const plan::Verification& verification) {
   std::vector<RoundSummary> rounds(verification.counts.rounds);
   std::map<std::pair<int, int>, int> send_counts;
   std::map<std::pair<int, int>, int> receive_counts;
-  for (const plan::MessageRecord& message : verification.messages) {
+  for (const plan::MessageDescription& message : verification.messages) {
     RoundSummary& round = rounds[message.round];
     round.is_confirm = message.is_confirm;
     ++round.message_count;
@@ -55,7 +55,7 @@ int get_round_bound(const PlanReport& report) {
   return plan::compute_round_bound(report.shape.collective, report.context.topology.get_rank_count());
 }
 
-std::string describe_payload(const plan::MessageRecord& message) {
+std::string describe_payload(const plan::MessageDescription& message) {
   const std::vector<plan::Range>& values = message.values;
   if (values.empty()) return "no payload";
   if (message.has_report) return "prefix and report";
@@ -68,7 +68,7 @@ std::string describe_payload(const plan::MessageRecord& message) {
 
 std::string describe_example(const RoundSummary& round) {
   std::vector<std::string> parts;
-  for (const plan::MessageRecord* message : round.received) {
+  for (const plan::MessageDescription* message : round.received) {
     if (parts.size() == kMaxPrintedSenders) {
       parts.push_back(fmt::format("{} more", round.received.size() - kMaxPrintedSenders));
       break;
@@ -152,7 +152,7 @@ std::string format_rounds(const PlanReport& report) {
   return text;
 }
 
-std::string describe_verdict(const plan::Candidate& candidate, const plan::Candidate& chosen) {
+std::string describe_selection(const plan::Candidate& candidate, const plan::Candidate& chosen) {
   if (&candidate == &chosen) return "chosen";
   if (!candidate.plan.is_pipelined && candidate.excess_rounds > chosen.excess_rounds) return "exceeds the round bound";
   const double excess_percent = 100 * (candidate.estimated_ns / chosen.estimated_ns - 1);
@@ -171,7 +171,7 @@ std::string format_candidates(const PlanReport& report) {
     text += fmt::format(kRow, get_algorithm_name(candidate.plan.algorithm), candidate.plan.radix,
                         candidate.plan.segment_count, candidate.rounds, candidate.ports,
                         fmt::format("{:.1f}", candidate.estimated_ns / 1000),
-                        describe_verdict(candidate, report.candidates.front()));
+                        describe_selection(candidate, report.candidates.front()));
   }
   return text;
 }

@@ -36,7 +36,7 @@ int get_y(int round) { return kTopMargin + round * kRoundHeight; }
 
 // Highlights the payloads that the last endpoint's result depends on.
 std::string draw_messages(const PlanReport& report) {
-  const std::vector<plan::MessageRecord>& messages = report.verification.messages;
+  const std::vector<plan::MessageDescription>& messages = report.verification.messages;
   std::set<int> needed_endpoints{report.context.topology.get_endpoint_count() - 1};
   std::vector<int> round_senders;
   std::string background;

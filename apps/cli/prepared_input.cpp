@@ -146,7 +146,7 @@ void PreparedInput::prepare_trades(const replay::TradeInput& files, replay::Repl
     }
     if (!is_directory) return;
     config.input_form = is_legacy ? InputForm::kLegacyShards : InputForm::kShards;
-    if (is_legacy) config.manifest_file = share_with_ranks(replay::read_whole_file(replay::get_manifest_path(path)));
+    if (is_legacy) config.manifest_file = share_with_ranks(read_whole_file(replay::get_manifest_path(path)));
   } else {
     config.input_form = InputForm::kDeliveredFiles;
     delivered_files_.emplace(files);
@@ -207,7 +207,7 @@ replay::InputConfig PreparedInput::make_local_input(const replay::ReplayConfig& 
 }
 
 std::string PreparedInput::share_with_ranks(Bytes bytes) {
-  replay::File& file = shared_files_.emplace_back(replay::File::create_unnamed(std::filesystem::temp_directory_path()));
+  File& file = shared_files_.emplace_back(File::create_unnamed(std::filesystem::temp_directory_path()));
   file.write_at(0, bytes);
   return file.get_descriptor_path();
 }

@@ -47,7 +47,7 @@ class PreparedInput {
   std::optional<replay::ResolvedInput> delivered_files_;
   std::optional<replay::TemporaryTradeFile> converted_files_;
   std::optional<replay::WorkDirectory> work_directory_;
-  std::vector<replay::File> shared_files_;
+  std::vector<File> shared_files_;
 };
 
 }  // namespace rankscan::cli

@@ -20,7 +20,7 @@
 #include "replay/worker/replay_report.hpp"
 #include "system/diagnostic.hpp"
 #include "system/process_info.hpp"
-#include "transport/keys.hpp"
+#include "system/random_id.hpp"
 
 namespace rankscan::cli {
 namespace {
@@ -107,7 +107,7 @@ int run_replay(ReplayOptions options) {
   replay::ReplayConfig& config = options.config;
   config.is_blocking = options.commit == "blocking";
   config.closing_path = options.input.closing_path;
-  config.launcher_id = transport::generate_random_id();
+  config.launcher_id = generate_random_id();
   replay::check_closing_directory_responds(config);
   replay::create_directory_for_closing_file(config);
   if (!config.export_directory.empty()) {

@@ -1,7 +1,7 @@
 // The identity of a job of `rankscan replay`.
 #pragma once
 
-#include "protocol/membership/job_identity.hpp"
+#include "protocol/bootstrap/job_identity.hpp"
 #include "replay/event_source.hpp"
 #include "replay/input/trade_input.hpp"
 

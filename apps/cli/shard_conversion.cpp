@@ -53,7 +53,7 @@ std::vector<fs::path> list_entries(const fs::path& directory) {
 fs::path lock_directory(const std::string& directory) {
   fs::path path = fs::path(directory) / "incomplete";
   try {
-    std::ignore = replay::File::create_new(path);
+    std::ignore = File::create_new(path);
   } catch (const std::system_error& error) {
     if (error.code() != std::errc::file_exists) throw;
     throw_not_empty(directory);
@@ -99,7 +99,7 @@ protocol::JobIdentity make_job_identity(const replay::TradeInput& input, const S
 }
 
 int run_worker(const std::string& options_path) {
-  const replay::File file = replay::File::open_for_reading(options_path);
+  const File file = File::open_for_reading(options_path);
   std::vector<std::byte> bytes(file.get_size());
   const auto options = replay::decode_intermediate<WorkerOptions>(std::span(bytes).first(file.read_at(0, bytes)));
   replay::TradeInput input = replay::decode_trade_input(options.input);
@@ -119,7 +119,7 @@ replay::EventSummary convert_to_shards(const replay::TradeInput& input, const Sh
   const bool is_new = fs::create_directories(options.directory);
   const fs::path lock_path = lock_directory(options.directory);
   try {
-    if (is_new) replay::sync_parent_directory(fs::canonical(options.directory));
+    if (is_new) sync_parent_directory(fs::canonical(options.directory));
     const replay::WorkDirectory work_directory;
     Communicator communicator = replay::connect_local_job();
     replay::EventSummary summary = write_shards(communicator, input, options, work_directory.get_path() / "scratch");
@@ -139,7 +139,7 @@ int launch_conversion(const replay::TradeInput& input, const ShardOptions& optio
   if (!std::ranges::all_of(list_entries(options.directory), is_set_file)) throw_not_empty(options.directory);
   const replay::ResolvedInput resolved(input);
   const replay::WorkDirectory work_directory;
-  replay::File file = replay::File::create_unnamed(work_directory.get_path());
+  File file = File::create_unnamed(work_directory.get_path());
   file.write_at(0, encode_fields(WorkerOptions{replay::encode_trade_input(resolved.get_input()), options,
                                                work_directory.get_path() / "scratch", launch.node_count > 0}));
   launch.rank_count = launch.get_host_count();

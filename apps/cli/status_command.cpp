@@ -4,9 +4,9 @@
 
 #include <nlohmann/json.hpp>
 
+#include "agent/monitoring/job_report.hpp"
 #include "base/duration.hpp"
 #include "cli/job_client.hpp"
-#include "launcher/job_report.hpp"
 
 namespace rankscan::cli {
 namespace {
@@ -73,7 +73,7 @@ void add_status_command(CLI::App& app) {
   add_job_client_options(*command, options->client);
   command->add_flag("--json", options->is_json, "Print one JSON object");
   command->callback([options] {
-    const Json job = launcher::convert_to_json(request_report(options->client).report.value());
+    const Json job = agent::convert_to_json(request_report(options->client).report.value());
     if (options->is_json) {
       fmt::print("{}\n", job.dump(2));
     } else {

@@ -8,10 +8,10 @@
 #include <memory>
 #include <string_view>
 
+#include "agent/supervisor/report_filter.hpp"
 #include "cli/error_report.hpp"
 #include "common/worker_memory.hpp"
 #include "launcher/launcher.hpp"
-#include "launcher/report_filter.hpp"
 #include "system/file_descriptor.hpp"
 #include "system/system_error.hpp"
 
@@ -24,7 +24,7 @@ constexpr const char* kRunningExecutable = "/proc/self/exe";
 bool is_first_report(const std::string& filter_path, std::string_view message) {
   try {
     const apps::WorkerMemory memory(filter_path);
-    auto& filter = *reinterpret_cast<launcher::ReportFilter*>(memory.get_address());
+    auto& filter = *reinterpret_cast<agent::ReportFilter*>(memory.get_address());
     return filter.record_report(std::hash<std::string_view>()(message));
   } catch (const std::exception&) {
     return true;  // A rank without free memory or descriptors must still report its error.
@@ -49,8 +49,8 @@ CLI::App* add_worker_command(CLI::App& app, const std::string& name, int& exit_s
 }
 
 int launch_workers(job::LaunchOptions options, const std::string& name, std::vector<std::string> arguments,
-                   const launcher::JobExtensions& extensions) {
-  const apps::WorkerMemory filter(sizeof(launcher::ReportFilter));
+                   const agent::JobExtensions& extensions) {
+  const apps::WorkerMemory filter(sizeof(agent::ReportFilter));
   arguments.insert(arguments.begin(), {std::filesystem::read_symlink(kRunningExecutable), name,
                                        fmt::format("{}={}", kFilterOption, filter.get_path())});
   options.is_output_labelled = false;
@@ -58,7 +58,7 @@ int launch_workers(job::LaunchOptions options, const std::string& name, std::vec
   // The installed file may be replaced before a rank restarts. Valgrind emulates open() of this link, but not execve().
   const FileDescriptor executable(
       check_system_call(::open(kRunningExecutable, O_PATH | O_CLOEXEC), "open the running executable"));
-  launcher::JobExtensions worker_extensions = extensions;
+  agent::JobExtensions worker_extensions = extensions;
   // getpid() names another process if /proc belongs to an outer PID namespace.
   worker_extensions.executable = std::filesystem::canonical("/proc/self") / "fd" / std::to_string(executable.get());
   return launcher::run_launcher(options, arguments, worker_extensions);

@@ -6,8 +6,8 @@
 #include <string>
 #include <vector>
 
+#include "agent/supervisor/job_extensions.hpp"
 #include "job/job_options.hpp"
-#include "launcher/job_extensions.hpp"
 
 namespace rankscan::cli {
 
@@ -17,6 +17,6 @@ CLI::App* add_worker_command(CLI::App& app, const std::string& name, int& exit_s
 
 // Runs the subcommand `name` on every rank, with unlabelled output. Returns the job's exit status.
 int launch_workers(job::LaunchOptions options, const std::string& name, std::vector<std::string> arguments,
-                   const launcher::JobExtensions& extensions = {});
+                   const agent::JobExtensions& extensions = {});
 
 }  // namespace rankscan::cli

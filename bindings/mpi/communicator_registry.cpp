@@ -106,7 +106,7 @@ void CommunicatorRegistry::register_communicator(MPI_Comm handle) {
   RANKSCAN_CALL_MPI(MPI_Comm_size, handle, &size);
   if (is_intercommunicator != 0 || size == 1) return;
   CommunicatorState& state = get_state(handle);
-  std::vector<int> world_ranks = state.get_identity().world_ranks;
+  std::vector<int> world_ranks = state.get_descriptor().world_ranks;
   if (world_ranks.empty()) world_ranks = get_world_ranks(handle);
   if (world_ranks.empty()) return;
   Attachment* attachment = pool_.take_unused_attachment(world_ranks);

@@ -36,7 +36,7 @@ class CommunicatorRegistry {
   CommunicatorRegistry(const CommunicatorRegistry&) = delete;
   CommunicatorRegistry& operator=(const CommunicatorRegistry&) = delete;
 
-  // Collective over `handle`, which a blocking function has just created. Its members agree on its identity and on an
+  // Collective over `handle`, which a blocking function has just created. Its members agree on its descriptor and on an
   // attachment to reuse, so that no call on it needs MPI for that.
   void register_communicator(MPI_Comm handle);
 

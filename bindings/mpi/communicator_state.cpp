@@ -22,24 +22,24 @@ std::int64_t derive_id(std::uint64_t id, Derivation derivation, std::uint64_t in
 
 }  // namespace
 
-void CommunicatorState::initialize(CommunicatorIdentity identity, Attachment* attachment) {
-  identity_ = std::move(identity);
+void CommunicatorState::initialize(CommunicatorDescriptor descriptor, Attachment* attachment) {
+  descriptor_ = std::move(descriptor);
   attachment_ = attachment;
 }
 
 std::shared_ptr<CommunicatorState> CommunicatorState::make_duplicate() {
   auto duplicate = std::make_shared<CommunicatorState>(pool_, timeout_);
-  duplicate->identity_ = identity_;
-  duplicate->identity_.id = derive_id(identity_.id, Derivation::kDuplicate, duplicate_count_++);
+  duplicate->descriptor_ = descriptor_;
+  duplicate->descriptor_.id = derive_id(descriptor_.id, Derivation::kDuplicate, duplicate_count_++);
   return duplicate;
 }
 
 void CommunicatorState::attach() noexcept {
   const ScopedWaitLimit wait_limit(timeout_);
   try {
-    const std::int64_t tag = derive_id(identity_.id, Derivation::kAttachment, attachment_count_++);
-    attachment_ = &pool_.create_attachment(identity_.world_ranks, tag);
-    const bool can_keep = pool_.enforce_limits() || identity_.id == kWorldId;
+    const std::int64_t tag = derive_id(descriptor_.id, Derivation::kAttachment, attachment_count_++);
+    attachment_ = &pool_.create_attachment(descriptor_.world_ranks, tag);
+    const bool can_keep = pool_.enforce_limits() || descriptor_.id == kWorldId;
     // Under a weaker agreement level, a failure can end an attachment at different calls on different members.
     std::array<std::int64_t, 3> minima{can_keep ? 1 : 0, call_count_, -call_count_};
     get_communicator().all_reduce(minima, minima, make_min_operator<std::int64_t>()).throw_if_failed();

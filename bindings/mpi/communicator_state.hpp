@@ -14,14 +14,14 @@ namespace rankscan::mpi {
 inline constexpr std::uint64_t kWorldId = 0;
 
 // What the members of a communicator have agreed on when they created it.
-struct CommunicatorIdentity {
+struct CommunicatorDescriptor {
   std::uint64_t id = 0;          // Unique in the job.
   std::vector<int> world_ranks;  // Empty if the communicator's calls are forwarded.
 };
 
-// All members have the same identity and the same outcome of each call, so they replace an attachment before the same
+// All members have the same descriptor and the same outcome of each call, so they replace an attachment before the same
 // call. No method calls MPI. One thread at a time uses the object, because MPI forbids concurrent collectives on one
-// communicator; make_duplicate and get_identity are the exception, and may run beside a nonblocking call.
+// communicator; make_duplicate and get_descriptor are the exception, and may run beside a nonblocking call.
 class CommunicatorState : public std::enable_shared_from_this<CommunicatorState> {
  public:
   // `timeout` limits attach().
@@ -31,10 +31,10 @@ class CommunicatorState : public std::enable_shared_from_this<CommunicatorState>
   ~CommunicatorState() { pool_.release_attachment(attachment_, /*is_reusable=*/true); }
 
   // Precedes the first call. `attachment` is null on all members, or has the same tag on all.
-  void initialize(CommunicatorIdentity identity, Attachment* attachment);
+  void initialize(CommunicatorDescriptor descriptor, Attachment* attachment);
   // Duplicating is collective, so all members derive the same id without a message.
   [[nodiscard]] std::shared_ptr<CommunicatorState> make_duplicate();
-  [[nodiscard]] const CommunicatorIdentity& get_identity() const { return identity_; }
+  [[nodiscard]] const CommunicatorDescriptor& get_descriptor() const { return descriptor_; }
 
   [[nodiscard]] bool needs_attachment() const { return attachment_ == nullptr && failure_.ok(); }
   // Collective. Afterwards there is an attachment or a failure. An attachment that exceeds the pool's limits on any
@@ -55,7 +55,7 @@ class CommunicatorState : public std::enable_shared_from_this<CommunicatorState>
 
   AttachmentPool& pool_;
   std::chrono::nanoseconds timeout_;
-  CommunicatorIdentity identity_;
+  CommunicatorDescriptor descriptor_;
   std::uint64_t duplicate_count_ = 0;
   std::uint64_t attachment_count_ = 0;
   std::int64_t call_count_ = 0;

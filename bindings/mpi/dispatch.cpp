@@ -42,7 +42,7 @@ Route decide_route(const Arguments& arguments, const Reduction& reduction, const
   if (rank_count == 1) return Route::kSingleRank;
   if (arguments.request && !can_execute_nonblocking_calls()) return Route::kUnsupportedFunction;
   if (settings.forwards_short_vectors && is_short_vector(arguments, reduction, rank_count)) return Route::kShortVector;
-  return state.get_identity().world_ranks.empty() ? Route::kUnsupportedCommunicator : Route::kExecuted;
+  return state.get_descriptor().world_ranks.empty() ? Route::kUnsupportedCommunicator : Route::kExecuted;
 }
 
 int count_and_forward_call(const Arguments& arguments, Route route) {

@@ -155,7 +155,8 @@ std::chrono::nanoseconds get_connect_timeout(int rank_count) {
 
 std::optional<Communicator> connect_job() {
   // Threads inherit a binding, so it would confine the program's OpenMP regions to one core. RANKSCAN_NO_PIN=0 is for
-  // single-threaded programs with more ranks than cores, whose calls it makes faster. See journal/mpi-progress.md.
+  // single-threaded programs with more ranks than cores, whose calls it makes faster. See
+  // journal/decisions/mpi-progress.md.
   Bootstrap bootstrap{.may_bind_threads = get_variable("RANKSCAN_NO_PIN") == "0"};
   RANKSCAN_CALL_MPI(MPI_Comm_rank, private_world, &bootstrap.rank);
   RANKSCAN_CALL_MPI(MPI_Comm_size, private_world, &bootstrap.size);

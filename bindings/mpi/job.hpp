@@ -15,7 +15,7 @@ namespace rankscan::mpi {
 struct Settings {
   std::size_t max_bytes = 0;  // The least RANKSCAN_MPI_MAX_BYTES, or 0 if any rank lacks has_native_packing().
   // All ranks have RANKSCAN_MPI_EXECUTE=auto. It makes short independent calls several times faster. It is off by
-  // default because a forwarded call has no agreement, timeout or fixed bits. See journal/mpi-defaults.md.
+  // default because a forwarded call has no agreement, timeout or fixed bits. See journal/bugs/mpi/mpi-defaults.md.
   bool forwards_short_vectors = false;
 };
 

@@ -100,7 +100,7 @@ const void* get_value_mask() noexcept {
 }
 
 // Compares two elements that both differ from themselves. Only operator== knows which bytes are values, so it gets
-// copies in which each NaN that both have is a number. See journal/nan-hides-other-fields.md.
+// copies in which each NaN that both have is a number.
 template <typename T>
 bool are_equal_without_nans(const void* first, const void* second) {
   struct Copy {

@@ -24,7 +24,7 @@ enum class Parenthesisation : std::uint8_t {
   kCanonical,  // The bits depend only on the rank count and the inputs.
   // Sends fewer bytes if the hosts' rank counts are not one power of two. It is off by default because the bits then
   // also depend on the hosts, their cores, the call's shape and the library version. Use it for long vectors whose
-  // results need not be reproduced elsewhere. See journal/canonical-tree.md.
+  // results need not be reproduced elsewhere.
   kLayout,
 };
 

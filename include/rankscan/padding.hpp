@@ -23,7 +23,7 @@ constexpr bool can_clear_padding() noexcept {
 }
 
 // GCC 12.2 clears a long array with a loop, and the padding after that array at wrong offsets. In a union it emits no
-// loop. See journal/gcc-clears-wrong-padding.md.
+// loop.
 template <typename T>
 void clear_padding(T& element) noexcept {
   if constexpr (!std::has_unique_object_representations_v<T> && can_clear_padding<T>()) {

@@ -11,8 +11,8 @@
 #include "system/cpu_quota.hpp"
 #include "system/diagnostic.hpp"
 #include "system/process_info.hpp"
+#include "system/random_id.hpp"
 #include "system/timespec.hpp"
-#include "transport/keys.hpp"
 
 namespace rankscan::agent {
 namespace {
@@ -44,8 +44,7 @@ protocol::AgentCoreOptions make_core_options(const AgentOptions& options, const 
       .rank_count = job.rank_count,
       .host_count = options.host_count,
       .estimated_host_count = options.host_count > 0 ? 1 : job.rank_count / options.local_rank_count,
-      .self = {options.host_id, transport::generate_random_id() | 1U,
-               transport::get_bound_address(network.socket.get())},
+      .self = {options.host_id, generate_random_id() | 1U, transport::get_bound_address(network.socket.get())},
       .capacity = {job.local_rank_count},
       .apply_local_settings =
           [&options](const protocol::JobSettings& running) {
@@ -56,7 +55,7 @@ protocol::AgentCoreOptions make_core_options(const AgentOptions& options, const 
       .is_rendezvous_host = network.is_rendezvous_host,
       .identity = job::get_job_identity(job),
       .contacts = network.contacts,
-      .generate_random_id = transport::generate_random_id,
+      .generate_random_id = generate_random_id,
       .get_max_payload_bytes = get_max_payload_bytes};
   formation.durable_state = options.durable_state;
   formation.launcher_id = options.launcher_id;

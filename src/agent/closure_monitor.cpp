@@ -22,7 +22,7 @@ std::optional<protocol::Cause> ClosureMonitor::find_cause(Nanoseconds now, const
   next_sample_time_ = now + kSampleIntervalNs;
   const protocol::ProgressSample sample = control.sample_progress();
   if (now < failure_time_ && !std::ranges::binary_search(sample.late_ranks, closed_rank_) &&
-      !std::ranges::binary_search(sample.turn_holders, closed_rank_)) {
+      !std::ranges::binary_search(sample.turn_owners, closed_rank_)) {
     return std::nullopt;
   }
   return protocol::Cause{.code = StatusCode::kRankFailed,

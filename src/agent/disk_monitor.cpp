@@ -1,7 +1,8 @@
 #include "agent/disk_monitor.hpp"
 
 #include <algorithm>
-#include <thread>
+
+#include "system/detached_task.hpp"
 
 namespace rankscan::agent {
 namespace {
@@ -9,17 +10,15 @@ namespace {
 constexpr Nanoseconds kMinPollIntervalNs = 200'000;
 constexpr Nanoseconds kMaxPollIntervalNs = 100'000'000;
 
-// Unlike that of std::async, the future does not wait for a blocked thread.
 template <typename Function>
-auto start_thread(Function function) {
-  const auto task = std::make_shared<std::packaged_task<std::invoke_result_t<Function>()>>(std::move(function));
-  auto result = task->get_future();
+auto start_or_run_task(const Function& function) {
   try {
-    std::thread([task] { (*task)(); }).detach();
-  } catch (const std::system_error&) {
-    (*task)();  // The host is at its ulimit -u.
+    return start_detached_task(function);
+  } catch (const std::system_error&) {  // The host is at its ulimit -u.
+    std::packaged_task<std::invoke_result_t<Function>()> task(function);
+    task();
+    return task.get_future();
   }
-  return result;
 }
 
 bool is_ready(const auto& future) { return future.wait_for(std::chrono::seconds(0)) == std::future_status::ready; }
@@ -30,7 +29,7 @@ void DiskMonitor::add_query(Nanoseconds now, const protocol::RankRequest& reques
                             Nanoseconds timeout_ns) {
   queries_.push_back({request, mount, add_duration(now, timeout_ns)});
   if (lookups_.contains(mount) && !is_ready(lookups_[mount])) return;
-  lookups_[mount] = start_thread([mount] { return read_disk_id(mount); });
+  lookups_[mount] = start_or_run_task([mount] { return read_disk_id(mount); });
   start_time_ = now;
 }
 
@@ -51,7 +50,7 @@ std::vector<DiskMonitor::Reply> DiskMonitor::take_replies(Nanoseconds now) {
 }
 
 void DiskMonitor::begin_check(Nanoseconds now, std::vector<std::uint64_t> disk_ids) {
-  check_ = start_thread([disk_ids = std::move(disk_ids)]() mutable {
+  check_ = start_or_run_task([disk_ids = std::move(disk_ids)]() mutable {
     std::erase_if(disk_ids, is_disk_mounted);
     return disk_ids;
   });

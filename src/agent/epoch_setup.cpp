@@ -108,10 +108,10 @@ std::set<int> list_peer_hosts(const protocol::EpochConfig& config) {
   for (const plan::Plan& plan : list_small_call_plans(context)) {
     for (int endpoint = 0; endpoint < context.topology.get_endpoint_count(); ++endpoint) {
       if (config.endpoints[endpoint].host != config.settings.host) continue;
-      const plan::LaneProgram program =
-          plan::build_lane_program(context.topology, plan, 0, endpoint, plan::kNetworkLane);
+      const plan::LaneRoutine routine =
+          plan::build_lane_routine(context.topology, plan, 0, endpoint, plan::kNetworkLane);
       // A pong warms the reverse path, on which the receiver requests retransmissions.
-      for (const plan::Instruction& instruction : program.instructions) {
+      for (const plan::Instruction& instruction : routine.instructions) {
         if (instruction.opcode == plan::Opcode::kSend) hosts.insert(config.endpoints[instruction.peer].host);
       }
     }

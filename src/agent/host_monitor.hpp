@@ -6,10 +6,10 @@
 
 #include "agent/core_balancer.hpp"
 #include "agent/host_epoch.hpp"
+#include "agent/monitoring/straggler_log.hpp"
 #include "agent/placement.hpp"
 #include "agent/rank_server.hpp"
 #include "agent/steal_meter.hpp"
-#include "agent/straggler_log.hpp"
 #include "protocol/status/status_messages.hpp"
 
 namespace rankscan::agent {

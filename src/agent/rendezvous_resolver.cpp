@@ -5,6 +5,7 @@
 #include "base/duration.hpp"
 #include "job/job_options.hpp"
 #include "system/clock.hpp"
+#include "system/detached_task.hpp"
 #include "system/diagnostic.hpp"
 #include "system/polling.hpp"
 #include "system/process_info.hpp"
@@ -90,9 +91,7 @@ std::optional<RendezvousAddresses> RendezvousResolver::on_tick(Nanoseconds now, 
       return has_changed ? std::optional(addresses_) : std::nullopt;
     }
     if (!is_due || lookup_.valid()) return std::nullopt;
-    std::packaged_task<RendezvousAddresses()> task([rendezvous = rendezvous_] { return resolve_names(rendezvous); });
-    lookup_ = task.get_future();
-    std::thread(std::move(task)).detach();
+    lookup_ = start_detached_task([rendezvous = rendezvous_] { return resolve_names(rendezvous); });
   } catch (const std::exception&) {
     // The lookup or the creation of its thread failed. The previous address stays in use until the next attempt.
   }

@@ -4,7 +4,7 @@
 #include <memory>
 #include <optional>
 
-#include "base/host_description.hpp"
+#include "context/host_description.hpp"
 #include "input/host_layout.hpp"
 #include "input/leader_group.hpp"
 #include "input/set_files.hpp"

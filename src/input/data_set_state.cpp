@@ -87,8 +87,8 @@ std::future<bool> DataSetState::start_restoration(std::size_t copy_count) {
   const std::uint64_t partition_count = record_->definition.partition_count;
   PartitionSet available;
   for (const HostCopies& host : placement->copies) available.insert(host.complete);
-  const PartitionSet planned = plan_copies(layout, placement->copies, record_->make_partition_map(layout.rank_count),
-                                           copy_count, false)[layout.own_index];
+  const PartitionSet planned =
+      plan_copies(layout, placement->copies, record_->definition.partition_count, copy_count, false)[layout.own_index];
   PartitionSet partitions = subtract_partitions(planned, placement->copies[layout.own_index].complete);
   partitions = subtract_partitions(partitions, available.get_complement(partition_count));
   if (partitions.get_ranges().empty()) return {};

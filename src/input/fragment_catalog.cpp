@@ -99,17 +99,17 @@ PartitionSet FragmentCatalog::find_complete_partitions(std::span<const ChunkDesc
   return incomplete.get_complement(partition_count);
 }
 
-std::shared_ptr<const storage::File> FragmentCatalog::open_file(std::size_t file_index) const {
+std::shared_ptr<const storage::DirectoryFile> FragmentCatalog::open_file(std::size_t file_index) const {
   std::unique_lock lock(mutex_);
   if (const auto entry = open_files_.find(file_index); entry != open_files_.end()) return entry->second;
   lock.unlock();
   const storage::Directory& directory = directories_[files_[file_index].directory_index];
-  std::optional<storage::File> file = directory.open_file(files_[file_index].name);
+  std::optional<storage::DirectoryFile> file = directory.open_file(files_[file_index].name);
   if (!file) {
     throw std::system_error(ENOENT, std::generic_category(),
                             "cannot open " + directory.get_path(files_[file_index].name));
   }
-  auto shared_file = std::make_shared<const storage::File>(std::move(*file));
+  auto shared_file = std::make_shared<const storage::DirectoryFile>(std::move(*file));
   lock.lock();
   if (open_files_.size() == kMaxOpenFileCount) open_files_.erase(open_files_.begin());
   return open_files_[file_index] = std::move(shared_file);
@@ -118,7 +118,7 @@ std::shared_ptr<const storage::File> FragmentCatalog::open_file(std::size_t file
 void FragmentCatalog::read_fragment(const Fragment& fragment, PartitionRange partitions, PieceReadState& state,
                                     const PieceVisitor& visit) const {
   const FragmentHeader header = fragment.get_header();
-  const std::shared_ptr<const storage::File> file = open_file(fragment.file_index);
+  const std::shared_ptr<const storage::DirectoryFile> file = open_file(fragment.file_index);
   const std::uint64_t table_offset = fragment.offset + sizeof header;
   state.entries.assign(partitions.get_length(), {});
   // What a short read leaves fails the checksums.

@@ -77,7 +77,7 @@ class FragmentCatalog {
     return (chunk_id >> 32U) * (bucket_offsets_.size() - 1) >> 32U;
   }
   [[nodiscard]] std::span<const Fragment> find_fragments(std::uint64_t chunk_id) const;
-  [[nodiscard]] std::shared_ptr<const storage::File> open_file(std::size_t file_index) const;
+  [[nodiscard]] std::shared_ptr<const storage::DirectoryFile> open_file(std::size_t file_index) const;
   void read_fragment(const Fragment& fragment, PartitionRange partitions, PieceReadState& state,
                      const PieceVisitor& visit) const;
 
@@ -89,7 +89,7 @@ class FragmentCatalog {
   PartitionSet held_partitions_;
   std::string fault_;
   mutable std::mutex mutex_;
-  mutable std::map<std::size_t, std::shared_ptr<const storage::File>> open_files_;
+  mutable std::map<std::size_t, std::shared_ptr<const storage::DirectoryFile>> open_files_;
 };
 
 }  // namespace rankscan::input

@@ -8,6 +8,7 @@
 
 #include "input/host_thread.hpp"
 #include "system/clock.hpp"
+#include "system/random_id.hpp"
 
 namespace rankscan::input {
 namespace {
@@ -19,7 +20,8 @@ constexpr std::chrono::milliseconds kWatchdogInterval{20};
 
 }  // namespace
 
-storage::File create_unique_file(const storage::Directory& directory, const std::string& name, bool is_durable) {
+storage::DirectoryFile create_unique_file(const storage::Directory& directory, const std::string& name,
+                                          bool is_durable) {
   constexpr int kMaxAttemptCount = 4;
   for (int attempt = 1;; ++attempt) {
     try {
@@ -28,7 +30,7 @@ storage::File create_unique_file(const storage::Directory& directory, const std:
       } else if (!directory.read_status("")) {
         std::filesystem::create_directories(directory.get_path());
       }
-      if (std::optional<storage::File> file = directory.create_file(name)) return std::move(*file);
+      if (std::optional<storage::DirectoryFile> file = directory.create_file(name)) return std::move(*file);
       throw std::system_error(EEXIST, std::generic_category(), "cannot create " + directory.get_path(name));
     } catch (const std::system_error& error) {
       // Another host may be removing an earlier set, and with it the empty directory.
@@ -92,7 +94,7 @@ class FragmentStore::Files {
 
  private:
   void create_files() {
-    stem_ = format_file_stem(options_.key, storage::generate_unique_id());
+    stem_ = format_file_stem(options_.key, generate_random_id());
     cell_file_ = create_unique_file(directory_, stem_ + std::string(kCellFileSuffix), options_.must_synchronise);
     index_file_ = create_unique_file(directory_, stem_ + std::string(kIndexFileSuffix), false);
     byte_count_ = 0;
@@ -102,8 +104,8 @@ class FragmentStore::Files {
   StoreOptions options_;
   storage::Directory directory_;
   std::string stem_;
-  std::optional<storage::File> cell_file_;
-  std::optional<storage::File> index_file_;
+  std::optional<storage::DirectoryFile> cell_file_;
+  std::optional<storage::DirectoryFile> index_file_;
   std::uint64_t byte_count_ = 0;
   std::vector<IndexEntry> entries_;  // That the index lacks.
 };

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "base/aligned_buffer.hpp"
-#include "base/host_description.hpp"
+#include "context/host_description.hpp"
 #include "input/fragment_index.hpp"
 #include "storage/io/directory.hpp"
 #include "storage/io/io_thread.hpp"
@@ -24,7 +24,8 @@ struct StoreOptions {
 };
 
 // It also creates the directory, with `is_durable` durably. `name` is random. Throws std::system_error.
-storage::File create_unique_file(const storage::Directory& directory, const std::string& name, bool is_durable);
+storage::DirectoryFile create_unique_file(const storage::Directory& directory, const std::string& name,
+                                          bool is_durable);
 
 // Thread-safe. Once a file operation has failed or timed out, every method that waits throws its exception.
 class FragmentStore {

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "base/copy_placement.hpp"
+#include "storage/partition_map.hpp"
 
 namespace rankscan::input {
 namespace {
@@ -44,7 +45,8 @@ std::vector<std::uint64_t> list_boundaries(std::span<const HostCopies> copies) {
 
 }  // namespace
 
-std::vector<PartitionSet> list_running_partitions(const HostLayout& layout, const PartitionMap& map) {
+std::vector<PartitionSet> list_running_partitions(const HostLayout& layout, std::uint64_t partition_count) {
+  const PartitionMap map{static_cast<std::uint32_t>(partition_count), static_cast<std::uint32_t>(layout.rank_count)};
   std::vector<PartitionSet> partitions(layout.leaders.size());
   const auto get_first_partition = [&](std::size_t run_index) {
     const int rank = run_index < layout.rank_runs.size() ? layout.rank_runs[run_index].first_rank : layout.rank_count;
@@ -57,11 +59,11 @@ std::vector<PartitionSet> list_running_partitions(const HostLayout& layout, cons
 }
 
 std::vector<PartitionSet> plan_copies(const HostLayout& layout, std::span<const HostCopies> copies,
-                                      const PartitionMap& map, std::size_t copy_count, bool needs_running_host) {
+                                      std::uint64_t partition_count, std::size_t copy_count, bool needs_running_host) {
   const auto host_count = static_cast<int>(layout.leaders.size());
   const auto draining_count = static_cast<int>(std::ranges::count(layout.leaders, true, &HostLeader::is_draining));
   const int candidate_count = static_cast<int>(std::min<std::size_t>(copy_count, host_count)) + draining_count;
-  const std::vector<PartitionSet> running = list_running_partitions(layout, map);
+  const std::vector<PartitionSet> running = list_running_partitions(layout, partition_count);
   const std::vector<std::uint64_t> boundaries = list_boundaries(copies);
   std::vector<PartitionSet> plan(host_count);
   std::vector<int> chosen;

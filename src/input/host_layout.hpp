@@ -7,9 +7,8 @@
 #include <tuple>
 #include <vector>
 
-#include "base/host_description.hpp"
-#include "base/partition_map.hpp"
 #include "base/time.hpp"
+#include "context/host_description.hpp"
 #include "input/partition_set.hpp"
 #include "protocol/epoch_config.hpp"
 
@@ -70,13 +69,14 @@ struct SetPlacement {
 };
 
 // By host index.
-[[nodiscard]] std::vector<PartitionSet> list_running_partitions(const HostLayout& layout, const PartitionMap& map);
+[[nodiscard]] std::vector<PartitionSet> list_running_partitions(const HostLayout& layout,
+                                                                std::uint64_t partition_count);
 
 // Returns for each host the partitions that it should store: each partition is on `copy_count` hosts that are not
 // draining, or on all of those. Existing copies stay where they are. Further ones go to the host that runs the
 // partition, and then to those that would take it over. With `needs_running_host`, that host has one in any case.
 [[nodiscard]] std::vector<PartitionSet> plan_copies(const HostLayout& layout, std::span<const HostCopies> copies,
-                                                    const PartitionMap& map, std::size_t copy_count,
+                                                    std::uint64_t partition_count, std::size_t copy_count,
                                                     bool needs_running_host);
 
 }  // namespace rankscan::input

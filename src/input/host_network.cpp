@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <thread>
 
-#include "base/lane.hpp"
-#include "base/loop_state.hpp"
+#include "context/lane.hpp"
+#include "context/loop_state.hpp"
 #include "system/clock.hpp"
 #include "system/diagnostic.hpp"
 

@@ -6,10 +6,11 @@
 #include <optional>
 #include <vector>
 
-#include "base/loop_reporter.hpp"
+#include "context/loop_reporter.hpp"
 #include "input/copy_server.hpp"
 #include "input/data_set_state.hpp"
 #include "input/leader_election.hpp"
+#include "system/random_id.hpp"
 
 namespace rankscan::input {
 
@@ -69,7 +70,7 @@ class HostNetwork {
   void restore_copies(const LeaderContext& context, std::size_t max_copy_count, Nanoseconds end_time);
   void replace_draining_copies(const LeaderContext& context);
 
-  std::uint64_t process_id_ = storage::generate_unique_id();
+  std::uint64_t process_id_ = generate_random_id();
   std::shared_ptr<CopyClient> client_ = std::make_shared<CopyClient>();
   std::shared_ptr<CopyServer> server_;
   std::vector<std::weak_ptr<DataSetState>> sets_;  // In the order of their commits.

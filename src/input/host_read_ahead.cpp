@@ -14,7 +14,7 @@ constexpr std::uint64_t kAlignmentBytes = 64 << 10U;
 void HostReadAhead::begin_placement(std::shared_ptr<const SetPlacement> placement) {
   placement_ = std::move(placement);
   const HostLayout& layout = *placement_->layout;
-  partitions_ = list_running_partitions(layout, record_->make_partition_map(layout.rank_count))[layout.own_index];
+  partitions_ = list_running_partitions(layout, record_->definition.partition_count)[layout.own_index];
   if (scope_ == Scope::kFurtherCopies) {
     partitions_ = subtract_partitions(placement_->copies[layout.own_index].complete, partitions_);
   }

@@ -9,8 +9,8 @@
 
 #include "base/duration.hpp"
 #include "base/field_codec.hpp"
-#include "base/lane.hpp"
-#include "base/loop_state.hpp"
+#include "context/lane.hpp"
+#include "context/loop_state.hpp"
 #include "rankscan/builtin_operators.hpp"
 #include "rankscan/recovery.hpp"
 #include "system/clock.hpp"

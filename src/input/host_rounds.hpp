@@ -12,7 +12,7 @@
 #include <utility>
 #include <vector>
 
-#include "base/loop_reporter.hpp"
+#include "context/loop_reporter.hpp"
 #include "input/copy_client.hpp"
 #include "rankscan/tasks.hpp"
 #include "storage/rank_group.hpp"

@@ -6,7 +6,7 @@
 #include <memory>
 #include <type_traits>
 
-#include "base/host_description.hpp"
+#include "context/host_description.hpp"
 #include "storage/io/directory.hpp"
 #include "storage/io/io_thread.hpp"
 

@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "base/field_codec.hpp"
-#include "base/lane.hpp"
-#include "base/loop_state.hpp"
+#include "context/lane.hpp"
+#include "context/loop_state.hpp"
 
 namespace rankscan::input {
 namespace {

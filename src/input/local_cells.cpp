@@ -74,7 +74,7 @@ std::vector<storage::InputHost> list_input_hosts(const DataSetState& set) {
   const SetRecord& record = *set.get_record();
   const HostLayout& layout = *placement->layout;
   std::vector<PartitionSet> planned =
-      plan_copies(layout, placement->copies, record.make_partition_map(layout.rank_count), record.copy_count, false);
+      plan_copies(layout, placement->copies, record.definition.partition_count, record.copy_count, false);
   std::vector<storage::InputHost> hosts;
   for (std::size_t host = 0; host < planned.size(); ++host) {
     planned[host].insert(placement->copies[host].complete);

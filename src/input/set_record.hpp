@@ -6,7 +6,6 @@
 #include <tuple>
 #include <vector>
 
-#include "base/partition_map.hpp"
 #include "input/fragment.hpp"
 #include "storage/io/directory.hpp"
 
@@ -50,9 +49,6 @@ struct SetRecord {
   std::vector<std::uint32_t> chunk_counts{};        // By task.
   std::vector<std::vector<std::byte>> summaries{};  // By task.
 
-  [[nodiscard]] PartitionMap make_partition_map(int rank_count) const {
-    return {static_cast<std::uint32_t>(definition.partition_count), static_cast<std::uint32_t>(rank_count)};
-  }
   [[nodiscard]] std::uint64_t compute_fingerprint() const;
   // It also covers the definition and the summaries.
   [[nodiscard]] std::uint64_t compute_content_hash() const;

@@ -4,8 +4,8 @@
 #include <string>
 #include <tuple>
 
+#include "protocol/bootstrap/job_identity.hpp"
 #include "protocol/epoch_config.hpp"
-#include "protocol/membership/job_identity.hpp"
 
 namespace rankscan::job {
 

@@ -9,6 +9,7 @@
 #include <nlohmann/json.hpp>
 
 #include "job/foreign_job.hpp"
+#include "system/random_id.hpp"
 #include "transport/keys.hpp"
 #include "transport/udp_socket.hpp"
 
@@ -64,7 +65,7 @@ nlohmann::json describe_first_host(ForeignJob& job, const std::vector<std::strin
       job.agent_socket = transport::bind_udp_socket(any_address);
       rendezvous = fmt::format("{}:{}", get_host_name(), transport::get_bound_address(job.agent_socket.get()).port);
     }
-    return {{"identity", transport::generate_random_id()},
+    return {{"identity", generate_random_id()},
             {"rendezvous", rendezvous},
             {"keys", key_file.empty() ? encrypt_new_key(public_keys) : nlohmann::json()}};
   } catch (const Error& error) {

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "job/rank_messages.hpp"
-#include "protocol/membership/job_identity.hpp"
+#include "protocol/bootstrap/job_identity.hpp"
 
 namespace rankscan::job {
 

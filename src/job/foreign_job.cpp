@@ -10,8 +10,8 @@
 #include <sstream>
 
 #include "system/process_info.hpp"
+#include "system/random_id.hpp"
 #include "system/unix_socket.hpp"
-#include "transport/keys.hpp"
 
 namespace rankscan::job {
 namespace {
@@ -274,8 +274,7 @@ std::string shift_rendezvous(const std::string& rendezvous, std::uint64_t index)
 }
 
 ForeignJob detect_foreign_job(const Environment& environment) {
-  ForeignJob job{.options = read_launch_options(environment),
-                 .identity = std::to_string(transport::generate_random_id())};
+  ForeignJob job{.options = read_launch_options(environment), .identity = std::to_string(generate_random_id())};
   const LauncherVariables* const launcher = select_launcher(environment);
   refuse_unsupported_launcher(environment, launcher);
   if (launcher != nullptr) {

@@ -7,10 +7,10 @@
 #include <vector>
 
 #include "base/duration.hpp"
-#include "base/relocation.hpp"
+#include "context/relocation.hpp"
 #include "plan/planner.hpp"
+#include "protocol/bootstrap/job_identity.hpp"
 #include "protocol/epoch_config.hpp"
-#include "protocol/membership/job_identity.hpp"
 
 namespace rankscan::job {
 

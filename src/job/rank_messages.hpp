@@ -7,8 +7,8 @@
 #include <variant>
 #include <vector>
 
-#include "base/committed_output.hpp"
-#include "base/relocation.hpp"
+#include "context/committed_output.hpp"
+#include "context/relocation.hpp"
 #include "protocol/decision.hpp"
 #include "rankscan/options.hpp"
 #include "system/mount_table.hpp"

@@ -10,17 +10,19 @@
 #include <thread>
 
 #include "agent/epoch_setup.hpp"
+#include "agent/supervisor/supervisor.hpp"
 #include "base/rank_placement.hpp"
 #include "job/trace_writer.hpp"
 #include "launcher/completed_jobs.hpp"
+#include "launcher/launch_requirements.hpp"
 #include "launcher/state_writer.hpp"
-#include "launcher/supervisor.hpp"
 #include "system/clock.hpp"
 #include "system/diagnostic.hpp"
 #include "system/error_stream.hpp"
 #include "system/polling.hpp"
 #include "system/process_groups.hpp"
 #include "system/process_info.hpp"
+#include "system/random_id.hpp"
 #include "system/system_error.hpp"
 #include "transport/keys.hpp"
 
@@ -28,43 +30,6 @@ namespace rankscan::launcher {
 namespace {
 
 constexpr int kCommandNotFoundStatus = 127;
-
-void validate_options(const job::LaunchOptions& options) {
-  if (options.get_host_count() > options.rank_count) {
-    throw Error(StatusCode::kInvalidArgument, fmt::format("{} hosts need at least as many ranks, but -n is {}",
-                                                          options.get_host_count(), options.rank_count));
-  }
-  if (options.node_count > 0 && (options.node_rank < 0 || options.node_rank >= options.node_count)) {
-    throw Error(StatusCode::kInvalidArgument,
-                fmt::format("--node-rank is {}, expected 0 to {}", options.node_rank, options.node_count - 1));
-  }
-  if (options.local_rank_count > options.rank_count - options.get_host_count() + 1) {
-    throw Error(StatusCode::kInvalidArgument,
-                fmt::format("--local-ranks is {}, but -n is {} and each of the {} hosts needs a rank",
-                            options.local_rank_count, options.rank_count, options.get_host_count()));
-  }
-  const Nanoseconds start_timeout_ns = job::get_start_timeout(options);
-  const Nanoseconds recover_timeout_ns = job::get_recover_timeout(options, true);
-  if (start_timeout_ns != kNever && start_timeout_ns >= recover_timeout_ns) {
-    throw Error(StatusCode::kInvalidArgument,
-                fmt::format("--start-timeout is {}, expected never or less than --recover-timeout, which is {}",
-                            format_duration(start_timeout_ns), format_duration(recover_timeout_ns)));
-  }
-  if (options.link.delay_ns == kNever || options.link.jitter_ns == kNever) {
-    throw Error(StatusCode::kInvalidArgument, "--link-delay and --link-jitter must be finite");
-  }
-}
-
-std::size_t count_required_descriptors(const job::LaunchOptions& options) {
-  constexpr std::size_t kFixedCount = 32;
-  const std::size_t local_rank_count =
-      std::max(options.local_rank_count, (options.rank_count - 1) / options.get_host_count() + 1);
-  // A connection; two pipes; and the sockets of the current and the next epoch.
-  const std::size_t count_per_rank = 1 + (options.is_output_labelled ? 2 : 0) + (options.plan.is_flat ? 2 : 0);
-  const std::size_t spawn_count = options.is_output_labelled ? std::min(local_rank_count, kMaxSpawnBatchSize) : 0;
-  return kFixedCount + std::max<std::size_t>(local_rank_count * count_per_rank + spawn_count,
-                                             std::size_t{2} * options.virtual_node_count);
-}
 
 // The launcher's environment without the variables that describe a rank of an enclosing job.
 std::vector<std::string> copy_environment() {
@@ -92,7 +57,7 @@ std::vector<int> list_initial_ranks(const job::LaunchOptions& options, int host_
 int generate_spare_host_id(bool is_added) {
   constexpr std::uint64_t kIdentifierCount = 999'000'000;
   return (is_added ? protocol::kFirstAddedHostId : protocol::kFirstSpareHostId) +
-         static_cast<int>(transport::generate_random_id() % kIdentifierCount);
+         static_cast<int>(generate_random_id() % kIdentifierCount);
 }
 
 // Unwinding would allocate again, and so would abort the agent, as would an exception in its output thread.
@@ -103,7 +68,7 @@ int generate_spare_host_id(bool is_added) {
 
 class Launcher {
  public:
-  Launcher(job::LaunchOptions options, RankCommand command, JobExtensions extensions);
+  Launcher(job::LaunchOptions options, agent::RankCommand command, agent::JobExtensions extensions);
   Launcher(const Launcher&) = delete;
   Launcher& operator=(const Launcher&) = delete;
   ~Launcher() { signal_agents(SIGKILL); }
@@ -118,7 +83,7 @@ class Launcher {
     int hung_sample_count = 0;
     int exiting_sample_count = 0;
     std::optional<protocol::TerminationReason> termination;  // Set once no restart remains.
-    std::vector<int> completed_ranks;                        // See LauncherContext.
+    std::vector<int> completed_ranks;                        // See agent::LauncherContext.
   };
 
   void bind_networks();
@@ -138,28 +103,29 @@ class Launcher {
   void signal_agents(int signal) const;
 
   job::LaunchOptions options_;
-  RankCommand command_;
-  JobExtensions extensions_;
+  agent::RankCommand command_;
+  agent::JobExtensions extensions_;
   protocol::Key key_;
   // Resolved before signals_ blocks the signals, so that they end the wait for the name.
   agent::RendezvousAddresses rendezvous_addresses_ =
       options_.node_count > 0 ? agent::resolve_rendezvous(options_.rendezvous, job::get_recover_timeout(options_, true))
                               : agent::RendezvousAddresses{};
-  std::uint64_t launcher_id_ = transport::generate_random_id() | 1U;
+  std::uint64_t launcher_id_ = generate_random_id() | 1U;
   std::optional<StateFile> state_file_;  // Only with --nodes.
-  std::vector<HostMemory> memories_ = HostMemory::create(options_, std::max(options_.virtual_node_count, 1));
-  std::shared_ptr<JobStatus> job_status_ = JobStatus::create();
-  HangPolicy hang_policy_{options_, job_status_->get_relocation()};
+  std::vector<agent::HostMemory> memories_ =
+      agent::HostMemory::create(options_, std::max(options_.virtual_node_count, 1));
+  std::shared_ptr<agent::JobStatus> job_status_ = agent::JobStatus::create();
+  agent::HangPolicy hang_policy_{options_, job_status_->get_relocation()};
   std::optional<job::TraceFile> trace_;
   FileDescriptor metrics_listener_;
-  SignalSource signals_;
+  agent::SignalSource signals_;
   std::vector<Host> hosts_;
   std::map<pid_t, std::size_t> hosts_by_process_;
   bool is_terminating_ = false;  // The agents have been sent a termination signal.
   Nanoseconds kill_time_ = kNever;
 };
 
-Launcher::Launcher(job::LaunchOptions options, RankCommand command, JobExtensions extensions)
+Launcher::Launcher(job::LaunchOptions options, agent::RankCommand command, agent::JobExtensions extensions)
     : options_(std::move(options)),
       command_(std::move(command)),
       extensions_(std::move(extensions)),
@@ -177,7 +143,7 @@ Launcher::Launcher(job::LaunchOptions options, RankCommand command, JobExtension
     memories_.front().store_state(encode_fields(state_file_->load_state()));
   }
   bind_networks();
-  if (!options_.metrics_address.empty()) metrics_listener_ = listen_for_metrics(options_.metrics_address);
+  if (!options_.metrics_address.empty()) metrics_listener_ = agent::listen_for_metrics(options_.metrics_address);
   command_.environment.push_back(fmt::format("RANKSCAN_LAUNCH_ID={:016x}", launcher_id_));
   if (options_.max_restarts > 0 || options_.node_count > 0 || options_.takeover_after_ns != kNever) {
     command_.environment.emplace_back("RANKSCAN_MAY_RESTART=1");
@@ -227,7 +193,7 @@ int Launcher::run() {
       kill_time_ = kNever;
     }
   }
-  delay_termination_signals();
+  agent::delay_termination_signals();
   protocol::LauncherResult result = job_status_->get_result();
   const std::optional<protocol::Membership> membership = memories_.front().load_state().membership;
   result.has_committed_output = options_.node_count > 0 && membership && membership->outputs.has_launcher(launcher_id_);
@@ -282,7 +248,7 @@ void Launcher::run_agent(std::size_t index, pid_t launcher) {
   for (Host& other : hosts_) other.network = {};
 
   const std::vector<int> ranks = list_initial_ranks(options_, host.host_id);
-  const std::string socket_name = fmt::format("rankscan-{:016x}", transport::generate_random_id());
+  const std::string socket_name = fmt::format("rankscan-{:016x}", generate_random_id());
   command_.environment.insert(
       command_.environment.end(),
       {fmt::format("RANKSCAN_SIZE={}", options_.rank_count), fmt::format("RANKSCAN_HOST={}", host.host_id),
@@ -291,7 +257,7 @@ void Launcher::run_agent(std::size_t index, pid_t launcher) {
 
   StateWriter writer(state_file_ ? &*state_file_ : nullptr, memories_[index],
                      [this] { return hang_policy_.get_store_timeout(); });
-  Supervisor supervisor(
+  agent::Supervisor supervisor(
       {.job = options_,
        .host_id = host.host_id,
        .host_count = options_.get_host_count(),
@@ -320,19 +286,19 @@ void Launcher::on_signal(int signal) {
   // The agents lead background process groups, which the terminal does not signal.
   if (signal == SIGTSTP) {
     signal_agents(SIGSTOP);
-    std::set<pid_t> programs;
-    for (const HostMemory& memory : memories_) programs.merge(memory.list_programs());
+    std::set<pid_t> connected_processes;
+    for (const agent::HostMemory& memory : memories_) connected_processes.merge(memory.list_connected_processes());
     // A wrapper such as script(1) would stop itself once it resumes and finds that its program had stopped.
-    std::erase_if(programs, has_other_terminal);
+    std::erase_if(connected_processes, has_other_terminal);
     const SignalTargets targets = find_signal_targets(
-        programs, [&](pid_t /*process*/, pid_t group) { return !hosts_by_process_.contains(group); });
+        connected_processes, [&](pid_t /*process*/, pid_t group) { return !hosts_by_process_.contains(group); });
     targets.send_signal(SIGSTOP);
     std::raise(SIGSTOP);
     targets.send_signal(SIGCONT);
     signal_agents(SIGCONT);
     return;
   }
-  if (is_termination_signal(signal)) {
+  if (agent::is_termination_signal(signal)) {
     job_status_->record_termination_signal(signal);
     is_terminating_ = true;
     // The agents kill their ranks first.
@@ -374,17 +340,18 @@ void Launcher::kill_orphaned_groups(std::size_t index, pid_t agent, Nanoseconds 
     return environment.find(fmt::format("RANKSCAN_LAUNCH_ID={:016x}", launcher_id_) + '\0') != std::string::npos &&
            environment.find(fmt::format("RANKSCAN_HOST={}", hosts_[index].host_id) + '\0') != std::string::npos;
   };
-  const std::set<pid_t> programs = memories_[index].list_programs();
-  const SignalTargets targets = find_signal_targets(programs, [&](pid_t process, pid_t group) {
+  const std::set<pid_t> connected_processes = memories_[index].list_connected_processes();
+  const SignalTargets targets = find_signal_targets(connected_processes, [&](pid_t process, pid_t group) {
     return group != agent && !hosts_by_process_.contains(group) &&
-           (programs.contains(process) || has_host_environment(process));
+           (connected_processes.contains(process) || has_host_environment(process));
   });
   targets.send_signal(SIGKILL);
   const Nanoseconds deadline = add_duration(get_monotonic_time(), timeout_ns);
   for (const pid_t group : targets.groups)
     reap_orphans(index, -group, std::max<Nanoseconds>(deadline - get_monotonic_time(), 0));
   // A program need not be a child of the launcher.
-  while (!std::ranges::all_of(memories_[index].list_programs(), has_process_exited) && get_monotonic_time() < deadline)
+  while (!std::ranges::all_of(memories_[index].list_connected_processes(), has_process_exited) &&
+         get_monotonic_time() < deadline)
     std::this_thread::sleep_for(std::chrono::milliseconds(1));
 }
 
@@ -410,12 +377,13 @@ void Launcher::reap_orphans(std::size_t index, pid_t target, Nanoseconds timeout
 
 void Launcher::kill_hung_agents() {
   for (const auto& [process, index] : hosts_by_process_) {
-    const AgentActivity activity = job_status_->take_agent_activity(static_cast<int>(index));
-    const bool is_hung =
-        activity != AgentActivity::kRunning && (activity == AgentActivity::kNone || is_process_stopped(process));
+    const agent::AgentActivity activity = job_status_->take_agent_activity(static_cast<int>(index));
+    const bool is_hung = activity != agent::AgentActivity::kRunning &&
+                         (activity == agent::AgentActivity::kNone || is_process_stopped(process));
     int& sample_count = hosts_[index].hung_sample_count;
     sample_count = is_hung ? sample_count + 1 : 0;
-    const bool is_unneeded = job_status_->is_agent_dismissed(index) && activity != AgentActivity::kFlushingOutput;
+    const bool is_unneeded =
+        job_status_->is_agent_dismissed(index) && activity != agent::AgentActivity::kFlushingOutput;
     if (!is_unneeded && !hang_policy_.should_kill(sample_count)) continue;
     // Only this agent can relay the last output of a rank that has completed, and a restart would run the rank again.
     const bool should_resume = !is_unneeded && is_process_stopped(process) && has_completed_rank(index);
@@ -432,7 +400,7 @@ void Launcher::abandon_blocked_agents() {
     const bool has_finished = job_status_->has_agent_finished(index);
     if (!hang_policy_.should_abandon(sample_count, has_finished || is_job_ending())) return false;
     ::kill(-process, SIGKILL);
-    const std::string message = fmt::format("the agent of host {} {}", hosts_[index].host_id, kBlockedExitText);
+    const std::string message = fmt::format("the agent of host {} {}", hosts_[index].host_id, agent::kBlockedExitText);
     if (has_finished) {
       print_diagnostic("warning: " + message);
     } else {
@@ -453,7 +421,7 @@ bool Launcher::has_completed_rank(std::size_t index) const {
 
 // The other hosts may already have this host's result, so no rank can run again and repeat its output.
 bool Launcher::is_result_final(std::size_t index) const {
-  const HostMemory& memory = memories_[index];
+  const agent::HostMemory& memory = memories_[index];
   return job_status_->has_agreed_outcome() || memory.get_completion_flag() || memory.have_all_ranks_succeeded();
 }
 
@@ -495,11 +463,11 @@ void Launcher::signal_agents(int signal) const {
 }  // namespace
 
 int run_launcher(const job::LaunchOptions& options, const std::vector<std::string>& arguments,
-                 const JobExtensions& extensions) {
-  const std::optional<std::string> executable = find_executable(extensions.executable.value_or(arguments.at(0)));
+                 const agent::JobExtensions& extensions) {
+  const std::optional<std::string> executable = agent::find_executable(extensions.executable.value_or(arguments.at(0)));
   if (!executable) {
     const std::string local_path = "./" + arguments[0];
-    const std::string hint = find_executable(local_path) ? " in PATH; did you mean " + local_path + "?" : "";
+    const std::string hint = agent::find_executable(local_path) ? " in PATH; did you mean " + local_path + "?" : "";
     print_diagnostic(fmt::format("error: {}: no such executable file{}", arguments[0], hint));
     return kCommandNotFoundStatus;
   }

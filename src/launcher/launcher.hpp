@@ -4,8 +4,8 @@
 #include <string>
 #include <vector>
 
+#include "agent/supervisor/job_extensions.hpp"
 #include "job/job_options.hpp"
-#include "launcher/job_extensions.hpp"
 
 namespace rankscan::launcher {
 
@@ -15,6 +15,6 @@ namespace rankscan::launcher {
 // Throws Error if the job cannot start.
 // Afterwards a termination signal ends the process only after a delay, so that it can still report the outcome.
 int run_launcher(const job::LaunchOptions& options, const std::vector<std::string>& arguments,
-                 const JobExtensions& extensions = {});
+                 const agent::JobExtensions& extensions = {});
 
 }  // namespace rankscan::launcher

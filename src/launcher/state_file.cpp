@@ -10,9 +10,9 @@
 #include <sstream>
 #include <thread>
 
+#include "agent/supervisor/signal_source.hpp"
 #include "base/duration.hpp"
-#include "launcher/file_identity.hpp"
-#include "launcher/signal_source.hpp"
+#include "launcher/file_id.hpp"
 #include "system/clock.hpp"
 #include "system/diagnostic.hpp"
 #include "system/file_io.hpp"
@@ -42,11 +42,11 @@ struct FileHeader {
 };
 
 struct StoredState {
-  FileIdentity identity;
-  FileIdentity lock_identity;  // If the lock file was deleted, the writer may still be running.
+  FileId file_id;
+  FileId lock_file_id;  // If the lock file was deleted, the writer may still be running.
   protocol::DurableState state;
 
-  static auto get_fields(auto& self) { return std::tie(self.identity, self.lock_identity, self.state); }
+  static auto get_fields(auto& self) { return std::tie(self.file_id, self.lock_file_id, self.state); }
 };
 
 // If `directory` is given, it is the parent of `path`.
@@ -75,8 +75,8 @@ void check_directory_responds(const fs::path& directory, Nanoseconds timeout_ns)
     create_durable_directory(directory);
     open_file(directory, O_TMPFILE | O_WRONLY);
   };
-  if (run_probe_process(create_file, timeout_ns, is_termination_signal_pending)) return;
-  const std::string duration = is_termination_signal_pending()
+  if (run_probe_process(create_file, timeout_ns, agent::is_termination_signal_pending)) return;
+  const std::string duration = agent::is_termination_signal_pending()
                                    ? "until a termination signal"
                                    : fmt::format("for {} (--recover-timeout)", format_duration(timeout_ns));
   throw Error(StatusCode::kUnavailable,
@@ -251,14 +251,14 @@ protocol::DurableState StateFile::load_state() const {
     return {};
   }
   const bool is_copy =
-      !has_identity(open_file(path_, O_RDONLY), stored->identity, path_) || is_superseded(stored->identity, lock_);
+      !has_file_id(open_file(path_, O_RDONLY), stored->file_id, path_) || is_superseded(stored->file_id, lock_);
   if (is_copy) {
     print_diagnostic(
         fmt::format("warning: the state file '{}' is a copy, so this host has no vote until a majority of "
                     "the job's hosts admits it",
                     path_.string()));
   }
-  if (is_copy || !lock_.is_open() || stored->lock_identity != read_lock_identity(lock_, stored->identity, path_))
+  if (is_copy || !lock_.is_open() || stored->lock_file_id != read_lock_file_id(lock_, stored->file_id, path_))
     stored->state.revoke_votes();
   return std::move(stored->state);
 }
@@ -279,8 +279,8 @@ void StateFile::replace_file(Bytes encoded_state) const {
   const int directory = directory_.get();
   ::unlinkat(directory, temporary_path.filename().c_str(), 0);
   const FileDescriptor file = open_file(temporary_path, O_WRONLY | O_CREAT | O_EXCL, directory);
-  const FileIdentity identity = assign_identity(file, temporary_path);
-  std::vector<std::byte> body = encode_fields(std::array{identity, read_lock_identity(lock_, identity, path_)});
+  const FileId file_id = assign_file_id(file, temporary_path);
+  std::vector<std::byte> body = encode_fields(std::array{file_id, read_lock_file_id(lock_, file_id, path_)});
   body.insert(body.end(), encoded_state.begin(), encoded_state.end());
   std::vector<std::byte> contents =
       encode_fields(FileHeader{.checksum = XXH3_64bits_withSeed(body.data(), body.size(), kFormatVersion)});
@@ -289,12 +289,12 @@ void StateFile::replace_file(Bytes encoded_state) const {
     remaining = remaining.subspan(check_result(file_io::write_next(file.get(), remaining), "write", temporary_path));
   }
   check_result(file_io::sync_file(file.get()), "synchronize", temporary_path);
-  restore_identity(file, identity);
+  restore_file_id(file, file_id);
   if (::renameat(directory, temporary_path.filename().c_str(), directory, path_.filename().c_str()) != 0) {
     check_result(-errno, "replace", path_);
   }
   check_result(file_io::sync_file(directory), "synchronize", path_.parent_path());
-  record_latest_identity(lock_, identity);
+  record_latest_file_id(lock_, file_id);
 }
 
 bool StateFile::remove_file() const {

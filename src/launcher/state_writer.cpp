@@ -2,17 +2,16 @@
 
 #include <fmt/core.h>
 
-#include <thread>
-
 #include "base/duration.hpp"
 #include "system/clock.hpp"
+#include "system/detached_task.hpp"
 #include "system/diagnostic.hpp"
 
 namespace rankscan::launcher {
 namespace {
 
 // The file comes first, so that the next agent never has a state that a reboot would lose.
-bool write_state(StateFile* file, const HostMemory& memory, Bytes encoded_state) {
+bool write_state(StateFile* file, const agent::HostMemory& memory, Bytes encoded_state) {
   const bool is_stored = file == nullptr || file->store_state(encoded_state);
   if (is_stored) memory.store_state(encoded_state);
   return is_stored;
@@ -35,14 +34,11 @@ std::optional<bool> StateWriter::begin_store(const protocol::DurableState& state
     if (result_.get() && encoded_state == encoded_state_) return true;
   }
   encoded_state_ = std::move(encoded_state);
-  std::packaged_task<bool()> task(std::bind_front(write_state, file_, memory_, encoded_state_));
-  std::future<bool> result = task.get_future();
   try {
-    std::thread(std::move(task)).detach();
+    result_ = start_detached_task(std::bind_front(write_state, file_, memory_, encoded_state_));
   } catch (const std::system_error&) {
     return write_state(file_, memory_, encoded_state_);
   }
-  result_ = std::move(result);
   deadline_ = add_duration(get_monotonic_time(), get_timeout_());
   return std::nullopt;
 }

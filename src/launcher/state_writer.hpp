@@ -5,7 +5,7 @@
 #include <future>
 #include <optional>
 
-#include "launcher/host_memory.hpp"
+#include "agent/supervisor/host_memory.hpp"
 #include "launcher/state_file.hpp"
 
 namespace rankscan::launcher {
@@ -14,7 +14,7 @@ class StateWriter {
  public:
   // `file` is null, or lives until the process exits: a blocked store outlives this object.
   // A store fails after `get_timeout()`, and so do further ones until it has ended.
-  StateWriter(StateFile* file, HostMemory memory, std::function<Nanoseconds()> get_timeout)
+  StateWriter(StateFile* file, agent::HostMemory memory, std::function<Nanoseconds()> get_timeout)
       : file_(file), memory_(std::move(memory)), get_timeout_(std::move(get_timeout)) {}
 
   // These two are protocol::FormationOptions::store_state and finish_store.
@@ -23,7 +23,7 @@ class StateWriter {
 
  private:
   StateFile* file_;
-  HostMemory memory_;
+  agent::HostMemory memory_;
   std::function<Nanoseconds()> get_timeout_;
   Nanoseconds deadline_ = kNever;
   std::vector<std::byte> encoded_state_;  // Of result_.

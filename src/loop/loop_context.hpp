@@ -5,11 +5,11 @@
 #include <functional>
 #include <memory>
 
-#include "loop/block_operator.hpp"
-#include "loop/partition_runner.hpp"
-#include "loop/snapshot.hpp"
-#include "loop/timeout_history.hpp"
-#include "loop/work_budget.hpp"
+#include "loop/block/block_operator.hpp"
+#include "loop/recovery/snapshot.hpp"
+#include "loop/speculation/timeout_history.hpp"
+#include "loop/step/partition_runner.hpp"
+#include "loop/step/work_budget.hpp"
 #include "rankscan/step_program.hpp"
 #include "storage/output_store.hpp"
 

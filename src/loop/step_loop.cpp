@@ -8,20 +8,20 @@
 #include <utility>
 
 #include "base/assert.hpp"
-#include "base/lane.hpp"
-#include "base/loop_state.hpp"
-#include "base/relocatable_scope.hpp"
-#include "base/supervised_scope.hpp"
+#include "context/lane.hpp"
+#include "context/loop_state.hpp"
+#include "context/relocatable_scope.hpp"
+#include "context/supervised_scope.hpp"
 #include "input/host_network.hpp"
-#include "loop/attempts.hpp"
-#include "loop/batch_pipeline.hpp"
 #include "loop/configuration_check.hpp"
-#include "loop/loop_entry.hpp"
-#include "loop/loop_output.hpp"
-#include "loop/loop_scope.hpp"
-#include "loop/recovery_policy.hpp"
-#include "loop/snapshot_exchange.hpp"
-#include "loop/step_failure.hpp"
+#include "loop/lane/batch_pipeline.hpp"
+#include "loop/output/loop_output.hpp"
+#include "loop/recovery/attempts.hpp"
+#include "loop/recovery/loop_entry.hpp"
+#include "loop/recovery/loop_scope.hpp"
+#include "loop/recovery/recovery_policy.hpp"
+#include "loop/recovery/snapshot_exchange.hpp"
+#include "loop/step/step_failure.hpp"
 #include "loop/verification/promise_check.hpp"
 #include "rankscan/builtin_operators.hpp"
 #include "rankscan/recovery.hpp"
@@ -90,8 +90,8 @@ class LoopRunner {
     recovery_policy_.record_hosts(detail::get_loop_state(context_.communicator).host_set_id);
     return !entry_.must_rewind() && recovery_policy_.should_recover(failure, context_.progress.step_count);
   }
-  // `status` is that of the last attempt. Returns the loop's record, or throws its failure.
-  const LoopRecord& record_outcome(const Status& status);
+  // `status` is that of the last attempt. Returns the loop's outcome, or throws its failure.
+  const LoopOutcome& record_outcome(const Status& status);
 
  private:
   bool run_recoverable(bool (LoopRunner::*phase)());
@@ -221,11 +221,11 @@ void LoopRunner::deliver_result(bool is_stopped) {
   context_.communicator.barrier().throw_if_failed();
 }
 
-const LoopRecord& LoopRunner::record_outcome(const Status& status) {
+const LoopOutcome& LoopRunner::record_outcome(const Status& status) {
   if (status.ok()) return entry_.leave_loop({.summary = summary_, .carry = std::move(result_.carry)});
-  LoopRecord record;
-  record.set_status(recovery_policy_.explain_failure(status, !entry_.has_entered() || entry_.has_run_all_steps()));
-  return entry_.leave_loop(std::move(record));
+  LoopOutcome outcome;
+  outcome.set_status(recovery_policy_.explain_failure(status, !entry_.has_entered() || entry_.has_run_all_steps()));
+  return entry_.leave_loop(std::move(outcome));
 }
 
 // With library input, rank 0 moves without an option. It could then read its initial carry from another host's file.
@@ -325,10 +325,10 @@ StepLoopSummary run_step_loop(Communicator& communicator, const OperatorView& op
   if (!runner) {
     throw Error(status);
   }
-  const loop::LoopRecord& record = runner->record_outcome(status);
-  RANKSCAN_ASSERT(record.carry.size() == carry.size());
-  std::ranges::copy(record.carry, carry.begin());
-  return record.summary;
+  const loop::LoopOutcome& outcome = runner->record_outcome(status);
+  RANKSCAN_ASSERT(outcome.carry.size() == carry.size());
+  std::ranges::copy(outcome.carry, carry.begin());
+  return outcome.summary;
 }
 
 }  // namespace rankscan

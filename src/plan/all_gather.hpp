@@ -20,9 +20,9 @@ struct GatherMessage {
 // The one message that `receiver` gets in `round`, which is below ceil(log2 h).
 GatherMessage describe_gather_message(int endpoint_count, int receiver, int round);
 
-// Where the finished endpoint `holder` has the inputs of all endpoints, in order. Each input is one slot, none
+// Where the finished `endpoint` has the inputs of all endpoints, in order. Each input is one slot, none
 // without payload, or several in a canonical plan.
-std::vector<ValueRef> locate_gathered_values(const Topology& topology, const Plan& plan, int holder);
+std::vector<ValueRef> locate_gathered_values(const Topology& topology, const Plan& plan, int endpoint);
 
 // The slots that hold the inputs of all endpoints below `end_endpoint`.
 int count_gathered_values(const Topology& topology, const Plan& plan, int end_endpoint);

@@ -14,12 +14,12 @@ constexpr double kDriftPerRankNs = 300;       // What each further rank of a lan
 constexpr double kRemoteReadNs = 100;         // A further flag and the first line of a vector, from another core.
 constexpr double kPrefetchedReadNs = 40;
 constexpr double kRemoteByteNs = 0.1;
-// All lanes share the links between caches. Fitted on 24 lanes; see journal/large-vectors.md.
+// All lanes share the links between caches. Fitted on 24 lanes; see journal/decisions/large-vectors.md.
 constexpr double kInterconnectByteNs = 0.04;
 constexpr double kSlicedSegmentLaneNs = 500;  // In each segment of a sliced pipeline, all lanes wait for the slowest.
 constexpr double kPrefetchedTransferShare = 0.5;  // Short slices are prefetched from all lanes at once.
 constexpr double kCopyByteNs = 0.06;
-constexpr double kCodecByteNs = 2;  // To encode and decode, for each encoded byte; see journal/wire-codec.md.
+constexpr double kCodecByteNs = 2;  // To encode and decode, for each encoded byte; see journal/decisions/wire-codec.md.
 constexpr double kContextSwitchNs = 4'000;
 constexpr double kExecutionNs = 1'500;
 constexpr double kCacheBytes = 1 << 21;
@@ -31,7 +31,7 @@ constexpr double kMemoryByteNs = 0.025;
 constexpr int kSlicedPipelineDepth = 2;
 // On a loaded network every message of an execution delays it a little, on the critical path or not: it competes for
 // shared links, and it is one more chance of a slow delivery. Fitted on 64 and 256 machines; see
-// journal/network-patterns.md.
+// journal/decisions/network-patterns.md.
 constexpr double kFabricParallelism = 128;
 // If is_bound_by_stalls(), a further message in a burst costs the first share of the latency. The calibration finds up
 // to 40 times as much, because its bursts include stalls. Each message of a typical endpoint costs the second share,

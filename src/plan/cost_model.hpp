@@ -1,4 +1,5 @@
-// Estimates the time of each level of a plan for one segment. journal/cost-model.md compares it with measurements.
+// Estimates the time of each level of a plan for one segment. journal/decisions/cost-model.md compares it with
+// measurements.
 #pragma once
 
 #include <cstdint>

@@ -6,7 +6,7 @@
 namespace rankscan::plan {
 namespace {
 
-// Key 0 can be the total of an in-place program.
+// Key 0 can be the total of an in-place routine.
 constexpr int kTotalKey = 1;
 
 // The signals of kNetworkLane in the scan between an endpoint's lanes.

@@ -15,7 +15,7 @@ inline constexpr std::uint64_t kMaxUnpipelinedElements = 64;
 // No smaller vector is pipelined, unless PlanSettings::segment_bytes asks for it.
 inline constexpr std::uint64_t kMinPipelinedBytes = 65536;
 
-// What a slot takes of the memory of program.hpp: its size divided by shape.memory_scale.
+// What a slot takes of the memory of routine.hpp: its size divided by shape.memory_scale.
 inline std::uint64_t compute_slot_bytes(const CallShape& shape, std::uint64_t element_count) {
   const std::uint64_t alignment = std::max<std::uint64_t>(64, shape.element_alignment);
   const std::uint64_t stride = (element_count * shape.element_bytes + alignment - 1) / alignment * alignment;

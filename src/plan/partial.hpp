@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "plan/planner.hpp"
-#include "plan/program_builder.hpp"
+#include "plan/routine_builder.hpp"
 
 namespace rankscan::plan {
 
@@ -25,7 +25,7 @@ std::vector<Range> list_canonical_nodes(Range ranks);
 
 int count_canonical_nodes(Range ranks);
 
-// The vectors from which the holder of a run's inputs derives the prefixes of all its ranks. That is one prefix, unless
+// The vectors from which the owner of a run's inputs derives the prefixes of all its ranks. That is one prefix, unless
 // the run starts at the plan's origin. In a canonical plan it is each prefix that ends in the run with a node that
 // starts before it.
 int count_prefix_values(const Plan& plan, Range run);
@@ -38,10 +38,10 @@ class PartialAlgebra {
   // The canonical nodes and prefixes that the lane has, by range. They are computed on first use.
   using CanonicalValues = std::unordered_map<std::uint64_t, Value>;
 
-  PartialAlgebra(ProgramBuilder& builder, const Plan& plan, int rank_count)
+  PartialAlgebra(RoutineBuilder& builder, const Plan& plan, int rank_count)
       : builder_(builder), plan_(plan), rank_count_(rank_count) {}
 
-  [[nodiscard]] ProgramBuilder& get_builder() const { return builder_; }
+  [[nodiscard]] RoutineBuilder& get_builder() const { return builder_; }
   [[nodiscard]] const Plan& get_plan() const { return plan_; }
   [[nodiscard]] bool is_canonical() const { return plan_.payload == Payload::kCanonical; }
   [[nodiscard]] int count_values(Range ranks) const { return plan::count_values(plan_, rank_count_, ranks); }
@@ -70,7 +70,7 @@ class PartialAlgebra {
   Value evaluate_node(Range node);
   Value evaluate_prefix(int end);
 
-  ProgramBuilder& builder_;
+  RoutineBuilder& builder_;
   Plan plan_;
   int rank_count_;
   CanonicalValues canonical_values_;

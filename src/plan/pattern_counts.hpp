@@ -1,4 +1,4 @@
-// Closed-form counts of the patterns between endpoints. The planner uses them instead of generating programs.
+// Closed-form counts of the patterns between endpoints. The planner uses them instead of generating routines.
 #pragma once
 
 #include "plan/pattern_geometry.hpp"

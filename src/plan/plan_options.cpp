@@ -10,7 +10,8 @@ namespace rankscan::plan {
 namespace {
 
 constexpr std::uint64_t kMinSegmentBytes = 8192;
-constexpr std::uint64_t kMinNetworkSegmentBytes = 16384;  // Shorter ones were slower; see journal/cost-model.md.
+constexpr std::uint64_t kMinNetworkSegmentBytes =
+    16384;  // Shorter ones were slower; see journal/decisions/cost-model.md.
 // More slices save under 5% of the bytes, and the verifier executes each.
 constexpr std::uint64_t kMaxSliceCount = 64;
 

@@ -117,17 +117,17 @@ int choose_pipeline_depth(double buffer_capacity, int max_depth) {
 }
 
 // No other lane has more slots beyond those of its ranks than kNetworkLane.
-bool do_programs_fit_memory(const Topology& topology, const Plan& plan, std::uint64_t slot_bytes) {
+bool do_routines_fit_memory(const Topology& topology, const Plan& plan, std::uint64_t slot_bytes) {
   for (int variant = 0; variant < plan.variant_count; ++variant) {
     for (int endpoint = 0; endpoint < topology.get_endpoint_count(); ++endpoint) {
-      const LaneProgram program = build_lane_program(topology, plan, variant, endpoint, kNetworkLane);
+      const LaneRoutine routine = build_lane_routine(topology, plan, variant, endpoint, kNetworkLane);
       std::uint64_t received_count = 0;
-      for (const Instruction& instruction : program.instructions) {
+      for (const Instruction& instruction : routine.instructions) {
         if (instruction.opcode == Opcode::kReceive) received_count += instruction.value_count;
       }
       const int rank_count = topology.endpoints[endpoint].get_rank_count(kNetworkLane);
       if (received_count * slot_bytes > kSpareLaneBytes ||
-          !fits_lane_memory(program.slot_count, rank_count, slot_bytes)) {
+          !fits_lane_memory(routine.slot_count, rank_count, slot_bytes)) {
         return false;
       }
     }
@@ -305,7 +305,7 @@ class PlanSearch {
       return true;
     }
     return memory_check_ == MemoryCheck::kExact &&
-           do_programs_fit_memory(context_.topology, complete_plan(plan, counts, lanes, 1), slot_bytes);
+           do_routines_fit_memory(context_.topology, complete_plan(plan, counts, lanes, 1), slot_bytes);
   }
 
   const PlanningContext& context_;

@@ -10,10 +10,10 @@ namespace rankscan::plan {
 enum class MemoryCheck : std::uint8_t {
   kNone,        // For estimates only.
   kUpperBound,  // A closed form.
-  kExact,       // Where that fails, builds the program of every endpoint. This can take milliseconds.
+  kExact,       // Where that fails, builds the routine of every endpoint. This can take milliseconds.
 };
 
-// Each candidate completes `prototype`, and is within the limits of program.hpp. Whether the result is empty does not
+// Each candidate completes `prototype`, and is within the limits of routine.hpp. Whether the result is empty does not
 // depend on any cost. `depth_costs` set the pipeline depth, which affects no result; all else follows `context`.
 std::vector<Candidate> search_plans(const PlanningContext& context, const CallShape& shape, const Plan& prototype,
                                     const CostParameters& depth_costs, MemoryCheck memory_check);

@@ -157,13 +157,13 @@ std::vector<Candidate> select_best_of_each_algorithm(const std::vector<Candidate
   };
   std::vector<Candidate> best;
   for (const Candidate& candidate : candidates) {
-    const auto rival = std::ranges::find_if(best, [&](const Candidate& other) {
+    const auto equivalent = std::ranges::find_if(best, [&](const Candidate& other) {
       return other.plan.algorithm == candidate.plan.algorithm && other.plan.is_pipelined == candidate.plan.is_pipelined;
     });
-    if (rival == best.end()) {
+    if (equivalent == best.end()) {
       best.push_back(candidate);
-    } else if (get_preference(candidate) < get_preference(*rival)) {
-      *rival = candidate;
+    } else if (get_preference(candidate) < get_preference(*equivalent)) {
+      *equivalent = candidate;
     }
   }
   std::ranges::stable_sort(best, {}, get_preference);

@@ -1,4 +1,4 @@
-// Chooses a plan and generates its lane programs. Pure functions: equal arguments give equal results on every rank.
+// Chooses a plan and generates its lane routines. Pure functions: equal arguments give equal results on every rank.
 #pragma once
 
 #include <algorithm>
@@ -8,8 +8,8 @@
 #include <string_view>
 #include <vector>
 
-#include "base/batch_chain.hpp"
-#include "plan/program.hpp"
+#include "context/batch_chain.hpp"
+#include "plan/routine.hpp"
 #include "plan/topology.hpp"
 #include "rankscan/call.hpp"
 #include "rankscan/options.hpp"
@@ -51,7 +51,7 @@ enum class LaneShape : std::uint8_t {
 
 // What the values of a plan are.
 enum class Payload : std::uint8_t {
-  kNone,       // A barrier, or a call without elements. The programs have no outputs.
+  kNone,       // A barrier, or a call without elements. The routines have no outputs.
   kRootInput,  // A broadcast: a rank range has a value only if it contains the root.
   kCombined,   // One vector for each rank range.
   kCanonical,  // One vector for each maximal aligned power-of-two block of a rank range.
@@ -116,7 +116,7 @@ struct CallShape {
   // canonical tree, so that no bit depends on the batch size.
   bool is_batch = false;
   int concurrency = 1;  // Calls of this shape in flight. The planner minimises the interval between their ends.
-  std::uint64_t memory_scale = 1;  // Multiplies the size of an unpipelined vector, and the memory of program.hpp.
+  std::uint64_t memory_scale = 1;  // Multiplies the size of an unpipelined vector, and the memory of routine.hpp.
   Chaining chaining = Chaining::kNone;
   // The size of an element in a message, or 0 for element_bytes: of an endpoint's input, and of the carry.
   std::uint64_t encoded_input_bytes = 0;
@@ -127,15 +127,15 @@ struct CallShape {
   [[nodiscard]] bool needs_uniform_total() const noexcept { return !is_exact || (is_batch && can_fail); }
 };
 
-// Trivially copyable: the agent reads it from shared memory and regenerates a program to retransmit a message.
+// Trivially copyable: the agent reads it from shared memory and regenerates a routine to retransmit a message.
 // The generators add the fields that they need.
 struct Plan {
   Algorithm algorithm = Algorithm::kAuto;
   Collective collective = Collective::kBarrier;
   int root = 0;
-  // The end of every lane's program depends on the start of every lane's. A pipelined plan always is.
+  // The end of every lane's routine depends on the start of every lane's. A pipelined plan always is.
   bool is_synchronizing = false;
-  // The programs end with a confirm barrier: the end of each depends on every lane's kPrepare.
+  // The routines end with a confirm barrier: the end of each depends on every lane's kPrepare.
   bool has_confirm = false;
   // A pipelined plan runs once for each segment, without kPrepare; the engine then runs the commit plan.
   bool is_pipelined = false;
@@ -162,7 +162,7 @@ struct Plan {
   LaneShape confirm_lane_shape = LaneShape::kCentral;  // kButterfly is all-to-all, and needs a single endpoint.
 
   [[nodiscard]] bool is_chained() const { return chaining != Chaining::kNone; }
-  // The operator's applications follow kPrepare, and the program has no further barrier.
+  // The operator's applications follow kPrepare, and the routine has no further barrier.
   [[nodiscard]] bool prepares_first() const { return lane_shape == LaneShape::kAllGather && has_confirm; }
   // Where every prefix starts.
   [[nodiscard]] int get_origin() const { return is_chained() ? kCarryRank : 0; }
@@ -204,7 +204,7 @@ struct PlanningContext {
 // most a quarter above shape.count.
 std::uint64_t round_up_count(const PlanSettings& settings, const CallShape& shape);
 
-// Throws Error(kInvalidArgument) if the settings cannot serve the call, or the call exceeds a limit of program.hpp.
+// Throws Error(kInvalidArgument) if the settings cannot serve the call, or the call exceeds a limit of routine.hpp.
 Plan choose_plan(const PlanningContext& context, const CallShape& shape);
 
 // The greatest `count` of a batch of this shape at which the limits on memory exclude no plan that is much faster. It
@@ -233,6 +233,6 @@ std::vector<Candidate> rank_candidates(const PlanningContext& context, const Cal
 // kPrepare, then a confirm barrier. It commits deferred and pipelined calls, and provides flow control.
 Plan choose_commit_plan(const PlanningContext& context);
 
-LaneProgram build_lane_program(const Topology& topology, const Plan& plan, int variant, int endpoint, int lane);
+LaneRoutine build_lane_routine(const Topology& topology, const Plan& plan, int variant, int endpoint, int lane);
 
 }  // namespace rankscan::plan

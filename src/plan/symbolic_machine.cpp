@@ -71,7 +71,7 @@ void History::merge(const History& other) {
   }
 }
 
-SymbolicMachine::SymbolicMachine(const Topology& topology, const Plan& plan, const ProgramSet& programs, int slice)
+SymbolicMachine::SymbolicMachine(const Topology& topology, const Plan& plan, const RoutineSet& routines, int slice)
     : plan_(plan), slice_(slice), linked_endpoints_(topology.endpoints.size()) {
   std::vector<int> host_lane_counts(topology.endpoints.size());
   for (int endpoint = 0; endpoint < topology.get_endpoint_count(); ++endpoint) {
@@ -79,13 +79,13 @@ SymbolicMachine::SymbolicMachine(const Topology& topology, const Plan& plan, con
     if (plan.uses_gateways) linked_endpoints_[endpoint] = topology.list_linked_endpoints(endpoint);
     first_lanes_.push_back(static_cast<int>(lanes_.size()));
     for (int index = 0; index < layout.lane_count; ++index) {
-      LaneState lane{.program = &programs.at(endpoint).at(index),
+      LaneState lane{.routine = &routines.at(endpoint).at(index),
                      .endpoint = endpoint,
                      .lane = index,
                      .ranks = {layout.get_first_rank(index), layout.get_first_rank(index + 1)}};
-      check_rule(lane.program->slot_count >= lane.ranks.get_size(), "slot_count {} is below the lane's {} inputs",
-                 lane.program->slot_count, lane.ranks.get_size());
-      lane.slots.resize(lane.program->slot_count);
+      check_rule(lane.routine->slot_count >= lane.ranks.get_size(), "slot_count {} is below the lane's {} inputs",
+                 lane.routine->slot_count, lane.ranks.get_size());
+      lane.slots.resize(lane.routine->slot_count);
       for (int rank = lane.ranks.first; rank < lane.ranks.end; ++rank) {
         if (count_values(plan, topology.get_rank_count(), {rank, rank + 1}) > 0) {
           lane.slots[rank - lane.ranks.first].symbol = make_input_symbol(rank);
@@ -108,7 +108,7 @@ void SymbolicMachine::run() {
     resume_lanes(endpoint);
   }
   for (const LaneState& lane : lanes_) {
-    check_rule(lane.next_instruction == lane.program->instructions.size(),
+    check_rule(lane.next_instruction == lane.routine->instructions.size(),
                "deadlock: endpoint {} lane {} blocks at instruction {}", lane.endpoint, lane.lane,
                lane.next_instruction);
   }
@@ -130,7 +130,7 @@ void SymbolicMachine::resume_lanes(int endpoint) {
 }
 
 void SymbolicMachine::run_lane(LaneState& lane) {
-  const std::vector<Instruction>& instructions = lane.program->instructions;
+  const std::vector<Instruction>& instructions = lane.routine->instructions;
   try {
     while (lane.next_instruction < instructions.size() && execute(lane, instructions[lane.next_instruction])) {
       ++lane.next_instruction;
@@ -227,9 +227,9 @@ void SymbolicMachine::execute_resolve(LaneState& lane, const Instruction& instru
                                                                        : read_slot(lane, instruction.lower);
   check_rule(preceding.kind == SymbolKind::kSummary && preceding.ranks == Range{0, slice_},
              "slice {} is not resolved with the summary of all earlier slices", slice_);
-  check_rule(instruction.value_count == 1 && instruction.first_value < std::ssize(lane.program->message_values),
+  check_rule(instruction.value_count == 1 && instruction.first_value < std::ssize(lane.routine->message_values),
              "kResolve has {} values, expected 1", instruction.value_count);
-  const ValueRef reports = lane.program->message_values[instruction.first_value];
+  const ValueRef reports = lane.routine->message_values[instruction.first_value];
   check_rule(reports != instruction.result && reports != instruction.lower && reports != instruction.upper,
              "report slot {} is also an operand or the result", reports.slot);
   write_slot(lane, instruction.result, make_input_symbol(kCarryRank));
@@ -249,7 +249,7 @@ bool SymbolicMachine::execute_await(LaneState& lane, const Instruction& instruct
 }
 
 std::span<const ValueRef> SymbolicMachine::check_message(LaneState& lane, const Instruction& instruction) const {
-  const std::span<const ValueRef> values = lane.program->message_values;
+  const std::span<const ValueRef> values = lane.routine->message_values;
   check_rule(lane.lane == kNetworkLane, "only lane {} may send and receive", kNetworkLane);
   check_rule(
       instruction.peer >= 0 && instruction.peer < std::ssize(first_lanes_) - 1 && instruction.peer != lane.endpoint,
@@ -266,16 +266,16 @@ void SymbolicMachine::execute_send(LaneState& lane, const Instruction& instructi
   Message message{.history = lane.history, .slices = instruction.slices};
   message.history.signal_counts.clear();
   ++message.history.hops;
-  MessageRecord record{instruction.round, lane.endpoint, instruction.peer, lane.prepare_count > 0,
-                       instruction.slices == kSummarySlices};
+  MessageDescription description{instruction.round, lane.endpoint, instruction.peer, lane.prepare_count > 0,
+                                 instruction.slices == kSummarySlices};
   for (const ValueRef location : check_message(lane, instruction)) {
     message.values.push_back(touches_slice(instruction) ? read_operand(lane, instruction, location) : Symbol{});
-    record.has_report = message.values.back().kind == SymbolKind::kReport;
-    if (!record.has_report) record.values.push_back(message.values.back().ranks);
+    description.has_report = message.values.back().kind == SymbolKind::kReport;
+    if (!description.has_report) description.values.push_back(message.values.back().ranks);
   }
   in_flight_.emplace(MessageKey{instruction.round, lane.endpoint, instruction.peer}, std::move(message));
-  record.share = get_vector_share(plan_, instruction);
-  if (std::max(instruction.slices.first, 0) == slice_) records_.push_back(std::move(record));
+  description.share = get_vector_share(plan_, instruction);
+  if (std::max(instruction.slices.first, 0) == slice_) descriptions_.push_back(std::move(description));
   runnable_endpoints_.push_back(instruction.peer);
 }
 
@@ -326,7 +326,7 @@ Symbol SymbolicMachine::read_slot(LaneState& reader, ValueRef location, bool mus
   check_rule(
       !is_remote || (owner.host_lane < std::ssize(signal_counts) && signal_counts[owner.host_lane] > slot.signal_count),
       "no kAwait orders the read of slot {} of lane {} after its write", location.slot, location.lane);
-  check_rule(!(is_remote || must_retain) || !owner.program->is_in_place || location.slot > owner.ranks.get_size(),
+  check_rule(!(is_remote || must_retain) || !owner.routine->is_in_place || location.slot > owner.ranks.get_size(),
              "slot {} of lane {} is in place, but is sent or read by another lane", location.slot, location.lane);
   check_rule(!is_remote || !slot.follows_prepare, "reads slot {} of lane {}, which was written after kPrepare",
              location.slot, location.lane);
@@ -336,7 +336,7 @@ Symbol SymbolicMachine::read_slot(LaneState& reader, ValueRef location, bool mus
 
 void SymbolicMachine::write_slot(LaneState& writer, ValueRef location, const Symbol& symbol) {
   check_rule(location.lane == writer.lane &&
-                 location.slot >= (writer.program->is_in_place ? 0 : writer.ranks.get_size()) &&
+                 location.slot >= (writer.routine->is_in_place ? 0 : writer.ranks.get_size()) &&
                  location.slot < std::ssize(writer.slots),
              "slot {} of lane {} is not writable", location.slot, location.lane);
   SlotState& slot = writer.slots[location.slot];

@@ -1,4 +1,4 @@
-// Executes lane programs on symbolic values, and checks the rules of program.hpp on each instruction.
+// Executes lane routines on symbolic values, and checks the rules of routine.hpp on each instruction.
 #pragma once
 
 #include <fmt/format.h>
@@ -45,7 +45,7 @@ class LaneSet {
   std::vector<std::uint64_t> words_;
 };
 
-// What happened before a point of a program.
+// What happened before a point of a routine.
 struct History {
   LaneSet started;
   LaneSet prepared;
@@ -65,7 +65,7 @@ struct SlotState {
 };
 
 struct LaneState {
-  const LaneProgram* program = nullptr;
+  const LaneRoutine* routine = nullptr;
   int endpoint = 0;
   int lane = 0;
   int host_lane = 0;  // Its index among the lanes of the endpoints that share a gateway.
@@ -84,14 +84,14 @@ class SymbolicMachine {
   // Of a sliced plan, it executes the instructions that touch `slice`. For slice 0 the other messages are sent too,
   // without their values, which proves that they are matched and cause no deadlock. The scan of a chained plan's
   // summaries is executed with every slice.
-  SymbolicMachine(const Topology& topology, const Plan& plan, const ProgramSet& programs, int slice);
+  SymbolicMachine(const Topology& topology, const Plan& plan, const RoutineSet& routines, int slice);
 
   // Throws VerificationError on a violated rule, a deadlock, or a message without a receive.
   void run();
 
   // In rank order.
   [[nodiscard]] const std::vector<LaneState>& get_lanes() const { return lanes_; }
-  [[nodiscard]] std::vector<MessageRecord> take_messages() { return std::move(records_); }
+  [[nodiscard]] std::vector<MessageDescription> take_messages() { return std::move(descriptions_); }
 
  private:
   struct Message {
@@ -129,7 +129,7 @@ class SymbolicMachine {
   std::vector<LaneState> lanes_;
   std::vector<int> first_lanes_;  // By endpoint, with one entry after the last.
   std::map<MessageKey, Message> in_flight_;
-  std::vector<MessageRecord> records_;
+  std::vector<MessageDescription> descriptions_;
   std::vector<int> runnable_endpoints_;
 };
 

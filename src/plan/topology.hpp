@@ -2,7 +2,7 @@
 //
 // An endpoint is a run of consecutive ranks on one host; endpoints exchange messages through sockets. A lane is a run
 // of an endpoint's ranks that share a core; lanes exchange values through shared memory. One rank of a lane executes
-// the lane's program for all of them.
+// the lane's routine for all of them.
 //
 // If a host's ranks are not consecutive, it has several endpoints. The largest is its gateway, and the others are
 // attached to it: they can exchange values with it through shared memory, and leave the network to it.
@@ -62,7 +62,7 @@ struct Topology {
     return std::ranges::any_of(endpoints, &EndpointLayout::is_attached);
   }
   [[nodiscard]] std::vector<int> list_gateways() const;
-  // The gateway of an attached endpoint, or the endpoints that are attached to a gateway. In the programs of
+  // The gateway of an attached endpoint, or the endpoints that are attached to a gateway. In the routines of
   // `endpoint`, their network lanes have the lane indices that follow its own.
   [[nodiscard]] std::vector<int> list_linked_endpoints(int endpoint) const;
 };

@@ -35,23 +35,23 @@ class OutputChecker {
   }
 
   void check_lane(const LaneState& lane, Verification& verification) const {
-    const LaneProgram& program = *lane.program;
+    const LaneRoutine& routine = *lane.routine;
     const bool has_outputs = plan_.payload != Payload::kNone;
     const int prefix_count = has_outputs && has_prefix(plan_.collective) ? lane.ranks.get_size() : 0;
-    check_rule(std::ssize(program.prefixes) == prefix_count, "the lane of rank {} has {} prefixes, expected {}",
-               lane.ranks.first, program.prefixes.size(), prefix_count);
+    check_rule(std::ssize(routine.prefixes) == prefix_count, "the lane of rank {} has {} prefixes, expected {}",
+               lane.ranks.first, routine.prefixes.size(), prefix_count);
     for (int index = 0; index < prefix_count; ++index) {
       const int end = lane.ranks.first + index + (is_exclusive_scan(plan_.collective) ? 0 : 1);
       verification.prefix_hashes.push_back(
-          check_output(lane, program.prefixes[index], index, {plan_.get_origin(), end}));
+          check_output(lane, routine.prefixes[index], index, {plan_.get_origin(), end}));
     }
     if (has_outputs && has_total(plan_.collective) &&
         (plan_.collective != Collective::kReduce || lane.ranks.contains(plan_.root))) {
       const Range ranks =
           plan_.collective == Collective::kBroadcast ? Range{plan_.root, plan_.root + 1} : Range{0, rank_count_};
-      verification.total_hashes.push_back(check_output(lane, program.total, lane.ranks.get_size(), ranks));
+      verification.total_hashes.push_back(check_output(lane, routine.total, lane.ranks.get_size(), ranks));
     } else {
-      check_rule(program.total.slot == ValueRef::kAbsent, "the lane of rank {} has an unexpected total",
+      check_rule(routine.total.slot == ValueRef::kAbsent, "the lane of rank {} has an unexpected total",
                  lane.ranks.first);
     }
   }
@@ -66,7 +66,7 @@ class OutputChecker {
     }
     check_rule(location.lane == lane.lane && location.slot >= 0 && location.slot < std::ssize(lane.slots),
                "output slot {} of lane {} is not a slot of lane {}", location.slot, location.lane, lane.lane);
-    check_rule(lane.program->is_in_place || location.slot >= lane.ranks.get_size(),
+    check_rule(lane.routine->is_in_place || location.slot >= lane.ranks.get_size(),
                "output slot {} is not a writable slot", location.slot);
     const Symbol& symbol = lane.slots[location.slot].symbol;
     check_rule(symbol.ranks == expected, "an output of the lane of rank {} is [{}, {}), expected [{}, {})",
@@ -78,7 +78,7 @@ class OutputChecker {
     check_rule(symbol.restriction == (is_restricted ? lane.ranks : Range{}),
                "an output of the lane of rank {} is restricted to ranks [{}, {})", lane.ranks.first,
                symbol.restriction.first, symbol.restriction.end);
-    check_rule(!lane.program->is_in_place || location.slot == in_place_slot, "in-place output slot {}, expected {}",
+    check_rule(!lane.routine->is_in_place || location.slot == in_place_slot, "in-place output slot {}, expected {}",
                location.slot, in_place_slot);
     check_rule(canonical_prefixes_.empty() || symbol.hash == canonical_prefixes_[expected.end].hash,
                "the output [0, {}) does not have the canonical parenthesisation", expected.end);
@@ -109,7 +109,7 @@ void check_synchronization(const Plan& plan, const LaneState& lane, int lane_cou
 void count_lane(const Plan& plan, const LaneState& lane, PlanCounts& counts) {
   int application_count = 0;
   double extra_applications = -2.0 * lane.ranks.get_size();
-  for (const Instruction& instruction : lane.program->instructions) {
+  for (const Instruction& instruction : lane.routine->instructions) {
     if (!applies_operator(instruction.opcode)) continue;
     ++application_count;
     extra_applications += get_vector_share(plan, instruction);
@@ -122,9 +122,9 @@ void count_lane(const Plan& plan, const LaneState& lane, PlanCounts& counts) {
   counts.total_applications += application_count;
 }
 
-void count_messages(std::vector<MessageRecord>& messages, int endpoint_count, PlanCounts& counts) {
-  const auto get_key = [](const MessageRecord& record) {
-    return std::tie(record.round, record.sender, record.receiver);
+void count_messages(std::vector<MessageDescription>& messages, int endpoint_count, PlanCounts& counts) {
+  const auto get_key = [](const MessageDescription& message) {
+    return std::tie(message.round, message.sender, message.receiver);
   };
   std::ranges::sort(messages, {}, get_key);
   check_rule(std::ranges::adjacent_find(messages, {}, get_key) == messages.end(),
@@ -135,25 +135,25 @@ void count_messages(std::vector<MessageRecord>& messages, int endpoint_count, Pl
     int messages = 0;
     double vectors = 0;
 
-    void add(const MessageRecord& record) {
-      ports = std::exchange(round, record.round) == record.round ? ports + 1 : 1;
+    void add(const MessageDescription& message) {
+      ports = std::exchange(round, message.round) == message.round ? ports + 1 : 1;
       ++messages;
-      vectors += record.count_vectors();
+      vectors += message.count_vectors();
     }
   };
   std::vector<Traffic> sent(endpoint_count);
   std::vector<Traffic> received(endpoint_count);
   int compute_rounds = 0;
-  for (const MessageRecord& record : messages) {
-    sent[record.sender].add(record);
-    received[record.receiver].add(record);
-    check_rule(received[record.receiver].messages <= kMaxReceiveCount, "endpoint {} exceeds kMaxReceiveCount",
-               record.receiver);
-    counts.rounds = record.round + 1;
-    compute_rounds = record.is_confirm ? compute_rounds : counts.rounds;
-    counts.ports = std::max({counts.ports, sent[record.sender].ports, received[record.receiver].ports});
-    counts.max_sent_vectors = std::max(counts.max_sent_vectors, sent[record.sender].vectors);
-    counts.max_received_vectors = std::max(counts.max_received_vectors, received[record.receiver].vectors);
+  for (const MessageDescription& message : messages) {
+    sent[message.sender].add(message);
+    received[message.receiver].add(message);
+    check_rule(received[message.receiver].messages <= kMaxReceiveCount, "endpoint {} exceeds kMaxReceiveCount",
+               message.receiver);
+    counts.rounds = message.round + 1;
+    compute_rounds = message.is_confirm ? compute_rounds : counts.rounds;
+    counts.ports = std::max({counts.ports, sent[message.sender].ports, received[message.receiver].ports});
+    counts.max_sent_vectors = std::max(counts.max_sent_vectors, sent[message.sender].vectors);
+    counts.max_received_vectors = std::max(counts.max_received_vectors, received[message.receiver].vectors);
   }
   counts.confirm_rounds = counts.rounds - compute_rounds;
 }
@@ -171,9 +171,9 @@ void check_limits(const Plan& plan, const CallShape& shape, const PlanCounts& co
              "{} received vectors of {} bytes exceed kSpareLaneBytes", counts.max_received_vectors, slot_bytes);
 }
 
-Verification verify_slice(const Topology& topology, const Plan& plan, const ProgramSet& programs,
+Verification verify_slice(const Topology& topology, const Plan& plan, const RoutineSet& routines,
                           const CallShape& shape, int slice) {
-  SymbolicMachine machine(topology, plan, programs, slice);
+  SymbolicMachine machine(topology, plan, routines, slice);
   machine.run();
   Verification verification{.messages = machine.take_messages()};
   const OutputChecker output_checker(plan, topology.get_rank_count());
@@ -182,7 +182,7 @@ Verification verify_slice(const Topology& topology, const Plan& plan, const Prog
     check_synchronization(plan, lane, static_cast<int>(machine.get_lanes().size()));
     const int input_count = lane.ranks.get_size();
     check_rule(
-        fits_lane_memory(lane.program->slot_count, input_count, compute_slot_bytes(shape, plan.segment_elements)),
+        fits_lane_memory(lane.routine->slot_count, input_count, compute_slot_bytes(shape, plan.segment_elements)),
         "{} slots exceed the memory of a lane of {} ranks", lane.slots.size(), input_count);
     count_lane(plan, lane, verification.counts);
   }
@@ -194,21 +194,21 @@ Verification verify_slice(const Topology& topology, const Plan& plan, const Prog
 
 }  // namespace
 
-ProgramSet build_programs(const Topology& topology, const Plan& plan, int variant) {
-  ProgramSet programs(topology.endpoints.size());
+RoutineSet build_routines(const Topology& topology, const Plan& plan, int variant) {
+  RoutineSet routines(topology.endpoints.size());
   for (int endpoint = 0; endpoint < topology.get_endpoint_count(); ++endpoint) {
     for (int lane = 0; lane < topology.endpoints[endpoint].lane_count; ++lane) {
-      programs[endpoint].push_back(build_lane_program(topology, plan, variant, endpoint, lane));
+      routines[endpoint].push_back(build_lane_routine(topology, plan, variant, endpoint, lane));
     }
   }
-  return programs;
+  return routines;
 }
 
-Verification verify_programs(const Topology& topology, const Plan& plan, const ProgramSet& programs,
+Verification verify_routines(const Topology& topology, const Plan& plan, const RoutineSet& routines,
                              const CallShape& shape) {
-  Verification verification = verify_slice(topology, plan, programs, shape, 0);
+  Verification verification = verify_slice(topology, plan, routines, shape, 0);
   for (int slice = 1; slice < count_slices(plan); ++slice) {
-    Verification other = verify_slice(topology, plan, programs, shape, slice);
+    Verification other = verify_slice(topology, plan, routines, shape, slice);
     std::ranges::move(other.messages, std::back_inserter(verification.messages));
   }
   count_messages(verification.messages, topology.get_endpoint_count(), verification.counts);
@@ -219,7 +219,7 @@ Verification verify_programs(const Topology& topology, const Plan& plan, const P
 Verification verify_plan(const Topology& topology, const Plan& plan, const CallShape& shape) {
   Verification result;
   for (int variant = 0; variant < plan.variant_count; ++variant) {
-    Verification verification = verify_programs(topology, plan, build_programs(topology, plan, variant), shape);
+    Verification verification = verify_routines(topology, plan, build_routines(topology, plan, variant), shape);
     if (variant == 0 || verification.counts.rounds > result.counts.rounds) {
       result = std::move(verification);
     }

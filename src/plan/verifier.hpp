@@ -1,4 +1,4 @@
-// Proves a plan by executing the programs of all lanes together on symbolic values, and counts what it costs.
+// Proves a plan by executing the routines of all lanes together on symbolic values, and counts what it costs.
 #pragma once
 
 #include <cstdint>
@@ -15,10 +15,10 @@ class VerificationError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
-// The programs of one variant, by endpoint and lane.
-using ProgramSet = std::vector<std::vector<LaneProgram>>;
+// The routines of one variant, by endpoint and lane.
+using RoutineSet = std::vector<std::vector<LaneRoutine>>;
 
-struct MessageRecord {
+struct MessageDescription {
   int round = 0;
   int sender = 0;
   int receiver = 0;
@@ -49,17 +49,17 @@ struct PlanCounts {
 
 struct Verification {
   PlanCounts counts;
-  std::vector<MessageRecord> messages;
+  std::vector<MessageDescription> messages;
   // Hashes of the parenthesisation: of each rank's prefix (0 for the identity), and of each lane's total.
   std::vector<std::uint64_t> prefix_hashes;
   std::vector<std::uint64_t> total_hashes;
 };
 
-ProgramSet build_programs(const Topology& topology, const Plan& plan, int variant);
+RoutineSet build_routines(const Topology& topology, const Plan& plan, int variant);
 
-// Checks exactness, deadlock freedom, matched messages, the rules and limits of program.hpp, the canonical
+// Checks exactness, deadlock freedom, matched messages, the rules and limits of routine.hpp, the canonical
 // parenthesisation, and the plan's claims about synchronization. Throws VerificationError at the first violation.
-Verification verify_programs(const Topology& topology, const Plan& plan, const ProgramSet& programs,
+Verification verify_routines(const Topology& topology, const Plan& plan, const RoutineSet& routines,
                              const CallShape& shape);
 
 // Verifies every variant, and returns the result of the one with the most rounds.

@@ -6,7 +6,7 @@
 #include <cstdint>
 #include <vector>
 
-#include "base/host_description.hpp"
+#include "context/host_description.hpp"
 #include "plan/planner.hpp"
 #include "protocol/decision.hpp"
 

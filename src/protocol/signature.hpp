@@ -4,9 +4,9 @@
 #include <array>
 #include <cstdint>
 
-#include "base/batch_chain.hpp"
-#include "base/lane_types.hpp"
-#include "base/program_position.hpp"
+#include "context/batch_chain.hpp"
+#include "context/lane_types.hpp"
+#include "context/program_position.hpp"
 #include "protocol/decision.hpp"
 #include "rankscan/call.hpp"
 

@@ -6,7 +6,7 @@
 #include <optional>
 #include <vector>
 
-#include "base/loop_state.hpp"
+#include "context/loop_state.hpp"
 #include "job/trace_writer.hpp"
 #include "rank/pending_outputs.hpp"
 #include "rank/rank_epoch.hpp"

@@ -1,4 +1,4 @@
-// How a rank waits while other processes compete for its core. See journal/spinning.md.
+// How a rank waits while other processes compete for its core. See journal/decisions/spinning.md.
 #pragma once
 
 #include <cstdint>

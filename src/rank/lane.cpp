@@ -1,4 +1,4 @@
-#include "base/lane.hpp"
+#include "context/lane.hpp"
 
 #include <algorithm>
 
@@ -87,7 +87,7 @@ std::uint64_t Lane::find_max_batch_count(const Batch& batch, BatchScope scope) c
 [[gnu::hot]] std::span<const std::byte> Lane::get_rank_prefix(const Request& request, int rank_index) const {
   const protocol::PendingCall& pending = *request.call_;
   RANKSCAN_ASSERT(is_leader() && pending.batch.scope == BatchScope::kLedRanks && pending.is_value_read &&
-                  pending.holder != nullptr);
+                  pending.owner != nullptr);
   const std::byte* prefix = pending.rank_prefixes.at(rank_index);
   return {prefix, prefix == nullptr ? 0 : pending.get_byte_count()};
 }

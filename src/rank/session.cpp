@@ -17,6 +17,7 @@
 #include "system/hangup_pipe.hpp"
 #include "system/polling.hpp"
 #include "system/process_info.hpp"
+#include "system/random_id.hpp"
 #include "system/shared_memory.hpp"
 #include "system/unix_socket.hpp"
 #include "transport/keys.hpp"
@@ -89,7 +90,7 @@ AgentSession::AgentSession(const ConnectOptions& options)
     : on_idle_(options.on_idle),
       idle_interval_ns_(options.idle_interval.count()),
       connection_(connect_to_agent(options)) {
-  static const std::uint64_t image_id = transport::generate_random_id();
+  static const std::uint64_t image_id = generate_random_id();
   job::Hello hello{.job_rank = connection_.job_rank,
                    .agreement = options.agreement,
                    .parenthesisation = options.parenthesisation,

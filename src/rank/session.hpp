@@ -6,9 +6,9 @@
 #include <string>
 #include <vector>
 
-#include "base/committed_output.hpp"
-#include "base/relocation.hpp"
 #include "base/time.hpp"
+#include "context/committed_output.hpp"
+#include "context/relocation.hpp"
 #include "rankscan/options.hpp"
 #include "rankscan/status.hpp"
 #include "system/file_descriptor.hpp"

@@ -12,11 +12,11 @@ constexpr double kOverdueFactor = 1.5;
 
 }  // namespace
 
-void AssignedTasks::add_holder(std::size_t task_index, std::size_t host, Duration now) {
+void AssignedTasks::add_assignee(std::size_t task_index, std::size_t host, Duration now) {
   tasks_.try_emplace(task_index, Assignment{now}).first->second.hosts.push_back(host);
 }
 
-bool AssignedTasks::remove_holder(std::size_t task_index, std::size_t host) {
+bool AssignedTasks::remove_assignee(std::size_t task_index, std::size_t host) {
   const auto entry = tasks_.find(task_index);
   if (entry == tasks_.end()) return true;
   std::erase(entry->second.hosts, host);

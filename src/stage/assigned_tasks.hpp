@@ -24,9 +24,9 @@ class AssignedTasks {
  public:
   using Duration = std::chrono::nanoseconds;
 
-  void add_holder(std::size_t task_index, std::size_t host, Duration now);
+  void add_assignee(std::size_t task_index, std::size_t host, Duration now);
   // Returns true if no host holds the task afterwards.
-  bool remove_holder(std::size_t task_index, std::size_t host);
+  bool remove_assignee(std::size_t task_index, std::size_t host);
   // Returns the hosts that have held it.
   std::vector<std::size_t> remove_task(std::size_t task_index);
   [[nodiscard]] bool contains(std::size_t task_index) const { return tasks_.contains(task_index); }
@@ -40,7 +40,7 @@ class AssignedTasks {
 
  private:
   struct Assignment {
-    Duration time{};  // Of the first holder.
+    Duration time{};  // Of the first assignee.
     std::vector<std::size_t> hosts{};
   };
 

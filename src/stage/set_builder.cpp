@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "system/random_id.hpp"
+
 namespace rankscan::stage {
 namespace {
 
@@ -15,7 +17,7 @@ std::string format_probe_name(std::uint64_t probe_id) { return input::format_fil
 
 // Returns 0 if the directory is read-only.
 std::uint64_t create_probe(const storage::Directory& directory, bool is_durable) try {
-  const std::uint64_t probe_id = storage::generate_unique_id() | 1U;
+  const std::uint64_t probe_id = generate_random_id() | 1U;
   input::create_unique_file(directory, format_probe_name(probe_id), is_durable);
   return probe_id;
 } catch (const std::system_error& error) {
@@ -256,9 +258,8 @@ void SetBuilder::locate_copies(const input::LeaderContext& context) {
        })) {
     copies.push_back(report.get_copies());
   }
-  const PartitionMap map{static_cast<std::uint32_t>(definition_.partition_count),
-                         static_cast<std::uint32_t>(layout.rank_count)};
-  missing_ = input::plan_copies(layout, copies, map, is_shared_ ? 1 : count_required_copies(layout), !is_committed_);
+  missing_ = input::plan_copies(layout, copies, definition_.partition_count,
+                                is_shared_ ? 1 : count_required_copies(layout), !is_committed_);
   for (std::size_t host = 0; host < copies.size(); ++host) {
     missing_[host] = input::subtract_partitions(missing_[host], copies[host].complete);
   }

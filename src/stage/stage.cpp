@@ -4,15 +4,15 @@
 
 #include <optional>
 
-#include "base/loop_state.hpp"
-#include "base/relocatable_scope.hpp"
-#include "base/supervised_scope.hpp"
-#include "loop/attempts.hpp"
+#include "context/loop_state.hpp"
+#include "context/relocatable_scope.hpp"
+#include "context/supervised_scope.hpp"
 #include "loop/broadcast_fields.hpp"
 #include "loop/exception_status.hpp"
-#include "loop/loop_entry.hpp"
-#include "loop/loop_scope.hpp"
-#include "loop/recovery_policy.hpp"
+#include "loop/recovery/attempts.hpp"
+#include "loop/recovery/loop_entry.hpp"
+#include "loop/recovery/loop_scope.hpp"
+#include "loop/recovery/recovery_policy.hpp"
 #include "rankscan/recovery.hpp"
 #include "stage/leader_program.hpp"
 #include "storage/format/checksum.hpp"
@@ -65,10 +65,10 @@ class StageRunner {
         communicator_, run_attempts,
         [&](const Status& failure) { return !entry.must_rewind() && should_recover(failure); },
         [&](const Status& failure) { return !is_in_attempt_ || failure.message() == agreed_message_; });
-    loop::LoopRecord record;
-    if (status.ok()) record.carry = std::move(result_);
-    record.set_status(status.ok() ? status : policy_.explain_failure(status, !entry.has_entered()));
-    return entry.leave_loop(std::move(record)).carry;
+    loop::LoopOutcome outcome;
+    if (status.ok()) outcome.carry = std::move(result_);
+    outcome.set_status(status.ok() ? status : policy_.explain_failure(status, !entry.has_entered()));
+    return entry.leave_loop(std::move(outcome)).carry;
   }
 
   std::vector<std::byte> run_nested() try {

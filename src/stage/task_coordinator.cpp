@@ -30,7 +30,7 @@ void TaskCoordinator::record_offer(std::size_t host, TaskOffer offer) {
   }
   for (const std::uint64_t index : offer.started_tasks) {
     if (is_needed_.at(index)) {
-      assigned_tasks_.add_holder(index, host, Clock::now() - creation_time_);
+      assigned_tasks_.add_assignee(index, host, Clock::now() - creation_time_);
     } else if (repeats_slow_tasks_) {
       cancellations_[host].push_back(index);
     }
@@ -66,8 +66,8 @@ void TaskCoordinator::record_outcome(std::size_t host, const TaskOutcome& outcom
     while (end_index_ > index) drop_task(--end_index_);
     return;
   }
-  for (const std::size_t holder : assigned_tasks_.remove_task(index)) {
-    if (holder != host) cancellations_[holder].push_back(index);
+  for (const std::size_t assignee : assigned_tasks_.remove_task(index)) {
+    if (assignee != host) cancellations_[assignee].push_back(index);
   }
   drop_task(index);
   if (!dispatcher_) return;
@@ -78,7 +78,8 @@ void TaskCoordinator::record_outcome(std::size_t host, const TaskOutcome& outcom
 void TaskCoordinator::record_report(std::size_t host, PoolReport report) {
   for (const TaskOutcome& outcome : report.outcomes) record_outcome(host, outcome);
   for (const std::uint64_t index : report.returned_tasks) {
-    if (assigned_tasks_.remove_holder(index, host) && dispatcher_ && is_needed_.at(index)) dispatcher_->add_task(index);
+    if (assigned_tasks_.remove_assignee(index, host) && dispatcher_ && is_needed_.at(index))
+      dispatcher_->add_task(index);
   }
   demands_[host] = assignments_[host].empty() ? report.demand : TaskDemand();
   busy_counts_[host] = report.busy_count + assignments_[host].size();
@@ -94,7 +95,7 @@ void TaskCoordinator::record_report(std::size_t host, PoolReport report) {
 
 void TaskCoordinator::give_tasks(std::size_t host, std::vector<std::size_t> task_indices) {
   const AssignedTasks::Duration now = Clock::now() - creation_time_;
-  for (const std::size_t index : task_indices) assigned_tasks_.add_holder(index, host, now);
+  for (const std::size_t index : task_indices) assigned_tasks_.add_assignee(index, host, now);
   busy_counts_[host] += task_indices.size();
   assignments_[host] = std::move(task_indices);
   demands_[host] = {};

@@ -4,7 +4,7 @@
 #include <array>
 #include <map>
 
-#include "base/loop_state.hpp"
+#include "context/loop_state.hpp"
 #include "stage/leader_program.hpp"
 #include "storage/format/checksum.hpp"
 

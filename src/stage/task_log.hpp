@@ -8,7 +8,7 @@
 #include <tuple>
 #include <vector>
 
-#include "base/loop_reporter.hpp"
+#include "context/loop_reporter.hpp"
 #include "input/leader_run.hpp"
 #include "rankscan/communicator.hpp"
 

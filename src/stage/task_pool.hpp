@@ -9,7 +9,7 @@
 #include <optional>
 #include <thread>
 
-#include "base/host_description.hpp"
+#include "context/host_description.hpp"
 #include "rankscan/tasks.hpp"
 #include "stage/task_dispatcher.hpp"
 #include "stage/task_log.hpp"

@@ -7,9 +7,9 @@
 #include <memory>
 #include <vector>
 
-#include "base/partition_map.hpp"
 #include "storage/format/part_writer.hpp"
 #include "storage/io/io_thread.hpp"
+#include "storage/partition_map.hpp"
 
 namespace rankscan::storage {
 

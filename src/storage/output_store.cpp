@@ -8,10 +8,11 @@
 #include <utility>
 
 #include "base/assert.hpp"
-#include "base/lane.hpp"
-#include "base/loop_state.hpp"
+#include "context/lane.hpp"
+#include "context/loop_state.hpp"
 #include "storage/format/partition_groups.hpp"
 #include "system/diagnostic.hpp"
+#include "system/random_id.hpp"
 
 namespace rankscan::storage {
 namespace {
@@ -29,7 +30,7 @@ constexpr int kMaxStalledRepairCount = 5;
 Launch read_launch(Communicator& communicator, std::uint64_t directory_key) {
   const std::optional<std::uint64_t> id = read_launch_id();
   const char* const restart_count = std::getenv("RANKSCAN_RESTART_COUNT");
-  return {.id = id ? *id + directory_key : generate_unique_id(),
+  return {.id = id ? *id + directory_key : generate_random_id(),
           .is_restarted =
               communicator.get_recovery_count() > 0 || (restart_count != nullptr && std::atoi(restart_count) > 0),
           .job_id = id ? detail::get_loop_state(communicator).job_id + directory_key : 0,

@@ -4,7 +4,7 @@
 #include <bit>
 
 #include "base/assert.hpp"
-#include "base/lane.hpp"
+#include "context/lane.hpp"
 #include "rankscan/builtin_operators.hpp"
 
 namespace rankscan::storage {

@@ -6,6 +6,13 @@
 #include <cstdint>
 #include <span>
 
+namespace rankscan {
+
+// Of the address, the offset and the size of a transfer with O_DIRECT.
+inline constexpr std::size_t kDirectIoAlignment = 4096;
+
+}  // namespace rankscan
+
 namespace rankscan::file_io {
 
 using Result = std::int64_t;

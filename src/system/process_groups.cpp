@@ -10,23 +10,23 @@
 
 namespace rankscan {
 
-// The groups come first, so that a killed program's script does not run its next command.
+// The groups come first, so that a killed connected process's script does not run its next command.
 void SignalTargets::send_signal(int signal) const {
   for (const pid_t group : groups) ::kill(-group, signal);
-  for (const pid_t program : programs) {
-    const pid_t group = ::getpgid(program);
-    if (group != ::getpgrp() && !groups.contains(group)) ::kill(program, signal);
+  for (const pid_t connected_process : connected_processes) {
+    const pid_t group = ::getpgid(connected_process);
+    if (group != ::getpgrp() && !groups.contains(group)) ::kill(connected_process, signal);
   }
 }
 
-SignalTargets find_signal_targets(const std::set<pid_t>& programs,
+SignalTargets find_signal_targets(const std::set<pid_t>& connected_processes,
                                   const std::function<bool(pid_t process, pid_t group)>& is_selected) {
   const pid_t own_session = ::getsid(0);
   std::set<pid_t> sessions = {own_session};
-  for (const pid_t program : programs) {
-    if (const pid_t session = ::getsid(program); session > 1) sessions.insert(session);
+  for (const pid_t connected_process : connected_processes) {
+    if (const pid_t session = ::getsid(connected_process); session > 1) sessions.insert(session);
   }
-  SignalTargets targets{.programs = programs};
+  SignalTargets targets{.connected_processes = connected_processes};
   std::set<pid_t> examined_groups = {::getpgrp()};
   std::error_code error;
   for (std::filesystem::directory_iterator entry("/proc", error); entry != std::filesystem::directory_iterator();
@@ -37,7 +37,8 @@ SignalTargets find_signal_targets(const std::set<pid_t>& programs,
     if (group <= 1 || examined_groups.contains(group)) continue;
     const pid_t session = ::getsid(process);
     if (!sessions.contains(session)) continue;
-    // No process can join an existing session, so all members of a program's new session stem from the caller.
+    // No process can join an existing session, so all members of a connected process's new session stem from the
+    // caller.
     if (session != own_session || is_descendant(process, ::getpid())) {
       if (!is_selected(process, group)) continue;
       targets.groups.insert(group);

@@ -1,5 +1,5 @@
-// A wrapper such as timeout(1) or setsid(1) moves its program to a new process group or session, which a signal to the
-// caller's group misses.
+// A wrapper such as timeout(1) or setsid(1) moves its connected process to a new process group or session, which a
+// signal to the caller's group misses.
 #pragma once
 
 #include <sys/types.h>
@@ -12,16 +12,16 @@ namespace rankscan {
 // Processes outside the caller's group.
 struct SignalTargets {
   std::set<pid_t> groups;
-  std::set<pid_t> programs;
+  std::set<pid_t> connected_processes;
 
-  // A program that is in one of `groups` gets `signal` once, and one in the caller's group does not get it.
+  // A connected process that is in one of `groups` gets `signal` once, and one in the caller's group does not get it.
   void send_signal(int signal) const;
 };
 
-// `programs` are or were descendants of the caller. Returns them, and those of the following groups that have a process
-// that `is_selected`: the other groups of the caller's session that consist of its descendants, and all groups of the
-// other sessions of `programs`. A daemon has a session of its own, so it is never a target.
-SignalTargets find_signal_targets(const std::set<pid_t>& programs,
+// `connected_processes` are or were descendants of the caller. Returns them, and those of the following groups that
+// have a process that `is_selected`: the other groups of the caller's session that consist of its descendants, and all
+// groups of the other sessions of `connected_processes`. A daemon has a session of its own, so it is never a target.
+SignalTargets find_signal_targets(const std::set<pid_t>& connected_processes,
                                   const std::function<bool(pid_t process, pid_t group)>& is_selected);
 
 }  // namespace rankscan

@@ -108,7 +108,7 @@ FileDescriptor create_shared_memory(std::size_t byte_count) {
   FileDescriptor memory(::memfd_create("rankscan", MFD_CLOEXEC | MFD_ALLOW_SEALING));
   if (!memory.is_open()) throw_memory_error("memfd_create", byte_count);
   if (::ftruncate(memory.get(), static_cast<off_t>(byte_count)) != 0) throw_memory_error("ftruncate", byte_count);
-  // With a fixed size, no holder of the descriptor can cause SIGBUS in the others.
+  // With a fixed size, no owner of the descriptor can cause SIGBUS in the others.
   if (::fcntl(memory.get(), F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL) != 0) {
     throw_memory_error("fcntl(F_ADD_SEALS)", byte_count);
   }

@@ -1,4 +1,4 @@
-// System calls that switch to another rank in every execution. See journal/working-set.md.
+// System calls that switch to another rank in every execution. See journal/decisions/working-set.md.
 #pragma once
 
 #include <sys/syscall.h>

@@ -59,13 +59,6 @@ protocol::Key generate_key() {
   return key;
 }
 
-std::uint64_t generate_random_id() {
-  initialize_sodium();
-  std::uint64_t id = 0;
-  ::randombytes_buf(&id, sizeof id);
-  return id;
-}
-
 std::string format_key(const protocol::Key& key) { return format_hexadecimal(key); }
 
 std::optional<protocol::Key> parse_key(std::string_view text) { return parse_hexadecimal<protocol::Key>(text); }

@@ -13,7 +13,6 @@ namespace rankscan::transport {
 
 // Both draw from the kernel's random number generator.
 protocol::Key generate_key();
-std::uint64_t generate_random_id();
 
 // 64 hexadecimal digits. parse_key accepts either letter case and surrounding white space.
 std::string format_key(const protocol::Key& key);

@@ -1,6 +1,7 @@
 #include "transport/link_emulator.hpp"
 
 #include "system/clock.hpp"
+#include "system/random_id.hpp"
 #include "transport/keys.hpp"
 
 namespace rankscan::transport {

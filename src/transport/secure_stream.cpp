@@ -15,6 +15,7 @@
 #include "base/duration.hpp"
 #include "system/clock.hpp"
 #include "system/polling.hpp"
+#include "system/random_id.hpp"
 #include "transport/address.hpp"
 #include "transport/keys.hpp"
 #include "transport/sodium_support.hpp"

@@ -1,4 +1,4 @@
-// The registers that a context switch saves and restores. See journal/working-set.md.
+// The registers that a context switch saves and restores. See journal/decisions/working-set.md.
 #pragma once
 
 namespace rankscan::transport {

@@ -7,7 +7,7 @@ target_link_libraries(print_decisions PRIVATE rankscan_core)
 get_directory_property(compile_options COMPILE_OPTIONS)
 set(cross_compiler aarch64-linux-gnu-g++)
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS RELATIVE ${PROJECT_SOURCE_DIR} ${PROJECT_SOURCE_DIR}/src/plan/*.cpp)
-list(APPEND sources cmake/fmt_library.cpp src/base/status.cpp src/loop/window_policy.cpp
+list(APPEND sources cmake/fmt_library.cpp src/base/status.cpp src/loop/speculation/window_policy.cpp
                     src/operators/builtin_operators.cpp tests/architectures/print_decisions.cpp)
 set(objects "")
 foreach(source IN LISTS sources)

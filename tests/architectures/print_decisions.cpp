@@ -5,7 +5,7 @@
 #include <limits>
 #include <random>
 
-#include "loop/window_policy.hpp"
+#include "loop/speculation/window_policy.hpp"
 #include "rankscan/builtin_operators.hpp"
 #include "unit/plan/measured_jobs.hpp"
 

@@ -4,9 +4,9 @@
 #include <cstring>
 #include <functional>
 
-#include "base/delta_codec.hpp"
 #include "fuzz/fuzz_input.hpp"
-#include "loop/block_codec.hpp"
+#include "loop/block/block_codec.hpp"
+#include "loop/block/delta_codec.hpp"
 #include "operators/affine_codec.hpp"
 
 namespace rankscan::loop {

@@ -83,7 +83,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   namespace replay = rankscan::replay;
   rankscan::fuzz::FuzzInput input(data, size);
   replay::TradeInput trades{.schema = replay::make_schema(input), .limits = {.thread_count = 1}};
-  std::vector<replay::File> files;
+  std::vector<rankscan::File> files;
   for (const std::string& text : replay::make_texts(input)) {
     trades.paths.push_back(files.emplace_back(replay::make_temporary_file(text)).get_descriptor_path());
   }

@@ -1,5 +1,5 @@
 // The cost of a datagram on a path that has been idle, as on networks that set up tunnels or flow rules on demand.
-// journal/overlay-agreement.md has the measurements behind the constants.
+// journal/decisions/overlay-agreement.md has the measurements behind the constants.
 #pragma once
 
 #include <algorithm>

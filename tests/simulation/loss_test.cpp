@@ -80,7 +80,7 @@ TEST(Simulation, ManyHostsKeepSucceedingWithFivePercentLoss) {
   expect_success(job, {.loss_percent = 5});
 }
 
-// The deadline is at 875 ms. See journal/partition-that-ends-near-the-deadline.md.
+// The deadline is at 875 ms. See journal/bugs/network/partition-that-ends-near-the-deadline.md.
 TEST(KnownIssueSimulation, CallsSucceedIfAPartitionEnds150MillisecondsBeforeTheDeadline) {
   Job job = make_job(5, {.collective = Collective::kExclusiveScan}, 3);
   job.config.settings.costs.latency_ns = 8e6;

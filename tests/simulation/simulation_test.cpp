@@ -98,7 +98,7 @@ TEST(Simulation, CallsThatConfirmByAStarKeepAllPromises) {
   for (const char* name : {"plan that confirms by a star", "status timeout"}) EXPECT_GT(coverage[name], 0) << name;
 }
 
-// These seeds are too rare for the quick set. Each exposed a defect (journal/simulator.md, second-faults.md).
+// These seeds are too rare for the quick set. Each exposed a defect (journal/decisions/simulator.md, second-faults.md).
 TEST(Simulation, RareInterleavingsKeepAllPromises) {
   for (const std::uint64_t seed : {51'539, 103'651, 568'535, 641'536, 709'560, 2'051'534})
     EXPECT_GT(simulate_seeds(seed, 1, 0)["faults"], 0);

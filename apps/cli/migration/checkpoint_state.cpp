@@ -1,6 +1,6 @@
 #include "cli/migration/checkpoint_state.hpp"
 
-#include "loop/snapshot.hpp"
+#include "loop/recovery/snapshot.hpp"
 #include "replay/kernel/step_kernel.hpp"
 
 namespace rankscan::replay {

@@ -7,7 +7,7 @@
 #include "cli/migration/checkpoint_state.hpp"
 #include "cli/migration/step_division.hpp"
 #include "cli/migration/version_1.hpp"
-#include "loop/saved_output.hpp"
+#include "loop/output/saved_output.hpp"
 #include "replay/export/record_printer.hpp"
 #include "replay/input/input_error.hpp"
 #include "replay/output/metadata.hpp"

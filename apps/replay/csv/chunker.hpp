@@ -10,8 +10,8 @@
 #include <string_view>
 
 #include "replay/csv/quote_scanner.hpp"
-#include "replay/input/file.hpp"
 #include "replay/input/input_stream.hpp"
+#include "system/file.hpp"
 
 namespace rankscan::replay::csv {
 

@@ -12,8 +12,8 @@
 #include "replay/csv/chunker.hpp"
 #include "replay/csv/file_layout.hpp"
 #include "replay/csv/parquet_protocol.hpp"
-#include "replay/input/file.hpp"
 #include "replay/input/parquet_helper.hpp"
+#include "system/file.hpp"
 
 namespace rankscan::replay {
 

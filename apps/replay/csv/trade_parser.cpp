@@ -12,7 +12,7 @@
 namespace rankscan::replay {
 namespace {
 
-// Lets the holders of the numbers 0, 1, 2, ... run one after another.
+// Lets the owners of the numbers 0, 1, 2, ... run one after another.
 class Turnstile {
  public:
   // Returns false, without calling `function`, after cancel().

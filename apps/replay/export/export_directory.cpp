@@ -4,11 +4,11 @@
 #include <unistd.h>
 
 #include <fstream>
-#include <random>
 #include <sstream>
 
-#include "replay/input/file.hpp"
 #include "replay/input/input_error.hpp"
+#include "system/file.hpp"
+#include "system/random_id.hpp"
 
 namespace rankscan::replay {
 namespace {
@@ -49,11 +49,6 @@ bool try_rename(const fs::path& source, const fs::path& target) {
 }
 
 }  // namespace
-
-std::uint64_t generate_random_id() {
-  std::random_device device;
-  return std::uint64_t{device()} << 32U | device();
-}
 
 void check_export_directory(const fs::path& path, bool allows_export) {
   fs::create_directories(path);

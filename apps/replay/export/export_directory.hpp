@@ -15,8 +15,6 @@ namespace rankscan::replay {
 
 inline constexpr std::string_view kExportMarkerName = "_export.json";
 
-[[nodiscard]] std::uint64_t generate_random_id();
-
 // Throws InputError if the directory has files other than an export's, or, unless `allows_export`, a finished export.
 // Creates it, so that a path that is not writable fails here.
 void check_export_directory(const std::filesystem::path& path, bool allows_export);

@@ -8,6 +8,7 @@
 #include "replay/export/export_directory.hpp"
 #include "replay/hash.hpp"
 #include "replay/input/parquet_helper.hpp"
+#include "system/random_id.hpp"
 
 namespace rankscan::replay {
 namespace {

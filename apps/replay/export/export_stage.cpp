@@ -14,6 +14,7 @@
 #include "replay/hash.hpp"
 #include "replay/input/input_error.hpp"
 #include "system/diagnostic.hpp"
+#include "system/random_id.hpp"
 
 namespace rankscan::replay {
 namespace {

@@ -4,7 +4,7 @@
 
 #include "rankscan/status.hpp"
 #include "replay/hash.hpp"
-#include "replay/input/file.hpp"
+#include "system/file.hpp"
 
 namespace rankscan::replay {
 namespace {

@@ -88,8 +88,8 @@ void send_candidate_rows(ParsedInput& input, const Candidates& candidates, Shuff
   std::vector<Candidate> selected;
   std::vector<std::uint32_t> key_values;
   if (candidates.shuffle) {
-    candidates.shuffle->visit_records<CandidateRecord>(
-        0, block_index, writer.get_context(), [&](const CandidateRecord& record) {
+    candidates.shuffle->visit_records<KeyedCandidate>(
+        0, block_index, writer.get_context(), [&](const KeyedCandidate& record) {
           const Candidate candidate = record.candidate;
           candidate.comparison == kKeyLookup ? key_values.push_back(candidate.row) : selected.push_back(candidate);
         });
@@ -124,7 +124,7 @@ EditedBlock join_block(ParsedInput& input, const Shuffle& candidates, std::size_
   const InputLayout& layout = input.get_layout();
   ExternalSorter<KeyUse> uses(layout.limits);
   std::vector<std::uint32_t> key_values;
-  candidates.visit_records<CandidateRecord>(0, block_index, context, [&](CandidateRecord record) {
+  candidates.visit_records<KeyedCandidate>(0, block_index, context, [&](KeyedCandidate record) {
     key_values.push_back(record.candidate.row);
     AmendmentKey& key = record.key.value();
     Row& row = key.amendment.row;

@@ -163,7 +163,7 @@ std::optional<std::size_t> find_partition(ParsedInput& input, std::size_t channe
                                                                                          : std::nullopt;
 }
 
-using RecordSink = std::function<void(std::uint32_t block, const CandidateRecord&)>;
+using RecordSink = std::function<void(std::uint32_t block, const KeyedCandidate&)>;
 
 // Passes each key of the amendments to the block that may have a new trade with its value.
 void route_amendments(ParsedInput& input, const KeyRangeIndex& key_ranges, bool is_joined_by_block,
@@ -253,7 +253,7 @@ Candidates match_rows(StageRunner& stages, ParsedInput& input, EarliestError& er
       const TaskContext& context = writer.get_context();
       input.get_copy_comparison().start_hashing();
       MatchSummary summary;
-      const auto add_record = [&](std::uint32_t block, const CandidateRecord& record) {
+      const auto add_record = [&](std::uint32_t block, const KeyedCandidate& record) {
         writer.append_record(0, block, record);
         ++summary.candidate_count;
       };

@@ -34,7 +34,7 @@ struct AmendmentKey {
   static auto get_fields(auto& self) { return std::tie(self.amendment, self.is_reference); }
 };
 
-struct CandidateRecord {
+struct KeyedCandidate {
   Candidate candidate;
   std::optional<AmendmentKey> key{};  // That of each kKeyLookup, if Candidates::is_joined_by_block.
 
@@ -46,7 +46,7 @@ struct Candidates {
   std::uint64_t candidate_count = 0;
   // No row was hashed and no amendment is indirect, so all rows with one key's value meet in one block's partition.
   bool is_joined_by_block = false;
-  // Its only channel has a partition of CandidateRecord for each block. It is absent without candidates.
+  // Its only channel has a partition of KeyedCandidate for each block. It is absent without candidates.
   std::optional<Shuffle> shuffle{};
 };
 

@@ -6,9 +6,9 @@
 #include <algorithm>
 
 #include "replay/input/books_file.hpp"
-#include "replay/input/file.hpp"
 #include "replay/input/input_error.hpp"
 #include "replay/input/staged_file.hpp"
+#include "system/file.hpp"
 
 namespace rankscan::replay {
 namespace {

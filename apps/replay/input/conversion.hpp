@@ -3,8 +3,8 @@
 
 #include <filesystem>
 
-#include "replay/input/file.hpp"
 #include "replay/input/trade_input.hpp"
+#include "system/file.hpp"
 
 namespace rankscan::replay {
 

@@ -9,7 +9,7 @@
 #include <span>
 
 #include "base/bytes.hpp"
-#include "replay/input/file.hpp"
+#include "system/file.hpp"
 
 namespace rankscan::replay {
 

@@ -5,8 +5,8 @@
 #include <string>
 #include <vector>
 
-#include "replay/input/file.hpp"
 #include "replay/input/trade_input.hpp"
+#include "system/file.hpp"
 
 namespace rankscan::replay {
 

@@ -11,21 +11,16 @@
 #include <charconv>
 #include <chrono>
 #include <functional>
-#include <random>
 #include <set>
 #include <vector>
 
-#include "replay/input/file.hpp"
+#include "system/file.hpp"
+#include "system/random_id.hpp"
 
 namespace rankscan::replay {
 namespace {
 
 namespace fs = std::filesystem;
-
-std::uint64_t generate_random_id() {
-  std::random_device device;
-  return std::uniform_int_distribution<std::uint64_t>()(device);
-}
 
 // A staged file's name is its owner's identifier and a random one. A receipt's name continues with ".HASH-JOB".
 constexpr std::size_t kNameLength = 32;

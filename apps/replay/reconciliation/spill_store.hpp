@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "base/bytes.hpp"
-#include "replay/input/file.hpp"
+#include "system/file.hpp"
 
 namespace rankscan::replay {
 

@@ -8,7 +8,7 @@
 
 #include "base/duration.hpp"
 #include "replay/input/closing_destination.hpp"
-#include "replay/input/file.hpp"
+#include "system/file.hpp"
 
 namespace rankscan::replay {
 namespace {

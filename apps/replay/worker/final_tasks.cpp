@@ -12,6 +12,7 @@
 #include "replay/worker/background_task.hpp"
 #include "replay/worker/closing_file.hpp"
 #include "system/clock.hpp"
+#include "system/detached_task.hpp"
 
 namespace rankscan::replay {
 namespace {
@@ -38,7 +39,7 @@ void FinalTasks::report_result(bool is_reporter, const std::function<void()>& wr
 }
 
 void FinalTasks::check_output(bool is_reporter, std::function<void()> check) {
-  if (is_reporter && !output_check_.valid()) output_check_ = start_task(std::move(check));
+  if (is_reporter && !output_check_.valid()) output_check_ = start_detached_task(std::move(check));
   try {
     wait_for_all_hosts(output_check_);
   } catch (const std::system_error&) {
@@ -50,7 +51,7 @@ void FinalTasks::check_output(bool is_reporter, std::function<void()> check) {
 // Collective. `phase` owns its data, because it outlives a recovery. Returns whether all writers' books are confirmed.
 bool FinalTasks::run_closing_phase(bool is_writer, std::function<void()> phase, const bool& is_confirmed) {
   if (is_writer) {
-    closing_write_ = start_task([previous = closing_write_, phase = std::move(phase)] {
+    closing_write_ = start_detached_task([previous = closing_write_, phase = std::move(phase)] {
       if (previous.valid()) previous.get();
       phase();
     });

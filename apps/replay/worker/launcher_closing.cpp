@@ -11,6 +11,7 @@
 #include "replay/sequential_replay.hpp"
 #include "replay/worker/background_task.hpp"
 #include "system/clock.hpp"
+#include "system/detached_task.hpp"
 #include "system/diagnostic.hpp"
 #include "system/probe_process.hpp"
 
@@ -24,7 +25,7 @@ constexpr Nanoseconds kRemovalTimeoutNs = 5'000'000'000;
 void access_closing_file(const ReplayConfig& config, std::function<void()> access) {
   check_closing_directory_responds(config);
   const Nanoseconds deadline = add_duration(get_monotonic_time(), config.io_timeout_ns);
-  const std::shared_future<void> task = start_task(std::move(access));
+  const std::shared_future<void> task = start_detached_task(std::move(access));
   while (!wait_for_task(task, kMaxPollInterval)) {
     if (get_monotonic_time() >= deadline) throw_closing_timeout(config);
   }

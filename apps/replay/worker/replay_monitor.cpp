@@ -113,7 +113,7 @@ bool ReplayMonitor::claim_notices(int rank) noexcept {
 
 std::vector<std::pair<std::string, double>> ReplayMonitor::list_stage_seconds() const {
   std::vector<std::pair<std::string, double>> stages;
-  for (const StageRecord& stage : progress_.stages) {
+  for (const StageTiming& stage : progress_.stages) {
     if (stage.name[0] != '\0') stages.emplace_back(stage.name.data(), stage.seconds);
   }
   stages.at(progress_.stage_index).second += get_elapsed_seconds() - progress_.stage_start_seconds;
@@ -122,7 +122,7 @@ std::vector<std::pair<std::string, double>> ReplayMonitor::list_stage_seconds() 
 
 std::vector<std::pair<std::string, double>> ReplayMonitor::list_idle_seconds() const {
   std::vector<std::pair<std::string, double>> stages;
-  for (const StageRecord& stage : progress_.stages) {
+  for (const StageTiming& stage : progress_.stages) {
     if (stage.idle_seconds > 0) stages.emplace_back(stage.name.data(), stage.idle_seconds);
   }
   return stages;
@@ -131,7 +131,7 @@ std::vector<std::pair<std::string, double>> ReplayMonitor::list_idle_seconds() c
 void ReplayMonitor::on_stage_end(const StageStatistics& statistics, std::size_t host_index) noexcept {
   if (host_index >= statistics.hosts.size()) return;
   const std::chrono::duration<double> idle_time = statistics.elapsed_time - statistics.hosts[host_index].finish_time;
-  for (StageRecord& stage : progress_.stages) {
+  for (StageTiming& stage : progress_.stages) {
     if (statistics.stage == stage.name.data()) stage.idle_seconds = idle_time.count();
   }
 }
@@ -141,7 +141,7 @@ void ReplayMonitor::enter_stage(std::string_view name) noexcept {
   name = name.substr(0, stages[0].name.size() - 1);
   if (name == get_stage_name(progress_)) return;
   auto* const stage = std::ranges::find_if(
-      stages, [&](const StageRecord& record) { return record.name[0] == '\0' || name == record.name.data(); });
+      stages, [&](const StageTiming& record) { return record.name[0] == '\0' || name == record.name.data(); });
   if (stage == stages.end()) return;
   name.copy(stage->name.data(), name.size());
   const double seconds = get_elapsed_seconds();

@@ -47,7 +47,7 @@ enum class Verification : std::uint8_t { kNone, kEqual, kDifferent };
 
 inline constexpr std::string_view kStepsStage = "steps";
 
-struct StageRecord {
+struct StageTiming {
   std::array<char, 32> name;         // It ends with a null character.
   std::atomic<double> seconds;       // Without the time since the job last entered the stage.
   std::atomic<double> idle_seconds;  // From this host's last task to the stage's end.
@@ -55,7 +55,7 @@ struct StageRecord {
 
 // Zero bytes are its initial value. Times are seconds since the launch.
 struct ReplayProgress {
-  std::array<StageRecord, 32> stages;  // In order of their first start, and then empty ones.
+  std::array<StageTiming, 32> stages;  // In order of their first start, and then empty ones.
   std::atomic<std::size_t> stage_index;
   std::atomic<double> stage_start_seconds;
   std::atomic<double> stage_fraction;  // Of the current stage's work that is finished.

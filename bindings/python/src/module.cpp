@@ -54,37 +54,32 @@ py::dict get_statistics(ArrayCommunicator& self) {
                   "max_shared_memory_steps"_a = value.max_shared_memory_steps);
 }
 
-// Defines the method `name`, and `start_name` with the further keyword `deferred`. `describe` maps the parameters,
-// which `annotations` name, to CallArguments.
-template <typename... Parameters, typename... Annotations>
+// Defines the methods `name` and `start_name`. With kCanDefer, the latter has the further keyword `deferred`; an
+// exchange has no deferred commit. `describe` maps the parameters, which `annotations` name, to CallArguments.
+template <bool kCanDefer = true, typename... Parameters, typename... Annotations>
 void define_collective(CommunicatorClass& type, const std::string& name, const char* documentation,
                        CallArguments (*describe)(Parameters...), const Annotations&... annotations) {
   type.def(
       name.c_str(),
       [describe](ArrayCommunicator& self, Parameters... parameters) { return self.run(describe(parameters...)); },
       annotations..., CallGuard(), documentation);
-  type.def(("start_" + name).c_str(),
-           [describe](const CommunicatorPointer& self, Parameters... parameters, bool is_deferred) {
-             CallArguments arguments = describe(parameters...);
-             arguments.is_deferred = is_deferred;
-             return ArrayRequest{self, self->start(arguments)};
-           },
-           annotations..., CallGuard(), "deferred"_a = false, "Start the call and return its Request.");
-}
-
-// The same for an exchange, which has no deferred commit.
-template <typename... Parameters, typename... Annotations>
-void define_exchange(CommunicatorClass& type, const std::string& name, const char* documentation,
-                     CallArguments (*describe)(Parameters...), const Annotations&... annotations) {
-  type.def(
-      name.c_str(),
-      [describe](ArrayCommunicator& self, Parameters... parameters) { return self.run(describe(parameters...)); },
-      annotations..., CallGuard(), documentation);
-  type.def(("start_" + name).c_str(),
-           [describe](const CommunicatorPointer& self, Parameters... parameters) {
-             return ArrayRequest{self, self->start(describe(parameters...))};
-           },
-           annotations..., CallGuard(), "Start the call and return its Request.");
+  const auto start_call = [describe](const CommunicatorPointer& self, Parameters... parameters, bool is_deferred) {
+    CallArguments arguments = describe(parameters...);
+    arguments.is_deferred = is_deferred;
+    return ArrayRequest{self, self->start(arguments)};
+  };
+  const std::string start_name = "start_" + name;
+  constexpr const char* kStartDocumentation = "Start the call and return its Request.";
+  if constexpr (kCanDefer) {
+    type.def(start_name.c_str(), start_call, annotations..., CallGuard(), "deferred"_a = false, kStartDocumentation);
+  } else {
+    type.def(
+        start_name.c_str(),
+        [start_call](const CommunicatorPointer& self, Parameters... parameters) {
+          return start_call(self, parameters..., false);
+        },
+        annotations..., CallGuard(), kStartDocumentation);
+  }
 }
 
 template <Collective kCollective>
@@ -137,14 +132,17 @@ void define_exchanges(CommunicatorClass& type) {
   const py::arg_v out("out", py::none());
   const py::arg_v send_counts("send_counts", py::none());
   const py::arg_v receive_counts("receive_counts", py::none());
-  define_exchange(type, "all_gather", "Concatenate the rows of all ranks, in rank order.", &describe_all_gather, input,
-                  receive_counts, out);
-  define_exchange(type, "gather", "Return the rows of all ranks on root, and None on other ranks.", &describe_gather,
-                  input, "root"_a, receive_counts, out);
-  define_exchange(type, "scatter", "Overwrite out with this rank's block of the rows of root, and return it.",
-                  &describe_scatter, input, "out"_a, "root"_a, send_counts);
-  define_exchange(type, "all_to_all", "Send a block of rows to each rank, and return the blocks of all ranks.",
-                  &describe_all_to_all, input, send_counts, receive_counts, out);
+  define_collective</*kCanDefer=*/false>(type, "all_gather", "Concatenate the rows of all ranks, in rank order.",
+                                         &describe_all_gather, input, receive_counts, out);
+  define_collective</*kCanDefer=*/false>(type, "gather",
+                                         "Return the rows of all ranks on root, and None on other ranks.",
+                                         &describe_gather, input, "root"_a, receive_counts, out);
+  define_collective</*kCanDefer=*/false>(type, "scatter",
+                                         "Overwrite out with this rank's block of the rows of root, and return it.",
+                                         &describe_scatter, input, "out"_a, "root"_a, send_counts);
+  define_collective</*kCanDefer=*/false>(type, "all_to_all",
+                                         "Send a block of rows to each rank, and return the blocks of all ranks.",
+                                         &describe_all_to_all, input, send_counts, receive_counts, out);
 }
 
 void define_collectives(CommunicatorClass& type) {

@@ -7,11 +7,11 @@
 #include <tuple>
 
 #include "base/aligned_buffer.hpp"
-#include "base/padding_hint.hpp"
 #include "loop/exception_status.hpp"
 #include "loop/verification/element_hasher.hpp"
 #include "operators/pair_combiner.hpp"
 #include "rankscan/builtin_operators.hpp"
+#include "storage/padding_hint.hpp"
 
 namespace rankscan::loop {
 namespace {

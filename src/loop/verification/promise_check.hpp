@@ -5,8 +5,8 @@
 #include <cstdint>
 #include <span>
 
-#include "loop/partition_runner.hpp"
-#include "loop/step_failure.hpp"
+#include "loop/step/partition_runner.hpp"
+#include "loop/step/step_failure.hpp"
 #include "rankscan/step_program.hpp"
 
 namespace rankscan::loop {

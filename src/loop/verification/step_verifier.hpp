@@ -20,7 +20,7 @@
 #include <span>
 #include <vector>
 
-#include "loop/block_operator.hpp"
+#include "loop/block/block_operator.hpp"
 #include "loop/verification/element_hasher.hpp"
 #include "loop/verification/hash128.hpp"
 
@@ -40,19 +40,19 @@ struct StepSums {
 };
 
 // What a leader remembers of a vector, so that it can check it again if the step runs rank after rank.
-struct VectorRecord {
+struct VectorDigest {
   Hash128 hash{};
   std::vector<std::uint32_t> indices{};  // With sparse blocks, the elements that `hash` covers.
 };
 
-struct CarryRecord {
-  VectorRecord vector{};
+struct CarryDigest {
+  VectorDigest vector{};
   Hash128 term{};
 };
 
 class StepVerifier {
  public:
-  // With `has_sparse_blocks`, every state and total that the record methods get is sparse.
+  // With `has_sparse_blocks`, every state and total that the record_* methods get is sparse.
   StepVerifier(const BlockOperator& operation, const ProgramTraits& traits, const LanePosition& lane,
                bool has_sparse_blocks, std::uint64_t first_step);
 
@@ -70,16 +70,16 @@ class StepVerifier {
   void record_end_state(std::uint64_t step, const std::byte* state);
   void record_parameters(std::uint64_t step, Hash128 hash);
   // `next_carry` is the vector that the step's `total` has led to.
-  [[nodiscard]] CarryRecord describe_next_carry(const std::byte* total, const std::byte* next_carry);
+  [[nodiscard]] CarryDigest describe_next_carry(const std::byte* total, const std::byte* next_carry);
   // All leaders call the first for a step or, if it is chained, the owner of its slice calls the second.
-  void record_own_carry(std::uint64_t step, CarryRecord carry);
-  void record_chained_carry(std::uint64_t step, CarryRecord carry);
+  void record_own_carry(std::uint64_t step, CarryDigest carry);
+  void record_chained_carry(std::uint64_t step, CarryDigest carry);
   // The owners of two consecutive slices both compute the carry before `step`, and pass their hash_carry() of it.
   void record_slice_boundary(std::uint64_t step, Hash128 carry_hash, bool is_slice_start);
 
   // The steps before it have been released.
   [[nodiscard]] std::uint64_t get_first_step() const noexcept { return first_step_; }
-  // Zero for a step without a record, and so on every follower.
+  // Zero for a step without a digest, and so on every follower.
   [[nodiscard]] StepSums get_sums(std::uint64_t step) const noexcept;
   // The lane's terms of the steps from get_first_step() to end_step.
   [[nodiscard]] Hash128 sum_steps(std::uint64_t end_step) const noexcept;
@@ -93,25 +93,25 @@ class StepVerifier {
                                             const std::byte* carry, const std::byte* next_carry);
 
  private:
-  struct StepRecord {
+  struct StepDigest {
     StepSums sums{};
     Hash128 slice_terms{};
-    std::optional<VectorRecord> start{};
+    std::optional<VectorDigest> start{};
     std::optional<Hash128> end_hash{};  // It covers the indices of `start`.
-    std::optional<VectorRecord> next_carry{};
+    std::optional<VectorDigest> next_carry{};
   };
 
-  StepRecord& get_record(std::uint64_t step);
+  StepDigest& get_digest(std::uint64_t step);
   [[nodiscard]] Hash128 compare_with_neighbors(Hash128 value, std::uint64_t step, std::uint64_t domain) const noexcept;
   [[nodiscard]] Hash128 hash_vector(const std::byte* vector);
-  [[nodiscard]] Hash128 hash_covered_elements(const std::byte* vector, const VectorRecord& record);
+  [[nodiscard]] Hash128 hash_covered_elements(const std::byte* vector, const VectorDigest& digest);
 
   const BlockOperator& operation_;
   ElementHasher hasher_;
   LanePosition lane_;
   bool has_sparse_blocks_;
   std::uint64_t first_step_;
-  std::deque<StepRecord> records_;  // From first_step_ on.
+  std::deque<StepDigest> digests_;  // From first_step_ on.
 };
 
 }  // namespace rankscan::loop

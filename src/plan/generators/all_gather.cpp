@@ -34,16 +34,16 @@ int count_gathered_values(const Topology& topology, const Plan& plan, int end_en
   return value_count;
 }
 
-std::vector<ValueRef> locate_gathered_values(const Topology& topology, const Plan& plan, int holder) {
+std::vector<ValueRef> locate_gathered_values(const Topology& topology, const Plan& plan, int endpoint) {
   std::vector<ValueRef> locations(count_gathered_values(topology, plan, topology.get_endpoint_count()));
-  int slot = topology.endpoints[holder].get_rank_count(kNetworkLane);
+  int slot = topology.endpoints[endpoint].get_rank_count(kNetworkLane);
   for (ValueRef& location : locations) location = {kNetworkLane, slot++};
   return locations;
 }
 
 ScanResult emit_all_gather(EndpointGroup& group, const ScanRequest& request, int first_slot) {
   PartialAlgebra& algebra = group.get_algebra();
-  ProgramBuilder& builder = algebra.get_builder();
+  RoutineBuilder& builder = algebra.get_builder();
   const int size = group.get_size();
   const int index = group.get_index();
   std::vector<int> offsets{0};

@@ -9,9 +9,9 @@
 
 namespace rankscan::plan {
 
-ProgramBuilder::Resolution emit_carry_chain(EndpointGroup& group, std::span<const int> owners, int slice,
+RoutineBuilder::Resolution emit_carry_chain(EndpointGroup& group, std::span<const int> owners, int slice,
                                             Value totals) {
-  ProgramBuilder& builder = group.get_algebra().get_builder();
+  RoutineBuilder& builder = group.get_algebra().get_builder();
   const auto slice_count = static_cast<int>(owners.size());
   if (slice_count == 1) return builder.resolve_slice(kNoValue, totals);
 

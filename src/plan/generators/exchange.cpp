@@ -15,25 +15,25 @@ constexpr int kNetworkPipelineDepth = 4;
 constexpr int kLocalPipelineDepth = 2;  // More segments would only evict each other from the caches.
 
 // Each endpoint begins with another peer, and receives in the order in which its peers send.
-void add_messages_for_all_peers(LaneProgram& program, Opcode opcode, int round, int endpoint, int endpoint_count) {
+void add_messages_for_all_peers(LaneRoutine& routine, Opcode opcode, int round, int endpoint, int endpoint_count) {
   for (int distance = 1; distance < endpoint_count; ++distance) {
     const int offset = opcode == Opcode::kSend ? distance : endpoint_count - distance;
-    program.instructions.push_back({.opcode = opcode, .peer = (endpoint + offset) % endpoint_count, .round = round});
+    routine.instructions.push_back({.opcode = opcode, .peer = (endpoint + offset) % endpoint_count, .round = round});
   }
 }
 
-void add_messages(LaneProgram& program, const Topology& topology, const Plan& plan, int endpoint) {
+void add_messages(LaneRoutine& routine, const Topology& topology, const Plan& plan, int endpoint) {
   const int endpoint_count = topology.get_endpoint_count();
   const int root_endpoint = topology.find_endpoint(plan.root);
   if (plan.algorithm != Algorithm::kStar) {
-    add_messages_for_all_peers(program, Opcode::kSend, 0, endpoint, endpoint_count);
-    add_messages_for_all_peers(program, Opcode::kReceive, 0, endpoint, endpoint_count);
+    add_messages_for_all_peers(routine, Opcode::kSend, 0, endpoint, endpoint_count);
+    add_messages_for_all_peers(routine, Opcode::kReceive, 0, endpoint, endpoint_count);
   } else if (endpoint == root_endpoint) {
-    add_messages_for_all_peers(program, Opcode::kReceive, 0, endpoint, endpoint_count);
-    add_messages_for_all_peers(program, Opcode::kSend, 1, endpoint, endpoint_count);
+    add_messages_for_all_peers(routine, Opcode::kReceive, 0, endpoint, endpoint_count);
+    add_messages_for_all_peers(routine, Opcode::kSend, 1, endpoint, endpoint_count);
   } else {
-    program.instructions.push_back({.opcode = Opcode::kSend, .peer = root_endpoint, .round = 0});
-    program.instructions.push_back({.opcode = Opcode::kReceive, .peer = root_endpoint, .round = 1});
+    routine.instructions.push_back({.opcode = Opcode::kSend, .peer = root_endpoint, .round = 0});
+    routine.instructions.push_back({.opcode = Opcode::kReceive, .peer = root_endpoint, .round = 1});
   }
 }
 
@@ -55,21 +55,21 @@ Plan choose_exchange_plan(const Topology& topology, Collective collective, int r
           .radix = topology.get_endpoint_count()};
 }
 
-LaneProgram build_exchange_program(const Topology& topology, const Plan& plan, int endpoint, int lane) {
-  LaneProgram program;
+LaneRoutine build_exchange_routine(const Topology& topology, const Plan& plan, int endpoint, int lane) {
+  LaneRoutine routine;
   if (lane != kNetworkLane) {
-    program.instructions = {{.opcode = Opcode::kSignal},
+    routine.instructions = {{.opcode = Opcode::kSignal},
                             {.opcode = Opcode::kAwait, .peer = kNetworkLane, .signal_count = 1}};
-    return program;
+    return routine;
   }
   const int lane_count = topology.endpoints[endpoint].lane_count;
   for (int peer = 1; peer < lane_count; ++peer) {
-    program.instructions.push_back({.opcode = Opcode::kAwait, .peer = peer, .signal_count = 1});
+    routine.instructions.push_back({.opcode = Opcode::kAwait, .peer = peer, .signal_count = 1});
   }
-  program.instructions.push_back({.opcode = Opcode::kRoute});
-  add_messages(program, topology, plan, endpoint);
-  if (lane_count > 1) program.instructions.push_back({.opcode = Opcode::kSignal});
-  return program;
+  routine.instructions.push_back({.opcode = Opcode::kRoute});
+  add_messages(routine, topology, plan, endpoint);
+  if (lane_count > 1) routine.instructions.push_back({.opcode = Opcode::kSignal});
+  return routine;
 }
 
 }  // namespace rankscan::plan

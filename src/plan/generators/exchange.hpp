@@ -17,6 +17,6 @@ struct ExchangeRoles {
 // A pipelined plan. The ranks agree on the number and the size of its segments during the call.
 Plan choose_exchange_plan(const Topology& topology, Collective collective, int root);
 
-LaneProgram build_exchange_program(const Topology& topology, const Plan& plan, int endpoint, int lane);
+LaneRoutine build_exchange_routine(const Topology& topology, const Plan& plan, int endpoint, int lane);
 
 }  // namespace rankscan::plan

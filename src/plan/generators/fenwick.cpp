@@ -69,7 +69,7 @@ class FenwickScan {
 
   LaneGroup& lanes_;
   int first_key_ = 0;
-  int signal_count_;                 // These are the first signals of the program.
+  int signal_count_;                 // These are the first signals of the routine.
   std::vector<int> awaited_counts_;  // By lane.
 };
 

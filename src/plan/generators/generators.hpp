@@ -57,7 +57,7 @@ ScanResult emit_interval_scan(EndpointGroup& group, const ScanRequest& request, 
 ScanResult emit_tree(EndpointGroup& group, const ScanRequest& request, Algorithm algorithm);
 // For the owner of `slice` in a chained tree, with that slice selected. `owners` has the member that owns each slice.
 // Its messages take the rounds after the group's current one, which it does not advance.
-ProgramBuilder::Resolution emit_carry_chain(EndpointGroup& group, std::span<const int> owners, int slice, Value totals);
+RoutineBuilder::Resolution emit_carry_chain(EndpointGroup& group, std::span<const int> owners, int slice, Value totals);
 Partial emit_tree_broadcast(EndpointGroup& group, Partial total, int root, int radix);
 // Variant 0 has its leaves at the even endpoints, and variant 1 at the odd ones.
 ScanResult emit_binary_tree(EndpointGroup& group, const ScanRequest& request, int variant);

@@ -33,20 +33,20 @@ ValueRef locate_prefix(int slice, int end) {
   return end == 1 ? ValueRef{0, 0} : ValueRef{slice, kFirstScanSlot + end - 2};
 }
 
-void emit_combine(LaneProgram& program, int slice, ValueRef result, ValueRef lower, ValueRef upper) {
-  program.instructions.push_back(
+void emit_combine(LaneRoutine& routine, int slice, ValueRef result, ValueRef lower, ValueRef upper) {
+  routine.instructions.push_back(
       {.opcode = Opcode::kCombine, .slices = {slice, slice + 1}, .result = result, .lower = lower, .upper = upper});
-  program.slot_count = std::max(program.slot_count, result.slot + 1);
+  routine.slot_count = std::max(routine.slot_count, result.slot + 1);
 }
 
-void emit_left_fold(LaneProgram& program, int slice, int rank_count) {
+void emit_left_fold(LaneRoutine& routine, int slice, int rank_count) {
   for (int end = 2; end <= rank_count; ++end) {
-    emit_combine(program, slice, locate_prefix(slice, end), locate_prefix(slice, end - 1), {end - 1, 0});
+    emit_combine(routine, slice, locate_prefix(slice, end), locate_prefix(slice, end - 1), {end - 1, 0});
   }
 }
 
 // prefix(end) = prefix(end - size)·node, where the node is the aligned block of size = lowbit(end) ranks before `end`.
-void emit_canonical_fold(LaneProgram& program, int slice, int rank_count, bool needs_all_prefixes) {
+void emit_canonical_fold(LaneRoutine& routine, int slice, int rank_count, bool needs_all_prefixes) {
   int next_slot = kFirstScanSlot + rank_count - 1;
   std::vector<ValueRef> nodes{{0, 0}};  // The canonical nodes of [0, end), in rank order.
   for (int end = 2; end <= rank_count; ++end) {
@@ -54,30 +54,30 @@ void emit_canonical_fold(LaneProgram& program, int slice, int rank_count, bool n
     ValueRef node{end - 1, 0};
     for (int width = 2; width <= size; width *= 2) {
       const ValueRef merged = width == end ? locate_prefix(slice, end) : ValueRef{slice, next_slot++};
-      emit_combine(program, slice, merged, nodes.back(), node);
+      emit_combine(routine, slice, merged, nodes.back(), node);
       nodes.pop_back();
       node = merged;
     }
     nodes.push_back(node);
     if (size != end && (needs_all_prefixes || rank_count - end < size)) {
-      emit_combine(program, slice, locate_prefix(slice, end), locate_prefix(slice, end - size), node);
+      emit_combine(routine, slice, locate_prefix(slice, end), locate_prefix(slice, end - size), node);
     }
   }
 }
 
 // Starts at the next lane, so that the lanes do not all read the same one first.
-void emit_awaits(LaneProgram& program, int lane, int peer_count, int signal_count) {
+void emit_awaits(LaneRoutine& routine, int lane, int peer_count, int signal_count) {
   for (int distance = 1; distance <= peer_count; ++distance) {
     if (const int peer = (lane + distance) % peer_count; peer != lane) {
-      program.instructions.push_back({.opcode = Opcode::kAwait, .peer = peer, .signal_count = signal_count});
+      routine.instructions.push_back({.opcode = Opcode::kAwait, .peer = peer, .signal_count = signal_count});
     }
   }
 }
 
-ValueRef emit_output(LaneProgram& program, ValueRef output, int slice_count, int end) {
+ValueRef emit_output(LaneRoutine& routine, ValueRef output, int slice_count, int end) {
   if (end == 0) return {output.lane, ValueRef::kIdentity};
   for (int slice = 0; slice < slice_count; ++slice) {
-    program.instructions.push_back(
+    routine.instructions.push_back(
         {.opcode = Opcode::kCopy, .slices = {slice, slice + 1}, .result = output, .lower = locate_prefix(slice, end)});
   }
   return output;
@@ -96,14 +96,14 @@ struct ChainSlots {
 // The only slice is the whole vector.
 Range select_slice(int slice, int slice_count) { return slice_count == 1 ? Range{} : Range{slice, slice + 1}; }
 
-void emit_slice_resolution(LaneProgram& program, int slice, int slice_count, int lane_count) {
+void emit_slice_resolution(LaneRoutine& routine, int slice, int slice_count, int lane_count) {
   const ChainSlots slots(lane_count);
   const Range slices = select_slice(slice, slice_count);
   const ValueRef totals = locate_prefix(slice, lane_count);
   const ValueRef preceding =
       slice == 0 ? ValueRef{} : ValueRef{slice - 1, slice == 1 ? slots.summary : slots.inclusive_summary};
   const bool has_successor = slice + 1 < slice_count;
-  std::vector<Instruction>& instructions = program.instructions;
+  std::vector<Instruction>& instructions = routine.instructions;
   if (has_successor) {
     instructions.push_back(
         {.opcode = Opcode::kSummarize, .slices = slices, .result = {slice, slots.summary}, .lower = totals});
@@ -117,7 +117,7 @@ void emit_slice_resolution(LaneProgram& program, int slice, int slice_count, int
                             .upper = {slice, slots.summary}});
   }
   instructions.push_back({.opcode = Opcode::kSignal});
-  program.message_values.push_back({slice, slots.reports});
+  routine.message_values.push_back({slice, slots.reports});
   instructions.push_back({.opcode = Opcode::kResolve,
                           .slices = slices,
                           .result = {slice, slots.carries},
@@ -127,16 +127,16 @@ void emit_slice_resolution(LaneProgram& program, int slice, int slice_count, int
   instructions.push_back({.opcode = Opcode::kSignal});
 }
 
-LaneProgram build_chained_program(const Plan& plan, int lane_count, int lane) {
+LaneRoutine build_chained_routine(const Plan& plan, int lane_count, int lane) {
   const int slice_count = count_slices(plan);
   const ChainSlots slots(lane_count);
-  LaneProgram program{.prefixes = {{lane, kPrefixSlot}}, .total = {lane, kTotalSlot}, .slot_count = slots.reports + 1};
-  std::vector<Instruction>& instructions = program.instructions;
+  LaneRoutine routine{.prefixes = {{lane, kPrefixSlot}}, .total = {lane, kTotalSlot}, .slot_count = slots.reports + 1};
+  std::vector<Instruction>& instructions = routine.instructions;
   instructions.push_back({.opcode = Opcode::kSignal});
   if (lane < slice_count) {
-    emit_awaits(program, lane, lane_count, 1);
-    emit_left_fold(program, lane, lane_count);
-    emit_slice_resolution(program, lane, slice_count, lane_count);
+    emit_awaits(routine, lane, lane_count, 1);
+    emit_left_fold(routine, lane, lane_count);
+    emit_slice_resolution(routine, lane, slice_count, lane_count);
   }
   // The slices are resolved in ascending order.
   for (int slice = 0; slice < slice_count; ++slice) {
@@ -144,14 +144,14 @@ LaneProgram build_chained_program(const Plan& plan, int lane_count, int lane) {
     if (slice != lane) instructions.push_back({.opcode = Opcode::kAwait, .peer = slice, .signal_count = 3});
     instructions.push_back({.opcode = lane == 0 ? Opcode::kCopy : Opcode::kCombine,
                             .slices = slices,
-                            .result = program.prefixes.front(),
+                            .result = routine.prefixes.front(),
                             .lower = {slice, slots.carries},
                             .upper = lane == 0 ? ValueRef{} : locate_prefix(slice, lane)});
     instructions.push_back(
-        {.opcode = Opcode::kCopy, .slices = slices, .result = program.total, .lower = {slice, slots.reports}});
+        {.opcode = Opcode::kCopy, .slices = slices, .result = routine.total, .lower = {slice, slots.reports}});
   }
   instructions.push_back({.opcode = Opcode::kPrepare});
-  return program;
+  return routine;
 }
 
 }  // namespace
@@ -169,34 +169,34 @@ int count_slices(const Plan& plan) {
                                   : static_cast<int>((plan.segment_elements - 1) / plan.slice_elements + 1);
 }
 
-LaneProgram build_sliced_program(const Plan& plan, int lane_count, int lane) {
-  if (plan.is_chained()) return build_chained_program(plan, lane_count, lane);
+LaneRoutine build_sliced_routine(const Plan& plan, int lane_count, int lane) {
+  if (plan.is_chained()) return build_chained_routine(plan, lane_count, lane);
   const int slice_count = count_slices(plan);
-  LaneProgram program{.slot_count = kFirstScanSlot};
+  LaneRoutine routine{.slot_count = kFirstScanSlot};
   if (lane < slice_count) {
-    program.instructions.push_back({.opcode = Opcode::kSignal});
-    emit_awaits(program, lane, lane_count, 1);
+    routine.instructions.push_back({.opcode = Opcode::kSignal});
+    emit_awaits(routine, lane, lane_count, 1);
     const int rank_count = plan.collective == Collective::kExclusiveScan ? lane_count - 1 : lane_count;
     if (plan.payload == Payload::kCanonical) {
-      emit_canonical_fold(program, lane, rank_count, has_prefix(plan.collective));
+      emit_canonical_fold(routine, lane, rank_count, has_prefix(plan.collective));
     } else {
-      emit_left_fold(program, lane, rank_count);
+      emit_left_fold(routine, lane, rank_count);
     }
   }
   // A lane without a slice prepares before its only signal, so the second signals confirm all lanes.
-  if (!plan.is_pipelined && plan.has_confirm) program.instructions.push_back({.opcode = Opcode::kPrepare});
-  program.instructions.push_back({.opcode = Opcode::kSignal});
-  emit_awaits(program, lane, slice_count, 2);
+  if (!plan.is_pipelined && plan.has_confirm) routine.instructions.push_back({.opcode = Opcode::kPrepare});
+  routine.instructions.push_back({.opcode = Opcode::kSignal});
+  emit_awaits(routine, lane, slice_count, 2);
 
   if (has_prefix(plan.collective)) {
     const int end = is_exclusive_scan(plan.collective) ? lane : lane + 1;
-    program.prefixes.push_back(emit_output(program, {lane, kPrefixSlot}, slice_count, end));
+    routine.prefixes.push_back(emit_output(routine, {lane, kPrefixSlot}, slice_count, end));
   }
   if (has_total(plan.collective) && (plan.collective != Collective::kReduce || plan.root == lane)) {
-    program.total = emit_output(program, {lane, kTotalSlot}, slice_count, lane_count);
+    routine.total = emit_output(routine, {lane, kTotalSlot}, slice_count, lane_count);
   }
-  if (!plan.is_pipelined && !plan.has_confirm) program.instructions.push_back({.opcode = Opcode::kPrepare});
-  return program;
+  if (!plan.is_pipelined && !plan.has_confirm) routine.instructions.push_back({.opcode = Opcode::kPrepare});
+  return routine;
 }
 
 }  // namespace rankscan::plan

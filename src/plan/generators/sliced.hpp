@@ -1,4 +1,4 @@
-// The whole program of LaneShape::kSliced, for one endpoint whose lanes have one rank each.
+// The whole routine of LaneShape::kSliced, for one endpoint whose lanes have one rank each.
 #pragma once
 
 #include "plan/planner.hpp"
@@ -13,6 +13,6 @@ int count_slices(const Plan& plan);
 // The slot in which each lane of an unchained plan computes its slice of the total, and writes nothing else.
 int get_total_slices_slot(int lane_count);
 
-LaneProgram build_sliced_program(const Plan& plan, int lane_count, int lane);
+LaneRoutine build_sliced_routine(const Plan& plan, int lane_count, int lane);
 
 }  // namespace rankscan::plan

@@ -205,7 +205,7 @@ class TreeScan {
 
   EndpointGroup& group_;
   PartialAlgebra& algebra_;
-  ProgramBuilder& builder_;
+  RoutineBuilder& builder_;
   const ScanRequest& request_;
   int leader_;
   std::vector<Level> levels_;  // Bottom level first.

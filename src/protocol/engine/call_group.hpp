@@ -1,4 +1,5 @@
-// Fuses short calls into few longer ones, so that they share messages and one agreement. See journal/call-groups.md.
+// Fuses short calls into few longer ones, so that they share messages and one agreement. See
+// journal/decisions/call-groups.md.
 #pragma once
 
 #include <cstddef>

@@ -10,7 +10,7 @@ namespace rankscan::protocol {
 
 enum class Completion : std::uint8_t {
   kPending,
-  // The lane executed its whole program, and so received every signal and message of the plan's synchronization.
+  // The lane executed its whole routine, and so received every signal and message of the plan's synchronization.
   kByBarrier,
   // The commit index of a decision covers the execution. That proves nothing about hosts that were not members.
   kByDecision,

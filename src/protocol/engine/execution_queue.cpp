@@ -43,7 +43,7 @@ ExecutionQueue::ExecutionQueue(const SharedRegion& region, const LaneView& lane,
   const std::uint64_t hash = run.get_hash();
   const std::size_t index = run.execution % kMaxBatchConcurrency;
   if (std::exchange(published_hashes_[index], hash) != hash) {
-    lane_.records[rank_index_].signatures[index] = run.get_signature();
+    lane_.rank_states[rank_index_].signatures[index] = run.get_signature();
   }
   // One addition counts the rank and sums the hashes, so the last rank checks all signatures without reading them.
   std::atomic<std::uint64_t>& counter = lane_.control->arrivals[run.execution % plan::kMaxPipelineDepth];
@@ -60,14 +60,14 @@ ExecutionQueue::ExecutionQueue(const SharedRegion& region, const LaneView& lane,
 }
 
 Cause ExecutionQueue::describe_lane_mismatch(const ExecutionState& run) const {
-  const std::span<const RankRecord> records(lane_.records, lane_.rank_count);
+  const std::span<const SharedRankState> rank_states(lane_.rank_states, lane_.rank_count);
   const std::size_t index = run.execution % kMaxBatchConcurrency;
-  const Signature& first = records.front().signatures[index];
+  const Signature& first = rank_states.front().signatures[index];
   auto other =
-      std::ranges::find_if(records, [&](const RankRecord& record) { return record.signatures[index] != first; });
-  if (other == records.end()) --other;
+      std::ranges::find_if(rank_states, [&](const SharedRankState& state) { return state.signatures[index] != first; });
+  if (other == rank_states.end()) --other;
   return describe_mismatch(run.execution, lane_.first_rank, first,
-                           lane_.first_rank + static_cast<int>(other - records.begin()), other->signatures[index]);
+                           lane_.first_rank + static_cast<int>(other - rank_states.begin()), other->signatures[index]);
 }
 
 [[gnu::hot]] void ExecutionQueue::remove_oldest() {

@@ -88,7 +88,7 @@ class ExecutionQueue {
   bool awaits_followers_ = false;
   bool has_long_turns_ = false;
   std::uint64_t progress_count_ = 0;
-  std::array<std::uint64_t, kMaxBatchConcurrency> published_hashes_{};  // Of RankRecord::signatures.
+  std::array<std::uint64_t, kMaxBatchConcurrency> published_hashes_{};  // Of SharedRankState::signatures.
   std::uint64_t max_short_execution_bytes_;
   ExecutionIndex awaited_execution_ = 0;
   std::uint64_t awaited_sequence_ = 0;

@@ -30,7 +30,7 @@ struct ExecutionState : ExecutionPosition {
   std::uint64_t element_count = 0;
   std::uint64_t value_bytes = 0;
   int variant = 0;
-  // The slots that pending->destinations replace, so that the program writes these outputs to the staging memory.
+  // The slots that pending->destinations replace, so that the routine writes these outputs to the staging memory.
   OutputSlots staged_slots;
   int shared_total_slot = plan::ValueRef::kAbsent;  // If set, the total area replaces this slot of every lane.
   InPlaceArea area;
@@ -42,7 +42,7 @@ struct ExecutionState : ExecutionPosition {
   bool is_awaited = false;    // The caller waits for this execution's call, or for a later one.
   bool is_prepared = false;
   bool is_confirm_skipped = false;  // A decision has replaced the rest of the confirm barrier.
-  bool is_bound = false;            // It executes CachedPlan::bound_programs.
+  bool is_bound = false;            // It executes CachedPlan::bound_routines.
   bool is_recomputed = false;       // The outputs are in the call's staging memory, not in the lane's slots.
 
   // The leader's execution state.
@@ -70,7 +70,8 @@ struct ExecutionState : ExecutionPosition {
   }
   // The followers wait in turns, not for this execution.
   [[nodiscard]] bool is_led() const { return cached->signature.batch_scope != detail::BatchScope::kRanks; }
-  // The ranks' work on the result is meant to overlap the messages of another execution. See journal/batches.md.
+  // The ranks' work on the result is meant to overlap the messages of another execution. See
+  // journal/decisions/batches.md.
   [[nodiscard]] bool is_long_overlapping_batch() const {
     return is_long && cached->signature.batch_concurrency > 1 && !is_led();
   }
@@ -91,7 +92,7 @@ struct ExecutionState : ExecutionPosition {
     const auto [prefix, total] = pending->destinations;
     return (slot == staged_slots.prefix ? prefix : total) + first_element * cached->signature.element_bytes;
   }
-  [[nodiscard]] const plan::LaneProgram& get_program() const { return cached->programs[variant]; }
+  [[nodiscard]] const plan::LaneRoutine& get_routine() const { return cached->routines[variant]; }
   [[nodiscard]] plan::Extent get_extent(const plan::Instruction& instruction) const {
     return plan::get_extent(cached->plan, instruction, element_count, cached->signature.element_bytes);
   }

@@ -22,20 +22,20 @@ ExecutionIndex find_finished_execution(const LaneView& lane) {
 }
 
 void add_rank_progress(const LaneView& lane, HostReport& report) {
-  // A leader that has entered an execution blocks it even before it starts the program, while it waits for the inputs.
+  // A leader that has entered an execution blocks it even before it starts the routine, while it waits for the inputs.
   const bool is_leader_executing =
       lane.entered_executions[0].load() > std::min(get_prepared_execution(lane), find_finished_execution(lane));
   if (is_leader_executing || has_open_turn(lane)) report.leader_ranks.push_back(lane.first_rank);
   ExecutionIndex least_entered = kNoExecution;
   for (int index = 0; index < lane.rank_count; ++index)
     least_entered = std::min(least_entered, lane.entered_executions[index].load());
-  const std::vector<int> holders = list_turn_holders(lane);
+  const std::vector<int> owners = list_turn_owners(lane);
   for (int index = 0; index < lane.rank_count; ++index) {
     ExecutionIndex entered = lane.entered_executions[index].load();
     report.greatest_entered = std::max(report.greatest_entered, entered);
     // A rank that keeps the turn is late in place of those that wait for it, and delays the lane's next execution.
     const bool is_blocked = is_blocked_in_turn(lane, index);
-    if (std::ranges::binary_search(holders, index) && (index != 0 || !is_leader_executing)) {
+    if (std::ranges::binary_search(owners, index) && (index != 0 || !is_leader_executing)) {
       entered = least_entered;
       report.greatest_entered = std::max(report.greatest_entered, entered + 1);
     }
@@ -173,13 +173,13 @@ ProgressSample HostControl::sample_progress() const {
   ProgressSample sample{.execution = source_.get_requested_execution()};
   std::vector<std::pair<int, ExecutionIndex>> entered_executions;
   for (const LaneView& lane : local_lanes_) {
-    const std::vector<int> holders = list_turn_holders(lane);
+    const std::vector<int> owners = list_turn_owners(lane);
     // Ranks that work in turns enter one after another by design. So only their lane can be late, through its leader.
-    for (const int index : holders) {
-      sample.turn_holders.push_back(lane.first_rank + index);
+    for (const int index : owners) {
+      sample.turn_owners.push_back(lane.first_rank + index);
       entered_executions.emplace_back(lane.first_rank + index, lane.entered_executions[0].load());
     }
-    for (int index = 0; holders.empty() && index < lane.rank_count; ++index) {
+    for (int index = 0; owners.empty() && index < lane.rank_count; ++index) {
       entered_executions.emplace_back(lane.first_rank + index, lane.entered_executions[index].load());
     }
   }

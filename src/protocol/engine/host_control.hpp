@@ -18,8 +18,8 @@ namespace rankscan::protocol {
 // The local ranks that have not entered `execution`, which another rank has.
 struct ProgressSample {
   ExecutionIndex execution = 0;
-  std::vector<int> late_ranks;    // In ascending order.
-  std::vector<int> turn_holders;  // Likewise. Other ranks of their lanes wait for them, even if no lane is late.
+  std::vector<int> late_ranks;   // In ascending order.
+  std::vector<int> turn_owners;  // Likewise. Other ranks of their lanes wait for them, even if no lane is late.
 };
 
 class HostControl {

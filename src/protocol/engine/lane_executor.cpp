@@ -42,7 +42,7 @@ LaneExecutor::LaneExecutor(const SharedRegion& region, int rank, Platform& platf
 
 void LaneExecutor::advance(ExecutionState& run, ExecutionIndex commit_index) {
   if (!run.is_started) start(run);
-  const std::vector<plan::Instruction>& instructions = run.get_program().instructions;
+  const std::vector<plan::Instruction>& instructions = run.get_routine().instructions;
   const std::uint32_t previous_signal_count = run.signal_count;
   run.wait_reason = WaitReason::kNone;
   RoundingDetector rounding;
@@ -77,8 +77,8 @@ void LaneExecutor::start(ExecutionState& run) {
   // Fixed before the first signal, so that the minimum over all lanes is the same wherever the execution ends.
   run.application_ns = cached.measured_application_ns;
   run.is_bound = can_bind(run);
-  if (run.is_bound && cached.bound_programs[run.entry].empty())
-    bind_program(run, run.cached->bound_programs[run.entry]);
+  if (run.is_bound && cached.bound_routines[run.entry].empty())
+    bind_routine(run, run.cached->bound_routines[run.entry]);
   run.is_started = true;
 }
 
@@ -90,7 +90,7 @@ WaitReason LaneExecutor::execute(ExecutionState& run, const plan::Instruction& i
   const bool is_confirmed = run.is_prepared && run.can_skip_confirm(commit_index);
   run.is_confirm_skipped |= is_confirmed;
   WaitReason reason = WaitReason::kNone;
-  if (run.is_bound && run.cached->bound_programs[run.entry][run.instruction_index].result != nullptr)
+  if (run.is_bound && run.cached->bound_routines[run.entry][run.instruction_index].result != nullptr)
     return execute_bound(run, commit_index);
   if (can_tile(run, instruction)) {
     execute_tiled(run);
@@ -221,7 +221,7 @@ WaitReason LaneExecutor::call_chain(ExecutionState& run, const plan::Instruction
     const bool is_first_slice = instruction.lower.slot == plan::ValueRef::kAbsent;
     chain.resolve_slice(get_slice(instruction.upper), is_first_slice ? nullptr : get_value(run, instruction.lower),
                         get_elements(instruction.result),
-                        get_elements(run.get_program().message_values[instruction.first_value]));
+                        get_elements(run.get_routine().message_values[instruction.first_value]));
   }
   run.application_count += plan::applies_operator(instruction.opcode) ? 1 : 0;
   return WaitReason::kNone;
@@ -233,18 +233,18 @@ bool LaneExecutor::can_bind(const ExecutionState& run) const {
   const CachedPlan& cached = *run.cached;
   return cached.signature.is_builtin != 0 && cached.signature.batch_concurrency == 0 && !cached.plan.is_pipelined &&
          !cached.is_in_place && !cached.is_calibrating && observer_ == nullptr &&
-         run.entry < std::ssize(cached.bound_programs);
+         run.entry < std::ssize(cached.bound_routines);
 }
 
-void LaneExecutor::bind_program(const ExecutionState& run, std::vector<BoundInstruction>& bound_program) const {
-  const std::vector<plan::Instruction>& instructions = run.get_program().instructions;
-  bound_program.resize(instructions.size());
+void LaneExecutor::bind_routine(const ExecutionState& run, std::vector<BoundInstruction>& bound_routine) const {
+  const std::vector<plan::Instruction>& instructions = run.get_routine().instructions;
+  bound_routine.resize(instructions.size());
   for (std::size_t index = 0; index < instructions.size(); ++index) {
     const plan::Instruction& instruction = instructions[index];
     const bool is_combine = instruction.opcode == plan::Opcode::kCombine;
     if (!is_combine && instruction.opcode != plan::Opcode::kCopy) continue;
     const plan::Extent extent = run.get_extent(instruction);
-    bound_program[index] = {.lower = get_value(run, instruction.lower) + extent.offset,
+    bound_routine[index] = {.lower = get_value(run, instruction.lower) + extent.offset,
                             .upper = is_combine ? get_value(run, instruction.upper) + extent.offset : nullptr,
                             .result = get_value(run, instruction.result) + extent.offset,
                             .element_count = static_cast<std::uint32_t>(extent.element_count),
@@ -255,7 +255,7 @@ void LaneExecutor::bind_program(const ExecutionState& run, std::vector<BoundInst
 
 WaitReason LaneExecutor::execute_bound(ExecutionState& run, ExecutionIndex commit_index) const {
   const OperatorView& operation = *run.operation;
-  const auto instructions = std::span(run.cached->bound_programs[run.entry]).subspan(run.instruction_index);
+  const auto instructions = std::span(run.cached->bound_routines[run.entry]).subspan(run.instruction_index);
   for (const BoundInstruction& instruction : instructions) {
     if (instruction.result == nullptr) break;
     const std::uint64_t byte_count = std::min(instruction.element_count * operation.element_bytes, kMaxPrefetchBytes);
@@ -287,7 +287,7 @@ bool LaneExecutor::can_tile(const ExecutionState& run, const plan::Instruction& 
 }
 
 void LaneExecutor::execute_tiled(ExecutionState& run) {
-  const std::vector<plan::Instruction>& instructions = run.get_program().instructions;
+  const std::vector<plan::Instruction>& instructions = run.get_routine().instructions;
   tiled_loop_.clear_operations();
   for (; run.instruction_index < instructions.size() && can_tile(run, instructions[run.instruction_index]);
        ++run.instruction_index) {
@@ -309,7 +309,7 @@ void LaneExecutor::execute_tiled(ExecutionState& run) {
 // Starts the transfers from other cores that the instructions up to the next wait need, so that they overlap.
 void LaneExecutor::prefetch_operands(const ExecutionState& run) const {
   for (const plan::Instruction& instruction :
-       std::span(run.get_program().instructions).subspan(run.instruction_index)) {
+       std::span(run.get_routine().instructions).subspan(run.instruction_index)) {
     if (instruction.opcode != plan::Opcode::kCombine && instruction.opcode != plan::Opcode::kCopy) return;
     const plan::Extent extent = run.get_extent(instruction);
     for (const plan::ValueRef& operand : {instruction.lower, instruction.upper}) {
@@ -331,7 +331,7 @@ void LaneExecutor::signal(ExecutionState& run) {
 
 // Takes the result slots back from the cores that read them two executions ago, while the lane waits for its operands.
 void LaneExecutor::prefetch_results(const ExecutionState& run) const {
-  for (const plan::Instruction& instruction : run.get_program().instructions) {
+  for (const plan::Instruction& instruction : run.get_routine().instructions) {
     if (instruction.opcode != plan::Opcode::kCombine) continue;
     const plan::Extent extent = run.get_extent(instruction);
     prefetch<true>(get_value(run, instruction.result) + extent.offset, std::min(extent.byte_count, kMaxPrefetchBytes));
@@ -341,7 +341,7 @@ void LaneExecutor::prefetch_results(const ExecutionState& run) const {
 // Reads the signals of all consecutive kAwait instructions, not only up to the first that blocks, so that their cache
 // misses overlap.
 WaitReason LaneExecutor::await_batch(ExecutionState& run, int max_signal_count) const {
-  const std::vector<plan::Instruction>& instructions = run.get_program().instructions;
+  const std::vector<plan::Instruction>& instructions = run.get_routine().instructions;
   const std::uint64_t tag = get_tag(run);
   bool is_blocked = false;
   for (std::size_t index = run.instruction_index; index < instructions.size(); ++index) {

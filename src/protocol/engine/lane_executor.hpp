@@ -1,4 +1,4 @@
-// The one executor: it runs a lane's program on the rank that leads the execution. It never blocks.
+// The one executor: it runs a lane's routine on the rank that leads the execution. It never blocks.
 #pragma once
 
 #include <optional>
@@ -23,14 +23,14 @@ class LaneExecutor {
   LaneExecutor& operator=(const LaneExecutor&) = delete;
   ~LaneExecutor() = default;
 
-  // Executes until the program ends or would block, and sets run.wait_reason. All inputs of the lane are present.
+  // Executes until the routine ends or would block, and sets run.wait_reason. All inputs of the lane are present.
   // A frozen lane prepares only executions up to `commit_index`. Exceptions of the operator propagate, and the run is
   // then dead.
   void advance(ExecutionState& run, ExecutionIndex commit_index);
 
   // The lane that a run with WaitReason::kSignal waits for.
   [[nodiscard]] const LaneView& get_awaited_lane(const ExecutionState& run) const {
-    return lanes_[run.get_program().instructions[run.instruction_index].peer];
+    return lanes_[run.get_routine().instructions[run.instruction_index].peer];
   }
 
   // Returns a cause if the lane that the run awaits is executing another call in the same execution.
@@ -60,7 +60,7 @@ class LaneExecutor {
   void combine(ExecutionState& run, const plan::Instruction& instruction, RoundingDetector& rounding);
   WaitReason call_chain(ExecutionState& run, const plan::Instruction& instruction) const;
   [[nodiscard]] bool can_bind(const ExecutionState& run) const;
-  void bind_program(const ExecutionState& run, std::vector<BoundInstruction>& bound_program) const;
+  void bind_routine(const ExecutionState& run, std::vector<BoundInstruction>& bound_routine) const;
   // Executes the consecutive applications and copies at the run's position.
   WaitReason execute_bound(ExecutionState& run, ExecutionIndex commit_index) const;
   [[nodiscard]] bool can_tile(const ExecutionState& run, const plan::Instruction& instruction) const;

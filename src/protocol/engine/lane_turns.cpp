@@ -17,8 +17,8 @@ std::uint32_t get_chain_mask(std::uint64_t turn) { return 2U << (turn % 2); }
 // A follower that is not waiting yet will see the turn without a wake-up.
 bool can_chain_wake_ups(const LaneView& lane) {
   const std::span followers(lane.turns + 1, lane.rank_count - 1);
-  return !followers.empty() && std::ranges::all_of(followers, [](const TurnRecord& record) {
-    return record.wait.load() == TurnWait::kNone || record.is_wait_long.load(std::memory_order_relaxed);
+  return !followers.empty() && std::ranges::all_of(followers, [](const TurnState& state) {
+    return state.wait.load() == TurnWait::kNone || state.is_wait_long.load(std::memory_order_relaxed);
   });
 }
 
@@ -39,18 +39,18 @@ bool can_chain_wake_ups(const LaneView& lane) {
   return get_passed_count(lane, get_awaited_index(index, wait)) <= get_passed_count(lane, index);
 }
 
-std::vector<int> list_turn_holders(const LaneView& lane) {
+std::vector<int> list_turn_owners(const LaneView& lane) {
   std::vector<bool> is_awaited(lane.rank_count);
   const bool is_leader_waiting = lane.turns[0].wait.load() == TurnWait::kFollowers;
   for (int index = 1; index < lane.rank_count; ++index) {
     if (is_leader_waiting && get_passed_count(lane, index) < get_passed_count(lane, 0)) is_awaited[index] = true;
     if (is_blocked_in_turn(lane, index)) is_awaited[get_awaited_index(index, lane.turns[index].wait.load())] = true;
   }
-  std::vector<int> holders;
+  std::vector<int> owners;
   for (int index = 0; index < lane.rank_count; ++index) {
-    if (is_awaited[index] && !is_blocked_in_turn(lane, index)) holders.push_back(index);
+    if (is_awaited[index] && !is_blocked_in_turn(lane, index)) owners.push_back(index);
   }
-  return holders;
+  return owners;
 }
 
 void wake_followers(const LaneView& lane, Platform& platform) {
@@ -64,13 +64,13 @@ void wake_followers(const LaneView& lane, Platform& platform) {
 }
 
 [[gnu::hot]] void LaneTurns::pass_turn(detail::TurnOrder order) {
-  TurnRecord& record = lane_.turns[rank_index_];
-  const std::uint64_t turn = record.passed_count.fetch_add(1) + 1;
+  TurnState& state = lane_.turns[rank_index_];
+  const std::uint64_t turn = state.passed_count.fetch_add(1) + 1;
   RANKSCAN_ASSERT(turn <= get_passed_count(lane_, 0));
   if (order == detail::TurnOrder::kConcurrent && rank_index_ == 0 && can_chain_wake_ups(lane_)) {
-    record.passed.notify_chain(platform_, get_chain_mask(turn));
+    state.passed.notify_chain(platform_, get_chain_mask(turn));
   } else {
-    record.passed.notify(platform_);
+    state.passed.notify(platform_);
   }
   if (lane_.turns[0].wait.load() == TurnWait::kFollowers && !has_open_turn(lane_)) waker_.wake_leader(lane_);
 }
@@ -84,7 +84,7 @@ void wake_followers(const LaneView& lane, Platform& platform) {
 }
 
 // In sequential turns a rank yields at most once. If it then runs too early it sleeps, and its wake-up moves it behind
-// the previous rank in the scheduler's queue. Soon each yield passes the turn. See journal/lane-batches.md.
+// the previous rank in the scheduler's queue. Soon each yield passes the turn. See journal/decisions/lane-batches.md.
 [[gnu::hot]] Blocker LaneTurns::get_blocker() const {
   Blocker blocker{.word = &lane_.turns[get_awaited_index(rank_index_, wait_)].passed};
   const bool is_long = lane_.turns[rank_index_].is_wait_long.load(std::memory_order_relaxed);

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/backoff_timer.hpp"
-#include "base/lane_types.hpp"
+#include "context/lane_types.hpp"
 #include "protocol/engine/blocker.hpp"
 #include "protocol/engine/leader_waker.hpp"
 #include "protocol/shared_region/shared_region.hpp"
@@ -18,7 +18,7 @@ bool has_open_turn(const LaneView& lane);
 // True if the lane's rank `index` is in a wait whose condition is false.
 bool is_blocked_in_turn(const LaneView& lane, int index);
 // The ascending indices of the ranks that are not blocked, and for which a blocked rank waits.
-std::vector<int> list_turn_holders(const LaneView& lane);
+std::vector<int> list_turn_owners(const LaneView& lane);
 // Wakes every follower that waits for a turn.
 void wake_followers(const LaneView& lane, Platform& platform);
 

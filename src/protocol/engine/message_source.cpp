@@ -65,12 +65,12 @@ std::optional<Cause> MessageSource::on_datagram(Nanoseconds now, Bytes datagram)
   return cause;
 }
 
-const plan::LaneProgram& MessageSource::find_program(int endpoint, const ExecutionDescriptor& descriptor) {
-  constexpr std::size_t kMaxProgramCount = 256;
+const plan::LaneRoutine& MessageSource::find_routine(int endpoint, const ExecutionDescriptor& descriptor) {
+  constexpr std::size_t kMaxRoutineCount = 256;
   const std::tuple key(endpoint, descriptor.hash, descriptor.variant);
-  if (const auto found = programs_.find(key); found != programs_.end()) return found->second;
-  if (programs_.size() == kMaxProgramCount) programs_.clear();
-  return programs_[key] = plan::build_lane_program(region_.get_topology(descriptor.signature.batch_scope),
+  if (const auto found = routines_.find(key); found != routines_.end()) return found->second;
+  if (routines_.size() == kMaxRoutineCount) routines_.clear();
+  return routines_[key] = plan::build_lane_routine(region_.get_topology(descriptor.signature.batch_scope),
                                                    descriptor.plan, descriptor.variant, endpoint, plan::kNetworkLane);
 }
 
@@ -86,15 +86,15 @@ std::optional<OutboundMessage> MessageSource::find_sent_message(const Grant& gra
       (grant.range.is_empty() ? entry.sent_instruction_count : entry.ready_instruction_count).load();
   if (sent_count == 0) return std::nullopt;
 
-  const plan::LaneProgram& program = find_program(sender, descriptor);
-  const auto sent = std::span(program.instructions).first(std::min(sent_count, program.instructions.size()));
+  const plan::LaneRoutine& routine = find_routine(sender, descriptor);
+  const auto sent = std::span(routine.instructions).first(std::min(sent_count, routine.instructions.size()));
   const auto instruction = std::ranges::find_if(sent, [&](const plan::Instruction& candidate) {
     return candidate.opcode == plan::Opcode::kSend && std::cmp_equal(candidate.peer, key.receiver) &&
            std::cmp_equal(candidate.round, key.round);
   });
   if (instruction == sent.end()) return std::nullopt;
   OutboundMessage message =
-      make_message(sender, static_cast<int>(key.entry), descriptor.stride, get_message_values(program, *instruction),
+      make_message(sender, static_cast<int>(key.entry), descriptor.stride, get_message_values(routine, *instruction),
                    descriptor.get_extent(*instruction));
   if (is_exchange(descriptor.plan.collective)) {
     const std::vector<LaneView> lanes = region_.list_lanes(sender);
@@ -102,7 +102,7 @@ std::optional<OutboundMessage> MessageSource::find_sent_message(const Grant& gra
     segment.collect_message(instruction->round, instruction->peer, message.values);
   } else if (descriptor.signature.has_format) {
     const MessageOutbox outbox(region_.get_outbox(sender, static_cast<int>(key.entry)), key.execution);
-    const auto encoding = outbox.find_message(get_instruction_index(program, *instruction));
+    const auto encoding = outbox.find_message(get_instruction_index(routine, *instruction));
     if (encoding) message.values.assign(1, *encoding);
   }
   return message;

@@ -11,7 +11,7 @@
 
 namespace rankscan::protocol {
 
-// It needs no log of the messages: it rebuilds a lane's program from the plan, and reads how far the lane has sent.
+// It needs no log of the messages: it rebuilds a lane's routine from the plan, and reads how far the lane has sent.
 class MessageSource {
  public:
   MessageSource(const SharedRegion& region, Network& network) : region_(region), server_(region, network) {}
@@ -33,7 +33,7 @@ class MessageSource {
 
  private:
   [[nodiscard]] bool is_well_formed(const TransferRequest& request) const;
-  const plan::LaneProgram& find_program(int endpoint, const ExecutionDescriptor& descriptor);
+  const plan::LaneRoutine& find_routine(int endpoint, const ExecutionDescriptor& descriptor);
   std::optional<OutboundMessage> find_sent_message(const Grant& grant, const ExecutionDescriptor& descriptor);
   [[nodiscard]] std::optional<OutboundMessage> find_endpoint_inputs(ExecutionIndex execution) const;
   [[nodiscard]] OutboundMessage make_message(int endpoint, int entry, std::uint64_t stride,
@@ -45,7 +45,7 @@ class MessageSource {
   ExecutionIndex requested_execution_ = 0;
   ExecutionIndex committed_execution_ = 0;
   int committed_endpoint_ = 0;
-  std::map<std::tuple<int, std::uint64_t, int>, plan::LaneProgram> programs_;  // By endpoint, hash and variant.
+  std::map<std::tuple<int, std::uint64_t, int>, plan::LaneRoutine> routines_;  // By endpoint, hash and variant.
 };
 
 }  // namespace rankscan::protocol

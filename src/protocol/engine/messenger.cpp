@@ -9,7 +9,7 @@ namespace {
 
 // The instructions from the run's position on that have the same opcode and round.
 std::span<const plan::Instruction> get_round_instructions(const ExecutionState& run) {
-  const auto rest = std::span(run.get_program().instructions).subspan(run.instruction_index);
+  const auto rest = std::span(run.get_routine().instructions).subspan(run.instruction_index);
   return {rest.begin(), std::ranges::find_if(rest, [&](const plan::Instruction& instruction) {
             return instruction.opcode != rest.front().opcode || instruction.round != rest.front().round;
           })};
@@ -76,22 +76,22 @@ MessageOutbox Messenger::get_outbox(const ExecutionState& run) const {
 }
 
 void Messenger::encode_messages(const ExecutionState& run, std::span<const plan::Instruction> instructions) {
-  const plan::LaneProgram& program = run.get_program();
+  const plan::LaneRoutine& routine = run.get_routine();
   MessageOutbox outbox = get_outbox(run);
   const plan::Instruction* previous = nullptr;
   std::optional<Bytes> encoding;
   for (const plan::Instruction& instruction : instructions) {
     const std::span<std::byte> output = outbox.get_free_bytes();
     if (output.empty()) return;
-    const std::span<const plan::ValueRef> values = get_message_values(program, instruction);
+    const std::span<const plan::ValueRef> values = get_message_values(routine, instruction);
     // A butterfly sends the same values to all peers of a round.
     if (previous == nullptr || previous->slices != instruction.slices ||
-        !std::ranges::equal(values, get_message_values(program, *previous))) {
+        !std::ranges::equal(values, get_message_values(routine, *previous))) {
       const plan::Extent extent = run.get_extent(instruction);
       collect_values(values, lanes_, run.entry, run.cached->stride, extent, message_.values);
       encoding = encode_values(*run.format, message_.values, extent.element_count, output);
     }
-    if (encoding) outbox.add_message(get_instruction_index(program, instruction), *encoding);
+    if (encoding) outbox.add_message(get_instruction_index(routine, instruction), *encoding);
     previous = &instruction;
   }
 }
@@ -103,11 +103,11 @@ Messenger::EagerBurst Messenger::load_message(const ExecutionState& run, const p
   if (is_exchange(run.cached->plan.collective)) {
     get_segment(run).collect_message(instruction.round, instruction.peer, message_.values);
   } else {
-    collect_values(get_message_values(run.get_program(), instruction), lanes_, run.entry, run.cached->stride,
+    collect_values(get_message_values(run.get_routine(), instruction), lanes_, run.entry, run.cached->stride,
                    run.get_extent(instruction), message_.values);
   }
   if (run.format != nullptr) {
-    const auto encoding = get_outbox(run).find_message(get_instruction_index(run.get_program(), instruction));
+    const auto encoding = get_outbox(run).find_message(get_instruction_index(run.get_routine(), instruction));
     if (encoding) message_.values.assign(1, *encoding);
   }
   const std::uint32_t message_bytes = message_.get_byte_count();
@@ -171,12 +171,12 @@ void Messenger::send_round(ExecutionState& run) {
 
 void Messenger::post_receives(ExecutionState& run) {
   run.are_receives_posted = true;
-  const plan::LaneProgram& program = run.get_program();
-  for (const plan::Instruction& instruction : std::span(program.instructions).subspan(run.instruction_index)) {
+  const plan::LaneRoutine& routine = run.get_routine();
+  for (const plan::Instruction& instruction : std::span(routine.instructions).subspan(run.instruction_index)) {
     if (instruction.opcode != plan::Opcode::kReceive || instruction.value_count == 0) continue;
     const plan::Extent extent = run.get_extent(instruction);
     posted_parts_.clear();
-    for (const plan::ValueRef& value : get_message_values(program, instruction)) {
+    for (const plan::ValueRef& value : get_message_values(routine, instruction)) {
       posted_parts_.push_back(get_received_value(run, value) + extent.offset);
     }
     receiver_.get_mailbox().post_receive(make_key(run, instruction), posted_parts_, extent.byte_count);
@@ -196,7 +196,7 @@ WaitReason Messenger::receive(ExecutionState& run, const plan::Instruction& inst
   if (run.delivery_time != 0 && platform_.get_time() < run.delivery_time) return WaitReason::kDelivery;
 
   if (has_pieces && !get_segment(run).route_message(instruction.round, payload)) return WaitReason::kMessage;
-  for (const plan::ValueRef& value : get_message_values(run.get_program(), instruction)) {
+  for (const plan::ValueRef& value : get_message_values(run.get_routine(), instruction)) {
     if (message->content.is_redirected()) break;
     std::byte* const elements = get_received_value(run, value) + extent.offset;
     if (is_encoded) {

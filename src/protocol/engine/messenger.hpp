@@ -13,13 +13,13 @@
 
 namespace rankscan::protocol {
 
-inline std::span<const plan::ValueRef> get_message_values(const plan::LaneProgram& program,
+inline std::span<const plan::ValueRef> get_message_values(const plan::LaneRoutine& routine,
                                                           const plan::Instruction& instruction) {
-  return std::span(program.message_values).subspan(instruction.first_value, instruction.value_count);
+  return std::span(routine.message_values).subspan(instruction.first_value, instruction.value_count);
 }
 
-inline std::uint32_t get_instruction_index(const plan::LaneProgram& program, const plan::Instruction& instruction) {
-  return static_cast<std::uint32_t>(&instruction - program.instructions.data());
+inline std::uint32_t get_instruction_index(const plan::LaneRoutine& routine, const plan::Instruction& instruction) {
+  return static_cast<std::uint32_t>(&instruction - routine.instructions.data());
 }
 
 // Replaces `parts` with the memory of `values`, which are slots of `lanes`.

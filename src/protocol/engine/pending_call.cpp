@@ -12,7 +12,7 @@
 #include "protocol/shared_region/streaming_copy.hpp"
 #include "protocol/shared_region/vector_copy.hpp"
 
-#include "base/overrun_error.hpp"
+#include "context/overrun_error.hpp"
 
 namespace rankscan::protocol {
 namespace {
@@ -150,7 +150,7 @@ PendingCall::Destinations PendingCall::reserve_staging() {
     move_value(prefix_value, copies.prefix);
     move_value(total_value, copies.total);
   }
-  *std::exchange(holder, nullptr) = nullptr;
+  *std::exchange(owner, nullptr) = nullptr;
 }
 
 void PendingCall::prepend_initial_value(std::uint64_t first_element, std::uint64_t element_count, std::byte* operands,

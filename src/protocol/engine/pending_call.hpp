@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "base/aligned_buffer.hpp"
-#include "base/lane_types.hpp"
+#include "context/lane_types.hpp"
 #include "protocol/decision.hpp"
 #include "protocol/signature.hpp"
 #include "rankscan/batch.hpp"
@@ -76,7 +76,7 @@ struct CallProgress {
   const std::byte* prefix_value = nullptr;
   const std::byte* total_value = nullptr;
   // While the values are in shared memory: the engine's record that this call holds it.
-  PendingCall** holder = nullptr;
+  PendingCall** owner = nullptr;
   CallStage stage = CallStage::kQueued;
   bool is_value_read = false;  // wait_provisional has returned it.
   bool is_commit_requested = false;

@@ -25,10 +25,10 @@ bool uses_operator(Collective collective) {
 bool can_calibrate(const plan::Plan& plan) { return plan.is_synchronizing && !plan.is_pipelined; }
 
 // Another lane reads a value only after a signal that follows its write.
-bool is_slot_private(const plan::LaneProgram& program, plan::ValueRef slot) {
+bool is_slot_private(const plan::LaneRoutine& routine, plan::ValueRef slot) {
   bool is_written = false;
-  for (const plan::Instruction& instruction : program.instructions) {
-    const auto values = std::span(program.message_values).subspan(instruction.first_value, instruction.value_count);
+  for (const plan::Instruction& instruction : routine.instructions) {
+    const auto values = std::span(routine.message_values).subspan(instruction.first_value, instruction.value_count);
     const bool is_in_message = std::ranges::find(values, slot) != values.end();
     if (instruction.opcode == plan::Opcode::kSend && is_in_message) return false;
     if (instruction.opcode == plan::Opcode::kSignal && is_written) return false;
@@ -58,7 +58,7 @@ PlanCache::PlanCache(const plan::PlanningContext& context, int rank)
 PlanCache::PlanCache(const SharedRegion& region, const LaneView& lane, int rank)
     : PlanCache(region.get_planning_context(detail::BatchScope::kLane), lane.index) {
   lane_entry_scale_ = region.get_settings().lane_entry_scale;
-  keeps_programs_ = rank == lane.first_rank;
+  keeps_routines_ = rank == lane.first_rank;
 }
 
 [[gnu::hot]] CachedPlan& PlanCache::find_plan(const Call& call, const BatchInput& batch) {
@@ -132,15 +132,15 @@ void PlanCache::record_calibration(CachedPlan& cached, std::uint32_t agreed_appl
 OutputSlots PlanCache::get_output_slots(const CachedPlan& cached, int variant) const {
   const Collective collective = cached.plan.collective;
   OutputSlots outputs;
-  if (cached.programs.empty()) {
+  if (cached.routines.empty()) {
     if (plan::has_prefix(collective)) outputs.prefix = rank_index_;
     if (plan::has_total_output(cached.plan, {rank_, rank_ + 1})) outputs.total = lane_rank_count_;
     return outputs;
   }
-  const plan::LaneProgram& program = cached.programs[variant];
-  if (!program.prefixes.empty()) outputs.prefix = program.prefixes[rank_index_].slot;
+  const plan::LaneRoutine& routine = cached.routines[variant];
+  if (!routine.prefixes.empty()) outputs.prefix = routine.prefixes[rank_index_].slot;
   if (cached.signature.collective != Collective::kReduce || cached.signature.root == rank_) {
-    outputs.total = program.total.slot;
+    outputs.total = routine.total.slot;
   }
   return outputs;
 }
@@ -168,18 +168,18 @@ plan::CallShape make_call_shape(const Signature& signature, std::uint64_t lane_e
           .encoded_carry_bytes = detail::ElementCosts::convert_to_value(costs.carry_level)};
 }
 
-std::vector<plan::LaneProgram> PlanCache::build_programs(const plan::Plan& chosen) const {
-  // A program grows with the lane, so a copy for each rank would take quadratic time and memory on their one core.
+std::vector<plan::LaneRoutine> PlanCache::build_routines(const plan::Plan& chosen) const {
+  // A routine grows with the lane, so a copy for each rank would take quadratic time and memory on their one core.
   if (rank_index_ != 0 && plan::is_lane_in_place(chosen, lane_rank_count_)) return {};
-  std::vector<plan::LaneProgram> programs(chosen.variant_count);
+  std::vector<plan::LaneRoutine> routines(chosen.variant_count);
   for (int variant = 0; variant < chosen.variant_count; ++variant) {
-    programs[variant] = plan::build_lane_program(context_.topology, chosen, variant, endpoint_, lane_);
+    routines[variant] = plan::build_lane_routine(context_.topology, chosen, variant, endpoint_, lane_);
   }
-  return programs;
+  return routines;
 }
 
 void PlanCache::install_plan(CachedPlan& cached, const plan::Plan& chosen) const {
-  if (cached.programs.empty() || chosen != cached.plan) cached.programs = build_programs(chosen);
+  if (cached.routines.empty() || chosen != cached.plan) cached.routines = build_routines(chosen);
   cached.plan = chosen;
   update_derived_fields(cached);
   cached.private_outputs.clear();
@@ -187,11 +187,11 @@ void PlanCache::install_plan(CachedPlan& cached, const plan::Plan& chosen) const
     OutputSlots& outputs = cached.private_outputs.emplace_back(get_output_slots(cached, variant));
     const bool is_one_slot = outputs.prefix == outputs.total;
     for (int* slot : {&outputs.prefix, &outputs.total}) {
-      if (*slot < 0 || is_one_slot || !is_slot_private(cached.programs[variant], {lane_, *slot}))
+      if (*slot < 0 || is_one_slot || !is_slot_private(cached.routines[variant], {lane_, *slot}))
         *slot = plan::ValueRef::kAbsent;
     }
   }
-  if (!keeps_programs_) cached.programs.clear();
+  if (!keeps_routines_) cached.routines.clear();
 }
 
 void PlanCache::update_derived_fields(CachedPlan& cached) const {
@@ -203,7 +203,7 @@ void PlanCache::update_derived_fields(CachedPlan& cached) const {
   cached.stride = round_up(cached.segment_elements * signature.element_bytes,
                            std::max<std::uint64_t>(kCacheLineBytes, signature.element_alignment));
   cached.is_in_place = plan::is_lane_in_place(cached.plan, lane_rank_count_);
-  for (std::vector<BoundInstruction>& program : cached.bound_programs) program.clear();
+  for (std::vector<BoundInstruction>& routine : cached.bound_routines) routine.clear();
   cached.first_outputs = get_output_slots(cached, 0);
 }
 

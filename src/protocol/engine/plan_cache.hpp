@@ -37,7 +37,7 @@ struct CachedPlan {
   std::uint64_t hash = 0;  // Of the signature, the plan, and the operator cost that it was chosen for.
   std::uint64_t stride = 0;
   std::uint64_t segment_elements = 0;
-  OutputSlots first_outputs;  // Of variant 0, here so that a rank that is not the leader reads no program.
+  OutputSlots first_outputs;  // Of variant 0, here so that a rank that is not the leader reads no routine.
   bool is_in_place = false;   // Likewise.
   bool uses_lane_entry = false;
   int input_slot = 0;
@@ -52,12 +52,12 @@ struct CachedPlan {
   std::uint64_t planned_count = 0;  // The plan serves every count that plan::round_up_count() takes to this one.
   Signature signature;              // Of the latest lookup.
   plan::Plan plan;
-  // One for each variant. Only the leader has in-place programs, whose output slots are fixed.
-  std::vector<plan::LaneProgram> programs;
+  // One for each variant. Only the leader has in-place routines, whose output slots are fixed.
+  std::vector<plan::LaneRoutine> routines;
   // For each variant of a pipelined plan on a lane of one rank: the outputs that are not sent, and that no lane reads.
   std::vector<OutputSlots> private_outputs;
-  // For the two entries between which consecutive calls alternate. Empty until the leader binds the program.
-  std::array<std::vector<BoundInstruction>, 2> bound_programs;
+  // For the two entries between which consecutive calls alternate. Empty until the leader binds the routine.
+  std::array<std::vector<BoundInstruction>, 2> bound_routines;
   std::unique_ptr<operators::SelectiveCombiner> combiner;  // Null until a leader needs it.
 };
 
@@ -88,9 +88,9 @@ class PlanCache {
 
   CachedPlan& find_other_plan(const Signature& signature);
   std::unique_ptr<CachedPlan> create_plan(const Signature& signature) const;
-  [[nodiscard]] std::vector<plan::LaneProgram> build_programs(const plan::Plan& chosen) const;
+  [[nodiscard]] std::vector<plan::LaneRoutine> build_routines(const plan::Plan& chosen) const;
   void install_plan(CachedPlan& cached, const plan::Plan& chosen) const;
-  // Sets the fields that follow from the signature, the plan and the programs.
+  // Sets the fields that follow from the signature, the plan and the routines.
   void update_derived_fields(CachedPlan& cached) const;
 
   CachedPlan* latest_plan_ = nullptr;  // The first of plans_.
@@ -101,7 +101,7 @@ class PlanCache {
   int rank_index_;  // In the lane, whose leader has 0.
   int lane_rank_count_;
   std::uint64_t lane_entry_scale_ = 0;
-  bool keeps_programs_ = true;        // A follower in a lane's batch needs only the output slots.
+  bool keeps_routines_ = true;        // A follower in a lane's batch needs only the output slots.
   std::minstd_rand eviction_random_;  // The same sequence on all ranks.
   std::vector<Entry> plans_;          // The most recently used is first.
   std::unique_ptr<CachedPlan> commit_plan_;

@@ -167,7 +167,7 @@ Status RankEngine::report_failure(const PendingCall& pending) {
   if (failure_.is_failed() && !is_committed(pending)) return {.status = report_failure(pending)};
   RANKSCAN_ASSERT(pending.stage == CallStage::kFinished);
   // A call that has been started but not entered could reuse the slots while the caller still reads them.
-  if (pending.holder != nullptr && !failure_.is_failed() && calls_.get_first_unentered() != nullptr)
+  if (pending.owner != nullptr && !failure_.is_failed() && calls_.get_first_unentered() != nullptr)
     pending.release_shared_memory();
   pending.is_value_read = true;
   const auto make_view = [&](const std::byte* value) {
@@ -179,7 +179,7 @@ Status RankEngine::report_failure(const PendingCall& pending) {
 }
 
 [[gnu::hot]] Status RankEngine::complete(PendingCall& pending) {
-  if (pending.holder != nullptr) *pending.holder = nullptr;
+  if (pending.owner != nullptr) *pending.owner = nullptr;
   if (!is_committed(pending)) return report_failure(pending);
   pending.write_outputs();
   succeeded_sequence_ = std::max(succeeded_sequence_, pending.sequence);
@@ -374,7 +374,7 @@ void RankEngine::enter_barrier(PendingCall* pending) {
     if (run.pending->call.commit == Commit::kBlocking) committed_blocking_sequence_ = run.pending->sequence;
   }
   if (cached.is_calibrating) {
-    RANKSCAN_ASSERT(executions_.get_size() == 1);  // No other execution executes the programs that this replaces.
+    RANKSCAN_ASSERT(executions_.get_size() == 1);  // No other execution executes the routines that this replaces.
     get_plans(cached.signature.batch_scope).record_calibration(cached, run.application_ns);
   }
 }

@@ -42,7 +42,7 @@ class RankEngine {
   // Advances all queued calls and requests lost messages, without starting a timeout.
   void advance_calls(Nanoseconds now);
 
-  // The turns of base/lane.hpp. A wait begins, polls the result for Goal::kTurn like a call, and ends.
+  // The turns of context/lane.hpp. A wait begins, polls the result for Goal::kTurn like a call, and ends.
   void pass_turn(detail::TurnOrder order) noexcept;
   PendingCall& begin_turn_wait(TurnWait wait);
   Status end_turn_wait();

@@ -27,11 +27,11 @@ class EndpointEvaluator {
     while (!targets.empty()) {
       const Target target = targets.back();
       PrivateLane& state = load_lane(target.lane);
-      if (state.signal_count >= target.signal_count || state.instruction_index == state.program.instructions.size()) {
+      if (state.signal_count >= target.signal_count || state.instruction_index == state.routine.instructions.size()) {
         targets.pop_back();
         continue;
       }
-      const plan::Instruction& instruction = state.program.instructions[state.instruction_index++];
+      const plan::Instruction& instruction = state.routine.instructions[state.instruction_index++];
       if (instruction.opcode == plan::Opcode::kAwait) targets.push_back({instruction.peer, instruction.signal_count});
       execute(state, instruction);
     }
@@ -50,7 +50,7 @@ class EndpointEvaluator {
   };
 
   struct PrivateLane {
-    plan::LaneProgram program;
+    plan::LaneRoutine routine;
     StagingBuffer memory;
     std::byte* slots = nullptr;  // Those after the rank inputs. Null until the lane is loaded.
     std::size_t instruction_index = 0;
@@ -60,8 +60,8 @@ class EndpointEvaluator {
   PrivateLane& load_lane(int lane) {
     PrivateLane& state = lanes_[lane];
     if (state.slots == nullptr) {
-      state.program = plan::build_lane_program(topology_, run_.cached->plan, run_.variant, endpoint_, lane);
-      state.slots = state.memory.reserve(state.program.slot_count * run_.cached->stride);
+      state.routine = plan::build_lane_routine(topology_, run_.cached->plan, run_.variant, endpoint_, lane);
+      state.slots = state.memory.reserve(state.routine.slot_count * run_.cached->stride);
     }
     return state;
   }
@@ -79,7 +79,7 @@ class EndpointEvaluator {
         ++state.signal_count;
         break;
       case plan::Opcode::kReceive:
-        copy_message(get_message_values(state.program, instruction), instruction.round);
+        copy_message(get_message_values(state.routine, instruction), instruction.round);
         break;
       default:  // The all-gather is never chained.
         break;

@@ -7,7 +7,7 @@
 
 namespace rankscan::protocol {
 
-// Evaluates the endpoint's lane programs on private memory, so the outputs have the bits of a fault-free execution. Of
+// Evaluates the endpoint's lane routines on private memory, so the outputs have the bits of a fault-free execution. Of
 // shared memory it reads only rank inputs, which no leader writes. `endpoint_inputs` replaces the received messages.
 // Writes the outputs that `rank` has to `destinations`, and returns them, with null for the others.
 // Exceptions of the operator propagate.

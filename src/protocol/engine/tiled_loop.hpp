@@ -1,4 +1,5 @@
-// Executes consecutive applications and copies of long element-wise vectors tile by tile. See journal/batches.md.
+// Executes consecutive applications and copies of long element-wise vectors tile by tile. See
+// journal/decisions/batches.md.
 #pragma once
 
 #include <cstddef>

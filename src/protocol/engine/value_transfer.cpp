@@ -24,7 +24,7 @@ void ValueTransfer::choose_destinations(PendingCall& pending, const CachedPlan& 
   // All ranks decide alike. No lane writes the area before all ranks have entered the first segment.
   if (can_stage_directly_ && cached.plan.lane_shape == plan::LaneShape::kSliced && plan::has_total(call.collective) &&
       pending.get_byte_count() <= total_area_.size()) {
-    if (total_area_holder_ != nullptr) total_area_holder_->release_shared_memory();
+    if (total_area_owner_ != nullptr) total_area_owner_->release_shared_memory();
     pending.destinations.total = total_area_.data();
   }
 }
@@ -44,22 +44,22 @@ void ValueTransfer::choose_destinations(PendingCall& pending, const CachedPlan& 
   return {.index = static_cast<std::uint8_t>(area - batch_area_executions_.begin()), .is_batch_area = true};
 }
 
-[[gnu::hot]] PendingCall*& ValueTransfer::get_holder(const ExecutionState& run) {
-  if (!run.cached->is_in_place) return entry_holders_[run.entry];
-  return run.area.is_batch_area ? batch_area_holders_[run.area.index] : packed_area_holder_;
+[[gnu::hot]] PendingCall*& ValueTransfer::get_owner(const ExecutionState& run) {
+  if (!run.cached->is_in_place) return entry_owners_[run.entry];
+  return run.area.is_batch_area ? batch_area_owners_[run.area.index] : packed_area_owner_;
 }
 
 void ValueTransfer::release_entries() {
-  for (PendingCall* holder : std::span(entry_holders_).first(kOrdinaryEntryCount)) {
-    if (holder != nullptr) holder->release_shared_memory();
+  for (PendingCall* owner : std::span(entry_owners_).first(kOrdinaryEntryCount)) {
+    if (owner != nullptr) owner->release_shared_memory();
   }
 }
 
 [[gnu::hot]] void ValueTransfer::write_input(ExecutionState& run) {
   if (run.cached->is_in_place) run.area = choose_area(run);
   // The lane overwrites the previous outputs only after all its ranks have entered this execution.
-  if (PendingCall* holder = entry_holders_[run.entry]) holder->release_shared_memory();
-  if (PendingCall* holder = get_holder(run)) holder->release_shared_memory();
+  if (PendingCall* owner = entry_owners_[run.entry]) owner->release_shared_memory();
+  if (PendingCall* owner = get_owner(run)) owner->release_shared_memory();
   if (run.cached->plan.is_pipelined && can_stage_directly_ && lane_.rank_count == 1) {
     run.staged_slots = run.cached->private_outputs[run.variant];
     if (!total_area_.empty() && run.pending->destinations.total == total_area_.data())
@@ -95,9 +95,9 @@ void ValueTransfer::release_entries() {
     const auto get_output = [&](int slot) { return slot < 0 ? nullptr : run.get_slot(lane_, slot); };
     pending.prefix_value = get_output(slots.prefix);
     pending.total_value = get_output(slots.total);
-    pending.holder = &get_holder(run);
-    RANKSCAN_ASSERT(*pending.holder == nullptr);
-    *pending.holder = &pending;
+    pending.owner = &get_owner(run);
+    RANKSCAN_ASSERT(*pending.owner == nullptr);
+    *pending.owner = &pending;
   }
   if (pending.batch.scope == detail::BatchScope::kLedRanks && rank_ == lane_.first_rank) list_rank_prefixes(run);
   if (slots.prefix == plan::ValueRef::kIdentity && pending.batch.scope == detail::BatchScope::kRanks) {
@@ -109,7 +109,7 @@ void ValueTransfer::release_entries() {
 void ValueTransfer::list_rank_prefixes(const ExecutionState& run) const {
   std::vector<const std::byte*>& prefixes = run.pending->rank_prefixes;
   prefixes.clear();
-  for (const plan::ValueRef& prefix : run.get_program().prefixes) {
+  for (const plan::ValueRef& prefix : run.get_routine().prefixes) {
     prefixes.push_back(prefix.slot < 0 ? nullptr : run.get_slot(lane_, prefix.slot));
   }
 }
@@ -135,8 +135,8 @@ void ValueTransfer::copy_segment_result(const ExecutionState& run, OutputSlots s
   pending.total_value = has_total && total != pending.call.total ? total : nullptr;
   if (has_total && run.shared_total_slot >= 0) {
     RANKSCAN_ASSERT(slots.total == run.staged_slots.total);
-    pending.holder = &total_area_holder_;
-    total_area_holder_ = &pending;
+    pending.owner = &total_area_owner_;
+    total_area_owner_ = &pending;
   }
 }
 

@@ -36,11 +36,11 @@ class ValueTransfer {
   void hold_result(const ExecutionState& run);
   void copy_segment_result(const ExecutionState& run, OutputSlots slots);
 
-  void list_working_set(WorkingSet& working_set) const { working_set.add_members(*this, entry_holders_[1]); }
+  void list_working_set(WorkingSet& working_set) const { working_set.add_members(*this, entry_owners_[1]); }
 
  private:
   InPlaceArea choose_area(const ExecutionState& run);
-  PendingCall*& get_holder(const ExecutionState& run);
+  PendingCall*& get_owner(const ExecutionState& run);
   void list_rank_prefixes(const ExecutionState& run) const;
 
   const LaneView& lane_;
@@ -48,16 +48,16 @@ class ValueTransfer {
   int rank_;
   InPlaceArea packed_area_;  // Of the latest execution in a packed area, which had this stride.
   std::uint64_t packed_stride_ = 0;
-  PendingCall* packed_area_holder_ = nullptr;
-  std::array<PendingCall*, kEntryCount> entry_holders_{};
-  std::array<PendingCall*, kMaxBatchConcurrency> batch_area_holders_{};
+  PendingCall* packed_area_owner_ = nullptr;
+  std::array<PendingCall*, kEntryCount> entry_owners_{};
+  std::array<PendingCall*, kMaxBatchConcurrency> batch_area_owners_{};
   std::array<ExecutionIndex, kMaxBatchConcurrency> batch_area_executions_{};  // The latest execution of each area.
   StagingBuffer initial_operands_;
   StagingBuffer batch_input_;
   std::span<std::byte> total_area_;
   int total_slices_slot_;
-  PendingCall* total_area_holder_ = nullptr;
-  bool can_stage_directly_ = false;  // The programs of the current pipelined call may write to its destinations.
+  PendingCall* total_area_owner_ = nullptr;
+  bool can_stage_directly_ = false;  // The routines of the current pipelined call may write to its destinations.
 };
 
 }  // namespace rankscan::protocol

@@ -50,7 +50,7 @@ CachedPlan& Exchange::find_plan(const Call& call) {
     cached.plan = plan;
     cached.hash = XXH3_64bits_withSeed(&signature, sizeof signature, plan::hash_plan(plan));
     if (rank_ == lanes_[lane_index_].first_rank)
-      cached.programs.push_back(plan::build_exchange_program(topology, plan, endpoint_, lane_index_));
+      cached.routines.push_back(plan::build_exchange_routine(topology, plan, endpoint_, lane_index_));
   }
   current_ = latest.get();
   return latest->cached;

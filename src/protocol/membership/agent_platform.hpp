@@ -6,7 +6,7 @@
 #include <memory>
 #include <set>
 
-#include "base/loop_reporter.hpp"
+#include "context/loop_reporter.hpp"
 #include "protocol/membership/formation_messages.hpp"
 #include "protocol/policy/link_prober.hpp"
 #include "protocol/view_change/failure_detector.hpp"

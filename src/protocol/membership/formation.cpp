@@ -63,11 +63,10 @@ void Formation::set_state(Nanoseconds now, HostState state) {
 
 HostResponse Formation::make_response() {
   HostResponse response{options_.self, ++sequence_, epoch_count_, false, HostRole::kSpare, options_.capacity, state_};
-  if (options_.self.host_id < kFirstSpareHostId || record_.get_state().was_voter) {
-    response.role =
-        is_spare() && record_.has_kept_state(membership_->job_id) ? HostRole::kReturned : HostRole::kLearner;
+  if (options_.self.host_id < kFirstSpareHostId || store_.get_state().was_voter) {
+    response.role = is_spare() && store_.has_kept_state(membership_->job_id) ? HostRole::kReturned : HostRole::kLearner;
   }
-  if (is_voter()) response.role = record_.is_promise_stored() ? HostRole::kVoter : HostRole::kStoring;
+  if (is_voter()) response.role = store_.is_promise_stored() ? HostRole::kVoter : HostRole::kStoring;
   // The host that had the reason may have exited, and the coordinator may have changed.
   response.state.termination = summary_.termination;
   response.state.declared_outcome = summary_.declared_outcome;
@@ -116,7 +115,7 @@ void Formation::merge_summary(const ResponseSummary& summary) {
 // A restarted host is the same voter, so its vote must not outlive the declaration that it has reported.
 void Formation::add_declaration(const std::optional<JobOutcome>& outcome) {
   merge_declaration(summary_.declared_outcome, outcome);
-  if (membership_) record_.add_declaration(summary_.declared_outcome);
+  if (membership_) store_.add_declaration(summary_.declared_outcome);
 }
 
 void Formation::apply_update(Nanoseconds now, const Peer& sender, const MembershipUpdate& update) {
@@ -128,8 +127,8 @@ void Formation::apply_update(Nanoseconds now, const Peer& sender, const Membersh
 
 void Formation::adopt_membership(Nanoseconds now, const Peer& sender, Membership membership,
                                  const MembershipUpdate* update) {
-  seal_messages();
-  if (record_.find_membership(membership.job_id) != nullptr) options_.self.host_id = record_.get_state().host_id;
+  stamp_messages();
+  if (store_.find_membership(membership.job_id) != nullptr) options_.self.host_id = store_.get_state().host_id;
   if (!resolve_displacement(membership)) return;
   set_membership(now, std::move(membership));
   if (!is_member()) {
@@ -146,7 +145,7 @@ void Formation::adopt_membership(Nanoseconds now, const Peer& sender, Membership
 // A host whose identifier another has taken continues as a spare: if it exited, its supervisor would start it again,
 // and it would displace the other in turn. Returns false if the communicator has no spares.
 bool Formation::resolve_displacement(const Membership& membership) {
-  if (!record_.is_displaced(membership)) return true;
+  if (!store_.is_displaced(membership)) return true;
   if (options_.host_count == 0) {
     exclude_host(fmt::format("host {} has been replaced by another agent", options_.self.host_id));
     return false;
@@ -159,7 +158,7 @@ bool Formation::resolve_displacement(const Membership& membership) {
 
 void Formation::set_membership(Nanoseconds now, Membership membership) {
   RANKSCAN_ASSERT(!has_job_ended() && membership.version > get_version());
-  seal_messages();
+  stamp_messages();
   const bool is_amendment = membership.version.id == get_version().id && reconfiguration_;
   HostBitmap completed_hosts = is_amendment ? reconfiguration_->get_completed_hosts() : HostBitmap();
   rendezvous_.reset();
@@ -167,8 +166,8 @@ void Formation::set_membership(Nanoseconds now, Membership membership) {
   reconfiguration_.reset();
   membership_ = options_.store_membership(std::move(membership));
   epoch_count_ = std::max(epoch_count_, membership_->epoch_count);
-  record_.set_membership(*membership_);
-  add_declaration(record_.get_state().declared_outcome);
+  store_.set_membership(*membership_);
+  add_declaration(store_.get_state().declared_outcome);
   if (!placement_ || placement_->get_placement_version() != membership_->get_placement_version()) {
     placement_ = membership_;
     warm_hosts_.clear();
@@ -184,7 +183,7 @@ void Formation::set_membership(Nanoseconds now, Membership membership) {
     state_.is_waiting = false;
   }
   std::erase_if(state_.output_reports, [this](const OutputReport& report) { return !is_output_pending(report); });
-  reconfiguration_.emplace(now, options_, *membership_, record_, outbox_, [this] { return make_response(); });
+  reconfiguration_.emplace(now, options_, *membership_, store_, outbox_, [this] { return make_response(); });
   reconfiguration_->inherit_completed_hosts(std::move(completed_hosts));
   reconfiguration_->on_state_changed(now, state_);
   check_settings();
@@ -246,21 +245,21 @@ void Formation::on_tick(Nanoseconds now) {
   } else if (reconfiguration_ && !summary_.is_released) {
     run_reconfiguration(now);
   }
-  record_.store_state(now);
-  if (first_membership_ && record_.is_flushed()) adopt_first_membership(now);
+  store_.store_state(now);
+  if (first_membership_ && store_.is_flushed()) adopt_first_membership(now);
   if (summary_.has_failed() || summary_.declared_outcome) conclusion_time_ = std::min(conclusion_time_, now);
   if (announcer_) {
     announcer_->on_tick(now);
   } else if (summary_.termination && is_member() && !std::exchange(has_notified_spares_, true)) {
     notify_spares();
   }
-  seal_messages();
+  stamp_messages();
 }
 
 // A message must carry the membership and the ballot under which it was produced.
-void Formation::seal_messages() {
+void Formation::stamp_messages() {
   std::optional<SenderView> view;
-  if (membership_) view = {membership_->job_id, membership_->version, record_.get_state().promise, get_phase()};
+  if (membership_) view = {membership_->job_id, membership_->version, store_.get_state().promise, get_phase()};
   for (auto& [receiver, body] : outbox_) {
     if (receiver.is_missing()) continue;
     messages_.push_back({receiver.address,
@@ -271,15 +270,15 @@ void Formation::seal_messages() {
 }
 
 std::vector<AddressedMessage> Formation::take_messages() {
-  seal_messages();
+  stamp_messages();
   return std::exchange(messages_, {});
 }
 
 Nanoseconds Formation::get_next_deadline() const {
   if (is_excluded_) return kNever;
-  if (first_membership_) return record_.get_next_deadline();
-  if (announcer_) return std::min(announcer_->get_next_deadline(), record_.get_next_deadline());
-  return std::min({record_.get_next_deadline(), request_time_, tree_ ? tree_->get_next_deadline() : kNever,
+  if (first_membership_) return store_.get_next_deadline();
+  if (announcer_) return std::min(announcer_->get_next_deadline(), store_.get_next_deadline());
+  return std::min({store_.get_next_deadline(), request_time_, tree_ ? tree_->get_next_deadline() : kNever,
                    membership_ ? kNever : join_client_.get_next_deadline(),
                    rendezvous_ ? rendezvous_->get_next_deadline() : kNever,
                    reconfiguration_ && !summary_.is_released ? reconfiguration_->get_next_deadline() : kNever});

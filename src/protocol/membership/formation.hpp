@@ -11,9 +11,9 @@
 // get_next_deadline().
 #pragma once
 
-#include "protocol/membership/join_client.hpp"
+#include "protocol/bootstrap/join_client.hpp"
+#include "protocol/bootstrap/rendezvous.hpp"
 #include "protocol/membership/reconfiguration.hpp"
-#include "protocol/membership/rendezvous.hpp"
 #include "protocol/membership/start_tree.hpp"
 #include "protocol/termination/end_announcer.hpp"
 
@@ -59,7 +59,7 @@ class Formation {
   [[nodiscard]] bool has_had_epoch() const { return epoch_count_ > 0; }
   [[nodiscard]] bool is_member() const { return membership_ && membership_->find_member(options_.self); }
   [[nodiscard]] bool is_spare() const { return membership_ && !membership_->find_host(options_.self.host_id); }
-  [[nodiscard]] bool is_voter() const { return record_.is_voter(); }
+  [[nodiscard]] bool is_voter() const { return store_.is_voter(); }
   // This host has another identity or other settings than the job, was not admitted in time, gave up without a quorum,
   // or was replaced and cannot become a spare. It stays silent.
   [[nodiscard]] bool is_excluded() const { return is_excluded_; }
@@ -85,9 +85,9 @@ class Formation {
   [[nodiscard]] bool is_any_host_waiting() const { return state_.is_waiting || summary_.is_waiting; }
   [[nodiscard]] bool has_offer() const { return state_.offer.has_value(); }
   [[nodiscard]] bool has_stored_promise() const {
-    return record_.get_state().promise != Ballot{} && record_.is_promise_stored();
+    return store_.get_state().promise != Ballot{} && store_.is_promise_stored();
   }
-  [[nodiscard]] bool has_proposal() const { return record_.get_state().accepted.has_value(); }
+  [[nodiscard]] bool has_proposal() const { return store_.get_state().accepted.has_value(); }
   // The membership lacks `report`, and a later one can get it from this host.
   [[nodiscard]] bool is_output_pending(const OutputReport& report) const;
   [[nodiscard]] std::string describe_missing_hosts() const;
@@ -137,10 +137,10 @@ class Formation {
   HostResponse make_response();
   [[nodiscard]] JobPhase get_phase() const;
   [[nodiscard]] std::string describe_awaited_hosts() const;
-  void seal_messages();
+  void stamp_messages();
 
   FormationOptions options_;
-  DurableRecord record_{options_};
+  DurableStore store_{options_};
   Outbox outbox_;
   std::vector<AddressedMessage> messages_;
   HostState state_;

@@ -139,7 +139,7 @@ std::optional<Poll> FormationCoordinator::on_tick(Nanoseconds now, const std::op
   summary_.has_quorum = is_quorum_recent;
   const bool is_replicated = has_quorum([](const Vote& vote) { return vote.has_declaration; });
   has_summary_changed |= std::exchange(summary_.is_declaration_replicated, is_replicated) != is_replicated;
-  PolicyDecision decision = policy_.make_decision(now, make_survey(now, responses));
+  PolicyDecision decision = policy_.make_decision(now, make_poll_result(now, responses));
   has_summary_changed |= std::exchange(summary_.directive, decision.directive) != decision.directive;
   if (has_summary_changed) poll_timer_.restart(now);
   if (!proposal_ && has_quorum([](const Vote&) { return true; })) {
@@ -179,7 +179,7 @@ void FormationCoordinator::describe_missing_quorum(const RecentResponses& respon
   if (std::exchange(summary_.have_all_responded, false)) {
     summary_.missing_hosts = fmt::format("a majority of the last {} hosts", voters.size());
   } else if (summary_.is_waiting &&
-             membership_.settings.get_takeover_delay(HostSurvey{.hosts = responses.hosts}.get_relocation()) != kNever) {
+             membership_.settings.get_takeover_delay(PollResult{.hosts = responses.hosts}.get_relocation()) != kNever) {
     summary_.missing_hosts += fmt::format("; a takeover needs a majority of the last {} hosts", voters.size());
   }
   if (learner_ids.empty()) return;
@@ -223,7 +223,7 @@ Membership FormationCoordinator::build_amendment(Nanoseconds now) const {
   ++next.version.generation;
   next.proposer = membership_.find_host(options_.self.host_id).value_or(0);
   next.witness_ids.clear();
-  next.policy.records = membership_.policy.make_successor(now - adoption_time_).records;
+  next.policy.penalties = membership_.policy.make_successor(now - adoption_time_).penalties;
   next.policy.silent_hosts = policy_.get_state().silent_hosts;
   return next;
 }
@@ -375,21 +375,21 @@ Nanoseconds FormationCoordinator::find_silence_start(Nanoseconds now, int host) 
                                 compute_heartbeat_period(settings, static_cast<int>(neighbors.size())));
 }
 
-HostSurvey FormationCoordinator::make_survey(Nanoseconds now, const RecentResponses& responses) const {
-  HostSurvey survey{
+PollResult FormationCoordinator::make_poll_result(Nanoseconds now, const RecentResponses& responses) const {
+  PollResult poll_result{
       .hosts = responses.hosts, .quorum_time = quorum_time_, .is_terminated = summary_.termination.has_value()};
   for (const int host_id : responses.silent_host_ids) {
     const int index = membership_.find_host(host_id).value();
     const HostEntries& host = hosts_[index];
     const Nanoseconds start_time =
         std::min(start_time_, quorum_time_ == kNever ? kNever : find_silence_start(now, index));
-    survey.silent_hosts[host_id] = std::max({start_time, host.member ? host.member->arrival_time : 0,
-                                             host.replacement ? host.replacement->arrival_time : 0});
+    poll_result.silent_hosts[host_id] = std::max({start_time, host.member ? host.member->arrival_time : 0,
+                                                  host.replacement ? host.replacement->arrival_time : 0});
   }
   for (const auto& [host_id, entry] : spares_) {
-    if (is_recent(now, entry)) survey.spares.push_back(&entry.response);
+    if (is_recent(now, entry)) poll_result.spares.push_back(&entry.response);
   }
-  return survey;
+  return poll_result;
 }
 
 Poll FormationCoordinator::make_poll(Nanoseconds now) {

@@ -68,7 +68,7 @@ class FormationCoordinator {
   [[nodiscard]] std::optional<Membership> build_epoch(const RecentResponses& responses) const;
   // kNever unless the heartbeats of the host with index `host` are overdue.
   [[nodiscard]] Nanoseconds find_silence_start(Nanoseconds now, int host) const;
-  [[nodiscard]] HostSurvey make_survey(Nanoseconds now, const RecentResponses& responses) const;
+  [[nodiscard]] PollResult make_poll_result(Nanoseconds now, const RecentResponses& responses) const;
   [[nodiscard]] std::vector<IdleHost> select_idle_hosts(Nanoseconds now, const Membership& next) const;
   std::optional<EndedJob> build_end(Nanoseconds now, const RecentResponses& responses, Nanoseconds outcome_time);
   std::optional<Membership> build_successor(Nanoseconds now, const RecentResponses& responses,

@@ -23,7 +23,7 @@ void Formation::on_message(Nanoseconds now, const Address& source, const Formati
     if (reconfiguration_) reconfiguration_->on_own_message(message.receiver_incarnation);
     return;
   }
-  const EndedJob* const ended_job = message.view ? record_.get_state().find_ended_job(message.view->job_id) : nullptr;
+  const EndedJob* const ended_job = message.view ? store_.get_state().find_ended_job(message.view->job_id) : nullptr;
   const bool is_other_job = membership_ && message.view && message.view->job_id != membership_->job_id;
   if (const auto* const end = std::get_if<JobEnd>(&message.body)) {
     on_job_end(now, sender, *end);
@@ -33,7 +33,7 @@ void Formation::on_message(Nanoseconds now, const Address& source, const Formati
   } else if (!is_other_job && !has_job_ended()) {
     on_job_message(now, sender, message);
   }
-  seal_messages();
+  stamp_messages();
 }
 
 void Formation::on_job_message(Nanoseconds now, const Peer& sender, const FormationMessage& message) {
@@ -86,7 +86,7 @@ bool Formation::handle_unversioned_message(Nanoseconds now, const Peer& sender, 
 
 void Formation::on_older_message(Nanoseconds now, const Peer& sender, const FormationMessage& message) {
   // Hosts without votes would otherwise pass this job on to each other's new launchers forever.
-  if (!message.view && record_.has_forfeited_vote(*membership_)) return;
+  if (!message.view && store_.has_forfeited_vote(*membership_)) return;
   if (holds_any<MembershipRequest>(message.body)) {
     outbox_.emplace_back(sender, *membership_);
   } else if (holds_any<Query>(message.body) ||
@@ -98,12 +98,12 @@ void Formation::on_older_message(Nanoseconds now, const Peer& sender, const Form
 void Formation::on_newer_message(Nanoseconds now, const Peer& sender, const FormationMessage& message) {
   const FormationBody& body = message.body;
   const SenderView& view = message.view.value();
-  if (record_.has_retired(view.job_id, view.version.generation)) return;
+  if (store_.has_retired(view.job_id, view.version.generation)) return;
   if (view.phase == JobPhase::kRunning) join_client_.on_job_found(now);
   if (const auto* const membership = std::get_if<Membership>(&body)) {
     if (membership->job_id == view.job_id && membership->version == view.version && membership->is_well_formed() &&
         may_join(sender, view.phase, *membership)) {
-      const Membership* const stored = record_.find_membership(view.job_id);
+      const Membership* const stored = store_.find_membership(view.job_id);
       adopt_membership(now, sender, stored != nullptr && stored->version > view.version ? *stored : *membership,
                        nullptr);
     }

@@ -12,8 +12,8 @@ constexpr std::size_t kAckCopyCount = 4;
 
 void Formation::on_job_end(Nanoseconds now, const Peer& sender, const JobEnd& end) {
   if (!membership_) {
-    if (record_.find_membership(end.job.job_id) != nullptr) {
-      record_.add_ended_job(end.job);
+    if (store_.find_membership(end.job.job_id) != nullptr) {
+      store_.add_ended_job(end.job);
       join_client_.restart(now, sequence_ + 1);
     }
   } else if (membership_->job_id == end.job.job_id && !has_job_ended()) {
@@ -25,7 +25,7 @@ void Formation::on_job_end(Nanoseconds now, const Peer& sender, const JobEnd& en
 
 void Formation::end_job(Nanoseconds now, const EndedJob& job) {
   RANKSCAN_ASSERT(!has_job_ended());
-  seal_messages();
+  stamp_messages();
   conclusion_time_ = std::min(conclusion_time_, now);
   EndAnnouncer& announcer = announcer_.emplace(now, options_, job, outbox_);
   if (reconfiguration_) {
@@ -37,7 +37,7 @@ void Formation::end_job(Nanoseconds now, const EndedJob& job) {
   tree_.reset();
   reconfiguration_.reset();
   request_time_ = kNever;
-  record_.add_ended_job(job);
+  store_.add_ended_job(job);
   const JobOutcome outcome =
       get_outcome().value_or(JobOutcome{.message = job.outcome ? "the job ended before this host had joined it"
                                                                : "restarted hosts have begun a new job"});
@@ -54,14 +54,14 @@ void Formation::notify_spares() {
 
 bool Formation::is_released() const {
   if (is_excluded_) return true;
-  if (announcer_) return announcer_->is_complete() && record_.is_flushed();
+  if (announcer_) return announcer_->is_complete() && store_.is_flushed();
   return summary_.is_released || (is_spare() && !state_.result);
 }
 
 std::optional<JobOutcome> Formation::get_outcome() const {
   if (!announcer_) return std::nullopt;
   const EndedJob& job = announcer_->get_job();
-  const bool has_taken_part = record_.get_state().was_launcher_listed ||
+  const bool has_taken_part = store_.get_state().was_launcher_listed ||
                               std::ranges::count(job.unlisted_incarnations, options_.self.incarnation) > 0;
   return has_taken_part ? job.outcome : std::nullopt;
 }

@@ -7,7 +7,7 @@ namespace rankscan::protocol {
 
 // An agent that its launcher has restarted is still part of the job. A new launcher goes to the rendezvous instead.
 void Formation::resume_job(Nanoseconds now) {
-  const DurableState& state = record_.get_state();
+  const DurableState& state = store_.get_state();
   if (std::exchange(has_resumed_, true) || state.launcher_id != options_.launcher_id) return;
   if (const EndedJob* const job = state.find_ended_job(state.job_id)) {
     end_job(now, *job);
@@ -30,7 +30,7 @@ void Formation::on_progress(Nanoseconds now, const ResponseSummary& summary, con
   if (inquiries == inquiries_) return;
   inquiries_ = inquiries;
   for (const JobInquiry& inquiry : inquiries_) {
-    if (inquiry.retirement_generation != 0) record_.add_retirement({inquiry.job_id, inquiry.retirement_generation});
+    if (inquiry.retirement_generation != 0) store_.add_retirement({inquiry.job_id, inquiry.retirement_generation});
     join_client_.restart(now, sequence_ + 1);
   }
 }
@@ -66,14 +66,14 @@ bool Formation::may_join(const Peer& sender, JobPhase phase, const Membership& m
   if (membership_) return true;
   // A job queries the addresses of its lost hosts, at which another job with the same key may have started.
   if (describe_conflict(membership.identity, "", options_.identity, options_.self.host_id)) return false;
-  const bool is_stored_job = record_.find_membership(membership.job_id) != nullptr;
+  const bool is_stored_job = store_.find_membership(membership.job_id) != nullptr;
   const Peer* const listed = membership.find_listed_peer(options_.self.host_id);
-  const bool is_listed = listed != nullptr && record_.is_own_agent(*listed);
+  const bool is_listed = listed != nullptr && store_.is_own_agent(*listed);
   const bool has_been_listed = !is_stored_job && is_listed;
   // Such a job may never get a majority, and a host without a vote cannot help it to.
-  if (membership.has_missing_hosts() && !(is_listed && record_.can_vote_as(*listed, membership.job_id))) return false;
+  if (membership.has_missing_hosts() && !(is_listed && store_.can_vote_as(*listed, membership.job_id))) return false;
   // Joining would overwrite this host's votes in the job that runs.
-  if (record_.is_obsolete_first_membership(membership)) return false;
+  if (store_.is_obsolete_first_membership(membership)) return false;
   // A launcher that starts while a job ends waits for the next job, unless its vote can help to complete this one.
   if (!has_been_listed && phase > (is_stored_job ? JobPhase::kCompleting : JobPhase::kRunning)) return false;
   // A host whose ranks have given up would pass their failure to a job that runs without it.
@@ -96,17 +96,17 @@ void Formation::run_rendezvous(Nanoseconds now) {
     rendezvous_.emplace(options_, outbox_);
   }
   if (is_join_due) {
-    record_.flush_state();
-    const Join own_join = join_client_.send_join(make_response(), record_.make_history(inquiries_));
+    store_.flush_state();
+    const Join own_join = join_client_.send_join(make_response(), store_.make_history(inquiries_));
     if (rendezvous_) rendezvous_->on_join(now, own_join);
-    if (const auto& stored = record_.get_state().membership) join_client_.query_stored_host(now, *stored);
+    if (const auto& stored = store_.get_state().membership) join_client_.query_stored_host(now, *stored);
   }
   if (!rendezvous_) return;
   std::optional<Membership> membership = rendezvous_->on_tick(now, join_client_.list_witnesses());
   on_progress(now, rendezvous_->get_summary(), rendezvous_->get_inquiries());
   if (!membership) return;
   first_membership_ = options_.store_membership(std::move(*membership));
-  record_.set_membership(*first_membership_);
+  store_.set_membership(*first_membership_);
 }
 
 // It is stored first. Otherwise a successor of this agent could start another job with the hosts that miss it.
@@ -117,7 +117,7 @@ void Formation::adopt_first_membership(Nanoseconds now) {
 
 std::string Formation::describe_missing_hosts() const {
   std::string description = describe_awaited_hosts();
-  if (!membership_ && record_.get_state().membership && inquiries_.empty()) {
+  if (!membership_ && store_.get_state().membership && inquiries_.empty()) {
     description +=
         "; an earlier job of this host may still be running, so a new job also needs a majority of its hosts, "
         "or --force-new-job";

@@ -6,7 +6,7 @@
 #include <tuple>
 
 #include "base/field_codec.hpp"
-#include "base/relocation.hpp"
+#include "context/relocation.hpp"
 #include "protocol/epoch_config.hpp"
 
 namespace rankscan::protocol {

@@ -11,7 +11,7 @@
 
 #include "base/field_codec.hpp"
 #include "base/omitted_if_default.hpp"
-#include "protocol/membership/job_identity.hpp"
+#include "protocol/bootstrap/job_identity.hpp"
 #include "protocol/membership/job_settings.hpp"
 #include "protocol/policy/policy_state.hpp"
 #include "protocol/termination/job_outcome.hpp"

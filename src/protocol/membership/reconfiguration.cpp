@@ -10,10 +10,10 @@ constexpr std::uint32_t kMaxTimeoutFactor = 6;
 }  // namespace
 
 Reconfiguration::Reconfiguration(Nanoseconds now, const FormationOptions& options, const Membership& membership,
-                                 DurableRecord& record, Outbox& outbox, std::function<HostResponse()> make_response)
+                                 DurableStore& store, Outbox& outbox, std::function<HostResponse()> make_response)
     : options_(options),
       membership_(membership),
-      record_(record),
+      store_(store),
       outbox_(outbox),
       make_response_(std::move(make_response)),
       adoption_time_(now),
@@ -23,11 +23,11 @@ Reconfiguration::Reconfiguration(Nanoseconds now, const FormationOptions& option
       neighbors_(now, options, membership, outbox),
       idle_hosts_(now, options, membership, outbox),
       relay_(options, outbox),
-      earlier_proposal_(record.get_state().accepted),
+      earlier_proposal_(store.get_state().accepted),
       query_timer_(options.retransmission_interval_ns, get_election_timeout() / 3) {
   // A restarted agent has the socket of its predecessor, and may have no other host to ask for the address.
   const Peer* const listed = membership.find_listed_peer(options.self.host_id);
-  if (listed != nullptr && record.is_own_agent(*listed) && record.get_state().was_launcher_listed) {
+  if (listed != nullptr && store.is_own_agent(*listed) && store.get_state().was_launcher_listed) {
     own_address_ = listed->address;
   }
   postpone_election(now);
@@ -40,7 +40,7 @@ Nanoseconds Reconfiguration::get_election_timeout() const {
 void Reconfiguration::on_state_changed(Nanoseconds now, const HostState& state) {
   should_report_ = true;
   const IdleHost* const entry = membership_.find_idle_host(options_.self.host_id);
-  has_idle_request_ = state.is_leaving() ? entry != nullptr && record_.is_own_agent(entry->peer)
+  has_idle_request_ = state.is_leaving() ? entry != nullptr && store_.is_own_agent(entry->peer)
                                          : entry == nullptr || entry->peer.incarnation != options_.self.incarnation;
   has_idle_request_ |= state.condition.is_stop_requested;
   if (!state.needs_coordinator()) return;
@@ -50,7 +50,7 @@ void Reconfiguration::on_state_changed(Nanoseconds now, const HostState& state) 
 
 void Reconfiguration::promise_ballot(const Ballot& ballot) {
   if (poll_ && poll_->proposal) earlier_proposal_ = {get_promise(), std::move(*poll_->proposal)};
-  record_.set_promise(ballot);
+  store_.set_promise(ballot);
   poll_.reset();
   disk_audit_.reset();
   coordinator_.reset();
@@ -80,7 +80,7 @@ void Reconfiguration::on_message(Nanoseconds now, const Peer& sender, const Ball
 void Reconfiguration::on_own_message(std::uint64_t receiver_incarnation) {
   const Peer* const listed = membership_.find_listed_peer(options_.self.host_id);
   if (!own_address_ && listed != nullptr && listed->incarnation == receiver_incarnation &&
-      record_.is_own_agent(*listed)) {
+      store_.is_own_agent(*listed)) {
     own_address_ = listed->address;
   }
 }
@@ -119,7 +119,7 @@ void Reconfiguration::on_poll(Nanoseconds now, const Peer& sender, const Poll& p
   for (int host = 0; host < std::ssize(membership_.hosts); ++host) {
     if (has_host_bit(poll.completed_hosts, host)) set_host_bit(completed_hosts_, host);
   }
-  if (poll.proposal) record_.accept_proposal(*poll.proposal);
+  if (poll.proposal) store_.accept_proposal(*poll.proposal);
   if (poll.summary.have_all_responded) response_time_ = now;
   if (poll.summary.has_quorum && (has_responded || !host_index_)) quorum_time_ = now;
   poll_senders_ = {sender.incarnation};
@@ -146,9 +146,9 @@ void Reconfiguration::forward_response(Nanoseconds now, const HostResponse& resp
 
 void Reconfiguration::report_response(Nanoseconds now) {
   if (!own_address_ || (!poll_ && !coordinator_)) return;
-  record_.store_state(now);
-  const Votes& stored_votes = record_.get_stored_votes();
-  const bool are_votes_stored = stored_votes == record_.get_votes();
+  store_.store_state(now);
+  const Votes& stored_votes = store_.get_stored_votes();
+  const bool are_votes_stored = stored_votes == store_.get_votes();
   should_report_ |= std::exchange(reported_votes_, stored_votes) != stored_votes;
   const bool has_proposal = poll_ && poll_->proposal;
   const bool has_accepted = has_proposal && are_votes_stored;
@@ -156,7 +156,7 @@ void Reconfiguration::report_response(Nanoseconds now) {
   should_report_ |= disk_audit_.follow_poll(now, poll_ ? poll_->audit_number : 0);
   // With a fast disk, one response has both the state and the vote. A slow disk delays only the vote.
   // A replacement does not wait: its messages fail the epoch, and each recovery would be complete before its response.
-  vote_time_ = !is_member_ || are_votes_stored || record_.is_flushed() ? kNever : std::min(vote_time_, now);
+  vote_time_ = !is_member_ || are_votes_stored || store_.is_flushed() ? kNever : std::min(vote_time_, now);
   if (vote_time_ != kNever && now < vote_time_ + options_.retransmission_interval_ns) return;
   if (!std::exchange(should_report_, false)) return;
   HostResponse response = make_response_();

@@ -4,7 +4,7 @@
 
 #include <set>
 
-#include "protocol/membership/durable_record.hpp"
+#include "protocol/membership/durable_store.hpp"
 #include "protocol/membership/formation_coordinator.hpp"
 #include "protocol/membership/idle_host_monitor.hpp"
 #include "protocol/membership/neighbor_table.hpp"
@@ -14,9 +14,9 @@ namespace rankscan::protocol {
 
 class Reconfiguration {
  public:
-  // The references outlive this object. `record` has `membership`. Each call of `make_response` returns a greater
+  // The references outlive this object. `store` has `membership`. Each call of `make_response` returns a greater
   // sequence.
-  Reconfiguration(Nanoseconds now, const FormationOptions& options, const Membership& membership, DurableRecord& record,
+  Reconfiguration(Nanoseconds now, const FormationOptions& options, const Membership& membership, DurableStore& store,
                   Outbox& outbox, std::function<HostResponse()> make_response);
 
   void on_state_changed(Nanoseconds now, const HostState& state);
@@ -24,7 +24,7 @@ class Reconfiguration {
   void inherit_completed_hosts(HostBitmap hosts) { completed_hosts_ = std::move(hosts); }
   // By host identifier: when the latest heartbeat of each silent overlay neighbor arrived.
   void set_heartbeat_times(std::map<int, Nanoseconds> times) { heartbeat_times_ = std::move(times); }
-  // `sender` has the same membership. The caller puts the record's promise on the outbox's messages before the next
+  // `sender` has the same membership. The caller puts the store's promise on the outbox's messages before the next
   // call.
   void on_message(Nanoseconds now, const Peer& sender, const Ballot& ballot, const FormationBody& body);
   // This agent has received a message that it had itself sent to the address of `receiver_incarnation`.
@@ -59,7 +59,7 @@ class Reconfiguration {
   void forward_poll(Nanoseconds now);
   void poll_silent_hosts(Nanoseconds now);
   void query_idle_voters();
-  [[nodiscard]] const Ballot& get_promise() const { return record_.get_state().promise; }
+  [[nodiscard]] const Ballot& get_promise() const { return store_.get_state().promise; }
   [[nodiscard]] bool is_electing() const { return demand_time_ != kNever && host_index_ && !coordinator_; }
   [[nodiscard]] bool is_first_running_member() const;
   [[nodiscard]] bool is_poll_withheld() const;
@@ -67,7 +67,7 @@ class Reconfiguration {
 
   const FormationOptions& options_;
   const Membership& membership_;
-  DurableRecord& record_;
+  DurableStore& store_;
   Outbox& outbox_;
   std::function<HostResponse()> make_response_;
   Nanoseconds adoption_time_;

@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "base/relocation.hpp"
+#include "context/relocation.hpp"
 #include "protocol/membership/agent_platform.hpp"
 
 namespace rankscan::protocol {

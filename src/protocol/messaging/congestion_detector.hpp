@@ -1,4 +1,5 @@
-// Measures the queueing delay of one path, and tells congestion from random loss. See journal/congestion-control.md.
+// Measures the queueing delay of one path, and tells congestion from random loss. See
+// journal/decisions/congestion-control.md.
 #pragma once
 
 #include <cstdint>

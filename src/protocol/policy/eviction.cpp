@@ -5,26 +5,26 @@
 namespace rankscan::protocol {
 namespace {
 
-bool keeps_majority(const Membership& current, const Membership& next, const HostSurvey& survey,
+bool keeps_majority(const Membership& current, const Membership& next, const PollResult& poll_result,
                     EvictionReason reason) {
   const std::vector<int> rank_hosts = next.list_rank_hosts();
   std::set<int> remaining_ids(rank_hosts.begin(), rank_hosts.end());
-  std::erase_if(remaining_ids, [&](int host_id) { return survey.silent_hosts.contains(host_id); });
+  std::erase_if(remaining_ids, [&](int host_id) { return poll_result.silent_hosts.contains(host_id); });
   if (reason != EvictionReason::kBrokenLink && reason != EvictionReason::kCrashLoop) {
     const auto vacated_silent_count =
-        std::ranges::count_if(survey.silent_hosts, [&](const auto& host) { return !next.find_host(host.first); });
-    return std::ssize(remaining_ids) >= std::ssize(survey.hosts) + vacated_silent_count ||
+        std::ranges::count_if(poll_result.silent_hosts, [&](const auto& host) { return !next.find_host(host.first); });
+    return std::ssize(remaining_ids) >= std::ssize(poll_result.hosts) + vacated_silent_count ||
            is_majority(std::ssize(remaining_ids), std::ssize(current.initial_rank_counts), false);
   }
-  return is_majority(std::ssize(remaining_ids), std::ssize(survey.hosts) + std::ssize(survey.silent_hosts),
+  return is_majority(std::ssize(remaining_ids), std::ssize(poll_result.hosts) + std::ssize(poll_result.silent_hosts),
                      remaining_ids.contains(current.hosts[current.tie_breaker].host_id));
 }
 
 // Silent hosts keep their votes in `next`, while the evicted hosts and the idle hosts that are leaving lose theirs.
-bool keeps_quorum(Membership next, const HostSurvey& survey) {
+bool keeps_quorum(Membership next, const PollResult& poll_result) {
   std::set<int> responding_ids;
   std::set<int> leaving_ids;
-  for (const ResponseList* responses : {&survey.hosts, &survey.spares}) {
+  for (const ResponseList* responses : {&poll_result.hosts, &poll_result.spares}) {
     for (const HostResponse* response : *responses) {
       responding_ids.insert(response->peer.host_id);
       if (response->state.is_leaving()) leaving_ids.insert(response->peer.host_id);
@@ -38,16 +38,16 @@ bool keeps_quorum(Membership next, const HostSurvey& survey) {
 
 }  // namespace
 
-Relocation HostSurvey::get_relocation() const {
+Relocation PollResult::get_relocation() const {
   Relocation relocation = Relocation::kUnknown;
   for (const HostResponse* response : hosts) relocation = std::max(relocation, response->state.condition.relocation);
   return relocation;
 }
 
-bool keeps_all_output(const Membership& current, const HostSurvey& survey) {
+bool keeps_all_output(const Membership& current, const PollResult& poll_result) {
   std::set<std::uint64_t> draining_ids;
   std::set<std::uint64_t> remaining_ids;
-  for (const ResponseList* responses : {&survey.hosts, &survey.spares}) {
+  for (const ResponseList* responses : {&poll_result.hosts, &poll_result.spares}) {
     for (const HostResponse* response : *responses) {
       if (response->storage.launcher_id == StorageHost::kNoLauncher) continue;
       (response->state.condition.is_draining ? draining_ids : remaining_ids).insert(response->storage.launcher_id);
@@ -59,67 +59,69 @@ bool keeps_all_output(const Membership& current, const HostSurvey& survey) {
   });
 }
 
-std::set<int> list_required_spares(const Membership& current, const HostSurvey& survey) {
+std::set<int> list_required_spares(const Membership& current, const PollResult& poll_result) {
   std::set<int> host_ids;
-  for (const HostResponse* spare : survey.spares) {
+  for (const HostResponse* spare : poll_result.spares) {
     if (spare->state.condition.is_draining && current.outputs.has_launcher(spare->storage.launcher_id)) {
       host_ids.insert(spare->peer.host_id);
     }
   }
-  return host_ids.empty() || keeps_all_output(current, survey) ? std::set<int>() : host_ids;
+  return host_ids.empty() || keeps_all_output(current, poll_result) ? std::set<int>() : host_ids;
 }
 
-ResponseList list_usable_spares(const PolicyState& state, const HostSurvey& survey) {
-  ResponseList spares = survey.spares;
+ResponseList list_usable_spares(const PolicyState& state, const PollResult& poll_result) {
+  ResponseList spares = poll_result.spares;
   std::erase_if(spares, [&](const HostResponse* spare) {
-    return spare->state.is_leaving() || state.get_record(spare->peer.host_id).quarantine_ns > 0;
+    return spare->state.is_leaving() || state.get_penalty(spare->peer.host_id).quarantine_ns > 0;
   });
   return spares;
 }
 
-std::optional<Membership> move_ranks(const Membership& current, const PolicyState& state, const HostSurvey& survey,
+std::optional<Membership> move_ranks(const Membership& current, const PolicyState& state, const PollResult& poll_result,
                                      LostHosts lost_hosts) {
   if (current.initial_rank_counts.empty()) return std::nullopt;
-  for (const auto& [host_id, response_time] : survey.silent_hosts) lost_hosts.unavailable_ids.insert(host_id);
-  for (const HostResponse* response : survey.hosts) {
+  for (const auto& [host_id, response_time] : poll_result.silent_hosts) lost_hosts.unavailable_ids.insert(host_id);
+  for (const HostResponse* response : poll_result.hosts) {
     const HostCondition& condition = response->state.condition;
     if (condition.is_draining || condition.has_failed_disk) lost_hosts.unavailable_ids.insert(response->peer.host_id);
   }
-  std::optional<Membership> next = reassign_ranks(current, lost_hosts, list_usable_spares(state, survey));
+  std::optional<Membership> next = reassign_ranks(current, lost_hosts, list_usable_spares(state, poll_result));
   if (!next || !next->has_required_node_ranks()) return std::nullopt;
   next->policy = state;
   std::erase_if(next->policy.silent_hosts, [&](const SilentHost& host) { return !next->find_host(host.host_id); });
   return next;
 }
 
-std::optional<Membership> vacate_hosts(const Membership& current, const PolicyState& state, const HostSurvey& survey,
-                                       const std::set<int>& host_ids) {
+std::optional<Membership> vacate_hosts(const Membership& current, const PolicyState& state,
+                                       const PollResult& poll_result, const std::set<int>& host_ids) {
   LostHosts lost_hosts{.for_spares = host_ids};
-  if (current.settings.get_takeover_delay(survey.get_relocation()) != kNever) lost_hosts.for_survivors = host_ids;
-  std::optional<Membership> next = move_ranks(current, state, survey, std::move(lost_hosts));
+  if (current.settings.get_takeover_delay(poll_result.get_relocation()) != kNever) lost_hosts.for_survivors = host_ids;
+  std::optional<Membership> next = move_ranks(current, state, poll_result, std::move(lost_hosts));
   const auto is_vacated = [&](int host_id) { return host_ids.contains(host_id); };
   if (!next || std::ranges::any_of(next->list_rank_hosts(), is_vacated)) return std::nullopt;
   return next;
 }
 
-std::optional<Membership> evict_hosts(const Membership& current, const PolicyState& state, const HostSurvey& survey,
-                                      const std::vector<Eviction>& evictions) {
+std::optional<Membership> evict_hosts(const Membership& current, const PolicyState& state,
+                                      const PollResult& poll_result, const std::vector<Eviction>& evictions) {
   std::set<int> host_ids;
   for (const Eviction& eviction : evictions) host_ids.insert(eviction.host_id);
-  std::optional<Membership> next = vacate_hosts(current, state, survey, host_ids);
-  if (!next || !keeps_majority(current, *next, survey, evictions.at(0).reason) || !keeps_quorum(*next, survey)) {
+  std::optional<Membership> next = vacate_hosts(current, state, poll_result, host_ids);
+  if (!next || !keeps_majority(current, *next, poll_result, evictions.at(0).reason) ||
+      !keeps_quorum(*next, poll_result)) {
     return std::nullopt;
   }
   for (const Eviction& eviction : evictions) next->policy.add_eviction(eviction);
   return next;
 }
 
-std::optional<Membership> evict_hosts(const Membership& current, const PolicyState& state, const HostSurvey& survey,
-                                      const std::set<int>& host_ids, EvictionReason reason) {
+std::optional<Membership> evict_hosts(const Membership& current, const PolicyState& state,
+                                      const PollResult& poll_result, const std::set<int>& host_ids,
+                                      EvictionReason reason) {
   std::vector<Eviction> evictions;
   evictions.reserve(host_ids.size());
   for (const int host_id : host_ids) evictions.push_back({host_id, reason});
-  return evict_hosts(current, state, survey, evictions);
+  return evict_hosts(current, state, poll_result, evictions);
 }
 
 }  // namespace rankscan::protocol

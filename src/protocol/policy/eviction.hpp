@@ -6,7 +6,7 @@
 namespace rankscan::protocol {
 
 // What the coordinator knows of the hosts at one instant.
-struct HostSurvey {
+struct PollResult {
   ResponseList hosts;  // The hosts with ranks that have responded recently.
   // The other hosts with ranks, by identifier: when each last responded, or when the coordinator began to wait.
   std::map<int, Nanoseconds> silent_hosts;
@@ -19,28 +19,29 @@ struct HostSurvey {
 };
 
 // Returns false if the draining hosts have the last responding copy of a finished loop's output.
-bool keeps_all_output(const Membership& current, const HostSurvey& survey);
+bool keeps_all_output(const Membership& current, const PollResult& poll_result);
 
 // The draining idle hosts without which the job would lose output.
-std::set<int> list_required_spares(const Membership& current, const HostSurvey& survey);
+std::set<int> list_required_spares(const Membership& current, const PollResult& poll_result);
 
 // The idle hosts that are neither leaving nor quarantined.
-ResponseList list_usable_spares(const PolicyState& state, const HostSurvey& survey);
+ResponseList list_usable_spares(const PolicyState& state, const PollResult& poll_result);
 
 // reassign_ranks, but no rank moves to a host that is silent, draining or quarantined. The result has `state`.
-std::optional<Membership> move_ranks(const Membership& current, const PolicyState& state, const HostSurvey& survey,
+std::optional<Membership> move_ranks(const Membership& current, const PolicyState& state, const PollResult& poll_result,
                                      LostHosts lost_hosts);
 
 // Moves all ranks of `host_ids`, or returns nullopt if no spare and no survivor may take one of them.
-std::optional<Membership> vacate_hosts(const Membership& current, const PolicyState& state, const HostSurvey& survey,
-                                       const std::set<int>& host_ids);
+std::optional<Membership> vacate_hosts(const Membership& current, const PolicyState& state,
+                                       const PollResult& poll_result, const std::set<int>& host_ids);
 
 // The same, and records the evictions. Returns nullopt too unless a majority remains. That is more than half of
 // --nodes, unless spares replace all evicted hosts. For a broken link or a crash loop it is a majority of the current
 // hosts. In both cases the responding voters must be a quorum of the result. `evictions` is not empty.
-std::optional<Membership> evict_hosts(const Membership& current, const PolicyState& state, const HostSurvey& survey,
-                                      const std::vector<Eviction>& evictions);
-std::optional<Membership> evict_hosts(const Membership& current, const PolicyState& state, const HostSurvey& survey,
-                                      const std::set<int>& host_ids, EvictionReason reason);
+std::optional<Membership> evict_hosts(const Membership& current, const PolicyState& state,
+                                      const PollResult& poll_result, const std::vector<Eviction>& evictions);
+std::optional<Membership> evict_hosts(const Membership& current, const PolicyState& state,
+                                      const PollResult& poll_result, const std::set<int>& host_ids,
+                                      EvictionReason reason);
 
 }  // namespace rankscan::protocol

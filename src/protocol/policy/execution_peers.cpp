@@ -11,9 +11,9 @@ std::set<int> list_execution_peers(const SharedRegion& region) {
     for (int entry = 0; entry < kEntryCount; ++entry) {
       const auto execution = lane.read_descriptor(entry, lane.entries[entry].started_execution.load());
       if (!execution) continue;
-      const plan::LaneProgram program =
-          plan::build_lane_program(topology, execution->plan, execution->variant, endpoint, plan::kNetworkLane);
-      for (const plan::Instruction& instruction : program.instructions) {
+      const plan::LaneRoutine routine =
+          plan::build_lane_routine(topology, execution->plan, execution->variant, endpoint, plan::kNetworkLane);
+      for (const plan::Instruction& instruction : routine.instructions) {
         if (instruction.opcode == plan::Opcode::kSend || instruction.opcode == plan::Opcode::kReceive) {
           hosts.insert(topology.endpoints[instruction.peer].host);
         }

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/field_codec.hpp"
-#include "base/relocation.hpp"
+#include "context/relocation.hpp"
 #include "protocol/policy/policy_state.hpp"
 
 namespace rankscan::protocol {

@@ -54,10 +54,10 @@ void MoveRequester::observe_membership(Nanoseconds now, const Membership& member
   has_displaced_block_ = host_count_ < std::ssize(membership.initial_rank_counts) || membership.has_displaced_ranks();
   if (membership.find_host(own_host_id) != 0 || membership.initial_rank_counts.empty()) return;
   for (const auto& [peer, is_voter] : membership.idle_hosts) {
-    const HostRecord record = membership.policy.get_record(peer.host_id);
+    const HostPenalty penalty = membership.policy.get_penalty(peer.host_id);
     const auto earlier = earlier_hosts.find(peer.host_id);
     const bool is_known = earlier != earlier_hosts.end() && earlier->second.incarnation == peer.incarnation;
-    const Nanoseconds delay_ns = std::max(record.quarantine_ns, get_probation_time(record));
+    const Nanoseconds delay_ns = std::max(penalty.quarantine_ns, get_probation_time(penalty));
     idle_hosts_[peer.host_id] = is_known ? earlier->second : Candidate{peer.incarnation, add_duration(now, delay_ns)};
   }
 }

@@ -40,7 +40,7 @@ bool has_inherited_slow_rank(const Membership& current, const PolicyState& state
   for (int home = 0; home < std::ssize(current.initial_rank_counts); ++home) {
     const auto block = std::span(rank_hosts).subspan(first_rank, current.initial_rank_counts[home]);
     first_rank += block.size();
-    if (home != host_id && state.get_record(home).quarantine_reason == EvictionReason::kSlowCompute &&
+    if (home != host_id && state.get_penalty(home).quarantine_reason == EvictionReason::kSlowCompute &&
         std::ranges::count(block, host_id) > 0) {
       return true;
     }
@@ -50,9 +50,9 @@ bool has_inherited_slow_rank(const Membership& current, const PolicyState& state
 
 // A host that is occupied all the time, although a slow host already delays the job, is about as slow. So the suspected
 // hosts leave with the confirmed ones.
-std::map<int, SlowHostReport> collect_slow_hosts(const HostSurvey& survey) {
+std::map<int, SlowHostReport> collect_slow_hosts(const PollResult& poll_result) {
   std::map<int, SlowHostReport> reports;
-  for (const HostResponse* response : survey.hosts) {
+  for (const HostResponse* response : poll_result.hosts) {
     const SpeedReport& speed = response->state.condition.speed;
     const int host_id = response->peer.host_id;
     if (speed.suspected_slowness) reports.try_emplace(host_id, SlowHostReport{host_id, *speed.suspected_slowness});
@@ -66,8 +66,8 @@ std::map<int, SlowHostReport> collect_slow_hosts(const HostSurvey& survey) {
 }
 
 bool exceeds_eviction_limit(const Membership& current, const PolicyState& state, std::set<int> slow_ids) {
-  for (const HostRecord& record : state.records) {
-    if (is_slowness(record.quarantine_reason) && !current.find_host(record.host_id)) slow_ids.insert(record.host_id);
+  for (const HostPenalty& penalty : state.penalties) {
+    if (is_slowness(penalty.quarantine_reason) && !current.find_host(penalty.host_id)) slow_ids.insert(penalty.host_id);
   }
   return slow_ids.size() > std::max<std::size_t>(current.initial_rank_counts.size() / kSlowHostDivisor, 1);
 }
@@ -99,9 +99,9 @@ bool is_eviction_profitable(const MoveRequest& request, const EvictionEstimate& 
          is_move_profitable(std::min(request.remaining_ns, estimate.slow_duration_ns), time_factor, cost_ns);
 }
 
-Nanoseconds get_probation_time(const HostRecord& record) {
-  if (record.crash_count <= 0) return kFirstProbationNs;
-  return kRepeatedProbationNs << std::min(record.crash_count - 1, kMaxProbationDoublingCount);
+Nanoseconds get_probation_time(const HostPenalty& penalty) {
+  if (penalty.crash_count <= 0) return kFirstProbationNs;
+  return kRepeatedProbationNs << std::min(penalty.crash_count - 1, kMaxProbationDoublingCount);
 }
 
 bool should_count_crash(const Membership& membership, int host_id, int job_rank) {
@@ -110,16 +110,16 @@ bool should_count_crash(const Membership& membership, int host_id, int job_rank)
   const int first_rank = std::accumulate(rank_counts.begin(), rank_counts.begin() + host_id, 0);
   const auto is_own_rank = [&](int rank) { return rank >= first_rank && rank < first_rank + rank_counts[host_id]; };
   if (is_own_rank(job_rank) || std::ranges::none_of(membership.list_ranks(host_id), is_own_rank)) return true;
-  return std::ranges::none_of(membership.policy.records, [&](const HostRecord& record) {
-    return record.quarantine_count > 0 && record.quarantine_reason == EvictionReason::kCrashLoop &&
-           !membership.find_host(record.host_id);
+  return std::ranges::none_of(membership.policy.penalties, [&](const HostPenalty& penalty) {
+    return penalty.quarantine_count > 0 && penalty.quarantine_reason == EvictionReason::kCrashLoop &&
+           !membership.find_host(penalty.host_id);
   });
 }
 
 std::optional<Membership> evict_slow_hosts(const Membership& current, const PolicyState& state,
-                                           const HostSurvey& survey) {
+                                           const PollResult& poll_result) {
   const MoveRequest* least_urgent = nullptr;
-  for (const HostResponse* response : survey.hosts) {
+  for (const HostResponse* response : poll_result.hosts) {
     const std::optional<MoveRequest>& request = response->state.condition.speed.move_request;
     if (!request || request->slow_hosts.empty()) continue;
     if (least_urgent == nullptr || request->remaining_ns < least_urgent->remaining_ns) least_urgent = &*request;
@@ -130,7 +130,7 @@ std::optional<Membership> evict_slow_hosts(const Membership& current, const Poli
   std::vector<Eviction> evictions;
   double slowdown = 1;
   Nanoseconds slow_duration_ns = 0;
-  for (const auto& [host_id, report] : collect_slow_hosts(survey)) {
+  for (const auto& [host_id, report] : collect_slow_hosts(poll_result)) {
     if (!current.find_host(host_id) || !is_slowness(report.reason)) continue;
     if (report.reason == EvictionReason::kSlowCompute && has_inherited_slow_rank(current, state, host_id)) continue;
     if (!has_remaining_steps && report.reason != EvictionReason::kSlowDisk) continue;
@@ -140,17 +140,17 @@ std::optional<Membership> evict_slow_hosts(const Membership& current, const Poli
     slow_duration_ns = std::max(slow_duration_ns, report.expected_duration_ns);
   }
   // A host compares itself with its median peer, but the busiest remaining host will limit the job next.
-  for (const HostResponse* response : survey.hosts) {
+  for (const HostResponse* response : poll_result.hosts) {
     if (slow_ids.contains(response->peer.host_id)) continue;
     slowdown = std::min(slowdown, 100.0 / std::max<int>(response->state.condition.speed.busy_percent, 1));
   }
   // A slow host may be silent, because it stores its vote on the slow disk before it responds.
   const auto is_slow = [&](const auto& silent_host) { return slow_ids.contains(silent_host.first); };
-  if (slow_ids.empty() || !std::ranges::all_of(survey.silent_hosts, is_slow) ||
+  if (slow_ids.empty() || !std::ranges::all_of(poll_result.silent_hosts, is_slow) ||
       exceeds_eviction_limit(current, state, slow_ids)) {
     return std::nullopt;
   }
-  std::optional<Membership> next = evict_hosts(current, state, survey, evictions);
+  std::optional<Membership> next = evict_hosts(current, state, poll_result, evictions);
   // After the last step, the requester has already waited for as long as the move can take.
   if (!next || !has_remaining_steps) return next;
   const EvictionEstimate estimate{static_cast<int>(current.hosts.size()), static_cast<int>(slow_ids.size()), slowdown,
@@ -160,36 +160,36 @@ std::optional<Membership> evict_slow_hosts(const Membership& current, const Poli
 }
 
 std::optional<Membership> evict_failed_disks(const Membership& current, const PolicyState& state,
-                                             const HostSurvey& survey) {
+                                             const PollResult& poll_result) {
   std::set<int> host_ids;
-  for (const HostResponse* response : survey.hosts) {
+  for (const HostResponse* response : poll_result.hosts) {
     if (response->state.condition.has_failed_disk) host_ids.insert(response->peer.host_id);
   }
-  if (host_ids.empty() || !is_eviction_enabled(current, survey.get_relocation())) return std::nullopt;
-  if (auto next = evict_hosts(current, state, survey, host_ids, EvictionReason::kFailedDisk)) return next;
+  if (host_ids.empty() || !is_eviction_enabled(current, poll_result.get_relocation())) return std::nullopt;
+  if (auto next = evict_hosts(current, state, poll_result, host_ids, EvictionReason::kFailedDisk)) return next;
   // The policy evicts beside a draining host only in a stop, for which that host stays. So it can take ranks.
   std::vector<HostResponse> responses;
-  responses.reserve(survey.hosts.size());
-  HostSurvey stop_survey = survey;
-  for (const HostResponse*& response : stop_survey.hosts) {
+  responses.reserve(poll_result.hosts.size());
+  PollResult stop_poll_result = poll_result;
+  for (const HostResponse*& response : stop_poll_result.hosts) {
     responses.emplace_back(*response).state.condition.is_draining = false;
     response = &responses.back();
   }
-  return evict_hosts(current, state, stop_survey, host_ids, EvictionReason::kFailedDisk);
+  return evict_hosts(current, state, stop_poll_result, host_ids, EvictionReason::kFailedDisk);
 }
 
 std::optional<Membership> rebalance_ranks(const Membership& current, const PolicyState& state,
-                                          const HostSurvey& survey) {
+                                          const PollResult& poll_result) {
   const MoveRequest* request = nullptr;
   bool has_slow_host = false;
-  for (const HostResponse* response : survey.hosts) {
+  for (const HostResponse* response : poll_result.hosts) {
     const SpeedReport& speed = response->state.condition.speed;
     has_slow_host |= speed.suspected_slowness.has_value();
     if (speed.move_request && !speed.move_request->idle_host_ids.empty()) request = &*speed.move_request;
   }
-  if (request == nullptr || !survey.silent_hosts.empty() || (has_slow_host && !request->is_required))
+  if (request == nullptr || !poll_result.silent_hosts.empty() || (has_slow_host && !request->is_required))
     return std::nullopt;
-  ResponseList idle_hosts = list_usable_spares(state, survey);
+  ResponseList idle_hosts = list_usable_spares(state, poll_result);
   std::erase_if(idle_hosts, [&](const HostResponse* host) {
     return std::ranges::count(request->idle_host_ids, host->peer.host_id) == 0;
   });
@@ -203,7 +203,7 @@ std::optional<Membership> rebalance_ranks(const Membership& current, const Polic
   for (const HostResponse* host : idle_hosts) {
     if (!next->find_host(host->peer.host_id)) continue;
     next->policy.add_crashes(host->peer.host_id, 1);
-    if (state.get_record(host->peer.host_id).quarantine_count > 0) {
+    if (state.get_penalty(host->peer.host_id).quarantine_count > 0) {
       cost_factor = kQuarantinedHostCostFactor;
     } else if (host->peer.host_id >= kFirstAddedHostId) {
       is_required = true;  // The operator has asked for the move.

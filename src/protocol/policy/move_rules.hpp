@@ -26,24 +26,24 @@ struct EvictionEstimate {
 bool is_eviction_profitable(const MoveRequest& request, const EvictionEstimate& estimate);
 
 // How long a host must have been idle before it gets ranks. It grows if the host keeps losing the ranks that it gets.
-Nanoseconds get_probation_time(const HostRecord& record);
+Nanoseconds get_probation_time(const HostPenalty& penalty);
 
 // Whether a crash of `job_rank` counts against its host. One of a moved rank does not while a host is without ranks for
 // a crash loop: that rank is the likelier cause of both. A host with only moved ranks is judged by those.
 bool should_count_crash(const Membership& membership, int host_id, int job_rank);
 
-// The placement without the slow hosts of the survey's requests. Returns nullopt if that saves too little, if more than
-// a quarter of --nodes would be slow or evicted as slow, if another host is silent, or if evict_hosts refuses.
+// The placement without the slow hosts of the poll result's requests. Returns nullopt if that saves too little, if more
+// than a quarter of --nodes would be slow or evicted as slow, if another host is silent, or if evict_hosts refuses.
 std::optional<Membership> evict_slow_hosts(const Membership& current, const PolicyState& state,
-                                           const HostSurvey& survey);
+                                           const PollResult& poll_result);
 
 // The placement without the hosts that report a failed disk. Returns nullopt if none does, or if evict_hosts refuses.
 std::optional<Membership> evict_failed_disks(const Membership& current, const PolicyState& state,
-                                             const HostSurvey& survey);
+                                             const PollResult& poll_result);
 
-// The placement in which the idle hosts of the survey's requests have ranks. Returns nullopt if a host with ranks is
-// silent. Unless the move is required, it does so too if a host is slow, or if the move saves no time.
+// The placement in which the idle hosts of the poll result's requests have ranks. Returns nullopt if a host with ranks
+// is silent. Unless the move is required, it does so too if a host is slow, or if the move saves no time.
 std::optional<Membership> rebalance_ranks(const Membership& current, const PolicyState& state,
-                                          const HostSurvey& survey);
+                                          const PollResult& poll_result);
 
 }  // namespace rankscan::protocol

@@ -21,45 +21,46 @@ constexpr int kProbeTimeoutFactor = kLossyLinkProbeCount / kLinkProbeCount + 4;
 // Above the median of the hosts, so that a job whose ranks crash everywhere quarantines nobody.
 constexpr int kQuarantineCrashCount = 3;
 
-bool is_any_host_waiting(const HostSurvey& survey) {
-  return std::ranges::any_of(survey.hosts, [](const HostResponse* response) { return response->state.is_waiting; });
+bool is_any_host_waiting(const PollResult& poll_result) {
+  return std::ranges::any_of(poll_result.hosts,
+                             [](const HostResponse* response) { return response->state.is_waiting; });
 }
 
-bool is_epoch_running(const HostSurvey& survey) {
-  return std::ranges::all_of(survey.hosts,
+bool is_epoch_running(const PollResult& poll_result) {
+  return std::ranges::all_of(poll_result.hosts,
                              [](const HostResponse* response) { return response->state.condition.is_epoch_running; });
 }
 
-bool have_all_offers(const HostSurvey& survey) {
-  return std::ranges::all_of(survey.hosts,
+bool have_all_offers(const PollResult& poll_result) {
+  return std::ranges::all_of(poll_result.hosts,
                              [](const HostResponse* response) { return response->state.offer.has_value(); });
 }
 
 // A host with a failed disk that keeps its ranks fails the job, whereas a draining host that keeps them only stops it.
-bool would_drain_prevent_eviction(const Membership& current, const PolicyState& state, const HostSurvey& survey,
+bool would_drain_prevent_eviction(const Membership& current, const PolicyState& state, const PollResult& poll_result,
                                   std::set<int> leaving_ids) {
-  const std::optional<Membership> placement = evict_failed_disks(current, state, survey);
+  const std::optional<Membership> placement = evict_failed_disks(current, state, poll_result);
   if (!placement) return false;
   for (const Eviction& eviction : placement->policy.evictions) leaving_ids.insert(eviction.host_id);
-  return !evict_hosts(current, state, survey, leaving_ids, EvictionReason::kDrain);
+  return !evict_hosts(current, state, poll_result, leaving_ids, EvictionReason::kDrain);
 }
 
 // Without --takeover-after, only a --start-timeout asks for a move, and that option sets needs_node_majority.
-bool is_move_unrequested(const Membership& current, const HostSurvey& survey) {
+bool is_move_unrequested(const Membership& current, const PollResult& poll_result) {
   const JobSettings& settings = current.settings;
   return current.has_missing_hosts() ? settings.has_default_takeover && !settings.needs_node_majority
-                                     : settings.moves_ranks_by_default(survey.get_relocation());
+                                     : settings.moves_ranks_by_default(poll_result.get_relocation());
 }
 
 // One neighbor suspects the host, and no responding one receives its heartbeats, as one would beside broken links.
-bool is_host_lost(const Membership& current, const HostSurvey& survey, int host_id) {
+bool is_host_lost(const Membership& current, const PollResult& poll_result, int host_id) {
   bool is_suspected = false;
   for (const int neighbor :
        list_neighbors(current.find_host(host_id).value(), static_cast<int>(current.hosts.size()))) {
     const auto get_host_id = [](const HostResponse* response) { return response->peer.host_id; };
     const int neighbor_id = current.hosts[neighbor].host_id;
-    const auto response = std::ranges::lower_bound(survey.hosts, neighbor_id, {}, get_host_id);
-    if (response == survey.hosts.end() || !current.find_member((*response)->peer) ||
+    const auto response = std::ranges::lower_bound(poll_result.hosts, neighbor_id, {}, get_host_id);
+    if (response == poll_result.hosts.end() || !current.find_member((*response)->peer) ||
         get_host_id(*response) != neighbor_id)
       continue;
     const std::vector<OverdueHost>& overdue_hosts = (*response)->state.condition.overdue_hosts;
@@ -89,33 +90,34 @@ PlacementPolicy::PlacementPolicy(const FormationOptions& options, const Membersh
   }
 }
 
-PolicyDecision PlacementPolicy::make_decision(Nanoseconds now, const HostSurvey& survey) {
+PolicyDecision PlacementPolicy::make_decision(Nanoseconds now, const PollResult& poll_result) {
   now_ = now;
   deadline_ = kNever;
-  observe_hosts(survey);
+  observe_hosts(poll_result);
   PolicyDecision decision;
   // A minority must not stop the job: its directive would reach the majority when the partition heals.
-  const bool has_quorum = survey.quorum_time != kNever;
-  bool is_epoch_deferred = has_quorum && (decide_drain(survey, decision) || decide_move(survey, decision));
+  const bool has_quorum = poll_result.quorum_time != kNever;
+  bool is_epoch_deferred = has_quorum && (decide_drain(poll_result, decision) || decide_move(poll_result, decision));
   const Nanoseconds probe_time = std::exchange(probe_time_, kNever);
   if (stop_time_ != kNever) {
     const bool is_evicting =
         is_epoch_deferred && !has_reached(add_duration(stop_time_, options_.stop_recovery_timeout_ns));
     if (!is_evicting) {
       decision = {.directive = {.draining_host_ids = std::move(decision.directive.draining_host_ids)}};
-      is_epoch_deferred = decide_stop(survey, decision);
+      is_epoch_deferred = decide_stop(poll_result, decision);
     }
-  } else if (has_quorum && !survey.is_terminated && !decision.placement && is_any_host_waiting(survey)) {
-    if (!survey.silent_hosts.empty()) {
-      decision.placement = build_takeover(survey, membership_.settings.get_takeover_delay(survey.get_relocation()));
+  } else if (has_quorum && !poll_result.is_terminated && !decision.placement && is_any_host_waiting(poll_result)) {
+    if (!poll_result.silent_hosts.empty()) {
+      decision.placement =
+          build_takeover(poll_result, membership_.settings.get_takeover_delay(poll_result.get_relocation()));
     } else if (!is_epoch_deferred) {
       probe_time_ = probe_time;
-      is_epoch_deferred = decide_quarantine(survey, decision) || decide_links(survey, decision);
+      is_epoch_deferred = decide_quarantine(poll_result, decision) || decide_links(poll_result, decision);
     }
   }
-  RANKSCAN_ASSERT(!decision.placement || (has_quorum && !survey.is_terminated));
-  if (decision.placement) decision.placement->has_unrequested_moves |= is_move_unrequested(membership_, survey);
-  if (!is_epoch_deferred && !decision.placement && survey.silent_hosts.empty()) {
+  RANKSCAN_ASSERT(!decision.placement || (has_quorum && !poll_result.is_terminated));
+  if (decision.placement) decision.placement->has_unrequested_moves |= is_move_unrequested(membership_, poll_result);
+  if (!is_epoch_deferred && !decision.placement && poll_result.silent_hosts.empty()) {
     decision.epoch_state = state_;
   }
   return decision;
@@ -126,9 +128,9 @@ bool PlacementPolicy::has_reached(Nanoseconds time) {
   return time <= now_;
 }
 
-void PlacementPolicy::observe_hosts(const HostSurvey& survey) {
-  std::set<int> draining_ids = list_required_spares(membership_, survey);
-  for (const HostResponse* response : survey.hosts) {
+void PlacementPolicy::observe_hosts(const PollResult& poll_result) {
+  std::set<int> draining_ids = list_required_spares(membership_, poll_result);
+  for (const HostResponse* response : poll_result.hosts) {
     const Peer& peer = response->peer;
     earlier_silences_.erase(peer.host_id);
     if (!membership_.find_member(peer)) new_incarnations_[peer.host_id].insert(peer.incarnation);
@@ -139,14 +141,14 @@ void PlacementPolicy::observe_hosts(const HostSurvey& survey) {
   draining_ids_ = std::move(draining_ids);
 
   const auto requests_stop = [](const HostResponse* response) { return response->state.condition.is_stop_requested; };
-  if (std::ranges::any_of(survey.hosts, requests_stop) || std::ranges::any_of(survey.spares, requests_stop)) {
+  if (std::ranges::any_of(poll_result.hosts, requests_stop) || std::ranges::any_of(poll_result.spares, requests_stop)) {
     stop_time_ = std::min(stop_time_, now_);
   }
   state_ = membership_.policy.make_successor(std::max<Nanoseconds>(now_ - adoption_time_, 0));
   for (const auto& [host_id, incarnations] : new_incarnations_) {
     state_.add_crashes(host_id, static_cast<int>(incarnations.size()));
   }
-  for (const auto& [host_id, response_time] : survey.silent_hosts) {
+  for (const auto& [host_id, response_time] : poll_result.silent_hosts) {
     const auto earlier = earlier_silences_.find(host_id);
     const bool has_earlier_silence = earlier != earlier_silences_.end();
     state_.silent_hosts.push_back(
@@ -154,117 +156,121 @@ void PlacementPolicy::observe_hosts(const HostSurvey& survey) {
   }
 }
 
-bool PlacementPolicy::decide_drain(const HostSurvey& survey, PolicyDecision& decision) {
+bool PlacementPolicy::decide_drain(const PollResult& poll_result, PolicyDecision& decision) {
   decision.directive.draining_host_ids.assign(draining_ids_.begin(), draining_ids_.end());
   if (draining_ids_.empty() || stop_time_ != kNever) return false;
   const auto is_draining = [this](const Peer& peer) { return draining_ids_.contains(peer.host_id); };
-  const bool is_stop_certain = survey.is_terminated || membership_.initial_rank_counts.empty() ||
+  const bool is_stop_certain = poll_result.is_terminated || membership_.initial_rank_counts.empty() ||
                                std::ranges::all_of(membership_.hosts, is_draining);
   // The wait also lets the responses of spares and of the hosts beyond the first quorum arrive.
   const Nanoseconds decision_time =
       std::max(std::min(last_request_time_ + kCoalescingIntervalNs, first_request_time_ + kMaxCoalescingNs),
-               survey.quorum_time + kCoalescingIntervalNs);
+               poll_result.quorum_time + kCoalescingIntervalNs);
   if (!is_stop_certain && !has_reached(decision_time)) return true;
 
   std::optional<Membership> placement;
-  const bool is_output_kept = keeps_all_output(membership_, survey);
-  if (!is_stop_certain && is_output_kept && !would_drain_prevent_eviction(membership_, state_, survey, draining_ids_)) {
-    placement = evict_hosts(membership_, state_, survey, draining_ids_, EvictionReason::kDrain);
+  const bool is_output_kept = keeps_all_output(membership_, poll_result);
+  if (!is_stop_certain && is_output_kept &&
+      !would_drain_prevent_eviction(membership_, state_, poll_result, draining_ids_)) {
+    placement = evict_hosts(membership_, state_, poll_result, draining_ids_, EvictionReason::kDrain);
   }
   if (!placement) {
-    if (!is_stop_certain && (!is_output_kept || may_late_hosts_allow_drain(survey)) &&
+    if (!is_stop_certain && (!is_output_kept || may_late_hosts_allow_drain(poll_result)) &&
         !has_reached(first_request_time_ + kMaxCoalescingNs)) {
       return true;
     }
     stop_time_ = now_;
     return false;
   }
-  direct_move(survey, std::move(*placement), decision);
+  direct_move(poll_result, std::move(*placement), decision);
   return true;
 }
 
-bool PlacementPolicy::decide_move(const HostSurvey& survey, PolicyDecision& decision) {
-  if (survey.is_terminated) return false;
+bool PlacementPolicy::decide_move(const PollResult& poll_result, PolicyDecision& decision) {
+  if (poll_result.is_terminated) return false;
   // A stop makes no optional move, but cannot save its checkpoint while a host with a failed disk has ranks.
   const bool is_stopping = stop_time_ != kNever;
-  std::optional<Membership> placement = evict_failed_disks(membership_, state_, survey);
-  if (!placement && !is_stopping) placement = evict_slow_hosts(membership_, state_, survey);
-  if (!placement && !is_stopping) placement = rebalance_ranks(membership_, state_, survey);
+  std::optional<Membership> placement = evict_failed_disks(membership_, state_, poll_result);
+  if (!placement && !is_stopping) placement = evict_slow_hosts(membership_, state_, poll_result);
+  if (!placement && !is_stopping) placement = rebalance_ranks(membership_, state_, poll_result);
   if (!placement) return false;
   for (const Eviction& eviction : placement->policy.evictions) {
     decision.directive.evicted_host_ids.push_back(eviction.host_id);
   }
-  direct_move(survey, std::move(*placement), decision);
+  direct_move(poll_result, std::move(*placement), decision);
   return true;
 }
 
-void PlacementPolicy::direct_move(const HostSurvey& survey, Membership placement, PolicyDecision& decision) {
+void PlacementPolicy::direct_move(const PollResult& poll_result, Membership placement, PolicyDecision& decision) {
   decision.directive.action = JobAction::kDrain;
-  if (!is_epoch_running(survey)) drain_wait_time_ = std::min(drain_wait_time_, now_);
+  if (!is_epoch_running(poll_result)) drain_wait_time_ = std::min(drain_wait_time_, now_);
   const auto is_ready = [&](const HostResponse* response) {
     return response->state.offer ||
            std::ranges::binary_search(decision.directive.evicted_host_ids, response->peer.host_id);
   };
-  if (std::ranges::all_of(survey.hosts, is_ready) || has_reached(add_duration(drain_wait_time_, kEpochExitTimeoutNs))) {
+  if (std::ranges::all_of(poll_result.hosts, is_ready) ||
+      has_reached(add_duration(drain_wait_time_, kEpochExitTimeoutNs))) {
     decision.placement = std::move(placement);
   }
 }
 
 // A stop is final, so it must not be caused by a host that only answers a moment after the others.
-bool PlacementPolicy::may_late_hosts_allow_drain(HostSurvey survey) const {
-  if (survey.spares.size() < membership_.idle_hosts.size()) return true;
+bool PlacementPolicy::may_late_hosts_allow_drain(PollResult poll_result) const {
+  if (poll_result.spares.size() < membership_.idle_hosts.size()) return true;
   // After a failed call, a silent host is probably lost, and the checkpoint needs its takeover soon.
-  if (!is_epoch_running(survey)) return false;
+  if (!is_epoch_running(poll_result)) return false;
   std::vector<HostResponse> responses;
-  for (const auto& [host_id, response_time] : std::exchange(survey.silent_hosts, {})) {
+  for (const auto& [host_id, response_time] : std::exchange(poll_result.silent_hosts, {})) {
     responses.push_back({.peer = {host_id}});
   }
-  for (const HostResponse& response : responses) survey.hosts.push_back(&response);
+  for (const HostResponse& response : responses) poll_result.hosts.push_back(&response);
   const auto has_ranks = [this](int host_id) { return membership_.find_host(host_id).has_value(); };
   if (std::ranges::none_of(draining_ids_, has_ranks)) return !responses.empty();
-  return evict_hosts(membership_, state_, survey, draining_ids_, EvictionReason::kDrain).has_value();
+  return evict_hosts(membership_, state_, poll_result, draining_ids_, EvictionReason::kDrain).has_value();
 }
 
 // A recovery that can complete comes first, even after the directive, and the coordinator of its membership decides
 // the stop again.
-bool PlacementPolicy::decide_stop(const HostSurvey& survey, PolicyDecision& decision) {
+bool PlacementPolicy::decide_stop(const PollResult& poll_result, PolicyDecision& decision) {
   std::set<int> silent_ids;
-  for (const auto& [host_id, response_time] : survey.silent_hosts) silent_ids.insert(host_id);
-  const bool is_running = silent_ids.empty() && is_epoch_running(survey);
-  if (is_running || survey.is_terminated || has_reached(add_duration(stop_time_, options_.stop_recovery_timeout_ns)) ||
-      (!silent_ids.empty() && !vacate_hosts(membership_, state_, survey, silent_ids) &&
+  for (const auto& [host_id, response_time] : poll_result.silent_hosts) silent_ids.insert(host_id);
+  const bool is_running = silent_ids.empty() && is_epoch_running(poll_result);
+  if (is_running || poll_result.is_terminated ||
+      has_reached(add_duration(stop_time_, options_.stop_recovery_timeout_ns)) ||
+      (!silent_ids.empty() && !vacate_hosts(membership_, state_, poll_result, silent_ids) &&
        has_reached(stop_time_ + options_.get_max_poll_interval()))) {
     decision.directive.action = JobAction::kStop;
     decision.directive.is_recovery_abandoned = !is_running;
     return true;
   }
-  const Nanoseconds takeover_after_ns = membership_.settings.get_takeover_delay(survey.get_relocation());
+  const Nanoseconds takeover_after_ns = membership_.settings.get_takeover_delay(poll_result.get_relocation());
   decision.placement =
-      build_takeover(survey, takeover_after_ns == kNever ? kNever : std::min(takeover_after_ns, kSpareDelayNs));
+      build_takeover(poll_result, takeover_after_ns == kNever ? kNever : std::min(takeover_after_ns, kSpareDelayNs));
   return false;
 }
 
-std::optional<Membership> PlacementPolicy::build_takeover(const HostSurvey& survey, Nanoseconds takeover_after_ns) {
+std::optional<Membership> PlacementPolicy::build_takeover(const PollResult& poll_result,
+                                                          Nanoseconds takeover_after_ns) {
   // When a partition heals, the first hosts to answer must not take over from those that answer a moment later.
-  const Nanoseconds earliest_time = add_duration(survey.quorum_time, options_.get_silence_timeout());
+  const Nanoseconds earliest_time = add_duration(poll_result.quorum_time, options_.get_silence_timeout());
   const auto is_missing = [this](const SilentHost& host) {
     return membership_.epoch_count == 0 && membership_.find_listed_peer(host.host_id)->is_missing();
   };
-  const bool is_survey_complete =
-      std::ranges::all_of(state_.silent_hosts, is_missing) && survey.spares.size() >= membership_.idle_hosts.size();
+  const bool is_poll_complete = std::ranges::all_of(state_.silent_hosts, is_missing) &&
+                                poll_result.spares.size() >= membership_.idle_hosts.size();
   // Every other host with ranks has responded, so only the spares can still be late.
   const bool are_suspected = std::ranges::all_of(
-      survey.silent_hosts, [&](const auto& host) { return is_host_lost(membership_, survey, host.first); });
+      poll_result.silent_hosts, [&](const auto& host) { return is_host_lost(membership_, poll_result, host.first); });
   const Nanoseconds spare_wait_ns =
-      survey.spares.size() >= membership_.idle_hosts.size() ? 0 : options_.get_max_poll_interval();
+      poll_result.spares.size() >= membership_.idle_hosts.size() ? 0 : options_.get_max_poll_interval();
   const auto list_expiry_times = [&](Nanoseconds delay_ns) {
     ExpiryTimes times;
     for (const SilentHost& host : state_.silent_hosts) {
       if (are_suspected && delay_ns != kNever) {
-        times.emplace(add_duration(survey.quorum_time, spare_wait_ns), host.host_id);
+        times.emplace(add_duration(poll_result.quorum_time, spare_wait_ns), host.host_id);
       } else if (is_missing(host)) {
         // --start-timeout has replaced the delay.
-        times.emplace(is_survey_complete ? survey.quorum_time : earliest_time, host.host_id);
+        times.emplace(is_poll_complete ? poll_result.quorum_time : earliest_time, host.host_id);
       } else if (delay_ns != kNever) {
         times.emplace(std::max(earliest_time, add_duration(now_, delay_ns - host.silence_ns)), host.host_id);
       }
@@ -273,14 +279,14 @@ std::optional<Membership> PlacementPolicy::build_takeover(const HostSurvey& surv
   };
   const ExpiryTimes survivor_times = list_expiry_times(takeover_after_ns);
   const ExpiryTimes spare_times =
-      survey.spares.empty() ? ExpiryTimes() : list_expiry_times(std::min(kSpareDelayNs, takeover_after_ns));
+      poll_result.spares.empty() ? ExpiryTimes() : list_expiry_times(std::min(kSpareDelayNs, takeover_after_ns));
 
   // Hosts that are lost together have slightly different expiry times. A second takeover would wait for its own
   // earliest_time, so this one waits for all delays that expire sooner than that.
   const Nanoseconds interval_ns = options_.get_silence_timeout();
   const Nanoseconds survivor_time = coalesce_expiry_times(survivor_times, interval_ns);
   Nanoseconds spare_time = coalesce_expiry_times(spare_times, interval_ns);
-  if (survey.spares.size() < spare_times.size() && survivor_time <= add_duration(spare_time, interval_ns)) {
+  if (poll_result.spares.size() < spare_times.size() && survivor_time <= add_duration(spare_time, interval_ns)) {
     spare_time = survivor_time;
   }
   const auto list_expired_hosts = [this](const ExpiryTimes& times) {
@@ -294,39 +300,39 @@ std::optional<Membership> PlacementPolicy::build_takeover(const HostSurvey& surv
   if (has_reached(std::min(spare_time, survivor_time))) lost_hosts.for_spares = list_expired_hosts(spare_times);
   if (has_reached(survivor_time)) lost_hosts.for_survivors = list_expired_hosts(survivor_times);
   if (lost_hosts.for_spares.empty() && lost_hosts.for_survivors.empty()) return std::nullopt;
-  return move_ranks(membership_, state_, survey, std::move(lost_hosts));
+  return move_ranks(membership_, state_, poll_result, std::move(lost_hosts));
 }
 
-bool PlacementPolicy::decide_quarantine(const HostSurvey& survey, PolicyDecision& decision) const {
+bool PlacementPolicy::decide_quarantine(const PollResult& poll_result, PolicyDecision& decision) const {
   std::vector<std::pair<std::int64_t, int>> crash_counts;  // With the host identifier.
-  for (const HostResponse* response : survey.hosts) {
-    const std::int64_t restart_count = state_.get_record(response->peer.host_id).crash_count;
+  for (const HostResponse* response : poll_result.hosts) {
+    const std::int64_t restart_count = state_.get_penalty(response->peer.host_id).crash_count;
     crash_counts.emplace_back(restart_count + response->state.condition.crash_count, response->peer.host_id);
   }
   const auto [greatest_count, host_id] = std::ranges::max(crash_counts);
   const auto median = crash_counts.begin() + (std::ssize(crash_counts) - 1) / 2;
   std::ranges::nth_element(crash_counts, median);
   if (greatest_count < median->first + kQuarantineCrashCount) return false;
-  decision.placement = evict_hosts(membership_, state_, survey, {host_id}, EvictionReason::kCrashLoop);
+  decision.placement = evict_hosts(membership_, state_, poll_result, {host_id}, EvictionReason::kCrashLoop);
   return decision.placement.has_value();
 }
 
-bool PlacementPolicy::decide_links(const HostSurvey& survey, PolicyDecision& decision) {
+bool PlacementPolicy::decide_links(const PollResult& poll_result, PolicyDecision& decision) {
   const bool has_timed_out = std::ranges::any_of(
-      survey.hosts, [](const HostResponse* response) { return response->state.condition.has_timed_out; });
+      poll_result.hosts, [](const HostResponse* response) { return response->state.condition.has_timed_out; });
   // Only the agents of the failed epoch have its sockets.
-  if (!has_timed_out || survey.hosts.size() < 2 || !new_incarnations_.empty() || !have_all_offers(survey)) {
+  if (!has_timed_out || poll_result.hosts.size() < 2 || !new_incarnations_.empty() || !have_all_offers(poll_result)) {
     probe_time_ = kNever;
     return false;
   }
   probe_time_ = std::min(probe_time_, now_);
   decision.directive.should_probe_links = true;
   std::map<int, std::vector<UnreachablePeer>> reports;
-  for (const HostResponse* response : survey.hosts) {
+  for (const HostResponse* response : poll_result.hosts) {
     if (const auto& peers = response->state.condition.unreachable_peers) reports[response->peer.host_id] = *peers;
   }
   const Nanoseconds duration_ns = kLinkProbeCount * options_.retransmission_interval_ns;
-  if (reports.size() < survey.hosts.size() && !has_reached(probe_time_ + kProbeTimeoutFactor * duration_ns))
+  if (reports.size() < poll_result.hosts.size() && !has_reached(probe_time_ + kProbeTimeoutFactor * duration_ns))
     return true;
   state_.broken_links = collect_broken_links(reports);
   if (state_.broken_links.empty()) return false;
@@ -338,10 +344,10 @@ bool PlacementPolicy::decide_links(const HostSurvey& survey, PolicyDecision& dec
     // Half of the node ranks are a majority only with node 0.
     if (host_id == 0 && membership_.settings.needs_node_majority) return 2;
     if (host_id == membership_.hosts[membership_.tie_breaker].host_id) return 1;
-    return -std::int64_t{state_.get_record(host_id).quarantine_count} * INT32_MAX - host_id;
+    return -std::int64_t{state_.get_penalty(host_id).quarantine_count} * INT32_MAX - host_id;
   };
   const std::set<int> cover = find_link_cover(state_.broken_links, get_cost);
-  decision.placement = evict_hosts(membership_, state_, survey, cover, EvictionReason::kBrokenLink);
+  decision.placement = evict_hosts(membership_, state_, poll_result, cover, EvictionReason::kBrokenLink);
   return decision.placement.has_value();
 }
 

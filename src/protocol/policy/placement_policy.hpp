@@ -20,23 +20,23 @@ class PlacementPolicy {
   PlacementPolicy(const FormationOptions& options, const Membership& membership, Nanoseconds adoption_time);
 
   // Call it after each new response, and at get_next_deadline().
-  PolicyDecision make_decision(Nanoseconds now, const HostSurvey& survey);
+  PolicyDecision make_decision(Nanoseconds now, const PollResult& poll_result);
   // For a membership that is proposed at the time of the latest decision.
   [[nodiscard]] const PolicyState& get_state() const { return state_; }
   [[nodiscard]] Nanoseconds get_next_deadline() const { return deadline_; }
 
  private:
-  void observe_hosts(const HostSurvey& survey);
+  void observe_hosts(const PollResult& poll_result);
   // Each of these five returns true if no epoch may begin yet.
-  bool decide_drain(const HostSurvey& survey, PolicyDecision& decision);
-  bool decide_stop(const HostSurvey& survey, PolicyDecision& decision);
-  bool decide_move(const HostSurvey& survey, PolicyDecision& decision);
-  bool decide_quarantine(const HostSurvey& survey, PolicyDecision& decision) const;
-  bool decide_links(const HostSurvey& survey, PolicyDecision& decision);
+  bool decide_drain(const PollResult& poll_result, PolicyDecision& decision);
+  bool decide_stop(const PollResult& poll_result, PolicyDecision& decision);
+  bool decide_move(const PollResult& poll_result, PolicyDecision& decision);
+  bool decide_quarantine(const PollResult& poll_result, PolicyDecision& decision) const;
+  bool decide_links(const PollResult& poll_result, PolicyDecision& decision);
   // Directs the ranks to leave the epoch, and proposes `placement` once they have.
-  void direct_move(const HostSurvey& survey, Membership placement, PolicyDecision& decision);
-  [[nodiscard]] bool may_late_hosts_allow_drain(HostSurvey survey) const;
-  std::optional<Membership> build_takeover(const HostSurvey& survey, Nanoseconds takeover_after_ns);
+  void direct_move(const PollResult& poll_result, Membership placement, PolicyDecision& decision);
+  [[nodiscard]] bool may_late_hosts_allow_drain(PollResult poll_result) const;
+  std::optional<Membership> build_takeover(const PollResult& poll_result, Nanoseconds takeover_after_ns);
   // Also makes a later `time` a deadline.
   bool has_reached(Nanoseconds time);
 

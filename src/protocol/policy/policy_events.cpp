@@ -17,9 +17,9 @@ std::string describe_broken_links(const std::vector<BrokenLink>& links) {
 std::vector<Eviction> list_evictions_since(const PolicyState& previous, const PolicyState& current) {
   if (!current.evictions.empty()) return current.evictions;
   std::vector<Eviction> evictions;
-  for (const HostRecord& record : current.records) {
-    if (record.quarantine_count > previous.get_record(record.host_id).quarantine_count) {
-      evictions.push_back({record.host_id, record.quarantine_reason});
+  for (const HostPenalty& penalty : current.penalties) {
+    if (penalty.quarantine_count > previous.get_penalty(penalty.host_id).quarantine_count) {
+      evictions.push_back({penalty.host_id, penalty.quarantine_reason});
     }
   }
   return evictions;

@@ -11,9 +11,9 @@ namespace {
 constexpr std::size_t kMaxDescribedLinkCount = 4;
 constexpr int kMaxCount = 1'000'000;
 
-HostRecord& find_or_add_record(std::vector<HostRecord>& records, int host_id) {
-  const auto record = std::ranges::lower_bound(records, host_id, {}, &HostRecord::host_id);
-  return record != records.end() && record->host_id == host_id ? *record : *records.insert(record, {host_id});
+HostPenalty& find_or_add_penalty(std::vector<HostPenalty>& penalties, int host_id) {
+  const auto penalty = std::ranges::lower_bound(penalties, host_id, {}, &HostPenalty::host_id);
+  return penalty != penalties.end() && penalty->host_id == host_id ? *penalty : *penalties.insert(penalty, {host_id});
 }
 
 Nanoseconds subtract_duration(Nanoseconds duration_ns, Nanoseconds elapsed_ns) {
@@ -24,44 +24,44 @@ Nanoseconds subtract_duration(Nanoseconds duration_ns, Nanoseconds elapsed_ns) {
 
 PolicyState PolicyState::make_successor(Nanoseconds elapsed_ns) const {
   PolicyState next;
-  for (HostRecord record : records) {
-    record.crash_expiry_ns = subtract_duration(record.crash_expiry_ns, elapsed_ns);
-    record.quarantine_ns = subtract_duration(record.quarantine_ns, elapsed_ns);
+  for (HostPenalty penalty : penalties) {
+    penalty.crash_expiry_ns = subtract_duration(penalty.crash_expiry_ns, elapsed_ns);
+    penalty.quarantine_ns = subtract_duration(penalty.quarantine_ns, elapsed_ns);
     // The counts come from a peer, and must not overflow.
-    record.crash_count = std::clamp(record.crash_count, 0, record.crash_expiry_ns > 0 ? kMaxCount : 0);
-    record.quarantine_count = std::clamp(record.quarantine_count, 0, kMaxCount);
-    if (record.crash_count > 0 || record.quarantine_count > 0) next.records.push_back(record);
+    penalty.crash_count = std::clamp(penalty.crash_count, 0, penalty.crash_expiry_ns > 0 ? kMaxCount : 0);
+    penalty.quarantine_count = std::clamp(penalty.quarantine_count, 0, kMaxCount);
+    if (penalty.crash_count > 0 || penalty.quarantine_count > 0) next.penalties.push_back(penalty);
   }
   return next;
 }
 
 void PolicyState::add_crashes(int host_id, int crash_count) {
-  HostRecord& record = find_or_add_record(records, host_id);
-  record.crash_count += crash_count;
-  record.crash_expiry_ns = kCrashExpiryNs;
+  HostPenalty& penalty = find_or_add_penalty(penalties, host_id);
+  penalty.crash_count += crash_count;
+  penalty.crash_expiry_ns = kCrashExpiryNs;
 }
 
 void PolicyState::add_eviction(const Eviction& eviction) {
   evictions.push_back(eviction);
   if (eviction.reason == EvictionReason::kDrain) return;
-  HostRecord& record = find_or_add_record(records, eviction.host_id);
-  record.crash_count = 0;
-  record.quarantine_reason = eviction.reason;
-  record.quarantine_ns = eviction.reason == EvictionReason::kFailedDisk ? kMaxQuarantineNs : kFirstQuarantineNs;
-  for (int count = 0; count < record.quarantine_count && record.quarantine_ns < kMaxQuarantineNs; ++count) {
-    record.quarantine_ns = std::min(2 * record.quarantine_ns, kMaxQuarantineNs);
+  HostPenalty& penalty = find_or_add_penalty(penalties, eviction.host_id);
+  penalty.crash_count = 0;
+  penalty.quarantine_reason = eviction.reason;
+  penalty.quarantine_ns = eviction.reason == EvictionReason::kFailedDisk ? kMaxQuarantineNs : kFirstQuarantineNs;
+  for (int count = 0; count < penalty.quarantine_count && penalty.quarantine_ns < kMaxQuarantineNs; ++count) {
+    penalty.quarantine_ns = std::min(2 * penalty.quarantine_ns, kMaxQuarantineNs);
   }
-  ++record.quarantine_count;
+  ++penalty.quarantine_count;
 }
 
-HostRecord PolicyState::get_record(int host_id) const {
-  const auto record = std::ranges::lower_bound(records, host_id, {}, &HostRecord::host_id);
-  return record != records.end() && record->host_id == host_id ? *record : HostRecord{host_id};
+HostPenalty PolicyState::get_penalty(int host_id) const {
+  const auto penalty = std::ranges::lower_bound(penalties, host_id, {}, &HostPenalty::host_id);
+  return penalty != penalties.end() && penalty->host_id == host_id ? *penalty : HostPenalty{host_id};
 }
 
 std::uint64_t PolicyState::count_evictions() const {
   std::uint64_t count = 0;
-  for (const HostRecord& record : records) count += std::max(record.quarantine_count, 0);
+  for (const HostPenalty& penalty : penalties) count += std::max(penalty.quarantine_count, 0);
   return count;
 }
 

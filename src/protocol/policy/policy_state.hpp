@@ -62,7 +62,7 @@ struct SilentHost {
   static auto get_fields(auto& self) { return std::tie(self.host_id, self.silence_ns); }
 };
 
-struct HostRecord {
+struct HostPenalty {
   int host_id = 0;
   int crash_count = 0;  // Restarts of the host's agent, and returns after which it got ranks again.
   Nanoseconds crash_expiry_ns = 0;
@@ -70,7 +70,7 @@ struct HostRecord {
   Nanoseconds quarantine_ns = 0;  // Until then the host gets no ranks.
   EvictionReason quarantine_reason = EvictionReason::kCrashLoop;
 
-  bool operator==(const HostRecord&) const = default;
+  bool operator==(const HostPenalty&) const = default;
   static auto get_fields(auto& self) {
     return std::tie(self.host_id, self.crash_count, self.crash_expiry_ns, self.quarantine_count, self.quarantine_ns,
                     self.quarantine_reason);
@@ -78,7 +78,7 @@ struct HostRecord {
 };
 
 struct PolicyState {
-  std::vector<HostRecord> records;  // By ascending identifier, for the hosts with a crash or a quarantine.
+  std::vector<HostPenalty> penalties;  // By ascending identifier, for the hosts with a crash or a quarantine.
   // These three describe the recovery that led to this membership.
   std::vector<Eviction> evictions;
   std::vector<BrokenLink> broken_links;
@@ -89,14 +89,14 @@ struct PolicyState {
   void add_crashes(int host_id, int crash_count);
   // Quarantines the host, unless it was drained.
   void add_eviction(const Eviction& eviction);
-  // A record of zeros if the host has none.
-  [[nodiscard]] HostRecord get_record(int host_id) const;
+  // A penalty of zeros if the host has none.
+  [[nodiscard]] HostPenalty get_penalty(int host_id) const;
   // In the whole job, without drains.
   [[nodiscard]] std::uint64_t count_evictions() const;
 
   bool operator==(const PolicyState&) const = default;
   static auto get_fields(auto& self) {
-    return std::tuple(Packed(self.records), Packed(self.evictions), Packed(self.broken_links),
+    return std::tuple(Packed(self.penalties), Packed(self.evictions), Packed(self.broken_links),
                       Packed(self.silent_hosts), mark_added_in<3>(RemovedField<4, bool>()),
                       mark_added_in<3>(RemovedField<4, bool>()));
   }

@@ -65,7 +65,7 @@ struct TableOffsets {
 // Offsets inside a lane's control block, then inside the endpoint's part.
 struct EndpointOffsets {
   std::uint64_t entered_executions, turns, entries, descriptors, control_bytes, area_bytes, block_bytes;
-  std::uint64_t records, mailbox, slots, input_bytes, entry_bytes, batch_areas, batch_slot_bytes, lane_batch_bytes;
+  std::uint64_t rank_states, mailbox, slots, input_bytes, entry_bytes, batch_areas, batch_slot_bytes, lane_batch_bytes;
   std::uint64_t lane_memory, lane_memory_bytes, lane_entries, lane_input_bytes, lane_entry_bytes, outboxes;
   std::uint64_t total_area, total_area_bytes, end;
 
@@ -77,7 +77,7 @@ struct EndpointOffsets {
     block.reserve(sizeof(LaneControl));
     entered_executions = block.reserve(max_lane_ranks * sizeof(ExecutionIndex));
     entries = block.reserve(kEntryCount * sizeof(EntryControl));
-    turns = block.reserve(max_lane_ranks * sizeof(TurnRecord));
+    turns = block.reserve(max_lane_ranks * sizeof(TurnState));
     descriptors = block.reserve(kEntryCount * sizeof(ExecutionDescriptor));
     control_bytes = block.get_page_aligned_end();
     area_bytes = max_lane_ranks == 1 ? 0 : round_up((max_lane_ranks + 2) * settings.max_segment_bytes, kPageBytes);
@@ -88,7 +88,7 @@ struct EndpointOffsets {
     entry_bytes = 3 * input_bytes + round_up(spare_bytes, kPageBytes);
     OffsetCounter counter;
     counter.reserve(endpoint.lane_count * block_bytes);
-    records = counter.reserve(endpoint.rank_count * sizeof(RankRecord));
+    rank_states = counter.reserve(endpoint.rank_count * sizeof(SharedRankState));
     mailbox = counter.reserve(mailbox_bytes, kPageBytes);
     slots = counter.reserve(entry_bytes * kOrdinaryEntryCount * endpoint.lane_count, kPageBytes);
     // The additional page spreads the slots over the sets of the TLB.
@@ -123,7 +123,7 @@ struct SharedRegion::Header {
   std::atomic<std::uint32_t> send_limit;
   alignas(kCacheLineBytes) LoopSignalCounts loop_signals;
   alignas(kCacheLineBytes) JobRequestWord job_request;
-  std::atomic<int> cause_rank_end;  // One more than the rank whose record has the cause, or 0.
+  std::atomic<int> cause_rank_end;  // One more than the rank whose state has the cause, or 0.
   std::atomic<bool> has_timeout;
   std::atomic<Nanoseconds> timeout_extension_ns;
   ExecutionIndex commit_index;
@@ -176,8 +176,8 @@ std::uint64_t compute_layout_hash() {
   const EpochConfig sample{.settings = {.host_count = 2}, .endpoints = {{0, 5, 2, 0}, {5, 3, 1, 1}}};
   const EndpointOffsets offsets({sample.endpoints}, 0, derive_settings(sample));
   const std::array sizes{
-      sizeof(SharedRegion::Header), sizeof(plan::EndpointLayout), sizeof(LaneControl), sizeof(TurnRecord),
-      sizeof(EntryControl),         sizeof(ExecutionDescriptor),  sizeof(RankRecord)};
+      sizeof(SharedRegion::Header), sizeof(plan::EndpointLayout), sizeof(LaneControl),    sizeof(TurnState),
+      sizeof(EntryControl),         sizeof(ExecutionDescriptor),  sizeof(SharedRankState)};
   return XXH3_64bits_withSeed(&offsets, sizeof offsets, XXH3_64bits(sizes.data(), sizeof sizes));
 }
 
@@ -316,7 +316,7 @@ LaneView SharedRegion::get_lane(int endpoint, int lane) const {
           .entered_executions = get_address<std::atomic<ExecutionIndex>>(block + offsets.entered_executions),
           .entries = get_address<EntryControl>(block + offsets.entries),
           .descriptors = get_address<ExecutionDescriptor>(block + offsets.descriptors),
-          .records = get_address<RankRecord>(base + offsets.records) + (first_rank - layout.first_rank),
+          .rank_states = get_address<SharedRankState>(base + offsets.rank_states) + (first_rank - layout.first_rank),
           .origin = get_address<std::byte>(base + offsets.slots + offsets.entry_bytes * kOrdinaryEntryCount * lane +
                                            offsets.input_bytes),
           .batch_areas = get_address<std::byte>(base + offsets.batch_areas + lane * offsets.lane_batch_bytes),
@@ -326,7 +326,7 @@ LaneView SharedRegion::get_lane(int endpoint, int lane) const {
           .first_rank = first_rank,
           .rank_count = layout.get_rank_count(lane),
           .index = get_topology(detail::BatchScope::kLane).endpoints[endpoint].first_rank + lane,
-          .turns = get_address<TurnRecord>(block + offsets.turns),
+          .turns = get_address<TurnState>(block + offsets.turns),
           .lane_entries =
               get_address<std::byte>(base + offsets.lane_entries + offsets.lane_entry_bytes * kLaneEntryCount * lane),
           .lane_entry_bytes = offsets.lane_entry_bytes,
@@ -388,9 +388,9 @@ std::vector<LaneView> SharedRegion::list_local_lanes() const {
   return lanes;
 }
 
-RankRecord& SharedRegion::get_record(int rank) const {
+SharedRankState& SharedRegion::get_rank_state(int rank) const {
   const LaneView first_lane = get_lane(get_topology().find_endpoint(rank), 0);
-  return first_lane.records[rank - first_lane.first_rank];
+  return first_lane.rank_states[rank - first_lane.first_rank];
 }
 
 void SharedRegion::write_cause(int rank, const Cause& cause) const {
@@ -398,13 +398,13 @@ void SharedRegion::write_cause(int rank, const Cause& cause) const {
     header_->has_timeout.store(true);
     return;
   }
-  RankRecord& record = get_record(rank);
-  record.code = cause.code;
-  record.failure_cause = cause.failure_cause;
-  record.invalid_execution = cause.invalid_execution;
-  record.rank_count = static_cast<std::uint32_t>(std::min(cause.ranks.size(), record.ranks.size()));
-  std::copy_n(cause.ranks.begin(), record.rank_count, record.ranks.begin());
-  record.message.assign(cause.message);
+  SharedRankState& state = get_rank_state(rank);
+  state.code = cause.code;
+  state.failure_cause = cause.failure_cause;
+  state.invalid_execution = cause.invalid_execution;
+  state.rank_count = static_cast<std::uint32_t>(std::min(cause.ranks.size(), state.ranks.size()));
+  std::copy_n(cause.ranks.begin(), state.rank_count, state.ranks.begin());
+  state.message.assign(cause.message);
   int expected = 0;
   header_->cause_rank_end.compare_exchange_strong(expected, rank + 1);
 }
@@ -420,12 +420,12 @@ Nanoseconds SharedRegion::get_timeout_extension() const { return header_->timeou
 Cause SharedRegion::read_cause() const {
   const int cause_rank_end = header_->cause_rank_end.load();
   if (cause_rank_end == 0) return {.code = has_timeout() ? StatusCode::kTimeout : StatusCode::kOk};
-  const RankRecord& record = get_record(cause_rank_end - 1);
-  return {.code = record.code,
-          .message = record.message.get_string(),
-          .ranks = {record.ranks.begin(), record.ranks.begin() + record.rank_count},
-          .invalid_execution = record.invalid_execution,
-          .failure_cause = record.failure_cause};
+  const SharedRankState& state = get_rank_state(cause_rank_end - 1);
+  return {.code = state.code,
+          .message = state.message.get_string(),
+          .ranks = {state.ranks.begin(), state.ranks.begin() + state.rank_count},
+          .invalid_execution = state.invalid_execution,
+          .failure_cause = state.failure_cause};
 }
 
 void SharedRegion::write_decision(const Decision& decision) const {

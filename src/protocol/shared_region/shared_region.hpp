@@ -1,6 +1,6 @@
 // The layout of one epoch's shared memory on one host.
 //
-//   header | tables | repair mailbox | host memory | for each local endpoint: lane blocks, rank records, mailbox,
+//   header | tables | repair mailbox | host memory | for each local endpoint: lane blocks, rank states, mailbox,
 //   lane slots, batch areas, lane memory, lane entries, outboxes, total area
 //   lane block: packed area 1 | lane controls | packed area 0
 //
@@ -12,7 +12,7 @@
 #include <span>
 #include <vector>
 
-#include "base/loop_reporter.hpp"
+#include "context/loop_reporter.hpp"
 #include "protocol/epoch_config.hpp"
 #include "protocol/shared_region/shared_state.hpp"
 
@@ -25,7 +25,7 @@ constexpr std::uint64_t round_up(std::uint64_t value, std::uint64_t power_of_two
   return (value + power_of_two - 1) & ~(power_of_two - 1);
 }
 
-// Where an execution of an in-place program keeps its inputs and outputs. The slots of a packed area are adjacent, so
+// Where an execution of an in-place routine keeps its inputs and outputs. The slots of a packed area are adjacent, so
 // they move with the stride. Those of a batch area are fixed, so a rank can reuse its own while other ranks read
 // theirs.
 struct InPlaceArea {
@@ -41,7 +41,7 @@ struct LaneView {
   std::atomic<ExecutionIndex>* entered_executions = nullptr;  // One for each rank of the lane.
   EntryControl* entries = nullptr;
   ExecutionDescriptor* descriptors = nullptr;
-  RankRecord* records = nullptr;
+  SharedRankState* rank_states = nullptr;
   std::byte* origin = nullptr;  // Of entry 0.
   std::byte* batch_areas = nullptr;
   std::uint64_t batch_slot_bytes = 0;
@@ -49,8 +49,8 @@ struct LaneView {
   std::uint64_t control_bytes = 0;
   int first_rank = 0;
   int rank_count = 0;
-  int index = 0;                // Among the lanes of all hosts.
-  TurnRecord* turns = nullptr;  // One for each rank of the lane.
+  int index = 0;               // Among the lanes of all hosts.
+  TurnState* turns = nullptr;  // One for each rank of the lane.
   std::byte* lane_entries = nullptr;
   std::uint64_t lane_entry_bytes = 0;
   std::uint64_t lane_input_bytes = 0;
@@ -66,7 +66,7 @@ struct LaneView {
     return slot < rank_count ? entry_origin - (slot + 1) * stride : entry_origin + (slot - rank_count) * stride;
   }
 
-  // Slots 0 to rank_count of an in-place program. Packed areas start at the controls, to share their page tables.
+  // Slots 0 to rank_count of an in-place routine. Packed areas start at the controls, to share their page tables.
   [[nodiscard]] std::byte* get_slot(InPlaceArea area, int slot, std::uint64_t stride) const {
     if (area.is_batch_area) return batch_areas + (slot * kMaxBatchConcurrency + area.index) * batch_slot_bytes;
     const int position = slot == rank_count ? area.total_index : slot + 2;
@@ -144,7 +144,7 @@ class SharedRegion {
   struct Header;
 
  private:
-  [[nodiscard]] RankRecord& get_record(int rank) const;
+  [[nodiscard]] SharedRankState& get_rank_state(int rank) const;
   template <typename T>
   [[nodiscard]] T* get_address(std::uint64_t offset) const {
     return reinterpret_cast<T*>(reinterpret_cast<std::byte*>(header_) + offset);

@@ -92,7 +92,7 @@ struct LaneControl {
 enum class TurnWait : std::uint8_t { kNone, kPreviousRank, kLeader, kFollowers };
 
 // Written by its rank only, except for the futex.
-struct TurnRecord {
+struct TurnState {
   std::atomic<std::uint64_t> passed_count;
   WakeWord passed;  // Followers sleep here until this rank passes a turn.
   std::atomic<TurnWait> wait;
@@ -159,7 +159,7 @@ struct SharedText {
 };
 
 // Written by its rank only, and not in the steady state.
-struct alignas(kCacheLineBytes) RankRecord {
+struct alignas(kCacheLineBytes) SharedRankState {
   // Of the latest executions that the rank has entered, by execution modulo the size.
   std::array<Signature, kMaxBatchConcurrency> signatures;
   StatusCode code;

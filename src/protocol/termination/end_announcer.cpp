@@ -27,8 +27,9 @@ void EndAnnouncer::add_receivers(Nanoseconds now, const FormationOptions& option
                                  const std::vector<Peer>& neighbors, Nanoseconds linger_time) {
   const Nanoseconds expiry_time = now + 4 * options.get_max_poll_interval();
   for (const Peer& peer : list_informed_hosts(membership, options.self.host_id, kMaxSenderCount)) {
-    const HostRecord record = membership.policy.get_record(peer.host_id);
-    const bool has_broken_link = record.quarantine_count > 0 && record.quarantine_reason == EvictionReason::kBrokenLink;
+    const HostPenalty penalty = membership.policy.get_penalty(peer.host_id);
+    const bool has_broken_link =
+        penalty.quarantine_count > 0 && penalty.quarantine_reason == EvictionReason::kBrokenLink;
     receivers_[peer.incarnation] = {peer, has_broken_link ? expiry_time : now + 3 * options.get_poll_interval()};
   }
   for (const auto& peers : {list_informed_hosts(membership, options.self.host_id), neighbors}) {

@@ -7,7 +7,7 @@
 namespace rankscan::protocol {
 
 // What the coordinator knows at one instant.
-struct OutcomeSurvey {
+struct OutcomePollResult {
   const ResponseSummary& summary;
   const ResponseList& hosts;  // The hosts with ranks that have responded recently, or have reported a result.
   bool has_epoch_ended = false;
@@ -23,7 +23,7 @@ class OutcomeSelector {
 
   void on_response(const HostResponse& response);
   // Returns the outcome to propose, or nullopt if the job must not end yet.
-  std::optional<JobOutcome> select_outcome(Nanoseconds now, const OutcomeSurvey& survey);
+  std::optional<JobOutcome> select_outcome(Nanoseconds now, const OutcomePollResult& poll_result);
   // True once for each audit, which needs a new poll.
   bool take_poll_request() { return std::exchange(needs_poll_, false); }
   // For each poll. 0 before the first audit.

@@ -5,7 +5,7 @@
 #include <functional>
 #include <optional>
 
-#include "base/committed_output.hpp"
+#include "context/committed_output.hpp"
 
 namespace rankscan::protocol {
 

@@ -12,7 +12,7 @@
 namespace rankscan::protocol {
 
 // The ballot that ends the voting on one overlay. It has no proposal, and no ballot follows it.
-inline constexpr Ballot kSealingBallot{UINT32_MAX};
+inline constexpr Ballot kFencingBallot{UINT32_MAX};
 
 struct ConsensusState {
   Ballot ballot;
@@ -30,7 +30,7 @@ struct ConsensusState {
   ExecutionIndex confirmed_execution = 0;  // Every lane of the epoch has prepared this execution.
 
   [[nodiscard]] bool is_accepting() const { return proposal && proposal_ballot == ballot; }
-  [[nodiscard]] bool is_sealed() const { return ballot == kSealingBallot; }
+  [[nodiscard]] bool is_fenced() const { return ballot == kFencingBallot; }
   [[nodiscard]] bool is_well_formed() const { return proposal_ballot <= ballot && (proposal || !is_decided); }
 
   bool operator==(const ConsensusState&) const = default;

@@ -11,7 +11,7 @@ namespace {
 constexpr std::size_t kSendBatchSize = 3;  // Datagrams for each wake-up of the agent.
 // A subgroup's peers need not be neighbors. Its view change does not wait for them by these heartbeats.
 constexpr Nanoseconds kKeepalivePeriodNs = 10'000'000'000;
-// The poll of the adoption is a sealed state under this epoch identifier: its `voters` are the hosts that have received
+// The poll of the adoption is a fenced state under this epoch identifier: its `voters` are the hosts that have received
 // it. It is decided once those are all voters.
 constexpr std::uint64_t kAdoptionPollId = UINT64_MAX;
 constexpr int kAdoptionQueryCount = 4;  // In each heartbeat period.
@@ -62,7 +62,7 @@ void OverlayNode::detach_voter(std::uint64_t epoch_id) {
 void OverlayNode::poll_adoption(Nanoseconds now) {
   if (is_adopted_by_all() || (adoption_query_time_ != kNever && now < adoption_query_time_)) return;
   Voter& voter = find_or_add_voter(kAdoptionPollId, relay_peers_);
-  voter.update_state(now, {.ballot = kSealingBallot});
+  voter.update_state(now, {.ballot = kFencingBallot});
   // A host may adopt the overlay after the retransmissions of its neighbors have ended, or may have lost them all.
   int query_count = adoption_query_time_ == kNever ? 0 : kAdoptionQueryCount;
   for (int count = 0; count < voter_count_ && query_count > 0; ++count) {

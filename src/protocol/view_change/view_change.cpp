@@ -8,8 +8,8 @@
 // send but do not receive can disturb the majority at most once.
 //
 // When the job's voters change, the agreement moves to their overlay as in Vertical Paxos: the promises of
-// kSealingBallot show which proposal may have been decided on the earlier one. A seal ends the voting for every host
-// that receives it, so no host seals before it knows that the others can follow. must_seal_at_adoption has the one
+// kFencingBallot show which proposal may have been decided on the earlier one. A fence ends the voting for every host
+// that receives it, so no host fences before it knows that the others can follow. must_fence_at_adoption has the one
 // exception.
 #include "protocol/view_change/view_change.hpp"
 
@@ -52,10 +52,10 @@ bool poll_successors(Nanoseconds now, std::span<OverlayNode* const> successors, 
   return false;
 }
 
-// The tie-breaker of two voters is in each of their majorities, so without its seal the other hosts could not move,
-// although they are a majority of `successor`. Its seal ends no voting that could continue without it, and while it
+// The tie-breaker of two voters is in each of their majorities, so without its fence the other hosts could not move,
+// although they are a majority of `successor`. Its fence ends no voting that could continue without it, and while it
 // runs it retransmits the membership to the hosts that lack it.
-bool must_seal_at_adoption(const OverlayNode& overlay, const OverlayNode& successor) {
+bool must_fence_at_adoption(const OverlayNode& overlay, const OverlayNode& successor) {
   const EpochSettings& settings = overlay.get_settings();
   return overlay.get_voter_count() == 2 && settings.host == settings.tie_breaker && successor.get_voter_count() > 2;
 }
@@ -84,28 +84,28 @@ void ViewChange::attach_to_overlay() {
 bool ViewChange::try_change_overlay(Nanoseconds now, std::span<OverlayNode* const> successors,
                                     std::span<const int> job_hosts) {
   if (decision_) return false;
-  const bool needs_poll = !get_state().is_sealed() && !must_seal_at_adoption(*overlay_, *successors.front());
+  const bool needs_poll = !get_state().is_fenced() && !must_fence_at_adoption(*overlay_, *successors.front());
   if (needs_poll && !poll_successors(now, successors, IndexSet(job_hosts))) return false;
   advance_clock(now);
   if (has_begun()) freeze();
-  if (!get_state().is_sealed()) update_state({.ballot = kSealingBallot});
-  const ConsensusState sealed = get_state();
-  if (!sealed.is_sealed() || !is_quorum(sealed.voters)) return false;
-  if (sealed.proposal) inherited_proposal_ = sealed.proposal;
+  if (!get_state().is_fenced()) update_state({.ballot = kFencingBallot});
+  const ConsensusState fenced = get_state();
+  if (!fenced.is_fenced() || !is_quorum(fenced.voters)) return false;
+  if (fenced.proposal) inherited_proposal_ = fenced.proposal;
   overlay_->detach_voter(epoch_.settings.epoch_id);
   overlay_ = successors.front();
   job_hosts_.assign(job_hosts.begin(), job_hosts.end());
   epoch_.job_hosts = job_hosts_;
   attach_to_overlay();
-  if (is_frozen()) update_state({.reports = sealed.reports, .confirmed_execution = sealed.confirmed_execution});
+  if (is_frozen()) update_state({.reports = fenced.reports, .confirmed_execution = fenced.confirmed_execution});
   if (submitted_report_) update_state({.reports = submitted_report_});
   return true;
 }
 
-// Whether this host knows that a host has frozen. Sealing alone fails no call.
+// Whether this host knows that a host has frozen. Fencing alone fails no call.
 bool ViewChange::has_begun() const {
   const ConsensusState& state = get_state();
-  return is_frozen() || (state.is_sealed() ? state.reports || state.proposal : voter_->get_version() != 0);
+  return is_frozen() || (state.is_fenced() ? state.reports || state.proposal : voter_->get_version() != 0);
 }
 
 void ViewChange::start(Nanoseconds now, const Cause& cause) {
@@ -252,7 +252,7 @@ bool ViewChange::are_missing_hosts_suspected() const {
 // When this host raises the ballot: to its own if the round has no coordinator, and otherwise to the next round.
 Nanoseconds ViewChange::get_ballot_time() const {
   const ConsensusState& state = get_state();
-  if (!has_round_quorum() || state.ballot.round == kSealingBallot.round) return kNever;
+  if (!has_round_quorum() || state.ballot.round == kFencingBallot.round) return kNever;
   if (state.ballot.coordinator != Ballot::kNoCoordinator) {
     const Nanoseconds timeout_ns =
         std::max((kStallIntervalCount + 1 + state.ballot.round) * interval_ns_, report_time_);

@@ -36,7 +36,7 @@ class ViewChange {
   // suffices after a rank has written its own. The next on_tick submits the report, and other hosts see no later cause.
   void start(Nanoseconds now, const Cause& cause);
   void on_tick(Nanoseconds now);
-  // Seals the current overlay, and continues on the first of `successors` once a quorum has promised to accept nothing
+  // Fences the current overlay, and continues on the first of `successors` once a quorum has promised to accept nothing
   // further on the current one. Returns true then; until then the caller repeats the call before each on_tick.
   // `successors` are consecutive, and an overlay has the same successor on all hosts. `job_hosts` replaces
   // EpochHosts::job_hosts.

@@ -87,8 +87,8 @@ const ConsensusState* Voter::take_state(Nanoseconds now, int host, bool is_silen
   if (peer == nullptr) return is_queried ? &kEmptyState : nullptr;
   if (peer->version == version_) return nullptr;
   *peer = {host, version_, now};
-  // An empty state freezes its receiver, which a sealed one must not.
-  const bool is_query = is_silent && !state_.is_decided && !state_.is_sealed() &&
+  // An empty state freezes its receiver, which a fenced one must not.
+  const bool is_query = is_silent && !state_.is_decided && !state_.is_fenced() &&
                         now - start_time_ < kQueryOnlyIntervalCount * interval_ns_;
   return is_query ? &kEmptyState : &state_;
 }

@@ -8,6 +8,8 @@
 #include <set>
 #include <system_error>
 
+#include "system/random_id.hpp"
+
 namespace rankscan::storage {
 namespace {
 
@@ -28,7 +30,7 @@ std::vector<std::uint32_t> probe_directories(const CollectiveIo& io, const std::
     if (index < own_index) lower_indices.push_back(index);
     has_higher_user = index > own_index;
   }
-  const std::uint64_t probe_id = io.group.reduce_max(generate_unique_id());
+  const std::uint64_t probe_id = io.group.reduce_max(generate_random_id());
   const std::string own_name = format_probe_name(probe_id, own_index);
   const bool has_probe = io.run_task([directory, own_name, has_higher_user] {
     try {

@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <vector>
 
-#include "base/partition_map.hpp"
+#include "storage/partition_map.hpp"
 
 namespace rankscan::storage {
 

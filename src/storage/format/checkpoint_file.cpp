@@ -11,6 +11,7 @@
 #include "base/assert.hpp"
 #include "storage/format/checksum.hpp"
 #include "storage/format/manifest.hpp"
+#include "system/random_id.hpp"
 
 namespace rankscan::storage {
 namespace {
@@ -135,7 +136,7 @@ void retire_corrupt_checkpoints(const Directory& directory, std::uint64_t run_id
 void CheckpointWriter::write_checkpoint(const Checkpoint& checkpoint) {
   RANKSCAN_ASSERT(checkpoint.step <= step_count_);
   const std::string name =
-      fmt::format("{}{:08}.{:016x}", get_name_prefix(kind_), checkpoint.step, generate_unique_id());
+      fmt::format("{}{:08}.{:016x}", get_name_prefix(kind_), checkpoint.step, generate_random_id());
   directory_.publish_file(name, encode_checkpoint(run_id_, checkpoint));
   recent_files_.emplace_back(checkpoint.step, name);
   if (recent_files_.size() <= kRecentFileCount) return;

@@ -10,6 +10,7 @@
 #include <system_error>
 
 #include "storage/format/checksum.hpp"
+#include "system/random_id.hpp"
 
 namespace rankscan::storage {
 namespace {
@@ -107,7 +108,7 @@ void ensure_commit_record(const Directory& directory, const CommitRecord& record
   for (int write_count = 0; write_count < kMaxWriteCount; ++write_count) {
     const auto files = list_commit_files(directory);
     const std::string name =
-        fmt::format("{}{}.{:016x}", kNamePrefix, files.empty() ? 1 : files.front().first + 1, generate_unique_id());
+        fmt::format("{}{}.{:016x}", kNamePrefix, files.empty() ? 1 : files.front().first + 1, generate_random_id());
     directory.publish_file(name, encode_commit_record(record));
     if (read_commit_file(directory, name) == record) return;
   }

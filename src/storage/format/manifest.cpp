@@ -6,8 +6,9 @@
 #include <nlohmann/json.hpp>
 #include <stdexcept>
 
-#include "base/padding_hint.hpp"
 #include "storage/format/checksum.hpp"
+#include "storage/padding_hint.hpp"
+#include "system/random_id.hpp"
 
 namespace rankscan::storage {
 namespace {
@@ -277,7 +278,7 @@ std::optional<Manifest> read_manifest(const Directory& directory) {
 }
 
 void publish_manifest(const Directory& directory, Manifest manifest) {
-  manifest.directory_id = generate_unique_id();
+  manifest.directory_id = generate_random_id();
   directory.create();
   directory.publish_file(kManifestName, encode_manifest(manifest));
 }

@@ -6,6 +6,7 @@
 #include <charconv>
 
 #include "storage/format/checksum.hpp"
+#include "system/random_id.hpp"
 
 namespace rankscan::storage {
 namespace {
@@ -30,7 +31,7 @@ bool BlockHeader::is_valid(std::uint64_t file_offset) const noexcept {
          payload_bytes <= UINT64_MAX / 4;
 }
 
-std::uint64_t generate_part_generation() { return (generate_unique_id() >> 2U) | (std::uint64_t{1} << 62U); }
+std::uint64_t generate_part_generation() { return (generate_random_id() >> 2U) | (std::uint64_t{1} << 62U); }
 
 std::string format_part_name(PartName part) {
   const std::string name =

@@ -160,7 +160,7 @@ bool PartReader::verify_extent(const StoredBlock& block, Extent extent) {
 }
 
 void PartReader::read_directly(std::uint64_t offset, std::size_t byte_count) try {
-  std::optional<File> file = directory_->open_file(name_);
+  std::optional<DirectoryFile> file = directory_->open_file(name_);
   if (!file || !file->request_direct_io()) return;
   const std::size_t end = offset % kDirectIoAlignment + byte_count;
   const std::span<std::byte> window =

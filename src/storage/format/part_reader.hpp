@@ -79,7 +79,7 @@ class PartReader {
   std::optional<FileStatus> status_;
   std::uint64_t file_bytes_ = 0;
   std::uint64_t end_offset_ = UINT64_MAX;
-  std::optional<File> file_;
+  std::optional<DirectoryFile> file_;
   std::optional<DeviceReader> device_reader_;
   std::optional<std::uint64_t> read_ahead_end_;
   DeviceBuffer buffer_;

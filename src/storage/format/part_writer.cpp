@@ -85,7 +85,7 @@ bool PartWriter::check_part(const OpenPart& part) {
 void PartWriter::sync_part(OpenPart& part) {
   if (kind_ != PartKind::kOutput || std::exchange(part.is_synced, true)) return;
   if (part.file) return part.file->sync();
-  if (std::optional<File> file = directory_.reopen_file(part.name)) file->sync();
+  if (std::optional<DirectoryFile> file = directory_.reopen_file(part.name)) file->sync();
 }
 
 }  // namespace rankscan::storage

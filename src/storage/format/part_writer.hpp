@@ -39,7 +39,7 @@ class PartWriter {
  private:
   struct OpenPart {
     std::string name;
-    std::optional<File> file;
+    std::optional<DirectoryFile> file;
     FileStatus status;  // After the latest append.
     std::uint64_t end_step = 0;
     bool is_synced = true;

@@ -58,7 +58,7 @@ std::size_t DeviceReader::read_window(std::span<std::byte> window) {
 
 void DeviceReader::open_file(bool may_use_direct_io) {
   file_.reset();
-  std::optional<File> file = directory_->open_file(name_);
+  std::optional<DirectoryFile> file = directory_->open_file(name_);
   const bool is_direct = file && may_use_direct_io && file->request_direct_io();
   // A failed write-back is reported once.
   if (!is_direct && !(file && (directory_->flush_file(name_) || directory_->flush_file(name_)))) return;

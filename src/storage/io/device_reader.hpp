@@ -37,7 +37,7 @@ class DeviceReader {
   const Directory* directory_;
   std::string name_;
   DeviceBuffer* buffer_;
-  std::optional<File> file_;
+  std::optional<DirectoryFile> file_;
   std::span<const std::byte> window_;  // In buffer_.
   std::uint64_t window_offset_ = 0;
 };

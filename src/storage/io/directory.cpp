@@ -1,11 +1,12 @@
 #include "storage/io/directory.hpp"
 
 #include <fmt/core.h>
-#include <unistd.h>
 
 #include <cerrno>
 #include <system_error>
 #include <utility>
+
+#include "system/random_id.hpp"
 
 namespace rankscan::storage {
 namespace {
@@ -29,12 +30,14 @@ FileSystem::Result Directory::run_operation(const char* verb, const std::string&
   return result;
 }
 
-File::File(const Directory& directory, std::string path, int descriptor)
+DirectoryFile::DirectoryFile(const Directory& directory, std::string path, int descriptor)
     : directory_(&directory), path_(std::move(path)), descriptor_(descriptor) {}
 
-File::File(File&& other) noexcept : directory_(other.directory_), descriptor_(-1) { *this = std::move(other); }
+DirectoryFile::DirectoryFile(DirectoryFile&& other) noexcept : directory_(other.directory_), descriptor_(-1) {
+  *this = std::move(other);
+}
 
-File& File::operator=(File&& other) noexcept {
+DirectoryFile& DirectoryFile::operator=(DirectoryFile&& other) noexcept {
   std::swap(directory_, other.directory_);
   std::swap(path_, other.path_);
   std::swap(descriptor_, other.descriptor_);
@@ -44,11 +47,11 @@ File& File::operator=(File&& other) noexcept {
   return *this;
 }
 
-File::~File() {
+DirectoryFile::~DirectoryFile() {
   if (descriptor_ >= 0) directory_->file_system_->close_file(descriptor_);
 }
 
-std::size_t File::read_at(std::uint64_t offset, std::span<std::byte> buffer) const {
+std::size_t DirectoryFile::read_at(std::uint64_t offset, std::span<std::byte> buffer) const {
   std::size_t total_bytes = 0;
   while (total_bytes < buffer.size()) {
     const std::size_t byte_count = directory_->run_operation("read", path_, 0, [&](FileSystem& file_system) {
@@ -60,16 +63,16 @@ std::size_t File::read_at(std::uint64_t offset, std::span<std::byte> buffer) con
   return total_bytes;
 }
 
-void File::start_read(std::uint64_t offset, std::uint64_t byte_count) const noexcept {
+void DirectoryFile::start_read(std::uint64_t offset, std::uint64_t byte_count) const noexcept {
   directory_->file_system_->start_read(descriptor_, offset, byte_count);
 }
 
-bool File::request_direct_io() {
+bool DirectoryFile::request_direct_io() {
   is_direct_ = directory_->file_system_->set_direct_io(descriptor_, true) == 0;
   return is_direct_;
 }
 
-void File::append(std::span<const std::byte> bytes) {
+void DirectoryFile::append(std::span<const std::byte> bytes) {
   appended_bytes_ += bytes.size();
   while (!bytes.empty()) {
     const FileSystem::Result result =
@@ -90,7 +93,7 @@ void File::append(std::span<const std::byte> bytes) {
   }
 }
 
-void File::sync() const {
+void DirectoryFile::sync() const {
   directory_->run_operation("synchronise", path_, 0,
                             [&](FileSystem& file_system) { return file_system.sync_file(descriptor_); });
 }
@@ -115,16 +118,16 @@ std::optional<FileStatus> Directory::read_status(std::string_view name) const {
   return result == 0 ? std::optional(status) : std::nullopt;
 }
 
-std::optional<File> Directory::open_file(std::string_view name) const {
+std::optional<DirectoryFile> Directory::open_file(std::string_view name) const {
   const std::string path = get_path(name);
   const FileSystem::Result result =
       run_operation("open", path, ENOENT, [&](FileSystem& file_system) { return file_system.open_for_reading(path); });
   if (result < 0) return std::nullopt;
-  return File(*this, path, static_cast<int>(result));
+  return DirectoryFile(*this, path, static_cast<int>(result));
 }
 
 std::optional<std::vector<std::byte>> Directory::read_file(std::string_view name) const {
-  const std::optional<File> file = open_file(name);
+  const std::optional<DirectoryFile> file = open_file(name);
   const std::optional<FileStatus> status = file ? read_status(name) : std::nullopt;
   if (!file || !status) return std::nullopt;
   std::vector<std::byte> content(status->byte_count);
@@ -158,25 +161,25 @@ void Directory::create() const {
   parent.sync();
 }
 
-std::optional<File> Directory::create_file(std::string_view name) const {
+std::optional<DirectoryFile> Directory::create_file(std::string_view name) const {
   const std::string path = get_path(name);
   const FileSystem::Result result =
       run_operation("create", path, EEXIST, [&](FileSystem& file_system) { return file_system.create_file(path); });
   if (result < 0) return std::nullopt;
-  return File(*this, path, static_cast<int>(result));
+  return DirectoryFile(*this, path, static_cast<int>(result));
 }
 
-std::optional<File> Directory::reopen_file(std::string_view name) const {
+std::optional<DirectoryFile> Directory::reopen_file(std::string_view name) const {
   const std::string path = get_path(name);
   const FileSystem::Result result = run_operation(
       "open", path, ENOENT, [&](FileSystem& file_system) { return file_system.open_for_appending(path); });
   if (result < 0) return std::nullopt;
-  return File(*this, path, static_cast<int>(result));
+  return DirectoryFile(*this, path, static_cast<int>(result));
 }
 
 void Directory::publish_file(std::string_view name, std::span<const std::byte> content) const {
-  std::optional<File> file;
-  while (!file) file = create_file(fmt::format("{}.{:016x}.tmp", name, generate_unique_id()));
+  std::optional<DirectoryFile> file;
+  while (!file) file = create_file(fmt::format("{}.{:016x}.tmp", name, generate_random_id()));
   const std::string path = get_path(name);
   const std::string temporary_path = file->get_path();
   const auto remove_temporary_file = [&] {
@@ -209,11 +212,11 @@ void Directory::sync() const {
   // A parent directory need not be readable.
   const auto descriptor = static_cast<int>(run_operation(
       "open", path_, EACCES, [&](FileSystem& file_system) { return file_system.open_for_reading(path_); }));
-  if (descriptor >= 0) sync_existing_file(File(*this, path_, descriptor));
+  if (descriptor >= 0) sync_existing_file(DirectoryFile(*this, path_, descriptor));
 }
 
 // The file system may be read-only, or have no fsync for directories. Nothing more can be done then.
-void Directory::sync_existing_file(const File& file) const {
+void Directory::sync_existing_file(const DirectoryFile& file) const {
   run_operation("synchronise", file.path_, EINVAL, [&](FileSystem& file_system) {
     const FileSystem::Result result = file_system.sync_file(file.descriptor_);
     return result == -EROFS ? 0 : result;
@@ -226,7 +229,7 @@ void Directory::sync_with_ancestors() const {
 }
 
 bool Directory::flush_file(std::string_view name) const {
-  std::optional<File> file;
+  std::optional<DirectoryFile> file;
   try {
     file = open_file(name);
   } catch (const std::system_error& error) {
@@ -260,12 +263,6 @@ std::vector<Directory> make_directories(std::span<const std::filesystem::path> p
   std::vector<Directory> directories;
   for (const std::filesystem::path& path : paths) directories.emplace_back(get_kernel_file_system(), path);
   return directories;
-}
-
-std::uint64_t generate_unique_id() {
-  std::uint64_t id = 0;
-  if (::getentropy(&id, sizeof(id)) != 0) throw std::system_error(errno, std::generic_category(), "getentropy");
-  return id;
 }
 
 }  // namespace rankscan::storage

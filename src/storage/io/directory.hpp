@@ -11,21 +11,21 @@
 
 #include "storage/io/file_system.hpp"
 #include "storage/io/io_watchdog.hpp"
+#include "system/file_io.hpp"
 #include "system/mount_table.hpp"
 
 namespace rankscan::storage {
 
-inline constexpr std::size_t kDirectIoAlignment = 4096;
-
 class Directory;
 
-// Its Directory must outlive it.
-class File {
+// Unlike a File, it can only append, and each operation passes through the FileSystem and the watchdog of its
+// Directory, which must outlive it.
+class DirectoryFile {
  public:
-  File(const Directory& directory, std::string path, int descriptor);
-  File(File&& other) noexcept;
-  File& operator=(File&& other) noexcept;
-  ~File();
+  DirectoryFile(const Directory& directory, std::string path, int descriptor);
+  DirectoryFile(DirectoryFile&& other) noexcept;
+  DirectoryFile& operator=(DirectoryFile&& other) noexcept;
+  ~DirectoryFile();
 
   [[nodiscard]] const std::string& get_path() const noexcept { return path_; }
   // Returns the byte count, which is less than buffer.size() only at the end of the file.
@@ -62,7 +62,7 @@ class Directory {
   // A missing directory is empty, and a missing file gives nullopt.
   [[nodiscard]] std::vector<std::string> list_files() const;
   [[nodiscard]] std::optional<FileStatus> read_status(std::string_view name) const;
-  [[nodiscard]] std::optional<File> open_file(std::string_view name) const;
+  [[nodiscard]] std::optional<DirectoryFile> open_file(std::string_view name) const;
   [[nodiscard]] std::optional<std::vector<std::byte>> read_file(std::string_view name) const;
 
   [[nodiscard]] bool is_on_network_file_system() const;
@@ -71,9 +71,9 @@ class Directory {
   // Creates the directory and its ancestors, durably.
   void create() const;
   // Returns nullopt if the file exists.
-  [[nodiscard]] std::optional<File> create_file(std::string_view name) const;
+  [[nodiscard]] std::optional<DirectoryFile> create_file(std::string_view name) const;
   // For a file that this process has created. Returns nullopt if it is missing.
-  [[nodiscard]] std::optional<File> reopen_file(std::string_view name) const;
+  [[nodiscard]] std::optional<DirectoryFile> reopen_file(std::string_view name) const;
   // Atomically and durably creates a file with this content, unless the file exists.
   void publish_file(std::string_view name, std::span<const std::byte> content) const;
   void remove_file(std::string_view name) const;
@@ -86,9 +86,9 @@ class Directory {
   bool flush_file(std::string_view name) const;
 
  private:
-  friend class File;
+  friend class DirectoryFile;
 
-  void sync_existing_file(const File& file) const;
+  void sync_existing_file(const DirectoryFile& file) const;
 
   // Returns the result of call(file_system_), which is negative only if it is -allowed_error.
   template <typename Call>
@@ -107,8 +107,5 @@ class Directory {
 
 // On the kernel's file system, without a watchdog.
 [[nodiscard]] std::vector<Directory> make_directories(std::span<const std::filesystem::path> paths);
-
-// For names that no other process chooses.
-[[nodiscard]] std::uint64_t generate_unique_id();
 
 }  // namespace rankscan::storage

@@ -7,8 +7,8 @@
 #include <memory>
 #include <thread>
 
-#include "base/host_description.hpp"
-#include "base/loop_reporter.hpp"
+#include "context/host_description.hpp"
+#include "context/loop_reporter.hpp"
 #include "storage/io/io_watchdog.hpp"
 
 namespace rankscan::storage {

@@ -37,7 +37,7 @@ std::optional<Version1Run> read_version_1_run(const Directory& directory) {
     return Version1Run{header.identity, std::move(checkpoint)};
   }
   for (const std::string& name : directory.list_files()) {
-    const std::optional<File> file = parse_part_name(name) ? directory.open_file(name) : std::nullopt;
+    const std::optional<DirectoryFile> file = parse_part_name(name) ? directory.open_file(name) : std::nullopt;
     Version1PartHeader header;
     if (file && file->read_at(0, std::as_writable_bytes(std::span(&header, 1))) == sizeof(header) &&
         header.is_valid()) {

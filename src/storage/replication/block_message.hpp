@@ -1,7 +1,7 @@
-// The form in which a block travels to another node: its header, sealed for file offset 0, and for each step two
-// varints and the extent's bytes. The varints are the sizes of the extent's start and of the input cell that ends it.
-// The index and the padding are omitted, and so can the cells be. The receiver rebuilds all of them, and the header's
-// checksum of the index shows whether it has the sender's bytes.
+// The form in which a block travels to another node: its header, with the checksum for file offset 0, and for each step
+// two varints and the extent's bytes. The varints are the sizes of the extent's start and of the input cell that ends
+// it. The index and the padding are omitted, and so can the cells be. The receiver rebuilds all of them, and the
+// header's checksum of the index shows whether it has the sender's bytes.
 #pragma once
 
 #include <functional>

@@ -7,6 +7,7 @@
 #include "base/buffer_pool.hpp"
 #include "storage/catalog/file_catalog.hpp"
 #include "storage/replication/replica_protocol.hpp"
+#include "system/random_id.hpp"
 #include "transport/secure_stream.hpp"
 
 namespace rankscan::storage {
@@ -68,7 +69,7 @@ class ReplicaSender final : public BlockConsumer {
   [[nodiscard]] std::vector<std::byte> send_chunks(transport::SecureStream& stream, const Target& target) const;
 
   std::shared_ptr<const ReplicaNetwork> network_;
-  std::uint64_t sender_id_ = generate_unique_id();
+  std::uint64_t sender_id_ = generate_random_id();
   std::map<std::pair<std::uint32_t, std::uint32_t>, std::vector<Route>> routes_;  // By partition count and partition.
   std::map<std::uint32_t, Target> targets_;                                       // By node.
   BufferPool message_buffers_;

@@ -4,7 +4,7 @@
 #include <map>
 #include <mutex>
 
-#include "base/host_description.hpp"
+#include "context/host_description.hpp"
 #include "storage/format/manifest.hpp"
 #include "storage/format/part_writer.hpp"
 #include "storage/io/io_thread.hpp"

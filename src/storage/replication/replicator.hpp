@@ -2,8 +2,8 @@
 // says what follows from that, and the leaders carry out its transfers in the background.
 #pragma once
 
-#include "base/committed_output.hpp"
-#include "base/host_description.hpp"
+#include "context/committed_output.hpp"
+#include "context/host_description.hpp"
 #include "storage/collective_io.hpp"
 #include "storage/replication/node_service.hpp"
 

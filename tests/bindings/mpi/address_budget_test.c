@@ -1,5 +1,5 @@
 /* One rank of a job under `ulimit -v`. It reduces on more communicators than fit, and then maps the percentage of the
-   limit that its argument gives. See journal/mpi-attachments-exhausted-address-space.md. */
+   limit that its argument gives. See journal/bugs/mpi/mpi-attachments-exhausted-address-space.md. */
 #define _GNU_SOURCE
 #include <sys/mman.h>
 #include <sys/resource.h>

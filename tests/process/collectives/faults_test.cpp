@@ -135,7 +135,7 @@ TEST(StoppedAgent, ItsRanksLearnTheFailureFromOtherHosts) {
   expect_equal_records(records, 6);
 }
 
-// See journal/stopped-agent.md. Host 1 is half of the hosts, and lacks the tie-breaker.
+// See journal/bugs/calls/stopped-agent.md. Host 1 is half of the hosts, and lacks the tie-breaker.
 TEST(KnownIssueStoppedAgent, ItsRanksLearnTheFailureIfTheOtherHostsAreNoMajority) {
   const Records records = run_on_ranks("-n 2 --virtual-nodes 2 --cores 1 --timeout 4s", [](Communicator& world) {
     Communicator other = world.split(0).value();

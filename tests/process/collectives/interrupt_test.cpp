@@ -58,7 +58,7 @@ TEST(Interrupt, EndsACallWithoutTimeoutOnAHostWithoutMajority) {
   EXPECT_NE(records.at(2).at(0).find("did not reach a majority"), std::string::npos);
 }
 
-// See journal/interrupt-no-quorum.md.
+// See journal/bugs/calls/interrupt-no-quorum.md.
 TEST(KnownIssueInterrupt, ACallWithoutTimeoutGivesAllRanksOneStatusAfterALongPartition) {
   const Records records = interrupt_barrier("none", std::chrono::seconds(30));
   ASSERT_EQ(records.size(), 3U);

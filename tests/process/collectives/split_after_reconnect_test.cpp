@@ -1,4 +1,4 @@
-// See journal/reconnect-fails-a-split.md.
+// See journal/bugs/calls/reconnect-fails-a-split.md.
 #include <gtest/gtest-spi.h>
 
 #include "collectives/rank_job.hpp"

@@ -9,7 +9,7 @@
 namespace rankscan::test {
 namespace {
 
-// See journal/suspended-job-times-out.md. Rank 0 runs for about 1.5 s of its wait.
+// See journal/bugs/calls/suspended-job-times-out.md. Rank 0 runs for about 1.5 s of its wait.
 TEST(KnownIssueSuspendedJob, DoesNotTimeOut) {
   const Records records = run_on_ranks("-n 2 --timeout 3s", [](Communicator& job) {
     job.barrier().throw_if_failed();

@@ -79,7 +79,7 @@ TEST(BlockedProcess, ALauncherWhoseStateDirectoryBlocksAtItsStartFails) {
   EXPECT_THAT(result.standard_error, HasSubstr("state/node-0' has blocked for 1s (--recover-timeout)"));
 }
 
-// See journal/blocked-state-directory.md. Opening a FIFO for reading blocks until it has a writer.
+// See journal/bugs/membership/blocked-state-directory.md. Opening a FIFO for reading blocks until it has a writer.
 TEST(KnownIssueBlockedProcess, ALauncherWhoseStateFileBlocksAtItsStartFails) {
   const TemporaryDirectory directory;
   const std::filesystem::path state_directory = directory.get_path() / "state";

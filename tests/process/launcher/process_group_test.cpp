@@ -113,7 +113,7 @@ TEST(OrphanedProgram, MayFinishWithinTheGracePeriod) { expect_orphan_to_finish("
 
 TEST(OrphanedProgram, MayFinishWithinAnUnlimitedGracePeriod) { expect_orphan_to_finish("--grace-period none"); }
 
-// The daemon never reaps timeout(1). See journal/program-outlives-its-script.md.
+// The daemon never reaps timeout(1). See journal/bugs/processes/program-outlives-its-script.md.
 TEST(KnownIssueOrphanedProgram, AGroupWithOnlyAZombieDelaysNoStop) {
   constexpr const char* kScript = R"((timeout 100 sh -c 'echo started; exec sleep 100' &
       exec setsid sh -c 'echo daemon=$$; exec sleep 100 >/dev/null 2>&1') & sleep 100)";

@@ -67,7 +67,7 @@ TEST(RepeatedConnect, MoreOpenCommunicatorsThanRendezvousPortsAreRefused) {
   }
 }
 
-// See journal/bootstrap-rendezvous-port.md.
+// See journal/bugs/processes/bootstrap-rendezvous-port.md.
 TEST(KnownIssueRepeatedConnect, TwoCommunicatorsOfABootstrapAreOpen) {
   const TemporaryDirectory directory;
   const auto ranks = start_ranks(directory, 2, R"(RANKSCAN_HOST=$GROUP_RANK "$0" 1 twice)");
@@ -75,7 +75,8 @@ TEST(KnownIssueRepeatedConnect, TwoCommunicatorsOfABootstrapAreOpen) {
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(ranks[0]->wait().standard_output, testing::Not(has_port_conflict)), "error: ");
 }
 
-// See journal/repeated-connect.md. Ranks 2 and 3 keep the agents of call 2 running, whose port call 34 has on rank 0.
+// See journal/bugs/processes/repeated-connect.md. Ranks 2 and 3 keep the agents of call 2 running, whose port call 34
+// has on rank 0.
 TEST(KnownIssueRepeatedConnect, OnlySomeRanksKeepTheSecondCommunicatorOpenDuring32FurtherCalls) {
   const TemporaryDirectory directory;
   const auto ranks = start_ranks(directory, 2, R"("$0" 34 uneven)");

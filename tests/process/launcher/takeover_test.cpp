@@ -50,7 +50,7 @@ TEST_F(HostTakeover, SurvivorsTakeOverTwiceAndKeepTheirOwnProcesses) {
   EXPECT_THAT(result.standard_error, HasSubstr("takeover: moving ranks 0-1 from lost host 0 to hosts 1-2"));
 }
 
-// See journal/crashing-rank-quarantined-all-hosts.md.
+// See journal/bugs/membership/crashing-rank-quarantined-all-hosts.md.
 using KnownIssueRestartCount = HostTakeover;
 
 TEST_F(KnownIssueRestartCount, MovesToASpareWithItsRank) {

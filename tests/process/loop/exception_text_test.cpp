@@ -1,5 +1,5 @@
 // The text of a program's exception has no effect on what the loop does with it.
-#include "base/overrun_error.hpp"
+#include "context/overrun_error.hpp"
 #include "loop/deposit_loop.hpp"
 
 namespace rankscan::test {

@@ -1,4 +1,4 @@
-// An operator can throw in any partial result. All ranks reach one verdict, and `apply` sees true states only.
+// An operator can throw in any partial result. All ranks reach one step decision, and `apply` sees true states only.
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
@@ -203,7 +203,7 @@ INSTANTIATE_TEST_SUITE_P(Layouts, OperatorFailure,
                                          "--flat --algorithm two-phase", "--virtual-nodes 4 --algorithm sliced-tree"),
                          make_layout_name);
 
-TEST(OperatorFailureInLongVectors, HasTheSameVerdicts) {
+TEST(OperatorFailureInLongVectors, HasTheSameStepDecisions) {
   const Records records = run_on_ranks("-n 4 --virtual-nodes 2 --timeout 30s", [](Communicator& communicator) {
     constexpr std::size_t kElementCount = 50'000;  // More than a batch holds.
     const BoundedProgram fitting{4, {-kLargeSum, 0, 0, 0, 0, 0, kLargeSum, kLargeSum, 0, 1, 2, 3}, kElementCount};

@@ -8,8 +8,8 @@
 #include <random>
 #include <thread>
 
-#include "base/lane.hpp"
 #include "collectives/rank_job.hpp"
+#include "context/lane.hpp"
 #include "harness/subprocess.hpp"
 #include "loop/model_program.hpp"
 

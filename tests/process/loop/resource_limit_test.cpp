@@ -1,4 +1,4 @@
-// See journal/resource-limit-at-a-takeover.md.
+// See journal/bugs/membership/resource-limit-at-a-takeover.md.
 #include <gtest/gtest-spi.h>
 #include <sys/resource.h>
 #include <unistd.h>

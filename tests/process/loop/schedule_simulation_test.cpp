@@ -10,7 +10,7 @@
 #include <random>
 
 #include "loop/model_program.hpp"
-#include "loop/speculator.hpp"
+#include "loop/speculation/speculator.hpp"
 
 namespace rankscan::test {
 namespace {
@@ -92,7 +92,8 @@ bool simulate_epoch(std::mt19937_64& random, std::deque<SimulatedRank>& ranks) {
   std::deque<SimulatedBatch> batches;
   const auto has_backlog = [](const SimulatedRank& rank) { return rank.applier.has_backlog(); };
   while (!ranks.front().has_ended()) {
-    // A rank with a backlog skips its folds, so the loop cannot end. Any number of batches can precede the verdict.
+    // A rank with a backlog skips its folds, so the loop cannot end. Any number of batches can precede the step
+    // decision.
     if (batches.empty() && std::ranges::any_of(ranks, has_backlog) && random() % 2 == 0) break;
     if (random() % 50 == 0) return false;
     if (batches.empty() || (batches.size() < 4 && random() % 2 == 0)) {

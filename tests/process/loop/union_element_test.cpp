@@ -1,5 +1,5 @@
 // A loop on the job's communicator whose element has unused bytes in a union. See
-// journal/union-in-the-initial-carry.md.
+// journal/bugs/loop/union-in-the-initial-carry.md.
 #include <gtest/gtest-spi.h>
 
 #include "loop/deposit_loop.hpp"

@@ -118,7 +118,7 @@ TEST_F(ClusterOutcome, AHostThatIsPartitionedAtTheEndLearnsThatTheJobIsComplete)
   expect_exit_status({0, 1, 2}, 0);
 }
 
-// journal/faults-at-the-end-of-a-job.md has the reasons why these two remain.
+// journal/bugs/termination/faults-at-the-end-of-a-job.md has the reasons why these two remain.
 using KnownIssueClusterOutcome = ClusterOutcome;
 
 TEST_F(KnownIssueClusterOutcome, ARankThatIsKilledAfterItsWorkDoesNotFailTheJob) {

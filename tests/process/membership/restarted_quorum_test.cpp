@@ -58,7 +58,7 @@ TEST_F(RestartedQuorum, EndsACallWithoutTimeoutBeforeTheRecoverTimeoutIfAHostSta
 
 using KnownIssueRestartedQuorum = RestartedQuorum;
 
-// See journal/restart-and-pause-no-quorum.md. The pause ends long before the call's deadline.
+// See journal/bugs/calls/restart-and-pause-no-quorum.md. The pause ends long before the call's deadline.
 TEST_F(KnownIssueRestartedQuorum, WaitsForAHostThatIsPausedForOverAQuarterOfTheRecoverTimeout) {
   define_loop(3, "--timeout 600s --recover-timeout 24s");
   start_job(3);

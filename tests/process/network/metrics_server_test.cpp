@@ -1,5 +1,5 @@
 // No client of --metrics can take the descriptors or the memory of the process that serves it.
-#include "launcher/metrics_server.hpp"
+#include "agent/monitoring/metrics_server.hpp"
 
 #include <fcntl.h>
 #include <gmock/gmock.h>
@@ -16,7 +16,7 @@
 namespace rankscan::test {
 namespace {
 
-using launcher::MetricsServer;
+using agent::MetricsServer;
 using ::testing::HasSubstr;
 
 constexpr std::string_view kRequest = "GET /metrics HTTP/1.1\r\nHost: test\r\n\r\n";

@@ -266,7 +266,7 @@ TEST_F(ChangedInput, AnEarlierRunWithoutItsManifestOnOneHostResumesWithoutTheSte
 
 using KnownIssueChangedInput = ChangedInput;
 
-// See journal/two-run-ids-after-an-upgrade.md.
+// See journal/bugs/storage/two-run-ids-after-an-upgrade.md.
 TEST_F(KnownIssueChangedInput, AnEarlierRunsDirectoryJoinsTheSameRunThatThisVersionHasStartedAgain) {
   const std::string generated = "-n 2 --steps 70 --generate 280 --seed 7 --books 3";
   run_replay(generated, {"--output", get_path("output")});
@@ -275,7 +275,7 @@ TEST_F(KnownIssueChangedInput, AnEarlierRunsDirectoryJoinsTheSameRunThatThisVers
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.exit_status, 0) << result, "belongs to another run: its run_id is");
 }
 
-// See journal/resumed-generated-input.md.
+// See journal/bugs/night/resumed-generated-input.md.
 TEST_F(KnownIssueChangedInput, HostsWithSharesOfTheShardsResumeAShortEarlierRunWithOpeningBooks) {
   const std::string shards = get_path("shards");
   convert_on_hosts("-n 2 --copies 1 --generate 100 --steps 1 --books 4", 2, shards);

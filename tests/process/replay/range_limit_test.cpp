@@ -1,4 +1,4 @@
-// Books at the limits of their 128 bits. See journal/books-at-their-range-limits.md.
+// Books at the limits of their 128 bits. See journal/bugs/night/books-at-their-range-limits.md.
 #include <gmock/gmock.h>
 
 #include <fstream>

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "base/lane.hpp"
+#include "context/lane.hpp"
 #include "simulation/scenario.hpp"
 
 namespace rankscan::simulation {

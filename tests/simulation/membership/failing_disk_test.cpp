@@ -46,7 +46,7 @@ TEST_F(FailingDisk, TheHostVotesOnlyOnceAStoreHasSucceeded) {
 }
 
 // In the first two scenarios, the tie breaker of two voters is listed and then ends, while all of its stores fail.
-// See journal/unstored-agent.md.
+// See journal/bugs/membership/unstored-agent.md.
 TEST(UnstoredAgent, ThatAMajorityNeedsViolatesNoProperty) {
   for (const std::uint64_t seed : {3210, 5067, 6543}) EXPECT_NO_THROW(run_fault_scenario(seed)) << "seed " << seed;
 }

@@ -456,7 +456,7 @@ TEST(MissingHosts, AReplayStartsOnOneSideOnlyAlthoughANodeRankHasTwoMachines) {
   EXPECT_FALSE(job.starts_second_job());
 }
 
-// See journal/forgotten-outcome.md.
+// See journal/bugs/termination/forgotten-outcome.md.
 TEST(KnownIssueMissingHosts, AHostThatHasMissedAnOutcomeStartsAJobAfterTheOthersHaveForgottenIt) {
   PartialJob job(3);
   job.start_launchers({0, 1, 2});

@@ -77,13 +77,13 @@ TEST(Takeover, AnEvictedHostLearnsTheOutcomeOverAnotherLink) { EXPECT_NO_THROW(r
 // In this scenario, two machines have node rank 0, and each side of a partition has a majority of the node ranks.
 TEST(Takeover, ADuplicateNodeRankStartsNoSecondJob) { EXPECT_NO_THROW(run_fault_scenario(6934)); }
 
-// See journal/wait-for-a-job-that-started-without-a-host.md.
+// See journal/bugs/membership/wait-for-a-job-that-started-without-a-host.md.
 TEST(KnownIssueTakeover, AnEarlierJobThatStartedWithoutAHostNeedsNoOperator) {
   EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(run_fault_scenario(12916119)),
                           "hosts that have kept their state need no operator");
 }
 
-// See journal/displaced-voter-changes-its-identifier.md.
+// See journal/bugs/membership/displaced-voter-changes-its-identifier.md.
 TEST(KnownIssueTakeover, AReplacedHostThatRestartsKeepsItsVote) {
   EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(run_fault_scenario(3811297)), "a majority continues without an operator");
 }

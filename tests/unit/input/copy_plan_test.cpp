@@ -25,10 +25,6 @@ std::set<int> find_hosts(std::span<const PartitionSet> plan, std::uint64_t parti
   return hosts;
 }
 
-PartitionMap make_map(std::uint64_t partition_count, int rank_count) {
-  return {static_cast<std::uint32_t>(partition_count), static_cast<std::uint32_t>(rank_count)};
-}
-
 std::vector<HostCopies> make_copies(std::span<const PartitionSet> plan) {
   std::vector<HostCopies> copies;
   for (const PartitionSet& partitions : plan) copies.push_back({{}, partitions, partitions});
@@ -37,8 +33,8 @@ std::vector<HostCopies> make_copies(std::span<const PartitionSet> plan) {
 
 TEST(CopyPlan, APartitionIsOnItsOwnHostAndOnTheOneThatWouldTakeItOver) {
   for (const auto& [rank_count, host_count] : {std::pair(4096, 64), {3000, 64}, {7, 3}, {2, 2}}) {
-    const auto plan = plan_copies(make_layout(rank_count, host_count), std::vector<HostCopies>(host_count),
-                                  make_map(rank_count, rank_count), 2, true);
+    const auto plan =
+        plan_copies(make_layout(rank_count, host_count), std::vector<HostCopies>(host_count), rank_count, 2, true);
     for (int rank = 0; rank < rank_count; ++rank) {
       ASSERT_EQ(find_hosts(plan, rank), (std::set{find_block(rank_count, host_count, rank),
                                                   get_default_backup_host(rank_count, host_count, rank)}));
@@ -50,8 +46,8 @@ TEST(CopyPlan, APartitionIsOnItsOwnHostAndOnTheOneThatWouldTakeItOver) {
 TEST(CopyPlan, ThreeCopiesFollowTheDefaultPlacement) {
   constexpr int kRankCount = 4096;
   for (const int host_count : {64, 1000}) {
-    const auto plan = plan_copies(make_layout(kRankCount, host_count), std::vector<HostCopies>(host_count),
-                                  make_map(kRankCount, kRankCount), 3, true);
+    const auto plan =
+        plan_copies(make_layout(kRankCount, host_count), std::vector<HostCopies>(host_count), kRankCount, 3, true);
     for (int rank = 0; rank < kRankCount; ++rank) {
       ASSERT_THAT(find_hosts(plan, rank),
                   testing::UnorderedElementsAreArray(list_default_copy_hosts(kRankCount, host_count, rank)));
@@ -63,8 +59,8 @@ TEST(CopyPlan, EveryPartitionGetsItsCopiesForAnyCounts) {
   for (const std::uint64_t partition_count : {1, 5, 100}) {
     for (int host_count = 1; host_count < 20; ++host_count) {
       for (const std::size_t copy_count : {1, 2, 3, 30}) {
-        const auto plan = plan_copies(make_layout(23, host_count), std::vector<HostCopies>(host_count),
-                                      make_map(partition_count, 23), copy_count, true);
+        const auto plan = plan_copies(make_layout(23, host_count), std::vector<HostCopies>(host_count), partition_count,
+                                      copy_count, true);
         for (std::uint64_t partition = 0; partition < partition_count; ++partition) {
           ASSERT_EQ(find_hosts(plan, partition).size(), std::min<std::size_t>(copy_count, host_count));
         }
@@ -75,9 +71,9 @@ TEST(CopyPlan, EveryPartitionGetsItsCopiesForAnyCounts) {
 
 TEST(CopyPlan, OnlyTheCopiesOfADrainingHostMoveAndTheirLoadIsSpread) {
   HostLayout layout = make_layout(4096, 64);
-  const auto first_plan = plan_copies(layout, std::vector<HostCopies>(64), {4096, 4096}, 2, true);
+  const auto first_plan = plan_copies(layout, std::vector<HostCopies>(64), 4096, 2, true);
   layout.leaders[9].is_draining = true;
-  const auto plan = plan_copies(layout, make_copies(first_plan), {4096, 4096}, 2, false);
+  const auto plan = plan_copies(layout, make_copies(first_plan), 4096, 2, false);
   std::set<int> new_hosts;
   for (std::uint64_t partition = 0; partition < 4096; ++partition) {
     std::set<int> kept_hosts = find_hosts(first_plan, partition);

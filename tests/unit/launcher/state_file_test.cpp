@@ -71,7 +71,7 @@ protocol::DurableState make_version_1_state() {
       .former_hosts = {{2, 25, {.port = 7004}}},
       .idle_hosts = {{{3, 26, {.port = 7005}}, true}},
       .superseded_job_ids = {41},
-      .policy = {.records = {{2, 1, 27, 2, 28}},
+      .policy = {.penalties = {{2, 1, 27, 2, 28}},
                  .evictions = {{2, protocol::EvictionReason::kBrokenLink}},
                  .broken_links = {{1, 2, true}},
                  .silent_hosts = {{1, 29}}}};
@@ -253,7 +253,7 @@ TEST_F(StateFileTest, AFileWithTheNameOfAnEarlierReleaseKeepsItsVotes) {
   EXPECT_EQ(encode_fields(open_file().load_state()), encode_state(42));
 }
 
-// See journal/earlier-state-file-and-another-rendezvous.md.
+// See journal/bugs/membership/earlier-state-file-and-another-rendezvous.md.
 using KnownIssueStateFile = StateFileTest;
 
 TEST_F(KnownIssueStateFile, TheEndedJobsOfAnEarlierReleaseAreKnownAtEachRendezvous) {

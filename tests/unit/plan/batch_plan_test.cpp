@@ -35,7 +35,7 @@ TEST(BatchPlan, EverySizeUpToTheMaximumIsInPlaceAndWithinTheRoundBound) {
       for (std::uint64_t count = max_count; count > 0; count /= 5) {
         const CallShape shape = make_batch_shape(count, is_exact);
         verify_batch(layouts, shape);
-        EXPECT_TRUE(build_lane_program({layouts}, choose_plan({{layouts}}, shape), 0, 1, 0).is_in_place);
+        EXPECT_TRUE(build_lane_routine({layouts}, choose_plan({{layouts}}, shape), 0, 1, 0).is_in_place);
       }
     }
   }
@@ -63,7 +63,7 @@ TEST(BatchPlan, RoundRobinPlacementSendsOnlyBetweenGateways) {
   for (const bool is_exact : {true, false}) {
     const Verification verification = verify_batch(layouts, make_batch_shape(8, is_exact));
     EXPECT_LE(verification.counts.max_sent_vectors, 4 * 47);
-    for (const MessageRecord& message : verification.messages)
+    for (const MessageDescription& message : verification.messages)
       ASSERT_LT(std::max(message.sender, message.receiver), 64);
   }
 }

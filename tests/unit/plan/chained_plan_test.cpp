@@ -153,10 +153,10 @@ TEST(ChainedPlan, DividesTheApplicationsOfACostlyOperatorBetweenTwoLanes) {
   CostParameters takeover_costs = kMachineCosts;
   takeover_costs.lanes_per_core = 2;
   EXPECT_EQ(choose_plan({{layouts}, {}, takeover_costs}, shape).lane_shape, plan.lane_shape);
-  for (const std::vector<LaneProgram>& lanes : build_programs({layouts}, plan, 0)) {
-    for (const LaneProgram& program : lanes) {
+  for (const std::vector<LaneRoutine>& lanes : build_routines({layouts}, plan, 0)) {
+    for (const LaneRoutine& routine : lanes) {
       double application_count = 0;
-      for (const Instruction& instruction : program.instructions) {
+      for (const Instruction& instruction : routine.instructions) {
         if (applies_operator(instruction.opcode)) application_count += get_vector_share(plan, instruction);
       }
       EXPECT_LE(application_count, 2.15);
@@ -164,27 +164,27 @@ TEST(ChainedPlan, DividesTheApplicationsOfACostlyOperatorBetweenTwoLanes) {
   }
 }
 
-// Applies one mutation at a time to the program of endpoint 3, which owns slice 1 of 9.
+// Applies one mutation at a time to the routine of endpoint 3, which owns slice 1 of 9.
 class ChainedPlanMutation : public ::testing::Test {
  protected:
   void SetUp() override {
     shape_.application_ns = 1e9;
     plan_ = choose_plan({{layouts_}, {.radix = 3}, kMachineCosts}, shape_);
-    programs_ = build_programs({layouts_}, plan_, 0);
+    routines_ = build_routines({layouts_}, plan_, 0);
     ASSERT_EQ(plan_.endpoint_slice_count, 9);
     ASSERT_EQ(find_first(Opcode::kResolve).slices, (Range{1, 2}));
-    ASSERT_NO_THROW(verify_programs({layouts_}, plan_, programs_, shape_));
+    ASSERT_NO_THROW(verify_routines({layouts_}, plan_, routines_, shape_));
   }
 
-  LaneProgram& get_program(int lane = kNetworkLane) { return programs_[3][lane]; }
+  LaneRoutine& get_routine(int lane = kNetworkLane) { return routines_[3][lane]; }
   Plan& get_plan() { return plan_; }
 
   Instruction& find_first(Opcode opcode, int lane = kNetworkLane) {
-    return *std::ranges::find(get_program(lane).instructions, opcode, &Instruction::opcode);
+    return *std::ranges::find(get_routine(lane).instructions, opcode, &Instruction::opcode);
   }
 
   void expect_violation(const char* text) {
-    EXPECT_THAT([&] { verify_programs({layouts_}, plan_, programs_, shape_); },
+    EXPECT_THAT([&] { verify_routines({layouts_}, plan_, routines_, shape_); },
                 ::testing::ThrowsMessage<VerificationError>(::testing::HasSubstr(text)));
   }
 
@@ -192,7 +192,7 @@ class ChainedPlanMutation : public ::testing::Test {
   std::vector<EndpointLayout> layouts_ = make_block_layouts(144, 9);
   CallShape shape_ = make_chained_shape(36, Chaining::kRestrictedPrefixes);
   Plan plan_;
-  ProgramSet programs_;
+  RoutineSet routines_;
 };
 
 TEST_F(ChainedPlanMutation, EarlierSlicesOmitted) {
@@ -221,19 +221,19 @@ TEST_F(ChainedPlanMutation, SummaryOfTwoSlices) {
 }
 
 TEST_F(ChainedPlanMutation, SummarySentWithTheExtentOfAVector) {
-  std::ranges::find(get_program().instructions, kSummarySlices, &Instruction::slices)->slices = {};
+  std::ranges::find(get_routine().instructions, kSummarySlices, &Instruction::slices)->slices = {};
   expect_violation("with the extent of another kind of value");
 }
 
 TEST_F(ChainedPlanMutation, SwappedCarriesAndReports) {
   Instruction& resolve = find_first(Opcode::kResolve);
-  std::swap(resolve.result, get_program().message_values[resolve.first_value]);
+  std::swap(resolve.result, get_routine().message_values[resolve.first_value]);
   expect_violation("neither both vectors nor both summaries");
 }
 
 TEST_F(ChainedPlanMutation, ReportsOverTheTotals) {
   const Instruction& resolve = find_first(Opcode::kResolve);
-  get_program().message_values[resolve.first_value] = resolve.upper;
+  get_routine().message_values[resolve.first_value] = resolve.upper;
   expect_violation("is also an operand or the result");
 }
 

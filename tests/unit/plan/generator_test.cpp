@@ -118,8 +118,8 @@ TEST(AllGather, AnyEndpointHoldsTheValuesOfAnyMessage) {
                     .payload = payload,
                     .lane_shape = lane_shape};
     for (int endpoint = 0; endpoint < topology.get_endpoint_count(); ++endpoint) {
-      const LaneProgram program = build_lane_program(topology, plan, 0, endpoint, kNetworkLane);
-      for (const Instruction& instruction : program.instructions) {
+      const LaneRoutine routine = build_lane_routine(topology, plan, 0, endpoint, kNetworkLane);
+      for (const Instruction& instruction : routine.instructions) {
         if (instruction.opcode == Opcode::kSend || instruction.opcode == Opcode::kReceive) {
           const int receiver = instruction.opcode == Opcode::kSend ? instruction.peer : endpoint;
           const GatherMessage message =
@@ -128,7 +128,7 @@ TEST(AllGather, AnyEndpointHoldsTheValuesOfAnyMessage) {
           const int offset = count_gathered_values(topology, plan, message.first_endpoint);
           std::rotate(expected.begin(), expected.begin() + offset, expected.end());
           expected.resize(instruction.value_count);
-          const auto first = program.message_values.begin() + instruction.first_value;
+          const auto first = routine.message_values.begin() + instruction.first_value;
           EXPECT_EQ(std::vector(first, first + instruction.value_count), expected);
         }
       }

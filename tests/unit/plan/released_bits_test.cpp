@@ -18,7 +18,7 @@ class Digest {
 
 // Of the parenthesisation of every prefix and of the total.
 std::uint64_t compute_digest(const Topology& topology, const CallShape& shape, const Plan& plan, int variant) {
-  const Verification verification = verify_programs(topology, plan, build_programs(topology, plan, variant), shape);
+  const Verification verification = verify_routines(topology, plan, build_routines(topology, plan, variant), shape);
   Digest digest;
   for (const std::uint64_t hash : verification.prefix_hashes) digest.add(hash);
   for (const std::uint64_t hash : verification.total_hashes) digest.add(hash);

@@ -1,4 +1,4 @@
-// Calls that exceed the round bound although a plan within it exists; see journal/promise-limits.md.
+// Calls that exceed the round bound although a plan within it exists; see journal/decisions/promise-limits.md.
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 

@@ -26,15 +26,15 @@ class AssignedTasksTest : public testing::Test {
 };
 
 TEST_F(AssignedTasksTest, ATaskOfASlowHostIsRepeatedUnlessItEndsSoon) {
-  tasks_.add_holder(0, 1, 0s);
-  tasks_.add_holder(1, 2, 0s);
+  tasks_.add_assignee(0, 1, 0s);
+  tasks_.add_assignee(1, 2, 0s);
   EXPECT_EQ(find_slow_task(100ms), 1);
   tasks_.remove_task(0);
   EXPECT_EQ(find_slow_task(1000ms), std::nullopt);
 }
 
 TEST_F(AssignedTasksTest, ATaskOfAFastHostIsRepeatedOnceItIsOverdue) {
-  tasks_.add_holder(0, 1, 0s);
+  tasks_.add_assignee(0, 1, 0s);
   EXPECT_EQ(find_slow_task(400ms), std::nullopt);
   EXPECT_EQ(find_slow_task(500ms), 0);
   EXPECT_EQ(find_slow_task(500ms, TaskLocality::kUnavailable), std::nullopt);
@@ -43,12 +43,12 @@ TEST_F(AssignedTasksTest, ATaskOfAFastHostIsRepeatedOnceItIsOverdue) {
 }
 
 TEST_F(AssignedTasksTest, ATaskHasAtMostTwoHostsAndWaitsAgainOnlyWithoutAny) {
-  tasks_.add_holder(0, 1, 0s);
-  tasks_.add_holder(0, 2, 1s);
+  tasks_.add_assignee(0, 1, 0s);
+  tasks_.add_assignee(0, 2, 1s);
   EXPECT_EQ(find_slow_task(10s), std::nullopt);
-  EXPECT_FALSE(tasks_.remove_holder(0, 1));
+  EXPECT_FALSE(tasks_.remove_assignee(0, 1));
   EXPECT_EQ(find_slow_task(10s), 0);
-  EXPECT_TRUE(tasks_.remove_holder(0, 2));
+  EXPECT_TRUE(tasks_.remove_assignee(0, 2));
   EXPECT_FALSE(tasks_.contains(0));
 }
 

@@ -199,7 +199,7 @@ Result ModelFileSystem::read_at(int descriptor, std::uint64_t offset, std::span<
   return run_operation([&]() -> Result {
     if (const int error = descriptors_.at(descriptor)->read_error; error != 0) return -error;
     if (direct_descriptors_.contains(descriptor)) {
-      if (offset % storage::kDirectIoAlignment != 0 || buffer.size() % storage::kDirectIoAlignment != 0) return -EINVAL;
+      if (offset % kDirectIoAlignment != 0 || buffer.size() % kDirectIoAlignment != 0) return -EINVAL;
       const std::vector<std::byte> bytes = descriptors_.at(descriptor)->read_device(offset, buffer.size());
       return std::ranges::copy(bytes, buffer.begin()).out - buffer.begin();
     }

@@ -4,6 +4,7 @@
 #include <future>
 
 #include "storage/output_store.hpp"
+#include "system/random_id.hpp"
 #include "unit/storage/model_file_system.hpp"
 #include "unit/storage/thread_group.hpp"
 
@@ -66,7 +67,7 @@ class ModelJob {
   void kill_host(int host, std::function<void()> before_restart);
   void kill_job();
   // For `before_restart`: later processes have another launch id.
-  void replace_launcher() { launch_id_ = storage::generate_unique_id(); }
+  void replace_launcher() { launch_id_ = generate_random_id(); }
   // Lets them complete all file operations that they had queued. Returns at once.
   void continue_stopped_processes();
   void wait_for_stopped_processes();
@@ -105,7 +106,7 @@ class ModelJob {
   void expect_missing_output(const Process& process, std::uint64_t end_step) const;
   storage::SignalActions exchange_signals(Process& process, std::uint64_t& delayed_signals);
 
-  std::uint64_t launch_id_ = storage::generate_unique_id();
+  std::uint64_t launch_id_ = generate_random_id();
   std::mutex mutex_;  // For the members that a fault uses.
   std::map<std::pair<std::uint32_t, std::uint64_t>, std::function<int()>> faults_;
   std::vector<std::uint64_t> operation_counts_;

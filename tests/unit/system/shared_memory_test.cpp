@@ -70,7 +70,7 @@ TEST(SharedMemory, IsSparseInAProcessThatLocksFutureMappings) {
   EXPECT_EXIT(exit_after_locking_memory(MCL_FUTURE), testing::ExitedWithCode(0), "");
 }
 
-// See journal/mlockall-populated-shared-memory.md.
+// See journal/bugs/mpi/mlockall-populated-shared-memory.md.
 TEST(KnownIssueSharedMemory, IsSparseAfterTheProcessLocksItsCurrentMappings) {
   // The kernel refuses empty flags.
   if (::mlockall(0) == 0) GTEST_SKIP() << "not applicable: the sanitizer ignores mlockall";

@@ -3,6 +3,7 @@
 #include <fstream>
 #include <set>
 
+#include "system/random_id.hpp"
 #include "unit/transport/test_support.hpp"
 
 namespace rankscan::transport {

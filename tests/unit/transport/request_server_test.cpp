@@ -213,7 +213,7 @@ TEST_F(RequestServerTest, ConnectionsWithoutTheKeyNeitherDelayNorReplaceAClient)
 
 using KnownIssueRequestServer = RequestServerTest;
 
-// See journal/connections-without-the-key.md.
+// See journal/bugs/network/connections-without-the-key.md.
 TEST_F(KnownIssueRequestServer, ARecordedGreetingReplacesNoClient) {
   start_server(1);
   const std::string recording = echo_through_relay("recorded")[0];

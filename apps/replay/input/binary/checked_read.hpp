@@ -12,7 +12,7 @@
 #include "base/bytes.hpp"
 #include "rankscan/affine.hpp"
 #include "replay/hash.hpp"
-#include "replay/input/file.hpp"
+#include "system/file.hpp"
 
 namespace rankscan::replay {
 

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "replay/input/event_batch.hpp"
-#include "replay/input/file.hpp"
+#include "system/file.hpp"
 
 namespace rankscan::replay {
 

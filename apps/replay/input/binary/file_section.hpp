@@ -6,7 +6,7 @@
 #include <span>
 #include <vector>
 
-#include "replay/input/file.hpp"
+#include "system/file.hpp"
 
 namespace rankscan::replay {
 

@@ -9,7 +9,7 @@
 #include "replay/input/binary/fingerprint.hpp"
 #include "replay/input/binary/segment_file.hpp"
 #include "replay/input/event_stream.hpp"
-#include "replay/input/file.hpp"
+#include "system/file.hpp"
 
 namespace rankscan::replay {
 

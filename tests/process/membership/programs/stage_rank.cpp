@@ -13,7 +13,7 @@
 #include <rankscan/rankscan.hpp>
 #include <thread>
 
-#include "base/relocatable_scope.hpp"
+#include "context/relocatable_scope.hpp"
 
 namespace {
 

@@ -27,7 +27,7 @@ TEST(LateOutcome, ARankWithoutAnAgentReturnsTheRemoteDecisionWithinTheTimeout) {
   EXPECT_LE(host.now, kTimeoutNs);
 }
 
-// See journal/stopped-agent.md.
+// See journal/bugs/calls/stopped-agent.md.
 TEST(KnownIssueLateOutcome, ARankWithoutAnAgentFinishesACallThatOtherHostsHaveCommitted) {
   ReducingHost host({.host_count = 2});
   host.remote_decision = {.commit_index = 1, .code = StatusCode::kRankFailed};
@@ -44,7 +44,7 @@ TEST(KnownIssueLateOutcome, ARankWithoutAnAgentOrATimeoutReturnsTheRemoteDecisio
   EXPECT_EQ(wait_for_status_code(host), StatusCode::kRankFailed);
 }
 
-// See journal/late-return-without-a-core.md. The rank runs at the instant of its timeout too.
+// See journal/bugs/calls/late-return-without-a-core.md. The rank runs at the instant of its timeout too.
 TEST(KnownIssueLateOutcome, ARankThatWaitsLongForACoreReturnsWithinTheTimeout) {
   ReducingHost prompt_host({.host_count = 2});
   ASSERT_EQ(wait_for_status_code(prompt_host), StatusCode::kNoQuorum);
@@ -54,7 +54,7 @@ TEST(KnownIssueLateOutcome, ARankThatWaitsLongForACoreReturnsWithinTheTimeout) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(host.now, kTimeoutNs), "host.now");
 }
 
-// See journal/survivors.md. Host 0 receives no datagram of the call, and repairs it with 7 applications.
+// See journal/decisions/survivors.md. Host 0 receives no datagram of the call, and repairs it with 7 applications.
 TEST(KnownIssueLateOutcome, ARepairUnderSurvivorsEndsWithinTheTimeout) {
   constexpr int kHostCount = 8;
   std::deque<ReducingHost> hosts;

@@ -72,7 +72,7 @@ TEST_F(PlanCacheTest, EqualCallsWithDifferentPlansMismatch) {
   EXPECT_NE(tree_cache.find_plan(make_call(1)).hash, butterfly_cache.find_plan(make_call(1)).hash);
 }
 
-TEST_F(PlanCacheTest, ARankWithoutTheLaneProgramKnowsItsOutputSlots) {
+TEST_F(PlanCacheTest, ARankWithoutTheLaneRoutineKnowsItsOutputSlots) {
   constexpr int kLeader = 64;
   constexpr int kRankIndex = 5;
   PlanCache leader_cache(make_context(), kLeader);
@@ -82,12 +82,12 @@ TEST_F(PlanCacheTest, ARankWithoutTheLaneProgramKnowsItsOutputSlots) {
   for (const Collective collective : {Collective::kExclusiveScan, Collective::kExclusiveScanWithTotal,
                                       Collective::kInclusiveScan, Collective::kReduce, Collective::kAllReduce}) {
     call.collective = collective;
-    const plan::LaneProgram& program = leader_cache.find_plan(call).programs.at(0);
+    const plan::LaneRoutine& routine = leader_cache.find_plan(call).routines.at(0);
     const CachedPlan& cached = cache.find_plan(call);
-    EXPECT_TRUE(cached.programs.empty());
+    EXPECT_TRUE(cached.routines.empty());
     EXPECT_EQ(cached.first_outputs.prefix,
-              program.prefixes.empty() ? plan::ValueRef::kAbsent : program.prefixes[kRankIndex].slot);
-    EXPECT_EQ(cached.first_outputs.total, program.total.slot);
+              routine.prefixes.empty() ? plan::ValueRef::kAbsent : routine.prefixes[kRankIndex].slot);
+    EXPECT_EQ(cached.first_outputs.total, routine.total.slot);
   }
 }
 

@@ -31,7 +31,7 @@ TEST(TurnProgress, TheRankWithTheTurnIsLateOnlyIfAnotherLaneIsAhead) {
     turns.set_wait(rank == 0 ? TurnWait::kFollowers : TurnWait::kPreviousRank);
   }
   lane.entered_executions[1] = 1;
-  EXPECT_EQ(control.sample_progress().turn_holders, std::vector{2});
+  EXPECT_EQ(control.sample_progress().turn_owners, std::vector{2});
   EXPECT_TRUE(control.sample_progress().late_ranks.empty());
 
   for (int index = 0; index < 3; ++index) region.get_lane(0, 1).entered_executions[index] = 1;

@@ -144,7 +144,7 @@ TEST_F(FailedSubgroup, RefusesAHostWithinTheLingerTime) {
   EXPECT_EQ(hosts[1].refusals.size(), 2U);
 }
 
-// See journal/late-member-missed-a-refusal.md.
+// See journal/bugs/calls/late-member-missed-a-refusal.md.
 TEST_F(KnownIssueFailedSubgroup, RefusesAHostAfterTheLingerTime) {
   attach_rank(0, kSubgroupId);
   ASSERT_EQ(hosts[0].refusals.size(), 1U);

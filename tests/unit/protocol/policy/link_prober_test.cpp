@@ -73,7 +73,7 @@ TEST(LinkProber, ALinkThatPassesOneProbeInTenIsBroken) {
   EXPECT_THAT(links, ElementsAre(BrokenLink{3, 4, true}));
 }
 
-// See journal/lossy-link.md.
+// See journal/bugs/membership/lossy-link.md.
 TEST(KnownIssueLinkProber, ALinkThatPassesOneProbeInThreeIsBroken) {
   int probe_count = 0;
   const std::vector<BrokenLink> links = ProbingRing(8).find_links([&](const LinkProbe& probe) {

@@ -48,14 +48,14 @@ class Policy : public testing::Test {
 
   PolicyDecision decide_after(Nanoseconds delay_ns) {
     now += delay_ns;
-    HostSurvey survey{.quorum_time = quorum_time};
+    PollResult poll_result{.quorum_time = quorum_time};
     for (const auto& [host_id, response] : responses) {
-      (membership.find_host(host_id) ? survey.hosts : survey.spares).push_back(&response);
+      (membership.find_host(host_id) ? poll_result.hosts : poll_result.spares).push_back(&response);
     }
     for (const Peer& peer : membership.hosts) {
-      if (!responses.contains(peer.host_id)) survey.silent_hosts[peer.host_id] = election_time;
+      if (!responses.contains(peer.host_id)) poll_result.silent_hosts[peer.host_id] = election_time;
     }
-    return policy->make_decision(now, survey);
+    return policy->make_decision(now, poll_result);
   }
 
   PolicyDecision drain_hosts(const std::vector<int>& host_ids) {
@@ -366,13 +366,13 @@ TEST(PolicyState, EachQuarantineIsTwiceAsLongUpToTheMaximum) {
   Nanoseconds expected_ns = kFirstQuarantineNs;
   for (int count = 0; count < 100; ++count) {
     state.add_eviction({3, EvictionReason::kBrokenLink});
-    ASSERT_EQ(state.get_record(3).quarantine_ns, expected_ns);
+    ASSERT_EQ(state.get_penalty(3).quarantine_ns, expected_ns);
     state = state.make_successor(expected_ns);
-    ASSERT_EQ(state.get_record(3).quarantine_ns, 0);
+    ASSERT_EQ(state.get_penalty(3).quarantine_ns, 0);
     expected_ns = std::min(2 * expected_ns, kMaxQuarantineNs);
   }
   state.add_eviction({4, EvictionReason::kDrain});
-  EXPECT_THAT(state.records, SizeIs(1));
+  EXPECT_THAT(state.penalties, SizeIs(1));
   EXPECT_EQ(decode_fields<PolicyState>(encode_fields(state)), state);
 }
 

@@ -153,7 +153,7 @@ StatusCode decide_after_removal(const std::vector<int>& adopting_hosts) {
 
 TEST(OverlayChange, ARemovedHostNoLongerCounts) { EXPECT_EQ(decide_after_removal({0, 1, 2, 3}), StatusCode::kTimeout); }
 
-// See journal/sealed-overlay.md.
+// See journal/bugs/membership/sealed-overlay.md.
 TEST(KnownIssueOverlayChange, ARemovedHostNoLongerCountsAlthoughAVoterHasMissedTheRemoval) {
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(decide_after_removal({0, 1, 2}), StatusCode::kNoQuorum), "kNoQuorum");
 }
@@ -278,13 +278,13 @@ TEST(OverlayChange, ViewChangesThatRaceWithAThirdVoterHaveOneDecision) {
 
     const int lost_host = seed % 3;
     const ConsensusState& state = cluster.hosts[1].view_changes.at(scenario.subgroup)->get_state();
-    const bool has_seal =
-        (state.is_sealed() && state.voters.contains(0)) || cluster.hosts[1].overlay_indexes.at(scenario.subgroup) == 2;
+    const bool has_fence =
+        (state.is_fenced() && state.voters.contains(0)) || cluster.hosts[1].overlay_indexes.at(scenario.subgroup) == 2;
     const StatusCode code = scenario.decide_without_host(lost_host, lost_host == 1 ? 0 : 1);
-    if (lost_host != 0 || has_seal) {
+    if (lost_host != 0 || has_fence) {
       ASSERT_THAT(code, testing::AnyOf(StatusCode::kTimeout, StatusCode::kRankFailed));
     }
-    replaced_tie_breaker_count += lost_host == 0 && has_seal ? 1 : 0;
+    replaced_tie_breaker_count += lost_host == 0 && has_fence ? 1 : 0;
     cluster.is_link_up = [](int, int) { return true; };
     cluster.run_for(2 * cluster.get_view_change_timeout());
     std::set<std::string> messages;
@@ -299,14 +299,15 @@ TEST(OverlayChange, ViewChangesThatRaceWithAThirdVoterHaveOneDecision) {
   EXPECT_GT(replaced_tie_breaker_count, kSeedCount / 20);
 }
 
-// All three hosts have the membership, and host 0 is lost together with its seal of the earlier overlay.
+// All three hosts have the membership, and host 0 is lost together with its fence of the earlier overlay.
 TEST(KnownIssueOverlayChange, AThirdVoterReplacesATieBreakerWhoseSealReachedNoHost) {
   ThirdVoterScenario scenario;
   scenario.add_third_voter({0, 1, 2});
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(scenario.decide_without_host(0, 1), StatusCode::kNoQuorum), "kNoQuorum");
 }
 
-// Two successive memberships have the third voter, and all hosts stay connected. See journal/sealed-overlay.md.
+// Two successive memberships have the third voter, and all hosts stay connected. See
+// journal/bugs/membership/sealed-overlay.md.
 TEST(KnownIssueOverlayChange, AHostThatSkipsTheMembershipWhichAddsAThirdVoterDecides) {
   const auto decide_on_host_one = [](std::optional<std::size_t> skipped_overlay_index) {
     ThirdVoterScenario scenario;

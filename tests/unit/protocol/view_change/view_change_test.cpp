@@ -118,7 +118,7 @@ TEST(ViewChange, AllHostsAgreeOnSlowLinksIfOneFreezesOnAMessage) {
   }
 }
 
-// The calibration reports at most 125 ms. See journal/late-report-on-slow-links.md.
+// The calibration reports at most 125 ms. See journal/bugs/network/late-report-on-slow-links.md.
 TEST(KnownIssueViewChange, AllHostsAgreeOnLinksSlowerThanTheCalibrationLimit) {
   ViewChangeCluster cluster(3, 0, 0, 125 * kMillisecond);
   cluster.hop_ns = 200 * kMillisecond;
@@ -128,7 +128,7 @@ TEST(KnownIssueViewChange, AllHostsAgreeOnLinksSlowerThanTheCalibrationLimit) {
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(cluster.get_decision(0).code, StatusCode::kNoQuorum), "kNoQuorum");
 }
 
-// See journal/lost-host-on-slow-links.md.
+// See journal/bugs/network/lost-host-on-slow-links.md.
 TEST(KnownIssueViewChange, MajorityAgreesOnLinksOf120Milliseconds) {
   ViewChangeCluster cluster(3, 0, 0, 120 * kMillisecond);
   cluster.hop_ns = 120 * kMillisecond;
@@ -141,7 +141,7 @@ TEST(KnownIssueViewChange, MajorityAgreesOnLinksOf120Milliseconds) {
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(cluster.get_decision(0).code, StatusCode::kNoQuorum), "kNoQuorum");
 }
 
-// The last host has only its link to `peer`. See journal/live-host-outside-the-overlay.md.
+// The last host has only its link to `peer`. See journal/bugs/membership/live-host-outside-the-overlay.md.
 TEST(KnownIssueViewChange, AHostWithOneLinkTakesPartInTheDecision) {
   constexpr int kLastHost = 15;
   int excluded_count = 0;
@@ -415,7 +415,7 @@ Nanoseconds measure_call_duration(int subgroup_count) {
   return ViewChangeCluster::kCallDeadlineNs + cluster.hosts[0].decision_times.at(subgroup_count);
 }
 
-// See journal/many-subgroups-no-quorum.md.
+// See journal/bugs/calls/many-subgroups-no-quorum.md.
 TEST(KnownIssueSubgroupViewChange, MoreThan32ViewChangesEndWithinTheTimeout) {
   constexpr Nanoseconds kTimeoutNs = EpochSettings().timeout_ns;
   ASSERT_LE(measure_call_duration(32), kTimeoutNs);

@@ -1,4 +1,4 @@
-#include "replay/input/file.hpp"
+#include "system/file.hpp"
 
 #include <gtest/gtest.h>
 #include <sys/mman.h>

@@ -4,7 +4,7 @@
 #include <span>
 #include <string_view>
 
-#include "replay/input/file.hpp"
+#include "system/file.hpp"
 
 namespace rankscan::replay {
 

@@ -1,0 +1,18 @@
+// What a subcommand whose ranks run its own program adds to the launcher. All of it is optional.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+
+namespace rankscan::agent {
+
+struct JobExtensions {
+  // These two pass a short text from the host that declares the job complete to all hosts, as part of the outcome.
+  // They run in the process of an agent, any number of times.
+  std::function<std::string()> read_result_summary;
+  std::function<void(const std::string&)> write_result_summary;
+  std::optional<std::string> executable;  // If given, the first argument is only the ranks' argv[0].
+};
+
+}  // namespace rankscan::agent

@@ -1,0 +1,132 @@
+#include "loop/output/loop_output.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <stdexcept>
+#include <thread>
+
+#include "base/duration.hpp"
+#include "context/loop_state.hpp"
+#include "input/local_cells.hpp"
+#include "loop/configuration_check.hpp"
+#include "loop/output/output_report.hpp"
+#include "system/diagnostic.hpp"
+
+namespace rankscan::loop {
+namespace {
+
+storage::InputAccess make_input_access(const DataSet& input) {
+  return {.list_hosts = [input] { return input::list_input_hosts(*input.get_state()); },
+          .make_cell_reader = [input] { return input::make_local_cell_reader(*input.get_state()); }};
+}
+
+}  // namespace
+
+std::uint64_t LoopOutput::open(std::uint64_t initial_checksum) {
+  const StepLoopOptions& options = context_.options;
+  if (options.output.directory.empty()) return options.step_count;
+  if (!context_.store) {
+    context_.store = std::make_unique<storage::OutputStore>(
+        context_.communicator,
+        extend_identity(options.output, context_.operation.get_vector_operator(), initial_checksum), options.step_count,
+        context_.partitions.get_map(), directory_key_,
+        options.input ? make_input_access(*options.input) : storage::InputAccess());
+  }
+  const std::uint64_t max_step = context_.store->open().begin;
+  context_.record_missing_output(context_.store->get_missing_output());
+  machine_signal_.reset();
+  if (context_.store->needs_machines())
+    machine_signal_.emplace(detail::get_loop_state(context_.communicator).reporter, LoopSignal::kNeedsIdleHosts);
+  return max_step;
+}
+
+Snapshot LoopOutput::load_later_state(Snapshot snapshot, std::uint64_t max_step) {
+  if (!context_.store || snapshot.step >= std::min(max_step, context_.store->get_max_checkpoint_step()))
+    return snapshot;
+  const std::optional<storage::Checkpoint> checkpoint = context_.store->load_checkpoint(max_step);
+  if (!checkpoint || checkpoint->step <= snapshot.step) return snapshot;
+  Snapshot stored = decode_checkpoint_state(checkpoint->step, checkpoint->state);
+  if (stored.carry.size() != context_.operation.get_vector_bytes()) {
+    throw std::runtime_error(fmt::format("the checkpoint in {} belongs to another run: its carry has {} bytes, not {}",
+                                         context_.options.output.directory.string(), stored.carry.size(),
+                                         context_.operation.get_vector_bytes()));
+  }
+  return stored;
+}
+
+bool LoopOutput::commit(const Snapshot& result, const RepeatSteps& repeat_steps) {
+  if (!context_.store) return true;
+  if (machine_signal_ && wait_for_halt_request(result)) return false;
+  while (true) {
+    const storage::StepRange steps =
+        try_commit(make_checkpoint(*context_.store, result), !context_.options.checks_output_after_finish);
+    context_.record_missing_output(context_.store->get_missing_output());
+    if (steps.is_empty()) break;
+    // An estimate, which takes the gaps to be spread evenly over `steps`.
+    context_.update_repair = [&store = *context_.store, &progress = context_.progress, steps] {
+      const storage::StepRange remaining{std::max(store.get_next_step(), steps.begin), steps.end};
+      progress.missing_output_count = static_cast<std::uint64_t>(__uint128_t{store.get_missing_output().extent_count} *
+                                                                 remaining.get_length() / steps.get_length());
+    };
+    const bool is_repeated = repeat_steps(steps);
+    context_.update_repair = nullptr;
+    if (!is_repeated) return false;
+  }
+  record_saved_step_count(result.step);
+  return true;
+}
+
+// The job gives ranks to a host that joins, for which it halts the loop. Returns false if none has joined in time.
+bool LoopOutput::wait_for_halt_request(const Snapshot& result) {
+  save(result);
+  const std::chrono::nanoseconds timeout = context_.options.output.io_timeout;
+  if (context_.communicator.rank() == 0) {
+    print_diagnostic(
+        fmt::format("warning: waiting up to {} (--io-timeout) for a host that can store a copy of the output",
+                    format_duration(timeout.count())));
+  }
+  enum : std::uint8_t { kWaiting, kTimedOut, kHalting };
+  const std::unique_ptr<storage::RankGroup> group = storage::make_rank_group(context_.communicator);
+  std::uint64_t state = kWaiting;
+  for (const auto start_time = std::chrono::steady_clock::now(); state == kWaiting;) {
+    std::this_thread::sleep_for(storage::get_max_blocking_time(context_.communicator.get_timeout()));
+    state = std::chrono::steady_clock::now() - start_time < timeout ? kWaiting : kTimedOut;
+    state = group->reduce_max(context_.poll_halt_request() ? std::uint64_t{kHalting} : state);
+  }
+  return state == kHalting;
+}
+
+bool LoopOutput::validate_commit(bool is_final) { return !context_.store || try_commit({}, is_final).is_empty(); }
+
+void LoopOutput::save(const Snapshot& state) {
+  if (!context_.store) return;
+  const bool is_saved = context_.store->save(make_checkpoint(*context_.store, state));
+  context_.record_missing_output(context_.store->get_missing_output());
+  record_saved_step_count(is_saved ? state.step : context_.progress.saved_step_count);
+}
+
+// After the commit, the job fails at its end if it has lost all disks of one copy set.
+storage::StepRange LoopOutput::try_commit(storage::Checkpoint checkpoint, bool is_final) {
+  const storage::StepRange steps = context_.store->commit(std::move(checkpoint));
+  if (steps.is_empty())
+    report_copy_sets(context_.communicator, *context_.store, context_.options.output.directory, !is_final);
+  return steps;
+}
+
+bool LoopOutput::report_disk_failure() {
+  const detail::LoopState& state = detail::get_loop_state(context_.communicator);
+  if (disk_failure_signal_ || state.is_subgroup || context_.communicator.get_host_count() == 1 || !context_.store ||
+      !context_.store->has_local_disk_failed()) {
+    return false;
+  }
+  disk_failure_signal_.emplace(state.reporter, LoopSignal::kDiskFailure);
+  return true;
+}
+
+void LoopOutput::record_saved_step_count(std::uint64_t step_count) {
+  context_.progress.saved_step_count = step_count;
+  context_.notify_progress();
+}
+
+}  // namespace rankscan::loop

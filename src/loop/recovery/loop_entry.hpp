@@ -1,0 +1,72 @@
+// The first calls of every attempt of a loop. They establish that all ranks are in the same loop of their program,
+// before any rank uses a snapshot or opens a file.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "loop/configuration_check.hpp"
+#include "loop/recovery/position_exchange.hpp"
+#include "loop/recovery/result_log.hpp"
+
+namespace rankscan::loop {
+
+// While it exists, the loops of this thread call `callback` before their first call after each recovery. It repeats the
+// collective calls that a restarted rank makes before it reaches the loop. Both make them in a detail::ExchangeScope.
+class ScopedRecoveryCallback {
+ public:
+  explicit ScopedRecoveryCallback(std::function<void()> callback);
+  ScopedRecoveryCallback(const ScopedRecoveryCallback&) = delete;
+  ScopedRecoveryCallback& operator=(const ScopedRecoveryCallback&) = delete;
+  ~ScopedRecoveryCallback();
+};
+
+// One call of a loop, through all its attempts.
+class LoopEntry {
+ public:
+  // Throws std::invalid_argument if a restarted rank could take this loop for an earlier one.
+  LoopEntry(Communicator& communicator, LoopConfiguration configuration, std::span<const std::byte> initial_carry);
+
+  // Returns false if the loop has already ended on other ranks. Otherwise it passes outcomes to the ranks that are in
+  // earlier loops, and returns once all ranks have reached this loop with the same configuration. Throws Error on all
+  // ranks.
+  [[nodiscard]] bool enter_loop();
+  void record_last_step() { has_run_all_steps_ = true; }
+  // This rank has reached the loop's final barrier, and only timeouts have followed. enter_loop() clears it unless all
+  // ranks have it.
+  void set_delivered(bool is_delivered) { is_delivered_ = is_delivered; }
+  [[nodiscard]] bool is_delivered() const { return is_delivered_; }
+  // `outcome` has the outcome of the last attempt, and needs no key. Returns the loop's outcome, or throws its failure.
+  const LoopOutcome& leave_loop(LoopOutcome outcome);
+
+  // Rank 0's, once enter_loop() has returned true.
+  [[nodiscard]] const std::vector<std::byte>& get_initial_carry() const { return initial_carry_; }
+  [[nodiscard]] bool has_entered() const { return index_.has_value(); }
+  [[nodiscard]] bool has_run_all_steps() const { return has_run_all_steps_; }
+  // Another rank has called restore_mark(), so the loop must return its transient failure to the program.
+  [[nodiscard]] bool must_rewind() const { return must_rewind_; }
+
+ private:
+  PositionSummary offer_position();
+  void transfer_outcomes(const OfferRange<LoopEntryOffer>& range);
+  void share_initial_carry(const PositionSummary& summary);
+
+  Communicator& communicator_;
+  ResultLog& log_;
+  LoopConfiguration configuration_;
+  std::vector<std::byte> initial_carry_;
+  std::uint64_t initial_hash_;          // Of its bytes.
+  std::uint64_t recovery_count_;        // Of the communicator, when the program called the loop.
+  std::optional<std::uint64_t> index_;  // In the log, once this rank has entered the loop or found its outcome.
+  // Set if the loop equals an earlier one. Only the path to its call then tells a retry from the next loop.
+  std::optional<std::uint64_t> repetition_path_;
+  bool has_initial_carry_ = false;
+  bool has_run_all_steps_ = false;
+  bool is_delivered_ = false;
+  bool must_rewind_ = false;
+};
+
+}  // namespace rankscan::loop

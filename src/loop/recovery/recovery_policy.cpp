@@ -1,0 +1,78 @@
+#include "loop/recovery/recovery_policy.hpp"
+
+#include <fmt/core.h>
+
+#include <stdexcept>
+#include <string>
+
+namespace rankscan::loop {
+namespace {
+
+// A step that is longer than the timeout fails in every attempt.
+constexpr int kMaxTimeoutCount = 10;
+// A restarted rank that has not learned the step yet leaves the report to the ranks that know it, if there are any.
+constexpr int kMaxTimeoutCountWithoutStep = kMaxTimeoutCount + 2;
+
+// The code also reports a live rank that has left the epoch after kNoQuorum.
+bool is_process_lost(const Status& failure) {
+  return failure.code() == StatusCode::kRankFailed && failure.cause() != FailureCause::kRecoverCalled;
+}
+
+bool is_recovery_refused_by_closure(const Status& failure) {
+  return failure.code() == StatusCode::kUnavailable && failure.cause() == FailureCause::kCommunicatorClosed;
+}
+
+}  // namespace
+
+Status append_to_message(const Status& failure, std::string_view text) {
+  return {failure.code(),
+          failure.cause(),
+          failure.message() + std::string(text),
+          failure.sequence(),
+          {failure.failed_ranks().begin(), failure.failed_ranks().end()}};
+}
+
+void RecoveryPolicy::record_start(std::uint64_t first_step) {
+  if (first_step > first_step_) timeout_count_ = 0;
+  first_step_ = first_step;
+}
+
+void RecoveryPolicy::record_missing_output(std::uint64_t missing_count) {
+  if (missing_count < missing_count_) timeout_count_ = 0;
+  missing_count_ = missing_count;
+}
+
+void RecoveryPolicy::record_hosts(std::uint64_t host_set_id) {
+  if (host_set_id != host_set_id_) timeout_count_ = 0;
+  host_set_id_ = host_set_id;
+}
+
+bool RecoveryPolicy::should_recover(const Status& failure, std::uint64_t step) {
+  if (is_subgroup_ && is_process_lost(failure)) return false;
+  timeout_count_ = failure.code() == StatusCode::kTimeout ? timeout_count_ + 1 : 0;
+  if (timeout_count_ < (first_step_ ? kMaxTimeoutCount : kMaxTimeoutCountWithoutStep)) return true;
+  const bool has_other_cause =
+      failure.cause() == FailureCause::kBrokenLink || failure.cause() == FailureCause::kRecoveryRequested;
+  // The cause comes last, because the message of a failed call has a limited length.
+  throw std::runtime_error(
+      fmt::format("{} consecutive attempts timed out {}{}; the last failure: {}", timeout_count_,
+                  first_step_ ? fmt::format("at step {}", step) : "before the ranks agreed on a step",
+                  has_other_cause ? "" : "; raise --timeout, or use more and shorter steps", failure.message()));
+}
+
+Status RecoveryPolicy::explain_failure(const Status& failure, bool is_outside_steps) const {
+  if (!is_subgroup_ || !(is_process_lost(failure) || failure.code() == StatusCode::kUnavailable)) return failure;
+  // The others have closed the subgroup because the call before the loop has failed only there, or because the loop has
+  // returned only there. They wait on the job's communicator.
+  if (is_outside_steps && is_recovery_refused_by_closure(failure))
+    return {StatusCode::kRankFailed, failure.cause(), failure.message()};
+  // The rank was lost while the others recovered from a timeout. The job's communicator can replace it all the same.
+  const bool is_lost_in_recovery =
+      failure.code() == StatusCode::kUnavailable && failure.cause() == FailureCause::kMemberLost;
+  return append_to_message(
+      is_lost_in_recovery ? Status(StatusCode::kRankFailed, failure.cause(), failure.message()) : failure,
+      "; a step loop on a subgroup cannot replace a lost rank, because the new process joins only "
+      "the job's communicator: recover that one, restore a mark and create the subgroup again");
+}
+
+}  // namespace rankscan::loop
