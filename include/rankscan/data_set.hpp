@@ -1,4 +1,4 @@
-// A job's replicated input: an immutable map from a step and a partition to bytes. docs/data-sets.md describes it.
+// A job's replicated input: an immutable map from a step and a partition to bytes. See docs/guides/data-sets.md.
 #pragma once
 
 #include <chrono>

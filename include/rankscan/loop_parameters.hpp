@@ -1,5 +1,5 @@
 // What a step loop derives from the type of its parameters. See "Uniform parameters" in
-// docs/step-loop.md.
+// docs/guides/step-loop.md.
 #pragma once
 
 #include <cstddef>

@@ -1,5 +1,5 @@
 // Views through which `fold` and `apply` access single elements, so that a step loop stores, combines and sends only
-// the elements that a step touches. docs/touched-elements.md describes them.
+// the elements that a step touches. docs/guides/step-loop.md describes them.
 #pragma once
 
 #include <cstddef>

@@ -6,8 +6,8 @@
 //     for each partition:
 //       step({step, partition}, parameters, state, output)
 //
-// The partitions run in parallel, on states that a scan predicts and the loop verifies. docs/step-loop.md also defines
-// the result for a rounding operator, and for a program of `fold` and `apply`.
+// The partitions run in parallel, on states that a scan predicts and the loop verifies. docs/guides/step-loop.md
+// also defines the result for a rounding operator, and for a program of `fold` and `apply`.
 #pragma once
 
 #include <concepts>

@@ -1,4 +1,4 @@
-// The type-erased step loop, which StepLoop and the language bindings wrap. docs/step-loop.md describes the loop.
+// The type-erased step loop, which StepLoop and the language bindings wrap. See docs/guides/step-loop.md.
 #pragma once
 
 #include <cstddef>

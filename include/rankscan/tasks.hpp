@@ -1,4 +1,4 @@
-// Independent tasks that the hosts of a job divide among themselves. docs/data-sets.md describes them.
+// Independent tasks that the hosts of a job divide among themselves. docs/guides/data-sets.md describes them.
 #pragma once
 
 #include <chrono>

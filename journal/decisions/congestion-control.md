@@ -13,7 +13,7 @@ Three facts constrain a design:
 - 1% random loss must not cut the rate, which rules out treating every loss as congestion.
 
 ## The two designs
-**Credits** (kept; `docs/transport.md`). The leader sends an eager part, the receiver grants the rest, and the sender's
+**Credits** (kept; `docs/internals/transport.md`). The leader sends an eager part, the receiver grants the rest, and the sender's
 agent sends it from shared memory.
 
 **Kernel TCP** (commit af01de4, removed by the next). Messages above 16 KiB go in sealed frames of 64 KiB through one

@@ -10,7 +10,7 @@ Each guard compared a result with the operator, so the operator defined what was
 
 ## The decision
 **The sequential program defines the result, and the scan only predicts where each lane starts.** A lane walks from its predicted state to its last one
-as the sequential program does. A sum of hashes then shows whether each lane started where the previous one ended; `docs/algorithms.md` has the terms. In
+as the sequential program does. A sum of hashes then shows whether each lane started where the previous one ended; `docs/internals/algorithms.md` has the terms. In
 place, the walk is `apply` itself, so the check needs no application. In the three-function form, it is the chain of applications that a leader made anyway, plus one.
 
 A difference fails the loop. Running the batch again rank after rank was rejected, unbuilt. It needs a rollback of output and digests within an epoch, and

@@ -28,7 +28,7 @@ host. Both are in it now, with a mutation for each finding.
 ## The simulator
 A check of liveness under arbitrary faults needs to know which jobs can continue. The old injector avoided that question
 by omitting faults, which is how it missed the split. Now no fault depends on the job's state, and the scenario has phases
-with simple expectations; `docs/testing.md` lists them.
+with simple expectations; `docs/internals/testing.md` lists them.
 
 | Injector | Result |
 |---|---|

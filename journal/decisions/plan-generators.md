@@ -13,7 +13,7 @@ which depend on skipping exactly the applications whose results nobody reads.
   about the root always receive from each other before they prepare.
 - **Static single assignment, then dead-code elimination and slot allocation.** Generators emit every application that
   the invariant names. Elimination alone gave the reference counts for every schedule of the table in
-  `docs/algorithms.md`, with no case analysis for the first or last ranks. Allocation folds a lane of 128 ranks through
+  `docs/internals/algorithms.md`, with no case analysis for the first or last ranks. Allocation folds a lane of 128 ranks through
   two temporaries.
 - **Balanced blocks for the butterfly.** With aligned blocks of k^i, a short last block has to serve a full one: at
   h = 65 and radix 2, one endpoint sends 64 messages in a round. Blocks whose sizes differ by at most 1 bound that by

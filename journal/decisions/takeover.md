@@ -40,7 +40,7 @@ host, and the simulator showed two rules that this needs:
   membership queries its lost hosts.
 
 What remains needs a lasting partition, a majority on one side that consists only of spares taken in during it, and
-replacements on the other side for every host that took them in. `docs/cluster.md` states that limit. Requiring a host with a
+replacements on the other side for every host that took them in. `docs/guides/cluster.md` states that limit. Requiring a host with a
 node rank in every quorum would close it, but a job could then not outlive its original machines.
 
 ## Traffic

@@ -1,4 +1,4 @@
-// A TCP connection that carries encrypted, authenticated messages. docs/security.md describes the protocol.
+// A TCP connection that carries encrypted, authenticated messages. docs/reference/security.md describes the protocol.
 #pragma once
 
 #include <cstdint>

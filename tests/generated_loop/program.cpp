@@ -144,7 +144,7 @@ Vector combine_rounding(Vector lower, const Vector& upper) {
   return lower;
 }
 
-// The canonical tree, as docs/algorithms.md defines it. `inputs` begins at partition 0, or is a node.
+// The canonical tree, as docs/internals/algorithms.md defines it. `inputs` begins at partition 0, or is a node.
 Vector combine_canonically(std::span<const Vector> inputs) {
   if (inputs.size() == 1) return inputs.front();
   const std::size_t count = inputs.size();

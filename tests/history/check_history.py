@@ -1,4 +1,4 @@
-"""Checks the recorder's logs against the promises in docs/fault-tolerance.md."""
+"""Checks the recorder's logs against the promises in docs/reference/fault-tolerance.md."""
 
 import collections
 import dataclasses

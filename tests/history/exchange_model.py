@@ -1,4 +1,4 @@
-"""The calls of exchange_recorder.py, their inputs, and the outputs that docs/api.md specifies for them."""
+"""The calls of exchange_recorder.py, their inputs, and the outputs that docs/reference/cpp-api.md specifies."""
 
 import dataclasses
 import functools

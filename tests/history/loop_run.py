@@ -66,7 +66,7 @@ def run_loop(scenario: Scenario, injector: FaultInjector, settings: LoopSettings
     jobs = start_jobs()
     with run_jobs_with_faults(jobs, scenario, injector) as job:
         exit_status = job.wait_for_exit(EXIT_TIMEOUT_S, scenario.continues_processes)
-    # docs/cluster.md: a killed rank cannot connect again once another one has exited.
+    # docs/guides/step-loop.md: a killed rank cannot connect again once another one has exited.
     if exit_status not in (0, None) and any(History(directory).read_events("result")):
         report.status_counts["kills after the loop"] += 1
         with next(jobs) as job:

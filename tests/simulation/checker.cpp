@@ -173,8 +173,8 @@ class OutcomeChecker {
     }
   }
 
-  // docs/algorithms.md: with an exact operator, a flat plan other than an all-gather applies it at most twice for each
-  // port and round, and twice more. A gateway does so for each endpoint of its host.
+  // docs/internals/algorithms.md: with an exact operator, a flat plan other than an all-gather applies it at most twice
+  // for each port and round, and twice more. A gateway does so for each endpoint of its host.
   void check_application_bound() const {
     const bool is_flat = std::cmp_equal(job_.config.endpoints.size(), job_.get_rank_count());
     if (!is_flat || settings_.plan.lane_shape == plan::LaneShape::kFenwick) return;

@@ -1,4 +1,4 @@
-// Checks the histories of one job's epochs against the promises in docs/fault-tolerance.md.
+// Checks the histories of one job's epochs against the promises in docs/reference/fault-tolerance.md.
 #pragma once
 
 #include <map>

@@ -5,7 +5,7 @@
 **Cause.** Both jobs have two voters. An agent of the tie breaker starts while its host's stores fail, a membership lists it, and
 it ends before any of its stores has succeeded. Its successor's disk lacks the listed incarnation, so the rendezvous host cannot retire that job.
 
-**The check was wrong.** That host has not kept its state. `docs/cluster.md` says that a state which cannot be written does not survive the launcher,
+**The check was wrong.** That host has not kept its state. `docs/guides/cluster.md` says that a state which cannot be written does not survive the launcher,
 and that a job fails if a majority loses its state. The successor's disk equals that of a replacement on another machine, beside which the
 listed agent may still run behind a partition, as a majority by itself. Starting a job there could run two copies.
 

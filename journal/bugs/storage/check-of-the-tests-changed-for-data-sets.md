@@ -40,7 +40,7 @@ A drain that the ranks never answer, as when their epoch has already failed, sti
 | `HostService`, `ShardBuffer`, the page cache probe | None: their mechanisms are gone |
 
 `FragmentStore.ACellFileStaysOpenFromItsFirstWriteUntilItIsSynchronised` restores the test of that name. A taken TCP port no longer gives a warning: the server listens on any other
-port, as `docs/cluster.md` says, and `RemoteShards.ATakenTcpPortIsOnlyAWarning` checks that the job succeeds.
+port, as `docs/guides/cluster.md` says, and `RemoteShards.ATakenTcpPortIsOnlyAWarning` checks that the job succeeds.
 
 ## Changed limits and workloads
 | Change | Verdict |

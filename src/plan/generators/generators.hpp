@@ -1,4 +1,4 @@
-// The patterns. Each emits one member's part of a scan over a group; docs/algorithms.md has their proofs.
+// The patterns. Each emits one member's part of a scan over a group; docs/internals/algorithms.md has their proofs.
 #pragma once
 
 #include <vector>

@@ -5,7 +5,7 @@
 // its newest membership, an agent is a member if that lists its incarnation, a replacement if that lists another
 // incarnation of its host, and otherwise a spare. Only a member takes part in the epoch. A vote counts only if it names
 // the receiver's membership, so an agent that is behind must first fetch that from any other. The last value that the
-// hosts choose is the job's outcome. docs/membership.md has the rules.
+// hosts choose is the job's outcome. docs/internals/membership.md has the rules.
 //
 // After any number of inputs the caller calls on_tick and sends take_messages(). It calls on_tick again no later than
 // get_next_deadline().

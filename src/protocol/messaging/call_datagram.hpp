@@ -1,5 +1,5 @@
 // The wire format of a call's messages, and of the requests for them. The transport adds the epoch and authenticates.
-// docs/transport.md defines the terms.
+// docs/internals/transport.md defines the terms.
 #pragma once
 
 #include <cstdint>

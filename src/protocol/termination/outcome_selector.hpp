@@ -1,5 +1,5 @@
 // The coordinator's choice of a job's outcome from the results of its hosts, for one ballot. A state machine without
-// I/O or clocks. docs/membership.md has the order of precedence.
+// I/O or clocks. docs/internals/membership.md has the order of precedence.
 #pragma once
 
 #include "protocol/termination/output_audit.hpp"

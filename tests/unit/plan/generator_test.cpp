@@ -56,7 +56,7 @@ TEST(Generators, EveryCombinationIsExactOnUnevenHosts) {
   });
 }
 
-// The formulas of docs/algorithms.md.
+// The formulas of docs/internals/algorithms.md.
 int compute_pattern_application_bound(const Plan& plan, int endpoint_count) {
   const int fold_count = (plan.radix - 1) * compute_ceil_log(plan.radix, endpoint_count);
   const int final_count = plan.collective == Collective::kInclusiveScan ? 1 : 0;
