@@ -1,5 +1,7 @@
 // An extent of records is refused with InputError, or has the records that it announces. Event runs are refused, or
-// survive another encoding.
+// survive another encoding, as do the records that they give for any states of the books.
+#include <cstring>
+
 #include "fuzz/fuzz_input.hpp"
 #include "fuzz/input_error_filter.hpp"
 #include "replay/output/record_codec.hpp"
@@ -20,6 +22,8 @@ class RecordHarness {
     for (std::uint32_t book = 0; book < kBookCount; ++book) {
       books[book] = {{draw_decimal(random, 3), draw_decimal(random, 0), 7}, {random() % 1000}, kBookCount - book};
     }
+    for (const ListedBook& book : books)
+      std::ranges::copy(std::as_bytes(std::span(book.state)), std::back_inserter(original_states_.front()));
     const EventGenerator generator(5, kBookCount);
     for (std::size_t event_count = 1; event_count <= 12; ++event_count) {
       EventBatch batch = draw_event_batch(random, event_count);
@@ -46,7 +50,10 @@ class RecordHarness {
 
   // The digest of an original is wrong, which the decoder finds only after all its other work.
   void run(fuzz::FuzzInput& input) {
-    if (input.take_index(2) == 0) return check_runs(input.take_datagram(original_runs_));
+    if (input.take_index(2) == 0) {
+      const EventBatch batch = check_runs(input.take_datagram(original_runs_));
+      return check_round_trip(batch.events, input.take_datagram(original_states_));
+    }
     decode_extent(first_extent_);
     fuzz::try_parse([&] { decode_extent(input.take_datagram(originals_)); });
   }
@@ -58,7 +65,8 @@ class RecordHarness {
     return batch;
   }
 
-  static void check_runs(Bytes runs) {
+  // Returns the events, or none if the runs are refused.
+  static EventBatch check_runs(Bytes runs) {
     EventBatch batch;
     fuzz::try_parse([&] { batch = decode_runs(runs); });
     fuzz::ByteVector encoded;
@@ -66,6 +74,43 @@ class RecordHarness {
     const EventBatch again = decode_runs(encoded);
     fuzz::check_property(again.events == batch.events && again.annotations == batch.annotations,
                          "decoded runs can be encoded again");
+    return batch;
+  }
+
+  // The events begin with an empty trade of each book, whose record has the listed state.
+  void check_round_trip(std::span<const Event> decoded_events, fuzz::ByteVector states) {
+    states.resize(kBookCount * sizeof(AffineState));
+    std::vector<ListedBook> books(kBookCount);
+    std::vector<Event> events;
+    for (std::uint32_t book = 0; book < kBookCount; ++book) {
+      books[book] = {.fee_rate = {1000 * std::uint64_t{book}}, .book = kBookCount - book};
+      std::memcpy(books[book].state.data(), &states[book * sizeof(AffineState)], sizeof(AffineState));
+      events.push_back({.book = book});
+    }
+    for (const Event& event : decoded_events.first(std::min(decoded_events.size(), kMaxRunEventCount - kBookCount)))
+      events.emplace_back(event).book %= kBookCount;
+    ExtentHeader header{.events = {0, events.size()}, .record_count = kMaxRunRecordCount, .is_renumbered = true};
+    fuzz::ByteVector extent;
+    const auto decode_first_run = [&](int run_count) {
+      encode_extent_start(header, books, extent);
+      for (int index = 0; index < run_count; ++index) append_event_run(events, extent);
+      decoder_.begin_extent(extent);
+      const std::span<const Record> records = decoder_.decode_run().value().records;
+      return std::vector(records.begin(), records.end());
+    };
+    // The decoder compares the digest only in the last run.
+    const std::vector<Record> records = decode_first_run(2);
+    for (std::uint32_t book = 0; book < kBookCount; ++book) {
+      fuzz::check_property(records.at(book).state == books[book].state && records.at(book).book == books[book].book,
+                           "a book has its listed state and number");
+    }
+    header.record_count = records.size();
+    header.digest = hash_records(records, 0);
+    for (const ExtentForm form : {ExtentForm::kEventBooks, ExtentForm::kAllBooks}) {
+      header.form = form;
+      fuzz::check_property(decode_first_run(1) == records && !decoder_.decode_run(),
+                           "decoded records can be encoded again");
+    }
   }
 
   void decode_extent(Bytes extent) {
@@ -82,6 +127,7 @@ class RecordHarness {
 
   std::vector<fuzz::ByteVector> originals_;
   std::vector<fuzz::ByteVector> original_runs_;
+  std::vector<fuzz::ByteVector> original_states_ = std::vector<fuzz::ByteVector>(1);
   fuzz::ByteVector first_extent_;  // A continuation can follow it.
   RecordDecoder decoder_;
 };

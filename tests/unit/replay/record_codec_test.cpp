@@ -184,6 +184,24 @@ TEST(RecordCodec, AGroupStoresEachBooksStateOnce) {
   EXPECT_EQ(hash, 16987067094411916723U);
 }
 
+// The same lengths, with the generated events in a trade file, so that the extents must store them.
+TEST(RecordCodec, ARecordWithItsStoredEventTakesAtMost12Bytes) {
+  constexpr std::uint32_t kBookCount = 64;
+  const EventGenerator generator(7, kBookCount);
+  EventBatch batch;
+  while (batch.events.size() < 37 * 64 * 30) batch.events.push_back(generator.get_event(batch.events.size()));
+  InputMetadata metadata;
+  while (metadata.book_names.size() < kBookCount)
+    metadata.book_names.push_back(fmt::format("B{}", metadata.book_names.size()));
+  const File file = stored_input::write_temporary_trade_file([&](const BatchSink& sink) {
+    sink(batch);
+    return metadata;
+  });
+  const StoredReplay stored =
+      store_replay({.trade_file = file.get_descriptor_path(), .fee_rate = {25'000}}, 30, 64, 16);
+  EXPECT_LE(stored.byte_count, 12 * stored.record_count);
+}
+
 TEST(RecordCodec, RefusesAContinuationWithoutItsWholePredecessor) {
   const std::vector<Extent> extents =
       store_replay({.trade_file = "", .event_count = 2000, .book_count = 20}, 1, 16, 16).extents;
