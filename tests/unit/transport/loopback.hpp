@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "loopback_host.hpp"
 #include "system/clock.hpp"
 #include "system/polling.hpp"
 #include "transport/udp_socket.hpp"
@@ -16,7 +17,8 @@ inline Bytes to_bytes(std::string_view text) { return std::as_bytes(std::span(te
 inline std::string to_text(Bytes bytes) { return {reinterpret_cast<const char*>(bytes.data()), bytes.size()}; }
 
 struct LoopbackSocket {
-  explicit LoopbackSocket(const protocol::Address& local = get_loopback_address())
+  // On 127.0.0.1 it could get the port of another test's killed process, and the datagrams that are still sent there.
+  explicit LoopbackSocket(const protocol::Address& local = resolve_address(test::get_loopback_host(), 0))
       : descriptor(bind_udp_socket(local)), address(get_bound_address(descriptor.get())) {}
 
   [[nodiscard]] int get() const { return descriptor.get(); }
