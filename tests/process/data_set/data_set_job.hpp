@@ -54,8 +54,8 @@ class DataSetJob : public testing::Test {
   void start_host(int host) {
     const std::string role = host < host_count_ ? fmt::format("--node-rank {}", host) : "--spare";
     const std::string words =
-        fmt::format("run -n {} --nodes {} {} --rendezvous {} --max-restarts 9 --timeout 1s --takeover-after 1s {}",
-                    2 * host_count_, host_count_, role, make_rendezvous(9000 + 100 * job_count_), options_);
+        fmt::format("run -n {} --nodes {} {} --rendezvous {} --max-restarts 9 {} {}", 2 * host_count_, host_count_,
+                    role, make_rendezvous(9000 + 100 * job_count_), timeout_options_, options_);
     hosts_[host] = std::make_unique<Subprocess>(
         make_rankscan_command(
             words, {"--key-file", key_file_, "--state-directory", get_path("state"), "--", get_program_path(program_)}),
@@ -110,7 +110,7 @@ class DataSetJob : public testing::Test {
   }
 
   void kill_host(int host) {
-    signal_host(host, SIGKILL);
+    kill_process_tree(*hosts_.at(host));
     wait_for_host(host);
   }
 
@@ -172,6 +172,7 @@ class DataSetJob : public testing::Test {
   std::map<std::string, std::string> settings_;
   std::string program_ = "data_set_rank";
   std::string options_;
+  std::string timeout_options_ = "--timeout 1s --takeover-after 1s";  // Of start_host().
   bool is_directory_shared_ = false;
   int host_count_ = 0;
   int job_count_ = 0;

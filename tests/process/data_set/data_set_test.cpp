@@ -5,7 +5,12 @@ namespace rankscan::test {
 namespace {
 
 using testing::HasSubstr;
-using DataSetTest = DataSetJob;
+
+class DataSetTest : public DataSetJob {
+ protected:
+  // No host is lost. A rank of the stage "sample" reads whole cells between two calls, however large they are.
+  DataSetTest() { timeout_options_ = "--timeout 30s"; }
+};
 
 TEST_F(DataSetTest, EveryLayoutGivesTheSameCellsAndRunsEachTaskOnce) {
   start_job(4);

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "data_set/data_set_job.hpp"
+#include "input/fragment_index.hpp"
 
 namespace rankscan::test {
 namespace {
@@ -22,10 +23,22 @@ TEST_F(DataSetFault, TasksOutlastTheTimeoutAndTheDeathOfAnotherRank) {
 }
 
 TEST_F(DataSetFault, TheDeathOfALeaderRepeatsOnlyItsRunningTasks) {
-  settings_ = {{"GATE", "parse"}, {"GATE_TASK", "12"}};
+  settings_ = {{"GATE", "parse"}, {"GATE_TASK", "12"}, {"REPORTED_TASKS", "12"}};
   start_machine("-n 3 --max-restarts 2");
   wait_for_runs("parse", 14);
-  std::this_thread::sleep_for(std::chrono::milliseconds(1500));  // The index lists the finished tasks by then.
+  wait_for_index_file(0);
+  // Each finished task has one chunk. The index lists it after an fsync, which can take any time.
+  ASSERT_TRUE(wait_until([&] {
+    std::set<std::uint64_t> chunk_ids;
+    for (const std::filesystem::path& path : list_files(0, ".index")) {
+      input::decode_index(std::as_bytes(std::span<const char>(read_file(path))), [&](const input::IndexEntry& entry) {
+        chunk_ids.insert(entry.header.range.chunk_id);
+        return true;
+      });
+    }
+    return chunk_ids.size() == 12;
+  }));
+  wait_for_runs("reported", 1);
   ::kill(list_runs("parse").back().process, SIGKILL);
   wait_for_runs("parse", 16);
   open_gate();
@@ -119,10 +132,10 @@ TEST_F(DataSetFault, AJobWhoseOnlyRankRestartsKeepsItsSetWithoutAResume) {
 }
 
 TEST_F(DataSetFault, AStageInALoopsCallbackKeepsItsFinishedTasks) {
-  settings_ = {{"IN_LOOP", "1"}, {"THREADS", "1"}};
+  settings_ = {{"IN_LOOP", "1"}, {"THREADS", "1"}, {"GATE_BY_START", "1"}, {"REPORTED_TASKS", "10"}};
   start_job_until_gate(3, "check", 10);
   wait_for_runs("check", kPartitionCount);
-  std::this_thread::sleep_for(std::chrono::milliseconds(500));  // A round has reported the finished tasks by then.
+  wait_for_runs("reported", 6);
   signal_rank(*hosts_.at(0), 0, SIGKILL);
   wait_for_runs("check", kPartitionCount + 1);
   open_gate();
@@ -229,6 +242,8 @@ TEST_F(DataSetFault, ADrainingHostHandsOverItsOnlyCopies) {
 
 TEST_F(DataSetFault, AHostCanBeLostRightAfterTheDrainOfItsPartner) {
   settings_["BYTES"] = "40000";
+  // A timeout during the transfer would be a further fault: the drain then ends with the copies that exist.
+  timeout_options_ = "--timeout 5s --takeover-after 1s";
   start_job_until_gate(5, "check", 0);
   const std::vector<int> hosts = find_hosts(6);
   ::kill(hosts_.at(hosts[0])->get_pid(), SIGTERM);

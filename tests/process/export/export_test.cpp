@@ -218,7 +218,7 @@ class ExportFaults : public ExportJob, public testing::WithParamInterface<std::t
 // A host that is lost after it has renamed its files may keep them, and the marker then lists them.
 TEST_P(ExportFaults, AKilledHostCostsOnlyTime) {
   start_until_hold();
-  signal_process_tree(*hosts[kFaultyHost], SIGKILL);
+  kill_process_tree(*hosts[kFaultyHost]);
   fs::remove_all(get_output_path(kFaultyHost));
   if (!is_shared && std::get<0>(GetParam()) != "rename") fs::remove_all(get_export_path(kFaultyHost));
   expect_all_rows({0, 2});

@@ -10,6 +10,7 @@
 #include "launcher/job_output.hpp"
 #include "rankscan/data_set.hpp"
 #include "replay/replay_job.hpp"
+#include "system/process_info.hpp"
 
 namespace rankscan::test {
 namespace {
@@ -94,11 +95,16 @@ class IngestJob : public testing::Test {
       std::filesystem::remove(get_path(host, "stages"));
       start_host(host, host == 1 ? paused_stage : "");
     }
-    ASSERT_TRUE(wait_until([&] { return paused_stage.empty() || exists(get_path(1, "paused")); }));
+    if (paused_stage.empty()) return;
+    // The file precedes the SIGSTOP, and a SIGCONT between the two would be lost.
+    ASSERT_TRUE(wait_until([&] {
+      const pid_t process = std::atoi(read_file(get_path(1, "paused")).c_str());
+      return process > 0 && (is_process_stopped(process) || ::kill(process, 0) != 0);
+    }));
   }
 
   void kill_host(int host) {
-    signal_process_tree(*launchers_.at(host), SIGKILL);
+    kill_process_tree(*launchers_.at(host));
     launchers_.extract(host).mapped()->wait();
   }
 

@@ -9,6 +9,8 @@
 
 #include "launcher/job_output.hpp"
 #include "storage/format/checkpoint_file.hpp"
+#include "system/polling.hpp"
+#include "system/process_info.hpp"
 
 namespace rankscan::test {
 namespace {
@@ -89,6 +91,16 @@ void signal_process_tree(const Subprocess& launcher, int signal_number) {
   const std::vector<pid_t> descendants = find_descendants(launcher.get_pid());
   kill(launcher.get_pid(), signal_number);
   for (const pid_t process : descendants) kill(process, signal_number);
+}
+
+void kill_process_tree(const Subprocess& launcher) {
+  std::vector<FileDescriptor> exit_notifiers;
+  exit_notifiers.push_back(open_process_descriptor(launcher.get_pid()));
+  for (const pid_t process : find_descendants(launcher.get_pid()))
+    exit_notifiers.push_back(open_process_descriptor(process));
+  signal_process_tree(launcher, SIGKILL);
+  for (const FileDescriptor& notifier : exit_notifiers)
+    ASSERT_TRUE(wait_until([&] { return !notifier.is_open() || wait_until_readable(notifier.get(), 0); }));
 }
 
 std::set<std::string> list_checkpoint_names(const std::filesystem::path& directory) {

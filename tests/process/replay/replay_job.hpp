@@ -30,6 +30,8 @@ pid_t find_rank_process(const Subprocess& launcher, int rank);
 void signal_rank(const Subprocess& launcher, int rank, int signal_number);
 // Signals the launcher and its descendants.
 void signal_process_tree(const Subprocess& launcher, int signal_number);
+// Returns once they have exited. Until then a killed thread can still complete a system call that creates a file.
+void kill_process_tree(const Subprocess& launcher);
 
 std::set<std::string> list_checkpoint_names(const std::filesystem::path& directory);
 // The step of the directory's latest checkpoint, or 0.

@@ -7,6 +7,7 @@
 #include <cstdio>
 #include <cstdlib>
 #include <cstring>
+#include <sstream>
 #include <thread>
 
 #include "rankscan/rankscan.hpp"
@@ -61,16 +62,38 @@ void check_cell(rankscan::DataSetReader& reader, std::uint64_t step, std::uint64
   }
 }
 
-// Logs the task's start. From the task SET_GATE_TASK on, the tasks of the stage SET_GATE wait for the file "gate",
-// on all hosts or on SET_GATE_HOST.
-void begin_task(const std::string& stage, const rankscan::TaskContext& context) {
-  const int log = ::open((kControlDirectory / "tasks").c_str(), O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, 0600);
-  ::dprintf(log, "%s %zu host=%s pid=%d\n", stage.c_str(), context.task_index, get_text("HOST", "0").c_str(),
-            ::getpid());
+// Returns the number of earlier lines of `stage`.
+std::size_t append_to_log(const std::string& stage, std::size_t task_index) {
+  const int log = ::open((kControlDirectory / "tasks").c_str(), O_RDWR | O_APPEND | O_CREAT | O_CLOEXEC, 0600);
+  ::dprintf(log, "%s %zu host=%s pid=%d\n", stage.c_str(), task_index, get_text("HOST", "0").c_str(), ::getpid());
+  std::string text(std::max<off_t>(::lseek(log, 0, SEEK_CUR), 0), '\0');
+  text.resize(std::max<ssize_t>(::pread(log, text.data(), text.size(), 0), 0));
   ::close(log);
+  std::istringstream lines(text);
+  std::size_t line_count = 0;
+  for (std::string line; std::getline(lines, line);) line_count += line.starts_with(stage + " ") ? 1 : 0;
+  return line_count - 1;
+}
+
+// Logs "reported" in the fifth round in which the stage SET_GATE has SET_REPORTED_TASKS finished tasks. The leaders get
+// the outcomes in batches of half a round, and pass them to their deputies in the next round.
+void log_reported_tasks(const rankscan::StageProgress& progress) {
+  static int round_count = 0;
+  if (progress.stage == get_text("GATE") && progress.finished_task_count == get_number("REPORTED_TASKS", UINT64_MAX) &&
+      ++round_count == 5) {
+    append_to_log("reported", progress.finished_task_count);
+  }
+}
+
+// Logs the task's start. From the task SET_GATE_TASK on, the tasks of the stage SET_GATE wait for the file "gate",
+// on all hosts or on SET_GATE_HOST. With SET_GATE_BY_START that number counts the starts, so that no task before it can
+// be left in the queue of a host whose threads wait.
+void begin_task(const std::string& stage, const rankscan::TaskContext& context) {
+  const std::size_t start_index = append_to_log(stage, context.task_index);
+  const std::size_t index = get_number("GATE_BY_START", 0) != 0 ? start_index : context.task_index;
   std::this_thread::sleep_for(std::chrono::milliseconds(get_number("TASK_MS", 0)));
   while (stage == get_text("GATE") && get_text("GATE_HOST", get_text("HOST")) == get_text("HOST") &&
-         context.task_index >= get_number("GATE_TASK", 0) && !std::filesystem::exists(kControlDirectory / "gate") &&
+         index >= get_number("GATE_TASK", 0) && !std::filesystem::exists(kControlDirectory / "gate") &&
          !context.stop_token.stop_requested()) {
     std::this_thread::sleep_for(std::chrono::milliseconds(5));
   }
@@ -113,6 +136,7 @@ rankscan::DataSetOptions make_options(const std::string& stage) {
   options.copy_count = static_cast<int>(get_number("COPIES", 2));
   options.thread_count = get_number("THREADS", 2);
   options.io_timeout = std::chrono::milliseconds(get_number("IO_TIMEOUT_MS", 60'000));
+  options.on_progress = &log_reported_tasks;
   options.repeats_slow_tasks = get_number("REPEAT", 0) != 0;
   options.replaces_other_set = get_number("REPLACE", 0) != 0;
   return options;
@@ -179,6 +203,7 @@ void check_set(rankscan::Communicator& job, const DataSet& set) {
       run_tasks(job, list_tasks("partition-", kPartitionCount), check_partition,
                 {.stage = "check",
                  .has_local_effects = get_number("LOCAL_EFFECTS", 0) != 0,
+                 .on_progress = &log_reported_tasks,
                  .thread_count = get_number("THREADS", 2)});
   for (std::size_t index = 0; index < kPartitionCount; ++index) {
     if (results.at(index).summary.size() != index) throw std::runtime_error("WRONG summary");

@@ -1,6 +1,7 @@
 // Ingests the files of `list` in the working directory, with small tasks, and prints the result.
-// In the stage that PAUSED_STAGE names, the rank creates the file `paused`, and stops itself.
+// In the stage that PAUSED_STAGE names, the rank writes its process id to the file `paused`, and stops itself.
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <csignal>
 #include <cstdlib>
@@ -30,7 +31,7 @@ int main() {
   options.on_progress = [&](const StageProgress& progress) {
     std::ofstream("stages", std::ios::app) << progress.stage << "\n";
     if (progress.stage != paused_stage || std::filesystem::exists("paused")) return;
-    std::ofstream("paused") << progress.stage;
+    std::ofstream("paused") << ::getpid();
     std::raise(SIGSTOP);
   };
   Communicator communicator = Communicator::connect();
