@@ -1,24 +1,58 @@
 #!/usr/bin/env bash
-# Usage: sbatch --nodes 64 replay.sbatch KEY_FILE -n 4096 --trades FILE --output DIRECTORY
+# Usage: sbatch --nodes 64 --time 2:00:00 replay.sbatch KEY_FILE -n 128 --trades-from LIST --output DIRECTORY \
+#          --closing FILE --export DIRECTORY
 #SBATCH --ntasks-per-node=1 --exclusive
 # A failed node does not end the allocation, so the survivors take over its ranks.
 #SBATCH --no-kill
-# A preempted job runs again, and --resume continues it from its checkpoint.
+# A requeued job runs this script again, and --resume continues the replay from its checkpoint.
 #SBATCH --requeue --open-mode=append
-set -eu
+# shellcheck disable=SC2317 # The nodes run the functions.
+set -u
 
-first_host=$(scontrol show hostnames "$SLURM_JOB_NODELIST" | sed -n 1p)
-replay=(rankscan replay --nodes "$SLURM_JOB_NUM_NODES" --rendezvous "$first_host:7000" --resume --key-file "$@")
-# srun reports its worst task, but the replay has succeeded if any host prints its result and exits with status 0.
-# Slurm may signal only the task's shell, which must pass SIGTERM on. A signal also interrupts its wait.
-# shellcheck disable=SC2016 # Each node's shell expands the variables.
-task='result=$(mktemp) || exit
-  "$@" --node-rank "$SLURM_NODEID" >"$result" &
-  trap "kill -TERM $!; is_interrupted=1" TERM
-  while is_interrupted=; wait $!; status=$?; [ "$is_interrupted" ]; do :; done
-  cat "$result"
-  if [ $status = 0 ] && [ -s "$result" ]; then echo "host finished"; fi
-  rm "$result"
-  exit $status'
-srun --no-kill --kill-on-bad-exit=0 --cpu-bind=none sh -c "$task" sh "${replay[@]}" |
-  awk '/^host finished$/ { has_finished = 1; next } { print } END { exit !has_finished }'
+# Usage: watch_batch_node NODE
+# With --no-kill, Slurm also keeps a job whose batch script has been lost with NODE, and nothing would end that job.
+# The nodes query the controller in turn, so it gets one query every 5 s from a job of any size.
+watch_batch_node() {
+  local node_list nodes
+  trap 'exit 0' TERM
+  sleep $((5 * SLURM_NODEID)) &
+  wait
+  while true; do
+    if node_list=$(squeue --noheader --jobs "$SLURM_JOB_ID" --states running --format %N) && [[ $node_list ]] &&
+      nodes=$(scontrol show hostnames "$node_list") && ! grep -qxF "$1" <<<"$nodes"; then
+      scontrol requeue "$SLURM_JOB_ID"
+    fi
+    sleep $((5 * SLURM_JOB_NUM_NODES)) &
+    wait
+  done
+}
+
+# Usage: run_launcher COMMAND...
+# Slurm may signal only this shell, which must forward SIGTERM. A signal also interrupts its wait.
+run_launcher() {
+  local status is_interrupted=true
+  "$@" --node-rank "$SLURM_NODEID" &
+  trap 'is_interrupted=true; kill -TERM $! 2>/dev/null' TERM
+  while $is_interrupted; do
+    is_interrupted=false
+    wait $!
+    status=$?
+  done
+  ((status != 0)) || echo "replay complete"
+  return "$status"
+}
+
+run_on_all_nodes=(srun --no-kill --kill-on-bad-exit=0 --wait=0 --cpu-bind=none --input=none)
+"${run_on_all_nodes[@]}" --job-name=watchdog --overlap --quiet --error=none \
+  bash -c "$(declare -f watch_batch_node); watch_batch_node \"\$1\"" bash "$SLURMD_NODENAME" &
+
+# srun exits with the status of its worst task, but status 0 on any host means that the replay is complete.
+first_node=$(scontrol show hostnames "$SLURM_JOB_NODELIST" | sed -n 1p)
+"${run_on_all_nodes[@]}" --job-name=replay bash -c "$(declare -f run_launcher); run_launcher \"\$@\"" bash \
+  rankscan replay --nodes "$SLURM_JOB_NUM_NODES" --rendezvous "$first_node:7000" --resume --key-file "$@" |
+  awk '/^replay complete$/ { is_complete = 1; next } { print } END { exit !is_complete }' && exit
+status=${PIPESTATUS[0]}
+
+# A preemption with a GraceTime signals only the steps. Slurm 22.05 does not requeue a job that exits within that time.
+if scontrol show job "$SLURM_JOB_ID" | grep -q 'PreemptTime=[0-9]'; then scontrol requeue "$SLURM_JOB_ID"; fi
+exit $((status == 0 ? 1 : status))
