@@ -1,5 +1,6 @@
 # It needs Kubernetes 1.31 or later.
-# It also needs the Secret `rankscan-key`, the ReadWriteMany volume claim `night`, and an image that has the rankscan command.
+# It also needs the Secret `rankscan-key`, the ReadWriteMany volume claim `night`, and an image that has the programs
+# rankscan and rankscan-parquet.
 apiVersion: v1
 kind: Service
 metadata:
@@ -24,6 +25,9 @@ spec:
       - succeededCount: 1
   # Each pod counts, so this allows five failures of the whole replay.
   backoffLimit: 320
+  # Without it, each exit of any pod doubles the delay of all replacements, even an ignored exit. It is no lower than
+  # backoffLimit, because one failed index could fail a Job whose other pods have succeeded.
+  backoffLimitPerIndex: 320
   podFailurePolicy:
     rules:
       # An eviction, a drain or a stop is no failure. One eviction can stop all pods.
@@ -46,13 +50,15 @@ spec:
           image: rankscan:0.4.0
           command: [rankscan, replay]
           args:
-            - --ranks=4096
+            - --ranks=128
             - --nodes=64
             - --node-rank=$(JOB_COMPLETION_INDEX)
             - --rendezvous=replay-0.replay:7000,replay-1.replay:7000,replay-2.replay:7000
             - --key-file=/key/job.key
-            - --trades=/night/trades.bin
+            - --trades-from=/night/trades.list
             - --output=/night/output
+            - --closing=/night/closing.csv
+            - --export=/night/export
             - --resume
             - --log-format=json
           env:
