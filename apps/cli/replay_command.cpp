@@ -100,6 +100,15 @@ void report_failure(const ReplayOptions& options, const replay::ReplayMonitor& m
   }
 }
 
+// With --nodes, only the ranks can tell whether the run is that of their own job, which this launcher rejoins.
+void check_output_has_no_run(const ReplayOptions& options) {
+  if (options.launch.node_count > 0 || options.config.is_resumed) return;
+  if (replay::inspect_directory_content(options.config).has_run) {
+    throw std::runtime_error(fmt::format("{} already holds a run; continue it with --resume, or use another directory",
+                                         options.config.output_directory));
+  }
+}
+
 int run_replay(ReplayOptions options) {
   apps::record_launch_time();
   // A write to a closed pipe then fails with EPIPE, here and in the ranks, which inherit this.
@@ -115,6 +124,7 @@ int run_replay(ReplayOptions options) {
     replay::check_export(config.export_directory, config.output_directory, config.is_resumed);
   }
   PreparedInput input(options.input, options.launch, config);
+  check_output_has_no_run(options);
 
   const replay::LauncherClosing closing(config, options.launch.node_count > 0);
   const replay::ReplayMonitor monitor;

@@ -114,6 +114,11 @@ TEST_F(ReplayOutput, RefusesADirectoryThatHoldsARun) {
   expect_refusal(fmt::format("replay {} --output", kJob), "already holds a run");
 }
 
+TEST_F(ReplayOutput, ARepeatedReplayPrintsOnlyItsRefusal) {
+  EXPECT_THAT(run_rankscan(fmt::format("replay {} --output", kJob), {output_directory}).standard_error,
+              testing::MatchesRegex("rankscan: error: [^\n]* already holds a run; [^\n]*\n"));
+}
+
 TEST_F(ReplayOutput, AResumeWithOtherOpeningBooksNamesThem) {
   const std::filesystem::path opening_path = directory.get_path() / "opening.csv";
   std::ofstream(opening_path) << "symbol,position\nBOOK-0,5\n";
