@@ -180,7 +180,7 @@ class FaultDriver:
     def _copy_disk(self, machine: int) -> None:
         directory = self._job.get_directory(machine)
         (directory / "backup").mkdir(exist_ok=True)
-        for name in DISK_NAMES:
+        for name in (name for name in DISK_NAMES if not (directory / name).is_symlink()):
             try:
                 shutil.copytree(directory / name, directory / "backup" / name, dirs_exist_ok=True)
             except OSError:

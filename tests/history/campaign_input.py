@@ -9,6 +9,7 @@ import zlib
 from pathlib import Path
 from typing import Any, Optional
 
+from campaign_books import SURCHARGE_OPTIONS, VenueNight, read_books_file, write_books_file
 from cluster import create_network, make_rendezvous_options
 from night_model import Night
 
@@ -16,6 +17,12 @@ FEE_OPTIONS = ["--fee-bps", "2.5"]
 INPUT_NAME = "input"
 RECORD_BYTES = 64
 ARROW_PYTHON = Path(__file__).resolve().parents[2] / "build/arrow/bin/python3"  # It has DuckDB.
+# It replaces the file. The types are those that PyArrow detects, except for exact amounts.
+CSV_TO_PARQUET_SCRIPT = """
+import pyarrow, pyarrow.csv, pyarrow.parquet, sys
+options = pyarrow.csv.ConvertOptions(column_types=dict.fromkeys(["quantity", "price"], pyarrow.decimal128(18, 8)))
+pyarrow.parquet.write_table(pyarrow.csv.read_csv(sys.argv[1], convert_options=options), sys.argv[1], 5_000)
+"""
 
 
 def run_command(*command: object, directory: Optional[Path] = None) -> bytes:
@@ -42,6 +49,7 @@ class ReplayInput:
             result = json.loads(run_command(program, "replay", "-n", 1, *options, *FEE_OPTIONS, "--verify", "--json",
                                             "--output", "reference", directory=directory))
             records_hash = self._hash_records([directory / "reference"])
+            self._check_reference(records_hash)
             expected_path.write_text(json.dumps({"digest": result["digest"], "records_hash": records_hash}))
             shutil.rmtree(directory / "reference")
         self._expected: dict[str, Any] = json.loads(expected_path.read_text())
@@ -50,6 +58,9 @@ class ReplayInput:
     def _create_files(self) -> list[str]:
         """Returns the options with which one rank replays the whole input."""
         raise NotImplementedError
+
+    def _check_reference(self, records_hash: str) -> None:
+        """Raises RuntimeError if the input has a model, and the replay on one rank differs from it."""
 
     def get_options(self) -> list[str]:
         """For a replay in a machine's directory."""
@@ -61,8 +72,12 @@ class ReplayInput:
             source = self._directory / f"machine-{machine}"
             shutil.copytree(source, directory / INPUT_NAME) if has_input else (directory / INPUT_NAME).mkdir()
 
-    def check_derived_files(self, directories: list[Path], has_erased_disk: bool) -> list[str]:
-        """Returns the violations in the other files of the machines that had ranks at the end, and still exist."""
+    def check_closing_files(self, directories: list[Path]) -> list[str]:
+        """Returns the violations in these machines' directories."""
+        return []
+
+    def check_export(self, directories: list[Path], has_erased_disk: bool) -> list[str]:
+        """Returns the violations in the directories of the machines that had ranks at the end, and still exist."""
         return []
 
     def _hash_records(self, directories: list[Path]) -> str:
@@ -143,6 +158,7 @@ class NightInput(ReplayInput):
 
     stages = ("start", "survey", "parse", "match", "summarize", "check order", "pack", "steps", "verify",
               "export plan", "export", "closing")
+    NAME = "night"
     FILE_COUNT = 24
     FILE_NAME = "part-{:05}.csv.zst"
     ROWS_PER_FILE = 50_000
@@ -150,7 +166,7 @@ class NightInput(ReplayInput):
 
     def __init__(self, program: str, root: Path, step_count: int, rank_count: int, host_count: int) -> None:
         self._step_count = step_count
-        super().__init__(program, root / f"night-{step_count}-{rank_count}-{host_count}", rank_count, host_count)
+        super().__init__(program, root / f"{self.NAME}-{step_count}-{rank_count}-{host_count}", rank_count, host_count)
         self._export_rows = self._sum_rows(list((self._directory / "export").glob("part-*")))
 
     def _sum_rows(self, paths: list[Path]) -> tuple[int, int]:
@@ -158,7 +174,17 @@ class NightInput(ReplayInput):
 
     def _list_file_options(self) -> list[str]:
         return ["--trades", *(f"{INPUT_NAME}/{self.FILE_NAME.format(index)}" for index in range(self.FILE_COUNT)),
-                "--closing", "closing.csv", "--export", "export", "--export-format", self.EXPORT_FORMAT]
+                *self._list_result_options()]
+
+    def _list_result_options(self) -> list[str]:
+        return ["--closing", "closing.csv", "--export", "export", "--export-format", self.EXPORT_FORMAT]
+
+    def _distribute_files(self, names: list[str]) -> None:
+        """Gives each file to two machines."""
+        for index, name in enumerate(names):
+            for machine in (index % self.host_count, (index + 1) % self.host_count):
+                (directory := self._directory / f"machine-{machine}").mkdir(exist_ok=True)
+                (directory / name).hardlink_to(self._directory / INPUT_NAME / name)
 
     def _create_files(self) -> list[str]:
         generator = [Path(self._program).with_name("generate_trades"), "--files", self.FILE_COUNT, "--rows-per-file",
@@ -172,18 +198,23 @@ class NightInput(ReplayInput):
     def get_options(self) -> list[str]:
         return [*self._list_file_options(), *FEE_OPTIONS, "--steps", str(self._step_count), "--verify"]
 
-    def check_derived_files(self, directories: list[Path], has_erased_disk: bool) -> list[str]:
+    def check_closing_files(self, directories: list[Path]) -> list[str]:
         expected_books = (self._directory / "closing.csv").read_bytes()
-        violations = [f"{path} is missing or wrong" for path in (directory / "closing.csv" for directory in directories)
-                      if not path.exists() or path.read_bytes() != expected_books]
+        return [f"{path} is missing or wrong" for path in (directory / "closing.csv" for directory in directories)
+                if not path.exists() or path.read_bytes() != expected_books]
+
+    def check_export(self, directories: list[Path], has_erased_disk: bool) -> list[str]:
         markers = [directory / "export/_export.json" for directory in directories]
         if not all(marker.exists() for marker in markers) or len({marker.read_bytes() for marker in markers}) != 1:
-            return [*violations, "the export's markers are missing or differ"]
-        # The export has one copy.
+            return ["the export's markers are missing or differ"]
+        listed_files = {(file["name"], file["byte_count"]) for file in json.loads(markers[0].read_text())["files"]}
         paths = [path for directory in directories for path in (directory / "export").glob("part-*")]
-        if not has_erased_disk and self._sum_rows(paths) != self._export_rows:
-            violations.append("the exported rows are wrong, missing or repeated")
-        return violations
+        stored_files = {(path.name, path.stat().st_size) for path in paths}
+        if has_erased_disk:  # The export has one copy.
+            return [] if stored_files <= listed_files else ["the export has files that its marker does not list"]
+        if stored_files != listed_files:
+            return [f"the export's files differ from its marker: {sorted(stored_files ^ listed_files)[:3]}"]
+        return [] if self._sum_rows(paths) == self._export_rows else ["the exported rows are wrong or repeated"]
 
 
 class AmendedInput(NightInput):
@@ -191,6 +222,7 @@ class AmendedInput(NightInput):
 
     stages = (*NightInput.stages[:3], "hash rows", "match", "fetch", "join", "follow corrections", "amend",
               *NightInput.stages[4:])
+    NAME = "amended"
     FILE_NAME = "part-{}.csv"
     ROWS_PER_FILE = 25_000
 
@@ -202,17 +234,57 @@ class AmendedInput(NightInput):
         source.mkdir()
         night = Night(self.rank_count, [self.ROWS_PER_FILE] * self.FILE_COUNT)
         night.write_files(source)
-        for index, name in enumerate(night.files):
-            for machine in (index % self.host_count, (index + 1) % self.host_count):
-                (directory := self._directory / f"machine-{machine}").mkdir(exist_ok=True)
-                (directory / name).hardlink_to(source / name)
+        self._distribute_files(list(night.files))
         return self._list_file_options()
+
+
+class VenueInput(NightInput):
+    """Plain, compressed and Parquet files that are merged by time, with opening books and a position limit.
+
+    The expected records and closing books are those of an independent model.
+    """
+
+    stages = ("start", "survey", "scan", "parse", "match", "summarize", "check order", "sample times", "send events",
+              "merge", "pack", "check", "sample", *NightInput.stages[-5:])
+    NAME = "venues"
+    EVENT_COUNT = 360_000
+    FILE_NAMES = [f"venue-{index}.{suffix}" for index, suffix in enumerate(["csv", "csv.gz", "parquet"] * 3)]
+
+    def __init__(self, program: str, root: Path, step_count: int, rank_count: int, host_count: int,
+                 book_count: int) -> None:
+        self._book_count = book_count
+        super().__init__(program, root, step_count, rank_count, host_count)
+
+    def _list_file_options(self) -> list[str]:
+        return ["--trades", *(f"{INPUT_NAME}/{name}" for name in self.FILE_NAMES), "--merge-by", "time",
+                "--opening", str(self._directory / "opening.csv"), *SURCHARGE_OPTIONS, *self._list_result_options()]
+
+    def _create_files(self) -> list[str]:
+        source = self._directory / INPUT_NAME
+        source.mkdir()
+        night = VenueNight(self.EVENT_COUNT, len(self.FILE_NAMES), self._book_count)
+        write_books_file(self._directory / "opening.csv", night.opening_books)
+        for index, path in enumerate(source / name for name in self.FILE_NAMES):
+            night.write_trade_file(index, path)
+            if path.suffix == ".parquet":
+                run_command(ARROW_PYTHON, "-c", CSV_TO_PARQUET_SCRIPT, path)
+        self._distribute_files(self.FILE_NAMES)
+        self._model_hash, books = night.compute_result(self._step_count)
+        write_books_file(self._directory / "model-closing.csv", books)
+        return [*self._list_file_options(), "--steps", str(self._step_count)]
+
+    def _check_reference(self, records_hash: str) -> None:
+        if read_books_file(self._directory / "closing.csv") != read_books_file(self._directory / "model-closing.csv"):
+            raise RuntimeError(f"closing.csv and model-closing.csv in {self._directory} have different books")
+        if records_hash != self._model_hash:
+            raise RuntimeError(f"the records in {self._directory}/reference differ from the model's")
 
 
 class SlowHostInput(NightInput):
     """All hosts share one core, so that each stage lasts for several faults, and others repeat a slow host's tasks."""
 
     has_slow_host = True
+    NAME = "slow-host"
     FILE_COUNT = 64
     ROWS_PER_FILE = 50_000
     EXPORT_FORMAT = "parquet"

@@ -5,6 +5,7 @@ import os
 import random
 import re
 import shutil
+import signal
 import subprocess
 import time
 from pathlib import Path
@@ -16,15 +17,20 @@ from job import Job, wait_until
 
 RENDEZVOUS_MACHINES = (0, 1, 2)
 DISK_NAMES = ("output", "export", "state", INPUT_NAME)
+SHARED_NAMES = ("output", "export", "closing.csv")
+# The job restarts a rank that crashes, so only the log shows it. No injected fault causes these.
+CRASH_PATTERN = re.compile(r"SIG(ABRT|SEGV|BUS|FPE|ILL)|[Aa]ssertion|terminate called")
+EXPECTED_STATUSES = (0, 143, -signal.SIGKILL, -signal.SIGTERM)  # SIGTERM can precede the launcher's handler.
+REPAIR_TIMEOUT_S = 100
 
 
 def count_voters(status: dict[str, Any]) -> int:
     return len(status["hosts"]) + sum(spare["is_voter"] for spare in status["spares"])
 
 
-def corrupt_files(directory: Path, generator: random.Random) -> None:
+def corrupt_files(directory: Path, generator: random.Random, pattern: str = "*") -> None:
     """Inverts a byte of most files, and truncates the others."""
-    for path in sorted(path for path in directory.iterdir() if path.is_file() and path.stat().st_size > 0):
+    for path in sorted(path for path in directory.glob(pattern) if path.is_file() and path.stat().st_size > 0):
         with path.open("r+b") as file:
             file.seek(offset := generator.randrange(path.stat().st_size))
             if generator.random() < 0.8:
@@ -34,9 +40,10 @@ def corrupt_files(directory: Path, generator: random.Random) -> None:
 
 
 class CampaignJob:
-    """The machine with the index `host_count` is one that joins."""
+    """The machine with the index `host_count` is one that joins. With `is_shared`, all have the same SHARED_NAMES."""
 
-    def __init__(self, program: str, replay_input: ReplayInput, network: Network, directory: Path) -> None:
+    def __init__(self, program: str, replay_input: ReplayInput, network: Network, directory: Path,
+                 is_shared: bool) -> None:
         self.machines = list(range(replay_input.host_count))
         self.rank_count = replay_input.rank_count  # Of the launchers that start from now on.
         self.slow_machine: Optional[int] = None  # It has a lower priority.
@@ -47,10 +54,12 @@ class CampaignJob:
         self._program = program
         self._input = replay_input
         self._directory = directory
+        self._is_shared = is_shared
         self._start_time = time.monotonic()
         self._key_options = ["--key-file", str(directory / "job.key")]
         self._losses: dict[int, tuple[int, bool]] = {}  # By machine: the recovery count, and whether it was erased.
         self._erased_machines: set[int] = set()  # Those that have not started since.
+        self._corrupted_directory: Optional[Path] = None
         subprocess.run([program, "keygen", directory / "job.key"], check=True, capture_output=True)
 
     def __enter__(self) -> "CampaignJob":
@@ -75,6 +84,11 @@ class CampaignJob:
             return
         directory = self.get_directory(machine)
         directory.mkdir(exist_ok=True)
+        for name in SHARED_NAMES if self._is_shared else ():
+            target = self._directory / "shared" / name
+            (target.parent if target.suffix else target).mkdir(parents=True, exist_ok=True)
+            if not (directory / name).is_symlink():
+                (directory / name).symlink_to(target)
         self._erased_machines.discard(machine)
         is_added = machine == self._input.host_count
         self._input.install_input(machine, directory, has_input and not is_added)
@@ -164,6 +178,35 @@ class CampaignJob:
         result: Optional[dict[str, Any]] = json.loads(text[text.rfind("\n{") + 1:]) if text else None
         return result
 
+    def _find_crashes(self) -> list[str]:
+        return [f"a process of machine {machine} has crashed: {line}" for machine, launcher in self.launchers.items()
+                for line in launcher.error_path.read_text(errors="replace").splitlines() if CRASH_PATTERN.search(line)]
+
+    def _check_shared_directory(self) -> list[str]:
+        directory = self._directory / "shared"
+        error = self._input.check_records([directory / "output"])
+        return [*self._input.check_local_records([directory / "output"], 1),
+                *self._input.check_export([directory], False), *([f"the shared records: {error}"] if error else [])]
+
+    def check_repair(self, generator: random.Random) -> list[str]:
+        """Resumes the finished job after check_result has damaged it, and checks everything again."""
+        self.network.heal_links()
+        for launcher in self.launchers.values():
+            launcher.kill()
+        self.machines = list(range(self._input.host_count))
+        self._losses.clear()
+        self.record_event("repair")
+        if self._corrupted_directory:  # As docs/reference/output-directory.md says.
+            (self._corrupted_directory / "manifest.json").unlink()
+        for pattern in ("export/part-*", *(["output/part-*"] if self._is_shared else ["output/events/*"])):
+            corrupt_files(self.get_directory(generator.choice(self.machines)), generator, pattern)
+        for machine in self.machines:
+            self.start_machine(machine)
+        self.wait_for_exits(self.machines, REPAIR_TIMEOUT_S)
+        statuses = self.get_exit_statuses()
+        violations = self.check_result(generator) if set(statuses) == {0} else [f"the statuses are {statuses}"]
+        return [f"after the repair: {violation}" for violation in violations]
+
     def check_result(self, generator: random.Random) -> list[str]:
         """Returns the violations. The output must survive the loss of one directory after the job's last call.
 
@@ -172,13 +215,23 @@ class CampaignJob:
         followed.
         """
         statuses = self.get_exit_statuses()
-        violations = [] if 0 in statuses and 1 not in statuses else ["no status 0, or a status 1"]
+        # A host that was cut off at the end may still wait for the outcome.
+        has_expected_statuses = 0 in statuses and set(statuses) <= {None, *EXPECTED_STATUSES}
+        violations = [] if has_expected_statuses else ["no status 0, or the status of a failure"]
+        violations += self._find_crashes()
         if 0 not in statuses:
             return violations
         results = {machine: result for machine in self.machines
                    if statuses[machine] == 0 and (result := self._read_result(machine))}
         violations += [f"wrong digest on machine {machine}" for machine, result in results.items()
                        if result["digest"] != self._input.digest]
+        if self._input.stages and not any(result["verified"] for result in results.values()):
+            violations.append("no result is verified")
+        violations += self._input.check_closing_files([
+            self.get_directory(machine) for machine in self.machines
+            if statuses[machine] == 0 and machine not in self._erased_machines])
+        if self._is_shared:
+            return violations + self._check_shared_directory()
         # A host that has lost its ranks prints the result of an earlier attempt.
         last_attempt = max((result["recovery_count"] for result in results.values()), default=0)
         results = {machine: result for machine, result in results.items()
@@ -190,8 +243,9 @@ class CampaignJob:
                             if count == recovery_count and statuses[machine] != 143
                             and machine not in results][:max(silent_count, 0)])
         machines = sorted({*results, *(machine for machine, is_erased in late_losses.items() if not is_erased)})
-        violations += self._input.check_derived_files([self.get_directory(machine) for machine in machines],
-                                                      any(late_losses.values()))
+        violations += self._input.check_closing_files([self.get_directory(machine) for machine in machines])
+        violations += self._input.check_export([self.get_directory(machine) for machine in machines],
+                                               any(late_losses.values()))
         directories = [self.get_directory(machine) / "output" for machine in machines]
         selections = [directories]
         if machines and not any(late_losses.values()):
@@ -199,6 +253,7 @@ class CampaignJob:
             omitted = generator.choice(directories)
             self.record_event(f"omit {omitted.parent.name}")
             corrupt_files(omitted, generator)
+            self._corrupted_directory = omitted
             others = [directory for directory in directories if directory != omitted]
             selections = [others, [omitted, *others]]
         return violations + [f"the records of {[path.parent.name for path in selection]} are wrong or missing: {error}"

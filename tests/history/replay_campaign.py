@@ -17,7 +17,7 @@ import time
 from pathlib import Path
 
 from campaign_faults import END_TIMEOUT_S, FaultDriver
-from campaign_input import AmendedInput, NightInput, ReplayInput, ShardInput, SlowHostInput
+from campaign_input import AmendedInput, NightInput, ReplayInput, ShardInput, SlowHostInput, VenueInput
 from campaign_job import CampaignJob
 from cluster import create_network
 from job import wait_until
@@ -28,15 +28,16 @@ SHARD_INPUTS = [(8, 200_000, 64, 8), (64, 60_000, 50, 5), (8, 200_000, 24, 3), (
 NIGHT_INPUTS = [(500, 64, 8), (650, 50, 5), (1_300, 24, 3), (1_000, 32, 4)]
 AMENDED_INPUTS = [(700, 12, 4), (600, 20, 5)]
 SLOW_HOST_INPUTS = [(2_000, 12, 3), (1_500, 20, 5)]
+VENUE_INPUTS = [(600, 12, 3, 9), (120, 16, 4, 900)]  # The last count is that of the books.
 MAX_FAULT_COUNT = 7
 
 
-def run_job(program: str, inputs: list[ReplayInput], root: Path, seed: int) -> bool:
+def run_job(program: str, inputs: list[ReplayInput], root: Path, is_shared: bool, is_repaired: bool, seed: int) -> bool:
     generator = random.Random(seed)
     replay_input = generator.choice(inputs)
     directory = Path(tempfile.mkdtemp(prefix=f"job-{seed}-", dir=root))
-    with create_network(replay_input.host_count + 1) as network, CampaignJob(program, replay_input, network,
-                                                                             directory) as job:
+    with (create_network(replay_input.host_count + 1) as network,
+          CampaignJob(program, replay_input, network, directory, is_shared) as job):
         cores = sorted(os.sched_getaffinity(0))
         if replay_input.has_slow_host:
             job.slow_machine = generator.choice(job.machines)
@@ -59,6 +60,8 @@ def run_job(program: str, inputs: list[ReplayInput], root: Path, seed: int) -> b
         job.wait_for_exits(job.machines, 10)
         statuses = job.get_exit_statuses()
         violations = job.check_result(generator)
+        if is_repaired and not violations:
+            violations = job.check_repair(generator)
     print(json.dumps({"seed": seed, "input": replay_input.name, "statuses": statuses, "violations": violations,
                       "events": job.events[replay_input.host_count:]}), flush=True)
     if not violations:
@@ -74,6 +77,10 @@ def main() -> int:
     parser.add_argument("--amended", action="store_true", help="as --night, but with all stages of the key join")
     parser.add_argument("--slow-host", action="store_true",
                         help="as --night, but larger, on one core, with a slow host, and to Parquet")
+    parser.add_argument("--venues", action="store_true",
+                        help="as --night, but merge files of three formats by time, and compare with a model")
+    parser.add_argument("--shared", action="store_true", help="give all hosts the same output, export and closing file")
+    parser.add_argument("--repair", action="store_true", help="finally resume each damaged job, and check it again")
     parser.add_argument("--jobs", type=int, default=500, help="the number of jobs")
     parser.add_argument("--seed", type=int, default=1, help="of the first job")
     parser.add_argument("--parallel", type=int, default=4, help="the number of jobs that run at once")
@@ -83,12 +90,13 @@ def main() -> int:
     root = arguments.directory.resolve()
     inputs: list[ReplayInput] = (
         [SlowHostInput(program, root, *counts) for counts in SLOW_HOST_INPUTS] if arguments.slow_host
+        else [VenueInput(program, root, *counts) for counts in VENUE_INPUTS] if arguments.venues
         else [AmendedInput(program, root, *counts) for counts in AMENDED_INPUTS] if arguments.amended
         else [NightInput(program, root, *counts) for counts in NIGHT_INPUTS] if arguments.night
         else [ShardInput(program, root, *counts) for counts in SHARD_INPUTS])
+    run_seed = functools.partial(run_job, program, inputs, root, arguments.shared, arguments.repair)
     with concurrent.futures.ProcessPoolExecutor(arguments.parallel) as executor:
-        results = list(executor.map(functools.partial(run_job, program, inputs, root),
-                                    range(arguments.seed, arguments.seed + arguments.jobs)))
+        results = list(executor.map(run_seed, range(arguments.seed, arguments.seed + arguments.jobs)))
     print(f"{sum(results)} of {len(results)} jobs passed", file=sys.stderr)
     return 0 if all(results) else 1
 
