@@ -112,7 +112,7 @@ class RANKSCAN_EXPORT DataSet {
   // Error(kInvalidArgument) unless they have one committed set.
   static DataSet open_local(const std::filesystem::path& directory);
   static DataSet open_local(std::span<const std::filesystem::path> directories);
-  // True if the directory has the commit record of a durable set, whether or not it has any cell.
+  // True if the directory has an intact commit record of a durable set, whether or not it has any cell.
   [[nodiscard]] static bool is_committed(const std::filesystem::path& directory);
   // True for the name of any file that a set can have in its directory.
   [[nodiscard]] static bool is_file_name(const std::string& name);

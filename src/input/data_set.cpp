@@ -59,14 +59,9 @@ DataSet DataSet::open_local(std::span<const std::filesystem::path> directories) 
 
 bool DataSet::is_file_name(const std::string& name) { return input::parse_file_key(name).has_value(); }
 
-bool DataSet::is_committed(const std::filesystem::path& directory) {
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(directory, error), end; !error && entry != end;
-       entry.increment(error)) {
-    const std::string name = entry->path().filename();
-    const std::optional<std::uint64_t> key = input::parse_file_key(name);
-    if (key && name == input::format_record_name(*key)) return true;
-  }
+bool DataSet::is_committed(const std::filesystem::path& directory) try {
+  return !input::read_set_records(storage::Directory(storage::get_kernel_file_system(), directory)).empty();
+} catch (const std::system_error&) {
   return false;
 }
 

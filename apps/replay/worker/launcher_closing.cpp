@@ -39,6 +39,13 @@ std::optional<std::string> extract_books(const ResultSummary& agreed) {
   return hash_closing_text(text) == agreed.books_hash ? std::optional(std::move(text)) : std::nullopt;
 }
 
+[[noreturn]] void throw_missing_events(const char* option, const std::exception& cause) {
+  throw InputError(
+      fmt::format("the job is complete, but this host had no ranks at its end and lacks the events to recompute the "
+                  "books for {}; copy the closing file from a host that had ranks: {}",
+                  option, cause.what()));
+}
+
 // Returns the text of the closing file.
 std::string recompute_books(const ReplayConfig& config, const ResultSummary& agreed, const char* option,
                             const std::function<InputConfig()>& prepare_input) try {
@@ -54,10 +61,9 @@ std::string recompute_books(const ReplayConfig& config, const ResultSummary& agr
   }
   return text;
 } catch (const InputError& error) {
-  throw InputError(
-      fmt::format("the job is complete, but this host had no ranks at its end and lacks the events to recompute the "
-                  "books for {}; copy the closing file from a host that had ranks: {}",
-                  option, error.what()));
+  throw_missing_events(option, error);
+} catch (const std::system_error& error) {
+  throw_missing_events(option, error);
 }
 
 }  // namespace

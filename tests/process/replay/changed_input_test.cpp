@@ -136,6 +136,23 @@ TEST_F(ChangedInput, AResumeReplacesTheEventsThatAReturnedHostHasForAnotherRankC
   EXPECT_EQ(describe_records(get_path("absent")), records);
 }
 
+TEST_F(ChangedInput, AResumeConvertsTheFilesAgainIfTheCommitRecordOfTheEventsIsDamaged) {
+  std::ofstream(get_path("trades.csv")) << "symbol,side,quantity,price\nA,buy,1,2\nB,sell,3,4\nA,buy,5,6\n";
+  const std::string options = "-n 2 --resume --trades " + get_path("trades.csv");
+  run_replay(options, {"--output", get_path("output")});
+  const std::string records = describe_records(get_path("output"));
+  for (const auto& entry : std::filesystem::directory_iterator(get_path("output/events"))) {
+    if (entry.path().extension() == ".commit") std::filesystem::resize_file(entry.path(), 10);
+  }
+  const ProcessResult result = run_rankscan("replay " + options, {"--output", get_path("output")});
+  EXPECT_EQ(result.exit_status, 0) << result;
+  EXPECT_THAT(result.standard_error, HasSubstr(".commit is damaged"));
+  EXPECT_EQ(describe_records(get_path("output")), records);
+  const ProcessResult later_result = run_rankscan("replay " + options, {"--output", get_path("output")});
+  EXPECT_EQ(later_result.exit_status, 0) << later_result;
+  EXPECT_THAT(later_result.standard_error, testing::Not(HasSubstr("damaged")));
+}
+
 // Host 0 has no intact record of the earlier run, and completes it from shards without host 1. With so few books
 // each extent can be read alone, as in any run of an earlier release.
 TEST_F(ChangedInput, AReaderDoesNotMixTheTwoDivisionsOfAnEarlierRun) {
