@@ -224,7 +224,7 @@ void LoopRunner::deliver_result(bool is_stopped) {
 const LoopOutcome& LoopRunner::record_outcome(const Status& status) {
   if (status.ok()) return entry_.leave_loop({.summary = summary_, .carry = std::move(result_.carry)});
   LoopOutcome outcome;
-  outcome.set_status(recovery_policy_.explain_failure(status, !entry_.has_entered() || entry_.has_run_all_steps()));
+  outcome.set_status(recovery_policy_.explain_failure(status));
   return entry_.leave_loop(std::move(outcome));
 }
 

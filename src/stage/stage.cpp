@@ -67,7 +67,7 @@ class StageRunner {
         [&](const Status& failure) { return !is_in_attempt_ || failure.message() == agreed_message_; });
     loop::LoopOutcome outcome;
     if (status.ok()) outcome.carry = std::move(result_);
-    outcome.set_status(status.ok() ? status : policy_.explain_failure(status, !entry.has_entered()));
+    outcome.set_status(status.ok() ? status : policy_.explain_failure(status));
     return entry.leave_loop(std::move(outcome)).carry;
   }
 

@@ -44,8 +44,6 @@ class LoopEntry {
 
   // Rank 0's, once enter_loop() has returned true.
   [[nodiscard]] const std::vector<std::byte>& get_initial_carry() const { return initial_carry_; }
-  [[nodiscard]] bool has_entered() const { return index_.has_value(); }
-  [[nodiscard]] bool has_run_all_steps() const { return has_run_all_steps_; }
   // Another rank has called restore_mark(), so the loop must return its transient failure to the program.
   [[nodiscard]] bool must_rewind() const { return must_rewind_; }
 

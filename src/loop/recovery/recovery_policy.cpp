@@ -60,12 +60,11 @@ bool RecoveryPolicy::should_recover(const Status& failure, std::uint64_t step) {
                   has_other_cause ? "" : "; raise --timeout, or use more and shorter steps", failure.message()));
 }
 
-Status RecoveryPolicy::explain_failure(const Status& failure, bool is_outside_steps) const {
+Status RecoveryPolicy::explain_failure(const Status& failure) const {
   if (!is_subgroup_ || !(is_process_lost(failure) || failure.code() == StatusCode::kUnavailable)) return failure;
-  // The others have closed the subgroup because the call before the loop has failed only there, or because the loop has
-  // returned only there. They wait on the job's communicator.
-  if (is_outside_steps && is_recovery_refused_by_closure(failure))
-    return {StatusCode::kRankFailed, failure.cause(), failure.message()};
+  // A closure shows only that other members have left the subgroup, after an outcome that this rank has missed. If that
+  // was a permanent failure, they raise it on the job's communicator.
+  if (is_recovery_refused_by_closure(failure)) return {StatusCode::kRankFailed, failure.cause(), failure.message()};
   // The rank was lost while the others recovered from a timeout. The job's communicator can replace it all the same.
   const bool is_lost_in_recovery =
       failure.code() == StatusCode::kUnavailable && failure.cause() == FailureCause::kMemberLost;

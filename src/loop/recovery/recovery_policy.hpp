@@ -26,8 +26,7 @@ class RecoveryPolicy {
   // ranks, after too many timeouts without progress.
   [[nodiscard]] bool should_recover(const Status& failure, std::uint64_t step);
   // Returns the `failure` that has ended the loop, with the reason why no recovery was possible.
-  // `is_outside_steps` is true before the entry has succeeded, and after the last step.
-  Status explain_failure(const Status& failure, bool is_outside_steps) const;
+  [[nodiscard]] Status explain_failure(const Status& failure) const;
 
  private:
   bool is_subgroup_;

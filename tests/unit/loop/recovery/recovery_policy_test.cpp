@@ -85,9 +85,9 @@ TEST(RecoveryPolicy, ASubgroupRecoversUnlessAProcessIsLost) {
 TEST(RecoveryPolicy, TheJobMayRecoverFromASubgroupThatTheOtherMembersHaveClosed) {
   const Status failure(StatusCode::kUnavailable, FailureCause::kCommunicatorClosed,
                        "cannot assemble all ranks: rank 0 of the job has closed the communicator");
-  EXPECT_TRUE(RecoveryPolicy(true).explain_failure(failure, true).is_transient());
-  EXPECT_FALSE(RecoveryPolicy(true).explain_failure(failure, false).is_transient());
-  EXPECT_FALSE(RecoveryPolicy(false).explain_failure(failure, true).is_transient());
+  EXPECT_TRUE(RecoveryPolicy(true).explain_failure(failure).is_transient());
+  EXPECT_FALSE(RecoveryPolicy(false).explain_failure(failure).is_transient());
+  EXPECT_FALSE(RecoveryPolicy(true).explain_failure({StatusCode::kUnavailable, "host 1 is absent"}).is_transient());
 }
 
 }  // namespace
