@@ -270,10 +270,19 @@ Value run_on_output(Communicator& communicator, const ExportOptions& options, Ho
 
 // The plan of an earlier attempt keeps its finished files, so it stays while some host has all input of each file.
 ExportPlan run_plan_stages(Communicator& communicator, const ExportOptions& options, HostOutput& output) {
+  const bool has_other_hosts = communicator.get_host_count() > 1;
   const auto make_plan = [&](const SavedOutput& saved) {
-    ExportPlan plan = make_export_plan(saved, options.content, options.encoder_version, options.range_bytes);
-    plan.attempt_number = options.attempt_number;
-    return plan;
+    try {
+      ExportPlan plan = make_export_plan(saved, options.content, options.encoder_version, options.range_bytes);
+      plan.attempt_number = options.attempt_number;
+      return plan;
+    } catch (const Error& error) {
+      if (!has_other_hosts || !saved.has_earlier_format()) throw;
+      throw InputError(fmt::format(
+          "release 0.3 or an earlier one has started this run, so one host must have all its output for an export; "
+          "resume without --export, and run 'rankscan records --export' on the directories of all hosts ({})",
+          error.what()));
+    }
   };
   for (std::uint64_t version = 0;; ++version) {
     auto plan = run_on_output<ExportPlan>(communicator, options, output, fmt::format("plan {}", version), make_plan);

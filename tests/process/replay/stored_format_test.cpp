@@ -1,5 +1,6 @@
 // Files that each release wrote still open, and its unfinished runs resume. stored/README.md describes them.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <fstream>
 
@@ -171,21 +172,42 @@ TEST(StoredFormats, TheFilesOfFormatVersion9AreRead) {
   EXPECT_EQ(read_file(closing_path), read_file(get_stored_path("0.4.0/closing.csv")));
 }
 
+// Resumes the copy of 0.3.0/local-run in `directory` on its two hosts.
+std::array<ProcessResult, 2> resume_local_run(const TemporaryDirectory& directory, const std::string& options = "") {
+  const std::string key_file = create_key_file(directory);
+  const auto start_host = [&](const std::string& host) {
+    return Subprocess(
+        make_rankscan_command("replay --json -n 2 --generate 280 --seed 7 --books 3 --resume --nodes 2 --rendezvous " +
+                                  make_rendezvous() + " " + options,
+                              {"--node-rank", host, "--key-file", key_file, "--state-directory",
+                               directory.get_path() / "state", "--output", directory.get_path() / host}));
+  };
+  std::array hosts{start_host("0"), start_host("1")};
+  return {hosts[0].wait(), hosts[1].wait()};
+}
+
+// The records of release 0.3 have no offsets, and with one copy no host can count them all.
+TEST(KnownIssueStoredFormats, AResumedRunOnLocalDisksIsExported) {
+  const TemporaryDirectory directory;
+  std::filesystem::copy(get_stored_path("0.3.0/local-run"), directory.get_path(),
+                        std::filesystem::copy_options::recursive);
+  const std::string options = "--output-copies 1 --takeover-after never --export-format csv --export ";
+  const ProcessResult result = resume_local_run(directory, options + (directory.get_path() / "export").string())[0];
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.exit_status, 0) << result, "resume without --export");
+  const ProcessResult exported =
+      run_rankscan("records --export-format csv --export",
+                   {directory.get_path() / "export", directory.get_path() / "0", directory.get_path() / "1"});
+  EXPECT_EQ(exported.exit_status, 0) << exported;
+}
+
 TEST(StoredFormats, AnInterruptedRunOnLocalDisksResumesAndGetsTwoCopies) {
   const TemporaryDirectory directory;
   std::filesystem::copy(get_stored_path("0.3.0/local-run"), directory.get_path(),
                         std::filesystem::copy_options::recursive);
-  const std::string key_file = create_key_file(directory);
-  const auto start_host = [&](const std::string& host) {
-    return Subprocess(make_rankscan_command(
-        "replay --json -n 2 --generate 280 --seed 7 --books 3 --resume --nodes 2 --rendezvous " + make_rendezvous(),
-        {"--node-rank", host, "--key-file", key_file, "--state-directory", directory.get_path() / "state", "--output",
-         directory.get_path() / host}));
-  };
   const std::uint64_t saved_step = read_saved_step(directory.get_path() / "0");
   ASSERT_GT(saved_step, 0);
-  std::array hosts{start_host("0"), start_host("1")};
-  for (Subprocess& host : hosts) EXPECT_GE(parse_replay_result(host.wait())["first_step"], saved_step);
+  for (const ProcessResult& result : resume_local_run(directory))
+    EXPECT_GE(parse_replay_result(result)["first_step"], saved_step);
   const TemporaryDirectory new_directory;
   run_replay("-n 1 --generate 280 --seed 7 --books 3 --steps 2000", {"--output", new_directory.get_path()});
   for (const char* host : {"0", "1"})
