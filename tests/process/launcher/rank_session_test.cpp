@@ -159,9 +159,9 @@ using KnownIssueRankSession = RankSession;
 TEST_F(KnownIssueRankSession, GetsOneSigtermIfItsWrapperForwardsIt) {
   start_job("--grace-period 60s", R"(setsid sh -c 'trap "echo signalled; touch $0/signalled" TERM
       env --ignore-signal=TERM "$@" & while [ -d "$0" ]; do sleep 0.1; done' "$0" "$@" & inner=$!
-      trap 'until [ -e "$0/signalled" ]; do sleep 0.1; done; kill $inner' TERM; wait; wait)",
+      trap 'until [ -e "$0/signalled" ]; do sleep 0.1; done; kill $inner' TERM; echo forwarding; wait; wait)",
             "fault=hang");
-  ASSERT_TRUE(wait_for_matches(get_job(), "fault", 1));
+  ASSERT_TRUE(wait_for_matches(get_job(), "fault|forwarding", 2));
   ::kill(get_job().get_pid(), SIGTERM);
   ASSERT_TRUE(wait_for_matches(get_job(), "signalled", 1));
   const bool has_second_signal = wait_for_matches(get_job(), "signalled", 2);

@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "job_output.hpp"
+#include "system/process_info.hpp"
 
 namespace rankscan::test {
 namespace {
@@ -59,15 +60,16 @@ TEST_F(KnownIssueRestartCount, MovesToASpareWithItsRank) {
     ASSERT_TRUE(wait_for_matches(host, pattern, 1));
     ::kill(std::stoi(find_matches(host.read_standard_output(), pattern).at(0)), SIGKILL);
   };
-  const auto spare = start_host("--spare --max-restarts 1", {"recoveries=3"});
-  start_job("--max-restarts 1", {"recoveries=3"});
+  const auto spare = start_host("--spare --max-restarts 1", {"recoveries=1000"});
+  start_job("--max-restarts 1", {"recoveries=1000"});
   ASSERT_TRUE(wait_until_spare(*spare));
   kill_rank_four(*hosts[2]);
   ASSERT_TRUE(wait_for_matches(*hosts[2], "connected", 3));
   hosts[2].reset();
   kill_rank_four(*spare);
-  const int exit_status = hosts[0]->wait().exit_status;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(exit_status, 128 + SIGKILL), "Which is: 0");
+  const auto is_restarted = [&] { return find_matches(spare->read_standard_output(), "connected rank=4").size() > 1; };
+  ASSERT_TRUE(wait_until([&] { return is_restarted() || has_process_exited(hosts[0]->get_pid()); }));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_restarted()), "is_restarted");
 }
 
 TEST_F(HostTakeover, SpareTakesAllRanksOfALostHostAndAnUnusedSpareSucceeds) {

@@ -24,8 +24,9 @@ TEST(KnownIssueResourceLimit, TheJobContinuesWithoutASurvivorThatCannotCreateSha
       loop.run_and_check(job);
     })));
   };
-  const Records records = run_processes("-n 20 --virtual-nodes 5 --max-restarts 4 --takeover-after 5s --timeout 5s",
-                                        run_rank, make_failing_job_wrapper());
+  const Records records = run_processes(
+      "-n 20 --virtual-nodes 5 --max-restarts 4 --takeover-after 5s --timeout 5s --evict-slow-hosts never", run_rank,
+      make_failing_job_wrapper());
   if (is_rank_process()) return;
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(records.at(0).at(0), describe_status({})), "cannot assemble all ranks");
   EXPECT_THAT(records.at(4).at(0), testing::HasSubstr("ulimit -f"));

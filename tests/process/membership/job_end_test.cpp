@@ -141,9 +141,9 @@ using KnownIssueJobEnd = JobEnd;
 
 // The launcher cannot tell this rank from one that writes a long report.
 TEST_F(KnownIssueJobEnd, ARankThatHangsAfterItsLastCallIsAwaitedWithoutALimit) {
-  start_program("--max-restarts 1 --kill-after 500ms --recover-timeout 5s", "late");
+  start_program("--max-restarts 1 --kill-after 2500ms --recover-timeout 5s", "late");
   const bool has_exited =
-      wait_until([&] { return has_process_exited(get_launcher(2).get_pid()); }, std::chrono::seconds(7));
+      wait_until([&] { return has_process_exited(get_launcher(2).get_pid()); }, std::chrono::seconds(9));
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_exited), "has_exited");
   open_gate();
   expect_exit_status({0, 1, 2}, 0);
@@ -151,11 +151,11 @@ TEST_F(KnownIssueJobEnd, ARankThatHangsAfterItsLastCallIsAwaitedWithoutALimit) {
 
 // Nor can it tell these ranks from those of a program with a long start-up, or one that never connects.
 TEST_F(KnownIssueJobEnd, RanksThatAllHangBeforeConnectAreAwaitedWithoutALimit) {
-  start_job("--max-restarts 1 --kill-after 500ms --recover-timeout 5s",
+  start_job("--max-restarts 1 --kill-after 2500ms --recover-timeout 5s",
             {"sh", "-c", R"(echo ready; until [ -e "$1" ]; do sleep 0.02; done; exec "$0" late "$1")",
              get_program_path("ending_rank"), get_gate()});
   const bool has_exited =
-      wait_until([&] { return has_process_exited(get_launcher(2).get_pid()); }, std::chrono::seconds(7));
+      wait_until([&] { return has_process_exited(get_launcher(2).get_pid()); }, std::chrono::seconds(9));
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_exited), "has_exited");
   open_gate();
   expect_exit_status({0, 1, 2}, 0);

@@ -1,8 +1,6 @@
 // Every launcher of a job exits with its outcome, and a later fault does not change that.
 #include <gtest/gtest-spi.h>
 
-#include <thread>
-
 #include "membership/cluster_fixture.hpp"
 
 namespace rankscan::test {
@@ -35,8 +33,7 @@ class ClusterOutcome : public ClusterTest {
   void partition_final_barrier() {
     for (const int machine : {0, 1, 2}) start_machine(machine);
     for (const int machine : {0, 1, 2}) ASSERT_TRUE(wait_for_log(machine, "entered on_finish", 2));
-    // No output shows that host 2 has received the other hosts' first messages of the barrier.
-    std::this_thread::sleep_for(std::chrono::milliseconds(500));
+    for (const int machine : {0, 1}) ASSERT_TRUE(wait_for_log(machine, "has sent its first messages", 2));
     block_direction({0, 1}, {2});
     open_gate();
     for (const int machine : {0, 1}) ASSERT_TRUE(wait_for_log(machine, "the loop has returned", 2));
