@@ -28,8 +28,8 @@ SHARD_INPUTS = [(8, 200_000, 64, 8), (64, 60_000, 50, 5), (8, 200_000, 24, 3), (
 NIGHT_INPUTS = [(500, 64, 8), (650, 50, 5), (1_300, 24, 3), (1_000, 32, 4)]
 AMENDED_INPUTS = [(700, 12, 4), (600, 20, 5)]
 SLOW_HOST_INPUTS = [(2_000, 12, 3), (1_500, 20, 5)]
-# The last count is that of the books. Above 256, a step scans only those that it touches. With many more, a host without
-# ranks at the end would need all trade files for its closing file.
+# The last count is that of the books. Above 256, a step scans only those that it touches. With many more, a host
+# without ranks at the end would need all trade files for its closing file.
 VENUE_INPUTS = [(600, 12, 3, 9), (120, 16, 4, 264)]
 MAX_FAULT_COUNT = 7
 
