@@ -170,7 +170,7 @@ class Cluster:
     def pause_machine(self, machine: int) -> None:
         for agent in self.jobs[machine].list_agents():
             for process in [agent, *agent.list_children()]:
-                process.send_signal(signal.SIGSTOP)
+                self.jobs[machine].signal_process(process, signal.SIGSTOP)
 
     def get_status(self, machine: int) -> Optional[MachineStatus]:
         """Returns None if the machine does not answer."""

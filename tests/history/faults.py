@@ -57,7 +57,7 @@ class FaultInjector:
         if fault.target == "leader":
             return [victim.pid] if trigger_leader_fault(victim, fault.number) else []
         victims = [victim, *victim.list_children()] if fault.target == "host" else [victim]
-        return [process.pid for process in victims if process.send_signal(fault.number)]
+        return [process.pid for process in victims if job.signal_process(process, fault.number)]
 
 
 def trigger_leader_fault(rank: Process, number: signal.Signals) -> bool:

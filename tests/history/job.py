@@ -59,6 +59,7 @@ class Job:
         self.output_path = directory / "stdout"
         self.error_path = directory / "stderr"
         self._watcher: Optional[threading.Thread] = None
+        self._stopped_processes: list[Process] = []
         with self.output_path.open("w") as output, self.error_path.open("a") as error:
             self._launcher = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=output, stderr=error)
 
@@ -99,7 +100,16 @@ class Job:
         return [child for agent in self.list_agents() for child in agent.list_children()
                 if "RANKSCAN_RANK=" in read_process_file(child.pid, "environ")]
 
+    def signal_process(self, process: Process, number: signal.Signals) -> bool:
+        """Returns False if the process has exited."""
+        if number == signal.SIGSTOP:
+            self._stopped_processes.append(process)
+        return process.send_signal(number)
+
     def continue_processes(self) -> None:
+        """The state shows a leader that has stopped itself, but not a process whose SIGSTOP is still pending."""
+        while self._stopped_processes:
+            self._stopped_processes.pop().send_signal(signal.SIGCONT)
         for agent in self.list_agents():
             for process in [agent, *agent.list_children()]:
                 if process.get_state() == "T":
