@@ -91,8 +91,10 @@ SCENARIOS = {
     # A pause that ends before the deadline fails no call.
     "pauses": Scenario(9, 3, "--link-loss 1", (*RANK_STOPS, *HOST_STOPS, LEADER_STOP), frozenset(), timeout_ms=2000,
                        max_pause_s=0.3),
-    "survivors": Scenario(6, 3, "--agreement survivors", (*RANK_KILLS, LEADER_KILL),
-                          frozenset({"rank-failed", "evicted"})),
+    # A paused host may have another outcome. An agent counts as paused after 28 ms with --timeout 600ms, and after
+    # 375 ms with 8s. The checker still limits each wait to `timeout_ms`.
+    "survivors": Scenario(6, 3, "--agreement survivors --timeout 8s", (*RANK_KILLS, LEADER_KILL),
+                          frozenset({"rank-failed", "evicted"}), passes_timeout=False),
     "exchanges": Scenario(7, 3, "--cores 2 --link-loss 2 --link-delay 100us --link-jitter 300us", REPLAY_FAULTS,
                           timeout_ms=2000, max_pause_s=2.5, has_exchanges=True),
     "exchanges-shared-lanes": Scenario(11, 2, "--cores 2", REPLAY_FAULTS, timeout_ms=2000, max_pause_s=2.5,

@@ -28,19 +28,23 @@ using Faults = LayoutTest;
 INSTANTIATE_TEST_SUITE_P(Layouts, Faults, ::testing::ValuesIn(list_layouts()), make_layout_name);
 
 // The kernel delivers the signal, so it can arrive between any two instructions, and while the process is stopped.
-void schedule_signal(int signal_number, microseconds delay) {
+// It repeats until the returned timer is deleted, so a SIGCONT that precedes the stop is not the last.
+timer_t schedule_signal(int signal_number, microseconds delay) {
   sigevent event{};
   event.sigev_notify = SIGEV_SIGNAL;
   event.sigev_signo = signal_number;
-  const itimerspec expiration{.it_value = {delay.count() / 1'000'000, delay.count() % 1'000'000 * 1000 + 1}};
+  const itimerspec expiration{.it_interval = {0, 10'000'000},
+                              .it_value = {delay.count() / 1'000'000, delay.count() % 1'000'000 * 1000 + 1}};
   timer_t timer{};
-  ASSERT_EQ(timer_create(CLOCK_MONOTONIC, &event, &timer), 0);
-  ASSERT_EQ(timer_settime(timer, 0, &expiration, nullptr), 0);
+  EXPECT_EQ(timer_create(CLOCK_MONOTONIC, &event, &timer), 0);
+  EXPECT_EQ(timer_settime(timer, 0, &expiration, nullptr), 0);
+  return timer;
 }
 
 void pause_process(milliseconds duration) {
-  schedule_signal(SIGCONT, duration);
+  timer_t timer = schedule_signal(SIGCONT, duration);
   std::raise(SIGSTOP);
+  timer_delete(timer);
 }
 
 TEST_P(Faults, APauseInsideTheOperatorOnlyDelaysTheCall) {
@@ -218,10 +222,11 @@ TEST(SubgroupFaults, TwoHostsOfALargerJobGetOneOutcomeAlsoAfterTheJobHasRecovere
   expect_equal_records(records, 2);
 }
 
+// The deadline is at 1,140 ms. A rank gets kNoQuorum if its agent does not run for the following 400 ms.
 TEST_P(Faults, ARankThatResumesNearTheDeadlineGetsTheSameOutcome) {
-  const Records records = run_on_ranks("-n 6 --timeout 400ms " + GetParam(), [](Communicator& communicator) {
+  const Records records = run_on_ranks("-n 6 --timeout 1600ms " + GetParam(), [](Communicator& communicator) {
     for (int index = 0; index < kRankCount; ++index) {
-      if (communicator.rank() == index) pause_process(milliseconds(175 + 45 * index));
+      if (communicator.rank() == index) pause_process(milliseconds(1065 + 45 * index));
       // The freeze can fall after the first call, so a second one takes the failure.
       const Status first = run_checked_call(communicator, {.seed = 2U * index});
       const Status second = run_checked_call(communicator, {.seed = 2U * index + 1});

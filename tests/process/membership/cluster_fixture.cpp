@@ -83,7 +83,7 @@ void ClusterTest::signal_agent(int machine, int signal) const {
 }
 
 void ClusterTest::crash_machine(int machine) {
-  signal_process_tree(get_launcher(machine), SIGKILL);
+  kill_process_tree(get_launcher(machine));
   wait_for_exit(machine);
 }
 

@@ -41,7 +41,7 @@ class ClusterTest : public testing::Test {
   void start_job(int machine_count);
   void signal_launcher(int machine, int signal) const;
   void signal_agent(int machine, int signal) const;
-  // Kills all processes of the machine.
+  // Kills all processes of the machine, and waits until they have released its port and its files.
   void crash_machine(int machine);
   // Drops all datagrams between the two groups.
   void block_links(const std::vector<int>& first_group, const std::vector<int>& second_group);

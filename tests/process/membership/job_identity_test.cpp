@@ -174,7 +174,7 @@ TEST_F(CommandIdentity, AReplacementMayDifferInItsPathsAndInResume) {
   };
   std::array hosts = {start_replay(0, "a", ""), start_replay(1, "a", ""), start_replay(2, "a", "")};
   wait_for_next_checkpoint(get_path("a"));
-  signal_process_tree(*hosts[2], SIGKILL);
+  kill_process_tree(*hosts[2]);
   hosts[2] = start_replay(2, "b", "--resume");
   // If the killed rank's last output is missing, the job writes only snapshots until it has recomputed that at its end.
   const auto is_state_file = [](const std::filesystem::directory_entry& entry) {

@@ -162,7 +162,7 @@ TEST_F(ReplayOutcome, ASpareWritesItsClosingFileDespiteTheReceiptOfAnEarlierJob)
   // The killed launcher leaves its staged file, which the next job renames to a receipt.
   start_host(kSpare);
   ASSERT_TRUE(wait_for_log(kSpare, "still missing"));
-  signal_process_tree(get_launcher(kSpare), SIGKILL);
+  kill_process_tree(get_launcher(kSpare));
   get_launcher(kSpare).wait();
   run_replay(std::string("-n 1 ") + kInput, {"--closing", path});
   start_blocked_job();

@@ -52,7 +52,8 @@ TEST_F(ClusterStop, TheCommandFailsIfOneAddressIsInNoJobAndAnotherIsSilent) {
 }
 
 TEST_F(ClusterStop, TheCommandReturnsOnceTheCheckpointIsSaved) {
-  define_replay(3, "--checkpoint-interval 1h");
+  // With the default timeout, early suspicion would kill the suspended rank if this test is delayed for a second.
+  define_replay(3, "--checkpoint-interval 1h --timeout 30s");
   start_job(3);
   ProcessTracer tracer(find_rank_process(get_launcher(0), 0));
   if (!tracer.is_attached()) GTEST_SKIP() << "cannot trace a process";

@@ -53,7 +53,7 @@ TEST_F(Trace, HasEveryCallOfEveryRankWithRoundsAndApplications) {
 }
 
 TEST_F(Trace, HasAFailedCallAndItsRecovery) {
-  ASSERT_NO_FATAL_FAILURE(record_trace("-n 2 --timeout 500ms", 2500, 1));
+  ASSERT_NO_FATAL_FAILURE(record_trace("-n 2 --timeout 2s", 4000, 1));
   for (int rank = 0; rank < 2; ++rank) {
     EXPECT_THAT(list_arguments(rank, "status"), ElementsAre("timeout", "ok")) << "rank " << rank;
     EXPECT_EQ(list_arguments(rank, "message").size(), 1U) << "rank " << rank;
