@@ -1,6 +1,6 @@
-# Three races in the model of storage faults
+# Races in the model of storage faults
 
-`Disks/StorageFaults.*` failed by chance. All three causes were in the test's model. They were found with a temporary
+`Disks/StorageFaults.*` failed by chance. All causes were in the test's model. They were found with a temporary
 patch that delays file operations by up to 10 ms at random, and logs each append, fsync, fault and epoch.
 
 ## A needless repair after a killed rank
@@ -34,3 +34,8 @@ Counting every power loss as damage would have disabled the check for all resume
 With the delays, 2 of 32 runs of the same test hung. One thread had taken a fault that stops its rank, another then killed
 that rank, and the job began to wait for the killed process's operations. The first thread then blocked in its operation
 until the end of the test. A killed process now cannot be stopped.
+
+## A sweep that ended before the commit
+`RemovedOrTruncatedPartsAreWrittenAgain` required that the sweep's last fault follows the commit. A job that stalls for 200 ms
+closes a block early and has more operations, so that index can precede its commit. This was found by reading, and a delay of
+250 ms in every second job reproduces it. Each rank now also gets the fault at its first operation after the commit.

@@ -163,7 +163,7 @@ TEST_P(StorageFaults, RemovedOrTruncatedPartsAreWrittenAgain) {
       is_committed = job.has_committed;
       is_truncated ? disk.edit_file(path, [](auto& bytes) { bytes.resize(bytes.size() / 2); }) : disk.remove_file(path);
     };
-    for_each_operation(damage_part, [&](ModelJob& job, std::uint32_t) {
+    const auto check_job = [&](ModelJob& job, std::uint32_t) {
       const Status status = job.run();
       ASSERT_TRUE(status.ok()) << status.message();
       if (!is_committed || job.config.copy_count > 1) expect_complete_output(job.config);
@@ -172,8 +172,22 @@ TEST_P(StorageFaults, RemovedOrTruncatedPartsAreWrittenAgain) {
       job.config.resume = true;
       ModelJob resumed(job.config);
       expect_success(resumed);
-    });
-    EXPECT_TRUE(is_committed) << "the last fault must follow the commit";
+    };
+    for_each_operation(damage_part, check_job);
+    // A slow job has more operations before its commit, so no fixed index is certain to follow it.
+    for (std::uint32_t rank = 0; rank < make_config().hosts.size(); ++rank) {
+      SCOPED_TRACE(fmt::format("the first operation of rank {} after the commit", rank));
+      ModelJob job(make_config());
+      std::atomic<bool> has_fault = false;
+      for (std::uint64_t index = 0; index < 10'000; ++index) {
+        job.inject_fault(rank, index, [&] {
+          if (job.has_committed && !has_fault.exchange(true)) damage_part(job, rank);
+          return 0;
+        });
+      }
+      check_job(job, rank);
+      EXPECT_TRUE(has_fault);
+    }
   }
 }
 
