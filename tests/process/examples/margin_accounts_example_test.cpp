@@ -45,8 +45,7 @@ void check_output_after_faults(const std::vector<std::string>& program) {
   ASSERT_EQ(kill(std::stoi(status.substr(status.find("PPid:") + 5)), SIGKILL), 0);
   wait_for_next_checkpoint(output_directory);
   wait_for_next_checkpoint(output_directory);
-  signal_process_tree(launcher, SIGSTOP);
-  signal_process_tree(launcher, SIGKILL);
+  kill_process_tree(launcher);
   ASSERT_EQ(launcher.wait().exit_status, 128 + SIGKILL);
   ASSERT_LT(read_saved_step(output_directory), 8000U);
 

@@ -103,7 +103,7 @@ TEST_F(OwnNightExample, AHostThatIsLostWithItsDiskChangesNoRecord) {
     hosts[host] = start_launcher(std::to_string(host), fmt::format("{} --node-rank {}", options, host));
   }
   ASSERT_TRUE(wait_until([&] { return std::filesystem::exists(get_path("2/night/output/manifest.json")); }));
-  signal_process_tree(*hosts[2], SIGKILL);
+  kill_process_tree(*hosts[2]);
   ASSERT_EQ(hosts[2]->wait().exit_status, 128 + SIGKILL);
   std::filesystem::remove_all(get_path("2"));
   for (const int host : {0, 1, 3}) {

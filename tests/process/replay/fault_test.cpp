@@ -127,8 +127,7 @@ TEST_P(ReplayFaults, ResumesAfterTheWholeJobWasKilledAndUnsavedBytesWereLost) {
   Subprocess killed(make_command());
   wait_for_next_checkpoint(output_directory);
   wait_for_next_checkpoint(output_directory);
-  signal_process_tree(killed, SIGSTOP);
-  signal_process_tree(killed, SIGKILL);
+  kill_process_tree(killed);
   ASSERT_EQ(killed.wait().exit_status, 128 + SIGKILL);
   // After a power loss, a file can end in zeros.
   const std::filesystem::path part_path = output_directory / "part-00001";

@@ -172,9 +172,8 @@ class LocalDisks : public testing::Test {
     for (const int host : {0, 1, 3}) ASSERT_TRUE(wait_until([&] { return read_snapshot_step(host) > 0; }));
     const std::uint64_t snapshot_step = read_snapshot_step(0);
     stop_client.reset();  // It would stop the next job too.
-    for (const int signal : {SIGSTOP, SIGKILL}) {
-      for (const auto& [host, process] : hosts) signal_process_tree(*process, signal);
-    }
+    for (const auto& [host, process] : hosts) signal_process_tree(*process, SIGSTOP);
+    for (const auto& [host, process] : hosts) kill_process_tree(*process);
     for (const auto& [host, process] : hosts) {
       EXPECT_THAT(process->wait().standard_error, testing::Not(HasSubstr("quarantine")));
       EXPECT_EQ(read_saved_step(get_output_path(host)), 0);
@@ -195,12 +194,19 @@ class LocalDisks : public testing::Test {
     }
   }
 
-  // Sends SIGTERM to the launchers of `host_ids`, and expects the job to stop with a snapshot or a checkpoint.
-  void expect_stored_steps_after_sigterm(const std::vector<int>& host_ids, bool has_wrapper) {
+  // The signals must be simultaneous, so all launchers are found first.
+  void terminate_launchers(const std::vector<int>& host_ids, bool has_wrapper) {
+    std::vector<pid_t> launchers;
     for (const int host : host_ids) {
       const pid_t process = hosts[host]->get_pid();
-      ::kill(has_wrapper && host == kFaultyHost ? find_descendants(process).at(0) : process, SIGTERM);
+      launchers.push_back(has_wrapper && host == kFaultyHost ? find_descendants(process).at(0) : process);
     }
+    for (const pid_t launcher : launchers) ::kill(launcher, SIGTERM);
+  }
+
+  // Sends SIGTERM to the launchers of `host_ids`, and expects the job to stop with a snapshot or a checkpoint.
+  void expect_stored_steps_after_sigterm(const std::vector<int>& host_ids, bool has_wrapper) {
+    terminate_launchers(host_ids, has_wrapper);
     for (const int host : {0, 1, 3}) {
       const ProcessResult result = hosts[host]->wait();
       EXPECT_EQ(result.exit_status, 143) << result;
@@ -302,9 +308,7 @@ TEST_F(LocalDisks, SigtermToAllLaunchersWritesSnapshotsWhileTheJobWaitsForAWrite
        wait_until([&] { return query_step_count() > step_count; }, std::chrono::milliseconds(600));) {
     step_count = query_step_count();
   }
-  for (const auto& [host, process] : hosts) {
-    ::kill(host == kFaultyHost ? find_descendants(process->get_pid()).at(0) : process->get_pid(), SIGTERM);
-  }
+  terminate_launchers({0, 1, 2, 3}, true);
   expect_resume_from_snapshot();
 }
 
@@ -410,8 +414,7 @@ TEST_F(LocalDisks, HostsTakeOverRanksAfterATransientReadError) {
   for (int host = 0; host < kHostCount; ++host) ASSERT_TRUE(wait_for_message(host, "trades.bin: Input/output error"));
   // The first checkpoint may have begun before the recovery.
   for (int index = 0; index < 2; ++index) wait_for_next_checkpoint(get_output_path(0));
-  signal_process_tree(*hosts[kFaultyHost], SIGSTOP);  // A rank that outlived its wrapper would get ENOSYS.
-  signal_process_tree(*hosts[kFaultyHost], SIGKILL);
+  kill_process_tree(*hosts[kFaultyHost]);
   EXPECT_TRUE(wait_for_message(0, "takeover: ")) << hosts[0]->read_standard_error();
 }
 
@@ -505,7 +508,7 @@ TEST_F(LocalDisks, AHostWhoseDirectoryDisappearsDuringTheFinalTasksIsEvicted) {
 
 TEST_F(LocalDisks, AHostThatIsLostWithItsDiskAfterTheCommitCostsNoRecomputation) {
   ASSERT_NO_FATAL_FAILURE(run_with_fault_during_closing([&] {
-    for (const int signal : {SIGSTOP, SIGKILL}) signal_process_tree(*hosts[kFaultyHost], signal);
+    kill_process_tree(*hosts[kFaultyHost]);
     std::filesystem::remove_all(get_output_path(kFaultyHost));
   }));
   expect_all_records();

@@ -97,19 +97,25 @@ class Night : public testing::Test {
     return rows;
   }
 
+  [[nodiscard]] std::string read_marker(int host) const { return read_file(get_path(host, "export/_export.json")); }
+
   // Compares what the remaining launchers have written with the night of one rank. Returns the result of the first.
   nlohmann::json expect_complete_night() {
     const nlohmann::json expected = parse_replay_result(Subprocess(make_command("all", "-n 1")).wait());
     nlohmann::json first_result;
     std::vector<std::filesystem::path> exports;
-    for (const auto& [host, launcher] : launchers_) {
-      const ProcessResult result = launcher->wait();
+    std::map<int, ProcessResult> results;
+    for (const auto& [host, launcher] : launchers_) results[host] = launcher->wait();
+    const std::string marker = read_marker(results.rbegin()->first);
+    for (const auto& [host, result] : results) {
       EXPECT_EQ(result.exit_status, 0) << result;
       const std::filesystem::path closing_path = get_path(host, "closing.csv");
       EXPECT_EQ(is_fifo(closing_path) ? fifo_reader_.value().wait().standard_output : read_file(closing_path),
                 read_file(get_path("all", "closing.csv")))
           << host;
-      if (host == faulty_host_ && !exists(get_path(host, "export/_export.json"))) continue;  // It has lost its ranks.
+      // A host that has lost its ranks has no marker, or that of an export which the other hosts have repeated.
+      if (host == faulty_host_ && read_marker(host) != marker) continue;
+      EXPECT_EQ(read_marker(host), marker) << host;
       if (first_result.is_null()) first_result = parse_replay_result(result);
       EXPECT_EQ(parse_replay_result(result)["digest"], expected["digest"]);
       exports.push_back(get_path(host, "export"));
@@ -304,11 +310,12 @@ TEST_P(NightFault, TheLossOfAHostChangesNoResult) {
         std::filesystem::directory_iterator(get_path(0, "output"), ignored),
         [&](const auto& entry) { return entry.path().filename().native().starts_with(fault.file_prefix); });
   }));
-  signal_process_tree(*launchers_[0], fault.signal);
   if (fault.signal == SIGKILL) {
+    kill_process_tree(*launchers_[0]);
     launchers_.extract(0).mapped()->wait();
     remove_all(get_path(0));
   } else {
+    signal_process_tree(*launchers_[0], SIGSTOP);
     ASSERT_TRUE(wait_until([&] { return launchers_[1]->read_standard_error().find("takeover") != std::string::npos; }));
     signal_process_tree(*launchers_[0], SIGCONT);
     faulty_host_ = 0;

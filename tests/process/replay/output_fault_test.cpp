@@ -213,7 +213,7 @@ TEST_F(ReplayOutputOnHosts, TheSurvivorsOfALostHostHaveAllRecords) {
           host, fmt::format("-n 6 --nodes 3 --timeout 1s --takeover-after 100ms {}", kSlowOptions), paths.back()));
     }
     ASSERT_TRUE(wait_until([&] { return read_saved_step(paths[lost_host]) > 100; }));
-    signal_process_tree(*hosts[lost_host], SIGKILL);
+    kill_process_tree(*hosts[lost_host]);
     paths.erase(paths.begin() + lost_host);
     expect_all_records(hosts[2]->wait(), paths);
   }
@@ -224,7 +224,7 @@ TEST_F(ReplayOutputOnHosts, ALastSurvivorWaitsForAHostThatStoresTheSecondCopy) {
   const std::string options = fmt::format("-n 4 --nodes 2 --takeover-after 500ms {}", kSlowOptions);
   std::array hosts{start_host(0, options, paths[0]), start_host(1, options, paths[1])};
   wait_for_next_checkpoint(paths[0]);
-  for (const int signal : {SIGSTOP, SIGKILL}) signal_process_tree(*hosts[1], signal);
+  kill_process_tree(*hosts[1]);
   hosts[1]->wait();
   std::filesystem::remove_all(paths[1]);
   ASSERT_TRUE(wait_until([&] {

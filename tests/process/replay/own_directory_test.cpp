@@ -27,7 +27,7 @@ TEST(OwnDirectory, OutlivesAllLaunchersAndRanksOfItsJob) {
   for (const int host : {0, 1}) start_host(host);
   ASSERT_TRUE(wait_for_saved_step(0));
   for (const int host : {1, 0}) {
-    signal_process_tree(*hosts[host], SIGKILL);
+    kill_process_tree(*hosts[host]);
     hosts[host]->wait();
     start_host(host);
     ASSERT_TRUE(wait_for_saved_step(host)) << hosts[host]->read_standard_error();

@@ -59,7 +59,7 @@ class Quarantine : public testing::Test {
 TEST_F(Quarantine, HostLosesItsRanksAtItsThirdRestart) {
   for (int count = 1; count <= 3; ++count) {
     EXPECT_EQ(query_status().at("hosts").size(), 3);
-    signal_process_tree(*hosts[2], SIGKILL);
+    kill_process_tree(*hosts[2]);
     hosts[2]->wait();
     start_host(2);
     ASSERT_TRUE(wait_for_recovery(count));
@@ -81,7 +81,7 @@ TEST_F(KnownIssueQuarantine, CrashOfARankStillCountsAfterARestartOfItsHost) {
   signal_rank(*hosts[2], 2, SIGKILL);
   ASSERT_TRUE(wait_for_recovery(1));
   for (int count = 2; count <= 3; ++count) {
-    signal_process_tree(*hosts[2], SIGKILL);
+    kill_process_tree(*hosts[2]);
     hosts[2]->wait();
     start_host(2);
     ASSERT_TRUE(wait_for_recovery(count));

@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 
 #include <csignal>
+#include <cstdio>
 #include <fstream>
 #include <memory>
 
@@ -62,7 +63,8 @@ class RemoteShards : public testing::Test {
 
   void kill_hosts(const std::vector<int>& hosts) {
     wait_for_next_checkpoint(get_path("output"));
-    for (const int host : hosts) ::kill(hosts_.at(host)->get_pid(), SIGKILL);
+    for (const int host : hosts) signal_process_tree(*hosts_.at(host), SIGSTOP);
+    for (const int host : hosts) kill_process_tree(*hosts_.at(host));
     for (const int host : hosts) hosts_.extract(host).mapped()->wait();
   }
 
@@ -192,10 +194,11 @@ TEST_F(RemoteShards, ADrainStopsTheJobIfNoOtherHostCanStoreTheOnlyCopies) {
   copy_all_shards(1, 30'000);
   start_hosts("--recover-timeout 10s");
   ASSERT_NO_FATAL_FAILURE(wait_for_next_checkpoint(get_path("output")));
-  // A regular file at the directory's path fails all writes, also for root.
+  // A regular file at the directory's path fails all writes, also for root. The hosts may be storing copies there.
   for (const int host : {1, 2}) {
-    remove_all(get_share(host));
-    ASSERT_TRUE(std::ofstream(get_share(host)).is_open());
+    const std::filesystem::path file_path = get_path(fmt::format("exchanged-{}", host));
+    ASSERT_TRUE(std::ofstream(file_path).is_open());
+    ASSERT_EQ(::renameat2(AT_FDCWD, file_path.c_str(), AT_FDCWD, get_share(host).c_str(), RENAME_EXCHANGE), 0);
   }
   ::kill(hosts_.at(0)->get_pid(), SIGTERM);
   for (const auto& [host, process] : hosts_) {
@@ -242,7 +245,7 @@ TEST_F(RemoteShards, TheJobFinishesAfterEveryHostWasReplacedByOneWithAnEmptyDire
   start_hosts(options);
   wait_for_next_checkpoint(get_path("output"));
   for (const int host : {2, 1, 0}) {
-    ::kill(hosts_.at(host)->get_pid(), SIGKILL);
+    kill_process_tree(*hosts_.at(host));
     hosts_.extract(host).mapped()->wait();
     remove_all(get_share(host));
     create_directory(get_share(host));

@@ -5,7 +5,10 @@
 
 #include <csignal>
 #include <fstream>
+#include <iterator>
 #include <list>
+#include <sstream>
+#include <utility>
 
 #include "launcher/job_output.hpp"
 #include "storage/format/checkpoint_file.hpp"
@@ -21,6 +24,27 @@ std::string read_process_file(pid_t process, const std::string& name) {
   std::string text;
   std::getline(stream, text, '\x04');
   return text;
+}
+
+// A scan of all processes would delay a fault by the time that other tests' processes take to read.
+std::vector<pid_t> list_children(pid_t process) {
+  const auto read_children = [process] {
+    std::string text;
+    std::error_code error;
+    for (std::filesystem::directory_iterator thread(fmt::format("/proc/{}/task", process), error), end;
+         !error && thread != end; thread.increment(error)) {
+      text += read_process_file(process, fmt::format("task/{}/children", thread->path().filename().string()));
+    }
+    return text;
+  };
+  // The kernel can omit a child if another one exits during the read.
+  std::string text = read_children();
+  while (true) {
+    const std::string previous_text = std::exchange(text, read_children());
+    if (text == previous_text) break;
+  }
+  std::istringstream stream(text);
+  return {std::istream_iterator<pid_t>(stream), {}};
 }
 
 }  // namespace
@@ -52,19 +76,10 @@ void convert_on_hosts(const std::string& options, int host_count, const std::fil
 }
 
 std::vector<pid_t> find_descendants(pid_t process) {
-  std::multimap<pid_t, pid_t> children;
-  for (const auto& entry : std::filesystem::directory_iterator("/proc")) {
-    const pid_t candidate = std::atoi(entry.path().filename().c_str());
-    const std::string status = candidate > 0 ? read_process_file(candidate, "status") : "";
-    const std::size_t position = status.find("PPid:");
-    if (position != std::string::npos && status.find("(zombie)") == std::string::npos) {
-      children.emplace(std::stoi(status.substr(position + 5)), candidate);
-    }
-  }
   std::vector<pid_t> descendants{process};
   for (std::size_t index = 0; index < descendants.size(); ++index) {
-    for (auto [child, end] = children.equal_range(descendants[index]); child != end; ++child) {
-      descendants.push_back(child->second);
+    for (const pid_t child : list_children(descendants[index])) {
+      if (read_process_file(child, "status").find("(zombie)") == std::string::npos) descendants.push_back(child);
     }
   }
   descendants.erase(descendants.begin());
@@ -94,6 +109,8 @@ void signal_process_tree(const Subprocess& launcher, int signal_number) {
 }
 
 void kill_process_tree(const Subprocess& launcher) {
+  // Otherwise a process could react to the death of its parent or its wrapper, or start a child that is missed.
+  signal_process_tree(launcher, SIGSTOP);
   std::vector<FileDescriptor> exit_notifiers;
   exit_notifiers.push_back(open_process_descriptor(launcher.get_pid()));
   for (const pid_t process : find_descendants(launcher.get_pid()))

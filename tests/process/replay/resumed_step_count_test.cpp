@@ -84,14 +84,14 @@ TEST_P(ReplacementStepCount, AReplacementWithAnEmptyDirectoryTakesTheStoredStepC
   Subprocess first_host(make_command(options + "--node-rank 0 --resume --closing " + closing_path.string(), "0"));
   Subprocess second_host(make_command(options + "--node-rank 1 --resume", "1"));
   ASSERT_TRUE(wait_until([&] { return exists(directory.get_path() / "1/manifest.json"); }));
-  ::kill(second_host.get_pid(), SIGKILL);
+  kill_process_tree(second_host);  // A rank that outlived its launcher could complete the job.
   second_host.wait();
   Subprocess replacement(make_command(options + "--node-rank 1 --verify" + (GetParam() ? " --resume" : ""), "2"));
   const Subprocess reader({"sh", "-c", R"(while cat "$0"; do :; done)", closing_path});
   for (Subprocess* host : {&replacement, &first_host}) {
     const ProcessResult result = host->wait();
     ASSERT_EQ(result.exit_status, 0) << result;
-    EXPECT_THAT(result.standard_output, testing::ContainsRegex("\"step_count\": ?13,"));
+    EXPECT_THAT(result.standard_output, testing::ContainsRegex("\"step_count\": ?13,")) << result;
   }
 }
 

@@ -24,7 +24,7 @@ TEST(ReplayTakeover, KeepsTheDigestAndTheRecordsWhenHostZeroIsLost) {
         {"--key-file", key_file, "--output", output_directory})));
   }
   wait_for_next_checkpoint(output_directory);
-  signal_process_tree(*hosts[0], SIGKILL);
+  kill_process_tree(*hosts[0]);
   for (const int host : {1, 2}) {
     const nlohmann::json result = parse_replay_result(hosts[host]->wait());
     EXPECT_EQ(result["digest"], expected["digest"]);
@@ -52,7 +52,7 @@ TEST(ReplayTakeover, SurvivorsReadTheirSecondCopiesWhenAHostAndItsShardsAreLost)
          output_directory})));
   }
   wait_for_next_checkpoint(output_directory);
-  signal_process_tree(*hosts.back(), SIGKILL);
+  kill_process_tree(*hosts.back());
   std::filesystem::remove_all(directory.get_path() / fmt::format("host-{}", kHostCount - 1));
   hosts.pop_back();
   for (const auto& host : hosts) {
