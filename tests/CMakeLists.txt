@@ -12,6 +12,9 @@ add_subdirectory(fuzz)
 add_subdirectory(bindings)
 add_subdirectory(history)
 add_subdirectory(process)
+if(RANKSCAN_SANITIZERS STREQUAL thread)
+  add_subdirectory(threads)
+endif()
 add_subdirectory(parquet)
 
 # tests/unit mirrors src/ and apps/.
