@@ -39,7 +39,7 @@ class LoopEntry {
   // ranks have it.
   void set_delivered(bool is_delivered) { is_delivered_ = is_delivered; }
   [[nodiscard]] bool is_delivered() const { return is_delivered_; }
-  // `outcome` has the outcome of the last attempt, and needs no key. Returns the loop's outcome, or throws its failure.
+  // `outcome` is that of the last attempt, and needs no key. Returns the loop's outcome, or throws its failure.
   const LoopOutcome& leave_loop(LoopOutcome outcome);
 
   // Rank 0's, once enter_loop() has returned true.
