@@ -47,3 +47,12 @@ removed. A variant that changes the load has to be measured at its sustained loa
 ## Result
 The target is missed: a step of 4,096 ranks takes 1.3 to 1.75 times the raw star, and its p99 1.4 to 1.8 times. The slowest
 machine's 1.1 ms of context switches alone make 1.15 times. Getting below that would take fewer processes on each core.
+
+## Plain calls of release 0.4 against 0.3
+Positions, early suspicion and the exchanges cost plain calls nothing measurable. These are medians of three alternating runs of `compare.py` on 32 idle cores, in µs for an exclusive scan with total.
+
+| Ranks | Elements | 9d3dbe7 | b41038b4 |
+|---|---|---|---|
+| 24 | 8; 64 | 8.8; 29.9 | 8.6; 29.1 |
+| 256 | 8; 64 | 65; 162 | 64; 159 |
+| 4,096, deferred | 8; 64 | 1,126; 2,747 | 1,157; 2,903 |

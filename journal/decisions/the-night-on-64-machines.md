@@ -139,6 +139,26 @@ NumPy took 125 ns for an integer 4x4 product on a loaded machine, so those three
 Does the night finish on 1,000 machines, where each stage has a million pairs of hosts, and does it survive ten lost hosts and a partition there? Emulated hosts share one
 loopback interface and 32 cores, so they show whether the code works at that count, but not what a million connections and real silences do to the timers.
 
+### The answer, on 500
+No more than 500 machines were available, so **the run on 1,000 was not made**. They had one core each. Both runs have 4,096 ranks, 20,000 steps, the digest `e90f12eaf175d94c`, and the generator's
+books on every host that was not killed.
+
+| Run | Seconds | Recoveries | Start and survey | Parse to pack | Steps | Export and closing |
+|---|---|---|---|---|---|---|
+| No injected fault | 95 | 3 | 8 | 60 | 15 | 13 |
+| Ten hosts killed, one every 6 s from the parse on; then 25 adjacent ones cut off for about 20 s | 165 | 14 | 8 | 128 | 16 | 13 |
+
+**The night does not scale to 500 hosts: four times the cores took 1.8 times as long as 64 machines.** I had expected the million connections of the pack to be the limit. The logs instead point at the
+host that hands out a stage's tasks. Host 0 was 96% busy and was evicted as slow after 12 s. Host 1, the next in that role, missed its heartbeats for 2 s in the pack. With faults, one of the two was among the
+hosts that did not answer in eight of the ten recoveries from a kill. No profile was taken. These machines also need up to seconds to reach a peer that they have not sent to recently, so the design and
+the tunnels are not told apart. The remedies to try are a coordinator that runs no tasks itself, and a tree of coordinators.
+
+Each killed host was suspected after 120 to 160 ms, and its ranks moved within a second. During the partition the job waited, and named the 129 files whose two copies were both cut off. The 25 hosts got ranks
+again afterwards, and exited with 0. A stale address of a moved server was reported as "a different job key"; that message now also names a restart.
+
+Before that, 250 emulated hosts on 16 cores took a night of 15 million rows in 16 s. With 1,000 the conversion and the steps finished, but the export was still at 0% when the run was stopped after 200 s. Those
+hosts shared one output directory, so each probably indexes the parts of all others. That run had only 2.6 s of CPU time for each host, so it shows neither a hang nor its absence.
+
 ## The question for the eighth cluster
 What do the release's figures come to: the night three times, eight hosts that are lost at once, and nights of 4,096 and 65,536 books? Their targets name 64 machines, and
 the vectors of many books cross the network there.

@@ -210,7 +210,7 @@ Bytes SecureStream::receive_body(std::size_t length, std::vector<std::byte>& buf
     unsigned char* const body = as_unsigned_chars(&buffer[offset]);
     if (!inbound_.aead->open({make_nonce(inbound_.record_count).data(), header.data(), header.size(), body,
                               record_bytes, body + record_bytes})) {
-      throw StreamError(inbound_.record_count == 0 ? "the peer uses a different job key"
+      throw StreamError(inbound_.record_count == 0 ? "the peer uses a different job key, or has restarted"
                                                    : "a message failed authentication");
     }
     ++inbound_.record_count;
