@@ -133,6 +133,7 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [The replay's output and recovery](decisions/replay-recovery.md)
 - [The replay's step](decisions/replay-step.md)
 - [The simulator and the Spin models](decisions/simulator.md)
+- [The source layout, and one meaning for each term](decisions/source-layout.md)
 - [The speculative step loop](decisions/step-loop.md)
 - [The state directory](decisions/state-directory.md)
 - [The status of a running job](decisions/job-status.md)
