@@ -7,6 +7,7 @@
 #include <condition_variable>
 #include <map>
 #include <mutex>
+#include <thread>
 
 #include "base/backoff_timer.hpp"
 #include "base/field_codec.hpp"
@@ -69,6 +70,7 @@ class AgentSession final : public Session {
   }
   Reply wait_for_reply(std::uint64_t request_id);
   std::optional<Reply> try_take_reply(std::uint64_t request_id, Nanoseconds deadline);
+  void wait_for_kill() const;
   void store_reply(Packet packet);
 
   std::function<bool()> on_idle_;
@@ -77,6 +79,7 @@ class AgentSession final : public Session {
   pid_t process_ = ::getpid();
   std::atomic<std::uint64_t> request_count_ = 0;
   std::atomic<bool> has_attached_ = false;
+  static inline std::atomic<bool> has_hangup_pipe_ = false;  // Only the first connection of a process gets one.
   std::atomic<int> bound_core_ = job::kNoCore;
 
   std::mutex mutex_;
@@ -194,6 +197,7 @@ std::optional<AgentSession::Reply> AgentSession::try_take_reply(std::uint64_t re
     lock.unlock();
     wait_until_readable(connection_.socket.get(), deadline);
     std::optional<Packet> packet = receive_packet(connection_.socket.get());
+    if (packet && packet->bytes.empty()) wait_for_kill();
     lock.lock();
     has_reader_ = false;
     if (packet) store_reply(std::move(*packet));
@@ -204,6 +208,16 @@ std::optional<AgentSession::Reply> AgentSession::try_take_reply(std::uint64_t re
   return std::nullopt;
 }
 
+// A launcher's rank is killed with its agent, but the kernel closes the agent's sockets first. An error that the rank
+// raised in between could fail the whole job, which would survive the loss of this host. A script's program has
+// a hangup pipe instead, and the agent may close its connection so that it ends in an orderly way.
+void AgentSession::wait_for_kill() const {
+  constexpr std::chrono::seconds kMaxKillDelay{10};
+  if (!connection_.is_agent_unsupervised && has_attached_ && !has_hangup_pipe_ && ::getpid() == process_) {
+    std::this_thread::sleep_for(kMaxKillDelay);
+  }
+}
+
 void AgentSession::store_reply(Packet packet) {
   const job::AttachReply reply =
       decode_fields<job::AttachReply>(packet.bytes)
@@ -211,6 +225,7 @@ void AgentSession::store_reply(Packet packet) {
   if (reply.request_id == job::kAnyRequest) {
     connection_error_ = reply;
   } else if (reply.request_id == job::kHangupPipeRequest) {
+    has_hangup_pipe_ = true;
     try {
       packet.descriptors.resize(1);
       kill_on_hangup(packet.descriptors.front());
