@@ -5,7 +5,7 @@ project(rankscan VERSION 0.4.0 LANGUAGES C CXX
 option(RANKSCAN_BUILD_TESTS "Build the tests, examples and benchmarks" ${PROJECT_IS_TOP_LEVEL})
 option(RANKSCAN_INSTALL "Generate the install rules and the packages" ${PROJECT_IS_TOP_LEVEL})
 # Off outside the release preset, because it needs the static archives that Debian's -dev packages have and other
-# distributions' lack. Turn it on for jobs with many ranks a core; journal/static-command.md has the gains.
+# distributions' lack. Turn it on for jobs with many ranks a core; journal/decisions/static-command.md has the gains.
 option(RANKSCAN_STATIC_COMMAND "Link the rankscan command statically" OFF)
 
 include(GNUInstallDirs)

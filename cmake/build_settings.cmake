@@ -8,7 +8,7 @@ set(CMAKE_VISIBILITY_INLINES_HIDDEN ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 set(CMAKE_LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib)
 add_compile_options(-Wall -Wextra -Wconversion -Wno-sign-conversion -Wshadow -Wno-missing-field-initializers)
-# Ranks on different processors must compute the same bits (journal/mixed-architectures.md). GCC would fuse a * b + c
+# Ranks on different processors must compute the same bits (journal/decisions/mixed-architectures.md). GCC would fuse a * b + c
 # wherever the processor can, and on ARM the inline form of xxHash 0.8.1 violates strict aliasing unless it uses memcpy.
 add_compile_options(-fno-fast-math -ffp-contract=off -DXXH_FORCE_MEMORY_ACCESS=0)
 

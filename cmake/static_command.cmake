@@ -1,5 +1,5 @@
 # Makes the dependencies linkable into a static executable. Thousands of ranks execute the rankscan command at once,
-# and each would otherwise relocate and map its own copies of the shared libraries (journal/static-command.md).
+# and each would otherwise relocate and map its own copies of the shared libraries (journal/decisions/static-command.md).
 
 # Debian has no static fmt. Its compiled part is built once where fmt_library.cpp matches the version, because the
 # header-only form slows the compilation of every file.

@@ -120,6 +120,7 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [The history check](decisions/history-check.md)
 - [The interfaces that storage, input and the loop share](decisions/shared-interfaces.md)
 - [The job's outcome depends on copy sets, not on disks](decisions/copies-of-finished-output.md)
+- [The known issues of release 0.4.0](decisions/known-issues-of-the-release.md)
 - [The life of a job on real machines](decisions/job-life-on-machines.md)
 - [The night on the step loop](decisions/night.md)
 - [The night with long vectors and a costly operator, on 64 machines](decisions/costly-night.md)
@@ -133,6 +134,7 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [The replay's output and recovery](decisions/replay-recovery.md)
 - [The replay's step](decisions/replay-step.md)
 - [The simulator and the Spin models](decisions/simulator.md)
+- [The Slurm recipe requeues its own job, and CI runs it on real Slurm](decisions/slurm-batch-node-and-preemption.md)
 - [The source layout, and one meaning for each term](decisions/source-layout.md)
 - [The speculative step loop](decisions/step-loop.md)
 - [The state directory](decisions/state-directory.md)
@@ -285,13 +287,13 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [A failed verification named only the step](bugs/loop/failure-named-no-rank.md)
 - [A false `is_in_place` promise gave wrong output with default options](bugs/loop/loop-false-in-place-promise.md)
 - [A one-way partition at the entry of a subgroup's loop failed the job](bugs/loop/partition-at-the-entry-of-a-loop.md)
+- [A partition and a killed rank failed a subgroup's loop permanently](bugs/loop/partition-and-kill-in-a-subgroup-loop.md)
 - [A partition in a loop's final barrier failed a healthy job](bugs/loop/partition-at-the-end-of-a-loop.md)
 - [A rounding operator on more than 1 MiB relied on `is_element_wise`](bugs/loop/long-rounding-vector-was-cut.md)
 - [A valid retry of a subgroup's loop was refused if its carry had an empty optional](bugs/loop/union-bytes-in-a-result-hash.md)
 - [An independent check of `step`, partitions and data sets](bugs/loop/independent-check-of-stages.md)
 - [An independent check of the step loop's verification](bugs/loop/independent-check.md)
 - [C operators without a value mask disabled two restart checks](bugs/loop/c-operators-without-a-mask.md)
-- [Open: a partition and a killed rank fail a subgroup's loop permanently](bugs/loop/partition-and-kill-in-a-subgroup-loop.md)
 - [Rank 0 did not check a dense chained step if `get_parameters` had no captures](bugs/loop/rank-0-skipped-its-parameters.md)
 - [The sign of a zero was ignored too often in C++, and too rarely in Python](bugs/loop/sign-of-zero.md)
 - [The step loop did not check a false `is_exact`](bugs/loop/loop-false-exactness.md)
@@ -407,6 +409,7 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [Formatting the result of many books exceeded the timeout](bugs/night/formatting-many-books-timed-out.md)
 - [One full disk failed the night](bugs/night/one-full-disk-failed-the-night.md)
 - [One host's lost input directory failed the job](bugs/night/lost-shard-manifest.md)
+- [Repeating a replay without --resume printed three errors](bugs/night/repeated-replay-printed-three-errors.md)
 - [The replay's exit status was decided locally](bugs/night/replay-outcome.md)
 - [Two needless failures at the limits of a book's 128 bits](bugs/night/books-at-their-range-limits.md)
 
@@ -452,6 +455,7 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [A launcher ignored SIGINT and SIGTERM while its state directory blocked](bugs/processes/signals-while-the-state-directory-blocks.md)
 - [A pod that restarted between two programs joined the second with the first](bugs/processes/restarted-pod-joins-the-next-program.md)
 - [A program under timeout(1) outlived its script and the launcher](bugs/processes/program-outlives-its-script.md)
+- [A rank that outlived its agent failed the job](bugs/processes/rank-that-outlives-its-agent.md)
 - [A rank that was killed in a later connect() rejoined without a failed call](bugs/processes/kill-in-a-later-connect.md)
 - [A rank under timeout(1) escaped the launcher's signals](bugs/processes/rank-in-another-process-group.md)
 - [A rank with one process for each connection counted as restarted](bugs/processes/process-per-connection-refused.md)
@@ -469,6 +473,7 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [Gaps in the comparison of path arguments](bugs/processes/paths-in-the-job-identity.md)
 - [Hosts joined a job that their command did not describe](bugs/processes/job-identity.md)
 - [Independent check of one process for each start](bugs/processes/independent-check.md)
+- [Kubernetes delayed replacement pods, and a stopped systemd unit was failed](bugs/processes/kubernetes-backoff-and-systemd-stop.md)
 - [Open: a restart of the agent forgets its ranks' crashes](bugs/processes/agent-restart-forgets-rank-crashes.md)
 - [Processes that a disk blocks in the kernel](bugs/processes/blocked-processes.md)
 - [Replacing the installed command failed a running replay](bugs/processes/replaced-command.md)
@@ -526,6 +531,7 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [Only one host reported a replaced disk](bugs/storage/replaced-disk-on-one-host.md)
 - [Open: one replay gets two run ids after an upgrade](bugs/storage/two-run-ids-after-an-upgrade.md)
 - [Output that was whole only in the page cache](bugs/storage/output-on-the-device.md)
+- [Races in the model of storage faults](bugs/storage/races-in-the-fault-model.md)
 - [`records --check` could not confirm that a run is complete](bugs/storage/unfinished-run-passes-check.md)
 - ["Saved" passed output that was missing](bugs/storage/saved-over-a-gap.md)
 - [Ten timeouts ended a repair that was making progress](bugs/storage/timeouts-during-a-repair.md)
@@ -533,7 +539,6 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [The job's outcome did not depend on the output of its finished loops](bugs/storage/loop-finished-output.md)
 - [The tests that the move to data sets changed or removed](bugs/storage/check-of-the-tests-changed-for-data-sets.md)
 - [ThreadSanitizer took reused addresses for races](bugs/storage/thread-sanitizer-and-mremap.md)
-- [Three races in the model of storage faults](bugs/storage/races-in-the-fault-model.md)
 
 ### The end of a job
 
@@ -565,4 +570,7 @@ Start with [where the night's time goes](where-the-time-goes.md), [the night on 
 - [A shard test started another job before its port was free](bugs/tests/other-job-started-before-the-port-was-free.md)
 - [Checks that had become weaker](bugs/tests/weakened-checks.md)
 - [Concurrent Open MPI tests shared one session directory](bugs/tests/open-mpi-session-directory.md)
+- [Faults that reached a replay late, or only in part](bugs/tests/late-faults-in-replay-tests.md)
 - [Four tests were near their timeouts on loaded cores](bugs/tests/tests-near-their-timeouts.md)
+- [Short margins and unobserved events in the tests of launchers, memberships and histories](bugs/tests/short-margins-in-the-cluster-tests.md)
+- [Yields beside busy processes made jobs 100 times slower](bugs/tests/yields-beside-busy-processes.md)

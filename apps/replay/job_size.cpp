@@ -13,7 +13,6 @@
 namespace rankscan::replay {
 namespace {
 
-// journal/decisions/opening-books.md has the measurements behind both.
 constexpr std::uint64_t kVectorsPerRank = 15;  // In the rank, and in its share of the host's shared memory.
 constexpr std::uint64_t kLeastBytesPerSecond = 32 << 20;
 

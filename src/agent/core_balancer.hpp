@@ -1,4 +1,4 @@
-// Decides which lanes give up their core to an unrelated busy process. See journal/decisions/waiting.md.
+// Decides which lanes give up their core to an unrelated busy process.
 //
 // The scheduler divides a session's weight among all its cores, so another session's process takes nearly all of the
 // core that it runs on, and that lane stalls every execution. Spreading the lane's ranks costs only that core's share.

@@ -1,5 +1,5 @@
 // The hosts that store the copies of a rank's input.
-// Hosts are node ranks of the job's start. journal/decisions/shard-copies.md compares the alternatives.
+// Hosts are node ranks of the job's start.
 #pragma once
 
 #include <algorithm>

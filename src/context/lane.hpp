@@ -1,6 +1,5 @@
 // The step loop's access to its rank's lane: the consecutive ranks that share a core. The lane's first rank is its
-// leader, and the others are its followers. The rank layer implements this class. See
-// journal/decisions/lane-batches.md.
+// leader, and the others are its followers. The rank layer implements this class.
 #pragma once
 
 #include <atomic>

@@ -1,4 +1,4 @@
-// The file in which a host keeps its durable membership state. journal/decisions/state-directory.md has the reasons.
+// The file in which a host keeps its durable membership state.
 #pragma once
 
 #include <filesystem>

@@ -1,4 +1,4 @@
-// The implementations of compose_maps. journal/decisions/affine-operator.md has their measurements.
+// The implementations of compose_maps.
 #pragma once
 
 #include <cstddef>

@@ -3,7 +3,7 @@
 // or proven to be neutral. Otherwise `identity` may be any value, and the operator may normalize or refuse operands.
 //
 // Finding those elements costs more than a cheap operator, so the combiner times both methods and uses the faster.
-// They give the same bits. journal/decisions/identity-elements.md has the measurements.
+// They give the same bits.
 #pragma once
 
 #include <array>

@@ -14,12 +14,12 @@ constexpr double kDriftPerRankNs = 300;       // What each further rank of a lan
 constexpr double kRemoteReadNs = 100;         // A further flag and the first line of a vector, from another core.
 constexpr double kPrefetchedReadNs = 40;
 constexpr double kRemoteByteNs = 0.1;
-// All lanes share the links between caches. Fitted on 24 lanes; see journal/decisions/large-vectors.md.
+// All lanes share the links between caches. Fitted on 24 lanes.
 constexpr double kInterconnectByteNs = 0.04;
 constexpr double kSlicedSegmentLaneNs = 500;  // In each segment of a sliced pipeline, all lanes wait for the slowest.
 constexpr double kPrefetchedTransferShare = 0.5;  // Short slices are prefetched from all lanes at once.
 constexpr double kCopyByteNs = 0.06;
-constexpr double kCodecByteNs = 2;  // To encode and decode, for each encoded byte; see journal/decisions/wire-codec.md.
+constexpr double kCodecByteNs = 2;  // To encode and decode, for each encoded byte.
 constexpr double kContextSwitchNs = 4'000;
 constexpr double kExecutionNs = 1'500;
 constexpr double kCacheBytes = 1 << 21;
@@ -30,8 +30,7 @@ constexpr double kMemoryByteNs = 0.025;
 // All lanes of a sliced plan are busy with every segment, so more segments in flight only evict each other.
 constexpr int kSlicedPipelineDepth = 2;
 // On a loaded network every message of an execution delays it a little, on the critical path or not: it competes for
-// shared links, and it is one more chance of a slow delivery. Fitted on 64 and 256 machines; see
-// journal/decisions/network-patterns.md.
+// shared links, and it is one more chance of a slow delivery. Fitted on 64 and 256 machines.
 constexpr double kFabricParallelism = 128;
 // If is_bound_by_stalls(), a further message in a burst costs the first share of the latency. The calibration finds up
 // to 40 times as much, because its bursts include stalls. Each message of a typical endpoint costs the second share,
@@ -254,7 +253,7 @@ Duration CostModel::estimate_endpoints(const PatternCounts& counts) const {
   // Endpoints that share a core wait for each other's work, whether or not it is on the critical path.
   const double contention_ns =
       std::max(0.0, costs_.lanes_per_core / counts.endpoints_per_member - 1) * estimate_load(counts.mean_endpoint);
-  // A pipeline keeps the links busy, so each hop also waits in queues. See journal/decisions/long-calls.md.
+  // A pipeline keeps the links busy, so each hop also waits in queues.
   const double hop_factor = costs_.load_factor * (is_pipelined_ ? costs_.load_factor * costs_.load_factor : 1);
   const double transit_ns = std::max(0.0, hop_factor * costs_.latency_ns - overhead_ns);
   const double fabric_ns = (costs_.load_factor - 1) * counts.endpoint_count * counts.mean_endpoint.messages *

@@ -1,5 +1,4 @@
-// Estimates the time of each level of a plan for one segment. journal/decisions/cost-model.md compares it with
-// measurements.
+// Estimates the time of each level of a plan for one segment.
 #pragma once
 
 #include <cstdint>
@@ -21,7 +20,7 @@ inline double get_usable_buffer_bytes(const CostParameters& costs) {
 inline constexpr int kMaxStarRadix = kMaxReceiveCount / 2;
 
 // On a measured network this slow, a short call mostly waits for the host that stalls longest, and not for the busiest
-// one. Beyond one star, the root's messages do matter. See journal/decisions/star-between-machines.md.
+// one. Beyond one star, the root's messages do matter.
 inline bool is_bound_by_stalls(const CostParameters& costs, int member_count) {
   constexpr double kMinLatencyNs = 500'000;
   return costs.load_factor > 1 && costs.latency_ns >= kMinLatencyNs && member_count <= kMaxStarRadix;

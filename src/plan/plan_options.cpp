@@ -10,8 +10,7 @@ namespace rankscan::plan {
 namespace {
 
 constexpr std::uint64_t kMinSegmentBytes = 8192;
-constexpr std::uint64_t kMinNetworkSegmentBytes =
-    16384;  // Shorter ones were slower; see journal/decisions/cost-model.md.
+constexpr std::uint64_t kMinNetworkSegmentBytes = 16384;  // Shorter ones were slower.
 // More slices save under 5% of the bytes, and the verifier executes each.
 constexpr std::uint64_t kMaxSliceCount = 64;
 

@@ -1,4 +1,4 @@
-// How a rank waits while other processes compete for its core. See journal/decisions/spinning.md.
+// How a rank waits while other processes compete for its core.
 #pragma once
 
 #include <cstdint>

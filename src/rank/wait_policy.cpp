@@ -29,7 +29,7 @@ Nanoseconds choose_spin_duration(const protocol::SharedRegion& region) {
 
 // While its leader spins, a lane's core runs each rank once an execution in turn, so one sched_yield usually spans the
 // whole wait, at half the cost of a futex sleep and wake-up. If the leader sleeps on a socket, the yields would be
-// wasted. See journal/decisions/waiting.md and journal/decisions/lockstep.md.
+// wasted.
 unsigned choose_yield_count(const protocol::SharedRegion& region) {
   constexpr unsigned kMaxYieldCount = 3;
   const bool leader_spins =

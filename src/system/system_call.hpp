@@ -1,4 +1,4 @@
-// System calls that switch to another rank in every execution. See journal/decisions/working-set.md.
+// System calls that switch to another rank in every execution.
 #pragma once
 
 #include <sys/syscall.h>

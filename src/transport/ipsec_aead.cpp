@@ -1,5 +1,5 @@
 // AES-256-GCM from libipsec-mb. With 512-bit VAES it has seven times the throughput of libsodium 1.0.18, and with AVX2
-// about three times (journal/decisions/datagram-cipher.md).
+// about three times.
 #include "transport/aead.hpp"
 
 #ifdef RANKSCAN_HAS_IPSEC_MB

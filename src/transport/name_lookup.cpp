@@ -1,5 +1,5 @@
 // A static glibc loads NSS modules together with a second C library, and those that have thread-local data crash. A
-// static program therefore asks the system's getent. See journal/decisions/static-command.md.
+// static program therefore asks the system's getent.
 #include "transport/name_lookup.hpp"
 
 #include <fcntl.h>

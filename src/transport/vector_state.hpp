@@ -1,4 +1,4 @@
-// The registers that a context switch saves and restores. See journal/decisions/working-set.md.
+// The registers that a context switch saves and restores.
 #pragma once
 
 namespace rankscan::transport {

@@ -16,7 +16,7 @@ namespace rankscan::replay {
 namespace {
 
 // Two book counts give an event the same book with a probability of about 2/3 or less, and this many events with one
-// below 2^-64. journal/bugs/night/resumed-generated-input.md has the measurement.
+// below 2^-64.
 constexpr std::size_t kSampleEventCount = 256;
 
 using BooksByEvent = std::map<std::uint64_t, std::uint32_t>;

@@ -1,5 +1,5 @@
 // Encodes one column's pages of a row group. Arrow's column writers take each value through a hash table or a pointer,
-// which costs several times as much; journal/decisions/export.md has the figures.
+// which costs several times as much.
 #pragma once
 
 #include <functional>

@@ -31,3 +31,13 @@ Seconds on four cores that compilers shared, at `-O1`:
 - **Timing every yield:** the p50 of 32 ranks rose from 41 to 43 to 48 µs. Now one yield in 16 is timed while they are fast.
 - **A series of seven for bound ranks too.** They then slept before the agent had moved their lane. Beside one busy process the mean fell from 120 to 84 µs, but the p99 rose from 0.27 to 4 ms.
 - **No spinning of bound leaders** would more than halve the time of long vectors beside busy processes (20 s to 8.7 s). Those leaders never yield, so they have no measure of contention.
+
+## On idle cores
+Five alternating runs on 32 idle cores, before and after. They are medians in µs for an exclusive scan with total of 8 elements.
+
+| Ranks | 24 | 64 | 256 | 512 | 4,096 | 24 over sockets | 64 on 8 virtual nodes |
+|---|---|---|---|---|---|---|---|
+| Before | 8.5 | 25.2 | 67.7 | 140 | 1,382 | 131 | 158 |
+| After | 8.5 | 21.1 | 69.4 | 143 | 1,350 | 128 | 157 |
+
+A replay of 600 million trades on 8 virtual nodes took 1.36 s in both with 256 ranks. With 4,096 it took 2.71 s instead of 2.62, which other changes between the two commits may have caused.

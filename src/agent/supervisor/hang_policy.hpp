@@ -1,5 +1,4 @@
-// When a rank or an agent counts as hung, and what then happens to it. journal/decisions/hung-processes.md has the
-// reasons.
+// When a rank or an agent counts as hung, and what then happens to it.
 #pragma once
 
 #include <atomic>

@@ -102,7 +102,6 @@ void RankSpawner::fork_ranks(std::span<const ChildSetup> setups, int clone_flags
 
 // A fork copies the page tables and the descriptor table, which has three entries for each running rank. Short-lived
 // helpers do that concurrently, with small descriptor tables; CLONE_PARENT makes the ranks this process's children.
-// journal/decisions/launcher-start-up.md has the measurements.
 void RankSpawner::fork_ranks_in_parallel(std::span<const ChildSetup> setups, std::span<pid_t> processes) const {
   const FileDescriptor memory = create_shared_memory(processes.size_bytes());
   std::vector<pid_t> helpers;

@@ -1,8 +1,7 @@
 // Compresses a vector whose 64-bit words mostly equal, or are close to, those of one reference element.
 //
 // The vector is cut into groups of 64 words. A group's encoding has a mask of the words that differ from the reference,
-// a 4-bit code for each of them, and then the significant bytes of their differences. journal/decisions/wire-codec.md
-// compares it with other encodings.
+// a 4-bit code for each of them, and then the significant bytes of their differences.
 #pragma once
 
 #include <cstddef>

@@ -92,7 +92,7 @@ LaneScan::LaneScan(RankState& state, StepApplier& applier, std::uint64_t first_s
 }
 
 // Each in-place rank passes over all blocks in its turn, with its own page tables, and would miss the TLB in each.
-// Blocks that are as empty as `input` would waste most of a huge page. See journal/decisions/in-place-caches.md.
+// Blocks that are as empty as `input` would waste most of a huge page.
 [[gnu::hot]] void LaneScan::extend_huge_pages(const std::byte* input) {
   std::byte* const end = memory_.get_block(blocks_.get_end_slot());
   if (end > huge_page_end_ && rank_count_ >= kMinHugePageRankCount &&

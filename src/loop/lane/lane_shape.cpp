@@ -8,7 +8,7 @@ namespace {
 
 constexpr std::uint64_t kMaxStepsInFlight = 1024;
 // Between hosts, a window hides the stalls of single machines. It then takes all of the lane's memory for each block of
-// a step, unless the loop is too short to reuse those pages. See journal/decisions/stalled-hosts.md.
+// a step, unless the loop is too short to reuse those pages.
 constexpr std::uint64_t kMaxDistributedStepsInFlight = 4096;
 constexpr std::uint64_t kMinDistributedWindowCount = 8;
 // Of one rank's blocks of the steps in flight.

@@ -1,5 +1,4 @@
 // Turns what only some ranks know about the accepted steps into one step decision of all ranks.
-// journal/decisions/step-verdict.md has the argument.
 #pragma once
 
 #include <cstdint>

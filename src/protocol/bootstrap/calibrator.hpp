@@ -5,7 +5,7 @@
 //
 // The job keeps the result, and one slow attempt does not distinguish a slow network from an outage or a pause. So a
 // second attempt follows it, and replaces it if that completes far more rounds. An attempt repeats its first ping until
-// a peer replies, so that one fault does not delay both. See journal/bugs/network/outage-during-calibration.md.
+// a peer replies, so that one fault does not delay both.
 #pragma once
 
 #include <array>

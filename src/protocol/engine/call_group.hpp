@@ -1,5 +1,4 @@
-// Fuses short calls into few longer ones, so that they share messages and one agreement. See
-// journal/decisions/call-groups.md.
+// Fuses short calls into few longer ones, so that they share messages and one agreement.
 #pragma once
 
 #include <cstddef>

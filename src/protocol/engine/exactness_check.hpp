@@ -1,4 +1,4 @@
-// Tests an operator's `is_exact` on the operands that a lane combines anyway. See journal/bugs/calls/api-misuse.md.
+// Tests an operator's `is_exact` on the operands that a lane combines anyway.
 #pragma once
 
 #include <cstddef>

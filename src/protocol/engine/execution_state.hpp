@@ -70,8 +70,7 @@ struct ExecutionState : ExecutionPosition {
   }
   // The followers wait in turns, not for this execution.
   [[nodiscard]] bool is_led() const { return cached->signature.batch_scope != detail::BatchScope::kRanks; }
-  // The ranks' work on the result is meant to overlap the messages of another execution. See
-  // journal/decisions/batches.md.
+  // The ranks' work on the result is meant to overlap the messages of another execution.
   [[nodiscard]] bool is_long_overlapping_batch() const {
     return is_long && cached->signature.batch_concurrency > 1 && !is_led();
   }

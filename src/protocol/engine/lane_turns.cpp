@@ -84,7 +84,7 @@ void wake_followers(const LaneView& lane, Platform& platform) {
 }
 
 // In sequential turns a rank yields at most once. If it then runs too early it sleeps, and its wake-up moves it behind
-// the previous rank in the scheduler's queue. Soon each yield passes the turn. See journal/decisions/lane-batches.md.
+// the previous rank in the scheduler's queue. Soon each yield passes the turn.
 [[gnu::hot]] Blocker LaneTurns::get_blocker() const {
   Blocker blocker{.word = &lane_.turns[get_awaited_index(rank_index_, wait_)].passed};
   const bool is_long = lane_.turns[rank_index_].is_wait_long.load(std::memory_order_relaxed);

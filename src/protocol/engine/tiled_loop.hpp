@@ -1,5 +1,4 @@
-// Executes consecutive applications and copies of long element-wise vectors tile by tile. See
-// journal/decisions/batches.md.
+// Executes consecutive applications and copies of long element-wise vectors tile by tile.
 #pragma once
 
 #include <cstddef>

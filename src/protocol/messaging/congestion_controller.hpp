@@ -1,4 +1,4 @@
-// The limit on the bytes in flight over one direction of a host's link. See journal/decisions/congestion-control.md.
+// The limit on the bytes in flight over one direction of a host's link.
 #pragma once
 
 #include <algorithm>

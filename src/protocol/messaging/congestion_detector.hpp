@@ -1,5 +1,4 @@
-// Measures the queueing delay of one path, and tells congestion from random loss. See
-// journal/decisions/congestion-control.md.
+// Measures the queueing delay of one path, and tells congestion from random loss.
 #pragma once
 
 #include <cstdint>

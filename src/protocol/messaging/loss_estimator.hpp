@@ -1,5 +1,4 @@
 // How long an endpoint waits before it suspects a loss, and when it sends redundant datagrams.
-// See journal/decisions/retransmission.md.
 #pragma once
 
 #include <algorithm>

@@ -1,4 +1,4 @@
-// Copies of a call's results. See journal/decisions/large-vectors.md.
+// Copies of a call's results.
 #pragma once
 
 #include <cstddef>

@@ -10,7 +10,7 @@
 namespace rankscan::protocol {
 
 // Like std::memcpy, which for a short vector would cost more in TLB misses than in copying: its code, its linkage
-// table and its tuning variables are on four pages of their own. See journal/decisions/working-set.md.
+// table and its tuning variables are on four pages of their own.
 inline void copy_vector(void* destination, const void* source, std::uint64_t byte_count) {
   constexpr std::uint64_t kMaxInlineBytes = 2048;
   auto* destination_bytes = static_cast<std::byte*>(destination);

@@ -1,4 +1,4 @@
-// The memory that a rank prefetches after a context switch. See journal/decisions/working-set.md.
+// The memory that a rank prefetches after a context switch.
 #pragma once
 
 #include <algorithm>

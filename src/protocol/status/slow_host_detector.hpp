@@ -1,8 +1,7 @@
 // Finds the hosts that the job waits for, and makes them known to all hosts. A state machine without I/O.
 //
 // Each host probes its overlay neighbors in turn, and compares itself with their answers. The probes also carry the few
-// slowest hosts, so the traffic does not depend on how many are slow. journal/decisions/job-status.md has the
-// alternatives.
+// slowest hosts, so the traffic does not depend on how many are slow.
 #pragma once
 
 #include <deque>

@@ -1,5 +1,4 @@
-// The rules by which a host counts as slow. Pure functions and values; journal/decisions/slow-hosts.md has the
-// alternatives.
+// The rules by which a host counts as slow. Pure functions and values.
 //
 // All hosts complete the same steps in the same time. So if one is occupied all the time and its peers a fifth of it,
 // the job would be about five times as fast without it.
