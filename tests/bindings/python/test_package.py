@@ -81,7 +81,8 @@ def test_known_issue_exception_of_native_signal_handler():
         pytest.fail("the loop has discarded the exception of a signal handler that is not written in Python")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="See journal/bugs/python/python-dictionary-order.md")
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="See journal/bugs/python/python-dictionary-order.md")
 def test_known_issue_dictionary_order_differs_between_ranks():
     if "mismatch" in run_rank_program("dictionary_order"):
         pytest.fail("the loop has failed for parameters that are equal except for their order")
@@ -96,7 +97,8 @@ def test_known_issue_origin_of_an_exit(name, symptom):
         pytest.fail("the loop has confused the exit of a signal handler with that of a mispredicted step")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="See journal/bugs/python/python-identity-parameters.md")
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="See journal/bugs/python/python-identity-parameters.md")
 def test_known_issue_cached_closure_of_one_rank():
     if "mismatch" in run_rank_program("cached_closure_of_one_rank"):
         pytest.fail("the loop has failed for a cached property that only one rank has evaluated")
