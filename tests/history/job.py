@@ -2,6 +2,7 @@
 
 import contextlib
 import dataclasses
+import errno
 import os
 import signal
 import subprocess
@@ -45,10 +46,15 @@ class Process:
 
     def send_signal(self, number: signal.Signals) -> bool:
         """Returns False if the process has exited. The descriptor and the parent's identity guard against pid reuse."""
-        with contextlib.suppress(ProcessLookupError), open(os.pidfd_open(self.pid), "rb", buffering=0) as descriptor:
-            if self.get_state() not in "XZ":
-                signal.pidfd_send_signal(descriptor.fileno(), number)
-                return True
+        try:
+            with open(os.pidfd_open(self.pid), "rb", buffering=0) as descriptor:
+                if self.get_state() not in "XZ":
+                    signal.pidfd_send_signal(descriptor.fileno(), number)
+                    return True
+        except OSError as error:
+            # If a thread has reused the pid, pidfd_open gives EINVAL or ENOENT, depending on the kernel.
+            if error.errno not in (errno.ESRCH, errno.EINVAL, errno.ENOENT):
+                raise
         return False
 
 
