@@ -65,8 +65,8 @@ CLI::Option* add_virtual_node_options(CLI::App& command, LaunchOptions& options)
   auto* const nodes = command.add_option("--virtual-nodes", options.virtual_node_count,
                                          "Split this machine into hosts that communicate through sockets");
   nodes->transform(make_integer_range(1, kMaxHostCount));
-  add_duration_option(command, "--link-delay", options.link.delay_ns, "One-way delay between virtual nodes")
-      ->needs(nodes);
+  add_duration_option(command, "--link-delay", options.link.delay_ns,
+                      "One-way delay between virtual nodes, or added to what this machine sends");
   add_duration_option(command, "--link-jitter", options.link.jitter_ns, "Greatest random addition to the delay")
       ->needs(nodes);
   command

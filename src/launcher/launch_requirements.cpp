@@ -33,6 +33,9 @@ void validate_options(const job::LaunchOptions& options) {
   if (options.link.delay_ns == kNever || options.link.jitter_ns == kNever) {
     throw Error(StatusCode::kInvalidArgument, "--link-delay and --link-jitter must be finite");
   }
+  if (options.link.delay_ns != 0 && options.get_host_count() == 1 && options.virtual_node_count == 0) {
+    throw Error(StatusCode::kInvalidArgument, "--link-delay requires --virtual-nodes, or --nodes of at least 2");
+  }
 }
 
 std::size_t count_required_descriptors(const job::LaunchOptions& options) {

@@ -11,3 +11,12 @@
 | A test replaced a directory by a file in two steps, while ranks stored copies in it | Not observed | One atomic exchange |
 
 The first guess for `ReplacementStepCount` was that its replacement joined as a spare too late. It was never a spare: its job has `--takeover-after never`.
+
+## Idle cores and a slow disk
+Load hides another race, because it slows the job more than the test. On idle cores, three hosts run 6,000 steps in lockstep in 0.14 s, and checkpoints do not pause the steps.
+A test that waits for the first checkpoint could thus inject its fault after the last step. With a preloaded library that delays each `fsync` by up to 0.2 s, 6 of 52 fault tests failed so.
+
+More steps would have moved the risk to loaded cores, where the same tests were already near their timeouts. So `--link-delay` now also works with `--nodes`, and these jobs have a delay with which their steps
+take at least 3 s on any machine. Those that had many steps only to last long now have fewer.
+
+That is a margin, and no guarantee. Holding the steps until the fault was rejected, because a checkpoint completes only while the ranks make calls. Slowing one host would get it evicted.

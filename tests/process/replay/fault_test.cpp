@@ -155,7 +155,13 @@ TEST_P(ReplayFaults, SurvivesKilledRanksWithoutOutput) {
 TEST_P(ReplayFaults, SavesACheckpointOnSigtermAndResumesFromIt) {
   Subprocess stopped(make_rankscan_command("replay --checkpoint-interval 1000s " + get_job_options(true),
                                            {"--output", output_directory}));
-  ASSERT_TRUE(wait_until([&] { return std::filesystem::exists(output_directory / "part-00000"); }));
+  // After a timeout, the name has a suffix.
+  ASSERT_TRUE(wait_until([&] {
+    std::error_code ignored;
+    return std::ranges::any_of(std::filesystem::directory_iterator(output_directory, ignored), [](const auto& entry) {
+      return entry.path().filename().native().starts_with("part-00000");
+    });
+  }));
   ASSERT_EQ(kill(stopped.get_pid(), SIGTERM), 0);
   const ProcessResult result = stopped.wait();
   const std::uint64_t saved_step = read_saved_step(output_directory);

@@ -291,8 +291,8 @@ TEST_F(LocalDisks, AStopReportsNoSavedStepsIfAnFsyncOutlastsTheGracePeriod) {
 TEST_F(LocalDisks, AStopWritesSnapshotsWhileAnFsyncBlocks) {
   const Command wrapper = make_fsync_wrapper(kFaultyHost, 0);
   if (!can_run(wrapper)) GTEST_SKIP() << "cannot intercept system calls";
-  workload = "--generate 40000 --steps 400000";
-  start_hosts(kLongStopOptions, wrapper);
+  workload = "--generate 40000 --steps 40000";
+  start_hosts(std::string(kLongStopOptions) + " --link-delay 1ms", wrapper);  // The steps would take 40 s.
   ASSERT_NO_FATAL_FAILURE(wait_for_step_after(0));
   expect_resume_from_snapshot(std::make_unique<Subprocess>(make_stop_command()));
 }
@@ -406,7 +406,7 @@ TEST_F(LocalDisks, HostsTakeOverRanksAfterATransientReadError) {
   for (int host = 0; host < kHostCount; ++host) {
     Command wrapper = make_read_wrapper(host, 100'000);
     wrapper.insert(wrapper.begin() + 1, "--once");
-    start_host(host, std::string(kSlowOptions) + " --timeout 2s --evict-slow-hosts never", wrapper);
+    start_host(host, fmt::format("{} --link-delay 200us --timeout 2s --evict-slow-hosts never", kSlowOptions), wrapper);
   }
   const auto wait_for_message = [&](int host, const std::string& message) {
     return wait_until([&] { return hosts[host]->read_standard_error().find(message) != std::string::npos; });
@@ -487,7 +487,8 @@ TEST_F(LocalDisks, AHostWithASlowDiskIsEvicted) {
 }
 
 TEST_F(LocalDisks, AHostWhoseDirectoryDisappearsIsEvicted) {
-  start_hosts(kSlowOptions);
+  workload = "--generate 400000 --steps 4000 --position-limit 5000 --surcharge-bps 1";
+  start_hosts(fmt::format("{} {}", kSlowOptions, make_link_delay_option(4000)));
   wait_for_next_checkpoint(get_output_path(kFaultyHost));
   std::filesystem::rename(get_output_path(kFaultyHost), directory.get_path() / "moved");
   expect_eviction();
@@ -640,8 +641,8 @@ TEST_F(LocalDisks, AHostWithoutRanksReplacesTheClosingFileOfAnEarlierJob) {
 }
 
 TEST_F(LocalDisks, TheOutputOfADrainedHostIsCopiedAndItsOwnCopyStaysValid) {
-  workload = "--generate 400000 --steps 60000";  // A drain begins half a second after the signal.
-  start_hosts(kSlowOptions);
+  workload = "--generate 400000 --steps 4000";
+  start_hosts(fmt::format("{} {}", kSlowOptions, make_link_delay_option(4000)));
   wait_for_next_checkpoint(get_output_path(kFaultyHost));
   ::kill(hosts[kFaultyHost]->get_pid(), SIGTERM);
   EXPECT_EQ(hosts[kFaultyHost]->wait().exit_status, 128 + SIGTERM);

@@ -15,9 +15,6 @@ namespace {
 using testing::ContainsRegex;
 using testing::HasSubstr;
 
-// Lockstep, and a link delay or many steps, make a job last long enough for a fault to arrive while it runs.
-constexpr const char* kSlowOptions = "--window 1 --checkpoint-interval 1ms";
-
 class ReplayOutputFaults : public testing::Test {
  protected:
   explicit ReplayOutputFaults(std::uint64_t total_step_count = 400) : step_count(total_step_count) {}
@@ -26,8 +23,12 @@ class ReplayOutputFaults : public testing::Test {
     return make_rankscan_command(fmt::format("replay --json -n 4 --virtual-nodes 2 {} {}", workload, options),
                                  {"--output", output_directory});
   }
+  // They make a job last long enough for a fault to arrive while it runs.
+  [[nodiscard]] std::string get_slow_options() const {
+    return "--window 1 --checkpoint-interval 1ms " + make_link_delay_option(step_count);
+  }
   [[nodiscard]] std::vector<std::string> make_slow_command() const {
-    return make_command(fmt::format("{} --link-delay 1ms --resume", kSlowOptions));
+    return make_command(fmt::format("{} --resume", get_slow_options()));
   }
 
   static bool can_fail_fsync() {
@@ -59,7 +60,7 @@ class ReplayOutputFaults : public testing::Test {
 
 class ReplayOutputOnHosts : public ReplayOutputFaults {
  protected:
-  ReplayOutputOnHosts() : ReplayOutputFaults(10'000) {}
+  ReplayOutputOnHosts() : ReplayOutputFaults(3000) {}
 
   [[nodiscard]] std::unique_ptr<Subprocess> start_host(int host, const std::string& options,
                                                        const std::filesystem::path& path) const {
@@ -72,7 +73,7 @@ class ReplayOutputOnHosts : public ReplayOutputFaults {
 };
 
 TEST_F(ReplayOutputOnHosts, AReplacedHostThatContinuesChangesNoRecord) {
-  const std::string options = fmt::format("-n 3 --nodes 3 --timeout 1s {}", kSlowOptions);
+  const std::string options = fmt::format("-n 3 --nodes 3 --timeout 1s {}", get_slow_options());
   std::vector<std::unique_ptr<Subprocess>> hosts;
   for (const int host : {0, 1, 2}) hosts.push_back(start_host(host, options, output_directory));
   wait_for_next_checkpoint(output_directory);
@@ -86,7 +87,7 @@ TEST_F(ReplayOutputOnHosts, AReplacedHostThatContinuesChangesNoRecord) {
 
 TEST_F(ReplayOutputFaults, AStaleCheckpointDoesNotReplaceTheFinalOne) {
   // After a timeout the stale job would continue from the final checkpoint, and write no stale one.
-  Subprocess stale(make_command(fmt::format("{} --link-delay 5ms --timeout 60s", kSlowOptions)));
+  Subprocess stale(make_command(get_slow_options() + " --timeout 60s"));
   wait_for_next_checkpoint(output_directory);
   signal_process_tree(stale, SIGSTOP);
   ASSERT_LT(read_saved_step(output_directory), step_count) << "the job ended before SIGSTOP";
@@ -209,8 +210,9 @@ TEST_F(ReplayOutputOnHosts, TheSurvivorsOfALostHostHaveAllRecords) {
     std::vector<std::unique_ptr<Subprocess>> hosts;
     for (const int host : {0, 1, 2}) {
       paths.push_back(directory.get_path() / fmt::format("{}-{}", lost_host, host));
-      hosts.push_back(start_host(
-          host, fmt::format("-n 6 --nodes 3 --timeout 1s --takeover-after 100ms {}", kSlowOptions), paths.back()));
+      hosts.push_back(
+          start_host(host, fmt::format("-n 6 --nodes 3 --timeout 1s --takeover-after 100ms {}", get_slow_options()),
+                     paths.back()));
     }
     ASSERT_TRUE(wait_until([&] { return read_saved_step(paths[lost_host]) > 100; }));
     kill_process_tree(*hosts[lost_host]);
@@ -221,7 +223,7 @@ TEST_F(ReplayOutputOnHosts, TheSurvivorsOfALostHostHaveAllRecords) {
 
 TEST_F(ReplayOutputOnHosts, ALastSurvivorWaitsForAHostThatStoresTheSecondCopy) {
   const std::vector<std::string> paths{directory.get_path() / "0", directory.get_path() / "1"};
-  const std::string options = fmt::format("-n 4 --nodes 2 --takeover-after 500ms {}", kSlowOptions);
+  const std::string options = fmt::format("-n 4 --nodes 2 --takeover-after 500ms {}", get_slow_options());
   std::array hosts{start_host(0, options, paths[0]), start_host(1, options, paths[1])};
   wait_for_next_checkpoint(paths[0]);
   kill_process_tree(*hosts[1]);
@@ -240,7 +242,7 @@ TEST_F(ReplayOutputOnHosts, ARunOnLocalDisksResumesOnFewerHostsAndWithAnotherRan
                                        directory.get_path() / "2"};
   std::vector<std::unique_ptr<Subprocess>> hosts;
   for (const int host : {0, 1, 2})
-    hosts.push_back(start_host(host, fmt::format("-n 6 --nodes 3 {}", kSlowOptions), paths[host]));
+    hosts.push_back(start_host(host, fmt::format("-n 6 --nodes 3 {}", get_slow_options()), paths[host]));
   wait_for_next_checkpoint(paths[0]);
   for (const auto& host : hosts) ::kill(host->get_pid(), SIGTERM);
   for (const auto& host : hosts) ASSERT_EQ(host->wait().exit_status, 128 + SIGTERM);

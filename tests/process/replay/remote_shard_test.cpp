@@ -22,6 +22,8 @@ namespace {
 using testing::HasSubstr;
 using testing::Not;
 
+constexpr int kStepCount = 6000;
+
 class RemoteShards : public testing::Test {
  protected:
   void convert_input(int host_count, int rank_count, const std::string& options = "") {
@@ -143,7 +145,7 @@ class RemoteShards : public testing::Test {
   }
 
   // Each shard has several chunks, so reads continue throughout the job.
-  std::string events_ = "--generate 600000 --steps 6000";
+  std::string events_ = fmt::format("--generate 600000 --steps {}", kStepCount);
   TemporaryDirectory directory_;
   std::string key_file_ = create_key_file(directory_);
   int host_count_ = 0;
@@ -154,7 +156,7 @@ class RemoteShards : public testing::Test {
 
 TEST_F(RemoteShards, TheJobFinishesWithoutHostZeroAndItsBackup) {
   convert_input(5, 7);
-  start_hosts();
+  start_hosts(make_link_delay_option(kStepCount));
   kill_hosts({0, get_default_backup_host(7, 5, 0)});
   expect_success();
 }
@@ -162,7 +164,7 @@ TEST_F(RemoteShards, TheJobFinishesWithoutHostZeroAndItsBackup) {
 TEST_F(RemoteShards, TheJobFinishesWithoutThreeConsecutiveHosts) {
   events_ = "--generate 600000 --steps 1500";
   convert_input(7, 21);
-  start_hosts();
+  start_hosts(make_link_delay_option(1500));
   kill_hosts({3, 4, 5});
   expect_success();
 }
@@ -190,9 +192,8 @@ TEST_F(RemoteShards, ADrainDoesNotRelyOnCopiesThatHaveBecomeUnreadable) {
 }
 
 TEST_F(RemoteShards, ADrainStopsTheJobIfNoOtherHostCanStoreTheOnlyCopies) {
-  events_ = "--generate 600000 --steps 30000";
-  copy_all_shards(1, 30'000);
-  start_hosts("--recover-timeout 10s");
+  copy_all_shards(1, kStepCount);
+  start_hosts("--recover-timeout 10s " + make_link_delay_option(kStepCount));
   ASSERT_NO_FATAL_FAILURE(wait_for_next_checkpoint(get_path("output")));
   // A regular file at the directory's path fails all writes, also for root. The hosts may be storing copies there.
   for (const int host : {1, 2}) {
@@ -232,8 +233,9 @@ TEST_F(KnownIssueRemoteShards, ASpareSuppliesTheOnlyCopiesToHostsWithOneRankEach
 TEST_F(RemoteShards, ASpareNeedsOnlyAnEmptyDirectory) {
   convert_input(3, 6, "--copies 2");
   create_directory(get_share(3));
-  start_host(3, "--takeover-after never");
-  start_hosts("--takeover-after never");
+  const std::string options = "--takeover-after never " + make_link_delay_option(kStepCount);
+  start_host(3, options);
+  start_hosts(options);
   kill_hosts({1});
   expect_success();
 }
@@ -277,10 +279,10 @@ TEST_F(RemoteShards, HostsMayHaveTheSharesOfOtherNodeRanks) {
 
 TEST_F(RemoteShards, TheJobWaitsForTheLastCopyToReturn) {
   convert_input(3, 6, "--copies 1");
-  start_hosts();
+  start_hosts(make_link_delay_option(kStepCount));
   kill_hosts({2});
   wait_for_message(0, "no reachable host has");
-  start_host(2);
+  start_host(2, make_link_delay_option(kStepCount));
   expect_success();
 }
 
@@ -294,14 +296,14 @@ TEST_F(RemoteShards, TheJobFindsTheOnlyCopyOnAHostThatArrivesAfterTheStart) {
 
 TEST_F(RemoteShards, TheJobFailsAfterTheRecoverTimeoutWithoutACopy) {
   convert_input(3, 3, "--copies 1");
-  start_hosts("--recover-timeout 6s");
+  start_hosts("--recover-timeout 6s " + make_link_delay_option(kStepCount));
   kill_hosts({2});
   expect_failure("after waiting 6s (--recover-timeout), no reachable host has an intact copy of partition 2");
 }
 
 TEST_F(RemoteShards, AStopRequestEndsTheWaitForACopy) {
   convert_input(3, 3, "--copies 1");
-  start_hosts();
+  start_hosts(make_link_delay_option(kStepCount));
   kill_hosts({2});
   wait_for_message(0, "no reachable host has");
   ASSERT_EQ(run_rankscan("stop --rendezvous " + make_rendezvous(), {"--key-file", key_file_}).exit_status, 0);
@@ -323,7 +325,7 @@ TEST_F(RemoteShards, DamagedCopiesGiveAVerifiedResultWithoutARecovery) {
 
 TEST_F(RemoteShards, RanksRestartOnHostsThatHaveLostTheirDirectory) {
   convert_input(3, 3);
-  start_hosts();
+  start_hosts(make_link_delay_option(kStepCount));
   wait_for_next_checkpoint(get_path("output"));
   signal_rank(*hosts_.at(1), 1, SIGSTOP);  // It keeps the job from finishing before the fault.
   for (const int host : {1, 2}) remove_all(get_share(host));
@@ -333,7 +335,7 @@ TEST_F(RemoteShards, RanksRestartOnHostsThatHaveLostTheirDirectory) {
 
 TEST_F(RemoteShards, ARankRestartsOnAHostWhoseCommitRecordIsTruncated) {
   convert_input(3, 3);
-  start_hosts();
+  start_hosts(make_link_delay_option(kStepCount));
   wait_for_next_checkpoint(get_path("output"));
   signal_rank(*hosts_.at(2), 2, SIGSTOP);  // It keeps the job from finishing before the fault.
   for (const auto& entry : std::filesystem::directory_iterator(get_share(2))) {

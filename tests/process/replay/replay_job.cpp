@@ -58,6 +58,11 @@ nlohmann::json run_replay(const std::string& options, const std::vector<std::str
   return parse_replay_result(run_rankscan("replay --json " + options, extra_arguments));
 }
 
+std::string make_link_delay_option(std::uint64_t step_count) {
+  constexpr std::uint64_t kMinDurationUs = 3'000'000;
+  return fmt::format("--link-delay {}us", kMinDurationUs / step_count);
+}
+
 void convert_on_hosts(const std::string& options, int host_count, const std::filesystem::path& directory) {
   const TemporaryDirectory job_directory;
   const std::string key_file = create_key_file(job_directory);

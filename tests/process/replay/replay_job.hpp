@@ -19,6 +19,11 @@ namespace rankscan::test {
 nlohmann::json parse_replay_result(const ProcessResult& result);
 nlohmann::json run_replay(const std::string& options, const std::vector<std::string>& extra_arguments = {});
 
+// With this option, `step_count` steps in lockstep on several hosts take at least 3 s on any machine. Checkpoints do
+// not pause the steps, so a faster job could end before a slow disk has stored the first one, and with it before its
+// fault.
+std::string make_link_delay_option(std::uint64_t step_count);
+
 // Runs `rankscan convert` with a launcher for each host, whose share is then `directory`/host-I.
 void convert_on_hosts(const std::string& options, int host_count, const std::filesystem::path& directory);
 

@@ -10,17 +10,20 @@
 namespace rankscan::test {
 namespace {
 
+constexpr int kStepCount = 4000;
+
 TEST(ReplayTakeover, KeepsTheDigestAndTheRecordsWhenHostZeroIsLost) {
   const TemporaryDirectory directory;
-  const std::string options = "-n 7 --generate 300000 --steps 20000";
+  const std::string options = fmt::format("-n 7 --generate 300000 --steps {}", kStepCount);
   const std::filesystem::path output_directory = directory.get_path() / "output";
   const nlohmann::json expected = run_replay(options, {"--output", directory.get_path() / "expected"});
   const std::string key_file = create_key_file(directory);
   std::vector<std::unique_ptr<Subprocess>> hosts;
   for (const int host : {0, 1, 2}) {
     hosts.push_back(std::make_unique<Subprocess>(make_rankscan_command(
-        fmt::format("replay --json --window 1 --checkpoint-interval 20ms {} --nodes 3 --node-rank {} --rendezvous {}",
-                    options, host, make_rendezvous()),
+        fmt::format(
+            "replay --json --window 1 --checkpoint-interval 20ms {} {} --nodes 3 --node-rank {} --rendezvous {}",
+            make_link_delay_option(kStepCount), options, host, make_rendezvous()),
         {"--key-file", key_file, "--output", output_directory})));
   }
   wait_for_next_checkpoint(output_directory);
@@ -36,7 +39,7 @@ TEST(ReplayTakeover, KeepsTheDigestAndTheRecordsWhenHostZeroIsLost) {
 TEST(ReplayTakeover, SurvivorsReadTheirSecondCopiesWhenAHostAndItsShardsAreLost) {
   constexpr int kHostCount = 4;
   const TemporaryDirectory directory;
-  const std::string events = "-n 9 --generate 300000 --steps 20000";
+  const std::string events = fmt::format("-n 9 --generate 300000 --steps {}", kStepCount);
   const nlohmann::json expected = run_replay(events);
   const std::filesystem::path output_directory = directory.get_path() / "output";
   const std::string key_file = create_key_file(directory);
@@ -46,8 +49,8 @@ TEST(ReplayTakeover, SurvivorsReadTheirSecondCopiesWhenAHostAndItsShardsAreLost)
     const std::string node = fmt::format("--nodes {} --node-rank {}", kHostCount, host);
     const std::filesystem::path shards = directory.get_path() / fmt::format("host-{}", host);
     hosts.push_back(std::make_unique<Subprocess>(make_rankscan_command(
-        fmt::format("replay -n 9 --fee-bps 2.5 --json --window 1 --checkpoint-interval 20ms {} --rendezvous {}", node,
-                    make_rendezvous()),
+        fmt::format("replay -n 9 --fee-bps 2.5 --json --window 1 --checkpoint-interval 20ms {} {} --rendezvous {}",
+                    make_link_delay_option(kStepCount), node, make_rendezvous()),
         {"--trades", shards, "--closing", directory.get_path() / "closing.csv", "--key-file", key_file, "--output",
          output_directory})));
   }
