@@ -8,6 +8,7 @@
 | A test killed a launcher and presumed its ranks dead. They run until their agent has noticed | In `ReplacementStepCount` the old rank completed the job, and the replacement had no result: 15 of 77 runs beside busy processes. Other tests removed a directory that a rank could still write | `kill_process_tree` stops and kills all processes of the host, and waits for their exit |
 | `NightFault` paused a host that had already committed its export | The others repeated the export, and the test also read the paused host's files, which the manual says to ignore | It skips that host unless it has the final marker. All other hosts must now have equal markers |
 | A test looked for the last launcher after it had sent SIGTERM to the others | That launcher had exited | All are found first |
+| `SurvivesKilledRanksWithoutOutput` killed ranks after fixed sleeps | Under ASan and load all three kills preceded the first epoch, so the job counted no recovery | It first waits until the rank has mapped that epoch |
 | A test replaced a directory by a file in two steps, while ranks stored copies in it | Not observed | One atomic exchange |
 
 The first guess for `ReplacementStepCount` was that its replacement joined as a spare too late. It was never a spare: its job has `--takeover-after never`.

@@ -5,6 +5,7 @@
 #include <csignal>
 #include <thread>
 
+#include "launcher/job_output.hpp"
 #include "replay/replay_job.hpp"
 
 namespace rankscan::test {
@@ -142,6 +143,11 @@ TEST_P(ReplayFaults, ResumesAfterTheWholeJobWasKilledAndUnsavedBytesWereLost) {
 
 TEST_P(ReplayFaults, SurvivesKilledRanksWithoutOutput) {
   Subprocess launcher(make_rankscan_command("replay --json " + get_job_options(true)));
+  // A restart before the first epoch is no recovery. A rank maps the launcher's monitor, and then that epoch's memory.
+  ASSERT_TRUE(wait_until([&] {
+    const std::string mappings = read_file(fmt::format("/proc/{}/maps", find_rank_process(launcher, 1)));
+    return find_matches(mappings, " 00000000 .*memfd:rankscan").size() >= 2;
+  }));
   for (const int rank : {1, 0, 4}) {
     std::this_thread::sleep_for(std::chrono::milliseconds(300));
     signal_rank(launcher, rank, SIGKILL);
