@@ -22,6 +22,8 @@ from scenarios import Scenario
 JOB_FAULT_COUNT = 6
 # The loop must outlast the faults.
 LOOP_STEPS_PER_FAULT = 1500
+# With a start timeout, each fault waits until hosts have got their ranks back, which needs enough remaining steps too.
+REBALANCED_LOOP_STEPS_PER_FAULT = 4500
 LOOP_STEP_DELAY_US = 3000
 IN_PLACE_STEP_DELAY_US = 1000  # The ranks of a lane sleep one after the other.
 
@@ -73,7 +75,8 @@ def run_cluster_recorders(scenario: Scenario, injector: FaultInjector, fault_cou
 def run_cluster_loops(scenario: Scenario, injector: FaultInjector, fault_count: int, binary_directory: Path,
                       directory: Path) -> Report:
     step_delay_us = LOOP_STEP_DELAY_US if scenario.loop_mode == "vectors" else IN_PLACE_STEP_DELAY_US
-    settings = LoopSettings(scenario.loop_arithmetic, LOOP_STEPS_PER_FAULT * (1 + min(JOB_FAULT_COUNT, fault_count)),
+    steps_per_fault = REBALANCED_LOOP_STEPS_PER_FAULT if scenario.has_start_timeout else LOOP_STEPS_PER_FAULT
+    settings = LoopSettings(scenario.loop_arithmetic, steps_per_fault * (1 + min(JOB_FAULT_COUNT, fault_count)),
                             step_delay_us=step_delay_us, mode=scenario.loop_mode)
     reference = record_reference(binary_directory, directory / "reference", scenario.rank_count, settings)
     report = Report(list(reference.check_against_model(settings)))
