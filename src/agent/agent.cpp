@@ -146,6 +146,11 @@ void Agent::on_tick() {
   options_.host_id = get_host_id();
   resources_.overlays.on_tick(now);
   status_.on_tick(now);
+  if (const protocol::Membership* const membership = get_membership();
+      membership != nullptr && options_.on_membership &&
+      std::exchange(reported_version_, membership->version) != membership->version) {
+    options_.on_membership(*membership);
+  }
   for (const auto& [request, code] : requests_.take_replies(now))
     server_.send_reply(request.job_rank, {request.request_id, code});
   for (const auto& [request, disk_id] : disks_.take_replies(now)) {

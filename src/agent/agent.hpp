@@ -109,6 +109,7 @@ class Agent final : private protocol::AgentPlatform {
   std::vector<pid_t> foreign_processes_;
   std::optional<Nanoseconds> wait_warning_time_;  // While ranks wait for an epoch.
   std::optional<RecoveryTimeline> timeline_;
+  protocol::MembershipVersion reported_version_;  // The latest that on_membership has received.
   bool has_reported_mismatch_ = false;
 };
 

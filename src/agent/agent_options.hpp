@@ -51,6 +51,8 @@ struct AgentOptions {
   // Receives each failure that this host learns. All hosts give the same `identifier` for the same failure.
   std::function<void(std::uint64_t identifier, const std::string& message)> report_failure;
   std::function<void()> on_job_declared_complete;
+  // Receives each new membership of the job before a rank learns that it has the rank's copy sets. It may be empty.
+  std::function<void(const protocol::Membership& membership)> on_membership;
 };
 
 }  // namespace rankscan::agent

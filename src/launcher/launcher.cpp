@@ -195,8 +195,7 @@ int Launcher::run() {
   }
   agent::delay_termination_signals();
   protocol::LauncherResult result = job_status_->get_result();
-  const std::optional<protocol::Membership> membership = memories_.front().load_state().membership;
-  result.has_committed_output = options_.node_count > 0 && membership && membership->outputs.has_launcher(launcher_id_);
+  result.has_committed_output = options_.node_count > 0 && memories_.front().has_committed_output();
   if (result.has_unreleased_output()) {
     print_diagnostic(
         "error: this host has neither drained nor learned the job's outcome, so it may have the only copy of a part of "

@@ -38,7 +38,7 @@ target_sources(network_process_tests PRIVATE replay/replay_job.cpp)
 # Only a program that links the shared library imports the stages' functions.
 add_executable(task_rank membership/shared_programs/task_rank.cpp)
 target_link_libraries(task_rank PRIVATE rankscan)
-add_dependencies(membership_process_tests task_rank)
+add_dependencies(membership_process_tests task_rank fail_fsync)
 add_dependencies(examples_process_tests throttle_writes)
 target_sources(ingest_process_tests PRIVATE replay/replay_job.cpp)
 target_link_libraries(ingest_rank PRIVATE rankscan_replay_input)

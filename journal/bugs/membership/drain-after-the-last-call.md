@@ -18,4 +18,8 @@ change the status of jobs without output.
 
 **Cost.** The status is also 1 if the drain fails during `--verify` or `--closing`, when the others still recompute the output.
 
-**Test.** `ReplayOutcome.AHostThatLosesItsAgentInADrainAtTheEndDoesNotReportThatItHasDrained`.
+**A second cause.** The copy sets later moved into the membership, and the launcher read them from the host's stored state. A loop waits only for the stored votes of a majority, so a host
+with a slow state directory exited with 143 again. Delaying each `fsync` by up to 200 ms made the test fail. The agent now records the fact in the launcher's memory before it answers a rank.
+Updating the launcher's copy of the whole state early would be wrong: a restarted agent would then have votes that a reboot loses.
+
+**Tests.** `AgentLossInADrain.*`. The second blocks every write of the state file.

@@ -38,6 +38,10 @@ AgentOptions Supervisor::add_callbacks(AgentOptions options) {
     context_.memory.get_completion_flag() = true;
     termination_.on_declaration(read_result_summary());
   };
+  options.on_membership = [this, launcher_id = options.launcher_id](const protocol::Membership& membership) {
+    context_.memory.record_committed_output(membership.version.generation,
+                                            membership.outputs.has_launcher(launcher_id));
+  };
   return options;
 }
 

@@ -11,6 +11,7 @@
 #include "launcher/job_output.hpp"
 #include "replay/replay_job.hpp"
 #include "system/file_descriptor.hpp"
+#include "system/process_info.hpp"
 
 namespace rankscan::test {
 namespace {
@@ -33,11 +34,21 @@ class ReplayOutcome : public testing::Test {
 
   void start_host(int host, const std::string& options = "", const std::string& input = kInput) {
     const std::string role = host == kSpare ? "--spare" : fmt::format("--node-rank {}", host);
-    launchers_[host] = std::make_unique<Subprocess>(
+    std::vector<std::string> command = wrappers_[host];
+    std::ranges::copy(
         make_rankscan_command(fmt::format("replay -n 6 --nodes {} {} --rendezvous {} --cores 1 --no-pin --json {} {}",
                                           kHostCount, role, rendezvous_, input, options),
                               {"--key-file", key_file_, "--state-directory", get_path(host, "state"), "--output",
-                               get_path(host, "output"), "--closing", get_closing_path(host)}));
+                               get_path(host, "output"), "--closing", get_closing_path(host)}),
+        std::back_inserter(command));
+    launchers_[host] = std::make_unique<Subprocess>(command);
+  }
+  // The host's launcher becomes the child of an interceptor. Returns false if the kernel refuses that.
+  [[nodiscard]] bool block_state_writes(int host) {
+    const std::filesystem::path state_directory = get_path(host, "state") / fmt::format("node-{}", host);
+    std::filesystem::create_directories(state_directory);
+    wrappers_[host] = {get_program_path("fail_fsync"), "0", state_directory};
+    return Subprocess({wrappers_[host][0], "0", state_directory, "true"}).wait().exit_status == 0;
   }
 
   // Host 0 writes its closing file to a FIFO without a reader, so the job waits after its final checkpoint.
@@ -88,6 +99,7 @@ class ReplayOutcome : public testing::Test {
   TemporaryDirectory directory_;
   std::string key_file_ = create_key_file(directory_);
   std::string rendezvous_ = make_rendezvous();
+  std::map<int, std::vector<std::string>> wrappers_;
   std::map<int, std::unique_ptr<Subprocess>> launchers_;
 };
 
@@ -209,16 +221,32 @@ TEST_F(ReplayOutcome, OutputThatIsLostDuringTheLastTasksIsRecomputed) {
 }
 
 // The launcher cannot tell this from the loss of its agent after the job's last call, which no repair follows.
-TEST_F(ReplayOutcome, AHostThatLosesItsAgentInADrainAtTheEndDoesNotReportThatItHasDrained) {
+class AgentLossInADrain : public ReplayOutcome {
+ protected:
+  void expect_no_drain_status() const {
+    const pid_t agent = ::getpgid(find_rank_process(get_launcher(2), 4));
+    ASSERT_TRUE(agent > 1 && agent != ::getpgrp());
+    const pid_t launcher = read_parent_process(agent);
+    ASSERT_TRUE(is_descendant(launcher, get_launcher(2).get_pid()));
+    ::kill(agent, SIGSTOP);
+    ASSERT_TRUE(wait_until([&] { return is_process_stopped(agent); }));
+    // The launcher reads SIGTERM before SIGCHLD, so it does not restart the agent.
+    ::kill(launcher, SIGTERM);
+    ::kill(agent, SIGKILL);
+    expect_exit_status({2}, 1);
+    EXPECT_THAT(get_launcher(2).read_standard_error(), HasSubstr("may have the only copy"));
+  }
+};
+
+TEST_F(AgentLossInADrain, TheHostDoesNotReportThatItHasDrained) {
   start_blocked_job("--takeover-after 100ms");
-  const pid_t agent = ::getpgid(find_rank_process(get_launcher(2), 4));
-  ASSERT_TRUE(agent > 1 && agent != ::getpgrp());
-  ::kill(agent, SIGSTOP);
-  // The launcher reads SIGTERM before SIGCHLD, so it does not restart the agent.
-  ::kill(get_launcher(2).get_pid(), SIGTERM);
-  ::kill(agent, SIGKILL);
-  expect_exit_status({2}, 1);
-  EXPECT_THAT(get_launcher(2).read_standard_error(), HasSubstr("may have the only copy"));
+  expect_no_drain_status();
+}
+
+TEST_F(AgentLossInADrain, NorDoesAHostThatHasNotStoredTheCopySetsYet) {
+  if (!block_state_writes(2)) GTEST_SKIP() << "cannot intercept system calls";
+  start_blocked_job("--takeover-after 100ms --kill-after 6s");  // The first write times out after half of that.
+  expect_no_drain_status();
 }
 
 TEST_F(ReplayOutcome, ADrainDuringTheLastTasksMovesTheRanks) {

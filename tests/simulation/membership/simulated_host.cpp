@@ -486,8 +486,8 @@ void SimulatedHost::exit_launcher(const HostExit& exit) {
   if (exit.cause == ExitCause::kFailure) record_failure({exit.outcome.message, exit.outcome.exit_status});
   if (exit.outcome.kind == OutcomeKind::kStopped) result.termination_signal = SIGTERM;
   result.is_drained = exit.cause == ExitCause::kDrain;
-  const std::optional<Membership>& stored = command_.disk->membership;
-  result.has_committed_output = stored && stored->outputs.has_launcher(command_.launcher_id);
+  const Membership* const membership = get_membership();
+  result.has_committed_output = membership != nullptr && membership->outputs.has_launcher(command_.launcher_id);
   job_.on_host_exit(command_.port, {exit.outcome.message, result.get_exit_status()});
 }
 
