@@ -6,6 +6,7 @@
 // - finish: Rank 0 waits for GATE in on_finish too.
 // - hold: The subgroup waits in on_start until that file is gone.
 // - later: It waits for GATE in a stage of tasks in on_finish, and the loop then checks its output.
+// - linger: A rank that has failed waits for a signal instead of exiting.
 // - move: It renames its output directory after the loop.
 // - repeat: With "calls", it runs the first loop again after GATE.
 // - shared: All machines use one output directory.
@@ -105,7 +106,11 @@ class Program {
     if (!has_option("subgroup")) return run_loop(world, "first");
     const bool is_member = world.rank() >= world.size() - 4;
     rankscan::Communicator subgroup = world.split(is_member ? 1 : 0).value();
+    // The other ranks wait for the loop's disk, which the job's short timeout does not allow for.
+    rankscan::Communicator all_ranks = world.split(0).value();
+    all_ranks.extend_timeout(std::chrono::minutes(1));
     if (is_member) run_loop(subgroup, "first");
+    all_ranks.barrier().throw_if_failed();
     world.barrier().throw_if_failed();
   }
 
@@ -136,6 +141,7 @@ int main(int /*argc*/, char** argv) {
     Program(argv[1]).run();
   } catch (const std::exception& error) {
     fmt::print("the program failed: {}\n", error.what());
+    if (exists(fs::path(argv[1]).replace_filename("linger"))) ::pause();
     return EXIT_FAILURE;
   }
 }
