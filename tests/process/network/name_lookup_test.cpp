@@ -22,11 +22,14 @@ class NameLookup : public testing::Test {
     ASSERT_EQ(run_rankscan("keygen", {key_file_}).exit_status, 0);
   }
 
-  [[nodiscard]] ProcessResult run_job(const std::string& host, const std::string& setup = "true") const {
+  // `recover_timeout` limits the lookups, and also each write of the state file.
+  [[nodiscard]] ProcessResult run_job(const std::string& host, const std::string& setup = "true",
+                                      const std::string& recover_timeout = "30s") const {
     const std::string options = fmt::format(
-        "run -n 1 --nodes 1 --node-rank 0 --rendezvous={0}:9000 --metrics={0}:9001 --recover-timeout 1s --key-file {1} "
+        "run -n 1 --nodes 1 --node-rank 0 --rendezvous={0}:9000 --metrics={0}:9001 --recover-timeout {2} --key-file "
+        "{1} "
         "-- /bin/true",
-        host, key_file_);
+        host, key_file_, recover_timeout);
     return Subprocess(make_isolated_command(setup_ + " && " + setup, make_rankscan_command(options)),
                       {"LD_LIBRARY_PATH=" RANKSCAN_NSS_MODULE_DIRECTORY})
         .wait();
@@ -47,7 +50,7 @@ TEST_F(NameLookup, FindsNamesInAModuleAndInTheSourcesAfterIt) {
 
 TEST_F(NameLookup, AnUnknownNameIsAnError) {
   for (const std::string host : {"unknown-host", "--help"}) {
-    const ProcessResult result = run_job(host);
+    const ProcessResult result = run_job(host, "true", "1s");
     EXPECT_EQ(result.exit_status, 1) << result;
     EXPECT_THAT(result.standard_error, testing::HasSubstr("cannot resolve host '" + host + "'"));
   }
